@@ -1,0 +1,23 @@
+cmake_minimum_required(VERSION 3.25)
+project(holdup VERSION 0.1.0 DESCRIPTION "Live critical-path analyzer" LANGUAGES C CXX)
+
+option(HOLDUP_SERVER "Build the holdup program as well as the client library" ${PROJECT_IS_TOP_LEVEL})
+option(HOLDUP_TESTS "Build the tests and benchmarks" ${HOLDUP_SERVER})
+set(HOLDUP_SANITIZE "" CACHE STRING "Sanitizers to build with, such as address,undefined or thread")
+
+include(cmake/modules.cmake)
+
+foreach(module base segment wire client)
+  add_subdirectory(src/${module})
+endforeach()
+if(HOLDUP_SERVER)
+  foreach(module analysis traces store ledger holder assembler peer api synth cli)
+    add_subdirectory(src/${module})
+  endforeach()
+endif()
+if(HOLDUP_TESTS)
+  enable_testing()
+  find_package(GTest REQUIRED)
+  holdup_add_subdirectories(tests)
+  holdup_add_subdirectories(bench)
+endif()

@@ -1,0 +1,55 @@
+# Compiler settings, and the functions that each directory's CMakeLists.txt calls.
+
+if(PROJECT_IS_TOP_LEVEL AND NOT CMAKE_BUILD_TYPE)
+  set(CMAKE_BUILD_TYPE Release)
+endif()
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_CXX_VISIBILITY_PRESET hidden)
+set(CMAKE_VISIBILITY_INLINES_HIDDEN ON)
+set(CMAKE_POSITION_INDEPENDENT_CODE ON)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+set(CMAKE_LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+
+add_compile_options(-Wall -Wextra -Wno-missing-field-initializers)
+if(HOLDUP_SANITIZE)
+  add_compile_options(-fsanitize=${HOLDUP_SANITIZE} -fno-sanitize-recover=all -fno-omit-frame-pointer -O1 -g1)
+  add_link_options(-fsanitize=${HOLDUP_SANITIZE})
+endif()
+
+find_package(Threads REQUIRED)
+
+# holdup_module(NAME LIBRARY...): the static library holdup_NAME, from every .cpp file in this directory.
+function(holdup_module name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  if(sources)
+    add_library(holdup_${name} STATIC ${sources})
+    set(scope PUBLIC)
+  else()
+    add_library(holdup_${name} INTERFACE)
+    set(scope INTERFACE)
+  endif()
+  target_include_directories(holdup_${name} ${scope} ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/include)
+  target_link_libraries(holdup_${name} ${scope} ${ARGN})
+endfunction()
+
+# holdup_test(NAME LIBRARY...): the GoogleTest program NAME_test, from every .cpp file in this directory.
+function(holdup_test name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  add_executable(${name}_test ${sources})
+  target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  target_compile_definitions(${name}_test PRIVATE HOLDUP_TEST_DATA="${PROJECT_SOURCE_DIR}/tests/data")
+  target_link_libraries(${name}_test PRIVATE GTest::gmock_main ${ARGN})
+  add_test(NAME ${name} COMMAND ${name}_test)
+endfunction()
+
+# Adds every directory directly under `parent` that has a CMakeLists.txt.
+function(holdup_add_subdirectories parent)
+  file(GLOB lists CONFIGURE_DEPENDS ${parent}/*/CMakeLists.txt)
+  foreach(list ${lists})
+    cmake_path(GET list PARENT_PATH directory)
+    add_subdirectory(${directory})
+  endforeach()
+endfunction()

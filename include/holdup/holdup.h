@@ -1,0 +1,118 @@
+/* holdup's client library: records what a job's workers do, and ships it to a cluster in the background.
+ *
+ * Recording never blocks, locks, allocates or enters the kernel. When a buffer is full, events are dropped and
+ * counted, and the reports say so. Every function accepts a null handle and then does nothing, so a job needs no
+ * checks of its own. HOLDUP_DISABLE=1 in the environment makes holdup_open return null. */
+#ifndef HOLDUP_HOLDUP_H
+#define HOLDUP_HOLDUP_H
+
+#include <stddef.h>
+#include <stdint.h>
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+
+#define HOLDUP_API __attribute__((visibility("default")))
+
+typedef struct holdup_job holdup_job;       /* this process's part of a job; any thread may use it */
+typedef struct holdup_worker holdup_worker; /* one worker's ring; one thread at a time may use it */
+typedef struct holdup_relay holdup_relay;   /* a ring for a thread that sends on workers' behalf */
+typedef uint32_t holdup_op;
+#define HOLDUP_NO_OP 0
+
+/* Zero, or null, in any field but the first three selects its default. */
+typedef struct holdup_options {
+  size_t size;      /* sizeof(holdup_options) */
+  const char* job;  /* the name that reports carry */
+  uint32_t workers; /* in the whole job, numbered from 0 */
+  /* The same in all processes of one run of the job. A new value, or a new number of workers, starts a generation. */
+  const char* run;
+  const char* cluster;     /* ADDR[,ADDR...]; by default $HOLDUP_CLUSTER, or else the one that `holdup up` starts */
+  const char* credentials; /* a directory; by default $HOLDUP_CREDENTIALS */
+  size_t buffer_bytes;     /* the budget for segments that await acknowledgement */
+  uint32_t ring_events;    /* the size of each ring */
+  /* If set, the caller keeps time, from this instant on: it uses the _at calls, and holdup_advance cuts the slices. */
+  int64_t paced_from_ns;
+  /* Called on the library's thread when a segment is on two disks. */
+  void (*on_acknowledged)(void* context, uint32_t worker, int64_t window, uint64_t events);
+  void* context;
+} holdup_options;
+
+/* Counts of run, wait, send, recv and output events. The first is always the sum of the others. */
+typedef struct holdup_counters {
+  uint64_t recorded;
+  uint64_t acknowledged;
+  uint64_t dropped; /* a ring or the buffer was full */
+  uint64_t refused; /* the cluster would not take them, usually because their window was sealed */
+  uint64_t buffered;
+} holdup_counters;
+
+/* Returns at once, whether or not a cluster answers. Null if turned off, or if the options are invalid. */
+HOLDUP_API holdup_job* holdup_open(const holdup_options* options);
+/* Why this thread's last holdup_open or holdup_worker_open returned null; empty if the library is turned off. */
+HOLDUP_API const char* holdup_error(void);
+/* Ends the workers that are still open, and frees every handle; no thread may be recording. Waits up to
+ * `flush_ms` for acknowledgements, but not for a cluster that does not answer. `counters` may be null. */
+HOLDUP_API void holdup_close(holdup_job* job, uint32_t flush_ms, holdup_counters* counters);
+HOLDUP_API void holdup_read_counters(holdup_job* job, holdup_counters* counters);
+
+/* The handle for an operator's name. This takes a lock: call it once a name. */
+HOLDUP_API holdup_op holdup_operator(holdup_job* job, const char* name);
+/* Names may be null. `process` and `host` then default to this process and machine, unless the job is paced. */
+HOLDUP_API holdup_worker* holdup_worker_open(holdup_job* job, uint32_t worker, const char* name, const char* process,
+                                             const char* host);
+
+/* From now the worker runs this operator, on `records` records (0 if unknown). */
+HOLDUP_API void holdup_run(holdup_worker* worker, holdup_op op, uint64_t records);
+/* Adds to the records of the current run. */
+HOLDUP_API void holdup_add_records(holdup_worker* worker, uint64_t records);
+/* From now it does nothing, until its next recv (that message woke it) or run (outside input or a timer did). */
+HOLDUP_API void holdup_wait(holdup_worker* worker, holdup_op op);
+/* It is blocked by worker `on`, with no message to show for it: back-pressure, or a rendezvous. */
+HOLDUP_API void holdup_wait_on(holdup_worker* worker, holdup_op op, uint32_t on);
+/* It is blocked in round `seq` of a barrier or collective until the last member enters. */
+HOLDUP_API void holdup_wait_group(holdup_worker* worker, holdup_op op, uint32_t group, uint64_t seq);
+/* A message leaves. Sender, receiver, `ch` and `seq` identify it, and `seq` rises on each link. */
+HOLDUP_API void holdup_send(holdup_worker* worker, uint32_t to, uint32_t ch, uint64_t seq);
+/* The worker takes a message. */
+HOLDUP_API void holdup_recv(holdup_worker* worker, uint32_t from, uint32_t ch, uint64_t seq);
+/* A result that users wait for was produced here: a watermark, an epoch, a step. */
+HOLDUP_API void holdup_output(holdup_worker* worker);
+/* The caller itself lost this many events, from now until the next run or wait. */
+HOLDUP_API void holdup_lost(holdup_worker* worker, uint64_t events);
+/* The worker has finished, and its handle must not be used again. */
+HOLDUP_API void holdup_end(holdup_worker* worker);
+
+/* For a thread, such as a network thread, that sends messages of workers in this process. */
+HOLDUP_API holdup_relay* holdup_relay_open(holdup_job* job);
+HOLDUP_API void holdup_relay_send(holdup_relay* relay, uint32_t from, uint32_t to, uint32_t ch, uint64_t seq);
+HOLDUP_API void holdup_relay_close(holdup_relay* relay);
+
+/* The time that the _at calls take, in nanoseconds since the Unix epoch. One reading can stamp several events. */
+HOLDUP_API int64_t holdup_now(holdup_job* job);
+HOLDUP_API void holdup_run_at(holdup_worker* worker, int64_t t, holdup_op op, uint64_t records);
+HOLDUP_API void holdup_add_records_at(holdup_worker* worker, int64_t t, uint64_t records);
+HOLDUP_API void holdup_wait_at(holdup_worker* worker, int64_t t, holdup_op op);
+HOLDUP_API void holdup_wait_on_at(holdup_worker* worker, int64_t t, holdup_op op, uint32_t on);
+HOLDUP_API void holdup_wait_group_at(holdup_worker* worker, int64_t t, holdup_op op, uint32_t group, uint64_t seq);
+HOLDUP_API void holdup_send_at(holdup_worker* worker, int64_t t, uint32_t to, uint32_t ch, uint64_t seq);
+HOLDUP_API void holdup_recv_at(holdup_worker* worker, int64_t t, uint32_t from, uint32_t ch, uint64_t seq);
+HOLDUP_API void holdup_output_at(holdup_worker* worker, int64_t t);
+HOLDUP_API void holdup_lost_at(holdup_worker* worker, int64_t t, uint64_t events);
+HOLDUP_API void holdup_end_at(holdup_worker* worker, int64_t t);
+HOLDUP_API void holdup_relay_send_at(holdup_relay* relay, int64_t t, uint32_t from, uint32_t to, uint32_t ch,
+                                     uint64_t seq);
+
+/* In a paced job: the worker has recorded everything before `t`, so slices that end by then may be shipped. */
+HOLDUP_API void holdup_advance(holdup_worker* worker, int64_t t);
+/* In a paced job: from the slice that holds `t`, the caller has added `offset_ns` to the worker's own clock. */
+HOLDUP_API void holdup_set_clock(holdup_worker* worker, int64_t t, int64_t offset_ns, int64_t uncertainty_ns);
+/* How many more events the ring takes now. A caller that can afford to wait uses this to drop nothing. */
+HOLDUP_API uint32_t holdup_room(holdup_worker* worker);
+
+#ifdef __cplusplus
+}
+#endif
+
+#endif

@@ -1,0 +1,2 @@
+find_package(fmt REQUIRED)
+holdup_module(analysis holdup_segment fmt::fmt)

@@ -1,0 +1,86 @@
+// The analysis engine, as `analyze`, `replay` and the cluster all use it. It does no I/O and reads no clock.
+//
+// A window's analysis is a conversation: an Inquiry puts rounds of questions to Slices, which may be on other
+// machines. Questions and answers are opaque bytes, and an answer is a pure function of the question and the slice's
+// sealed segments, so any holder may give it, any number of times. Only the last step needs the previous report, so
+// windows can be analysed side by side.
+#pragma once
+
+#include <array>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/blob.hpp"
+#include "base/pack.hpp"
+#include "base/units.hpp"
+
+namespace holdup::analysis {
+
+// Rises whenever the same events would give another report.
+inline constexpr int kEngine = 1;
+// How many windows before its own an inquiry may ask about.
+inline constexpr int kHorizonWindows = 10;
+
+// All that a report depends on, beside the sealed segments and the previous report.
+struct WindowSpec {
+  std::string job;
+  std::uint32_t generation = 1;
+  std::uint32_t workers = 0;
+  WindowId window = 0;
+  WindowId earliest = 0;  // no question goes to a window before this one; usually the generation's first
+  bool given_up = false;  // an operator gave up holders, so acknowledged events may be absent
+
+  bool operator==(const WindowSpec&) const = default;
+  MSGPACK_DEFINE(job, generation, workers, window, earliest, given_up)
+};
+
+// A window's input.
+struct SealedWindow {
+  WindowSpec spec;
+  std::array<std::vector<Blob>, kSlicesPerWindow> slices;
+};
+
+// One sealed slice. Construction is cheap; segments are decoded as questions need them. Thread-safe.
+class Slice {
+ public:
+  // `segments` have passed segment::verify, and may be in any order. One that fails to decode counts as dropped.
+  Slice(SliceId id, std::uint32_t workers, std::vector<Blob> segments);
+  ~Slice();
+
+  // Throws Error if the question is malformed.
+  std::string answer(std::string_view question);
+  // The segments and what has been derived from them. Does not wait for a running `answer`.
+  std::size_t memory_bytes() const;
+
+ private:
+  struct Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+struct Question {
+  SliceId slice = 0;
+  std::string bytes;  // like an answer, at most half of kMaxFrameBytes
+};
+
+// One window's analysis. Not thread-safe.
+class Inquiry {
+ public:
+  explicit Inquiry(WindowSpec spec);
+  ~Inquiry();
+
+  // The current round, which may be answered in parallel. Empty once the analysis is done.
+  const std::vector<Question>& questions() const;
+  // Takes the round's answers, in the order of its questions, and prepares the next round.
+  void accept(const std::vector<std::string>& answers);
+  // The report: one line of JSON, without the newline. `previous` is the job's last report, or empty. It may be of
+  // an earlier generation, or, after a long outage, of a window well before this one.
+  std::string report(std::string_view previous) const;
+
+ private:
+  struct Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace holdup::analysis

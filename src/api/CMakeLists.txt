@@ -1,0 +1,1 @@
+holdup_module(api holdup_store holdup_traces)

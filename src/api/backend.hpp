@@ -1,0 +1,22 @@
+#pragma once
+
+#include "analysis/engine.hpp"
+#include "peer/status.hpp"
+#include "store/report_store.hpp"
+
+namespace holdup::api {
+
+// What the HTTP API needs of its peer. Any thread may call it, and calls may block.
+class Backend {
+ public:
+  virtual ~Backend() = default;
+
+  virtual peer::Status status() = 0;
+  virtual store::ReportStore& reports() = 0;
+  // Gathers a published window's segments from the cluster. Throws Error if they have aged out or cannot be reached.
+  virtual analysis::SealedWindow load(const store::Published& report) = 0;
+  // Returns what was done, in words. Throws Error if it was refused.
+  virtual std::string administer(peer::Order order, const std::string& peer) = 0;
+};
+
+}  // namespace holdup::api

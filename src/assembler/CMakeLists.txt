@@ -1,0 +1,1 @@
+holdup_module(assembler holdup_holder)

@@ -1,0 +1,4 @@
+# MessagePack and xxHash are used as headers only, so the client library does not load them into a job.
+add_library(holdup_header_options INTERFACE)
+target_compile_definitions(holdup_header_options INTERFACE MSGPACK_NO_BOOST XXH_INLINE_ALL)
+holdup_module(base holdup_header_options Threads::Threads)

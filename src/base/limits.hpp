@@ -1,0 +1,15 @@
+// The limits on input that more than one module enforces. docs/limits.md lists all of them.
+#pragma once
+
+#include "base/units.hpp"
+
+namespace holdup {
+
+inline constexpr std::uint32_t kMaxWorkers = 16384;            // in a job
+inline constexpr std::uint32_t kMaxOperators = 4096;           // distinct names in a job
+inline constexpr std::size_t kMaxNameBytes = 1024;             // a job, operator, worker, process or host
+inline constexpr std::uint32_t kMaxSegmentEvents = 1U << 20U;  // ten million a second from one worker
+inline constexpr std::size_t kMaxSegmentBytes = 16 * kMiB;
+inline constexpr std::size_t kMaxFrameBytes = 32 * kMiB;
+
+}  // namespace holdup

@@ -1,0 +1,36 @@
+// MessagePack for structs that list their fields with MSGPACK_DEFINE. A struct is an array of its fields, so a field
+// may be added at the end: older readers skip it, and newer ones give it its default.
+#pragma once
+
+#include <msgpack.hpp>
+#include <string>
+#include <string_view>
+
+#include "base/error.hpp"
+
+namespace holdup {
+
+template <class T>
+std::string pack(const T& value) {
+  struct Sink {
+    std::string bytes;
+    void write(const char* data, std::size_t size) { bytes.append(data, size); }
+  } sink;
+  msgpack::pack(sink, value);
+  return std::move(sink.bytes);
+}
+
+// Throws Error unless `bytes` hold a T. Memory use is bounded by a multiple of their size.
+template <class T>
+T unpack(std::string_view bytes) {
+  constexpr std::size_t kMaxDepth = 12;
+  const std::size_t size = bytes.size();
+  try {
+    const msgpack::unpack_limit limit(size, size, size, size, size, kMaxDepth);
+    return msgpack::unpack(bytes.data(), size, nullptr, nullptr, limit).get().template as<T>();
+  } catch (const std::exception& error) {
+    throw Error(std::string("malformed message: ") + error.what());
+  }
+}
+
+}  // namespace holdup

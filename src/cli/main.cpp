@@ -1,0 +1,43 @@
+#include <algorithm>
+#include <iostream>
+#include <map>
+#include <string_view>
+
+#include "cli/command.hpp"
+
+namespace holdup::cli {
+
+Command::Command(const char* name, const char* summary, Setup setup) : name(name), summary(summary), setup(setup) {
+  all().push_back(this);
+}
+
+std::vector<const Command*>& Command::all() {
+  static std::vector<const Command*> commands;
+  return commands;
+}
+
+}  // namespace holdup::cli
+
+int main(int argc, char** argv) {
+  using holdup::cli::Command;
+  CLI::App app("Tells which worker, operator or message is holding up a running dataflow job.", "holdup");
+  app.set_version_flag("--version", HOLDUP_VERSION);
+  app.require_subcommand(1);
+
+  std::ranges::sort(Command::all(), {}, [](const Command* command) { return std::string_view(command->name); });
+  std::map<const CLI::App*, Command::Action> actions;
+  for (const Command* command : Command::all()) {
+    CLI::App* subcommand = app.add_subcommand(command->name, command->summary);
+    actions[subcommand] = command->setup(*subcommand);
+  }
+
+  try {
+    app.parse(argc, argv);
+    return actions.at(app.get_subcommands().front())();
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : holdup::cli::kExitError;
+  } catch (const std::exception& error) {
+    std::cerr << "holdup: " << error.what() << '\n';
+    return holdup::cli::kExitError;
+  }
+}

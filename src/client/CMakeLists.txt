@@ -1,0 +1,1 @@
+holdup_module(client holdup_segment holdup_wire)

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "ledger/ledger.hpp"
+#include "wire/credentials.hpp"
+#include "wire/loop.hpp"
+#include "wire/rpc.hpp"
+
+namespace holdup::ledger {
+
+struct ServiceOptions {
+  wire::Address self;
+  std::string bind_host;  // where to listen
+  // The same on every peer, for the cluster's life. The first three found the ledger, and any of them that is still
+  // running leads to its present members.
+  std::vector<wire::Address> founders;
+  std::filesystem::path directory;
+  std::optional<wire::Credentials> credentials;
+};
+
+struct ServiceStatus {
+  std::vector<wire::Address> members;  // as last known
+  bool is_member = false;
+  bool voting = false;  // this peer's member has caught up and is running
+  bool leader = false;
+  std::string state;  // in words, such as "rejoining as a learner"
+  int pid = 0;        // of the member's process
+};
+
+// The real Ledger. Three peers each run and supervise an etcd member, which dies with them; the others go through
+// those three. Belongs to one Loop's thread.
+class Service : public Ledger {
+ public:
+  // Throws Error if etcd is needed and not installed.
+  static std::unique_ptr<Service> start(ServiceOptions options, wire::Loop& loop, wire::Network& network,
+                                        wire::Router& router);
+
+  virtual ServiceStatus status() const = 0;
+  // Moves the membership of `leaving`, which may be dead, to the running peer `joining`. Throws Error if it cannot.
+  virtual wire::Task<> replace_member(wire::Address leaving, wire::Address joining) = 0;
+};
+
+}  // namespace holdup::ledger

@@ -1,0 +1,1 @@
+holdup_module(peer holdup_assembler)

@@ -1,0 +1,60 @@
+// What a peer knows of the analyzer's own health, and what an operator may ask of it.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/units.hpp"
+
+namespace holdup::peer {
+
+struct PeerState {
+  std::string address;
+  bool live = false;       // it answers this peer
+  bool ready = false;      // it has caught up
+  bool accepting = false;  // it takes segments
+  bool draining = false;
+  bool drained = false;  // all that it holds is on two other disks
+  bool ledger_member = false;
+  Nanos clock_offset = 0;  // its clock minus cluster time
+};
+
+struct JobState {
+  std::string job;
+  std::uint32_t generation = 0, workers = 0;
+  bool running = false;
+  WindowId sealed = 0, published = 0;  // the last window of each; 0 if none
+  // Why the next report is late, if it is.
+  std::vector<WorkerId> waiting_for_workers;
+  std::vector<std::string> waiting_for_peers;
+};
+
+// A monotonic count since this peer started.
+struct Counter {
+  std::string name, help;
+  std::uint64_t value = 0;
+};
+
+struct Status {
+  std::string self;
+  Nanos time = 0;        // cluster time
+  bool current = false;  // its reports are up to date with the ledger, so it may answer for them
+  bool ready = false;    // current, and its restart no longer counts as a failure
+  std::string why_not_ready;
+  std::string ledger_state;
+  std::vector<PeerState> peers;
+  std::vector<JobState> jobs;
+  std::uint64_t segment_bytes = 0, segment_budget_bytes = 0;
+  std::uint64_t report_bytes = 0, report_budget_bytes = 0;
+  std::uint64_t written_bytes_per_day = 0;  // at the last minute's pace
+  Nanos retained = 0;                       // the age of its oldest segment
+  std::vector<Counter> counters;
+};
+
+enum class Order {
+  drain,    // stop giving the peer slices, and copy what it holds
+  remove,   // forget a drained or dead peer, and move its ledger membership
+  give_up,  // let reports go on without what a dead peer held
+};
+
+}  // namespace holdup::peer

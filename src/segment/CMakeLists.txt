@@ -1,0 +1,1 @@
+holdup_module(segment holdup_base)

@@ -1,0 +1,62 @@
+// What a worker records.
+#pragma once
+
+#include <cstdint>
+
+#include "base/units.hpp"
+
+namespace holdup::segment {
+
+// An index into a table of operator names. Entry 0 is always the empty name.
+using OpId = std::uint32_t;
+
+enum class Kind : std::uint8_t {
+  //            label   peer       value
+  run,         // op               records, or 0
+  wait,        // op
+  wait_on,     // op    worker
+  wait_group,  // op    group      seq
+  send,        // ch    receiver   seq
+  recv,        // ch    sender     seq
+  output,
+  records,  //                     more records for the current run
+  lost,     //                     events dropped from now until the next run or wait
+  end,
+};
+
+// Whether reports and counters count this kind as an event.
+constexpr bool is_counted(Kind kind) { return kind <= Kind::output; }
+constexpr bool is_wait(Kind kind) { return kind >= Kind::wait && kind <= Kind::wait_group; }
+
+struct Event {
+  std::uint32_t offset_ns = 0;  // from the start of its slice
+  Kind kind = Kind::run;
+  std::uint32_t label = 0;
+  std::uint32_t peer = 0;
+  std::uint64_t value = 0;
+
+  bool operator==(const Event&) const = default;
+};
+
+enum class Activity : std::uint8_t {
+  unborn,  // this incarnation has recorded nothing yet
+  run,     // also after a waking receive, in the wait's operator
+  wait,
+  wait_on,
+  wait_group,
+  lost,  // inside a gap
+};
+
+// What a worker is doing at an instant.
+struct State {
+  Activity activity = Activity::unborn;
+  OpId op = 0;
+  std::uint32_t peer = 0;   // as in the wait's event
+  std::uint64_t value = 0;  // a run's records so far, or a group's seq
+  Nanos since = 0;          // when this run, wait or gap began
+  Nanos period_since = 0;   // when the worker last went from waiting to busy, or back
+
+  bool operator==(const State&) const = default;
+};
+
+}  // namespace holdup::segment

@@ -1,0 +1,71 @@
+// A segment: one worker's events in one slice, self-contained. The same bytes go on the wire and on disk.
+#pragma once
+
+#include <compare>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/blob.hpp"
+#include "segment/event.hpp"
+
+namespace holdup::segment {
+
+// Tells apart the segments of one slice.
+struct Key {
+  WorkerId worker = 0;
+  Incarnation incarnation = 0;
+
+  auto operator<=>(const Key&) const = default;
+};
+
+// What can be read without decoding events.
+struct Header {
+  SliceId slice = 0;
+  Key key;
+  std::uint32_t events = 0;    // of the counted kinds
+  bool final = false;          // it holds the worker's `end`
+  std::uint64_t checksum = 0;  // of the whole segment
+
+  bool operator==(const Header&) const = default;
+};
+
+// Any of these may be empty. All are valid UTF-8, as are operators' names.
+struct Names {
+  std::string worker, process, host;
+
+  bool operator==(const Names&) const = default;
+};
+
+struct Clock {
+  Nanos offset = 0;       // already added to the worker's own clock
+  Nanos uncertainty = 0;  // how far the result may be from the true time
+
+  bool operator==(const Clock&) const = default;
+};
+
+struct Segment {
+  Header header;
+  Names names;
+  Clock clock;
+  State opening;                     // at the slice's start
+  std::vector<std::string> ops{""};  // the names that this segment uses
+  std::vector<Event> events;         // in time order; equal times in the order recorded
+
+  bool operator==(const Segment&) const = default;
+};
+
+// Of the header, only `slice` and `key` are read: the rest follows from the events.
+Blob encode(const Segment& segment);
+
+// Checks the version, limits, sizes and checksum, at memory speed. Throws Error naming the cause.
+Header verify(std::string_view bytes);
+
+// The header of bytes that `verify` has passed.
+Header peek(std::string_view bytes);
+
+// Decodes bytes that `verify` has passed, reusing the storage of `into`. Safe on any bytes: throws Error if they are
+// malformed. Workers named by events are not checked against the job's size.
+void decode(std::string_view bytes, Segment& into);
+
+}  // namespace holdup::segment

@@ -1,0 +1,2 @@
+find_package(spdlog REQUIRED)
+holdup_module(store holdup_segment spdlog::spdlog zstd)

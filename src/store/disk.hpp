@@ -1,0 +1,40 @@
+// The files of one directory. Tests substitute a simulated disk, which loses what was not synced.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/blob.hpp"
+
+namespace holdup::store {
+
+// Thread-safe. Failures throw Error.
+class File {
+ public:
+  virtual ~File() = default;
+  virtual std::uint64_t size() const = 0;
+  virtual Blob read(std::uint64_t offset, std::size_t size) const = 0;  // shorter at the end of the file
+  virtual void write(std::uint64_t offset, std::span<const std::string_view> parts) = 0;
+  virtual void truncate(std::uint64_t size) = 0;
+  virtual void sync() = 0;
+};
+
+// Thread-safe. Failures throw Error. Creating, renaming and removing are durable when they return.
+class Disk {
+ public:
+  virtual ~Disk() = default;
+  virtual std::vector<std::string> list() const = 0;
+  virtual std::shared_ptr<File> open(const std::string& name) = 0;  // creates it if need be
+  virtual void rename(const std::string& from, const std::string& to) = 0;
+  virtual void remove(const std::string& name) = 0;
+  virtual std::uint64_t free_bytes() const = 0;
+};
+
+// Creates the directory, private to this user, and locks it while the result lives. Throws Error if it is locked.
+std::unique_ptr<Disk> open_disk(const std::filesystem::path& directory);
+
+}  // namespace holdup::store

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/pack.hpp"
+#include "base/units.hpp"
+#include "store/disk.hpp"
+
+namespace holdup::store {
+
+// A committed report, as the ledger, the peers' disks and the wire all carry it.
+struct Published {
+  std::string job;
+  WindowId window = 0;
+  WindowId previous = 0;  // the window of the job's report before this one, or 0
+  std::string compressed_report;
+  std::string manifest;  // packed
+
+  static std::string compress(std::string_view report);
+  std::string report() const;  // throws Error
+  MSGPACK_DEFINE(job, window, previous, compressed_report, manifest)
+};
+
+// A peer's own copy of every job's reports. Thread-safe. `jobs`, `range` and `usage` never wait for the disk.
+class ReportStore {
+ public:
+  struct Retention {
+    std::uint64_t bytes = 4 * kGiB;
+    WindowId windows = 24 * 60 * 60;  // behind the newest report of any job
+  };
+  struct Range {
+    std::string job;
+    WindowId first = 0, last = 0;
+  };
+  struct Usage {
+    std::uint64_t bytes = 0, budget_bytes = 0;
+  };
+
+  // Recovers, and syncs, each job's reports up to the first that is damaged. Throws Error on a newer version.
+  ReportStore(Disk& disk, Retention retention);
+  ~ReportStore();
+
+  // Syncs the reports, which are in order within each job, and evicts the oldest. One at or before its job's last is
+  // skipped. If one's `previous` is not its job's last, the job's older reports are dropped first, so what is held
+  // never has a gap. One thread at a time. Throws Error, and may be called again.
+  void append(std::span<const Published> reports);
+  // Up to `limit` reports, from the first at or after `from`. On meeting damage it drops the job's reports from
+  // there on, for the peer to fetch again, and throws Error.
+  std::vector<Published> read(const std::string& job, WindowId from, std::size_t limit);
+  std::optional<Range> range(const std::string& job) const;
+  std::vector<Range> jobs() const;  // by name
+  Usage usage() const;
+
+ private:
+  struct Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace holdup::store

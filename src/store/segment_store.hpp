@@ -1,0 +1,59 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "segment/segment.hpp"
+#include "store/disk.hpp"
+
+namespace holdup::store {
+
+// The segments that a peer holds. Thread-safe. Only the constructor, `append` and `read` touch the disk, and the
+// other calls never wait for them.
+class SegmentStore {
+ public:
+  struct Item {
+    StreamId stream = 0;
+    segment::Header header;
+    Blob bytes;  // verified
+  };
+  enum class Appended {
+    synced,
+    full,    // nothing may be evicted to make room; none of the items is listed
+    failed,  // a write or sync failed, now or earlier: this store takes no more
+  };
+  struct Listing {
+    std::vector<segment::Header> headers;  // synced segments, by key
+    bool intact = true;                    // false once a segment of this slice, listed earlier, was found damaged
+  };
+  struct Usage {
+    std::uint64_t bytes = 0, budget_bytes = 0;
+    std::uint64_t written_bytes = 0;  // since this store was opened
+    std::uint64_t damaged = 0;        // segments
+    SliceId oldest = 0;               // 0 if it holds none
+    SliceId evicted_through = 0;      // the newest slice of which anything has been evicted
+    bool failed = false;
+  };
+
+  // Recovers, and syncs, whatever is readable. Throws Error if the files are of a newer version.
+  SegmentStore(Disk& disk, std::uint64_t budget_bytes);
+  ~SegmentStore();
+
+  // Writes the items that it does not hold yet, with one sync. One thread at a time.
+  Appended append(std::span<const Item> items);
+  Listing list(StreamId stream, SliceId slice) const;
+  // Those of the keys that it holds, verified, in the order given. One that is damaged is forgotten.
+  std::vector<Blob> read(StreamId stream, SliceId slice, std::span<const segment::Key> keys);
+  // From now each of these streams' slices from the one given on is kept, and the rest may be evicted, oldest first.
+  // Nothing is evicted before the first call.
+  void protect(std::map<StreamId, SliceId> keep_from);
+  Usage usage() const;
+
+ private:
+  struct Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace holdup::store

@@ -1,0 +1,1 @@
+holdup_module(synth holdup_client)

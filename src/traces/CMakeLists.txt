@@ -1,0 +1,1 @@
+holdup_module(traces holdup_analysis)

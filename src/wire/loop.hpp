@@ -1,0 +1,69 @@
+// The clock, timers and threads that protocol logic runs on. Tests substitute a simulated one.
+#pragma once
+
+#include <functional>
+#include <type_traits>
+
+#include "base/units.hpp"
+#include "wire/task.hpp"
+
+namespace holdup::wire {
+
+// Blocking work is kept apart, so that an acknowledgement never waits behind analysis.
+enum class Lane {
+  commit,    // one thread: segment writes and their syncs
+  disk,      // reads, and all other writes
+  analysis,  // a thread a core, at a lower priority
+};
+
+// Callbacks run one at a time on the loop's thread, and never from inside the call that took them. Only `post` may
+// be called from another thread. Once a loop has stopped it runs no more callbacks and no more work.
+class Loop {
+ public:
+  using Callback = std::function<void()>;
+  virtual ~Loop() = default;
+
+  virtual Nanos now() const = 0;   // monotonic, from an arbitrary origin
+  virtual Nanos wall() const = 0;  // this machine's idea of the date
+  virtual std::uint64_t random() = 0;
+  virtual void post(Callback callback) = 0;
+  virtual void after(Nanos delay, Callback callback) = 0;
+  // Runs `work` on the lane's threads, and then `done` on the loop's.
+  virtual void offload(Lane lane, Callback work, Callback done) = 0;
+};
+
+inline Task<> sleep(Loop& loop, Nanos delay) {
+  const Promise<bool> woken;
+  loop.after(delay, [woken] { woken.set(true); });
+  co_await woken;
+}
+
+// Returns what `work` returns, or throws what it throws. It may outlive a cancelled caller, so it must not refer to
+// the caller's variables.
+template <class Work, class T = std::invoke_result_t<Work>>
+Task<T> offload(Loop& loop, Lane lane, Work work) {
+  struct Job {
+    Work work;
+    detail::Result<T> result;
+    std::exception_ptr error;
+  };
+  const auto job = std::make_shared<Job>(std::move(work));
+  const Promise<bool> done;
+  const auto run = [job] {
+    try {
+      if constexpr (std::is_void_v<T>) {
+        job->work();
+      } else {
+        job->result.return_value(job->work());
+      }
+    } catch (...) {
+      job->error = std::current_exception();
+    }
+  };
+  loop.offload(lane, run, [done] { done.set(true); });
+  co_await done;
+  if (job->error) std::rethrow_exception(job->error);
+  co_return job->result.take();
+}
+
+}  // namespace holdup::wire

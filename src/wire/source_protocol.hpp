@@ -1,0 +1,109 @@
+// What a source, the client library in one process, says to peers.
+//
+// It joins its job through any peer, keeps asking peers for the time and the spans, and puts each segment to its
+// slice's holders. A segment is acknowledged once two of them have answered `stored`.
+#pragma once
+
+#include <array>
+#include <string>
+#include <vector>
+
+#include "base/pack.hpp"
+#include "wire/network.hpp"
+
+namespace holdup::wire {
+
+inline constexpr const char* kDefaultCluster = "127.0.0.1:7420,127.0.0.1:7424,127.0.0.1:7428";
+
+// One life of one peer.
+struct Seat {
+  Address peer;
+  std::uint64_t boot = 0;
+
+  bool operator==(const Seat&) const = default;
+  MSGPACK_DEFINE(peer, boot)
+};
+
+// The peers that hold a run of windows. Spans never change or overlap. After a long outage there is a hole between
+// two of them, whose slices nobody takes.
+struct Span {
+  WindowId first = 0, last = 0;
+  std::vector<Seat> seats;  // at least three
+
+  // A slice goes to the first two, and to the third when one of those is slow. The stride keeps a peer's bursts apart.
+  std::array<Seat, 3> holders(StreamId stream, SliceId slice) const {
+    const std::size_t n = seats.size();
+    const std::size_t i = (stream % n + static_cast<std::size_t>(slice)) % n;
+    return {seats[i], seats[(i + n / 2) % n], seats[(i + n / 2 + 1) % n]};
+  }
+  MSGPACK_DEFINE(first, last, seats)
+};
+
+enum class JoinStatus : std::uint8_t {
+  joined,
+  retry,    // the previous generation is being closed, or the ledger is away
+  refused,  // for good: a later run has replaced this one, or the job is past a limit
+};
+
+struct Join {
+  static constexpr std::uint8_t kType = 1;
+  static constexpr Role kRole = Role::source;
+  std::string job, run;
+  std::uint32_t workers = 0;
+  WindowId first_window = 0;  // of this source's oldest segment, in cluster time
+  StreamId closed = 0;        // the stream that this source was in, if a holder has said that it is closed
+  MSGPACK_DEFINE(job, run, workers, first_window, closed)
+
+  struct Reply {
+    JoinStatus status = JoinStatus::retry;
+    StreamId stream = 0;
+    SliceId open_from = 0;  // earlier slices are sealed, or belong to the previous generation
+    std::string reason;
+    MSGPACK_DEFINE(status, stream, open_from, reason)
+  };
+};
+
+struct Locate {
+  static constexpr std::uint8_t kType = 2;
+  static constexpr Role kRole = Role::source;
+  WindowId from = 0;
+  MSGPACK_DEFINE(from)
+
+  struct Reply {
+    Nanos time = 0;  // cluster time as the reply was made; 0 until this peer knows it
+    Nanos uncertainty = 0;
+    // The first few spans that end at or after `from`, in order; none if this peer has not read the ledger. A window
+    // from `from` on that lies before one of them, and in none, will never have a span.
+    std::vector<Span> spans;
+    MSGPACK_DEFINE(time, uncertainty, spans)
+  };
+};
+
+enum class PutStatus : std::uint8_t {
+  stored,   // synced to this holder's disk
+  retry,    // not now: the holder is busy or full, or has not yet read the span or the job; try the third as well
+  absent,   // never by this holder, which has restarted since the span was made or has lost its disk
+  sealed,   // never by this holder: the slice is fenced
+  closed,   // the generation has ended; join again
+  invalid,  // corrupt, oversized, or from a worker outside the job
+};
+
+struct Put {
+  static constexpr std::uint8_t kType = 3;
+  static constexpr Role kRole = Role::source;
+  StreamId stream = 0;
+  std::vector<Blob> blobs;  // segments
+  MSGPACK_DEFINE(stream)
+
+  struct Reply {
+    std::vector<PutStatus> statuses;  // one for each segment
+    SliceId open_from = 0;            // earlier slices are sealed: do not send them
+    std::string reason;               // for the first that is `invalid`
+    MSGPACK_DEFINE(statuses, open_from, reason)
+  };
+};
+
+}  // namespace holdup::wire
+
+MSGPACK_ADD_ENUM(holdup::wire::JoinStatus)
+MSGPACK_ADD_ENUM(holdup::wire::PutStatus)

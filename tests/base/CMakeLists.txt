@@ -1,0 +1,1 @@
+holdup_test(base holdup_base)
