@@ -29,6 +29,8 @@ class Cutter {
   // These apply from the open slice on.
   void set_clock(Clock clock);
   void set_names(Names names);
+  // How many events of the counted kinds did not fit in their segments, which show them as `lost`.
+  std::uint64_t dropped() const;
 
  private:
   struct Impl;

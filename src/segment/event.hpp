@@ -27,7 +27,11 @@ enum class Kind : std::uint8_t {
 // Whether reports and counters count this kind as an event.
 constexpr bool is_counted(Kind kind) { return kind <= Kind::output; }
 constexpr bool is_wait(Kind kind) { return kind >= Kind::wait && kind <= Kind::wait_group; }
+// Whether the label is an operator.
+constexpr bool names_op(Kind kind) { return kind <= Kind::wait_group; }
+constexpr bool is_message(Kind kind) { return kind == Kind::send || kind == Kind::recv; }
 
+// A field that the kind does not use is 0.
 struct Event {
   std::uint32_t offset_ns = 0;  // from the start of its slice
   Kind kind = Kind::run;
@@ -58,5 +62,26 @@ struct State {
 
   bool operator==(const State&) const = default;
 };
+
+// Moves `state` past an event that happens at `time`. A receive ends any kind of wait, but not a gap.
+constexpr void apply(State& state, Nanos time, const Event& event) {
+  const bool waiting = state.activity >= Activity::wait && state.activity <= Activity::wait_group;
+  const bool unborn = state.activity == Activity::unborn;
+  if (event.kind == Kind::run) {
+    state = {Activity::run, event.label, 0,
+             event.value,   time,        state.activity == Activity::run ? state.period_since : time};
+  } else if (is_wait(event.kind)) {
+    const auto activity = static_cast<Activity>(static_cast<int>(event.kind) + 1);
+    state = {activity, event.label, event.peer, event.value, time, waiting ? state.period_since : time};
+  } else if (event.kind == Kind::recv && (waiting || unborn)) {
+    state = {Activity::run, state.op, 0, 0, time, time};
+  } else if (event.kind == Kind::lost && state.activity != Activity::lost) {
+    state = {Activity::lost, 0, 0, 0, time, time};
+  } else if (event.kind == Kind::records && state.activity == Activity::run) {
+    state.value += event.value;
+  } else if (unborn) {
+    state = {Activity::wait, 0, 0, 0, time, time};
+  }
+}
 
 }  // namespace holdup::segment
