@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <optional>
 #include <string>
+#include <string_view>
 
 namespace holdup::wire {
 
@@ -11,10 +12,13 @@ namespace holdup::wire {
 struct Credentials {
   std::filesystem::path authority;         // ca.pem
   std::filesystem::path certificate, key;  // peer.pem, peer.key: good for serving and as a client's, so also for etcd
-  std::string source_token, reader_token, peer_token;
+  std::string source_token, reader_token, peer_token;  // source.token, reader.token, peer.token
 
   // From `directory`, or if that is empty from $HOLDUP_CREDENTIALS. Nothing if neither is set. Throws Error.
   static std::optional<Credentials> load(const std::filesystem::path& directory);
 };
+
+// Compares in constant time. An empty `token` matches nothing.
+bool token_matches(std::string_view token, std::string_view offered);
 
 }  // namespace holdup::wire

@@ -1,0 +1,147 @@
+#include "wire/dialer.hpp"
+
+#include <asio/steady_timer.hpp>
+
+#include "base/error.hpp"
+#include "base/limits.hpp"
+#include "wire/connection.hpp"
+
+namespace holdup::wire {
+namespace {
+
+constexpr std::size_t kMaxQueuedBytes = 2 * kMaxFrameBytes;
+constexpr std::size_t kUrgentReserveBytes = kMaxFrameBytes + kMiB;  // more than the last bulky frame can overshoot
+constexpr std::size_t kMaxCalls = 16384;
+// A call that times out drops the connection only after this much silence, so that one impatient call does not fail
+// the patient ones beside it, nor cut short a handshake over a long way.
+constexpr Nanos kMaxSilence = 2 * kSecond;
+
+}  // namespace
+
+class Dialer::Line final : public Connection {
+ public:
+  Line(Dialer& dialer, Address address)
+      : Connection(dialer.loop_.io()), dialer_(dialer), loop_(dialer.loop_), address_(std::move(address)) {}
+
+  void call(Frame request, Nanos timeout, Network::Respond respond) {
+    if (queued_bytes() > kMaxQueuedBytes + (is_urgent(request) ? kUrgentReserveBytes : 0) ||
+        calls_.size() >= kMaxCalls) {
+      return fail(std::move(respond), "too many requests are waiting for it");
+    }
+    const std::uint64_t id = ++last_id_;
+    asio::steady_timer timer(loop_.io(), std::chrono::nanoseconds(timeout));
+    calls_.try_emplace(id, std::move(respond), std::move(timer))
+        .first->second.timer.async_wait([id, self = self()](std::error_code cancelled) {
+          if (!cancelled) self->time_out(id);
+        });
+    if (!silent_since_) silent_since_ = loop_.now();
+    send(id, std::move(request));
+  }
+
+  // A look-up is never abandoned, so a slow resolver costs one thread for each address, and still gets through.
+  void dial() try {
+    send(kGreetingId, {kGreetingType, dialer_.token_, {}});
+    const Endpoint target = endpoint(address_);
+    std::error_code is_name;
+    asio::ip::make_address(target.host, is_name);
+    if (!is_name) return connect(resolve(target));
+
+    const auto found = std::make_shared<std::pair<std::vector<Tcp::endpoint>, std::string>>();
+    const auto look_up = [target, found] {
+      try {
+        found->first = resolve(target);
+      } catch (const std::runtime_error& error) {
+        found->second = error.what();
+      }
+    };
+    loop_.detach(look_up, [found, self = self()] { self->connect(found->first, found->second); });
+  } catch (const std::runtime_error& error) {
+    close(error.what());
+  }
+
+ private:
+  struct Call {
+    Network::Respond respond;
+    asio::steady_timer timer;
+  };
+
+  std::shared_ptr<Line> self() { return std::static_pointer_cast<Line>(shared_from_this()); }
+
+  // Tries each of the host's addresses in turn.
+  void connect(std::vector<Tcp::endpoint> candidates, const std::string& last_failure = "") {
+    if (closed() || candidates.empty()) return close(last_failure);
+    const Tcp::endpoint target = candidates.front();
+    candidates.erase(candidates.begin());
+    try {
+      socket() = open_socket(loop_.io(), target.protocol());
+    } catch (const std::runtime_error& error) {
+      return connect(std::move(candidates), error.what());
+    }
+    silent_since_ = loop_.now();
+    socket().async_connect(target, [this, candidates, self = self()](std::error_code error) {
+      if (error || closed()) return connect(candidates, error.message());
+      unanswered_ = true;
+      open(dialer_.tls_ ? &*dialer_.tls_ : nullptr, asio::ssl::stream_base::client);
+    });
+  }
+
+  void time_out(std::uint64_t id) {
+    const auto call = calls_.extract(id);
+    if (!call) return;
+    withdraw(id);
+    fail(std::move(call.mapped().respond), "no answer in time");
+    if (socket().is_open() && silent_since_ && loop_.now() - *silent_since_ >= kMaxSilence) {
+      close("it has stopped answering");
+    }
+  }
+
+  void fail(Network::Respond respond, const std::string& reason) {
+    loop_.post([respond = std::move(respond), frame = failure(address_ + ": " + reason)] { respond(frame); });
+  }
+
+  bool on_header(const FrameHeader& header) override {
+    unanswered_ = false;
+    return header.id == kGreetingId || calls_.contains(header.id);
+  }
+
+  void on_frame(std::uint64_t id, Frame frame) override {
+    if (id == kGreetingId) return frame.type == kFailureType ? close(frame.head) : set_greeted();
+    const auto call = calls_.extract(id);
+    if (calls_.empty()) silent_since_.reset();
+    if (call) call.mapped().respond(std::move(frame));
+  }
+
+  void on_progress() override { silent_since_ = calls_.empty() ? std::nullopt : std::optional(loop_.now()); }
+
+  void on_closed(const std::string& reason) override {
+    const char* hint = dialer_.tls_ ? " (does it run with these credentials?)" : " (does it need credentials?)";
+    const bool turned_away = unanswered_ && loop_.now() - silent_since_.value_or(0) < kMaxSilence;
+    for (auto& [id, call] : std::exchange(calls_, {}))
+      fail(std::move(call.respond), reason + (turned_away ? hint : ""));
+    dialer_.lines_.erase(address_);
+  }
+
+  Dialer& dialer_;
+  EventLoop& loop_;
+  Address address_;
+  std::map<std::uint64_t, Call> calls_;
+  std::uint64_t last_id_ = kGreetingId;
+  std::optional<Nanos> silent_since_;  // while an answer is due
+  bool unanswered_ = false;            // connected, but no frame has come yet
+};
+
+Dialer::Dialer(EventLoop& loop, const std::optional<Credentials>& credentials) : loop_(loop) {
+  if (!credentials) return;
+  tls_.emplace(calling_tls(*credentials));
+  token_ = credentials->peer_token.empty() ? credentials->source_token : credentials->peer_token;
+}
+
+void Dialer::call(const Address& to, Frame request, Nanos timeout, Network::Respond respond) {
+  const auto [entry, is_new] = lines_.try_emplace(to);
+  if (is_new) entry->second = std::make_shared<Line>(*this, to);
+  const std::shared_ptr<Line> line = entry->second;
+  line->call(std::move(request), timeout, std::move(respond));
+  if (is_new) line->dial();
+}
+
+}  // namespace holdup::wire

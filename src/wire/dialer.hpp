@@ -1,0 +1,27 @@
+#pragma once
+
+#include <map>
+
+#include "wire/event_loop.hpp"
+#include "wire/socket.hpp"
+
+namespace holdup::wire {
+
+// The calling half of the real Network: one connection to each address, made when it is first needed.
+class Dialer {
+ public:
+  Dialer(EventLoop& loop, const std::optional<Credentials>& credentials);
+
+  // As Network::call, for a request that is within the limits.
+  void call(const Address& to, Frame request, Nanos timeout, Network::Respond respond);
+
+ private:
+  class Line;
+
+  EventLoop& loop_;
+  std::optional<asio::ssl::context> tls_;
+  std::string token_;
+  std::map<Address, std::shared_ptr<Line>> lines_;
+};
+
+}  // namespace holdup::wire

@@ -1,0 +1,111 @@
+#include "wire/event_loop.hpp"
+
+#include <sched.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <asio/executor_work_guard.hpp>
+#include <asio/post.hpp>
+#include <asio/steady_timer.hpp>
+#include <map>
+
+namespace holdup::wire {
+namespace {
+
+constexpr int kDiskThreads = 4;
+constexpr int kAnalysisNiceness = 5;
+constexpr std::array kLaneNames{"holdup-commit", "holdup-disk", "holdup-analysis"};
+
+int threads_of(Lane lane) {
+  if (lane == Lane::commit) return 1;
+  if (lane == Lane::disk) return kDiskThreads;
+  cpu_set_t cores;
+  return sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : CPU_SETSIZE;
+}
+
+template <class Clock>
+Nanos read_clock() {
+  return std::chrono::nanoseconds(Clock::now().time_since_epoch()).count();
+}
+
+}  // namespace
+
+// How a detached thread reaches a loop that may be gone. The callbacks stay here, so they never outlive the loop.
+struct EventLoop::Mailbox {
+  std::mutex mutex;
+  EventLoop* loop = nullptr;
+  std::map<std::uint64_t, Callback> waiting;
+  std::uint64_t next_id = 0;
+};
+
+EventLoop::EventLoop() : mailbox_(std::make_shared<Mailbox>()) {
+  std::random_device entropy;
+  std::seed_seq seed{entropy(), entropy(), entropy(), entropy()};
+  random_.seed(seed);
+  mailbox_->loop = this;
+}
+
+EventLoop::~EventLoop() {
+  const std::scoped_lock lock(mailbox_->mutex);
+  mailbox_->loop = nullptr;
+  mailbox_->waiting.clear();
+}
+
+Nanos EventLoop::now() const { return read_clock<std::chrono::steady_clock>(); }
+Nanos EventLoop::wall() const { return read_clock<std::chrono::system_clock>(); }
+
+void EventLoop::post(Callback callback) { asio::post(io_, std::move(callback)); }
+
+void EventLoop::after(Nanos delay, Callback callback) {
+  auto timer = std::make_unique<asio::steady_timer>(io_, std::chrono::nanoseconds(delay));
+  asio::steady_timer& waiting = *timer;
+  waiting.async_wait([timer = std::move(timer), callback = std::move(callback)](std::error_code) { callback(); });
+}
+
+void EventLoop::offload(Lane lane, Callback work, Callback done) {
+  Pool& pool = pools_.at(static_cast<std::size_t>(lane));
+  if (pool.threads.empty()) {
+    for (int left = threads_of(lane); left > 0; --left) {
+      pool.threads.emplace_back([this, lane](const std::stop_token& stop) { serve(lane, stop); });
+    }
+  }
+  {
+    const std::scoped_lock lock(pool.mutex);
+    pool.queue.emplace_back(std::move(work), std::move(done));
+  }
+  pool.wake.notify_one();
+}
+
+void EventLoop::serve(Lane lane, const std::stop_token& stop) {
+  pthread_setname_np(pthread_self(), kLaneNames.at(static_cast<std::size_t>(lane)));
+  if (lane == Lane::analysis) setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, 0) + kAnalysisNiceness);
+  Pool& pool = pools_.at(static_cast<std::size_t>(lane));
+  while (true) {
+    std::unique_lock lock(pool.mutex);
+    if (!pool.wake.wait(lock, stop, [&] { return !pool.queue.empty(); }) || io_.stopped()) return;
+    auto [work, done] = std::move(pool.queue.front());
+    pool.queue.pop_front();
+    lock.unlock();
+    std::exchange(work, nullptr)();
+    post(std::move(done));
+  }
+}
+
+void EventLoop::detach(Callback work, Callback done) {
+  const std::scoped_lock lock(mailbox_->mutex);
+  const std::uint64_t id = mailbox_->next_id++;
+  std::thread([mailbox = mailbox_, id, work = std::move(work)] {
+    work();
+    const std::scoped_lock finished(mailbox->mutex);
+    if (mailbox->loop != nullptr) mailbox->loop->post(std::move(mailbox->waiting.extract(id).mapped()));
+  }).detach();
+  mailbox_->waiting[id] = std::move(done);
+}
+
+void EventLoop::run() {
+  const auto keep_running = asio::make_work_guard(io_);
+  io_.run();
+  for (Pool& pool : pools_) pool.threads.clear();
+}
+
+}  // namespace holdup::wire

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <array>
+#include <asio/io_context.hpp>
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <random>
+#include <thread>
+#include <vector>
+
+#include "wire/loop.hpp"
+
+namespace holdup::wire {
+
+// The real Loop: one Asio context, and a pool of threads for each lane.
+class EventLoop final : public Loop {
+ public:
+  EventLoop();
+  ~EventLoop() override;
+
+  Nanos now() const override;
+  Nanos wall() const override;
+  std::uint64_t random() override { return random_(); }
+  void post(Callback callback) override;
+  void after(Nanos delay, Callback callback) override;
+  void offload(Lane lane, Callback work, Callback done) override;
+  // Runs `work` on a thread that nothing waits for, so it must own all that it uses. `done` follows on the loop's
+  // thread, if the loop is still there.
+  void detach(Callback work, Callback done);
+
+  asio::io_context& io() { return io_; }
+  void run();
+  void stop() { io_.stop(); }
+
+ private:
+  // The queue is as long as its callers let it be: each awaits its work.
+  struct Pool {
+    std::mutex mutex;
+    std::condition_variable_any wake;
+    std::deque<std::pair<Callback, Callback>> queue;
+    std::vector<std::jthread> threads;
+  };
+  struct Mailbox;
+
+  void serve(Lane lane, const std::stop_token& stop);
+
+  asio::io_context io_{1};
+  std::mt19937_64 random_;
+  std::shared_ptr<Mailbox> mailbox_;
+  std::array<Pool, 3> pools_;
+};
+
+}  // namespace holdup::wire

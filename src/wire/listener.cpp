@@ -1,0 +1,191 @@
+#include "wire/listener.hpp"
+
+#include <sys/resource.h>
+
+#include "base/error.hpp"
+#include "base/limits.hpp"
+#include "wire/connection.hpp"
+
+namespace holdup::wire {
+namespace {
+
+constexpr std::size_t kPoolBytes = 256 * kMiB;
+constexpr std::size_t kSessionBytes = 3 * kMaxFrameBytes;  // of the pools, and again of unsent replies
+constexpr std::size_t kSmallRequestBytes = 16 * kKiB;
+constexpr std::size_t kReservedBytes = 16 * kMiB;  // of each bound, for small requests
+constexpr std::size_t kRequestOverheadBytes = 2 * kKiB;
+constexpr std::size_t kMaxGreetingBytes = kKiB;
+constexpr std::size_t kMaxSourceHeadBytes = 64 * kKiB;
+constexpr std::size_t kMaxSourceReplyBytes = 4 * kMiB;
+
+constexpr std::size_t kMaxSessions = 20000;
+constexpr int kMaxStalledSweeps = 10;  // counted rather than timed, so that a pause of this process drops nobody
+constexpr Nanos kAcceptRetry = 100 * kMillisecond;
+
+// Raises the limit on open files, and leaves a quarter of it to the rest of the process.
+std::size_t session_limit() {
+  rlimit files{};
+  getrlimit(RLIMIT_NOFILE, &files);
+  files.rlim_cur = files.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &files);
+  return std::min<std::size_t>(kMaxSessions, files.rlim_cur / 4 * 3);
+}
+
+}  // namespace
+
+class Listener::Session final : public Connection {
+ public:
+  explicit Session(Listener& listener) : Connection(listener.loop_.io()), listener_(listener) {}
+
+  void start(Tcp::socket accepted) {
+    socket() = std::move(accepted);
+    open(listener_.tls_ ? &*listener_.tls_ : nullptr, asio::ssl::stream_base::server);
+  }
+
+  void sweep() {
+    if (greeted() && !mid_read() && !mid_write()) stalled_sweeps_ = 0;
+    if (++stalled_sweeps_ > kMaxStalledSweeps) drop();
+  }
+
+ private:
+  // A request's share of a pool.
+  struct Charge {
+    std::size_t* pool = nullptr;
+    std::size_t bytes = 0;
+  };
+
+  std::shared_ptr<Session> self() { return std::static_pointer_cast<Session>(shared_from_this()); }
+
+  bool on_header(const FrameHeader& header) override {
+    if (greeted() != (header.id != kGreetingId)) throw Error("the greeting must come first, and once");
+    if (!greeted()) {
+      if (header.body_bytes() > kMaxGreetingBytes) throw Error("the greeting is too long");
+      return true;
+    }
+    const bool from_source = role_ == Role::source || header.type <= kLastSourceType;
+    if (role_ == Role::source && header.head_bytes > kMaxSourceHeadBytes) {
+      return refuse(header.id, "a source's request may have a head of at most 64 KiB");
+    }
+    const Charge charge{from_source ? &listener_.source_pool_bytes_ : &listener_.peer_pool_bytes_,
+                        kRequestOverheadBytes + header.body_bytes() + sizeof(Blob) * header.blob_count};
+    const std::size_t needed = charge.bytes + (charge.bytes > kSmallRequestBytes ? kReservedBytes : 0);
+    if (*charge.pool + needed > kPoolBytes || charged_bytes_ + needed > kSessionBytes) {
+      return refuse(header.id, "the peer is busy: too many requests are waiting for it");
+    }
+    *charge.pool += charge.bytes;
+    charged_bytes_ += charge.bytes;
+    arriving_ = charge;
+    return true;
+  }
+
+  void on_frame(std::uint64_t id, Frame frame) override {
+    if (!greeted()) return greet(frame.head);
+    // The charge lasts until the handler is done, even if the caller has gone.
+    listener_.handler_(role_, std::move(frame),
+                       [id, self = self(), charge = std::exchange(arriving_, {})](Frame reply) {
+                         self->release(charge);
+                         self->answer(id, std::move(reply));
+                       });
+  }
+
+  void greet(const std::string& token) {
+    if (const auto& known = listener_.credentials_; known && !token_matches(known->peer_token, token)) {
+      if (!token_matches(known->source_token, token))
+        throw Error("the token is not this cluster's, for a job or a peer");
+      role_ = Role::source;
+    }
+    // Sources cannot take the last places, which are for peers and for saying this.
+    if (role_ == Role::source && listener_.sessions_.size() > listener_.max_sessions_ / 10 * 9) {
+      throw Error("the peer has too many connections");
+    }
+    send(kGreetingId, {kGreetingType, {}, {}});
+    set_greeted();
+  }
+
+  void answer(std::uint64_t id, Frame reply) {
+    const std::size_t limit = role_ == Role::source ? kMaxSourceReplyBytes : kSessionBytes;
+    if (queued_bytes() > 2 * limit) return drop();  // it reads not even the failures
+    if (queued_bytes() > limit) reply = failure("too many replies are waiting to be read");
+    if (std::string why = oversize(reply); !why.empty()) reply = failure(std::move(why));
+    send(id, std::move(reply));
+  }
+
+  bool refuse(std::uint64_t id, const char* reason) {
+    ++listener_.refusals_.requests;
+    answer(id, failure(reason));
+    return false;
+  }
+
+  void release(const Charge& charge) {
+    if (charge.pool != nullptr) *charge.pool -= charge.bytes;
+    charged_bytes_ -= charge.bytes;
+  }
+
+  void drop() {
+    if (!closed()) ++listener_.refusals_.connections;
+    close("");
+  }
+
+  void on_progress() override {
+    if (greeted()) stalled_sweeps_ = 0;
+  }
+
+  // A short write leaves at once, so the caller usually learns why.
+  void on_malformed(const std::string& reason) override {
+    send(kGreetingId, failure("refused by the peer: " + reason));
+    drop();
+  }
+
+  void on_closed(const std::string& /*reason*/) override {
+    release(std::exchange(arriving_, {}));
+    listener_.sessions_.erase(self());
+  }
+
+  Listener& listener_;
+  Role role_ = Role::peer;  // has no effect until greeted
+  Charge arriving_;
+  std::size_t charged_bytes_ = 0;
+  int stalled_sweeps_ = 0;
+};
+
+Listener::Listener(EventLoop& loop, const Endpoint& local, std::optional<Credentials> credentials,
+                   const Network::Handler& handler)
+    : loop_(loop),
+      credentials_(std::move(credentials)),
+      handler_(handler),
+      acceptor_(loop.io()),
+      max_sessions_(session_limit()) {
+  const Tcp::endpoint bound = resolve(local).front();
+  if (credentials_) {
+    tls_.emplace(serving_tls(*credentials_));
+  } else if (!bound.address().is_loopback()) {
+    throw Error("beyond loopback a peer needs credentials; make them with `holdup credentials`");
+  }
+  acceptor_ = open_acceptor(loop.io(), bound);
+  loop_.post([this] { accept(); });
+  sweep();
+}
+
+void Listener::accept() {
+  try {
+    while (auto socket = accept_socket(acceptor_)) {
+      if (sessions_.size() >= max_sessions_) {
+        ++refusals_.connections;
+        continue;
+      }
+      const auto session = std::make_shared<Session>(*this);
+      sessions_.insert(session);
+      session->start(std::move(*socket));
+    }
+  } catch (const std::runtime_error&) {  // out of descriptors, usually
+    return loop_.after(kAcceptRetry, [this] { accept(); });
+  }
+  acceptor_.async_wait(Tcp::acceptor::wait_read, [this](std::error_code /*error*/) { accept(); });
+}
+
+void Listener::sweep() {
+  for (const auto& session : std::vector(sessions_.begin(), sessions_.end())) session->sweep();
+  loop_.after(kSecond, [this] { sweep(); });
+}
+
+}  // namespace holdup::wire

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <set>
+
+#include "wire/event_loop.hpp"
+#include "wire/runtime.hpp"
+#include "wire/socket.hpp"
+
+namespace holdup::wire {
+
+// The serving half of the real Network.
+//
+// A request counts against a pool of memory from its header until it is answered. One that does not fit is skipped and
+// answered with a failure. Pausing the connection instead would hold up the small requests behind it, and hide from a
+// source that it should turn to another holder. Sources and peers have separate pools, and large requests cannot use
+// the last part of either.
+class Listener {
+ public:
+  // `handler` must outlive the listener. Throws as Runtime::listen does.
+  Listener(EventLoop& loop, const Endpoint& local, std::optional<Credentials> credentials,
+           const Network::Handler& handler);
+
+  Runtime::Refusals refusals() const { return refusals_; }
+
+ private:
+  class Session;
+
+  void accept();
+  void sweep();
+
+  EventLoop& loop_;
+  std::optional<Credentials> credentials_;
+  const Network::Handler& handler_;
+  std::optional<asio::ssl::context> tls_;
+  Tcp::acceptor acceptor_;
+  std::size_t max_sessions_;
+  std::set<std::shared_ptr<Session>> sessions_;
+  std::size_t source_pool_bytes_ = 0, peer_pool_bytes_ = 0;
+  Runtime::Refusals refusals_;
+};
+
+}  // namespace holdup::wire

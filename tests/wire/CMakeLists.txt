@@ -1,0 +1,1 @@
+holdup_test(wire holdup_wire)
