@@ -1,1 +1,3 @@
-holdup_module(traces holdup_analysis)
+find_package(simdjson REQUIRED)
+find_package(ZLIB REQUIRED)
+holdup_module(traces holdup_analysis simdjson::simdjson ZLIB::ZLIB)

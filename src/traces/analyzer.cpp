@@ -1,0 +1,85 @@
+#include "traces/analyzer.hpp"
+
+#include <ranges>
+
+namespace holdup::traces {
+namespace {
+
+// Windows are gathered until there is one for each thread, or until their segments take this much.
+constexpr std::size_t kBatchBytes = 64 * kMiB;
+// Decoded slices of the horizon are kept up to this size. The older ones are decoded again if need be.
+constexpr std::size_t kDecodedBytes = 256 * kMiB;
+
+}  // namespace
+
+Analyzer::Analyzer(Pool& pool, ReportSink sink, std::string previous, Horizon horizon)
+    : pool_(pool), sink_(std::move(sink)), previous_(std::move(previous)), horizon_(std::move(horizon)) {}
+
+void Analyzer::add(analysis::SealedWindow window) {
+  if (last_.workers != 0 && window.spec.generation != last_.generation) {
+    flush();
+    held_.clear();
+    horizon_ = {};
+  }
+  last_ = window.spec;
+  SliceId id = first_slice(window.spec.window);
+  for (std::vector<Blob>& segments : window.slices) {
+    for (const Blob& segment : segments) pending_bytes_ += segment.size();
+    held_[id++] = {std::move(segments), nullptr};
+  }
+  inquiries_.push_back(std::make_unique<analysis::Inquiry>(window.spec));
+  if (inquiries_.size() >= pool_.threads() || pending_bytes_ >= kBatchBytes) flush();
+}
+
+void Analyzer::flush() {
+  while (ask_round()) {
+  }
+  for (const auto& inquiry : inquiries_) {
+    previous_ = inquiry->report(previous_);
+    sink_(previous_);
+  }
+  inquiries_.clear();
+  pending_bytes_ = 0;
+  forget();
+}
+
+// Answers the current questions of every inquiry. Returns false if there were none.
+bool Analyzer::ask_round() {
+  struct Asked {
+    analysis::Slice* slice;
+    const std::string* question;
+    std::string* answer;
+  };
+  std::vector<Asked> round;
+  std::vector<std::vector<std::string>> answers(inquiries_.size());
+  for (std::size_t i = 0; i < inquiries_.size(); ++i) {
+    const std::vector<analysis::Question>& questions = inquiries_[i]->questions();
+    answers[i].resize(questions.size());
+    for (std::size_t q = 0; q < questions.size(); ++q) {
+      round.push_back({&slice(questions[q].slice), &questions[q].bytes, &answers[i][q]});
+    }
+  }
+  pool_.for_each(round.size(), [&](std::size_t i) { *round[i].answer = round[i].slice->answer(*round[i].question); });
+  pool_.for_each(inquiries_.size(), [&](std::size_t i) {
+    if (!answers[i].empty()) inquiries_[i]->accept(answers[i]);
+  });
+  return !round.empty();
+}
+
+analysis::Slice& Analyzer::slice(SliceId id) {
+  if (horizon_ && !held_.contains(id)) held_[id].segments = horizon_(id);
+  Held& held = held_[id];
+  if (!held.slice) held.slice = std::make_unique<analysis::Slice>(id, last_.workers, held.segments);
+  return *held.slice;
+}
+
+void Analyzer::forget() {
+  held_.erase(held_.begin(), held_.lower_bound(first_slice(last_.window + 1 - analysis::kHorizonWindows)));
+  std::size_t bytes = 0;
+  for (auto& [id, held] : held_ | std::views::reverse) {
+    if (bytes > kDecodedBytes) held.slice.reset();
+    if (held.slice) bytes += held.slice->memory_bytes();
+  }
+}
+
+}  // namespace holdup::traces

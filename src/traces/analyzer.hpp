@@ -1,0 +1,51 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "analysis/engine.hpp"
+#include "traces/pool.hpp"
+
+namespace holdup::traces {
+
+using ReportSink = std::function<void(const std::string& report)>;
+
+// Runs the engine in this process: windows in, reports out, in order. Several windows are analysed side by side, so a
+// report may come after later windows have been added. It holds those and the horizon behind them. Not thread-safe.
+class Analyzer {
+ public:
+  // The segments of a slice that lies before the first window. It is called at most once for each.
+  using Horizon = std::function<std::vector<Blob>(SliceId)>;
+
+  // `previous` is the report before the first. Without `horizon`, the slices before the first window are empty.
+  Analyzer(Pool& pool, ReportSink sink, std::string previous = {}, Horizon horizon = {});
+
+  // Windows come in the order of their reports.
+  void add(analysis::SealedWindow window);
+  // Gives the reports of all the windows added so far.
+  void flush();
+
+ private:
+  struct Held {
+    std::vector<Blob> segments;
+    std::unique_ptr<analysis::Slice> slice;  // made when it is asked about
+  };
+
+  bool ask_round();
+  analysis::Slice& slice(SliceId id);
+  void forget();
+
+  Pool& pool_;
+  ReportSink sink_;
+  std::string previous_;
+  Horizon horizon_;
+  analysis::WindowSpec last_;  // of the last window added
+  std::map<SliceId, Held> held_;
+  std::vector<std::unique_ptr<analysis::Inquiry>> inquiries_;
+  std::size_t pending_bytes_ = 0;
+};
+
+}  // namespace holdup::traces

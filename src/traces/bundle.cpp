@@ -1,0 +1,189 @@
+#include "traces/bundle.hpp"
+
+#include <fmt/core.h>
+
+#include <deque>
+
+#include "base/hash.hpp"
+#include "base/limits.hpp"
+#include "base/raw.hpp"
+#include "segment/segment.hpp"
+
+namespace holdup::traces {
+namespace {
+
+struct [[gnu::packed]] RecordHead {
+  BundleRecord type;
+  std::uint32_t size;
+  std::uint64_t checksum;
+};
+
+struct WindowRecord {
+  analysis::WindowSpec spec;
+  std::string report;
+  MSGPACK_DEFINE(spec, report)
+};
+
+std::uint64_t chained(std::uint64_t checksum, BundleRecord type, std::string_view payload) {
+  return hash(payload, checksum + static_cast<std::uint64_t>(type));
+}
+
+}  // namespace
+
+BundleWriter::BundleWriter(ByteSink sink, std::string_view previous, Loader load, Keep keep)
+    : sink_(std::move(sink)), load_(std::move(load)), keep_(keep) {
+  sink_(kBundleMagic);
+  sink_(raw_bytes(kBundleVersion));
+  write(BundleRecord::previous, previous);
+}
+
+void BundleWriter::add(const analysis::SealedWindow& window, std::string_view report) {
+  add_horizon(window);
+  for (const std::vector<Blob>& slice : window.slices) {
+    for (const Blob& segment : slice) write(BundleRecord::segment, segment.view());
+  }
+  write(BundleRecord::window, pack(WindowRecord{window.spec, std::string(report)}));
+}
+
+void BundleWriter::finish() { write(BundleRecord::end, {}); }
+
+void BundleWriter::add_horizon(const analysis::SealedWindow& window) {
+  const analysis::WindowSpec& spec = window.spec;
+  const WindowId oldest = std::max(spec.earliest, spec.window - analysis::kHorizonWindows);
+  if (!first_) {
+    first_ = spec;
+    if (keep_ == Keep::asked_slices) {
+      asker_.emplace(
+          pool_, [](const std::string&) {}, "", [this](SliceId slice) { return add_asked_slice(slice); });
+    } else {
+      for (SliceId slice = first_slice(oldest); slice < first_slice(spec.window); ++slice) {
+        loaded_.erase(window_of(slice) - 1);
+        add_asked_slice(slice);
+      }
+    }
+  }
+  if (asker_ && spec.generation == first_->generation && oldest < first_->window) {
+    asker_->add(window);
+    asker_->flush();
+  } else {
+    asker_.reset();
+    loaded_.clear();
+  }
+}
+
+std::vector<Blob> BundleWriter::add_asked_slice(SliceId slice) {
+  const WindowId window = window_of(slice);
+  if (window >= first_->window) return {};
+  if (!loaded_.contains(window)) loaded_[window] = load_(window);
+  std::vector<Blob> segments = std::move(loaded_[window].slices[slice - first_slice(window)]);
+  for (const Blob& segment : segments) write(BundleRecord::horizon, segment.view());
+  return segments;
+}
+
+void BundleWriter::write(BundleRecord type, std::string_view payload) {
+  checksum_ = chained(checksum_, type, payload);
+  sink_(raw_bytes(RecordHead{type, static_cast<std::uint32_t>(payload.size()), checksum_}));
+  if (!payload.empty()) sink_(payload);
+}
+
+BundleReader::BundleReader(Input& input) : input_(input) {
+  if (!input_.starts_with(kBundleMagic)) {
+    throw Error(fmt::format("{} is not a bundle; `holdup export --format bundle` makes one", input_.name()));
+  }
+  std::array<char, kBundleMagic.size()> magic{};
+  read_exactly(magic.data(), magic.size());
+  std::uint32_t version = 0;
+  read_exactly(&version, sizeof version);
+  if (version != kBundleVersion) {
+    throw Error(fmt::format("{} is a bundle of version {}, and this holdup reads version {}", input_.name(), version,
+                            kBundleVersion));
+  }
+  if (read(previous_) != BundleRecord::previous) damaged("its first record is of the wrong type");
+}
+
+std::optional<BundledWindow> BundleReader::next() {
+  std::vector<Blob> segments;
+  for (;;) {
+    std::string payload;
+    const BundleRecord type = read(payload);
+    if (type == BundleRecord::window) return close_window(payload, segments);
+    if (type == BundleRecord::end) {
+      if (char extra = 0; !segments.empty() || input_.read(&extra, 1) != 0) damaged("there is data after its end");
+      return std::nullopt;
+    }
+    if (type != BundleRecord::segment && type != BundleRecord::horizon) damaged("a record is of the wrong type");
+    SliceId slice = 0;
+    try {
+      slice = segment::verify(payload).slice;
+    } catch (const Error& error) {
+      damaged(error.what());
+    }
+    (type == BundleRecord::segment ? segments : horizon_[slice]).emplace_back(std::move(payload));
+  }
+}
+
+BundledWindow BundleReader::close_window(std::string_view payload, const std::vector<Blob>& segments) {
+  WindowRecord record;
+  try {
+    record = unpack<WindowRecord>(payload);
+  } catch (const Error& error) {
+    damaged(error.what());
+  }
+  const analysis::WindowSpec& spec = record.spec;
+  if (spec.workers == 0 || spec.workers > kMaxWorkers || spec.earliest < 0 || spec.earliest > spec.window ||
+      spec.window >= window_at(std::numeric_limits<Nanos>::max())) {
+    damaged("a window's description is out of range");
+  }
+  if (last_ && std::tie(spec.generation, spec.window) <= std::tie(last_->generation, last_->window)) {
+    damaged("its windows are out of order");
+  }
+  last_ = spec;
+  BundledWindow window{{spec, {}}, std::move(record.report)};
+  for (const Blob& segment : segments) {
+    const SliceId slice = segment::peek(segment.view()).slice;
+    if (slice < 0 || window_of(slice) != spec.window) damaged("a segment lies outside its window");
+    window.sealed.slices[slice - first_slice(spec.window)].push_back(segment);
+  }
+  return window;
+}
+
+BundleRecord BundleReader::read(std::string& payload) {
+  RecordHead head{};
+  read_exactly(&head, sizeof head);
+  if (head.size > kMaxFrameBytes) damaged("a record is too large");
+  payload.resize(head.size);
+  read_exactly(payload.data(), payload.size());
+  checksum_ = chained(checksum_, head.type, payload);
+  if (checksum_ != head.checksum) damaged("a checksum does not match");
+  return head.type;
+}
+
+void BundleReader::read_exactly(void* into, std::size_t size) {
+  const std::size_t got = input_.read(static_cast<char*>(into), size);
+  bytes_read_ += got;
+  if (got < size) throw Error(fmt::format("{} is truncated: it ends after {} bytes", input_.name(), bytes_read_));
+}
+
+void BundleReader::damaged(std::string_view cause) const {
+  throw Error(fmt::format("{} is damaged before byte {}: {}", input_.name(), bytes_read_, cause));
+}
+
+void replay(BundleReader& bundle, Pool& pool, const ReplaySink& sink) {
+  std::deque<std::string> published;
+  const auto compare = [&](const std::string& report) {
+    sink(report, published.front());
+    published.pop_front();
+  };
+  const auto horizon = [&](SliceId slice) {
+    const auto found = bundle.horizon().find(slice);
+    return found == bundle.horizon().end() ? std::vector<Blob>() : found->second;
+  };
+  Analyzer analyzer(pool, compare, bundle.previous(), horizon);
+  while (std::optional<BundledWindow> window = bundle.next()) {
+    published.push_back(std::move(window->report));
+    analyzer.add(std::move(window->sealed));
+  }
+  analyzer.flush();
+}
+
+}  // namespace holdup::traces

@@ -1,0 +1,96 @@
+// A bundle: a run of published reports, with everything that is needed to compute them again, in one file.
+//
+// It is written and read in one pass, so it can be streamed, and neither side holds more than a window and its
+// horizon. After the eight bytes of kBundleMagic and a 32-bit version comes a sequence of records:
+//
+//   type (8 bits) | size (32) | checksum (64) | payload                                  integers are little-endian
+//
+//   previous   the report before the first, or nothing; always the first record
+//   horizon    a segment from before the first window; it comes before the first window that asks about it
+//   segment    a segment of the next window
+//   window     MessagePack [WindowSpec, published report]; it closes the segments since the last such record
+//   end        nothing; a file without it was cut short
+//
+// Each checksum is the XXH3 of the payload, seeded with the previous checksum plus the type, so a record that is
+// damaged, lost or moved is noticed. Segments are stored as the job sent them. Windows are in the order of their
+// reports, and may belong to several generations.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "traces/analyzer.hpp"
+#include "traces/input.hpp"
+
+namespace holdup::traces {
+
+inline constexpr std::string_view kBundleMagic = "\x89HOLDUP\n";
+inline constexpr std::uint32_t kBundleVersion = 1;
+
+enum class BundleRecord : std::uint8_t { previous = 1, horizon, segment, window, end };
+
+// Not thread-safe. What the sink or the loader throws is passed on, and the bundle then has no end.
+class BundleWriter {
+ public:
+  // Loads a window of the first window's generation that lies in its horizon. It is called at most once for each.
+  using Loader = std::function<analysis::SealedWindow(WindowId)>;
+  enum class Keep {
+    whole_horizon,  // so that a later engine, which may ask about other slices, can analyse it too
+    asked_slices,   // only what this engine asks about: smaller, at the cost of analysing up to ten windows
+  };
+
+  // `previous` is the report before the first, or empty.
+  BundleWriter(ByteSink sink, std::string_view previous, Loader load, Keep keep = Keep::whole_horizon);
+
+  void add(const analysis::SealedWindow& window, std::string_view report);
+  void finish();
+
+ private:
+  void add_horizon(const analysis::SealedWindow& window);
+  std::vector<Blob> add_asked_slice(SliceId slice);
+  void write(BundleRecord type, std::string_view payload);
+
+  ByteSink sink_;
+  Loader load_;
+  Keep keep_;
+  std::uint64_t checksum_ = 0;
+  std::optional<analysis::WindowSpec> first_;
+  Pool pool_{1};
+  std::optional<Analyzer> asker_;
+  std::map<WindowId, analysis::SealedWindow> loaded_;
+};
+
+struct BundledWindow {
+  analysis::SealedWindow sealed;
+  std::string report;  // as it was published
+};
+
+// Throws Error, naming the file and the cause, if the input is not a whole and undamaged bundle. Not thread-safe.
+class BundleReader {
+ public:
+  explicit BundleReader(Input& input);
+
+  const std::string& previous() const { return previous_; }
+  // Nothing after the last.
+  std::optional<BundledWindow> next();
+  // The slices from before the first window that have been read so far.
+  const std::map<SliceId, std::vector<Blob>>& horizon() const { return horizon_; }
+
+ private:
+  BundleRecord read(std::string& payload);
+  void read_exactly(void* into, std::size_t size);
+  BundledWindow close_window(std::string_view payload, const std::vector<Blob>& segments);
+  [[noreturn]] void damaged(std::string_view cause) const;
+
+  Input& input_;
+  std::uint64_t checksum_ = 0, bytes_read_ = 0;
+  std::string previous_;
+  std::map<SliceId, std::vector<Blob>> horizon_;
+  std::optional<analysis::WindowSpec> last_;
+};
+
+// Computes a bundle's reports again, in order, and gives each with the one that was published.
+using ReplaySink = std::function<void(const std::string& recomputed, const std::string& published)>;
+void replay(BundleReader& bundle, Pool& pool, const ReplaySink& sink);
+
+}  // namespace holdup::traces

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string>
+#include <string_view>
+
+struct gzFile_s;
+
+namespace holdup::traces {
+
+// Takes the next bytes of a file or a response. What it throws stops the writer.
+using ByteSink = std::function<void(std::string_view)>;
+
+// A file or standard input ("-"), read once from start to end, and unpacked if it is gzip. Failures are thrown as
+// Error, with the file's name.
+class Input {
+ public:
+  explicit Input(const std::string& path);
+  // Takes over an open file, which messages call `name`.
+  Input(int descriptor, std::string name);
+
+  // Fills `into`, and returns how much it read: less than `size` only at the end.
+  std::size_t read(char* into, std::size_t size);
+  // Whether the unread bytes begin with `prefix`. They stay unread.
+  bool starts_with(std::string_view prefix);
+
+  const std::string& name() const { return name_; }
+  // How much of the file has been read, from 0 to 1. Always 0 for a pipe.
+  double fraction_read() const;
+
+ private:
+  std::size_t read_file(char* into, std::size_t size);
+
+  std::string name_;
+  std::unique_ptr<gzFile_s, int (*)(gzFile_s*)> file_;
+  std::int64_t file_bytes_ = 0;
+  std::string peeked_;
+};
+
+}  // namespace holdup::traces

@@ -1,0 +1,120 @@
+#include "traces/jsonl_reader.hpp"
+
+#include <fmt/core.h>
+
+#include "base/error.hpp"
+#include "traces/line_parser.hpp"
+
+namespace holdup::traces {
+namespace {
+
+// Small enough that a chunk is still in the core's cache when it is parsed.
+constexpr std::size_t kChunkBytes = 256 * kKiB;
+
+struct Chunk {
+  std::string buffer;
+  std::string_view text;  // whole lines
+  ParsedLines parsed;
+};
+
+class JsonlReader {
+ public:
+  explicit JsonlReader(Input& input) : input_(input) {}
+
+  bool at_end() const { return at_end_; }
+
+  // A line that is too long ends the input, and `finish` reports it.
+  void fill(Chunk& chunk) {
+    std::size_t size = carried_.size(), whole = 0;
+    chunk.buffer.replace(0, size, carried_);
+    while (whole == 0 && !at_end_) {
+      chunk.buffer.resize(std::max(chunk.buffer.size(), size + kChunkBytes + kParserPadding));
+      const std::size_t got = input_.read(chunk.buffer.data() + size, kChunkBytes);
+      const std::string_view text(chunk.buffer.data(), size += got);
+      too_long_ = std::min(text.find('\n'), size) > kMaxLineBytes;
+      at_end_ = got < kChunkBytes || too_long_;
+      if (!too_long_) whole = at_end_ ? size : text.rfind('\n') + 1;
+    }
+    chunk.text = {chunk.buffer.data(), whole};
+    carried_.assign(chunk.buffer, whole, at_end_ ? 0 : size - whole);
+  }
+
+  // Adds the chunks' lines to the trace, in the file's order.
+  void commit(const ParsedLines& parsed) {
+    std::uint32_t line = 0;
+    try {
+      std::vector<segment::OpId> ops;
+      for (const ParsedLines::Operator& op : parsed.ops) {
+        line = op.line;
+        ops.push_back(trace_.op(op.name));
+      }
+      std::size_t next = 0;
+      const auto add_events = [&](std::size_t until) {
+        for (; next < until; ++next) {
+          line = parsed.event_lines[next];
+          Event event = parsed.events[next];
+          if (event.kind <= segment::Kind::wait_group) event.label = ops[event.label];
+          trace_.add(event);
+        }
+      };
+      for (const ParsedLines::Naming& naming : parsed.namings) {
+        add_events(naming.events_before);
+        line = naming.line;
+        trace_.name(naming.worker, naming.names);
+      }
+      add_events(parsed.events.size());
+    } catch (const Error& error) {
+      fail(line, error.what());
+    }
+    if (parsed.fault) fail(parsed.lines, *parsed.fault);
+    lines_ += parsed.lines;
+  }
+
+  Trace finish() {
+    if (too_long_)
+      fail(0, fmt::format("it is longer than {} bytes; a trace has one event on each line", kMaxLineBytes));
+    try {
+      trace_.close();
+    } catch (const Error& error) {
+      throw Error(fmt::format("{}: {}", input_.name(), error.what()));
+    }
+    return std::move(trace_);
+  }
+
+ private:
+  [[noreturn]] void fail(std::uint32_t line, std::string_view cause) const {
+    throw Error(fmt::format("{}:{}: {}", input_.name(), lines_ + line + 1, cause));
+  }
+
+  Input& input_;
+  std::string carried_;  // the start of a line whose end is not yet read
+  bool at_end_ = false, too_long_ = false;
+  std::uint64_t lines_ = 0;
+  Trace trace_;
+};
+
+}  // namespace
+
+// Three batches of chunks are under way at once: one is read, one is parsed by many threads, and one is committed.
+Trace read_jsonl(Input& input, Pool& pool, const std::function<void()>& on_progress) {
+  JsonlReader reader(input);
+  const std::size_t size = pool.threads() == 1 ? 1 : 2 * std::min<std::size_t>(pool.threads(), 16);
+  std::vector<Chunk> to_read(size), to_parse(size), to_commit(size);
+  for (int draining = 0; draining < 3; draining += reader.at_end() ? 1 : 0) {
+    pool.for_each(size + 2, [&](std::size_t turn) {
+      if (turn == 0) {
+        for (const Chunk& chunk : to_commit) reader.commit(chunk.parsed);
+      } else if (turn == 1) {
+        for (Chunk& chunk : to_read) reader.fill(chunk);
+      } else {
+        parse_lines(to_parse[turn - 2].text, to_parse[turn - 2].parsed);
+      }
+    });
+    std::swap(to_commit, to_parse);
+    std::swap(to_parse, to_read);
+    if (on_progress) on_progress();
+  }
+  return reader.finish();
+}
+
+}  // namespace holdup::traces

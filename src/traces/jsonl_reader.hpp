@@ -1,0 +1,16 @@
+// A trace in JSON Lines: one event on each line, as docs/traces.md lists them.
+#pragma once
+
+#include "traces/input.hpp"
+#include "traces/pool.hpp"
+#include "traces/trace.hpp"
+
+namespace holdup::traces {
+
+inline constexpr std::size_t kMaxLineBytes = 1 * kMiB;
+
+// Reads all of `input` into a closed trace, and calls `on_progress` now and then. Throws Error naming the file, the
+// first malformed line and the cause.
+Trace read_jsonl(Input& input, Pool& pool, const std::function<void()>& on_progress = {});
+
+}  // namespace holdup::traces

@@ -1,0 +1,83 @@
+#include "traces/spool.hpp"
+
+#include <bit>
+#include <cstring>
+
+namespace holdup::traces {
+namespace {
+
+// An event is 16 bits that hold its kind and the widths of its four numbers, and then those numbers' low bytes. Every
+// number is moved as eight bytes, so there are no branches, and a block is followed by that much slack.
+constexpr std::size_t kBlockBytes = 16 * kKiB;
+constexpr std::size_t kSlackBytes = 40;
+constexpr unsigned kKindBits = 4, kWidthBits = 3;
+
+}  // namespace
+
+void Spool::append(const Event& event) {
+  if (tail_.size() < tail_bytes_ + kSlackBytes) tail_.resize(std::min(2 * tail_bytes_, kBlockBytes) + kSlackBytes);
+  char* const start = tail_.data() + tail_bytes_;
+  char* out = start + sizeof(std::uint16_t);
+  auto shape = static_cast<std::uint16_t>(event.kind);
+  unsigned shift = kKindBits;
+  const auto put = [&](std::uint64_t number) {
+    const auto extra_bytes = static_cast<unsigned>(std::bit_width(number | 1U) - 1) / 8;
+    std::memcpy(out, &number, sizeof number);
+    out += extra_bytes + 1;
+    shape |= extra_bytes << shift;
+    shift += kWidthBits;
+  };
+  put(event.time - last_);
+  put(event.label);
+  put(event.peer);
+  put(event.value);
+  std::memcpy(start, &shape, sizeof shape);
+  last_ = event.time;
+  tail_bytes_ += out - start;
+  if (tail_bytes_ >= kBlockBytes) {
+    blocks_.push_back(file_->append({tail_.data(), tail_bytes_}));
+    tail_bytes_ = 0;
+  }
+}
+
+Spool::Reader::Reader(const Spool& spool) : spool_(&spool), block_(kSlackBytes, '\0') {
+  event_.worker = spool.worker_;
+  next();
+}
+
+void Spool::Reader::next() {
+  if (position_ + kSlackBytes == block_.size()) {
+    if (next_block_ < spool_->blocks_.size()) {
+      spool_->file_->read(spool_->blocks_[next_block_], block_);
+    } else if (next_block_ == spool_->blocks_.size() && spool_->tail_bytes_ != 0) {
+      block_.assign(spool_->tail_, 0, spool_->tail_bytes_);
+    } else {
+      done_ = true;
+      return;
+    }
+    block_.append(kSlackBytes, '\0');
+    ++next_block_;
+    position_ = 0;
+  }
+  const char* in = block_.data() + position_;
+  std::uint16_t shape = 0;
+  std::memcpy(&shape, in, sizeof shape);
+  in += sizeof shape;
+  event_.kind = static_cast<segment::Kind>(shape % (1U << kKindBits));
+  shape >>= kKindBits;
+  const auto take = [&] {
+    const unsigned extra_bytes = shape % (1U << kWidthBits);
+    shape >>= kWidthBits;
+    std::uint64_t number = 0;
+    std::memcpy(&number, in, sizeof number);
+    in += extra_bytes + 1;
+    return number & (~std::uint64_t{0} >> (56 - 8 * extra_bytes));
+  };
+  event_.time += static_cast<Nanos>(take());
+  event_.label = static_cast<std::uint32_t>(take());
+  event_.peer = static_cast<std::uint32_t>(take());
+  event_.value = take();
+  position_ = in - block_.data();
+}
+
+}  // namespace holdup::traces

@@ -1,0 +1,58 @@
+// A trace's events, parked on disk so that memory does not grow with the trace's length.
+#pragma once
+
+#include <vector>
+
+#include "segment/event.hpp"
+#include "traces/scratch.hpp"
+
+namespace holdup::traces {
+
+// One line of a trace. `label`, `peer` and `value` are as in segment::Kind.
+struct Event {
+  Nanos time = 0;
+  WorkerId worker = 0;
+  segment::Kind kind = segment::Kind::run;
+  std::uint32_t label = 0;
+  std::uint32_t peer = 0;
+  std::uint64_t value = 0;
+
+  bool operator==(const Event&) const = default;
+};
+
+// One worker's events, in time order. They go to a scratch file in blocks, at about eight bytes each.
+class Spool {
+ public:
+  Spool(ScratchFile& file, WorkerId worker) : file_(&file), worker_(worker) {}
+
+  void append(const Event& event);
+  // The time of the last event.
+  Nanos last() const { return last_; }
+
+  // Reads a spool to which nothing more is appended. Readers are independent, so each may have its own thread.
+  class Reader {
+   public:
+    explicit Reader(const Spool& spool);
+
+    bool done() const { return done_; }
+    const Event& event() const { return event_; }
+    void next();
+
+   private:
+    const Spool* spool_;
+    std::size_t next_block_ = 0, position_ = 0;
+    std::string block_;
+    Event event_;
+    bool done_ = false;
+  };
+
+ private:
+  ScratchFile* file_;
+  WorkerId worker_;
+  Nanos last_ = 0;
+  std::vector<ScratchFile::Extent> blocks_;
+  std::string tail_;  // the block being filled, and then room for one event
+  std::size_t tail_bytes_ = 0;
+};
+
+}  // namespace holdup::traces
