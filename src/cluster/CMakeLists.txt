@@ -1,0 +1,1 @@
+holdup_module(cluster holdup_analysis holdup_ledger holdup_store holdup_wire)

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+
+#include "cluster/context.hpp"
+
+namespace holdup::cluster {
+
+template <class Request>
+using Replies = std::map<wire::Address, typename Request::Reply>;
+
+// Puts one request to several peers, and returns the replies that came. It waits for all of them, or for `timeout`;
+// but once they are `enough`, it waits only a moment more, and not at all for peers that are unresponsive.
+template <class Request>
+wire::Task<Replies<Request>> canvass(Context& context, std::set<wire::Address> peers, Request request, Nanos timeout,
+                                     std::function<bool(const Replies<Request>&)> enough) {
+  static constexpr Nanos kMoment = 50 * kMillisecond;
+  struct Tally {
+    std::set<wire::Address> awaited;
+    Replies<Request> replies;
+    wire::Promise<bool> news;
+  } tally{peers};
+  const auto ask = [&](wire::Address peer) -> wire::Task<> {
+    auto reply = co_await wire::call(context.network, peer, request, timeout);
+    if (reply) tally.replies.emplace(peer, std::move(*reply));
+    tally.awaited.erase(peer);
+    context.loop.post([news = tally.news] { news.set(true); });
+  };
+  wire::Scope calls;
+  for (const wire::Address& peer : peers) calls.spawn(ask(peer));
+
+  std::optional<Nanos> deadline;
+  while (!tally.awaited.empty()) {
+    const wire::Promise<bool> news = tally.news = {};
+    if (enough(tally.replies)) {
+      if (!deadline) deadline = context.loop.now() + kMoment;
+      const auto responsive = [&](const wire::Address& peer) { return context.roll.responsive(peer); };
+      if (context.loop.now() >= *deadline || std::ranges::none_of(tally.awaited, responsive)) break;
+      context.loop.after(*deadline - context.loop.now(), [news] { news.set(false); });
+    }
+    co_await news;
+  }
+  co_return std::move(tally.replies);
+}
+
+}  // namespace holdup::cluster

@@ -1,0 +1,43 @@
+#pragma once
+
+#include "cluster/mirror.hpp"
+#include "cluster/roll.hpp"
+#include "wire/rpc.hpp"
+
+namespace holdup::cluster {
+
+struct Counters {
+  std::uint64_t segments_stored = 0, events_stored = 0, bytes_stored = 0;
+  std::uint64_t segments_late = 0, segments_invalid = 0, segments_deferred = 0;
+  std::uint64_t segments_copied = 0, segments_fetched = 0;
+  std::uint64_t windows_sealed = 0, reports_published = 0, questions_hedged = 0;
+};
+
+// What every part of a peer works with. All of it belongs to the loop's thread.
+struct Context {
+  Context(wire::Address address, wire::Loop& loop, wire::Network& network, wire::Router& router, ledger::Ledger& ledger)
+      : self{std::move(address), loop.random() | 1U},
+        loop(loop),
+        network(network),
+        router(router),
+        mirror(loop, ledger),
+        roll(self, loop, network, router, mirror) {}
+
+  // A reference into this does not survive a co_await.
+  const LedgerState& ledger() const { return mirror.state(); }
+  // The window that cluster time is in, or 0 while that is unknown.
+  WindowId open_window() const {
+    const auto time = roll.time();
+    return time ? window_at(time->now) : 0;
+  }
+
+  const wire::Seat self;
+  wire::Loop& loop;
+  wire::Network& network;
+  wire::Router& router;
+  Mirror mirror;
+  Roll roll;
+  Counters counters;
+};
+
+}  // namespace holdup::cluster

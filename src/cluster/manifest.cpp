@@ -1,0 +1,38 @@
+#include "cluster/manifest.hpp"
+
+#include <set>
+
+#include "base/hash.hpp"
+
+namespace holdup::cluster {
+
+std::uint64_t digest_of(const Checksums& checksums) {
+  std::vector<std::uint64_t> values;
+  for (const auto& [key, checksum] : checksums) values.push_back(checksum);
+  return hash(pack(values));
+}
+
+void Manifest::set_segments(const std::array<Checksums, kSlicesPerWindow>& slices) {
+  std::set<segment::Key> all;
+  for (const Checksums& slice : slices) {
+    for (const auto& [key, checksum] : slice) all.insert(key);
+  }
+  keys.clear();
+  for (const segment::Key& key : all) keys.push_back({key});
+  for (int i = 0; i < kSlicesPerWindow; ++i) {
+    members[i] = {};
+    for (std::size_t k = 0; k < keys.size(); ++k) members[i].set(k, slices[i].contains(keys[k]));
+    digests[i] = digest_of(slices[i]);
+  }
+}
+
+SliceManifest Manifest::slice(SliceId id) const {
+  const auto i = static_cast<std::size_t>(id - first_slice(spec.window));
+  SliceManifest result{stream, id, {}, digests.at(i)};
+  for (std::size_t k = 0; k < keys.size(); ++k) {
+    if (members[i].has(k)) result.keys.push_back(keys[k]);
+  }
+  return result;
+}
+
+}  // namespace holdup::cluster

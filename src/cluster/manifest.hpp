@@ -1,0 +1,45 @@
+// A manifest fixes which segments make up a window. Once it is committed, the window's report is decided.
+#pragma once
+
+#include <array>
+#include <map>
+#include <span>
+#include <vector>
+
+#include "analysis/engine.hpp"
+#include "cluster/bit_set.hpp"
+#include "segment/segment.hpp"
+
+namespace holdup::cluster {
+
+struct SegmentKey : segment::Key {
+  MSGPACK_DEFINE(worker, incarnation)
+};
+
+// The sealed segments of one slice.
+struct SliceManifest {
+  StreamId stream = 0;
+  SliceId slice = 0;
+  std::vector<SegmentKey> keys;  // in order
+  std::uint64_t digest = 0;
+  MSGPACK_DEFINE(stream, slice, keys, digest)
+};
+
+// The checksum of each segment of a slice.
+using Checksums = std::map<segment::Key, std::uint64_t>;
+std::uint64_t digest_of(const Checksums& checksums);
+
+struct Manifest {
+  analysis::WindowSpec spec;
+  StreamId stream = 0;
+  WindowId previous = 0;  // the job's window before this one, in any generation; 0 if none
+  std::vector<SegmentKey> keys;
+  std::array<BitSet, kSlicesPerWindow> members;  // which of `keys` each slice has
+  std::array<std::uint64_t, kSlicesPerWindow> digests{};
+
+  void set_segments(const std::array<Checksums, kSlicesPerWindow>& slices);
+  SliceManifest slice(SliceId id) const;
+  MSGPACK_DEFINE(spec, stream, previous, keys, members, digests)
+};
+
+}  // namespace holdup::cluster

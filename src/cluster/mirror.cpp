@@ -1,0 +1,145 @@
+#include "cluster/mirror.hpp"
+
+#include <spdlog/spdlog.h>
+
+namespace holdup::cluster {
+namespace {
+
+constexpr Nanos kFreshFor = 2500 * kMillisecond;
+constexpr Nanos kRetryPause = 50 * kMillisecond;
+
+template <class T>
+Ref<T> read(const ledger::Write& write) {
+  if (!write.value) return nullptr;
+  return std::make_shared<const Stored<T>>(Stored<T>{unpack<T>(*write.value), write.revision});
+}
+
+template <class Key, class T>
+void put(std::map<Key, Ref<T>>& records, const Key& key, const ledger::Write& write) {
+  if (write.value) {
+    records[key] = read<T>(write);
+  } else {
+    records.erase(key);
+  }
+}
+
+std::pair<std::string, std::string> split(const std::string& key) {
+  const std::size_t slash = key.find('/');
+  return {key.substr(0, slash), slash == std::string::npos ? "" : key.substr(slash + 1)};
+}
+
+void apply_write(LedgerState& state, const ledger::Write& write) {
+  const auto [kind, rest] = split(write.key);
+  if (kind == keys::kFormat) {
+    state.format = unpack<int>(write.value.value());
+    if (state.format > kFormat) throw Error(fmt::format("its format {} is newer than {}", state.format, kFormat));
+  } else if (kind == keys::kPlan) {
+    state.plan_revision = write.revision;
+  } else if (kind == keys::kExpired) {
+    state.expired = unpack<WindowId>(write.value.value());
+  } else if (kind == "peer") {
+    put(state.peers, rest, write);
+  } else if (kind == "span") {
+    put(state.spans, WindowId{std::stoll(rest)}, write);
+  } else if (kind == "job") {
+    state.jobs[rest].record = read<JobRecord>(write);
+  } else if (kind == "head") {
+    state.jobs[rest].head = write.value ? unpack<WindowId>(*write.value) : 0;
+    state.jobs[rest].head_revision = write.value ? write.revision : 0;
+  } else if (kind == "manifest") {
+    const auto [window, name] = split(rest);
+    put(state.jobs[name].manifests, WindowId{std::stoll(window)}, write);
+  } else if (kind == "report") {
+    const auto [window, name] = split(rest);
+    put(state.jobs[name].reports, WindowId{std::stoll(window)}, write);
+  }
+}
+
+}  // namespace
+
+std::optional<WindowId> Job::needed_from() const {
+  const auto unpublished = manifests.upper_bound(head);
+  if (unpublished != manifests.end()) return unpublished->first - analysis::kHorizonWindows;
+  if (record->phase != Phase::closed) return record->next - analysis::kHorizonWindows;
+  return std::nullopt;
+}
+
+const Job* LedgerState::job(const std::string& name) const {
+  const auto found = jobs.find(name);
+  return found == jobs.end() ? nullptr : &found->second;
+}
+
+Ref<wire::Span> LedgerState::span_from(WindowId window) const {
+  const auto after = spans.upper_bound(window);
+  if (after != spans.begin() && std::prev(after)->second->last >= window) return std::prev(after)->second;
+  return after == spans.end() ? nullptr : after->second;
+}
+
+Ref<wire::Span> LedgerState::span_of(WindowId window) const {
+  const Ref<wire::Span> span = span_from(window);
+  return span && span->first <= window ? span : nullptr;
+}
+
+bool LedgerState::gave_up(const wire::Address& peer, WindowId window) const {
+  const auto found = peers.find(peer);
+  return found != peers.end() && found->second->given_up_through >= window;
+}
+
+Mirror::Mirror(wire::Loop& loop, ledger::Ledger& ledger) : loop_(loop), ledger_(ledger) { scope_.spawn(follow()); }
+
+bool Mirror::fresh() const { return loaded() && loop_.now() - answered_at_ < kFreshFor; }
+
+void Mirror::refuse(const std::string& reason) {
+  refusal_ = "refusing the ledger: " + reason;
+  spdlog::error("{}", refusal_);
+}
+
+void Mirror::on_change(std::function<void()> listener) { listeners_.push_back(std::move(listener)); }
+
+wire::Task<> Mirror::changed(Nanos timeout) {
+  const std::uint64_t id = next_waiter_++;
+  const wire::Promise<bool> woken = waiters_[id];
+  loop_.after(timeout, [woken] { woken.set(false); });
+  co_await woken;
+  waiters_.erase(id);
+}
+
+wire::Task<bool> Mirror::commit(ledger::Transaction transaction) {
+  const ledger::Revision before = state_.revision;
+  std::optional<ledger::Revision> applied;
+  if (loaded()) applied = co_await ledger_.commit(std::move(transaction));
+  const ledger::Revision awaited = applied.value_or(before + 1);
+  const Nanos deadline = loop_.now() + (applied ? kSecond : kRetryPause);
+  while (state_.revision < awaited && loop_.now() < deadline) co_await changed(deadline - loop_.now());
+  co_return applied.has_value();
+}
+
+wire::Task<> Mirror::follow() {
+  while (refusal_.empty()) {
+    const std::optional<ledger::Update> update = co_await ledger_.follow(state_.revision);
+    if (!update) {
+      co_await wire::sleep(loop_, kRetryPause);
+    } else if (update->revision < state_.revision) {
+      refuse(fmt::format("it went back from revision {} to {}", state_.revision, update->revision));
+    } else {
+      answered_at_ = loop_.now();
+      if (update->revision > state_.revision) apply(*update);
+    }
+  }
+}
+
+void Mirror::apply(const ledger::Update& update) {
+  try {
+    if (update.snapshot) state_ = {};
+    for (const ledger::Write& write : update.writes) apply_write(state_, write);
+  } catch (const std::exception& error) {
+    state_ = {};
+    return refuse(error.what());
+  }
+  std::erase_if(state_.jobs, [](const auto& job) { return !job.second.record; });
+  state_.revision = update.revision;
+  for (const auto& listener : listeners_) listener();
+  for (const auto& [id, waiter] : std::exchange(waiters_, {})) waiter.set(true);
+}
+
+}  // namespace holdup::cluster

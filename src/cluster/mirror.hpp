@@ -1,0 +1,88 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "cluster/manifest.hpp"
+#include "cluster/records.hpp"
+#include "ledger/ledger.hpp"
+#include "store/report_store.hpp"
+#include "wire/loop.hpp"
+
+namespace holdup::cluster {
+
+template <class T>
+struct Stored : T {
+  ledger::Revision revision = 0;
+};
+// A record as it was read. It stays valid across a co_await, unlike any reference into the mirror.
+template <class T>
+using Ref = std::shared_ptr<const Stored<T>>;
+
+struct Job {
+  Ref<JobRecord> record;
+  WindowId head = 0;  // the last published window
+  ledger::Revision head_revision = 0;
+  std::map<WindowId, Ref<Manifest>> manifests;
+  std::map<WindowId, Ref<store::Published>> reports;
+
+  // The first window whose segments and span a report to come may need; nothing if no report is to come.
+  std::optional<WindowId> needed_from() const;
+};
+
+// The whole ledger as of one revision.
+struct LedgerState {
+  ledger::Revision revision = 0;
+  ledger::Revision plan_revision = 0;
+  int format = 0;
+  WindowId expired = 0;
+  std::map<wire::Address, Ref<PeerRecord>> peers;
+  std::map<WindowId, Ref<wire::Span>> spans;  // by first window
+  std::map<std::string, Job> jobs;
+
+  const Job* job(const std::string& name) const;
+  Ref<wire::Span> span_of(WindowId window) const;
+  // The first span that ends at or after the window.
+  Ref<wire::Span> span_from(WindowId window) const;
+  WindowId spans_end() const { return spans.empty() ? 0 : spans.rbegin()->second->last; }
+  bool gave_up(const wire::Address& peer, WindowId window) const;
+};
+
+// A peer's copy of the ledger. It may be stale, but is always a state that the ledger was in, so a decision made from
+// it is safe once committed with the revisions that it rested on.
+class Mirror {
+ public:
+  Mirror(wire::Loop& loop, ledger::Ledger& ledger);
+
+  const LedgerState& state() const { return state_; }
+  bool loaded() const { return state_.revision > 0 && refusal_.empty(); }
+  // Whether the ledger has answered in the last few seconds.
+  bool fresh() const;
+  // Stops following for good: this ledger is not one that the peer can trust.
+  void refuse(const std::string& reason);
+  const std::string& refusal() const { return refusal_; }
+
+  // `listener` runs after each change, before anything else can see it.
+  void on_change(std::function<void()> listener);
+  // Waits for the next change, or for `timeout`.
+  wire::Task<> changed(Nanos timeout);
+  // Whether the transaction is known to have been applied. Either way it waits a little for the mirror to show why.
+  wire::Task<bool> commit(ledger::Transaction transaction);
+
+ private:
+  wire::Task<> follow();
+  void apply(const ledger::Update& update);
+
+  wire::Loop& loop_;
+  ledger::Ledger& ledger_;
+  LedgerState state_;
+  Nanos answered_at_ = 0;
+  std::string refusal_;
+  std::vector<std::function<void()>> listeners_;
+  std::map<std::uint64_t, wire::Promise<bool>> waiters_;
+  std::uint64_t next_waiter_ = 0;
+  wire::Scope scope_;
+};
+
+}  // namespace holdup::cluster

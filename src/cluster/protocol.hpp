@@ -1,0 +1,139 @@
+// What peers say to each other.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "cluster/manifest.hpp"
+#include "ledger/ledger.hpp"
+#include "store/report_store.hpp"
+#include "wire/source_protocol.hpp"
+
+namespace holdup::cluster {
+
+template <std::uint8_t Type>
+struct PeerRequest {
+  static constexpr std::uint8_t kType = Type;
+  static constexpr wire::Role kRole = wire::Role::peer;
+};
+
+// What a peer says of itself.
+struct Health {
+  std::uint64_t boot = 0;
+  bool following = false;  // the ledger
+  bool accepting = false;  // its disk works
+  bool current = false;    // it has caught up on reports
+  bool ready = false;
+  bool drained = false;
+  ledger::Revision archived = 0;  // every report committed by this revision is on its disk
+  std::uint64_t damaged = 0;      // segments that it has found corrupt
+  MSGPACK_DEFINE(boot, following, accepting, current, ready, drained, archived, damaged)
+};
+
+struct Ping : PeerRequest<64> {
+  MSGPACK_DEFINE()
+  struct Reply {
+    Nanos wall = 0;
+    Health health;
+    MSGPACK_DEFINE(wall, health)
+  };
+};
+
+// How far a window's segments have come in.
+struct Poll : PeerRequest<65> {
+  StreamId stream = 0;
+  WindowId window = 0;
+  MSGPACK_DEFINE(stream, window)
+
+  struct Reply {
+    std::uint64_t boot = 0;
+    bool accepting = false;
+    bool fenced = false;
+    Nanos grace_used = 0;  // for how long since the window's close this holder has been able to take its segments
+    Nanos quiet_for = 0;   // since the last of them arrived
+    BitSet heard;          // workers that have sent anything lately
+    std::array<BitSet, kSlicesPerWindow> present;
+    std::array<BitSet, kSlicesPerWindow> continuing;  // of those present, the ones that did not end there
+    MSGPACK_DEFINE(boot, accepting, fenced, grace_used, quiet_for, heard, present, continuing)
+  };
+};
+
+// Lists a window's synced segments. With `fence`, the holder first stops acknowledging anything up to that window.
+struct Survey : PeerRequest<66> {
+  StreamId stream = 0;
+  WindowId window = 0;
+  bool fence = false;
+  ledger::Revision revision = 0;  // one at which the stream existed
+  MSGPACK_DEFINE(stream, window, fence, revision)
+
+  struct Item {
+    SegmentKey key;
+    std::uint64_t checksum = 0;
+    bool final = false;
+    MSGPACK_DEFINE(key, checksum, final)
+  };
+  struct Reply {
+    std::uint64_t boot = 0;
+    std::array<std::vector<Item>, kSlicesPerWindow> slices;
+    std::array<bool, kSlicesPerWindow> intact{};  // it has lost nothing that it took during this boot
+    SliceId evicted_through = 0;
+    MSGPACK_DEFINE(boot, slices, intact, evicted_through)
+  };
+};
+
+// Returns those of the segments that the peer holds, or as many as fit in a frame.
+struct Fetch : PeerRequest<67> {
+  StreamId stream = 0;
+  SliceId slice = 0;
+  std::vector<SegmentKey> keys;
+  MSGPACK_DEFINE(stream, slice, keys)
+
+  struct Reply {
+    bool more = false;
+    std::vector<Blob> blobs;
+    MSGPACK_DEFINE(more)
+  };
+};
+
+// Has the peer fetch segments and sync them to its own disk.
+struct Copy : PeerRequest<68> {
+  StreamId stream = 0;
+  SliceId slice = 0;
+  std::vector<SegmentKey> keys;
+  MSGPACK_DEFINE(stream, slice, keys)
+
+  struct Reply {
+    bool fetched = false;  // all of them
+    bool synced = false;   // all that were fetched
+    MSGPACK_DEFINE(fetched, synced)
+  };
+};
+
+// Puts one of the engine's questions to a slice. Any peer can answer, by fetching what it lacks.
+struct Ask : PeerRequest<69> {
+  SliceManifest slice;
+  std::uint32_t workers = 0;
+  std::string question;
+  MSGPACK_DEFINE(slice, workers, question)
+
+  struct Reply {
+    std::string answer;
+    MSGPACK_DEFINE(answer)
+  };
+};
+
+// Returns a job's next few reports from the peer's own disk.
+struct Recall : PeerRequest<70> {
+  std::string job;
+  WindowId after = 0;
+  std::uint32_t limit = 0;
+  MSGPACK_DEFINE(job, after, limit)
+
+  struct Reply {
+    bool current = false;
+    std::vector<store::Published> reports;
+    MSGPACK_DEFINE(current, reports)
+  };
+};
+
+}  // namespace holdup::cluster

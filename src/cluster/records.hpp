@@ -1,0 +1,88 @@
+// What peers keep in the ledger. Values are MessagePack, and every change is a compare-and-swap.
+//
+//   format                 kFormat
+//   peer/ADDRESS           PeerRecord
+//   span/WINDOW            wire::Span, by its first window
+//   plan                   empty; rewritten with each new span and generation, for others to compare against
+//   job/NAME               JobRecord
+//   manifest/WINDOW/NAME   Manifest, until the horizon has passed it
+//   report/WINDOW/NAME     store::Published, until peers have synced it and it is not the job's last
+//   head/NAME              the job's last published window
+//   expired                the last window of any job that has been forgotten
+//
+// An open generation takes segments for every window that has a span, so it needs no range of its own. Closing it
+// compares against `plan` and notes where the spans end: a holder that has read a later span has read the closing too.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "cluster/bit_set.hpp"
+#include "wire/source_protocol.hpp"
+
+namespace holdup::cluster {
+
+inline constexpr int kFormat = 1;
+
+enum class Duty : std::uint8_t { active, draining, removed };
+
+struct PeerRecord {
+  Duty duty = Duty::active;
+  WindowId given_up_through = 0;  // an operator lets windows up to this one go on without this peer's data
+  MSGPACK_DEFINE(duty, given_up_through)
+};
+
+enum class Phase : std::uint8_t {
+  open,
+  closing,  // it takes no more segments, and what it may have taken is being sealed
+  closed,
+};
+
+// A job's latest generation.
+struct JobRecord {
+  std::uint32_t generation = 0;
+  StreamId stream = 0;
+  std::string run;
+  std::uint32_t workers = 0;
+  Phase phase = Phase::open;
+  WindowId first = 0;
+  WindowId next = 0;                      // to be sealed
+  WindowId sealed = 0;                    // the last window with a manifest, in any generation
+  WindowId last = 0;                      // when closing: the last window that may hold segments
+  WindowId successor = 0;                 // when closing for another run: the window in which that began
+  BitSet left;                            // workers that have ended
+  BitSet silent;                          // workers that lacked a segment in the last sealed window
+  std::uint32_t empty_windows = 0;        // in a row
+  std::vector<std::string> retired_runs;  // the last few that were replaced
+  MSGPACK_DEFINE(generation, stream, run, workers, phase, first, next, sealed, last, successor, left, silent,
+                 empty_windows, retired_runs)
+};
+
+// A stream's id begins with the window in which it was made, which tells one not yet read from one long gone.
+inline constexpr unsigned kStreamRandomBits = 24;
+constexpr StreamId make_stream(WindowId now, std::uint64_t random) {
+  return static_cast<StreamId>(now) << kStreamRandomBits | random >> (64 - kStreamRandomBits);
+}
+constexpr WindowId birth_of(StreamId stream) { return static_cast<WindowId>(stream >> kStreamRandomBits); }
+
+namespace keys {
+
+inline constexpr const char* kFormat = "format";
+inline constexpr const char* kPlan = "plan";
+inline constexpr const char* kExpired = "expired";
+inline std::string peer(const wire::Address& address) { return "peer/" + address; }
+inline std::string span(WindowId first) { return "span/" + std::to_string(first); }
+inline std::string job(const std::string& name) { return "job/" + name; }
+inline std::string head(const std::string& name) { return "head/" + name; }
+inline std::string manifest(const std::string& name, WindowId window) {
+  return "manifest/" + std::to_string(window) + "/" + name;
+}
+inline std::string report(const std::string& name, WindowId window) {
+  return "report/" + std::to_string(window) + "/" + name;
+}
+
+}  // namespace keys
+}  // namespace holdup::cluster
+
+MSGPACK_ADD_ENUM(holdup::cluster::Duty)
+MSGPACK_ADD_ENUM(holdup::cluster::Phase)

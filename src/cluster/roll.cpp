@@ -1,0 +1,126 @@
+#include "cluster/roll.hpp"
+
+#include <algorithm>
+
+namespace holdup::cluster {
+namespace {
+
+constexpr Nanos kPingTimeout = 2 * kSecond;
+constexpr Nanos kOverdueAfter = 250 * kMillisecond;
+// A peer sends at most 50 pings a second, whatever the cluster's size.
+constexpr Nanos kLeastInterval = 200 * kMillisecond;
+constexpr Nanos kIntervalPerPeer = 20 * kMillisecond;
+
+}  // namespace
+
+Roll::Roll(wire::Seat self, wire::Loop& loop, wire::Network& network, wire::Router& router, Mirror& mirror)
+    : self_(std::move(self.peer)), loop_(loop), network_(network), mirror_(mirror), own_{.boot = self.boot} {
+  router.on<Ping>([this](Ping) { return answer(); });
+  mirror.on_change([this] { watch_new_peers(); });
+}
+
+Health& Roll::own_health() {
+  own_.following = mirror_.fresh();
+  return own_;
+}
+
+wire::Task<Ping::Reply> Roll::answer() { co_return Ping::Reply{loop_.wall(), own_health()}; }
+
+void Roll::watch_new_peers() {
+  for (const auto& [peer, record] : mirror_.state().peers) {
+    if (peer != self_ && record->duty != Duty::removed && neighbours_.try_emplace(peer).second) {
+      scope_.spawn(watch(peer));
+    }
+  }
+}
+
+wire::Task<> Roll::watch(wire::Address peer) {
+  Neighbour& neighbour = neighbours_[peer];
+  const auto& peers = mirror_.state().peers;
+  while (peers.contains(peer) && peers.at(peer)->duty != Duty::removed) {
+    const Nanos sent = loop_.now();
+    neighbour.ping_sent = sent;
+    const auto reply = co_await wire::call(network_, peer, Ping{}, kPingTimeout);
+    neighbour.ping_sent.reset();
+    neighbour.health.reset();
+    if (reply) {
+      neighbour.health = reply->health;
+      neighbour.boot = reply->health.boot;
+      neighbour.clock.add(sent, loop_.now(), reply->wall);
+    }
+    co_await wire::sleep(loop_, std::max(kLeastInterval, kIntervalPerPeer * std::ssize(neighbours_)));
+  }
+  neighbours_.erase(peer);
+}
+
+std::optional<wire::OffsetEstimator::Estimate> Roll::offset_from_own_clock(const wire::Address& peer) const {
+  const auto found = neighbours_.find(peer);
+  auto estimate = found == neighbours_.end() ? std::nullopt : found->second.clock.best();
+  if (!estimate) return std::nullopt;
+  estimate->offset -= loop_.wall() - loop_.now();
+  // Clocks that may well agree, such as those of one machine, are taken to.
+  if (std::abs(estimate->offset) <= estimate->uncertainty) estimate->offset = 0;
+  return estimate;
+}
+
+std::optional<Roll::Time> Roll::time() const {
+  std::vector<Nanos> offsets{0};
+  std::vector<Nanos> uncertainties{0};
+  for (const auto& [peer, neighbour] : neighbours_) {
+    if (const auto estimate = offset_from_own_clock(peer)) {
+      offsets.push_back(estimate->offset);
+      uncertainties.push_back(estimate->uncertainty);
+    }
+  }
+  if (offsets.size() < 2 || 2 * offsets.size() <= neighbours_.size()) return std::nullopt;
+  std::ranges::sort(offsets);
+  std::ranges::sort(uncertainties);
+  return Time{loop_.wall() + offsets[(offsets.size() - 1) / 2], uncertainties[offsets.size() / 2]};
+}
+
+Nanos Roll::clock_offset(const wire::Address& peer) const {
+  const auto cluster = time();
+  const auto estimate = offset_from_own_clock(peer);
+  if (!cluster || (!estimate && peer != self_)) return 0;
+  return loop_.wall() + (estimate ? estimate->offset : 0) - cluster->now;
+}
+
+std::optional<Health> Roll::health(const wire::Address& peer) const {
+  if (peer == self_) {
+    Health own = own_;
+    own.following = mirror_.fresh();
+    return own;
+  }
+  const auto found = neighbours_.find(peer);
+  return found == neighbours_.end() ? std::nullopt : found->second.health;
+}
+
+std::uint64_t Roll::last_boot(const wire::Address& peer) const {
+  if (peer == self_) return own_.boot;
+  const auto found = neighbours_.find(peer);
+  return found == neighbours_.end() ? 0 : found->second.boot;
+}
+
+bool Roll::responsive(const wire::Address& peer) const {
+  const auto found = neighbours_.find(peer);
+  if (found == neighbours_.end()) return peer == self_;
+  const Neighbour& neighbour = found->second;
+  return neighbour.health && loop_.now() - neighbour.ping_sent.value_or(loop_.now()) < kOverdueAfter;
+}
+
+std::vector<wire::Address> Roll::responsive_peers() const {
+  std::vector<wire::Address> result;
+  for (const auto& [peer, record] : mirror_.state().peers) {
+    if (record->duty != Duty::removed && responsive(peer)) result.push_back(peer);
+  }
+  return result;
+}
+
+std::size_t Roll::rank(std::uint64_t turn) const {
+  std::vector<wire::Address> line = responsive_peers();
+  std::erase_if(line, [&](const wire::Address& peer) { return !health(peer)->following; });
+  const auto place = static_cast<std::size_t>(std::ranges::find(line, self_) - line.begin());
+  return place == line.size() ? place + 1 : (place + line.size() - turn % line.size()) % line.size();
+}
+
+}  // namespace holdup::cluster
