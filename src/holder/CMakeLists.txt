@@ -1,1 +1,1 @@
-holdup_module(holder holdup_analysis holdup_ledger holdup_store holdup_wire)
+holdup_module(holder holdup_cluster)

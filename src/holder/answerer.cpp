@@ -1,0 +1,77 @@
+#include "holder/answerer.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace holdup::holder {
+namespace {
+
+// Long enough for the next window's look-ups.
+constexpr Nanos kKeepFor = 1500 * kMillisecond;
+
+}  // namespace
+
+Answerer::Answerer(cluster::Context& context, Exchange& exchange, std::size_t budget_bytes)
+    : context_(context), exchange_(exchange), budget_bytes_(budget_bytes) {
+  context.router.on<cluster::Ask>([this](cluster::Ask request) { return answer(std::move(request)); });
+  scope_.spawn(evict_periodically());
+}
+
+wire::Task<cluster::Ask::Reply> Answerer::answer(cluster::Ask request) {
+  const Id id{request.slice.stream, request.slice.slice, request.slice.digest};
+  const auto [entry, first] = entries_.try_emplace(id);
+  entry->second.asked_at = context_.loop.now();
+  Loaded slice = entry->second.slice;
+  if (!slice) {
+    const wire::Promise<Loaded> loaded = entry->second.waiters.emplace_back();
+    if (first) scope_.spawn(load(id, std::move(request.slice), request.workers));
+    slice = co_await loaded;
+    if (!slice) throw Error("the slice's segments cannot be reached");
+  }
+  const auto work = [slice, question = std::move(request.question)] { return slice->answer(question); };
+  cluster::Ask::Reply reply;
+  reply.answer = co_await wire::offload(context_.loop, wire::Lane::analysis, work);
+  evict();
+  co_return reply;
+}
+
+wire::Task<> Answerer::load(Id id, cluster::SliceManifest manifest, std::uint32_t workers) {
+  Loaded slice;
+  try {
+    std::vector<Blob> segments = co_await exchange_.load(manifest);
+    slice = std::make_shared<analysis::Slice>(manifest.slice, workers, std::move(segments));
+  } catch (const Error& error) {
+    spdlog::debug("cannot load slice {}: {}", manifest.slice, error.what());
+  }
+  Entry& entry = entries_.at(id);
+  entry.slice = slice;
+  const auto waiters = std::exchange(entry.waiters, {});
+  if (!slice) entries_.erase(id);
+  for (const auto& waiter : waiters) waiter.set(slice);
+}
+
+void Answerer::evict() {
+  std::vector<std::pair<Nanos, Id>> idle;
+  std::size_t bytes = 0;
+  for (const auto& [id, entry] : entries_) {
+    if (!entry.slice) continue;
+    bytes += entry.slice->memory_bytes();
+    if (entry.slice.use_count() == 1) idle.emplace_back(entry.asked_at, id);
+  }
+  std::ranges::sort(idle);
+  for (const auto& [asked_at, id] : idle) {
+    if (bytes <= budget_bytes_ && context_.loop.now() - asked_at < kKeepFor) break;
+    bytes -= std::min(bytes, entries_.at(id).slice->memory_bytes());
+    entries_.erase(id);
+  }
+}
+
+wire::Task<> Answerer::evict_periodically() {
+  for (;;) {
+    co_await wire::sleep(context_.loop, kKeepFor);
+    evict();
+  }
+}
+
+}  // namespace holdup::holder

@@ -1,0 +1,66 @@
+#include "holder/committer.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace holdup::holder {
+namespace {
+
+constexpr std::size_t kMaxQueuedBytes = 128 * kMiB;
+// Past this a batch closes, so that one sync does not make every source wait for a whole burst.
+constexpr std::size_t kBatchBytes = 16 * kMiB;
+
+}  // namespace
+
+Committer::Committer(cluster::Context& context, store::SegmentStore& store) : context_(context), store_(store) {
+  context_.roll.own_health().accepting = !store_.usage().failed;
+}
+
+wire::Promise<Committer::Appended> Committer::append(std::vector<Item> items) {
+  const bool idle = batches_.empty();
+  if (batches_.size() < 2 || batches_.back()->bytes >= kBatchBytes) {
+    batches_.push_back(std::make_shared<Batch>(Batch{.opened_at = context_.loop.now()}));
+  }
+  Batch& batch = *batches_.back();
+  for (Item& item : items) {
+    batch.bytes += item.bytes.size();
+    batch.items.push_back(std::move(item));
+  }
+  wire::Promise<Appended> result = batch.waiters.emplace_back();
+  if (idle) scope_.spawn(drain());
+  return result;
+}
+
+wire::Task<> Committer::settle(StreamId stream, SliceId end) {
+  const auto affected = [&](const Item& item) { return item.stream == stream && item.header.slice < end; };
+  const auto last = std::find_if(batches_.rbegin(), batches_.rend(),
+                                 [&](const auto& batch) { return std::ranges::any_of(batch->items, affected); });
+  if (last == batches_.rend()) co_return;
+  const wire::Promise<Appended> done = (*last)->waiters.emplace_back();
+  co_await done;
+}
+
+bool Committer::busy() const {
+  std::size_t bytes = 0;
+  for (const auto& batch : batches_) bytes += batch->bytes;
+  return bytes > kMaxQueuedBytes;
+}
+
+Nanos Committer::delay() const { return batches_.empty() ? 0 : context_.loop.now() - batches_.front()->opened_at; }
+
+wire::Task<> Committer::drain() {
+  for (bool more = true; more;) {
+    const std::shared_ptr<Batch> batch = batches_.front();
+    const auto write = [&store = store_, batch] { return store.append(batch->items); };
+    const Appended result = co_await wire::offload(context_.loop, wire::Lane::commit, write);
+    if (result == Appended::failed && std::exchange(context_.roll.own_health().accepting, false)) {
+      spdlog::error("a write to the disk failed: this peer takes no more segments until it is restarted");
+    }
+    batches_.pop_front();
+    more = !batches_.empty();
+    for (const auto& waiter : batch->waiters) waiter.set(result);
+  }
+}
+
+}  // namespace holdup::holder

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "cluster/context.hpp"
+#include "store/segment_store.hpp"
+
+namespace holdup::holder {
+
+// Group commit: while one batch of segments is being synced, the next gathers.
+class Committer {
+ public:
+  using Item = store::SegmentStore::Item;
+  using Appended = store::SegmentStore::Appended;
+
+  Committer(cluster::Context& context, store::SegmentStore& store);
+
+  // Queues the items at once. The result comes when they are synced, or could not be.
+  wire::Promise<Appended> append(std::vector<Item> items);
+  // Waits for every item now queued of the stream's slices before `end`.
+  wire::Task<> settle(StreamId stream, SliceId end);
+  // Whether the queue is too long to take more from sources.
+  bool busy() const;
+  // How long the oldest queued item has waited.
+  Nanos delay() const;
+
+ private:
+  struct Batch {
+    std::vector<Item> items;
+    std::vector<wire::Promise<Appended>> waiters;
+    std::size_t bytes = 0;
+    Nanos opened_at = 0;
+  };
+  wire::Task<> drain();
+
+  cluster::Context& context_;
+  store::SegmentStore& store_;
+  std::deque<std::shared_ptr<Batch>> batches_;  // the first is being written
+  wire::Scope scope_;
+};
+
+}  // namespace holdup::holder

@@ -1,0 +1,110 @@
+#include "holder/exchange.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/limits.hpp"
+
+namespace holdup::holder {
+namespace {
+
+constexpr Nanos kFetchTimeout = 3 * kSecond;
+// Pings share the connection, so a reply must not hold it for long.
+constexpr std::size_t kFetchBytes = 4 * kMiB;
+static_assert(kFetchBytes + kMaxSegmentBytes < kMaxFrameBytes);
+
+}  // namespace
+
+Exchange::Exchange(cluster::Context& context, store::SegmentStore& store, Committer& committer)
+    : context_(context), store_(store), committer_(committer) {
+  context.router.on<cluster::Fetch>([this](cluster::Fetch request) { return serve(std::move(request)); });
+  context.router.on<cluster::Copy>([this](cluster::Copy request) { return copy(std::move(request)); });
+}
+
+wire::Task<cluster::Fetch::Reply> Exchange::serve(cluster::Fetch request) {
+  return wire::offload(context_.loop, wire::Lane::disk, [&store = store_, request = std::move(request)] {
+    cluster::Fetch::Reply reply;
+    std::size_t bytes = 0;
+    for (const segment::Key& key : request.keys) {
+      reply.more = bytes >= kFetchBytes;
+      if (reply.more) break;
+      for (Blob& blob : store.read(request.stream, request.slice, {&key, 1})) {
+        bytes += blob.size();
+        reply.blobs.push_back(std::move(blob));
+      }
+    }
+    return reply;
+  });
+}
+
+std::vector<wire::Address> Exchange::likely_sources(StreamId stream, SliceId slice) const {
+  std::vector<wire::Address> peers;
+  for (const auto& [peer, record] : context_.ledger().peers) {
+    if (peer != context_.self.peer && context_.roll.health(peer)) peers.push_back(peer);
+  }
+  if (const auto span = context_.ledger().span_of(window_of(slice))) {
+    const auto holders = span->holders(stream, slice);
+    std::ranges::stable_sort(peers, {}, [&](const wire::Address& peer) {
+      return std::ranges::find(holders, peer, &wire::Seat::peer) - holders.begin();
+    });
+  }
+  std::ranges::stable_partition(peers, [&](const wire::Address& peer) { return context_.roll.responsive(peer); });
+  return peers;
+}
+
+wire::Task<> Exchange::fetch(cluster::Fetch wanted, Found& found) {
+  for (const wire::Address& peer : likely_sources(wanted.stream, wanted.slice)) {
+    for (bool more = true; more;) {
+      std::erase_if(wanted.keys, [&](const segment::Key& key) { return found.contains(key); });
+      if (wanted.keys.empty()) co_return;
+      const auto reply = co_await wire::call(context_.network, peer, wanted, kFetchTimeout);
+      if (!reply) break;
+      more = reply->more;
+      for (const Blob& blob : reply->blobs) {
+        found.emplace(segment::verify(blob.view()).key, blob);
+        ++context_.counters.segments_fetched;
+      }
+    }
+  }
+}
+
+wire::Task<std::vector<Blob>> Exchange::load(cluster::SliceManifest manifest) {
+  const auto read = [&store = store_, manifest] {
+    const std::vector<segment::Key> keys(manifest.keys.begin(), manifest.keys.end());
+    return store.read(manifest.stream, manifest.slice, keys);
+  };
+  const std::vector<Blob> own = co_await wire::offload(context_.loop, wire::Lane::disk, read);
+  Found found;
+  for (const Blob& blob : own) found.emplace(segment::peek(blob.view()).key, blob);
+  if (found.size() < manifest.keys.size()) {
+    const cluster::Fetch wanted{{}, manifest.stream, manifest.slice, manifest.keys};
+    co_await fetch(wanted, found);
+  }
+
+  std::vector<Blob> segments;
+  cluster::Checksums checksums;
+  for (const auto& [key, blob] : found) {
+    segments.push_back(blob);
+    checksums[key] = segment::peek(blob.view()).checksum;
+  }
+  if (cluster::digest_of(checksums) != manifest.digest) {
+    throw Error(fmt::format("the events of window {} have aged out, or are on peers that cannot be reached",
+                            window_of(manifest.slice)));
+  }
+  co_return segments;
+}
+
+wire::Task<cluster::Copy::Reply> Exchange::copy(cluster::Copy request) {
+  const cluster::Fetch wanted{{}, request.stream, request.slice, request.keys};
+  Found found;
+  co_await fetch(wanted, found);
+  std::vector<Committer::Item> items;
+  for (const auto& [key, blob] : found) items.push_back({request.stream, segment::peek(blob.view()), blob});
+  const Committer::Appended result = co_await committer_.append(std::move(items));
+  const bool synced = result == Committer::Appended::synced;
+  if (synced) context_.counters.segments_copied += found.size();
+  co_return cluster::Copy::Reply{found.size() == request.keys.size(), synced};
+}
+
+}  // namespace holdup::holder

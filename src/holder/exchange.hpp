@@ -1,0 +1,32 @@
+#pragma once
+
+#include <map>
+
+#include "cluster/context.hpp"
+#include "holder/committer.hpp"
+
+namespace holdup::holder {
+
+// Moves segments between peers: serves this one's, gathers a slice from wherever it is, and takes copies.
+class Exchange {
+ public:
+  Exchange(cluster::Context& context, store::SegmentStore& store, Committer& committer);
+
+  // Exactly the manifest's segments, from this disk or from other peers'. Throws Error if any cannot be had.
+  wire::Task<std::vector<Blob>> load(cluster::SliceManifest manifest);
+
+ private:
+  using Found = std::map<segment::Key, Blob>;
+
+  wire::Task<cluster::Fetch::Reply> serve(cluster::Fetch request);
+  wire::Task<cluster::Copy::Reply> copy(cluster::Copy request);
+  // Adds to `found` what other peers have of the wanted segments that it lacks.
+  wire::Task<> fetch(cluster::Fetch wanted, Found& found);
+  std::vector<wire::Address> likely_sources(StreamId stream, SliceId slice) const;
+
+  cluster::Context& context_;
+  store::SegmentStore& store_;
+  Committer& committer_;
+};
+
+}  // namespace holdup::holder

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <utility>
+
+#include "base/units.hpp"
+
+namespace holdup::holder {
+
+// The clock on which a holder counts a window's grace. It runs only while sources could deliver, so that the
+// analyzer's own delay does not cost them their events.
+class GraceClock {
+ public:
+  static constexpr Nanos kTick = 100 * kMillisecond;
+
+  // Call every kTick. `accepting` is whether the holder can take segments of `open_window`, the present one.
+  void tick(Nanos now, bool accepting, WindowId open_window) {
+    const Nanos elapsed = now - std::exchange(ticked_at_, now);
+    if (!accepting || elapsed > kPause) {
+      outage_ = true;
+      return;
+    }
+    if (std::exchange(outage_, false)) {
+      backlog_through_ = open_window - 1;
+      hold(now);
+    }
+    if (now < held_until_) return;
+    // Overload slows the clock and does not stop it, or no report would come until the overload ended.
+    reading_ += std::exchange(behind_, false) ? elapsed / 4 : elapsed;
+  }
+
+  // While sources deliver what an outage kept back, the rest of it is still on its way.
+  void took_segment(Nanos now, WindowId window) {
+    if (window <= backlog_through_) hold(now);
+  }
+  // The holder turned a segment away, or kept one waiting.
+  void fell_behind() { behind_ = true; }
+  Nanos reading() const { return reading_; }
+
+ private:
+  static constexpr Nanos kPause = 5 * kTick;
+  static constexpr Nanos kHold = 300 * kMillisecond;
+  void hold(Nanos now) { held_until_ = now + kHold; }
+
+  Nanos reading_ = 0, ticked_at_ = 0, held_until_ = 0;
+  WindowId backlog_through_ = 0;
+  bool outage_ = true, behind_ = false;
+};
+
+}  // namespace holdup::holder

@@ -1,0 +1,190 @@
+#include "holder/intake.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace holdup::holder {
+namespace {
+
+using cluster::Phase;
+using wire::PutStatus;
+
+constexpr Nanos kHeardFor = 2 * kSecond;
+constexpr Nanos kSlowCommit = 500 * kMillisecond;
+// A stream this old that a fresh mirror lacks has been replaced. Calling one closed by mistake costs only a Join.
+constexpr WindowId kStreamNewsWindows = 3;
+
+}  // namespace
+
+Intake::Intake(cluster::Context& context, store::SegmentStore& store, Committer& committer)
+    : context_(context), store_(store), committer_(committer) {
+  context.router.on<wire::Put>([this](wire::Put request) { return put(std::move(request)); });
+  context.router.on<cluster::Poll>([this](cluster::Poll request) { return poll(request); });
+  context.router.on<cluster::Survey>([this](cluster::Survey request) { return survey(request); });
+  context.mirror.on_change([this] { follow_ledger(); });
+  scope_.spawn(count_grace());
+}
+
+PutStatus Intake::admit(StreamId id, const segment::Header& header) {
+  if (!context_.mirror.loaded()) return PutStatus::retry;
+  const auto found = streams_.find(id);
+  if (found == streams_.end() || !found->second.record) {
+    const bool gone = context_.mirror.fresh() && cluster::birth_of(id) + kStreamNewsWindows < context_.open_window();
+    return gone ? PutStatus::closed : PutStatus::retry;
+  }
+  Stream& stream = found->second;
+  const cluster::JobRecord& job = *stream.record;
+  if (job.phase != Phase::open) return PutStatus::closed;
+  if (header.key.worker >= job.workers) {
+    throw Error(fmt::format("worker {} is not one of the job's {}", header.key.worker, job.workers));
+  }
+  stream.heard_until.resize(job.workers);
+  stream.heard_until[header.key.worker] = context_.loop.now() + kHeardFor;
+
+  const WindowId window = window_of(header.slice);
+  if (header.slice < stream.fenced_before || window < job.next) return PutStatus::sealed;
+  const auto span = context_.ledger().span_from(window);
+  if (!span) return PutStatus::retry;
+  if (span->first > window) return PutStatus::sealed;
+  const auto holders = span->holders(id, header.slice);
+  if (std::ranges::find(holders, context_.self) == holders.end() || !context_.roll.own_health().accepting) {
+    return PutStatus::absent;
+  }
+  if (committer_.busy()) {
+    grace_.fell_behind();
+    return PutStatus::retry;
+  }
+  stream.windows[window].arrival_at = context_.loop.now();
+  grace_.took_segment(context_.loop.now(), window);
+  return PutStatus::stored;
+}
+
+wire::Task<wire::Put::Reply> Intake::put(wire::Put request) {
+  wire::Put::Reply reply;
+  std::vector<Committer::Item> items;
+  std::uint64_t events = 0;
+  std::uint64_t bytes = 0;
+  for (const Blob& blob : request.blobs) {
+    try {
+      const segment::Header header = segment::verify(blob.view());
+      if (reply.statuses.emplace_back(admit(request.stream, header)) != PutStatus::stored) continue;
+      items.push_back({request.stream, header, blob});
+      events += header.events;
+      bytes += blob.size();
+    } catch (const Error& error) {
+      reply.statuses.push_back(PutStatus::invalid);
+      if (reply.reason.empty()) reply.reason = error.what();
+    }
+  }
+  if (!items.empty()) {
+    const Committer::Appended result = co_await committer_.append(std::move(items));
+    if (result == Committer::Appended::synced) {
+      context_.counters.events_stored += events;
+      context_.counters.bytes_stored += bytes;
+    } else {
+      grace_.fell_behind();
+      const PutStatus instead = result == Committer::Appended::full ? PutStatus::retry : PutStatus::absent;
+      std::ranges::replace(reply.statuses, PutStatus::stored, instead);
+    }
+  }
+  for (const PutStatus status : reply.statuses) count(status);
+  const auto found = streams_.find(request.stream);
+  if (found != streams_.end() && found->second.record && found->second.record->phase == Phase::open) {
+    reply.open_from = first_slice(found->second.record->next);
+  }
+  co_return reply;
+}
+
+void Intake::count(PutStatus status) {
+  cluster::Counters& counters = context_.counters;
+  ++(status == PutStatus::stored    ? counters.segments_stored
+     : status == PutStatus::invalid ? counters.segments_invalid
+     : status == PutStatus::sealed  ? counters.segments_late
+                                    : counters.segments_deferred);
+}
+
+wire::Task<cluster::Poll::Reply> Intake::poll(cluster::Poll request) {
+  const Nanos now = context_.loop.now();
+  cluster::Poll::Reply reply{.boot = context_.self.boot, .accepting = context_.roll.own_health().accepting};
+  if (const auto found = streams_.find(request.stream); found != streams_.end()) {
+    const Stream& stream = found->second;
+    for (std::size_t worker = 0; worker < stream.heard_until.size(); ++worker) {
+      reply.heard.set(worker, stream.heard_until[worker] > now);
+    }
+    if (const auto window = stream.windows.find(request.window); window != stream.windows.end()) {
+      reply.grace_used = grace_.reading() - window->second.grace_from.value_or(grace_.reading());
+      reply.quiet_for = now - window->second.arrival_at;
+    }
+    reply.fenced = first_slice(request.window) < stream.fenced_before;
+  }
+  for (int i = 0; i < kSlicesPerWindow; ++i) {
+    for (const segment::Header& header : store_.list(request.stream, first_slice(request.window) + i).headers) {
+      reply.present[i].set(header.key.worker);
+      if (!header.final) reply.continuing[i].set(header.key.worker);
+    }
+  }
+  co_return reply;
+}
+
+wire::Task<cluster::Survey::Reply> Intake::survey(cluster::Survey request) {
+  if (request.fence) {
+    Stream& stream = streams_[request.stream];
+    const SliceId end = first_slice(request.window + 1);
+    stream.fenced_before = std::max(stream.fenced_before, end);
+    stream.fenced_at = std::max(stream.fenced_at, request.revision);
+    co_await committer_.settle(request.stream, end);
+  }
+  cluster::Survey::Reply reply{.boot = context_.self.boot, .evicted_through = store_.usage().evicted_through};
+  for (int i = 0; i < kSlicesPerWindow; ++i) {
+    const auto listing = store_.list(request.stream, first_slice(request.window) + i);
+    reply.intact[i] = listing.intact;
+    for (const segment::Header& header : listing.headers) {
+      reply.slices[i].push_back({{header.key}, header.checksum, header.final});
+    }
+  }
+  co_return reply;
+}
+
+void Intake::follow_ledger() {
+  const cluster::LedgerState& ledger = context_.ledger();
+  for (auto& [id, stream] : streams_) stream.record = nullptr;
+  std::map<StreamId, SliceId> keep_from;
+  for (const auto& [name, job] : ledger.jobs) {
+    const std::optional<WindowId> needed = job.needed_from();
+    if (!needed) continue;
+    for (const auto& [window, manifest] : job.manifests) keep_from[manifest->stream] = first_slice(*needed);
+    keep_from[job.record->stream] = first_slice(*needed);
+    Stream& stream = streams_[job.record->stream];
+    stream.record = job.record;
+    stream.windows.erase(stream.windows.begin(), stream.windows.lower_bound(job.record->next));
+  }
+  store_.protect(std::move(keep_from));
+  // A fence on a stream that the mirror has yet to show must outlast the wait.
+  std::erase_if(streams_,
+                [&](const auto& entry) { return !entry.second.record && entry.second.fenced_at <= ledger.revision; });
+}
+
+wire::Task<> Intake::count_grace() {
+  for (;;) {
+    co_await wire::sleep(context_.loop, GraceClock::kTick);
+    const WindowId open = context_.open_window();
+    const cluster::LedgerState& ledger = context_.ledger();
+    if (committer_.delay() > kSlowCommit) grace_.fell_behind();
+    grace_.tick(context_.loop.now(), open != 0 && ledger.spans_end() >= open, open);
+    context_.roll.own_health().damaged = store_.usage().damaged;
+
+    for (auto& [id, stream] : streams_) {
+      if (!stream.record) continue;
+      WindowId& window = stream.grace_begun_before;
+      for (window = std::max(window, stream.record->next); window < open; ++window) {
+        const auto span = ledger.span_from(window);
+        if (!span || span->first >= open) break;
+        window = std::max(window, span->first);
+        stream.windows[window].grace_from = grace_.reading();
+      }
+    }
+  }
+}
+
+}  // namespace holdup::holder
