@@ -1,1 +1,1 @@
-holdup_module(assembler holdup_holder)
+holdup_module(assembler holdup_cluster)

@@ -1,0 +1,92 @@
+#include "assembler/arrivals.hpp"
+
+#include <algorithm>
+
+namespace holdup::assembler {
+namespace {
+
+// A segment on one answering holder may be on a lost one too, or still on its way to the third.
+constexpr Nanos kLinger = 400 * kMillisecond;
+
+// What a slice's holders say of it.
+class SliceNews {
+ public:
+  SliceNews(const cluster::LedgerState& ledger, const std::array<wire::Seat, 3>& holders, SliceId slice,
+            const cluster::Replies<cluster::Poll>& replies)
+      : index_(slice % kSlicesPerWindow) {
+    for (const wire::Seat& seat : holders) {
+      const auto found = replies.find(seat.peer);
+      if (found == replies.end()) {
+        if (!ledger.gave_up(seat.peer, window_of(slice))) unanswered_.push_back(seat.peer);
+        continue;
+      }
+      const cluster::Poll::Reply& reply = found->second;
+      answers_.push_back(&reply);
+      quiet_for_ = std::min(quiet_for_, reply.quiet_for);
+      if (reply.boot == seat.boot && reply.accepting) graces_.push_back(reply.grace_used);
+    }
+    std::ranges::sort(graces_, std::greater());
+  }
+
+  // A source needs two holders that take its segment.
+  bool deliverable() const { return graces_.size() + unanswered_.size() >= 2; }
+  // Nothing if too few holders answered to tell.
+  std::optional<Nanos> grace_used() const { return graces_.size() >= 2 ? std::optional(graces_[1]) : std::nullopt; }
+  const std::vector<wire::Address>& unanswered() const { return unanswered_; }
+
+  std::ptrdiff_t copies(WorkerId worker) const {
+    return count([&](const auto& reply) { return reply.present[index_].has(worker); });
+  }
+  bool arrived(WorkerId worker) const {
+    return copies(worker) >= (graces_.size() < 3 && quiet_for_ >= kLinger ? 1 : 2);
+  }
+  bool continues(WorkerId worker) const {
+    return count([&](const auto& reply) { return reply.continuing[index_].has(worker); }) > 0;
+  }
+  bool heard(WorkerId worker) const {
+    return count([&](const auto& reply) { return reply.heard.has(worker); }) > 0;
+  }
+
+ private:
+  template <class Test>
+  std::ptrdiff_t count(Test test) const {
+    return std::ranges::count_if(answers_, [&](const cluster::Poll::Reply* reply) { return test(*reply); });
+  }
+
+  std::size_t index_;
+  std::vector<const cluster::Poll::Reply*> answers_;
+  std::vector<wire::Address> unanswered_;
+  std::vector<Nanos> graces_;  // of the holders that take segments, longest first
+  Nanos quiet_for_ = kLinger;
+};
+
+}  // namespace
+
+Awaited awaited(const cluster::LedgerState& ledger, const cluster::JobRecord& job, const wire::Span& span,
+                const cluster::Replies<cluster::Poll>& replies) {
+  // Another assembler has seen enough, and sources can no longer count on this window.
+  if (std::ranges::any_of(replies, [](const auto& reply) { return reply.second.fenced; })) return {};
+
+  Awaited result;
+  cluster::BitSet left = job.left;
+  std::set<WorkerId> workers;
+  for (SliceId slice = first_slice(job.next); slice < first_slice(job.next + 1); ++slice) {
+    const SliceNews news(ledger, span.holders(job.stream, slice), slice, replies);
+    const std::optional<Nanos> grace_used = news.grace_used();
+    for (WorkerId worker = 0; worker < job.workers; ++worker) {
+      const bool present = news.copies(worker) > 0;
+      const bool expected = present || !left.has(worker);
+      if (present) left.set(worker, !news.continues(worker));
+      if (!expected || !news.deliverable() || news.arrived(worker)) continue;
+      if (!grace_used) {
+        result.peers.insert(news.unanswered().begin(), news.unanswered().end());
+      } else if (*grace_used < (job.silent.has(worker) && !news.heard(worker) ? kShortGrace : kGrace)) {
+        workers.insert(worker);
+      }
+    }
+  }
+  result.workers.assign(workers.begin(), workers.end());
+  return result;
+}
+
+}  // namespace holdup::assembler

@@ -1,0 +1,23 @@
+// When to fence a window. A wrong choice here makes a report late or partial, never untrue.
+#pragma once
+
+#include "cluster/canvass.hpp"
+
+namespace holdup::assembler {
+
+inline constexpr Nanos kGrace = 6 * kSecond;
+// For a worker that was silent in the last window, and has not been heard from since.
+inline constexpr Nanos kShortGrace = kSecond;
+
+struct Awaited {
+  std::vector<WorkerId> workers;
+  std::set<wire::Address> peers;
+
+  bool empty() const { return workers.empty() && peers.empty(); }
+};
+
+// Whom the job's next window is still worth waiting for, by what its holders say.
+Awaited awaited(const cluster::LedgerState& ledger, const cluster::JobRecord& job, const wire::Span& span,
+                const cluster::Replies<cluster::Poll>& replies);
+
+}  // namespace holdup::assembler

@@ -1,0 +1,97 @@
+#include "assembler/asker.hpp"
+
+#include <algorithm>
+#include <set>
+
+namespace holdup::assembler {
+namespace {
+
+constexpr Nanos kAskTimeout = 30 * kSecond;
+constexpr Nanos kCheckEvery = 100 * kMillisecond;
+constexpr Nanos kLeastPatience = 400 * kMillisecond;
+constexpr Nanos kShunFor = 10 * kSecond;
+
+}  // namespace
+
+Asker::Asker(cluster::Context& context) : context_(context) {}
+
+std::vector<wire::Address> Asker::candidates(const cluster::SliceManifest& slice) {
+  std::vector<wire::Address> peers;
+  if (const auto span = context_.ledger().span_of(window_of(slice.slice))) {
+    for (const wire::Seat& seat : span->holders(slice.stream, slice.slice)) peers.push_back(seat.peer);
+  }
+  if (std::ranges::count(peers, context_.self.peer) == 0) peers.push_back(context_.self.peer);
+  std::erase_if(peers, [&](const wire::Address& peer) { return !context_.roll.health(peer); });
+  std::ranges::stable_sort(peers, {}, [&](const wire::Address& peer) {
+    return std::pair(!context_.roll.responsive(peer), standings_[peer].shunned_until > context_.loop.now());
+  });
+  return peers;
+}
+
+Nanos Asker::patience() const {
+  std::vector<Nanos> times;
+  for (const auto& [peer, standing] : standings_) {
+    if (standing.slowest_answer > 0) times.push_back(standing.slowest_answer);
+  }
+  if (times.empty()) return 2 * kSecond;
+  std::ranges::sort(times);
+  return std::max(kLeastPatience, 4 * times[(times.size() - 1) / 2]);
+}
+
+wire::Task<std::optional<std::string>> Asker::ask(cluster::Ask request) {
+  std::optional<std::string> answer;
+  std::set<wire::Address> pending;
+  wire::Promise<bool> news;
+  const auto put = [&](wire::Address peer) -> wire::Task<> {
+    const Nanos asked_at = context_.loop.now();
+    pending.insert(peer);
+    auto reply = co_await wire::call(context_.network, peer, request, kAskTimeout);
+    pending.erase(peer);
+    if (reply) {
+      Nanos& slowest = standings_[peer].slowest_answer;
+      slowest = std::max(context_.loop.now() - asked_at, slowest - slowest / 32);
+      answer = std::move(reply->answer);
+    }
+    context_.loop.post([woken = news] { woken.set(true); });
+  };
+  wire::Scope calls;
+
+  const std::vector<wire::Address> peers = candidates(request.slice);
+  std::size_t tried = 0;
+  Nanos hedge_at = 0;
+  const auto responsive = [&](const wire::Address& peer) { return context_.roll.responsive(peer); };
+  const auto live = [&](const wire::Address& peer) { return context_.roll.health(peer).has_value(); };
+  while (!answer) {
+    const wire::Promise<bool> woken = news = {};
+    if (tried < peers.size() && (context_.loop.now() >= hedge_at || std::ranges::none_of(pending, responsive))) {
+      if (!pending.empty()) ++context_.counters.questions_hedged;
+      calls.spawn(put(peers[tried++]));
+      hedge_at = context_.loop.now() + patience();
+    } else if (std::ranges::none_of(pending, live)) {
+      co_return std::nullopt;
+    }
+    context_.loop.after(kCheckEvery, [woken] { woken.set(false); });
+    co_await woken;
+  }
+  if (pending.contains(peers.front())) standings_[peers.front()].shunned_until = context_.loop.now() + kShunFor;
+  co_return answer;
+}
+
+wire::Task<std::optional<std::vector<std::string>>> Asker::ask_all(std::vector<cluster::Ask> requests) {
+  std::vector<std::string> answers(requests.size());
+  std::size_t awaited = requests.size();
+  const wire::Promise<bool> all_answered;
+  const auto put = [&](std::size_t i) -> wire::Task<> {
+    std::optional<std::string> answer = co_await ask(std::move(requests[i]));
+    if (answer) answers[i] = std::move(*answer);
+    if (!answer || --awaited == 0) {
+      context_.loop.post([all_answered, answered = answer.has_value()] { all_answered.set(answered); });
+    }
+  };
+  wire::Scope calls;
+  for (std::size_t i = 0; i < requests.size(); ++i) calls.spawn(put(i));
+  if (!co_await all_answered) co_return std::nullopt;
+  co_return answers;
+}
+
+}  // namespace holdup::assembler

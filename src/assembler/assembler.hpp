@@ -1,0 +1,45 @@
+#pragma once
+
+#include <map>
+
+#include "assembler/asker.hpp"
+#include "assembler/sealer.hpp"
+
+namespace holdup::assembler {
+
+// Decides when this peer seals or publishes a window. Peers take turns by window, and the next in line steps in when
+// a job has stood still for a moment. Turns only save work: the ledger settles every race.
+class Assembler {
+ public:
+  explicit Assembler(cluster::Context& context);
+
+  // Whom this peer has found the job's next window to be waiting for.
+  Awaited awaited(const std::string& job) const;
+
+ private:
+  // For how long a piece of work has been waiting.
+  struct Stall {
+    std::int64_t work = 0;
+    Nanos since = 0;
+    Nanos update(std::int64_t current, Nanos now);
+  };
+  struct Work {
+    Sealer sealer;
+    bool sealing = false;
+    std::set<WindowId> publishing;
+    Stall seal_stall, publish_stall;
+  };
+
+  wire::Task<> schedule();
+  void start_work(const std::string& name, const cluster::Job& job);
+  bool my_turn(const cluster::Job& job, WindowId window, Nanos stalled_for) const;
+  wire::Task<> seal(Work& work);
+  wire::Task<> publish(Work& work, std::string name, cluster::Ref<cluster::Manifest> manifest);
+
+  cluster::Context& context_;
+  Asker asker_;
+  std::map<std::string, Work> work_;
+  wire::Scope scope_;
+};
+
+}  // namespace holdup::assembler

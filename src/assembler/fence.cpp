@@ -1,0 +1,92 @@
+#include "assembler/fence.hpp"
+
+#include <algorithm>
+
+namespace holdup::assembler {
+namespace {
+
+using Replies = cluster::Replies<cluster::Survey>;
+
+constexpr Nanos kFenceTimeout = 3 * kSecond;
+
+struct Ballot {
+  int votes = 0, answers = 0, given_up = 0;
+
+  bool carried() const { return votes >= 2 || answers == 3; }
+  bool carried_by_order() const { return answers + given_up == 3; }
+};
+
+Ballot ballot(const cluster::LedgerState& ledger, const std::array<wire::Seat, 3>& holders, SliceId slice,
+              const Replies& replies) {
+  Ballot result;
+  for (const wire::Seat& seat : holders) {
+    if (const auto found = replies.find(seat.peer); found != replies.end()) {
+      ++result.answers;
+      result.votes += found->second.boot == seat.boot && found->second.intact[slice % kSlicesPerWindow] ? 1 : 0;
+    } else if (ledger.gave_up(seat.peer, window_of(slice))) {
+      ++result.given_up;
+    }
+  }
+  return result;
+}
+
+// The slice's own holders first, since that is where its segments will be looked for.
+std::vector<wire::Address> copy_targets(const cluster::Context& context, const std::array<wire::Seat, 3>& holders) {
+  std::vector<wire::Address> peers = context.roll.responsive_peers();
+  std::ranges::stable_partition(
+      peers, [&](const wire::Address& peer) { return std::ranges::count(holders, peer, &wire::Seat::peer) > 0; });
+  return peers;
+}
+
+}  // namespace
+
+bool Fenced::empty() const {
+  return std::ranges::all_of(slices, [](const Stock& stock) { return stock.entries().empty(); });
+}
+
+std::set<wire::Address> holders_of(const wire::Span& span, StreamId stream, WindowId window) {
+  std::set<wire::Address> peers;
+  for (SliceId slice = first_slice(window); slice < first_slice(window + 1); ++slice) {
+    for (const wire::Seat& seat : span.holders(stream, slice)) peers.insert(seat.peer);
+  }
+  return peers;
+}
+
+wire::Task<std::optional<Fenced>> fence(cluster::Context& context, StreamId stream, WindowId window,
+                                        cluster::Ref<wire::Span> span, std::set<wire::Address>& awaited) {
+  const SliceId first = first_slice(window);
+  const auto ballot_of = [&](SliceId slice, const Replies& replies) {
+    return ballot(context.ledger(), span->holders(stream, slice), slice, replies);
+  };
+  const auto decided = [&](const Replies& replies) {
+    for (SliceId slice = first; slice < first + kSlicesPerWindow; ++slice) {
+      const Ballot result = ballot_of(slice, replies);
+      if (!result.carried() && !result.carried_by_order()) return false;
+    }
+    return true;
+  };
+  std::set<wire::Address> holders = holders_of(*span, stream, window);
+  const cluster::Survey request{{}, stream, window, true, context.ledger().revision};
+  const Replies replies = co_await cluster::canvass<cluster::Survey>(context, holders, request, kFenceTimeout, decided);
+  if (!decided(replies)) {
+    std::erase_if(holders, [&](const wire::Address& peer) { return replies.contains(peer); });
+    awaited = std::move(holders);
+    co_return std::nullopt;
+  }
+
+  Fenced fenced;
+  for (SliceId slice = first; slice < first + kSlicesPerWindow; ++slice) {
+    const Ballot result = ballot_of(slice, replies);
+    fenced.given_up = fenced.given_up || !result.carried();
+    Stock& stock = fenced.slices[slice - first] = Stock(slice, replies);
+    const auto targets = copy_targets(context, span->holders(stream, slice));
+    const Stock::Doubled doubled = co_await stock.double_up(context, stream, targets);
+    if (doubled == Stock::Doubled::unfetchable) co_return std::nullopt;
+    // Only publishing frees a full disk, so sealing cannot wait for room. With three votes, a lone copy is known never
+    // to have been acknowledged; otherwise its twin may be on the holder that is away.
+    if (doubled == Stock::Doubled::no_room && result.votes == 3) stock.drop_singles();
+  }
+  co_return fenced;
+}
+
+}  // namespace holdup::assembler

@@ -1,0 +1,28 @@
+#pragma once
+
+#include "assembler/stock.hpp"
+
+namespace holdup::assembler {
+
+// Every segment of a window that was, or ever will be, acknowledged; and perhaps some that were not.
+struct Fenced {
+  std::array<Stock, kSlicesPerWindow> slices;
+  bool given_up = false;  // unless this is set: it rests on an operator's word
+
+  bool empty() const;
+};
+
+// Fences a window's holders, and gets what they list onto two disks: the assembler's half of promise 1.
+//
+// A slice needs two votes. A holder votes if it is still the boot that the span names and has lost nothing since,
+// so any two voters include one of the two that acknowledged each segment. Failing that, answers from all three will
+// do, whatever their boots, since at most one of the two disks has been lost. A time-out is never an answer.
+//
+// Returns nothing if it has to be tried again, and then names the holders that did not answer in `awaited`.
+wire::Task<std::optional<Fenced>> fence(cluster::Context& context, StreamId stream, WindowId window,
+                                        cluster::Ref<wire::Span> span, std::set<wire::Address>& awaited);
+
+// The peers that hold any slice of the window.
+std::set<wire::Address> holders_of(const wire::Span& span, StreamId stream, WindowId window);
+
+}  // namespace holdup::assembler

@@ -1,0 +1,104 @@
+#include "assembler/registrar.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/limits.hpp"
+
+namespace holdup::assembler {
+namespace {
+
+using cluster::JobRecord;
+using cluster::Phase;
+using wire::JoinStatus;
+
+constexpr WindowId kOldestStartWindows = 60;
+constexpr std::size_t kRetiredRuns = 8;
+
+wire::Join::Reply refuse(std::string reason) { return {.status = JoinStatus::refused, .reason = std::move(reason)}; }
+wire::Join::Reply defer(std::string reason) { return {.status = JoinStatus::retry, .reason = std::move(reason)}; }
+
+bool same_run(const wire::Join& request, const JobRecord& job) {
+  return request.run == job.run && request.workers == job.workers;
+}
+
+std::string run_name(const std::string& run, std::uint32_t workers) { return fmt::format("{}/{}", workers, run); }
+
+bool was_replaced(const wire::Join& request, const JobRecord& job) {
+  if (request.closed != 0 && (!same_run(request, job) || job.successor != 0)) return true;
+  return std::ranges::count(job.retired_runs, run_name(request.run, request.workers)) > 0;
+}
+
+JobRecord retire(JobRecord job, WindowId successor) {
+  job.successor = successor;
+  // An unnamed run cannot be told from its own restart.
+  if (!job.run.empty()) job.retired_runs.push_back(run_name(job.run, job.workers));
+  if (job.retired_runs.size() > kRetiredRuns) job.retired_runs.erase(job.retired_runs.begin());
+  return job;
+}
+
+}  // namespace
+
+ledger::Transaction begin_closing(const cluster::LedgerState& ledger, const std::string& job, JobRecord record) {
+  record.phase = Phase::closing;
+  record.last = ledger.spans_end();
+  return {{{cluster::keys::job(job), ledger.job(job)->record->revision}, {cluster::keys::kPlan, ledger.plan_revision}},
+          {{cluster::keys::job(job), pack(record)}}};
+}
+
+Registrar::Registrar(cluster::Context& context) : context_(context) {
+  context.router.on<wire::Join>([this](wire::Join request) { return join(std::move(request)); });
+}
+
+wire::Task<wire::Join::Reply> Registrar::join(wire::Join request) {
+  ledger::Transaction change;
+  wire::Join::Reply reply = decide(request, change);
+  // A thousand sources join at once, and one commit serves them all.
+  if (change.writes.empty() || !changing_.insert(request.job).second) co_return reply;
+  co_await context_.mirror.commit(std::move(change));
+  changing_.erase(request.job);
+  co_return decide(request, change);
+}
+
+wire::Join::Reply Registrar::decide(const wire::Join& request, ledger::Transaction& change) {
+  if (request.job.empty() || std::max(request.job.size(), request.run.size()) > kMaxNameBytes) {
+    return refuse(fmt::format("a job's name must have 1 to {} bytes, and its run no more", kMaxNameBytes));
+  }
+  if (request.workers == 0 || request.workers > kMaxWorkers) {
+    return refuse(fmt::format("a job must have 1 to {} workers", kMaxWorkers));
+  }
+  const cluster::LedgerState& ledger = context_.ledger();
+  const WindowId now = context_.open_window();
+  if (!context_.mirror.fresh() || now == 0 || ledger.spans_end() < now) return defer("the cluster is not ready");
+
+  const cluster::Job* known = ledger.job(request.job);
+  const JobRecord old = known ? JobRecord(*known->record) : JobRecord{.phase = Phase::closed};
+  if (known && was_replaced(request, old)) return refuse("a later run of this job has begun");
+  if (old.phase == Phase::open && same_run(request, old))
+    return {JoinStatus::joined, old.stream, first_slice(old.next)};
+  if (request.first_window > now + 1) return defer("the job's first window is yet to come");
+  const WindowId wanted = std::max(request.first_window, now - kOldestStartWindows);
+  if (old.phase == Phase::open) change = begin_closing(ledger, request.job, retire(old, wanted));
+  if (old.phase != Phase::closed) return defer("the job's previous generation is being closed");
+
+  const auto running = [](const auto& job) { return job.second.record->phase != Phase::closed; };
+  if (static_cast<std::size_t>(std::ranges::count_if(ledger.jobs, running)) >= kMaxRunningJobs) {
+    return defer(fmt::format("the cluster is running its limit of {} jobs", kMaxRunningJobs));
+  }
+  const WindowId first = std::max(wanted, (known ? old.sealed : ledger.expired) + 1);
+  const JobRecord fresh{.generation = old.generation + 1,
+                        .stream = cluster::make_stream(now, context_.loop.random()),
+                        .run = request.run,
+                        .workers = request.workers,
+                        .first = first,
+                        .next = first,
+                        .sealed = old.sealed,
+                        .retired_runs = old.retired_runs};
+  // Touching `plan` fails any trimming of spans that was decided without this generation in view.
+  change = {{{cluster::keys::job(request.job), known ? known->record->revision : 0}},
+            {{cluster::keys::job(request.job), pack(fresh)}, {cluster::keys::kPlan, ""}}};
+  return defer("the job's generation is being recorded");
+}
+
+}  // namespace holdup::assembler

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "assembler/arrivals.hpp"
+#include "assembler/fence.hpp"
+
+namespace holdup::assembler {
+
+// Takes a job's record one step on: seals its next window, or closes its generation. Any number of peers may try the
+// same step at once, and the ledger takes one of them.
+class Sealer {
+ public:
+  Sealer(cluster::Context& context, std::string job);
+
+  // Whether there is a step to take.
+  bool due() const;
+  // Returns once the record has changed, by this peer's commit or another's.
+  wire::Task<> step();
+  // Whom the step under way is waiting for.
+  const Awaited& awaited() const { return awaited_; }
+
+ private:
+  using Record = cluster::Ref<cluster::JobRecord>;
+
+  Record record() const;
+  wire::Task<> attempt(Record job);
+  wire::Task<bool> arrived(Record job, cluster::Ref<wire::Span> span);
+  // Whether a closing generation has nothing from `job->next` on; nothing if that cannot be told yet.
+  wire::Task<std::optional<bool>> rest_is_empty(Record job);
+  ledger::Transaction change(const Record& from, const cluster::JobRecord& to) const;
+  ledger::Transaction seal(const Record& job, const Fenced& fenced) const;
+
+  cluster::Context& context_;
+  std::string name_;
+  Awaited awaited_;
+};
+
+}  // namespace holdup::assembler

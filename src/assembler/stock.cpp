@@ -1,0 +1,92 @@
+#include "assembler/stock.hpp"
+
+#include <algorithm>
+
+namespace holdup::assembler {
+namespace {
+
+constexpr Nanos kSurveyTimeout = 2 * kSecond;
+constexpr Nanos kCopyTimeout = 10 * kSecond;
+constexpr Nanos kCheckEvery = 100 * kMillisecond;
+
+// Stops waiting for a target as soon as it stops answering pings.
+wire::Task<std::optional<cluster::Copy::Reply>> copy_to(cluster::Context& context, wire::Address target,
+                                                        cluster::Copy request) {
+  const auto reply = wire::call(context.network, target, std::move(request), kCopyTimeout);
+  const auto watch = [&]() -> wire::Task<> {
+    do {
+      co_await wire::sleep(context.loop, kCheckEvery);
+    } while (context.roll.responsive(target));
+    context.loop.post([reply] { reply.set({}); });
+  };
+  wire::Scope scope;
+  scope.spawn(watch());
+  co_return co_await reply;
+}
+
+}  // namespace
+
+Stock::Stock(SliceId slice, const cluster::Replies<cluster::Survey>& replies) : slice_(slice) {
+  std::set<segment::Key> disputed;
+  for (const auto& [peer, reply] : replies) {
+    for (const cluster::Survey::Item& item : reply.slices[slice % kSlicesPerWindow]) {
+      Entry& entry = entries_.try_emplace(item.key, Entry{item.checksum, item.final}).first->second;
+      entry.peers.push_back(peer);
+      if (entry.checksum != item.checksum) disputed.insert(item.key);
+    }
+  }
+  // A source that sent two segments under one key has broken the protocol, and its worker is reported as silent.
+  for (const segment::Key& key : disputed) entries_.erase(key);
+}
+
+cluster::Checksums Stock::checksums() const {
+  cluster::Checksums result;
+  for (const auto& [key, entry] : entries_) result.emplace_hint(result.end(), key, entry.checksum);
+  return result;
+}
+
+void Stock::keep_only(const std::vector<cluster::SegmentKey>& keys) {
+  const std::set<segment::Key> kept(keys.begin(), keys.end());
+  std::erase_if(entries_, [&](const auto& entry) { return !kept.contains(entry.first); });
+}
+
+void Stock::drop_singles() {
+  std::erase_if(entries_, [](const auto& entry) { return entry.second.peers.size() < 2; });
+}
+
+wire::Task<Stock::Doubled> Stock::double_up(cluster::Context& context, StreamId stream,
+                                            std::vector<wire::Address> targets, wire::Address leaving) {
+  const auto short_of_copies = [&](const Entry& entry) {
+    return std::ssize(entry.peers) - std::ranges::count(entry.peers, leaving) < 2;
+  };
+  Doubled failure = Doubled::no_room;
+  for (const wire::Address& target : targets) {
+    cluster::Copy request{{}, stream, slice_};
+    for (const auto& [key, entry] : entries_) {
+      if (short_of_copies(entry) && std::ranges::count(entry.peers, target) == 0) request.keys.push_back({key});
+    }
+    if (request.keys.empty() || target == leaving) continue;
+    const auto reply = co_await copy_to(context, target, request);
+    if (!reply || !reply->fetched) {
+      failure = Doubled::unfetchable;
+    } else if (reply->synced) {
+      for (const segment::Key& key : request.keys) entries_.at(key).peers.push_back(target);
+    }
+  }
+  co_return std::ranges::any_of(entries_, [&](const auto& entry) { return short_of_copies(entry.second); })
+      ? failure
+      : Doubled::yes;
+}
+
+wire::Task<std::optional<cluster::Replies<cluster::Survey>>> take_stock(cluster::Context& context, StreamId stream,
+                                                                        WindowId window) {
+  const std::vector<wire::Address> responsive = context.roll.responsive_peers();
+  const std::set<wire::Address> peers(responsive.begin(), responsive.end());
+  const cluster::Survey request{{}, stream, window};
+  const auto never = [](const cluster::Replies<cluster::Survey>&) { return false; };
+  auto replies = co_await cluster::canvass<cluster::Survey>(context, peers, request, kSurveyTimeout, never);
+  if (replies.size() < peers.size()) co_return std::nullopt;
+  co_return replies;
+}
+
+}  // namespace holdup::assembler

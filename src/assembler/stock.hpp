@@ -1,0 +1,44 @@
+// Where a window's segments are, and getting each onto two disks.
+#pragma once
+
+#include "cluster/canvass.hpp"
+
+namespace holdup::assembler {
+
+// One slice's segments, by what peers listed.
+class Stock {
+ public:
+  struct Entry {
+    std::uint64_t checksum = 0;
+    bool final = false;
+    std::vector<wire::Address> peers;  // that have it
+  };
+
+  Stock() = default;
+  Stock(SliceId slice, const cluster::Replies<cluster::Survey>& replies);
+
+  const std::map<segment::Key, Entry>& entries() const { return entries_; }
+  cluster::Checksums checksums() const;
+  void keep_only(const std::vector<cluster::SegmentKey>& keys);
+  // Forgets the segments that are on a single disk.
+  void drop_singles();
+
+  enum class Doubled {
+    yes,
+    no_room,      // no target could store them
+    unfetchable,  // a peer that listed one no longer gives it
+  };
+  // Has `targets`, in their order, take copies until every segment is on two disks, not counting `leaving`'s.
+  wire::Task<Doubled> double_up(cluster::Context& context, StreamId stream, std::vector<wire::Address> targets,
+                                wire::Address leaving = {});
+
+ private:
+  SliceId slice_ = 0;
+  std::map<segment::Key, Entry> entries_;
+};
+
+// Lists, without fencing, what each responsive peer has of a window. Nothing if one of them did not answer.
+wire::Task<std::optional<cluster::Replies<cluster::Survey>>> take_stock(cluster::Context& context, StreamId stream,
+                                                                        WindowId window);
+
+}  // namespace holdup::assembler
