@@ -1,0 +1,160 @@
+#include "peer/archive.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "cluster/canvass.hpp"
+
+namespace holdup::peer {
+namespace {
+
+constexpr std::uint32_t kRecallReports = 256;
+constexpr std::size_t kRecallBytes = 4 * kMiB;
+constexpr Nanos kRecallTimeout = 3 * kSecond;
+constexpr Nanos kRetryPause = 250 * kMillisecond;
+
+// The ledger's reports that follow on from `last`.
+std::vector<store::Published> following(const cluster::Job& job, WindowId last) {
+  std::vector<store::Published> reports;
+  for (auto next = job.reports.upper_bound(last); next != job.reports.end(); ++next) {
+    if (reports.empty() && next->second->previous > last) break;
+    reports.push_back(*next->second);
+  }
+  return reports;
+}
+
+}  // namespace
+
+Archive::Archive(cluster::Context& context, store::ReportStore& store) : context_(context), store_(store) {
+  context.router.on<cluster::Recall>([this](cluster::Recall request) { return recall(std::move(request)); });
+  context.mirror.on_change([this, checked = false]() mutable {
+    if (!std::exchange(checked, true)) check_ledger();
+  });
+  scope_.spawn(keep_up());
+}
+
+wire::Task<cluster::Recall::Reply> Archive::recall(cluster::Recall request) {
+  const bool current = context_.roll.own_health().current;
+  return wire::offload(context_.loop, wire::Lane::disk, [&store = store_, request = std::move(request), current] {
+    cluster::Recall::Reply reply{current};
+    std::size_t bytes = 0;
+    for (auto& report : store.read(request.job, request.after + 1, std::min(request.limit, kRecallReports))) {
+      if (bytes > kRecallBytes) break;
+      bytes += report.compressed_report.size() + report.manifest.size();
+      reply.reports.push_back(std::move(report));
+    }
+    return reply;
+  });
+}
+
+void Archive::check_ledger() {
+  for (const store::ReportStore::Range& held : store_.jobs()) {
+    const cluster::Job* job = context_.ledger().job(held.job);
+    if (held.last > std::max(job ? job->head : 0, context_.ledger().expired)) {
+      return context_.mirror.refuse(
+          fmt::format("it lacks the report of window {} that this peer has, so it has lost writes", held.last));
+    }
+  }
+}
+
+WindowId Archive::last_held(const std::string& job) const {
+  if (const auto range = store_.range(job)) return range->last;
+  const auto found = aged_out_.find(job);
+  return found == aged_out_.end() ? 0 : found->second;
+}
+
+wire::Task<> Archive::keep_up() {
+  cluster::Health& health = context_.roll.own_health();
+  for (;;) {
+    while (!context_.mirror.loaded()) co_await context_.mirror.changed(kSecond);
+    const ledger::Revision revision = context_.ledger().revision;
+    std::vector<store::Published> batch;
+    std::vector<std::string> behind;
+    for (const auto& [name, job] : context_.ledger().jobs) {
+      const WindowId last = last_held(name);
+      if (last >= job.head) continue;
+      std::vector<store::Published> reports = following(job, last);
+      if (reports.empty()) behind.push_back(name);
+      std::ranges::move(reports, std::back_inserter(batch));
+    }
+    if (!behind.empty()) health.current = false;
+    for (const std::string& name : behind) {
+      std::vector<store::Published> reports = co_await recall_next(name);
+      std::ranges::move(reports, std::back_inserter(batch));
+    }
+
+    const bool stuck = batch.empty() && !behind.empty();
+    const bool saved = co_await save(std::move(batch));
+    health.current = saved && behind.empty();
+    if (health.current) health.archived = revision;
+    if (stuck || !saved) {
+      co_await wire::sleep(context_.loop, kRetryPause);
+    } else if (health.current && context_.ledger().revision == revision) {
+      co_await context_.mirror.changed(kSecond);
+    }
+  }
+}
+
+wire::Task<std::vector<store::Published>> Archive::recall_next(std::string job) {
+  using Replies = cluster::Replies<cluster::Recall>;
+  const WindowId last = last_held(job);
+  std::set<wire::Address> others;
+  for (const auto& [peer, record] : context_.ledger().peers) {
+    const bool written_off = record->given_up_through > last && !context_.roll.health(peer);
+    if (peer != context_.self.peer && record->duty != cluster::Duty::removed && !written_off) others.insert(peer);
+  }
+  // What a current peer lacks has aged out. Otherwise any peer might be the one that has it.
+  const auto conclusive = [&](const Replies& replies) {
+    return replies.size() == others.size() || std::ranges::any_of(replies, [&](const auto& reply) {
+             const auto& reports = reply.second.reports;
+             return reply.second.current || (!reports.empty() && reports.front().previous <= last);
+           });
+  };
+  cluster::Recall request{{}, job, last, 1};
+  const Replies firsts =
+      co_await cluster::canvass<cluster::Recall>(context_, others, request, kRecallTimeout, conclusive);
+  const cluster::Job* known = context_.ledger().job(job);
+  std::vector<store::Published> reports;
+  if (!conclusive(firsts) || !known || known->reports.empty()) co_return reports;
+
+  const store::Published* earliest = known->reports.begin()->second.get();
+  wire::Address source;
+  for (const auto& [peer, reply] : firsts) {
+    if (reply.reports.empty() || reply.reports.front().window >= earliest->window) continue;
+    earliest = &reply.reports.front();
+    source = peer;
+  }
+  const WindowId head = known->head;
+  reports.push_back(*earliest);
+  if (!source.empty()) {
+    request.limit = kRecallReports;
+    auto reply = co_await wire::call(context_.network, source, request, kRecallTimeout);
+    if (reply) reports = std::move(reply->reports);
+  }
+  std::erase_if(reports, [&](const store::Published& report) { return report.window > head; });
+  co_return reports;
+}
+
+wire::Task<bool> Archive::save(std::vector<store::Published> reports) {
+  if (reports.empty()) co_return true;
+  std::map<std::string, WindowId> lasts;
+  for (const store::ReportStore::Range& held : store_.jobs()) lasts[held.job] = held.last;
+  for (const store::Published& report : reports) lasts[report.job] = report.window;
+  try {
+    auto append = [&store = store_, reports = std::move(reports)] { store.append(reports); };
+    co_await wire::offload(context_.loop, wire::Lane::disk, std::move(append));
+  } catch (const Error& error) {
+    if (context_.roll.own_health().current) spdlog::error("cannot save reports: {}", error.what());
+    co_return false;
+  }
+  // Only an append evicts, so a job that is gone at any other time was damaged, and is fetched again.
+  for (const auto& [job, last] : lasts) {
+    if (!store_.range(job)) aged_out_[job] = last;
+  }
+  std::erase_if(aged_out_,
+                [&](const auto& job) { return store_.range(job.first) || !context_.ledger().job(job.first); });
+  co_return true;
+}
+
+}  // namespace holdup::peer

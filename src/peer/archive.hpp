@@ -1,0 +1,31 @@
+#pragma once
+
+#include <map>
+
+#include "cluster/context.hpp"
+
+namespace holdup::peer {
+
+// Keeps this peer's own copy of every report: from the ledger, or from other peers once the ledger has dropped them.
+// The peer is `current`, and may answer for its reports, only while that copy is up to date.
+class Archive {
+ public:
+  Archive(cluster::Context& context, store::ReportStore& store);
+
+ private:
+  wire::Task<cluster::Recall::Reply> recall(cluster::Recall request);
+  wire::Task<> keep_up();
+  // Refuses a ledger that lacks a report which this peer has.
+  void check_ledger();
+  WindowId last_held(const std::string& job) const;
+  // The job's next reports from other peers; none if the peers that may have them do not answer.
+  wire::Task<std::vector<store::Published>> recall_next(std::string job);
+  wire::Task<bool> save(std::vector<store::Published> reports);
+
+  cluster::Context& context_;
+  store::ReportStore& store_;
+  std::map<std::string, WindowId> aged_out_;  // each job's last report, where that has been saved and then evicted
+  wire::Scope scope_;
+};
+
+}  // namespace holdup::peer

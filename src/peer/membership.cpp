@@ -1,0 +1,79 @@
+#include "peer/membership.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace holdup::peer {
+namespace {
+
+using cluster::Duty;
+using cluster::PeerRecord;
+
+constexpr int kAttempts = 5;
+
+ledger::Transaction change(const cluster::LedgerState& ledger, const wire::Address& peer, const PeerRecord& record) {
+  const auto found = ledger.peers.find(peer);
+  return {{{cluster::keys::peer(peer), found == ledger.peers.end() ? 0 : found->second->revision}},
+          {{cluster::keys::peer(peer), pack(record)}}};
+}
+
+}  // namespace
+
+Membership::Membership(cluster::Context& context) : context_(context) { scope_.spawn(enrol()); }
+
+wire::Task<> Membership::enrol() {
+  for (;;) {
+    while (!context_.mirror.fresh()) co_await context_.mirror.changed(kSecond);
+    const cluster::LedgerState& ledger = context_.ledger();
+    const auto own = ledger.peers.find(context_.self.peer);
+    if (own != ledger.peers.end() && own->second->duty != Duty::removed) co_return;
+    const PeerRecord record{Duty::active, own == ledger.peers.end() ? 0 : own->second->given_up_through};
+    ledger::Transaction transaction = change(ledger, context_.self.peer, record);
+    if (ledger.format == 0) transaction.writes.push_back({cluster::keys::kFormat, pack(cluster::kFormat)});
+    co_await context_.mirror.commit(std::move(transaction));
+  }
+}
+
+void Membership::check(Order order, const wire::Address& peer) const {
+  if (!context_.mirror.fresh()) throw Error("this peer cannot reach the ledger");
+  const auto& peers = context_.ledger().peers;
+  if (!peers.contains(peer)) {
+    std::vector<wire::Address> known;
+    for (const auto& [address, record] : peers) {
+      if (record->duty != Duty::removed) known.push_back(address);
+    }
+    throw Error(fmt::format("there is no peer {}; the peers are {}", peer, fmt::join(known, ", ")));
+  }
+  if (order == Order::give_up) return;
+
+  const auto stays = [&](const auto& entry) { return entry.first != peer && entry.second->duty == Duty::active; };
+  if (std::ranges::count_if(peers, stays) < 3) throw Error("a cluster needs three peers: start another one first");
+  if (order == Order::drain && peers.at(peer)->duty == Duty::removed) throw Error(peer + " has been removed");
+  const auto health = context_.roll.health(peer);
+  if (order == Order::remove && health && !health->drained) {
+    throw Error(peer + " is running and has not been drained: drain it, and wait until `holdup status` says so");
+  }
+}
+
+wire::Task<std::string> Membership::administer(Order order, wire::Address peer) {
+  for (int attempt = 0; attempt < kAttempts; ++attempt) {
+    check(order, peer);
+    PeerRecord record = *context_.ledger().peers.at(peer);
+    std::string done;
+    if (order == Order::give_up) {
+      record.given_up_through = context_.ledger().spans_end();
+      done = "Reports go on without what " + peer + " held, and those affected say so.";
+    } else if (order == Order::drain) {
+      record.duty = Duty::draining;
+      done = peer + " is draining. Remove it once `holdup status` shows it as drained.";
+    } else {
+      record.duty = Duty::removed;
+      done = peer + " is no longer part of the cluster, and may be stopped.";
+    }
+    if (co_await context_.mirror.commit(change(context_.ledger(), peer, record))) co_return done;
+  }
+  throw Error("the ledger did not take the change; try again");
+}
+
+}  // namespace holdup::peer

@@ -1,0 +1,168 @@
+#include "peer/node.hpp"
+
+#include <deque>
+
+#include "assembler/assembler.hpp"
+#include "assembler/janitor.hpp"
+#include "assembler/planner.hpp"
+#include "assembler/registrar.hpp"
+#include "holder/answerer.hpp"
+#include "holder/intake.hpp"
+#include "peer/archive.hpp"
+#include "peer/membership.hpp"
+#include "peer/repair.hpp"
+
+namespace holdup::peer {
+namespace {
+
+constexpr Nanos kReviewEvery = 250 * kMillisecond;
+constexpr std::size_t kPaceSamples = 60 * kSecond / kReviewEvery;
+
+std::vector<Counter> name_counters(const cluster::Counters& counters, std::uint64_t damaged) {
+  return {
+      {"segments_stored", "Segments synced for a source.", counters.segments_stored},
+      {"events_stored", "Events in those segments.", counters.events_stored},
+      {"bytes_stored", "Bytes in those segments.", counters.bytes_stored},
+      {"segments_late", "Segments refused because their slice was sealed.", counters.segments_late},
+      {"segments_invalid", "Segments refused as corrupt or oversized.", counters.segments_invalid},
+      {"segments_deferred", "Segments that a source was told to send elsewhere or later.", counters.segments_deferred},
+      {"segments_damaged", "Segments found corrupt on this disk.", damaged},
+      {"segments_copied", "Segments synced to restore a second copy.", counters.segments_copied},
+      {"segments_fetched", "Segments read from other peers.", counters.segments_fetched},
+      {"windows_sealed", "Manifests that this peer committed.", counters.windows_sealed},
+      {"reports_published", "Reports that this peer committed.", counters.reports_published},
+      {"questions_hedged", "Questions put to a second holder as the first was slow.", counters.questions_hedged},
+  };
+}
+
+}  // namespace
+
+struct Node::Impl {
+  Impl(const Options& options, wire::Loop& loop, wire::Network& network, wire::Router& router, ledger::Ledger& ledger,
+       store::SegmentStore& segments, store::ReportStore& reports)
+      : segments(segments),
+        reports(reports),
+        member_is_behind(options.member_is_behind),
+        context(options.address, loop, network, router, ledger),
+        answerer(context, exchange, options.slice_memory_bytes) {
+    scope.spawn(review());
+  }
+
+  std::string why_not_ready() {
+    if (!context.mirror.refusal().empty()) return context.mirror.refusal();
+    if (!context.mirror.fresh()) return "it cannot reach the ledger";
+    if (member_is_behind()) return "its ledger member is catching up";
+    if (context.open_window() == 0) return "it cannot reach enough peers to know the time";
+    if (!context.roll.own_health().accepting) return "its disk has failed";
+    if (!context.roll.own_health().current) return "it is catching up on reports";
+    if (context.ledger().spans_end() < context.open_window()) return "too few peers can take segments";
+    if (!repair.recovered()) return "the windows that it held before it started are being sealed and copied";
+    return "";
+  }
+
+  wire::Task<> review() {
+    for (;;) {
+      written_bytes.push_back(segments.usage().written_bytes);
+      if (written_bytes.size() > kPaceSamples) written_bytes.pop_front();
+      co_await wire::sleep(context.loop, kReviewEvery);
+      context.roll.own_health().ready = why_not_ready().empty();
+    }
+  }
+
+  PeerState describe(const wire::Address& peer, const cluster::PeerRecord& record) const {
+    const auto reported = context.roll.health(peer);
+    const cluster::Health health = reported.value_or(cluster::Health{});
+    return {.address = peer,
+            .live = reported.has_value(),
+            .ready = health.ready,
+            .accepting = health.accepting,
+            .draining = record.duty == cluster::Duty::draining,
+            .drained = health.drained,
+            .clock_offset = context.roll.clock_offset(peer)};
+  }
+
+  JobState describe(const std::string& name, const cluster::Job& job) const {
+    const cluster::JobRecord& record = *job.record;
+    assembler::Awaited awaited = assembler.awaited(name);
+    return {.job = name,
+            .generation = record.generation,
+            .workers = record.workers,
+            .running = job.needed_from().has_value(),
+            .sealed = record.sealed,
+            .published = job.head,
+            .waiting_for_workers = std::move(awaited.workers),
+            .waiting_for_peers = {awaited.peers.begin(), awaited.peers.end()}};
+  }
+
+  store::SegmentStore& segments;
+  store::ReportStore& reports;
+  std::function<bool()> member_is_behind;
+  cluster::Context context;
+
+  holder::Committer committer{context, segments};
+  holder::Intake intake{context, segments, committer};
+  holder::Exchange exchange{context, segments, committer};
+  holder::Answerer answerer;
+
+  assembler::Planner planner{context};
+  assembler::Registrar registrar{context};
+  assembler::Assembler assembler{context};
+  assembler::Janitor janitor{context};
+
+  Archive archive{context, reports};
+  Repair repair{context, reports};
+  Membership membership{context};
+
+  std::deque<std::uint64_t> written_bytes;  // as of each review in the last minute
+  wire::Scope scope;
+};
+
+Node::Node(Options options, wire::Loop& loop, wire::Network& network, wire::Router& router, ledger::Ledger& ledger,
+           store::SegmentStore& segments, store::ReportStore& reports)
+    : impl_(std::make_unique<Impl>(options, loop, network, router, ledger, segments, reports)) {}
+
+Node::~Node() = default;
+
+Status Node::status() {
+  cluster::Context& context = impl_->context;
+  const auto time = context.roll.time();
+  Status status{.self = context.self.peer,
+                .time = time ? time->now : context.loop.wall(),
+                .current = context.roll.own_health().current && context.mirror.loaded(),
+                .why_not_ready = impl_->why_not_ready()};
+  status.ready = status.why_not_ready.empty();
+  for (const auto& [peer, record] : context.ledger().peers) {
+    if (record->duty != cluster::Duty::removed) status.peers.push_back(impl_->describe(peer, *record));
+  }
+  for (const auto& [name, job] : context.ledger().jobs) status.jobs.push_back(impl_->describe(name, job));
+
+  const store::SegmentStore::Usage segments = impl_->segments.usage();
+  const store::ReportStore::Usage reports = impl_->reports.usage();
+  status.segment_bytes = segments.bytes;
+  status.segment_budget_bytes = segments.budget_bytes;
+  status.report_bytes = reports.bytes;
+  status.report_budget_bytes = reports.budget_bytes;
+  constexpr std::uint64_t kReviewsPerDay = 24 * 60 * 60 * kSecond / kReviewEvery;
+  const auto& written = impl_->written_bytes;
+  status.written_bytes_per_day = (segments.written_bytes - written.front()) * kReviewsPerDay / written.size();
+  if (segments.oldest != 0) status.retained = status.time - slice_start(segments.oldest);
+  status.counters = name_counters(context.counters, segments.damaged);
+  return status;
+}
+
+wire::Task<analysis::SealedWindow> Node::load(store::Published report) {
+  const auto manifest = unpack<cluster::Manifest>(report.manifest);
+  analysis::SealedWindow window{manifest.spec};
+  for (int i = 0; i < kSlicesPerWindow; ++i) {
+    window.slices[i] = co_await impl_->exchange.load(manifest.slice(first_slice(report.window) + i));
+  }
+  co_return window;
+}
+
+void Node::check(Order order, const wire::Address& peer) const { impl_->membership.check(order, peer); }
+
+wire::Task<std::string> Node::administer(Order order, wire::Address peer) {
+  return impl_->membership.administer(order, std::move(peer));
+}
+
+}  // namespace holdup::peer

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <memory>
+
+#include "analysis/engine.hpp"
+#include "ledger/ledger.hpp"
+#include "peer/status.hpp"
+#include "store/report_store.hpp"
+#include "store/segment_store.hpp"
+#include "wire/loop.hpp"
+#include "wire/rpc.hpp"
+
+namespace holdup::peer {
+
+// One boot of a peer: all of its protocol logic, on whatever loop, network, ledger and disks it is given. It belongs
+// to the loop's thread. Stop the loop before destroying it, and destroy the router straight after.
+class Node {
+ public:
+  struct Options {
+    wire::Address address;
+    std::size_t slice_memory_bytes = 640 * kMiB;  // for slices kept decoded between questions
+    // Whether this peer runs a ledger member that does not vote yet, and so is not ready.
+    std::function<bool()> member_is_behind = [] { return false; };
+  };
+
+  Node(Options options, wire::Loop& loop, wire::Network& network, wire::Router& router, ledger::Ledger& ledger,
+       store::SegmentStore& segments, store::ReportStore& reports);
+  ~Node();
+
+  // The fields about the ledger's members are left empty.
+  Status status();
+  // These throw Error; see api::Backend.
+  wire::Task<analysis::SealedWindow> load(store::Published report);
+  void check(Order order, const wire::Address& peer) const;
+  wire::Task<std::string> administer(Order order, wire::Address peer);
+
+ private:
+  struct Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace holdup::peer

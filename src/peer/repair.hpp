@@ -1,0 +1,35 @@
+#pragma once
+
+#include "cluster/context.hpp"
+
+namespace holdup::peer {
+
+// Restores two copies of sealed segments after a peer has died, restarted, found damage or begun to drain.
+class Repair {
+ public:
+  Repair(cluster::Context& context, store::ReportStore& reports);
+
+  // Whether this peer's earlier boots have stopped counting as a failure: the windows that they held are sealed, and
+  // those that a report to come may need are on two disks.
+  bool recovered() const { return recovered_; }
+
+ private:
+  enum class Outcome { doubled, aged_out, failed };
+
+  wire::Task<> recover();
+  wire::Task<> watch();
+  // Whether a window that is not sealed yet has a holder that `matches`.
+  bool unsealed_seat(const std::function<bool(const wire::Seat&)>& matches) const;
+  // Changes whenever a copy may have been lost.
+  std::string fingerprint() const;
+  wire::Task<bool> double_needed(wire::Address leaving);
+  wire::Task<bool> double_retained(wire::Address leaving);
+  wire::Task<Outcome> double_window(cluster::Manifest manifest, wire::Address leaving, bool needed);
+
+  cluster::Context& context_;
+  store::ReportStore& reports_;
+  bool recovered_ = false;
+  wire::Scope scope_;
+};
+
+}  // namespace holdup::peer
