@@ -13,7 +13,7 @@ namespace holdup::api {
 
 struct ServerOptions {
   std::string bind_host;
-  std::uint16_t port = 0;
+  std::uint16_t port = 0;  // 0 picks a free one
   std::string advertised_host;
   std::optional<wire::Credentials> credentials;  // without them it serves plain HTTP, and only on loopback
   std::filesystem::path incident_directory;      // created if need be; the server owns all that is in it
@@ -27,6 +27,8 @@ class Server {
   Server(ServerOptions options, Backend& backend);
   // Waits for calls to the backend that are under way.
   ~Server();
+
+  std::uint16_t port() const;
 
  private:
   struct Impl;

@@ -1,0 +1,136 @@
+#include "api/client.hpp"
+
+#include <fmt/format.h>
+#include <httplib.h>
+
+#include <nlohmann/json.hpp>
+
+#include "wire/address.hpp"
+
+namespace holdup::api {
+namespace {
+
+std::string percent_encode(std::string_view text) {
+  std::string encoded;
+  for (const unsigned char byte : text) {
+    const bool plain = std::isalnum(byte) != 0 || byte == '-' || byte == '_' || byte == '.';
+    encoded += plain ? std::string(1, static_cast<char>(byte)) : fmt::format("%{:02X}", byte);
+  }
+  return encoded;
+}
+
+std::string describe(httplib::Error error, bool tls) {
+  switch (error) {
+    case httplib::Error::Connection:
+      return "cannot connect";
+    case httplib::Error::ConnectionTimeout:
+      return "timed out connecting";
+    case httplib::Error::SSLConnection:
+      return "no TLS handshake (it is paused, or runs without credentials)";
+    case httplib::Error::SSLLoadingCerts:
+      return "cannot read the authority in the credentials";
+    case httplib::Error::SSLServerVerification:
+      return "its certificate is not from this authority, or not for this host";
+    default:
+      return tls ? "no answer" : "no answer (it is paused, or needs --credentials)";
+  }
+}
+
+Refusal refusal(int status, const std::string& body) {
+  const Json parsed = Json::parse(body, nullptr, false);
+  const bool ours = parsed.contains("error") && parsed["error"].is_string();
+  return {static_cast<Code>(status), ours ? parsed["error"].get<std::string>() : fmt::format("HTTP status {}", status)};
+}
+
+Client::Receiver append_to(std::string& text) {
+  return [&text](std::string_view part) {
+    text += part;
+    return true;
+  };
+}
+
+}  // namespace
+
+Client::Client(const std::string& peer, std::optional<wire::Credentials> credentials)
+    : credentials_(std::move(credentials)) {
+  const bool is_url = peer.starts_with("http://") || peer.starts_with("https://");
+  url_ = is_url ? peer.substr(0, peer.find('/', peer.find("//") + 2)) : peer_url(peer, credentials_.has_value());
+  if (credentials_ && url_.starts_with("http://")) {
+    throw Error(fmt::format("{} is not an https URL, and credentials are never sent in the clear", url_));
+  }
+}
+
+std::string Client::get(const std::string& path, Patience patience) const {
+  std::string answer;
+  call(path, "", patience, append_to(answer));
+  return answer;
+}
+
+Client::Headers Client::stream(const std::string& path, Patience patience, const Receiver& receiver) const {
+  return call(path, "", patience, receiver);
+}
+
+std::string Client::post(const std::string& path, const Json& body, Patience patience) const {
+  std::string answer;
+  call(path, body.dump(), patience, append_to(answer));
+  return answer;
+}
+
+Client::Headers Client::call(const std::string& path, const std::string& body, Patience patience,
+                             const Receiver& receiver) const {
+  httplib::Client client(url_);
+  client.set_url_encode(false);
+  client.set_tcp_nodelay(true);
+  client.set_connection_timeout(patience);
+  client.set_read_timeout(patience);
+  client.set_write_timeout(patience);
+
+  httplib::Request request;
+  request.method = body.empty() ? "GET" : "POST";
+  request.path = path;
+  request.body = body;
+  if (!body.empty()) request.set_header("Content-Type", "application/json");
+  if (credentials_) {
+    client.set_ca_cert_path(credentials_->authority.string());
+    const bool as_reader = credentials_->peer_token.empty() || (body.empty() && !credentials_->reader_token.empty());
+    client.set_bearer_token_auth(as_reader ? credentials_->reader_token : credentials_->peer_token);
+  }
+
+  int status = 0;
+  Headers headers;
+  std::string complaint;
+  bool hung_up = false;
+  std::exception_ptr failure;  // kept out of the library, which closes its socket only on returning
+  request.response_handler = [&](const httplib::Response& response) {
+    status = response.status;
+    for (const auto& [name, value] : response.headers) headers[lower_case(name)] = value;
+    return true;
+  };
+  request.content_receiver = [&](const char* data, std::size_t size, std::uint64_t, std::uint64_t) {
+    try {
+      hung_up = status == static_cast<int>(Code::ok) ? !receiver({data, size}) : !append_to(complaint)({data, size});
+    } catch (...) {
+      failure = std::current_exception();
+    }
+    return !hung_up && !failure;
+  };
+  const httplib::Result result = client.send(request);
+  if (failure) std::rethrow_exception(failure);
+  if (!result && !hung_up) {
+    throw Unreachable(status == 0 ? describe(result.error(), url_.starts_with("https")) : "its answer broke off");
+  }
+  if (status != static_cast<int>(Code::ok)) throw refusal(status, complaint);
+  return headers;
+}
+
+std::string peer_url(const std::string& address, bool tls) {
+  const wire::Endpoint http = wire::endpoint(address, wire::Port::http);
+  const bool ipv6 = http.host.find(':') != std::string::npos;
+  return fmt::format("{}://{}:{}", tls ? "https" : "http", ipv6 ? "[" + http.host + "]" : http.host, http.port);
+}
+
+std::string job_path(const std::string& job, std::string_view resource) {
+  return fmt::format("/api/v1/jobs/{}/{}?", percent_encode(job), resource);
+}
+
+}  // namespace holdup::api

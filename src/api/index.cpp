@@ -1,0 +1,170 @@
+#include "api/index.hpp"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <set>
+
+#include "base/hash.hpp"
+
+namespace holdup::api {
+namespace {
+
+constexpr int kVersion = 1;
+constexpr std::string_view kSuffix = ".summaries";
+constexpr std::size_t kReportsPerRead = 64;
+constexpr auto kSweepPeriod = std::chrono::minutes(1);
+constexpr auto kPollPeriod = std::chrono::milliseconds(250);
+
+struct SummaryFile {
+  int version = kVersion;
+  std::string job;
+  WindowId previous = 0;
+  std::vector<Summary> summaries;
+  MSGPACK_DEFINE(version, job, previous, summaries)
+};
+
+std::string file_prefix(const std::string& job) { return fmt::format("{:016x}-", hash(job)); }
+
+std::string checksum(std::string_view bytes) {
+  const std::uint64_t sum = hash(bytes);
+  return {reinterpret_cast<const char*>(&sum), sizeof sum};
+}
+
+SummaryFile read_file(const store::File& file) {
+  const Blob bytes = file.read(0, file.size());
+  const std::string_view body = bytes.view().substr(std::min(bytes.size(), sizeof(std::uint64_t)));
+  if (!bytes.view().starts_with(checksum(body))) throw Error("it is damaged");
+  const int version = std::get<0>(unpack<std::tuple<int>>(body));
+  if (version != kVersion) throw Error(fmt::format("it is of version {}, and this program reads {}", version, kVersion));
+  return unpack<SummaryFile>(body);
+}
+
+// A step that fails, on a full disk or a damaged report, is taken again in the next round.
+void attempt(const std::function<void()>& step) {
+  try {
+    step();
+  } catch (const std::exception& error) {
+    spdlog::warn("cannot update the index of reports: {}", error.what());
+  }
+}
+
+}  // namespace
+
+Index::Index(store::ReportStore& reports, const std::filesystem::path& directory)
+    : reports_(reports), disk_(store::open_disk(directory)), thread_([this](const std::stop_token& stop) { run(stop); }) {}
+
+bool Index::read(const std::string& job, WindowId last, std::chrono::milliseconds patience,
+                 const std::function<void(const History&)>& reader) {
+  std::unique_lock lock(mutex_);
+  const auto reached = [&] { return jobs_.contains(job) && jobs_.at(job).history.latest().window >= last; };
+  if (!reached()) {
+    is_wanted_ = true;
+    wanted_.notify_one();
+    if (!advanced_.wait_for(lock, patience, reached)) return false;
+  }
+  reader(jobs_.at(job).history);
+  return true;
+}
+
+void Index::run(const std::stop_token& stop) {
+  auto next_sweep = std::chrono::steady_clock::now();
+  while (!stop.stop_requested()) {
+    if (std::chrono::steady_clock::now() >= next_sweep) {
+      attempt([&] { sweep(); });
+      next_sweep = std::chrono::steady_clock::now() + kSweepPeriod;
+    }
+    if (update_all()) continue;
+    std::unique_lock lock(mutex_);
+    wanted_.wait_for(lock, stop, kPollPeriod, [&] { return std::exchange(is_wanted_, false); });
+  }
+}
+
+// Takes a few reports from each job, so that one with a day to read does not hold up the rest. True if more remain.
+bool Index::update_all() {
+  bool behind = false;
+  for (const store::ReportStore::Range& range : reports_.jobs()) attempt([&] { behind = update(range) || behind; });
+  return behind;
+}
+
+// Forgets the jobs whose reports have all aged out, also those that did so while this peer was away.
+void Index::sweep() {
+  std::set<std::string> prefixes;
+  for (const store::ReportStore::Range& range : reports_.jobs()) prefixes.insert(file_prefix(range.job));
+  {
+    const std::scoped_lock lock(mutex_);
+    std::erase_if(jobs_, [&](const auto& job) { return !prefixes.contains(file_prefix(job.first)); });
+  }
+  for (const std::string& name : disk_->list()) {
+    if (name.ends_with(kSuffix) && !prefixes.contains(name.substr(0, name.find('-') + 1))) disk_->remove(name);
+  }
+}
+
+bool Index::update(const store::ReportStore::Range& range) {
+  if (!jobs_.contains(range.job)) {
+    Job loaded = load(range);
+    const std::scoped_lock lock(mutex_);
+    jobs_.emplace(range.job, std::move(loaded));
+    advanced_.notify_all();
+  }
+  Job& job = jobs_.at(range.job);
+  forget_before(job, range.first);
+  if (job.history.latest().window >= range.last) return false;
+
+  const std::vector<store::Published> batch = reports_.read(range.job, job.history.latest().window + 1, kReportsPerRead);
+  for (const store::Published& report : batch) {
+    if (report.previous != job.history.latest().window) job.unsaved.clear();
+    if (job.unsaved.empty()) job.before_unsaved = report.previous;
+    job.unsaved.push_back(summarize(report.report()));
+    {
+      const std::scoped_lock lock(mutex_);
+      job.history.add(job.unsaved.back());
+    }
+    advanced_.notify_all();
+    if (job.unsaved.size() == kReportsPerFile) save(range.job, job);
+  }
+  return batch.size() == kReportsPerRead;
+}
+
+Index::Job Index::load(const store::ReportStore::Range& range) {
+  std::vector<std::string> names = disk_->list();
+  std::ranges::sort(names);
+  const std::string prefix = file_prefix(range.job);
+  Job job;
+  for (const std::string& name : names) {
+    if (!name.starts_with(prefix)) continue;
+    try {
+      const SummaryFile file = read_file(*disk_->open(name));
+      const bool follows = file.previous == job.history.latest().window || file.previous < range.first;
+      if (file.job != range.job || file.summaries.empty() || !follows ||
+          file.summaries.front().window <= job.history.latest().window) {
+        throw Error("it is out of sequence");
+      }
+      for (const Summary& summary : file.summaries) job.history.add(summary);
+      job.files[file.summaries.back().window] = name;
+    } catch (const Error& error) {
+      spdlog::info("rebuilding {} from the reports: {}", name, error.what());
+      disk_->remove(name);
+    }
+  }
+  return job;
+}
+
+void Index::save(const std::string& name, Job& job) {
+  const SummaryFile file{.job = name, .previous = job.before_unsaved, .summaries = std::exchange(job.unsaved, {})};
+  const std::string file_name = fmt::format("{}{:012}{}", file_prefix(name), file.summaries.front().window, kSuffix);
+  const std::string body = pack(file), sum = checksum(body);
+  job.files[file.summaries.back().window] = file_name;
+  disk_->open(file_name)->write(0, std::array<std::string_view, 2>{sum, body});
+}
+
+void Index::forget_before(Job& job, WindowId window) {
+  while (!job.files.empty() && job.files.begin()->first < window) {
+    disk_->remove(job.files.extract(job.files.begin()).mapped());
+  }
+  const std::scoped_lock lock(mutex_);
+  job.history.forget_before(window);
+}
+
+}  // namespace holdup::api

@@ -1,0 +1,58 @@
+// Every job's History, kept up to date with the report store by a thread of its own.
+//
+// A day of large reports takes many seconds to decompress and parse, so their summaries are also saved, 256 to a file:
+//   HASH-FIRST.summaries  =  XXH3 of the rest (8 bytes), then MessagePack [version, job, previous, [Summary...]]
+// HASH is of the job's name, FIRST is the file's first window, and `previous` is the window of the report before that.
+// Reports never change, so a file never goes out of date. The files are only a cache, and are not synced: one that is
+// damaged, of another version or out of sequence is deleted, and the reports are read again.
+#pragma once
+
+#include <chrono>
+#include <condition_variable>
+#include <functional>
+#include <map>
+#include <mutex>
+#include <thread>
+
+#include "api/history.hpp"
+#include "store/report_store.hpp"
+
+namespace holdup::api {
+
+// Thread-safe.
+class Index {
+ public:
+  static constexpr std::size_t kReportsPerFile = 256;
+
+  Index(store::ReportStore& reports, const std::filesystem::path& directory);
+
+  // Calls `reader`, under a lock, once the job's history reaches `last`. False if that takes longer than `patience`.
+  bool read(const std::string& job, WindowId last, std::chrono::milliseconds patience,
+            const std::function<void(const History&)>& reader);
+
+ private:
+  struct Job {
+    History history;  // only the index's thread changes it, under the lock
+    std::vector<Summary> unsaved;
+    WindowId before_unsaved = 0;
+    std::map<WindowId, std::string> files;  // by last window
+  };
+
+  void run(const std::stop_token& stop);
+  bool update_all();
+  void sweep();
+  bool update(const store::ReportStore::Range& range);
+  Job load(const store::ReportStore::Range& range);
+  void save(const std::string& name, Job& job);
+  void forget_before(Job& job, WindowId window);
+
+  store::ReportStore& reports_;
+  const std::unique_ptr<store::Disk> disk_;
+  std::mutex mutex_;
+  std::condition_variable_any wanted_, advanced_;
+  bool is_wanted_ = false;
+  std::map<std::string, Job> jobs_;
+  std::jthread thread_;
+};
+
+}  // namespace holdup::api

@@ -1,0 +1,178 @@
+// The routes that serve jobs and their reports. A report's bytes are never touched.
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "api/index.hpp"
+#include "api/routes.hpp"
+#include "api/words.hpp"
+
+namespace holdup::api {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::size_t kReportsPerRead = 8;
+constexpr auto kPollPeriod = 10ms;
+constexpr auto kHeartbeatPeriod = 250ms;
+constexpr auto kIndexPatience = 2s;
+constexpr std::int64_t kDefaultBuckets = 300, kMaxBuckets = 2000;
+constexpr std::int64_t kDefaultIncidents = 100, kMaxIncidents = 10000;
+
+// Reads a job's reports in order, and throws Refusal rather than skip one.
+class Cursor {
+ public:
+  // `after` is the window of the last report that the reader has, or 0 if it may start anywhere.
+  Cursor(store::ReportStore& reports, std::string job, Windows range, WindowId after)
+      : reports_(&reports), job_(std::move(job)), left_{std::max(range.from, after + 1), range.to}, after_(after) {}
+
+  // Empty if there is none yet, or `done`.
+  std::vector<store::Published> next(std::size_t limit) {
+    if (done()) return {};
+    std::vector<store::Published> batch = reports_->read(job_, left_.from, limit);
+    if (batch.empty()) return batch;
+    if (after_ != 0 && batch.front().previous > after_) {
+      throw Refusal(Code::gone, fmt::format("the reports of job '{}' between {} and {} have aged out", job_, utc(after_),
+                                            utc(batch.front().window)));
+    }
+    after_ = batch.back().window;
+    left_.from = after_ + 1;
+    std::erase_if(batch, [&](const store::Published& report) { return report.window > left_.to; });
+    return batch;
+  }
+  bool done() const { return left_.from > left_.to; }
+
+ private:
+  store::ReportStore* reports_;
+  std::string job_;
+  Windows left_;
+  WindowId after_;
+};
+
+// Server-sent events: each report as it is published, a comment when there is none, and `end` after the last.
+struct EventStream {
+  Services& services;
+  Cursor cursor;
+  std::shared_ptr<void> slot;
+  std::vector<store::Published> batch;
+  bool ended = false;
+
+  std::optional<Blob> operator()() {
+    if (ended) return std::nullopt;
+    const auto deadline = std::chrono::steady_clock::now() + kHeartbeatPeriod;
+    while (batch.empty()) {
+      if (cursor.done()) {
+        ended = true;
+        return Blob("event: end\ndata:\n\n");
+      }
+      if (services.stopping.stop_requested()) return std::nullopt;
+      if (std::chrono::steady_clock::now() >= deadline) {
+        // A peer that has fallen behind hangs up, so that its reader does not mistake that for a quiet job.
+        return services.backend.status().current ? std::optional(Blob(":\n\n")) : std::nullopt;
+      }
+      batch = cursor.next(kReportsPerRead);
+      if (batch.empty()) std::this_thread::sleep_for(kPollPeriod);
+    }
+    std::string events;
+    for (const store::Published& report : std::exchange(batch, {})) {
+      events += fmt::format("id: {}\ndata: {}\n\n", report.window, report.report());
+    }
+    return Blob(std::move(events));
+  }
+};
+
+WindowId resumes_after(const Request& request) {
+  const Request header{.query = {{"Last-Event-ID", request.header("last-event-id")}}};
+  return header.number("Last-Event-ID").value_or(request.number("after").value_or(0));
+}
+
+Response from_history(const Call& call, const std::function<Json(const History&)>& reader) {
+  Json body;
+  if (!call.services.index.read(call.job, call.held().to, kIndexPatience,
+                                [&](const History& history) { body = reader(history); })) {
+    throw Refusal(Code::unavailable, fmt::format("this peer is still indexing the reports of job '{}'", call.job));
+  }
+  return json_response(body);
+}
+
+}  // namespace
+
+Response get_jobs(const Call& call) {
+  std::map<std::string, Json> jobs;
+  const auto entry = [&](const std::string& job) -> Json& {
+    const Json blank{{"job", job}, {"running", false}, {"fresh", false}, {"first", nullptr}, {"last", nullptr}};
+    return jobs.try_emplace(job, blank).first->second;
+  };
+  for (const store::ReportStore::Range& range : call.services.backend.reports().jobs()) {
+    Json& job = entry(range.job);
+    job.update({{"fresh", is_fresh(range.last, call.status.time)}, {"first", range.first}, {"last", range.last}});
+    call.services.index.read(range.job, std::max(range.first, range.last - 1), 0ms, [&](const History& history) {
+      const Summary& latest = history.latest();
+      job.update({{"generation", latest.generation}, {"workers", latest.workers}, {"kind", latest.kind}});
+    });
+  }
+  for (const peer::JobState& state : call.status.jobs) {
+    entry(state.job).update({{"running", state.running},
+                             {"generation", state.generation},
+                             {"workers", state.workers},
+                             {"waiting_for_workers", state.waiting_for_workers},
+                             {"waiting_for_peers", state.waiting_for_peers}});
+  }
+  Json list = Json::array();
+  for (auto& [name, job] : jobs) list.push_back(std::move(job));
+  return json_response({{"jobs", std::move(list)}, {"time_ms", call.status.time / kMillisecond}});
+}
+
+Response get_reports(const Call& call) {
+  store::ReportStore& reports = call.services.backend.reports();
+  Response response{.type = "application/x-ndjson"};
+  const Windows asked = call.asked();
+  auto left = static_cast<std::size_t>(call.request.number("limit").value_or(kLastWindow));
+  if (!reports.range(call.job) && std::ranges::count(call.status.jobs, call.job, &peer::JobState::job) > 0) {
+    return response;
+  }
+  const Windows held = call.held();
+  if (asked.to < held.from) throw Refusal(Code::gone, no_reports_then(call.job, held));
+  response.stream = [cursor = Cursor(reports, call.job, {asked.from, std::min(asked.to, held.to)}, 0), left,
+                     slot = call.services.streams.take()]() mutable -> std::optional<Blob> {
+    if (left == 0 || cursor.done()) return std::nullopt;
+    const std::vector<store::Published> batch = cursor.next(std::min(left, kReportsPerRead));
+    if (batch.empty() && !cursor.done()) throw Error("reports were dropped while they were being served");
+    left -= batch.size();
+    std::string lines;
+    for (const store::Published& report : batch) lines += report.report() + '\n';
+    return Blob(std::move(lines));
+  };
+  return response;
+}
+
+Response get_latest(const Call& call) {
+  const std::vector<store::Published> latest = call.services.backend.reports().read(call.job, call.held().to, 1);
+  if (latest.empty()) throw Refusal(Code::unavailable, "this peer is fetching the job's reports again");
+  return {.type = "application/json", .body = latest.front().report() + '\n'};
+}
+
+Response get_stream(const Call& call) {
+  EventStream stream{call.services,
+                     Cursor(call.services.backend.reports(), call.job, call.asked(), resumes_after(call.request)),
+                     call.services.streams.take()};
+  stream.batch = stream.cursor.next(kReportsPerRead);  // so that a gap is refused with a message
+  return {.type = "text/event-stream", .stream = std::move(stream)};
+}
+
+Response get_timeline(const Call& call) {
+  const Windows range = call.asked_and_held();
+  const auto buckets = std::clamp<std::int64_t>(call.request.number("buckets").value_or(kDefaultBuckets), 1, kMaxBuckets);
+  return from_history(call, [&](const History& history) { return history.timeline_json(range, buckets); });
+}
+
+Response get_incidents(const Call& call) {
+  const Windows range = call.asked_and_held();
+  const auto limit = std::min(call.request.number("limit").value_or(kDefaultIncidents), kMaxIncidents);
+  return from_history(
+      call, [&](const History& history) { return history.incidents_json(call.job, range, limit, call.status.time); });
+}
+
+}  // namespace holdup::api

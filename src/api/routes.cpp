@@ -1,0 +1,42 @@
+#include "api/routes.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "api/words.hpp"
+
+namespace holdup::api {
+
+std::shared_ptr<void> Slots::take() {
+  std::shared_ptr<void> slot(nullptr, [this](void*) { --taken_; });
+  if (++taken_ > count_) {
+    throw Refusal(Code::too_many_requests, fmt::format("a peer serves at most {} {} at once", count_, what_));
+  }
+  return slot;
+}
+
+Windows Call::asked() const {
+  const Windows asked{request.number("from").value_or(0), request.number("to").value_or(kLastWindow)};
+  if (asked.from > asked.to) throw Refusal(Code::bad_request, "'from' is later than 'to'");
+  return asked;
+}
+
+Windows Call::held() const {
+  store::ReportStore& reports = services.backend.reports();
+  if (const auto range = reports.range(job)) return {range->first, range->last};
+  if (std::ranges::count(status.jobs, job, &peer::JobState::job) > 0) {
+    throw Refusal(Code::not_found, fmt::format("job '{}' has no report yet", job));
+  }
+  std::vector<std::string> names;
+  for (const auto& range : reports.jobs()) names.push_back(range.job);
+  throw Refusal(Code::not_found, no_such_job(job, names));
+}
+
+Windows Call::asked_and_held() const {
+  const Windows wanted = asked(), have = held();
+  if (wanted.overlaps(have)) return {std::max(wanted.from, have.from), std::min(wanted.to, have.to)};
+  throw Refusal(wanted.to < have.from ? Code::gone : Code::not_found, no_reports_then(job, have));
+}
+
+}  // namespace holdup::api

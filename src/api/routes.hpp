@@ -1,0 +1,60 @@
+// The API's routes. server.cpp maps paths to them, and web/openapi.json describes them. They throw Refusal.
+#pragma once
+
+#include <atomic>
+#include <stop_token>
+
+#include "api/backend.hpp"
+#include "api/history.hpp"
+#include "api/http.hpp"
+
+namespace holdup::api {
+
+class Index;
+
+// Bounds how many responses of a costly kind are under way. It must outlive them.
+class Slots {
+ public:
+  Slots(int count, std::string what) : count_(count), what_(std::move(what)) {}
+  // The slot is taken while the result lives. Throws Refusal if there is none.
+  std::shared_ptr<void> take();
+
+ private:
+  std::atomic<int> taken_ = 0;
+  const int count_;
+  const std::string what_;
+};
+
+// What routes share. It outlives every response.
+struct Services {
+  Backend& backend;
+  Index& index;
+  std::stop_token stopping;
+  Slots streams{128, "streams of reports"};
+};
+
+struct Call {
+  Services& services;
+  const Request& request;
+  peer::Status status;
+  std::string job;  // of a route under /api/v1/jobs/
+
+  // The windows that the query's `from` and `to` ask for; by default all.
+  Windows asked() const;
+  // The job's reports on this peer. Throws Refusal, naming the jobs that exist, if it has none.
+  Windows held() const;
+  // The part of `asked` that is held. Throws Refusal, naming what is held, if there is none.
+  Windows asked_and_held() const;
+};
+
+Response get_jobs(const Call& call);
+Response get_reports(const Call& call);
+Response get_latest(const Call& call);
+Response get_stream(const Call& call);
+Response get_timeline(const Call& call);
+Response get_incidents(const Call& call);
+Response get_status(const Call& call);
+Response get_metrics(const Call& call);
+Response post_order(const Call& call);
+
+}  // namespace holdup::api

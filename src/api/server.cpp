@@ -1,0 +1,111 @@
+#include "api/server.hpp"
+
+#include <fmt/format.h>
+
+#include "api/guard.hpp"
+#include "api/index.hpp"
+#include "api/routes.hpp"
+#include "wire/address.hpp"
+
+namespace holdup::api {
+namespace {
+
+constexpr std::string_view kJobsPath = "/api/v1/jobs/";
+
+struct Route {
+  Response (*answer)(const Call&) = nullptr;
+  bool needs_reports = true;  // so a peer that has not caught up must not answer it
+  Role role = Role::reader;
+};
+
+const std::map<std::string, Route, std::less<>> kRoutes{
+    {"/api/v1/jobs", {get_jobs}},
+    {"/api/v1/jobs/*/reports", {get_reports}},
+    {"/api/v1/jobs/*/latest", {get_latest}},
+    {"/api/v1/jobs/*/stream", {get_stream}},
+    {"/api/v1/jobs/*/timeline", {get_timeline}},
+    {"/api/v1/jobs/*/incidents", {get_incidents}},
+    {"/api/v1/status", {get_status, false}},
+    {"/api/v1/orders", {post_order, false, Role::administrator}},
+    {"/metrics", {get_metrics, false}},
+};
+
+// Splits a path into its pattern in kRoutes and its job. The job's slashes may be escaped or not. Browsers and
+// proxies rewrite the names "." and "..", so a query's `job` takes the place of the path's.
+std::pair<std::string, std::string> split_path(const Request& request) {
+  const std::string& path = request.path;
+  const std::size_t last_slash = path.rfind('/');
+  if (!path.starts_with(kJobsPath) || last_slash < kJobsPath.size()) return {path, ""};
+  const auto named = request.query.find("job");
+  return {fmt::format("{}*{}", kJobsPath, path.substr(last_slash)),
+          named != request.query.end() ? named->second
+                                       : percent_decode(path.substr(kJobsPath.size(), last_slash - kJobsPath.size()))};
+}
+
+void check_method(const Request& request, Role role) {
+  const bool posts = role == Role::administrator;
+  if (posts ? request.method == "POST" : request.method == "GET" || request.method == "HEAD") return;
+  throw Refusal(Code::method_not_allowed, fmt::format("this path takes only {}", posts ? "POST" : "GET"));
+}
+
+ServerOptions checked(ServerOptions options) {
+  if (!options.credentials && !wire::is_loopback(options.bind_host)) {
+    throw Error(fmt::format("serving HTTP on {} needs credentials: see `holdup credentials --help`", options.bind_host));
+  }
+  std::filesystem::create_directories(options.incident_directory);
+  std::filesystem::permissions(options.incident_directory, std::filesystem::perms::owner_all);
+  return options;
+}
+
+}  // namespace
+
+struct Server::Impl {
+  Impl(const ServerOptions& options, Backend& backend)
+      : guard(options.credentials, options.advertised_host),
+        index(backend.reports(), options.incident_directory / "summaries"),
+        services{backend, index, stopping.get_token()},
+        listener(options.bind_host, options.port, options.credentials,
+                 [this](const Request& request) { return answer(request); }) {}
+  ~Impl() { stopping.request_stop(); }
+
+  Response answer(const Request& request) {
+    if (request.path == "/healthz" || request.path == "/readyz") return probe(request);
+    const auto [pattern, job] = split_path(request);
+    const auto found = kRoutes.find(pattern);
+    const Route route = found == kRoutes.end() ? Route{} : found->second;
+    guard.admit(request, route.role);
+    check_method(request, route.role);
+    if (route.answer == nullptr) throw Refusal(Code::not_found, "no such path; /api/v1/openapi.json lists them");
+
+    const Call call{services, request, services.backend.status(), job};
+    if (route.needs_reports && !call.status.current) {
+      throw Refusal(Code::unavailable, fmt::format("this peer has not caught up: {}", call.status.why_not_ready));
+    }
+    return route.answer(call);
+  }
+
+  // A load balancer needs no token to ask, and without one learns only yes or no.
+  Response probe(const Request& request) {
+    guard.admit(request, Role::anyone);
+    check_method(request, Role::anyone);
+    const peer::Status status = request.path == "/readyz" ? services.backend.status() : peer::Status{.ready = true};
+    if (status.ready) return {.type = "text/plain", .body = "ok\n"};
+    const std::string cause = guard.has_role(request, Role::reader) ? ": " + status.why_not_ready : "";
+    return {Code::unavailable, "text/plain", fmt::format("not ready{}\n", cause)};
+  }
+
+  std::stop_source stopping;
+  Guard guard;
+  Index index;
+  Services services;
+  Listener listener;  // last, so that its threads end before what they use
+};
+
+Server::Server(ServerOptions options, Backend& backend)
+    : impl_(std::make_unique<Impl>(checked(std::move(options)), backend)) {}
+
+Server::~Server() = default;
+
+std::uint16_t Server::port() const { return impl_->listener.port(); }
+
+}  // namespace holdup::api

@@ -1,0 +1,97 @@
+// The routes about the analyzer itself.
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "api/routes.hpp"
+
+namespace holdup::api {
+namespace {
+
+// What an operator should know of, in words; nothing if all is well.
+std::vector<std::string> problems(const peer::Status& status) {
+  std::vector<std::string> found;
+  if (!status.ready) found.push_back(fmt::format("this peer is not ready: {}", status.why_not_ready));
+  for (const peer::PeerState& peer : status.peers) {
+    if (peer.address == status.self && !status.ready) continue;
+    if (peer.live && peer.ready && (peer.accepting || peer.draining)) continue;
+    const char* state = !peer.live ? "does not answer" : !peer.ready ? "is catching up" : "takes no events";
+    found.push_back(fmt::format("peer {} {}", peer.address, state));
+  }
+  for (const peer::JobState& job : status.jobs) {
+    if (job.running && job.published != 0 && !is_fresh(job.published, status.time)) {
+      found.push_back(fmt::format("the reports of job '{}' are {} s behind", job.job,
+                                  report_age(job.published, status.time) / kSecond));
+    }
+  }
+  return found;
+}
+
+Json peer_json(const peer::PeerState& peer) {
+  return {{"address", peer.address},
+          {"live", peer.live},
+          {"ready", peer.ready},
+          {"accepting", peer.accepting},
+          {"draining", peer.draining},
+          {"drained", peer.drained},
+          {"ledger_member", peer.ledger_member},
+          {"clock_offset_us", peer.clock_offset / kMicrosecond}};
+}
+
+Json job_json(const peer::JobState& job) {
+  const auto window = [](WindowId window) { return window == 0 ? Json() : Json(window); };
+  return {{"job", job.job},
+          {"generation", job.generation},
+          {"workers", job.workers},
+          {"running", job.running},
+          {"sealed", window(job.sealed)},
+          {"published", window(job.published)},
+          {"waiting_for_workers", job.waiting_for_workers},
+          {"waiting_for_peers", job.waiting_for_peers}};
+}
+
+}  // namespace
+
+Response get_status(const Call& call) {
+  const peer::Status& status = call.status;
+  Json peers = Json::array(), jobs = Json::array(), counters = Json::object();
+  std::ranges::transform(status.peers, std::back_inserter(peers), peer_json);
+  std::ranges::transform(status.jobs, std::back_inserter(jobs), job_json);
+  for (const peer::Counter& counter : status.counters) counters[counter.name] = counter.value;
+  return json_response({{"self", status.self},
+                        {"time_ms", status.time / kMillisecond},
+                        {"current", status.current},
+                        {"ready", status.ready},
+                        {"problems", problems(status)},
+                        {"ledger", status.ledger_state},
+                        {"peers", std::move(peers)},
+                        {"jobs", std::move(jobs)},
+                        {"segments", {{"bytes", status.segment_bytes}, {"budget_bytes", status.segment_budget_bytes}}},
+                        {"reports", {{"bytes", status.report_bytes}, {"budget_bytes", status.report_budget_bytes}}},
+                        {"retained_seconds", status.retained / kSecond},
+                        {"written_bytes_per_day", status.written_bytes_per_day},
+                        {"counters", std::move(counters)}});
+}
+
+Response post_order(const Call& call) {
+  static const std::map<std::string, peer::Order> kOrders{
+      {"drain", peer::Order::drain}, {"remove", peer::Order::remove}, {"give-up", peer::Order::give_up}};
+  // A form on another site cannot send this type.
+  const bool is_json = call.request.header("content-type").starts_with("application/json");
+  const Json body = Json::parse(call.request.body, nullptr, false);
+  const auto text = [&](const char* name) {
+    return body.contains(name) && body[name].is_string() ? body[name].get<std::string>() : "";
+  };
+  if (!is_json || !kOrders.contains(text("order")) || text("peer").empty()) {
+    throw Refusal(Code::bad_request,
+                  R"(send {"order": "drain", "remove" or "give-up", "peer": "HOST:PORT"} as application/json)");
+  }
+  try {
+    return json_response({{"done", call.services.backend.administer(kOrders.at(text("order")), text("peer"))}});
+  } catch (const Error& error) {
+    throw Refusal(Code::conflict, error.what());
+  }
+}
+
+}  // namespace holdup::api

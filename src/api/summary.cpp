@@ -1,0 +1,50 @@
+#include "api/summary.hpp"
+
+#include <fmt/format.h>
+#include <simdjson.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+namespace holdup::api {
+
+std::string culprit(const Json& verdict) {
+  const auto field = [&](const char* name) {
+    return verdict[name].is_string() ? verdict[name].get<std::string>() : verdict[name].dump();
+  };
+  if (verdict.contains("cycle")) return "a cycle of waits";
+  if (verdict.contains("from") && verdict.contains("to")) return fmt::format("link {} -> {}", field("from"), field("to"));
+  if (verdict.contains("from_host")) return fmt::format("link {} -> {}", field("from_host"), field("to_host"));
+  for (const char* name : {"worker", "process", "host"}) {
+    if (verdict.contains(name)) return fmt::format("{} {}", name, field(name));
+  }
+  return verdict.contains("op") ? "operator " + field("op") : "the job";
+}
+
+Summary summarize(const std::string& report) {
+  thread_local simdjson::dom::parser parser;
+  const simdjson::dom::element root = parser.parse(report);
+  const simdjson::dom::element verdict = root["verdict"];
+  Summary summary{
+      .window = root["window"].get_int64(),
+      .generation = static_cast<std::uint32_t>(root["generation"].get_uint64()),
+      .workers = static_cast<std::uint32_t>(root["workers"].get_array().size()),
+      .missing = static_cast<std::uint32_t>(root["missing"].get_array().size()),
+      .events = root["events"].get_uint64(),
+      .complete = root["complete"].get_bool(),
+      .kind = std::string(verdict["kind"].get_string().value()),
+  };
+  for (const simdjson::dom::element activity : root["path"].get_array()) {
+    const auto* kind = std::find(kPathKinds.begin(), kPathKinds.end() - 1, activity["kind"].get_string().value());
+    summary.shares[kind - kPathKinds.begin()] += static_cast<float>(activity["share"].get_double());
+  }
+  if (is_finding(summary.kind)) {
+    summary.verdict = simdjson::minify(verdict);
+    const Json parsed = Json::parse(summary.verdict);
+    summary.share = parsed.value("share", 0.0F);
+    summary.culprit = culprit(parsed);
+  }
+  return summary;
+}
+
+}  // namespace holdup::api

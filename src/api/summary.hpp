@@ -1,0 +1,43 @@
+// The little of a report that timelines, incidents and metrics need.
+#pragma once
+
+#include <array>
+#include <string>
+#include <string_view>
+
+#include "api/http.hpp"
+#include "base/pack.hpp"
+#include "base/units.hpp"
+
+namespace holdup::api {
+
+inline constexpr std::array<std::string_view, 9> kVerdictKinds{
+    "none", "unknown", "slow_worker", "skew", "slow_link", "slow_network", "silent_worker", "slow_operator", "stalled"};
+inline constexpr std::array<std::string_view, 7> kPathKinds{"run",   "message", "buffered", "collective",
+                                                            "input", "unknown", "other"};
+
+constexpr bool is_finding(std::string_view kind) { return kind != "none" && kind != "unknown"; }
+
+// What a finding names, such as "worker 37" or "link 3 -> 4". It stays the same for as long as the culprit does.
+std::string culprit(const Json& verdict);
+
+struct Summary {
+  WindowId window = 0;
+  std::uint32_t generation = 0;
+  std::uint32_t workers = 0, missing = 0;
+  std::uint64_t events = 0;
+  bool complete = false;
+  std::array<float, kPathKinds.size()> shares{};
+  std::string kind;
+  // For a finding only.
+  float share = 0;
+  std::string culprit;
+  std::string verdict;  // JSON
+
+  MSGPACK_DEFINE(window, generation, workers, missing, events, complete, shares, kind, share, culprit, verdict)
+};
+
+// Throws if `report` is not one.
+Summary summarize(const std::string& report);
+
+}  // namespace holdup::api

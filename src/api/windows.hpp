@@ -1,0 +1,24 @@
+#pragma once
+
+#include "base/units.hpp"
+
+namespace holdup::api {
+
+// Later than any report, and early enough that its start fits in Nanos.
+inline constexpr WindowId kLastWindow = 9'000'000'000;
+
+// Windows from `from` to `to`, both included.
+struct Windows {
+  WindowId from = 0, to = 0;
+
+  bool overlaps(const Windows& other) const { return from <= other.to && other.from <= to; }
+  bool covers(const Windows& other) const { return from <= other.from && other.to <= to; }
+  bool operator==(const Windows&) const = default;
+};
+
+// Reports are promised within 10 s of their window's close, and the next closes a window later.
+inline constexpr Nanos kFreshFor = 10 * kSecond + kWindowLength;
+constexpr Nanos report_age(WindowId window, Nanos now) { return now - window_start(window + 1); }
+constexpr bool is_fresh(WindowId window, Nanos now) { return report_age(window, now) <= kFreshFor; }
+
+}  // namespace holdup::api

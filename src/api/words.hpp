@@ -1,0 +1,21 @@
+// Phrases that the API and the commands share.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "api/windows.hpp"
+
+namespace holdup::api {
+
+// A window's start: "2027-01-15T08:00:03Z", as --from and --to accept it.
+std::string utc(WindowId window);
+// "from 2027-01-15T08:00:03Z to 2027-01-15T08:00:09Z (windows 1800000003 to 1800000009)"
+std::string describe(Windows windows);
+// "'a', 'b' and 3 more"
+std::string list_names(const std::vector<std::string>& names);
+
+std::string no_such_job(const std::string& job, const std::vector<std::string>& jobs);
+std::string no_reports_then(const std::string& job, Windows held);
+
+}  // namespace holdup::api
