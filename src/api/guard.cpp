@@ -2,17 +2,12 @@
 
 #include <arpa/inet.h>
 #include <fmt/format.h>
-#include <openssl/crypto.h>
 #include <strings.h>
 
 namespace holdup::api {
 namespace {
 
 constexpr std::size_t kMaxClients = 16384;
-
-bool is_token(std::string_view given, std::string_view token) {
-  return !token.empty() && given.size() == token.size() && CRYPTO_memcmp(given.data(), token.data(), token.size()) == 0;
-}
 
 std::string bearer_token(const Request& request) {
   constexpr std::string_view kScheme = "Bearer ";
@@ -23,7 +18,8 @@ std::string bearer_token(const Request& request) {
 // Never asks DNS, whose answer is exactly what another site controls.
 bool is_loopback_literal(const std::string& host) {
   in_addr address{};
-  if (inet_pton(AF_INET, host.c_str(), &address) == 1) return ntohl(address.s_addr) >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET;
+  if (inet_pton(AF_INET, host.c_str(), &address) == 1)
+    return ntohl(address.s_addr) >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET;
   return host == "[::1]" || strcasecmp(host.c_str(), "localhost") == 0;
 }
 
@@ -58,9 +54,10 @@ void Guard::admit(const Request& request, Role role, Clock::time_point now) {
 bool Guard::has_role(const Request& request, Role role) const {
   if (!credentials_ || role == Role::anyone) return true;
   const std::string token = bearer_token(request);
-  if (is_token(token, credentials_->peer_token)) return true;
+  if (wire::token_matches(token, credentials_->peer_token)) return true;
   // A browser repeats a password by itself, so a password never administers.
-  return role == Role::reader && is_token(token.empty() ? request.password : token, credentials_->reader_token);
+  return role == Role::reader &&
+         wire::token_matches(token.empty() ? request.password : token, credentials_->reader_token);
 }
 
 void Guard::check_rate(const std::string& client, Clock::time_point now) {
@@ -78,7 +75,8 @@ void Guard::check_host(const Request& request) const {
   std::string host = request.header("host");
   if (!host.ends_with(']')) host = host.substr(0, host.rfind(':'));
   if (!host.empty() && host != advertised_host_ && !is_loopback_literal(host)) {
-    throw Refusal(Code::forbidden, fmt::format("a peer without credentials answers only as localhost, not as '{}'", host));
+    throw Refusal(Code::forbidden,
+                  fmt::format("a peer without credentials answers only as localhost, not as '{}'", host));
   }
 }
 

@@ -117,11 +117,16 @@ Json History::bucket_json(Rows::const_iterator begin, Rows::const_iterator end) 
   const auto reports = end - begin;
   for (double& share : shares) share = rounded(share / static_cast<double>(reports));
   const Row& telling = most_telling(begin, end);
-  return {{"from", begin->window},    {"to", (end - 1)->window},
-          {"reports", reports},       {"findings", findings},
-          {"unknown", unknown},       {"partial", partial},
-          {"window", telling.window}, {"kind", kVerdictKinds[telling.kind]},
-          {"share", rounded(telling.share)}, {"shares", shares}};
+  return {{"from", begin->window},
+          {"to", (end - 1)->window},
+          {"reports", reports},
+          {"findings", findings},
+          {"unknown", unknown},
+          {"partial", partial},
+          {"window", telling.window},
+          {"kind", kVerdictKinds[telling.kind]},
+          {"share", rounded(telling.share)},
+          {"shares", shares}};
 }
 
 Json History::timeline_json(Windows range, std::int64_t max_buckets) const {
@@ -135,7 +140,8 @@ Json History::timeline_json(Windows range, std::int64_t max_buckets) const {
     buckets.push_back(bucket_json(begin, next));
     begin = next;
   }
-  return {{"from", range.from}, {"to", range.to}, {"step", step}, {"kinds", kPathKinds}, {"buckets", std::move(buckets)}};
+  return {
+      {"from", range.from}, {"to", range.to}, {"step", step}, {"kinds", kPathKinds}, {"buckets", std::move(buckets)}};
 }
 
 }  // namespace holdup::api

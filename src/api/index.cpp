@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/hash.hpp"
+#include "base/raw.hpp"
 
 namespace holdup::api {
 namespace {
@@ -27,17 +28,15 @@ struct SummaryFile {
 
 std::string file_prefix(const std::string& job) { return fmt::format("{:016x}-", hash(job)); }
 
-std::string checksum(std::string_view bytes) {
-  const std::uint64_t sum = hash(bytes);
-  return {reinterpret_cast<const char*>(&sum), sizeof sum};
-}
+std::string checksum(std::string_view bytes) { return std::string(raw_bytes(hash(bytes))); }
 
 SummaryFile read_file(const store::File& file) {
   const Blob bytes = file.read(0, file.size());
   const std::string_view body = bytes.view().substr(std::min(bytes.size(), sizeof(std::uint64_t)));
   if (!bytes.view().starts_with(checksum(body))) throw Error("it is damaged");
   const int version = std::get<0>(unpack<std::tuple<int>>(body));
-  if (version != kVersion) throw Error(fmt::format("it is of version {}, and this program reads {}", version, kVersion));
+  if (version != kVersion)
+    throw Error(fmt::format("it is of version {}, and this program reads {}", version, kVersion));
   return unpack<SummaryFile>(body);
 }
 
@@ -53,7 +52,9 @@ void attempt(const std::function<void()>& step) {
 }  // namespace
 
 Index::Index(store::ReportStore& reports, const std::filesystem::path& directory)
-    : reports_(reports), disk_(store::open_disk(directory)), thread_([this](const std::stop_token& stop) { run(stop); }) {}
+    : reports_(reports),
+      disk_(store::open_disk(directory)),
+      thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
 bool Index::read(const std::string& job, WindowId last, std::chrono::milliseconds patience,
                  const std::function<void(const History&)>& reader) {
@@ -112,7 +113,8 @@ bool Index::update(const store::ReportStore::Range& range) {
   forget_before(job, range.first);
   if (job.history.latest().window >= range.last) return false;
 
-  const std::vector<store::Published> batch = reports_.read(range.job, job.history.latest().window + 1, kReportsPerRead);
+  const std::vector<store::Published> batch =
+      reports_.read(range.job, job.history.latest().window + 1, kReportsPerRead);
   for (const store::Published& report : batch) {
     if (report.previous != job.history.latest().window) job.unsaved.clear();
     if (job.unsaved.empty()) job.before_unsaved = report.previous;

@@ -34,8 +34,8 @@ class Cursor {
     std::vector<store::Published> batch = reports_->read(job_, left_.from, limit);
     if (batch.empty()) return batch;
     if (after_ != 0 && batch.front().previous > after_) {
-      throw Refusal(Code::gone, fmt::format("the reports of job '{}' between {} and {} have aged out", job_, utc(after_),
-                                            utc(batch.front().window)));
+      throw Refusal(Code::gone, fmt::format("the reports of job '{}' between {} and {} have aged out", job_,
+                                            utc(after_), utc(batch.front().window)));
     }
     after_ = batch.back().window;
     left_.from = after_ + 1;
@@ -69,8 +69,8 @@ struct EventStream {
       }
       if (services.stopping.stop_requested()) return std::nullopt;
       if (std::chrono::steady_clock::now() >= deadline) {
-        // A peer that has fallen behind hangs up, so that its reader does not mistake that for a quiet job.
-        return services.backend.status().current ? std::optional(Blob(":\n\n")) : std::nullopt;
+        // A peer that may be cut off hangs up, so that its reader does not mistake that for a quiet job.
+        return services.backend.status().ready ? std::optional(Blob(":\n\n")) : std::nullopt;
       }
       batch = cursor.next(kReportsPerRead);
       if (batch.empty()) std::this_thread::sleep_for(kPollPeriod);
@@ -122,7 +122,8 @@ Response get_jobs(const Call& call) {
   }
   Json list = Json::array();
   for (auto& [name, job] : jobs) list.push_back(std::move(job));
-  return json_response({{"jobs", std::move(list)}, {"time_ms", call.status.time / kMillisecond}});
+  return json_response(
+      {{"jobs", std::move(list)}, {"time_ms", call.status.time / kMillisecond}, {"ready", call.status.ready}});
 }
 
 Response get_reports(const Call& call) {
@@ -164,7 +165,8 @@ Response get_stream(const Call& call) {
 
 Response get_timeline(const Call& call) {
   const Windows range = call.asked_and_held();
-  const auto buckets = std::clamp<std::int64_t>(call.request.number("buckets").value_or(kDefaultBuckets), 1, kMaxBuckets);
+  const auto buckets =
+      std::clamp<std::int64_t>(call.request.number("buckets").value_or(kDefaultBuckets), 1, kMaxBuckets);
   return from_history(call, [&](const History& history) { return history.timeline_json(range, buckets); });
 }
 

@@ -50,7 +50,8 @@ void check_method(const Request& request, Role role) {
 
 ServerOptions checked(ServerOptions options) {
   if (!options.credentials && !wire::is_loopback(options.bind_host)) {
-    throw Error(fmt::format("serving HTTP on {} needs credentials: see `holdup credentials --help`", options.bind_host));
+    throw Error(
+        fmt::format("serving HTTP on {} needs credentials: see `holdup credentials --help`", options.bind_host));
   }
   std::filesystem::create_directories(options.incident_directory);
   std::filesystem::permissions(options.incident_directory, std::filesystem::perms::owner_all);

@@ -13,7 +13,8 @@ std::string culprit(const Json& verdict) {
     return verdict[name].is_string() ? verdict[name].get<std::string>() : verdict[name].dump();
   };
   if (verdict.contains("cycle")) return "a cycle of waits";
-  if (verdict.contains("from") && verdict.contains("to")) return fmt::format("link {} -> {}", field("from"), field("to"));
+  if (verdict.contains("from") && verdict.contains("to"))
+    return fmt::format("link {} -> {}", field("from"), field("to"));
   if (verdict.contains("from_host")) return fmt::format("link {} -> {}", field("from_host"), field("to_host"));
   for (const char* name : {"worker", "process", "host"}) {
     if (verdict.contains(name)) return fmt::format("{} {}", name, field(name));
