@@ -9,8 +9,27 @@
 #include <vector>
 
 #include "base/blob.hpp"
+#include "base/error.hpp"
 
 namespace holdup::store {
+
+inline constexpr std::size_t kBlockBytes = 4096;
+constexpr std::uint64_t whole_blocks(std::uint64_t bytes) {
+  return (bytes + kBlockBytes - 1) / kBlockBytes * kBlockBytes;
+}
+
+enum class Access {
+  cached,
+  // Past the kernel's cache, which after a failed sync shows bytes that are not on the disk. Writes must be whole
+  // blocks.
+  direct,
+};
+
+// A write found no room. Unlike other failures, it leaves what was synced in no doubt.
+class DiskFull : public Error {
+ public:
+  using Error::Error;
+};
 
 // Thread-safe. Failures throw Error.
 class File {
@@ -28,9 +47,10 @@ class Disk {
  public:
   virtual ~Disk() = default;
   virtual std::vector<std::string> list() const = 0;
-  virtual std::shared_ptr<File> open(const std::string& name) = 0;  // creates it if need be
+  virtual std::shared_ptr<File> open(const std::string& name,
+                                     Access access = Access::cached) = 0;  // creates it if need be
   virtual void rename(const std::string& from, const std::string& to) = 0;
-  virtual void remove(const std::string& name) = 0;
+  virtual void remove(const std::string& name) = 0;  // if it exists
   virtual std::uint64_t free_bytes() const = 0;
 };
 

@@ -40,7 +40,8 @@ class ReportStore {
     std::uint64_t bytes = 0, budget_bytes = 0;
   };
 
-  // Recovers, and syncs, each job's reports up to the first that is damaged. Throws Error on a newer version.
+  // Recovers, and syncs, each job's newest file up to the first report that is damaged; `read` checks the older ones.
+  // Throws Error on a newer version.
   ReportStore(Disk& disk, Retention retention);
   ~ReportStore();
 

@@ -37,8 +37,11 @@ class SegmentStore {
     bool failed = false;
   };
 
+  // The index takes about 50 bytes of memory a segment, so their number has a budget too.
+  static constexpr std::size_t kMaxSegments = 2'000'000;
+
   // Recovers, and syncs, whatever is readable. Throws Error if the files are of a newer version.
-  SegmentStore(Disk& disk, std::uint64_t budget_bytes);
+  SegmentStore(Disk& disk, std::uint64_t budget_bytes, std::size_t max_segments = kMaxSegments);
   ~SegmentStore();
 
   // Writes the items that it does not hold yet, with one sync. One thread at a time.

@@ -1,0 +1,167 @@
+#include "store/disk.hpp"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/units.hpp"
+
+namespace holdup::store {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::size_t kStageBytes = kMiB;
+
+template <class Result>
+Result checked(Result result, const char* action, const fs::path& path) {
+  if (result >= 0) return result;
+  const int code = errno;
+  const std::string message =
+      std::string("cannot ") + action + " " + path.string() + ": " + std::generic_category().message(code);
+  if (code == ENOSPC || code == EDQUOT) throw DiskFull(message);
+  throw Error(message);
+}
+
+std::shared_ptr<char> allocate_blocks(std::size_t bytes) {
+  constexpr std::align_val_t kAlignment{kBlockBytes};
+  return {static_cast<char*>(operator new(bytes, kAlignment)),
+          [](char* blocks) { operator delete(blocks, kAlignment); }};
+}
+
+class Descriptor {
+ public:
+  Descriptor(const fs::path& path, int flags)
+      : number_(checked(::open(path.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR), "open", path)) {}
+  Descriptor(const Descriptor&) = delete;
+  ~Descriptor() { close(number_); }
+  int operator*() const { return number_; }
+
+ private:
+  int number_;
+};
+
+void sync_directory(const fs::path& path) { checked(fsync(*Descriptor(path, O_RDONLY | O_DIRECTORY)), "sync", path); }
+
+// Reads and writes go through aligned memory whatever the access, so that there is one path.
+class PosixFile final : public File {
+ public:
+  PosixFile(fs::path path, Access access) : path_(std::move(path)), descriptor_(path_, O_RDWR | O_CREAT) {
+    if (access == Access::direct) fcntl(*descriptor_, F_SETFL, O_DIRECT);  // a file system in memory may decline
+  }
+
+  std::uint64_t size() const override {
+    struct stat status {};
+    checked(fstat(*descriptor_, &status), "examine", path_);
+    return status.st_size;
+  }
+
+  Blob read(std::uint64_t offset, std::size_t size) const override {
+    const std::size_t skipped = offset % kBlockBytes;
+    const std::size_t wanted = whole_blocks(skipped + size);
+    const auto blocks = allocate_blocks(wanted);
+    std::size_t got = 0;
+    for (ssize_t step = 1; step > 0 && got < wanted && got % kBlockBytes == 0; got += step) {
+      step = checked(pread(*descriptor_, blocks.get() + got, wanted - got, offset - skipped + got), "read", path_);
+    }
+    return Blob(blocks, {blocks.get(), got}).part(std::min(skipped, got), size);
+  }
+
+  void write(std::uint64_t offset, std::span<const std::string_view> parts) override {
+    thread_local const auto stage = allocate_blocks(kStageBytes);
+    std::size_t staged = 0;
+    const auto drain = [&] {
+      for (std::size_t done = 0; done < staged;) {
+        done += checked(pwrite(*descriptor_, stage.get() + done, staged - done, offset + done), "write", path_);
+      }
+      offset += std::exchange(staged, 0);
+    };
+    for (std::string_view part : parts) {
+      while (!part.empty()) {
+        const std::size_t taken = part.copy(stage.get() + staged, kStageBytes - staged);
+        part.remove_prefix(taken);
+        staged += taken;
+        if (staged == kStageBytes) drain();
+      }
+    }
+    drain();
+  }
+
+  void truncate(std::uint64_t size) override { checked(ftruncate(*descriptor_, size), "truncate", path_); }
+  void sync() override { checked(fdatasync(*descriptor_), "sync", path_); }
+
+ private:
+  fs::path path_;
+  Descriptor descriptor_;
+};
+
+class PosixDisk final : public Disk {
+ public:
+  explicit PosixDisk(fs::path path) : path_(std::move(path)), lock_(path_, O_RDONLY | O_DIRECTORY) {
+    if (flock(*lock_, LOCK_EX | LOCK_NB) != 0) throw Error(path_.string() + " is in use by another peer");
+    checked(fchmod(*lock_, S_IRWXU), "make private", path_);
+    sync_names();  // the last owner may have been killed before it could
+  }
+
+  std::vector<std::string> list() const override try {
+    std::vector<std::string> names;
+    for (const auto& entry : fs::directory_iterator(path_)) names.push_back(entry.path().filename());
+    std::ranges::sort(names);
+    return names;
+  } catch (const fs::filesystem_error& error) {
+    throw Error("cannot list " + path_.string() + ": " + error.code().message());
+  }
+
+  std::shared_ptr<File> open(const std::string& name, Access access) override {
+    auto file = std::make_shared<PosixFile>(path_ / name, access);
+    if (file->size() == 0) sync_names();
+    return file;
+  }
+
+  void rename(const std::string& from, const std::string& to) override {
+    checked(::rename((path_ / from).c_str(), (path_ / to).c_str()), "rename", path_ / from);
+    sync_names();
+  }
+
+  void remove(const std::string& name) override {
+    const int result = unlink((path_ / name).c_str());
+    if (result != 0 && errno == ENOENT) return;
+    checked(result, "remove", path_ / name);
+    sync_names();
+  }
+
+  std::uint64_t free_bytes() const override {
+    struct statvfs status {};
+    checked(fstatvfs(*lock_, &status), "examine", path_);
+    return status.f_bavail * status.f_frsize;
+  }
+
+ private:
+  void sync_names() const { checked(fsync(*lock_), "sync", path_); }
+
+  fs::path path_;
+  Descriptor lock_;
+};
+
+void create_durably(const fs::path& directory) {
+  if (access(directory.c_str(), F_OK) == 0) return;
+  create_durably(directory.parent_path());
+  const int result = mkdir(directory.c_str(), S_IRWXU);
+  if (result != 0 && errno != EEXIST) checked(result, "create", directory);
+  sync_directory(directory.parent_path());
+}
+
+}  // namespace
+
+std::unique_ptr<Disk> open_disk(const fs::path& directory) {
+  const fs::path path = fs::absolute(directory);
+  create_durably(path);
+  return std::make_unique<PosixDisk>(path);
+}
+
+}  // namespace holdup::store

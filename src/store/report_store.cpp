@@ -1,0 +1,263 @@
+// Each job's reports are a run of chunks: files named by a hash of the job's name and by their first window. A chunk is
+// small enough to read whole, so its name is all the index there is, and memory does not grow with the reports. It is a
+// run of records, with little-endian integers:
+//
+//   size (8) | checksum (8) | a Published, as MessagePack
+//
+// Every report names the one before it, so a record or a whole chunk that has gone is noticed like any other damage.
+#include "store/report_store.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <deque>
+#include <map>
+#include <mutex>
+
+#include "base/hash.hpp"
+#include "base/raw.hpp"
+#include "store/file_name.hpp"
+
+namespace holdup::store {
+namespace {
+
+constexpr FileKind kReportFiles{"reports", 1};
+constexpr std::uint64_t kMaxChunkBytes = 512 * kKiB;
+constexpr std::uint64_t kMinChunksInBudget = 64;
+
+struct RecordHeader {
+  std::uint64_t size = 0, checksum = 0;
+};
+
+// The leading fields of a Published.
+struct Link {
+  std::string job;
+  WindowId window = 0, previous = 0;
+  MSGPACK_DEFINE(job, window, previous)
+};
+
+struct Record {
+  Link link;
+  std::string_view packed;
+  std::uint64_t end = 0;
+};
+
+struct Chunk {
+  WindowId first = 0;
+  std::uint64_t bytes = 0;
+};
+
+struct Job {
+  std::deque<Chunk> chunks;  // never empty
+  WindowId last = 0;
+
+  // No report of the oldest chunk is later than this.
+  WindowId oldest_chunk_end() const { return chunks.size() > 1 ? chunks[1].first - 1 : last; }
+};
+
+std::string group_of(const std::string& job) { return fmt::format("{:016x}{:016x}", hash(job, 1), hash(job, 2)); }
+
+std::string chunk_name(const std::string& group, WindowId first) {
+  return FileName{group, static_cast<std::uint64_t>(first)}.text(kReportFiles);
+}
+
+void encode(const Published& report, std::string& into) {
+  const std::string packed = pack(report);
+  into += raw_bytes(RecordHeader{packed.size(), hash(packed)});
+  into += packed;
+}
+
+// The records up to the first that is damaged or out of its place.
+std::vector<Record> decode(std::string_view chunk, const std::string& group, WindowId first) {
+  std::vector<Record> records;
+  for (std::uint64_t offset = 0; chunk.size() - offset >= sizeof(RecordHeader); offset = records.back().end) {
+    const auto header = from_raw<RecordHeader>(chunk.substr(offset));
+    const std::string_view packed = chunk.substr(offset + sizeof header, header.size);
+    if (packed.size() != header.size || hash(packed) != header.checksum) break;
+    Link link = unpack<Link>(packed);
+    const bool follows = records.empty()
+                             ? link.window == first && group_of(link.job) == group
+                             : link.previous == records.back().link.window && link.job == records[0].link.job;
+    if (!follows) break;
+    records.push_back({std::move(link), packed, offset + sizeof header + packed.size()});
+  }
+  return records;
+}
+
+}  // namespace
+
+struct ReportStore::Impl {
+  Impl(Disk& given, Retention kept) : disk(given), retention(kept) {
+    std::map<std::string, std::deque<Chunk>> groups;
+    for (const FileName& name : list_files(disk, kReportFiles)) {
+      groups[name.group].push_back({static_cast<WindowId>(name.number), disk.open(name.text(kReportFiles))->size()});
+    }
+    for (auto& [group, chunks] : groups) recover(group, std::move(chunks));
+  }
+
+  // Takes these chunks as a job's, up to the last sound report in them.
+  void recover(const std::string& group, std::deque<Chunk> chunks) {
+    for (; !chunks.empty(); chunks.pop_back()) {
+      const std::string name = chunk_name(group, chunks.back().first);
+      const auto file = disk.open(name, Access::direct);
+      file->sync();
+      const Blob contents = read_whole(*file, chunks.back());
+      const std::vector<Record> records = decode(contents.view(), group, chunks.back().first);
+      if (records.empty()) {
+        disk.remove(name);
+        continue;
+      }
+      chunks.back().bytes = records.back().end;
+      if (file->size() != records.back().end) file->truncate(records.back().end);
+      const std::scoped_lock lock(mutex);
+      for (const Chunk& chunk : chunks) bytes += chunk.bytes;
+      jobs[records.back().link.job] = {std::move(chunks), records.back().link.window};
+      return;
+    }
+  }
+
+  // A chunk that cannot be read is damaged from its start.
+  static Blob read_whole(const File& file, const Chunk& chunk) try {
+    return file.read(0, chunk.bytes);
+  } catch (const Error&) {
+    return {};
+  }
+
+  // Drops the job's chunks after the first `sound` ones, and whatever is damaged at the end of those.
+  [[noreturn]] void drop_damaged(const std::string& job, std::size_t sound) {
+    std::deque<Chunk> chunks = jobs.at(job).chunks;
+    {
+      const std::scoped_lock lock(mutex);
+      for (const Chunk& chunk : chunks) bytes -= chunk.bytes;
+      jobs.erase(job);
+    }
+    for (; chunks.size() > sound; chunks.pop_back()) disk.remove(chunk_name(group_of(job), chunks.back().first));
+    recover(group_of(job), std::move(chunks));
+    throw Error("this peer's copy of the job's reports is damaged, and is being fetched again");
+  }
+
+  void drop_oldest_chunk(std::map<std::string, Job>::iterator job) {
+    const Chunk chunk = job->second.chunks.front();
+    disk.remove(chunk_name(group_of(job->first), chunk.first));
+    const std::scoped_lock lock(mutex);
+    bytes -= chunk.bytes;
+    job->second.chunks.pop_front();
+    if (job->second.chunks.empty()) jobs.erase(job);
+  }
+
+  // Syncs as many of one job's reports as follow each other and go in one chunk. Returns the rest.
+  std::span<const Published* const> append_some(std::span<const Published* const> reports) {
+    const Published& first = *reports.front();
+    if (jobs.contains(first.job) && first.window <= jobs.at(first.job).last) return reports.subspan(1);
+    while (jobs.contains(first.job) && jobs.at(first.job).last != first.previous)
+      drop_oldest_chunk(jobs.find(first.job));
+
+    const std::uint64_t chunk_bytes = std::min(kMaxChunkBytes, retention.bytes / kMinChunksInBudget);
+    const bool extends = jobs.contains(first.job) && jobs.at(first.job).chunks.back().bytes < chunk_bytes;
+    const Chunk chunk = extends ? jobs.at(first.job).chunks.back() : Chunk{first.window};
+    std::string records;
+    WindowId last = 0;
+    do {
+      encode(*reports.front(), records);
+      last = reports.front()->window;
+      reports = reports.subspan(1);
+    } while (!reports.empty() && reports.front()->previous == last && chunk.bytes + records.size() < chunk_bytes);
+
+    // After a failure the same bytes are written again, so nothing rests on a sync that follows a failed one.
+    const std::string name = chunk_name(group_of(first.job), chunk.first);
+    try {
+      const auto file = disk.open(name);
+      file->write(chunk.bytes, std::array{std::string_view(records)});
+      file->sync();
+    } catch (const Error&) {
+      if (!extends) disk.remove(name);
+      throw;
+    }
+    const std::scoped_lock lock(mutex);
+    Job& job = jobs[first.job];
+    if (!extends) job.chunks.push_back(chunk);
+    job.chunks.back().bytes += records.size();
+    job.last = last;
+    bytes += records.size();
+    return reports;
+  }
+
+  // The newest report is never evicted.
+  void evict() {
+    WindowId newest = 0;
+    for (const auto& [name, job] : jobs) newest = std::max(newest, job.last);
+    while (!jobs.empty()) {
+      const auto oldest =
+          std::ranges::min_element(jobs, {}, [](const auto& job) { return job.second.oldest_chunk_end(); });
+      const WindowId age = newest - oldest->second.oldest_chunk_end();
+      if (age == 0 || (bytes <= retention.bytes && age <= retention.windows)) return;
+      drop_oldest_chunk(oldest);
+    }
+  }
+
+  Disk& disk;
+  const Retention retention;
+  // Reading what follows takes either mutex, and changing it takes both. Only the first is held across the disk.
+  std::mutex disk_mutex, mutex;
+  std::map<std::string, Job> jobs;
+  std::uint64_t bytes = 0;
+};
+
+ReportStore::ReportStore(Disk& disk, Retention retention) : impl_(std::make_unique<Impl>(disk, retention)) {}
+ReportStore::~ReportStore() = default;
+
+void ReportStore::append(std::span<const Published> reports) {
+  std::map<std::string_view, std::vector<const Published*>> by_job;
+  for (const Published& report : reports) by_job[report.job].push_back(&report);
+  for (const auto& [job, list] : by_job) {
+    const std::scoped_lock lock(impl_->disk_mutex);
+    for (std::span<const Published* const> left = list; !left.empty();) left = impl_->append_some(left);
+  }
+  const std::scoped_lock lock(impl_->disk_mutex);
+  impl_->evict();
+}
+
+std::vector<Published> ReportStore::read(const std::string& job, WindowId from, std::size_t limit) {
+  const std::scoped_lock lock(impl_->disk_mutex);
+  const auto held = impl_->jobs.find(job);
+  if (held == impl_->jobs.end() || from > held->second.last) return {};
+  const std::deque<Chunk>& chunks = held->second.chunks;
+  const std::string group = group_of(job);
+  const std::size_t after = std::ranges::upper_bound(chunks, from, {}, &Chunk::first) - chunks.begin();
+
+  std::vector<Published> found;
+  std::optional<WindowId> last;
+  for (std::size_t i = after == 0 ? 0 : after - 1; i < chunks.size() && found.size() < limit; ++i) {
+    const Blob contents = Impl::read_whole(*impl_->disk.open(chunk_name(group, chunks[i].first)), chunks[i]);
+    const std::vector<Record> records = decode(contents.view(), group, chunks[i].first);
+    if (records.empty() || (last && records.front().link.previous != *last)) impl_->drop_damaged(job, i);
+    if (records.back().end != chunks[i].bytes) impl_->drop_damaged(job, i + 1);
+    for (const Record& record : records) {
+      if (record.link.window >= from && found.size() < limit) found.push_back(unpack<Published>(record.packed));
+    }
+    last = records.back().link.window;
+  }
+  return found;
+}
+
+std::optional<ReportStore::Range> ReportStore::range(const std::string& job) const {
+  const std::scoped_lock lock(impl_->mutex);
+  const auto held = impl_->jobs.find(job);
+  if (held == impl_->jobs.end()) return std::nullopt;
+  return Range{job, held->second.chunks.front().first, held->second.last};
+}
+
+std::vector<ReportStore::Range> ReportStore::jobs() const {
+  const std::scoped_lock lock(impl_->mutex);
+  std::vector<Range> ranges;
+  ranges.reserve(impl_->jobs.size());
+  for (const auto& [name, job] : impl_->jobs) ranges.push_back({name, job.chunks.front().first, job.last});
+  return ranges;
+}
+
+ReportStore::Usage ReportStore::usage() const {
+  const std::scoped_lock lock(impl_->mutex);
+  return {impl_->bytes, impl_->retention.bytes};
+}
+
+}  // namespace holdup::store

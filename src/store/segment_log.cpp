@@ -1,0 +1,199 @@
+#include "store/segment_log.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/hash.hpp"
+#include "base/limits.hpp"
+#include "base/raw.hpp"
+
+namespace holdup::store {
+namespace {
+
+constexpr std::array<char, 4> kTableMagic{'H', 'S', 'E', 'G'};
+constexpr std::uint64_t kIndexOffset = ~std::uint64_t{0};  // where an index says that it is
+constexpr std::size_t kSearchBytes = 4 * kMiB;
+constexpr std::array<char, kBlockBytes> kZeros{};
+
+struct TableHeader {
+  std::array<char, 4> magic = kTableMagic;
+  std::uint32_t count = 0;
+  std::uint64_t checksum = 0;
+};
+static_assert(sizeof(TableHeader) == 16 && sizeof(LogEntry) == 48);
+
+std::string log_name(std::uint64_t number) { return FileName{"log", number}.text(kSegmentFiles); }
+std::string index_name(std::uint64_t number) { return FileName{"index", number}.text(kSegmentFiles); }
+
+std::uint64_t table_bytes(std::uint64_t count) { return sizeof(TableHeader) + count * sizeof(LogEntry); }
+
+std::uint64_t table_checksum(std::string_view entries, std::uint64_t log, std::uint64_t offset) {
+  return hash(entries, hash(raw_bytes(std::array{log, offset})));
+}
+
+std::string encode_table(std::span<const LogEntry> entries, std::uint64_t log, std::uint64_t offset) {
+  std::string body;
+  for (const LogEntry& entry : entries) body += raw_bytes(entry);
+  const TableHeader header{.count = static_cast<std::uint32_t>(entries.size()),
+                           .checksum = table_checksum(body, log, offset)};
+  return body.insert(0, raw_bytes(header));
+}
+
+// The size of the table that `bytes` seem to begin with, or 0.
+std::uint64_t claimed_table_bytes(std::string_view bytes) {
+  if (bytes.size() < sizeof(TableHeader)) return 0;
+  const auto header = from_raw<TableHeader>(bytes);
+  return header.magic == kTableMagic ? table_bytes(header.count) : 0;
+}
+
+// Empty unless `bytes` begin with a sound table.
+std::vector<LogEntry> decode_table(std::string_view bytes, std::uint64_t log, std::uint64_t offset) {
+  const std::uint64_t size = claimed_table_bytes(bytes);
+  if (size == 0 || size > bytes.size()) return {};
+  std::string_view body = bytes.substr(sizeof(TableHeader), size - sizeof(TableHeader));
+  if (table_checksum(body, log, offset) != from_raw<TableHeader>(bytes).checksum) return {};
+  std::vector<LogEntry> entries;
+  for (; !body.empty(); body.remove_prefix(sizeof(LogEntry))) entries.push_back(from_raw<LogEntry>(body));
+  std::erase_if(entries, [](const LogEntry& entry) { return entry.size > kMaxSegmentBytes; });
+  return entries;
+}
+
+// Reads a file from start to end in large pieces. What cannot be read is empty.
+class ReadAhead {
+ public:
+  ReadAhead(const File& file, std::uint64_t file_bytes) : file_(file), file_bytes_(file_bytes) {}
+
+  // Valid until the next call.
+  std::string_view at(std::uint64_t offset, std::uint64_t size) try {
+    if (offset >= file_bytes_ || size > file_bytes_ - offset) return {};
+    if (offset < start_ || offset + size > start_ + piece_.size()) {
+      piece_ = file_.read(
+          offset, offset < unreadable_until_ ? size : std::max(size, std::min(kSearchBytes, file_bytes_ - offset)));
+      start_ = offset;
+    }
+    return piece_.view().substr(offset - start_, size);
+  } catch (const Error&) {
+    if (offset < unreadable_until_) return {};
+    unreadable_until_ = offset + kSearchBytes;
+    return at(offset, size);
+  }
+
+ private:
+  const File& file_;
+  std::uint64_t file_bytes_, start_ = 0, unreadable_until_ = 0;
+  Blob piece_;
+};
+
+}  // namespace
+
+LogEntry LogEntry::of(StreamId stream, const segment::Header& header, std::size_t size) {
+  return {stream,
+          header.slice,
+          header.key,
+          header.checksum,
+          0,
+          static_cast<std::uint32_t>(size),
+          2 * header.events + (header.final ? 1 : 0)};
+}
+
+segment::Header LogEntry::header() const {
+  return {.slice = slice,
+          .key = key,
+          .events = events_and_final / 2,
+          .final = events_and_final % 2 == 1,
+          .checksum = checksum};
+}
+
+bool LogEntry::matches(std::string_view bytes) const try {
+  return segment::verify(bytes) == header();
+} catch (const Error&) {
+  return false;
+}
+
+SegmentLog::SegmentLog(Disk& disk, std::uint64_t number)
+    : disk_(disk), number_(number), file_(disk.open(log_name(number), Access::direct)), file_bytes_(file_->size()) {}
+
+std::vector<std::uint64_t> SegmentLog::find_all(Disk& disk) {
+  const std::vector<FileName> names = list_files(disk, kSegmentFiles);
+  std::vector<std::uint64_t> numbers;
+  for (const FileName& name : names) {
+    if (name.group == "log") numbers.push_back(name.number);
+    if (!std::ranges::binary_search(names, FileName{"log", name.number})) disk.remove(index_name(name.number));
+  }
+  return numbers;
+}
+
+std::uint64_t SegmentLog::batch_bytes(std::span<const LogEntry> entries) {
+  std::uint64_t bytes = table_bytes(entries.size());
+  for (const LogEntry& entry : entries) bytes += entry.size;
+  return whole_blocks(bytes);
+}
+
+std::vector<LogEntry> SegmentLog::recover() {
+  try {
+    const auto index = disk_.open(index_name(number_));
+    index_bytes_ = index->size();
+    auto entries = decode_table(index->read(0, index_bytes_).view(), number_, kIndexOffset);
+    if (!entries.empty()) return entries;
+  } catch (const Error& error) {
+    spdlog::warn("{}", error.what());
+  }
+  file_->sync();
+  std::vector<LogEntry> found = entries_ = search();
+  finish();
+  return found;
+}
+
+std::vector<LogEntry> SegmentLog::search() const {
+  std::vector<LogEntry> found;
+  ReadAhead file(*file_, file_bytes_);
+  for (std::uint64_t offset = 0; offset < file_bytes_;) {
+    const std::uint64_t claimed = claimed_table_bytes(file.at(offset, sizeof(TableHeader)));
+    std::uint64_t next = offset + kBlockBytes;
+    for (const LogEntry& entry : decode_table(file.at(offset, claimed), number_, offset)) {
+      if (!entry.matches(file.at(entry.offset, entry.size))) continue;
+      found.push_back(entry);
+      next = std::max(next, whole_blocks(entry.offset + entry.size));
+    }
+    offset = next;
+  }
+  return found;
+}
+
+void SegmentLog::write(std::span<LogEntry> entries, std::span<const std::string_view> segments) {
+  std::uint64_t offset = end_ + table_bytes(entries.size());
+  for (LogEntry& entry : entries) entry.offset = std::exchange(offset, offset + entry.size);
+  const std::string table = encode_table(entries, number_, end_);
+  std::vector<std::string_view> parts{table};
+  parts.insert(parts.end(), segments.begin(), segments.end());
+  parts.emplace_back(kZeros.data(), whole_blocks(offset) - offset);
+
+  file_bytes_ = std::max(file_bytes_, whole_blocks(offset));
+  file_->write(end_, parts);
+  end_ = whole_blocks(offset);
+  entries_.insert(entries_.end(), entries.begin(), entries.end());
+}
+
+void SegmentLog::sync() { file_->sync(); }
+
+void SegmentLog::finish() try {
+  const std::string table = encode_table(std::exchange(entries_, {}), number_, kIndexOffset);
+  index_bytes_ = table.size();
+  disk_.open(index_name(number_))->write(0, std::array{std::string_view(table)});
+} catch (const Error& error) {
+  spdlog::warn("{}; the next start will be slower", error.what());
+}
+
+void SegmentLog::remove() {
+  disk_.remove(index_name(number_));
+  disk_.remove(log_name(number_));
+}
+
+void SegmentLog::hand_over(std::uint64_t number, std::uint64_t max_bytes) {
+  disk_.remove(index_name(number_));
+  disk_.rename(log_name(number_), log_name(number));
+  if (file_bytes_ > max_bytes) file_->truncate(max_bytes);
+}
+
+}  // namespace holdup::store

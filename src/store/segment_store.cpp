@@ -1,0 +1,326 @@
+#include "store/segment_store.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <mutex>
+#include <set>
+
+#include "store/segment_log.hpp"
+
+namespace holdup::store {
+namespace {
+
+// Eviction takes whole logs, so each is a small part of the budget; and each stays open, so there are not too many.
+constexpr std::uint64_t kLogsInBudget = 32;
+constexpr std::uint64_t kMaxLogsInBudget = 1024;
+constexpr std::uint64_t kUsualLogBytes = 64 * kMiB;
+// Left free for the ledger and the reports, without which nothing is published and so nothing can be evicted.
+constexpr std::uint64_t kMaxReserveBytes = 512 * kMiB;
+// Segments this close are fetched with one read.
+constexpr std::uint64_t kReadGapBytes = 32 * kKiB;
+constexpr std::uint64_t kMaxReadBytes = 8 * kMiB;
+
+using SliceKey = std::pair<SliceId, StreamId>;
+
+struct Located {
+  LogEntry entry;
+  std::uint64_t log = 0;
+};
+
+struct SliceIndex {
+  std::vector<Located> segments;  // by key
+  bool intact = true;
+
+  auto position(segment::Key key) {
+    return std::ranges::lower_bound(segments, key, {}, [](const Located& each) { return each.entry.key; });
+  }
+  Located* find(segment::Key key) {
+    const auto found = position(key);
+    return found != segments.end() && found->entry.key == key ? &*found : nullptr;
+  }
+};
+
+struct Held {
+  std::shared_ptr<SegmentLog> log;
+  std::vector<SliceKey> slices;  // in order
+  std::map<StreamId, SliceId> newest;
+};
+
+struct Fetch {
+  Located located;
+  std::shared_ptr<const SegmentLog> log;
+  Blob bytes;
+};
+
+// Reads segments that are near each other in one log. If that fails, each is tried alone.
+void read_run(std::span<Fetch* const> run) try {
+  const std::uint64_t begin = run.front()->located.entry.offset;
+  const LogEntry& last = run.back()->located.entry;
+  const Blob bytes = run.front()->log->read(begin, last.offset + last.size - begin);
+  std::uint64_t useful = 0;
+  for (const Fetch* fetch : run) useful += fetch->located.entry.size;
+  for (Fetch* fetch : run) {
+    const LogEntry& entry = fetch->located.entry;
+    fetch->bytes = bytes.part(std::min<std::uint64_t>(entry.offset - begin, bytes.size()), entry.size);
+    // Callers budget memory by the size of a blob, so it must not keep much more than that alive.
+    if (2 * useful < bytes.size() + kBlockBytes) fetch->bytes = Blob(std::string(fetch->bytes.view()));
+  }
+} catch (const Error& error) {
+  if (run.size() == 1) return spdlog::warn("{}", error.what());
+  for (std::size_t i = 0; i < run.size(); ++i) read_run(run.subspan(i, 1));
+}
+
+void read_all(std::vector<Fetch>& fetches) {
+  std::vector<Fetch*> order;
+  order.reserve(fetches.size());
+  for (Fetch& fetch : fetches) order.push_back(&fetch);
+  std::ranges::sort(order, {},
+                    [](const Fetch* fetch) { return std::pair(fetch->located.log, fetch->located.entry.offset); });
+  for (auto begin = order.begin(); begin != order.end();) {
+    const auto apart = [&](const Fetch* before, const Fetch* after) {
+      const LogEntry& previous = before->located.entry;
+      const std::uint64_t offset = after->located.entry.offset;
+      return before->log != after->log || offset > previous.offset + previous.size + kReadGapBytes ||
+             offset > (*begin)->located.entry.offset + kMaxReadBytes;
+    };
+    auto end = std::adjacent_find(begin, order.end(), apart);
+    if (end != order.end()) ++end;
+    read_run({begin, end});
+    begin = end;
+  }
+}
+
+}  // namespace
+
+struct SegmentStore::Impl {
+  Impl(Disk& given, std::uint64_t budget, std::size_t most)
+      : disk(given),
+        budget_bytes(budget),
+        log_bytes(whole_blocks(std::max(std::min(budget / kLogsInBudget, kUsualLogBytes), budget / kMaxLogsInBudget))),
+        reserve_bytes(std::min(budget / 4, kMaxReserveBytes)),
+        max_segments(most),
+        log_segments(most / kLogsInBudget) {
+    usage.budget_bytes = budget;
+    for (const std::uint64_t number : SegmentLog::find_all(disk)) {
+      const auto log = std::make_shared<SegmentLog>(disk, number);
+      logs[number].log = log;
+      index(number, log->recover());
+      next_number = number + 1;
+    }
+    recount();
+  }
+
+  // A segment that is there twice was found damaged and then restored, so the later one wins.
+  void index(std::uint64_t number, std::span<const LogEntry> entries) {
+    const std::scoped_lock lock(mutex);
+    Held& held = logs.at(number);
+    for (const LogEntry& entry : entries) {
+      const SliceKey key{entry.slice, entry.stream};
+      SliceIndex& slice = slices[key];
+      if (Located* known = slice.find(entry.key)) {
+        *known = {entry, number};
+      } else {
+        slice.segments.insert(slice.position(entry.key), {entry, number});
+        ++segments;
+      }
+      const auto place = std::ranges::lower_bound(held.slices, key);
+      if (place == held.slices.end() || *place != key) held.slices.insert(place, key);
+      held.newest[entry.stream] = std::max(held.newest[entry.stream], entry.slice);
+    }
+  }
+
+  Located* find(StreamId stream, SliceId slice, segment::Key key) {
+    const auto found = slices.find({slice, stream});
+    return found == slices.end() ? nullptr : found->second.find(key);
+  }
+
+  void recount() {
+    const std::scoped_lock lock(mutex);
+    usage.bytes = 0;
+    for (const auto& [number, held] : logs) usage.bytes += held.log->disk_bytes();
+  }
+
+  bool evictable(const Held& held) const {
+    if (held.slices.empty()) return true;
+    return keep_from && std::ranges::all_of(held.newest, [&](const auto& newest) {
+             const auto kept = keep_from->find(newest.first);
+             return kept == keep_from->end() || newest.second < kept->second;
+           });
+  }
+
+  // Forgets the oldest log that may go, and returns it with its files untouched.
+  std::shared_ptr<SegmentLog> evict() {
+    const std::scoped_lock lock(mutex);
+    const auto victim = std::ranges::find_if(logs, [&](const auto& each) { return evictable(each.second); });
+    if (victim == logs.end()) return nullptr;
+    for (const SliceKey& key : victim->second.slices) {
+      usage.evicted_through = std::max(usage.evicted_through, key.first);
+      const auto slice = slices.find(key);
+      if (slice == slices.end()) continue;
+      segments -= std::erase_if(slice->second.segments, [&](const Located& each) { return each.log == victim->first; });
+      if (slice->second.segments.empty()) slices.erase(slice);
+    }
+    usage.bytes -= victim->second.log->disk_bytes();
+    return logs.extract(victim).mapped().log;
+  }
+
+  bool has_room(std::uint64_t bytes, std::size_t count, const SegmentLog* spare) {
+    const std::uint64_t free = disk.free_bytes() + (spare != nullptr ? spare->disk_bytes() : 0);
+    const std::scoped_lock lock(mutex);
+    return usage.bytes + bytes <= budget_bytes && segments + count <= max_segments && free >= bytes + reserve_bytes;
+  }
+
+  // Makes room for a whole log at once, and starts it in the last file that was evicted. False if there is no room.
+  bool start_log(std::uint64_t bytes, std::size_t count) {
+    if (bytes > budget_bytes) return false;
+    std::shared_ptr<SegmentLog> spare;
+    while (!has_room(bytes, count, spare.get())) {
+      auto victim = evict();
+      if (spare) spare->remove();
+      if (!victim) return false;
+      spare = std::move(victim);
+    }
+    const std::uint64_t number = next_number++;
+    if (spare) spare->hand_over(number, bytes);
+    active = std::make_shared<SegmentLog>(disk, number);
+    active_bytes = bytes;
+    const std::scoped_lock lock(mutex);
+    logs[number].log = active;
+    return true;
+  }
+
+  void finish_log() {
+    if (active) std::exchange(active, nullptr)->finish();
+    recount();
+  }
+
+  Appended append(std::span<LogEntry> entries, std::span<const std::string_view> bytes) {
+    const std::uint64_t size = SegmentLog::batch_bytes(entries);
+    try {
+      if (!active || active->end() + size > active_bytes || active->appended() + entries.size() > log_segments) {
+        finish_log();
+        if (!start_log(std::max(size, log_bytes), std::max(entries.size(), log_segments))) return Appended::full;
+      }
+      active->write(entries, bytes);
+    } catch (const DiskFull&) {
+      finish_log();
+      return Appended::full;
+    }
+    active->sync();
+    index(active->number(), entries);
+    const std::scoped_lock lock(mutex);
+    usage.written_bytes += size;
+    return Appended::synced;
+  }
+
+  // Unless it was evicted, or found and restored, while it was being read.
+  void forget_damaged(const Located& read) {
+    const LogEntry& entry = read.entry;
+    const std::scoped_lock lock(mutex);
+    const Located* now = find(entry.stream, entry.slice, entry.key);
+    if (now == nullptr || now->log != read.log || now->entry.offset != entry.offset) return;
+    SliceIndex& slice = slices.at({entry.slice, entry.stream});
+    slice.segments.erase(slice.position(entry.key));
+    slice.intact = false;
+    --segments;
+    ++usage.damaged;
+    spdlog::warn("worker {}'s segment of slice {} is damaged on this disk", entry.key.worker, entry.slice);
+  }
+
+  Disk& disk;
+  const std::uint64_t budget_bytes, log_bytes, reserve_bytes;
+  const std::size_t max_segments, log_segments;
+
+  // The appending thread's.
+  std::shared_ptr<SegmentLog> active;
+  std::uint64_t active_bytes = 0;
+  std::uint64_t next_number = 1;
+  Appended last_result = Appended::synced;
+
+  std::mutex mutex;  // guards the rest, and is never held across the disk
+  std::map<std::uint64_t, Held> logs;
+  std::map<SliceKey, SliceIndex> slices;
+  std::size_t segments = 0;
+  std::optional<std::map<StreamId, SliceId>> keep_from;
+  Usage usage;
+};
+
+SegmentStore::SegmentStore(Disk& disk, std::uint64_t budget_bytes, std::size_t max_segments)
+    : impl_(std::make_unique<Impl>(disk, budget_bytes, max_segments)) {}
+SegmentStore::~SegmentStore() = default;
+
+SegmentStore::Appended SegmentStore::append(std::span<const Item> items) {
+  std::vector<LogEntry> entries;
+  std::vector<std::string_view> bytes;
+  {
+    std::set<std::tuple<StreamId, SliceId, segment::Key>> seen;
+    const std::scoped_lock lock(impl_->mutex);
+    if (impl_->usage.failed) return Appended::failed;
+    for (const auto& [stream, header, blob] : items) {
+      if (impl_->find(stream, header.slice, header.key) != nullptr) continue;
+      if (!seen.emplace(stream, header.slice, header.key).second) continue;
+      entries.push_back(LogEntry::of(stream, header, blob.size()));
+      bytes.push_back(blob.view());
+    }
+  }
+  if (entries.empty()) return Appended::synced;
+
+  try {
+    const Appended result = impl_->append(entries, bytes);
+    impl_->recount();
+    if (std::exchange(impl_->last_result, result) != result && result == Appended::full) {
+      spdlog::warn("refusing segments: the disk or its budget is full of some that are still needed");
+    }
+    return result;
+  } catch (const Error& error) {
+    spdlog::error("{}; this peer stores no more segments until it is restarted", error.what());
+    const std::scoped_lock lock(impl_->mutex);
+    impl_->usage.failed = true;
+    return Appended::failed;
+  }
+}
+
+SegmentStore::Listing SegmentStore::list(StreamId stream, SliceId slice) const {
+  const std::scoped_lock lock(impl_->mutex);
+  const auto found = impl_->slices.find({slice, stream});
+  if (found == impl_->slices.end()) return {};
+  Listing listing{.intact = found->second.intact};
+  listing.headers.reserve(found->second.segments.size());
+  for (const Located& each : found->second.segments) listing.headers.push_back(each.entry.header());
+  return listing;
+}
+
+std::vector<Blob> SegmentStore::read(StreamId stream, SliceId slice, std::span<const segment::Key> keys) {
+  std::vector<Fetch> fetches;
+  {
+    const std::scoped_lock lock(impl_->mutex);
+    for (const segment::Key key : keys) {
+      if (const Located* at = impl_->find(stream, slice, key)) fetches.push_back({*at, impl_->logs.at(at->log).log});
+    }
+  }
+  read_all(fetches);
+  std::vector<Blob> found;
+  for (Fetch& fetch : fetches) {
+    if (fetch.located.entry.matches(fetch.bytes.view())) {
+      found.push_back(std::move(fetch.bytes));
+    } else {
+      impl_->forget_damaged(fetch.located);
+    }
+  }
+  return found;
+}
+
+void SegmentStore::protect(std::map<StreamId, SliceId> keep_from) {
+  const std::scoped_lock lock(impl_->mutex);
+  impl_->keep_from = std::move(keep_from);
+}
+
+SegmentStore::Usage SegmentStore::usage() const {
+  const std::scoped_lock lock(impl_->mutex);
+  Usage usage = impl_->usage;
+  if (!impl_->slices.empty()) usage.oldest = impl_->slices.begin()->first.first;
+  return usage;
+}
+
+}  // namespace holdup::store
