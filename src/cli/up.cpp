@@ -1,0 +1,260 @@
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <httplib.h>
+#include <sys/file.h>
+
+#include <csignal>
+#include <nlohmann/json.hpp>
+
+#include "base/error.hpp"
+#include "cli/command.hpp"
+#include "ledger/child_process.hpp"
+#include "ledger/system.hpp"
+#include "wire/address.hpp"
+#include "wire/credentials.hpp"
+#include "wire/source_protocol.hpp"
+
+namespace holdup::cli {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
+
+constexpr const char* kHost = "127.0.0.1";
+constexpr int kFounders = 3;
+constexpr int kMaxPorts = 200;
+constexpr auto kStartTimeout = 120s;
+constexpr auto kStopTimeout = 5s;
+constexpr auto kPollEvery = 20ms;
+
+struct Options {
+  int peers = kFounders;
+  int port = 7420;
+  fs::path directory, credentials;
+  std::string bind_host, segment_bytes, report_bytes;
+};
+
+fs::path default_directory(int port) {
+  const char* state = std::getenv("XDG_STATE_HOME");
+  const char* home = std::getenv("HOME");
+  const std::string name = fmt::format("holdup/cluster-{}", port);
+  if (state != nullptr && *state == '/') return fs::path(state) / name;
+  if (home != nullptr && *home == '/') return fs::path(home) / ".local/state" / name;
+  throw Error("HOME is not set: say where the data goes with --dir");
+}
+
+// Waits for SIGINT and SIGTERM, which stay blocked from now on.
+class Interrupts {
+ public:
+  Interrupts() {
+    sigemptyset(&signals_);
+    for (const int signal : {SIGINT, SIGTERM}) sigaddset(&signals_, signal);
+    pthread_sigmask(SIG_BLOCK, &signals_, nullptr);
+    std::signal(SIGPIPE, SIG_IGN);
+  }
+
+  bool arrive_within(std::chrono::nanoseconds time) const {
+    const timespec timeout{0, time.count()};
+    return sigtimedwait(&signals_, nullptr, &timeout) > 0;
+  }
+
+ private:
+  sigset_t signals_{};
+};
+
+struct Peer {
+  wire::Address address;
+  std::string url;
+  fs::path directory, log;
+  std::vector<std::string> argv;
+  std::unique_ptr<ledger::ChildProcess> process;
+};
+
+class LocalCluster {
+ public:
+  explicit LocalCluster(Options options);
+  ~LocalCluster();
+
+  // False if interrupted.
+  bool start(const Interrupts& interrupts);
+  void announce() const;
+  // Says which peers have died since the last call.
+  void mourn();
+
+ private:
+  wire::Address address(int peer) const {
+    return fmt::format("{}:{}", kHost, options_.port + peer * wire::kPortsPerPeer);
+  }
+  std::string addresses(int peers) const;
+  Peer describe(int index) const;
+  void check_resumable() const;
+  bool is_ready(const Peer& peer) const;
+
+  Options options_;
+  std::optional<wire::Credentials> credentials_;
+  std::optional<ledger::Descriptor> lock_;
+  std::vector<Peer> peers_;
+};
+
+LocalCluster::LocalCluster(Options options)
+    : options_(std::move(options)), credentials_(wire::Credentials::load(options_.credentials)) {
+  wire::endpoint(address(options_.peers - 1));
+  if (options_.directory.empty()) options_.directory = default_directory(options_.port);
+  if (fs::create_directories(options_.directory)) fs::permissions(options_.directory, fs::perms::owner_all);
+  options_.directory = fs::canonical(options_.directory);
+  if (flock(lock_.emplace(options_.directory, O_DIRECTORY).number(), LOCK_EX | LOCK_NB) != 0) {
+    throw Error("another `holdup up` is using " + options_.directory.string());
+  }
+  check_resumable();
+  try {
+    for (int i = 0; i < options_.peers * wire::kPortsPerPeer; ++i) ledger::check_listenable(kHost, options_.port + i);
+  } catch (const Error& error) {
+    throw Error(fmt::format("{}. Stop what is using it, or choose other ports with --port", error.what()));
+  }
+  fs::remove(options_.directory / "cluster.json");
+  for (int i = 0; i < options_.peers; ++i) peers_.push_back(describe(i));
+}
+
+LocalCluster::~LocalCluster() {
+  std::error_code ignored;
+  fs::remove(options_.directory / "cluster.json", ignored);
+  std::erase_if(peers_, [](const Peer& peer) { return !peer.process; });
+  for (const Peer& peer : peers_) peer.process->send_signal(SIGTERM);
+  const Clock::time_point deadline = Clock::now() + kStopTimeout;
+  for (const Peer& peer : peers_) {
+    while (!peer.process->exit() && Clock::now() < deadline) std::this_thread::sleep_for(kPollEvery);
+  }
+}
+
+std::string LocalCluster::addresses(int peers) const {
+  std::string list = address(0);
+  for (int i = 1; i < peers; ++i) list += "," + address(i);
+  return list;
+}
+
+Peer LocalCluster::describe(int index) const {
+  Peer peer{address(index)};
+  peer.url = fmt::format("{}://{}:{}", credentials_ ? "https" : "http", kHost,
+                         wire::endpoint(peer.address, wire::Port::http).port);
+  const std::string name = fmt::format("peer-{}", wire::endpoint(peer.address).port);
+  peer.directory = options_.directory / name;
+  peer.log = options_.directory / (name + ".log");
+  peer.argv = {fs::read_symlink("/proc/self/exe"),
+               "peer",
+               "--address",
+               peer.address,
+               "--founders",
+               addresses(kFounders),
+               "--dir",
+               peer.directory};
+  const auto pass = [&](const std::string& option, const std::string& value) {
+    if (!value.empty()) peer.argv.insert(peer.argv.end(), {option, value});
+  };
+  pass("--listen", options_.bind_host);
+  if (credentials_) pass("--credentials", fs::absolute(credentials_->authority).parent_path());
+  pass("--segment-bytes", options_.segment_bytes);
+  pass("--report-bytes", options_.report_bytes);
+  return peer;
+}
+
+// Peers know each other by address, and each may hold events that no other can give up.
+void LocalCluster::check_resumable() const {
+  std::set<fs::path> found;
+  for (const auto& entry : fs::directory_iterator(options_.directory)) {
+    if (entry.is_directory() && fs::exists(entry.path() / "ledger")) found.insert(entry.path());
+  }
+  for (int i = 0; i < options_.peers; ++i) found.erase(describe(i).directory);
+  if (!found.empty()) {
+    throw Error(
+        fmt::format("{} belongs to a cluster with other ports or more peers. Give the same --port and --peers "
+                    "as before, or another --dir",
+                    found.begin()->string()));
+  }
+}
+
+bool LocalCluster::is_ready(const Peer& peer) const {
+  if (const auto exit = peer.process->exit()) throw Error(fmt::format("peer {} {}", peer.address, exit->describe()));
+  httplib::Client client(peer.url);
+  client.set_connection_timeout(1s);
+  client.set_read_timeout(1s);
+  if (credentials_) {
+    client.set_ca_cert_path(credentials_->authority);
+    client.set_bearer_token_auth(credentials_->peer_token);
+  }
+  const httplib::Result result = client.Get("/readyz");
+  return result && result->status == 200;
+}
+
+bool LocalCluster::start(const Interrupts& interrupts) {
+  for (Peer& peer : peers_) {
+    peer.process = std::make_unique<ledger::ChildProcess>(ledger::ChildProcess::Options{peer.argv, {}, "/", peer.log});
+  }
+  const Clock::time_point deadline = Clock::now() + kStartTimeout;
+  for (;;) {
+    const Peer* late = nullptr;
+    for (const Peer& peer : peers_) late = is_ready(peer) ? late : &peer;
+    if (late == nullptr) return true;
+    if (Clock::now() > deadline) {
+      throw Error(fmt::format("peer {} did not become ready: see {}", late->address, late->log.string()));
+    }
+    if (interrupts.arrive_within(kPollEvery)) return false;
+  }
+}
+
+void LocalCluster::announce() const {
+  const std::string cluster = addresses(options_.peers);
+  nlohmann::ordered_json description = {{"cluster", cluster}};
+  for (const Peer& peer : peers_) {
+    description["peers"].push_back(
+        {{"pid", peer.process->pid()}, {"url", peer.url}, {"dir", peer.directory}, {"argv", peer.argv}});
+  }
+  ledger::replace_file(options_.directory / "cluster.json", description.dump(2) + "\n");
+
+  fmt::print("{} peers are ready. Their data and logs are in {}\n\nIn another terminal:\n", peers_.size(),
+             options_.directory.string());
+  if (addresses(kFounders) != wire::kDefaultCluster) fmt::print("  export HOLDUP_CLUSTER={}\n", cluster);
+  fmt::print(
+      "  holdup synth --job demo --workers 8 --fault straggler:worker=3,factor=3,at=10s &\n"
+      "  holdup top\n\nOr open {}/ in a browser. Ctrl-C stops the cluster.\n",
+      peers_.front().url);
+  std::fflush(stdout);
+}
+
+void LocalCluster::mourn() {
+  for (Peer& peer : peers_) {
+    if (!peer.process || !peer.process->exit()) continue;
+    fmt::print(stderr, "holdup: peer {} {}. To start it again, run its argv from {}\n", peer.address,
+               peer.process->exit()->describe(), (options_.directory / "cluster.json").string());
+    peer.process.reset();
+  }
+}
+
+int run_cluster(const Options& options) {
+  const Interrupts interrupts;
+  LocalCluster cluster(options);
+  if (!cluster.start(interrupts)) return 0;
+  cluster.announce();
+  while (!interrupts.arrive_within(200ms)) cluster.mourn();
+  return 0;
+}
+
+Command::Action setup(CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+  app.add_option("--peers", options->peers, "How many peers [3]")
+      ->check(CLI::Range(kFounders, kMaxPorts / wire::kPortsPerPeer));
+  app.add_option("--dir", options->directory,
+                 "Where data goes; a cluster that is there resumes "
+                 "[~/.local/state/holdup/cluster-PORT]");
+  app.add_option("--port", options->port, "The first port; each peer takes four [7420]")->check(CLI::Range(1, 65535));
+  app.add_option("--listen", options->bind_host, "The interface to listen on, if not only loopback");
+  app.add_option("--credentials", options->credentials, "The peers' directory from `holdup credentials`");
+  app.add_option("--segment-bytes", options->segment_bytes, "Each peer's disk for raw events, such as 4GB");
+  app.add_option("--report-bytes", options->report_bytes, "Each peer's disk for reports, such as 1GB");
+  return [options] { return run_cluster(*options); };
+}
+
+const Command kUp("up", "Run a cluster on this machine until interrupted", setup);
+
+}  // namespace
+}  // namespace holdup::cli

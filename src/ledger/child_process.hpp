@@ -1,0 +1,50 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <thread>
+#include <vector>
+
+namespace holdup::ledger {
+
+// A program that cannot outlive this object, nor this process even if that is killed. Thread-safe.
+class ChildProcess {
+ public:
+  struct Options {
+    std::vector<std::string> argv;                        // the first is the program's path
+    std::optional<std::vector<std::string>> environment;  // by default, this process's
+    std::filesystem::path directory = ".";
+    std::filesystem::path log;  // takes its output, with the 4 MiB before it in a second file
+  };
+
+  struct Exit {
+    int code = 0;
+    int signal = 0;
+    std::string last_line;  // of its output
+
+    std::string describe() const;
+  };
+
+  // Throws Error if the program cannot be started.
+  explicit ChildProcess(Options options);
+  ~ChildProcess();
+
+  int pid() const { return pid_; }
+  void send_signal(int signal) const;
+  // Nothing while it runs.
+  std::optional<Exit> exit() const;
+
+ private:
+  void attend(int output, const std::function<void(std::string_view)>& log);
+
+  int pid_ = 0;
+  mutable std::mutex mutex_;
+  std::optional<Exit> exit_;
+  std::thread thread_;  // starts the child and lives as long, since the kernel's death signal follows the thread
+};
+
+}  // namespace holdup::ledger

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <chrono>
+#include <functional>
+
+#include "ledger/roster.hpp"
+
+namespace holdup::ledger {
+
+// Blocking calls to the JSON gateway of the etcd member on this machine. They throw Error, at the latest when the
+// member has been silent for `timeout`. The ledger's keys and the roster are kept apart, each under a prefix.
+class EtcdClient {
+ public:
+  struct Head {
+    Revision revision = 0;
+    Roster roster;  // without members while they are still the founders
+  };
+  struct Member {
+    MemberId id = 0;
+    std::string url;
+    bool learner = false;
+  };
+  struct Status {
+    MemberId id = 0;
+    bool leader = false, learner = false, alarmed = false;
+    std::uint64_t file_bytes = 0, used_bytes = 0;
+  };
+
+  EtcdClient(std::string socket, std::chrono::nanoseconds timeout) : socket_(std::move(socket)), timeout_(timeout) {}
+
+  // Linearizable, so it also proves that this member is in a quorum and has caught up.
+  Head head() const;
+  // Nothing if a condition failed.
+  std::optional<Revision> commit(const Transaction& transaction) const;
+  // False if the roster is no longer at the version that `roster` states.
+  bool write_roster(const Roster& roster) const;
+  // Linearizable.
+  Update snapshot() const;
+  // Delivers what follows `revision`, until `deliver` returns false or there is silence. Throws if that is compacted.
+  void watch(Revision revision, const std::function<bool(Update)>& deliver) const;
+
+  std::vector<Member> members() const;
+  MemberId add_learner(const std::string& url) const;
+  void promote(MemberId id) const;
+  void remove(MemberId id) const;
+
+  // The only call that a learner answers.
+  Status status() const;
+  void defragment() const;
+  void clear_alarms() const;
+
+ private:
+  struct Gateway;
+  std::string socket_;
+  std::chrono::nanoseconds timeout_;
+};
+
+}  // namespace holdup::ledger

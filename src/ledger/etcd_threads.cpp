@@ -1,0 +1,44 @@
+#include "ledger/etcd_threads.hpp"
+
+#include <httplib.h>
+
+#include "ledger/system.hpp"
+
+namespace holdup::ledger {
+namespace {
+
+constexpr std::size_t kThreads = 24;
+constexpr int kMaxPendingCalls = 512;
+
+}  // namespace
+
+struct EtcdThreads::Pool {
+  std::atomic<int> pending = 0;
+  httplib::ThreadPool threads{kThreads};
+};
+
+EtcdThreads::EtcdThreads(wire::Loop& loop, std::string socket) : loop_(loop), socket_(std::move(socket)) {}
+
+EtcdThreads::~EtcdThreads() {
+  if (pool_) pool_->threads.shutdown();
+}
+
+wire::Promise<bool> EtcdThreads::submit(Nanos timeout, std::function<void(const EtcdClient&)> job) {
+  using Clock = std::chrono::steady_clock;
+  if (!pool_) pool_ = std::make_unique<Pool>();
+  if (pool_->pending >= kMaxPendingCalls) throw Error("too many calls are waiting for etcd");
+  ++pool_->pending;
+  const wire::Promise<bool> done;
+  const Clock::time_point deadline = Clock::now() + std::chrono::nanoseconds(timeout);
+  pool_->threads.enqueue([this, done, deadline, job = std::move(job)] {
+    block_signals();
+    const Clock::duration left = deadline - Clock::now();
+    const bool in_time = left.count() > 0;
+    if (in_time) job(EtcdClient(socket_, left));
+    --pool_->pending;
+    loop_.post([done, in_time] { done.set(in_time); });
+  });
+  return done;
+}
+
+}  // namespace holdup::ledger

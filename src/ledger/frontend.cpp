@@ -1,0 +1,168 @@
+#include "ledger/frontend.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <atomic>
+
+namespace holdup::ledger {
+namespace {
+
+constexpr Nanos kConfirmEvery = 200 * kMillisecond;
+constexpr Nanos kRetryAfter = 20 * kMillisecond;
+constexpr Nanos kConfirmTimeout = 2 * kSecond;
+constexpr Nanos kFresh = 600 * kMillisecond;
+constexpr Nanos kWorthTrying = 3 * kSecond;
+constexpr Nanos kCallTimeout = 800 * kMillisecond;
+constexpr Nanos kReaderWait = 250 * kMillisecond;
+constexpr Nanos kWatchSilence = 1500 * kMillisecond;
+constexpr Nanos kSnapshotTimeout = 30 * kSecond;
+constexpr int kMaxUndeliveredUpdates = 256;
+
+}  // namespace
+
+// What the watching thread shares with the loop, for one run of the member.
+struct Frontend::Attachment {
+  std::atomic<bool> ended = false;
+  std::atomic<int> undelivered = 0;
+};
+
+Frontend::Frontend(wire::Loop& loop, EtcdThreads& etcd) : loop_(loop), etcd_(etcd) {}
+
+Frontend::~Frontend() { detach(); }
+
+void Frontend::attach() {
+  attachment_ = std::make_shared<Attachment>();
+  scope_.emplace();
+  scope_->spawn(keep_confirming());
+  scope_->spawn(keep_watching());
+}
+
+void Frontend::detach() {
+  if (attachment_) attachment_->ended = true;
+  scope_.reset();
+  confirmed_at_.reset();
+  current_at_.reset();
+  history_ = History({});
+}
+
+bool Frontend::confirmed_within(Nanos time) const { return confirmed_at_ && loop_.now() - *confirmed_at_ < time; }
+
+bool Frontend::in_quorum() const { return confirmed_within(kFresh); }
+
+void Frontend::require_current() const {
+  if (!current_at_ || loop_.now() - *current_at_ >= kFresh) throw Error("this peer's ledger member is not current");
+}
+
+wire::Task<> Frontend::keep_confirming() {
+  for (;;) {
+    Nanos pause = kConfirmEvery;
+    try {
+      head_ = co_await etcd_.run(kConfirmTimeout, std::mem_fn(&EtcdClient::head));
+      confirmed_at_ = loop_.now();
+      const bool current = co_await reach(head_.revision);
+      if (current) current_at_ = confirmed_at_;
+    } catch (const std::exception&) {
+      pause = kRetryAfter;
+    }
+    wake_readers();
+    co_await wire::sleep(loop_, pause);
+  }
+}
+
+wire::Task<> Frontend::keep_watching() {
+  for (bool loaded = false;; co_await wire::sleep(loop_, kRetryAfter)) {
+    if (!in_quorum()) continue;
+    try {
+      if (!loaded) {
+        Update snapshot = co_await etcd_.run(kSnapshotTimeout, std::mem_fn(&EtcdClient::snapshot));
+        history_.apply(std::move(snapshot));
+        wake_readers();
+        loaded = true;
+      }
+      co_await watch();
+    } catch (const std::exception& error) {
+      spdlog::debug("ledger: reading the member afresh: {}", error.what());
+      loaded = false;
+    }
+  }
+}
+
+// Ends after a silence, so a stalled watch is replaced by and by. Readers have turned to another member before that.
+wire::Task<> Frontend::watch() {
+  const auto deliver = [this, &loop = loop_, attachment = attachment_](Update update) {
+    ++attachment->undelivered;
+    loop.post([this, attachment, update = std::move(update)]() mutable {
+      --attachment->undelivered;
+      if (attachment->ended) return;
+      history_.apply(std::move(update));
+      wake_readers();
+    });
+    return !attachment->ended && attachment->undelivered < kMaxUndeliveredUpdates;
+  };
+  const auto job = std::make_shared<std::packaged_task<void(const EtcdClient&)>>(
+      [deliver, revision = history_.revision()](const EtcdClient& client) { client.watch(revision, deliver); });
+  std::future<void> result = job->get_future();
+  const wire::Promise<bool> ended = etcd_.submit(kWatchSilence, [job](const EtcdClient& client) { (*job)(client); });
+  const bool ran = co_await ended;
+  if (ran) result.get();
+}
+
+void Frontend::wake_readers() {
+  for (const wire::Promise<bool>& reader : std::exchange(readers_, {})) reader.set(true);
+}
+
+wire::Task<bool> Frontend::reach(Revision revision) {
+  const Nanos deadline = loop_.now() + kReaderWait;
+  while (history_.revision() < revision && loop_.now() < deadline) {
+    const wire::Promise<bool> woken;
+    readers_.push_back(woken);
+    loop_.after(deadline - loop_.now(), [woken] { woken.set(false); });
+    co_await woken;
+  }
+  co_return history_.revision() >= revision;
+}
+
+wire::Task<Revision> Frontend::read_revision() {
+  const EtcdClient::Head head = co_await etcd_.run(kFresh, std::mem_fn(&EtcdClient::head));
+  co_return head.revision;
+}
+
+wire::Task<Commit::Reply> Frontend::serve(Commit request) {
+  Commit::Reply reply{.tried = confirmed_within(request.insist ? kWorthTrying : kFresh)};
+  if (!reply.tried) co_return reply;
+  auto commit = [transaction = std::move(request.transaction)](const EtcdClient& client) {
+    return client.commit(transaction);
+  };
+  try {
+    reply.revision = co_await etcd_.run(kCallTimeout, std::move(commit));
+  } catch (const std::exception& error) {
+    spdlog::debug("ledger: a transaction's outcome is unknown: {}", error.what());
+  }
+  co_return reply;
+}
+
+wire::Task<ReadChanges::Reply> Frontend::serve(ReadChanges request) {
+  if (history_.revision() <= request.after || !confirmed_at_) require_current();
+  const bool has_news = co_await reach(request.after + 1);
+  if (!has_news) require_current();
+  ReadChanges::Reply reply{head_.roster.ledger};
+  if (history_.revision() >= request.after) {
+    reply.update = history_.changes(request.after);
+    co_return reply;
+  }
+  const Revision revision = co_await read_revision();
+  if (revision >= request.after) throw Error("this peer's ledger member is lagging");
+  co_return reply;
+}
+
+wire::Task<ReadPage::Reply> Frontend::serve(ReadPage request) {
+  require_current();
+  if (request.first_key.empty()) {
+    const Revision revision = co_await read_revision();
+    const bool reached = co_await reach(revision);
+    if (!reached) throw Error("this peer's ledger member is lagging");
+  }
+  co_return ReadPage::Reply{head_.roster.ledger, history_.page(request.first_key)};
+}
+
+}  // namespace holdup::ledger

@@ -1,0 +1,52 @@
+#pragma once
+
+#include "ledger/etcd_threads.hpp"
+#include "ledger/protocol.hpp"
+
+namespace holdup::ledger {
+
+// Serves the ledger from this peer's member, to this peer and to others. It keeps the member's only watch, and reads
+// linearizably a few times a second to know whether the member is in a quorum and the watch is keeping up. Belongs to
+// the loop's thread.
+class Frontend {
+ public:
+  Frontend(wire::Loop& loop, EtcdThreads& etcd);
+  ~Frontend();
+
+  // The member has begun to run as a voter, or has stopped.
+  void attach();
+  void detach();
+
+  // Whether a quorum has confirmed the member within that time.
+  bool confirmed_within(Nanos time) const;
+  bool in_quorum() const;
+  // As of the last confirmation.
+  const EtcdClient::Head& head() const { return head_; }
+
+  wire::Task<Commit::Reply> serve(Commit request);
+  wire::Task<ReadChanges::Reply> serve(ReadChanges request);
+  wire::Task<ReadPage::Reply> serve(ReadPage request);
+
+ private:
+  struct Attachment;
+
+  wire::Task<> keep_confirming();
+  wire::Task<> keep_watching();
+  wire::Task<> watch();
+  wire::Task<Revision> read_revision();
+  // Whether the history reaches `revision` within a short wait.
+  wire::Task<bool> reach(Revision revision);
+  void wake_readers();
+  void require_current() const;
+
+  wire::Loop& loop_;
+  EtcdThreads& etcd_;
+  History history_{{}};
+  EtcdClient::Head head_;
+  std::optional<Nanos> confirmed_at_, current_at_;  // the second only if the history then reached the head
+  std::vector<wire::Promise<bool>> readers_;
+  std::shared_ptr<Attachment> attachment_;
+  std::optional<wire::Scope> scope_;
+};
+
+}  // namespace holdup::ledger

@@ -1,0 +1,152 @@
+#include "ledger/member.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <sstream>
+
+#include "base/hash.hpp"
+#include "wire/address.hpp"
+
+namespace holdup::ledger {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kData = "etcd";
+constexpr const char* kSocket = "client:0";  // etcd wants a socket's name to look like HOST:PORT
+constexpr const char* kLearnerMark = "learner";
+constexpr const char* kRosterFile = "roster";
+constexpr std::string_view kScheme = "https://";
+constexpr int kRosterFormat = 1;
+
+struct RosterFile {
+  int format = kRosterFormat;
+  std::string roster;
+  std::uint64_t checksum = 0;
+  MSGPACK_DEFINE(format, roster, checksum)
+};
+
+const fs::path& make_private(const fs::path& directory) {
+  fs::create_directories(directory);
+  fs::permissions(directory, fs::perms::owner_all);
+  return directory;
+}
+
+std::string find_etcd() {
+  const char* path = std::getenv("PATH");
+  std::istringstream directories(path != nullptr ? path : "/usr/bin");
+  for (std::string directory; std::getline(directories, directory, ':');) {
+    const fs::path program = fs::path(directory) / "etcd";
+    if (access(program.c_str(), X_OK) == 0) return fs::absolute(program);
+  }
+  throw Error("the ledger needs etcd, which is not on the PATH: install the package etcd-server");
+}
+
+wire::Address move_port(const wire::Address& address, int by) {
+  return fmt::format("{}:{}", address.substr(0, address.rfind(':')), wire::endpoint(address).port + by);
+}
+
+// Without credentials etcd is on loopback, where a certificate that nobody trusts keeps browsers out.
+std::vector<std::string> tls_flags(const std::optional<wire::Credentials>& credentials) {
+  if (!credentials) return {"--peer-auto-tls"};
+  return {"--peer-client-cert-auth", "--peer-trusted-ca-file=" + fs::absolute(credentials->authority).string(),
+          "--peer-cert-file=" + fs::absolute(credentials->certificate).string(),
+          "--peer-key-file=" + fs::absolute(credentials->key).string(),
+          // It would match the caller's IP address against the certificate, which names hosts that may move.
+          "--experimental-peer-skip-client-san-verification"};
+}
+
+}  // namespace
+
+std::string member_url(const wire::Address& peer) {
+  return std::string(kScheme) + move_port(peer, static_cast<int>(wire::Port::ledger_peers));
+}
+
+wire::Address peer_at(const std::string& member_url) {
+  return move_port(member_url.substr(kScheme.size()), -static_cast<int>(wire::Port::ledger_peers));
+}
+
+Member::Member(ServiceOptions options)
+    : options_(std::move(options)), directory_(make_private(options_.directory), O_DIRECTORY) {}
+
+std::string Member::socket() const { return fmt::format("/proc/self/fd/{}/{}", directory_.number(), kSocket); }
+
+Roster Member::saved_roster() const {
+  const fs::path path = options_.directory / kRosterFile;
+  RosterFile file;
+  try {
+    if (fs::exists(path)) file = unpack<RosterFile>(read_file(path));
+  } catch (const Error& error) {
+    spdlog::warn("ledger: ignoring {}: {}", path.string(), error.what());
+  }
+  if (file.checksum != hash(file.roster, file.format)) return {.members = options_.founders};
+  if (file.format > kRosterFormat) {
+    throw Error(fmt::format("{} has format {}, from a newer holdup", path.string(), file.format));
+  }
+  return unpack<Roster>(file.roster);
+}
+
+void Member::save(const Roster& roster) const {
+  RosterFile file{.roster = pack(roster)};
+  file.checksum = hash(file.roster, file.format);
+  replace_file(options_.directory / kRosterFile, pack(file));
+}
+
+std::string Member::check_runnable() const {
+  find_etcd();
+  const wire::Endpoint own = wire::endpoint(options_.self, wire::Port::ledger_peers);
+  const std::string& host = options_.bind_host.empty() ? own.host : options_.bind_host;
+  if (!options_.credentials && !wire::is_loopback(host)) {
+    throw Error("the ledger needs credentials to listen on " + host);
+  }
+  return check_listenable(host, own.port);
+}
+
+LogEnd Member::log_end() const {
+  return fs::exists(options_.directory / kLearnerMark) ? LogEnd{} : read_log_end(options_.directory / kData);
+}
+
+void Member::wipe() const {
+  replace_file(options_.directory / kLearnerMark, "");
+  fs::remove_all(options_.directory / kData);
+}
+
+void Member::count_log() const {
+  fs::remove(options_.directory / kLearnerMark);
+  check_call(fsync(directory_.number()), "sync " + options_.directory.string());
+}
+
+std::unique_ptr<ChildProcess> Member::launch(const std::vector<wire::Address>& members,
+                                             std::optional<std::uint64_t> founding) const {
+  std::vector<std::string> cluster;
+  cluster.reserve(members.size());
+  for (const wire::Address& member : members) cluster.push_back(member + "=" + member_url(member));
+  const int port = wire::endpoint(options_.self, wire::Port::ledger_peers).port;
+  std::vector<std::string> argv = {
+      find_etcd(), "--name=" + options_.self, fmt::format("--data-dir={}", kData),
+      fmt::format("--listen-client-urls=unix://{}", kSocket), fmt::format("--advertise-client-urls=unix://{}", kSocket),
+      fmt::format("--listen-peer-urls={}{}:{}", kScheme, check_runnable(), port),
+      "--initial-advertise-peer-urls=" + member_url(options_.self),
+      fmt::format("--initial-cluster={}", fmt::join(cluster, ",")),
+      fmt::format("--initial-cluster-state={}", founding ? "new" : "existing"),
+      fmt::format("--initial-cluster-token=holdup-{:x}", founding.value_or(0)), "--pre-vote", "--heartbeat-interval=50",
+      "--election-timeout=500",
+      // It refuses any change for 5 s after a member connects. A stopped member's removal proves a quorum by
+      // committing.
+      "--strict-reconfig-check=false", "--auto-compaction-mode=periodic", "--auto-compaction-retention=5s",
+      "--snapshot-count=500", "--max-snapshots=2", "--max-wals=1", fmt::format("--quota-backend-bytes={}", kQuotaBytes),
+      "--logger=zap", "--log-level=warn"};
+  std::ranges::copy(tls_flags(options_.credentials), std::back_inserter(argv));
+  // Nothing is inherited: not ETCD_* settings, nor a proxy. The last is needed where etcd doubts the architecture.
+  const std::vector<std::string> environment = {"GOMAXPROCS=4", "GOGC=50", "ETCD_UNSUPPORTED_ARCH=arm64"};
+
+  fs::remove(options_.directory / kSocket);
+  fs::remove_all(options_.directory / kData / "fixtures");  // a self-signed certificate, which lasts only a year
+  return std::make_unique<ChildProcess>(
+      ChildProcess::Options{std::move(argv), environment, options_.directory, options_.directory / "etcd.log"});
+}
+
+}  // namespace holdup::ledger

@@ -1,0 +1,46 @@
+#pragma once
+
+#include "ledger/child_process.hpp"
+#include "ledger/service.hpp"
+#include "ledger/system.hpp"
+#include "ledger/wal.hpp"
+
+namespace holdup::ledger {
+
+inline constexpr std::size_t kQuotaBytes = kGiB;
+
+// The URL at which other members reach a peer's member, and back.
+std::string member_url(const wire::Address& peer);
+wire::Address peer_at(const std::string& member_url);
+
+// One peer's etcd directory, and how to run etcd in it. It decides nothing. Its calls block and throw Error; those that
+// change the directory must not overlap, nor be made while etcd runs (but for `save` and `count_log`).
+class Member {
+ public:
+  // Makes the directory, private to this user.
+  explicit Member(ServiceOptions options);
+
+  // Where clients connect: short, however long the directory's path.
+  std::string socket() const;
+  // As last saved, or else the founders.
+  Roster saved_roster() const;
+  void save(const Roster& roster) const;
+
+  // Throws if etcd is not installed or its port is taken. Returns the IP address to listen on.
+  std::string check_runnable() const;
+  // A learner's log is reported as missing, because no quorum has relied on it and it cannot form one.
+  LogEnd log_end() const;
+  // Empties the directory, and marks what it will hold as a learner's log until `count_log`.
+  void wipe() const;
+  void count_log() const;
+
+  // Runs etcd on the log that is there. With none, it founds a ledger given a `founding` number, or else joins one.
+  std::unique_ptr<ChildProcess> launch(const std::vector<wire::Address>& members,
+                                       std::optional<std::uint64_t> founding) const;
+
+ private:
+  ServiceOptions options_;
+  Descriptor directory_;
+};
+
+}  // namespace holdup::ledger

@@ -1,0 +1,63 @@
+#include "ledger/office.hpp"
+
+#include "ledger/member.hpp"
+
+namespace holdup::ledger {
+namespace {
+
+constexpr Nanos kTimeout = kSecond;
+constexpr Nanos kDefragmentTimeout = 30 * kSecond;
+
+}  // namespace
+
+Office::Office(std::vector<wire::Address> founders, EtcdThreads& etcd, wire::Router& router)
+    : founders_(std::move(founders)), etcd_(etcd) {
+  router.on<Survey>([this](Survey) { return survey(); });
+  router.on<RemoveMember>([this](RemoveMember request) { return remove(request.id); });
+  router.on<AddLearner>([this](AddLearner request) { return add(std::move(request)); });
+  router.on<PromoteLearner>([this](PromoteLearner request) {
+    return change([request](const EtcdClient& client) { client.promote(request.id); });
+  });
+  router.on<WriteRoster>([this](WriteRoster request) {
+    return change([request](const EtcdClient& client) {
+      if (!client.write_roster(request.roster)) throw Error("the ledger's members have changed meanwhile");
+    });
+  });
+}
+
+// etcd lists members from its own memory, which the linearizable read before it has brought up to date.
+wire::Task<Survey::Reply> Office::survey() {
+  return etcd_.run(kTimeout, [founders = founders_](const EtcdClient& client) {
+    Survey::Reply reply{client.head().roster};
+    if (reply.roster.members.empty()) reply.roster.members = founders;
+    for (const EtcdClient::Member& member : client.members()) reply.seats.push_back({member.id, peer_at(member.url)});
+    return reply;
+  });
+}
+
+wire::Task<Done> Office::remove(MemberId id) {
+  return change([id](const EtcdClient& client) { client.remove(id); });
+}
+
+wire::Task<AddLearner::Reply> Office::add(AddLearner request) {
+  return etcd_.run(kTimeout, [url = member_url(request.peer)](const EtcdClient& client) {
+    return AddLearner::Reply{client.add_learner(url)};
+  });
+}
+
+wire::Task<Done> Office::change(std::function<void(const EtcdClient&)> work) {
+  co_await etcd_.run(kTimeout, std::move(work));
+  co_return Done{};
+}
+
+// The quota counts the file, which compaction never shrinks. Defragmenting does, but holds up the member meanwhile.
+wire::Task<> Office::reclaim_space(EtcdClient::Status status) {
+  const bool large = status.file_bytes > kQuotaBytes / 2;
+  if (large && status.used_bytes < status.file_bytes / 2) {
+    co_await etcd_.run(kDefragmentTimeout, std::mem_fn(&EtcdClient::defragment));
+  } else if (status.alarmed && status.file_bytes < kQuotaBytes / 4 * 3) {
+    co_await etcd_.run(kTimeout, std::mem_fn(&EtcdClient::clear_alarms));
+  }
+}
+
+}  // namespace holdup::ledger

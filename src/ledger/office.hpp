@@ -1,0 +1,28 @@
+#pragma once
+
+#include "ledger/etcd_threads.hpp"
+#include "ledger/protocol.hpp"
+#include "wire/rpc.hpp"
+
+namespace holdup::ledger {
+
+// Changes etcd's membership through this peer's member, for whichever peer asks, and keeps the member's file small.
+// Belongs to the loop's thread. Its calls throw Error.
+class Office {
+ public:
+  Office(std::vector<wire::Address> founders, EtcdThreads& etcd, wire::Router& router);
+
+  wire::Task<Survey::Reply> survey();
+  wire::Task<Done> remove(MemberId id);
+  // Gives back the space that a burst left unused, and lifts etcd's ban on writes once there is room again.
+  wire::Task<> reclaim_space(EtcdClient::Status status);
+
+ private:
+  wire::Task<AddLearner::Reply> add(AddLearner request);
+  wire::Task<Done> change(std::function<void(const EtcdClient&)> work);
+
+  std::vector<wire::Address> founders_;
+  EtcdThreads& etcd_;
+};
+
+}  // namespace holdup::ledger

@@ -1,0 +1,143 @@
+// What peers say to each other about the ledger.
+#pragma once
+
+#include "ledger/history.hpp"
+#include "ledger/wal.hpp"
+
+namespace holdup::ledger {
+
+template <std::uint8_t Type>
+struct PeerRequest {
+  static constexpr std::uint8_t kType = Type;
+  static constexpr wire::Role kRole = wire::Role::peer;
+};
+
+struct Done {
+  MSGPACK_DEFINE()
+};
+
+// Using the ledger through a member peer.
+
+struct Commit : PeerRequest<32> {
+  Transaction transaction;
+  bool insist = false;  // try even if the member has not heard from a quorum just now
+  MSGPACK_DEFINE(transaction, insist)
+
+  struct Reply {
+    bool tried = false;  // if not, another member may be asked
+    std::optional<Revision> revision;
+    MSGPACK_DEFINE(tried, revision)
+  };
+};
+
+// Waits briefly for what follows `after`. Fails if there is nothing and the member may be cut off.
+struct ReadChanges : PeerRequest<33> {
+  Revision after = 0;
+  MSGPACK_DEFINE(after)
+
+  struct Reply {
+    LedgerId ledger = 0;
+    std::optional<Update> update;  // nothing if `after` is forgotten, or is truly ahead of the ledger
+    MSGPACK_DEFINE(ledger, update)
+  };
+};
+
+// The first page, whose key is empty, is linearizable.
+struct ReadPage : PeerRequest<34> {
+  std::string first_key;
+  MSGPACK_DEFINE(first_key)
+
+  struct Reply {
+    LedgerId ledger = 0;
+    Page page;
+    MSGPACK_DEFINE(ledger, page)
+  };
+};
+
+// Keeping the members.
+
+struct Probe : PeerRequest<40> {
+  Roster roster;
+  bool in_quorum = false;
+  MSGPACK_DEFINE(roster, in_quorum)
+
+  struct Reply {
+    Roster roster;
+    bool in_quorum = false;
+    bool may_vote = false;  // its member runs, and is not a learner
+    std::string obstacle;   // why its last recovery failed
+    MSGPACK_DEFINE(roster, in_quorum, may_vote, obstacle)
+  };
+};
+
+// Linearizable: who is meant to be a member, and who is.
+struct Survey : PeerRequest<41> {
+  MSGPACK_DEFINE()
+
+  struct Seat {
+    MemberId id = 0;
+    wire::Address peer;
+    MSGPACK_DEFINE(id, peer)
+  };
+  struct Reply {
+    Roster roster;
+    std::vector<Seat> seats;
+    MSGPACK_DEFINE(roster, seats)
+  };
+};
+
+// These three name one life of a member, or fail if the peer has one, so a late or repeated request does no harm.
+struct RemoveMember : PeerRequest<42> {
+  MemberId id = 0;
+  MSGPACK_DEFINE(id)
+  using Reply = Done;
+};
+
+struct AddLearner : PeerRequest<43> {
+  wire::Address peer;
+  MSGPACK_DEFINE(peer)
+
+  struct Reply {
+    MemberId id = 0;
+    MSGPACK_DEFINE(id)
+  };
+};
+
+struct PromoteLearner : PeerRequest<44> {
+  MemberId id = 0;
+  MSGPACK_DEFINE(id)
+  using Reply = Done;
+};
+
+// Fails unless the roster is still at the version that `roster` states.
+struct WriteRoster : PeerRequest<45> {
+  Roster roster;
+  MSGPACK_DEFINE(roster)
+  using Reply = Done;
+};
+
+// Stops the member for one round of recovery. Fails if it is in a quorum, or if the peer has another roster.
+struct Halt : PeerRequest<46> {
+  std::uint64_t round = 0;
+  std::vector<wire::Address> members;
+  MSGPACK_DEFINE(round, members)
+
+  struct Reply {
+    LogEnd log;
+    MSGPACK_DEFINE(log)
+  };
+};
+
+enum class Order : std::uint8_t { stay, resume, found };
+
+// Fails unless this life of the peer has done nothing with its member since the round halted it.
+struct Release : PeerRequest<47> {
+  std::uint64_t round = 0;
+  Order order = Order::stay;
+  MSGPACK_DEFINE(round, order)
+  using Reply = Done;
+};
+
+}  // namespace holdup::ledger
+
+MSGPACK_ADD_ENUM(holdup::ledger::Order)

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <algorithm>
+#include <vector>
+
+#include "ledger/ledger.hpp"
+#include "wire/network.hpp"
+
+namespace holdup::ledger {
+
+inline constexpr std::size_t kMembers = 3;
+
+// etcd's number for one life of a member: a member that rejoins gets another.
+using MemberId = std::uint64_t;
+// etcd's number for one founding of the ledger.
+using LedgerId = std::uint64_t;
+
+// The peers that are meant to run members. etcd's own list cannot say so, because it drops a member that is rejoining.
+// The ledger holds the roster, and peers pass it on and keep it on disk for when the ledger is down.
+struct Roster {
+  LedgerId ledger = 0;                 // 0 if this is only what the command line says
+  Revision version = 0;                // 0 until a founder is replaced
+  std::vector<wire::Address> members;  // sorted
+
+  bool has(const wire::Address& peer) const { return std::ranges::find(members, peer) != members.end(); }
+  bool operator==(const Roster&) const = default;
+  MSGPACK_DEFINE(ledger, version, members)
+};
+
+}  // namespace holdup::ledger

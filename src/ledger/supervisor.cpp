@@ -1,0 +1,336 @@
+#include "ledger/supervisor.hpp"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include "ledger/recovery.hpp"
+
+namespace holdup::ledger {
+namespace {
+
+constexpr Nanos kStep = 50 * kMillisecond;
+constexpr Nanos kProbeTimeout = 500 * kMillisecond;
+constexpr Nanos kRequestTimeout = 1500 * kMillisecond;
+constexpr Nanos kGossipEvery = 500 * kMillisecond;
+constexpr Nanos kTendEvery = kSecond;
+constexpr Nanos kStillVoting = 2 * kSecond;
+// Longer than any election, and than etcd's 6 s wait before it announces itself a second time.
+constexpr Nanos kPatience = 10 * kSecond;
+constexpr Nanos kLearnerPatience = 60 * kSecond;
+constexpr int kStartsBeforeDamaged = 2;
+
+Nanos backoff(int attempts) { return std::min(attempts, 10) * 500 * kMillisecond; }
+
+// A peer that was just killed may have left a member which is still dying.
+void await_runnable(const Member& member) {
+  for (int tries_left = 40;; --tries_left) {
+    try {
+      member.check_runnable();
+      return;
+    } catch (const Error&) {
+      if (tries_left == 0) throw;
+      std::this_thread::sleep_for(std::chrono::milliseconds(25));
+    }
+  }
+}
+
+}  // namespace
+
+// The right to start, stop or wipe the member. Taking it ends this peer's part in any round of recovery.
+class Supervisor::Turn {
+ public:
+  explicit Turn(Supervisor& owner) : busy_(owner.busy_) {
+    if (*busy_) throw Error("the ledger member is being started or stopped");
+    *busy_ = true;
+    owner.round_.reset();
+  }
+  Turn(const Turn&) = delete;
+  ~Turn() { *busy_ = false; }
+
+ private:
+  std::shared_ptr<bool> busy_;
+};
+
+template <class Work>
+auto Supervisor::on_disk(Work work) {
+  return wire::offload(loop_, wire::Lane::disk, [member = member_, work] { return std::invoke(work, *member); });
+}
+
+Supervisor::Supervisor(const ServiceOptions& options, wire::Loop& loop, wire::Network& network, wire::Router& router)
+    : options_(options),
+      loop_(loop),
+      network_(network),
+      member_(std::make_shared<Member>(options)),
+      etcd_(loop, member_->socket()),
+      frontend_(loop, etcd_),
+      office_(options.founders, etcd_, router),
+      roster_(member_->saved_roster()),
+      saved_roster_(roster_) {
+  if (roster_.has(options_.self)) await_runnable(*member_);
+  router.on<Probe>([this](Probe request) { return serve(std::move(request)); });
+  router.on<Halt>([this](Halt request) { return serve(std::move(request)); });
+  router.on<Release>([this](Release request) { return serve(request); });
+  scope_.spawn(keep_supervising());
+  scope_.spawn(keep_gossiping());
+}
+
+ServiceStatus Supervisor::status() const {
+  const bool voting = frontend_.confirmed_within(kStillVoting);
+  return {.members = roster_.members,
+          .is_member = roster_.has(options_.self),
+          .voting = voting,
+          .leader = voting && leader_,
+          .state = state_,
+          .pid = process_ ? process_->pid() : 0};
+}
+
+void Supervisor::report(std::string state) {
+  if (!last_exit_.empty()) state += "; " + last_exit_;
+  if (state != state_) spdlog::info("ledger: {}", state);
+  state_ = std::move(state);
+}
+
+wire::Task<> Supervisor::keep_supervising() {
+  for (;;) {
+    co_await wire::sleep(loop_, kStep);
+    try {
+      if (!*busy_) co_await supervise();
+      if (saved_roster_ == roster_) continue;
+      const Roster roster = roster_;
+      auto save = [roster](const Member& member) { member.save(roster); };
+      co_await on_disk(std::move(save));
+      saved_roster_ = roster;
+    } catch (const std::exception& error) {
+      report(fmt::format("retrying after: {}", error.what()));
+    }
+  }
+}
+
+wire::Task<> Supervisor::supervise() {
+  if (process_ && process_->exit()) co_await notice_exit();
+  if (frontend_.in_quorum()) co_return co_await tend();
+  if (!roster_.has(options_.self)) {
+    const Turn turn(*this);
+    co_await stop();
+    last_exit_.clear();
+    co_return report("not a member");
+  }
+
+  const Sighting sighting = co_await probe(roster_.members);
+  if (*busy_ || frontend_.in_quorum() || !roster_.has(options_.self)) co_return;
+  if (!sighting.in_quorum) co_return co_await await_recovery(sighting);
+
+  quorum_possible_at_ = loop_.now();
+  const Nanos patience = stage_ == Stage::learner ? kLearnerPatience : kPatience;
+  if (stage_ == Stage::stopped || loop_.now() - std::max(progress_at_, no_quorum_at_) > patience) {
+    if (loop_.now() >= next_start_at_) co_await rejoin(*sighting.in_quorum);
+  } else if (stage_ == Stage::learner) {
+    co_await seek_promotion(*sighting.in_quorum);
+  } else {
+    report("catching up with the others");
+  }
+}
+
+wire::Task<> Supervisor::tend() {
+  progress_at_ = quorum_possible_at_ = loop_.now();
+  failed_starts_ = recoveries_ = 0;
+  next_recovery_at_ = 0;
+  obstacle_.clear();
+  last_exit_.clear();
+  if (loop_.now() < next_tending_at_) co_return;
+  next_tending_at_ = loop_.now() + kTendEvery;
+
+  const EtcdClient::Status status = co_await etcd_.run(kProbeTimeout, std::mem_fn(&EtcdClient::status));
+  leader_ = status.leader;
+  report(status.alarmed ? "voting, but the ledger is full and takes only deletions" : "voting");
+  co_await office_.reclaim_space(status);
+
+  // A new roster takes effect once the member it drops is out of etcd: until then, a recovery needs that member's log.
+  const Survey::Reply survey = co_await office_.survey();
+  const auto is_stray = [&](const Survey::Seat& seat) { return !survey.roster.has(seat.peer); };
+  const auto stray = std::ranges::find_if(survey.seats, is_stray);
+  if (stray != survey.seats.end()) {
+    if (stray->peer == options_.self) co_return;
+    const Sighting staying = co_await probe(survey.roster.members);
+    if (!staying.in_quorum) co_return;
+    co_await office_.remove(stray->id);
+  }
+  hear(survey.roster, true);
+}
+
+wire::Task<> Supervisor::rejoin(wire::Address sponsor) {
+  const Turn turn(*this);
+  report("rejoining");
+  co_await stop();
+  co_await on_disk(std::mem_fn(&Member::check_runnable));
+  const Survey question;
+  const Survey::Reply survey = co_await ask(network_, sponsor, question, kRequestTimeout);
+  if (!survey.roster.has(options_.self)) co_return report("being replaced");
+
+  std::vector<wire::Address> members = {options_.self};
+  for (const Survey::Seat& seat : survey.seats) {
+    const RemoveMember remove{{}, seat.id};
+    if (seat.peer == options_.self) {
+      co_await ask(network_, sponsor, remove, kRequestTimeout);
+    } else {
+      members.push_back(seat.peer);
+    }
+  }
+  const AddLearner add{{}, options_.self};
+  const AddLearner::Reply added = co_await ask(network_, sponsor, add, kRequestTimeout);
+  learner_id_ = added.id;
+  next_start_at_ = loop_.now() + backoff(failed_starts_);
+  co_await on_disk(std::mem_fn(&Member::wipe));
+  co_await launch(Stage::learner, members, std::nullopt);
+  report("rejoining as a learner");
+}
+
+// etcd answers clients only once it has applied its own announcement, and so everything committed before it started.
+wire::Task<> Supervisor::seek_promotion(wire::Address sponsor) {
+  const int pid = process_->pid();
+  std::optional<EtcdClient::Status> status;
+  try {
+    status = co_await etcd_.run(kProbeTimeout, std::mem_fn(&EtcdClient::status));
+  } catch (const Error&) {
+    co_return;
+  }
+  if (!process_ || process_->pid() != pid) co_return;
+  const Turn turn(*this);
+  // It takes its id from any member's list, and one that lags may still have had the last.
+  if (status->id != learner_id_) co_return co_await stop();
+  co_await on_disk(std::mem_fn(&Member::count_log));
+  const PromoteLearner promote{{}, learner_id_};
+  if (status->learner) co_await ask(network_, sponsor, promote, kRequestTimeout);
+  stage_ = Stage::voter;
+  progress_at_ = loop_.now();
+  frontend_.attach();
+}
+
+wire::Task<> Supervisor::await_recovery(Sighting sighting) {
+  no_quorum_at_ = loop_.now();
+  if (!sighting.absent.empty()) {
+    quorum_possible_at_ = loop_.now();
+    next_recovery_at_ = 0;
+    obstacle_.clear();
+    co_return report(fmt::format("no quorum: waiting for {}", fmt::join(sighting.absent, " and ")));
+  }
+  const std::string& obstacle = obstacle_.empty() ? sighting.obstacle : obstacle_;
+  report("no quorum: " + (obstacle.empty() ? "starting the members" : obstacle));
+  const bool may_elect = sighting.voters >= 2 && loop_.now() - quorum_possible_at_ < kPatience * (1 + recoveries_);
+  if (options_.self != roster_.members.front() || may_elect || loop_.now() < next_recovery_at_) co_return;
+
+  try {
+    co_await recover(loop_, network_, roster_.members, recoveries_);
+    obstacle_.clear();
+    next_recovery_at_ = loop_.now() + backoff(++recoveries_);
+  } catch (const Error& error) {
+    next_recovery_at_ = loop_.now() + (obstacle_ == error.what() ? backoff(4) : kStep);
+    obstacle_ = error.what();
+  }
+  quorum_possible_at_ = loop_.now();
+}
+
+// Founders are told too, so that each stays a way in for a new peer after it has been replaced.
+wire::Task<> Supervisor::keep_gossiping() {
+  for (std::size_t turn = 0;; ++turn) {
+    const std::vector<wire::Address> peers = {roster_.members[turn % kMembers], options_.founders[turn % kMembers]};
+    co_await probe(peers);
+    co_await wire::sleep(loop_, kGossipEvery);
+  }
+}
+
+wire::Task<Supervisor::Sighting> Supervisor::probe(std::vector<wire::Address> peers) {
+  std::erase(peers, options_.self);
+  peers.erase(std::unique(peers.begin(), peers.end()), peers.end());
+  const Probe request{{}, roster_, frontend_.in_quorum()};
+  std::vector<wire::Promise<wire::Outcome<Probe::Reply>>> pending;
+  pending.reserve(peers.size());
+  for (const wire::Address& peer : peers) pending.push_back(wire::call(network_, peer, request, kProbeTimeout));
+
+  Sighting sighting{.voters = stage_ == Stage::voter ? 1U : 0U};
+  for (std::size_t i = 0; i < peers.size(); ++i) {
+    const auto reply = co_await pending[i];
+    if (!reply) {
+      sighting.absent.push_back(peers[i]);
+      continue;
+    }
+    hear(reply->roster, reply->in_quorum);
+    if (reply->in_quorum && (!sighting.in_quorum || loop_.random() % 2 == 0)) sighting.in_quorum = peers[i];
+    if (reply->may_vote) ++sighting.voters;
+    if (!reply->obstacle.empty()) sighting.obstacle = reply->obstacle;
+  }
+  co_return sighting;
+}
+
+// Versions of different foundings cannot be compared, so there a living quorum is believed.
+void Supervisor::hear(const Roster& roster, bool from_quorum) {
+  if (roster.ledger == 0 || roster.members.size() != kMembers) return;
+  const bool is_newer = roster.ledger == roster_.ledger ? roster.version > roster_.version
+                        : frontend_.in_quorum()         ? roster.ledger == frontend_.head().roster.ledger
+                                                        : from_quorum || roster_.ledger == 0;
+  if (is_newer) roster_ = roster;
+}
+
+wire::Task<Probe::Reply> Supervisor::serve(Probe request) {
+  hear(request.roster, request.in_quorum);
+  co_return Probe::Reply{roster_, frontend_.in_quorum(), stage_ == Stage::voter, obstacle_};
+}
+
+wire::Task<Halt::Reply> Supervisor::serve(Halt request) {
+  if (request.members != roster_.members) {
+    throw Error(fmt::format("it takes the members to be {}", fmt::join(roster_.members, ", ")));
+  }
+  if (frontend_.in_quorum()) throw Error("its member is in a quorum");
+  const Turn turn(*this);
+  co_await stop();
+  co_await on_disk(std::mem_fn(&Member::check_runnable));
+  Halt::Reply reply;
+  reply.log = co_await on_disk(std::mem_fn(&Member::log_end));
+  // Damage outside the log shows only when etcd refuses to start. The cause may pass, so it still gets further tries.
+  if (failed_starts_ >= kStartsBeforeDamaged && ++halts_since_start_ % 2 == 1) reply.log.usable = false;
+  round_ = request.round;
+  co_return reply;
+}
+
+wire::Task<Done> Supervisor::serve(Release request) {
+  if (round_ != request.round) throw Error("it has left this round of recovery");
+  const Turn turn(*this);
+  if (request.order == Order::stay) co_return Done{};
+  std::optional<std::uint64_t> founding;
+  if (request.order == Order::found) {
+    founding = request.round;
+    co_await on_disk(std::mem_fn(&Member::wipe));
+    co_await on_disk(std::mem_fn(&Member::count_log));
+  }
+  co_await launch(Stage::voter, roster_.members, founding);
+  frontend_.attach();
+  co_return Done{};
+}
+
+wire::Task<> Supervisor::launch(Stage stage, std::vector<wire::Address> members,
+                                std::optional<std::uint64_t> founding) {
+  auto start = [members, founding](const Member& member) { return member.launch(members, founding); };
+  process_ = co_await on_disk(std::move(start));
+  stage_ = stage;
+  progress_at_ = loop_.now();
+  next_tending_at_ = 0;
+  halts_since_start_ = 0;
+}
+
+wire::Task<> Supervisor::stop() {
+  frontend_.detach();
+  stage_ = Stage::stopped;
+  if (!process_) co_return;
+  auto end = [process = std::move(process_)]() mutable { process.reset(); };
+  co_await wire::offload(loop_, wire::Lane::disk, std::move(end));
+}
+
+wire::Task<> Supervisor::notice_exit() {
+  const Turn turn(*this);
+  const ChildProcess::Exit exit = *process_->exit();
+  last_exit_ = "etcd " + exit.describe();
+  if (exit.signal == 0) ++failed_starts_;
+  co_await stop();
+}
+
+}  // namespace holdup::ledger

@@ -1,0 +1,118 @@
+#include "ledger/wal.hpp"
+
+#include <endian.h>
+#include <isa-l/crc.h>
+
+#include <array>
+#include <cstring>
+#include <protozero/pbf_reader.hpp>
+#include <set>
+
+#include "ledger/system.hpp"
+
+namespace holdup::ledger {
+namespace {
+
+enum RecordType : std::uint64_t { kMetadata = 1, kEntry, kState, kChecksum, kSnapshot };
+constexpr std::size_t kSectorBytes = 512;
+constexpr std::size_t kLengthBytes = 8;
+
+// Each message that matters here has its numbers in fields 1 to 3, and at most one field of bytes.
+struct Fields {
+  std::array<std::uint64_t, 4> number{};
+  std::string_view bytes;
+};
+
+std::optional<Fields> parse(std::string_view message) {
+  Fields fields;
+  try {
+    for (protozero::pbf_reader reader(message.data(), message.size()); reader.next();) {
+      if (reader.wire_type() == protozero::pbf_wire_type::length_delimited) {
+        const protozero::data_view view = reader.get_view();
+        fields.bytes = {view.data(), view.size()};
+      } else if (reader.wire_type() == protozero::pbf_wire_type::varint && reader.tag() < fields.number.size()) {
+        fields.number[reader.tag()] = reader.get_uint64();
+      } else {
+        reader.skip();
+      }
+    }
+  } catch (const protozero::exception&) {
+    return std::nullopt;
+  }
+  return fields;
+}
+
+bool has_blank_sector(std::string_view frame, std::size_t offset) {
+  while (!frame.empty()) {
+    const std::string_view sector = frame.substr(0, kSectorBytes - offset % kSectorBytes);
+    if (sector.find_first_not_of('\0') == std::string_view::npos) return true;
+    frame.remove_prefix(sector.size());
+    offset += sector.size();
+  }
+  return false;
+}
+
+class LogReader {
+ public:
+  LogEnd end;
+
+  // False if the file is damaged.
+  bool read(std::string_view file, bool is_last) {
+    for (std::size_t offset = 0; offset + kLengthBytes <= file.size();) {
+      std::uint64_t word = 0;
+      std::memcpy(&word, &file[offset], kLengthBytes);
+      word = le64toh(word);
+      if (word == 0) return file.find_first_not_of('\0', offset) == std::string_view::npos || is_last;
+      const std::size_t length = word << 8U >> 8U;
+      const std::size_t padded = length + (word >> 56U & 7U);
+      offset += kLengthBytes;
+      if (padded > file.size() - offset) return is_last;
+      if (!take(file.substr(offset, length))) return is_last && has_blank_sector(file.substr(offset, padded), offset);
+      offset += padded;
+    }
+    return true;
+  }
+
+ private:
+  bool take(std::string_view frame) {
+    const std::optional<Fields> record = parse(frame);
+    if (!record) return false;
+    const auto type = record->number[1];
+    const auto checksum = static_cast<std::uint32_t>(record->number[2]);
+    if (type == kChecksum && checksum_ == 0) checksum_ = checksum;
+    auto* data = reinterpret_cast<unsigned char*>(const_cast<char*>(record->bytes.data()));
+    checksum_ = ~crc32_iscsi(data, static_cast<int>(record->bytes.size()), ~checksum_);
+    const std::optional<Fields> fields = parse(record->bytes);
+    if (checksum_ != checksum || !fields) return false;
+    apply(type, fields->number);
+    return type >= kMetadata && type <= kSnapshot;
+  }
+
+  void apply(std::uint64_t type, const std::array<std::uint64_t, 4>& field) {
+    if (type == kMetadata) end.ledger = field[2];
+    if (type == kEntry) std::tie(end.term, end.index) = std::pair(field[2], field[3]);
+    if (type == kSnapshot) snapshot_ = {field[2], field[1]};
+    if (type == kState) end.committed = field[3];
+    if (snapshot_.second <= end.committed && snapshot_ > end.position()) std::tie(end.term, end.index) = snapshot_;
+  }
+
+  std::uint32_t checksum_ = 0;
+  std::pair<std::uint64_t, std::uint64_t> snapshot_;  // term and index
+};
+
+}  // namespace
+
+LogEnd read_log_end(const std::filesystem::path& etcd_directory) {
+  const std::filesystem::path directory = etcd_directory / "member" / "wal";
+  if (!std::filesystem::exists(directory)) return {};
+  std::set<std::filesystem::path> files;
+  for (const auto& entry : std::filesystem::directory_iterator(directory)) {
+    if (entry.path().extension() == ".wal") files.insert(entry.path());
+  }
+  LogReader reader;
+  const auto intact = [&](const auto& path) { return reader.read(read_file(path), path == *files.rbegin()); };
+  reader.end.usable = std::ranges::all_of(files, intact) && reader.end.index > 0;
+  return reader.end;
+}
+
+}  // namespace holdup::ledger

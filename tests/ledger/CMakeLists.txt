@@ -1,0 +1,1 @@
+holdup_test(ledger holdup_ledger)

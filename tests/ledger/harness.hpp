@@ -1,0 +1,97 @@
+// Ledger services with real sockets and real etcd processes, each on a thread of its own, driven by blocking calls.
+#pragma once
+
+#include <filesystem>
+#include <future>
+#include <map>
+#include <thread>
+
+#include "ledger/service.hpp"
+#include "wire/runtime.hpp"
+
+namespace holdup::ledger::test {
+
+// Whether `condition` comes to hold within a time that a loaded machine does not exceed.
+bool eventually(const std::function<bool()>& condition);
+
+// One life of one peer. Destroying it kills its member without warning.
+class Peer {
+ public:
+  explicit Peer(const ServiceOptions& options);
+  ~Peer();
+
+  // Returns or throws what the task that `begin(service)` makes does.
+  template <class Begin>
+  auto run(Begin begin) {
+    using T = decltype(begin(*service_).await_resume());
+    const auto promise = std::make_shared<std::promise<T>>();
+    std::future<T> future = promise->get_future();
+    runtime_.loop().post([&, promise] { scope_.spawn(fulfil<T>(begin(*service_), promise)); });
+    return future.get();
+  }
+
+  ServiceStatus status();
+  std::optional<Revision> commit(const Transaction& transaction);
+  std::optional<Update> follow(Revision revision);
+  void replace_member(const wire::Address& leaving, const wire::Address& joining);
+  // These two retry until they succeed.
+  Revision put(const std::string& key, const std::string& value);
+  std::map<std::string, std::string> contents();
+
+ private:
+  template <class T>
+  static wire::Task<> fulfil(wire::Task<T> task, std::shared_ptr<std::promise<T>> promise) {
+    try {
+      if constexpr (std::is_void_v<T>) {
+        co_await task;
+        promise->set_value();
+      } else {
+        promise->set_value(co_await task);
+      }
+    } catch (...) {
+      promise->set_exception(std::current_exception());
+    }
+  }
+
+  wire::Runtime runtime_;
+  wire::Router router_;
+  std::unique_ptr<Service> service_;
+  wire::Scope scope_;
+  std::jthread thread_;
+};
+
+// Peers 0 to 2 are the founders.
+class Cluster {
+ public:
+  // By default on a loopback address of its own, where no other program's connection takes a stopped peer's port.
+  explicit Cluster(std::string host = "");
+  ~Cluster();
+
+  Peer& operator[](int peer) { return *peers_.at(peer); }
+  wire::Address address(int peer) const;
+  std::filesystem::path directory(int peer) const;
+  ServiceOptions options(int peer) const;
+
+  void start(std::initializer_list<int> peers);
+  void kill(std::initializer_list<int> peers);
+  // Throws Error unless they all come to vote.
+  void await_voting(std::initializer_list<int> peers);
+  void start_voting(std::initializer_list<int> peers);
+  bool comes_to_say(int peer, const std::string& words);
+  int leader();
+
+  // Of a peer that is not running.
+  void erase_disk(int peer) const;
+  void keep_disk(int peer) const;
+  void restore_disk(int peer) const;
+
+  const std::filesystem::path root;
+  std::optional<wire::Credentials> credentials;
+
+ private:
+  std::string host_;
+  int first_port_ = 0;
+  std::map<int, std::unique_ptr<Peer>> peers_;
+};
+
+}  // namespace holdup::ledger::test
