@@ -52,10 +52,12 @@ typedef struct holdup_counters {
 HOLDUP_API holdup_job* holdup_open(const holdup_options* options);
 /* Why this thread's last holdup_open or holdup_worker_open returned null; empty if the library is turned off. */
 HOLDUP_API const char* holdup_error(void);
-/* Ends the workers that are still open, and frees every handle; no thread may be recording. Waits up to
- * `flush_ms` for acknowledgements, but not for a cluster that does not answer. `counters` may be null. */
+/* Ends the workers that are still open (a paced job abandons them), and frees every handle; no thread may be recording.
+ * Waits up to `flush_ms` for acknowledgements, but not for a cluster that does not answer. `counters` may be null. */
 HOLDUP_API void holdup_close(holdup_job* job, uint32_t flush_ms, holdup_counters* counters);
 HOLDUP_API void holdup_read_counters(holdup_job* job, holdup_counters* counters);
+/* Why events are not being acknowledged, in words; empty when they are. Writes and returns as snprintf does. */
+HOLDUP_API size_t holdup_problem(holdup_job* job, char* text, size_t size);
 
 /* The handle for an operator's name. This takes a lock: call it once a name. */
 HOLDUP_API holdup_op holdup_operator(holdup_job* job, const char* name);
@@ -83,6 +85,8 @@ HOLDUP_API void holdup_output(holdup_worker* worker);
 HOLDUP_API void holdup_lost(holdup_worker* worker, uint64_t events);
 /* The worker has finished, and its handle must not be used again. */
 HOLDUP_API void holdup_end(holdup_worker* worker);
+/* Frees the handle without an end, so the worker is missing from its open slice on, as if it had died. */
+HOLDUP_API void holdup_abandon(holdup_worker* worker);
 
 /* For a thread, such as a network thread, that sends messages of workers in this process. */
 HOLDUP_API holdup_relay* holdup_relay_open(holdup_job* job);

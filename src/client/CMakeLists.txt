@@ -1,1 +1,11 @@
 holdup_module(client holdup_segment holdup_wire)
+
+# libholdup.so, which jobs load. It exports the C interface alone, and stays loaded while its threads may run.
+add_library(holdup_shared SHARED api.cpp)
+set_target_properties(holdup_shared PROPERTIES OUTPUT_NAME holdup VERSION ${PROJECT_VERSION} SOVERSION 0
+                                               LINK_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
+target_include_directories(holdup_shared PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
+target_link_libraries(holdup_shared PRIVATE holdup_client)
+target_link_options(holdup_shared PRIVATE LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map
+                    LINKER:-z,nodelete LINKER:--as-needed)
+add_library(holdup::holdup ALIAS holdup_shared)

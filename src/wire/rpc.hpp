@@ -33,20 +33,24 @@ struct Outcome : std::optional<Reply> {
   std::string failure;
 };
 
+template <class Reply>
+Outcome<Reply> outcome_of(Frame frame) {
+  Outcome<Reply> outcome;
+  try {
+    if (frame.type == kFailureType) throw Error(frame.head);
+    outcome.emplace(from_frame<Reply>(std::move(frame)));
+  } catch (const Error& error) {
+    outcome.failure = error.what();
+  }
+  return outcome;
+}
+
 // Sends the request now. Await the result when it is needed, or never.
 template <class Request, class Result = Outcome<typename Request::Reply>>
 Promise<Result> call(Network& network, const Address& to, Request request, Nanos timeout) {
   const Promise<Result> promise;
-  network.call(to, to_frame(Request::kType, std::move(request)), timeout, [promise](Frame frame) {
-    Result result;
-    try {
-      if (frame.type == kFailureType) throw Error(frame.head);
-      result.emplace(from_frame<typename Request::Reply>(std::move(frame)));
-    } catch (const Error& error) {
-      result.failure = error.what();
-    }
-    promise.set(std::move(result));
-  });
+  network.call(to, to_frame(Request::kType, std::move(request)), timeout,
+               [promise](Frame frame) { promise.set(outcome_of<typename Request::Reply>(std::move(frame))); });
   return promise;
 }
 

@@ -1,0 +1,198 @@
+// The C interface. No exception leaves this file.
+#include <cstdio>
+#include <cstdlib>
+#include <cstring>
+
+#include "base/error.hpp"
+#include "client/job.hpp"
+#include "client/names.hpp"
+#include "holdup/holdup.h"
+
+namespace {
+
+using holdup::Nanos;
+using holdup::client::Job;
+using holdup::client::Record;
+using holdup::client::Relay;
+using holdup::client::Worker;
+using holdup::segment::Kind;
+
+constexpr std::size_t kErrorBytes = 512;
+thread_local char last_error[kErrorBytes];
+
+Job* from(holdup_job* job) { return reinterpret_cast<Job*>(job); }
+Worker* from(holdup_worker* worker) { return reinterpret_cast<Worker*>(worker); }
+Relay* from(holdup_relay* relay) { return reinterpret_cast<Relay*>(relay); }
+
+// What `action` returns; or nothing, with the reason kept for holdup_error.
+template <class Action>
+auto guarded(Action action) -> decltype(action()) {
+  last_error[0] = 0;
+  try {
+    return action();
+  } catch (const std::exception& error) {
+    std::snprintf(last_error, sizeof last_error, "%s", error.what());
+    return {};
+  }
+}
+
+template <class Action>
+auto with_job(holdup_job* job, Action action) {
+  return guarded([&]() -> decltype(action(*from(job))) {
+    if (job == nullptr) return {};
+    if (from(job)->forked()) throw holdup::Error("the job was opened before a fork: open it again in this process");
+    return action(*from(job));
+  });
+}
+
+bool disabled() {
+  const char* setting = std::getenv("HOLDUP_DISABLE");
+  return setting != nullptr && *setting != 0 && std::strcmp(setting, "0") != 0;
+}
+
+// A caller that was built with an older header has a shorter struct.
+holdup_options widen(const holdup_options* given) {
+  if (given == nullptr || given->size < offsetof(holdup_options, run)) {
+    throw holdup::Error("options.size must be sizeof(holdup_options)");
+  }
+  holdup_options options{};
+  std::memcpy(&options, given, std::min(given->size, sizeof options));
+  return options;
+}
+
+[[gnu::always_inline]] inline void record_at(holdup_worker* worker, Nanos time, Kind kind, std::uint32_t label,
+                                             std::uint32_t peer, std::uint64_t value) {
+  if (worker != nullptr) from(worker)->record({time, value, label, peer, kind});
+}
+
+[[gnu::always_inline]] inline void record(holdup_worker* worker, Kind kind, std::uint32_t label, std::uint32_t peer,
+                                          std::uint64_t value) {
+  if (worker != nullptr) record_at(worker, from(worker)->clock.now(), kind, label, peer, value);
+}
+
+}  // namespace
+
+holdup_job* holdup_open(const holdup_options* options) {
+  return guarded([&] { return reinterpret_cast<holdup_job*>(disabled() ? nullptr : new Job(widen(options))); });
+}
+
+const char* holdup_error(void) { return last_error; }
+
+void holdup_close(holdup_job* job, uint32_t flush_ms, holdup_counters* counters) {
+  const holdup_counters last = with_job(job, [&](Job& open) {
+    open.close(flush_ms * holdup::kMillisecond);
+    return std::unique_ptr<Job>(&open)->roster().counters();
+  });
+  if (counters != nullptr) *counters = last;
+}
+
+void holdup_read_counters(holdup_job* job, holdup_counters* counters) {
+  if (counters != nullptr) *counters = with_job(job, [](Job& open) { return open.roster().counters(); });
+}
+
+size_t holdup_problem(holdup_job* job, char* text, size_t size) {
+  const std::string problem = with_job(job, [](Job& open) { return open.roster().problem(); });
+  if (text != nullptr) std::snprintf(text, size, "%s", problem.c_str());
+  return problem.size();
+}
+
+holdup_op holdup_operator(holdup_job* job, const char* name) {
+  return with_job(job, [&](Job& open) {
+    return open.roster().add_operator(holdup::client::clean_name(name == nullptr ? "" : name));
+  });
+}
+
+holdup_worker* holdup_worker_open(holdup_job* job, uint32_t worker, const char* name, const char* process,
+                                  const char* host) {
+  return with_job(job, [&](Job& open) {
+    const auto clean = [&](const char* given, const std::string& usual) {
+      return holdup::client::clean_name(given != nullptr ? given : open.paced() ? "" : usual.c_str());
+    };
+    holdup::segment::Names names{clean(name, ""), clean(process, holdup::client::process_name()),
+                                 clean(host, holdup::client::host_name())};
+    return reinterpret_cast<holdup_worker*>(open.roster().open_worker(worker, std::move(names)));
+  });
+}
+
+void holdup_run(holdup_worker* worker, holdup_op op, uint64_t records) { record(worker, Kind::run, op, 0, records); }
+void holdup_add_records(holdup_worker* worker, uint64_t records) { record(worker, Kind::records, 0, 0, records); }
+void holdup_wait(holdup_worker* worker, holdup_op op) { record(worker, Kind::wait, op, 0, 0); }
+void holdup_wait_on(holdup_worker* worker, holdup_op op, uint32_t on) { record(worker, Kind::wait_on, op, on, 0); }
+void holdup_wait_group(holdup_worker* worker, holdup_op op, uint32_t group, uint64_t seq) {
+  record(worker, Kind::wait_group, op, group, seq);
+}
+void holdup_send(holdup_worker* worker, uint32_t to, uint32_t ch, uint64_t seq) {
+  record(worker, Kind::send, ch, to, seq);
+}
+void holdup_recv(holdup_worker* worker, uint32_t from, uint32_t ch, uint64_t seq) {
+  record(worker, Kind::recv, ch, from, seq);
+}
+void holdup_output(holdup_worker* worker) { record(worker, Kind::output, 0, 0, 0); }
+void holdup_lost(holdup_worker* worker, uint64_t events) { record(worker, Kind::lost, 0, 0, events); }
+
+void holdup_end(holdup_worker* worker) {
+  if (worker != nullptr) holdup_end_at(worker, from(worker)->clock.now());
+}
+
+void holdup_abandon(holdup_worker* worker) {
+  if (worker != nullptr) from(worker)->leave(Worker::Life::abandoned, 0);
+}
+
+holdup_relay* holdup_relay_open(holdup_job* job) {
+  return with_job(job, [](Job& open) { return reinterpret_cast<holdup_relay*>(open.roster().open_relay()); });
+}
+
+void holdup_relay_send(holdup_relay* relay, uint32_t sender, uint32_t to, uint32_t ch, uint64_t seq) {
+  if (relay != nullptr) holdup_relay_send_at(relay, from(relay)->clock.now(), sender, to, ch, seq);
+}
+
+void holdup_relay_close(holdup_relay* relay) {
+  if (relay != nullptr) from(relay)->closed.store(true, std::memory_order_release);
+}
+
+int64_t holdup_now(holdup_job* job) { return job == nullptr ? 0 : from(job)->roster().clock().now(); }
+
+void holdup_run_at(holdup_worker* worker, int64_t t, holdup_op op, uint64_t records) {
+  record_at(worker, t, Kind::run, op, 0, records);
+}
+void holdup_add_records_at(holdup_worker* worker, int64_t t, uint64_t records) {
+  record_at(worker, t, Kind::records, 0, 0, records);
+}
+void holdup_wait_at(holdup_worker* worker, int64_t t, holdup_op op) { record_at(worker, t, Kind::wait, op, 0, 0); }
+void holdup_wait_on_at(holdup_worker* worker, int64_t t, holdup_op op, uint32_t on) {
+  record_at(worker, t, Kind::wait_on, op, on, 0);
+}
+void holdup_wait_group_at(holdup_worker* worker, int64_t t, holdup_op op, uint32_t group, uint64_t seq) {
+  record_at(worker, t, Kind::wait_group, op, group, seq);
+}
+void holdup_send_at(holdup_worker* worker, int64_t t, uint32_t to, uint32_t ch, uint64_t seq) {
+  record_at(worker, t, Kind::send, ch, to, seq);
+}
+void holdup_recv_at(holdup_worker* worker, int64_t t, uint32_t from, uint32_t ch, uint64_t seq) {
+  record_at(worker, t, Kind::recv, ch, from, seq);
+}
+void holdup_output_at(holdup_worker* worker, int64_t t) { record_at(worker, t, Kind::output, 0, 0, 0); }
+void holdup_lost_at(holdup_worker* worker, int64_t t, uint64_t events) {
+  record_at(worker, t, Kind::lost, 0, 0, events);
+}
+
+void holdup_end_at(holdup_worker* worker, int64_t t) {
+  if (worker != nullptr) from(worker)->leave(Worker::Life::ended, t);
+}
+
+void holdup_relay_send_at(holdup_relay* relay, int64_t t, uint32_t sender, uint32_t to, uint32_t ch, uint64_t seq) {
+  if (relay != nullptr) from(relay)->record({t, seq, ch, to, Kind::send, Record::Note::none, sender});
+}
+
+void holdup_advance(holdup_worker* worker, int64_t t) {
+  if (worker != nullptr) from(worker)->advanced_to.store(t, std::memory_order_release);
+}
+
+void holdup_set_clock(holdup_worker* worker, int64_t t, int64_t offset_ns, int64_t uncertainty_ns) {
+  if (worker == nullptr) return;
+  const auto uncertainty = static_cast<std::uint64_t>(uncertainty_ns);
+  from(worker)->record({t, static_cast<std::uint64_t>(offset_ns), static_cast<std::uint32_t>(uncertainty >> 32U),
+                        static_cast<std::uint32_t>(uncertainty), Kind::records, Record::Note::clock});
+}
+
+uint32_t holdup_room(holdup_worker* worker) { return worker == nullptr ? UINT32_MAX : from(worker)->room(); }

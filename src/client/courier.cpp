@@ -1,0 +1,311 @@
+#include "client/courier.hpp"
+
+#include <bit>
+
+#include "wire/rpc.hpp"
+
+namespace holdup::client {
+namespace {
+
+using AttemptState = Lot::Attempt::State;
+using wire::PutStatus;
+
+constexpr Nanos kTick = 25 * kMillisecond;
+constexpr Nanos kAskTimeout = 2 * kSecond, kPutTimeout = 5 * kSecond;
+constexpr Nanos kLocateEvery = 500 * kMillisecond, kUrgentLocateEvery = 100 * kMillisecond;
+constexpr Nanos kProbeEvery = 250 * kMillisecond;
+constexpr Nanos kJoinAgainAfter = 100 * kMillisecond, kJoinElsewhereAfter = 500 * kMillisecond;
+constexpr Nanos kFirstRetry = 50 * kMillisecond;
+constexpr int kMaxRetryDoublings = 4;
+constexpr Nanos kHopelessAfter = kSecond;  // then even a slow third holder is worth trying
+constexpr Nanos kSilentAfter = 750 * kMillisecond;
+constexpr std::size_t kAdvisers = 3;
+constexpr SliceId kMaxUnbornSlices = 10 * kSlicesPerWindow;
+constexpr int kCopies = 2;
+
+bool in_flight(const Lot& lot) {
+  return std::ranges::count(lot.attempts, AttemptState::in_flight, &Lot::Attempt::state) > 0;
+}
+
+// What a holder has done with the parcels that are not yet settled.
+AttemptState standing(const Lot& lot, int holder) {
+  AttemptState state = AttemptState::stored;
+  for (const Parcel& parcel : lot.parcels) {
+    if (parcel.owed_to(holder)) return AttemptState::unsent;
+    if (!parcel.settled && (parcel.never >> holder & 1) != 0) state = AttemptState::never;
+  }
+  return state;
+}
+
+}  // namespace
+
+// One Put.
+struct Courier::Shipment {
+  Backlog::LotId lot;
+  StreamId stream = 0;
+  int holder = 0;
+  wire::Address peer;
+  Nanos sent_at = 0;
+  std::size_t bytes = 0;
+  std::vector<std::size_t> parcels;
+};
+
+Courier::Courier(wire::Loop& loop, wire::Network& network, Options options)
+    : loop_(loop),
+      network_(network),
+      options_(std::move(options)),
+      backlog_([this](const segment::Header& header, Fate fate) {
+        if (fate == Fate::acknowledged) problem_.clear();
+        if (options_.on_settled) options_.on_settled(header, fate);
+      }),
+      directory_(options_.seeds),
+      first_adviser_(loop.random()) {
+  if (!options_.own_clock) options_.own_clock = [&loop] { return loop.wall(); };
+  loop_.post([self = std::weak_ptr(self_), this] {
+    if (self.expired()) return;
+    for (const wire::Address& seed : options_.seeds) locate(seed);
+    tick();
+  });
+}
+
+void Courier::submit(std::vector<Blob> segments) {
+  for (Blob& segment : segments) backlog_.add(std::move(segment));
+  pump();
+  backlog_.trim(options_.budget_bytes);
+}
+
+void Courier::introduce(segment::Key key, segment::Names names, SliceId first) {
+  introductions_.push_back({key, std::move(names), first});
+  if (stream_ != 0) make_introductions();
+}
+
+bool Courier::answering() const {
+  return !directory_.all_down() && loop_.now() - unanswered_since_.value_or(loop_.now()) < kSilentAfter;
+}
+
+template <class Request, class Done>
+void Courier::ask(const wire::Address& peer, Request request, Nanos timeout, Done done) {
+  if (!unanswered_since_) unanswered_since_ = loop_.now();
+  const auto respond = [self = std::weak_ptr(self_), this, peer, done = std::move(done)](wire::Frame frame) {
+    if (self.expired()) return;
+    const auto outcome = wire::outcome_of<typename Request::Reply>(std::move(frame));
+    if (outcome) unanswered_since_.reset();
+    if (!outcome && !turned_away_) problem_ = outcome.failure;
+    if (directory_.peers().contains(peer)) directory_.peer(peer).down = !outcome;
+    done(outcome);
+    pump();
+  };
+  network_.call(peer, wire::to_frame(Request::kType, std::move(request)), timeout, respond);
+}
+
+void Courier::tick() {
+  if (turned_away_) return;
+  const Nanos now = loop_.now();
+  for (const auto& [address, health] : directory_.peers()) {
+    if (health.down && now - health.asked_at >= kProbeEvery) locate(address);
+  }
+  const bool urgent = !clock_.known() || first_window_without_span();
+  if (now - locate_at_ >= (urgent ? kUrgentLocateEvery : kLocateEvery)) {
+    const std::vector<wire::Address> peers = advisers();
+    if (!peers.empty()) locate(peers[locates_++ % peers.size()]);
+    locate_at_ = now;
+    const WindowId oldest = backlog_.empty() ? current_window() : window_of(backlog_.lots().begin()->first.first);
+    directory_.forget_before(std::min(oldest, current_window() - 1));
+  }
+  pump();
+  loop_.after(kTick, [self = std::weak_ptr(self_), this] {
+    if (!self.expired()) tick();
+  });
+}
+
+void Courier::pump() {
+  if (turned_away_) return backlog_.clear(Fate::refused);
+  if (stream_ == 0) return join();
+  for (auto lot = backlog_.lots().begin(); lot != backlog_.lots().end();) {
+    const SliceId slice = lot->first.first;
+    // A reply that is still on its way may yet acknowledge a slice that has since been sealed.
+    if (slice < open_from_ && !in_flight(lot->second)) {
+      problem_ = "its windows were sealed before the events arrived";
+      lot = backlog_.remove(lot, Fate::refused);
+      continue;
+    }
+    const wire::Span* span = directory_.span_of(window_of(slice));
+    if (slice >= open_from_ && span != nullptr) dispatch(lot, *span);
+    ++lot;
+  }
+}
+
+// The few peers that this source asks for the time, the spans and its stream. Each source has its own.
+std::vector<wire::Address> Courier::advisers() {
+  std::vector<wire::Address> up;
+  for (const auto& [address, health] : directory_.peers()) {
+    if (!health.down) up.push_back(address);
+  }
+  if (!up.empty()) std::ranges::rotate(up, up.begin() + static_cast<std::ptrdiff_t>(first_adviser_ % up.size()));
+  up.resize(std::min(up.size(), kAdvisers));
+  return up;
+}
+
+WindowId Courier::current_window() const { return window_at(options_.own_clock() + clock_.aim()); }
+
+std::optional<WindowId> Courier::first_window_without_span() {
+  for (const auto& [id, lot] : backlog_.lots()) {
+    if (directory_.span_of(window_of(id.first)) == nullptr) return window_of(id.first);
+  }
+  return std::nullopt;
+}
+
+void Courier::locate(const wire::Address& peer) {
+  const WindowId from = std::min(first_window_without_span().value_or(current_window()), current_window());
+  const Nanos sent = options_.own_clock();
+  directory_.peer(peer).asked_at = loop_.now();
+  // Before the clock is known, this source's idea of the current window may be far in the future.
+  const WindowId asked = clock_.known() ? from : 0;
+  ask(peer, wire::Locate{asked}, kAskTimeout, [=, this](const std::optional<wire::Locate::Reply>& reply) {
+    if (!reply || reply->time == 0) return;
+    const bool first_contact = !clock_.known();
+    if (clock_.observe(peer, sent, options_.own_clock(), reply->time, reply->uncertainty) && options_.on_clock_jump) {
+      backlog_.clear(Fate::dropped);
+      introductions_.clear();
+      options_.on_clock_jump();
+    }
+    if (first_contact) return locate(peer);
+    if (asked != 0) on_located(asked, reply->spans);
+  });
+}
+
+void Courier::on_located(WindowId from, const std::vector<wire::Span>& spans) {
+  directory_.learn(spans);
+  for (const wire::Span& span : spans) {
+    const Backlog::LotId hole_end{first_slice(span.first), 0};
+    auto lot = backlog_.lots().lower_bound({first_slice(from), 0});
+    while (lot != backlog_.lots().end() && lot->first < hole_end) {
+      problem_ = "the cluster was not running when the events happened";
+      lot = backlog_.remove(lot, Fate::refused);
+    }
+    from = span.last + 1;
+  }
+}
+
+void Courier::join() {
+  if (backlog_.empty() || !clock_.known() || loop_.now() < join_at_) return;
+  const std::vector<wire::Address> peers = advisers();
+  if (peers.empty()) return;
+  join_at_ = loop_.now() + kJoinElsewhereAfter;
+  const StreamId closed = closed_stream_;
+  const WindowId first = window_of(backlog_.lots().begin()->first.first);
+  ask(peers[joins_++ % peers.size()], wire::Join{options_.job, options_.run, options_.workers, first, closed},
+      kAskTimeout, [this, closed](const std::optional<wire::Join::Reply>& reply) {
+        if (stream_ != 0 || closed != closed_stream_) return;
+        join_at_ = std::min(join_at_, loop_.now() + kJoinAgainAfter);
+        if (reply) on_joined(*reply);
+      });
+}
+
+void Courier::on_joined(const wire::Join::Reply& reply) {
+  if (reply.status != wire::JoinStatus::joined) {
+    problem_ = reply.reason;
+    turned_away_ |= reply.status == wire::JoinStatus::refused;
+    return;
+  }
+  stream_ = reply.stream;
+  open_from_ = reply.open_from;
+  make_introductions();
+}
+
+void Courier::make_introductions() {
+  for (Introduction& worker : std::exchange(introductions_, {})) {
+    segment::Segment unborn{.header = {.key = worker.key}, .names = std::move(worker.names)};
+    for (SliceId slice = std::max(open_from_, worker.first - kMaxUnbornSlices); slice < worker.first; ++slice) {
+      unborn.header.slice = slice;
+      backlog_.add(segment::encode(unborn));
+    }
+  }
+}
+
+// Keeps two holders storing the lot or about to, preferring those that have been quick.
+void Courier::dispatch(Backlog::Lots::iterator lot, const wire::Span& span) {
+  const Nanos now = loop_.now();
+  if (lot->second.stream != 0) backlog_.address(lot, stream_);
+  const std::array<wire::Seat, 3> holders = span.holders(stream_, lot->first.first);
+  for (const bool slow : {false, true}) {
+    const Nanos patience = slow ? kHopelessAfter : PeerHealth::kSlowAfter;
+    int copies = 0;
+    for (int holder = 0; holder < 3; ++holder) {
+      const Lot::Attempt& attempt = lot->second.attempts[holder];
+      const PeerHealth& peer = directory_.peer(holders[holder].peer);
+      const bool queued =
+          slow && attempt.state == AttemptState::unsent && now >= attempt.at && !peer.down && !peer.slow(now);
+      copies += attempt.state == AttemptState::stored || queued ||
+                (attempt.state == AttemptState::in_flight && now - attempt.at <= patience);
+    }
+    for (int holder = 0; holder < 3 && copies < kCopies; ++holder) {
+      const Lot::Attempt& attempt = lot->second.attempts[holder];
+      const PeerHealth& peer = directory_.peer(holders[holder].peer);
+      if (attempt.state != AttemptState::unsent || now < attempt.at || peer.down || peer.slow(now) != slow) continue;
+      const bool sending = peer.has_room(now);
+      if (sending) put(lot, holder, holders[holder].peer);
+      copies += sending || !slow;  // a quick holder will soon have room
+    }
+  }
+}
+
+void Courier::put(Backlog::Lots::iterator lot, int holder, const wire::Address& peer) {
+  backlog_.address(lot, stream_);
+  Shipment shipment{lot->first, stream_, holder, peer, loop_.now(), lot->second.bytes};
+  wire::Put request{stream_};
+  for (std::size_t i = 0; i < lot->second.parcels.size(); ++i) {
+    if (!lot->second.parcels[i].owed_to(holder)) continue;
+    shipment.parcels.push_back(i);
+    request.blobs.push_back(lot->second.parcels[i].bytes);
+  }
+  lot->second.attempts[holder].state = AttemptState::in_flight;
+  lot->second.attempts[holder].at = shipment.sent_at;
+  directory_.peer(peer).put_sent(shipment.sent_at, shipment.bytes);
+  ask(peer, std::move(request), kPutTimeout, [this, shipment](const auto& reply) { on_put(shipment, reply); });
+}
+
+void Courier::on_put(const Shipment& shipment, const std::optional<wire::Put::Reply>& reply) {
+  const bool answered = reply && reply->statuses.size() == shipment.parcels.size();
+  const auto says = [&](PutStatus status) { return answered && std::ranges::count(reply->statuses, status) > 0; };
+  const bool busy = !answered || says(PutStatus::retry);
+  directory_.peer(shipment.peer).put_returned(shipment.sent_at, loop_.now(), shipment.bytes, busy);
+  if (says(PutStatus::retry)) problem_ = shipment.peer + " is busy or full";
+  if (answered && shipment.stream == stream_) {
+    open_from_ = std::max(open_from_, reply->open_from);
+    if (says(PutStatus::closed)) closed_stream_ = std::exchange(stream_, 0);
+  }
+
+  const auto lot = backlog_.lots().find(shipment.lot);
+  if (lot == backlog_.lots().end() || lot->second.stream != shipment.stream) return;
+  if (answered) record(shipment, lot->second, *reply);
+  if (lot->second.bytes == 0) {
+    backlog_.lots().erase(lot);
+    return;
+  }
+  for (int holder = 0; holder < 3; ++holder) {
+    Lot::Attempt& attempt = lot->second.attempts[holder];
+    if (holder == shipment.holder)
+      attempt.at = loop_.now() + (kFirstRetry << std::min(attempt.retries++, kMaxRetryDoublings));
+    if (holder == shipment.holder || attempt.state != AttemptState::in_flight)
+      attempt.state = standing(lot->second, holder);
+  }
+}
+
+void Courier::record(const Shipment& shipment, Lot& lot, const wire::Put::Reply& reply) {
+  const auto bit = static_cast<std::uint8_t>(1U << shipment.holder);
+  for (std::size_t i = 0; i < shipment.parcels.size(); ++i) {
+    Parcel& parcel = lot.parcels[shipment.parcels[i]];
+    const PutStatus status = reply.statuses[i];
+    if (parcel.settled) continue;
+    if (status == PutStatus::stored) parcel.stored |= bit;
+    if (status == PutStatus::absent || status == PutStatus::sealed || status == PutStatus::invalid) parcel.never |= bit;
+    if (std::popcount(parcel.stored) >= kCopies) backlog_.settle(lot, parcel, Fate::acknowledged);
+    if (std::popcount(parcel.never) >= kCopies) {
+      problem_ = status == PutStatus::invalid ? reply.reason : "its holders no longer take events for that window";
+      backlog_.settle(lot, parcel, Fate::refused);
+    }
+  }
+}
+
+}  // namespace holdup::client

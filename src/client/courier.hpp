@@ -1,0 +1,95 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "client/backlog.hpp"
+#include "client/cluster_clock.hpp"
+#include "client/directory.hpp"
+#include "wire/loop.hpp"
+
+namespace holdup::client {
+
+// A source's side of wire/source_protocol.hpp: joins the job, follows the spans and the cluster's time, and gets each
+// segment onto two disks or says why not. It belongs to the loop's thread, uses nothing but the loop and the network,
+// and may be destroyed at any time outside its own callbacks.
+class Courier {
+ public:
+  struct Options {
+    std::string job, run;
+    std::uint32_t workers = 0;
+    std::vector<wire::Address> seeds;  // any one live peer will do
+    std::size_t budget_bytes = 64 * kMiB;
+    Backlog::OnSettled on_settled;  // must not call the courier
+    // The clock that `read_clock` corrects; by default the loop's wall clock.
+    std::function<Nanos()> own_clock;
+    // For a source that stamps by `read_clock`: that has jumped, so the backlog was dropped. Start new incarnations.
+    std::function<void()> on_clock_jump;
+  };
+
+  Courier(wire::Loop& loop, wire::Network& network, Options options);
+  Courier(const Courier&) = delete;
+
+  // Segments of one slice that are submitted together travel together.
+  void submit(std::vector<Blob> segments);
+  // Says that a worker had not begun before `first`, in the stream's slices that are still open.
+  void introduce(segment::Key key, segment::Names names, SliceId first);
+  void set_budget(std::size_t bytes) { options_.budget_bytes = bytes; }
+
+  segment::Clock read_clock() { return clock_.read(options_.own_clock()); }
+  bool knows_clock() const { return clock_.known(); }
+  bool idle() const { return backlog_.empty(); }
+  std::size_t buffered_bytes() const { return backlog_.bytes(); }
+  // False once every known peer has failed, or none has answered for a while.
+  bool answering() const;
+  // Why segments are not getting through, in words; empty again once one is acknowledged.
+  const std::string& problem() const { return problem_; }
+  StreamId stream() const { return stream_; }  // 0 while it has not joined
+
+ private:
+  struct Introduction {
+    segment::Key key;
+    segment::Names names;
+    SliceId first = 0;
+  };
+  struct Shipment;
+
+  // Calls `done` with the reply or with nothing, unless the courier is gone by then.
+  template <class Request, class Done>
+  void ask(const wire::Address& peer, Request request, Nanos timeout, Done done);
+  void tick();
+  void pump();
+
+  std::vector<wire::Address> advisers();
+  WindowId current_window() const;
+  std::optional<WindowId> first_window_without_span();
+  void locate(const wire::Address& peer);
+  void on_located(WindowId from, const std::vector<wire::Span>& spans);
+  void join();
+  void on_joined(const wire::Join::Reply& reply);
+  void make_introductions();
+
+  void dispatch(Backlog::Lots::iterator lot, const wire::Span& span);
+  void put(Backlog::Lots::iterator lot, int holder, const wire::Address& peer);
+  void on_put(const Shipment& shipment, const std::optional<wire::Put::Reply>& reply);
+  void record(const Shipment& shipment, Lot& lot, const wire::Put::Reply& reply);
+
+  wire::Loop& loop_;
+  wire::Network& network_;
+  Options options_;
+  Backlog backlog_;
+  Directory directory_;
+  ClusterClock clock_;
+  std::vector<Introduction> introductions_;
+
+  StreamId stream_ = 0, closed_stream_ = 0;
+  SliceId open_from_ = 0;
+  bool turned_away_ = false;  // for good
+  Nanos join_at_ = 0, locate_at_ = 0;
+  std::uint64_t first_adviser_, joins_ = 0, locates_ = 0;
+  std::optional<Nanos> unanswered_since_;
+  std::string problem_;
+  std::shared_ptr<Courier*> self_ = std::make_shared<Courier*>(this);  // callbacks hold it weakly
+};
+
+}  // namespace holdup::client

@@ -1,0 +1,67 @@
+#include "client/directory.hpp"
+
+#include <algorithm>
+
+namespace holdup::client {
+namespace {
+
+constexpr std::size_t kMaxBytesInFlight = 6 * kMiB;
+constexpr std::size_t kMaxPutsInFlight = 64;
+constexpr Nanos kRememberSlow = kSecond;
+constexpr Nanos kLeastRest = 20 * kMillisecond, kLongestRest = 250 * kMillisecond;
+
+}  // namespace
+
+bool PeerHealth::has_room(Nanos now) const {
+  if (down || now < resting_until_) return false;
+  if (rest_ > 0) return puts_.empty();  // a peer that turns Puts away is tried with one at a time
+  return bytes_in_flight_ < kMaxBytesInFlight && puts_.size() < kMaxPutsInFlight;
+}
+
+void PeerHealth::put_sent(Nanos now, std::size_t bytes) {
+  puts_.insert(now);
+  bytes_in_flight_ += bytes;
+}
+
+void PeerHealth::put_returned(Nanos sent, Nanos now, std::size_t bytes, bool busy) {
+  puts_.erase(puts_.find(sent));
+  bytes_in_flight_ -= bytes;
+  rest_ = busy ? std::clamp(rest_ * 2, kLeastRest, kLongestRest) : 0;
+  resting_until_ = now + rest_;
+  slow_until_ = std::max(slow_until_, now - sent > kSlowAfter ? now + kRememberSlow : resting_until_);
+}
+
+Directory::Directory(std::vector<wire::Address> seeds) : seeds_(std::move(seeds)) {
+  for (const wire::Address& seed : seeds_) peers_[seed];
+}
+
+void Directory::learn(const std::vector<wire::Span>& spans) {
+  for (const wire::Span& span : spans) {
+    if (span.seats.size() < 3) continue;
+    spans_.insert_or_assign(span.first, span);
+    for (const wire::Seat& seat : span.seats) peers_[seat.peer];
+  }
+}
+
+void Directory::forget_before(WindowId window) {
+  const std::size_t known = spans_.size();
+  while (spans_.size() > 1 && spans_.begin()->second.last < window) spans_.erase(spans_.begin());
+  if (spans_.size() == known) return;
+  std::set<wire::Address> named(seeds_.begin(), seeds_.end());
+  for (const auto& [first, span] : spans_) {
+    for (const wire::Seat& seat : span.seats) named.insert(seat.peer);
+  }
+  std::erase_if(peers_, [&](const auto& entry) { return !named.contains(entry.first) && entry.second.idle(); });
+}
+
+const wire::Span* Directory::span_of(WindowId window) const {
+  const auto next = spans_.upper_bound(window);
+  if (next == spans_.begin() || std::prev(next)->second.last < window) return nullptr;
+  return &std::prev(next)->second;
+}
+
+bool Directory::all_down() const {
+  return std::ranges::all_of(peers_, [](const auto& entry) { return entry.second.down; });
+}
+
+}  // namespace holdup::client

@@ -1,0 +1,101 @@
+#include "client/job.hpp"
+
+#include <unistd.h>
+
+#include <csignal>
+
+#include "base/error.hpp"
+#include "base/limits.hpp"
+#include "client/names.hpp"
+#include "wire/address.hpp"
+
+namespace holdup::client {
+namespace {
+
+constexpr std::uint32_t kDefaultRingEvents = 1U << 16U, kLeastRingEvents = 16, kLargestRingEvents = 1U << 24U;
+constexpr Nanos kLatestPacedStart = 4'000'000'000 * kSecond;
+
+std::string text(const char* given) { return given == nullptr ? "" : given; }
+
+const holdup_options& checked(const holdup_options& options) {
+  const auto require = [](bool condition, const std::string& rule) {
+    if (!condition) throw Error(rule);
+  };
+  const std::string name_rule = " must be UTF-8 of at most " + std::to_string(kMaxNameBytes) + " bytes";
+  require(!text(options.job).empty(), "the job needs a name");
+  require(clean_name(options.job) == options.job, "the job's name" + name_rule);
+  require(clean_name(text(options.run)) == text(options.run), "the run" + name_rule);
+  require(options.workers > 0 && options.workers <= kMaxWorkers,
+          "a job has from 1 to " + std::to_string(kMaxWorkers) + " workers, not " + std::to_string(options.workers));
+  require(options.ring_events <= kLargestRingEvents,
+          "a ring holds at most " + std::to_string(kLargestRingEvents) + " events");
+  require(options.paced_from_ns >= 0 && options.paced_from_ns <= kLatestPacedStart,
+          "paced_from_ns must be nanoseconds since the Unix epoch");
+  return options;
+}
+
+Shipper::Options shipper_options(const holdup_options& options) {
+  Shipper::Options result{{options.job, text(options.run), options.workers,
+                           wire::cluster_addresses(text(options.cluster)), options.buffer_bytes},
+                          options.paced_from_ns};
+  if (options.on_acknowledged != nullptr) {
+    result.on_acknowledged = [tell = options.on_acknowledged,
+                              context = options.context](const segment::Header& header) {
+      tell(context, header.key.worker, window_of(header.slice), header.events);
+    };
+  }
+  return result;
+}
+
+// A thread that starts meanwhile inherits the mask, so it never takes a signal that is meant for the job.
+class BlockedSignals {
+ public:
+  BlockedSignals() {
+    sigset_t all;
+    sigfillset(&all);
+    pthread_sigmask(SIG_SETMASK, &all, &before_);
+  }
+  BlockedSignals(const BlockedSignals&) = delete;
+  ~BlockedSignals() { pthread_sigmask(SIG_SETMASK, &before_, nullptr); }
+
+ private:
+  sigset_t before_{};
+};
+
+}  // namespace
+
+Job::Job(const holdup_options& options)
+    : roster_(checked(options).workers,
+              options.ring_events == 0 ? kDefaultRingEvents : std::max(options.ring_events, kLeastRingEvents)),
+      process_(getpid()),
+      paced_(options.paced_from_ns != 0),
+      runtime_(wire::Credentials::load(text(options.credentials))),
+      shipper_(runtime_.loop(), runtime_.network(), roster_, shipper_options(options)) {
+  const BlockedSignals blocked;
+  thread_ = std::thread([this] { ship(); });
+}
+
+// If shipping fails, as when memory runs out, the job goes on: its rings fill up and drop.
+void Job::ship() try {
+  pthread_setname_np(pthread_self(), "holdup-shipper");
+  runtime_.run();
+} catch (const std::exception& error) {
+  try {
+    roster_.set_problem(std::string("shipping has stopped: ") + error.what());
+  } catch (const std::bad_alloc&) {
+    roster_.set_problem("out of memory");  // short enough to need none
+  }
+}
+
+void Job::close(Nanos patience) {
+  try {
+    runtime_.loop().post([this, patience] { shipper_.finish(patience, [this] { runtime_.stop(); }); });
+  } catch (const std::bad_alloc&) {
+    runtime_.stop();
+  }
+  thread_.join();
+}
+
+bool Job::forked() const { return getpid() != process_; }
+
+}  // namespace holdup::client

@@ -1,0 +1,24 @@
+#include "client/recorder.hpp"
+
+namespace holdup::client {
+
+void Worker::drop(Nanos time, segment::Kind kind, std::uint64_t value) {
+  const bool counted = segment::is_counted(kind);
+  if (counted) dropped.add(1);
+  if (counted || kind == segment::Kind::lost) unreported += counted ? 1 : value;
+  if (ring.head() == head_after_note_) return;
+  ring.push({.time = time, .note = Record::Note::overflow});
+  head_after_note_ = ring.head();
+}
+
+void Relay::drop(Nanos time, WorkerId sender) {
+  dropped.add(1);
+  if (sender >= losses.size()) return;
+  RelayLoss& loss = losses[sender];
+  Nanos never = RelayLoss::kNever;
+  loss.first.compare_exchange_strong(never, time);
+  loss.last = time;
+  ++loss.events;
+}
+
+}  // namespace holdup::client

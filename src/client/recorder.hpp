@@ -1,0 +1,80 @@
+// What the job's threads write and the shipper reads.
+#pragma once
+
+#include <limits>
+#include <span>
+
+#include "client/local_clock.hpp"
+#include "client/ring.hpp"
+#include "segment/segment.hpp"
+
+namespace holdup::client {
+
+// What workers and relays have in common. An event is counted as recorded before anything else can happen to it.
+struct Recorder {
+  Recorder(const LocalClock& local_clock, std::size_t ring_events) : clock(local_clock), ring(ring_events) {}
+
+  const LocalClock& clock;
+  Tally recorded, dropped;
+  Ring ring;
+};
+
+struct Worker : Recorder {
+  enum class Life : std::uint8_t { open, ended, abandoned };
+  using Recorder::Recorder;
+
+  // The ring's last place is kept for the note that it has filled up, which gives the gap its true start.
+  [[gnu::always_inline]] void record(const Record& record) {
+    if (segment::is_counted(record.kind)) recorded.add(1);
+    if (ring.push(record, 1)) [[likely]] {
+      return;
+    }
+    drop(record.time, record.kind, record.value);
+  }
+  std::size_t room() { return std::max<std::size_t>(ring.room(), 1) - 1; }
+  // The producer's last act.
+  void leave(Life how, Nanos time) {
+    left_at = time;
+    life.store(how, std::memory_order_release);
+  }
+
+  WorkerId id = 0;
+  segment::Names names;
+  Nanos opened_at = 0;
+  Nanos left_at = 0;
+  std::atomic<Life> life{Life::open};
+  std::atomic<Nanos> advanced_to{0};
+  std::atomic<std::uint64_t> unreported{0};  // events lost since the shipper last wrote a gap
+
+ private:
+  [[gnu::cold]] void drop(Nanos time, segment::Kind kind, std::uint64_t value);
+
+  std::uint64_t head_after_note_ = 0;
+};
+
+// The sends of one worker that relays have dropped since the shipper last looked.
+struct RelayLoss {
+  static constexpr Nanos kNever = std::numeric_limits<Nanos>::max();
+  std::atomic<Nanos> first{kNever}, last{0};
+  std::atomic<std::uint64_t> events{0};
+};
+
+struct Relay : Recorder {
+  using Recorder::Recorder;
+
+  [[gnu::always_inline]] void record(const Record& record) {
+    recorded.add(1);
+    if (ring.push(record)) [[likely]] {
+      return;
+    }
+    drop(record.time, record.sender);
+  }
+
+  std::span<RelayLoss> losses;  // by worker; shared by the job's relays
+  std::atomic<bool> closed{false};
+
+ private:
+  [[gnu::cold]] void drop(Nanos time, WorkerId sender);
+};
+
+}  // namespace holdup::client

@@ -1,0 +1,92 @@
+#include "client/roster.hpp"
+
+#include "base/error.hpp"
+#include "base/limits.hpp"
+
+namespace holdup::client {
+
+Roster::Roster(std::uint32_t workers, std::size_t ring_events)
+    : ring_events_(ring_events), relay_losses_(workers), latest_(workers) {}
+
+segment::OpId Roster::add_operator(std::string name) {
+  const std::scoped_lock lock(mutex_);
+  if (const auto known = operator_ids_.find(name); known != operator_ids_.end()) return known->second;
+  if (operators_.size() > kMaxOperators) return 0;
+  const segment::OpId op = operators_.size();
+  operator_ids_.emplace(operators_.emplace_back(std::move(name)), op);
+  operator_count_ = op + 1;
+  return op;
+}
+
+std::string_view Roster::operator_name(segment::OpId op) const {
+  const std::scoped_lock lock(mutex_);
+  return operators_[op];
+}
+
+Worker* Roster::open_worker(WorkerId id, segment::Names names) {
+  if (id >= latest_.size()) {
+    throw Error("worker " + std::to_string(id) + " is outside the job, which has " + std::to_string(latest_.size()));
+  }
+  const auto worker = std::make_shared<Worker>(clock_, ring_events_);
+  worker->id = id;
+  worker->names = std::move(names);
+  worker->opened_at = clock_.now();
+  const std::scoped_lock lock(mutex_);
+  if (const auto last = latest_[id].lock(); last && last->life == Worker::Life::open) {
+    throw Error("worker " + std::to_string(id) + " is already open in this process");
+  }
+  recorders_[worker.get()] = worker;
+  arrivals_.workers.push_back(worker.get());
+  latest_[id] = worker;
+  return worker.get();
+}
+
+Relay* Roster::open_relay() {
+  const auto relay = std::make_shared<Relay>(clock_, ring_events_);
+  relay->losses = relay_losses_;
+  const std::scoped_lock lock(mutex_);
+  recorders_[relay.get()] = relay;
+  arrivals_.relays.push_back(relay.get());
+  return relay.get();
+}
+
+Roster::Arrivals Roster::take_arrivals() {
+  const std::scoped_lock lock(mutex_);
+  return std::exchange(arrivals_, {});
+}
+
+void Roster::retire(const Recorder* recorder) {
+  std::shared_ptr<Recorder> freed_after_unlocking;
+  const std::scoped_lock lock(mutex_);
+  retired_.recorded += recorder->recorded.read();
+  retired_.dropped += recorder->dropped.read();
+  freed_after_unlocking = std::move(recorders_.extract(recorder).mapped());
+}
+
+// Each fate is read before `recorded`, so no event is seen to have met one without being seen to have been recorded.
+holdup_counters Roster::counters() const {
+  const auto met = [this](Fate fate) { return fates_[static_cast<std::size_t>(fate)].read(); };
+  const std::scoped_lock lock(mutex_);
+  holdup_counters sum = retired_;
+  sum.acknowledged = met(Fate::acknowledged);
+  sum.refused = met(Fate::refused);
+  sum.dropped += met(Fate::dropped);
+  for (const auto& [address, recorder] : recorders_) {
+    sum.dropped += recorder->dropped.read();
+    sum.recorded += recorder->recorded.read();
+  }
+  sum.buffered = sum.recorded - sum.acknowledged - sum.refused - sum.dropped;
+  return sum;
+}
+
+void Roster::set_problem(const std::string& problem) {
+  const std::scoped_lock lock(mutex_);
+  problem_ = problem;
+}
+
+std::string Roster::problem() const {
+  const std::scoped_lock lock(mutex_);
+  return problem_;
+}
+
+}  // namespace holdup::client

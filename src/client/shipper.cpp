@@ -1,0 +1,175 @@
+#include "client/shipper.hpp"
+
+namespace holdup::client {
+namespace {
+
+constexpr Nanos kRoundEvery = 10 * kMillisecond, kPressedRoundEvery = kMillisecond;
+constexpr std::size_t kPressedFraction = 8;
+constexpr Nanos kLongestTurn = kMillisecond;    // then the network gets the thread
+constexpr Nanos kCutDelay = 10 * kMillisecond;  // for events that are stamped a little before they are stored
+constexpr Nanos kFirstContactWait = 300 * kMillisecond;
+constexpr Nanos kMaxPacedLead = 3600 * kSecond;
+constexpr std::uint64_t kMaxRelayGaps = 600;
+constexpr std::size_t kSubmitSegments = 64;
+// A minute of a worker that records 150,000 events a second.
+constexpr std::size_t kBudgetPerWorker = 32 * kMiB, kLeastBudget = 64 * kMiB, kLargestBudget = kGiB;
+
+}  // namespace
+
+Shipper::Shipper(wire::Loop& loop, wire::Network& network, Roster& roster, Options options)
+    : loop_(loop),
+      roster_(roster),
+      options_(std::move(options)),
+      opened_at_(roster.clock().now()),
+      courier_(loop, network, courier_options()),
+      by_worker_(options_.courier.workers),
+      has_lived_(options_.courier.workers) {
+  loop_.post([this] { begin_round(); });
+}
+
+Courier::Options Shipper::courier_options() {
+  Courier::Options options = options_.courier;
+  options.own_clock = [this] { return roster_.clock().kernel_now(); };
+  options.on_settled = [this](const segment::Header& header, Fate fate) {
+    if (fate == Fate::acknowledged && options_.on_acknowledged) options_.on_acknowledged(header);
+    roster_.count(fate, header.events);
+  };
+  if (options_.paced_from == 0) options.on_clock_jump = [this] { restart(); };
+  return options;
+}
+
+void Shipper::finish(Nanos patience, std::function<void()> done) {
+  on_finished_ = std::move(done);
+  finish_by_ = loop_.now() + patience;
+}
+
+void Shipper::begin_round() {
+  roster_.clock().calibrate();
+  const Nanos now = roster_.clock().now();
+  const bool paced = options_.paced_from != 0;
+  admit();
+  finishing_ = on_finished_ != nullptr;
+  pressed_ = false;
+  for (Timeline& timeline : timelines_) {
+    Worker& worker = timeline.worker();
+    if (finishing_ && worker.life == Worker::Life::open) {
+      worker.leave(paced ? Worker::Life::abandoned : Worker::Life::ended, now);
+    }
+    pressed_ |= timeline.observe() > worker.ring.capacity() / kPressedFraction;
+  }
+  admit();  // a relay that was opened since may have recorded before what was just observed
+  for (const Relay* relay : relays_) pressed_ |= relay->ring.waiting() > relay->ring.capacity() / kPressedFraction;
+
+  // The first events wait in the rings for a moment, so that they too are stamped in cluster time.
+  const bool expecting = !courier_.knows_clock() && courier_.answering() && now - opened_at_ < kFirstContactWait;
+  stamping_begun_ |= paced || pressed_ || !expecting || (finishing_ && loop_.now() >= finish_by_);
+  if (!stamping_begun_) return loop_.after(kPressedRoundEvery, [this] { begin_round(); });
+
+  if (paced) {
+    stamping_ = {.limit = options_.paced_from + (now - opened_at_) + kMaxPacedLead};
+  } else {
+    clock_ = courier_.read_clock();
+    stamping_ = {clock_.offset, Stamping::kLiveGrain, roster_.clock().now()};
+    complete_to_ = now - kCutDelay;
+  }
+  drain_relays();
+  next_ = timelines_.begin();
+  drain_workers();
+}
+
+void Shipper::admit() {
+  const Roster::Arrivals arrivals = roster_.take_arrivals();
+  relays_.insert(relays_.end(), arrivals.relays.begin(), arrivals.relays.end());
+  for (Worker* worker : arrivals.workers) by_worker_[worker->id] = &timelines_.emplace_back(*worker, roster_, outbox_);
+  if (options_.courier.budget_bytes == 0 && !arrivals.workers.empty()) {
+    courier_.set_budget(std::clamp(timelines_.size() * kBudgetPerWorker, kLeastBudget, kLargestBudget));
+  }
+}
+
+void Shipper::start(Timeline& timeline) {
+  const Worker& worker = timeline.worker();
+  const auto incarnation = static_cast<Incarnation>(loop_.random());
+  const bool first_life = !has_lived_[worker.id];
+  has_lived_[worker.id] = true;
+  if (options_.paced_from == 0) {
+    const Nanos time = stamping_(worker.opened_at);
+    timeline.start(incarnation, time);
+    if (first_life) courier_.introduce({worker.id, incarnation}, worker.names, slice_at(time));
+    return;
+  }
+  const Nanos job_start = window_start(window_at(options_.paced_from));
+  if (first_life) return timeline.start(incarnation, job_start);
+  if (const auto time = timeline.first_time()) timeline.start(incarnation, std::max(stamping_(*time), job_start));
+}
+
+// The cluster's clock has jumped, so nothing that was stamped can be used.
+void Shipper::restart() {
+  for (const Blob& stale : std::exchange(outbox_, {})) roster_.count(Fate::dropped, segment::peek(stale.view()).events);
+  clock_ = courier_.read_clock();
+  stamping_.offset = clock_.offset;
+  for (Timeline& timeline : timelines_) {
+    if (timeline.started()) timeline.start(static_cast<Incarnation>(loop_.random()), stamping_(complete_to_));
+  }
+}
+
+void Shipper::drain_relays() {
+  if (relays_.empty()) return;
+  for (Relay* relay : std::exchange(relays_, {})) {
+    const bool closed = relay->closed.load(std::memory_order_acquire);
+    const std::uint64_t head = relay->ring.head();
+    if (!closed) relays_.push_back(relay);
+    admit();  // the workers that those records name
+    relay->ring.drain(head, [this](const Record& record) {
+      Timeline* timeline = record.sender < by_worker_.size() ? by_worker_[record.sender] : nullptr;
+      if (timeline != nullptr) return timeline->relay(record);
+      roster_.count(Fate::dropped, 1);
+    });
+    if (closed) roster_.retire(relay);
+  }
+  for (Timeline& timeline : timelines_) collect_relay_losses(timeline);
+}
+
+// Opens a gap in every slice in which relays may have dropped the worker's sends.
+void Shipper::collect_relay_losses(Timeline& timeline) {
+  RelayLoss& loss = roster_.relay_losses()[timeline.worker().id];
+  if (loss.events.load(std::memory_order_relaxed) == 0) return;
+  const std::uint64_t events = loss.events.exchange(0);
+  const Nanos last = stamping_.bound(loss.last);
+  const Nanos first = std::clamp<Nanos>(loss.first.exchange(RelayLoss::kNever), 0, last);
+  const auto later_gaps = std::min<std::uint64_t>(
+      {events - 1, kMaxRelayGaps, static_cast<std::uint64_t>((last - first + kSliceLength - 1) / kSliceLength)});
+  timeline.relay({.time = first, .value = events - later_gaps});
+  for (std::uint64_t gap = 0; gap < later_gaps; ++gap)
+    timeline.relay({.time = last - static_cast<Nanos>(gap) * kSliceLength, .value = 1});
+}
+
+void Shipper::drain_workers() {
+  const Nanos turn_ends = loop_.now() + kLongestTurn;
+  while (next_ != timelines_.end()) {
+    if (!next_->started()) start(*next_);
+    if (options_.paced_from == 0) next_->set_clock(clock_);
+    if (next_->drain(stamping_, complete_to_)) {
+      ++next_;
+    } else {
+      const Worker& worker = next_->worker();
+      if (by_worker_[worker.id] == &*next_) by_worker_[worker.id] = nullptr;
+      next_ = timelines_.erase(next_);
+      roster_.retire(&worker);
+    }
+    if (outbox_.size() >= kSubmitSegments) courier_.submit(std::exchange(outbox_, {}));
+    if (loop_.now() >= turn_ends) return loop_.post([this] { drain_workers(); });
+  }
+  end_round();
+}
+
+void Shipper::end_round() {
+  if (!outbox_.empty()) courier_.submit(std::exchange(outbox_, {}));
+  const bool silent = !courier_.answering() && courier_.problem().empty();
+  roster_.set_problem(silent ? "no peer has answered" : courier_.problem());
+  if (finishing_ && timelines_.empty() && (courier_.idle() || !courier_.answering() || loop_.now() >= finish_by_)) {
+    return on_finished_();
+  }
+  loop_.after(pressed_ || on_finished_ ? kPressedRoundEvery : kRoundEvery, [this] { begin_round(); });
+}
+
+}  // namespace holdup::client

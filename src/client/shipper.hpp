@@ -1,0 +1,61 @@
+#pragma once
+
+#include <list>
+
+#include "client/courier.hpp"
+#include "client/timeline.hpp"
+
+namespace holdup::client {
+
+// Empties a roster's rings into segments, round after round, and hands those to a courier. It belongs to the loop's
+// thread.
+class Shipper {
+ public:
+  struct Options {
+    Courier::Options courier;  // a budget of 0 follows the number of open workers
+    Nanos paced_from = 0;
+    std::function<void(const segment::Header&)> on_acknowledged;
+  };
+
+  Shipper(wire::Loop& loop, wire::Network& network, Roster& roster, Options options);
+
+  // Ends the open workers, or abandons paced ones. Calls `done` when nothing is left to deliver, `patience` has passed,
+  // or the cluster does not answer. No thread may be recording.
+  void finish(Nanos patience, std::function<void()> done);
+
+ private:
+  Courier::Options courier_options();
+  void begin_round();
+  void admit();
+  void start(Timeline& timeline);
+  void restart();
+  void drain_relays();
+  void collect_relay_losses(Timeline& timeline);
+  void drain_workers();
+  void end_round();
+
+  wire::Loop& loop_;
+  Roster& roster_;
+  Options options_;
+  const Nanos opened_at_;
+  Courier courier_;
+  std::vector<Blob> outbox_;
+  std::list<Timeline> timelines_;
+  std::vector<Timeline*> by_worker_;
+  std::vector<bool> has_lived_;
+  std::vector<Relay*> relays_;
+
+  // The round in progress.
+  std::list<Timeline>::iterator next_ = timelines_.end();
+  Stamping stamping_;
+  segment::Clock clock_;
+  Nanos complete_to_ = 0;
+  bool pressed_ = false;  // some ring is filling quickly
+  bool finishing_ = false;
+  bool stamping_begun_ = false;
+
+  std::function<void()> on_finished_;
+  Nanos finish_by_ = 0;
+};
+
+}  // namespace holdup::client

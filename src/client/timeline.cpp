@@ -1,0 +1,111 @@
+#include "client/timeline.hpp"
+
+#include "base/limits.hpp"
+
+namespace holdup::client {
+
+using segment::Kind;
+
+Timeline::Timeline(Worker& worker, Roster& roster, std::vector<Blob>& outbox)
+    : worker_(worker), roster_(roster), outbox_(outbox) {}
+
+void Timeline::start(Incarnation incarnation, Nanos time) {
+  const bool again = started();
+  const std::uint64_t lost = uncut_;
+  count_dropped(lost);
+  cutter_dropped_ = 0;
+  cutter_.emplace(
+      segment::Key{worker_.id, incarnation}, worker_.names, slice_at(time),
+      [this](segment::OpId op) { return roster_.operator_name(op); },
+      [this](Blob segment) {
+        uncut_ -= segment::peek(segment.view()).events;
+        outbox_.push_back(std::move(segment));
+      });
+  if (again) cutter_->add(0, Kind::lost, 0, 0, lost);
+}
+
+void Timeline::count_dropped(std::uint64_t events) {
+  uncut_ -= events;
+  roster_.count(Fate::dropped, events);
+}
+
+std::size_t Timeline::observe() {
+  life_ = worker_.life.load(std::memory_order_acquire);
+  advanced_to_ = worker_.advanced_to.load(std::memory_order_acquire);
+  head_ = worker_.ring.head();
+  operators_ = roster_.operator_count();
+  return worker_.ring.waiting();
+}
+
+std::optional<Nanos> Timeline::first_time() const {
+  if (head_ > 0) return worker_.ring.front().time;
+  if (!relayed_.empty()) return relayed_.front().time;
+  return life_ == Worker::Life::ended ? std::optional(worker_.left_at) : std::nullopt;
+}
+
+void Timeline::relay(const Record& record) {
+  if (relayed_.size() < kMaxSegmentEvents) return relayed_.push_back(record);
+  // Only a paced worker that has stopped advancing gets here.
+  Record& gap = relayed_.back();
+  const auto weight = [&](const Record& lost) {
+    roster_.count(Fate::dropped, lost.kind == Kind::send);
+    return lost.kind == Kind::send ? 1 : lost.value;
+  };
+  gap = {.time = gap.time, .value = weight(gap) + weight(record)};
+}
+
+bool Timeline::drain(const Stamping& stamping, Nanos complete_to) {
+  if (!started()) return !leaving();
+  if (!std::ranges::is_sorted(relayed_, {}, &Record::time)) std::ranges::stable_sort(relayed_, {}, &Record::time);
+  if (overflowing_) report_overflow();
+  worker_.ring.drain(head_, [&](const Record& record) {
+    if (next_relayed_ < relayed_.size()) take_relayed(record.time, stamping);
+    take(record, stamping);
+  });
+  complete_to = std::max(complete_to, advanced_to_);
+  take_relayed(leaving() ? RelayLoss::kNever : complete_to, stamping);
+  relayed_.erase(relayed_.begin(), relayed_.begin() + static_cast<std::ptrdiff_t>(std::exchange(next_relayed_, 0)));
+
+  if (life_ == Worker::Life::ended) {
+    cutter_->add(stamping(worker_.left_at), Kind::end, 0, 0, 0);
+  } else {
+    cutter_->advance(stamping(complete_to));
+  }
+  count_dropped(cutter_->dropped() - cutter_dropped_);
+  cutter_dropped_ = cutter_->dropped();
+  if (leaving()) count_dropped(uncut_);
+  return !leaving();
+}
+
+inline void Timeline::take(const Record& record, const Stamping& stamping) {
+  if (record.note != Record::Note::none) [[unlikely]] {
+    return take_note(record, stamping);
+  }
+  const bool unknown_op = segment::names_op(record.kind) & (record.label >= operators_);
+  overflowing_ = false;
+  uncut_ += segment::is_counted(record.kind);
+  cutter_->add(stamping(record.time), record.kind, unknown_op ? 0 : record.label, record.peer, record.value);
+}
+
+void Timeline::take_note(const Record& record, const Stamping& stamping) {
+  overflowing_ = record.note == Record::Note::overflow;
+  if (overflowing_) return cutter_->add(stamping(record.time), Kind::lost, 0, 0, worker_.unreported.exchange(0));
+  cutter_->advance(stamping(record.time));
+  const auto uncertainty = static_cast<Nanos>(std::uint64_t{record.label} << 32U | record.peer);
+  cutter_->set_clock({static_cast<Nanos>(record.value), uncertainty});
+}
+
+// Adds to the open gap what the ring dropped after its note was taken.
+void Timeline::report_overflow() {
+  if (const std::uint64_t events = worker_.unreported.exchange(0)) cutter_->add(0, Kind::lost, 0, 0, events);
+}
+
+void Timeline::take_relayed(Nanos until, const Stamping& stamping) {
+  for (; next_relayed_ < relayed_.size() && relayed_[next_relayed_].time < until; ++next_relayed_) {
+    const Record& record = relayed_[next_relayed_];
+    uncut_ += segment::is_counted(record.kind);
+    cutter_->add(stamping(record.time), record.kind, record.label, record.peer, record.value);
+  }
+}
+
+}  // namespace holdup::client
