@@ -1,0 +1,78 @@
+#include "base/parse.hpp"
+
+#include <algorithm>
+#include <charconv>
+#include <cmath>
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "base/error.hpp"
+
+namespace holdup {
+namespace {
+
+constexpr Nanos kDay = 86400 * kSecond;
+constexpr Nanos kLongestDuration = 36500 * kDay;  // added to any present time, it still fits in Nanos
+
+template <class T>
+std::optional<T> number(std::string_view text) {
+  T value{};
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
+  if (error != std::errc() || end != text.end() || !std::isfinite(value) || std::signbit(value)) return std::nullopt;
+  return value;
+}
+
+Error not_a(std::string_view text, const std::string& what) {
+  return Error{"'" + std::string(text) + "' is not " + what};
+}
+
+}  // namespace
+
+double parse_number(std::string_view text) {
+  if (const auto value = number<double>(text)) return *value;
+  throw not_a(text, "a number from 0 up");
+}
+
+Nanos parse_duration(std::string_view text) {
+  static const std::map<std::string_view, Nanos> units = {
+      {"us", kMicrosecond}, {"ms", kMillisecond},  {"", kSecond}, {"s", kSecond},
+      {"m", 60 * kSecond},  {"h", 3600 * kSecond}, {"d", kDay}};
+  const std::size_t digits = std::min(text.find_first_not_of("0123456789."), text.size());
+  const auto count = number<double>(text.substr(0, digits));
+  const auto unit = units.find(text.substr(digits));
+  if (!count || unit == units.end()) throw not_a(text, "a duration such as 40ms, 30s, 5m or 2h");
+  const double nanos = *count * static_cast<double>(unit->second);
+  if (nanos > static_cast<double>(kLongestDuration)) throw not_a(text, "a duration of at most 100 years");
+  return std::llround(nanos);
+}
+
+WorkerId parse_worker(std::string_view text, std::uint32_t workers) {
+  if (const auto worker = number<WorkerId>(text); worker && *worker < workers) return *worker;
+  throw not_a(text, "a worker from 0 to " + std::to_string(workers - 1));
+}
+
+std::vector<WorkerId> parse_workers(std::string_view text, std::uint32_t workers) {
+  std::set<WorkerId> found;
+  for (const std::string_view range : split(text, ',')) {
+    const std::size_t dash = range.find('-');
+    const WorkerId first = parse_worker(range.substr(0, dash), workers);
+    const WorkerId last = dash == range.npos ? first : parse_worker(range.substr(dash + 1), workers);
+    if (last < first) throw not_a(range, "a rising range of workers, such as 0-3");
+    for (WorkerId worker = first; worker <= last; ++worker) found.insert(worker);
+  }
+  return {found.begin(), found.end()};
+}
+
+std::vector<std::string_view> split(std::string_view text, char separator) {
+  std::vector<std::string_view> pieces;
+  for (std::size_t begin = 0; begin <= text.size();) {
+    const std::size_t end = std::min(text.find(separator, begin), text.size());
+    pieces.push_back(text.substr(begin, end - begin));
+    begin = end + 1;
+  }
+  return pieces;
+}
+
+}  // namespace holdup

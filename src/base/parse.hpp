@@ -1,0 +1,22 @@
+// Quantities as users type them. Every function throws Error with the text and the form that it expects.
+#pragma once
+
+#include <string_view>
+#include <vector>
+
+#include "base/units.hpp"
+
+namespace holdup {
+
+// A finite decimal number that is not negative.
+double parse_number(std::string_view text);
+// Such as 40ms or 1.5s; the units are us, ms, s, m, h and d, and a bare number is seconds.
+Nanos parse_duration(std::string_view text);
+// A number below `workers`.
+WorkerId parse_worker(std::string_view text, std::uint32_t workers);
+// Such as 0-3,7: numbers below `workers`. The result is sorted and has no repeats.
+std::vector<WorkerId> parse_workers(std::string_view text, std::uint32_t workers);
+// The pieces between separators, empty ones included. It does not throw.
+std::vector<std::string_view> split(std::string_view text, char separator);
+
+}  // namespace holdup
