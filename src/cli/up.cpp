@@ -174,7 +174,8 @@ void LocalCluster::check_resumable() const {
 }
 
 bool LocalCluster::is_ready(const Peer& peer) const {
-  if (const auto exit = peer.process->exit()) throw Error(fmt::format("peer {} {}", peer.address, exit->describe()));
+  if (const auto exit = peer.process->exit())
+    throw Error(fmt::format("peer {} {}: {}", peer.address, exit->describe(), exit->last_line));
   httplib::Client client(peer.url);
   client.set_connection_timeout(1s);
   client.set_read_timeout(1s);

@@ -56,7 +56,7 @@ int spawn(char** argv, char** environment, const char* directory, int output) {
 
 std::string ChildProcess::Exit::describe() const {
   if (signal != 0) return fmt::format("was killed by signal {}", signal);
-  return fmt::format("exited with code {}{}{}", code, last_line.empty() ? "" : ": ", last_line);
+  return fmt::format("exited with code {}", code);
 }
 
 ChildProcess::ChildProcess(Options options) {

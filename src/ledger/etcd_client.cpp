@@ -93,12 +93,18 @@ struct EtcdClient::Gateway {
     return request;
   }
 
+  // A refusal ends with HTTP trailers, which httplib takes for a broken connection. So the body alone is judged.
   Json call(const std::string& method, const Json& body = Json::object()) {
-    const httplib::Result result = client.send(request(method, body));
-    if (!result) throw Error("etcd does not answer");
-    Json reply = Json::parse(result->body, nullptr, false);
-    if (!reply.is_object()) throw Error("etcd answered: " + result->body);
-    if (result->status != 200) throw Error(reply.value("message", result->body));
+    httplib::Request sent = request(method, body);
+    std::string text;
+    sent.content_receiver = [&text](const char* data, std::size_t size, std::uint64_t, std::uint64_t) {
+      text.append(data, size);
+      return true;
+    };
+    client.send(sent);
+    Json reply = Json::parse(text, nullptr, false);
+    if (!reply.is_object()) throw Error("etcd does not answer");
+    if (reply.contains("error")) throw Error(reply["error"].dump());
     return reply;
   }
 
@@ -129,6 +135,10 @@ std::optional<Revision> EtcdClient::commit(const Transaction& transaction) const
   for (const auto& [key, revision] : transaction.conditions) conditions += condition(kDataPrefix + key, revision);
   for (const Write& write : transaction.writes) operations += operation(kDataPrefix + write.key, write.value);
   return Gateway(*this).transact(std::move(conditions), std::move(operations));
+}
+
+void EtcdClient::write_nothing() const {
+  Gateway(*this).transact(Json::array(), Json::array({operation(kRosterEnd, std::nullopt)}));
 }
 
 bool EtcdClient::write_roster(const Roster& roster) const {

@@ -32,6 +32,8 @@ class EtcdClient {
   Head head() const;
   // Nothing if a condition failed.
   std::optional<Revision> commit(const Transaction& transaction) const;
+  // Adds an entry to the log, and changes no key.
+  void write_nothing() const;
   // False if the roster is no longer at the version that `roster` states.
   bool write_roster(const Roster& roster) const;
   // Linearizable.

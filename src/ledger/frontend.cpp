@@ -57,11 +57,15 @@ wire::Task<> Frontend::keep_confirming() {
   for (;;) {
     Nanos pause = kConfirmEvery;
     try {
+      // etcd syncs how far its log is committed only along with a later entry. Without one, a power cut would make
+      // every member forget this one's promotion.
+      if (!confirmed_at_) co_await etcd_.run(kFresh, std::mem_fn(&EtcdClient::write_nothing));
       head_ = co_await etcd_.run(kConfirmTimeout, std::mem_fn(&EtcdClient::head));
       confirmed_at_ = loop_.now();
       const bool current = co_await reach(head_.revision);
       if (current) current_at_ = confirmed_at_;
-    } catch (const std::exception&) {
+    } catch (const std::exception& error) {
+      spdlog::debug("ledger: the member is not in a quorum: {}", error.what());
       pause = kRetryAfter;
     }
     wake_readers();

@@ -146,7 +146,7 @@ std::unique_ptr<ChildProcess> Member::launch(const std::vector<wire::Address>& m
   fs::remove(options_.directory / kSocket);
   fs::remove_all(options_.directory / kData / "fixtures");  // a self-signed certificate, which lasts only a year
   return std::make_unique<ChildProcess>(
-      ChildProcess::Options{std::move(argv), environment, options_.directory, options_.directory / "etcd.log"});
+      ChildProcess::Options{std::move(argv), environment, options_.directory, log_path()});
 }
 
 }  // namespace holdup::ledger

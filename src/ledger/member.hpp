@@ -22,6 +22,7 @@ class Member {
 
   // Where clients connect: short, however long the directory's path.
   std::string socket() const;
+  std::filesystem::path log_path() const { return options_.directory / "etcd.log"; }
   // As last saved, or else the founders.
   Roster saved_roster() const;
   void save(const Roster& roster) const;

@@ -160,7 +160,6 @@ wire::Task<> Supervisor::tend() {
 
 wire::Task<> Supervisor::rejoin(wire::Address sponsor) {
   const Turn turn(*this);
-  report("rejoining");
   co_await stop();
   co_await on_disk(std::mem_fn(&Member::check_runnable));
   const Survey question;
@@ -216,7 +215,8 @@ wire::Task<> Supervisor::await_recovery(Sighting sighting) {
   }
   const std::string& obstacle = obstacle_.empty() ? sighting.obstacle : obstacle_;
   report("no quorum: " + (obstacle.empty() ? "starting the members" : obstacle));
-  const bool may_elect = sighting.voters >= 2 && loop_.now() - quorum_possible_at_ < kPatience * (1 + recoveries_);
+  const bool may_elect =
+      sighting.voters >= 2 && loop_.now() - quorum_possible_at_ < kPatience + 4 * backoff(recoveries_);
   if (options_.self != roster_.members.front() || may_elect || loop_.now() < next_recovery_at_) co_return;
 
   try {
@@ -328,7 +328,8 @@ wire::Task<> Supervisor::stop() {
 wire::Task<> Supervisor::notice_exit() {
   const Turn turn(*this);
   const ChildProcess::Exit exit = *process_->exit();
-  last_exit_ = "etcd " + exit.describe();
+  last_exit_ = fmt::format("etcd {} (see {})", exit.describe(), member_->log_path().string());
+  report("stopped");
   if (exit.signal == 0) ++failed_starts_;
   co_await stop();
 }

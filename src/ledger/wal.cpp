@@ -8,6 +8,7 @@
 #include <protozero/pbf_reader.hpp>
 #include <set>
 
+#include "base/units.hpp"
 #include "ledger/system.hpp"
 
 namespace holdup::ledger {
@@ -16,6 +17,7 @@ namespace {
 enum RecordType : std::uint64_t { kMetadata = 1, kEntry, kState, kChecksum, kSnapshot };
 constexpr std::size_t kSectorBytes = 512;
 constexpr std::size_t kLengthBytes = 8;
+constexpr std::size_t kMaxFrameBytes = 10 * kMiB;
 
 // Each message that matters here has its numbers in fields 1 to 3, and at most one field of bytes.
 struct Fields {
@@ -62,10 +64,11 @@ class LogReader {
       std::uint64_t word = 0;
       std::memcpy(&word, &file[offset], kLengthBytes);
       word = le64toh(word);
-      if (word == 0) return file.find_first_not_of('\0', offset) == std::string_view::npos || is_last;
+      if (word == 0) break;
       const std::size_t length = word << 8U >> 8U;
       const std::size_t padded = length + (word >> 56U & 7U);
       offset += kLengthBytes;
+      if (padded >= kMaxFrameBytes) return false;
       if (padded > file.size() - offset) return is_last;
       if (!take(file.substr(offset, length))) return is_last && has_blank_sector(file.substr(offset, padded), offset);
       offset += padded;

@@ -1,0 +1,193 @@
+// A member never votes on a disk that may be old or empty.
+#include <gmock/gmock.h>
+
+#include <csignal>
+#include <fstream>
+
+#include "ledger/harness.hpp"
+#include "ledger/wal.hpp"
+
+namespace holdup::ledger::test {
+namespace {
+
+using testing::UnorderedElementsAre;
+
+class Supervision : public testing::Test {
+ protected:
+  Supervision() {
+    cluster.start_voting({0, 1, 2});
+    write_through(0);
+  }
+
+  void write_through(int peer, int count = 5) {
+    for (int i = 0; i < count; ++i) {
+      const std::string key = "key " + std::to_string(committed.size());
+      cluster[peer].put(key, committed[key] = "value of " + key);
+    }
+  }
+
+  void expect_nothing_lost(std::initializer_list<int> peers) {
+    cluster.await_voting(peers);
+    write_through(*peers.begin(), 1);
+    for (const int peer : peers) EXPECT_EQ(cluster[peer].contents(), committed) << "at peer " << peer;
+  }
+
+  void expect_no_voting(std::initializer_list<int> peers) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(1200));  // two elections
+    for (const int peer : peers) {
+      EXPECT_FALSE(cluster[peer].status().voting);
+      EXPECT_FALSE(cluster[peer].commit({{}, {{"never", ""}}}));
+    }
+  }
+
+  // Leaves the latest writes on the leader's disk alone, with the third member running but frozen before them.
+  std::array<int, 3> lose_a_followers_writes(bool restore_old_disk) {
+    int stale = (cluster.leader() + 1) % 3;
+    cluster.kill({stale});
+    cluster.keep_disk(stale);
+    cluster.start_voting({stale});
+    const int leader = cluster.leader() == stale ? (stale + 1) % 3 : cluster.leader();
+    const int lagging = 3 - leader - stale;
+    cluster.await_voting({0, 1, 2});
+    const int frozen = cluster[lagging].status().pid;
+    kill(frozen, SIGSTOP);
+    const std::string padding(900'000, 'x');  // more than the kernel holds for the frozen member
+    for (int i = 0; i < 12; ++i) cluster[leader].put("padding", committed["padding"] = padding);
+    write_through(leader);
+    cluster.kill({leader, stale});
+    restore_old_disk ? cluster.restore_disk(stale) : cluster.erase_disk(stale);
+    kill(frozen, SIGCONT);
+    return {leader, stale, lagging};
+  }
+
+  void overwrite(int peer, const std::string& file, std::streamoff offset, std::size_t size) const {
+    std::fstream stream(cluster.directory(peer) / "etcd/member" / file);
+    ASSERT_TRUE(stream.seekp(offset) << std::string(size, '\x55'));
+  }
+
+  Cluster cluster;
+  std::map<std::string, std::string> committed;
+};
+
+constexpr const char* kFirstLog = "wal/0000000000000000-0000000000000000.wal";
+
+class StaleDisk : public Supervision, public testing::WithParamInterface<bool> {};
+
+TEST_P(StaleDisk, WaitsForTheLeaderWhenTheThirdLags) {
+  const auto [leader, stale, lagging] = lose_a_followers_writes(GetParam());
+  cluster.start({stale});
+  EXPECT_TRUE(cluster.comes_to_say(stale, "waiting for " + cluster.address(leader)));
+  expect_no_voting({stale});
+  EXPECT_EQ(cluster[stale].status().pid, 0);
+  cluster.start({leader});
+  expect_nothing_lost({lagging, stale, leader});
+}
+
+INSTANTIATE_TEST_SUITE_P(OldOrEmpty, StaleDisk, testing::Bool());
+
+TEST_F(Supervision, RollsThroughIntactEmptyAndOldDisks) {
+  cluster.kill({0});
+  cluster.keep_disk(0);
+  write_through(1);
+  cluster.start_voting({0});
+  cluster.kill({1});
+  cluster.erase_disk(1);
+  write_through(2);
+  cluster.start_voting({1});
+  cluster.kill({0});
+  cluster.restore_disk(0);
+  cluster.start({0});
+  expect_nothing_lost({0, 1, 2});
+}
+
+TEST_F(Supervision, RecoversFromAPowerCutThatDamagesALog) {
+  cluster.kill({0, 1, 2});
+  cluster.start({0, 1, 2});
+  expect_nothing_lost({0, 1, 2});
+
+  cluster.kill({0, 1, 2});
+  overwrite(0, kFirstLog, 600, 4);
+  EXPECT_FALSE(read_log_end(cluster.directory(0) / "etcd").usable);
+  cluster.start({0, 1, 2});
+  expect_nothing_lost({0, 1, 2});
+}
+
+TEST_F(Supervision, RecoversWhenTheLatestLogHasADamagedDatabase) {
+  cluster.kill({0, 1, 2});
+  cluster.erase_disk(2);
+  cluster.start_voting({0, 1, 2});
+  cluster.kill({2});
+  write_through(0);
+  cluster.start_voting({2});
+  cluster.kill({0, 1, 2});
+  overwrite(0, "snap/db", 0, 8192);
+  cluster.start({0, 1, 2});
+  expect_nothing_lost({0, 1, 2});
+}
+
+TEST_F(Supervision, RecoversFromCrashesInTheMiddleOfRejoining) {
+  cluster.kill({2});
+  cluster.start({2});
+  ASSERT_TRUE(cluster.comes_to_say(2, "learner"));
+  cluster.kill({2});
+  write_through(0);
+  cluster.start({2});
+  ASSERT_TRUE(cluster.comes_to_say(2, "learner"));
+  cluster.kill({0, 1, 2});
+  cluster.start({0, 1, 2});
+  expect_nothing_lost({0, 1, 2});
+}
+
+TEST_F(Supervision, GoesThroughOthersWhileAMemberIsHungOrDead) {
+  const int victim = cluster.leader();
+  const int pid = cluster[victim].status().pid;
+  kill(pid, SIGSTOP);
+  write_through(victim);
+  EXPECT_EQ(cluster[victim].contents(), committed);
+  kill(pid, SIGKILL);
+  EXPECT_TRUE(eventually([&] { return cluster[victim].status().pid != pid; }));
+  expect_nothing_lost({0, 1, 2});
+}
+
+TEST_F(Supervision, NeverFoundsAgainBesideASurvivingLog) {
+  cluster.kill({0, 1});
+  cluster.keep_disk(1);
+  cluster.erase_disk(0);
+  cluster.erase_disk(1);
+  cluster.start({0, 1});
+  for (const int peer : {0, 1, 2}) EXPECT_TRUE(cluster.comes_to_say(peer, "missing or damaged"));
+  expect_no_voting({0, 1, 2});
+
+  cluster.kill({1});
+  cluster.restore_disk(1);
+  cluster.start({1});
+  expect_nothing_lost({0, 1, 2});
+}
+
+TEST_F(Supervision, ReplacesMembersForGood) {
+  cluster.start({3, 4});
+  cluster.kill({0});
+  EXPECT_THROW(cluster[2].replace_member(cluster.address(1), cluster.address(3)), Error) << "it would end the quorum";
+  EXPECT_THROW(cluster[2].replace_member(cluster.address(0), cluster.address(5)), Error) << "nobody is there";
+  EXPECT_THROW(cluster[2].replace_member(cluster.address(0), cluster.address(1)), Error);
+  write_through(1);
+  cluster[3].replace_member(cluster.address(0), cluster.address(3));
+  write_through(3);
+  ASSERT_TRUE(eventually([&] { return cluster[1].status().members == cluster[3].status().members; }));
+  cluster[1].replace_member(cluster.address(1), cluster.address(4));
+  EXPECT_TRUE(cluster.comes_to_say(1, "not a member"));
+
+  cluster.kill({1, 2, 3, 4});
+  cluster.erase_disk(1);
+  cluster.start({0, 1, 2, 3, 4, 5});
+  expect_nothing_lost({2, 3, 4});
+  for (const int peer : {0, 1, 5}) {
+    EXPECT_EQ(cluster[peer].contents(), committed);
+    EXPECT_THAT(cluster[peer].status().members,
+                UnorderedElementsAre(cluster.address(2), cluster.address(3), cluster.address(4)));
+    EXPECT_EQ(cluster[peer].status().pid, 0);
+  }
+}
+
+}  // namespace
+}  // namespace holdup::ledger::test
