@@ -1,0 +1,123 @@
+// The accuracy suite; docs/accuracy.md describes its method.
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+#include <regex>
+#include <thread>
+
+#include "base/error.hpp"
+#include "print.hpp"
+#include "product.hpp"
+#include "traces/pool.hpp"
+
+namespace holdup::accuracy {
+namespace {
+
+struct Options {
+  Selection selection;
+  std::string filter, directory;
+  unsigned threads = std::clamp(std::thread::hardware_concurrency(), 1U, 8U);
+  bool show = false, failures = false;
+};
+
+std::vector<Case> filtered_cases(const Options& options) {
+  const std::regex filter(options.filter);
+  std::vector<Case> cases = select_cases(options.selection);
+  std::erase_if(cases, [&filter](const Case& chosen) { return !std::regex_search(chosen.name(), filter); });
+  if (cases.empty()) throw Error("no case matches the filter");
+  return cases;
+}
+
+void write_case(const std::vector<Case>& cases, const std::string& directory) {
+  if (cases.size() > 1) throw Error(fmt::format("--write takes one case, and the filter matches {}", cases.size()));
+  const std::optional<Trial> trial = run_trial(cases[0]);
+  if (!trial) throw Error("this job has no place for its fault");
+  write_trial(*trial, cases[0].name(), directory);
+}
+
+void show_cases(const std::vector<Case>& cases) {
+  for (const Case& chosen : cases) {
+    const std::optional<Trial> trial = run_trial(chosen);
+    if (!trial) continue;
+    fmt::print("{}\n", chosen.name());
+    print_truths(*trial);
+    const std::vector<Verdict> verdicts = analyze(*trial);
+    print_windows(verdicts, grade(*trial, verdicts));
+  }
+}
+
+std::optional<Result> run_case(const Case& chosen) {
+  const std::optional<Trial> trial = run_trial(chosen);
+  if (!trial) return std::nullopt;
+  const std::vector<Verdict> verdicts = analyze(*trial);
+  const Grade graded = grade(*trial, verdicts);
+  return Result{chosen, graded.score, complain(*trial, verdicts, graded)};
+}
+
+std::vector<Result> run_cases(const std::vector<Case>& cases, unsigned threads) {
+  std::vector<std::optional<Result>> slots(cases.size());
+  traces::Pool(threads).for_each(cases.size(), [&](std::size_t index) {
+    try {
+      slots[index] = run_case(cases[index]);
+    } catch (const Error& error) {
+      throw Error(fmt::format("{}: {}", cases[index].name(), error.what()));
+    }
+  });
+  std::vector<Result> results;
+  for (std::optional<Result>& slot : slots) {
+    if (slot) results.push_back(std::move(*slot));
+  }
+  return results;
+}
+
+// Returns whether nobody was accused wrongly.
+bool score_cases(const std::vector<Case>& cases, const Options& options) {
+  const std::vector<Result> results = run_cases(cases, options.threads);
+  for (const Result& result : results) {
+    if (options.failures && !result.complaint.empty()) fmt::print("{}  {}\n", result.chosen.name(), result.complaint);
+  }
+  print_tables(results);
+  return std::ranges::all_of(results, [](const Result& result) { return result.score.misaccusations() == 0; });
+}
+
+int run(int argc, char** argv) {
+  Options options;
+  CLI::App app("Runs simulated jobs with known faults through the analysis, and grades its verdicts.");
+  app.footer("Exits with 0 if nobody was accused wrongly, 1 if somebody was, and 2 on an error.");
+  app.add_option("filter", options.filter, "Only the cases whose name matches this regular expression");
+  app.add_flag("--held-out", options.selection.held_out, "Other seeds, sizes and shapes than those used for tuning");
+  app.add_option("--rounds", options.selection.rounds, "Draw the whole set this many times")
+      ->check(CLI::Range(1, 1000));
+  app.add_option("--healthy-hours", options.selection.healthy_hours, "Only healthy jobs, for this much simulated time")
+      ->check(CLI::Range(0.0, 1000.0));
+  app.add_option("--threads", options.threads, "Cases to run at once")->check(CLI::Range(1, 1024));
+  app.add_flag("--failures", options.failures, "List each case with a miss, and what was said");
+  app.add_flag("--show", options.show, "Print each case's truth, and its verdicts window by window");
+  app.add_option("--write", options.directory, "Write one case to this directory, as trace.jsonl and truth.json");
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : 2;
+  }
+  const std::vector<Case> cases = filtered_cases(options);
+  if (!options.directory.empty()) {
+    write_case(cases, options.directory);
+  } else if (options.show) {
+    show_cases(cases);
+  } else if (!score_cases(cases, options)) {
+    return 1;
+  }
+  return 0;
+}
+
+}  // namespace
+}  // namespace holdup::accuracy
+
+int main(int argc, char** argv) {
+  try {
+    return holdup::accuracy::run(argc, argv);
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "accuracy: {}\n", error.what());
+    return 2;
+  }
+}

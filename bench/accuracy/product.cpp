@@ -1,0 +1,115 @@
+#include "product.hpp"
+
+#include <fmt/format.h>
+
+#include <fstream>
+#include <nlohmann/json.hpp>
+#include <set>
+
+#include "base/error.hpp"
+#include "traces/playback.hpp"
+
+namespace holdup::accuracy {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+constexpr Nanos kEpoch = window_start(kFirstWindow);
+constexpr const char* kWorkerFields[] = {"worker", "from", "to"};
+constexpr const char* kTextFields[] = {"kind", "op", "process", "host", "from_host", "to_host"};
+
+Verdict read_verdict(const Json& report) {
+  const Json& given = report.at("verdict");
+  Verdict verdict{.complete = report.at("complete"), .text = given.value("text", "")};
+  for (const char* field : kTextFields) verdict.answer[field] = given.value(field, "");
+  for (const char* field : kWorkerFields) verdict.answer[field] = given.contains(field) ? given[field].dump() : "";
+  verdict.answer["cycle"] = fmt::format("{}", fmt::join(given.value("cycle", std::set<WorkerId>()), ","));
+  if (given.contains("gain")) verdict.gain = given["gain"].get<double>();
+  return verdict;
+}
+
+Json event_line(const Event& event) {
+  Json line{{"t", kEpoch + event.time}, {"worker", event.worker}};
+  const auto add = [&line](const Json& fields) { line.update(fields); };
+  if (event.kind == Kind::run || segment::is_wait(event.kind)) {
+    add({{"ev", event.kind == Kind::run ? "run" : "wait"}, {"op", kOpNames[event.label]}});
+  }
+  if (event.kind == Kind::run && event.value > 0) add({{"records", event.value}});
+  if (event.kind == Kind::wait_on) add({{"on", event.peer}});
+  if (event.kind == Kind::wait_group) add({{"group", event.peer}, {"seq", event.value}});
+  if (event.kind == Kind::send) add({{"ev", "send"}, {"to", event.peer}, {"ch", event.label}, {"seq", event.value}});
+  if (event.kind == Kind::recv) add({{"ev", "recv"}, {"from", event.peer}, {"ch", event.label}, {"seq", event.value}});
+  if (event.kind == Kind::output) add({{"ev", "output"}});
+  if (event.kind == Kind::lost) add({{"ev", "lost"}, {"events", event.value}});
+  if (event.kind == Kind::end) add({{"ev", "end"}});
+  return line;
+}
+
+Json interval(WindowId first, WindowId end, const Answer& answer) {
+  Json fields{{"from_ns", kEpoch + window_start(first)}, {"to_ns", kEpoch + window_start(end)}};
+  for (const auto& [field, value] : answer) {
+    if (value.empty()) continue;
+    const bool is_number = std::ranges::count(kWorkerFields, field) > 0;
+    fields[field] = field == "cycle" ? Json::parse("[" + value + "]") : is_number ? Json::parse(value) : Json(value);
+  }
+  return fields;
+}
+
+Json performance(const Performance& measured) {
+  return {{"throughput_per_s", measured.throughput}, {"latency_ms", measured.latency / kMillisecond}};
+}
+
+// The intervals are the windows before any fault, and those in which an answer is owed.
+Json truth_file(const Trial& trial, const std::string& about) {
+  Json file{{"about", about}, {"counterfactual", Json::array()}, {"intervals", Json::array()}};
+  WindowId healthy_end = trial.windows - trial.slack;
+  for (const Truth& truth : trial.truths) {
+    file["counterfactual"].push_back({{"with", performance(truth.with)}, {"without", performance(truth.without)}});
+    healthy_end = std::min(healthy_end, truth.allowed.first);
+    for (const Answer& answer : truth.injection.right) {
+      if (!truth.owed.empty()) file["intervals"].push_back(interval(truth.owed.first, truth.owed.end, answer));
+    }
+  }
+  if (healthy_end > trial.slack) file["intervals"].push_back(interval(trial.slack, healthy_end, {{"kind", "none"}}));
+  return file;
+}
+
+}  // namespace
+
+std::vector<Verdict> analyze(const Trial& trial) {
+  traces::Trace trace;
+  for (const std::string_view op : kOpNames) trace.op(op);  // in order, so that each one's label is its Op
+  for (WorkerId worker = 0; trial.named && worker < trial.layout.workers(); ++worker) {
+    trace.name(worker, {"", trial.layout.process_name(worker), trial.layout.host_name(worker)});
+  }
+  for (const Event& event : trial.recorded) {
+    trace.add({kEpoch + event.time, event.worker, event.kind, event.label, event.peer, event.value});
+  }
+  trace.close();
+  std::vector<Verdict> verdicts(trial.windows);
+  traces::Pool pool(1);
+  traces::analyze(trace, "accuracy", pool, [&](const std::string& line) {
+    const Json report = Json::parse(line);
+    const WindowId window = report.at("window").get<WindowId>() - kFirstWindow;
+    if (window >= 0 && window < trial.windows) verdicts[window] = read_verdict(report);
+  });
+  return verdicts;
+}
+
+void write_trial(const Trial& trial, const std::string& about, const std::filesystem::path& directory) {
+  std::filesystem::create_directories(directory);
+  std::ofstream trace(directory / "trace.jsonl"), truth(directory / "truth.json");
+  for (WorkerId worker = 0; trial.named && worker < trial.layout.workers(); ++worker) {
+    const Layout& layout = trial.layout;
+    trace << Json{{"worker", worker},
+                  {"ev", "name"},
+                  {"process", layout.process_name(worker)},
+                  {"host", layout.host_name(worker)}}
+          << '\n';
+  }
+  for (const Event& event : trial.recorded) trace << event_line(event) << '\n';
+  truth << truth_file(trial, about).dump(1) << '\n';
+  if (!trace.flush() || !truth.flush()) throw Error(fmt::format("cannot write to {}", directory.string()));
+}
+
+}  // namespace holdup::accuracy

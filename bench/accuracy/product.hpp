@@ -1,0 +1,16 @@
+// Hands a trial to the product: in this process, or as files.
+#pragma once
+
+#include <filesystem>
+
+#include "grade.hpp"
+
+namespace holdup::accuracy {
+
+// Analyses the recorded trace as `holdup analyze` would, clock alignment included. One verdict for each window.
+std::vector<Verdict> analyze(const Trial& trial);
+
+// Writes trace.jsonl and truth.json. Throws Error if it cannot.
+void write_trial(const Trial& trial, const std::string& about, const std::filesystem::path& directory);
+
+}  // namespace holdup::accuracy

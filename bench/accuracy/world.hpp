@@ -1,0 +1,208 @@
+// The discrete-event simulator. A job is one coroutine for each worker, written against Worker; the World gives it
+// time, a network, noise and faults, records its events, and measures what its users would see.
+//
+// Every worker draws its noise from streams of its own, so runs of one seed with and without a fault differ by little
+// else. Nothing here is thread-safe.
+#pragma once
+
+#include <coroutine>
+#include <deque>
+#include <functional>
+#include <map>
+#include <optional>
+#include <queue>
+
+#include "random.hpp"
+#include "trace.hpp"
+#include "wire/task.hpp"
+
+namespace holdup::accuracy {
+
+using wire::Task;
+
+enum class Effect : std::uint8_t {
+  //           size
+  slow,      // times longer for the same records
+  skew,      // times more records
+  pause,     // nanoseconds in each kPausePeriod in which runs make no progress
+  stop,      // the same, but waits cannot end either
+  delay,     // nanoseconds added to each message
+  throttle,  // nanoseconds that each message occupies its link
+  drop,      // messages never arrive
+  freeze,    // the worker does and records nothing more
+  deadlock,  // two workers wait on each other for good
+};
+inline constexpr Nanos kPausePeriod = 500 * kMillisecond;
+
+struct Fault {
+  Effect effect = Effect::slow;
+  WorkerSet workers;    // those affected; on a network, the senders
+  WorkerSet receivers;  // empty unless it is on a network
+  Op op = Op::none;     // the one operator slowed, if not all
+  double size = 0;
+  Nanos from = 0, until = kNever;
+
+  bool active(Nanos time) const { return time >= from && time < until; }
+};
+
+// Channels below this one carry a job's data, and the rest its control messages.
+inline constexpr std::uint32_t kDataChannels = 8;
+constexpr std::uint32_t channel_bit(std::uint32_t channel) { return 1U << channel; }
+
+struct Message {
+  WorkerId from = 0, to = 0;
+  std::uint32_t channel = 0;
+  std::uint32_t tag = 0;  // the job's own: a step or an epoch
+  std::uint32_t seq = 0, send_index = 0;
+  Nanos sent = 0;
+};
+
+// Which messages a worker will take.
+struct Filter {
+  std::uint32_t channels = ~0U;
+  std::optional<std::uint32_t> tag;
+
+  bool accepts(const Message& message) const {
+    return (channels & channel_bit(message.channel)) != 0 && tag.value_or(message.tag) == message.tag;
+  }
+};
+
+class World;
+
+// One thread of a job.
+class Worker {
+ public:
+  Worker(World& world, WorkerId id, std::uint64_t seed);
+
+  WorkerId id() const { return id_; }
+  Nanos now() const;
+  Random& random() { return choices_; }
+  // How many times its fair share of the keys `worker` has now.
+  double key_share(WorkerId worker) const;
+
+  // Takes about `cost`, with jitter of `sigma`.
+  Task<> run(Op op, std::uint32_t records, double cost, double sigma = 0.25);
+  // A message that leaves later is recorded then, by another thread.
+  void send(WorkerId to, std::uint32_t channel, std::uint32_t tag = 0, Nanos leaves = 0);
+  // The oldest message that `filter` accepts, waiting in `op` if there is none; or nothing, once `deadline` has come.
+  Task<std::optional<Message>> take(Op op, Filter filter, Nanos deadline = kNever);
+  // A grant crosses the network like a message, but is not recorded: waiting for one is a wait `on` its giver.
+  void grant(WorkerId to);
+  Task<> await_grant(Op op, WorkerId from);
+  Task<> collective(Op op, std::uint32_t group, std::uint32_t members);
+
+  // Marks a result that users have waited for since `since`, if latency means anything in this job.
+  void output(std::optional<Nanos> since);
+  // Counts one unit of throughput, spread over the time since `since`.
+  void complete(Nanos since);
+
+ private:
+  friend class World;
+  struct Sleep : std::suspend_always {
+    Worker& worker;
+    void await_suspend(std::coroutine_handle<> handle) { worker.sleeper_ = handle; }
+  };
+
+  Sleep sleep_until(Nanos time);
+  void record(Kind kind, Op op, WorkerId peer = 0, std::uint32_t value = 0);
+
+  World& world_;
+  WorkerId id_;
+  Random choices_, cpu_noise_, network_noise_;
+  double pace_;  // machines are never quite alike
+  std::deque<Message> inbox_;
+  std::map<WorkerId, std::uint32_t> grants_;
+  std::map<std::uint32_t, std::uint32_t> collectives_entered_;
+  std::optional<Filter> awaited_message_;
+  std::optional<WorkerId> awaited_grant_;
+  std::coroutine_handle<> sleeper_;
+  std::uint64_t sleeps_ = 0;  // tells a current alarm from a stale one
+  bool waiting_ = false;
+  bool halted_ = false;  // it will never run again
+  bool frozen_ = false;  // nor will the threads that send for it
+};
+
+using Program = std::function<Task<>(Worker&)>;
+
+struct Job {
+  std::vector<Program> programs;  // one for each worker
+  Layout layout;
+  std::vector<WorkerId> suspects;  // the instances of Op::work
+  std::optional<WorkerId> hub;     // the only instance of Op::merge
+  Nanos step = 0;                  // between results, when healthy
+  bool staged = false;             // Op::work has workers of its own
+  bool in_steps = true;            // each worker has one part in each result; otherwise batches are shared out
+  Nanos heartbeat = 0;             // how often another thread of each suspect writes to the last worker
+  WorkerSet never_idle;            // these do background work whenever they would wait for a message
+  std::vector<Fault> quirks;       // part of the healthy job
+
+  // Adds a worker on a host of its own.
+  WorkerId add_apart(Program program);
+};
+
+// All that one run leaves behind.
+struct History {
+  struct Bin {
+    double completed = 0, latency_sum = 0, results = 0;
+
+    Bin operator+(const Bin& other) const {
+      return {completed + other.completed, latency_sum + other.latency_sum, results + other.results};
+    }
+  };
+
+  Trace trace;
+  std::vector<std::vector<Bin>> bins;         // by worker and slice
+  std::vector<WorkerSet> receivers, feeders;  // by worker: whom it sent anything to, and who sent it data
+  std::vector<Nanos> felt_until;              // by fault: when the last run or message that it touched was over
+  Nanos last_completion = 0;
+};
+
+class World {
+ public:
+  // Without `traced`, the history's trace stays empty.
+  static History simulate(const Job& job, const std::vector<Fault>& faults, std::uint64_t seed, Nanos length,
+                          bool traced);
+
+ private:
+  friend class Worker;
+  enum class Action : std::uint8_t { alarm, depart, arrive, grant, heartbeat, halt };
+  struct Item {
+    Nanos time;
+    std::uint64_t order;
+    Action action;
+    std::uint64_t argument;  // an alarm's sleep, or the index of the fault that halts
+    Message message;         // its `to` is the worker concerned
+
+    bool operator<(const Item& other) const { return std::tie(time, order) > std::tie(other.time, other.order); }
+  };
+  struct Link {
+    std::uint32_t seq = 0;
+    Nanos free_at = 0, last_arrival = 0;
+  };
+
+  World(const Job& job, std::vector<Fault> faults, std::uint64_t seed, Nanos length, bool traced);
+  void schedule(Nanos time, Action action, const Message& message, std::uint64_t argument = 0);
+  void perform(const Item& item);
+  void wake(Worker& worker);
+  void halt(const Fault& fault);
+  void depart(Message message);
+  void transmit(Action action, const Message& message);
+  void record(const Event& event);
+  void note_taken(const Message& message);
+  Nanos end_of_run(WorkerId worker, Op op, double cost);
+  Link& link(const Message& message) { return links_[message.from * workers_.size() + message.to]; }
+
+  const Job& job_;
+  std::vector<Fault> faults_;
+  bool traced_;
+  Nanos now_ = 0;
+  std::uint64_t scheduled_ = 0;
+  std::priority_queue<Item> agenda_;
+  std::deque<Worker> workers_;
+  std::vector<Link> links_;
+  std::map<std::uint32_t, std::vector<Worker*>> groups_;  // those that have entered each collective
+  History history_;
+  wire::Scope scope_;
+};
+
+}  // namespace holdup::accuracy

@@ -1,0 +1,66 @@
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "accuracy/shapes.hpp"
+
+namespace holdup::accuracy {
+namespace {
+
+std::vector<Shape> all_shapes() {
+  std::vector<Shape> shapes(tuning_shapes().begin(), tuning_shapes().end());
+  shapes.insert(shapes.end(), held_out_shapes().begin(), held_out_shapes().end());
+  return shapes;
+}
+
+History simulate(const Job& job, std::uint64_t seed) {
+  const Fault straggler{Effect::slow, only(job.suspects[1]), {}, Op::work, 4};
+  return World::simulate(job, {straggler}, seed, std::max(kSecond, 6 * job.step), true);
+}
+
+class EveryShape : public testing::TestWithParam<Shape> {};
+
+TEST_P(EveryShape, RecordsEventsThatCouldReallyHappen) {
+  const Job job = GetParam().build(8);
+  const History history = simulate(job, 1);
+  EXPECT_GT(history.last_completion, 0);
+
+  std::vector<Event> state(job.layout.workers(), {.kind = Kind::wait});
+  std::map<std::pair<WorkerId, WorkerId>, std::uint32_t> last_seq;
+  std::set<std::uint32_t> taken;
+  Nanos now = 0;
+  for (const Event& event : history.trace) {
+    ASSERT_GE(event.time, std::exchange(now, event.time));
+    Event& doing = state[event.worker];
+    if (event.kind == Kind::send) {
+      ASSERT_GT(event.value, std::exchange(last_seq[{event.worker, event.peer}], event.value));
+    } else if (event.kind == Kind::recv) {
+      const Event& send = history.trace[event.send_index];
+      ASSERT_EQ(std::tuple(send.kind, send.worker, send.peer, send.label, send.value),
+                std::tuple(Kind::send, event.peer, event.worker, event.label, event.value));
+      ASSERT_LT(send.time, event.time);
+      ASSERT_TRUE(taken.insert(event.send_index).second);
+      ASSERT_TRUE(doing.kind != Kind::wait_on && doing.kind != Kind::wait_group);
+      // A worker never waits for a message that is already there.
+      ASSERT_TRUE(doing.kind != Kind::wait || doing.time - send.time < 3 * kMillisecond);
+      doing = event;
+    } else if (event.kind == Kind::output) {
+      ASSERT_FALSE(segment::is_wait(doing.kind));
+    } else {
+      doing = event;
+    }
+  }
+  for (const Event& last : state) EXPECT_EQ(last.kind, Kind::end);
+}
+
+TEST_P(EveryShape, DependsOnlyOnItsSeed) {
+  const Job job = GetParam().build(4);
+  const Nanos first = simulate(job, 1).last_completion;
+  EXPECT_EQ(simulate(job, 1).last_completion, first);
+  EXPECT_NE(simulate(job, 2).last_completion, first);
+}
+
+INSTANTIATE_TEST_SUITE_P(Simulator, EveryShape, testing::ValuesIn(all_shapes()));
+
+}  // namespace
+}  // namespace holdup::accuracy
