@@ -1,1 +1,0 @@
-holdup_test(accuracy accuracy_suite)
