@@ -1,0 +1,56 @@
+#pragma once
+
+#include "ledger/ledger.hpp"
+#include "sim/parts/network.hpp"
+
+namespace holdup::sim {
+
+// The ledger's contents, and its faults. It is linearizable and loses nothing; all else that the interface allows, it
+// does.
+class LedgerServer {
+ public:
+  // Its name in the Fabric, for cuts and delays.
+  static inline const wire::Address kAddress = "ledger";
+
+  ledger::Revision revision() const { return std::ssize(history_); }
+  const std::map<std::string, ledger::Write>& contents() const { return contents_; }
+  // Followers that are behind now will get a snapshot.
+  void compact() { compacted_ = revision(); }
+
+  int outages = 0;               // it answers only while this is 0
+  std::uint64_t doubt_odds = 0;  // one commit in so many has an unknown outcome, and may be applied seconds later
+  std::multiset<wire::Address> lagging;                             // followers that hear that there is no news
+  std::function<void(const std::vector<ledger::Write>&)> observer;  // sees each change
+
+ private:
+  friend class Ledger;
+  std::optional<ledger::Revision> apply(const ledger::Transaction& transaction);
+
+  std::map<std::string, ledger::Write> contents_;
+  std::vector<std::vector<ledger::Write>> history_{1};  // revision 1 is the empty ledger
+  ledger::Revision compacted_ = 1;
+  std::vector<World::Callback> watchers_;
+};
+
+// One process's way to the ledger.
+class Ledger final : public ledger::Ledger {
+ public:
+  Ledger(World& world, LedgerServer& server, Fabric& fabric, Loop& loop, wire::Address address);
+
+  wire::Task<std::optional<ledger::Revision>> commit(ledger::Transaction transaction) override;
+  wire::Task<std::optional<ledger::Update>> follow(ledger::Revision revision) override;
+
+ private:
+  bool reachable() const;
+  Nanos draw_delay();
+  ledger::Update news_after(ledger::Revision revision);
+
+  World& world_;
+  LedgerServer& server_;
+  Fabric& fabric_;
+  Loop& loop_;
+  wire::Address address_;
+  std::shared_ptr<Loop*> alive_;
+};
+
+}  // namespace holdup::sim

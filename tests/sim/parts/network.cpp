@@ -1,0 +1,94 @@
+#include "sim/parts/network.hpp"
+
+#include "wire/frame.hpp"
+
+namespace holdup::sim {
+
+struct Fabric::Call {
+  wire::Address from, to;
+  std::weak_ptr<Loop*> caller;
+  wire::Frame request;
+  wire::Network::Respond respond;
+
+  void finish(wire::Frame reply) {
+    if (respond) std::exchange(respond, nullptr)(std::move(reply));
+  }
+};
+
+void Fabric::mend(const wire::Address& from, const wire::Address& to) {
+  cuts_.erase(cuts_.find({from, to}));
+  if (!reaches(from, to)) return;
+  while (auto held = held_.extract({from, to})) carry(from, to, std::move(held.mapped()));
+}
+
+void Fabric::set_dark(const wire::Address& machine, bool dark) {
+  if (dark) {
+    dark_.insert(machine);
+  } else {
+    dark_.erase(machine);
+  }
+}
+
+Nanos Fabric::draw_delay(const wire::Address& from, const wire::Address& to) {
+  Nanos total = world_.random.delay(delay);
+  for (const auto& [machine, extra] : extra_delay) {
+    if (machine == from || machine == to) total += world_.random.between(extra / 2, extra);
+  }
+  return total;
+}
+
+void Fabric::carry(const wire::Address& from, const wire::Address& to, World::Callback arrive) {
+  if (from == to) return world_.after(0, std::move(arrive));
+  if (dark_.contains(from) || dark_.contains(to) || world_.random.one_in(loss_odds)) return;
+  if (reaches(from, to)) return world_.after(draw_delay(from, to), std::move(arrive));
+  if (world_.random.one_in(2)) held_.emplace(Link{from, to}, std::move(arrive));
+}
+
+void Fabric::deliver(const std::shared_ptr<Call>& call) {
+  const auto found = listeners_.find(call->to);
+  if (found == listeners_.end()) return answer(call, wire::failure("connection refused"));
+  if (call->from != call->to && world_.random.one_in(break_odds)) {
+    answer(call, wire::failure("connection reset"));
+    if (world_.random.one_in(2)) return;
+  }
+  Network& server = *found->second;
+  const std::uint64_t id = server.served_++;
+  server.serving_[id] = call;
+  server.loop_.post([this, &server, id] {
+    server.handler_(
+        wire::Role::peer, std::move(server.serving_.at(id)->request),
+        [this, &server, id](wire::Frame reply) { answer(server.serving_.extract(id).mapped(), std::move(reply)); });
+  });
+}
+
+void Fabric::answer(const std::shared_ptr<Call>& call, wire::Frame reply) {
+  carry(call->to, call->from, [call, reply = std::move(reply)]() mutable {
+    if (const auto caller = call->caller.lock()) {
+      (*caller)->post([call, reply = std::move(reply)]() mutable { call->finish(std::move(reply)); });
+    }
+  });
+}
+
+Network::Network(Fabric& fabric, Loop& loop, wire::Address address)
+    : fabric_(fabric), loop_(loop), address_(std::move(address)), alive_(std::make_shared<Loop*>(&loop)) {}
+
+Network::~Network() {
+  loop_.stop();
+  if (handler_) fabric_.listeners_.erase(address_);
+  for (const auto& [id, call] : serving_) fabric_.answer(call, wire::failure("connection reset"));
+}
+
+void Network::call(const wire::Address& to, wire::Frame request, Nanos timeout, Respond respond) {
+  const auto call = std::make_shared<Fabric::Call>(address_, to, alive_, std::move(request), std::move(respond));
+  loop_.after(timeout, [call] {
+    if (call->respond) call->finish(wire::failure("no answer in time"));
+  });
+  fabric_.carry(address_, to, [&fabric = fabric_, call] { fabric.deliver(call); });
+}
+
+void Network::serve(Handler handler) {
+  handler_ = std::move(handler);
+  fabric_.listeners_[address_] = this;
+}
+
+}  // namespace holdup::sim

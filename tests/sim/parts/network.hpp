@@ -1,0 +1,70 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "sim/parts/world.hpp"
+#include "wire/network.hpp"
+
+namespace holdup::sim {
+
+class Network;
+
+// The wires between machines, which are named by their addresses. Frames overtake each other freely.
+class Fabric {
+ public:
+  explicit Fabric(World& world) : world_(world) {}
+
+  // One way. Each cut needs a mend of its own. A frame that meets a cut is lost, or comes late once it is mended.
+  void cut(const wire::Address& from, const wire::Address& to) { cuts_.emplace(from, to); }
+  void mend(const wire::Address& from, const wire::Address& to);
+  bool reaches(const wire::Address& from, const wire::Address& to) const {
+    return cuts_.empty() || !cuts_.contains({from, to});
+  }
+  // A machine without power refuses nothing: calls to it time out.
+  void set_dark(const wire::Address& machine, bool dark);
+  Nanos draw_delay(const wire::Address& from, const wire::Address& to);
+
+  Nanos delay = 200 * kMicrosecond;
+  std::map<wire::Address, Nanos> extra_delay;  // to and from a machine
+  std::uint64_t loss_odds = 0;                 // one frame in so many vanishes
+  std::uint64_t break_odds = 0;                // one frame in so many fails its call, whether or not it arrives
+
+ private:
+  friend class Network;
+  struct Call;
+  using Link = std::pair<wire::Address, wire::Address>;
+
+  void carry(const wire::Address& from, const wire::Address& to, World::Callback arrive);
+  void deliver(const std::shared_ptr<Call>& call);
+  void answer(const std::shared_ptr<Call>& call, wire::Frame reply);
+
+  World& world_;
+  std::map<wire::Address, Network*> listeners_;
+  std::multiset<Link> cuts_;
+  std::multimap<Link, World::Callback> held_;
+  std::set<wire::Address> dark_;
+};
+
+// One process's connections, which break when it is destroyed. Destroy it before its loop.
+class Network final : public wire::Network {
+ public:
+  Network(Fabric& fabric, Loop& loop, wire::Address address);
+  ~Network() override;
+
+  void call(const wire::Address& to, wire::Frame request, Nanos timeout, Respond respond) override;
+  void serve(Handler handler) override;
+
+ private:
+  friend class Fabric;
+
+  Fabric& fabric_;
+  Loop& loop_;
+  wire::Address address_;
+  Handler handler_;
+  std::shared_ptr<Loop*> alive_;
+  std::map<std::uint64_t, std::shared_ptr<Fabric::Call>> serving_;
+  std::uint64_t served_ = 0;
+};
+
+}  // namespace holdup::sim
