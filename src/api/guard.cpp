@@ -1,8 +1,8 @@
 #include "api/guard.hpp"
 
-#include <arpa/inet.h>
 #include <fmt/format.h>
-#include <strings.h>
+
+#include "wire/address.hpp"
 
 namespace holdup::api {
 namespace {
@@ -10,17 +10,9 @@ namespace {
 constexpr std::size_t kMaxClients = 16384;
 
 std::string bearer_token(const Request& request) {
-  constexpr std::string_view kScheme = "Bearer ";
+  constexpr std::string_view kScheme = "bearer ";
   const std::string header = request.header("authorization");
-  return strncasecmp(header.c_str(), kScheme.data(), kScheme.size()) == 0 ? header.substr(kScheme.size()) : "";
-}
-
-// Never asks DNS, whose answer is exactly what another site controls.
-bool is_loopback_literal(const std::string& host) {
-  in_addr address{};
-  if (inet_pton(AF_INET, host.c_str(), &address) == 1)
-    return ntohl(address.s_addr) >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET;
-  return host == "[::1]" || strcasecmp(host.c_str(), "localhost") == 0;
+  return lower_case(header).starts_with(kScheme) ? header.substr(kScheme.size()) : "";
 }
 
 void check_site(const Request& request) {
@@ -54,10 +46,10 @@ void Guard::admit(const Request& request, Role role, Clock::time_point now) {
 bool Guard::has_role(const Request& request, Role role) const {
   if (!credentials_ || role == Role::anyone) return true;
   const std::string token = bearer_token(request);
-  if (wire::token_matches(token, credentials_->peer_token)) return true;
+  if (wire::token_matches(credentials_->peer_token, token)) return true;
   // A browser repeats a password by itself, so a password never administers.
   return role == Role::reader &&
-         wire::token_matches(token.empty() ? request.password : token, credentials_->reader_token);
+         wire::token_matches(credentials_->reader_token, token.empty() ? request.password : token);
 }
 
 void Guard::check_rate(const std::string& client, Clock::time_point now) {
@@ -72,9 +64,9 @@ void Guard::check_rate(const std::string& client, Clock::time_point now) {
 }
 
 void Guard::check_host(const Request& request) const {
-  std::string host = request.header("host");
-  if (!host.ends_with(']')) host = host.substr(0, host.rfind(':'));
-  if (!host.empty() && host != advertised_host_ && !is_loopback_literal(host)) {
+  std::string host = lower_case(request.header("host"));
+  host = host.starts_with('[') ? host.substr(1, host.find(']') - 1) : host.substr(0, host.find(':'));
+  if (!host.empty() && host != lower_case(advertised_host_) && !wire::is_loopback(host)) {
     throw Refusal(Code::forbidden,
                   fmt::format("a peer without credentials answers only as localhost, not as '{}'", host));
   }

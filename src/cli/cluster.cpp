@@ -1,0 +1,138 @@
+#include "cli/cluster.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+
+#include "api/words.hpp"
+#include "cli/terminal.hpp"
+#include "wire/address.hpp"
+
+namespace holdup::cli {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A paused peer accepts a connection and then says nothing, so each peer gets a short turn before any gets a long one.
+constexpr std::array<api::Client::Patience, 2> kTurns{250ms, 1500ms};
+
+// Runs `call`, and returns why this peer could not serve it, if another might.
+std::optional<std::string> complaint_from(const std::function<void()>& call) {
+  try {
+    call();
+    return std::nullopt;
+  } catch (const api::Unreachable& error) {
+    return error.what();
+  } catch (const api::Refusal& refusal) {
+    if (refusal.code >= api::Code::too_many_requests) return refusal.what();
+    const char* hint = refusal.code == api::Code::unauthorized ? "; check --credentials" : "";
+    throw api::Refusal(refusal.code, printable(refusal.what()) + hint);
+  }
+}
+
+Json parse(const std::string& body) {
+  Json parsed = Json::parse(body, nullptr, false);
+  if (!parsed.is_object()) throw api::Unreachable("it does not answer as a holdup peer does");
+  return parsed;
+}
+
+}  // namespace
+
+void ClusterOptions::add_to(CLI::App& app) {
+  app.add_option("--cluster", addresses, "Peers' addresses or URLs (default: $HOLDUP_CLUSTER, or those of `holdup up`)")
+      ->type_name("ADDR,...");
+  app.add_option("--credentials", credentials, "A directory from `holdup credentials` (default: $HOLDUP_CREDENTIALS)")
+      ->type_name("DIR");
+}
+
+void add_job_option(CLI::App& app, std::string& job) {
+  app.add_option("--job", job, "The job (default: the only one, or the only one that is running)")->type_name("JOB");
+}
+
+Cluster::Cluster(const ClusterOptions& options) {
+  const std::optional<wire::Credentials> credentials = wire::Credentials::load(options.credentials);
+  for (const std::string& peer : wire::cluster_list(options.addresses)) peers_.emplace_back(peer, credentials);
+}
+
+// A peer that is ready has just heard from the ledger. One that is only current may be cut off, but has the history.
+Json Cluster::find_peer(std::map<std::string, std::string>& complaints) {
+  const std::map<std::string, std::string> failed = complaints;
+  found_ = false;
+  for (const api::Client::Patience patience : kTurns) {
+    auto best = peers_.end();
+    Json jobs;
+    for (auto peer = peers_.begin(); peer != peers_.end() && (jobs.is_null() || !jobs.value("ready", false)); ++peer) {
+      if (failed.contains(peer->url())) continue;
+      const auto complaint = complaint_from([&] { jobs = parse(peer->get("/api/v1/jobs", patience)); });
+      if (complaint) {
+        complaints[peer->url()] = *complaint;
+      } else {
+        best = peer;
+      }
+    }
+    if (best == peers_.end()) continue;
+    complaints = failed;
+    std::rotate(peers_.begin(), best, peers_.end());
+    found_ = true;
+    return jobs;
+  }
+  std::string message = "no peer of the cluster can answer (is it running? see --cluster and `holdup up`)";
+  for (const auto& [url, complaint] : complaints) message += "\n  " + printable(url + ": " + complaint);
+  throw api::Unreachable(message);
+}
+
+void Cluster::with_peer(const std::function<void(const api::Client&)>& call) {
+  std::map<std::string, std::string> complaints;
+  for (;;) {
+    if (!found_) find_peer(complaints);
+    const auto complaint = complaint_from([&] { call(peers_.front()); });
+    if (!complaint) return;
+    complaints[peers_.front().url()] = *complaint;
+    found_ = false;
+    std::ranges::rotate(peers_, peers_.begin() + 1);
+  }
+}
+
+Json Cluster::get_json(const std::string& path) {
+  Json answer;
+  with_peer([&](const api::Client& peer) { answer = parse(peer.get(path, kPatience)); });
+  return answer;
+}
+
+Json Cluster::jobs() {
+  std::map<std::string, std::string> complaints;
+  return find_peer(complaints);
+}
+
+Json Cluster::status() {
+  const std::string path = "/api/v1/status";
+  try {
+    return get_json(path);
+  } catch (const api::Unreachable&) {
+    Json status;
+    for (const api::Client& peer : peers_) {
+      if (!complaint_from([&] { status = parse(peer.get(path, kTurns.front())); })) return status;
+    }
+    throw;
+  }
+}
+
+Json Cluster::choose_job(const Json& jobs, const std::string& name) {
+  const Json& list = jobs.at("jobs");
+  std::vector<std::string> names;
+  std::vector<const Json*> running, fresh;
+  for (const Json& job : list) {
+    if (name.empty() ? list.size() == 1 : job.at("job") == name) return job;
+    names.push_back(job.at("job"));
+    if (job.at("running")) running.push_back(&job);
+    if (job.at("fresh")) fresh.push_back(&job);
+  }
+  if (!name.empty()) throw Error(printable(api::no_such_job(name, names)));
+  if (names.empty()) throw Error("the cluster has no jobs yet; `holdup synth` starts one");
+  if (running.size() == 1) return *running.front();
+  if (running.empty() && fresh.size() == 1) return *fresh.front();
+  throw Error(printable("choose a job with --job: the cluster has " + api::list_names(names)));
+}
+
+}  // namespace holdup::cli

@@ -1,0 +1,61 @@
+// How commands reach a cluster: over HTTP, through whichever peer can answer.
+#pragma once
+
+#include <chrono>
+#include <functional>
+#include <nlohmann/json.hpp>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "api/client.hpp"
+#include "base/units.hpp"
+#include "cli/command.hpp"
+
+namespace holdup::cli {
+
+using api::Json;
+
+struct ClusterOptions {
+  std::string addresses, credentials;
+
+  void add_to(CLI::App& app);  // --cluster and --credentials
+};
+
+// Not thread-safe. Messages of the errors that it throws are safe to print.
+class Cluster {
+ public:
+  // For a peer that has just answered to go silent in the middle of a call.
+  static constexpr std::chrono::seconds kPatience{3};
+
+  explicit Cluster(const ClusterOptions& options);
+
+  // Runs `call` on a peer that has caught up, and again on the next if it throws api::Unreachable or the peer turns
+  // out to be unavailable. Throws api::Refusal for a peer's other refusals, and api::Unreachable, with each peer's
+  // reason, if none could serve.
+  void with_peer(const std::function<void(const api::Client&)>& call);
+  Json get_json(const std::string& path);
+  // A peer's /api/v1/status, even if no peer has caught up.
+  Json status();
+
+  // The body of /api/v1/jobs, as it is now.
+  Json jobs();
+  // The entry of `jobs()` for the job named, or if `name` is empty for the only job, or else the only one that is
+  // running. Throws Error, naming the jobs that exist.
+  static Json choose_job(const Json& jobs, const std::string& name);
+
+ private:
+  // Moves the best peer that is not in `complaints` to the front, and returns its jobs.
+  Json find_peer(std::map<std::string, std::string>& complaints);
+
+  std::vector<api::Client> peers_;
+  bool found_ = false;  // the first of them answered last time
+};
+
+// The time in a body of /api/v1/jobs or /api/v1/status.
+inline Nanos cluster_time(const Json& body) { return body.at("time_ms").get<Nanos>() * kMillisecond; }
+
+// Declares --job, which may be left out when only one job could be meant.
+void add_job_option(CLI::App& app, std::string& job);
+
+}  // namespace holdup::cli

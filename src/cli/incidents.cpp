@@ -1,0 +1,83 @@
+#include <fmt/format.h>
+
+#include <iostream>
+
+#include "api/words.hpp"
+#include "cli/cluster.hpp"
+#include "cli/render.hpp"
+#include "cli/time_range.hpp"
+
+namespace holdup::cli {
+namespace {
+
+struct Options {
+  ClusterOptions cluster;
+  TimeRange range;
+  std::string job;
+  int limit = 1000;
+  bool json = false;
+};
+
+// What the absence of incidents in a range is worth.
+std::string coverage(Cluster& cluster, const Json& job, api::Windows range) {
+  const Json timeline = cluster.get_json(api::job_path(job.at("job"), "timeline") + range_query(range) + "&buckets=1");
+  if (timeline.at("buckets").empty()) return fmt::format("Job '{}' was not running then.", job.value("job", ""));
+  const Json& totals = timeline.at("buckets").front();
+  return fmt::format("Job '{}' had no incident in its {} reports from {} to {}; {} of them were partial.",
+                     job.value("job", ""), totals.value("reports", 0), api::utc(totals.at("from")),
+                     api::utc(totals.at("to")), totals.value("partial", 0));
+}
+
+int run(const Options& options) {
+  Cluster cluster(options.cluster);
+  const Json all = cluster.jobs();
+  const Json jobs = options.job.empty() ? all.at("jobs") : Json::array({Cluster::choose_job(all, options.job)});
+  const api::Windows range = options.range.windows(cluster_time(all));
+  const Terminal terminal = Terminal::standard_output();
+
+  Json incidents = Json::array();
+  std::string notes = jobs.empty() ? "The cluster has no jobs yet.\n" : "";
+  for (const Json& job : jobs) {
+    const std::string name = job.at("job");
+    if (job.at("running") && !job.at("fresh")) notes += render_stale(terminal, job, cluster_time(all));
+    if (job.at("last").is_null()) continue;
+    if (const api::Windows held{job.at("first"), job.at("last")}; !range.overlaps(held)) {
+      if (!options.job.empty()) throw Error(printable(api::no_reports_then(name, held)));
+      notes += terminal.paragraph(Style::dim, api::no_reports_then(name, held));
+      continue;
+    }
+    const Json found =
+        cluster.get_json(fmt::format("{}{}&limit={}", api::job_path(name, "incidents"), range_query(range), options.limit));
+    for (const Json& incident : found.at("incidents")) incidents.push_back(incident);
+    if (found.at("more")) std::cerr << printable(fmt::format("holdup: job '{}' has earlier incidents: see --limit and --to", name)) << '\n';
+    if (found.at("incidents").empty() && !options.json) notes += terminal.paragraph(Style::plain, coverage(cluster, job, range));
+  }
+
+  std::ranges::stable_sort(incidents.get_ref<Json::array_t&>(), {}, [](const Json& one) { return one.value("from", WindowId{}); });
+  if (options.json) {
+    for (const Json& incident : incidents) print(incident.dump() + '\n');
+  } else {
+    print((incidents.empty() ? "" : render_incidents(terminal, incidents)) + notes);
+  }
+  return 0;
+}
+
+Command::Action setup(CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+  app.add_option("--job", options->job, "The job (default: all)")->type_name("JOB");
+  app.add_flag("--json", options->json, "Print each incident as a line of JSON");
+  app.add_option("--limit", options->limit, "At most this many of each job, the newest")
+      ->check(CLI::Range(1, 10000))
+      ->capture_default_str();
+  options->range.add_to(app);
+  options->cluster.add_to(app);
+  app.footer(R"(Examples:
+  holdup incidents
+  holdup incidents --job fraud-scoring --last 8h --json)");
+  return [options] { return run(*options); };
+}
+
+const Command command("incidents", "List past and present incidents", setup);
+
+}  // namespace
+}  // namespace holdup::cli

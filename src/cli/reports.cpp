@@ -1,0 +1,140 @@
+#include <fmt/format.h>
+
+#include <iostream>
+#include <thread>
+
+#include "api/words.hpp"
+#include "cli/cluster.hpp"
+#include "cli/render.hpp"
+#include "cli/time_range.hpp"
+
+namespace holdup::cli {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A stream sends something four times a second, so this much silence means a paused peer.
+constexpr auto kFollowPatience = 750ms;
+constexpr auto kRetryPeriod = 100ms;
+constexpr auto kQuietOutage = 3s;
+
+struct Options {
+  ClusterOptions cluster;
+  TimeRange range;
+  std::string job;
+  bool follow = false, json = false;
+};
+
+// Prints a job's reports from a stream of server-sent events, and can resume on any peer after the last one printed.
+class Printer {
+ public:
+  Printer(const Options& options, std::string job, api::Windows range)
+      : options_(options), job_(std::move(job)), range_(range) {}
+
+  // Returns once the range has ended.
+  void read_from(const api::Client& peer) {
+    unread_.clear();
+    const std::string path = fmt::format("{}{}&after={}", api::job_path(job_, "stream"), range_query(range_), printed_);
+    try {
+      peer.stream(path, options_.follow ? kFollowPatience : Cluster::kPatience,
+                  [&](std::string_view part) { return take(part); });
+    } catch (const api::Refusal& refusal) {
+      if (refusal.code != api::Code::gone) throw;
+      gap_ = refusal.what();
+      throw api::Unreachable(gap_);  // another peer may still have them
+    }
+    if (!ended_) throw api::Unreachable("it has lost touch with the ledger, or is stopping");
+  }
+  // Why a peer could not go on without skipping reports, if none has sent anything since.
+  const std::string& gap() const { return gap_; }
+  std::chrono::steady_clock::duration silence() const { return std::chrono::steady_clock::now() - heard_; }
+
+ private:
+  bool take(std::string_view part) {
+    heard_ = std::chrono::steady_clock::now();
+    gap_.clear();
+    for (std::size_t end = 0; (end = part.find('\n')) != part.npos; part.remove_prefix(end + 1)) {
+      unread_ += part.substr(0, end + 1);
+      take_line(std::exchange(unread_, {}));
+    }
+    unread_ += part;
+    return !ended_;
+  }
+
+  void take_line(std::string_view line) {
+    constexpr std::string_view kId = "id: ", kData = "data: ";
+    if (line == "event: end\n") ended_ = true;
+    if (line.starts_with(kId)) window_ = std::stoll(std::string(line.substr(kId.size())));
+    if (!line.starts_with(kData)) return;
+    line.remove_prefix(kData.size());
+    print(options_.json ? std::string(line) : render_line(terminal_, Json::parse(line)));
+    printed_ = window_;
+  }
+
+  const Options& options_;
+  const Terminal terminal_ = Terminal::standard_output();
+  const std::string job_;
+  const api::Windows range_;
+  std::string unread_, gap_;
+  WindowId window_ = 0, printed_ = 0;
+  bool ended_ = false;
+  std::chrono::steady_clock::time_point heard_ = std::chrono::steady_clock::now();
+};
+
+void print_published(const Options& options, Cluster& cluster) {
+  const Json jobs = cluster.jobs();
+  const Json job = Cluster::choose_job(jobs, options.job);
+  const api::Windows range = options.range.windows(cluster_time(jobs));
+  if (job.at("last").is_null()) return;
+  const api::Windows held{job.at("first"), job.at("last")};
+  if (!range.overlaps(held)) throw Error(printable(api::no_reports_then(job.at("job"), held)));
+  Printer printer(options, job.at("job"), {range.from, std::min(range.to, held.to)});
+  cluster.with_peer([&](const api::Client& peer) { printer.read_from(peer); });
+}
+
+// Outlasts the loss of any peer, or for a while of all.
+void follow(const Options& options, Cluster& cluster) {
+  Json jobs = cluster.jobs();
+  const api::Windows range = options.range.windows(cluster_time(jobs));
+  std::vector<std::string> names;
+  for (const Json& job : jobs.at("jobs")) names.push_back(job.at("job"));
+  if (options.job.empty() ? names.empty() : std::ranges::count(names, options.job) == 0) {
+    std::cerr << "holdup: " << printable(options.job.empty() ? "the cluster has no jobs yet" : api::no_such_job(options.job, names))
+              << "; waiting for it to begin\n";
+  }
+  for (; options.job.empty() && jobs.at("jobs").empty(); jobs = cluster.jobs()) std::this_thread::sleep_for(kRetryPeriod);
+
+  Printer printer(options, options.job.empty() ? Cluster::choose_job(jobs, "").value("job", "") : options.job, range);
+  for (bool warned = false;; std::this_thread::sleep_for(kRetryPeriod)) {
+    try {
+      return cluster.with_peer([&](const api::Client& peer) { printer.read_from(peer); });
+    } catch (const api::Unreachable& error) {
+      const bool outage = printer.silence() > kQuietOutage;
+      if (outage && !printer.gap().empty()) throw Error(printable(printer.gap()));
+      if (outage && !warned) std::cerr << "holdup: still trying, but " << error.what() << '\n';
+      warned = outage;
+    }
+  }
+}
+
+Command::Action setup(CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+  add_job_option(app, options->job);
+  app.add_flag("-f,--follow", options->follow, "Go on printing reports as they are published");
+  app.add_flag("--json", options->json, "Print each report itself, as a line of JSON");
+  options->range.add_to(app);
+  options->cluster.add_to(app);
+  app.footer(R"(Examples:
+  holdup reports --job fraud-scoring --last 30s --follow
+  holdup reports --job fraud-scoring --from 2027-01-15T08:00Z --to 2027-01-15T08:05Z --json)");
+  return [options] {
+    Cluster cluster(options->cluster);
+    (options->follow ? follow : print_published)(*options, cluster);
+    return 0;
+  };
+}
+
+const Command command("reports", "Print a job's reports in order, one a line", setup);
+
+}  // namespace
+}  // namespace holdup::cli

@@ -1,0 +1,93 @@
+#include <fmt/format.h>
+
+#include "api/windows.hpp"
+#include "cli/cluster.hpp"
+#include "cli/render.hpp"
+
+namespace holdup::cli {
+namespace {
+
+struct Options {
+  ClusterOptions cluster;
+  bool json = false, counters = false;
+};
+
+Table::Cell peer_state(const Json& peer) {
+  if (!peer.at("live")) return {"down", Style::alarm};
+  if (peer.at("drained")) return {"drained", Style::warning};
+  if (peer.at("draining")) return {"draining", Style::warning};
+  if (!peer.at("ready")) return {"catching up", Style::warning};
+  return peer.at("accepting") ? Table::Cell("ready", Style::good) : Table::Cell("takes no events", Style::alarm);
+}
+
+Table peers_table(const Json& status) {
+  Table table({"PEER", "STATE", "LEDGER", "CLOCK"});
+  for (const Json& peer : status.at("peers")) {
+    table.add({peer.value("address", ""), peer_state(peer), peer.at("ledger_member") ? "member" : "",
+               peer.at("live") ? format_duration(peer.value("clock_offset_us", Nanos{}) * kMicrosecond) : ""});
+  }
+  return table;
+}
+
+Table jobs_table(const Json& status) {
+  Table table({"JOB", "GENERATION", "WORKERS", "STATE", "LAST REPORT", "NEXT WAITS FOR"});
+  for (const Json& job : status.at("jobs")) {
+    const Json& last = job.at("published");
+    table.add({job.value("job", ""), job.at("generation").dump(), job.at("workers").dump(),
+               job.at("running") ? "running" : "ended",
+               last.is_null() ? "none" : format_duration(api::report_age(last, cluster_time(status))) + " ago",
+               {waiting_for(job), Style::warning}});
+  }
+  return table;
+}
+
+Table storage_table(const Json& status) {
+  const auto used = [&](const char* data) {
+    return fmt::format("{} of {}", format_bytes(status.at(data).at("bytes")),
+                       format_bytes(status.at(data).at("budget_bytes")));
+  };
+  Table table({"ON " + printable(status.value("self", "")), "", ""});
+  table.add({"raw events", used("segments"),
+             fmt::format("{:.1f} minutes retained; {} written a day", status.value("retained_seconds", 0.0) / 60,
+                         format_bytes(status.at("written_bytes_per_day")))});
+  table.add({"reports", used("reports")});
+  table.add({"ledger", status.value("ledger", "")});
+  return table;
+}
+
+std::string render(const Json& status, bool with_counters) {
+  const Terminal terminal = Terminal::standard_output();
+  const Json& problems = status.at("problems");
+  std::string text;
+  if (problems.empty()) {
+    text = terminal.paragraph(Style::good, fmt::format("Healthy: all {} peers are ready", status.at("peers").size()));
+  }
+  for (const Json& problem : problems) text += terminal.paragraph(Style::warning, "Degraded: " + problem.get<std::string>());
+  text += '\n' + peers_table(status).render(terminal);
+  if (!status.at("jobs").empty()) text += '\n' + jobs_table(status).render(terminal);
+  text += '\n' + storage_table(status).render(terminal);
+  if (!with_counters) return text;
+  Table counters({"COUNTER", "SINCE THIS PEER STARTED"});
+  for (const auto& [name, value] : status.at("counters").items()) counters.add({name, value.dump()});
+  return text + '\n' + counters.render(terminal);
+}
+
+Command::Action setup(CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+  app.add_flag("--json", options->json, "Print the status as JSON");
+  app.add_flag("--counters", options->counters, "Also print the peer's counters");
+  options->cluster.add_to(app);
+  app.footer(R"(Examples:
+  holdup status
+  holdup status --cluster 10.0.0.2:7420 --counters)");
+  return [options] {
+    const Json status = Cluster(options->cluster).status();
+    print(options->json ? status.dump() + '\n' : render(status, options->counters));
+    return 0;
+  };
+}
+
+const Command command("status", "Show the analyzer's own health", setup);
+
+}  // namespace
+}  // namespace holdup::cli

@@ -1,0 +1,148 @@
+#include "cli/terminal.hpp"
+
+#include <fmt/format.h>
+#include <sys/ioctl.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <cstdlib>
+#include <system_error>
+
+#include "base/error.hpp"
+
+namespace holdup::cli {
+namespace {
+
+constexpr std::size_t kMaxParagraphColumns = 110;
+
+// How many bytes at the start of `text` are a character that must not be printed; 0 if it may be.
+std::size_t hazard_bytes(std::string_view text) {
+  const auto within = [&](std::string_view low, std::string_view high) {
+    const std::string_view start = text.substr(0, low.size());
+    return low <= start && start <= high;
+  };
+  if (text[0] == '\0' || within("\x01", "\x1f") || text[0] == '\x7f') return 1;
+  if (within("\xc2\x80", "\xc2\x9f")) return 2;  // C1 controls
+  // NOLINTNEXTLINE(misc-misleading-bidirectional): line separators, and overrides and isolates of direction
+  return within("\xe2\x80\xa8", "\xe2\x80\xae") || within("\xe2\x81\xa6", "\xe2\x81\xa9") ? 3 : 0;
+}
+
+std::size_t width(std::string_view text) {
+  return std::ranges::count_if(text, [](unsigned char byte) { return (byte & 0xc0U) != 0x80; });
+}
+
+// Three digits at most, and no decimal that says nothing.
+std::string brief(double value) {
+  const double tenths = std::round(value * 10) / 10;
+  return fmt::format("{}", value < 10 ? tenths : std::round(value));
+}
+
+}  // namespace
+
+std::string printable(std::string_view text) {
+  std::string result;
+  while (!text.empty()) {
+    const std::size_t hazard = hazard_bytes(text);
+    if (hazard == 0) result += text[0];
+    for (const unsigned char byte : text.substr(0, hazard)) result += fmt::format("\\x{:02x}", byte);
+    text.remove_prefix(std::max<std::size_t>(hazard, 1));
+  }
+  return result;
+}
+
+Terminal Terminal::standard_output() {
+  if (isatty(STDOUT_FILENO) == 0) return {};
+  const auto variable = [](const char* name) { return std::string_view(std::getenv(name) ?: ""); };
+  winsize size{};
+  ioctl(STDOUT_FILENO, TIOCGWINSZ, &size);
+  return {.colour = variable("NO_COLOR").empty() && variable("TERM") != "dumb",
+          .columns = size.ws_col > 0 ? size.ws_col : 80U,
+          .rows = size.ws_row > 0 ? size.ws_row : 24U};
+}
+
+std::string Terminal::paint(Style style, std::string_view text) const {
+  static constexpr std::array kCodes{"", "1", "2", "1;32", "1;33", "1;31"};
+  if (!colour || style == Style::plain) return printable(text);
+  return fmt::format("\x1b[{}m{}\x1b[0m", kCodes[static_cast<std::size_t>(style)], printable(text));
+}
+
+std::string Terminal::paragraph(Style style, std::string_view text) const {
+  const std::size_t limit = columns == 0 ? text.size() : std::min(columns, kMaxParagraphColumns);
+  std::string lines;
+  while (text.size() > limit) {
+    const std::size_t space = text.rfind(' ', limit);
+    if (space == text.npos) break;
+    lines += paint(style, text.substr(0, space)) + '\n';
+    text.remove_prefix(space + 1);
+  }
+  return lines + paint(style, text) + '\n';
+}
+
+Table::Table(const std::vector<std::string>& headings) : rows_(1) {
+  for (const std::string& heading : headings) rows_[0].emplace_back(heading, Style::dim);
+}
+
+void Table::add(std::vector<Cell> row) {
+  for (Cell& cell : row) cell.text = printable(cell.text);
+  rows_.push_back(std::move(row));
+}
+
+std::string Table::render(const Terminal& terminal) const {
+  std::vector<std::size_t> widths(rows_[0].size());
+  for (const std::vector<Cell>& row : rows_) {
+    for (std::size_t i = 0; i < row.size(); ++i) widths[i] = std::max(widths[i], width(row[i].text));
+  }
+  std::string text;
+  for (const std::vector<Cell>& row : rows_) {
+    for (std::size_t i = 0; i < row.size(); ++i) {
+      text += terminal.paint(row[i].style, row[i].text);
+      text.append(widths[i] - width(row[i].text) + 2, ' ');
+    }
+    text.resize(text.find_last_not_of(' ') + 1);
+    text += '\n';
+  }
+  return text;
+}
+
+void print(std::string_view text) {
+  if (std::fwrite(text.data(), 1, text.size(), stdout) != text.size() || std::fflush(stdout) != 0) {
+    throw Error("cannot write the output: " + std::generic_category().message(errno));
+  }
+}
+
+std::string format_percent(double share) { return brief(share * 100) + '%'; }
+
+std::string format_duration(Nanos duration) {
+  struct Unit {
+    const char* name;
+    Nanos length, from;
+  };
+  constexpr Nanos kMinute = 60 * kSecond, kHour = 60 * kMinute;
+  static constexpr std::array<Unit, 6> kUnits{{{"d", 24 * kHour, 48 * kHour},
+                                               {"h", kHour, 2 * kHour},
+                                               {"min", kMinute, 2 * kMinute},
+                                               {"s", kSecond, kSecond},
+                                               {"ms", kMillisecond, kMillisecond},
+                                               {"us", kMicrosecond, kMicrosecond}}};
+  for (const auto& [name, length, from] : kUnits) {
+    if (std::abs(duration) >= from) return fmt::format("{} {}", brief(static_cast<double>(duration) / length), name);
+  }
+  return duration == 0 ? "0 s" : fmt::format("{} ns", duration);
+}
+
+std::string format_bytes(std::uint64_t bytes) {
+  static constexpr std::array kUnits{"B", "KiB", "MiB", "GiB", "TiB"};
+  auto value = static_cast<double>(bytes);
+  std::size_t unit = 0;
+  for (; value >= kKiB && unit + 1 < kUnits.size(); ++unit) value /= kKiB;
+  return fmt::format("{} {}", brief(value), kUnits[unit]);
+}
+
+std::string format_bar(double share, int cells) {
+  const auto filled = std::lround(std::clamp(share, 0.0, 1.0) * cells);
+  return fmt::format("{:█<{}}{:·<{}}", "", filled, "", cells - filled);
+}
+
+}  // namespace holdup::cli

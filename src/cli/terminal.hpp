@@ -1,0 +1,57 @@
+// Text for people: safe to print whatever names it holds, and coloured only on a terminal.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/units.hpp"
+
+namespace holdup::cli {
+
+enum class Style { plain, bold, dim, good, warning, alarm };
+
+// Spells out control characters, and those that reorder text, so that a name cannot drive the terminal or fake a line.
+std::string printable(std::string_view text);
+
+struct Terminal {
+  bool colour = false;
+  std::size_t columns = 0, rows = 0;  // 0 when the output is not a terminal
+
+  // As standard output is now. Honours NO_COLOR and TERM=dumb.
+  static Terminal standard_output();
+
+  // Printable text in a style.
+  std::string paint(Style style, std::string_view text) const;
+  // The same, broken at spaces to fit a terminal, with a final newline.
+  std::string paragraph(Style style, std::string_view text) const;
+};
+
+// Aligned columns under a heading.
+class Table {
+ public:
+  struct Cell {
+    Cell(std::string text, Style style = Style::plain) : text(std::move(text)), style(style) {}
+    Cell(const char* text, Style style = Style::plain) : text(text), style(style) {}
+    std::string text;
+    Style style;
+  };
+
+  explicit Table(const std::vector<std::string>& headings);
+  void add(std::vector<Cell> row);
+  std::string render(const Terminal& terminal) const;
+
+ private:
+  std::vector<std::vector<Cell>> rows_;
+};
+
+// Writes to standard output at once. Throws Error if it cannot.
+void print(std::string_view text);
+
+std::string format_percent(double share);       // "58%", "0.4%"
+std::string format_duration(Nanos duration);    // "310 us", "1.2 s", "5 min"
+std::string format_bytes(std::uint64_t bytes);  // "1.5 GiB"
+std::string format_bar(double share, int cells);
+
+}  // namespace holdup::cli

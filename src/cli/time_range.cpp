@@ -1,0 +1,69 @@
+#include "cli/time_range.hpp"
+
+#include <fmt/format.h>
+
+#include <ctime>
+#include <optional>
+
+#include "base/error.hpp"
+#include "base/parse.hpp"
+
+namespace holdup::cli {
+namespace {
+
+constexpr double kSmallestMilliseconds = 1e12;  // the year 2001; as seconds it would be far beyond kLastWindow
+
+std::optional<std::time_t> parse_date(std::string text) {
+  if (text.size() > 10 && text[10] == ' ') text[10] = 'T';
+  for (const char* form : {"%FT%T", "%FT%R", "%F"}) {
+    std::tm time{.tm_isdst = -1};
+    const char* rest = strptime(text.c_str(), form, &time);
+    if (rest == nullptr) continue;
+    if (*rest == '.') rest += 1 + std::strspn(rest + 1, "0123456789");
+    if (*rest == '\0') return std::mktime(&time);
+    rest = strptime(rest, "%z", &time);
+    const long offset_seconds = time.tm_gmtoff;
+    if (rest != nullptr && *rest == '\0') return timegm(&time) - offset_seconds;
+    break;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+void TimeRange::add_to(CLI::App& app) {
+  CLI::Option* recent = app.add_option("--last", last, "Only this much of the recent past, such as 30s or 2h");
+  recent->type_name("DURATION");
+  app.add_option("--from", from, "The first window: Unix seconds, 2027-01-15T08:00:03Z, or a time ago such as 5m")
+      ->type_name("TIME")
+      ->excludes(recent);
+  app.add_option("--to", to, "The last window, which is included")->type_name("TIME")->excludes(recent);
+}
+
+api::Windows TimeRange::windows(Nanos now) const {
+  api::Windows range{0, api::kLastWindow};
+  if (!last.empty()) range.from = std::max<WindowId>(0, window_at(now - parse_duration(last)));
+  if (!from.empty()) range.from = parse_time(from, now);
+  if (!to.empty()) range.to = parse_time(to, now);
+  if (range.from > range.to) throw Error("--from is later than --to");
+  return range;
+}
+
+WindowId parse_time(const std::string& text, Nanos now) {
+  const auto bounded = [](double seconds) { return static_cast<WindowId>(std::clamp<double>(seconds, 0, api::kLastWindow)); };
+  if (const std::optional<std::time_t> date = parse_date(text)) return bounded(static_cast<double>(*date));
+  try {
+    if (!text.empty() && std::isalpha(static_cast<unsigned char>(text.back())) != 0) {
+      return std::max<WindowId>(0, window_at(now - parse_duration(text)));
+    }
+    const double number = parse_number(text);
+    return bounded(number >= kSmallestMilliseconds ? number / 1000 : number);
+  } catch (const Error&) {
+    throw Error(fmt::format(
+        "{:?} is not a time: give Unix seconds, a date such as 2027-01-15T08:00:03Z, or a time ago such as 5m", text));
+  }
+}
+
+std::string range_query(api::Windows windows) { return fmt::format("from={}&to={}", windows.from, windows.to); }
+
+}  // namespace holdup::cli

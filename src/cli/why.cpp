@@ -1,0 +1,129 @@
+#include <fmt/format.h>
+
+#include <iostream>
+
+#include "api/words.hpp"
+#include "cli/cluster.hpp"
+#include "cli/render.hpp"
+#include "cli/time_range.hpp"
+
+namespace holdup::cli {
+namespace {
+
+struct Options {
+  ClusterOptions cluster;
+  TimeRange range;
+  std::string job;
+  bool json = false;
+};
+
+std::string fetch_report(Cluster& cluster, const std::string& job, WindowId window) {
+  std::string line;
+  cluster.with_peer([&](const api::Client& peer) {
+    line = peer.get(api::job_path(job, "reports") + range_query({window, window}), Cluster::kPatience);
+    if (line.empty()) throw api::Unreachable("it does not have the report yet");
+  });
+  return line;
+}
+
+// With --json only a report goes to standard output.
+void warn(const Options& options, const std::function<std::string(const Terminal&)>& render) {
+  if (options.json) {
+    std::cerr << render({});
+  } else {
+    print(render(Terminal::standard_output()));
+  }
+}
+
+Answer answer_now(const Options& options, Cluster& cluster, const Json& job, Nanos now) {
+  const bool fresh = job.at("fresh");
+  if (!fresh) warn(options, [&](const Terminal& terminal) { return render_stale(terminal, job, now); });
+  if (job.at("last").is_null()) return Answer::cannot_tell;
+
+  const std::string line = fetch_report(cluster, job.at("job"), job.at("last"));
+  const Json report = Json::parse(line);
+  const Terminal terminal = Terminal::standard_output();
+  if (options.json) {
+    print(line);
+  } else if (fresh) {
+    const std::string age = format_duration(api::report_age(job.at("last"), now)) + " ago";
+    print(render_verdict(terminal, report, job.at("running") ? age : age + "; the job has ended") +
+          render_evidence(terminal, report));
+  } else {
+    print("\nThat old report said:\n" + render_line({}, report));
+  }
+  return fresh ? answer_of(report) : Answer::cannot_tell;
+}
+
+// Shows the range's most telling report: the peak of its longest incident, or else one that is not complete.
+Answer answer_range(const Options& options, Cluster& cluster, const Json& job, Nanos now) {
+  const std::string name = job.at("job");
+  const api::Windows range = options.range.windows(now);
+  const bool unreported = !job.at("fresh") && (job.at("last").is_null() || job.at("last") < range.to);
+  const auto stale = [&](const Terminal& terminal) { return render_stale(terminal, job, now); };
+  if (job.at("last").is_null() || (job.at("last") < range.from && range.from <= window_at(now))) {
+    if (job.at("fresh")) return answer_now(options, cluster, job, now);
+    warn(options, stale);
+    return Answer::cannot_tell;
+  }
+  const Json buckets = cluster.get_json(api::job_path(name, "timeline") + range_query(range) + "&buckets=1").at("buckets");
+  if (buckets.empty()) {
+    warn(options, [](const Terminal&) { return "Cannot tell: the job was not running then.\n"; });
+    return Answer::cannot_tell;
+  }
+  const Json& totals = buckets.front();
+  const std::string line = fetch_report(cluster, name, totals.at("window"));
+  const Json report = Json::parse(line);
+  // Reports that are overdue could hold anything, whereas a job that has ended has had its say.
+  const bool overdue = unreported && job.at("running") && answer_of(report) == Answer::all_clear;
+  if (overdue) warn(options, stale);
+
+  if (options.json) {
+    print(line);
+  } else {
+    const Terminal terminal = overdue ? Terminal{} : Terminal::standard_output();
+    const Json incidents = cluster.get_json(api::job_path(name, "incidents") + range_query(range)).at("incidents");
+    print(render_verdict(terminal, report, "the most telling window") + render_evidence(terminal, report) + '\n');
+    print(terminal.paragraph(Style::plain,
+                             fmt::format("{} reports {}: {} with a finding, {} partial, {} unknown.",
+                                         totals.value("reports", 0), api::describe({totals.at("from"), totals.at("to")}),
+                                         totals.value("findings", 0), totals.value("partial", 0), totals.value("unknown", 0))));
+    if (!incidents.empty()) print(render_incidents(terminal, incidents));
+  }
+  return overdue ? Answer::cannot_tell : answer_of(report);
+}
+
+Answer run(const Options& options) {
+  Cluster cluster(options.cluster);
+  const Json jobs = cluster.jobs();
+  if (jobs.at("jobs").empty() && options.job.empty()) {
+    warn(options, [](const Terminal&) { return "Cannot tell: the cluster has no jobs yet.\n"; });
+    return Answer::cannot_tell;
+  }
+  return (options.range.given() ? answer_range : answer_now)(options, cluster, Cluster::choose_job(jobs, options.job),
+                                                             cluster_time(jobs));
+}
+
+Command::Action setup(CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+  add_job_option(app, options->job);
+  app.add_flag("--json", options->json, "Print the report itself");
+  options->range.add_to(app);
+  options->cluster.add_to(app);
+  app.footer(R"(Exit codes:
+  0  no culprit, from a complete report
+  1  a finding
+  2  an error
+  3  cannot tell: events are missing, or there is no fresh report
+
+Examples:
+  holdup why
+  holdup why --job fraud-scoring --last 10m
+  holdup why --json | jq .verdict)");
+  return [options] { return static_cast<int>(run(*options)); };
+}
+
+const Command command("why", "Say what is holding a job up", setup);
+
+}  // namespace
+}  // namespace holdup::cli
