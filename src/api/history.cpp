@@ -12,6 +12,7 @@ namespace {
 constexpr std::uint8_t kUnknown = 1;
 static_assert(kVerdictKinds[kUnknown] == "unknown");
 
+WindowId onset_of(const Incident& incident) { return incident.windows.from; }
 double rounded(double share) { return std::round(share * 1000) / 1000; }
 std::int64_t start_ms(WindowId window) { return window_start(window) / kMillisecond; }
 
@@ -36,9 +37,7 @@ void History::add(const Summary& summary) {
 }
 
 Incident& History::incident_for(const Summary& finding) {
-  const auto find = [&](WindowId first) {
-    return std::ranges::lower_bound(incidents_, first, {}, [](const Incident& one) { return one.windows.from; });
-  };
+  const auto find = [&](WindowId first) { return std::ranges::lower_bound(incidents_, first, {}, onset_of); };
   std::erase_if(recent_, [&](WindowId first) {
     const auto found = find(first);
     return found == incidents_.end() || found->windows.from != first ||
@@ -68,6 +67,11 @@ std::vector<Incident> History::incidents(Windows range, std::size_t limit) const
     if (incident.windows.overlaps(range)) found.push_back(incident);
   }
   return found;
+}
+
+std::optional<Incident> History::first_incident_from(WindowId onset) const {
+  const auto found = std::ranges::lower_bound(incidents_, onset, {}, onset_of);
+  return found == incidents_.end() ? std::nullopt : std::optional(*found);
 }
 
 Json History::incidents_json(const std::string& job, Windows range, std::size_t limit, Nanos now) const {

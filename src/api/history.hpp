@@ -28,6 +28,7 @@ class History {
   const Summary& latest() const { return latest_; }  // its window is 0 if nothing was added
   // The newest `limit` incidents that overlap `range`, newest first.
   std::vector<Incident> incidents(Windows range, std::size_t limit) const;
+  std::optional<Incident> first_incident_from(WindowId onset) const;
 
   // The bodies of the routes `timeline` and `incidents`. `now` is cluster time.
   Json timeline_json(Windows range, std::int64_t max_buckets) const;

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "api/index.hpp"
+#include "api/pinner.hpp"
 #include "api/routes.hpp"
 
 namespace holdup::api {
@@ -55,7 +56,7 @@ class Exposition {
 
 double seconds(Nanos duration) { return static_cast<double>(duration) / kSecond; }
 
-void add_peer(Exposition& out, const peer::Status& status) {
+void add_peer(Exposition& out, const peer::Status& status, const Services& services) {
   out.gauge("ready", "Whether this peer has caught up.", status.ready);
   out.gauge("peers", "Peers in the cluster.", status.peers.size());
   out.gauge("peers_ready", "Peers that answer this one and have caught up.",
@@ -66,6 +67,10 @@ void add_peer(Exposition& out, const peer::Status& status) {
   };
   disk("segments", status.segment_bytes, status.segment_budget_bytes);
   disk("reports", status.report_bytes, status.report_budget_bytes);
+  const PinStore::Usage pins = services.pins.usage();
+  disk("incidents", pins.bytes, pins.budget_bytes);
+  out.counter({"unpinned_incidents", "Incidents whose events this peer should have kept and could not.",
+               services.pinner.failures()});
   out.gauge("retained_seconds", "The age of this peer's oldest raw events.", seconds(status.retained));
   for (const peer::Counter& counter : status.counters) out.counter(counter);
 }
@@ -103,7 +108,7 @@ void add_answer(Exposition& out, const std::string& job, const History& history)
 Response get_metrics(const Call& call) {
   const peer::Status& status = call.status;
   Exposition out;
-  add_peer(out, status);
+  add_peer(out, status, call.services);
   for (const peer::JobState& job : status.jobs) {
     if (!job.running || job.published == 0) continue;
     out.gauge("report_age_seconds", "Time since the window of a running job's latest report closed.",

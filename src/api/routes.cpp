@@ -16,6 +16,10 @@ std::shared_ptr<void> Slots::take() {
   return slot;
 }
 
+void Call::require_current() const {
+  if (!status.current) throw Refusal(Code::unavailable, "this peer has not caught up: " + status.why_not_ready);
+}
+
 Windows Call::asked() const {
   const Windows asked{request.number("from").value_or(0), request.number("to").value_or(kLastWindow)};
   if (asked.from > asked.to) throw Refusal(Code::bad_request, "'from' is later than 'to'");

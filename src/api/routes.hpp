@@ -11,6 +11,8 @@
 namespace holdup::api {
 
 class Index;
+class Pinner;
+class PinStore;
 
 // Bounds how many responses of a costly kind are under way. It must outlive them.
 class Slots {
@@ -29,8 +31,12 @@ class Slots {
 struct Services {
   Backend& backend;
   Index& index;
+  PinStore& pins;
+  const Pinner& pinner;
+  std::optional<wire::Credentials> credentials;
   std::stop_token stopping;
-  Slots streams{128, "streams of reports"};
+  Slots streams{128, "long responses"};
+  Slots bundles{2, "bundles of raw events"};  // each holds a whole window in memory
 };
 
 struct Call {
@@ -39,6 +45,8 @@ struct Call {
   peer::Status status;
   std::string job;  // of a route under /api/v1/jobs/
 
+  // Throws Refusal unless this peer has caught up on reports.
+  void require_current() const;
   // The windows that the query's `from` and `to` ask for; by default all.
   Windows asked() const;
   // The job's reports on this peer. Throws Refusal, naming the jobs that exist, if it has none.
@@ -53,6 +61,8 @@ Response get_latest(const Call& call);
 Response get_stream(const Call& call);
 Response get_timeline(const Call& call);
 Response get_incidents(const Call& call);
+Response get_bundle(const Call& call);
+Response get_pins(const Call& call);
 Response get_status(const Call& call);
 Response get_metrics(const Call& call);
 Response post_order(const Call& call);

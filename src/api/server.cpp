@@ -4,6 +4,7 @@
 
 #include "api/guard.hpp"
 #include "api/index.hpp"
+#include "api/pinner.hpp"
 #include "api/routes.hpp"
 #include "wire/address.hpp"
 
@@ -25,6 +26,8 @@ const std::map<std::string, Route, std::less<>> kRoutes{
     {"/api/v1/jobs/*/stream", {get_stream}},
     {"/api/v1/jobs/*/timeline", {get_timeline}},
     {"/api/v1/jobs/*/incidents", {get_incidents}},
+    {"/api/v1/jobs/*/bundle", {get_bundle, false}},
+    {"/api/v1/jobs/*/pins", {get_pins, false}},
     {"/api/v1/status", {get_status, false}},
     {"/api/v1/orders", {post_order, false, Role::administrator}},
     {"/metrics", {get_metrics, false}},
@@ -64,7 +67,9 @@ struct Server::Impl {
   Impl(const ServerOptions& options, Backend& backend)
       : guard(options.credentials, options.advertised_host),
         index(backend.reports(), options.incident_directory / "summaries"),
-        services{backend, index, stopping.get_token()},
+        pins(options.incident_directory / "bundles", options.incident_bytes),
+        pinner(backend, index, pins),
+        services{backend, index, pins, pinner, options.credentials, stopping.get_token()},
         listener(options.bind_host, options.port, options.credentials,
                  [this](const Request& request) { return answer(request); }) {}
   ~Impl() { stopping.request_stop(); }
@@ -79,9 +84,7 @@ struct Server::Impl {
     if (route.answer == nullptr) throw Refusal(Code::not_found, "no such path; /api/v1/openapi.json lists them");
 
     const Call call{services, request, services.backend.status(), job};
-    if (route.needs_reports && !call.status.current) {
-      throw Refusal(Code::unavailable, fmt::format("this peer has not caught up: {}", call.status.why_not_ready));
-    }
+    if (route.needs_reports) call.require_current();
     return route.answer(call);
   }
 
@@ -98,6 +101,8 @@ struct Server::Impl {
   std::stop_source stopping;
   Guard guard;
   Index index;
+  PinStore pins;
+  Pinner pinner;
   Services services;
   Listener listener;  // last, so that its threads end before what they use
 };

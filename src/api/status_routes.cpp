@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "api/pin_store.hpp"
 #include "api/routes.hpp"
 
 namespace holdup::api {
@@ -59,19 +60,22 @@ Response get_status(const Call& call) {
   std::ranges::transform(status.peers, std::back_inserter(peers), peer_json);
   std::ranges::transform(status.jobs, std::back_inserter(jobs), job_json);
   for (const peer::Counter& counter : status.counters) counters[counter.name] = counter.value;
-  return json_response({{"self", status.self},
-                        {"time_ms", status.time / kMillisecond},
-                        {"current", status.current},
-                        {"ready", status.ready},
-                        {"problems", problems(status)},
-                        {"ledger", status.ledger_state},
-                        {"peers", std::move(peers)},
-                        {"jobs", std::move(jobs)},
-                        {"segments", {{"bytes", status.segment_bytes}, {"budget_bytes", status.segment_budget_bytes}}},
-                        {"reports", {{"bytes", status.report_bytes}, {"budget_bytes", status.report_budget_bytes}}},
-                        {"retained_seconds", status.retained / kSecond},
-                        {"written_bytes_per_day", status.written_bytes_per_day},
-                        {"counters", std::move(counters)}});
+  const PinStore::Usage pins = call.services.pins.usage();
+  return json_response(
+      {{"self", status.self},
+       {"time_ms", status.time / kMillisecond},
+       {"current", status.current},
+       {"ready", status.ready},
+       {"problems", problems(status)},
+       {"ledger", status.ledger_state},
+       {"peers", std::move(peers)},
+       {"jobs", std::move(jobs)},
+       {"segments", {{"bytes", status.segment_bytes}, {"budget_bytes", status.segment_budget_bytes}}},
+       {"reports", {{"bytes", status.report_bytes}, {"budget_bytes", status.report_budget_bytes}}},
+       {"incidents", {{"bytes", pins.bytes}, {"budget_bytes", pins.budget_bytes}, {"bundles", pins.bundles}}},
+       {"retained_seconds", status.retained / kSecond},
+       {"written_bytes_per_day", status.written_bytes_per_day},
+       {"counters", std::move(counters)}});
 }
 
 Response post_order(const Call& call) {

@@ -27,7 +27,9 @@ int run(const Options& options) {
 
 Command::Action setup(CLI::App& app) {
   const auto options = std::make_shared<Options>();
-  app.add_option("ORDER", options->order, "What to do")->required()->check(CLI::IsMember({"drain", "remove", "give-up"}));
+  app.add_option("ORDER", options->order, "What to do")
+      ->required()
+      ->check(CLI::IsMember({"drain", "remove", "give-up"}));
   app.add_option("PEER", options->peer, "The peer's address, as `holdup status` lists it")->required();
   options->cluster.add_to(app);
   app.footer(R"(Orders:

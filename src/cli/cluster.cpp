@@ -6,6 +6,7 @@
 #include <array>
 
 #include "api/words.hpp"
+#include "base/parse.hpp"
 #include "cli/terminal.hpp"
 #include "wire/address.hpp"
 
@@ -40,7 +41,8 @@ Json parse(const std::string& body) {
 }  // namespace
 
 void ClusterOptions::add_to(CLI::App& app) {
-  app.add_option("--cluster", addresses, "Peers' addresses or URLs (default: $HOLDUP_CLUSTER, or those of `holdup up`)")
+  app.add_option("--cluster", addresses, "Peers' addresses or URLs (default: those of `holdup up`)")
+      ->envname("HOLDUP_CLUSTER")
       ->type_name("ADDR,...");
   app.add_option("--credentials", credentials, "A directory from `holdup credentials` (default: $HOLDUP_CREDENTIALS)")
       ->type_name("DIR");
@@ -52,7 +54,12 @@ void add_job_option(CLI::App& app, std::string& job) {
 
 Cluster::Cluster(const ClusterOptions& options) {
   const std::optional<wire::Credentials> credentials = wire::Credentials::load(options.credentials);
-  for (const std::string& peer : wire::cluster_list(options.addresses)) peers_.emplace_back(peer, credentials);
+  if (options.addresses.find("://") == std::string::npos) {
+    for (const wire::Address& peer : wire::cluster_addresses(options.addresses)) peers_.emplace_back(peer, credentials);
+  } else {
+    for (const std::string_view peer : split(options.addresses, ','))
+      peers_.emplace_back(std::string(peer), credentials);
+  }
 }
 
 // A peer that is ready has just heard from the ledger. One that is only current may be cut off, but has the history.

@@ -46,14 +46,17 @@ int run(const Options& options) {
       notes += terminal.paragraph(Style::dim, api::no_reports_then(name, held));
       continue;
     }
-    const Json found =
-        cluster.get_json(fmt::format("{}{}&limit={}", api::job_path(name, "incidents"), range_query(range), options.limit));
+    const Json found = cluster.get_json(
+        fmt::format("{}{}&limit={}", api::job_path(name, "incidents"), range_query(range), options.limit));
     for (const Json& incident : found.at("incidents")) incidents.push_back(incident);
-    if (found.at("more")) std::cerr << printable(fmt::format("holdup: job '{}' has earlier incidents: see --limit and --to", name)) << '\n';
-    if (found.at("incidents").empty() && !options.json) notes += terminal.paragraph(Style::plain, coverage(cluster, job, range));
+    if (found.at("more"))
+      std::cerr << printable(fmt::format("holdup: job '{}' has earlier incidents: see --limit and --to", name)) << '\n';
+    if (found.at("incidents").empty() && !options.json)
+      notes += terminal.paragraph(Style::plain, coverage(cluster, job, range));
   }
 
-  std::ranges::stable_sort(incidents.get_ref<Json::array_t&>(), {}, [](const Json& one) { return one.value("from", WindowId{}); });
+  std::ranges::stable_sort(incidents.get_ref<Json::array_t&>(), {},
+                           [](const Json& one) { return one.value("from", WindowId{}); });
   if (options.json) {
     for (const Json& incident : incidents) print(incident.dump() + '\n');
   } else {

@@ -35,7 +35,9 @@ std::string some_of(std::vector<std::string> items) {
   return fmt::format("{}{}", fmt::join(items, ", "), more > 0 ? fmt::format(" and {} more", more) : "");
 }
 
-std::string worker_at(const Json& entry) { return "worker " + text(entry, "worker") + optional(" (", text(entry, "op"), ")"); }
+std::string worker_at(const Json& entry) {
+  return "worker " + text(entry, "worker") + optional(" (", text(entry, "op"), ")");
+}
 
 // "worker 37 (enrich) in tm-6 on rack4-12"
 std::string culprit_and_place(const Json& verdict) {
@@ -88,10 +90,11 @@ std::string comparison(const Json& evidence) {
     const char* name;
     Nanos unit;  // 0 if it is no duration
   };
-  static const std::map<std::string, Measure> kMeasures{
-      {"ns_per_record", {"time per record", 1}}, {"ns_per_run", {"time per run", 1}},
-      {"pause_us", {"pause", kMicrosecond}},     {"delay_us", {"link delay", kMicrosecond}},
-      {"waited_ms", {"waited for", kMillisecond}}};
+  static const std::map<std::string, Measure> kMeasures{{"ns_per_record", {"time per record", 1}},
+                                                        {"ns_per_run", {"time per run", 1}},
+                                                        {"pause_us", {"pause", kMicrosecond}},
+                                                        {"delay_us", {"link delay", kMicrosecond}},
+                                                        {"waited_ms", {"waited for", kMillisecond}}};
   const std::string name = evidence.at("measure");
   const auto known = kMeasures.find(name);
   const auto value = [&](const char* field) {
@@ -99,7 +102,8 @@ std::string comparison(const Json& evidence) {
     return format_duration(static_cast<Nanos>(evidence[field].get<double>() * static_cast<double>(known->second.unit)));
   };
   return fmt::format("{}: {}{}{}", known == kMeasures.end() ? spaced(name) : known->second.name, value("value"),
-                     optional(", against ", value("typical"), " for its like"), optional(" and ", value("past"), " before"));
+                     optional(", against ", value("typical"), " for its like"),
+                     optional(" and ", value("past"), " before"));
 }
 
 std::string section(const Terminal& terminal, std::string_view title, const std::vector<std::string>& lines) {
@@ -137,8 +141,9 @@ std::string render_verdict(const Terminal& terminal, const Json& report, const s
     lasted = ", so for " + format_duration(verdict.value("windows", 1) * kWindowLength);
   }
   std::string result = terminal.paragraph(style, label + ": " + subject);
-  result += terminal.paragraph(Style::dim, fmt::format("{} at {}{}{}", text(report, "job"), api::utc(report.at("window")),
-                                                       optional(" (", when, ")"), lasted));
+  result +=
+      terminal.paragraph(Style::dim, fmt::format("{} at {}{}{}", text(report, "job"), api::utc(report.at("window")),
+                                                 optional(" (", when, ")"), lasted));
   result += terminal.paragraph(report.at("complete") ? Style::dim : Style::warning, completeness(report));
   result += '\n' + terminal.paragraph(Style::plain, text(verdict, "text"));
   if (!text(verdict, "advice").empty()) result += terminal.paragraph(Style::bold, text(verdict, "advice"));
@@ -154,8 +159,9 @@ std::string render_evidence(const Terminal& terminal, const Json& report, std::s
   if (answer_of(report) == Answer::finding && links.size() > 1) {
     for (const Json& link : links) {
       const std::string share = format_percent(link.at("share"));
-      chain.push_back(&link == &links.back() ? fmt::format("{}, which holds {} of the path", worker_at(link), share)
-                                             : fmt::format("{} is blocked for {} of the path on", worker_at(link), share));
+      chain.push_back(&link == &links.back()
+                          ? fmt::format("{}, which holds {} of the path", worker_at(link), share)
+                          : fmt::format("{} is blocked for {} of the path on", worker_at(link), share));
     }
   }
   for (const Json& evidence : report.at("verdict").value("evidence", Json::array())) {
@@ -205,12 +211,11 @@ std::string waiting_for(const Json& job) {
 
 std::string render_stale(const Terminal& terminal, const Json& job, Nanos now) {
   const std::string name = text(job, "job");
-  const std::string age = job.at("last").is_null()
-                              ? fmt::format("job '{}' has no report yet", name)
-                              : fmt::format("the last report of job '{}' is {} old", name,
-                                            format_duration(api::report_age(job.at("last"), now)));
+  const std::string age = job.at("last").is_null() ? fmt::format("job '{}' has no report yet", name)
+                                                   : fmt::format("the last report of job '{}' is {} old", name,
+                                                                 format_duration(api::report_age(job.at("last"), now)));
   const std::string waiting = waiting_for(job);
-  const std::string cause = !waiting.empty()      ? fmt::format("The next report is waiting for {}.", waiting)
+  const std::string cause = !waiting.empty()    ? fmt::format("The next report is waiting for {}.", waiting)
                             : job.at("running") ? "The job has not ended; `holdup status` shows the analyzer's health."
                                                 : "The job has ended, or has stopped sending events.";
   return terminal.paragraph(Style::warning, "Cannot tell: " + age) + terminal.paragraph(Style::plain, cause);

@@ -99,10 +99,12 @@ void follow(const Options& options, Cluster& cluster) {
   std::vector<std::string> names;
   for (const Json& job : jobs.at("jobs")) names.push_back(job.at("job"));
   if (options.job.empty() ? names.empty() : std::ranges::count(names, options.job) == 0) {
-    std::cerr << "holdup: " << printable(options.job.empty() ? "the cluster has no jobs yet" : api::no_such_job(options.job, names))
+    std::cerr << "holdup: "
+              << printable(options.job.empty() ? "the cluster has no jobs yet" : api::no_such_job(options.job, names))
               << "; waiting for it to begin\n";
   }
-  for (; options.job.empty() && jobs.at("jobs").empty(); jobs = cluster.jobs()) std::this_thread::sleep_for(kRetryPeriod);
+  for (; options.job.empty() && jobs.at("jobs").empty(); jobs = cluster.jobs())
+    std::this_thread::sleep_for(kRetryPeriod);
 
   Printer printer(options, options.job.empty() ? Cluster::choose_job(jobs, "").value("job", "") : options.job, range);
   for (bool warned = false;; std::this_thread::sleep_for(kRetryPeriod)) {

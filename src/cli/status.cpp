@@ -33,7 +33,9 @@ Table jobs_table(const Json& status) {
   Table table({"JOB", "GENERATION", "WORKERS", "STATE", "LAST REPORT", "NEXT WAITS FOR"});
   for (const Json& job : status.at("jobs")) {
     const Json& last = job.at("published");
-    table.add({job.value("job", ""), job.at("generation").dump(), job.at("workers").dump(),
+    table.add({job.value("job", ""),
+               job.at("generation").dump(),
+               job.at("workers").dump(),
                job.at("running") ? "running" : "ended",
                last.is_null() ? "none" : format_duration(api::report_age(last, cluster_time(status))) + " ago",
                {waiting_for(job), Style::warning}});
@@ -51,6 +53,7 @@ Table storage_table(const Json& status) {
              fmt::format("{:.1f} minutes retained; {} written a day", status.value("retained_seconds", 0.0) / 60,
                          format_bytes(status.at("written_bytes_per_day")))});
   table.add({"reports", used("reports")});
+  table.add({"pinned incidents", used("incidents"), "bundles: " + status.at("incidents").at("bundles").dump()});
   table.add({"ledger", status.value("ledger", "")});
   return table;
 }
@@ -62,7 +65,8 @@ std::string render(const Json& status, bool with_counters) {
   if (problems.empty()) {
     text = terminal.paragraph(Style::good, fmt::format("Healthy: all {} peers are ready", status.at("peers").size()));
   }
-  for (const Json& problem : problems) text += terminal.paragraph(Style::warning, "Degraded: " + problem.get<std::string>());
+  for (const Json& problem : problems)
+    text += terminal.paragraph(Style::warning, "Degraded: " + problem.get<std::string>());
   text += '\n' + peers_table(status).render(terminal);
   if (!status.at("jobs").empty()) text += '\n' + jobs_table(status).render(terminal);
   text += '\n' + storage_table(status).render(terminal);

@@ -50,7 +50,9 @@ api::Windows TimeRange::windows(Nanos now) const {
 }
 
 WindowId parse_time(const std::string& text, Nanos now) {
-  const auto bounded = [](double seconds) { return static_cast<WindowId>(std::clamp<double>(seconds, 0, api::kLastWindow)); };
+  const auto bounded = [](double seconds) {
+    return static_cast<WindowId>(std::clamp<double>(seconds, 0, api::kLastWindow));
+  };
   if (const std::optional<std::time_t> date = parse_date(text)) return bounded(static_cast<double>(*date));
   try {
     if (!text.empty() && std::isalpha(static_cast<unsigned char>(text.back())) != 0) {

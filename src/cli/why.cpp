@@ -66,7 +66,8 @@ Answer answer_range(const Options& options, Cluster& cluster, const Json& job, N
     warn(options, stale);
     return Answer::cannot_tell;
   }
-  const Json buckets = cluster.get_json(api::job_path(name, "timeline") + range_query(range) + "&buckets=1").at("buckets");
+  const Json buckets =
+      cluster.get_json(api::job_path(name, "timeline") + range_query(range) + "&buckets=1").at("buckets");
   if (buckets.empty()) {
     warn(options, [](const Terminal&) { return "Cannot tell: the job was not running then.\n"; });
     return Answer::cannot_tell;
@@ -84,10 +85,11 @@ Answer answer_range(const Options& options, Cluster& cluster, const Json& job, N
     const Terminal terminal = overdue ? Terminal{} : Terminal::standard_output();
     const Json incidents = cluster.get_json(api::job_path(name, "incidents") + range_query(range)).at("incidents");
     print(render_verdict(terminal, report, "the most telling window") + render_evidence(terminal, report) + '\n');
-    print(terminal.paragraph(Style::plain,
-                             fmt::format("{} reports {}: {} with a finding, {} partial, {} unknown.",
-                                         totals.value("reports", 0), api::describe({totals.at("from"), totals.at("to")}),
-                                         totals.value("findings", 0), totals.value("partial", 0), totals.value("unknown", 0))));
+    print(terminal.paragraph(
+        Style::plain,
+        fmt::format("{} reports {}: {} with a finding, {} partial, {} unknown.", totals.value("reports", 0),
+                    api::describe({totals.at("from"), totals.at("to")}), totals.value("findings", 0),
+                    totals.value("partial", 0), totals.value("unknown", 0))));
     if (!incidents.empty()) print(render_incidents(terminal, incidents));
   }
   return overdue ? Answer::cannot_tell : answer_of(report);

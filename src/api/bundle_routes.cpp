@@ -1,0 +1,149 @@
+// The routes that serve raw events: from the cluster while it holds them, and from a pinned bundle after that.
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <future>
+#include <nlohmann/json.hpp>
+
+#include "api/bundles.hpp"
+#include "api/client.hpp"
+#include "api/pin_store.hpp"
+#include "api/pushed_stream.hpp"
+#include "api/routes.hpp"
+#include "api/words.hpp"
+
+namespace holdup::api {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr auto kListPatience = 1s, kRelayPatience = 10s;
+constexpr std::size_t kMaxPinsInMessage = 5;
+
+struct Pinned {
+  Windows windows;
+  std::string peer;
+};
+
+Json windows_json(Windows windows) { return {{"from", windows.from}, {"to", windows.to}}; }
+
+// A peer that does not answer is left out: each bundle is on another too.
+std::vector<Pinned> pinned_on(const Call& call, const std::string& address) {
+  std::vector<Pinned> found;
+  try {
+    const Client peer(address, call.services.credentials);
+    const Json answer = Json::parse(peer.get(job_path(call.job, "pins") + "local=1", kListPatience));
+    for (const Json& pin : answer.at("pins")) found.push_back({{pin.at("from"), pin.at("to")}, address});
+  } catch (const Error&) {
+    found.clear();
+  }
+  return found;
+}
+
+bool is_local(const Call& call) { return call.request.number("local").value_or(0) != 0; }
+
+// Oldest first, and of two copies this peer's.
+std::vector<Pinned> pinned(const Call& call) {
+  std::vector<std::future<std::vector<Pinned>>> answers;
+  for (const peer::PeerState& peer : call.status.peers) {
+    if (is_local(call) || !peer.live || peer.address == call.status.self) continue;
+    answers.push_back(std::async(std::launch::async, pinned_on, std::cref(call), peer.address));
+  }
+  std::vector<Pinned> all;
+  for (const Windows windows : call.services.pins.list(call.job)) all.push_back({windows, call.status.self});
+  for (auto& answer : answers) std::ranges::move(answer.get(), std::back_inserter(all));
+  std::ranges::stable_sort(all, {}, [](const Pinned& pin) { return std::pair(pin.windows.from, pin.windows.to); });
+  all.erase(std::ranges::unique(all, {}, &Pinned::windows).begin(), all.end());
+  return all;
+}
+
+Response bundle_response(Windows windows, Response::Stream stream) {
+  return {.type = "application/octet-stream",
+          .stream = std::move(stream),
+          .headers = {{"Content-Disposition", fmt::format("attachment; filename=\"holdup-{}.bundle\"", windows.from)},
+                      {"Holdup-Windows", fmt::format("{}-{}", windows.from, windows.to)}}};
+}
+
+Response serve_own_pin(const Call& call, Windows windows) {
+  const std::shared_ptr<store::File> file = call.services.pins.open(call.job, windows);
+  if (!file) throw Refusal(Code::not_found, "this peer has no such pinned bundle");
+  return bundle_response(windows, [file, offset = std::uint64_t{0}, slot = call.services.streams.take()]() mutable {
+    const Blob part = file->read(offset, kMiB);
+    offset += part.size();
+    return part.size() == 0 ? std::nullopt : std::optional(part);
+  });
+}
+
+// Another peer's is relayed, as the client may not be able to reach that peer.
+Response serve_pin(const Call& call, const Pinned& pin) {
+  if (pin.peer == call.status.self) return serve_own_pin(call, pin.windows);
+  const std::string path =
+      fmt::format("{}local=1&from={}&to={}", job_path(call.job, "bundle"), pin.windows.from, pin.windows.to);
+  return bundle_response(pin.windows,
+                         pushed_stream([peer = Client(pin.peer, call.services.credentials), path,
+                                        slot = call.services.streams.take()](const traces::ByteSink& sink) {
+                           peer.stream(path, kRelayPatience, [&](std::string_view part) {
+                             sink(part);
+                             return true;
+                           });
+                         }));
+}
+
+Response serve_live(const Call& call, Windows windows, std::shared_ptr<void> slot) {
+  if (call.services.backend.reports().read(call.job, windows.from, 1).at(0).window > windows.to) {
+    throw Refusal(Code::not_found, fmt::format("job '{}' was not running then", call.job));
+  }
+  return bundle_response(windows, pushed_stream([&backend = call.services.backend, job = call.job, windows,
+                                                 slot = std::move(slot)](const traces::ByteSink& sink) {
+                           write_bundle(backend, job, windows, traces::BundleWriter::Keep::whole_horizon, sink);
+                         }));
+}
+
+Refusal aged_out(const Call& call, Windows held, const std::vector<Pinned>& pins) {
+  const std::optional<WindowId> first = first_replayable(call.services.backend, call.job, held);
+  std::string message =
+      fmt::format("the raw events of job '{}' at that time have aged out, or are out of reach; ", call.job);
+  message += first ? "the cluster has them " + describe({*first, held.to}) : "the cluster has none";
+  for (std::size_t i = pins.size() - std::min(pins.size(), kMaxPinsInMessage); i < pins.size(); ++i) {
+    message += "; an incident is pinned " + describe(pins[i].windows);
+  }
+  return {Code::gone, message};
+}
+
+}  // namespace
+
+Response get_pins(const Call& call) {
+  Json pins = Json::array();
+  for (const Pinned& pin : pinned(call)) pins.push_back(windows_json(pin.windows));
+  return json_response({{"pins", std::move(pins)}});
+}
+
+Response get_bundle(const Call& call) {
+  const Windows asked = call.asked();
+  if (is_local(call)) return serve_own_pin(call, asked);
+  call.require_current();
+
+  std::shared_ptr<void> slot = call.services.bundles.take();
+  std::optional<Windows> live;
+  if (const auto held = call.services.backend.reports().range(call.job);
+      held && asked.overlaps({held->first, held->last})) {
+    const Windows wanted = call.asked_and_held();
+    if (const auto first = first_replayable(call.services.backend, call.job, wanted)) live = {*first, wanted.to};
+    if (live && (asked.from == 0 || live == wanted)) return serve_live(call, *live, std::move(slot));
+  }
+
+  // A pin stands in for a range that it begins, or that has nothing else left.
+  const std::vector<Pinned> pins = pinned(call);
+  const auto overlap = [&](const Pinned& pin) {
+    return std::min(pin.windows.to, asked.to) - std::max(pin.windows.from, asked.from) + 1;
+  };
+  const auto best = std::ranges::max_element(pins.rbegin(), pins.rend(), {}, [&](const Pinned& pin) {
+    return std::pair(pin.windows.covers({asked.from, asked.from}), overlap(pin));
+  });
+  if (best != pins.rend() && overlap(*best) > 0 && (!live || best->windows.from <= asked.from))
+    return serve_pin(call, *best);
+  call.asked_and_held();
+  throw aged_out(call, call.held(), pins);
+}
+
+}  // namespace holdup::api

@@ -1,0 +1,71 @@
+#include "api/bundles.hpp"
+
+#include <fmt/format.h>
+
+#include "api/words.hpp"
+
+namespace holdup::api {
+namespace {
+
+store::Published first_from(Backend& backend, const std::string& job, WindowId window) {
+  std::vector<store::Published> found = backend.reports().read(job, window, 1);
+  if (found.empty()) throw Error(fmt::format("job '{}' has no report from {} on", job, utc(window)));
+  if (found.front().previous >= window) throw Error(fmt::format("the report of {} has aged out", utc(window)));
+  return std::move(found.front());
+}
+
+// A window that went unreported was empty.
+analysis::SealedWindow load(Backend& backend, const std::string& job, WindowId window) {
+  const store::Published report = first_from(backend, job, window);
+  return report.window == window ? backend.load(report) : analysis::SealedWindow{};
+}
+
+std::string report_before(Backend& backend, const store::Published& report) {
+  return report.previous == 0 ? "" : first_from(backend, report.job, report.previous).report();
+}
+
+}  // namespace
+
+void write_bundle(Backend& backend, const std::string& job, Windows range, traces::BundleWriter::Keep keep,
+                  traces::ByteSink sink) {
+  store::Published report = first_from(backend, job, range.from);
+  if (report.window > range.to) throw Error(fmt::format("job '{}' was not running then", job));
+  traces::BundleWriter writer(
+      std::move(sink), report_before(backend, report), [&](WindowId window) { return load(backend, job, window); },
+      keep);
+  while (report.window <= range.to) {
+    writer.add(backend.load(report), report.report());
+    if (report.window == range.to) break;
+    report = first_from(backend, job, report.window + 1);
+  }
+  writer.finish();
+}
+
+// Raw events age out oldest first, so it is enough to try the two ends of the horizon.
+bool can_replay_from(Backend& backend, const std::string& job, WindowId window) {
+  try {
+    const store::Published report = first_from(backend, job, window);
+    report_before(backend, report);
+    const WindowId earliest = backend.load(report).spec.earliest;
+    if (earliest < report.window) load(backend, job, std::max(earliest, report.window - analysis::kHorizonWindows));
+    return true;
+  } catch (const Error&) {
+    return false;
+  }
+}
+
+// Each try that succeeds loads two windows, so this starts from this peer's own oldest events, and does not bisect.
+std::optional<WindowId> first_replayable(Backend& backend, const std::string& job, Windows range) {
+  // Events go on aging out while a bundle is being sent.
+  constexpr WindowId kMarginWindows = 2;
+  if (can_replay_from(backend, job, range.from)) return range.from;
+  const peer::Status status = backend.status();
+  const WindowId oldest = std::max(range.from, window_at(status.time - status.retained));
+  for (WindowId step = 1;; step += (step + 1) / 2) {
+    const WindowId window = std::min(oldest + step, range.to);
+    if (can_replay_from(backend, job, window)) return std::min(window + kMarginWindows, range.to);
+    if (window == range.to) return std::nullopt;
+  }
+}
+
+}  // namespace holdup::api

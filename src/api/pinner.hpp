@@ -1,0 +1,53 @@
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <thread>
+
+#include "api/backend.hpp"
+#include "api/index.hpp"
+#include "api/pin_store.hpp"
+#include "traces/bundle.hpp"
+
+namespace holdup::api {
+
+// Pins a bundle of each incident's onset before its raw events age out, on a thread of the lowest priority.
+//
+// Peers do not confer. Each sees the same incidents, and pins those for which it is one of the two peers that rank
+// highest by a hash of the peer, the job and the onset.
+class Pinner {
+ public:
+  Pinner(Backend& backend, Index& index, PinStore& store);
+
+  // Onsets that this peer should have pinned and could not. Thread-safe.
+  std::uint64_t failures() const { return failures_; }
+
+ private:
+  struct Plan {
+    Windows windows;
+    traces::BundleWriter::Keep keep;
+  };
+  struct Progress {
+    WindowId next = 0;  // onsets before this have been dealt with
+    int tries = 0;      // at the next onset
+  };
+
+  void run(const std::stop_token& stop);
+  void visit(const store::ReportStore::Range& job, Progress& progress, const std::stop_token& stop);
+  Plan plan(const Incident& incident, bool smallest) const;
+  void pin(const std::string& job, const Plan& plan, const std::stop_token& stop);
+  void sleep_until(std::chrono::steady_clock::time_point time, const std::stop_token& stop);
+
+  Backend& backend_;
+  Index& index_;
+  PinStore& store_;
+  std::atomic<std::uint64_t> failures_ = 0;
+  std::mutex mutex_;
+  std::condition_variable_any stopped_;
+  std::jthread thread_;
+};
+
+// Whether `status.self` is one of the two peers that pin this onset.
+bool is_keeper(const peer::Status& status, const std::string& job, WindowId onset);
+
+}  // namespace holdup::api

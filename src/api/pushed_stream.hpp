@@ -1,0 +1,12 @@
+#pragma once
+
+#include "api/http.hpp"
+#include "traces/input.hpp"
+
+namespace holdup::api {
+
+// Makes a response's stream of a function that writes the body to a sink. The function runs on a thread of its own,
+// at most two megabytes ahead of the client. Its sink throws once the client has gone.
+Response::Stream pushed_stream(std::function<void(const traces::ByteSink&)> write);
+
+}  // namespace holdup::api
