@@ -126,7 +126,8 @@ Client::Headers Client::call(const std::string& path, const std::string& body, P
 std::string peer_url(const std::string& address, bool tls) {
   const wire::Endpoint http = wire::endpoint(address, wire::Port::http);
   const bool ipv6 = http.host.find(':') != std::string::npos;
-  return fmt::format("{}://{}:{}", tls ? "https" : "http", ipv6 ? "[" + http.host + "]" : http.host, http.port);
+  return fmt::format("{}://{}:{}", tls ? "https" : "http", ipv6 ? fmt::format("[{}]", http.host) : http.host,
+                     http.port);
 }
 
 std::string job_path(const std::string& job, std::string_view resource) {
