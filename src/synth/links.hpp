@@ -1,0 +1,95 @@
+// The real job's network: one TCP connection for each pair of workers.
+#pragma once
+
+#include <unistd.h>
+
+#include <functional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "base/units.hpp"
+
+namespace holdup::synth {
+
+// Owns a file descriptor, or none.
+class Descriptor {
+ public:
+  explicit Descriptor(int number = -1) : number_(number) {}
+  Descriptor(Descriptor&& other) noexcept : number_(std::exchange(other.number_, -1)) {}
+  Descriptor& operator=(Descriptor&& other) noexcept {
+    std::swap(number_, other.number_);
+    return *this;
+  }
+  ~Descriptor() {
+    if (number_ >= 0) ::close(number_);
+  }
+
+  int get() const { return number_; }
+  explicit operator bool() const { return number_ >= 0; }
+
+ private:
+  int number_;
+};
+
+// A card payment.
+struct Record {
+  std::uint32_t card = 0, merchant = 0;
+  std::uint64_t features = 0;
+};
+
+inline constexpr std::size_t kFrameRecords = 32;
+
+struct Frame {
+  enum class Kind : std::uint8_t {
+    data,
+    last_data,  // of its epoch on this link, and so the watermark
+    credit,
+    finished,  // nothing follows, and the job goes on
+    stopped,   // nothing follows, and the job must stop
+  };
+  struct Header {
+    std::uint32_t epoch = 0;
+    std::uint16_t records = 0;
+    Kind kind = Kind::data;
+    std::uint8_t exchange = 0;
+  };
+
+  Header header;
+  std::vector<Record> records;
+};
+
+// One worker's connections. Not thread-safe.
+class Links {
+ public:
+  using Receiver = std::function<void(WorkerId from, Frame frame)>;
+
+  // By worker; the one to itself is empty.
+  explicit Links(std::vector<Descriptor> sockets);
+
+  // Credits keep the socket from filling. A broken connection shows in `poll`.
+  void send(WorkerId to, Frame frame);
+  // Waits up to `patience` for input, and hands over every whole frame. Throws Error if a connection breaks.
+  void poll(Nanos patience, const Receiver& receiver);
+  // Says goodbye with a frame of this kind, and waits a little for the others, so that none of them loses input.
+  void close(Frame::Kind farewell);
+
+ private:
+  struct Link {
+    Descriptor socket;
+    std::string unparsed;
+    bool said_goodbye = false;
+  };
+
+  void read(WorkerId from, const Receiver& receiver);
+
+  std::vector<Link> links_;
+  std::size_t open_ = 0;
+  bool closing_ = false;
+  Descriptor epoll_;
+};
+
+// Returns `result` unless it is negative, and then throws with `what` and errno.
+int check_call(int result, const std::string& what);
+
+}  // namespace holdup::synth

@@ -1,0 +1,211 @@
+#include "synth/timetable.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "synth/keys.hpp"
+
+namespace holdup::synth {
+namespace {
+
+// The shares of its time that a healthy worker spends streaming, and on the records held for the watermark.
+constexpr double kStreamLoad = 0.18;
+constexpr double kEnrichLoad = 0.12;
+
+constexpr Nanos kShortestUsualInput = 50 * kMillisecond;
+constexpr Nanos kLongestUsualInput = 400 * kMillisecond;
+constexpr Nanos kLargestEpoch = 5;  // in usual inputs; past it, back-pressure leaves input unread
+
+constexpr std::array<double, 2> kFlushChance = {0.3, 0.75};  // when quiet, and when eager
+constexpr double kLaneChance = 0.55;
+constexpr double kMessagesPerSlot = (kFlushChance[0] + kFlushChance[1]) / 2 * kLanes * kLaneChance;
+// Measured: its send and its receive, with their share of the runs and waits.
+constexpr double kEventsPerMessage = 4.65;
+
+constexpr std::uint32_t kLargestRadix = 32;
+
+// The fewest levels that span `size` members, all of about the same radix.
+std::vector<Timetable::Level> plan_levels(std::uint32_t size) {
+  std::vector<Timetable::Level> levels;
+  const auto build = [&](std::uint32_t radix) {
+    levels.clear();
+    for (std::uint32_t stride = 1; stride < size; stride *= radix) {
+      levels.push_back({stride, std::min(radix - 1, (size - 1) / stride)});
+    }
+    return levels.size();
+  };
+  const std::size_t fewest = build(kLargestRadix);
+  for (std::uint32_t radix = 2; build(radix) > fewest;) ++radix;
+  return levels;
+}
+
+std::uint8_t in_256ths(double chance) { return std::min(255L, std::lround(256 * chance)); }
+
+}  // namespace
+
+Timetable::Timetable(const Settings& settings, const Scenario& scenario, WorkerId first, std::uint32_t size)
+    : settings_(settings),
+      scenario_(scenario),
+      first_(first),
+      size_(size),
+      random_(mix(mix(scenario.seed, 0), first)),
+      levels_(plan_levels(size)),
+      input_end_(scenario.start),
+      schedules_(size, {.output = scenario.start}) {
+  draw_weights();
+  choose_pace();
+  traffic_.resize(1 + (scenario.backlog + usual_input_ - 1) / usual_input_);
+  for (auto& entries : entries_) entries.resize((levels_.size() + 1) * size);
+}
+
+void Timetable::draw_weights() {
+  constexpr std::uint32_t kDrawsPerMember = 1024;
+  const Keys keys(size_);
+  key_share_.resize(size_);
+  for (std::uint32_t draw = 0; draw < kDrawsPerMember * size_; ++draw) {
+    key_share_[keys.owner(keys.draw(random_()))] += 1.0 / kDrawsPerMember;
+  }
+  for (const double share : key_share_) {
+    const double eagerness = eagerness_.emplace_back(between(random_(), 0.7, 1.3));
+    lane_chance_.push_back(in_256ths(kLaneChance * share));
+    flush_chance_.push_back({in_256ths(kFlushChance[0] * eagerness), in_256ths(kFlushChance[1] * eagerness)});
+  }
+}
+
+// Makes epochs long enough that agreements are a small part of the events, and gives the rest to data.
+void Timetable::choose_pace() {
+  double control_events = 8;
+  for (const Level& level : levels_) control_events += 2 * (2 + 2.5 * level.messages);
+  const double events_per_ns = settings_.rate / kSecond;
+  usual_input_ = std::clamp<Nanos>(5 * control_events / events_per_ns, kShortestUsualInput, kLongestUsualInput);
+  usual_input_ = std::max(usual_input_, 2 * scenario_.between_halves);
+  messages_per_ns_ = std::max(events_per_ns - control_events / usual_input_, events_per_ns / 4) / kEventsPerMessage;
+}
+
+void Timetable::advance() {
+  ++epoch_;
+  fault_time_ = input_end_ - scenario_.start;
+  has_delays_ = std::ranges::any_of(settings_.faults.all,
+                                    [&](const Fault& fault) { return fault.delay > 0 && fault.active(fault_time_); });
+  const Nanos input = take_input();
+  draw_traffic(input);
+  plan_streams(input);
+  agree(closed, &Schedule::stream_end);
+  plan_enrich();
+  agree(enriched, &Schedule::enrich_end);
+  for (std::uint32_t member = 0; member < size_; ++member) {
+    schedules_[member].output = entry(enriched, levels_.size(), member) + Nanos(between(random_(), 10e3, 30e3));
+  }
+}
+
+Nanos Timetable::last_output() const { return std::ranges::max(schedules_, {}, &Schedule::output).output; }
+
+// Closes the epoch's input, and returns how long a stretch of it the epoch takes.
+Nanos Timetable::take_input() {
+  const Nanos usual = usual_input_ * between(random_(), 0.8, 1.2);
+  const Nanos input = std::max(usual, last_output() + usual * 7 / 10 - input_end_);
+  input_end_ += input;
+  return std::min(input, kLargestEpoch * usual_input_);
+}
+
+void Timetable::draw_traffic(Nanos input) {
+  traffic_.pop_front();
+  Traffic& traffic = traffic_.emplace_back();
+  traffic.key = random_();
+  traffic.slots = 1 + input * between(random_(), 0.85, 1.15) * messages_per_ns_ / kMessagesPerSlot;
+  traffic.shifts.resize(traffic.slots);
+  for (auto& lanes : traffic.shifts) std::ranges::generate(lanes, [&] { return below(random_(), size_); });
+}
+
+void Timetable::plan_streams(Nanos input) {
+  const double record_ns = kStreamLoad / (2 * messages_per_ns_ * kRecordsPerMessage);
+  for (std::uint32_t member = 0; member < size_; ++member) {
+    Schedule& schedule = schedules_[member];
+    const double slowdown = settings_.faults.slowdown(first_ + member, fault_time_);
+    schedule.heat = settings_.faults.heat(first_ + member, fault_time_);
+    schedule.record_ns = record_ns * slowdown;
+    schedule.held_records = kEnrichLoad * input * key_share_[member] * schedule.heat * between(random_(), 0.9, 1.1) /
+                            (record_ns * kOperatorCost[std::size_t(Op::enrich)]);
+    const Nanos work = kStreamLoad * input * slowdown * schedule.heat * (key_share_[member] + eagerness_[member]) / 2;
+    schedule.stream_begin = schedule.output;
+    schedule.stream_end = std::max(input_end_, schedule.stream_begin + work) + Nanos(between(random_(), 0, 200e3));
+  }
+}
+
+void Timetable::agree(Agreement agreement, Nanos Schedule::*entered) {
+  std::vector<Nanos>& entries = entries_[agreement];
+  for (std::uint32_t member = 0; member < size_; ++member) entries[member] = schedules_[member].*entered;
+  for (std::size_t level = 0; level < levels_.size(); ++level) {
+    const auto [stride, messages] = levels_[level];
+    const Nanos handling = (messages + 1) * kControlGap;
+    for (std::uint32_t member = 0; member < size_; ++member) {
+      Nanos heard = entry(agreement, level, member) + handling;
+      for (std::uint32_t nth = 1; nth <= messages; ++nth) {
+        heard = std::max(heard, control_arrival(agreement, level, beneath(member, nth * stride), nth));
+      }
+      entries[(level + 1) * size_ + member] = heard + handling;
+    }
+  }
+}
+
+// A worker needs all of its data first. The agreement outlasts the data on every link but one that is slow alone.
+void Timetable::plan_enrich() {
+  for (std::uint32_t member = 0; member < size_; ++member) {
+    Schedule& schedule = schedules_[member];
+    schedule.enrich_begin = entry(closed, levels_.size(), member);
+    for (const Fault& fault : settings_.faults.all) {
+      if (fault.kind != Fault::Kind::link || fault.to != first_ + member || fault.worker - first_ >= size_) continue;
+      schedule.enrich_begin = std::max(schedule.enrich_begin, last_arrival(fault.worker - first_, member));
+    }
+    const Nanos work = schedule.held_records * schedule.record_ns * kOperatorCost[std::size_t(Op::enrich)] *
+                       between(random_(), 0.85, 1.15);
+    const Nanos paused = settings_.faults.pauses(first_ + member, fault_time_, input_end_ - scenario_.start);
+    schedule.enrich_end = schedule.enrich_begin + work + paused;
+  }
+}
+
+// 0 if no data arrives on the link in this epoch.
+Nanos Timetable::last_arrival(std::uint32_t from, std::uint32_t to) const {
+  const Traffic& traffic = arriving();
+  Nanos last = 0;
+  for (std::uint32_t slot = 0; slot < traffic.slots; ++slot) {
+    for (std::uint32_t lane = 0; lane < kLanes; ++lane) {
+      if (above(from, traffic.shifts[slot][lane]) != to) continue;
+      if (const Flush sent = flush(traffic, slot, from);
+          happens(traffic, slot, from, sent) && uses_lane(sent, lane, to)) {
+        last = std::max(last, data_arrival(slot, from, sent, lane, to));
+      }
+    }
+  }
+  return last;
+}
+
+// From 40 to 240 us, and mostly near the least.
+Nanos Timetable::flight(std::uint32_t from, std::uint32_t to, std::uint64_t bits) const {
+  const double luck = between(bits, 0, 1);
+  Nanos time = 40e3 + 200e3 * luck * luck * luck;
+  const WorkerId half = settings_.workers / 2;
+  time += scenario_.between_halves * Nanos{(first_ + from < half) != (first_ + to < half)};
+  return has_delays_ ? time + settings_.faults.delay(first_ + from, first_ + to, fault_time_) : time;
+}
+
+Nanos Timetable::control_arrival(Agreement agreement, std::size_t level, std::uint32_t from, std::uint32_t nth) const {
+  const Nanos sent = entry(agreement, level, from) + nth * kControlGap;
+  return sent + flight(from, above(from, nth * levels_[level].stride), mix(leaving().key + from, sent));
+}
+
+// A flush falls anywhere in the first nine tenths of its slot, and its lanes follow at uneven short steps.
+Nanos Timetable::send_time(const Traffic& traffic, std::uint32_t slot, std::uint32_t from, Flush flush,
+                           std::uint32_t lane) const {
+  const Schedule& schedule = schedules_[from];
+  const double lane_step = kLaneStep * (lane + between(mix(flush.bits, lane), 0, 1));
+  const double position = slot + between(flush.bits >> 30U, 0, 0.9) + lane_step;
+  return schedule.stream_begin + Nanos(position * (schedule.stream_end - schedule.stream_begin) / traffic.slots);
+}
+
+Nanos Timetable::data_arrival(std::uint32_t slot, std::uint32_t from, Flush flush, std::uint32_t lane,
+                              std::uint32_t to) const {
+  return send_time(arriving(), slot, from, flush, lane) + flight(from, to, mix(flush.bits, lane) >> 32U);
+}
+
+}  // namespace holdup::synth

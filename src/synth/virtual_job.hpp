@@ -1,0 +1,20 @@
+#pragma once
+
+#include "synth/timetable.hpp"
+
+namespace holdup::synth {
+
+// Further behind the clock than this, the virtual job has not kept its pace.
+inline constexpr Nanos kTolerableLag = 500 * kMillisecond;
+
+struct Generation {
+  unsigned threads = 0;  // 0 chooses by the rate and the cores
+  Nanos delay = 0;       // events are recorded this long after their time
+};
+
+// Plays this process's simulated workers through the client library, at the pace of the clock. Each thread has a
+// holdup_job, and so a shipper, of its own. Returns when the job ends or is stopped. Throws Error.
+Outcome run_virtual_job(const Settings& settings, const Scenario& scenario, const Generation& generation,
+                        Control& control);
+
+}  // namespace holdup::synth

@@ -1,0 +1,106 @@
+// One thread of the real job, with an instance of every operator:
+//
+//   source --by card--> enrich --by merchant--> join -> score -> sink
+//
+// `enrich` must see a card's payments in order, so it holds an epoch's records until every source's watermark is
+// in. The sink outputs once every `enrich` has passed the watermark on. Each link of an exchange has a few credits.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "synth/keys.hpp"
+#include "synth/mesh.hpp"
+
+namespace holdup::synth {
+
+// The same in all processes, since it follows from the Settings.
+struct Pace {
+  explicit Pace(const Settings& settings);
+
+  Nanos epoch;  // between watermarks
+  double records_per_second;
+  std::uint32_t credits;
+};
+
+// The job's unit of real work, a chain of hashes that cannot be shortened.
+std::uint64_t compute(std::uint64_t features, std::uint64_t rounds);
+
+class Worker {
+ public:
+  // The arguments must outlive it.
+  Worker(const Settings& settings, const Terms& terms, WorkerId id, Links& links, const Recording& recording,
+         std::atomic<bool>& stop);
+
+  // Works until the last epoch is out, or `stop` is set here or in another process. Throws Error if a link breaks.
+  Outcome run();
+
+ private:
+  enum Exchange : std::uint8_t { by_card, by_merchant };
+  struct Parcel {
+    WorkerId peer;
+    Frame frame;
+  };
+  struct Link {
+    std::vector<Record> unsent;
+    std::uint32_t credits = 0, owed = 0;
+  };
+  struct Epoch {
+    std::uint32_t watermarks = 0;
+    std::vector<Record> held;
+  };
+  // This worker's two ends of an exchange.
+  struct Ends {
+    std::vector<Link> links;
+    std::deque<Parcel> outbox, inbox;
+    std::map<std::uint32_t, Epoch> open;  // at the receiving end
+    std::uint32_t sending = 0;            // the epoch
+  };
+
+  bool step();
+  void record_wait();
+  void pump(Nanos patience);
+  void arrive(WorkerId from, Frame frame);
+
+  Nanos source_due() const;
+  void read_input();
+  Record draw_record();
+  void hold();
+  void enrich();
+  void join();
+  void work(Op op, std::vector<Record>& records, double share);
+
+  void route(Exchange exchange, const std::vector<Record>& records);
+  void close_epoch(Exchange exchange);
+  void enqueue(Exchange exchange, WorkerId to, Frame::Kind kind);
+  void flush(Exchange exchange);
+  void send(WorkerId to, Frame frame);
+  Parcel take(std::deque<Parcel>& inbox);
+  void return_credit(const Parcel& parcel);
+  void take_credit();
+  Nanos now() const;
+
+  const Settings& settings_;
+  const Terms& terms_;
+  const Pace pace_;
+  const WorkerId id_;
+  Links& links_;
+  const Recording& recording_;
+  holdup_worker* const handle_;
+  std::atomic<bool>& stop_;
+  const Keys keys_;
+  const Nanos epochs_;
+  Random random_;
+
+  std::array<Ends, 2> ends_;
+  std::deque<Parcel> credit_inbox_;
+  std::multimap<Nanos, Parcel> in_flight_;  // read from a socket, and held for as long as a fault delays it
+  std::vector<Nanos> last_due_;             // by sender, to keep its frames in order
+  std::vector<std::array<std::uint64_t, 4>> sent_, taken_;  // the last seq, by worker and channel
+  Nanos next_input_ = 0;
+  Nanos pauses_served_ = 0;  // up to this time
+  std::uint32_t outputs_ = 0;
+  Outcome outcome_;
+};
+
+}  // namespace holdup::synth

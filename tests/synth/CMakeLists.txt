@@ -1,0 +1,1 @@
+holdup_test(synth holdup_synth)
