@@ -5,7 +5,6 @@
 
 #include "base/error.hpp"
 #include "client/job.hpp"
-#include "client/names.hpp"
 #include "holdup/holdup.h"
 
 namespace {
@@ -97,21 +96,13 @@ size_t holdup_problem(holdup_job* job, char* text, size_t size) {
 }
 
 holdup_op holdup_operator(holdup_job* job, const char* name) {
-  return with_job(job, [&](Job& open) {
-    return open.roster().add_operator(holdup::client::clean_name(name == nullptr ? "" : name));
-  });
+  return with_job(job, [&](Job& open) { return open.add_operator(name); });
 }
 
 holdup_worker* holdup_worker_open(holdup_job* job, uint32_t worker, const char* name, const char* process,
                                   const char* host) {
-  return with_job(job, [&](Job& open) {
-    const auto clean = [&](const char* given, const std::string& usual) {
-      return holdup::client::clean_name(given != nullptr ? given : open.paced() ? "" : usual.c_str());
-    };
-    holdup::segment::Names names{clean(name, ""), clean(process, holdup::client::process_name()),
-                                 clean(host, holdup::client::host_name())};
-    return reinterpret_cast<holdup_worker*>(open.roster().open_worker(worker, std::move(names)));
-  });
+  return with_job(
+      job, [&](Job& open) { return reinterpret_cast<holdup_worker*>(open.open_worker(worker, name, process, host)); });
 }
 
 void holdup_run(holdup_worker* worker, holdup_op op, uint64_t records) { record(worker, Kind::run, op, 0, records); }

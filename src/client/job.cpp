@@ -1,12 +1,14 @@
 #include "client/job.hpp"
 
+#include <sys/utsname.h>
 #include <unistd.h>
 
+#include <cerrno>
 #include <csignal>
 
 #include "base/error.hpp"
 #include "base/limits.hpp"
-#include "client/names.hpp"
+#include "segment/names.hpp"
 #include "wire/address.hpp"
 
 namespace holdup::client {
@@ -23,8 +25,8 @@ const holdup_options& checked(const holdup_options& options) {
   };
   const std::string name_rule = " must be UTF-8 of at most " + std::to_string(kMaxNameBytes) + " bytes";
   require(!text(options.job).empty(), "the job needs a name");
-  require(clean_name(options.job) == options.job, "the job's name" + name_rule);
-  require(clean_name(text(options.run)) == text(options.run), "the run" + name_rule);
+  require(segment::is_clean_name(options.job), "the job's name" + name_rule);
+  require(segment::is_clean_name(text(options.run)), "the run" + name_rule);
   require(options.workers > 0 && options.workers <= kMaxWorkers,
           "a job has from 1 to " + std::to_string(kMaxWorkers) + " workers, not " + std::to_string(options.workers));
   require(options.ring_events <= kLargestRingEvents,
@@ -94,6 +96,19 @@ void Job::close(Nanos patience) {
     runtime_.stop();
   }
   thread_.join();
+}
+
+segment::OpId Job::add_operator(const char* name) { return roster_.add_operator(segment::clean_name(text(name))); }
+
+Worker* Job::open_worker(WorkerId id, const char* name, const char* process, const char* host) {
+  utsname machine{};
+  uname(&machine);
+  const std::string this_process = std::string(program_invocation_short_name) + '[' + std::to_string(process_) + ']';
+  const auto clean = [this](const char* given, const char* usual) {
+    return segment::clean_name(text(given != nullptr || paced_ ? given : usual));
+  };
+  return roster_.open_worker(id,
+                             {clean(name, ""), clean(process, this_process.c_str()), clean(host, machine.nodename)});
 }
 
 bool Job::forked() const { return getpid() != process_; }

@@ -19,7 +19,8 @@ class Job {
   void close(Nanos patience);
   // A child of fork has the job's memory but not its thread, and perhaps a held lock, so it must leave the job alone.
   bool forked() const;
-  bool paced() const { return paced_; }
+  segment::OpId add_operator(const char* name);
+  Worker* open_worker(WorkerId id, const char* name, const char* process, const char* host);
   Roster& roster() { return roster_; }
 
  private:

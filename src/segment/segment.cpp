@@ -1,83 +1,132 @@
 #include "segment/segment.hpp"
 
-#include <algorithm>
 #include <cstring>
+#include <limits>
 
-#include "base/error.hpp"
 #include "base/hash.hpp"
+#include "base/limits.hpp"
+#include "base/raw.hpp"
+#include "segment/event_codec.hpp"
+#include "segment/names.hpp"
 
 namespace holdup::segment {
 namespace {
 
-template <class T>
-void put(std::string& out, const T& value) {
-  out.append(reinterpret_cast<const char*>(&value), sizeof value);
-}
-void put(std::string& out, const std::string& text) {
-  put(out, static_cast<std::uint32_t>(text.size()));
-  out += text;
-}
-std::string_view take(std::string_view& in, std::size_t size) {
-  if (size > in.size()) throw Error("segment is cut short");
-  const std::string_view part = in.substr(0, size);
-  in.remove_prefix(size);
-  return part;
-}
-template <class T>
-void get(std::string_view& in, T& value) {
-  std::memcpy(&value, take(in, sizeof value).data(), sizeof value);
-}
-void get(std::string_view& in, std::string& text) {
-  std::uint32_t size = 0;
-  get(in, size);
-  text = take(in, size);
-}
-void put_all(std::string& out, const auto&... values) { (put(out, values), ...); }
-void get_all(std::string_view& in, auto&... values) { (get(in, values), ...); }
+constexpr std::array<char, 3> kMagic{'H', 'S', 'G'};
+constexpr std::uint8_t kVersion = 1;
+constexpr std::uint32_t kFinalFlag = 1U << 31U;
+constexpr SliceId kLastSlice = std::numeric_limits<Nanos>::max() / kSliceLength - kSlicesPerWindow;
 
-Header get_header(std::string_view& in) {
-  Header h;
-  std::uint8_t final = 0;
-  get_all(in, h.checksum, h.slice, h.key, h.events, final);
-  h.final = final != 0;
-  return h;
+struct Preamble {
+  std::array<char, 3> magic = kMagic;
+  std::uint8_t version = kVersion;
+  std::uint32_t bytes = 0;  // of the whole segment
+  SliceId slice = 0;
+  Key key;
+  std::uint32_t counted = 0;
+  std::uint32_t events_and_final = 0;
+
+  std::uint32_t events() const { return events_and_final & ~kFinalFlag; }
+};
+using Checksum = std::uint64_t;
+
+std::string_view without_checksum(std::string_view bytes) { return bytes.substr(0, bytes.size() - sizeof(Checksum)); }
+
+Preamble checked_preamble(std::string_view bytes) {
+  if (bytes.size() > kMaxSegmentBytes) {
+    throw Error("a segment of " + std::to_string(bytes.size()) + " bytes is over the limit of " +
+                std::to_string(kMaxSegmentBytes));
+  }
+  require(bytes.size() >= sizeof(Preamble) + sizeof(Checksum), "it is too short");
+  const auto preamble = from_raw<Preamble>(bytes);
+  if (preamble.magic != kMagic) throw Error("these bytes are not a segment");
+  if (preamble.version != kVersion) {
+    throw Error("the segment is in format version " + std::to_string(preamble.version) +
+                ", and this build reads only version " + std::to_string(kVersion));
+  }
+  require(preamble.bytes == bytes.size(), "it is not the size that it states");
+  require(preamble.slice >= 0 && preamble.slice <= kLastSlice, "its time is out of range");
+  require(preamble.key.worker < kMaxWorkers, "its worker's number is over the limit");
+  require(preamble.events() <= kMaxSegmentEvents && preamble.counted <= preamble.events(), "it has too many events");
+  return preamble;
+}
+
+void write_opening(Writer& out, const State& opening, Nanos start) {
+  out.number(static_cast<std::uint8_t>(opening.activity));
+  out.number(opening.op);
+  out.number(opening.peer);
+  out.number(opening.value);
+  for (const Nanos time : {opening.since, opening.period_since}) out.number(time == 0 ? 0 : start - time + 1);
+}
+
+State read_opening(Reader& in, Nanos start, std::size_t ops) {
+  const auto time = [&] {
+    const auto age = static_cast<Nanos>(in.number(start));
+    return age == 0 ? 0 : start - age + 1;
+  };
+  return {static_cast<Activity>(in.number(static_cast<std::uint8_t>(Activity::lost))),
+          static_cast<OpId>(in.number(ops - 1)),
+          static_cast<std::uint32_t>(in.number(UINT32_MAX)),
+          in.number(),
+          time(),
+          time()};
+}
+
+void read_name(Reader& in, std::string& name) {
+  name = in.text();
+  require(is_clean_name(name), "a name is too long, or is not UTF-8");
 }
 
 }  // namespace
 
-Blob encode(const Segment& s) {
-  std::string out(8, 0);
-  const std::uint32_t counted = std::ranges::count_if(s.events, is_counted, &Event::kind);
-  put_all(out, s.header.slice, s.header.key, counted, !s.events.empty() && s.events.back().kind == Kind::end);
-  put_all(out, s.names.worker, s.names.process, s.names.host, s.clock, s.opening.activity, s.opening.op, s.opening.peer,
-          s.opening.value, s.opening.since, s.opening.period_since, static_cast<std::uint16_t>(s.ops.size()));
-  for (const auto& op : s.ops) put(out, op);
-  for (const Event& e : s.events) put_all(out, e.offset_ns, e.kind, e.label, e.peer, e.value);
-  const std::uint64_t checksum = hash(std::string_view(out).substr(8));
-  std::memcpy(out.data(), &checksum, 8);
-  return Blob(std::move(out));
+Blob encode(const Segment& segment) {
+  thread_local Writer out;
+  out.clear();
+  Preamble preamble{.slice = segment.header.slice, .key = segment.header.key};
+  out.raw(raw_bytes(preamble));
+  for (const std::string* name : {&segment.names.worker, &segment.names.process, &segment.names.host}) out.text(*name);
+  out.number(zigzag(segment.clock.offset));
+  out.number(segment.clock.uncertainty);
+  out.number(segment.ops.size() - 1);
+  for (const std::string& op : std::span(segment.ops).subspan(1)) out.text(op);
+  write_opening(out, segment.opening, slice_start(preamble.slice));
+  if (!segment.events.empty()) {
+    preamble.counted = write_events(out, segment.events);
+    preamble.events_and_final = segment.events.size() | (segment.events.back().kind == Kind::end ? kFinalFlag : 0);
+  }
+  preamble.bytes = out.view().size() + sizeof(Checksum);
+  std::memcpy(out.data(), &preamble, sizeof preamble);
+  out.raw(raw_bytes(hash(out.view())));
+  return Blob(std::string(out.view()));
 }
 
 Header verify(std::string_view bytes) {
+  checked_preamble(bytes);
   const Header header = peek(bytes);
-  if (header.checksum != hash(bytes.substr(8))) throw Error("segment fails its checksum");
+  if (header.checksum != hash(without_checksum(bytes))) throw Error("the segment is corrupt: its checksum is wrong");
   return header;
 }
 
-Header peek(std::string_view bytes) { return get_header(bytes); }
+Header peek(std::string_view bytes) {
+  const auto preamble = from_raw<Preamble>(bytes);
+  return {preamble.slice, preamble.key, preamble.counted, (preamble.events_and_final & kFinalFlag) != 0,
+          from_raw<Checksum>(bytes.substr(bytes.size() - sizeof(Checksum)))};
+}
 
-void decode(std::string_view in, Segment& s) {
-  s.header = get_header(in);
-  std::uint16_t ops = 0;
-  get_all(in, s.names.worker, s.names.process, s.names.host, s.clock, s.opening.activity, s.opening.op, s.opening.peer,
-          s.opening.value, s.opening.since, s.opening.period_since, ops);
-  s.ops.resize(ops);
-  for (auto& op : s.ops) get(in, op);
-  s.events.clear();
-  while (!in.empty()) {
-    Event& e = s.events.emplace_back();
-    get_all(in, e.offset_ns, e.kind, e.label, e.peer, e.value);
-  }
+void decode(std::string_view bytes, Segment& into) {
+  const Preamble preamble = checked_preamble(bytes);
+  into.header = peek(bytes);
+  Reader in(without_checksum(bytes).substr(sizeof preamble));
+  for (std::string* name : {&into.names.worker, &into.names.process, &into.names.host}) read_name(in, *name);
+  into.clock = {static_cast<Nanos>(unzigzag(in.number())), static_cast<Nanos>(in.number())};
+  into.ops.resize(in.number(kMaxOperators) + 1);
+  into.ops.front().clear();
+  for (std::string& op : std::span(into.ops).subspan(1)) read_name(in, op);
+  into.opening = read_opening(in, slice_start(preamble.slice), into.ops.size());
+  into.events.resize(preamble.events());
+  const std::uint32_t counted = into.events.empty() ? 0 : read_events(in, into.events, into.ops.size());
+  const bool final = !into.events.empty() && into.events.back().kind == Kind::end;
+  require(in.done() && counted == into.header.events && final == into.header.final, "it disagrees with its header");
 }
 
 }  // namespace holdup::segment

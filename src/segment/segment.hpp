@@ -55,7 +55,8 @@ struct Segment {
   bool operator==(const Segment&) const = default;
 };
 
-// Of the header, only `slice` and `key` are read: the rest follows from the events.
+// Of the header, only `slice` and `key` are read: the rest follows from the events. The opening's times must not be
+// after the slice's start.
 Blob encode(const Segment& segment);
 
 // Checks the version, limits, sizes and checksum, at memory speed. Throws Error naming the cause.

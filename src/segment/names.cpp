@@ -1,14 +1,10 @@
-#include "client/names.hpp"
-
-#include <sys/utsname.h>
-#include <unistd.h>
+#include "segment/names.hpp"
 
 #include <bit>
-#include <cerrno>
 
 #include "base/limits.hpp"
 
-namespace holdup::client {
+namespace holdup::segment {
 namespace {
 
 // The length of the character that starts `text`, or 0 if it is malformed, overlong, a surrogate or out of range.
@@ -40,12 +36,14 @@ std::string clean_name(std::string_view text) {
   return name;
 }
 
-std::string process_name() { return program_invocation_short_name + ("[" + std::to_string(getpid()) + "]"); }
-
-std::string host_name() {
-  utsname machine{};
-  uname(&machine);
-  return machine.nodename;
+bool is_clean_name(std::string_view text) {
+  if (text.size() > kMaxNameBytes) return false;
+  while (!text.empty()) {
+    const std::size_t bytes = character_bytes(text);
+    if (bytes == 0) return false;
+    text.remove_prefix(bytes);
+  }
+  return true;
 }
 
-}  // namespace holdup::client
+}  // namespace holdup::segment

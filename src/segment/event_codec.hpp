@@ -1,0 +1,25 @@
+// The events of a segment, as columns.
+//
+// Events are sorted into groups of one kind and, as far as possible, one operator or channel, since a group's
+// durations, peers and counts resemble each other far more than their neighbours' in time do. One column gives each
+// event's group, which restores the order. Each group has a column for every field that its kind uses, and one for the
+// time from each of its events to the next event of any group. A message's seq is stored as its step from the one
+// before it on the same link, which is nearly always 1. Nothing in the decoder's loops branches on the data.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "segment/bytes.hpp"
+#include "segment/event.hpp"
+
+namespace holdup::segment {
+
+// `events` are in time order, and there is at least one. Returns how many are of the counted kinds.
+std::uint32_t write_events(Writer& out, std::span<const Event> events);
+
+// Fills `events`, of which there is at least one, and returns how many are of the counted kinds. Throws Error unless
+// all lie in the slice, their operators are below `ops`, and an `end` comes only last.
+std::uint32_t read_events(Reader& in, std::span<Event> events, std::size_t ops);
+
+}  // namespace holdup::segment

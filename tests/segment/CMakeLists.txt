@@ -1,0 +1,1 @@
+holdup_test(segment holdup_segment)

@@ -1,0 +1,194 @@
+#include "segment/segment.hpp"
+
+#include <gmock/gmock.h>
+
+#include <cstring>
+#include <fstream>
+#include <sstream>
+
+#include "base/error.hpp"
+#include "base/limits.hpp"
+#include "segment/honest_load.hpp"
+#include "segment/names.hpp"
+
+namespace holdup::segment {
+namespace {
+
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+constexpr SliceId kSlice = 18'000'000'003;
+
+Segment decoded(std::string_view bytes) {
+  Segment segment;
+  decode(bytes, segment);
+  return segment;
+}
+
+void expect_round_trip(Segment segment) {
+  const Blob bytes = encode(segment);
+  segment.header.checksum = verify(bytes.view()).checksum;
+  segment.header.events = std::ranges::count_if(segment.events, is_counted, &Event::kind);
+  segment.header.final = !segment.events.empty() && segment.events.back().kind == Kind::end;
+  ASSERT_TRUE(verify(bytes.view()) == segment.header);
+  ASSERT_TRUE(decoded(bytes.view()) == segment);
+}
+
+// What tests/data/segment-v1.bin holds: every kind of event, and every shape of column.
+Segment sample() {
+  const Nanos start = slice_start(kSlice);
+  Segment segment{{kSlice, {37, 0xC0FFEE}},
+                  {"join 2/4", "tm-6", "räck4-12"},
+                  {-1500, 40'000},
+                  {Activity::wait_group, 1, 5, 9, start - 300, start - kSecond},
+                  {"", "join", "enrich"}};
+  for (std::uint32_t i = 0; i < 200; ++i) {
+    const std::uint32_t at = i * i * 1024;
+    segment.events.push_back({at, Kind::run, 1 + i % 2, 0, i % 17 == 0 ? 1'000'000 + i : i % 5});
+    segment.events.push_back({at + 64, Kind::send, 1, i % 7, (std::uint64_t{i % 7} << 33U) + i / 7});
+    segment.events.push_back({at + 128, Kind::recv, i % 2 * 16, 3, 5000 + i});
+  }
+  const std::uint32_t late = 90'000'000;
+  segment.events.insert(segment.events.end(), {{late, Kind::wait, 2},
+                                               {late, Kind::wait_on, 1, 212},
+                                               {late, Kind::wait_group, 0, 5, 10},
+                                               {late, Kind::output},
+                                               {late, Kind::records, 0, 0, UINT64_MAX},
+                                               {late, Kind::records},
+                                               {late, Kind::lost, 0, 0, 120},
+                                               {late + 64, Kind::end}});
+  return segment;
+}
+
+Segment random_segment(std::uint64_t seed) {
+  std::mt19937_64 random(seed);
+  const auto number = [&](unsigned bits) { return bits == 0 ? 0 : random() >> (64 - bits) >> random() % bits; };
+  const unsigned label_bits = random() % 33, peer_bits = random() % 33, value_bits = random() % 65,
+                 grain = random() % 20;
+  Segment segment{{kSlice, {1, 2}}};
+  segment.ops.resize(1 + random() % 40, "op");
+  segment.ops.front().clear();
+  std::vector<std::uint32_t> offsets(number(13));
+  std::ranges::generate(offsets, [&] { return number(27) % kSliceLength >> grain << grain; });
+  std::ranges::sort(offsets);
+  const unsigned kinds = 1 + random() % static_cast<unsigned>(Kind::end);
+  for (const std::uint32_t offset : offsets) {
+    Event& event = segment.events.emplace_back(offset, static_cast<Kind>(random() % kinds));
+    if (names_op(event.kind)) event.label = random() % segment.ops.size();
+    if (is_message(event.kind)) event.label = number(label_bits);
+    if (event.kind >= Kind::wait_on && event.kind <= Kind::recv) event.peer = number(peer_bits);
+    if (event.kind != Kind::wait && event.kind != Kind::wait_on && event.kind != Kind::output)
+      event.value = number(value_bits);
+  }
+  return segment;
+}
+
+TEST(Segment, KeepsEveryField) { expect_round_trip(sample()); }
+
+TEST(Segment, KeepsRandomEvents) {
+  for (std::uint64_t seed = 0; seed < 1500; ++seed)
+    ASSERT_NO_FATAL_FAILURE(expect_round_trip(random_segment(seed))) << seed;
+}
+
+TEST(Segment, OpensTheStoredSampleOfVersion1) {
+  std::ostringstream file;
+  file << std::ifstream(HOLDUP_TEST_DATA "/segment-v1.bin", std::ios::binary).rdbuf();
+  Segment expected = sample();
+  expected.header = verify(file.str());
+  EXPECT_EQ(expected.header.events, 604);
+  EXPECT_EQ(expected.header.key, (Key{37, 0xC0FFEE}));
+  EXPECT_TRUE(decoded(file.str()) == expected);
+}
+
+TEST(Segment, IsSmallWhenEmptyOrTiny) {
+  Segment segment{{kSlice, {999, UINT32_MAX}}};
+  expect_round_trip(segment);
+  EXPECT_LE(encode(segment).size(), 52);
+  segment.events = {{99'999'999, Kind::send, 1, 999, 1'000'000}};
+  EXPECT_LE(encode(segment).size(), 80);
+}
+
+TEST(Segment, TakesUnderFourBytesAnEventOnHonestLoad) {
+  for (const std::uint32_t workers : {400, 1000}) {
+    Segment segment{.ops = std::vector<std::string>(7, "an operator's name")};
+    for (const auto& event : test::HonestLoad(workers, 0, 64, 1).until(kSliceLength)) {
+      const auto offset = static_cast<std::uint32_t>(event.time);
+      if (offset < kSliceLength) segment.events.push_back({offset, event.kind, event.label, event.peer, event.value});
+    }
+    ASSERT_GT(segment.events.size(), 14'000);
+    EXPECT_LT(encode(segment).size(), 3.6 * segment.events.size());
+  }
+}
+
+TEST(Segment, VerifyRefusesEveryFlippedBitAndEveryTruncation) {
+  const std::string good(encode(sample()).view());
+  for (std::size_t i = 0; i < good.size(); ++i) {
+    std::string bad = good;
+    bad[i] = static_cast<char>(bad[i] ^ 1 << i % 8);
+    EXPECT_THROW(verify(bad), Error) << i;
+    EXPECT_THROW(verify(good.substr(0, i)), Error) << i;
+  }
+}
+
+TEST(Segment, NamesWhatItRefuses) {
+  std::string newer(encode(sample()).view());
+  newer[3] = 2;
+  EXPECT_THAT([&] { verify(newer); }, ThrowsMessage<Error>(HasSubstr("format version 2")));
+  EXPECT_THAT([] { verify(std::string(100, 'x')); }, ThrowsMessage<Error>(HasSubstr("not a segment")));
+  EXPECT_THAT([] { verify(std::string(kMaxSegmentBytes + 1, 0)); }, ThrowsMessage<Error>(HasSubstr("over the limit")));
+}
+
+TEST(Segment, DecodeRefusesWhatNoWorkerCouldHaveRecorded) {
+  const auto refusal = [](auto spoil, const char* words) {
+    Segment segment = sample();
+    spoil(segment);
+    EXPECT_THAT([&] { decoded(encode(segment).view()); }, ThrowsMessage<Error>(HasSubstr(words)));
+  };
+  refusal([](Segment& s) { s.events.front().label = 3; }, "operator that is not listed");
+  refusal([](Segment& s) { s.events.back().offset_ns = kSliceLength; }, "outside the slice");
+  refusal([](Segment& s) { s.events.front().offset_ns = 1024; }, "outside the slice");
+  refusal([](Segment& s) { s.events.front() = {0, Kind::end}; }, "after the end");
+  refusal([](Segment& s) { s.names.host = "\xC0\xAF"; }, "not UTF-8");
+  refusal([](Segment& s) { s.opening.op = 3; }, "out of range");
+}
+
+// The checksum is no defence against a faulty writer, so whatever `decode` accepts must be fit to analyse.
+TEST(Segment, DecodeSurvivesDamage) {
+  std::mt19937_64 random(1);
+  Segment segment;
+  int accepted = 0, refused = 0;
+  for (std::uint64_t seed = 0; seed < 200; ++seed) {
+    const Blob good = encode(seed % 2 == 0 ? sample() : random_segment(seed));
+    for (int round = 0; round < 60; ++round) {
+      std::vector<char> bad(good.view().begin(), good.view().end());  // exactly sized, for the address sanitizer
+      for (int hits = 1 + round % 3; hits > 0; --hits) bad[random() % bad.size()] = static_cast<char>(random());
+      try {
+        decode({bad.data(), bad.size()}, segment);
+      } catch (const Error&) {
+        ++refused;
+        continue;
+      }
+      ++accepted;
+      ASSERT_TRUE(std::ranges::is_sorted(segment.events, {}, &Event::offset_ns));
+      ASSERT_TRUE(std::ranges::all_of(segment.events, [&](const Event& e) {
+        return e.offset_ns < kSliceLength && e.kind <= Kind::end && (!names_op(e.kind) || e.label < segment.ops.size());
+      }));
+    }
+  }
+  EXPECT_GT(accepted, 100);
+  EXPECT_GT(refused, 100);
+}
+
+TEST(Names, AreMadeValidAndCutBetweenCharacters) {
+  EXPECT_EQ(clean_name("größe 🙂"), "größe 🙂");
+  EXPECT_EQ(clean_name("caf\xE9!"), "caf\uFFFD!");
+  for (const char* bad : {"\xC0\xAF", "\xED\xA0\x80", "\xF4\x90\x80\x80", "\xE2\x82", "\x80"}) {
+    EXPECT_FALSE(is_clean_name(bad));
+    EXPECT_TRUE(is_clean_name(clean_name(bad)));
+  }
+  const std::string nearly_full(kMaxNameBytes - 1, 'a');
+  EXPECT_EQ(clean_name(nearly_full + "é"), nearly_full);
+}
+
+}  // namespace
+}  // namespace holdup::segment
