@@ -145,8 +145,13 @@ std::unique_ptr<ChildProcess> Member::launch(const std::vector<wire::Address>& m
 
   fs::remove(options_.directory / kSocket);
   fs::remove_all(options_.directory / kData / "fixtures");  // a self-signed certificate, which lasts only a year
-  return std::make_unique<ChildProcess>(
+  auto process = std::make_unique<ChildProcess>(
       ChildProcess::Options{std::move(argv), environment, options_.directory, log_path()});
+  // A founder first asks the others about itself, and loses a second on each that is at the same step.
+  for (int waits = 0; founding && waits < 200 && !fs::exists(options_.directory / kData / "member/wal"); ++waits) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(5));
+  }
+  return process;
 }
 
 }  // namespace holdup::ledger

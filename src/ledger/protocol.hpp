@@ -56,18 +56,21 @@ struct ReadPage : PeerRequest<34> {
 
 // Keeping the members.
 
-struct Probe : PeerRequest<40> {
-  Roster roster;
+struct Standing {
   bool in_quorum = false;
-  MSGPACK_DEFINE(roster, in_quorum)
+  bool may_vote = false;  // the peer's member runs, and is not a learner
+  std::string obstacle;   // why its last round of recovery failed
+  MSGPACK_DEFINE(in_quorum, may_vote, obstacle)
+};
 
-  struct Reply {
-    Roster roster;
-    bool in_quorum = false;
-    bool may_vote = false;  // its member runs, and is not a learner
-    std::string obstacle;   // why its last recovery failed
-    MSGPACK_DEFINE(roster, in_quorum, may_vote, obstacle)
-  };
+// Each side tells the other what it knows.
+struct Probe {
+  static constexpr std::uint8_t kType = 40;
+  static constexpr wire::Role kRole = wire::Role::peer;
+  Roster roster;
+  Standing standing;
+  MSGPACK_DEFINE(roster, standing)
+  using Reply = Probe;
 };
 
 // Linearizable: who is meant to be a member, and who is.
@@ -128,13 +131,26 @@ struct Halt : PeerRequest<46> {
   };
 };
 
-enum class Order : std::uint8_t { stay, resume, found };
+enum class Order : std::uint8_t {
+  stay,
+  resume,  // on the log that it has
+  found,
+  enlist,  // empty, under the id that it had: only on an operator's word
+};
 
 // Fails unless this life of the peer has done nothing with its member since the round halted it.
 struct Release : PeerRequest<47> {
   std::uint64_t round = 0;
   Order order = Order::stay;
-  MSGPACK_DEFINE(round, order)
+  std::vector<wire::Address> members;
+  MSGPACK_DEFINE(round, order, members)
+  using Reply = Done;
+};
+
+// An operator's word that the present outage may end without this member's log.
+struct GiveUp : PeerRequest<48> {
+  wire::Address member;
+  MSGPACK_DEFINE(member)
   using Reply = Done;
 };
 

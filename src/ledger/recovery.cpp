@@ -1,74 +1,85 @@
 #include "ledger/recovery.hpp"
 
 #include <fmt/format.h>
-#include <spdlog/spdlog.h>
-
-#include <numeric>
 
 namespace holdup::ledger {
 namespace {
 
 constexpr Nanos kStepTimeout = 10 * kSecond;
 constexpr std::uint64_t kFoundingTerm = 1;  // of the entries that name the founders, before any election
+constexpr Nanos kTimeToListen = 500 * kMillisecond;
 
 // A disk from another founding holds nothing of this ledger's.
-void discard_foreign_log(std::array<LogEnd, kMembers>& logs) {
+void discard_foreign_log(std::array<Candidate, kMembers>& members) {
   for (std::size_t i = 0; i < kMembers; ++i) {
-    const LogEnd& a = logs[(i + 1) % kMembers];
-    const LogEnd& b = logs[(i + 2) % kMembers];
-    if (a.usable && b.usable && a.ledger == b.ledger && logs[i].ledger != a.ledger) logs[i] = {};
+    const LogEnd& a = members[(i + 1) % kMembers].log;
+    const LogEnd& b = members[(i + 2) % kMembers].log;
+    if (a.usable && b.usable && a.ledger == b.ledger && members[i].log.ledger != a.ledger) members[i].log = {};
   }
 }
 
 }  // namespace
 
-std::array<Order, kMembers> plan_recovery(const std::vector<wire::Address>& members, std::array<LogEnd, kMembers> logs,
-                                          int attempt) {
-  const auto never_elected = [](const LogEnd& log) { return log.term <= kFoundingTerm; };
-  if (std::ranges::all_of(logs, never_elected)) return {Order::found, Order::found, Order::found};
+std::array<Order, kMembers> plan_recovery(std::array<Candidate, kMembers> members, int attempt) {
+  const auto is_blank = [](const Candidate& member) { return member.log.term <= kFoundingTerm && !member.given_up; };
+  if (std::ranges::all_of(members, is_blank)) return {Order::found, Order::found, Order::found};
 
-  discard_foreign_log(logs);
-  std::array<std::size_t, kMembers> rank{};
-  std::iota(rank.begin(), rank.end(), 0);
-  std::ranges::stable_sort(rank, std::greater(), [&](auto i) { return std::pair(logs[i].usable, logs[i].position()); });
-  const auto [first, second, third] = rank;
-  if (!logs[second].usable) {
-    throw Error(fmt::format("the logs of {} and {} are missing or damaged, and one log alone may lack committed writes",
-                            members[second], members[third]));
-  }
-  if (logs[first].ledger != logs[second].ledger) throw Error("the members' logs belong to different ledgers");
-  if (logs[third].committed > logs[first].index) {
-    throw Error(fmt::format("the log of {} is damaged, and the others lack writes that it committed", members[third]));
-  }
-
+  discard_foreign_log(members);
+  std::array<std::size_t, kMembers> rank{0, 1, 2};
+  const auto merit = [&](std::size_t i) { return std::pair(members[i].log.usable, members[i].log.position()); };
+  std::ranges::stable_sort(rank, std::greater(), merit);
+  const auto [first, second, third] = std::tie(members[rank[0]], members[rank[1]], members[rank[2]]);
   std::array<Order, kMembers> orders{Order::resume, Order::resume, Order::resume};
-  const auto is_latest = [&](std::size_t i) { return logs[i].usable && logs[i].position() == logs[first].position(); };
-  if (is_latest(third)) return orders;
-  const bool try_other_pair = logs[third].usable && attempt % 2 == 1;
-  const std::size_t stays = is_latest(second) && attempt % 4 == 3 ? first : second;
-  orders[try_other_pair ? stays : third] = Order::stay;
+
+  if (!first.log.usable) throw Error("no member's log can be read");
+  if (!second.log.usable) {
+    if (!second.given_up || !third.given_up) {
+      throw Error(fmt::format("the logs of {} and {} are missing or damaged, and the third may lack committed writes",
+                              second.peer, third.peer));
+    }
+    orders[rank[1]] = orders[rank[2]] = Order::enlist;
+    return orders;
+  }
+  if (first.log.ledger != second.log.ledger) throw Error("the members' logs belong to different ledgers");
+  if (third.log.committed > first.log.index && !third.given_up) {
+    throw Error(fmt::format("the log of {} is damaged, and the others lack writes that it committed", third.peer));
+  }
+
+  if (merit(rank[2]) == merit(rank[0])) return orders;
+  std::size_t stays = 2;
+  if (third.log.usable && attempt % 2 == 1) stays = merit(rank[1]) == merit(rank[0]) && attempt % 4 == 3 ? 0 : 1;
+  orders[rank[stays]] = Order::stay;
   return orders;
 }
 
-wire::Task<> recover(wire::Loop& loop, wire::Network& network, std::vector<wire::Address> members, int attempt) {
+wire::Task<> recover(wire::Loop& loop, wire::Network& network, std::vector<wire::Address> members,
+                     std::set<wire::Address> given_up, int attempt) {
   const Halt halt{{}, loop.random(), members};
-  std::vector<wire::Promise<wire::Outcome<Halt::Reply>>> halted;
-  halted.reserve(kMembers);
-  for (const wire::Address& member : members) halted.push_back(wire::call(network, member, halt, kStepTimeout));
-  std::array<LogEnd, kMembers> logs;
+  std::vector<wire::Promise<wire::Outcome<Halt::Reply>>> pending;
+  pending.reserve(kMembers);
+  for (const wire::Address& member : members) pending.push_back(wire::call(network, member, halt, kStepTimeout));
+  std::array<Candidate, kMembers> candidates;
+  std::array<bool, kMembers> halted{};
   for (std::size_t i = 0; i < kMembers; ++i) {
-    const auto outcome = co_await halted[i];
-    if (!outcome) throw Error(members[i] + ": " + outcome.failure);
-    logs[i] = outcome->log;
-    spdlog::debug("ledger: the log of {} ends at term {}, index {}", members[i], logs[i].term, logs[i].index);
+    const auto outcome = co_await pending[i];
+    halted[i] = outcome.has_value();
+    candidates[i] = {members[i], outcome ? outcome->log : LogEnd{}, given_up.contains(members[i])};
+    if (!outcome && !candidates[i].given_up) throw Error(members[i] + ": " + outcome.failure);
   }
 
   // The member that stays hears first. That proves its log is still as it said, before anything is started without it.
-  const std::array<Order, kMembers> orders = plan_recovery(members, logs, attempt);
-  for (const Order order : {Order::stay, Order::resume, Order::found}) {
+  const std::array<Order, kMembers> orders = plan_recovery(candidates, attempt);
+  const std::size_t survivor = std::ranges::find(orders, Order::resume) - orders.begin();
+  for (const Order order : {Order::stay, Order::resume, Order::found, Order::enlist}) {
     for (std::size_t i = 0; i < kMembers; ++i) {
-      const Release release{{}, halt.round, order};
-      if (orders[i] == order) co_await ask(network, members[i], release, kStepTimeout);
+      if (orders[i] != order || !halted[i]) continue;
+      Release release{{}, halt.round, order, members};
+      if (order == Order::enlist) {
+        // It asks the survivor for its id, and must name the same members, of which one may have been rejoining.
+        if (attempt % 2 == 1) release.members = {members[survivor], members[i]};
+        co_await wire::sleep(loop, kTimeToListen);
+      }
+      co_await ask(network, members[i], release, kStepTimeout);
     }
   }
 }

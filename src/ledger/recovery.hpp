@@ -6,6 +6,7 @@
 #pragma once
 
 #include <array>
+#include <set>
 
 #include "ledger/protocol.hpp"
 #include "wire/loop.hpp"
@@ -13,14 +14,25 @@
 
 namespace holdup::ledger {
 
+// Longer than any election, and than etcd's 6 s wait before it announces itself a second time.
+inline constexpr Nanos kPatience = 10 * kSecond;
+
+constexpr Nanos backoff(int attempts) { return std::min(attempts, 10) * (500 * kMillisecond); }
+
+struct Candidate {
+  wire::Address peer;
+  LogEnd log;
+  bool given_up = false;  // an operator accepts the loss of whatever only its log had
+};
+
 // What each member is to do. Attempts take turns among the safe choices, since a log does not show whether its member
 // has been removed. Throws Error, naming the cause, if there is no safe choice.
-std::array<Order, kMembers> plan_recovery(const std::vector<wire::Address>& members, std::array<LogEnd, kMembers> logs,
-                                          int attempt);
+std::array<Order, kMembers> plan_recovery(std::array<Candidate, kMembers> members, int attempt);
 
 // Halts all three members, plans, and releases them. Safe beside other rounds, and if it is abandoned at any step.
-// Throws Error if it cannot be finished.
-wire::Task<> recover(wire::Loop& loop, wire::Network& network, std::vector<wire::Address> members, int attempt);
+// Only a member that is given up need not answer. Throws Error if it cannot be finished.
+wire::Task<> recover(wire::Loop& loop, wire::Network& network, std::vector<wire::Address> members,
+                     std::set<wire::Address> given_up, int attempt);
 
 // The reply to a request. Throws Error if there is none.
 template <class Request>

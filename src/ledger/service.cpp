@@ -14,6 +14,7 @@ constexpr Nanos kReadTimeout = 600 * kMillisecond;
 constexpr Nanos kPageTimeout = 2 * kSecond;
 constexpr Nanos kAdminTimeout = 2 * kSecond;
 constexpr Nanos kReplaceTimeout = 20 * kSecond;
+constexpr Nanos kGiveUpTimeout = 4 * kSecond;
 constexpr Nanos kPause = 50 * kMillisecond;
 
 // Sends each call to a member that is working: this peer's own if it can, and else the last that answered.
@@ -71,14 +72,14 @@ class RoutingService final : public Service {
     const Roster known = supervisor_.roster();
     if (!known.has(leaving)) throw Error(leaving + " is not a member of the ledger");
     if (known.has(joining)) throw Error(joining + " is already a member of the ledger");
-    const Probe probe{{}, known};
+    const Probe probe{known};
     co_await ask(network_, joining, probe, kAdminTimeout);
 
     WriteRoster change{{}, known};
     std::erase(change.roster.members, leaving);
     for (const wire::Address& member : change.roster.members) {
-      const Probe::Reply reply = co_await ask(network_, member, probe, kAdminTimeout);
-      if (!reply.in_quorum) throw Error("the two members that stay must be voting, and " + member + " is not");
+      const Probe reply = co_await ask(network_, member, probe, kAdminTimeout);
+      if (!reply.standing.in_quorum) throw Error("the two members that stay must be voting, and " + member + " is not");
     }
     const wire::Address sponsor = change.roster.members.front();
     change.roster.members.push_back(joining);
@@ -87,10 +88,28 @@ class RoutingService final : public Service {
 
     for (const Nanos deadline = loop_.now() + kReplaceTimeout; loop_.now() < deadline;) {
       co_await wire::sleep(loop_, kPause);
-      const Probe::Reply reply = co_await ask(network_, joining, probe, kAdminTimeout);
-      if (reply.in_quorum && supervisor_.roster().has(joining)) co_return;
+      const Probe reply = co_await ask(network_, joining, probe, kAdminTimeout);
+      if (reply.standing.in_quorum && supervisor_.roster().has(joining)) co_return;
     }
     throw Error(fmt::format("{} is now a member in place of {}, but is not voting yet", joining, leaving));
+  }
+
+  wire::Task<> give_up_member(wire::Address lost) override {
+    const std::vector<wire::Address> members = supervisor_.roster().members;
+    if (!supervisor_.roster().has(lost)) co_return;
+    const GiveUp request{{}, lost};
+    const Nanos deadline = loop_.now() + kGiveUpTimeout;
+    for (bool told = false; loop_.now() < deadline; told = true) {
+      const Gossip::Sighting sighting = co_await supervisor_.gossip().probe(members);
+      if (sighting.in_quorum || supervisor_.frontend().in_quorum()) co_return;
+      if (!told) {
+        for (const wire::Address& member : members) wire::call(network_, member, request, kAdminTimeout);
+      }
+      co_await wire::sleep(loop_, kPause);
+    }
+    throw Error(fmt::format(
+        "the ledger may now do without {}, but is not back yet (this peer says \"{}\"). Repeat this command once it is",
+        lost, status().state));
   }
 
  private:

@@ -30,7 +30,7 @@ struct ServiceStatus {
 };
 
 // The real Ledger. Three peers each run and supervise an etcd member, which dies with them; the others go through
-// those three. Belongs to one Loop's thread.
+// those three. Belongs to one Loop's thread, which must have stopped before it is destroyed.
 class Service : public Ledger {
  public:
   // Throws Error if etcd is needed and not installed.
@@ -40,6 +40,9 @@ class Service : public Ledger {
   virtual ServiceStatus status() const = 0;
   // Moves the membership of `leaving`, which may be dead, to the running peer `joining`. Throws Error if it cannot.
   virtual wire::Task<> replace_member(wire::Address leaving, wire::Address joining) = 0;
+  // An operator's word that a ledger with no quorum may start again without the log of `lost`, and so without any write
+  // that only such logs had. Does nothing if there is a quorum. Throws Error, saying why, unless one follows.
+  virtual wire::Task<> give_up_member(wire::Address lost) = 0;
 };
 
 }  // namespace holdup::ledger

@@ -9,17 +9,12 @@ namespace holdup::ledger {
 namespace {
 
 constexpr Nanos kStep = 50 * kMillisecond;
-constexpr Nanos kProbeTimeout = 500 * kMillisecond;
+constexpr Nanos kStatusTimeout = 500 * kMillisecond;
 constexpr Nanos kRequestTimeout = 1500 * kMillisecond;
-constexpr Nanos kGossipEvery = 500 * kMillisecond;
 constexpr Nanos kTendEvery = kSecond;
 constexpr Nanos kStillVoting = 2 * kSecond;
-// Longer than any election, and than etcd's 6 s wait before it announces itself a second time.
-constexpr Nanos kPatience = 10 * kSecond;
 constexpr Nanos kLearnerPatience = 60 * kSecond;
 constexpr int kStartsBeforeDamaged = 2;
-
-Nanos backoff(int attempts) { return std::min(attempts, 10) * 500 * kMillisecond; }
 
 // A peer that was just killed may have left a member which is still dying.
 void await_runnable(const Member& member) {
@@ -64,24 +59,28 @@ Supervisor::Supervisor(const ServiceOptions& options, wire::Loop& loop, wire::Ne
       etcd_(loop, member_->socket()),
       frontend_(loop, etcd_),
       office_(options.founders, etcd_, router),
-      roster_(member_->saved_roster()),
-      saved_roster_(roster_) {
-  if (roster_.has(options_.self)) await_runnable(*member_);
-  router.on<Probe>([this](Probe request) { return serve(std::move(request)); });
+      saved_roster_(member_->saved_roster()),
+      coordinator_(options.self, loop, network, router),
+      gossip_(options.self, options.founders, saved_roster_, std::bind_front(&Supervisor::standing, this), loop,
+              network, router) {
+  if (roster().has(options_.self)) await_runnable(*member_);
   router.on<Halt>([this](Halt request) { return serve(std::move(request)); });
   router.on<Release>([this](Release request) { return serve(request); });
   scope_.spawn(keep_supervising());
-  scope_.spawn(keep_gossiping());
 }
 
 ServiceStatus Supervisor::status() const {
   const bool voting = frontend_.confirmed_within(kStillVoting);
-  return {.members = roster_.members,
-          .is_member = roster_.has(options_.self),
+  return {.members = roster().members,
+          .is_member = roster().has(options_.self),
           .voting = voting,
           .leader = voting && leader_,
           .state = state_,
           .pid = process_ ? process_->pid() : 0};
+}
+
+Standing Supervisor::standing() const {
+  return {frontend_.in_quorum(), stage_ == Stage::voter, coordinator_.obstacle()};
 }
 
 void Supervisor::report(std::string state) {
@@ -95,11 +94,11 @@ wire::Task<> Supervisor::keep_supervising() {
     co_await wire::sleep(loop_, kStep);
     try {
       if (!*busy_) co_await supervise();
-      if (saved_roster_ == roster_) continue;
-      const Roster roster = roster_;
-      auto save = [roster](const Member& member) { member.save(roster); };
+      if (saved_roster_ == roster()) continue;
+      const Roster latest = roster();
+      auto save = [latest](const Member& member) { member.save(latest); };
       co_await on_disk(std::move(save));
-      saved_roster_ = roster;
+      saved_roster_ = latest;
     } catch (const std::exception& error) {
       report(fmt::format("retrying after: {}", error.what()));
     }
@@ -109,20 +108,25 @@ wire::Task<> Supervisor::keep_supervising() {
 wire::Task<> Supervisor::supervise() {
   if (process_ && process_->exit()) co_await notice_exit();
   if (frontend_.in_quorum()) co_return co_await tend();
-  if (!roster_.has(options_.self)) {
+  if (!roster().has(options_.self)) {
     const Turn turn(*this);
     co_await stop();
     last_exit_.clear();
     co_return report("not a member");
   }
 
-  const Sighting sighting = co_await probe(roster_.members);
-  if (*busy_ || frontend_.in_quorum() || !roster_.has(options_.self)) co_return;
-  if (!sighting.in_quorum) co_return co_await await_recovery(sighting);
+  Gossip::Sighting sighting = co_await gossip_.probe(roster().members);
+  if (*busy_ || frontend_.in_quorum() || !roster().has(options_.self)) co_return;
+  if (!sighting.in_quorum) {
+    excused_at_ = loop_.now();
+    if (stage_ == Stage::voter) ++sighting.voters;
+    const std::string reason = co_await coordinator_.saw_none(roster().members, sighting);
+    co_return report("no quorum: " + reason);
+  }
 
-  quorum_possible_at_ = loop_.now();
+  coordinator_.saw_quorum();
   const Nanos patience = stage_ == Stage::learner ? kLearnerPatience : kPatience;
-  if (stage_ == Stage::stopped || loop_.now() - std::max(progress_at_, no_quorum_at_) > patience) {
+  if (stage_ == Stage::stopped || loop_.now() - excused_at_ > patience) {
     if (loop_.now() >= next_start_at_) co_await rejoin(*sighting.in_quorum);
   } else if (stage_ == Stage::learner) {
     co_await seek_promotion(*sighting.in_quorum);
@@ -132,15 +136,14 @@ wire::Task<> Supervisor::supervise() {
 }
 
 wire::Task<> Supervisor::tend() {
-  progress_at_ = quorum_possible_at_ = loop_.now();
-  failed_starts_ = recoveries_ = 0;
-  next_recovery_at_ = 0;
-  obstacle_.clear();
+  coordinator_.saw_quorum();
+  excused_at_ = loop_.now();
+  failed_starts_ = 0;
   last_exit_.clear();
   if (loop_.now() < next_tending_at_) co_return;
   next_tending_at_ = loop_.now() + kTendEvery;
 
-  const EtcdClient::Status status = co_await etcd_.run(kProbeTimeout, std::mem_fn(&EtcdClient::status));
+  const EtcdClient::Status status = co_await etcd_.run(kStatusTimeout, std::mem_fn(&EtcdClient::status));
   leader_ = status.leader;
   report(status.alarmed ? "voting, but the ledger is full and takes only deletions" : "voting");
   co_await office_.reclaim_space(status);
@@ -151,11 +154,11 @@ wire::Task<> Supervisor::tend() {
   const auto stray = std::ranges::find_if(survey.seats, is_stray);
   if (stray != survey.seats.end()) {
     if (stray->peer == options_.self) co_return;
-    const Sighting staying = co_await probe(survey.roster.members);
+    const Gossip::Sighting staying = co_await gossip_.probe(survey.roster.members);
     if (!staying.in_quorum) co_return;
     co_await office_.remove(stray->id);
   }
-  hear(survey.roster, true);
+  gossip_.adopt(survey.roster);
 }
 
 wire::Task<> Supervisor::rejoin(wire::Address sponsor) {
@@ -189,7 +192,7 @@ wire::Task<> Supervisor::seek_promotion(wire::Address sponsor) {
   const int pid = process_->pid();
   std::optional<EtcdClient::Status> status;
   try {
-    status = co_await etcd_.run(kProbeTimeout, std::mem_fn(&EtcdClient::status));
+    status = co_await etcd_.run(kStatusTimeout, std::mem_fn(&EtcdClient::status));
   } catch (const Error&) {
     co_return;
   }
@@ -201,84 +204,13 @@ wire::Task<> Supervisor::seek_promotion(wire::Address sponsor) {
   const PromoteLearner promote{{}, learner_id_};
   if (status->learner) co_await ask(network_, sponsor, promote, kRequestTimeout);
   stage_ = Stage::voter;
-  progress_at_ = loop_.now();
+  excused_at_ = loop_.now();
   frontend_.attach();
 }
 
-wire::Task<> Supervisor::await_recovery(Sighting sighting) {
-  no_quorum_at_ = loop_.now();
-  if (!sighting.absent.empty()) {
-    quorum_possible_at_ = loop_.now();
-    next_recovery_at_ = 0;
-    obstacle_.clear();
-    co_return report(fmt::format("no quorum: waiting for {}", fmt::join(sighting.absent, " and ")));
-  }
-  const std::string& obstacle = obstacle_.empty() ? sighting.obstacle : obstacle_;
-  report("no quorum: " + (obstacle.empty() ? "starting the members" : obstacle));
-  const bool may_elect =
-      sighting.voters >= 2 && loop_.now() - quorum_possible_at_ < kPatience + 4 * backoff(recoveries_);
-  if (options_.self != roster_.members.front() || may_elect || loop_.now() < next_recovery_at_) co_return;
-
-  try {
-    co_await recover(loop_, network_, roster_.members, recoveries_);
-    obstacle_.clear();
-    next_recovery_at_ = loop_.now() + backoff(++recoveries_);
-  } catch (const Error& error) {
-    next_recovery_at_ = loop_.now() + (obstacle_ == error.what() ? backoff(4) : kStep);
-    obstacle_ = error.what();
-  }
-  quorum_possible_at_ = loop_.now();
-}
-
-// Founders are told too, so that each stays a way in for a new peer after it has been replaced.
-wire::Task<> Supervisor::keep_gossiping() {
-  for (std::size_t turn = 0;; ++turn) {
-    const std::vector<wire::Address> peers = {roster_.members[turn % kMembers], options_.founders[turn % kMembers]};
-    co_await probe(peers);
-    co_await wire::sleep(loop_, kGossipEvery);
-  }
-}
-
-wire::Task<Supervisor::Sighting> Supervisor::probe(std::vector<wire::Address> peers) {
-  std::erase(peers, options_.self);
-  peers.erase(std::unique(peers.begin(), peers.end()), peers.end());
-  const Probe request{{}, roster_, frontend_.in_quorum()};
-  std::vector<wire::Promise<wire::Outcome<Probe::Reply>>> pending;
-  pending.reserve(peers.size());
-  for (const wire::Address& peer : peers) pending.push_back(wire::call(network_, peer, request, kProbeTimeout));
-
-  Sighting sighting{.voters = stage_ == Stage::voter ? 1U : 0U};
-  for (std::size_t i = 0; i < peers.size(); ++i) {
-    const auto reply = co_await pending[i];
-    if (!reply) {
-      sighting.absent.push_back(peers[i]);
-      continue;
-    }
-    hear(reply->roster, reply->in_quorum);
-    if (reply->in_quorum && (!sighting.in_quorum || loop_.random() % 2 == 0)) sighting.in_quorum = peers[i];
-    if (reply->may_vote) ++sighting.voters;
-    if (!reply->obstacle.empty()) sighting.obstacle = reply->obstacle;
-  }
-  co_return sighting;
-}
-
-// Versions of different foundings cannot be compared, so there a living quorum is believed.
-void Supervisor::hear(const Roster& roster, bool from_quorum) {
-  if (roster.ledger == 0 || roster.members.size() != kMembers) return;
-  const bool is_newer = roster.ledger == roster_.ledger ? roster.version > roster_.version
-                        : frontend_.in_quorum()         ? roster.ledger == frontend_.head().roster.ledger
-                                                        : from_quorum || roster_.ledger == 0;
-  if (is_newer) roster_ = roster;
-}
-
-wire::Task<Probe::Reply> Supervisor::serve(Probe request) {
-  hear(request.roster, request.in_quorum);
-  co_return Probe::Reply{roster_, frontend_.in_quorum(), stage_ == Stage::voter, obstacle_};
-}
-
 wire::Task<Halt::Reply> Supervisor::serve(Halt request) {
-  if (request.members != roster_.members) {
-    throw Error(fmt::format("it takes the members to be {}", fmt::join(roster_.members, ", ")));
+  if (request.members != roster().members) {
+    throw Error(fmt::format("it takes the members to be {}", fmt::join(roster().members, ", ")));
   }
   if (frontend_.in_quorum()) throw Error("its member is in a quorum");
   const Turn turn(*this);
@@ -296,13 +228,13 @@ wire::Task<Done> Supervisor::serve(Release request) {
   if (round_ != request.round) throw Error("it has left this round of recovery");
   const Turn turn(*this);
   if (request.order == Order::stay) co_return Done{};
-  std::optional<std::uint64_t> founding;
-  if (request.order == Order::found) {
-    founding = request.round;
+  if (request.order != Order::resume) {
     co_await on_disk(std::mem_fn(&Member::wipe));
     co_await on_disk(std::mem_fn(&Member::count_log));
   }
-  co_await launch(Stage::voter, roster_.members, founding);
+  std::optional<std::uint64_t> founding;
+  if (request.order == Order::found) founding = request.round;
+  co_await launch(Stage::voter, request.members, founding);
   frontend_.attach();
   co_return Done{};
 }
@@ -312,7 +244,7 @@ wire::Task<> Supervisor::launch(Stage stage, std::vector<wire::Address> members,
   auto start = [members, founding](const Member& member) { return member.launch(members, founding); };
   process_ = co_await on_disk(std::move(start));
   stage_ = stage;
-  progress_at_ = loop_.now();
+  excused_at_ = loop_.now();
   next_tending_at_ = 0;
   halts_since_start_ = 0;
 }

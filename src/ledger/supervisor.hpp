@@ -6,6 +6,7 @@
 // - They have none. The first peer on the roster runs a round of recovery (recovery.hpp) when all three answer.
 #pragma once
 
+#include "ledger/coordinator.hpp"
 #include "ledger/frontend.hpp"
 #include "ledger/member.hpp"
 #include "ledger/office.hpp"
@@ -19,18 +20,12 @@ class Supervisor {
   Supervisor(const ServiceOptions& options, wire::Loop& loop, wire::Network& network, wire::Router& router);
 
   ServiceStatus status() const;
-  const Roster& roster() const { return roster_; }
+  const Roster& roster() const { return gossip_.roster(); }
+  Gossip& gossip() { return gossip_; }
   Frontend& frontend() { return frontend_; }
 
  private:
   enum class Stage { stopped, learner, voter };
-  // What the other peers on the roster said just now.
-  struct Sighting {
-    std::optional<wire::Address> in_quorum;
-    std::vector<wire::Address> absent;
-    std::size_t voters = 0;  // this peer's too
-    std::string obstacle;
-  };
   class Turn;
 
   wire::Task<> keep_supervising();
@@ -38,14 +33,9 @@ class Supervisor {
   wire::Task<> tend();
   wire::Task<> rejoin(wire::Address sponsor);
   wire::Task<> seek_promotion(wire::Address sponsor);
-  wire::Task<> await_recovery(Sighting sighting);
+  Standing standing() const;
   void report(std::string state);
 
-  wire::Task<> keep_gossiping();
-  wire::Task<Sighting> probe(std::vector<wire::Address> peers);
-  void hear(const Roster& roster, bool from_quorum);
-
-  wire::Task<Probe::Reply> serve(Probe request);
   wire::Task<Halt::Reply> serve(Halt request);
   wire::Task<Done> serve(Release request);
 
@@ -63,21 +53,21 @@ class Supervisor {
   std::shared_ptr<ChildProcess> process_;  // after `etcd_`, so that its death ends the calls which that waits for
   Frontend frontend_;
   Office office_;
+  Roster saved_roster_;
+  Coordinator coordinator_;
+  Gossip gossip_;
 
-  Roster roster_, saved_roster_;
   Stage stage_ = Stage::stopped;
   MemberId learner_id_ = 0;
   bool leader_ = false;
   // A Turn is being taken. Shared, because a request's handler may be cancelled after this object has gone.
   const std::shared_ptr<bool> busy_ = std::make_shared<bool>(false);
-  std::optional<std::uint64_t> round_;      // that has halted the member
-  int failed_starts_ = 0, recoveries_ = 0;  // since the member was last in a quorum
+  std::optional<std::uint64_t> round_;  // that has halted the member
+  int failed_starts_ = 0;               // since the member was last in a quorum
   int halts_since_start_ = 0;
-  Nanos progress_at_ = 0;         // when the member last started or was in a quorum
-  Nanos no_quorum_at_ = 0;        // when the others last had none
-  Nanos quorum_possible_at_ = 0;  // when there last was a quorum, or a reason not to expect one
-  Nanos next_start_at_ = 0, next_recovery_at_ = 0, next_tending_at_ = 0;
-  std::string state_ = "starting", obstacle_, last_exit_;
+  Nanos excused_at_ = 0;  // when the member last started, was in a quorum, or had none to be in
+  Nanos next_start_at_ = 0, next_tending_at_ = 0;
+  std::string state_ = "starting", last_exit_;
   wire::Scope scope_;
 };
 

@@ -70,6 +70,10 @@ void Peer::replace_member(const wire::Address& leaving, const wire::Address& joi
   run([&](Service& service) { return service.replace_member(leaving, joining); });
 }
 
+void Peer::give_up_member(const wire::Address& lost) {
+  run([&](Service& service) { return service.give_up_member(lost); });
+}
+
 Revision Peer::put(const std::string& key, const std::string& value) {
   std::optional<Revision> revision;
   if (!eventually([&] { return (revision = commit({{}, {{key, value}}})).has_value(); })) throw Error(status().state);

@@ -34,6 +34,7 @@ class Peer {
   std::optional<Revision> commit(const Transaction& transaction);
   std::optional<Update> follow(Revision revision);
   void replace_member(const wire::Address& leaving, const wire::Address& joining);
+  void give_up_member(const wire::Address& lost);
   // These two retry until they succeed.
   Revision put(const std::string& key, const std::string& value);
   std::map<std::string, std::string> contents();

@@ -164,6 +164,33 @@ TEST_F(Supervision, NeverFoundsAgainBesideASurvivingLog) {
   expect_nothing_lost({0, 1, 2});
 }
 
+TEST_F(Supervision, DoesWithoutLostLogsOnlyOnAnOperatorsWord) {
+  const auto give_up = [&](int through, int lost) {
+    try {
+      cluster[through].give_up_member(cluster.address(lost));
+    } catch (const Error& error) {
+      EXPECT_THAT(error.what(), testing::HasSubstr("not back yet"));
+    }
+  };
+  cluster.kill({0, 1});
+  cluster.start({1});
+  ASSERT_TRUE(cluster.comes_to_say(1, "waiting for " + cluster.address(0)));
+  give_up(2, 0);
+  expect_nothing_lost({1, 2});
+
+  cluster.start_voting({0});
+  expect_nothing_lost({0, 1, 2});
+  cluster.kill({0, 2});
+  cluster.erase_disk(0);
+  cluster.erase_disk(2);
+  cluster.start({0, 2});
+  ASSERT_TRUE(cluster.comes_to_say(1, "missing or damaged"));
+  give_up(1, 0);
+  EXPECT_FALSE(cluster[1].status().voting);
+  give_up(1, 2);
+  expect_nothing_lost({0, 1, 2});
+}
+
 TEST_F(Supervision, ReplacesMembersForGood) {
   cluster.start({3, 4});
   cluster.kill({0});

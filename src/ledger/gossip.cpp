@@ -1,0 +1,71 @@
+#include "ledger/gossip.hpp"
+
+namespace holdup::ledger {
+namespace {
+
+constexpr Nanos kProbeTimeout = 500 * kMillisecond;
+constexpr Nanos kTalkEvery = 500 * kMillisecond;
+
+}  // namespace
+
+Gossip::Gossip(wire::Address self, std::vector<wire::Address> founders, Roster roster,
+               std::function<Standing()> standing, wire::Loop& loop, wire::Network& network, wire::Router& router)
+    : self_(std::move(self)),
+      founders_(std::move(founders)),
+      roster_(std::move(roster)),
+      standing_(std::move(standing)),
+      loop_(loop),
+      network_(network) {
+  router.on<Probe>([this](Probe request) { return serve(std::move(request)); });
+  scope_.spawn(keep_talking());
+}
+
+wire::Task<> Gossip::keep_talking() {
+  co_await wire::sleep(loop_, 0);
+  for (std::size_t turn = 0;; ++turn) {
+    const std::vector<wire::Address> peers = {roster_.members[turn % kMembers], founders_[turn % kMembers]};
+    co_await probe(peers);
+    co_await wire::sleep(loop_, kTalkEvery);
+  }
+}
+
+wire::Task<Gossip::Sighting> Gossip::probe(std::vector<wire::Address> peers) {
+  std::erase(peers, self_);
+  peers.erase(std::unique(peers.begin(), peers.end()), peers.end());
+  const Probe request{roster_, standing_()};
+  std::vector<wire::Promise<wire::Outcome<Probe>>> pending;
+  pending.reserve(peers.size());
+  for (const wire::Address& peer : peers) pending.push_back(wire::call(network_, peer, request, kProbeTimeout));
+
+  Sighting sighting;
+  for (std::size_t i = 0; i < peers.size(); ++i) {
+    const auto reply = co_await pending[i];
+    if (!reply) {
+      sighting.absent.push_back(peers[i]);
+      continue;
+    }
+    hear(*reply);
+    const Standing& standing = reply->standing;
+    if (standing.in_quorum && (!sighting.in_quorum || loop_.random() % 2 == 0)) sighting.in_quorum = peers[i];
+    if (standing.may_vote) ++sighting.voters;
+    if (!standing.obstacle.empty()) sighting.obstacle = standing.obstacle;
+  }
+  co_return sighting;
+}
+
+wire::Task<Probe> Gossip::serve(Probe request) {
+  hear(request);
+  co_return Probe{roster_, standing_()};
+}
+
+// The versions of different foundings cannot be compared, so there a living quorum is believed, one's own above all.
+void Gossip::hear(const Probe& news, bool first_hand) {
+  if (news.roster.ledger == 0 || news.roster.members.size() != kMembers) return;
+  if (news.roster.ledger == roster_.ledger) {
+    if (news.roster.version > roster_.version) roster_ = news.roster;
+  } else if (first_hand || (!standing_().in_quorum && (news.standing.in_quorum || roster_.ledger == 0))) {
+    roster_ = news.roster;
+  }
+}
+
+}  // namespace holdup::ledger
