@@ -15,6 +15,7 @@ namespace {
 
 constexpr double kBucketsPerOctave = 24;
 constexpr std::uint32_t kFlushMs = 5000;
+constexpr std::uint32_t kPacedRingEvents = 16384;  // two usual epochs; a paced worker waits for room
 
 template <class Handle>
 Handle* checked(Handle* handle) {
@@ -84,6 +85,7 @@ Recording::Recording(const Settings& settings, const std::string& run, Nanos pac
                                .run = run.c_str(),
                                .cluster = or_default(settings.cluster),
                                .credentials = or_default(settings.credentials),
+                               .ring_events = paced_from == 0 ? 0 : kPacedRingEvents,
                                .paced_from_ns = paced_from};
   job_ = checked(holdup_open(&options));
   for (const char* name : {"source", "enrich", "join", "score", "sink", "exchange", "audit"}) {

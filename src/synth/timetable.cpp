@@ -9,8 +9,8 @@ namespace holdup::synth {
 namespace {
 
 // The shares of its time that a healthy worker spends streaming, and on the records held for the watermark.
-constexpr double kStreamLoad = 0.18;
-constexpr double kEnrichLoad = 0.12;
+constexpr double kStreamLoad = 0.15;
+constexpr double kEnrichLoad = 0.10;
 
 constexpr Nanos kShortestUsualInput = 50 * kMillisecond;
 constexpr Nanos kLongestUsualInput = 400 * kMillisecond;

@@ -8,7 +8,7 @@ namespace {
 // Each operator's share of the computation.
 constexpr double kSourceShare = 0.04, kEnrichShare = 0.8, kJoinShare = 0.06, kScoreShare = 0.1;
 // Measured: what a frame on each of the two exchanges brings with it.
-constexpr double kEventsPerFramePair = 17;
+constexpr double kEventsPerFramePair = 12;
 constexpr Nanos kOldestInput = kSecond;  // a source that is further behind leaves its input unread
 constexpr Nanos kStopCheckGap = 50 * kMillisecond;
 constexpr std::uint64_t kPaymentsPerAlert = 1000;

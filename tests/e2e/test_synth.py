@@ -1,0 +1,125 @@
+"""holdup synth as its users run it. Verdicts are checked on the virtual job, which a busy machine cannot disturb."""
+
+import json
+import os
+import signal
+import subprocess
+import time
+
+import pytest
+from local_cluster import BINARY, Cluster, Json, free_ports
+
+SMALL = ("--workers", 4, "--load", 0.02, "--rate", 2000)
+
+
+def start(*options: object) -> "subprocess.Popen[str]":
+    """Starts a job whose cluster is not there."""
+    command = [BINARY, "synth", "--job", "j", "--json", "--cluster", f"127.0.0.1:{free_ports(1)}", *options]
+    environment = {name: value for name, value in os.environ.items() if not name.startswith("HOLDUP_")}
+    return subprocess.Popen(
+        list(map(str, command)), stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True, env=environment
+    )
+
+
+def summary(process: "subprocess.Popen[str]") -> Json:
+    output, errors = process.communicate(timeout=60)
+    assert process.returncode == 0, errors
+    return dict(json.loads(output))
+
+
+def await_start(process: "subprocess.Popen[str]") -> None:
+    assert process.stderr
+    time.sleep(max(0, float(process.stderr.readline().split()[4]) + 0.3 - time.time()))
+
+
+def finished_reports(cluster: Cluster, job: str) -> list[Json]:
+    cluster.wait_for_report(job, lambda report: all(worker.get("ended") for worker in report["workers"]))
+    return cluster.reports(job)
+
+
+def test_it_runs_without_a_cluster() -> None:
+    result = summary(start(*SMALL, "--duration", "1s"))
+    assert result["records"] > 0 and result["events"]["recorded"] > 0
+    assert result["events"]["acknowledged"] == 0 and result["problem"]
+
+
+@pytest.mark.parametrize(
+    "fault, least_ms",
+    [
+        ("link:from=1,to=2,delay=200ms", 200),
+        ("network:worker=1,delay=100ms", 200),
+        ("pause:worker=1,for=200ms,every=400ms", 200),
+        ("straggler:worker=1,factor=100", 50),
+    ],
+)
+def test_a_fault_really_delays_the_outputs(fault: str, least_ms: int) -> None:
+    assert summary(start(*SMALL, "--duration", "1s", "--fault", fault))["latency_ms"]["p99"] > 0.95 * least_ms
+
+
+def test_a_hot_key_gives_its_owner_more_records(shared_cluster: Cluster) -> None:
+    shared_cluster.run("synth", "--job", "hot", *SMALL, "--duration", "3s", "--fault", "skew:worker=2,factor=4")
+    workers = finished_reports(shared_cluster, "hot")[2]["workers"]
+    assert max(workers, key=lambda worker: int(worker["events"]))["worker"] == 2
+
+
+@pytest.mark.parametrize("kind", [SMALL, ("--virtual", "--workers", 4, "--rate", 2000)])
+def test_an_interrupt_ends_it_cleanly(kind: tuple[object, ...]) -> None:
+    process = start(*kind)
+    await_start(process)
+    process.send_signal(signal.SIGINT)
+    assert summary(process)["events"]["recorded"] > 0
+
+
+def test_the_parts_of_a_split_job_start_in_any_order_and_stop_together() -> None:
+    shared = (*SMALL, "--port", free_ports(4))
+    upper = start(*shared, "--only", "2-3")
+    time.sleep(0.3)
+    lower = start(*shared, "--only", "0-1")
+    await_start(upper)
+    upper.send_signal(signal.SIGINT)
+    assert summary(upper)["start_ms"] == summary(lower)["start_ms"]
+
+
+@pytest.mark.parametrize(
+    "options, cause",
+    [
+        (("--fault", "straggler:worker=4,factor=3"), "'4' is not a worker from 0 to 3"),
+        (("--duration", "soon"), "'soon' is not a duration"),
+        (("--virtual", "--only", "0-1"), "the same --at"),
+    ],
+)
+def test_a_bad_option_is_explained(options: tuple[str, ...], cause: str) -> None:
+    process = start("--workers", 4, *options)
+    assert cause in process.communicate(timeout=60)[1] and process.returncode == 2
+
+
+def test_every_start_is_a_new_generation_with_all_its_events(shared_cluster: Cluster) -> None:
+    recorded = []
+    for generation in (1, 2):
+        result = shared_cluster.run("synth", "--job", "twice", *SMALL, "--duration", "1s", "--json")
+        recorded.append(json.loads(result.stdout)["events"]["recorded"])
+        shared_cluster.wait_for_report(
+            "twice",
+            lambda report: report["generation"] == generation and all(one.get("ended") for one in report["workers"]),
+        )
+    reports = shared_cluster.reports("twice")
+    assert [sum(one["events"] for one in reports if one["generation"] == number) for number in (1, 2)] == recorded
+
+
+def test_each_virtual_fault_earns_its_verdict_from_two_processes(shared_cluster: Cluster) -> None:
+    verdicts: dict[str, Json] = {
+        "straggler:worker=3,factor=3": {"kind": "slow_worker", "worker": 3},
+        "skew:worker=3,factor=4": {"kind": "skew", "worker": 3},
+        "link:from=3,to=12,delay=40ms": {"kind": "slow_link", "from": 3, "to": 12},
+        "network:worker=3,delay=15ms": {"kind": "slow_network", "worker": 3},
+        "pause:worker=3,for=150ms,every=500ms": {"kind": "slow_worker", "worker": 3},
+    }
+    at = int(time.time()) + 3
+    shared = ("--virtual", "--workers", 16, "--rate", 5000, "--duration", "7s", "--at", at, "--seed", 1)
+    for fault in verdicts:
+        for part in ("0-7", "8-15"):
+            shared_cluster.start("synth", "--job", fault, *shared, "--fault", fault, "--only", part)
+    for fault, expected in verdicts.items():
+        reports = finished_reports(shared_cluster, fault)
+        assert all(report["complete"] for report in reports), fault
+        assert expected.items() <= reports[6]["verdict"].items(), reports[6]["verdict"]["text"]
