@@ -1,2 +1,3 @@
 find_package(fmt REQUIRED)
-holdup_module(analysis holdup_segment fmt::fmt)
+find_package(nlohmann_json REQUIRED)
+holdup_module(analysis holdup_segment fmt::fmt nlohmann_json::nlohmann_json)

@@ -1,0 +1,49 @@
+#include "analysis/case.hpp"
+
+namespace holdup::analysis {
+namespace {
+
+// Less than this is too little to divide up.
+constexpr Ratio kLeastActive = percent(5);
+
+// The empty segments that a new incarnation sends for the time before its birth stand for a worker that had not begun,
+// or had ended. They cannot stand for one that was alive.
+Member call_roll(const WorkerFacts& worker, Life life) {
+  Member member;
+  bool silent = false, cut_off = false;
+  for (const WorkerSummary& slice : worker.slices) {
+    const bool alive = life == Life::alive || life == Life::marking;
+    const bool lacking = slice.present ? slice.opened_unborn && alive : life != Life::ended;
+    silent |= lacking || slice.cut_off;
+    cut_off = slice.cut_off || (cut_off && slice.events == 0);
+    member.silent_slices = lacking && !slice.born ? member.silent_slices + 1 : 0;
+    if (slice.dropped && (!cut_off || slice.lost_events > 0)) member.absence = Member::Absence::dropped;
+    if (slice.born && !alive) life = Life::alive;
+    if (slice.outputs > 0) life = Life::marking;
+    if (slice.ended) life = Life::ended;
+  }
+  if (silent) member.absence = Member::Absence::silent;
+  member.life = life;
+  return member;
+}
+
+}  // namespace
+
+Case::Case(const Observation& observation, const Precedent& precedent) : seen(observation), before(precedent.history) {
+  bool marker_stopped = false;
+  for (WorkerId id = 0; id < seen.workers.size(); ++id) {
+    const WorkerFacts& worker = seen.workers[id];
+    Member& member = members.emplace_back(call_roll(worker, static_cast<Life>(before.lives[id])));
+    member.names =
+        worker.names == segment::Names() && !worker.ever(&WorkerSummary::born) ? precedent.names[id] : worker.names;
+    marker_stopped |= member.life == Life::marking && worker.total(&WorkerSummary::outputs) == 0;
+  }
+  path = marker_stopped && seen.lanes.size() > 1 ? blend(seen.lanes[0], seen.lanes[1]) : seen.lanes[0];
+  const std::vector<Ratio> shares = path.worker_shares(members.size());
+  for (WorkerId id = 0; id < members.size(); ++id) members[id].share = shares[id];
+  active = kOne - ratio(path.time_in(Activity::input), kWindowLength);
+}
+
+Ratio Case::of_active(Ratio share) const { return std::min(kOne, ratio(share, std::max(active, kLeastActive))); }
+
+}  // namespace holdup::analysis

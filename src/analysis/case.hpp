@@ -1,0 +1,32 @@
+// A window's observation joined with what the previous report knew: all that the judges and the report draw on.
+#pragma once
+
+#include "analysis/history.hpp"
+#include "analysis/observation.hpp"
+
+namespace holdup::analysis {
+
+struct Member {
+  enum class Absence { none, silent, dropped };
+
+  segment::Names names;
+  Life life = Life::unborn;  // at the window's end
+  Absence absence = Absence::none;
+  int silent_slices = 0;  // in a row, up to the window's end
+  Ratio share = 0;
+};
+
+struct Case {
+  Case(const Observation& observation, const Precedent& precedent);
+
+  const Observation& seen;
+  const History& before;
+  std::vector<Member> members;
+  PathFacts path;
+  Ratio active = 0;  // the part of the path that is not `input`
+
+  // A share of the path as a part of the time when anything was on it.
+  Ratio of_active(Ratio share) const;
+};
+
+}  // namespace holdup::analysis

@@ -1,0 +1,60 @@
+// What may hold a job up, with the evidence for it.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "analysis/numbers.hpp"
+
+namespace holdup::analysis {
+
+inline constexpr int kNobody = -1;
+
+struct Culprit {
+  enum class Kind { slow_worker, skew, slow_link, slow_network, silent_worker, slow_operator, stalled, none, unknown };
+
+  Kind kind = Kind::none;
+  int worker = kNobody;  // or a link's sender
+  int to = kNobody;
+  std::string process, host;  // only when they are the culprit; `host` is also where a link between hosts starts
+  std::string to_host;
+  std::string op;  // only when it is the culprit
+
+  auto operator<=>(const Culprit&) const = default;
+};
+
+// How far one window's evidence goes.
+enum class Strength {
+  none,
+  fading,        // keeps an accusation, but starts none
+  weak,          // must persist
+  strong,        // must be seen twice
+  overwhelming,  // accuses at once
+};
+
+struct Evidence {
+  std::string measure;
+  std::int64_t value = 0, typical = 0;
+  std::vector<std::int64_t> others;  // five quantiles, or none
+  std::int64_t past = 0;             // 0 if unknown
+};
+
+// Sets `value` beside the values of its like.
+Evidence compare(std::string measure, std::int64_t value, const std::vector<std::int64_t>& like);
+
+struct Finding {
+  Culprit culprit;
+  Strength strength = Strength::none;
+  std::string op;
+  Ratio share = 0;
+  Ratio excess = 0;  // the part of the path, waits for input aside, that would go if it were like the others
+  Ratio gain = 0;    // by what factor the job would then speed up; 0 if unknown
+  int like = 0;      // how many it was compared with
+  int members = 0;   // the workers or links that it stands for
+  std::vector<Evidence> evidence;
+  bool direction_unsure = false;
+  std::vector<int> cycle;
+  std::vector<std::uint64_t> message;  // the channel and seq of one that never arrived, or nothing
+};
+
+}  // namespace holdup::analysis

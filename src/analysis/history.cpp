@@ -1,0 +1,50 @@
+#include "analysis/history.hpp"
+
+#include <nlohmann/json.hpp>
+
+namespace holdup::analysis {
+
+// NOLINTBEGIN(bugprone-macro-parentheses)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Culprit, kind, worker, to, process, host, to_host, op)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Evidence, measure, value, typical, others, past)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Finding, culprit, strength, op, share, excess, gain, like, members, evidence,
+                                   direction_unsure, cycle, message)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Track, finding, strengths, windows)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Habit, cost, longest_run, instances, windows)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PooledOp, time, records, runs)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Pool, ops, shares, busy, windows)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(History, lives, tracks, habits, pool, step, messages, outputs, busy)
+// NOLINTEND(bugprone-macro-parentheses)
+
+namespace {
+
+Precedent read(const nlohmann::json& report, const WindowSpec& spec) {
+  Precedent precedent{report.at("digest")};
+  const nlohmann::json& workers = report.at("workers");
+  if (report.at("generation") != spec.generation || workers.size() != spec.workers) return precedent;
+  for (const nlohmann::json& worker : workers) {
+    precedent.names.push_back({worker.value("name", ""), worker.value("process", ""), worker.value("host", "")});
+  }
+  const nlohmann::json& state = report.at("state");
+  if (report.at("engine") == kEngine && report.at("window") == spec.window - 1) precedent.history = state;
+  precedent.history.lives = state.value("lives", "");
+  return precedent;
+}
+
+}  // namespace
+
+Precedent read_precedent(std::string_view report, const WindowSpec& spec) {
+  Precedent precedent;
+  try {
+    if (!report.empty()) precedent = read(nlohmann::json::parse(report), spec);
+  } catch (const nlohmann::json::exception& error) {
+    throw Error(std::string("the previous report is malformed: ") + error.what());
+  }
+  precedent.names.resize(spec.workers);
+  precedent.history.lives.resize(spec.workers, static_cast<char>(Life::unborn));
+  return precedent;
+}
+
+nlohmann::ordered_json to_state(const History& history) { return nlohmann::json(history); }
+
+}  // namespace holdup::analysis

@@ -1,0 +1,70 @@
+// What each report hands to the next. It is bounded, and holds no time, window number or job name, so the same events
+// give the same history whenever they are played.
+#pragma once
+
+#include <map>
+#include <nlohmann/json_fwd.hpp>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "analysis/engine.hpp"
+#include "analysis/finding.hpp"
+#include "segment/segment.hpp"
+
+namespace holdup::analysis {
+
+// One letter for each worker, in `History::lives`.
+enum class Life : char { unborn = 'u', alive = 'a', marking = 'm', ended = 'e' };
+
+// A culprit against which there was evidence lately.
+struct Track {
+  Finding finding;        // the latest
+  std::string strengths;  // a digit for each recent window, the latest last
+  int windows = 0;        // for how many in a row it has been a finding
+};
+
+// How one operator usually behaves.
+struct Habit {
+  std::int64_t cost = 0;  // picoseconds for a record, or for a run if it counts none
+  Nanos longest_run = 0;  // of a typical instance in a window
+  int instances = 0;
+  int windows = 0;  // that this rests on, up to a few
+};
+
+// Sums that fade, for each worker. Times are in microseconds.
+struct PooledOp {
+  std::vector<std::int64_t> time, records, runs;
+};
+
+// Several windows of a job whose runs are too long for one window to compare them.
+struct Pool {
+  std::map<std::string, PooledOp> ops;
+  std::vector<Ratio> shares, busy;
+  Ratio windows = 0;  // how many the sums hold
+};
+
+struct History {
+  std::string lives;
+  std::vector<Track> tracks;
+  std::map<std::string, Habit> habits;
+  Pool pool;
+  Nanos step = 0;  // roughly, in a job whose runs are long; otherwise 0
+  // In a usual window.
+  std::int64_t messages = 0, outputs = 0;
+  Nanos busy = 0;
+};
+
+// What is read of the previous report.
+struct Precedent {
+  std::string digest;
+  History history;  // only `lives` survives a gap in the windows, and nothing survives a new generation
+  std::vector<segment::Names> names;
+};
+
+// Throws Error if `report` is neither empty nor a report. One of another engine passes on only its digest and names.
+Precedent read_precedent(std::string_view report, const WindowSpec& spec);
+
+nlohmann::ordered_json to_state(const History& history);
+
+}  // namespace holdup::analysis

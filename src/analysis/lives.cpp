@@ -1,0 +1,100 @@
+#include "analysis/lives.hpp"
+
+#include <algorithm>
+#include <tuple>
+
+namespace holdup::analysis {
+namespace {
+
+using segment::Segment;
+
+bool opens_unborn(const Segment& life) { return life.opening.activity == segment::Activity::unborn; }
+bool is_born(const Segment& life) { return !opens_unborn(life) || !life.events.empty(); }
+
+// The part of the slice in which a born life was alive.
+Nanos birth(const Segment& life) { return opens_unborn(life) ? Nanos{life.events.front().offset_ns} : -1; }
+Nanos death(const Segment& life) { return life.header.final ? life.events.back().offset_ns : kSliceLength; }
+
+// A total order on contents.
+std::string canonical(Segment life) {
+  life.header.key.incarnation = 0;
+  return std::string(segment::encode(life).view());
+}
+
+void make_gap(Segment& segment) {
+  segment.names = {};
+  segment.clock = {};
+  segment.opening = {.activity = segment::Activity::lost};
+  segment.ops.assign(1, "");
+  segment.events.clear();
+}
+
+bool try_decode(const Blob& blob, Segment& into, WorkerSummary& summary) {
+  summary.events += segment::peek(blob.view()).events;
+  try {
+    segment::decode(blob.view(), into);
+    return true;
+  } catch (const Error&) {
+    summary.dropped = summary.born = true;
+    return false;
+  }
+}
+
+void append(Segment& earlier, const Segment& later) {
+  std::vector<OpId> ops;
+  for (const std::string& name : later.ops) {
+    ops.push_back(std::ranges::find(earlier.ops, name) - earlier.ops.begin());
+    if (ops.back() == earlier.ops.size()) earlier.ops.push_back(name);
+  }
+  for (segment::Event event : later.events) {
+    if (segment::names_op(event.kind)) event.label = ops[event.label];
+    earlier.events.push_back(event);
+  }
+  earlier.header.final = later.header.final;
+  earlier.names = later.names;
+  earlier.clock = later.clock;
+}
+
+// Returns false if there is no life to follow.
+bool join_several(std::span<const Blob> segments, Segment& into, WorkerSummary& summary) {
+  std::vector<std::pair<Segment, std::string>> lives;
+  for (const Blob& blob : segments) {
+    if (try_decode(blob, into, summary)) lives.emplace_back(into, canonical(into));
+  }
+  if (lives.empty()) return false;
+  const auto rank = [](const std::pair<Segment, std::string>& life) {
+    const bool born = is_born(life.first);
+    return std::tuple(!born, born ? birth(life.first) : 0, born ? death(life.first) : 0, std::string_view(life.second));
+  };
+  std::ranges::sort(lives, {}, rank);
+  into = std::move(lives.front().first);
+  for (auto& [life, contents] : std::span(lives).subspan(1)) {
+    if (!is_born(life)) break;
+    if (birth(life) >= death(into)) {
+      append(into, life);
+      continue;
+    }
+    summary.conflict = true;
+    if (life.events.size() > into.events.size()) into = std::move(life);
+  }
+  return true;
+}
+
+}  // namespace
+
+WorkerSummary join_lives(std::span<const Blob> segments, Segment& into) {
+  WorkerSummary summary;
+  summary.present = !segments.empty();
+  if (!(segments.size() == 1 ? try_decode(segments.front(), into, summary) : join_several(segments, into, summary))) {
+    make_gap(into);
+    return summary;
+  }
+  summary.born |= is_born(into);
+  summary.opened_unborn = opens_unborn(into);
+  summary.dropped |= into.opening.activity == segment::Activity::lost;
+  summary.clock_offset = into.clock.offset;
+  summary.clock_uncertainty = std::clamp<Nanos>(into.clock.uncertainty, 0, kMaxAmount);
+  return summary;
+}
+
+}  // namespace holdup::analysis

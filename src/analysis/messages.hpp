@@ -1,0 +1,292 @@
+// What an Inquiry and its Slices say to each other.
+//
+// A question is one byte of engine number, one of topic, and a MessagePack struct. There are three topics, in the order
+// in which an inquiry uses them:
+//
+//   survey   Each slice of the window totals its workers and matches its receives to its own sends. It returns a
+//            bounded sample of the receives that this leaves open.
+//   look-up  Other slices are asked for the sends of those receives.
+//   walk     The slices, last to first, carry the critical paths from their end to their start.
+//
+// Every list has a bound that depends on the number of workers at most, never on events or links. Lists of plain
+// records travel as raw bytes. Times are offsets from the start of the slice, unless a field says otherwise.
+#pragma once
+
+#include <cstring>
+#include <string>
+#include <vector>
+
+#include "analysis/engine.hpp"
+#include "analysis/numbers.hpp"
+#include "segment/event.hpp"
+
+namespace holdup::analysis {
+
+using segment::OpId;
+using Offset = std::uint32_t;
+inline constexpr Offset kSliceEnd = kSliceLength;
+
+// Tells apart the parts of a worker's slice even where their times are equal: 2i is its wait number i, and 2i + 1 the
+// busy period after that wait.
+using Phase = std::uint32_t;
+// Stands for the phase that the worker was in just before a given time.
+inline constexpr Phase kByTime = ~Phase{0};
+
+// A vector that MessagePack sends as one run of bytes.
+template <class T>
+  requires std::has_unique_object_representations_v<T>
+struct Records : std::vector<T> {
+  template <class Packer>
+  void msgpack_pack(Packer& packer) const {
+    const auto bytes = static_cast<std::uint32_t>(this->size() * sizeof(T));
+    packer.pack_bin(bytes);
+    if (bytes > 0) packer.pack_bin_body(reinterpret_cast<const char*>(this->data()), bytes);
+  }
+  void msgpack_unpack(const msgpack::object& object) {
+    if (object.type != msgpack::type::BIN || object.via.bin.size % sizeof(T) != 0) throw msgpack::type_error();
+    this->resize(object.via.bin.size / sizeof(T));
+    if (!this->empty()) std::memcpy(this->data(), object.via.bin.ptr, object.via.bin.size);
+  }
+};
+
+enum class Topic : std::uint8_t { survey, look_up, walk };
+
+template <class Body>
+std::string ask(Topic topic, const Body& body) {
+  return std::string{static_cast<char>(kEngine), static_cast<char>(topic)} + pack(body);
+}
+
+struct MessageId {
+  WorkerId from = 0, to = 0;
+  std::uint64_t seq = 0;
+  std::uint64_t ch = 0;
+
+  auto operator<=>(const MessageId&) const = default;
+};
+
+// ---- Survey ----
+
+// The most delayed receives are picked in stretches of this length.
+inline constexpr Offset kBucketLength = 5 * kMillisecond;
+inline constexpr int kBucketsPerSlice = kSliceEnd / kBucketLength;
+
+// One worker in one slice.
+struct WorkerSummary {
+  bool present = false;        // it has a segment
+  bool born = false;           // and has recorded something, here or earlier
+  bool opened_unborn = false;  // nothing that it sent earlier belongs to this life
+  bool ended = false;
+  bool dropped = false;  // it lost events, or its segment is malformed
+  bool cut_off = false;  // its trace stops without an `end`
+  bool conflict = false;
+  segment::Activity activity = segment::Activity::unborn;  // at the slice's end, as are the next five
+  OpId op = 0;
+  std::uint32_t peer = 0;
+  std::int64_t records = 0;
+  Nanos since = 0, period_since = 0;  // from the epoch
+
+  std::int64_t events = 0, lost_events = 0, outputs = 0;
+  std::int64_t sent = 0, received = 0;
+  std::int64_t addressed = 0, heard = 0;  // what all workers sent to it, and received from it
+  Nanos busy = 0;
+  Nanos blocked = 0;       // in waits on another worker or a group
+  Nanos longest_wait = 0;  // of those that ended here
+  Nanos clock_offset = 0, clock_uncertainty = 0;
+};
+
+// One worker's use of one operator. The `done` fields cover the whole of each run that ended here, wherever it began.
+struct OpUse {
+  WorkerId worker = 0;
+  OpId op = 0;
+  Nanos busy = 0;
+  Nanos done_time = 0, done_longest = 0;
+  std::int64_t done_records = 0, done_runs = 0;
+};
+
+// The delays of a link's waking receives, which are the link's own, and of a sample of the others, which include
+// queueing at the receiver.
+struct LinkDelays {
+  WorkerId from = 0, to = 0;
+  std::int64_t woken = 0, queued = 0;
+  Nanos woken_sum = 0, queued_sum = 0;
+  Nanos least = kMaxAmount;
+  Nanos waited_sum = 0, waited_most = 0;  // the part of the waking delays for which the receiver waited
+
+  void add(Nanos delay, bool waking, Nanos wait) {
+    least = std::min(least, delay);
+    ++(waking ? woken : queued);
+    (waking ? woken_sum : queued_sum) += delay;
+    waited_sum += std::min(delay, wait);
+    waited_most = std::max(waited_most, std::min(delay, wait));
+  }
+};
+constexpr std::uint32_t link_hash(WorkerId from, WorkerId to) { return mix(from, to); }
+
+struct OpEdge {
+  OpId from = 0, to = 0;
+  std::int64_t messages = 0;
+};
+
+// Where a path begins.
+struct Start {
+  Offset offset = 0;
+  WorkerId worker = 0;
+  Phase phase = kByTime;
+  std::uint32_t votes = 0;
+};
+
+// A receive that a path may start from. Its send is in the slice if `delay` is known.
+struct Arrival {
+  MessageId message;
+  Nanos delay = 0;
+  Nanos wait = 0;  // how long the receiver had waited, if it is waking
+  Offset offset = 0;
+  Phase phase = 0;
+  OpId op = 0;  // that the receiver ran next
+  std::uint32_t waking = 0;
+};
+
+struct Survey {
+  std::vector<std::string> ops;    // sorted; the OpIds of this answer index it
+  Records<WorkerSummary> workers;  // all of them
+  std::vector<std::string> names;  // three for each worker: its own, its process's and its host's
+  Records<OpUse> uses;
+  Records<LinkDelays> links;  // the slowest, and all whose hash is at most `link_limit`
+  std::uint32_t link_limit = 0;
+  Records<OpEdge> edges;
+  Records<Start> outputs;  // each worker's last in each bucket, with their number as its votes
+  Records<Arrival> late;   // in each bucket, the most delayed waking receive and the most delayed other one
+  Records<Arrival> open;   // a sample of those whose send is not here
+
+  MSGPACK_DEFINE(ops, workers, names, uses, links, link_limit, edges, outputs, late, open)
+};
+
+// ---- Look-up ----
+
+struct LookUp {
+  Records<MessageId> earlier;  // received after this slice
+  Records<MessageId> later;    // received before it, by the clocks
+
+  MSGPACK_DEFINE(earlier, later)
+};
+
+struct Sighting {
+  enum class Kind : std::uint32_t {
+    found,
+    never,   // it cannot be older: a lower seq left here, or the sender's life began
+    higher,  // a higher seq left here, and no lower one
+    quiet,   // nothing left here on its link
+    absent,  // the sender has no segment
+  };
+  Kind kind = Kind::quiet;
+  Offset offset = 0;
+};
+// The answer is Records<Sighting>: one for each of `earlier`, then one for each of `later`.
+
+// ---- Walk ----
+
+enum class Activity : std::uint32_t { run, message, buffered, collective, input, unknown, other };
+
+// What a stretch of path is charged to.
+struct Account {
+  Activity activity = Activity::input;
+  std::uint32_t subject = 0;  // the worker, sender or group
+  std::uint32_t object = 0;   // a run's operator, or a message's receiver
+
+  auto operator<=>(const Account&) const = default;
+};
+
+// The wait that a path has just come out of. Until the path leaves `on`, the victim is blocked on that worker.
+struct Victim {
+  Nanos since = std::numeric_limits<Nanos>::max();  // from the epoch; the default is no wait
+  WorkerId worker = 0, on = 0;
+  std::uint64_t op = 0;
+};
+
+// A path at a slice's boundary.
+struct Leg {
+  enum class Goal : std::uint32_t {
+    work,   // the last work of `message.from`
+    send,   // the send of `message`
+    entry,  // the last entry to the collective `account.subject`, number `message.seq`
+  };
+  Goal goal = Goal::work;
+  Account account;  // is charged until the goal is reached
+  MessageId message;
+  Nanos received = 0;  // from the epoch
+  std::int64_t votes = 0;
+  Victim victim;
+};
+
+// Paths on `victim.on` that are still inside the victim's wait. Their votes are also in a Leg.
+struct Meter {
+  Victim victim;
+  std::int64_t votes = 0;
+};
+
+struct Frontier {
+  Records<Leg> legs;
+  Records<Meter> meters;
+
+  MSGPACK_DEFINE(legs, meters)
+};
+
+// What the look-ups found of a waking receive that the survey left open.
+struct Ruling {
+  enum class Kind : std::uint32_t { earlier, later, unmatched };
+  WorkerId worker = 0;
+  Phase phase = 0;
+  Kind kind = Kind::earlier;
+};
+
+// One set of paths. An inquiry walks more than one when the choice between them depends on the previous report.
+struct Lane {
+  Frontier frontier;
+  Records<Start> starts;
+  Records<Offset> cuts;  // latest first; every path that began later ends at each
+
+  MSGPACK_DEFINE(frontier, starts, cuts)
+};
+
+struct WalkOrder {
+  std::vector<Lane> lanes;
+  Records<OpId> ops;  // maps the survey's OpIds to the window's, which every walk message uses
+  Records<Ruling> rulings;
+  // In order, the workers with gaps in the window. An open receive with no ruling is unmatched if it is from one of
+  // these, and was sent earlier if not.
+  Records<WorkerId> doubted;
+
+  MSGPACK_DEFINE(lanes, ops, rulings, doubted)
+};
+
+struct Charge {
+  Account account;
+  std::uint32_t slowest_ch = 0;  // for a link: the slowest message that a path followed to its send
+  std::uint64_t slowest_seq = 0;
+  Nanos slowest_delay = -1;
+  Nanos time = 0;
+};
+
+struct Blocking {
+  WorkerId worker = 0, on = 0;
+  std::uint64_t op = 0;
+  Nanos time = 0;
+};
+
+// A stretch of the heaviest path.
+struct Step {
+  Account account;
+  Offset begin = 0, end = 0;
+};
+
+struct Tally {
+  Records<Charge> charges;
+  Records<Blocking> blocked;
+  Records<Step> steps;  // in time order
+  Frontier frontier;
+
+  MSGPACK_DEFINE(charges, blocked, steps, frontier)
+};
+// The answer is a std::vector<Tally>, one for each lane.
+
+}  // namespace holdup::analysis

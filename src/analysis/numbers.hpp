@@ -1,0 +1,53 @@
+// Integer arithmetic for the engine, which uses no floating point so that every machine gives the same report.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <limits>
+#include <vector>
+
+namespace holdup::analysis {
+
+// A ratio or a share, in ten-thousandths.
+using Ratio = std::int64_t;
+inline constexpr Ratio kOne = 10000;
+constexpr Ratio percent(int value) { return value * kOne / 100; }
+
+// Counts and durations that come from events are cut off here, so that sums of them cannot overflow.
+inline constexpr std::int64_t kMaxAmount = std::int64_t{1} << 48U;
+constexpr std::int64_t bounded(std::uint64_t amount) { return std::min<std::uint64_t>(amount, kMaxAmount); }
+
+// a * b / c, or 0 if c is 0.
+constexpr std::int64_t scale(std::int64_t a, std::int64_t b, std::int64_t c) {
+  if (c == 0) return 0;
+  return static_cast<std::int64_t>(std::clamp<__int128>(static_cast<__int128>(a) * b / c, -kMaxAmount, kMaxAmount));
+}
+constexpr Ratio ratio(std::int64_t part, std::int64_t whole) { return scale(part, kOne, whole); }
+constexpr std::int64_t times(std::int64_t value, Ratio factor) { return scale(value, factor, kOne); }
+
+// The value that `rank` of the others lie below, or 0 if there are none.
+inline std::int64_t quantile(std::vector<std::int64_t> values, Ratio rank) {
+  if (values.empty()) return 0;
+  const auto nth = values.begin() + (static_cast<std::int64_t>(values.size() - 1) * rank + kOne / 2) / kOne;
+  std::nth_element(values.begin(), nth, values.end());
+  return *nth;
+}
+inline std::int64_t median(std::vector<std::int64_t> values) { return quantile(std::move(values), kOne / 2); }
+
+// Keeps the `count` items that come first by `before`, a total order, and sorts them by it.
+template <class T, class Before>
+void keep_first(std::vector<T>& items, std::size_t count, Before before) {
+  if (items.size() > count) {
+    std::nth_element(items.begin(), items.begin() + count, items.end(), before);
+    items.erase(items.begin() + count, items.end());
+  }
+  std::sort(items.begin(), items.end(), before);
+}
+
+// Scatters two numbers over 32 bits, for sampling and for hash tables.
+constexpr std::uint32_t mix(std::uint64_t a, std::uint64_t b) {
+  const std::uint64_t sum = (a + 1) * 0x9E3779B97F4A7C15U + b * 0xC2B2AE3D27D4EB4FU;
+  return static_cast<std::uint32_t>(((sum ^ (sum >> 29U)) * 0xBF58476D1CE4E5B9U) >> 32U);
+}
+
+}  // namespace holdup::analysis

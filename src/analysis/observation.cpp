@@ -1,0 +1,141 @@
+#include "analysis/observation.hpp"
+
+#include "analysis/tally.hpp"
+
+namespace holdup::analysis {
+namespace {
+
+void add_use(WorkerFacts& worker, const OpUse& use) {
+  auto sum = std::ranges::lower_bound(worker.uses, use.op, {}, &OpUse::op);
+  if (sum == worker.uses.end() || sum->op != use.op) sum = worker.uses.insert(sum, {use.worker, use.op});
+  sum->busy += use.busy;
+  sum->done_time += use.done_time;
+  sum->done_longest = std::max(sum->done_longest, use.done_longest);
+  sum->done_records += use.done_records;
+  sum->done_runs += use.done_runs;
+}
+
+LinkDelays& link_of(Observation& seen, WorkerId from, WorkerId to) {
+  if (std::max(from, to) >= seen.spec.workers) throw Error("a survey names a worker outside the job");
+  return seen.links.try_emplace({from, to}, LinkDelays{from, to}).first->second;
+}
+
+void add_link(LinkDelays& sum, const LinkDelays& link) {
+  sum.woken += link.woken;
+  sum.queued += link.queued;
+  sum.woken_sum += link.woken_sum;
+  sum.queued_sum += link.queued_sum;
+  sum.least = std::min(sum.least, link.least);
+  sum.waited_sum += link.waited_sum;
+  sum.waited_most = std::max(sum.waited_most, link.waited_most);
+}
+
+void add_survey(Observation& seen, const Survey& survey, int slice) {
+  if (survey.workers.size() != seen.workers.size() || survey.names.size() != 3 * seen.workers.size()) {
+    throw Error("a survey has another number of workers than its job");
+  }
+  const Records<OpId> ops = seen.number_ops(survey);
+  for (WorkerId id = 0; id < seen.workers.size(); ++id) {
+    WorkerFacts& worker = seen.workers[id];
+    WorkerSummary& summary = worker.slices[slice] = survey.workers[id];
+    summary.op = ops.at(summary.op);
+    const segment::Names names{survey.names[3 * id], survey.names[3 * id + 1], survey.names[3 * id + 2]};
+    if (names != segment::Names()) worker.names = names;
+  }
+  for (OpUse use : survey.uses) {
+    use.op = ops.at(use.op);
+    add_use(seen.workers.at(use.worker), use);
+  }
+  for (const LinkDelays& link : survey.links) add_link(link_of(seen, link.from, link.to), link);
+  seen.link_limit = std::min(seen.link_limit, survey.link_limit);
+  for (const OpEdge& edge : survey.edges) seen.edges[{ops.at(edge.from), ops.at(edge.to)}] += edge.messages;
+}
+
+}  // namespace
+
+std::int64_t WorkerFacts::total(std::int64_t WorkerSummary::*field) const {
+  std::int64_t sum = 0;
+  for (const WorkerSummary& slice : slices) sum += slice.*field;
+  return sum;
+}
+
+std::int64_t WorkerFacts::most(std::int64_t WorkerSummary::*field) const {
+  return std::ranges::max(slices, {}, field).*field;
+}
+
+bool WorkerFacts::ever(bool WorkerSummary::*flag) const { return std::ranges::any_of(slices, flag); }
+
+const OpUse* WorkerFacts::main_use() const {
+  return uses.empty() ? nullptr : &*std::ranges::max_element(uses, {}, &OpUse::busy);
+}
+
+void PathFacts::add(const Tally& tally, int slice) {
+  Nanos rest = kSliceLength;
+  for (const Charge& charge : tally.charges) {
+    add_charge(charges[charge.account], charge);
+    rest -= charge.time;
+  }
+  // Rounding leaves a few nanoseconds at most. More means that the slice had too many charges to list.
+  if (rest > std::ssize(tally.charges))
+    add_charge(charges[{Activity::other}], {.account{Activity::other}, .time = rest});
+  for (const Blocking& entry : tally.blocked) blocked[{entry.worker, entry.on, entry.op}] += entry.time;
+  const auto shift = static_cast<Offset>(slice * kSliceLength);
+  for (const Step& step : tally.steps) steps.push_back({step.account, step.begin + shift, step.end + shift});
+  std::ranges::sort(steps, {}, &Step::begin);
+}
+
+Nanos PathFacts::time_in(Activity activity) const {
+  Nanos time = 0;
+  for (const auto& [account, charge] : charges) time += account.activity == activity ? charge.time : 0;
+  return time;
+}
+
+std::vector<Ratio> PathFacts::worker_shares(std::size_t workers) const {
+  std::vector<Ratio> shares(workers);
+  for (const auto& [account, charge] : charges) {
+    if (account.activity == Activity::run) shares.at(account.subject) += charge.time;
+  }
+  for (Ratio& share : shares) share = ratio(share + kWindowLength / kOne / 2, kWindowLength);
+  return shares;
+}
+
+PathFacts blend(const PathFacts& a, const PathFacts& b) {
+  PathFacts mean = a;
+  for (const auto& [account, charge] : b.charges) add_charge(mean.charges[account], charge);
+  for (const auto& [key, time] : b.blocked) mean.blocked[key] += time;
+  for (auto& [account, charge] : mean.charges) charge.time /= 2;
+  for (auto& [key, time] : mean.blocked) time /= 2;
+  return mean;
+}
+
+std::int64_t Observation::total(std::int64_t WorkerSummary::*field) const {
+  std::int64_t sum = 0;
+  for (const WorkerFacts& worker : workers) sum += worker.total(field);
+  return sum;
+}
+
+Records<OpId> Observation::number_ops(const Survey& survey) const {
+  Records<OpId> numbers;
+  for (const std::string& op : survey.ops) numbers.push_back(std::ranges::lower_bound(ops, op) - ops.begin());
+  return numbers;
+}
+
+void Observation::add_found(std::span<const OpenReceive> receives) {
+  for (const OpenReceive& receive : receives) {
+    if (receive.fate == OpenReceive::Fate::unmatched) continue;
+    const Arrival& arrival = receive.arrival;
+    link_of(*this, arrival.message.from, arrival.message.to).add(arrival.delay, arrival.waking != 0, arrival.wait);
+  }
+}
+
+Observation observe(WindowSpec spec, std::span<const Survey> surveys) {
+  Observation seen{std::move(spec)};
+  seen.workers.resize(seen.spec.workers);
+  for (const Survey& survey : surveys) seen.ops.insert(seen.ops.end(), survey.ops.begin(), survey.ops.end());
+  std::ranges::sort(seen.ops);
+  seen.ops.erase(std::unique(seen.ops.begin(), seen.ops.end()), seen.ops.end());
+  for (int slice = 0; slice < kSlicesPerWindow; ++slice) add_survey(seen, surveys[slice], slice);
+  return seen;
+}
+
+}  // namespace holdup::analysis

@@ -1,0 +1,62 @@
+// What one window's events show, before any history is brought in.
+#pragma once
+
+#include <array>
+#include <map>
+#include <span>
+
+#include "analysis/search.hpp"
+#include "segment/segment.hpp"
+
+namespace holdup::analysis {
+
+struct WorkerFacts {
+  segment::Names names;  // the latest
+  std::array<WorkerSummary, kSlicesPerWindow> slices;
+  std::vector<OpUse> uses;  // in order of operator
+
+  const WorkerSummary& last() const { return slices.back(); }
+  std::int64_t total(std::int64_t WorkerSummary::*field) const;
+  std::int64_t most(std::int64_t WorkerSummary::*field) const;
+  bool ever(bool WorkerSummary::*flag) const;
+  // The operator that it ran longest, or null.
+  const OpUse* main_use() const;
+};
+
+// Where the critical path lay.
+struct PathFacts {
+  std::map<Account, Charge> charges;
+  std::map<std::tuple<WorkerId, WorkerId, OpId>, Nanos> blocked;  // by victim, the worker it waits for, and operator
+  std::vector<Step> steps;                                        // from the window's start
+
+  void add(const Tally& tally, int slice);
+  Nanos time_in(Activity activity) const;
+  // Of each worker's runs.
+  std::vector<Ratio> worker_shares(std::size_t workers) const;
+};
+
+// The mean of two.
+PathFacts blend(const PathFacts& a, const PathFacts& b);
+
+// Operators are numbered as in `ops`.
+struct Observation {
+  WindowSpec spec;
+  std::vector<std::string> ops;  // sorted
+  std::vector<WorkerFacts> workers;
+  std::map<std::pair<WorkerId, WorkerId>, LinkDelays> links;
+  std::uint32_t link_limit = ~std::uint32_t{0};  // the links whose hash is at most this are a fair sample
+  std::map<std::pair<OpId, OpId>, std::int64_t> edges;
+  // The walk from the outputs, and, if there are any, a second that ignores them.
+  std::vector<PathFacts> lanes;
+
+  Nanos end() const { return window_start(spec.window + 1); }
+  std::int64_t total(std::int64_t WorkerSummary::*field) const;
+  // The window's number for each of a survey's operators.
+  Records<OpId> number_ops(const Survey& survey) const;
+  void add_found(std::span<const OpenReceive> receives);
+};
+
+// Throws Error if a survey is not of this job.
+Observation observe(WindowSpec spec, std::span<const Survey> surveys);
+
+}  // namespace holdup::analysis

@@ -1,0 +1,116 @@
+// One worker's slice in the form that the stitch and the walk use. Building it is the engine's loop over every event.
+#pragma once
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "analysis/messages.hpp"
+#include "segment/segment.hpp"
+
+namespace holdup::analysis {
+
+// A stretch in which the worker was not known to be busy.
+struct Wait {
+  enum class Reason : std::uint8_t {
+    none,  // stands first in a slice that opens busy
+    unborn,
+    idle,
+    on,
+    group,
+    gap,
+    ended,
+  };
+  enum class Ending : std::uint8_t {
+    open,      // it outlasts the slice
+    replaced,  // by the next wait, with no work between them
+    run,
+    message,
+  };
+
+  Offset begin = 0, end = kSliceEnd;
+  Reason reason = Reason::none;
+  Ending ending = Ending::open;
+  OpId op = 0;
+  std::uint32_t peer = 0;  // the sender of the message that ended it, or else the worker or group waited on
+  std::uint32_t ch = 0;
+  std::uint64_t seq = 0;  // of that message or group
+
+  bool work_follows() const { return ending >= Ending::run; }
+};
+
+// From `begin`, the worker's busy time is spent in `op`.
+struct Run {
+  Offset begin = 0;
+  OpId op = 0;
+};
+
+// A send or a receive.
+struct Transfer {
+  std::uint64_t seq = 0;
+  WorkerId peer = 0;
+  std::uint32_t ch = 0;
+  Offset offset = 0;
+  Phase phase = 0;
+  OpId op = 0;
+  bool waking = false;
+};
+
+// The worker entered a collective.
+struct Entry {
+  std::uint32_t group = 0;
+  std::uint64_t seq = 0;
+  Offset offset = 0;
+  Phase phase = 0;
+};
+
+// A worker's sends, in time order and by identity.
+class Sends {
+ public:
+  Sends() = default;
+  explicit Sends(std::span<const Transfer> sends);
+
+  // The first one with this identity, or null.
+  const Transfer* find(WorkerId to, std::uint32_t ch, std::uint64_t seq) const;
+  const std::vector<Transfer>& all() const { return sends_; }
+  std::size_t memory_bytes() const;
+
+ private:
+  std::size_t slot_of(WorkerId to, std::uint32_t ch, std::uint64_t seq) const;
+
+  std::vector<Transfer> sends_;
+  std::vector<std::uint32_t> slots_{0};  // open addressing: an index into `sends_` plus one, or 0
+};
+
+// Operators are numbered as in `ops`.
+struct Timeline {
+  Nanos start = 0;  // of the slice
+  WorkerSummary summary;
+  segment::Names names;
+  std::vector<std::string> ops{""};
+  Nanos opening_since = 0;  // when the wait or busy period that opens the slice began, from the epoch
+  std::vector<Wait> waits;  // never empty
+  std::vector<Run> runs;
+  Sends sends;
+  std::vector<Transfer> receives;  // the waking ones, and a sample of the others
+  std::vector<Entry> entries;
+  std::vector<Start> outputs;
+  std::vector<OpUse> uses;  // by operator
+
+  bool busy_in(Phase phase) const { return phase % 2 == 1; }
+  Phase phase_before(Offset offset) const;
+  // When the worker last worked before wait number `wait`, from the epoch.
+  Nanos idle_since(std::size_t wait) const;
+  std::size_t memory_bytes() const;
+};
+
+// How many messages each worker was sent, and how many of its own were received.
+struct Traffic {
+  std::vector<std::int64_t> addressed, heard;
+};
+
+// `segments` are all of one worker's in the slice: none, one, or one for each incarnation. Their messages are added to
+// `traffic`, which has an element for each of the job's workers. Messages to others than those are left out.
+Timeline build_timeline(SliceId slice, WorkerId worker, std::span<const Blob> segments, Traffic& traffic);
+
+}  // namespace holdup::analysis

@@ -1,0 +1,18 @@
+// Weighs the judges' findings over time. Strong evidence accuses at once, weak evidence must persist, and an accusation
+// outlives its evidence by one window at most.
+#pragma once
+
+#include "analysis/case.hpp"
+
+namespace holdup::analysis {
+
+struct Verdict {
+  std::vector<Track> findings;  // the first is the verdict, and any other the second suspect
+  bool unknown = false;         // with no finding: too much is missing to tell
+  bool saturated = false;
+  History next;
+};
+
+Verdict reach_verdict(const Case& now);
+
+}  // namespace holdup::analysis

@@ -1,0 +1,309 @@
+#include "analysis/walk.hpp"
+
+#include <map>
+#include <optional>
+#include <tuple>
+
+#include "analysis/tally.hpp"
+
+namespace holdup::analysis {
+namespace {
+
+using Reason = Wait::Reason;
+using Goal = Leg::Goal;
+
+// Equal times and bad clocks can make a loop that takes no time. A path ends after this many such hops.
+constexpr int kMaxInstantHops = 256;
+// How far a wait on a worker that waits on another is followed.
+constexpr int kMaxWaitChain = 16;
+
+struct Place {
+  WorkerId worker = 0;
+  Phase phase = 0;
+  Offset offset = 0;
+};
+
+// What every lane's walk looks up.
+class Graph {
+ public:
+  Graph(std::span<const Timeline> timelines, const OpNumbers& slice_ops, const WalkOrder& order)
+      : lines(timelines), ops(slice_ops), doubted_(order.doubted) {
+    for (std::vector<OpId>& numbers : ops) {
+      for (OpId& op : numbers) {
+        if (op >= order.ops.size()) throw Error("a walk's operators are not this slice's");
+        op = order.ops[op];
+      }
+    }
+    for (const Ruling& ruling : order.rulings) rulings_[{ruling.worker, ruling.phase}] = ruling.kind;
+    for (WorkerId worker = 0; worker < lines.size(); ++worker) {
+      for (const Entry& entry : lines[worker].entries) {
+        const auto [last, fresh] = last_entries_.try_emplace({entry.group, entry.seq});
+        if (fresh || entry.offset > last->second.offset) last->second = {worker, entry.phase, entry.offset};
+      }
+    }
+  }
+
+  const Timeline& line(WorkerId worker) const {
+    if (worker >= lines.size()) throw Error("a walk names a worker outside the job");
+    return lines[worker];
+  }
+
+  Ruling::Kind ruling(WorkerId worker, Phase phase, WorkerId sender) const {
+    if (const auto ruled = rulings_.find({worker, phase}); ruled != rulings_.end()) return ruled->second;
+    return std::ranges::binary_search(doubted_, sender) ? Ruling::Kind::unmatched : Ruling::Kind::earlier;
+  }
+
+  std::optional<Place> last_entry(std::uint32_t group, std::uint64_t seq) const {
+    const auto entry = last_entries_.find({group, seq});
+    return entry == last_entries_.end() ? std::nullopt : std::optional(entry->second);
+  }
+
+  std::span<const Timeline> lines;
+  OpNumbers ops;  // the window's numbers
+
+ private:
+  const std::vector<WorkerId>& doubted_;
+  std::map<std::pair<WorkerId, Phase>, Ruling::Kind> rulings_;
+  std::map<std::pair<std::uint32_t, std::uint64_t>, Place> last_entries_;
+};
+
+Leg to_work_of(WorkerId worker, Account account, std::int64_t votes, Victim victim = {}) {
+  return {Goal::work, account, {.from = worker}, 0, votes, victim};
+}
+
+// Walks the stretch of a slice that lies between two cuts.
+class Walker {
+ public:
+  Walker(const Graph& graph, Offset floor, Paths& paths)
+      : graph_(graph), start_(graph.lines.front().start), floor_(floor), paths_(paths) {}
+
+  void resume(const Frontier& frontier) {
+    for (const Leg& leg : frontier.legs) {
+      if (leg.votes <= 0 || leg.votes > kMaxAmount) throw Error("a walk's votes are out of range");
+      pursue(leg, kSliceEnd);
+    }
+    for (const Meter& meter : frontier.meters) {
+      const Timeline& line = graph_.line(meter.victim.on);
+      if (const Phase phase = line.phase_before(kSliceEnd); line.busy_in(phase)) {
+        meter_work(meter, line.waits[phase / 2], kSliceEnd);
+      }
+    }
+  }
+
+  void begin(const Start& start) {
+    const Timeline& line = graph_.line(start.worker);
+    const Phase phase = start.phase == kByTime ? line.phase_before(start.offset) : start.phase;
+    if (phase / 2 >= line.waits.size() || start.votes == 0) throw Error("a walk starts outside its slice");
+    if (line.busy_in(phase) && (line.runs.empty() || !line.waits[phase / 2].work_follows())) {
+      throw Error("a walk starts outside its slice");
+    }
+    seek_work(to_work_of(start.worker, {Activity::buffered, start.worker}, start.votes), phase, start.offset);
+  }
+
+  // Returns the paths that reach the floor.
+  Frontier finish() {
+    while (!seats_.empty()) {
+      auto node = seats_.extract(std::prev(seats_.end()));
+      const auto [begin, worker, phase] = node.key();
+      leave({worker, phase, begin}, node.mapped());
+    }
+    return std::move(frontier_);
+  }
+
+ private:
+  // The paths in one busy period.
+  struct Seat {
+    std::vector<std::pair<Offset, std::int64_t>> arrivals;  // when, and with what votes
+    int hops = 0;
+  };
+
+  // Charges a leg from `now` back to `until`, and returns where that ended.
+  Offset charge(const Leg& leg, Offset now, Offset until, Charge detail = {}) {
+    until = std::clamp(until, floor_, std::max(now, floor_));
+    detail.account = leg.account;
+    if (until < now || detail.slowest_delay > 0) paths_.pieces.push_back({detail, until, now, leg.votes});
+    if (leg.goal != Goal::entry) meter({leg.victim, leg.votes}, now, until);
+    return until;
+  }
+
+  void meter(const Meter& meter, Offset now, Offset until) {
+    if (meter.victim.since >= start_ + now) return;
+    const auto begin = static_cast<Offset>(std::max(start_ + std::max(until, floor_), meter.victim.since) - start_);
+    if (begin < now) paths_.blocked.push_back({meter.victim, begin, now, meter.votes});
+  }
+
+  void meter_work(const Meter& blocked, const Wait& before, Offset now) {
+    meter(blocked, now, before.end);
+    if (before.reason == Reason::none && blocked.victim.since < start_) frontier_.meters.push_back(blocked);
+  }
+
+  void carry(const Leg& leg, Offset now) {
+    charge(leg, now, floor_);
+    frontier_.legs.push_back(leg);
+  }
+
+  void pursue(const Leg& leg, Offset now) {
+    if (leg.goal == Goal::send) return seek_send(leg, now);
+    if (leg.goal == Goal::entry) return seek_entry(leg, now);
+    seek_work(leg, graph_.line(leg.message.from).phase_before(now), now);
+  }
+
+  // Goes back through the worker's waits to its last work.
+  void seek_work(Leg leg, Phase phase, Offset now) {
+    const WorkerId worker = leg.message.from;
+    const Timeline& line = graph_.line(worker);
+    while (!line.busy_in(phase)) {
+      const Wait& wait = line.waits[phase / 2];
+      if (wait.reason == Reason::unborn) return;
+      if (wait.reason == Reason::gap) leg = into_gap(worker);
+      if (phase == 0 || wait.begin < floor_) return carry(leg, now);
+      now = charge(leg, now, wait.begin);
+      phase -= line.waits[phase / 2 - 1].work_follows() ? 1 : 2;
+    }
+    const Wait& before = line.waits[phase / 2];
+    if (leg.victim.on == worker) meter_work({leg.victim, leg.votes}, before, now);
+    Seat& seat = seats_[{std::min(before.end, now), worker, phase}];
+    seat.arrivals.emplace_back(now, leg.votes);
+    if (before.end >= left_at_) seat.hops = std::max(seat.hops, hops_ + 1);
+  }
+
+  // A path that runs into a gap keeps one vote, so that it counts only where no other path is alive.
+  static Leg into_gap(WorkerId worker) { return to_work_of(worker, {Activity::unknown, worker}, 1); }
+
+  void seek_send(Leg leg, Offset now) {
+    const MessageId message = leg.message;
+    const Transfer* send = graph_.line(message.from).sends.find(message.to, message.ch, message.seq);
+    if (send == nullptr) return carry(leg, now);
+    const Nanos delay = std::max<Nanos>(0, leg.received - start_ - send->offset);
+    const Charge slowest{{}, send->ch, message.seq, delay};
+    reach(leg, {message.from, send->phase, send->offset}, now, charge(leg, now, send->offset, slowest));
+  }
+
+  void seek_entry(Leg leg, Offset now) {
+    const std::optional<Place> last = graph_.last_entry(leg.account.subject, leg.message.seq);
+    if (!last) return carry(leg, now);
+    leg.victim.on = last->worker;
+    reach(leg, *last, now, charge(leg, now, last->offset));
+  }
+
+  // Enters a worker at a send or an entry. One that the clocks put after `from` is taken to be at `from`.
+  void reach(const Leg& leg, const Place& place, Offset from, Offset now) {
+    if (place.offset < floor_) return;
+    const Phase phase = place.offset > from ? graph_.line(place.worker).phase_before(from) : place.phase;
+    seek_work(to_work_of(place.worker, {Activity::buffered, place.worker}, leg.votes, leg.victim), phase, now);
+  }
+
+  // `place` is the start of a busy period.
+  void leave(const Place& place, Seat& seat) {
+    std::ranges::sort(seat.arrivals, std::greater());
+    seat.arrivals.emplace_back(std::max(place.offset, floor_), 0);
+    Leg leg = to_work_of(place.worker, {Activity::run, place.worker}, 0);
+    for (std::size_t i = 0; i + 1 < seat.arrivals.size(); ++i) {
+      leg.votes += seat.arrivals[i].second;
+      charge(leg, seat.arrivals[i].first, seat.arrivals[i + 1].first);
+    }
+    if (place.offset < floor_ || seat.hops > kMaxInstantHops) return;
+    left_at_ = place.offset;
+    hops_ = seat.hops;
+    follow_cause(place, leg.votes);
+  }
+
+  void follow_cause(const Place& place, std::int64_t votes) {
+    const Timeline& line = graph_.line(place.worker);
+    const Wait& wait = line.waits[place.phase / 2];
+    const Victim victim{line.idle_since(place.phase / 2), place.worker, wait.peer, graph_.ops[place.worker][wait.op]};
+    if (wait.reason == Reason::none) {
+      frontier_.legs.push_back(to_work_of(place.worker, {Activity::buffered, place.worker}, votes));
+    } else if (wait.ending == Wait::Ending::message) {
+      follow_message(place, wait, votes, victim);
+    } else if (wait.reason == Reason::on) {
+      follow_wait(place, votes, victim);
+    } else if (wait.reason == Reason::group) {
+      seek_entry({Goal::entry, {Activity::collective, wait.peer}, {.seq = wait.seq}, 0, votes, victim}, place.offset);
+    } else if (wait.reason == Reason::gap) {
+      seek_work(into_gap(place.worker), place.phase - 1, place.offset);
+    }
+  }
+
+  // Charges the victim's wait to `account`, and goes on from where the wait began.
+  void stay(const Place& place, Account account, std::int64_t votes, const Victim& victim) {
+    seek_work(to_work_of(place.worker, account, votes, victim), place.phase - 1, place.offset);
+  }
+
+  void follow_message(const Place& place, const Wait& wait, std::int64_t votes, const Victim& victim) {
+    const WorkerId sender = wait.peer;
+    if (sender >= graph_.lines.size()) return;
+    const bool here = graph_.line(sender).sends.find(place.worker, wait.ch, wait.seq) != nullptr;
+    const Ruling::Kind ruling = here ? Ruling::Kind::earlier : graph_.ruling(place.worker, place.phase, sender);
+    if (ruling == Ruling::Kind::unmatched) return stay(place, {Activity::unknown, sender}, votes, victim);
+    if (ruling == Ruling::Kind::later) {
+      return pursue(to_work_of(sender, {Activity::buffered, sender}, votes, victim), place.offset);
+    }
+    const MessageId message{sender, place.worker, wait.seq, wait.ch};
+    const Account link{Activity::message, sender, place.worker};
+    seek_send({Goal::send, link, message, start_ + place.offset, votes, victim}, place.offset);
+  }
+
+  // Whichever of the two worked last held the victim up, and the time since then is the link's.
+  void follow_wait(const Place& place, std::int64_t votes, Victim victim) {
+    for (int hop = 0; hop < kMaxWaitChain && victim.on < graph_.lines.size(); ++hop) {
+      const Timeline& line = graph_.line(victim.on);
+      const Phase phase = line.phase_before(place.offset);
+      const Wait& wait = line.waits[phase / 2];
+      if (!line.busy_in(phase) && (wait.reason == Reason::gap || wait.reason == Reason::unborn)) {
+        return stay(place, {Activity::unknown, victim.on}, votes, victim);
+      }
+      if (line.busy_in(phase) || line.idle_since(phase / 2) >= victim.since) {
+        const Account link{Activity::message, victim.on, place.worker};
+        return seek_work(to_work_of(victim.on, link, votes, victim), phase, place.offset);
+      }
+      const bool on_a_third =
+          wait.reason == Reason::on && wait.ending != Wait::Ending::message && wait.peer != place.worker;
+      if (!on_a_third) return stay(place, {Activity::message, place.worker, victim.on}, votes, victim);
+      victim.on = wait.peer;
+    }
+  }
+
+  const Graph& graph_;
+  Nanos start_;
+  Offset floor_;
+  Paths& paths_;
+  Frontier frontier_;
+  std::map<std::tuple<Offset, WorkerId, Phase>, Seat> seats_;  // by when their periods began
+  Offset left_at_ = kSliceEnd + 1;                             // of the seat that was left last, as is `hops_`
+  int hops_ = 0;
+};
+
+Tally walk_lane(const Graph& graph, const Lane& lane) {
+  std::vector<Offset> floors = lane.cuts;
+  floors.push_back(0);
+  Paths paths;
+  Frontier frontier;
+  Offset ceiling = kSliceEnd;
+  for (std::size_t i = 0; i < floors.size(); ++i) {
+    const Offset floor = floors[i];
+    if (floor > ceiling) throw Error("a walk's cuts are out of order");
+    Walker walker(graph, floor, paths);
+    if (i == 0) walker.resume(lane.frontier);
+    for (const Start& start : lane.starts) {
+      if (start.offset <= ceiling && (start.offset > floor || i + 1 == floors.size())) walker.begin(start);
+    }
+    frontier = walker.finish();
+    ceiling = floor;
+  }
+  Tally result = tally(paths, graph.lines, graph.ops);
+  result.frontier = std::move(frontier);
+  return result;
+}
+
+}  // namespace
+
+std::vector<Tally> walk(std::span<const Timeline> lines, const OpNumbers& ops, const WalkOrder& order) {
+  if (lines.empty()) return std::vector<Tally>(order.lanes.size());
+  const Graph graph(lines, ops, order);
+  std::vector<Tally> tallies;
+  for (const Lane& lane : order.lanes) tallies.push_back(walk_lane(graph, lane));
+  return tallies;
+}
+
+}  // namespace holdup::analysis

@@ -1,0 +1,262 @@
+#include "analysis/wording.hpp"
+
+#include <fmt/format.h>
+
+namespace holdup::analysis {
+namespace {
+
+using Kind = Culprit::Kind;
+
+constexpr std::size_t kLongestChain = 6;
+constexpr Ratio kLeastBlocked = percent(1);
+
+std::string in_percent(Ratio share) { return fmt::format("{}%", (share + 50) / 100); }
+
+std::string factor(std::int64_t value, std::int64_t base) {
+  const std::int64_t tenths = (scale(value, 100, std::max<std::int64_t>(base, 1)) + 5) / 10;
+  return tenths < 100 ? fmt::format("{}.{}x", tenths / 10, tenths % 10) : fmt::format("{}x", tenths / 10);
+}
+
+std::string duration(std::int64_t micros) {
+  if (micros < 1000) return fmt::format("{} µs", micros);
+  if (micros < 10'000) return fmt::format("{}.{} ms", micros / 1000, micros / 100 % 10);
+  if (micros < 1'000'000) return fmt::format("{} ms", micros / 1000);
+  return fmt::format("{}.{} s", micros / 1'000'000, micros / 100'000 % 10);
+}
+
+std::string or_work(const std::string& op) { return op.empty() ? "work" : op; }
+
+std::string the_others(int like) { return like == 1 ? "the other one" : fmt::format("the other {}", like); }
+
+std::string place(const std::string& process, const std::string& host) {
+  return process.empty() ? host : host.empty() ? process : fmt::format("{} on {}", process, host);
+}
+
+class Writer {
+ public:
+  Writer(const Case& now, const Finding& finding)
+      : now_(now), finding_(finding), culprit_(finding.culprit), chain_(trace_chain(now, &finding)) {}
+
+  Words write() const {
+    switch (culprit_.kind) {
+      case Kind::slow_worker:
+        return culprit_.worker == kNobody ? slow_place() : slow_worker();
+      case Kind::skew:
+        return skew();
+      case Kind::slow_link:
+        return slow_link();
+      case Kind::slow_network:
+        return slow_network();
+      case Kind::silent_worker:
+        return silent_worker();
+      case Kind::slow_operator:
+        return slow_operator();
+      default:
+        return stalled();
+    }
+  }
+
+ private:
+  std::string place_of(int worker) const {
+    const segment::Names& names = now_.members.at(worker).names;
+    return place(names.process, names.host);
+  }
+
+  // What to restart, as nobody can restart a thread.
+  std::string runner(int worker) const {
+    const std::string where = place_of(worker);
+    return where.empty() ? fmt::format("the process that runs worker {}", worker)
+                         : fmt::format("{}, which runs worker {}", where, worker);
+  }
+
+  std::string located(int worker) const {
+    const std::string where = place_of(worker);
+    return where.empty() ? fmt::format("worker {}", worker) : fmt::format("worker {} ({})", worker, where);
+  }
+
+  // The victim is named only when it accounts for much of the culprit's share.
+  const Hop* victim() const {
+    return chain_.size() > 1 && 2 * chain_.end()[-2].share >= finding_.share ? &chain_.end()[-2] : nullptr;
+  }
+
+  std::string on_the_path() const {
+    if (const Hop* hop = victim()) {
+      const std::string& op = now_.seen.ops[hop->op];
+      return fmt::format("Worker {}{}, blocked on messages from worker {}, is on {} of the critical path.", hop->worker,
+                         op.empty() ? "" : fmt::format("'s {} operator", op), culprit_.worker, in_percent(hop->share));
+    }
+    return fmt::format("Worker {} is on {} of the critical path.", culprit_.worker, in_percent(finding_.share));
+  }
+
+  std::string spare_victim() const {
+    return victim() == nullptr ? "" : fmt::format(" Worker {} is only waiting for it.", victim()->worker);
+  }
+
+  // What the deciding evidence says of the culprit's speed.
+  std::string slowness() const {
+    const Evidence& evidence = finding_.evidence.front();
+    if (evidence.measure == "pause_us") {
+      return fmt::format("stops for {} at a time, where {} is usual", duration(evidence.value),
+                         duration(evidence.typical));
+    }
+    const char* unit = evidence.measure == "ns_per_record" ? "record" : "run";
+    if (finding_.like == 0)
+      return fmt::format("takes {} longer per {} than it used to", factor(evidence.value, evidence.past), unit);
+    return fmt::format("takes {} longer per {} than {}", factor(evidence.value, evidence.typical), unit,
+                       the_others(finding_.like));
+  }
+
+  Words slow_worker() const {
+    return {fmt::format("{} Worker {}'s {} {}.", on_the_path(), culprit_.worker, or_work(finding_.op), slowness()),
+            fmt::format("Check or restart {}.{}", runner(culprit_.worker), spare_victim()), true};
+  }
+
+  Words slow_place() const {
+    const std::string where = place(culprit_.process, culprit_.host);
+    return {fmt::format("All {} workers of {} are slow, and are on {} of the critical path. Their {} {}.",
+                        finding_.members, where, in_percent(finding_.share), or_work(finding_.op), slowness()),
+            culprit_.process.empty()
+                ? fmt::format("Check {} for other load or failing hardware, or move its workers off it.", where)
+                : fmt::format("Check or restart {}.", where),
+            true};
+  }
+
+  Words skew() const {
+    const Evidence& evidence = finding_.evidence.front();
+    return {fmt::format("{} Worker {}'s {} gets {} the {} of {}, at a normal speed.", on_the_path(), culprit_.worker,
+                        or_work(finding_.op), factor(evidence.value, evidence.typical), evidence.measure,
+                        the_others(finding_.like)),
+            fmt::format(
+                "A restart will not help: the work would come back. Look for a hot key or an uneven partition on {}.{}",
+                located(culprit_.worker), spare_victim())};
+  }
+
+  std::string delays() const {
+    const Evidence& evidence = finding_.evidence.front();
+    return fmt::format(
+        "take {}, against {} on other links, and are on {} of the critical path.{}", duration(evidence.value),
+        duration(evidence.typical), in_percent(finding_.share),
+        finding_.direction_unsure ? " The clocks show only the round trip, so the direction is unsure." : "");
+  }
+
+  Words slow_link() const {
+    const bool hosts = culprit_.worker == kNobody;
+    const auto end = [&](int worker, const std::string& host) {
+      return hosts ? host : fmt::format("worker {}", worker);
+    };
+    return {
+        fmt::format("Messages from {} to {} {}", end(culprit_.worker, culprit_.host),
+                    end(culprit_.to, culprit_.to_host), delays()),
+        fmt::format("Check the network from {} to {}. Neither end is slow, so a restart is unlikely to help.",
+                    hosts ? culprit_.host : located(culprit_.worker), hosts ? culprit_.to_host : located(culprit_.to))};
+  }
+
+  Words slow_network() const {
+    const bool host = culprit_.worker == kNobody;
+    return {
+        fmt::format("Messages on {} links of {} {}", finding_.members,
+                    host ? culprit_.host : fmt::format("worker {}", culprit_.worker), delays()),
+        fmt::format(
+            "Check the network card and switch port of {}. A restart helps only if it moves the work to another host.",
+            host ? culprit_.host : located(culprit_.worker))};
+  }
+
+  std::string waited() const { return duration(finding_.evidence.front().value * 1000); }
+
+  Words silent_worker() const {
+    return {fmt::format("Worker {} sends neither events nor messages, and the job has waited for it for {}.",
+                        culprit_.worker, waited()),
+            fmt::format("Check whether {}{} is frozen or dead, and restart it if so.", runner(culprit_.worker),
+                        place_of(culprit_.worker).empty() ? "" : ","),
+            true};
+  }
+
+  Words slow_operator() const {
+    const Evidence& evidence = finding_.evidence.front();
+    const std::string why =
+        evidence.measure == "busy_percent"
+            ? fmt::format("is busy {}% of the time, and the rest of the job {}%", evidence.value, evidence.typical)
+            : slowness();
+    return {fmt::format("The {} stage as a whole is the limit, on {} of the critical path: it {}.",
+                        or_work(culprit_.op), in_percent(finding_.share), why),
+            fmt::format("No one machine is at fault, so a restart will not help. Make {} cheaper, check what it calls, "
+                        "or give it more than its {} worker{}.",
+                        or_work(culprit_.op), finding_.members, finding_.members == 1 ? "" : "s")};
+  }
+
+  Words stalled() const {
+    if (!finding_.cycle.empty()) {
+      return {fmt::format("The job is deadlocked: workers {} have waited on one another for {}.",
+                          fmt::join(finding_.cycle, ", "), waited()),
+              "No one machine is at fault. Take stack dumps of these workers, then restart the job.", true};
+    }
+    const std::string what = finding_.message.empty()
+                                 ? "messages"
+                                 : fmt::format("message {} on channel {}", finding_.message[1], finding_.message[0]);
+    return {fmt::format("The job is stalled: worker {} has waited {} and has not received {} from worker {}.",
+                        culprit_.to, waited(), what, culprit_.worker),
+            fmt::format("Check the connection from {} to {}. Restarting either end would make a new one.",
+                        located(culprit_.worker), located(culprit_.to)),
+            true};
+  }
+
+  const Case& now_;
+  const Finding& finding_;
+  const Culprit& culprit_;
+  std::vector<Hop> chain_;
+};
+
+}  // namespace
+
+std::vector<Hop> trace_chain(const Case& now, const Finding* finding) {
+  const auto heaviest = std::ranges::max_element(now.members, {}, &Member::share);
+  const bool named = finding != nullptr && finding->culprit.worker != kNobody;
+  if (!named && (heaviest == now.members.end() || heaviest->share == 0)) return {};
+  const WorkerId cause = named ? finding->culprit.worker : heaviest - now.members.begin();
+  const OpUse* use = now.seen.workers.at(cause).main_use();
+  std::vector<Hop> chain{{cause, use == nullptr ? 0 : use->op, now.members[cause].share}};
+  if (const auto op = std::ranges::find(now.seen.ops, named ? finding->op : "");
+      op != now.seen.ops.end() && !op->empty()) {
+    chain.front().op = op - now.seen.ops.begin();
+  }
+  while (chain.size() < kLongestChain) {
+    Hop victim;
+    for (const auto& [key, time] : now.path.blocked) {
+      const auto [worker, on, op] = key;
+      const Ratio share = ratio(time + kWindowLength / kOne / 2, kWindowLength);
+      if (on != chain.back().worker || share <= victim.share || std::ranges::count(chain, worker, &Hop::worker) > 0)
+        continue;
+      victim = {worker, op, share};
+    }
+    if (victim.share < kLeastBlocked) break;
+    chain.push_back(victim);
+  }
+  std::ranges::reverse(chain);
+  return chain;
+}
+
+Words describe(const Case& now, const Finding& finding) { return Writer(now, finding).write(); }
+
+Words describe_calm(const Case& now, const Verdict& verdict) {
+  const auto missing =
+      std::ranges::count_if(now.members, [](const Member& m) { return m.absence != Member::Absence::none; });
+  const std::string lacking = fmt::format("{} of {} workers", missing, now.members.size());
+  if (verdict.unknown) {
+    return {missing > 0
+                ? fmt::format("Too much is missing to tell: events are lacking from {}.", lacking)
+                : "Too much is missing to tell: the critical path leads to messages whose sends were not recorded.",
+            missing > 0
+                ? "Restart nothing on this evidence. Check that the missing workers are running and can reach holdup."
+                : "Restart nothing on this evidence. Check that each send and its receive record the same channel and "
+                  "seq."};
+  }
+  const std::string caveat =
+      missing > 0 ? fmt::format(" Events are lacking from {}, so this may not be the whole story.", lacking) : "";
+  if (verdict.saturated) {
+    return {"No one thing holds the job up: it is evenly at its limit." + caveat,
+            "A restart will not help. To go faster it needs more workers or cheaper operators."};
+  }
+  return {"Nothing holds the job up: it keeps up with its input." + caveat, "There is nothing to fix."};
+}
+
+}  // namespace holdup::analysis

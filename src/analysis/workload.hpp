@@ -1,0 +1,43 @@
+// How much each instance of each operator worked: in this window, or over several when the job's runs are long.
+#pragma once
+
+#include "analysis/case.hpp"
+
+namespace holdup::analysis {
+
+// Only finished runs count, and a run still going once it is plainly overdue.
+struct Instance {
+  WorkerId worker = 0;
+  Nanos time = 0, longest_run = 0;
+  std::int64_t work = 0;  // records, or runs if the operator counts none; in sixteenths, because pooled sums fade
+  std::int64_t runs = 0;  // in sixteenths
+
+  // Picoseconds for a unit of work.
+  std::int64_t cost() const { return scale(time, 1000 * kParts, work); }
+  static constexpr std::int64_t kParts = 16;
+};
+
+struct Stage {
+  bool counts_records = false;
+  std::vector<Instance> instances;  // in order of worker
+
+  const Instance* find(WorkerId worker) const;
+  std::int64_t typical_cost() const;
+};
+
+struct Workload {
+  std::map<std::string, Stage> stages;
+  std::vector<Ratio> shares, busy;  // of each worker, over the same windows
+  Ratio windows = kOne;
+};
+
+// This window's alone.
+Workload measure_window(const Case& now);
+
+// Adds this window to the history's pool, step and habits, which start as they were before. Returns what to judge by.
+Workload pool_window(const Case& now, const Workload& window, History& next);
+
+// Moves the habits toward this window's. Those of a job in trouble should be left as they were.
+void learn_habits(const Workload& window, History& next);
+
+}  // namespace holdup::analysis
