@@ -1,0 +1,106 @@
+#include <semaphore.h>
+#include <spdlog/sinks/stdout_color_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include <csignal>
+#include <thread>
+
+#include "api/server.hpp"
+#include "cli/command.hpp"
+#include "cli/peer_backend.hpp"
+#include "wire/address.hpp"
+#include "wire/runtime.hpp"
+
+namespace holdup::cli {
+namespace {
+
+struct Options {
+  wire::Address address;
+  std::vector<wire::Address> founders;
+  std::string bind_host;
+  std::filesystem::path directory, credentials;
+  std::uint64_t segment_bytes = 8 * kGiB;
+  std::uint64_t incident_bytes = 8 * kGiB;
+  store::ReportStore::Retention reports;
+};
+
+sem_t interrupted;
+
+void catch_interrupts() {
+  sem_init(&interrupted, 0, 0);
+  for (const int signal : {SIGINT, SIGTERM}) {
+    std::signal(signal, [](int) { sem_post(&interrupted); });  // NOLINT(bugprone-signal-handler): it is signal-safe
+  }
+  std::signal(SIGPIPE, SIG_IGN);
+}
+
+// Runs the loop on a thread of its own while it lives.
+class Running {
+ public:
+  explicit Running(wire::Runtime& runtime) : runtime_(runtime), thread_([&runtime] { runtime.run(); }) {}
+  ~Running() { runtime_.stop(); }
+
+ private:
+  wire::Runtime& runtime_;
+  std::jthread thread_;
+};
+
+int run_peer(const Options& options) {
+  if (options.founders.size() < 3) throw Error("--founders must name at least three peers");
+  spdlog::set_default_logger(spdlog::stderr_color_mt(options.address));
+  catch_interrupts();
+  const auto credentials = wire::Credentials::load(options.credentials);
+  const wire::Endpoint http = wire::endpoint(options.address, wire::Port::http);
+  const std::string bind_host = options.bind_host.empty() ? http.host : options.bind_host;
+
+  const auto lock = store::open_disk(options.directory);
+  const auto segment_disk = store::open_disk(options.directory / "segments");
+  const auto report_disk = store::open_disk(options.directory / "reports");
+  store::SegmentStore segments(*segment_disk, options.segment_bytes);
+  store::ReportStore reports(*report_disk, options.reports);
+
+  wire::Runtime runtime(credentials);
+  runtime.listen(options.address, bind_host);
+  wire::Router router(runtime.network());
+  const auto ledger =
+      ledger::Service::start({options.address, bind_host, options.founders, options.directory / "ledger", credentials},
+                             runtime.loop(), runtime.network(), router);
+  const auto member_is_behind = [&ledger] { return ledger->status().is_member && !ledger->status().voting; };
+  peer::Node node({.address = options.address, .member_is_behind = member_is_behind}, runtime.loop(), runtime.network(),
+                  router, *ledger, segments, reports);
+  PeerBackend backend(runtime.loop(), node, *ledger, reports);
+
+  const Running running(runtime);
+  const api::Server server(
+      {bind_host, http.port, http.host, credentials, options.directory / "incidents", options.incident_bytes}, backend);
+  spdlog::info("serving on port {}, and HTTP on port {}", wire::endpoint(options.address).port, http.port);
+  while (sem_wait(&interrupted) != 0) {
+  }
+  return 0;
+}
+
+Command::Action setup(CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+  const CLI::AsSizeValue size(false);
+  app.add_option("--address", options->address, "HOST:PORT at which others reach it; it uses four ports from PORT")
+      ->required();
+  app.add_option("--founders", options->founders, "The cluster's first three peers; the same on every peer")
+      ->delimiter(',')
+      ->required();
+  app.add_option("--dir", options->directory, "Where it keeps its data")->required();
+  app.add_option("--listen", options->bind_host, "The interface to listen on, if not the address's host");
+  app.add_option("--credentials", options->credentials, "The peers' directory from `holdup credentials`");
+  app.add_option("--segment-bytes", options->segment_bytes, "Disk for raw events [8GB]")->transform(size);
+  app.add_option("--report-bytes", options->reports.bytes, "Disk for reports [4GB]")->transform(size);
+  app.add_option("--report-seconds", options->reports.windows, "How long reports are kept [86400]")
+      ->check(CLI::PositiveNumber);
+  app.add_option("--incident-bytes", options->incident_bytes, "Disk for incidents' pinned events [8GB]")
+      ->transform(size);
+  app.footer("Example:\n  holdup peer --address a:7420 --founders a:7420,b:7420,c:7420 --dir data --credentials peer");
+  return [options] { return run_peer(*options); };
+}
+
+const Command kPeer("peer", "Run one node of a cluster", setup);
+
+}  // namespace
+}  // namespace holdup::cli

@@ -1,0 +1,84 @@
+#include "cli/peer_backend.hpp"
+
+#include <algorithm>
+#include <future>
+
+namespace holdup::cli {
+namespace {
+
+constexpr Nanos kRefreshEvery = 100 * kMillisecond;
+constexpr Nanos kStaleAfter = 2 * kSecond;
+
+template <class T>
+wire::Task<> deliver(wire::Task<T> task, std::shared_ptr<std::promise<T>> result) {
+  try {
+    result->set_value(co_await task);
+  } catch (const std::exception& error) {
+    result->set_exception(std::make_exception_ptr(Error(error.what())));
+  }
+}
+
+}  // namespace
+
+PeerBackend::PeerBackend(wire::Loop& loop, peer::Node& node, ledger::Service& ledger, store::ReportStore& reports)
+    : loop_(loop), node_(node), ledger_(ledger), reports_(reports) {
+  scope_.spawn(refresh_status());
+}
+
+template <class T>
+T PeerBackend::run_on_loop(std::function<wire::Task<T>()> start) {
+  const auto result = std::make_shared<std::promise<T>>();
+  std::future<T> future = result->get_future();
+  loop_.post([this, start, result] { scope_.spawn(deliver(start(), result)); });
+  return future.get();
+}
+
+peer::Status PeerBackend::status() {
+  const std::lock_guard lock(mutex_);
+  peer::Status status = status_;
+  const Nanos age = (std::chrono::steady_clock::now() - refreshed_at_).count();
+  status.time += age;
+  if (age > kStaleAfter) {
+    status.ready = false;
+    status.why_not_ready = "it has been paused or stuck";
+  }
+  return status;
+}
+
+wire::Task<> PeerBackend::refresh_status() {
+  for (;;) {
+    peer::Status status = node_.status();
+    const ledger::ServiceStatus ledger = ledger_.status();
+    status.ledger_state = ledger.state;
+    for (peer::PeerState& peer : status.peers)
+      peer.ledger_member = std::ranges::count(ledger.members, peer.address) > 0;
+    {
+      const std::lock_guard lock(mutex_);
+      status_ = std::move(status);
+      refreshed_at_ = std::chrono::steady_clock::now();
+    }
+    co_await wire::sleep(loop_, kRefreshEvery);
+  }
+}
+
+analysis::SealedWindow PeerBackend::load(const store::Published& report) {
+  return run_on_loop<analysis::SealedWindow>([this, report] { return node_.load(report); });
+}
+
+std::string PeerBackend::administer(peer::Order order, const std::string& peer) {
+  return run_on_loop<std::string>([this, order, peer] { return carry_out(order, peer); });
+}
+
+wire::Task<std::string> PeerBackend::carry_out(peer::Order order, wire::Address address) {
+  node_.check(order, address);
+  if (order == peer::Order::remove && std::ranges::count(ledger_.status().members, address) > 0) {
+    const std::vector<peer::PeerState> peers = status().peers;
+    const auto heir = std::ranges::find_if(
+        peers, [](const peer::PeerState& peer) { return peer.ready && !peer.draining && !peer.ledger_member; });
+    if (heir == peers.end()) throw Error(address + " runs a ledger member, and no other peer is ready to take it on");
+    co_await ledger_.replace_member(address, heir->address);
+  }
+  co_return co_await node_.administer(order, address);
+}
+
+}  // namespace holdup::cli

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <chrono>
+#include <mutex>
+
+#include "api/backend.hpp"
+#include "ledger/service.hpp"
+#include "peer/node.hpp"
+
+namespace holdup::cli {
+
+// Lets the HTTP server's threads reach a peer, which lives on its loop's thread. The loop must run for as long as
+// calls may come.
+class PeerBackend : public api::Backend {
+ public:
+  PeerBackend(wire::Loop& loop, peer::Node& node, ledger::Service& ledger, store::ReportStore& reports);
+
+  peer::Status status() override;
+  store::ReportStore& reports() override { return reports_; }
+  analysis::SealedWindow load(const store::Published& report) override;
+  std::string administer(peer::Order order, const std::string& peer) override;
+
+ private:
+  template <class T>
+  T run_on_loop(std::function<wire::Task<T>()> start);
+  wire::Task<> refresh_status();
+  wire::Task<std::string> carry_out(peer::Order order, wire::Address address);
+
+  wire::Loop& loop_;
+  peer::Node& node_;
+  ledger::Service& ledger_;
+  store::ReportStore& reports_;
+  std::mutex mutex_;
+  peer::Status status_;  // a copy, so that a busy page costs the loop nothing
+  std::chrono::steady_clock::time_point refreshed_at_;
+  wire::Scope scope_;
+};
+
+}  // namespace holdup::cli
