@@ -54,6 +54,7 @@ struct HostClock {
 void restamp(Trace& trace, const Scene& scene, const std::function<HostClock(bool odd_one)>& draw) {
   std::map<std::uint32_t, HostClock> hosts;
   std::vector<HostClock> clocks;
+  clocks.reserve(scene.layout.workers());
   const std::uint32_t odd_one = scene.random.one_of(scene.layout.host);
   for (const std::uint32_t host : scene.layout.host) {
     clocks.push_back(hosts.try_emplace(host, draw(host == odd_one)).first->second);

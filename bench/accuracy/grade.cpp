@@ -89,9 +89,15 @@ class Grader {
 
   void time_release(const Truth& fault, Score& score) const {
     if (fault.owed.empty() || fault.allowed.end >= trial_.windows) return;
+    const auto still_accused = [&](WindowId window) {
+      const Answer& answer = verdicts_[window].answer;
+      const auto explains = [&](const Truth& other) {
+        return &other != &fault && other.allowed.has(window) && is_named(other, answer);
+      };
+      return alarms(answer) && is_named(fault, answer) && !any(explains);
+    };
     WindowId clear = trial_.windows;
-    while (clear > fault.over && !(alarms(verdicts_[clear - 1].answer) && is_named(fault, verdicts_[clear - 1].answer)))
-      --clear;
+    while (clear > fault.over && !still_accused(clear - 1)) --clear;
     score.releases.push_back(static_cast<double>(clear - fault.over));
     score.late_releases += clear > fault.allowed.end ? 1 : 0;
   }

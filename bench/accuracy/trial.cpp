@@ -53,6 +53,7 @@ class Experiment {
     if (case_.timing == Timing::paired) add(fault_kind("straggler"), 1, onset_);
 
     std::vector<Fault> faults;
+    faults.reserve(truths_.size());
     for (const Truth& truth : truths_) faults.push_back(truth.injection.fault);
     History history = World::simulate(job_, faults, case_.seed, length_, true);
     for (std::size_t index = 0; index < truths_.size(); ++index) {

@@ -1,0 +1,42 @@
+# A fair judge of verdicts
+
+## The problem
+
+An engine that is tuned on a handful of jobs is right on those jobs. To learn how it does on others we need many
+shapes, faults and conditions, each with an answer that we did not simply declare. The judge can be unfair both ways:
+it can demand what no events could show, and so push the engine into guessing, or it can excuse too much.
+
+## Choices
+
+**One coroutine for each worker.** A shape is a few lines against six calls (run, send, take, grant, await a grant,
+collective), and faults, noise and recording live below them. So any fault composes with any shape, and a shape cannot
+record something impossible; one test checks that for all of them.
+
+**Fault sizes are found, not set.** The same 1.8x straggler is harmless in one shape and a disaster in the next. Five
+bisection runs find the size that gives an impact of 1.3 or 2.2, so most cases sit near the 20% line, where engines fail.
+Simulating and grading 698 cases takes 30 s on eight threads, before any analysis.
+
+**Right answers are derived from the traffic.** A network verdict is right when it covers the same links in use as the
+fault. Listing the equivalent answers by hand would have been wrong for each new shape: a slow link in a ring has up to six.
+
+**Baselines get every advantage**: true clocks, all events, and no need to name a kind. The trace is kept in causal
+order, so path counting is one pass forward and one back, with no sort.
+
+## What went wrong first
+
+These showed up in a listing of every case's throughput and latency, before any engine was graded.
+
+| first attempt | what it gave | now |
+|---|---|---|
+| latency as the mean over all outputs | fast workers mark more outputs, so a 6x straggler in a ring of 96 had an impact of 1.25 | the worker that does worst: 4.11 |
+| latency of the results that came | a straggler that stopped the watermarks *lowered* latency, from 13.2 to 11.7 ms | infinite when results stop |
+| sizing the fault at 1 s, then running it from 4 s | noise left mild faults at 1.02 to 1.18, where nothing is owed | sized on the very interval that is judged |
+| four credits a link, whatever the flush timer | the "healthy" narrow job was overloaded, with 359 ms of latency | credits cover a flush period: 37 ms |
+| a deadlock or a frozen worker from the start | traces of 152 and 306 events | they always follow healthy windows |
+
+Owed windows rose from 3,786 to 5,027 with the first, third, fourth and fifth of these, larger delays, and faults that last 11 s instead of 9.
+
+## Left out
+
+Workers do not compete for cores or bandwidth, so a slow host is a factor and not a cause. Collectives do not cross
+simulated links, so network faults do not slow them.
