@@ -5,5 +5,5 @@ add_library(accuracy_suite STATIC ${sources})
 target_include_directories(accuracy_suite INTERFACE ${PROJECT_SOURCE_DIR}/bench)
 target_link_libraries(accuracy_suite PUBLIC holdup_traces PRIVATE nlohmann_json::nlohmann_json)
 
-add_executable(accuracy EXCLUDE_FROM_ALL main.cpp)
+add_executable(accuracy main.cpp)
 target_link_libraries(accuracy PRIVATE accuracy_suite)

@@ -105,8 +105,7 @@ class Grader {
   void check_gain(const Truth& fault, Score& score) const {
     const double real = fault.without.throughput / fault.with.throughput;
     for (WindowId window = fault.owed.first; window < fault.owed.end && std::isfinite(real); ++window) {
-      const std::optional<double> likely = verdicts_[window].gain;
-      if (likely && is_right(window)) score.gain_errors.push_back(std::abs(*likely / real - 1));
+      if (is_right(window)) score.gain_errors.push_back(std::abs(verdicts_[window].gain / real - 1));
     }
   }
 

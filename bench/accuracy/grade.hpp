@@ -9,7 +9,7 @@ namespace holdup::accuracy {
 struct Verdict {
   Answer answer{{"kind", "absent"}};
   bool complete = true;
-  std::optional<double> gain;  // throughput after a fix, over throughput now
+  double gain = 1;  // throughput after a fix, over throughput now
   std::string text;
 };
 

@@ -24,7 +24,7 @@ Verdict read_verdict(const Json& report) {
   for (const char* field : kTextFields) verdict.answer[field] = given.value(field, "");
   for (const char* field : kWorkerFields) verdict.answer[field] = given.contains(field) ? given[field].dump() : "";
   verdict.answer["cycle"] = fmt::format("{}", fmt::join(given.value("cycle", std::set<WorkerId>()), ","));
-  if (given.contains("gain")) verdict.gain = given["gain"].get<double>();
+  verdict.gain = given.value("gain", 1.0);
   return verdict;
 }
 

@@ -1,0 +1,1 @@
+holdup_test(accuracy accuracy_suite)
