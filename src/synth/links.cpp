@@ -7,7 +7,6 @@
 
 #include <array>
 #include <span>
-#include <system_error>
 
 #include "base/error.hpp"
 #include "base/raw.hpp"
@@ -20,16 +19,12 @@ constexpr Nanos kFarewellPatience = 2 * kSecond;
 
 }  // namespace
 
-int check_call(int result, const std::string& what) {
-  if (result < 0) throw std::system_error(errno, std::generic_category(), what);
-  return result;
-}
-
-Links::Links(std::vector<Descriptor> sockets) : epoll_(check_call(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")) {
+Links::Links(std::vector<Descriptor> sockets)
+    : epoll_(check_call(epoll_create1(EPOLL_CLOEXEC), "create an epoll instance")) {
   for (Descriptor& socket : sockets) {
     if (socket) {
       epoll_event interest{.events = EPOLLIN, .data = {.u32 = static_cast<WorkerId>(links_.size())}};
-      check_call(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, socket.get(), &interest), "epoll_ctl");
+      check_call(epoll_ctl(epoll_.number(), EPOLL_CTL_ADD, socket.number(), &interest), "watch a socket");
       ++open_;
     }
     links_.push_back({std::move(socket)});
@@ -41,7 +36,7 @@ void Links::send(WorkerId to, Frame frame) {
   std::string bytes(raw_bytes(frame.header));
   for (const Record& record : frame.records) bytes += raw_bytes(record);
   for (std::string_view rest = bytes; !rest.empty();) {
-    const ssize_t written = ::send(links_[to].socket.get(), rest.data(), rest.size(), MSG_NOSIGNAL);
+    const ssize_t written = ::send(links_[to].socket.number(), rest.data(), rest.size(), MSG_NOSIGNAL);
     if (written < 0 && errno != EINTR && errno != EAGAIN) return;
     rest.remove_prefix(std::max<ssize_t>(written, 0));
   }
@@ -49,19 +44,19 @@ void Links::send(WorkerId to, Frame frame) {
 
 void Links::poll(Nanos patience, const Receiver& receiver) {
   if (patience > 0) {  // epoll_wait itself counts only milliseconds
-    pollfd any{.fd = epoll_.get(), .events = POLLIN};
+    pollfd any{.fd = epoll_.number(), .events = POLLIN};
     const timespec timeout{patience / kSecond, patience % kSecond};
     if (ppoll(&any, 1, &timeout, nullptr) <= 0) return;
   }
   std::array<epoll_event, 64> ready;
-  const int count = epoll_wait(epoll_.get(), ready.data(), ready.size(), 0);
+  const int count = epoll_wait(epoll_.number(), ready.data(), ready.size(), 0);
   for (const epoll_event& event : std::span(ready).first(std::max(count, 0))) read(event.data.u32, receiver);
 }
 
 void Links::read(WorkerId from, const Receiver& receiver) {
   Link& link = links_[from];
   std::array<char, 16 * kKiB> buffer;
-  const ssize_t size = recv(link.socket.get(), buffer.data(), buffer.size(), MSG_DONTWAIT);
+  const ssize_t size = recv(link.socket.number(), buffer.data(), buffer.size(), MSG_DONTWAIT);
   if (size < 0 && (errno == EINTR || errno == EAGAIN)) return;
   if (size <= 0) {
     if (!link.said_goodbye && !closing_) throw Error(fmt::format("the connection to worker {} broke", from));
@@ -94,7 +89,7 @@ void Links::close(Frame::Kind farewell) {
   for (WorkerId to = 0; to < links_.size(); ++to) {
     if (!links_[to].socket) continue;
     send(to, {{.kind = farewell}});
-    shutdown(links_[to].socket.get(), SHUT_WR);
+    shutdown(links_[to].socket.number(), SHUT_WR);
   }
   const Nanos deadline = unix_now() + kFarewellPatience;
   while (open_ > 0 && unix_now() < deadline) poll(deadline - unix_now(), [](WorkerId, const Frame&) {});

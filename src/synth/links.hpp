@@ -1,36 +1,14 @@
 // The real job's network: one TCP connection for each pair of workers.
 #pragma once
 
-#include <unistd.h>
-
 #include <functional>
 #include <string>
-#include <utility>
 #include <vector>
 
+#include "base/descriptor.hpp"
 #include "base/units.hpp"
 
 namespace holdup::synth {
-
-// Owns a file descriptor, or none.
-class Descriptor {
- public:
-  explicit Descriptor(int number = -1) : number_(number) {}
-  Descriptor(Descriptor&& other) noexcept : number_(std::exchange(other.number_, -1)) {}
-  Descriptor& operator=(Descriptor&& other) noexcept {
-    std::swap(number_, other.number_);
-    return *this;
-  }
-  ~Descriptor() {
-    if (number_ >= 0) ::close(number_);
-  }
-
-  int get() const { return number_; }
-  explicit operator bool() const { return number_ >= 0; }
-
- private:
-  int number_;
-};
 
 // A card payment.
 struct Record {
@@ -88,8 +66,5 @@ class Links {
   bool closing_ = false;
   Descriptor epoll_;
 };
-
-// Returns `result` unless it is negative, and then throws with `what` and errno.
-int check_call(int result, const std::string& what);
 
 }  // namespace holdup::synth

@@ -33,7 +33,7 @@ struct Stopped {};
 void reserve_descriptors(const Settings& settings) {
   const rlim_t needed = settings.own.size() * (settings.workers + 1) + kSpareDescriptors;
   rlimit limit{};
-  check_call(getrlimit(RLIMIT_NOFILE, &limit), "getrlimit");
+  check_call(getrlimit(RLIMIT_NOFILE, &limit), "raise the limit on open files");
   if (needed > limit.rlim_max) {
     throw Error(
         fmt::format("{} of {} real workers need {} open files in one process, and the limit is {}; use --virtual, "
@@ -41,17 +41,17 @@ void reserve_descriptors(const Settings& settings) {
                     settings.own.size(), settings.workers, needed, limit.rlim_max));
   }
   limit.rlim_cur = std::max(limit.rlim_cur, needed);
-  check_call(setrlimit(RLIMIT_NOFILE, &limit), "setrlimit");
+  check_call(setrlimit(RLIMIT_NOFILE, &limit), "raise the limit on open files");
 }
 
 template <class T>
 void set_option(const Descriptor& socket, int level, int name, const T& value) {
-  check_call(setsockopt(socket.get(), level, name, &value, sizeof value), "setsockopt");
+  check_call(setsockopt(socket.number(), level, name, &value, sizeof value), "set up a socket");
 }
 
 // Calls on it time out, and accepted sockets inherit the options.
 Descriptor open_socket() {
-  Descriptor socket(check_call(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0), "cannot open a socket"));
+  Descriptor socket(check_call(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0), "open a socket"));
   set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
   set_option(socket, SOL_SOCKET, SO_RCVTIMEO, kCallTimeout);
   set_option(socket, SOL_SOCKET, SO_SNDTIMEO, kCallTimeout);
@@ -73,7 +73,7 @@ bool is_loopback(const sockaddr_in& address) { return ntohl(address.sin_addr.s_a
 
 template <class T>
 bool send_value(const Descriptor& socket, const T& value) {
-  return send(socket.get(), raw_bytes(value).data(), sizeof value, MSG_NOSIGNAL) == sizeof value;
+  return send(socket.number(), raw_bytes(value).data(), sizeof value, MSG_NOSIGNAL) == sizeof value;
 }
 
 // Each worker dials those below it, and worker 0 last. The kernel completes a connection before it is accepted, so
@@ -132,10 +132,10 @@ class MeshBuilder {
     Descriptor listener = open_socket();
     auto* generic = reinterpret_cast<sockaddr*>(&local);
     socklen_t size = sizeof local;
-    const std::string what = fmt::format("worker {} cannot listen on port {}", worker, ntohs(local.sin_port));
-    check_call(bind(listener.get(), generic, size), what);
-    check_call(listen(listener.get(), SOMAXCONN), what);
-    check_call(getsockname(listener.get(), generic, &size), what);
+    const std::string what = fmt::format("listen on port {} for worker {}", ntohs(local.sin_port), worker);
+    check_call(bind(listener.number(), generic, size), what);
+    check_call(listen(listener.number(), SOMAXCONN), what);
+    check_call(getsockname(listener.number(), generic, &size), what);
     addresses_[worker].sin_port = local.sin_port;
     return listener;
   }
@@ -145,7 +145,7 @@ class MeshBuilder {
       keep_waiting_for(to);
       Descriptor socket = open_socket();
       const auto* address = reinterpret_cast<const sockaddr*>(&addresses_[to]);
-      if (connect(socket.get(), address, sizeof(sockaddr_in)) == 0 && send_value(socket, Hello{shared_, from})) {
+      if (connect(socket.number(), address, sizeof(sockaddr_in)) == 0 && send_value(socket, Hello{shared_, from})) {
         return socket;
       }
     }
@@ -155,7 +155,7 @@ class MeshBuilder {
     for (WorkerId awaited = member.worker + 1; awaited < settings_.workers; ++awaited) {
       while (!member.sockets[awaited]) {
         keep_waiting_for(awaited);
-        Descriptor socket(accept4(member.listener.get(), nullptr, nullptr, SOCK_CLOEXEC));
+        Descriptor socket(accept4(member.listener.number(), nullptr, nullptr, SOCK_CLOEXEC));
         Hello hello;
         if (!socket || !receive(socket, hello, awaited)) continue;
         if (hello.settings != shared_ || hello.worker >= settings_.workers) {
@@ -188,7 +188,7 @@ class MeshBuilder {
   template <class T>
   bool receive(const Descriptor& socket, T& value, WorkerId awaited) const {
     for (;; keep_waiting_for(awaited)) {
-      const ssize_t size = recv(socket.get(), &value, sizeof value, MSG_WAITALL);
+      const ssize_t size = recv(socket.number(), &value, sizeof value, MSG_WAITALL);
       if (size >= 0 || (errno != EAGAIN && errno != EINTR)) return size == sizeof value;
     }
   }

@@ -29,7 +29,7 @@ struct Mesh {
 };
 
 // Connects this process's workers to all, whichever process starts first, waiting up to five minutes for the others.
-// Returns nothing if `stop` is set meanwhile. `rounds` counts only in worker 0's process. Throws std::runtime_error.
+// Returns nothing if `stop` is set meanwhile. `rounds` counts only in worker 0's process. Throws Error.
 std::optional<Mesh> connect_mesh(const Settings& settings, const Placement& placement, std::uint64_t rounds,
                                  const std::atomic<bool>& stop);
 
