@@ -161,12 +161,12 @@ std::vector<LogEntry> SegmentLog::search() const {
   return found;
 }
 
-void SegmentLog::write(std::span<LogEntry> entries, std::span<const std::string_view> segments) {
+void SegmentLog::write(std::span<LogEntry> entries, std::span<const Blob> segments) {
   std::uint64_t offset = end_ + table_bytes(entries.size());
   for (LogEntry& entry : entries) entry.offset = std::exchange(offset, offset + entry.size);
   const std::string table = encode_table(entries, number_, end_);
   std::vector<std::string_view> parts{table};
-  parts.insert(parts.end(), segments.begin(), segments.end());
+  for (const Blob& segment : segments) parts.push_back(segment.view());
   parts.emplace_back(kZeros.data(), whole_blocks(offset) - offset);
 
   file_bytes_ = std::max(file_bytes_, whole_blocks(offset));

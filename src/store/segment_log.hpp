@@ -50,7 +50,7 @@ class SegmentLog {
   // What an earlier process left in it, now synced. Nothing may be appended afterwards.
   std::vector<LogEntry> recover();
   // Writes a batch and sets the entries' offsets. They count only once `sync` has returned.
-  void write(std::span<LogEntry> entries, std::span<const std::string_view> segments);
+  void write(std::span<LogEntry> entries, std::span<const Blob> segments);
   void sync();
   // Writes the index, if there is room for it.
   void finish();

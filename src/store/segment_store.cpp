@@ -6,7 +6,7 @@
 #include <mutex>
 #include <set>
 
-#include "store/segment_log.hpp"
+#include "store/segment_reads.hpp"
 
 namespace holdup::store {
 namespace {
@@ -17,16 +17,8 @@ constexpr std::uint64_t kMaxLogsInBudget = 1024;
 constexpr std::uint64_t kUsualLogBytes = 64 * kMiB;
 // Left free for the ledger and the reports, without which nothing is published and so nothing can be evicted.
 constexpr std::uint64_t kMaxReserveBytes = 512 * kMiB;
-// Segments this close are fetched with one read.
-constexpr std::uint64_t kReadGapBytes = 32 * kKiB;
-constexpr std::uint64_t kMaxReadBytes = 8 * kMiB;
 
 using SliceKey = std::pair<SliceId, StreamId>;
-
-struct Located {
-  LogEntry entry;
-  std::uint64_t log = 0;
-};
 
 struct SliceIndex {
   std::vector<Located> segments;  // by key
@@ -47,60 +39,17 @@ struct Held {
   std::map<StreamId, SliceId> newest;
 };
 
-struct Fetch {
-  Located located;
-  std::shared_ptr<const SegmentLog> log;
-  Blob bytes;
-};
-
-// Reads segments that are near each other in one log. If that fails, each is tried alone.
-void read_run(std::span<Fetch* const> run) try {
-  const std::uint64_t begin = run.front()->located.entry.offset;
-  const LogEntry& last = run.back()->located.entry;
-  const Blob bytes = run.front()->log->read(begin, last.offset + last.size - begin);
-  std::uint64_t useful = 0;
-  for (const Fetch* fetch : run) useful += fetch->located.entry.size;
-  for (Fetch* fetch : run) {
-    const LogEntry& entry = fetch->located.entry;
-    fetch->bytes = bytes.part(std::min<std::uint64_t>(entry.offset - begin, bytes.size()), entry.size);
-    // Callers budget memory by the size of a blob, so it must not keep much more than that alive.
-    if (2 * useful < bytes.size() + kBlockBytes) fetch->bytes = Blob(std::string(fetch->bytes.view()));
-  }
-} catch (const Error& error) {
-  if (run.size() == 1) return spdlog::warn("{}", error.what());
-  for (std::size_t i = 0; i < run.size(); ++i) read_run(run.subspan(i, 1));
-}
-
-void read_all(std::vector<Fetch>& fetches) {
-  std::vector<Fetch*> order;
-  order.reserve(fetches.size());
-  for (Fetch& fetch : fetches) order.push_back(&fetch);
-  std::ranges::sort(order, {},
-                    [](const Fetch* fetch) { return std::pair(fetch->located.log, fetch->located.entry.offset); });
-  for (auto begin = order.begin(); begin != order.end();) {
-    const auto apart = [&](const Fetch* before, const Fetch* after) {
-      const LogEntry& previous = before->located.entry;
-      const std::uint64_t offset = after->located.entry.offset;
-      return before->log != after->log || offset > previous.offset + previous.size + kReadGapBytes ||
-             offset > (*begin)->located.entry.offset + kMaxReadBytes;
-    };
-    auto end = std::adjacent_find(begin, order.end(), apart);
-    if (end != order.end()) ++end;
-    read_run({begin, end});
-    begin = end;
-  }
-}
-
 }  // namespace
 
 struct SegmentStore::Impl {
-  Impl(Disk& given, std::uint64_t budget, std::size_t most)
+  Impl(Disk& given, std::uint64_t budget, Memory memory)
       : disk(given),
         budget_bytes(budget),
         log_bytes(whole_blocks(std::max(std::min(budget / kLogsInBudget, kUsualLogBytes), budget / kMaxLogsInBudget))),
         reserve_bytes(std::min(budget / 4, kMaxReserveBytes)),
-        max_segments(most),
-        log_segments(most / kLogsInBudget) {
+        max_segments(memory.max_segments),
+        log_segments(max_segments / kLogsInBudget),
+        recent(memory.recent_bytes) {
     usage.budget_bytes = budget;
     for (const std::uint64_t number : SegmentLog::find_all(disk)) {
       const auto log = std::make_shared<SegmentLog>(disk, number);
@@ -195,7 +144,7 @@ struct SegmentStore::Impl {
     recount();
   }
 
-  Appended append(std::span<LogEntry> entries, std::span<const std::string_view> bytes) {
+  Appended append(std::span<LogEntry> entries, std::span<const Blob> bytes) {
     const std::uint64_t size = SegmentLog::batch_bytes(entries);
     try {
       if (!active || active->end() + size > active_bytes || active->appended() + entries.size() > log_segments) {
@@ -210,6 +159,7 @@ struct SegmentStore::Impl {
     active->sync();
     index(active->number(), entries);
     const std::scoped_lock lock(mutex);
+    for (std::size_t i = 0; i < entries.size(); ++i) recent.add({entries[i], active->number()}, bytes[i]);
     usage.written_bytes += size;
     return Appended::synced;
   }
@@ -243,16 +193,17 @@ struct SegmentStore::Impl {
   std::map<SliceKey, SliceIndex> slices;
   std::size_t segments = 0;
   std::optional<std::map<StreamId, SliceId>> keep_from;
+  RecentSegments recent;
   Usage usage;
 };
 
-SegmentStore::SegmentStore(Disk& disk, std::uint64_t budget_bytes, std::size_t max_segments)
-    : impl_(std::make_unique<Impl>(disk, budget_bytes, max_segments)) {}
+SegmentStore::SegmentStore(Disk& disk, std::uint64_t budget_bytes, Memory memory)
+    : impl_(std::make_unique<Impl>(disk, budget_bytes, memory)) {}
 SegmentStore::~SegmentStore() = default;
 
 SegmentStore::Appended SegmentStore::append(std::span<const Item> items) {
   std::vector<LogEntry> entries;
-  std::vector<std::string_view> bytes;
+  std::vector<Blob> bytes;
   {
     std::set<std::tuple<StreamId, SliceId, segment::Key>> seen;
     const std::scoped_lock lock(impl_->mutex);
@@ -261,7 +212,7 @@ SegmentStore::Appended SegmentStore::append(std::span<const Item> items) {
       if (impl_->find(stream, header.slice, header.key) != nullptr) continue;
       if (!seen.emplace(stream, header.slice, header.key).second) continue;
       entries.push_back(LogEntry::of(stream, header, blob.size()));
-      bytes.push_back(blob.view());
+      bytes.push_back(blob);
     }
   }
   if (entries.empty()) return Appended::synced;
@@ -296,14 +247,15 @@ std::vector<Blob> SegmentStore::read(StreamId stream, SliceId slice, std::span<c
   {
     const std::scoped_lock lock(impl_->mutex);
     for (const segment::Key key : keys) {
-      if (const Located* at = impl_->find(stream, slice, key)) fetches.push_back({*at, impl_->logs.at(at->log).log});
+      const Located* at = impl_->find(stream, slice, key);
+      if (at != nullptr) fetches.push_back({*at, impl_->logs.at(at->log).log, impl_->recent.find(*at)});
     }
   }
   read_all(fetches);
   std::vector<Blob> found;
   for (Fetch& fetch : fetches) {
-    if (fetch.located.entry.matches(fetch.bytes.view())) {
-      found.push_back(std::move(fetch.bytes));
+    if (fetch.bytes) {
+      found.push_back(std::move(*fetch.bytes));
     } else {
       impl_->forget_damaged(fetch.located);
     }

@@ -36,12 +36,15 @@ class SegmentStore {
     SliceId evicted_through = 0;      // the newest slice of which anything has been evicted
     bool failed = false;
   };
-
-  // The index takes about 50 bytes of memory a segment, so their number has a budget too.
-  static constexpr std::size_t kMaxSegments = 2'000'000;
+  struct Memory {
+    std::size_t max_segments = 2'000'000;  // the index takes about 100 bytes for each, so their number has a budget too
+    std::size_t recent_bytes =
+        256 * kMiB;  // of the last few seconds' segments, so that analysis need not read the disk
+  };
 
   // Recovers, and syncs, whatever is readable. Throws Error if the files are of a newer version.
-  SegmentStore(Disk& disk, std::uint64_t budget_bytes, std::size_t max_segments = kMaxSegments);
+  SegmentStore(Disk& disk, std::uint64_t budget_bytes, Memory memory);
+  SegmentStore(Disk& disk, std::uint64_t budget_bytes) : SegmentStore(disk, budget_bytes, Memory{}) {}
   ~SegmentStore();
 
   // Writes the items that it does not hold yet, with one sync. One thread at a time.

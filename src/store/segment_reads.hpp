@@ -1,0 +1,40 @@
+// How the segment store gets bytes back: from memory while they are recent, and otherwise in few reads.
+#pragma once
+
+#include <deque>
+
+#include "store/segment_log.hpp"
+
+namespace holdup::store {
+
+struct Located {
+  LogEntry entry;
+  std::uint64_t log = 0;
+
+  std::pair<std::uint64_t, std::uint64_t> position() const { return {log, entry.offset}; }
+};
+
+// The last segments written, still in the buffers in which they arrived. Not thread-safe.
+class RecentSegments {
+ public:
+  explicit RecentSegments(std::size_t budget_bytes) : budget_bytes_(budget_bytes) {}
+
+  // In the order written.
+  void add(const Located& located, Blob bytes);
+  std::optional<Blob> find(const Located& located) const;
+
+ private:
+  std::size_t budget_bytes_, bytes_ = 0;
+  std::deque<std::pair<Located, Blob>> segments_;
+};
+
+struct Fetch {
+  Located located;
+  std::shared_ptr<const SegmentLog> log;
+  std::optional<Blob> bytes;
+};
+
+// Reads and verifies those that have no bytes yet. One that is damaged stays without.
+void read_all(std::vector<Fetch>& fetches);
+
+}  // namespace holdup::store

@@ -1,0 +1,1 @@
+holdup_test(store holdup_store holdup_sim_parts)

@@ -1,0 +1,60 @@
+#include <gmock/gmock.h>
+
+#include <atomic>
+#include <thread>
+
+#include "base/scratch_directory.hpp"
+#include "store/samples.hpp"
+
+namespace holdup::store::test {
+namespace {
+
+namespace fs = std::filesystem;
+
+class RealDisk : public testing::Test {
+ protected:
+  holdup::test::ScratchDirectory scratch;
+  fs::path path = scratch.path() / "new" / "data";
+  std::unique_ptr<Disk> disk = open_disk(path);
+};
+
+TEST_F(RealDisk, IsPrivateAndLocked) {
+  disk->open("file");
+  EXPECT_EQ(fs::status(path).permissions(), fs::perms::owner_all);
+  EXPECT_EQ(fs::status(path / "file").permissions(), fs::perms::owner_read | fs::perms::owner_write);
+  EXPECT_THAT([&] { open_disk(path); }, testing::ThrowsMessage<Error>(testing::HasSubstr("in use")));
+  disk.reset();
+  EXPECT_THAT(open_disk(path)->list(), testing::ElementsAre("file"));
+}
+
+TEST_F(RealDisk, ReadsAnyRangeWithEitherAccess) {
+  std::string bytes;
+  while (bytes.size() < 3 * kMiB) bytes += std::to_string(bytes.size());
+  const std::string_view all = bytes;
+  disk->open("file")->write(0, std::array{all.substr(0, 5), all.substr(5)});
+  for (const Access access : {Access::cached, Access::direct}) {
+    const auto file = disk->open("file", access);
+    EXPECT_EQ(file->read(4001, 2 * kMiB).view(), all.substr(4001, 2 * kMiB));
+    EXPECT_EQ(file->read(all.size() - 7, kMiB).view(), all.substr(all.size() - 7));
+    EXPECT_EQ(file->read(all.size() + 9, 1).size(), 0);
+  }
+}
+
+TEST_F(RealDisk, AReadThatRacesWithEvictionIsNotDamage) {
+  SegmentStore store(*disk, 128 * kKiB, {.recent_bytes = 0});
+  store.protect({});
+  std::atomic<bool> writing = true;
+  std::jthread reader([&] {
+    while (writing) holds(store, item(std::max<SliceId>(store.usage().oldest, 1), 0));
+  });
+  for (SliceId slice = 1; slice <= 100; ++slice)
+    EXPECT_EQ(store.append(std::array{item(slice, 0)}), SegmentStore::Appended::synced);
+  writing = false;
+  reader.join();
+  EXPECT_EQ(store.usage().damaged, 0);
+  EXPECT_GT(store.usage().evicted_through, 0);
+  EXPECT_TRUE(holds(store, item(100, 0)));
+}
+
+}  // namespace
+}  // namespace holdup::store::test

@@ -1,0 +1,129 @@
+#include <gmock/gmock.h>
+
+#include "sim/parts/disk.hpp"
+#include "store/samples.hpp"
+
+namespace holdup::store::test {
+namespace {
+
+class Reports : public testing::Test {
+ protected:
+  static constexpr ReportStore::Retention kRetention{.bytes = 64 * kKiB, .windows = 1000};
+
+  void reopen() { store.emplace(disk, kRetention); }
+  std::pair<WindowId, WindowId> range(const std::string& job) {
+    const auto held = store->range(job).value_or(ReportStore::Range{});
+    return {held.first, held.last};
+  }
+  // Reads all of the job's reports, which must be the right ones, without a gap.
+  void expect_whole(const std::string& job) {
+    auto [window, last] = range(job);
+    for (const Published& each : store->read(job, 0, 10000))
+      ASSERT_EQ(each.compressed_report, report(job, window++).compressed_report);
+    EXPECT_EQ(window, last == 0 ? 0 : last + 1);
+  }
+
+  sim::Random random{1};
+  sim::Disk disk{random};
+  std::optional<ReportStore> store{std::in_place, disk, kRetention};
+};
+
+TEST_F(Reports, FindsAnyWindowOfJobsWithAnyName) {
+  const std::vector<std::string> names{"../up", "A", "a", std::string("a\0b", 3), "ü/\n"};
+  for (const std::string& name : names) store->append(reports(name, 1, 100));
+  reopen();
+  EXPECT_TRUE(std::ranges::equal(store->jobs(), names, {}, &ReportStore::Range::job));
+  for (const std::string& name : names) {
+    for (WindowId from = 1; from < 100; ++from) {
+      const auto found = store->read(name, from, 2);
+      ASSERT_EQ(pack(found), pack(reports(name, from, from + 1)));
+    }
+    EXPECT_TRUE(store->read(name, 101, 1).empty());
+  }
+}
+
+TEST_F(Reports, SkipsRepeatsAllowsHolesAndDropsWhatAGapCutsOff) {
+  store->append(reports("job", 1, 50));
+  store->append(reports("job", 40, 60));
+  expect_whole("job");
+  Published after_outage = report("job", 200);
+  after_outage.previous = 60;
+  store->append({&after_outage, 1});
+  EXPECT_EQ(range("job"), std::pair(1L, 200L));
+  EXPECT_EQ(store->read("job", 61, 5).at(0).window, 200);
+  store->append(reports("job", 300, 301));
+  reopen();
+  EXPECT_EQ(range("job"), std::pair(300L, 301L));
+}
+
+TEST_F(Reports, EvictsTheOldestByAgeAndByBytes) {
+  store->append(reports("ended", 1, 10));
+  store->append(reports("job", 1000, 1010));
+  EXPECT_TRUE(store->range("ended"));
+  store->append(reports("job", 1011, 1011));
+  EXPECT_FALSE(store->range("ended"));
+  store->append(reports("job", 1012, 1500, 1000));
+  EXPECT_THAT(store->usage().bytes,
+              testing::AllOf(testing::Gt(kRetention.bytes * 9 / 10), testing::Le(kRetention.bytes)));
+  EXPECT_EQ(store->usage().bytes, disk.used_bytes());
+  EXPECT_EQ(range("job").second, 1500);
+  expect_whole("job");
+}
+
+TEST_F(Reports, NeverServesDamageAndTakesTheRestAgain) {
+  for (int round = 0; round < 300; ++round) {
+    store->append(reports("job", 1, 100));
+    ASSERT_EQ(range("job"), std::pair(1L, 100L));
+    std::vector<std::string> names = disk.list();
+    if (random.one_in(4)) {
+      disk.remove(names.at(random.between(1, std::ssize(names) - 1)));
+    } else {
+      disk.corrupt(random.pick(names));
+    }
+    if (random.one_in(2)) reopen();
+    if (range("job").second == 100) {
+      EXPECT_THROW(store->read("job", 0, 100), Error);
+    }
+    EXPECT_LT(range("job").second, 100);
+    expect_whole("job");
+  }
+}
+
+TEST_F(Reports, KeepsWhatItPromisedThroughCrashesFailedSyncsAndFullDisks) {
+  WindowId promised = 0;
+  for (int life = 0; life < 300; ++life) {
+    disk.crash_after(static_cast<int>(random.between(1, 20)), nullptr);
+    for (bool alive = true; alive;) {
+      disk.failing_syncs = random.one_in(4) ? 1 : 0;
+      disk.capacity_bytes = random.one_in(4) ? disk.used_bytes() + random.below(100) : sim::Disk::kRoomy;
+      const WindowId last = promised + random.between(1, 30);
+      try {
+        store->append(reports("job", promised + 1, last));
+        promised = last;
+      } catch (const Error&) {
+      } catch (const sim::Crash&) {
+        alive = false;
+      }
+    }
+    disk.revive();
+    disk.failing_syncs = 0;
+    if (random.one_in(2)) disk.cut_power();
+    reopen();
+    ASSERT_GE(range("job").second, promised) << life;
+    promised = range("job").second;
+    expect_whole("job");
+  }
+}
+
+TEST_F(Reports, RefusesANewerFormatByName) {
+  disk.open("reports-v2-anything");
+  EXPECT_THAT([&] { reopen(); }, testing::ThrowsMessage<Error>(testing::HasSubstr("format version 2")));
+}
+
+TEST(Published, GivesBackItsReport) {
+  EXPECT_EQ(Published{.compressed_report = Published::compress("{}")}.report(), "{}");
+  EXPECT_THROW(Published{.compressed_report = "not zstd"}.report(), Error);
+}
+
+}  // namespace
+}  // namespace holdup::store::test

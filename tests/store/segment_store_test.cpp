@@ -1,0 +1,161 @@
+#include <gmock/gmock.h>
+
+#include "sim/parts/disk.hpp"
+#include "store/samples.hpp"
+
+namespace holdup::store::test {
+namespace {
+
+using Appended = SegmentStore::Appended;
+
+class Segments : public testing::Test {
+ protected:
+  static constexpr std::uint64_t kBudget = 512 * kKiB;
+
+  Appended append(SliceId slice) { return store->append(std::array{item(slice, 0), item(slice, 1)}); }
+  // Returns the first slice that was not taken.
+  SliceId fill(SliceId slice) {
+    while (append(slice) == Appended::synced) ++slice;
+    return slice;
+  }
+  void reopen() { store.emplace(disk, kBudget); }
+
+  sim::Random random{1};
+  sim::Disk disk{random};
+  std::optional<SegmentStore> store{std::in_place, disk, kBudget};
+};
+
+TEST_F(Segments, ListsByKeyReadsInTheOrderAskedAndWritesARetryOnce) {
+  const std::array items{item(1, 7), item(1, 2), item(1, 7), item(2, 2)};
+  ASSERT_EQ(store->append(items), Appended::synced);
+  const std::uint64_t written = store->usage().written_bytes;
+  ASSERT_EQ(store->append(items), Appended::synced);
+  EXPECT_EQ(store->usage().written_bytes, written);
+  EXPECT_THAT(store->list(kStream, 1).headers, testing::ElementsAre(items[1].header, items[0].header));
+  EXPECT_TRUE(store->list(kStream + 1, 1).headers.empty());
+  const auto read = store->read(kStream, 1, std::array{items[0].header.key, segment::Key{3, 9}, items[1].header.key});
+  EXPECT_TRUE(std::ranges::equal(read, std::array{items[0].bytes, items[1].bytes}, {}, &Blob::view, &Blob::view));
+}
+
+TEST_F(Segments, EvictsOnlyWhatIsUnprotectedAndNeverBringsItBack) {
+  const SliceId refused = fill(1);
+  store->protect({{kStream, 1}});
+  EXPECT_EQ(append(refused), Appended::full);
+  EXPECT_EQ(store->usage().evicted_through, 0);
+
+  store->protect({{kStream, 50}});
+  ASSERT_EQ(append(refused), Appended::synced);
+  const SliceId evicted = store->usage().evicted_through;
+  ASSERT_GT(evicted, 0);
+  reopen();  // the reused file still has the rest of its old batches
+  for (SliceId slice = 1; slice <= refused; ++slice) EXPECT_EQ(holds(*store, item(slice, 0)), slice > evicted) << slice;
+  EXPECT_EQ(store->usage().oldest, evicted + 1);
+
+  store->protect({{kStream, 50}});
+  fill(refused);
+  EXPECT_LT(store->usage().evicted_through, 50);
+  EXPECT_LE(disk.used_bytes(), kBudget + kBlockBytes);
+}
+
+TEST_F(Segments, BoundsItsIndexWhenSegmentsAreTiny) {
+  store.emplace(disk, kGiB, SegmentStore::Memory{.max_segments = 320});
+  store->protect({});
+  for (SliceId slice = 1; slice <= 1000; ++slice) ASSERT_EQ(append(slice), Appended::synced);
+  EXPECT_THAT(2 * (1001 - store->usage().oldest), testing::AllOf(testing::Gt(280), testing::Le(320)));
+}
+
+TEST_F(Segments, LeavesRoomOnASmallDiskAndRecoversFromAFullOne) {
+  disk.capacity_bytes = kBudget / 2;
+  SliceId refused = fill(1);
+  EXPECT_GE(disk.free_bytes(), kBudget / 4 - kBlockBytes);
+
+  disk.capacity_bytes = sim::Disk::kRoomy;
+  ASSERT_EQ(append(refused++), Appended::synced);
+  disk.capacity_bytes = disk.used_bytes() + 100;  // someone else has filled it
+  EXPECT_EQ(append(refused), Appended::full);
+  EXPECT_TRUE(store->list(kStream, refused).headers.empty());
+  disk.capacity_bytes = sim::Disk::kRoomy;
+  EXPECT_EQ(append(refused), Appended::synced);
+}
+
+TEST_F(Segments, TakesNothingAfterAFailedSync) {
+  ASSERT_EQ(append(1), Appended::synced);
+  disk.failing_syncs = 1;
+  EXPECT_EQ(append(2), Appended::failed);
+  EXPECT_EQ(append(3), Appended::failed);
+  EXPECT_TRUE(store->usage().failed);
+  EXPECT_TRUE(store->list(kStream, 2).headers.empty());
+  EXPECT_TRUE(holds(*store, item(1, 0)));
+}
+
+TEST_F(Segments, ForgetsADamagedSegmentAndTakesItAgain) {
+  ASSERT_EQ(append(1), Appended::synced);
+  const std::string name = disk.list().at(0);
+  const std::size_t offset = disk.image().at(name).find(item(1, 0).bytes.view());
+  disk.open(name)->write(offset + item(1, 0).bytes.size() - 2, std::array{std::string_view("??")});
+  EXPECT_TRUE(holds(*store, item(1, 0))) << "from memory, while it is recent";
+  ASSERT_EQ(append(100), Appended::synced);
+  EXPECT_FALSE(holds(*store, item(1, 0)));
+  EXPECT_TRUE(holds(*store, item(1, 1)));
+  EXPECT_FALSE(store->list(kStream, 1).intact);
+  EXPECT_EQ(store->usage().damaged, 1);
+  ASSERT_EQ(append(1), Appended::synced);
+  reopen();
+  EXPECT_TRUE(holds(*store, item(1, 0)));
+}
+
+TEST_F(Segments, RefusesANewerFormatByName) {
+  disk.open("segments-v2-log-000000000001");
+  EXPECT_THAT([&] { reopen(); }, testing::ThrowsMessage<Error>(testing::HasSubstr("format version 2")));
+}
+
+// What was synced, or listed after a restart, outlives every later crash, failed sync and power cut.
+TEST_F(Segments, KeepsWhatItPromisedThroughCrashesAtEveryStep) {
+  std::map<SliceId, SegmentStore::Item> promised;
+  SliceId slice = 0;
+  for (int life = 0; life < 1000; ++life) {
+    disk.crash_after(static_cast<int>(random.between(1, 25)), nullptr);
+    disk.failing_syncs = random.one_in(8) ? 1 : 0;
+    std::optional<SegmentStore::Item> last;
+    try {
+      store->protect({{kStream, slice - 20}});
+      do {
+        if (last) promised[slice] = *last;
+        last = item(++slice, 0, random.below(1000));
+        store->protect({{kStream, slice - 20}});
+      } while (store->append({&*last, 1}) == Appended::synced);
+    } catch (const sim::Crash&) {
+    }
+    disk.revive();
+    disk.failing_syncs = 0;
+    if (random.one_in(2)) disk.cut_power();
+    reopen();
+    if (!store->list(kStream, slice).headers.empty()) promised[slice] = *last;
+    promised.erase(promised.begin(), promised.lower_bound(slice - 20));
+    for (const auto& [id, kept] : promised) ASSERT_TRUE(holds(*store, kept)) << "life " << life << ", slice " << id;
+  }
+}
+
+TEST_F(Segments, RecoversAllButWhatDamageTouched) {
+  constexpr SliceId kSlices = 10;
+  for (SliceId slice = 1; slice <= kSlices; ++slice) ASSERT_EQ(append(slice), Appended::synced);
+  for (const std::string& name : disk.list()) disk.open(name)->sync();
+  const sim::Disk::Image sound = disk.image();
+  for (int round = 0; round < 500; ++round) {
+    sim::Disk::Image damaged = sound;
+    std::erase_if(damaged,
+                  [&](const auto& file) { return file.first.find("index") != std::string::npos && random.one_in(2); });
+    std::string& file = random.pick(damaged).second;
+    file[(random.below(4) * kBlockBytes + random.below(256)) % file.size()] ^=
+        static_cast<char>(random.between(1, 255));
+    disk.restore(damaged);
+    reopen();
+    int held = 0;
+    for (SliceId slice = 1; slice <= kSlices; ++slice)
+      held += holds(*store, item(slice, 0)) && holds(*store, item(slice, 1)) ? 1 : 0;
+    ASSERT_GE(held, kSlices - 1) << round;
+  }
+}
+
+}  // namespace
+}  // namespace holdup::store::test
