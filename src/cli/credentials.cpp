@@ -1,129 +1,21 @@
-// holdup credentials: one authority, one certificate that all peers share, and a token for each role. The authority's
-// key is never written down, so nothing else can ever be signed by it.
-#include <arpa/inet.h>
-#include <fmt/format.h>
-#include <openssl/pem.h>
-#include <openssl/rand.h>
-#include <openssl/x509v3.h>
+#include <fmt/core.h>
 
-#include <algorithm>
 #include <array>
-#include <map>
 
 #include "cli/command.hpp"
 #include "store/disk.hpp"
-#include "wire/address.hpp"
+#include "wire/issuer.hpp"
 
 namespace holdup::cli {
 namespace {
 
 namespace fs = std::filesystem;
 
-constexpr int kValidDays = 3650;
-constexpr std::size_t kTokenBytes = 32;
-constexpr int kSerialBits = 127;
-
-template <class T>
-using Owned = std::unique_ptr<T, void (*)(T*)>;
-
-template <class Result>
-Result checked(Result result) {
-  if (!result) throw Error("OpenSSL could not make the credentials");
-  return result;
-}
-
-struct Identity {
-  Owned<EVP_PKEY> key{checked(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256")), EVP_PKEY_free};
-  Owned<X509> certificate{checked(X509_new()), X509_free};
-};
-
-using Extensions = std::vector<std::pair<int, std::string>>;
-
-void certify(const Identity& subject, const std::string& name, const Identity& issuer, const Extensions& extensions) {
-  X509* certificate = subject.certificate.get();
-  const Owned<BIGNUM> serial(checked(BN_new()), BN_free);
-  checked(BN_rand(serial.get(), kSerialBits, BN_RAND_TOP_ONE, BN_RAND_BOTTOM_ANY));
-  checked(BN_to_ASN1_INTEGER(serial.get(), X509_get_serialNumber(certificate)));
-  checked(X509_set_version(certificate, X509_VERSION_3));
-  checked(X509_time_adj_ex(X509_getm_notBefore(certificate), -2, 0, nullptr));  // for machines whose clocks are behind
-  checked(X509_time_adj_ex(X509_getm_notAfter(certificate), kValidDays, 0, nullptr));
-  checked(X509_NAME_add_entry_by_txt(X509_get_subject_name(certificate), "CN", MBSTRING_ASC,
-                                     reinterpret_cast<const unsigned char*>(name.c_str()), -1, -1, 0));
-  checked(X509_set_issuer_name(certificate, X509_get_subject_name(issuer.certificate.get())));
-  checked(X509_set_pubkey(certificate, subject.key.get()));
-
-  X509V3_CTX context{};
-  X509V3_set_ctx(&context, issuer.certificate.get(), certificate, nullptr, nullptr, 0);
-  for (const auto& [id, value] : extensions) {
-    const Owned<X509_EXTENSION> extension(checked(X509V3_EXT_conf_nid(nullptr, &context, id, value.c_str())),
-                                          X509_EXTENSION_free);
-    checked(X509_add_ext(certificate, extension.get(), -1));
-  }
-  checked(X509_sign(certificate, issuer.key.get(), EVP_sha256()));
-}
-
-template <class Write, class... Arguments>
-std::string pem(Write write, Arguments... arguments) {
-  const Owned<BIO> memory(checked(BIO_new(BIO_s_mem())), BIO_free_all);
-  checked(write(memory.get(), arguments...));
-  char* text = nullptr;
-  const auto size = BIO_get_mem_data(memory.get(), &text);
-  return {text, static_cast<std::size_t>(size)};
-}
-
-std::string new_token() {
-  std::array<unsigned char, kTokenBytes> bytes{};
-  checked(RAND_bytes(bytes.data(), bytes.size()) == 1);
-  return fmt::format("{:02x}\n", fmt::join(bytes, ""));
-}
-
-bool is_ip_address(const std::string& host) {
-  in6_addr parsed{};
-  return inet_pton(AF_INET, host.c_str(), &parsed) == 1 || inet_pton(AF_INET6, host.c_str(), &parsed) == 1;
-}
-
-// From a host, a wildcard or a peer's address.
-std::string alternative_name(const std::string& given) {
-  if (is_ip_address(given)) return "IP:" + given;
-  const std::string wildcard = given.starts_with("*.") ? "*." : "";
-  const std::string rest = given.substr(wildcard.size());
-  try {
-    const std::string host = wire::endpoint(rest.find(':') == std::string::npos ? rest + ":1" : rest).host;
-    return is_ip_address(host) ? "IP:" + host : "DNS:" + wildcard + host;
-  } catch (const Error&) {
-    throw Error("'" + given + "' is not a host name or an IP address");
-  }
-}
-
-std::map<std::string, std::string> make_files(const std::vector<std::string>& hosts) {
-  std::string names = "DNS:localhost,IP:127.0.0.1,IP:::1";
-  for (const std::string& host : hosts) names += "," + alternative_name(host);
-  const Identity authority;
-  const Identity peer;
-  certify(authority, "holdup authority", authority,
-          {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
-           {NID_key_usage, "critical,keyCertSign"},
-           {NID_subject_key_identifier, "hash"}});
-  certify(peer, "holdup peer", authority,
-          {{NID_basic_constraints, "critical,CA:FALSE"},
-           {NID_key_usage, "critical,digitalSignature"},
-           {NID_ext_key_usage, "serverAuth,clientAuth"},
-           {NID_subject_key_identifier, "hash"},
-           {NID_authority_key_identifier, "keyid"},
-           {NID_subject_alt_name, names}});
-  return {{"ca.pem", pem(PEM_write_bio_X509, authority.certificate.get())},
-          {"peer.pem", pem(PEM_write_bio_X509, peer.certificate.get())},
-          {"peer.key", pem(PEM_write_bio_PrivateKey, peer.key.get(), nullptr, nullptr, 0, nullptr, nullptr)},
-          {"source.token", new_token()},
-          {"reader.token", new_token()},
-          {"peer.token", new_token()}};
-}
-
 int write_credentials(const fs::path& directory, const std::vector<std::string>& hosts) {
   if (fs::exists(directory) && !(fs::is_directory(directory) && fs::is_empty(directory))) {
     throw Error(directory.string() + " already exists; new credentials would lock out all who hold the old ones");
   }
-  const auto files = make_files(hosts);
+  const auto files = wire::issue_credentials(hosts);
   const auto hand_out = [&](const char* role, const char* purpose, std::initializer_list<const char*> names) {
     const auto disk = store::open_disk(directory / role);
     for (const char* name : names) {
@@ -139,12 +31,12 @@ int write_credentials(const fs::path& directory, const std::vector<std::string>&
   hand_out("job", "for machines that send events", {"ca.pem", "source.token"});
   hand_out("reader", "for people and tools that read reports", {"ca.pem", "reader.token"});
   fmt::print("Copy each to where it is needed, and name it there in HOLDUP_CREDENTIALS. They last {} years.\n",
-             kValidDays / 365);
+             wire::kCertificateYears);
   return 0;
 }
 
 const Command kCredentials(
-    "credentials", "Make the certificates and tokens for a cluster.", [](CLI::App& app) -> Command::Action {
+    "credentials", "Make the certificates and tokens for a cluster", [](CLI::App& app) -> Command::Action {
       const auto hosts = std::make_shared<std::vector<std::string>>();
       const auto directory = std::make_shared<std::string>("holdup-credentials");
       app.add_option("hosts", *hosts, "Every name and IP address that peers have or will have; *.DOMAIN covers many")

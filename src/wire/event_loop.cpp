@@ -1,6 +1,5 @@
 #include "wire/event_loop.hpp"
 
-#include <sched.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
@@ -8,6 +7,8 @@
 #include <asio/post.hpp>
 #include <asio/steady_timer.hpp>
 #include <map>
+
+#include "base/cores.hpp"
 
 namespace holdup::wire {
 namespace {
@@ -18,9 +19,7 @@ constexpr std::array kLaneNames{"holdup-commit", "holdup-disk", "holdup-analysis
 
 int threads_of(Lane lane) {
   if (lane == Lane::commit) return 1;
-  if (lane == Lane::disk) return kDiskThreads;
-  cpu_set_t cores;
-  return sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : CPU_SETSIZE;
+  return lane == Lane::disk ? kDiskThreads : static_cast<int>(usable_cores());
 }
 
 template <class Clock>

@@ -36,8 +36,8 @@ struct Outcome : std::optional<Reply> {
 template <class Reply>
 Outcome<Reply> outcome_of(Frame frame) {
   Outcome<Reply> outcome;
+  if (frame.type == kFailureType) return {std::nullopt, std::move(frame.head)};
   try {
-    if (frame.type == kFailureType) throw Error(frame.head);
     outcome.emplace(from_frame<Reply>(std::move(frame)));
   } catch (const Error& error) {
     outcome.failure = error.what();

@@ -5,10 +5,13 @@
 #include <sys/socket.h>
 #include <unistd.h>
 
+#include <fstream>
 #include <future>
 #include <thread>
 
+#include "base/scratch_directory.hpp"
 #include "wire/address.hpp"
+#include "wire/issuer.hpp"
 #include "wire/runtime.hpp"
 
 namespace holdup::wire::test {
@@ -52,6 +55,17 @@ class RawSocket {
 inline Address free_address() { return RawSocket().listen(); }
 
 inline void echo(Role /*caller*/, Frame request, const Network::Respond& respond) { respond(std::move(request)); }
+
+// A new cluster's credentials, all in one directory.
+struct IssuedCredentials {
+  IssuedCredentials() {
+    for (const auto& [name, contents] : issue_credentials({})) std::ofstream(directory / name) << contents;
+  }
+  Credentials load() const { return *Credentials::load(directory); }
+
+  holdup::test::ScratchDirectory scratch;
+  std::filesystem::path directory = scratch.path();
+};
 
 class Process {
  public:

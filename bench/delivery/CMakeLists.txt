@@ -1,0 +1,3 @@
+add_executable(delivery_bench delivery_bench.cpp)
+target_include_directories(delivery_bench PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(delivery_bench PRIVATE holdup_store holdup_wire)

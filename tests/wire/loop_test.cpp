@@ -1,0 +1,59 @@
+#include <gmock/gmock.h>
+
+#include <latch>
+
+#include "base/error.hpp"
+#include "wire/runtime.hpp"
+
+namespace holdup::wire {
+namespace {
+
+TEST(Loop, RunsCallbacksInTheOrderDueAndNoneAfterStop) {
+  Runtime runtime(std::nullopt);
+  std::vector<int> order;
+  runtime.loop().post([&] { order.push_back(1); });
+  runtime.loop().after(kMillisecond, [&] { order.push_back(2); });
+  runtime.loop().after(2 * kMillisecond, [&] {
+    runtime.loop().post([&] { order.push_back(3); });
+    runtime.stop();
+  });
+  runtime.run();
+  EXPECT_THAT(order, testing::ElementsAre(1, 2));
+}
+
+TEST(Loop, ACommitDoesNotWaitForOtherLanes) {
+  Runtime runtime(std::nullopt);
+  std::latch committed(1);
+  std::string thrown;
+  const auto commit = [&]() -> Task<> {
+    const auto work = [&] {
+      committed.count_down();
+      throw Error("from the lane");
+    };
+    try {
+      co_await offload(runtime.loop(), Lane::commit, work);
+    } catch (const Error& error) {
+      thrown = error.what();
+    }
+    runtime.stop();
+  };
+  for (int i = 0; i < 2000; ++i)
+    runtime.loop().offload(
+        i % 2 == 0 ? Lane::disk : Lane::analysis, [&] { committed.wait(); }, [] {});
+  Scope scope;
+  scope.spawn(commit());
+  runtime.run();
+  EXPECT_EQ(thrown, "from the lane");
+}
+
+TEST(Loop, IsDestroyedWithCallsAndLookUpsUnderWay) {
+  const auto captured = std::make_shared<int>();
+  for (int i = 0; i < 20; ++i) {
+    Runtime runtime(std::nullopt);
+    runtime.network().call("localhost:" + std::to_string(i + 1), {}, kSecond, [captured](const Frame&) { FAIL(); });
+  }
+  EXPECT_EQ(captured.use_count(), 1);
+}
+
+}  // namespace
+}  // namespace holdup::wire
