@@ -7,6 +7,7 @@ namespace holdup::cli {
 namespace {
 
 constexpr Nanos kRefreshEvery = 100 * kMillisecond;
+constexpr Nanos kLedgerReturnsWithin = 2 * kSecond;
 constexpr Nanos kStaleAfter = 2 * kSecond;
 
 template <class T>
@@ -70,6 +71,11 @@ std::string PeerBackend::administer(peer::Order order, const std::string& peer) 
 }
 
 wire::Task<std::string> PeerBackend::carry_out(peer::Order order, wire::Address address) {
+  if (order == peer::Order::give_up) {
+    // The ledger may itself be waiting for that peer.
+    co_await ledger_.give_up_member(address);
+    co_await node_.wait_for_ledger(kLedgerReturnsWithin);
+  }
   node_.check(order, address);
   if (order == peer::Order::remove && std::ranges::count(ledger_.status().members, address) > 0) {
     const std::vector<peer::PeerState> peers = status().peers;

@@ -150,6 +150,12 @@ Status Node::status() {
   return status;
 }
 
+wire::Task<> Node::wait_for_ledger(Nanos timeout) {
+  cluster::Context& context = impl_->context;
+  const Nanos deadline = context.loop.now() + timeout;
+  while (!context.mirror.fresh() && context.loop.now() < deadline) co_await context.mirror.changed(kReviewEvery);
+}
+
 wire::Task<analysis::SealedWindow> Node::load(store::Published report) {
   const auto manifest = unpack<cluster::Manifest>(report.manifest);
   analysis::SealedWindow window{manifest.spec};

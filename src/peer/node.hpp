@@ -29,6 +29,8 @@ class Node {
 
   // The fields about the ledger's members are left empty.
   Status status();
+  // Returns once it hears from the ledger, or after `timeout`.
+  wire::Task<> wait_for_ledger(Nanos timeout);
   // These throw Error; see api::Backend.
   wire::Task<analysis::SealedWindow> load(store::Published report);
   void check(Order order, const wire::Address& peer) const;
