@@ -41,7 +41,8 @@ void Backlog::add(Blob segment) {
 
 void Backlog::trim(std::size_t budget_bytes) {
   while (bytes_ > budget_bytes) {
-    if (shrinkable_bytes_ > bytes_ / 2) {
+    // Were those on their way the first to go, a small budget and a slow cluster would get nothing acknowledged.
+    if (shrinkable_bytes_ > (lots_.begin()->second.in_flight() ? 0 : bytes_ / 2)) {
       const auto lot = lots_.find(*shrinkable_.begin());
       pin(lot);
       shrink(lot->second);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <functional>
 #include <map>
@@ -33,6 +34,8 @@ struct Lot {
     Nanos at = 0;  // when it was sent, or may be sent again
     int retries = 0;
   };
+
+  bool in_flight() const { return std::ranges::count(attempts, Attempt::State::in_flight, &Attempt::state) > 0; }
 
   std::vector<Parcel> parcels;
   std::size_t bytes = 0;

@@ -23,10 +23,6 @@ constexpr std::size_t kAdvisers = 3;
 constexpr SliceId kMaxUnbornSlices = 10 * kSlicesPerWindow;
 constexpr int kCopies = 2;
 
-bool in_flight(const Lot& lot) {
-  return std::ranges::count(lot.attempts, AttemptState::in_flight, &Lot::Attempt::state) > 0;
-}
-
 // What a holder has done with the parcels that are not yet settled.
 AttemptState standing(const Lot& lot, int holder) {
   AttemptState state = AttemptState::stored;
@@ -70,8 +66,8 @@ Courier::Courier(wire::Loop& loop, wire::Network& network, Options options)
 
 void Courier::submit(std::vector<Blob> segments) {
   for (Blob& segment : segments) backlog_.add(std::move(segment));
-  pump();
   backlog_.trim(options_.budget_bytes);
+  pump();
 }
 
 void Courier::introduce(segment::Key key, segment::Names names, SliceId first) {
@@ -90,8 +86,8 @@ void Courier::ask(const wire::Address& peer, Request request, Nanos timeout, Don
     if (self.expired()) return;
     const auto outcome = wire::outcome_of<typename Request::Reply>(std::move(frame));
     if (outcome) unanswered_since_.reset();
-    if (!outcome && !turned_away_) problem_ = outcome.failure;
     if (directory_.peers().contains(peer)) directory_.peer(peer).down = !outcome;
+    if (!outcome && !turned_away_ && (!idle() || directory_.all_down())) problem_ = outcome.failure;
     done(outcome);
     pump();
   };
@@ -124,7 +120,7 @@ void Courier::pump() {
   for (auto lot = backlog_.lots().begin(); lot != backlog_.lots().end();) {
     const SliceId slice = lot->first.first;
     // A reply that is still on its way may yet acknowledge a slice that has since been sealed.
-    if (slice < open_from_ && !in_flight(lot->second)) {
+    if (slice < open_from_ && !lot->second.in_flight()) {
       problem_ = "its windows were sealed before the events arrived";
       lot = backlog_.remove(lot, Fate::refused);
       continue;
@@ -159,18 +155,14 @@ void Courier::locate(const wire::Address& peer) {
   const WindowId from = std::min(first_window_without_span().value_or(current_window()), current_window());
   const Nanos sent = options_.own_clock();
   directory_.peer(peer).asked_at = loop_.now();
-  // Before the clock is known, this source's idea of the current window may be far in the future.
-  const WindowId asked = clock_.known() ? from : 0;
-  ask(peer, wire::Locate{asked}, kAskTimeout, [=, this](const std::optional<wire::Locate::Reply>& reply) {
+  ask(peer, wire::Locate{from}, kAskTimeout, [=, this](const std::optional<wire::Locate::Reply>& reply) {
     if (!reply || reply->time == 0) return;
-    const bool first_contact = !clock_.known();
     if (clock_.observe(peer, sent, options_.own_clock(), reply->time, reply->uncertainty) && options_.on_clock_jump) {
       backlog_.clear(Fate::dropped);
       introductions_.clear();
       options_.on_clock_jump();
     }
-    if (first_contact) return locate(peer);
-    if (asked != 0) on_located(asked, reply->spans);
+    on_located(from, reply->spans);
   });
 }
 

@@ -1,0 +1,111 @@
+// holdup.h for C++11 and later: handles that close themselves. Nothing here throws. A handle that could not be opened,
+// or was moved from, is empty and ignores every call.
+#ifndef HOLDUP_HOLDUP_HPP
+#define HOLDUP_HOLDUP_HPP
+
+#include <cstdint>
+#include <memory>
+
+#include "holdup.h"
+
+namespace holdup {
+// So that these names cannot meet those inside the library at link time.
+inline namespace v1 {
+
+using Operator = holdup_op;
+
+// Ends the worker when it is destroyed, which must be before its job is.
+class Worker {
+ public:
+  explicit Worker(holdup_worker* handle = nullptr) : handle_(handle) {}
+
+  void run(Operator op, std::uint64_t records = 0) { holdup_run(get(), op, records); }
+  void add_records(std::uint64_t records) { holdup_add_records(get(), records); }
+  void wait(Operator op = HOLDUP_NO_OP) { holdup_wait(get(), op); }
+  void wait_on(Operator op, std::uint32_t on) { holdup_wait_on(get(), op, on); }
+  void wait_group(Operator op, std::uint32_t group, std::uint64_t seq) { holdup_wait_group(get(), op, group, seq); }
+  void send(std::uint32_t to, std::uint32_t ch, std::uint64_t seq) { holdup_send(get(), to, ch, seq); }
+  void recv(std::uint32_t from, std::uint32_t ch, std::uint64_t seq) { holdup_recv(get(), from, ch, seq); }
+  void output() { holdup_output(get()); }
+  void lost(std::uint64_t events) { holdup_lost(get(), events); }
+  void end() { handle_.reset(); }
+
+  holdup_worker* get() const { return handle_.get(); }  // for the _at calls
+  explicit operator bool() const { return handle_ != nullptr; }
+
+ private:
+  struct End {
+    void operator()(holdup_worker* worker) const { holdup_end(worker); }
+  };
+  std::unique_ptr<holdup_worker, End> handle_;
+};
+
+// Must be destroyed before its job.
+class Relay {
+ public:
+  explicit Relay(holdup_relay* handle = nullptr) : handle_(handle) {}
+
+  void send(std::uint32_t from, std::uint32_t to, std::uint32_t ch, std::uint64_t seq) {
+    holdup_relay_send(get(), from, to, ch, seq);
+  }
+  holdup_relay* get() const { return handle_.get(); }
+
+ private:
+  struct Close {
+    void operator()(holdup_relay* relay) const { holdup_relay_close(relay); }
+  };
+  std::unique_ptr<holdup_relay, Close> handle_;
+};
+
+class Job {
+ public:
+  static constexpr std::uint32_t kFlushMs = 2000;
+
+  Job() = default;
+  // This fills in `options.size`. If the job is empty afterwards, holdup_error() says why.
+  explicit Job(holdup_options options) {
+    options.size = sizeof options;
+    handle_.reset(holdup_open(&options));
+  }
+  Job(const char* name, std::uint32_t workers) : Job(options_for(name, workers)) {}
+
+  Operator op(const char* name) { return holdup_operator(get(), name); }
+  Worker worker(std::uint32_t number, const char* name = nullptr, const char* process = nullptr,
+                const char* host = nullptr) {
+    return Worker(holdup_worker_open(get(), number, name, process, host));
+  }
+  Relay relay() { return Relay(holdup_relay_open(get())); }
+
+  holdup_counters counters() const {
+    holdup_counters counters;
+    holdup_read_counters(get(), &counters);
+    return counters;
+  }
+  // Destruction does this too.
+  holdup_counters close(std::uint32_t flush_ms = kFlushMs) {
+    holdup_counters counters;
+    holdup_close(handle_.release(), flush_ms, &counters);
+    return counters;
+  }
+
+  holdup_job* get() const { return handle_.get(); }
+  explicit operator bool() const { return handle_ != nullptr; }
+
+ private:
+  struct Close {
+    void operator()(holdup_job* job) const { holdup_close(job, kFlushMs, nullptr); }
+  };
+  static holdup_options options_for(const char* name, std::uint32_t workers) {
+    holdup_options options{};
+    options.job = name;
+    options.workers = workers;
+    return options;
+  }
+
+  std::unique_ptr<holdup_job, Close> handle_;
+};
+
+}  // namespace v1
+}  // namespace holdup
+
+#endif
