@@ -19,8 +19,9 @@ constexpr std::string_view kFaultsUnderConditions[] = {"straggler", "straggler",
 
 // A case's draws depend only on what it is, so that adding a shape or a fault leaves the other cases as they were.
 Case draw(const Selection& selection, std::uint32_t round, Case drawn) {
-  drawn.seed = static_cast<std::uint32_t>(hash(fmt::format(
-      "{} {} {} {} {}", selection.held_out, round, drawn.shape->name, drawn.fault_name(), drawn.condition->name)));
+  const std::string identity = fmt::format("{} {} {} {} {}", selection.held_out, round, drawn.shape->name,
+                                           drawn.fault_name(), drawn.condition->name);
+  drawn.seed = static_cast<std::uint32_t>(hash(identity, static_cast<std::uint64_t>(drawn.timing)));
   Random random(drawn.seed, ~0U);
   const bool needs_hosts = drawn.fault != nullptr && drawn.fault->needs_hosts;
   do {

@@ -48,9 +48,9 @@ class Experiment {
   std::optional<Trial> run() {
     healthy_ = World::simulate(job_, {}, case_.seed, length_, case_.fault == nullptr);
     if (case_.fault == nullptr) return finish(std::move(healthy_.trace));
-    if (!add(*case_.fault, 0, onset_)) return std::nullopt;
-    if (case_.timing == Timing::moving) add(*case_.fault, 1, onset_ + hold_);
-    if (case_.timing == Timing::paired) add(fault_kind("straggler"), 1, onset_);
+    if (!add(*case_.fault, job_.suspects.front(), onset_)) return std::nullopt;
+    if (case_.timing == Timing::moving) add(*case_.fault, second_victim(), onset_ + hold_);
+    if (case_.timing == Timing::paired) add(fault_kind("straggler"), second_victim(), onset_);
 
     std::vector<Fault> faults;
     faults.reserve(truths_.size());
@@ -78,9 +78,15 @@ class Experiment {
     return all.empty() ? std::nullopt : std::optional(random_.one_of(all));
   }
 
-  // Puts a fault on the suspect of this rank, if it has a place there, and shares no worker with an earlier one.
-  bool add(const FaultKind& kind, std::size_t rank, Nanos from) {
-    const WorkerId victim = job_.suspects[rank];
+  // On another host if possible, since two slow workers in one place are fairly blamed on the place.
+  WorkerId second_victim() const {
+    const WorkerSet taken = job_.layout.host_of(job_.suspects.front());
+    const auto apart = std::ranges::find_if(job_.suspects, [&taken](WorkerId id) { return !taken[id]; });
+    return apart != job_.suspects.end() ? *apart : job_.suspects[1];
+  }
+
+  // Adds a fault, if it has a place at `victim` and shares no worker with an earlier one.
+  bool add(const FaultKind& kind, WorkerId victim, Nanos from) {
     std::optional<Injection> injection = kind.inject({job_, healthy_, case_.named, victim, feeder_of(victim)});
     if (!injection) return false;
     Fault& fault = injection->fault;
@@ -185,7 +191,7 @@ class Experiment {
 
   const Case& case_;
   Random random_;
-  Job job_;  // its suspects are shuffled, and victims are taken from the front
+  Job job_;  // its suspects are shuffled, and the first is the victim
   WindowId slack_ = 0;
   Nanos early_ = 0, hold_ = 0, onset_ = 0, length_ = 0;
   History healthy_;
