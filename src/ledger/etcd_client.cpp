@@ -104,7 +104,7 @@ struct EtcdClient::Gateway {
     client.send(sent);
     Json reply = Json::parse(text, nullptr, false);
     if (!reply.is_object()) throw Error("etcd does not answer");
-    if (reply.contains("error")) throw Error(reply["error"].dump());
+    if (reply.contains("error")) throw Error(reply.value("message", text));
     return reply;
   }
 
@@ -121,6 +121,7 @@ struct EtcdClient::Gateway {
 EtcdClient::Head EtcdClient::head() const {
   const Json reply = Gateway(*this).call("kv/range", {{"key", encode(kRosterKey)}});
   Head head{revision_of(reply), {number_of(reply.at("header"), "cluster_id")}};
+  head.term = number_of(reply.at("header"), "raft_term");
   for (const Json& pair : list_of(reply, "kvs")) {
     const Write write = write_of(pair);
     head.roster.version = write.revision;
@@ -204,6 +205,10 @@ void EtcdClient::promote(MemberId id) const {
 
 void EtcdClient::remove(MemberId id) const {
   Gateway(*this).call("cluster/member/remove", {{"ID", std::to_string(id)}});
+}
+
+void EtcdClient::move_leader(MemberId to) const {
+  Gateway(*this).call("maintenance/transfer-leadership", {{"targetID", std::to_string(to)}});
 }
 
 EtcdClient::Status EtcdClient::status() const {

@@ -14,6 +14,7 @@ class EtcdClient {
   struct Head {
     Revision revision = 0;
     Roster roster;  // without members while they are still the founders
+    std::uint64_t term = 0;
   };
   struct Member {
     MemberId id = 0;
@@ -45,6 +46,7 @@ class EtcdClient {
   MemberId add_learner(const std::string& url) const;
   void promote(MemberId id) const;
   void remove(MemberId id) const;
+  void move_leader(MemberId to) const;
 
   // The only call that a learner answers.
   Status status() const;

@@ -23,12 +23,11 @@ EtcdThreads::~EtcdThreads() {
   if (pool_) pool_->threads.shutdown();
 }
 
-wire::Promise<bool> EtcdThreads::submit(Nanos timeout, std::function<void(const EtcdClient&)> job) {
+void EtcdThreads::submit(Nanos timeout, const wire::Promise<bool>& done, std::function<void(const EtcdClient&)> job) {
   using Clock = std::chrono::steady_clock;
   if (!pool_) pool_ = std::make_unique<Pool>();
   if (pool_->pending >= kMaxPendingCalls) throw Error("too many calls are waiting for etcd");
   ++pool_->pending;
-  const wire::Promise<bool> done;
   const Clock::time_point deadline = Clock::now() + std::chrono::nanoseconds(timeout);
   pool_->threads.enqueue([this, done, deadline, job = std::move(job)] {
     block_signals();
@@ -38,7 +37,6 @@ wire::Promise<bool> EtcdThreads::submit(Nanos timeout, std::function<void(const 
     --pool_->pending;
     loop_.post([done, in_time] { done.set(in_time); });
   });
-  return done;
 }
 
 }  // namespace holdup::ledger

@@ -14,23 +14,30 @@ class EtcdThreads {
   EtcdThreads(wire::Loop& loop, std::string socket);
   ~EtcdThreads();
 
-  // Returns or throws what `work(client)` does, or throws Error at the timeout. `work` may outlive the caller.
+  // Returns or throws what `work(client)` does, which may outlive the caller. Throws Error at the timeout, or as soon
+  // as anyone else sets `done` to false.
   template <class Work, class T = std::invoke_result_t<Work, const EtcdClient&>>
-  wire::Task<T> run(Nanos timeout, Work work) {
+  wire::Task<T> run(Nanos timeout, Work work, wire::Promise<bool> done = {}) {
+    loop_.after(timeout, [done] { done.set(false); });
+    return stream(timeout, std::move(work), done);
+  }
+
+  // The same, for work that may go on until etcd has been silent for that long.
+  template <class Work, class T = std::invoke_result_t<Work, const EtcdClient&>>
+  wire::Task<T> stream(Nanos silence, Work work, wire::Promise<bool> done = {}) {
     const auto job = std::make_shared<std::packaged_task<T(const EtcdClient&)>>(std::move(work));
     std::future<T> result = job->get_future();
-    const wire::Promise<bool> done = submit(timeout, [job](const EtcdClient& client) { (*job)(client); });
-    loop_.after(timeout, [done] { done.set(false); });
+    submit(silence, done, [job](const EtcdClient& client) { (*job)(client); });
     const bool in_time = co_await done;
     if (!in_time) throw Error("etcd does not answer in time");
     co_return result.get();
   }
 
-  // Says, when `job` has ended, whether it ran: it is dropped if no thread is free within `timeout`. It must not throw.
-  wire::Promise<bool> submit(Nanos timeout, std::function<void(const EtcdClient&)> job);
-
  private:
   struct Pool;
+  // The job is dropped if no thread is free within `timeout`.
+  void submit(Nanos timeout, const wire::Promise<bool>& done, std::function<void(const EtcdClient&)> job);
+
   wire::Loop& loop_;
   std::string socket_;
   std::unique_ptr<Pool> pool_;

@@ -10,6 +10,7 @@ namespace {
 constexpr Nanos kConfirmEvery = 200 * kMillisecond;
 constexpr Nanos kRetryAfter = 20 * kMillisecond;
 constexpr Nanos kConfirmTimeout = 2 * kSecond;
+constexpr Nanos kSlow = 100 * kMillisecond;
 constexpr Nanos kFresh = 600 * kMillisecond;
 constexpr Nanos kWorthTrying = 3 * kSecond;
 constexpr Nanos kCallTimeout = 800 * kMillisecond;
@@ -49,6 +50,8 @@ bool Frontend::confirmed_within(Nanos time) const { return confirmed_at_ && loop
 
 bool Frontend::in_quorum() const { return confirmed_within(kFresh); }
 
+bool Frontend::sluggish() const { return slow_confirmations_.count() >= slow_confirmations_.size() / 2; }
+
 void Frontend::require_current() const {
   if (!current_at_ || loop_.now() - *current_at_ >= kFresh) throw Error("this peer's ledger member is not current");
 }
@@ -60,8 +63,16 @@ wire::Task<> Frontend::keep_confirming() {
       // etcd syncs how far its log is committed only along with a later entry. Without one, a power cut would make
       // every member forget this one's promotion.
       if (!confirmed_at_) co_await etcd_.run(kFresh, std::mem_fn(&EtcdClient::write_nothing));
+      const std::uint64_t term = head_.term;
+      const Nanos began = loop_.now();
       head_ = co_await etcd_.run(kConfirmTimeout, std::mem_fn(&EtcdClient::head));
       confirmed_at_ = loop_.now();
+      slow_confirmations_ <<= 1;
+      slow_confirmations_[0] = loop_.now() - began > kSlow;
+      if (head_.term != term) {
+        slow_confirmations_.reset();
+        abandon_commits();
+      }
       const bool current = co_await reach(head_.revision);
       if (current) current_at_ = confirmed_at_;
     } catch (const std::exception& error) {
@@ -103,12 +114,13 @@ wire::Task<> Frontend::watch() {
     });
     return !attachment->ended && attachment->undelivered < kMaxUndeliveredUpdates;
   };
-  const auto job = std::make_shared<std::packaged_task<void(const EtcdClient&)>>(
-      [deliver, revision = history_.revision()](const EtcdClient& client) { client.watch(revision, deliver); });
-  std::future<void> result = job->get_future();
-  const wire::Promise<bool> ended = etcd_.submit(kWatchSilence, [job](const EtcdClient& client) { (*job)(client); });
-  const bool ran = co_await ended;
-  if (ran) result.get();
+  auto work = [deliver, revision = history_.revision()](const EtcdClient& client) { client.watch(revision, deliver); };
+  return etcd_.stream(kWatchSilence, std::move(work));
+}
+
+// etcd drops what it had forwarded to a leader that is gone, and says nothing until its own time-out of 6 s.
+void Frontend::abandon_commits() {
+  for (const auto& [id, done] : std::exchange(commits_, {})) done.set(false);
 }
 
 void Frontend::wake_readers() {
@@ -137,11 +149,14 @@ wire::Task<Commit::Reply> Frontend::serve(Commit request) {
   auto commit = [transaction = std::move(request.transaction)](const EtcdClient& client) {
     return client.commit(transaction);
   };
+  const std::uint64_t id = next_commit_++;
   try {
-    reply.revision = co_await etcd_.run(kCallTimeout, std::move(commit));
+    reply.revision = co_await etcd_.run(kCallTimeout, std::move(commit), commits_[id]);
   } catch (const std::exception& error) {
-    spdlog::debug("ledger: a transaction's outcome is unknown: {}", error.what());
+    if (std::exchange(last_refusal_, error.what()) != error.what())
+      spdlog::warn("ledger: a commit failed: {}", error.what());
   }
+  commits_.erase(id);
   co_return reply;
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <bitset>
+
 #include "ledger/etcd_threads.hpp"
 #include "ledger/protocol.hpp"
 
@@ -20,8 +22,8 @@ class Frontend {
   // Whether a quorum has confirmed the member within that time.
   bool confirmed_within(Nanos time) const;
   bool in_quorum() const;
-  // As of the last confirmation.
-  const EtcdClient::Head& head() const { return head_; }
+  // Whether many of the latest confirmations were slow.
+  bool sluggish() const;
 
   wire::Task<Commit::Reply> serve(Commit request);
   wire::Task<ReadChanges::Reply> serve(ReadChanges request);
@@ -36,6 +38,7 @@ class Frontend {
   wire::Task<Revision> read_revision();
   // Whether the history reaches `revision` within a short wait.
   wire::Task<bool> reach(Revision revision);
+  void abandon_commits();
   void wake_readers();
   void require_current() const;
 
@@ -44,7 +47,11 @@ class Frontend {
   History history_{{}};
   EtcdClient::Head head_;
   std::optional<Nanos> confirmed_at_, current_at_;  // the second only if the history then reached the head
+  std::bitset<8> slow_confirmations_;
+  std::string last_refusal_;
   std::vector<wire::Promise<bool>> readers_;
+  std::map<std::uint64_t, wire::Promise<bool>> commits_;  // in progress
+  std::uint64_t next_commit_ = 0;
   std::shared_ptr<Attachment> attachment_;
   std::optional<wire::Scope> scope_;
 };

@@ -141,7 +141,7 @@ std::unique_ptr<ChildProcess> Member::launch(const std::vector<wire::Address>& m
       "--logger=zap", "--log-level=warn"};
   std::ranges::copy(tls_flags(options_.credentials), std::back_inserter(argv));
   // Nothing is inherited: not ETCD_* settings, nor a proxy. The last is needed where etcd doubts the architecture.
-  const std::vector<std::string> environment = {"GOMAXPROCS=4", "GOGC=50", "ETCD_UNSUPPORTED_ARCH=arm64"};
+  const std::vector<std::string> environment = {"GOMAXPROCS=2", "GOGC=50", "ETCD_UNSUPPORTED_ARCH=arm64"};
 
   fs::remove(options_.directory / kSocket);
   fs::remove_all(options_.directory / kData / "fixtures");  // a self-signed certificate, which lasts only a year

@@ -9,7 +9,7 @@ namespace holdup::ledger {
 namespace {
 
 constexpr Nanos kStep = 50 * kMillisecond;
-constexpr Nanos kStatusTimeout = 500 * kMillisecond;
+constexpr Nanos kStatusTimeout = kSecond;
 constexpr Nanos kRequestTimeout = 1500 * kMillisecond;
 constexpr Nanos kTendEvery = kSecond;
 constexpr Nanos kStillVoting = 2 * kSecond;
@@ -91,7 +91,9 @@ void Supervisor::report(std::string state) {
 
 wire::Task<> Supervisor::keep_supervising() {
   for (;;) {
+    const Nanos slept_at = loop_.now();
     co_await wire::sleep(loop_, kStep);
+    if (loop_.now() - slept_at > kSecond) excused_at_ = loop_.now();  // it was this process that stood still
     try {
       if (!*busy_) co_await supervise();
       if (saved_roster_ == roster()) continue;
@@ -138,7 +140,7 @@ wire::Task<> Supervisor::supervise() {
 wire::Task<> Supervisor::tend() {
   coordinator_.saw_quorum();
   excused_at_ = loop_.now();
-  failed_starts_ = 0;
+  failed_starts_ = rejoins_ = 0;
   last_exit_.clear();
   if (loop_.now() < next_tending_at_) co_return;
   next_tending_at_ = loop_.now() + kTendEvery;
@@ -159,6 +161,18 @@ wire::Task<> Supervisor::tend() {
     co_await office_.remove(stray->id);
   }
   gossip_.adopt(survey.roster);
+  if (leader_ && frontend_.sluggish() && loop_.now() >= next_handover_at_) co_await hand_over_leadership(survey);
+}
+
+// A leader on a slow disk or network holds up every commit, yet keeps its place as long as its heartbeats get out.
+wire::Task<> Supervisor::hand_over_leadership(Survey::Reply survey) {
+  const Gossip::Sighting sighting = co_await gossip_.probe(roster().members);
+  const auto heir = std::ranges::find(survey.seats, sighting.in_quorum.value_or(""), &Survey::Seat::peer);
+  if (heir == survey.seats.end()) co_return;
+  next_handover_at_ = loop_.now() + kPatience;
+  spdlog::info("ledger: this member is slow, and asks {} to lead", heir->peer);
+  auto move = [id = heir->id](const EtcdClient& client) { client.move_leader(id); };
+  co_await etcd_.run(kRequestTimeout, std::move(move));
 }
 
 wire::Task<> Supervisor::rejoin(wire::Address sponsor) {
@@ -181,7 +195,7 @@ wire::Task<> Supervisor::rejoin(wire::Address sponsor) {
   const AddLearner add{{}, options_.self};
   const AddLearner::Reply added = co_await ask(network_, sponsor, add, kRequestTimeout);
   learner_id_ = added.id;
-  next_start_at_ = loop_.now() + backoff(failed_starts_);
+  next_start_at_ = loop_.now() + backoff(rejoins_++);
   co_await on_disk(std::mem_fn(&Member::wipe));
   co_await launch(Stage::learner, members, std::nullopt);
   report("rejoining as a learner");

@@ -31,6 +31,7 @@ class Supervisor {
   wire::Task<> keep_supervising();
   wire::Task<> supervise();
   wire::Task<> tend();
+  wire::Task<> hand_over_leadership(Survey::Reply survey);
   wire::Task<> rejoin(wire::Address sponsor);
   wire::Task<> seek_promotion(wire::Address sponsor);
   Standing standing() const;
@@ -64,9 +65,10 @@ class Supervisor {
   const std::shared_ptr<bool> busy_ = std::make_shared<bool>(false);
   std::optional<std::uint64_t> round_;  // that has halted the member
   int failed_starts_ = 0;               // since the member was last in a quorum
+  int rejoins_ = 0;                     // likewise
   int halts_since_start_ = 0;
   Nanos excused_at_ = 0;  // when the member last started, was in a quorum, or had none to be in
-  Nanos next_start_at_ = 0, next_tending_at_ = 0;
+  Nanos next_start_at_ = 0, next_tending_at_ = 0, next_handover_at_ = 0;
   std::string state_ = "starting", last_exit_;
   wire::Scope scope_;
 };

@@ -12,14 +12,14 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr int kMaxPeers = 6;
+constexpr int kMaxPeers = 48;
 
 int random_below(int limit) { return static_cast<int>(std::random_device()() % limit); }
 
 // Below the range from which the kernel gives ports to outgoing connections.
 int find_ports(const std::string& host) {
   for (int tries_left = 100;; --tries_left) {
-    const int first = 22500 + random_below(450);
+    const int first = 22500 + random_below(300);
     try {
       for (int i = 0; i < kMaxPeers * wire::kPortsPerPeer; ++i) check_listenable(host, first + i);
       return first;
@@ -106,7 +106,7 @@ wire::Address Cluster::address(int peer) const {
 fs::path Cluster::directory(int peer) const { return root / fmt::format("peer {} {}", peer, std::string(120, 'x')); }
 
 ServiceOptions Cluster::options(int peer) const {
-  return {address(peer), "", {address(0), address(1), address(2)}, directory(peer), credentials};
+  return {address(peer), "", {address(0), address(1), address(2)}, directory(peer)};
 }
 
 void Cluster::start(std::initializer_list<int> peers) {

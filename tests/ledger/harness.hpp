@@ -87,7 +87,6 @@ class Cluster {
   void restore_disk(int peer) const;
 
   const std::filesystem::path root;
-  std::optional<wire::Credentials> credentials;
 
  private:
   std::string host_;

@@ -1,8 +1,10 @@
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
-#include <csignal>
-
+#include "base/limits.hpp"
 #include "ledger/harness.hpp"
+#include "ledger/wal.hpp"
+#include "wire/address.hpp"
 
 namespace holdup::ledger::test {
 namespace {
@@ -10,7 +12,9 @@ namespace {
 using namespace std::string_literals;
 using testing::ElementsAre;
 using testing::FieldsAre;
+using testing::HasSubstr;
 using testing::Pair;
+using testing::ThrowsMessage;
 
 // Every write from `revision` up to `last`.
 std::vector<Write> writes_until(Peer& peer, Revision revision, Revision last) {
@@ -47,6 +51,77 @@ TEST(Service, CommitsAndFollowsThroughMembersAndOthers) {
     EXPECT_THAT(cluster[peer].follow(second).value(), FieldsAre(false, second, ElementsAre()));
     EXPECT_EQ(cluster[peer].follow(second + 10).value().revision, second) << "a ledger that is behind must show it";
   }
+}
+
+TEST(Service, SendsASnapshotLargerThanAFrameWhileItChanges) {
+  Cluster cluster;
+  cluster.start_voting({0, 1, 2});
+  cluster.start({3});
+  const std::string filler(1'000'000, 'x');
+  const std::size_t fillers = kMaxFrameBytes / filler.size() + 2;
+  const Revision early = cluster[0].put("first", "0");
+  cluster[0].put("~last", "0");
+  for (std::size_t i = 0; i < fillers; ++i) cluster[0].put(fmt::format("g{}", i), filler);
+  const std::jthread writer([&](const std::stop_token& stop) {
+    for (int i = 1; !stop.stop_requested(); ++i) {
+      cluster[1].commit({{}, {{"first", std::to_string(i)}, {"~last", std::to_string(i)}}});
+    }
+  });
+
+  std::optional<Update> update;
+  ASSERT_TRUE(eventually([&] { return (update = cluster[3].follow(early)) && update->snapshot; }));
+  ASSERT_EQ(update->writes.size(), fillers + 2);
+  EXPECT_EQ(update->writes.front().value, update->writes.back().value) << "the pages must be of one revision";
+  EXPECT_EQ(update->writes[1].value, filler);
+}
+
+// So far that a new member gets a snapshot in place of entries.
+TEST(Service, ReadsTheEndOfALogThatBeginsWithASnapshot) {
+  Cluster cluster;
+  cluster.start_voting({0, 1, 2});
+  cluster.kill({2});
+  std::vector<std::jthread> writers(16);
+  for (std::jthread& writer : writers) {
+    writer = std::jthread([&] {
+      for (int i = 0; i < 360; ++i) cluster[0].put("key", std::string(12'000, 'x'));
+    });
+  }
+  writers.clear();
+  cluster.start_voting({2});
+  const Revision last = cluster[2].put("key", "last");
+  ASSERT_TRUE(eventually([&] { return cluster[2].contents().at("key") == "last"; }));
+  cluster.kill({0, 1, 2});
+
+  for (const int peer : {0, 1, 2}) {
+    const LogEnd end = read_log_end(cluster.directory(peer) / "etcd");
+    EXPECT_TRUE(end.usable);
+    EXPECT_NEAR(end.index, last + 50, 50) << "few entries are not writes";
+  }
+  cluster.start_voting({0, 1, 2});
+  EXPECT_EQ(cluster[2].contents().at("key"), "last");
+}
+
+TEST(Service, RejoinsByName) {
+  Cluster cluster("localhost");
+  cluster.start_voting({0, 1, 2});
+  cluster[0].put("key", "value");
+  cluster.kill({1});
+  cluster.start_voting({1});
+  EXPECT_THAT(cluster[1].contents(), ElementsAre(Pair("key", "value")));
+}
+
+TEST(Service, NamesWhatKeepsItFromStarting) {
+  Cluster cluster;
+  const auto refusal = [](const ServiceOptions& options) { return [options] { const Peer peer(options); }; };
+  ServiceOptions twice = cluster.options(0);
+  twice.founders[2] = twice.founders[1];
+  EXPECT_THAT(refusal(twice), ThrowsMessage<Error>(HasSubstr("three different founders")));
+
+  const wire::Endpoint port = wire::endpoint(cluster.address(0), wire::Port::ledger_peers);
+  const wire::Address taken = port.host + ":" + std::to_string(port.port);
+  wire::Runtime squatter(std::nullopt);
+  squatter.listen(taken);
+  EXPECT_THAT(refusal(cluster.options(0)), ThrowsMessage<Error>(HasSubstr(taken + ": Address already in use")));
 }
 
 }  // namespace

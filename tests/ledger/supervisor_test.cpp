@@ -113,9 +113,6 @@ TEST_F(Supervision, RecoversFromAPowerCutThatDamagesALog) {
 }
 
 TEST_F(Supervision, RecoversWhenTheLatestLogHasADamagedDatabase) {
-  cluster.kill({0, 1, 2});
-  cluster.erase_disk(2);
-  cluster.start_voting({0, 1, 2});
   cluster.kill({2});
   write_through(0);
   cluster.start_voting({2});
@@ -146,6 +143,18 @@ TEST_F(Supervision, GoesThroughOthersWhileAMemberIsHungOrDead) {
   EXPECT_EQ(cluster[victim].contents(), committed);
   kill(pid, SIGKILL);
   EXPECT_TRUE(eventually([&] { return cluster[victim].status().pid != pid; }));
+  expect_nothing_lost({0, 1, 2});
+}
+
+TEST_F(Supervision, ASlowLeaderStepsDown) {
+  const int slow = cluster.leader();
+  const int pid = cluster[slow].status().pid;
+  EXPECT_TRUE(eventually([&] {
+    kill(pid, SIGSTOP);
+    std::this_thread::sleep_for(std::chrono::milliseconds(350));  // too short to cause an election
+    kill(pid, SIGCONT);
+    return cluster[(slow + 1) % 3].status().leader || cluster[(slow + 2) % 3].status().leader;
+  }));
   expect_nothing_lost({0, 1, 2});
 }
 

@@ -1,0 +1,5 @@
+foreach(name load faults)
+  add_executable(ledger_${name}_bench ${name}.cpp ${PROJECT_SOURCE_DIR}/tests/ledger/harness.cpp)
+  target_include_directories(ledger_${name}_bench PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  target_link_libraries(ledger_${name}_bench PRIVATE holdup_ledger)
+endforeach()

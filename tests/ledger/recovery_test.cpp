@@ -1,0 +1,65 @@
+#include "ledger/recovery.hpp"
+
+#include <gmock/gmock.h>
+
+namespace holdup::ledger {
+namespace {
+
+using enum Order;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+constexpr LogEnd kEmpty;
+
+LogEnd log_to(std::uint64_t term, std::uint64_t index) { return {true, 7, term, index}; }
+
+auto plan(LogEnd a, LogEnd b, LogEnd c, int attempt = 0) {
+  return plan_recovery({{{"a:1", a}, {"b:1", b}, {"c:1", c}}}, attempt);
+}
+
+TEST(Recovery, NoTwoStartedMembersCanElectWithoutTheLatestLog) {
+  const std::vector<LogEnd> ends = {log_to(1, 3), log_to(2, 9), log_to(2, 50), log_to(3, 20), log_to(3, 21)};
+  for (std::size_t choice = 0; choice < ends.size() * ends.size() * ends.size() * 4; ++choice) {
+    const std::array logs = {ends[choice % 5], ends[choice / 5 % 5], ends[choice / 25 % 5]};
+    const auto latest = std::ranges::max(logs, {}, &LogEnd::position).position();
+    if (latest.first == 1) continue;
+    const auto orders = plan(logs[0], logs[1], logs[2], static_cast<int>(choice / 125));
+    int started_behind = 0;
+    for (std::size_t i = 0; i < kMembers; ++i) started_behind += orders[i] == resume && logs[i].position() < latest;
+    EXPECT_LE(started_behind, 1) << choice;
+    EXPECT_GE(std::ranges::count(orders, resume), 2) << choice;
+  }
+}
+
+TEST(Recovery, RanksByTermAndThenTriesTheOtherPair) {
+  EXPECT_THAT(plan(log_to(2, 90), log_to(3, 20), log_to(3, 10)), ElementsAre(stay, resume, resume));
+  EXPECT_THAT(plan(log_to(2, 90), log_to(3, 20), log_to(3, 10), 1), ElementsAre(resume, resume, stay));
+  EXPECT_THAT(plan(kEmpty, log_to(3, 20), log_to(3, 10), 1), ElementsAre(stay, resume, resume));
+}
+
+TEST(Recovery, FoundsOnlyIfNobodyHasSeenAnElection) {
+  EXPECT_THAT(plan(kEmpty, log_to(1, 3), kEmpty), ElementsAre(found, found, found));
+  EXPECT_THAT(plan(log_to(2, 4), log_to(1, 3), kEmpty), ElementsAre(resume, resume, stay));
+  EXPECT_THAT([] { plan(kEmpty, log_to(2, 4), kEmpty); }, ThrowsMessage<Error>(HasSubstr("a:1 and c:1 are missing")));
+  EXPECT_THROW(plan(kEmpty, {false, 7, 2, 4}, kEmpty), Error);
+  EXPECT_THROW(plan_recovery({{{"a:1", kEmpty}, {"b:1", kEmpty}, {"c:1", kEmpty, true}}}, 0), Error);
+}
+
+TEST(Recovery, WaitsWhenADamagedLogProvesTheOthersBehind) {
+  EXPECT_THAT(plan({false, 7, 2, 31, 30}, log_to(2, 30), log_to(2, 9)), ElementsAre(stay, resume, resume));
+  EXPECT_THAT(
+      [] {
+        plan({false, 7, 2, 32, 31}, log_to(2, 30), log_to(2, 9));
+      },
+      ThrowsMessage<Error>(HasSubstr("a:1 is damaged")));
+}
+
+TEST(Recovery, IgnoresALogOfAnotherLedger) {
+  const LogEnd foreign{true, 8, 99, 999, 999};
+  EXPECT_THAT(plan(foreign, log_to(2, 9), log_to(2, 8)), ElementsAre(stay, resume, resume));
+  EXPECT_THROW(plan(foreign, log_to(2, 9), kEmpty), Error);
+}
+
+}  // namespace
+}  // namespace holdup::ledger
