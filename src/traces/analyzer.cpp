@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "base/limits.hpp"
+
 namespace holdup::traces {
 namespace {
 
@@ -11,6 +13,17 @@ constexpr std::size_t kBatchBytes = 64 * kMiB;
 constexpr std::size_t kDecodedBytes = 256 * kMiB;
 
 }  // namespace
+
+void check_window(const analysis::WindowSpec& spec, const analysis::WindowSpec* previous) {
+  if (spec.workers == 0 || spec.workers > kMaxWorkers || spec.job.size() > kMaxNameBytes || spec.earliest < 0 ||
+      spec.earliest > spec.window || spec.window >= window_at(std::numeric_limits<Nanos>::max() / 2)) {
+    throw Error("a window's description is out of range");
+  }
+  if (previous != nullptr &&
+      std::tie(spec.generation, spec.window) <= std::tie(previous->generation, previous->window)) {
+    throw Error("the windows are out of order");
+  }
+}
 
 Analyzer::Analyzer(Pool& pool, ReportSink sink, std::string previous, Horizon horizon)
     : pool_(pool), sink_(std::move(sink)), previous_(std::move(previous)), horizon_(std::move(horizon)) {}

@@ -13,6 +13,9 @@ namespace holdup::traces {
 
 using ReportSink = std::function<void(const std::string& report)>;
 
+// Throws Error unless a window that a file describes is within the limits and follows `previous`, which may be null.
+void check_window(const analysis::WindowSpec& spec, const analysis::WindowSpec* previous);
+
 // Runs the engine in this process: windows in, reports out, in order. Several windows are analysed side by side, so a
 // report may come after later windows have been added. It holds those and the horizon behind them. Not thread-safe.
 class Analyzer {

@@ -86,7 +86,7 @@ void BundleWriter::write(BundleRecord type, std::string_view payload) {
   if (!payload.empty()) sink_(payload);
 }
 
-BundleReader::BundleReader(Input& input) : input_(input) {
+BundleReader::BundleReader(Input& input, ByteSink copy) : input_(input), copy_(std::move(copy)) {
   if (!input_.starts_with(kBundleMagic)) {
     throw Error(fmt::format("{} is not a bundle; `holdup export --format bundle` makes one", input_.name()));
   }
@@ -126,17 +126,12 @@ BundledWindow BundleReader::close_window(std::string_view payload, const std::ve
   WindowRecord record;
   try {
     record = unpack<WindowRecord>(payload);
+    check_window(record.spec, last_ ? &*last_ : nullptr);
   } catch (const Error& error) {
     damaged(error.what());
   }
   const analysis::WindowSpec& spec = record.spec;
-  if (spec.workers == 0 || spec.workers > kMaxWorkers || spec.earliest < 0 || spec.earliest > spec.window ||
-      spec.window >= window_at(std::numeric_limits<Nanos>::max())) {
-    damaged("a window's description is out of range");
-  }
-  if (last_ && std::tie(spec.generation, spec.window) <= std::tie(last_->generation, last_->window)) {
-    damaged("its windows are out of order");
-  }
+  if (!last_) first_window_ = spec.window;
   last_ = spec;
   BundledWindow window{{spec, {}}, std::move(record.report)};
   for (const Blob& segment : segments) {
@@ -162,6 +157,7 @@ void BundleReader::read_exactly(void* into, std::size_t size) {
   const std::size_t got = input_.read(static_cast<char*>(into), size);
   bytes_read_ += got;
   if (got < size) throw Error(fmt::format("{} is truncated: it ends after {} bytes", input_.name(), bytes_read_));
+  if (copy_) copy_({static_cast<char*>(into), size});
 }
 
 void BundleReader::damaged(std::string_view cause) const {

@@ -68,11 +68,15 @@ struct BundledWindow {
 // Throws Error, naming the file and the cause, if the input is not a whole and undamaged bundle. Not thread-safe.
 class BundleReader {
  public:
-  explicit BundleReader(Input& input);
+  // `copy`, if given, gets every byte as it is read.
+  explicit BundleReader(Input& input, ByteSink copy = {});
 
   const std::string& previous() const { return previous_; }
   // Nothing after the last.
   std::optional<BundledWindow> next();
+  // The first and the last of the windows that have been read so far.
+  WindowId first_window() const { return first_window_; }
+  const std::optional<analysis::WindowSpec>& last() const { return last_; }
   // The slices from before the first window that have been read so far.
   const std::map<SliceId, std::vector<Blob>>& horizon() const { return horizon_; }
 
@@ -83,6 +87,8 @@ class BundleReader {
   [[noreturn]] void damaged(std::string_view cause) const;
 
   Input& input_;
+  ByteSink copy_;
+  WindowId first_window_ = 0;
   std::uint64_t checksum_ = 0, bytes_read_ = 0;
   std::string previous_;
   std::map<SliceId, std::vector<Blob>> horizon_;

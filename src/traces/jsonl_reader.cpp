@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/error.hpp"
+#include "traces/export_notes.hpp"
 #include "traces/line_parser.hpp"
 
 namespace holdup::traces {
@@ -60,7 +61,11 @@ class JsonlReader {
       for (const ParsedLines::Naming& naming : parsed.namings) {
         add_events(naming.events_before);
         line = naming.line;
-        trace_.name(naming.worker, naming.names);
+        if (naming.note.empty()) {
+          trace_.name(naming.worker, naming.names);
+        } else {
+          apply_note(naming.worker, naming.names, naming.note, trace_);
+        }
       }
       add_events(parsed.events.size());
     } catch (const Error& error) {

@@ -7,6 +7,7 @@
 #include <unordered_map>
 
 #include "base/error.hpp"
+#include "traces/trace.hpp"
 
 namespace holdup::traces {
 namespace {
@@ -16,13 +17,10 @@ using simdjson::dom::element;
 
 static_assert(kParserPadding >= simdjson::SIMDJSON_PADDING);
 
-enum Field { t, worker, ev, op, seq, ch, to, from, records, on, group, events, name, process, host, kFields };
-constexpr std::array<std::string_view, kFields> kFieldNames = {"t",     "worker", "ev",   "op",      "seq",
-                                                               "ch",    "to",     "from", "records", "on",
-                                                               "group", "events", "name", "process", "host"};
-
-// A time in nanoseconds lies between 1973 and 2116. No present-day time in another unit does.
-constexpr std::uint64_t kEarliest = 100'000'000 * kSecond, kLatest = 1ULL << 62U;
+enum Field { t, worker, ev, op, seq, ch, to, from, records, on, group, events, name, process, host, note, kFields };
+constexpr std::array<std::string_view, kFields> kFieldNames = {"t",    "worker",  "ev",      "op",    "seq",   "ch",
+                                                               "to",   "from",    "records", "on",    "group", "events",
+                                                               "name", "process", "host",    "holdup"};
 
 std::string shown(element value) {
   constexpr std::size_t kShownBytes = 40;
@@ -34,8 +32,8 @@ std::string_view unit_of(double time) {
   if (time >= 1e9 && time < 1e10) return "it looks like seconds";
   if (time >= 1e12 && time < 1e13) return "it looks like milliseconds";
   if (time >= 1e15 && time < 1e16) return "it looks like microseconds";
-  if (time < kEarliest) return "it is before 1973, so it counts from another start or in another unit";
-  return time < kLatest ? "it must be written as a whole number" : "it is after 2116";
+  if (time < kEarliestTime) return "it is before 1973, so it counts from another start or in another unit";
+  return time < kLatestTime ? "it must be written as a whole number" : "it is after 2116";
 }
 
 // The known fields of one line. A field that is null counts as absent.
@@ -77,7 +75,7 @@ class Line {
   }
   std::string_view text_or_empty(Field field) const { return has(field) ? text(field) : ""; }
   Nanos time() const {
-    if (std::uint64_t ns = 0; !value(t).get(ns) && ns >= kEarliest && ns < kLatest) return static_cast<Nanos>(ns);
+    if (Nanos ns = 0; !value(t).get(ns) && ns >= kEarliestTime && ns < kLatestTime) return ns;
     double real = 0;
     throw Error(fmt::format("\"t\" is {}: {}; times are integer nanoseconds since the Unix epoch", shown(value(t)),
                             value(t).get(real) ? "it is not a number" : unit_of(real)));
@@ -113,8 +111,11 @@ class Parser {
  private:
   void add_naming(const Line& line) {
     const auto text = [&](Field field) { return std::string(line.text_or_empty(field)); };
-    into_.namings.push_back(
-        {into_.events.size(), into_.lines, line.number<WorkerId>(worker), {text(name), text(process), text(host)}});
+    into_.namings.push_back({into_.events.size(),
+                             into_.lines,
+                             line.number<WorkerId>(worker),
+                             {text(name), text(process), text(host)},
+                             line.has(note) ? simdjson::minify(line.value(note)) : ""});
   }
 
   void describe(const Line& line, std::string_view kind, Event& event) {

@@ -20,6 +20,7 @@ struct ParsedLines {
     std::uint32_t line = 0;
     WorkerId worker = 0;
     segment::Names names;
+    std::string note;  // an export's, as JSON
   };
   struct Operator {
     std::string name;

@@ -1,118 +1,192 @@
 #include "traces/playback.hpp"
 
-#include <optional>
+#include <algorithm>
+#include <deque>
 
 #include "segment/cutter.hpp"
+#include "traces/bundle.hpp"
+#include "traces/clock_alignment.hpp"
 
 namespace holdup::traces {
 namespace {
 
-// Cuts one worker's lives, one after another.
-class WorkerCutter {
- public:
-  WorkerCutter(const Trace& trace, const Life* begin, const Life* end, WindowId first)
-      : trace_(trace), life_(begin), end_(end), playback_(*begin, 0) {
-    open(first_slice(first));
-  }
+using analysis::SealedWindow;
+using segment::Kind;
 
-  bool done() const { return life_ == end_; }
-  std::vector<Blob> cut(Nanos until) {
-    while (!done()) {
+Nanos corrected_first(const Life& life) {
+  const auto after = std::ranges::upper_bound(life.stretches, life.first, {}, &Stretch::from);
+  return std::max(life.not_before, life.first + (after == life.stretches.begin() ? 0 : std::prev(after)->clock.offset));
+}
+
+Nanos beginning(const Trace& trace, const Life& life, WindowId first) {
+  return trace.is_export() || life.key.incarnation > 1 ? corrected_first(life) : window_start(first);
+}
+
+// Cuts one life into segments.
+class LifeCutter {
+ public:
+  LifeCutter(const Trace& trace, const Life& life, WindowId first)
+      : playback_(trace, life, first),
+        cutter_(
+            life.key, life.names, slice_at(playback_.event().time), [&](segment::OpId op) { return trace.op_name(op); },
+            [this](Blob segment) { segments_.push_back(std::move(segment)); }) {}
+
+  bool done() const { return playback_.done(); }
+  void cut(Nanos until) {
+    for (; !done(); playback_.next()) {
       const Event& event = playback_.event();
-      if (event.time >= until) {
-        if (cutter_) cutter_->advance(until);
-        break;
+      if (event.time >= until + (event.kind == kCease ? 1 : 0)) return cutter_.advance(until);
+      if (event.kind <= Kind::end) {
+        cutter_.add(event.time, event.kind, event.label, event.peer, event.value);
+      } else {
+        cutter_.advance(event.time);
+        if (event.kind == kClockChange) cutter_.set_clock(clock_of(event));
       }
-      if (!cutter_) open(slice_at(event.time));
-      if (playback_.clock() != clock_) {
-        cutter_->advance(event.time);
-        cutter_->set_clock(clock_ = playback_.clock());
-      }
-      cutter_->add(event.time, event.kind, event.label, event.peer, event.value);
-      const Nanos time = event.time;
-      playback_.next();
-      if (playback_.done()) close(time);
     }
-    return std::move(segments_);
+  }
+  void move_into(SealedWindow& window) {
+    for (Blob& segment : std::exchange(segments_, {})) {
+      const SliceId slice = segment::peek(segment.view()).slice;
+      window.slices.at(slice - first_slice(window.spec.window)).push_back(std::move(segment));
+    }
   }
 
  private:
-  void open(SliceId first) {
-    cutter_.emplace(
-        life_->key, life_->names, first, [this](segment::OpId op) { return trace_.op_name(op); },
-        [this](Blob segment) { segments_.push_back(std::move(segment)); });
-    cutter_->set_clock(clock_ = playback_.clock());
-  }
-  void close(Nanos time) {
-    if (!life_->ended) cutter_->advance(slice_start(slice_at(time) + 1));
-    cutter_.reset();
-    if (++life_ != end_) playback_ = Playback(*life_, time);
+  Playback playback_;
+  segment::Cutter cutter_;
+  std::vector<Blob> segments_;
+};
+
+// Cuts one generation's lives into consecutive windows.
+class WindowCutter {
+ public:
+  WindowCutter(const Trace& trace, std::uint32_t generation, Pool& pool)
+      : trace_(trace), pool_(pool), first_(first_window(trace)) {
+    for (const Life& life : trace.lives()) {
+      if (life.generation == generation) unborn_.emplace(window_at(beginning(trace, life, first_)), &life);
+    }
+    next_ = unborn_.empty() ? std::numeric_limits<WindowId>::max() : unborn_.begin()->first;
   }
 
+  bool done() const { return unborn_.empty() && living_.empty(); }
+  WindowId next() const { return next_; }
+  SealedWindow cut() {
+    for (; !unborn_.empty() && unborn_.begin()->first == next_; unborn_.erase(unborn_.begin())) {
+      living_.push_back(std::make_unique<LifeCutter>(trace_, *unborn_.begin()->second, first_));
+    }
+    SealedWindow window{{.workers = trace_.workers(), .window = next_++, .earliest = first_}, {}};
+    pool_.for_each(living_.size(), [&](std::size_t i) { living_[i]->cut(window_start(next_)); });
+    for (const auto& life : living_) life->move_into(window);
+    std::erase_if(living_, [](const auto& life) { return life->done(); });
+    return window;
+  }
+
+ private:
   const Trace& trace_;
-  const Life *life_, *end_;
-  Playback playback_;
-  std::optional<segment::Cutter> cutter_;
-  segment::Clock clock_;
-  std::vector<Blob> segments_;
+  Pool& pool_;
+  WindowId first_, next_;
+  std::multimap<WindowId, const Life*> unborn_;
+  std::vector<std::unique_ptr<LifeCutter>> living_;
+};
+
+// Gives a trace's windows in order, and keeps those of an export's horizon.
+class TraceWindows {
+ public:
+  TraceWindows(Trace& trace, Pool& pool) : trace_(trace), pool_(pool) { align_clocks(trace, pool); }
+
+  void for_each(const std::string& job, const std::function<void(SealedWindow)>& sink) {
+    if (trace_.is_export()) return for_each_exported(sink);
+    for (WindowCutter cutter(trace_, 1, pool_); !cutter.done();) {
+      SealedWindow window = cutter.cut();
+      window.spec.job = job;
+      sink(std::move(window));
+    }
+  }
+  const SealedWindow& horizon(WindowId window) { return horizon_[window]; }
+  Analyzer analyzer(ReportSink sink) {
+    return {pool_, std::move(sink), trace_.previous_report(),
+            [this](SliceId slice) { return horizon(window_of(slice)).slices[slice % kSlicesPerWindow]; }};
+  }
+
+ private:
+  void for_each_exported(const std::function<void(SealedWindow)>& sink) {
+    const std::vector<analysis::WindowSpec>& specs = trace_.exported_windows();
+    std::optional<WindowCutter> cutter;
+    for (std::size_t i = 0; i < specs.size(); ++i) {
+      if (i == 0 || specs[i].generation != specs[i - 1].generation) cutter.emplace(trace_, specs[i].generation, pool_);
+      SealedWindow sealed;
+      while (cutter->next() <= specs[i].window) {
+        sealed = cutter->cut();
+        const WindowId before = specs[0].window - sealed.spec.window;
+        if (i == 0 && before > 0 && before <= analysis::kHorizonWindows) horizon_[sealed.spec.window] = sealed;
+      }
+      sealed.spec = specs[i];
+      sink(std::move(sealed));
+    }
+  }
+
+  Trace& trace_;
+  Pool& pool_;
+  std::map<WindowId, SealedWindow> horizon_;
 };
 
 }  // namespace
 
-Playback::Playback(const Life& life, Nanos floor) : life_(&life), reader_(life.events) {
-  event_.time = floor;
-  load();
+Playback::Playback(const Trace& trace, const Life& life, WindowId first) : life_(&life), reader_(life.events) {
+  take_stretches();
+  event_ = clock_change(beginning(trace, life, first), life.key.worker, clock_);
 }
 
 void Playback::next() {
-  reader_.next();
-  done_ = reader_.done();
-  if (!done_) load();
+  const Nanos floor = event_.time;
+  if (!reader_.done()) {
+    const bool is_changed = take_stretches();
+    const Nanos time = std::max(floor, reader_.event().time + clock_.offset);
+    event_ = is_changed ? clock_change(time, event_.worker, clock_) : reader_.event();
+    event_.time = time;
+    if (!is_changed) reader_.next();
+  } else if (event_.kind == Kind::end || event_.kind == kCease) {
+    done_ = true;
+  } else if (event_.kind == Kind::lost) {
+    event_ = {slice_start(slice_at(floor) + 1), event_.worker, kCease};
+  } else {
+    // Without an `end` the worker is missing from here on, also in what is left of this slice.
+    event_ = {floor, event_.worker, Kind::lost};
+  }
 }
 
-void Playback::load() {
-  const Nanos floor = event_.time;
-  event_ = reader_.event();
-  while (next_stretch_ < life_->stretches.size() && life_->stretches[next_stretch_].from <= event_.time) {
+bool Playback::take_stretches() {
+  const std::size_t before = next_stretch_;
+  while (next_stretch_ < life_->stretches.size() && life_->stretches[next_stretch_].from <= reader_.event().time) {
     clock_ = life_->stretches[next_stretch_++].clock;
   }
-  event_.time = std::max(floor, event_.time + clock_.offset);
+  return next_stretch_ != before;
 }
 
 WindowId first_window(const Trace& trace) {
-  Nanos first = std::numeric_limits<Nanos>::max();
-  for (const Life& life : trace.lives()) first = std::min(first, Playback(life, 0).event().time);
+  Nanos first = kLatestTime;
+  for (const Life& life : trace.lives()) first = std::min(first, corrected_first(life));
   return window_at(first);
 }
 
-void cut_windows(const Trace& trace, const std::string& job, Pool& pool,
-                 const std::function<void(analysis::SealedWindow)>& sink) {
-  const WindowId first = first_window(trace);
-  std::vector<std::unique_ptr<WorkerCutter>> cutters;
-  const Life* const end = trace.lives().data() + trace.lives().size();
-  for (const Life* begin = trace.lives().data(); begin != end;) {
-    const Life* next = std::find_if(begin, end, [&](const Life& life) { return life.key.worker != begin->key.worker; });
-    cutters.push_back(std::make_unique<WorkerCutter>(trace, begin, next, first));
-    begin = next;
-  }
-  for (WindowId window = first; !cutters.empty(); ++window) {
-    std::vector<std::vector<Blob>> cut(cutters.size());
-    pool.for_each(cutters.size(), [&](std::size_t i) { cut[i] = cutters[i]->cut(window_start(window + 1)); });
-    std::erase_if(cutters, [](const auto& cutter) { return cutter->done(); });
-    analysis::SealedWindow sealed{{.job = job, .workers = trace.workers(), .window = window, .earliest = first}, {}};
-    for (std::vector<Blob>& segments : cut) {
-      for (Blob& segment : segments) {
-        sealed.slices[segment::peek(segment.view()).slice - first_slice(window)].push_back(std::move(segment));
-      }
-    }
-    sink(std::move(sealed));
-  }
+void analyze(Trace& trace, const std::string& job, Pool& pool, const ReportSink& sink) {
+  TraceWindows windows(trace, pool);
+  Analyzer analyzer = windows.analyzer(sink);
+  windows.for_each(job, [&](SealedWindow window) { analyzer.add(std::move(window)); });
+  analyzer.flush();
 }
 
-void analyze(Trace& trace, const std::string& job, Pool& pool, const ReportSink& sink) {
-  Analyzer analyzer(pool, sink);
-  cut_windows(trace, job, pool, [&](analysis::SealedWindow window) { analyzer.add(std::move(window)); });
+void write_bundle(Trace& trace, const std::string& job, Pool& pool, const ByteSink& sink) {
+  TraceWindows windows(trace, pool);
+  BundleWriter writer(sink, trace.previous_report(), [&](WindowId window) { return windows.horizon(window); });
+  std::deque<SealedWindow> unreported;
+  Analyzer analyzer = windows.analyzer([&](const std::string& report) {
+    writer.add(unreported.front(), report);
+    unreported.pop_front();
+  });
+  windows.for_each(job, [&](SealedWindow window) { analyzer.add(unreported.emplace_back(std::move(window))); });
   analyzer.flush();
+  writer.finish();
 }
 
 }  // namespace holdup::traces

@@ -1,28 +1,25 @@
 // Plays a trace in corrected time. `analyze` and `feed` both do it this way, so they cut the same segments.
 #pragma once
 
-#include <algorithm>
-#include <limits>
-
 #include "traces/analyzer.hpp"
+#include "traces/input.hpp"
 #include "traces/trace.hpp"
 
 namespace holdup::traces {
 
-// One life's events in corrected time, which never goes backward.
+// One life's events in corrected time, which never goes backward. A kClockChange comes first, and again wherever the
+// correction changes. The last is an `end` or a kCease.
 class Playback {
  public:
-  // `floor` is the earliest time to give.
-  Playback(const Life& life, Nanos floor);
+  // `first` is the trace's first window, in which a worker's first life begins.
+  Playback(const Trace& trace, const Life& life, WindowId first);
 
   bool done() const { return done_; }
   const Event& event() const { return event_; }
-  // The correction that the event has had.
-  const segment::Clock& clock() const { return clock_; }
   void next();
 
  private:
-  void load();
+  bool take_stretches();
 
   const Life* life_;
   Spool::Reader reader_;
@@ -35,11 +32,9 @@ class Playback {
 // The window of the first event, in corrected time.
 WindowId first_window(const Trace& trace);
 
-// Cuts a closed trace into windows, from the first to the last that has an event.
-void cut_windows(const Trace& trace, const std::string& job, Pool& pool,
-                 const std::function<void(analysis::SealedWindow)>& sink);
-
-// Events in, reports out: aligns the clocks of a closed trace, and analyses it as job `job`.
+// These take a closed trace and align its clocks. The reports of a plain trace, from its first event to its last, call
+// the job `job`; those of an export keep the name that they had.
 void analyze(Trace& trace, const std::string& job, Pool& pool, const ReportSink& sink);
+void write_bundle(Trace& trace, const std::string& job, Pool& pool, const ByteSink& sink);
 
 }  // namespace holdup::traces

@@ -1,15 +1,14 @@
 #include "traces/pool.hpp"
 
-#include <sched.h>
-
 #include <algorithm>
 #include <utility>
+
+#include "base/cores.hpp"
 
 namespace holdup::traces {
 
 Pool::Pool(unsigned threads) {
-  cpu_set_t cores;
-  if (threads == 0 && sched_getaffinity(0, sizeof cores, &cores) == 0) threads = CPU_COUNT(&cores);
+  if (threads == 0) threads = usable_cores();
   for (unsigned i = 1; i < threads; ++i) helpers_.emplace_back([this] { help(); });
 }
 

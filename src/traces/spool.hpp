@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "segment/event.hpp"
+#include "segment/segment.hpp"
 #include "traces/scratch.hpp"
 
 namespace holdup::traces {
@@ -19,6 +19,23 @@ struct Event {
 
   bool operator==(const Event&) const = default;
 };
+
+// Two more kinds, which say how to cut segments and are not stored in them.
+inline constexpr auto kClockChange = static_cast<segment::Kind>(14);  // see `clock_change`
+inline constexpr auto kCease = static_cast<segment::Kind>(15);  // the life has no segments from this slice's start on
+
+inline Event clock_change(Nanos time, WorkerId worker, segment::Clock clock) {
+  const auto uncertainty = static_cast<std::uint64_t>(clock.uncertainty);
+  return {time,
+          worker,
+          kClockChange,
+          static_cast<std::uint32_t>(uncertainty >> 32U),
+          static_cast<std::uint32_t>(uncertainty),
+          static_cast<std::uint64_t>(clock.offset)};
+}
+inline segment::Clock clock_of(const Event& change) {
+  return {static_cast<Nanos>(change.value), static_cast<Nanos>(std::uint64_t{change.label} << 32U | change.peer)};
+}
 
 // One worker's events, in time order. They go to a scratch file in blocks, at about eight bytes each.
 class Spool {

@@ -6,6 +6,7 @@
 
 #include "base/error.hpp"
 #include "base/limits.hpp"
+#include "traces/analyzer.hpp"
 
 namespace holdup::traces {
 namespace {
@@ -18,6 +19,7 @@ void check_name(std::string_view name) {
   if (name.size() > kMaxNameBytes) {
     throw Error(fmt::format("a name is {} bytes long, and the limit is {}", name.size(), kMaxNameBytes));
   }
+  if (name.find('\0') != name.npos) throw Error("a name holds the character U+0000");
 }
 
 }  // namespace
@@ -51,7 +53,8 @@ void Trace::add(const Event& event) {
   }
   if (worker.life == kNoLife || lives_[worker.life].ended) {
     if (worker.life != kNoLife && event.kind == Kind::end) return;
-    begin_life(event);
+    if (is_export_) throw Error(fmt::format("the export has no line that begins worker {}", event.worker));
+    add_life({event.worker, worker.life == kNoLife ? 1 : lives_[worker.life].key.incarnation + 1}, event.time);
   }
   if (event.time >= worker.noted_until) {
     minutes_.try_emplace(event.time / kMinute, event);
@@ -59,12 +62,66 @@ void Trace::add(const Event& event) {
   }
   Life& life = lives_[worker.life];
   life.events.append(event);
-  life.ended = event.kind == Kind::end;
+  life.ended = event.kind == Kind::end || event.kind == kCease;
   ++events_;
 }
 
 void Trace::close() {
-  if (lives_.empty()) throw Error("it has no events");
+  if (is_export_ ? windows_.empty() : lives_.empty()) throw Error("it has no events");
+  refuse_gaps();
+  // Names that follow a worker's last `end` can only be meant for the life that it ended.
+  for (const Worker& worker : workers_) {
+    if (worker.life != kNoLife) lives_[worker.life].names = worker.names;
+  }
+  Nanos first = kLatestTime, last = 0;
+  for (const Life& life : lives_) {
+    first = std::min(first, life.first);
+    last = std::max(last, life.events.last());
+  }
+  length_ = std::max<Nanos>(0, last - first);
+  std::ranges::stable_sort(lives_, {},
+                           [](const Life& life) { return std::tuple(life.generation, life.key.worker, life.first); });
+}
+
+void Trace::begin_export(std::string previous_report) {
+  if (is_export_ || !lives_.empty()) throw Error("an export begins here, so it must be a file of its own");
+  is_export_ = true;
+  previous_report_ = std::move(previous_report);
+}
+
+void Trace::add_window(const analysis::WindowSpec& spec) {
+  check_window(spec, windows_.empty() ? nullptr : &windows_.back());
+  if (!windows_.empty() && windows_.back().generation != spec.generation) {
+    refuse_gaps();
+    minutes_.clear();
+    latest_lives_.clear();
+    workers_.assign(workers_.size(), {});
+  }
+  count_worker(spec.workers - 1);
+  minutes_.try_emplace(window_start(spec.window) / kMinute, Event{window_start(spec.window)});
+  windows_.push_back(spec);
+}
+
+void Trace::begin_life(segment::Key key, const segment::Names& names, Nanos time, const segment::State& opening) {
+  if (windows_.empty()) throw Error("the export's first lines are missing");
+  count_worker(key.worker);
+  workers_[key.worker] = {};
+  name(key.worker, names);
+  latest_lives_[key] = lives_.size();
+  Life& life = add_life(key, time);
+  life.generation = windows_.back().generation;
+  life.opening = opening;
+  add(clock_change(time, key.worker, {}));
+}
+
+void Trace::select(segment::Key key) {
+  const auto found = latest_lives_.find(key);
+  if (found == latest_lives_.end())
+    throw Error(fmt::format("the export has no line that begins worker {}", key.worker));
+  workers_[key.worker] = {found->second, lives_[found->second].names};
+}
+
+void Trace::refuse_gaps() const {
   const auto gap = std::ranges::adjacent_find(
       minutes_, [](const auto& a, const auto& b) { return (b.first - a.first - 1) * kMinute > kMaxTraceGap; });
   if (gap != minutes_.end()) {
@@ -75,11 +132,6 @@ void Trace::close() {
         (after.time - before.time) / kMinute, before.worker, before.time, after.worker, after.time,
         kMaxTraceGap / kMinute));
   }
-  // Names that follow a worker's last `end` can only be meant for the life that it ended.
-  for (const Worker& worker : workers_) {
-    if (worker.life != kNoLife) lives_[worker.life].names = worker.names;
-  }
-  std::ranges::sort(lives_, {}, &Life::key);
 }
 
 void Trace::count_worker(WorkerId worker) {
@@ -89,12 +141,11 @@ void Trace::count_worker(WorkerId worker) {
   if (worker >= workers_.size()) workers_.resize(worker + 1);
 }
 
-void Trace::begin_life(const Event& event) {
+Life& Trace::add_life(segment::Key key, Nanos first) {
   if (lives_.size() == kMaxLives) throw Error(fmt::format("workers start more than {} times", kMaxLives));
-  Worker& worker = workers_[event.worker];
-  const Incarnation incarnation = worker.life == kNoLife ? 1 : lives_[worker.life].key.incarnation + 1;
+  Worker& worker = workers_[key.worker];
   worker.life = lives_.size();
-  lives_.push_back({{event.worker, incarnation}, worker.names, Spool(*scratch_, event.worker), event.time});
+  return lives_.emplace_back(Life{key, worker.names, Spool(*scratch_, key.worker), first});
 }
 
 }  // namespace holdup::traces

@@ -5,14 +5,17 @@
 #include <string>
 #include <vector>
 
-#include "segment/segment.hpp"
+#include "analysis/engine.hpp"
 #include "traces/spool.hpp"
 
 namespace holdup::traces {
 
 // A trace in which no worker has an event for this long is refused: every second of it would get a report.
 inline constexpr Nanos kMaxTraceGap = 3600 * kSecond;
-inline constexpr std::size_t kMaxLives = 65536;
+inline constexpr std::size_t kMaxLives = 1U << 18U;
+
+// A time in nanoseconds lies between 1973 and 2116. No present-day time in another unit does.
+inline constexpr Nanos kEarliestTime = 100'000'000 * kSecond, kLatestTime = Nanos{1} << 62U;
 
 // From `from` on the worker's own clock, this correction applies.
 struct Stretch {
@@ -20,17 +23,22 @@ struct Stretch {
   segment::Clock clock;
 };
 
-// One incarnation of a worker: its events up to an `end`.
+// One incarnation of a worker: its events up to an `end`. In an export, an unbroken run of an incarnation's segments.
 struct Life {
   segment::Key key;
   segment::Names names;
   Spool events;
   Nanos first = 0;  // the time of the first event
   bool ended = false;
+  // Set by align_clocks.
   std::vector<Stretch> stretches;  // in order; none if its clock is taken as it is
+  Nanos not_before = 0;            // the end of the worker's previous life, in corrected time
+  // Set in an export.
+  std::uint32_t generation = 1;
+  segment::State opening;
 };
 
-// A whole job's events, as they were recorded. Workers may be added in any interleaving. Once it is filled, any number
+// A whole job's events, as they were recorded. Workers may be added in any interleaving. Once it is closed, any number
 // of threads may read it. Failures are thrown as Error.
 class Trace {
  public:
@@ -43,11 +51,24 @@ class Trace {
   // Call it once, after the last event. It refuses a trace that is empty or has a gap.
   void close();
 
+  // An export says what a plain trace leaves to be worked out: see export_notes.hpp.
+  void begin_export(std::string previous_report);
+  void add_window(const analysis::WindowSpec& spec);
+  void begin_life(segment::Key key, const segment::Names& names, Nanos time, const segment::State& opening);
+  // The worker's next events are this incarnation's.
+  void select(segment::Key key);
+
+  bool is_export() const { return is_export_; }
+  const std::string& previous_report() const { return previous_report_; }
+  const std::vector<analysis::WindowSpec>& exported_windows() const { return windows_; }
+
   std::uint32_t workers() const { return static_cast<std::uint32_t>(workers_.size()); }
   std::string_view op_name(segment::OpId op) const { return op_names_[op]; }
   std::size_t ops() const { return op_names_.size(); }
   std::uint64_t events() const { return events_; }
-  // In order of worker, and then of time.
+  // From the first stamp to the last.
+  Nanos length() const { return length_; }
+  // In order of generation, worker and time.
   std::vector<Life>& lives() { return lives_; }
   const std::vector<Life>& lives() const { return lives_; }
 
@@ -60,7 +81,8 @@ class Trace {
   };
 
   void count_worker(WorkerId worker);
-  void begin_life(const Event& event);
+  Life& add_life(segment::Key key, Nanos first);
+  void refuse_gaps() const;
 
   std::unique_ptr<ScratchFile> scratch_ = std::make_unique<ScratchFile>();
   std::vector<std::string> op_names_{""};
@@ -69,6 +91,12 @@ class Trace {
   std::vector<Life> lives_;
   std::map<std::int64_t, Event> minutes_;  // an event of each minute that has any
   std::uint64_t events_ = 0;
+  Nanos length_ = 0;
+
+  bool is_export_ = false;
+  std::string previous_report_;
+  std::vector<analysis::WindowSpec> windows_;
+  std::map<segment::Key, std::size_t> latest_lives_;
 };
 
 }  // namespace holdup::traces

@@ -1,0 +1,338 @@
+#include "traces/clock_alignment.hpp"
+
+#include <algorithm>
+#include <deque>
+#include <numeric>
+#include <optional>
+
+#include "traces/clock_graph.hpp"
+
+namespace holdup::traces {
+namespace {
+
+// A first look at this much of the trace finds rough offsets, by which its lives are then read in step.
+constexpr Nanos kSurveyLength = 10 * kSecond;
+// A link is slow above this many times the usual delay, within these limits.
+constexpr Nanos kSlowFactor = 4, kLeastTolerance = 500 * kMicrosecond, kMostTolerance = 100 * kMillisecond;
+// A clock that gains or loses more than one part in this many has stepped. NTP slews by one in 2,000 at most.
+constexpr Nanos kDriftDivisor = 500;
+// With fewer waking messages than this, only a violation moves a clock.
+constexpr std::uint32_t kWakesToMove = 8;
+// This many equal stamps in a row are the mark of a clock that stepped back.
+constexpr Nanos kFrozenStamps = 8;
+constexpr std::size_t kStretchesRemembered = 8;
+
+// A stretch's clocks. Lives on one host, or in one process, share one, unless their own messages say otherwise.
+struct Clocks {
+  std::vector<std::uint32_t> of_life;
+  ClockGraph graph;
+};
+
+Clocks group_lives(const std::vector<std::uint32_t>& places, const std::vector<Link>& links, Nanos tolerance) {
+  std::vector<bool> is_split(places.size());
+  for (const Link& link : links) {
+    if (places[link.from] != places[link.to]) continue;
+    if (link.wakes >= kWakesToMove && link.waking > tolerance) is_split[places[link.from]] = true;
+  }
+  std::vector<std::uint32_t> of_life(places.size()), weights;
+  for (std::uint32_t life = 0; life < places.size(); ++life) {
+    const bool is_own = places[life] == life || is_split[places[life]];
+    of_life[life] = is_own ? weights.size() : of_life[places[life]];
+    if (is_own) weights.push_back(0);
+    ++weights[of_life[life]];
+  }
+  std::vector<Link> between;
+  for (Link link : links) {
+    link.from = of_life[link.from];
+    link.to = of_life[link.to];
+    if (link.from != link.to) between.push_back(link);
+  }
+  const auto ends = [](const Link& link) { return std::pair(link.from, link.to); };
+  std::ranges::stable_sort(between, {}, ends);
+  std::vector<Link> merged;
+  for (const Link& link : between) {
+    if (merged.empty() || ends(merged.back()) != ends(link)) {
+      merged.push_back(link);
+    } else {
+      merged.back().merge(link);
+    }
+  }
+  return {std::move(of_life), ClockGraph(std::move(weights), std::move(merged))};
+}
+
+// For each life, the first life in the same host or process.
+std::vector<std::uint32_t> places_of(const Trace& trace) {
+  std::map<std::pair<std::string_view, std::string_view>, std::uint32_t> firsts;
+  std::vector<std::uint32_t> places;
+  for (const Life& life : trace.lives()) {
+    const std::string_view host = life.names.host, process = host.empty() ? life.names.process : host;
+    const auto index = static_cast<std::uint32_t>(places.size());
+    places.push_back(process.empty() ? index : firsts.try_emplace({host, process}, index).first->second);
+  }
+  return places;
+}
+
+Nanos quantile(const std::vector<Nanos>& sorted, std::size_t divisor) {
+  return sorted.empty() ? 0 : sorted[(sorted.size() - 1) / divisor];
+}
+
+Nanos largest_move(const Offsets& from, const Offsets& to) {
+  Nanos largest = 0;
+  for (std::size_t i = 0; i < from.size(); ++i) largest = std::max(largest, std::abs(to[i] - from[i]));
+  return largest;
+}
+
+// Which lives' clocks have been tied together by waking messages. Until then, each group may be anywhere within bounds.
+class Ties {
+ public:
+  explicit Ties(std::size_t lives) : leaders_(lives), wakes_(lives), is_newly_tied_(lives) {
+    std::iota(leaders_.begin(), leaders_.end(), 0);
+  }
+
+  void add(const std::vector<Link>& links) {
+    std::vector<std::uint32_t> before(leaders_.size());
+    for (std::uint32_t life = 0; life < before.size(); ++life) before[life] = leader(life);
+    for (const Link& link : links) {
+      wakes_[link.from] += link.wakes;
+      wakes_[link.to] += link.wakes;
+    }
+    std::vector<bool> has_grown(leaders_.size());
+    for (const Link& link : links) {
+      if (link.wakes == 0 || !is_proven(link.from) || !is_proven(link.to)) continue;
+      if (before[link.from] != before[link.to]) has_grown[before[link.from]] = has_grown[before[link.to]] = true;
+      leaders_[leader(link.from)] = leader(link.to);
+    }
+    for (std::size_t life = 0; life < before.size(); ++life) is_newly_tied_[life] = has_grown[before[life]];
+  }
+  bool is_proven(std::size_t life) const { return wakes_[life] >= kWakesToMove; }
+  // Whether the last links tied its group to another.
+  bool is_newly_tied(std::size_t life) const { return is_newly_tied_[life]; }
+
+ private:
+  std::uint32_t leader(std::uint32_t life) {
+    while (leaders_[life] != life) life = leaders_[life] = leaders_[leaders_[life]];
+    return life;
+  }
+
+  std::vector<std::uint32_t> leaders_;
+  std::vector<std::uint64_t> wakes_;
+  std::vector<bool> is_newly_tied_;
+};
+
+// Takes the stretches in order, and keeps each life's corrections.
+class Aligner {
+ public:
+  explicit Aligner(const Trace& trace)
+      : places_(places_of(trace)),
+        ties_(places_.size()),
+        offsets_(places_.size()),
+        is_known_(places_.size()),
+        stretches_(places_.size()) {}
+
+  const Offsets& offsets() const { return offsets_; }
+  std::vector<Stretch> take(std::size_t life) { return std::move(stretches_[life]); }
+
+  void add(ClockEvidence evidence) {
+    recent_.push_front(std::move(evidence.lives));
+    if (recent_.size() > kStretchesRemembered) recent_.pop_back();
+    drift_ = evidence.length / kDriftDivisor + 2 * kLeastTolerance;
+    ties_.add(evidence.links);
+    Solution solution = solve(evidence.links);
+    if (solution.allowance > kLeastTolerance && is_first_) {
+      // Perhaps the names are wrong about who shares a clock.
+      const std::vector<std::uint32_t> named = places_;
+      share_nothing();
+      Solution apart = solve(evidence.links);
+      if (apart.allowance <= kLeastTolerance) solution = std::move(apart);
+      if (solution.allowance > kLeastTolerance) places_ = named;
+    }
+    apply(solution);
+    is_first_ = false;
+  }
+
+ private:
+  struct Solution {
+    Clocks clocks;
+    Offsets prior, offsets;
+    Nanos tolerance = 0, allowance = 0;
+    bool is_only_fit = true;  // no other offsets leave fewer slow links
+  };
+
+  void share_nothing() { std::iota(places_.begin(), places_.end(), 0); }
+
+  Solution solve(const std::vector<Link>& links) {
+    if (std::ranges::any_of(links, [&](const Link& link) {
+          return places_[link.from] == places_[link.to] && link.least < -kLeastTolerance;
+        })) {
+      share_nothing();
+    }
+    Solution solution{group_lives(places_, links, drift_)};
+    const ClockGraph& graph = solution.clocks.graph;
+    const Offsets& prior = solution.prior = prior_of(solution.clocks);
+    const Nanos violation = graph.violation(prior);
+
+    Offsets& held = solution.offsets = prior;
+    if (is_touched_) graph.polish(held, drift_);
+    solution.allowance = graph.repair(held);
+    graph.center(held, prior);
+    Offsets fresh = graph.fit(prior);
+    graph.repair(fresh);
+    graph.center(fresh, prior);
+
+    const std::vector<Nanos> held_delays = graph.delays(held), fresh_delays = graph.delays(fresh);
+    const bool is_trusted = !is_touched_ && violation == 0;
+    if (!held_delays.empty()) quickest_ = std::min(quickest_, quantile(held_delays, 4));
+    const Nanos usual = std::max(quantile(fresh_delays, 2), is_trusted && !held_delays.empty() ? quickest_ : 0);
+    const Nanos tolerance = solution.tolerance = std::clamp(kSlowFactor * usual, kLeastTolerance, kMostTolerance);
+    const auto slow = [&](const std::vector<Nanos>& delays) {
+      return delays.end() - std::ranges::upper_bound(delays, tolerance);
+    };
+    const auto total = [](const std::vector<Nanos>& delays) { return std::reduce(delays.begin(), delays.end()); };
+    if (slow(fresh_delays) >= slow(held_delays) && violation <= drift_) return solution;
+    const bool is_better = total(fresh_delays) + tolerance < total(held_delays);
+    if (violation > drift_ ? is_better || slow(fresh_delays) < slow(held_delays)
+                           : is_better && could_happen(solution, fresh)) {
+      held = std::move(fresh);
+    } else {
+      solution.is_only_fit = is_better || !is_first_;
+    }
+    return solution;
+  }
+
+  Offsets prior_of(const Clocks& clocks) const {
+    Offsets prior(*std::ranges::max_element(clocks.of_life) + 1);
+    for (std::size_t life = offsets_.size(); life-- > 0;) {
+      if (is_known_[life]) prior[clocks.of_life[life]] = offsets_[life];
+    }
+    return prior;
+  }
+
+  // Whether every clock that `fresh` moves has enough messages to say so, and could have moved that far.
+  bool could_happen(const Solution& solution, const Offsets& fresh) const {
+    for (std::size_t life = 0; life < offsets_.size(); ++life) {
+      const std::uint32_t clock = solution.clocks.of_life[life];
+      const Nanos move = fresh[clock] - solution.offsets[clock];
+      if (std::abs(move) <= solution.tolerance) continue;
+      if (!is_touched_ && solution.clocks.graph.wakes(clock) < kWakesToMove && !ties_.is_newly_tied(life)) return false;
+      const bool is_bound = is_known_[life] && !ties_.is_newly_tied(life) && recent_.front()[life].from != kUnmeasured;
+      if (is_bound && std::abs(move) > drift_ + solution.tolerance && !scar_of(life, move)) return false;
+    }
+    return true;
+  }
+
+  // Where a step that calls for this correction lately marked the life's stamps.
+  std::optional<Nanos> scar_of(std::size_t life, Nanos move) const {
+    const std::size_t stretches = std::min<std::size_t>(recent_.size(), 3 + std::abs(move) / kSecond);
+    Scar deepest;
+    for (std::size_t i = 0; i < stretches; ++i) {
+      const Scar& scar = move < 0 ? recent_[i][life].hole : recent_[i][life].thaw;
+      if (scar.size > deepest.size) deepest = scar;
+    }
+    return deepest.size >= (move < 0 ? -move - drift_ : kFrozenStamps) ? std::optional(deepest.at) : std::nullopt;
+  }
+
+  void apply(const Solution& solution) {
+    const ClockGraph& graph = solution.clocks.graph;
+    const Nanos moved = largest_move(solution.prior, solution.offsets);
+    // A stretch with a step inside it has no right offsets. The next one does, and they apply from the step on.
+    const bool is_mixed = !is_first_ && !was_mixed_ && graph.violation(solution.prior) > drift_;
+    const Nanos doubt = is_mixed ? std::max(moved, graph.violation(solution.prior)) : solution.allowance;
+    const Offsets& offsets = is_mixed ? solution.prior : solution.offsets;
+    was_mixed_ = is_mixed;
+    is_touched_ = is_touched_ || moved > 0 || doubt > 0;
+
+    std::vector<Nanos> ambiguity(offsets.size());
+    if (moved > drift_ || !solution.is_only_fit) is_anchored_ = false;
+    if (!is_anchored_ && !is_mixed) {
+      ambiguity = graph.ambiguity(offsets, solution.tolerance);
+      is_anchored_ = std::ranges::max(ambiguity) == 0;
+    }
+    std::vector<segment::Clock> clocks;
+    for (std::uint32_t clock = 0; clock < offsets.size(); ++clock) {
+      const Nanos noise = is_touched_ ? std::min(graph.typical_delay(clock, offsets), solution.tolerance) : 0;
+      clocks.push_back({offsets[clock], noise + doubt + ambiguity[clock]});
+    }
+    for (std::size_t life = 0; life < offsets_.size(); ++life) {
+      const std::uint32_t clock = solution.clocks.of_life[life];
+      correct(life, clocks[clock]);
+      is_known_[life] = is_known_[life] || graph.wakes(clock) > 0 || offsets[clock] != 0;
+    }
+  }
+
+  void correct(std::size_t life, segment::Clock clock) {
+    std::vector<Stretch>& stretches = stretches_[life];
+    const Nanos move = clock.offset - offsets_[life], from = recent_.front()[life].from;
+    offsets_[life] = clock.offset;
+    if (!is_known_[life]) {
+      stretches.clear();
+      if (clock != segment::Clock{}) stretches.push_back({0, clock});
+      return;
+    }
+    if (stretches.empty()) stretches.emplace_back();
+    if (const std::optional<Nanos> scar = std::abs(move) > drift_ ? scar_of(life, move) : std::nullopt) {
+      while (stretches.back().from >= *scar) stretches.pop_back();
+      Stretch before{*scar - std::abs(move) - kSecond, stretches.back().clock};
+      before.clock.uncertainty = std::max(before.clock.uncertainty, std::abs(move));
+      while (stretches.back().from >= before.from) stretches.pop_back();
+      stretches.push_back(before);
+      stretches.push_back({*scar, {clock.offset, clock.uncertainty + std::abs(move)}});
+    } else {
+      clock.uncertainty += std::abs(move);
+    }
+    if (from != kUnmeasured && from > stretches.back().from && clock != stretches.back().clock) {
+      stretches.push_back({from, clock});
+    }
+  }
+
+  std::vector<std::uint32_t> places_;
+  Ties ties_;
+  Offsets offsets_;             // by life, as are the next two
+  std::vector<bool> is_known_;  // messages have tied its clock to another
+  std::vector<std::vector<Stretch>> stretches_;
+  std::deque<std::vector<ClockEvidence::Passage>> recent_;  // the latest first
+  Nanos drift_ = 0;                                         // the most that a clock drifts in the current stretch
+  Nanos quickest_ = kUnmeasured;                            // the usual delay, in the stretch in which it was least
+  bool is_first_ = true, was_mixed_ = false;
+  bool is_touched_ = false;  // the clocks no longer pass as true
+  bool is_anchored_ = true;  // the offsets come from a stretch that left no doubt where its delays lay
+};
+
+// Workers that all end on the same nanosecond were stamped by one clock, if no message says otherwise.
+bool has_one_clock(const Trace& trace, Pool& pool) {
+  std::map<WorkerId, Nanos> ends;
+  for (const Life& life : trace.lives()) {
+    ends.erase(life.key.worker);
+    if (life.ended) ends[life.key.worker] = life.events.last();
+  }
+  const auto is_common = [&](const auto& end) { return end.second == ends.begin()->second; };
+  if (ends.size() < 2 || !std::ranges::all_of(ends, is_common)) return false;
+  const Offsets none(trace.lives().size());
+  for (ClockWitness witness(trace, pool, false); !witness.done();) {
+    if (std::ranges::any_of(witness.next(kSurveyLength, none).links, [](const Link& link) { return link.least < 0; })) {
+      return false;
+    }
+  }
+  return true;
+}
+
+}  // namespace
+
+void align_clocks(Trace& trace, Pool& pool) {
+  if (trace.is_export() || has_one_clock(trace, pool)) return;
+  Aligner survey(trace);
+  survey.add(ClockWitness(trace, pool, true).next(kSurveyLength, survey.offsets()));
+  Aligner aligner(trace);
+  const Offsets* pace = &survey.offsets();
+  for (ClockWitness witness(trace, pool, true); !witness.done(); pace = &aligner.offsets()) {
+    aligner.add(witness.next(kSecond, *pace));
+  }
+  Nanos last_end = 0;
+  for (std::size_t i = 0; i < trace.lives().size(); ++i) {
+    Life& life = trace.lives()[i];
+    life.stretches = aligner.take(i);
+    life.not_before = life.key.incarnation == 1 ? 0 : last_end;
+    last_end = std::max(life.not_before, life.events.last() + aligner.offsets()[i]);
+  }
+}
+
+}  // namespace holdup::traces

@@ -1,0 +1,157 @@
+#include "traces/clock_evidence.hpp"
+
+#include <algorithm>
+#include <bit>
+
+namespace holdup::traces {
+namespace {
+
+using segment::Kind;
+
+// In a busier trace, messages are sampled as if a worker had this many events a second.
+constexpr std::uint64_t kSampledRate = 1024;
+// A stretch goes on until it has this many waking messages for each worker, or is this long.
+constexpr std::size_t kWakesPerWorker = 16;
+constexpr Nanos kLongestStretch = 120 * kSecond;
+// Half a message waits this long for the other half, so this is also the largest clock error that can be found.
+constexpr Nanos kPatience = 30 * kSecond;
+
+}  // namespace
+
+void Link::merge(const Link& other) {
+  least = std::min(least, other.least);
+  waking = std::min(waking, other.waking);
+  wakes += other.wakes;
+}
+
+std::size_t ClockWitness::KeyHash::operator()(const Key& key) const noexcept {
+  constexpr std::uint64_t kGolden = 0x9E3779B97F4A7C15;
+  const std::uint64_t link = (std::uint64_t{key.ch} << 32U) + (key.from << 16U) + key.to;
+  const std::uint64_t mixed = (std::rotl(link * kGolden, 29) + key.seq) * kGolden;
+  return (mixed ^ mixed >> 32U) * kGolden >> 16U;
+}
+
+ClockWitness::ClockWitness(const Trace& trace, Pool& pool, bool with_collectives)
+    : trace_(trace), pool_(pool), with_collectives_(with_collectives) {
+  std::uint64_t seconds = 0;
+  for (const Life& life : trace.lives()) {
+    followers_.push_back({.reader = Spool::Reader(life.events), .last = life.first});
+    seconds += (life.events.last() - life.first) / kSecond + 1;
+  }
+  sampling_mask_ = std::bit_floor(trace.events() / seconds / kSampledRate | 1U) - 1;
+}
+
+bool ClockWitness::done() const {
+  return std::ranges::all_of(followers_, [](const Follower& follower) { return follower.reader.done(); });
+}
+
+ClockEvidence ClockWitness::next(Nanos length, const std::vector<Nanos>& offsets) {
+  if (now_ == kUnmeasured) {
+    for (std::size_t i = 0; i < offsets.size(); ++i) now_ = std::min(now_, trace_.lives()[i].first + offsets[i]);
+  }
+  ClockEvidence evidence{.lives = std::vector<ClockEvidence::Passage>(followers_.size())};
+  wakes_ = 0;
+  const auto is_thin = [&] { return wakes_ < kWakesPerWorker * trace_.workers() && evidence.length < kLongestStretch; };
+  while (!done() && (evidence.length < length || is_thin())) {
+    now_ += kSecond;
+    evidence.length += kSecond;
+    pool_.for_each(followers_.size(), [&](std::size_t i) { follow(i, now_ - offsets[i], evidence.lives[i]); });
+    match_messages();
+    match_collectives();
+  }
+  for (const auto& [pair, link] : links_) evidence.links.push_back(link);
+  links_.clear();
+  std::ranges::sort(evidence.links, {}, [](const Link& link) { return std::pair(link.from, link.to); });
+  return evidence;
+}
+
+void ClockWitness::follow(std::uint32_t life, Nanos until, ClockEvidence::Passage& passage) {
+  Follower& follower = followers_[life];
+  for (Spool::Reader& reader = follower.reader; !reader.done() && reader.event().time < until; reader.next()) {
+    const Event& event = reader.event();
+    passage.from = std::min(passage.from, event.time);
+    const Nanos silence = event.time - follower.last;
+    if (silence > passage.hole.size) passage.hole = {event.time, silence};
+    if (silence > 0 && follower.equal_stamps > passage.thaw.size) passage.thaw = {event.time, follower.equal_stamps};
+    follower.equal_stamps = silence == 0 ? follower.equal_stamps + 1 : 1;
+    follower.last = event.time;
+    sample(life, event);
+  }
+}
+
+void ClockWitness::sample(std::uint32_t life, const Event& event) {
+  Follower& follower = followers_[life];
+  const auto is_sampled = [&](const Key& key) { return (KeyHash()(key) & sampling_mask_) == 0; };
+  if (event.kind == Kind::send || event.kind == Kind::recv) {
+    const bool is_send = event.kind == Kind::send;
+    const Key key{is_send ? event.worker : event.peer, is_send ? event.peer : event.worker, event.label, event.value};
+    if (is_sampled(key) && key.from != key.to) {
+      (is_send ? follower.sends : follower.recvs).emplace_back(key, Half{event.time, life, follower.waiting});
+    }
+    if (is_send) return;
+  }
+  if (event.kind == Kind::output || event.kind == Kind::records) return;
+  const Event& wait = follower.wait;
+  const bool resumes = event.kind != Kind::lost && event.kind != Kind::end;
+  if (with_collectives_ && follower.waiting && wait.kind == Kind::wait_group && resumes &&
+      is_sampled({0, 0, wait.peer, wait.value})) {
+    follower.collectives.push_back({{wait.peer, wait.value}, event.time - wait.time, event.time, life, now_});
+  }
+  follower.waiting = segment::is_wait(event.kind);
+  if (follower.waiting) follower.wait = event;
+}
+
+// Of duplicates, the first send and the first receive count.
+void ClockWitness::match_messages() {
+  for (Follower& follower : followers_) {
+    for (const auto& [halves, end] : {std::pair(&follower.sends, &Flight::send), {&follower.recvs, &Flight::recv}}) {
+      for (const auto& [key, half] : *halves) {
+        Flight& flight = flights_[key];
+        if ((flight.*end).time == kUnmeasured) flight.*end = half;
+        flight.noted = now_;
+      }
+      halves->clear();
+    }
+  }
+  std::erase_if(flights_, [&](const auto& entry) {
+    const auto& [send, recv, noted] = entry.second;
+    if (send.time == kUnmeasured || recv.time == kUnmeasured) return noted + kPatience < now_;
+    // A restart may use numbers again, so a receive from before it can be of an earlier message.
+    const Life& sender = trace_.lives()[send.life];
+    if (sender.key.incarnation == 1 || recv.time >= sender.first) {
+      const Nanos delay = recv.time - send.time;
+      note({send.life, recv.life, delay, recv.waking ? delay : kUnmeasured, recv.waking});
+    }
+    return true;
+  });
+}
+
+// Nobody leaves a collective before everyone has entered, and all leave at about one time. Whoever waited least
+// entered last, on any clocks, so each member is set against that one.
+void ClockWitness::match_collectives() {
+  std::vector<Member> members;
+  for (Follower& follower : followers_) {
+    members.insert(members.end(), follower.collectives.begin(), follower.collectives.end());
+    follower.collectives.clear();
+  }
+  std::ranges::stable_sort(members, {}, &Member::waited);
+  for (Member member : members) {
+    const auto [found, is_new] = last_to_enter_.try_emplace(member.collective, member);
+    if (is_new) continue;
+    Member& last = found->second;
+    if (member.waited < last.waited) std::swap(member, last);
+    const Nanos apart = member.left - last.left;
+    note({last.life, member.life, apart + last.waited, apart, 1});
+    note({member.life, last.life, member.waited - apart});
+  }
+  std::erase_if(last_to_enter_, [&](const auto& entry) { return entry.second.noted + kPatience < now_; });
+}
+
+void ClockWitness::note(const Link& link) {
+  if (link.from == link.to) return;
+  const auto [found, is_new] = links_.try_emplace(std::uint64_t{link.from} << 32U | link.to, link);
+  if (!is_new) found->second.merge(link);
+  wakes_ += link.wakes;
+}
+
+}  // namespace holdup::traces

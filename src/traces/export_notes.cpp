@@ -1,0 +1,92 @@
+#include "traces/export_notes.hpp"
+
+#include <fmt/core.h>
+
+#include <nlohmann/json.hpp>
+
+namespace holdup::analysis {
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WindowSpec, job, generation, workers, window, earliest, given_up)
+}
+
+namespace holdup::traces {
+namespace {
+
+using nlohmann::json;
+
+std::string dump(const json& value) { return value.dump(-1, ' ', false, json::error_handler_t::replace); }
+
+std::string line(WorkerId worker, const json& note, const segment::Names& names = {}) {
+  const auto field = [](std::string_view key, const std::string& name) {
+    return name.empty() ? "" : fmt::format(R"(,"{}":{})", key, quoted_json(name));
+  };
+  return fmt::format("{{\"worker\":{},\"ev\":\"name\"{}{}{},\"holdup\":{}}}\n", worker, field("name", names.worker),
+                     field("process", names.process), field("host", names.host), dump(note));
+}
+
+Nanos time_in(const json& value, Nanos least = kEarliestTime) {
+  const auto time = value.get<Nanos>();
+  if (time < least || time >= kLatestTime) throw Error("a time in the export's note is out of range");
+  return time;
+}
+
+void apply_begin(WorkerId worker, const segment::Names& names, const json& begin, Trace& trace) {
+  const auto activity = begin.at("activity").get<segment::Activity>();
+  if (activity > segment::Activity::lost) throw Error("the export's note has an unknown activity");
+  trace.begin_life({worker, begin.at("incarnation")}, names, time_in(begin.at("t")),
+                   {activity, trace.op(begin.at("op").get<std::string>()), begin.at("peer"), begin.at("value"),
+                    time_in(begin.at("since"), 0), time_in(begin.at("period_since"), 0)});
+}
+
+}  // namespace
+
+std::string quoted_json(std::string_view text) { return dump(text); }
+
+std::string first_note(std::string_view previous_report) {
+  return line(0, {{"version", kExportVersion}, {"previous", previous_report}});
+}
+
+std::string window_note(const analysis::WindowSpec& spec) { return line(0, {{"window", nlohmann::json(spec)}}); }
+
+std::string begin_note(const segment::Segment& segment, Incarnation incarnation) {
+  const segment::State& state = segment.opening;
+  const json begin{{"t", slice_start(segment.header.slice)},
+                   {"incarnation", incarnation},
+                   {"activity", state.activity},
+                   {"op", segment.ops[state.op]},
+                   {"peer", state.peer},
+                   {"value", state.value},
+                   {"since", state.since},
+                   {"period_since", state.period_since}};
+  return line(segment.header.key.worker, {{"begin", begin}}, segment.names);
+}
+
+std::string incarnation_note(segment::Key key) { return line(key.worker, {{"incarnation", key.incarnation}}); }
+
+std::string clock_note(WorkerId worker, Nanos time, segment::Clock clock) {
+  return line(worker, {{"clock", {{"t", time}, {"offset_ns", clock.offset}, {"uncertainty_ns", clock.uncertainty}}}});
+}
+
+std::string cease_note(WorkerId worker, Nanos time) { return line(worker, {{"cease", time}}); }
+
+void apply_note(WorkerId worker, const segment::Names& names, std::string_view text, Trace& trace) try {
+  const json note = json::parse(text);
+  if (note.contains("version")) {
+    if (const int version = note["version"]; version != kExportVersion) {
+      throw Error(
+          fmt::format("it is an export of version {}, and this holdup reads version {}", version, kExportVersion));
+    }
+    return trace.begin_export(note.at("previous"));
+  }
+  if (!trace.is_export()) throw Error("the export's first line is missing");
+  if (note.contains("window")) return trace.add_window(note["window"]);
+  if (note.contains("begin")) return apply_begin(worker, names, note["begin"], trace);
+  if (note.contains("incarnation")) return trace.select({worker, note["incarnation"]});
+  if (note.contains("cease")) return trace.add({time_in(note["cease"]), worker, kCease});
+  const json& clock = note.at("clock");
+  trace.add(clock_change(time_in(clock.at("t")), worker,
+                         {time_in(clock.at("offset_ns"), -kLatestTime), time_in(clock.at("uncertainty_ns"), 0)}));
+} catch (const json::exception&) {
+  throw Error("the field \"holdup\" is not a note that `holdup export` wrote");
+}
+
+}  // namespace holdup::traces

@@ -1,0 +1,153 @@
+#include "traces/jsonl_writer.hpp"
+
+#include <fmt/compile.h>
+
+#include <set>
+
+#include "traces/export_notes.hpp"
+
+namespace holdup::traces {
+namespace {
+
+using segment::Kind;
+
+// Writes one generation's segments.
+class SegmentWriter {
+ public:
+  explicit SegmentWriter(const ByteSink& sink) : sink_(sink) {}
+
+  void add(std::vector<Blob> segments) {
+    // Incarnations are random, so the earlier life of a worker is told by having been seen, or by ending.
+    std::ranges::sort(segments, {}, [&](const Blob& blob) {
+      const segment::Header header = segment::peek(blob.view());
+      return std::tuple(header.key.worker, !runs_.contains(header.key), !header.final, header.key.incarnation);
+    });
+    for (const Blob& blob : segments) {
+      segment::decode(blob.view(), segment_);
+      write_segment();
+      sink_(std::exchange(text_, {}));
+    }
+  }
+
+  void finish() {
+    for (auto& [key, run] : runs_) cease(key.worker, run);
+    sink_(std::exchange(text_, {}));
+    runs_.clear();
+    workers_.clear();
+  }
+
+ private:
+  // An incarnation's latest unbroken run of segments, and what a reader knows at its end.
+  struct Run {
+    Incarnation number = 0;
+    bool is_open = false;
+    SliceId next = 0;
+    segment::State state;  // its operator is in `op`
+    std::string op;
+    segment::Names names;
+    segment::Clock clock;
+  };
+  struct Worker {
+    Incarnation numbered = 0, selected = 0;
+  };
+
+  void write_segment() {
+    const WorkerId worker = segment_.header.key.worker;
+    const Nanos start = slice_start(segment_.header.slice);
+    Run& run = runs_[segment_.header.key];
+    if (run.number == 0) run.number = ++workers_[worker].numbered;
+    run.state.op = segment_.opening.op;
+    if (run.is_open && run.next == segment_.header.slice && run.state == segment_.opening &&
+        run.op == segment_.ops[run.state.op] && run.names == segment_.names) {
+      select(worker, run);
+    } else {
+      cease(worker, run);
+      text_ += begin_note(segment_, workers_[worker].selected = run.number);
+      run = {.number = run.number, .state = segment_.opening, .names = segment_.names};
+    }
+    if (run.clock != segment_.clock) text_ += clock_note(worker, start, run.clock = segment_.clock);
+    ops_.clear();
+    for (const std::string& op : segment_.ops) ops_.push_back(quoted_json(op));
+    for (const segment::Event& event : segment_.events) {
+      write_event(start + event.offset_ns, worker, event);
+      apply(run.state, start + event.offset_ns, event);
+    }
+    run.op = segment_.ops[run.state.op];
+    run.next = segment_.header.slice + 1;
+    run.is_open = !segment_.header.final;
+  }
+
+  void select(WorkerId worker, const Run& run) {
+    if (std::exchange(workers_[worker].selected, run.number) != run.number)
+      text_ += incarnation_note({worker, run.number});
+  }
+
+  void cease(WorkerId worker, Run& run) {
+    if (!std::exchange(run.is_open, false)) return;
+    select(worker, run);
+    text_ += cease_note(worker, slice_start(run.next));
+  }
+
+  void write_event(Nanos time, WorkerId worker, const segment::Event& event) {
+    fmt::memory_buffer line;
+    const fmt::appender out(line);
+    fmt::format_to(out, FMT_COMPILE(R"({{"t":{},"worker":{},"ev":)"), time, worker);
+    switch (event.kind) {
+      case Kind::run:
+        fmt::format_to(out, FMT_COMPILE(R"("run","op":{})"), ops_[event.label]);
+        if (event.value != 0) fmt::format_to(out, FMT_COMPILE(R"(,"records":{})"), event.value);
+        break;
+      case Kind::wait:
+      case Kind::wait_on:
+      case Kind::wait_group:
+        fmt::format_to(out, FMT_COMPILE(R"("wait")"));
+        if (event.label != 0) fmt::format_to(out, FMT_COMPILE(R"(,"op":{})"), ops_[event.label]);
+        if (event.kind == Kind::wait_on) fmt::format_to(out, FMT_COMPILE(R"(,"on":{})"), event.peer);
+        if (event.kind == Kind::wait_group) fmt::format_to(out, R"(,"group":{},"seq":{})", event.peer, event.value);
+        break;
+      case Kind::send:
+      case Kind::recv:
+        fmt::format_to(out, FMT_COMPILE(R"({}:{},"ch":{},"seq":{})"),
+                       event.kind == Kind::send ? R"("send","to")" : R"("recv","from")", event.peer, event.label,
+                       event.value);
+        break;
+      case Kind::records:
+        fmt::format_to(out, FMT_COMPILE(R"("records","records":{})"), event.value);
+        break;
+      case Kind::lost:
+        fmt::format_to(out, R"("lost","events":{})", event.value);
+        break;
+      case Kind::output:
+      case Kind::end:
+        fmt::format_to(out, "{}", event.kind == Kind::end ? R"("end")" : R"("output")");
+        break;
+    }
+    text_.append(line.data(), line.size()).append("}\n");
+  }
+
+  const ByteSink& sink_;
+  std::map<segment::Key, Run> runs_;
+  std::map<WorkerId, Worker> workers_;
+  segment::Segment segment_;
+  std::vector<std::string> ops_;  // the segment's, quoted
+  std::string text_;
+};
+
+}  // namespace
+
+void write_jsonl(BundleReader& bundle, const ByteSink& sink) {
+  sink(first_note(bundle.previous()));
+  SegmentWriter writer(sink);
+  std::set<SliceId> horizon_written;
+  for (std::uint32_t generation = 0; const std::optional<BundledWindow> window = bundle.next();) {
+    if (std::exchange(generation, window->sealed.spec.generation) != window->sealed.spec.generation) writer.finish();
+    sink(window_note(window->sealed.spec));
+    for (const auto& [slice, segments] : bundle.horizon()) {
+      if (horizon_written.insert(slice).second) writer.add(segments);
+    }
+    for (const std::vector<Blob>& segments : window->sealed.slices) writer.add(segments);
+  }
+  writer.finish();
+}
+
+}  // namespace holdup::traces

@@ -1,0 +1,1 @@
+holdup_test(traces holdup_traces)

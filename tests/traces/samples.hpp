@@ -1,0 +1,59 @@
+// Traces for the tests: recorded ones, text, and copies with other stamps.
+#pragma once
+
+#include <algorithm>
+#include <functional>
+#include <string>
+
+#include "traces/jsonl_reader.hpp"
+
+namespace holdup::traces {
+
+inline constexpr Nanos kOrigin = 1'800'000'000 * kSecond;
+
+// An input called "sample" that holds these bytes.
+inline Input input_of(std::string_view bytes) {
+  ScratchFile file;
+  file.append(bytes);
+  return {file.duplicate(), "sample"};
+}
+
+inline Trace trace_of(std::string_view text, unsigned threads = 1) {
+  Input input = input_of(text);
+  Pool pool(threads);
+  return read_jsonl(input, pool);
+}
+
+inline std::string recorded_text(const std::string& name) {
+  Input input(HOLDUP_TEST_DATA "/traces/" + name + "/trace.jsonl.gz");
+  std::string text(8 * kMiB, '\0');
+  text.resize(input.read(text.data(), text.size()));
+  return text;
+}
+
+inline std::vector<Event> events_of(const Life& life) {
+  std::vector<Event> events;
+  for (Spool::Reader reader(life.events); !reader.done(); reader.next()) events.push_back(reader.event());
+  return events;
+}
+
+// How far ahead a life's clock is, at a time counted from kOrigin.
+using ClockError = std::function<Nanos(const Life&, Nanos)>;
+
+// The trace as those clocks would have stamped it. After a step back, stamps stand still.
+inline Trace restamped(const Trace& truth, const ClockError& error) {
+  Trace trace;
+  for (segment::OpId op = 0; op < truth.ops(); ++op) trace.op(truth.op_name(op));
+  for (const Life& life : truth.lives()) {
+    trace.name(life.key.worker, life.names);
+    Nanos last = 0;
+    for (Event event : events_of(life)) {
+      event.time = last = std::max(last, event.time + error(life, event.time - kOrigin));
+      trace.add(event);
+    }
+  }
+  trace.close();
+  return trace;
+}
+
+}  // namespace holdup::traces
