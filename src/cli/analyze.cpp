@@ -1,0 +1,110 @@
+#include <fmt/core.h>
+
+#include "api/history.hpp"
+#include "api/words.hpp"
+#include "cli/command.hpp"
+#include "cli/progress.hpp"
+#include "cli/render.hpp"
+#include "traces/bundle.hpp"
+#include "traces/playback.hpp"
+
+namespace holdup::cli {
+namespace {
+
+struct Options {
+  std::string path, job = "trace";
+  bool json = false;
+  unsigned threads = 0;
+};
+
+// The readable account: a line whenever the answer changes, and then the most telling window in full.
+class Account {
+ public:
+  std::string add(const std::string& report) {
+    const api::Summary summary = api::summarize(report);
+    const api::Summary& last = history_.latest();
+    const bool is_same =
+        summary.kind == last.kind && summary.culprit == last.culprit && summary.complete == last.complete;
+    streak_ = is_same ? streak_ + 1 : 1;
+    // The longest finding; without one, a window that cannot tell; or else the busiest.
+    const bool is_finding = api::is_finding(summary.kind);
+    const Weight weight{is_finding ? streak_ : 0, summary.kind == "unknown", summary.events};
+    if (weight >= heaviest_) {
+      heaviest_ = weight;
+      most_telling_ = report;
+    }
+    if (reports_++ == 0) first_ = summary.window;
+    findings_ += is_finding ? 1 : 0;
+    partial_ += summary.complete ? 0 : 1;
+    history_.add(summary);
+    return is_same ? "" : render_line(terminal_, Json::parse(report));
+  }
+
+  std::string conclusion() const {
+    if (reports_ == 0) return "It holds no windows.\n";
+    constexpr std::size_t kMaxIncidents = 100;
+    const Json report = Json::parse(most_telling_);
+    const Json incidents = history_.incidents_json(report.at("job"), {0, api::kLastWindow}, kMaxIncidents,
+                                                   window_start(api::kLastWindow))["incidents"];
+    const std::string totals = fmt::format("{} reports {}: {} with a finding, {} partial.", reports_,
+                                           api::describe({first_, history_.latest().window}), findings_, partial_);
+    return '\n' + render_verdict(terminal_, report, "the most telling window") + render_evidence(terminal_, report) +
+           '\n' + terminal_.paragraph(Style::plain, totals) +
+           (incidents.empty() ? "" : render_incidents(terminal_, incidents));
+  }
+
+ private:
+  using Weight = std::tuple<std::size_t, bool, std::uint64_t>;
+
+  const Terminal terminal_ = Terminal::standard_output();
+  api::History history_;
+  std::size_t reports_ = 0, findings_ = 0, partial_ = 0, streak_ = 0;
+  WindowId first_ = 0;
+  Weight heaviest_;
+  std::string most_telling_;
+};
+
+int run(const Options& options) {
+  traces::Input input(options.path);
+  traces::Pool pool(options.threads);
+  Progress progress;
+  Account account;
+  const auto take = [&](const std::string& report, double fraction) {
+    if (const std::string text = options.json ? report + '\n' : account.add(report); !text.empty()) {
+      progress.hide();
+      print(text);
+    }
+    progress.show("analysing", fraction);
+  };
+  if (input.starts_with(traces::kBundleMagic)) {
+    traces::BundleReader bundle(input);
+    replay(bundle, pool, [&](const std::string& report, const std::string&) { take(report, input.fraction_read()); });
+  } else {
+    traces::Trace trace = read_trace(input, pool);
+    progress.show("aligning clocks", 0);
+    double windows = 0;
+    analyze(trace, options.job, pool, [&](const std::string& report) {
+      take(report, std::min(1.0, ++windows * kWindowLength / static_cast<double>(trace.length() + 1)));
+    });
+  }
+  progress.hide();
+  if (!options.json) print(account.conclusion());
+  return 0;
+}
+
+Command::Action setup(CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+  app.add_option("TRACE", options->path, "JSON Lines (plain, .gz, or - for standard input), or a bundle")->required();
+  app.add_flag("--json", options->json, "Print each window's report itself, as a line of JSON");
+  app.add_option("--job", options->job, "The job's name, if the file has none")->capture_default_str();
+  app.add_option("--threads", options->threads, "How many cores to use (default: all)")->check(CLI::Range(1, 1024));
+  app.footer(R"(Examples:
+  holdup analyze trace.jsonl.gz
+  holdup analyze incident.bundle --json | jq .verdict.text)");
+  return [options] { return run(*options); };
+}
+
+const Command command("analyze", "Analyse a trace file or a bundle, with no cluster", setup);
+
+}  // namespace
+}  // namespace holdup::cli

@@ -1,0 +1,116 @@
+#include <fmt/core.h>
+
+#include <iostream>
+
+#include "api/words.hpp"
+#include "base/limits.hpp"
+#include "base/parse.hpp"
+#include "cli/cluster.hpp"
+#include "cli/progress.hpp"
+#include "cli/terminal.hpp"
+#include "cli/time_range.hpp"
+#include "traces/jsonl_writer.hpp"
+#include "traces/output.hpp"
+#include "traces/perfetto_writer.hpp"
+#include "traces/playback.hpp"
+
+namespace holdup::cli {
+namespace {
+
+// A peer gathers a window from the whole cluster before it sends any of it.
+constexpr std::chrono::seconds kBundlePatience{60};
+
+struct Options {
+  ClusterOptions cluster;
+  TimeRange range;
+  std::string job, format = "bundle", out, trace, workers;
+};
+
+traces::Input read_back(const traces::ScratchFile& file) { return {file.duplicate(), "the exported bundle"}; }
+
+traces::Input download(const Options& options) {
+  Cluster cluster(options.cluster);
+  const Json jobs = cluster.jobs();
+  const std::string job = Cluster::choose_job(jobs, options.job).at("job");
+  const std::string path = api::job_path(job, "bundle") + range_query(options.range.windows(cluster_time(jobs)));
+  std::optional<traces::ScratchFile> file;
+  Progress progress;
+  cluster.with_peer([&](const api::Client& peer) {
+    file.emplace();
+    peer.stream(path, kBundlePatience, [&](std::string_view bytes) {
+      const traces::ScratchFile::Extent part = file->append(bytes);
+      progress.show("fetched " + format_bytes(part.offset + part.size), 0);
+      return true;
+    });
+  });
+  return read_back(*file);
+}
+
+traces::Input bundle_of_file(const Options& options) {
+  traces::Input input(options.trace);
+  if (input.starts_with(traces::kBundleMagic)) return input;
+  traces::Pool pool;
+  traces::Trace trace = read_trace(input, pool);
+  traces::ScratchFile file;
+  write_bundle(trace, options.job.empty() ? "trace" : options.job, pool,
+               [&](std::string_view bytes) { file.append(bytes); });
+  return read_back(file);
+}
+
+int run(const Options& options) {
+  std::set<WorkerId> workers;
+  if (!options.workers.empty()) {
+    if (options.format != "perfetto") throw Error("--workers is for --format perfetto: an analysis needs every worker");
+    for (const WorkerId worker : parse_workers(options.workers, kMaxWorkers)) workers.insert(worker);
+  }
+  if (!options.trace.empty() && options.range.given())
+    throw Error("a time range needs a cluster; --trace converts a whole file");
+  traces::Output output(options.out);
+  traces::Input input = options.trace.empty() ? download(options) : bundle_of_file(options);
+  Progress progress;
+  const traces::ByteSink sink = [&](std::string_view bytes) {
+    output.write(bytes);
+    progress.show("writing", input.fraction_read());
+  };
+  traces::BundleReader bundle(input, options.format == "bundle" ? sink : nullptr);
+  if (options.format == "jsonl") {
+    write_jsonl(bundle, sink);
+  } else if (options.format == "perfetto") {
+    write_perfetto(bundle, workers, sink);
+  } else {
+    while (bundle.next()) {
+    }
+  }
+  if (!bundle.last()) throw Error(input.name() + " holds no windows");
+  output.commit();
+  progress.hide();
+  std::cerr << printable(fmt::format("holdup: exported job '{}' {}", bundle.last()->job,
+                                     api::describe({bundle.first_window(), bundle.last()->window})))
+            << '\n';
+  return 0;
+}
+
+Command::Action setup(CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+  add_job_option(app, options->job);
+  app.add_option("--format", options->format, "bundle: to keep and replay; jsonl: a trace; perfetto: Chrome trace JSON")
+      ->check(CLI::IsMember({"bundle", "jsonl", "perfetto"}))
+      ->capture_default_str();
+  app.add_option("-o,--out", options->out, "The file to write, compressed if it ends in .gz; or -")->required();
+  app.add_option("--workers", options->workers, "For perfetto: the workers to show, such as 0-3,37 (default: all)");
+  app.add_option("--trace", options->trace, "Convert this trace file or bundle, instead of asking a cluster");
+  options->range.add_to(app);
+  options->cluster.add_to(app);
+  app.footer(R"(Without a time range it exports all that the cluster still has.
+
+Examples:
+  holdup export --job fraud-scoring --last 30s --out incident.bundle
+  holdup export --job fraud-scoring --last 2s --workers 37,212 --format perfetto --out incident.json
+  holdup export --trace incident.bundle --format jsonl --out incident.jsonl.gz)");
+  return [options] { return run(*options); };
+}
+
+const Command command("export", "Save a job's events, to keep or to look at", setup);
+
+}  // namespace
+}  // namespace holdup::cli
