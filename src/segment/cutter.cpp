@@ -105,6 +105,11 @@ Cutter::Cutter(Key key, Names names, SliceId first, OpNames op_names, Sink sink)
 Cutter::Cutter(Cutter&&) noexcept = default;
 Cutter::~Cutter() = default;
 
+void Cutter::resume(State state) {
+  state.op = impl_->localize(state.op);
+  impl_->open.opening = impl_->state = state;
+}
+
 void Cutter::add(Nanos time, Kind kind, std::uint32_t label, std::uint32_t peer, std::uint64_t value) {
   Impl& self = *impl_;
   advance(time);

@@ -21,6 +21,8 @@ class Cutter {
   Cutter(Cutter&&) noexcept;
   ~Cutter();
 
+  // Before the first event: the open slice starts in this state, whose op is the job's.
+  void resume(State state);
   // First cuts the slices that end by `time`. A time before the last event's, or before the open slice, is moved
   // forward. `end` cuts the final segment, after which nothing may be added.
   void add(Nanos time, Kind kind, std::uint32_t label, std::uint32_t peer, std::uint64_t value);

@@ -39,6 +39,13 @@ TEST_F(CutterTest, CutsEverySliceAndCarriesTheState) {
   EXPECT_TRUE(segments[3].header.final);
 }
 
+TEST_F(CutterTest, ResumesFromAGivenState) {
+  cutter.resume({Activity::wait_on, 3, 9, 0, kStart - 5, kStart - 7});
+  cutter.advance(kStart + 2 * kSliceLength);
+  EXPECT_EQ(segments.at(1).opening, (State{Activity::wait_on, 1, 9, 0, kStart - 5, kStart - 7}));
+  EXPECT_THAT(segments[0].ops, ElementsAre("", "join"));
+}
+
 TEST_F(CutterTest, MovesLateEventsForward) {
   cutter.advance(kStart + kSliceLength);
   cutter.add(kStart + 1, Kind::output, 0, 0, 0);
