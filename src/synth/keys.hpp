@@ -8,11 +8,12 @@
 namespace holdup::synth {
 
 // Keys with Zipf frequencies (exponent 1, in steps of an octave). The commonest would overload its owner, so, as in
-// a tuned job, common keys are salted: each is split into parts of under 1% of one worker's load.
+// a tuned job, common keys are salted: each is split into small parts.
 class Keys {
  public:
-  explicit Keys(std::uint32_t workers)
-      : workers_(workers), salted_ranks_(16 * workers), octaves_(std::bit_width(4096 * workers)) {}
+  // With `fineness` 16 the workers' loads differ by about 6%, and with 128 by about 2%.
+  Keys(std::uint32_t workers, std::uint32_t fineness)
+      : workers_(workers), salted_ranks_(fineness * workers), octaves_(std::bit_width(4096 * workers)) {}
 
   std::uint32_t draw(std::uint64_t bits) const {
     const std::uint32_t octave_start = 1U << below(bits, octaves_);
