@@ -1,11 +1,12 @@
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <httplib.h>
 #include <sys/file.h>
 
 #include <csignal>
 #include <nlohmann/json.hpp>
+#include <set>
 
+#include "api/client.hpp"
 #include "base/error.hpp"
 #include "cli/command.hpp"
 #include "ledger/child_process.hpp"
@@ -32,7 +33,7 @@ struct Options {
   int peers = kFounders;
   int port = 7420;
   fs::path directory, credentials;
-  std::string bind_host, segment_bytes, report_bytes;
+  std::map<std::string, std::string> for_peers;  // options that are passed on, if given
 };
 
 fs::path default_directory(int port) {
@@ -93,7 +94,7 @@ class LocalCluster {
 
   Options options_;
   std::optional<wire::Credentials> credentials_;
-  std::optional<ledger::Descriptor> lock_;
+  Descriptor lock_;
   std::vector<Peer> peers_;
 };
 
@@ -103,7 +104,8 @@ LocalCluster::LocalCluster(Options options)
   if (options_.directory.empty()) options_.directory = default_directory(options_.port);
   if (fs::create_directories(options_.directory)) fs::permissions(options_.directory, fs::perms::owner_all);
   options_.directory = fs::canonical(options_.directory);
-  if (flock(lock_.emplace(options_.directory, O_DIRECTORY).number(), LOCK_EX | LOCK_NB) != 0) {
+  lock_ = ledger::open_path(options_.directory, O_DIRECTORY);
+  if (flock(lock_.number(), LOCK_EX | LOCK_NB) != 0) {
     throw Error("another `holdup up` is using " + options_.directory.string());
   }
   check_resumable();
@@ -134,27 +136,19 @@ std::string LocalCluster::addresses(int peers) const {
 }
 
 Peer LocalCluster::describe(int index) const {
-  Peer peer{address(index)};
-  peer.url = fmt::format("{}://{}:{}", credentials_ ? "https" : "http", kHost,
-                         wire::endpoint(peer.address, wire::Port::http).port);
+  Peer peer{address(index), api::peer_url(address(index), credentials_.has_value())};
   const std::string name = fmt::format("peer-{}", wire::endpoint(peer.address).port);
   peer.directory = options_.directory / name;
   peer.log = options_.directory / (name + ".log");
-  peer.argv = {fs::read_symlink("/proc/self/exe"),
-               "peer",
-               "--address",
-               peer.address,
-               "--founders",
-               addresses(kFounders),
-               "--dir",
-               peer.directory};
-  const auto pass = [&](const std::string& option, const std::string& value) {
+  peer.argv = {fs::read_symlink("/proc/self/exe"), "peer"};
+  std::map<std::string, std::string> options = options_.for_peers;
+  options["--address"] = peer.address;
+  options["--founders"] = addresses(kFounders);
+  options["--dir"] = peer.directory;
+  if (credentials_) options["--credentials"] = fs::absolute(credentials_->authority).parent_path();
+  for (const auto& [option, value] : options) {
     if (!value.empty()) peer.argv.insert(peer.argv.end(), {option, value});
-  };
-  pass("--listen", options_.bind_host);
-  if (credentials_) pass("--credentials", fs::absolute(credentials_->authority).parent_path());
-  pass("--segment-bytes", options_.segment_bytes);
-  pass("--report-bytes", options_.report_bytes);
+  }
   return peer;
 }
 
@@ -176,15 +170,12 @@ void LocalCluster::check_resumable() const {
 bool LocalCluster::is_ready(const Peer& peer) const {
   if (const auto exit = peer.process->exit())
     throw Error(fmt::format("peer {} {}: {}", peer.address, exit->describe(), exit->last_line));
-  httplib::Client client(peer.url);
-  client.set_connection_timeout(1s);
-  client.set_read_timeout(1s);
-  if (credentials_) {
-    client.set_ca_cert_path(credentials_->authority);
-    client.set_bearer_token_auth(credentials_->peer_token);
+  try {
+    api::Client(peer.address, credentials_).get("/readyz", 1s);
+    return true;
+  } catch (const Error&) {
+    return false;
   }
-  const httplib::Result result = client.Get("/readyz");
-  return result && result->status == 200;
 }
 
 bool LocalCluster::start(const Interrupts& interrupts) {
@@ -248,10 +239,10 @@ Command::Action setup(CLI::App& app) {
                  "Where data goes; a cluster that is there resumes "
                  "[~/.local/state/holdup/cluster-PORT]");
   app.add_option("--port", options->port, "The first port; each peer takes four [7420]")->check(CLI::Range(1, 65535));
-  app.add_option("--listen", options->bind_host, "The interface to listen on, if not only loopback");
   app.add_option("--credentials", options->credentials, "The peers' directory from `holdup credentials`");
-  app.add_option("--segment-bytes", options->segment_bytes, "Each peer's disk for raw events, such as 4GB");
-  app.add_option("--report-bytes", options->report_bytes, "Each peer's disk for reports, such as 1GB");
+  for (const char* option : {"--listen", "--segment-bytes", "--report-bytes", "--report-seconds", "--incident-bytes"}) {
+    app.add_option(option, options->for_peers[option], "For each peer: see `holdup peer --help`");
+  }
   return [options] { return run_cluster(*options); };
 }
 

@@ -70,7 +70,7 @@ wire::Address peer_at(const std::string& member_url) {
 }
 
 Member::Member(ServiceOptions options)
-    : options_(std::move(options)), directory_(make_private(options_.directory), O_DIRECTORY) {}
+    : options_(std::move(options)), directory_(open_path(make_private(options_.directory), O_DIRECTORY)) {}
 
 std::string Member::socket() const { return fmt::format("/proc/self/fd/{}/{}", directory_.number(), kSocket); }
 

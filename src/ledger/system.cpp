@@ -13,15 +13,9 @@
 
 namespace holdup::ledger {
 
-int check_call(int result, std::string_view action) {
-  if (result < 0) throw Error(fmt::format("cannot {}: {}", action, std::generic_category().message(errno)));
-  return result;
+Descriptor open_path(const std::filesystem::path& path, int flags) {
+  return Descriptor(check_call(open(path.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR), "open " + path.string()));
 }
-
-Descriptor::Descriptor(const std::filesystem::path& path, int flags)
-    : number_(check_call(open(path.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR), "open " + path.string())) {}
-
-Descriptor::~Descriptor() { close(number_); }
 
 void block_signals() {
   sigset_t all;
@@ -30,7 +24,7 @@ void block_signals() {
 }
 
 std::string read_file(const std::filesystem::path& path) {
-  const Descriptor file(path, O_RDONLY);
+  const Descriptor file = open_path(path, O_RDONLY);
   std::string bytes(std::filesystem::file_size(path), '\0');
   for (std::size_t done = 0; done < bytes.size();) {
     const int count = check_call(read(file.number(), &bytes[done], bytes.size() - done), "read " + path.string());
@@ -43,11 +37,11 @@ std::string read_file(const std::filesystem::path& path) {
 void replace_file(const std::filesystem::path& path, std::string_view bytes) {
   const std::string action = "write " + path.string();
   const std::string draft = path.string() + ".new";
-  const Descriptor file(draft, O_WRONLY | O_CREAT | O_TRUNC);
+  const Descriptor file = open_path(draft, O_WRONLY | O_CREAT | O_TRUNC);
   while (!bytes.empty()) bytes.remove_prefix(check_call(write(file.number(), bytes.data(), bytes.size()), action));
   check_call(fsync(file.number()), action);
   check_call(rename(draft.c_str(), path.c_str()), action);
-  check_call(fsync(Descriptor(path.parent_path(), O_DIRECTORY).number()), action);
+  check_call(fsync(open_path(path.parent_path(), O_DIRECTORY).number()), action);
 }
 
 std::string check_listenable(const std::string& host, int port) {

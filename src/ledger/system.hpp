@@ -5,27 +5,13 @@
 #include <string>
 #include <string_view>
 
+#include "base/descriptor.hpp"
+
 namespace holdup::ledger {
-
-// Returns `result`, unless it is negative: then errno says why one "cannot `action`".
-int check_call(int result, std::string_view action);
-
-// Owns a file descriptor.
-class Descriptor {
- public:
-  explicit Descriptor(int number) : number_(number) {}
-  Descriptor(const std::filesystem::path& path, int flags);
-  Descriptor(const Descriptor&) = delete;
-  ~Descriptor();
-
-  int number() const { return number_; }
-
- private:
-  int number_;
-};
 
 // On this thread. A write to a closed socket then fails, and does not end the process.
 void block_signals();
+Descriptor open_path(const std::filesystem::path& path, int flags);
 std::string read_file(const std::filesystem::path& path);
 // Atomic, and durable when it returns.
 void replace_file(const std::filesystem::path& path, std::string_view bytes);

@@ -75,15 +75,16 @@ TEST(Service, SendsASnapshotLargerThanAFrameWhileItChanges) {
   EXPECT_EQ(update->writes[1].value, filler);
 }
 
-// So far that a new member gets a snapshot in place of entries.
+// Into a second file, and so far that a new member gets a snapshot in place of entries.
 TEST(Service, ReadsTheEndOfALogThatBeginsWithASnapshot) {
   Cluster cluster;
   cluster.start_voting({0, 1, 2});
   cluster.kill({2});
+  for (int i = 0; i < 66; ++i) cluster[0].put("key", std::string(1'000'000, 'x'));
   std::vector<std::jthread> writers(16);
   for (std::jthread& writer : writers) {
     writer = std::jthread([&] {
-      for (int i = 0; i < 360; ++i) cluster[0].put("key", std::string(12'000, 'x'));
+      for (int i = 0; i < 345; ++i) cluster[0].put("key", "");
     });
   }
   writers.clear();

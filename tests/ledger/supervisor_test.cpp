@@ -21,7 +21,7 @@ class Supervision : public testing::Test {
 
   void write_through(int peer, int count = 5) {
     for (int i = 0; i < count; ++i) {
-      const std::string key = "key " + std::to_string(committed.size());
+      const std::string key = std::to_string(committed.size());
       cluster[peer].put(key, committed[key] = "value of " + key);
     }
   }
