@@ -3,3 +3,13 @@ file(GLOB parts CONFIGURE_DEPENDS parts/*.cpp)
 add_library(holdup_sim_parts STATIC ${parts})
 target_include_directories(holdup_sim_parts PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(holdup_sim_parts PUBLIC holdup_base)
+
+# The whole cluster from one seed. scripts/simulate runs many seeds side by side.
+file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+add_executable(simulate ${sources})
+target_link_libraries(simulate PRIVATE holdup_sim_parts holdup_client holdup_peer holdup_traces)
+if(HOLDUP_SANITIZE)
+  add_test(NAME sim COMMAND simulate 1 10)
+else()
+  add_test(NAME sim COMMAND simulate 1 200)
+endif()

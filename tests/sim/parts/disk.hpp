@@ -1,6 +1,5 @@
 #pragma once
 
-#include <limits>
 #include <map>
 
 #include "sim/parts/world.hpp"
@@ -14,6 +13,7 @@ struct Crash {};
 // A directory in memory that keeps only what was synced. It outlives the processes that use it.
 class Disk final : public store::Disk {
  public:
+  static constexpr std::uint64_t kRoomy = 1024 * kGiB;
   using Image = std::map<std::string, std::string>;
 
   explicit Disk(Random& random) : random_(random) {}
@@ -38,7 +38,7 @@ class Disk final : public store::Disk {
   void crash_after(int steps, World::Callback on_crash);
   void revive();
 
-  std::uint64_t capacity_bytes = std::numeric_limits<std::int64_t>::max();
+  std::uint64_t capacity_bytes = kRoomy;
   // So many syncs fail. As on Linux, what they lose stays in the cache, and the next sync succeeds without it.
   int failing_syncs = 0;
 

@@ -18,7 +18,11 @@ struct Fabric::Call {
 void Fabric::mend(const wire::Address& from, const wire::Address& to) {
   cuts_.erase(cuts_.find({from, to}));
   if (!reaches(from, to)) return;
-  while (auto held = held_.extract({from, to})) carry(from, to, std::move(held.mapped()));
+  constexpr Nanos kDroppedAfter = 2 * kSecond;
+  while (auto held = held_.extract({from, to})) {
+    auto& [since, arrive] = held.mapped();
+    if (world_.now() - since < kDroppedAfter || world_.random.one_in(2)) carry(from, to, std::move(arrive));
+  }
 }
 
 void Fabric::set_dark(const wire::Address& machine, bool dark) {
@@ -41,7 +45,7 @@ void Fabric::carry(const wire::Address& from, const wire::Address& to, World::Ca
   if (from == to) return world_.after(0, std::move(arrive));
   if (dark_.contains(from) || dark_.contains(to) || world_.random.one_in(loss_odds)) return;
   if (reaches(from, to)) return world_.after(draw_delay(from, to), std::move(arrive));
-  if (world_.random.one_in(2)) held_.emplace(Link{from, to}, std::move(arrive));
+  held_.emplace(Link{from, to}, std::pair(world_.now(), std::move(arrive)));
 }
 
 void Fabric::deliver(const std::shared_ptr<Call>& call) {

@@ -15,7 +15,8 @@ class Fabric {
  public:
   explicit Fabric(World& world) : world_(world) {}
 
-  // One way. Each cut needs a mend of its own. A frame that meets a cut is lost, or comes late once it is mended.
+  // One way. Each cut needs a mend of its own. A frame that meets a cut comes late, once it is mended; or, if it has
+  // waited for long enough that its connection would have been dropped, perhaps never.
   void cut(const wire::Address& from, const wire::Address& to) { cuts_.emplace(from, to); }
   void mend(const wire::Address& from, const wire::Address& to);
   bool reaches(const wire::Address& from, const wire::Address& to) const {
@@ -42,7 +43,7 @@ class Fabric {
   World& world_;
   std::map<wire::Address, Network*> listeners_;
   std::multiset<Link> cuts_;
-  std::multimap<Link, World::Callback> held_;
+  std::multimap<Link, std::pair<Nanos, World::Callback>> held_;  // since when
   std::set<wire::Address> dark_;
 };
 

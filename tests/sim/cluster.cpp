@@ -1,0 +1,39 @@
+#include "sim/cluster.hpp"
+
+namespace holdup::sim {
+namespace {
+
+// A source costs a holder up to a block a slice, and needs the horizon and a few windows more.
+constexpr std::uint64_t kScarceBytesPerSource = store::kBlockBytes * kSlicesPerWindow * (analysis::kHorizonWindows + 6);
+
+}  // namespace
+
+Cluster::Cluster(Stage& stage, bool scarce) : stage(stage) {
+  Random& random = stage.random;
+  const std::int64_t peers = random.one_in(2) ? 3 : random.between(4, 6);
+  const std::size_t job_count = random.one_in(4) ? 2 : 1;
+  const std::size_t processes = random.between(1, job_count == 1 ? 3 : 2);
+  if (scarce) segment_bytes = kScarceBytesPerSource * job_count * processes;
+
+  std::vector<wire::Address> seeds;
+  while (std::ssize(seeds) < peers) seeds.push_back(add_machine().address);
+  while (jobs.size() < job_count) jobs.emplace_back(stage, oracle, fmt::format("job{}", jobs.size()), processes, seeds);
+}
+
+Machine& Cluster::add_machine() {
+  Machine& machine = machines.emplace_back(stage, fmt::format("peer{}", machines.size()), segment_bytes);
+  machine.start();
+  return machine;
+}
+
+std::vector<Machine*> Cluster::members() {
+  std::vector<Machine*> found;
+  for (Machine& machine : machines) {
+    if (!machine.retired) found.push_back(&machine);
+  }
+  return found;
+}
+
+bool Cluster::all_ready() { return std::ranges::all_of(members(), &Machine::ready); }
+
+}  // namespace holdup::sim

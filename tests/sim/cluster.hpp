@@ -1,0 +1,26 @@
+#pragma once
+
+#include <deque>
+
+#include "sim/job.hpp"
+
+namespace holdup::sim {
+
+// The peers and jobs of one run, in a shape drawn from its seed.
+struct Cluster {
+  // With `scarce`, the peers' disks hold little more than the analysis needs.
+  Cluster(Stage& stage, bool scarce);
+
+  Machine& add_machine();
+  // Those that are not retired.
+  std::vector<Machine*> members();
+  bool all_ready();
+
+  Stage& stage;
+  Oracle oracle{stage};
+  std::uint64_t segment_bytes = kGiB;
+  std::deque<Machine> machines;
+  std::deque<Job> jobs;
+};
+
+}  // namespace holdup::sim

@@ -1,0 +1,245 @@
+#include "sim/faults.hpp"
+
+#include "cluster/records.hpp"
+
+namespace holdup::sim {
+namespace {
+
+constexpr std::size_t kMaxMachines = 7;
+
+std::optional<cluster::Duty> duty_of(const LedgerServer& ledger, const Machine& machine) {
+  const auto found = ledger.contents().find(cluster::keys::peer(machine.address));
+  if (found == ledger.contents().end()) return std::nullopt;
+  return unpack<cluster::PeerRecord>(*found->second.value).duty;
+}
+
+}  // namespace
+
+Faults::Faults(Cluster& cluster, bool singly)
+    : cluster_(cluster),
+      stage_(cluster.stage),
+      random_(stage_.random),
+      singly_(singly),
+      odds_(random_.between(3, 20)),
+      longest_(random_.between(1, 12) * kSecond),
+      wrong_clock_(&any_machine()) {
+  std::vector<Fault> all{&Faults::kill,
+                         &Faults::cut_power,
+                         &Faults::crash_in_disk_call,
+                         &Faults::pause,
+                         &Faults::lose_disk,
+                         &Faults::roll_back_disk,
+                         &Faults::corrupt_file,
+                         &Faults::slow_disk,
+                         &Faults::fail_sync,
+                         &Faults::fill_disk,
+                         &Faults::set_clock_wrong,
+                         &Faults::isolate,
+                         &Faults::slow_network,
+                         &Faults::join,
+                         &Faults::drain};
+  if (!singly) {
+    all.insert(all.end(), {&Faults::lose_disk, &Faults::cut_all_power, &Faults::cut_links, &Faults::cut_links,
+                           &Faults::drop_frames, &Faults::stop_ledger, &Faults::doubt_commits, &Faults::lag_ledger,
+                           &Faults::kill_source, &Faults::pause_source, &Faults::delay_source,
+                           &Faults::duplicate_source, &Faults::restart_job, &Faults::replace});
+  }
+  for (std::int64_t left = random_.between(1, 8); left > 0; --left) kinds_.push_back(random_.pick(all));
+}
+
+void Faults::inject() {
+  if (random_.one_in(40)) {
+    const Machine& machine = any_machine();
+    backups_[machine.address] = machine.disk.image();
+  }
+  if (!random_.one_in(odds_)) return;
+  if (singly_ && (!active_.empty() || !cluster_.all_ready())) return;
+  Undo undo = (this->*random_.pick(kinds_))();
+  if (!undo) return;
+  active_[++started_] = std::move(undo);
+  stage_.world.after(random_.between(1, random_.one_in(3) ? 300 * kMillisecond : longest_),
+                     [this, id = started_] { end(id); });
+}
+
+void Faults::end(std::uint64_t id) {
+  if (const auto fault = active_.extract(id)) fault.mapped()();
+}
+
+void Faults::heal() {
+  stage_.tell("all faults end");
+  while (!active_.empty()) end(active_.begin()->first);
+  for (Machine* machine : cluster_.members()) machine->start();
+}
+
+bool Faults::operate() {
+  if (harmed_ != nullptr && !beyond_repair_ && harmed_->ready()) harmed_ = nullptr;
+  if (leaving_ == nullptr) return true;
+  const auto duty = duty_of(stage_.ledger, *leaving_);
+  if (duty == cluster::Duty::removed) {
+    leaving_->kill();
+    std::exchange(leaving_, nullptr)->retired = true;
+  } else if (random_.one_in(4)) {
+    const auto status = leaving_->status();
+    const bool drained = status && std::ranges::any_of(status->peers, [&](const peer::PeerState& peer) {
+                           return peer.address == leaving_->address && peer.drained;
+                         });
+    if (drained || leaving_->retired) {
+      any_machine().order(peer::Order::remove, leaving_->address);
+    } else if (duty == cluster::Duty::active) {
+      any_machine().order(peer::Order::drain, leaving_->address);
+    }
+  }
+  return false;
+}
+
+Machine& Faults::any_machine() {
+  std::vector<Machine*> members = cluster_.members();
+  return *random_.pick(members);
+}
+
+// The machine whose disk may be harmed now.
+Machine* Faults::expendable_machine() {
+  if (harmed_ == nullptr) harmed_ = &any_machine();
+  return harmed_->retired ? nullptr : harmed_;
+}
+
+Faults::Undo Faults::restart(Machine& machine) {
+  return [&machine] { machine.start(); };
+}
+
+Faults::Undo Faults::kill() {
+  Machine& machine = any_machine();
+  machine.kill();
+  return restart(machine);
+}
+
+Faults::Undo Faults::cut_power() {
+  Machine& machine = any_machine();
+  machine.cut_power();
+  return restart(machine);
+}
+
+Faults::Undo Faults::crash_in_disk_call() {
+  Machine& machine = any_machine();
+  machine.crash_in_disk_call(random_.one_in(2));
+  return restart(machine);
+}
+
+Faults::Undo Faults::cut_all_power() {
+  for (Machine* machine : cluster_.members()) machine->cut_power();
+  ++stage_.ledger.outages;
+  return [this] {
+    --stage_.ledger.outages;
+    for (Machine* machine : cluster_.members()) stage_.world.after(random_.between(0, kSecond), restart(*machine));
+  };
+}
+
+Faults::Undo Faults::pause() {
+  Machine& machine = any_machine();
+  if (machine.boot() == nullptr) return nullptr;
+  stage_.tell("{} is paused", machine.address);
+  machine.boot()->loop.pause();
+  return [this, &machine] {
+    stage_.tell("{} resumes", machine.address);
+    if (machine.boot() != nullptr) machine.boot()->loop.resume();
+  };
+}
+
+Faults::Undo Faults::lose_disk() {
+  Machine* machine = expendable_machine();
+  if (machine == nullptr) return nullptr;
+  stage_.tell("{} loses its disk", machine->address);
+  machine->kill();
+  machine->disk.restore({});
+  return restart(*machine);
+}
+
+Faults::Undo Faults::roll_back_disk() {
+  Machine* machine = expendable_machine();
+  if (machine == nullptr) return nullptr;
+  stage_.tell("{} gets an old disk", machine->address);
+  machine->kill();
+  machine->disk.restore(backups_[machine->address]);
+  return restart(*machine);
+}
+
+Faults::Undo Faults::corrupt_file() {
+  Machine* machine = expendable_machine();
+  if (machine == nullptr || machine->disk.list().empty()) return nullptr;
+  beyond_repair_ = true;
+  std::vector<std::string> names = machine->disk.list();
+  const std::string& name = random_.one_in(2) ? names.back() : random_.pick(names);
+  stage_.tell("{}'s {} is corrupted", machine->address, name);
+  machine->disk.corrupt(name);
+  // The peer cannot know yet, so it is the one failure from here on.
+  if (singly_) kinds_ = {&Faults::corrupt_file};
+  return nullptr;
+}
+
+Faults::Undo Faults::slow_disk() {
+  Machine& machine = any_machine();
+  machine.set_conditions(machine.clock_error(), random_.between(10, singly_ ? 100 : 500) * kMillisecond);
+  stage_.tell("{}'s disk takes {} ms", machine.address, machine.disk_delay() / kMillisecond);
+  return [&machine] { machine.set_conditions(machine.clock_error(), kMillisecond); };
+}
+
+Faults::Undo Faults::fail_sync() {
+  Machine& machine = any_machine();
+  stage_.tell("{}'s syncs fail", machine.address);
+  machine.disk.failing_syncs = static_cast<int>(random_.between(1, 20));
+  return [this, &machine] {
+    machine.disk.failing_syncs = 0;
+    random_.one_in(2) ? machine.kill() : machine.cut_power();
+    machine.start();
+  };
+}
+
+Faults::Undo Faults::fill_disk() {
+  Machine& machine = any_machine();
+  stage_.tell("{}'s disk is full", machine.address);
+  machine.disk.capacity_bytes = machine.disk.used_bytes() + random_.below(4 * store::kBlockBytes);
+  return [this, &machine] {
+    stage_.tell("{}'s disk has room", machine.address);
+    machine.disk.capacity_bytes = Disk::kRoomy;
+  };
+}
+
+Faults::Undo Faults::set_clock_wrong() {
+  Machine& machine = *wrong_clock_;
+  machine.set_conditions((random_.one_in(2) ? 3600 : -3600) * kSecond, machine.disk_delay());
+  stage_.tell("{}'s clock is {} s off", machine.address, machine.clock_error() / kSecond);
+  return [this, &machine] {
+    stage_.tell("{}'s clock is right", machine.address);
+    machine.set_conditions(0, machine.disk_delay());
+  };
+}
+
+Faults::Undo Faults::join() {
+  if (cluster_.machines.size() < kMaxMachines) cluster_.add_machine();
+  return nullptr;
+}
+
+Faults::Undo Faults::drain() {
+  if (leaving_ != nullptr || cluster_.machines.size() >= kMaxMachines) return nullptr;
+  leaving_ = &any_machine();
+  if (cluster_.members().size() == 3) cluster_.add_machine();
+  return nullptr;
+}
+
+Faults::Undo Faults::replace() {
+  if (leaving_ != nullptr || harmed_ != nullptr || cluster_.machines.size() >= kMaxMachines || !cluster_.all_ready())
+    return nullptr;
+  leaving_ = expendable_machine();
+  stage_.tell("{} is gone for good", leaving_->address);
+  leaving_->cut_power();
+  leaving_->retired = beyond_repair_ = true;
+  cluster_.add_machine();
+  // Until its windows are sealed, a restart of one of their other holders would be a second failure.
+  std::erase_if(kinds_, [](Fault kind) {
+    return kind == &Faults::kill || kind == &Faults::cut_power || kind == &Faults::crash_in_disk_call ||
+           kind == &Faults::cut_all_power || kind == &Faults::fail_sync;
+  });
+  return nullptr;
+}
+
+}  // namespace holdup::sim

@@ -1,0 +1,82 @@
+#pragma once
+
+#include "sim/cluster.hpp"
+
+namespace holdup::sim {
+
+// Starts faults at random, and ends each a while later. A run draws a few kinds and has only those, which reaches
+// deeper than a little of everything.
+//
+// Anything may overlap, with the one bound that the promises have: while a disk that was lost, rolled back or corrupted
+// has not been made good, no other is.
+class Faults {
+ public:
+  // With `singly`, there is one fault at a time, of one peer, and the next waits until every peer is ready.
+  Faults(Cluster& cluster, bool singly);
+
+  // Call every tick, until the faults are to end.
+  void inject();
+  // Ends every fault, and does what the manual tells an operator to do afterwards.
+  void heal();
+  // Call every tick. False until all of an operator's procedures are over.
+  bool operate();
+  bool may_be_corrupt(const Machine& machine) const { return beyond_repair_ && &machine == harmed_; }
+
+ private:
+  using Undo = World::Callback;
+  using Fault = Undo (Faults::*)();
+
+  Machine& any_machine();
+  Machine* expendable_machine();
+  Undo restart(Machine& machine);
+  void end(std::uint64_t id);
+
+  Undo kill();
+  Undo cut_power();
+  Undo crash_in_disk_call();
+  Undo cut_all_power();
+  Undo pause();
+  Undo lose_disk();
+  Undo roll_back_disk();
+  Undo corrupt_file();
+  Undo slow_disk();
+  Undo fail_sync();
+  Undo fill_disk();
+  Undo set_clock_wrong();
+
+  Undo isolate();
+  Undo cut_links();
+  Undo slow_network();
+  Undo drop_frames();
+  Undo stop_ledger();
+  Undo doubt_commits();
+  Undo lag_ledger();
+
+  Undo kill_source();
+  Undo pause_source();
+  Undo delay_source();
+  Undo duplicate_source();
+  Undo restart_job();
+
+  Undo join();
+  Undo drain();
+  Undo replace();
+
+  Cluster& cluster_;
+  Stage& stage_;
+  Random& random_;
+  bool singly_;
+  std::vector<Fault> kinds_;
+  std::uint64_t odds_;
+  Nanos longest_;
+  std::map<std::uint64_t, Undo> active_;
+  std::uint64_t started_ = 0;
+
+  std::map<wire::Address, Disk::Image> backups_;
+  Machine* harmed_ = nullptr;   // whose disk is the one failure
+  bool beyond_repair_ = false;  // no signal tells when that is made good, so it lasts for the run
+  Machine* wrong_clock_;
+  Machine* leaving_ = nullptr;
+};
+
+}  // namespace holdup::sim

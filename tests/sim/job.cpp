@@ -1,0 +1,100 @@
+#include "sim/job.hpp"
+
+namespace holdup::sim {
+namespace {
+
+using segment::Kind;
+
+constexpr segment::OpId kWork = 1;
+
+client::Courier::Options telling(Oracle& oracle, client::Courier::Options options) {
+  options.on_settled = [&oracle, job = options.job](const segment::Header& header, client::Fate fate) {
+    if (fate == client::Fate::acknowledged) oracle.acknowledged(job, header);
+  };
+  return options;
+}
+
+}  // namespace
+
+Source::Source(Stage& stage, Oracle& oracle, const wire::Address& address, client::Courier::Options options,
+               const std::vector<WorkerId>& workers)
+    : loop(stage.world),
+      stage_(stage),
+      oracle_(oracle),
+      job_(options.job),
+      job_workers_(options.workers),
+      network_(stage.fabric, loop, address),
+      courier_(loop, network_, telling(oracle, std::move(options))),
+      slice_(slice_at(loop.wall())) {
+  const auto op_names = [](segment::OpId op) -> std::string_view { return op == kWork ? "work" : ""; };
+  const auto sink = [this](Blob segment) { cut_.push_back(std::move(segment)); };
+  for (const WorkerId worker : workers) {
+    const segment::Key key{worker, static_cast<Incarnation>(loop.random())};
+    cutters_.try_emplace(worker, key, segment::Names{.process = address}, slice_, op_names, sink);
+  }
+  tick();
+}
+
+void Source::record(WorkerId worker, segment::Cutter& cutter) {
+  const Nanos woken = slice_start(slice_) + stage_.random.between(1, 40) * kMillisecond;
+  const Nanos sent = woken + stage_.random.between(1, 50) * kMillisecond;
+  cutter.add(woken, Kind::recv, 0, (worker + job_workers_ - 1) % job_workers_, slice_ - 1);
+  cutter.add(sent, Kind::send, 0, (worker + 1) % job_workers_, slice_);
+  cutter.add(sent, Kind::wait, kWork, 0, 0);
+  if (finishing_) return cutter.add(sent, Kind::end, 0, 0, 0);
+  cutter.advance(slice_start(slice_ + 1));
+}
+
+void Source::tick() {
+  for (; slice_ < slice_at(loop.wall()) && !cutters_.empty(); ++slice_) {
+    for (auto& [worker, cutter] : cutters_) record(worker, cutter);
+    if (finishing_) cutters_.clear();
+    for (const Blob& segment : cut_) oracle_.sent(job_, segment);
+    ++held_back_;
+    loop.after(lateness, [this, segments = std::exchange(cut_, {})] {
+      --held_back_;
+      courier_.submit(segments);
+    });
+  }
+  if (cutters_.empty()) return;
+  loop.after(slice_start(slice_ + 1) - loop.wall() + stage_.random.delay(kMillisecond), [this] { tick(); });
+}
+
+Job::Job(Stage& stage, Oracle& oracle, std::string name, std::size_t processes, std::vector<wire::Address> seeds)
+    : name(std::move(name)), processes(processes), stage_(stage), oracle_(oracle), seeds_(std::move(seeds)) {}
+
+void Job::begin_run() {
+  ++run_;
+  run_began = stage_.world.now();
+  workers_ = processes.size() + stage_.random.between(1, 2);
+  stage_.tell("{} begins run {} with {} workers", name, run_, workers_);
+  for (std::size_t process = 0; process < processes.size(); ++process) {
+    abandon(process);
+    start(process);
+  }
+}
+
+void Job::start(std::size_t process) {
+  if (processes.at(process)) return;
+  std::vector<WorkerId> workers;
+  for (WorkerId worker = process; worker < workers_; worker += processes.size()) workers.push_back(worker);
+  const client::Courier::Options options{name, std::to_string(run_), workers_, seeds_};
+  processes[process] = std::make_shared<Source>(stage_, oracle_, address(process), options, workers);
+}
+
+void Job::abandon(std::size_t process) {
+  if (processes.at(process)) strays.push_back(std::move(processes[process]));
+}
+
+void Job::finish() {
+  strays.clear();
+  for (const auto& source : processes) {
+    if (source) source->finish();
+  }
+}
+
+bool Job::done() const {
+  return std::ranges::all_of(processes, [](const auto& source) { return !source || source->done(); });
+}
+
+}  // namespace holdup::sim

@@ -1,0 +1,71 @@
+#pragma once
+
+#include "client/courier.hpp"
+#include "segment/cutter.hpp"
+#include "sim/oracle.hpp"
+
+namespace holdup::sim {
+
+// One life of one of a job's processes: a few workers, and the real courier. The workers form a ring, and each message
+// is received in the slice after it was sent, so every window's analysis has to look into the one before.
+class Source {
+ public:
+  Source(Stage& stage, Oracle& oracle, const wire::Address& address, client::Courier::Options options,
+         const std::vector<WorkerId>& workers);
+
+  // Its workers end at their next slice.
+  void finish() { finishing_ = true; }
+  bool done() const { return cutters_.empty() && held_back_ == 0 && courier_.idle(); }
+  const std::string& problem() const { return courier_.problem(); }
+
+  Loop loop;
+  Nanos lateness = 0;  // for how long it holds segments back
+
+ private:
+  void tick();
+  void record(WorkerId worker, segment::Cutter& cutter);
+
+  Stage& stage_;
+  Oracle& oracle_;
+  std::string job_;
+  std::uint32_t job_workers_;
+  Network network_;
+  client::Courier courier_;
+  std::map<WorkerId, segment::Cutter> cutters_;
+  std::vector<Blob> cut_;
+  SliceId slice_;
+  int held_back_ = 0;
+  bool finishing_ = false;
+};
+
+// A job through its restarts, rescales and accidents. Process i runs the workers whose numbers leave remainder i.
+class Job {
+ public:
+  Job(Stage& stage, Oracle& oracle, std::string name, std::size_t processes, std::vector<wire::Address> seeds);
+
+  wire::Address address(std::size_t process) const { return name + "-" + std::to_string(process); }
+  // Starts every process of a new run, perhaps of another size.
+  void begin_run();
+  // Starts the process unless it is running.
+  void start(std::size_t process);
+  // It keeps running beside whatever is started in its place.
+  void abandon(std::size_t process);
+  // Its processes end in good order, and the strays die.
+  void finish();
+  bool done() const;
+
+  const std::string name;
+  std::vector<std::shared_ptr<Source>> processes;  // null while dead
+  std::vector<std::shared_ptr<Source>> strays;
+  Nanos run_began = 0;
+  bool restarting = false;
+
+ private:
+  Stage& stage_;
+  Oracle& oracle_;
+  std::vector<wire::Address> seeds_;
+  int run_ = 0;
+  std::uint32_t workers_ = 0;
+};
+
+}  // namespace holdup::sim

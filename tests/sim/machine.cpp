@@ -1,0 +1,90 @@
+#include "sim/machine.hpp"
+
+namespace holdup::sim {
+namespace {
+
+// Small enough for a run to fill several chunks, and large enough to keep every report.
+constexpr store::ReportStore::Retention kReportRetention{.bytes = kMiB};
+
+wire::Task<> administer(Stage& stage, peer::Node& node, peer::Order order, wire::Address about) {
+  try {
+    const std::string done = co_await node.administer(order, std::move(about));
+    stage.tell("{}", done);
+  } catch (const Error& error) {
+    stage.tell("an order was refused: {}", error.what());
+  }
+}
+
+}  // namespace
+
+Machine::Boot::Boot(Stage& stage, Machine& machine)
+    : loop(stage.world),
+      segments(machine.disk, machine.segment_bytes_),
+      reports(machine.disk, kReportRetention),
+      network(stage.fabric, loop, machine.address),
+      router(network),
+      ledger(stage.world, stage.ledger, stage.fabric, loop, machine.address),
+      node({machine.address}, loop, network, router, ledger, segments, reports),
+      began(stage.world.now()) {}
+
+Machine::Machine(Stage& stage, wire::Address address, std::uint64_t segment_bytes)
+    : address(std::move(address)), disk(stage.random), stage_(stage), segment_bytes_(segment_bytes) {}
+
+void Machine::start() {
+  disk.revive();
+  if (boot() != nullptr || retired) return;
+  boot_.reset();
+  stage_.fabric.set_dark(address, false);
+  try {
+    boot_ = std::make_unique<Boot>(stage_, *this);
+    set_conditions(clock_error_, disk_delay_);
+    stage_.tell("{} starts", address);
+  } catch (const Error& error) {
+    stage_.tell("{} cannot start: {}", address, error.what());
+  }
+}
+
+void Machine::kill() {
+  if (boot_) stage_.tell("{} dies", address);
+  boot_.reset();
+  disk.revive();
+}
+
+void Machine::cut_power() {
+  stage_.tell("{} loses power", address);
+  stage_.fabric.set_dark(address, true);
+  kill();
+  disk.cut_power();
+}
+
+void Machine::crash_in_disk_call(bool power_too) {
+  if (boot() == nullptr) return;
+  disk.crash_after(static_cast<int>(stage_.random.between(1, 8)), [this, power_too] {
+    boot_->loop.stop();
+    stage_.world.after(0, [this, power_too] { power_too ? cut_power() : kill(); });
+  });
+}
+
+void Machine::set_conditions(Nanos clock_error, Nanos disk_delay) {
+  clock_error_ = clock_error;
+  disk_delay_ = disk_delay;
+  if (!boot_) return;
+  boot_->loop.clock_error = clock_error;
+  boot_->loop.disk_delay = disk_delay;
+}
+
+void Machine::order(peer::Order order, const wire::Address& about) {
+  if (status()) boot_->orders.spawn(administer(stage_, boot_->node, order, about));
+}
+
+std::optional<peer::Status> Machine::status() const {
+  if (boot() == nullptr || boot_->loop.paused()) return std::nullopt;
+  return boot_->node.status();
+}
+
+bool Machine::ready() const {
+  const auto now = status();
+  return now && now->ready;
+}
+
+}  // namespace holdup::sim

@@ -1,0 +1,58 @@
+#pragma once
+
+#include "peer/node.hpp"
+#include "sim/parts/disk.hpp"
+#include "sim/stage.hpp"
+
+namespace holdup::sim {
+
+// A peer's machine: a disk, and the real peer on it, through any number of boots.
+class Machine {
+ public:
+  struct Boot {
+    Boot(Stage& stage, Machine& machine);
+    ~Boot() { loop.stop(); }
+
+    Loop loop;
+    store::SegmentStore segments;
+    store::ReportStore reports;
+    Network network;
+    wire::Router router;
+    Ledger ledger;
+    peer::Node node;
+    wire::Scope orders;
+    Nanos began;
+  };
+
+  Machine(Stage& stage, wire::Address address, std::uint64_t segment_bytes);
+
+  // Does nothing if it is running. A peer may fail to start, as on a failed sync.
+  void start();
+  void kill();
+  void cut_power();
+  // It dies in the midst of its next few writes and syncs, if it makes them before the next `start`.
+  void crash_in_disk_call(bool power_too);
+  void set_conditions(Nanos clock_error, Nanos disk_delay);
+  // An operator's order, which may be refused or lost.
+  void order(peer::Order order, const wire::Address& about);
+
+  // Null while it is down.
+  Boot* boot() const { return boot_ && !boot_->loop.stopped() ? boot_.get() : nullptr; }
+  // Nothing while it is down or paused.
+  std::optional<peer::Status> status() const;
+  bool ready() const;
+  Nanos clock_error() const { return clock_error_; }
+  Nanos disk_delay() const { return disk_delay_; }
+
+  const wire::Address address;
+  Disk disk;
+  bool retired = false;  // it is never started again
+
+ private:
+  Stage& stage_;
+  std::uint64_t segment_bytes_;
+  Nanos clock_error_ = 0, disk_delay_ = kMillisecond;
+  std::unique_ptr<Boot> boot_;
+};
+
+}  // namespace holdup::sim

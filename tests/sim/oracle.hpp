@@ -1,0 +1,57 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "cluster/manifest.hpp"
+#include "sim/machine.hpp"
+
+namespace holdup::sim {
+
+// Holds a run to the promises, from what sources sent and were told, what the ledger took as reports, and what peers
+// would serve. Every check throws Violation.
+class Oracle {
+ public:
+  struct Report {
+    store::Published published;
+    cluster::Manifest manifest;
+    Nanos published_at = 0;
+    bool complete = false;
+  };
+  using Reports = std::map<WindowId, Report>;
+
+  // Watches the ledger, and checks each report's place in its chain as it is committed.
+  explicit Oracle(Stage& stage);
+
+  void sent(const std::string& job, const Blob& segment);
+  void acknowledged(const std::string& job, const segment::Header& header);
+
+  const Reports& reports(const std::string& job) { return jobs_[job].reports; }
+  // Whether each acknowledged segment's window has a report, or can no longer get one.
+  bool caught_up() const;
+  // A peer that answers for its reports has all that were published before it started.
+  void check_current(const Machine& machine) const;
+  // It holds the published bytes, from the first report on, with no gap. False if it is still fetching some.
+  bool check_archive(const Machine& machine) const;
+  // Promise 1, promise 3, and that every report replays to the same bytes.
+  void check_reports() const;
+
+ private:
+  using SegmentId = std::pair<SliceId, segment::Key>;
+  struct Job {
+    std::map<SegmentId, Blob> sent;
+    std::set<SegmentId> acknowledged;
+    Reports reports;
+  };
+
+  void observe(const ledger::Write& write);
+  static analysis::SealedWindow input_of(const Job& job, const cluster::Manifest& manifest);
+  static void check_acknowledged(const std::string& name, const Job& job);
+  static void check_contents(const Job& job);
+  static void check_replay(const Job& job);
+
+  Stage& stage_;
+  std::map<std::string, Job> jobs_;
+};
+
+}  // namespace holdup::sim

@@ -1,0 +1,161 @@
+// The faults of the network, the ledger and the sources.
+#include "sim/faults.hpp"
+
+namespace holdup::sim {
+namespace {
+
+using Links = std::vector<std::pair<wire::Address, wire::Address>>;
+
+std::vector<wire::Address> all_addresses(const Cluster& cluster) {
+  std::vector<wire::Address> addresses{LedgerServer::kAddress};
+  for (const Machine& machine : cluster.machines) addresses.push_back(machine.address);
+  for (const Job& job : cluster.jobs) {
+    for (std::size_t process = 0; process < job.processes.size(); ++process) addresses.push_back(job.address(process));
+  }
+  return addresses;
+}
+
+World::Callback cut(Stage& stage, const Links& links) {
+  std::string names;
+  for (const auto& [from, to] : links) {
+    stage.fabric.cut(from, to);
+    names += fmt::format(" {}>{}", from, to);
+  }
+  stage.tell("cut:{}", names);
+  return [&stage, links, names] {
+    stage.tell("mended:{}", names);
+    for (const auto& [from, to] : links) stage.fabric.mend(from, to);
+  };
+}
+
+struct Victim {
+  explicit Victim(Cluster& cluster)
+      : job(cluster.stage.random.pick(cluster.jobs)), process(cluster.stage.random.below(job.processes.size())) {}
+
+  Job& job;
+  std::size_t process;
+  std::weak_ptr<Source> source = job.processes[process];
+};
+
+// Changes the victim now, and changes it back later, if it is still that same life.
+template <class Change>
+World::Callback for_a_while(const Victim& victim, Change change) {
+  if (victim.source.expired()) return nullptr;
+  change(*victim.source.lock(), true);
+  return [source = victim.source, change] {
+    if (!source.expired()) change(*source.lock(), false);
+  };
+}
+
+}  // namespace
+
+Faults::Undo Faults::isolate() {
+  const wire::Address& address = any_machine().address;
+  const std::uint64_t ways = random_.between(1, 3);
+  Links links;
+  for (const wire::Address& other : all_addresses(cluster_)) {
+    if (other != address && (ways & 1U) != 0) links.emplace_back(address, other);
+    if (other != address && (ways & 2U) != 0) links.emplace_back(other, address);
+  }
+  return cut(stage_, links);
+}
+
+Faults::Undo Faults::cut_links() {
+  std::vector<wire::Address> addresses = all_addresses(cluster_);
+  Links links;
+  for (std::int64_t left = random_.between(1, 5); left > 0; --left) {
+    const wire::Address peer = any_machine().address;
+    const wire::Address other = random_.pick(addresses);
+    if (other != peer) links.push_back(random_.one_in(2) ? std::pair(peer, other) : std::pair(other, peer));
+  }
+  return cut(stage_, links);
+}
+
+Faults::Undo Faults::slow_network() {
+  const wire::Address address = any_machine().address;
+  stage_.fabric.extra_delay[address] = random_.between(5, singly_ ? 50 : 600) * kMillisecond;
+  stage_.tell("{}'s network takes {} ms", address, stage_.fabric.extra_delay[address] / kMillisecond);
+  return [this, address] { stage_.fabric.extra_delay.erase(address); };
+}
+
+Faults::Undo Faults::drop_frames() {
+  stage_.fabric.loss_odds = random_.between(10, 200);
+  stage_.fabric.break_odds = random_.between(4, 50);
+  stage_.tell("the network drops frames");
+  return [this] { stage_.fabric.loss_odds = stage_.fabric.break_odds = 0; };
+}
+
+Faults::Undo Faults::stop_ledger() {
+  stage_.tell("the ledger is away");
+  ++stage_.ledger.outages;
+  return [this] {
+    if (--stage_.ledger.outages == 0) stage_.tell("the ledger is back");
+  };
+}
+
+Faults::Undo Faults::doubt_commits() {
+  stage_.tell("commits are in doubt");
+  stage_.ledger.doubt_odds = random_.between(2, 6);
+  return [this] { stage_.ledger.doubt_odds = 0; };
+}
+
+Faults::Undo Faults::lag_ledger() {
+  const auto lag = stage_.ledger.lagging.insert(any_machine().address);
+  stage_.tell("{}'s view of the ledger lags", *lag);
+  return [this, lag] {
+    stage_.tell("{}'s view of the ledger catches up", *lag);
+    if (random_.one_in(2)) stage_.ledger.compact();
+    stage_.ledger.lagging.erase(lag);
+  };
+}
+
+Faults::Undo Faults::kill_source() {
+  const Victim victim(cluster_);
+  stage_.tell("{} dies", victim.job.address(victim.process));
+  victim.job.processes[victim.process] = nullptr;
+  return [victim] { victim.job.start(victim.process); };
+}
+
+Faults::Undo Faults::pause_source() {
+  const Victim victim(cluster_);
+  stage_.tell("{} is paused", victim.job.address(victim.process));
+  return for_a_while(victim, [](Source& source, bool on) { on ? source.loop.pause() : source.loop.resume(); });
+}
+
+Faults::Undo Faults::delay_source() {
+  const Victim victim(cluster_);
+  // Often just about as late as the grace, to race with the fence.
+  const Nanos lateness =
+      random_.one_in(2) ? random_.between(5900, 7100) * kMillisecond : random_.between(0, 8 * kSecond);
+  stage_.tell("{} is {} ms late", victim.job.address(victim.process), lateness / kMillisecond);
+  return for_a_while(victim, [lateness](Source& source, bool on) { source.lateness = on ? lateness : 0; });
+}
+
+Faults::Undo Faults::duplicate_source() {
+  const Victim victim(cluster_);
+  if (!victim.job.strays.empty()) return nullptr;
+  stage_.tell("{} runs twice", victim.job.address(victim.process));
+  victim.job.abandon(victim.process);
+  victim.job.start(victim.process);
+  return [victim] { victim.job.strays.clear(); };
+}
+
+// The old run ends, dies or lingers, and the new one follows at once or later.
+Faults::Undo Faults::restart_job() {
+  Job& job = random_.pick(cluster_.jobs);
+  // Only the time tells which of two runs is the later, so they begin further apart than a clock is uncertain.
+  if (job.restarting || stage_.world.now() - job.run_began < kSecond) return nullptr;
+  job.restarting = true;
+  const std::uint64_t how = random_.below(3);
+  stage_.tell("{} {}", job.name, std::array{"ends", "dies", "is replaced"}.at(how));
+  if (how == 0) job.finish();
+  if (how == 1) std::ranges::fill(job.processes, nullptr);
+  if (how == 2) job.begin_run();
+  return [&job, how] {
+    job.restarting = false;
+    job.strays.clear();
+    if (how != 2) job.begin_run();
+  };
+}
+
+}  // namespace holdup::sim

@@ -1,0 +1,146 @@
+// simulate FIRST COUNT: runs a whole cluster from each of these seeds, and prints those that fail.
+// simulate SEED: tells the story of one.
+//
+// A run injects faults, heals them, demands that the cluster recovers, ends the jobs, and then checks every report.
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <csignal>
+
+#include "sim/faults.hpp"
+
+namespace holdup::sim {
+namespace {
+
+constexpr Nanos kTick = 100 * kMillisecond;
+constexpr Nanos kRecoverWithin = 40 * kSecond;
+constexpr Nanos kPromptWithin = 3 * kSecond;  // of a window's close, while one peer at a time fails
+
+class Run {
+ public:
+  Run(std::uint64_t seed, bool narrated) : stage_(seed, narrated) {}
+
+  // Returns a fingerprint of all that happened. Throws Violation.
+  std::uint64_t play() {
+    if (singly_) await("the peers to start", [&] { return cluster_.all_ready(); });
+    stage_.world.run_for(stage_.random.between(0, kSecond));
+    if (singly_) stage_.world.run_for(kWindowLength - stage_.world.now() % kWindowLength);  // for a whole first window
+    for (Job& job : cluster_.jobs) job.begin_run();
+    for (const Nanos end = stage_.world.now() + stage_.random.between(4, 20) * kSecond; stage_.world.now() < end;) {
+      faults_.inject();
+      tick();
+    }
+    faults_.heal();
+    const WindowId healed = window_at(stage_.world.now());
+    await("the peers to be ready", [&] { return settled_ && cluster_.all_ready(); });
+    await("a complete report", [&] { return complete_reports_since(healed); });
+    if (singly_) check_undisturbed();
+
+    for (Job& job : cluster_.jobs) job.finish();
+    await("the sources to finish", [&] { return std::ranges::all_of(cluster_.jobs, &Job::done); });
+    await("the last reports", [&] { return oracle_.caught_up(); });
+    await("every peer to have every report", [&] {
+      return std::ranges::all_of(cluster_.members(),
+                                 [&](const Machine* machine) { return oracle_.check_archive(*machine); });
+    });
+    oracle_.check_reports();
+    return stage_.random.next();
+  }
+
+ private:
+  void tick() {
+    stage_.world.run_for(stage_.random.between(kTick / 2, 3 * kTick / 2));
+    settled_ = faults_.operate();
+    const Machine& machine = stage_.random.pick(cluster_.machines);
+    if (!faults_.may_be_corrupt(machine)) oracle_.check_current(machine);
+  }
+
+  template <class Condition>
+  void await(const char* what, Condition condition) {
+    stage_.tell("waiting for {}", what);
+    for (const Nanos deadline = stage_.world.now() + kRecoverWithin; !condition(); tick()) {
+      if (stage_.world.now() < deadline) continue;
+      tell_troubles();
+      throw Violation(fmt::format("no progress: waited in vain for {}", what));
+    }
+  }
+
+  bool complete_reports_since(WindowId window) {
+    return std::ranges::all_of(cluster_.jobs, [&](const Job& job) {
+      const Oracle::Reports& reports = oracle_.reports(job.name);
+      return !reports.empty() && reports.rbegin()->first > window && reports.rbegin()->second.complete;
+    });
+  }
+
+  void check_undisturbed() {
+    for (const Job& job : cluster_.jobs) {
+      for (const auto& [window, report] : oracle_.reports(job.name)) {
+        const Nanos delay = report.published_at - window_start(window + 1);
+        if (report.complete && delay <= kPromptWithin) continue;
+        throw Violation(fmt::format("one failure made a report {} ({} window {}, after {} ms)",
+                                    report.complete ? "late" : "partial", job.name, Stage::since_start(window),
+                                    delay / kMillisecond));
+      }
+    }
+  }
+
+  void tell_troubles() {
+    for (const Machine* machine : cluster_.members()) {
+      const auto status = machine->status();
+      stage_.tell("{}: {}", machine->address, !status ? "down" : status->ready ? "ready" : status->why_not_ready);
+    }
+    for (const Job& job : cluster_.jobs) {
+      for (const auto& source : job.processes) stage_.tell("{}: {}", job.name, source ? source->problem() : "dead");
+    }
+  }
+
+  Stage stage_;
+  const bool singly_ = stage_.random.one_in(5);
+  Cluster cluster_{stage_, !singly_ && stage_.random.one_in(3)};
+  Oracle& oracle_ = cluster_.oracle;
+  Faults faults_{cluster_, singly_};
+  bool settled_ = true;
+};
+
+std::string crash_notice;
+
+void name_seed_on_crash(int signal) {
+  std::signal(signal, SIG_DFL);
+  if (write(STDOUT_FILENO, crash_notice.data(), crash_notice.size()) > 0)
+    std::raise(signal);  // NOLINT(bugprone-signal-handler)
+}
+
+// The first seed is played twice, to show that a failure could be played again.
+bool passes(std::uint64_t seed, bool narrated, bool twice) try {
+  crash_notice = fmt::format("seed {}: crashed\n", seed);
+  const std::uint64_t fingerprint = Run(seed, narrated).play();
+  if (twice && Run(seed, false).play() != fingerprint) throw Violation("the run is not deterministic");
+  return true;
+} catch (const Violation& violation) {
+  fmt::print("seed {}: {}\n", seed, violation.what());
+  return false;
+}
+
+}  // namespace
+}  // namespace holdup::sim
+
+int main(int argc, char** argv) {
+  if (argc < 2 || argc > 3) {
+    fmt::print(stderr, "usage: simulate FIRST COUNT, or simulate SEED\n");
+    return 2;
+  }
+  const bool narrated = argc == 2;
+  const std::uint64_t first = std::stoull(argv[1]);
+  const std::uint64_t count = narrated ? 1 : std::stoull(argv[2]);
+  setlinebuf(stdout);
+  spdlog::set_pattern("         (%v)");
+  spdlog::set_level(narrated ? spdlog::level::info : spdlog::level::off);
+  for (const int signal : {SIGABRT, SIGSEGV}) std::signal(signal, holdup::sim::name_seed_on_crash);
+
+  std::uint64_t passed = 0;
+  for (std::uint64_t seed = first; seed < first + count; ++seed) {
+    passed += holdup::sim::passes(seed, narrated, seed == first) ? 1 : 0;
+  }
+  fmt::print("{} of {} seeds passed\n", passed, count);
+  return passed == count ? 0 : 1;
+}
