@@ -77,6 +77,8 @@ wire::Join::Reply Registrar::decide(const wire::Join& request, ledger::Transacti
   if (known && was_replaced(request, old)) return refuse("a later run of this job has begun");
   if (old.phase == Phase::open && same_run(request, old))
     return {JoinStatus::joined, old.stream, first_slice(old.next)};
+  // A run that died before it could join is not known as retired, and its Join may come late.
+  if (old.phase == Phase::open && request.began < old.began) return defer("a later run of this job is running");
   if (request.first_window > now + 1) return defer("the job's first window is yet to come");
   const WindowId wanted = std::max(request.first_window, now - kOldestStartWindows);
   if (old.phase == Phase::open) change = begin_closing(ledger, request.job, retire(old, wanted));
@@ -94,7 +96,8 @@ wire::Join::Reply Registrar::decide(const wire::Join& request, ledger::Transacti
                         .first = first,
                         .next = first,
                         .sealed = old.sealed,
-                        .retired_runs = old.retired_runs};
+                        .retired_runs = old.retired_runs,
+                        .began = std::min(request.began, window_start(now + 1))};
   // Touching `plan` fails any trimming of spans that was decided without this generation in view.
   change = {{{cluster::keys::job(request.job), known ? known->record->revision : 0}},
             {{cluster::keys::job(request.job), pack(fresh)}, {cluster::keys::kPlan, ""}}};

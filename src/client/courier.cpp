@@ -186,7 +186,8 @@ void Courier::join() {
   join_at_ = loop_.now() + kJoinElsewhereAfter;
   const StreamId closed = closed_stream_;
   const WindowId first = window_of(backlog_.lots().begin()->first.first);
-  ask(peers[joins_++ % peers.size()], wire::Join{options_.job, options_.run, options_.workers, first, closed},
+  const Nanos began = options_.own_clock() + clock_.aim() - (loop_.now() - created_at_);
+  ask(peers[joins_++ % peers.size()], wire::Join{options_.job, options_.run, options_.workers, first, closed, began},
       kAskTimeout, [this, closed](const std::optional<wire::Join::Reply>& reply) {
         if (stream_ != 0 || closed != closed_stream_) return;
         join_at_ = std::min(join_at_, loop_.now() + kJoinAgainAfter);

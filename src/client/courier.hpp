@@ -85,6 +85,7 @@ class Courier {
   StreamId stream_ = 0, closed_stream_ = 0;
   SliceId open_from_ = 0;
   bool turned_away_ = false;  // for good
+  Nanos created_at_ = loop_.now();
   Nanos join_at_ = 0, locate_at_ = 0;
   std::uint64_t first_adviser_, joins_ = 0, locates_ = 0;
   std::optional<Nanos> unanswered_since_;

@@ -54,8 +54,9 @@ struct JobRecord {
   BitSet silent;                          // workers that lacked a segment in the last sealed window
   std::uint32_t empty_windows = 0;        // in a row
   std::vector<std::string> retired_runs;  // the last few that were replaced
+  Nanos began = 0;                        // when the source that opened the generation did
   MSGPACK_DEFINE(generation, stream, run, workers, phase, first, next, sealed, last, successor, left, silent,
-                 empty_windows, retired_runs)
+                 empty_windows, retired_runs, began)
 };
 
 // A stream's id begins with the window in which it was made, which tells one not yet read from one long gone.

@@ -52,7 +52,8 @@ struct Join {
   std::uint32_t workers = 0;
   WindowId first_window = 0;  // of this source's oldest segment, in cluster time
   StreamId closed = 0;        // the stream that this source was in, if a holder has said that it is closed
-  MSGPACK_DEFINE(job, run, workers, first_window, closed)
+  Nanos began = 0;            // when this source did, in cluster time: it never replaces a run that began later
+  MSGPACK_DEFINE(job, run, workers, first_window, closed, began)
 
   struct Reply {
     JoinStatus status = JoinStatus::retry;
