@@ -138,19 +138,13 @@ wire::Task<std::vector<store::Published>> Archive::recall_next(std::string job) 
 
 wire::Task<bool> Archive::save(std::vector<store::Published> reports) {
   if (reports.empty()) co_return true;
-  std::map<std::string, WindowId> lasts;
-  for (const store::ReportStore::Range& held : store_.jobs()) lasts[held.job] = held.last;
-  for (const store::Published& report : reports) lasts[report.job] = report.window;
   try {
-    auto append = [&store = store_, reports = std::move(reports)] { store.append(reports); };
-    co_await wire::offload(context_.loop, wire::Lane::disk, std::move(append));
+    auto append = [&store = store_, reports = std::move(reports)] { return store.append(reports); };
+    const auto evicted = co_await wire::offload(context_.loop, wire::Lane::disk, std::move(append));
+    for (const store::ReportStore::Range& range : evicted) aged_out_[range.job] = range.last;
   } catch (const Error& error) {
     if (context_.roll.own_health().current) spdlog::error("cannot save reports: {}", error.what());
     co_return false;
-  }
-  // Only an append evicts, so a job that is gone at any other time was damaged, and is fetched again.
-  for (const auto& [job, last] : lasts) {
-    if (!store_.range(job)) aged_out_[job] = last;
   }
   std::erase_if(aged_out_,
                 [&](const auto& job) { return store_.range(job.first) || !context_.ledger().job(job.first); });

@@ -13,6 +13,7 @@
 #include <deque>
 #include <map>
 #include <mutex>
+#include <set>
 
 #include "base/hash.hpp"
 #include "base/raw.hpp"
@@ -126,6 +127,7 @@ struct ReportStore::Impl {
   // Drops the job's chunks after the first `sound` ones, and whatever is damaged at the end of those.
   [[noreturn]] void drop_damaged(const std::string& job, std::size_t sound) {
     std::deque<Chunk> chunks = jobs.at(job).chunks;
+    shortened.insert(job);
     {
       const std::scoped_lock lock(mutex);
       for (const Chunk& chunk : chunks) bytes -= chunk.bytes;
@@ -148,6 +150,9 @@ struct ReportStore::Impl {
   // Syncs as many of one job's reports as follow each other and go in one chunk. Returns the rest.
   std::span<const Published* const> append_some(std::span<const Published* const> reports) {
     const Published& first = *reports.front();
+    if (shortened.erase(first.job) != 0 && first.previous > (jobs.contains(first.job) ? jobs.at(first.job).last : 0)) {
+      throw Error("the reports before these were found damaged, and must be fetched first");
+    }
     if (jobs.contains(first.job) && first.window <= jobs.at(first.job).last) return reports.subspan(1);
     while (jobs.contains(first.job) && jobs.at(first.job).last != first.previous)
       drop_oldest_chunk(jobs.find(first.job));
@@ -183,16 +188,20 @@ struct ReportStore::Impl {
   }
 
   // The newest report is never evicted.
-  void evict() {
+  std::vector<Range> evict() {
+    std::vector<Range> gone;
     WindowId newest = 0;
     for (const auto& [name, job] : jobs) newest = std::max(newest, job.last);
     while (!jobs.empty()) {
       const auto oldest =
           std::ranges::min_element(jobs, {}, [](const auto& job) { return job.second.oldest_chunk_end(); });
       const WindowId age = newest - oldest->second.oldest_chunk_end();
-      if (age == 0 || (bytes <= retention.bytes && age <= retention.windows)) return;
+      if (age == 0 || (bytes <= retention.bytes && age <= retention.windows)) break;
+      const Job& job = oldest->second;
+      if (job.chunks.size() == 1) gone.push_back({oldest->first, job.chunks.front().first, job.last});
       drop_oldest_chunk(oldest);
     }
+    return gone;
   }
 
   Disk& disk;
@@ -201,12 +210,13 @@ struct ReportStore::Impl {
   std::mutex disk_mutex, mutex;
   std::map<std::string, Job> jobs;
   std::uint64_t bytes = 0;
+  std::set<std::string> shortened;  // by damage, since their last append; under the first mutex
 };
 
 ReportStore::ReportStore(Disk& disk, Retention retention) : impl_(std::make_unique<Impl>(disk, retention)) {}
 ReportStore::~ReportStore() = default;
 
-void ReportStore::append(std::span<const Published> reports) {
+std::vector<ReportStore::Range> ReportStore::append(std::span<const Published> reports) {
   std::map<std::string_view, std::vector<const Published*>> by_job;
   for (const Published& report : reports) by_job[report.job].push_back(&report);
   for (const auto& [job, list] : by_job) {
@@ -214,7 +224,7 @@ void ReportStore::append(std::span<const Published> reports) {
     for (std::span<const Published* const> left = list; !left.empty();) left = impl_->append_some(left);
   }
   const std::scoped_lock lock(impl_->disk_mutex);
-  impl_->evict();
+  return impl_->evict();
 }
 
 std::vector<Published> ReportStore::read(const std::string& job, WindowId from, std::size_t limit) {

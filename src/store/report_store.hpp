@@ -47,8 +47,9 @@ class ReportStore {
 
   // Syncs the reports, which are in order within each job, and evicts the oldest. One at or before its job's last is
   // skipped. If one's `previous` is not its job's last, the job's older reports are dropped first, so what is held
-  // never has a gap. One thread at a time. Throws Error, and may be called again.
-  void append(std::span<const Published> reports);
+  // never has a gap. Returns the jobs that were evicted altogether. One thread at a time. Throws Error, and may be
+  // called again; also, once, for a gap that `read` may have made since the caller looked.
+  std::vector<Range> append(std::span<const Published> reports);
   // Up to `limit` reports, from the first at or after `from`. On meeting damage it drops the job's reports from
   // there on, for the peer to fetch again, and throws Error.
   std::vector<Published> read(const std::string& job, WindowId from, std::size_t limit);

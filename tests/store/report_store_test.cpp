@@ -60,7 +60,7 @@ TEST_F(Reports, EvictsTheOldestByAgeAndByBytes) {
   store->append(reports("ended", 1, 10));
   store->append(reports("job", 1000, 1010));
   EXPECT_TRUE(store->range("ended"));
-  store->append(reports("job", 1011, 1011));
+  EXPECT_EQ(store->append(reports("job", 1011, 1011)).at(0).job, "ended");
   EXPECT_FALSE(store->range("ended"));
   store->append(reports("job", 1012, 1500, 1000));
   EXPECT_THAT(store->usage().bytes,
@@ -87,6 +87,14 @@ TEST_F(Reports, NeverServesDamageAndTakesTheRestAgain) {
     EXPECT_LT(range("job").second, 100);
     expect_whole("job");
   }
+}
+
+TEST_F(Reports, DamageFoundJustBeforeAnAppendCostsNoHistory) {
+  store->append(reports("job", 1, 100));
+  disk.corrupt(disk.list().at(1));
+  EXPECT_THROW(store->read("job", 0, 100), Error);
+  EXPECT_THROW(store->append(reports("job", 101, 101)), Error);
+  EXPECT_EQ(range("job").first, 1);
 }
 
 TEST_F(Reports, KeepsWhatItPromisedThroughCrashesFailedSyncsAndFullDisks) {
