@@ -81,10 +81,11 @@ wire::Task<std::optional<Fenced>> fence(cluster::Context& context, StreamId stre
     Stock& stock = fenced.slices[slice - first] = Stock(slice, replies);
     const auto targets = copy_targets(context, span->holders(stream, slice));
     const Stock::Doubled doubled = co_await stock.double_up(context, stream, targets);
-    if (doubled == Stock::Doubled::unfetchable) co_return std::nullopt;
-    // Only publishing frees a full disk, so sealing cannot wait for room. With three votes, a lone copy is known never
-    // to have been acknowledged; otherwise its twin may be on the holder that is away.
-    if (doubled == Stock::Doubled::no_room && result.votes == 3) stock.drop_singles();
+    if (doubled == Stock::Doubled::yes) continue;
+    // With three votes, a lone copy is known never to have been acknowledged, so sealing need not wait for room.
+    // Otherwise its twin may be on the holder that is away, or may have been on a disk that was lost.
+    if (doubled == Stock::Doubled::unfetchable || result.votes < 3) co_return std::nullopt;
+    stock.drop_singles();
   }
   co_return fenced;
 }

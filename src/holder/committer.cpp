@@ -17,10 +17,10 @@ Committer::Committer(cluster::Context& context, store::SegmentStore& store) : co
   context_.roll.own_health().accepting = !store_.usage().failed;
 }
 
-wire::Promise<Committer::Appended> Committer::append(std::vector<Item> items) {
+wire::Promise<Committer::Appended> Committer::append(std::vector<Item> items, Origin origin) {
   const bool idle = batches_.empty();
-  if (batches_.size() < 2 || batches_.back()->bytes >= kBatchBytes) {
-    batches_.push_back(std::make_shared<Batch>(Batch{.opened_at = context_.loop.now()}));
+  if (batches_.size() < 2 || batches_.back()->bytes >= kBatchBytes || batches_.back()->origin != origin) {
+    batches_.push_back(std::make_shared<Batch>(Batch{.opened_at = context_.loop.now(), .origin = origin}));
   }
   Batch& batch = *batches_.back();
   for (Item& item : items) {
@@ -52,7 +52,7 @@ Nanos Committer::delay() const { return batches_.empty() ? 0 : context_.loop.now
 wire::Task<> Committer::drain() {
   for (bool more = true; more;) {
     const std::shared_ptr<Batch> batch = batches_.front();
-    const auto write = [&store = store_, batch] { return store.append(batch->items); };
+    const auto write = [&store = store_, batch] { return store.append(batch->items, batch->origin); };
     const Appended result = co_await wire::offload(context_.loop, wire::Lane::commit, write);
     if (result == Appended::failed && std::exchange(context_.roll.own_health().accepting, false)) {
       spdlog::error("a write to the disk failed: this peer takes no more segments until it is restarted");

@@ -13,11 +13,12 @@ class Committer {
  public:
   using Item = store::SegmentStore::Item;
   using Appended = store::SegmentStore::Appended;
+  using Origin = store::SegmentStore::Origin;
 
   Committer(cluster::Context& context, store::SegmentStore& store);
 
   // Queues the items at once. The result comes when they are synced, or could not be.
-  wire::Promise<Appended> append(std::vector<Item> items);
+  wire::Promise<Appended> append(std::vector<Item> items, Origin origin);
   // Waits for every item now queued of the stream's slices before `end`.
   wire::Task<> settle(StreamId stream, SliceId end);
   // Whether the queue is too long to take more from sources.
@@ -31,6 +32,7 @@ class Committer {
     std::vector<wire::Promise<Appended>> waiters;
     std::size_t bytes = 0;
     Nanos opened_at = 0;
+    Origin origin = Origin::source;
   };
   wire::Task<> drain();
 

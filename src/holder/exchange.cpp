@@ -101,7 +101,7 @@ wire::Task<cluster::Copy::Reply> Exchange::copy(cluster::Copy request) {
   co_await fetch(wanted, found);
   std::vector<Committer::Item> items;
   for (const auto& [key, blob] : found) items.push_back({request.stream, segment::peek(blob.view()), blob});
-  const Committer::Appended result = co_await committer_.append(std::move(items));
+  const Committer::Appended result = co_await committer_.append(std::move(items), Committer::Origin::copy);
   const bool synced = result == Committer::Appended::synced;
   if (synced) context_.counters.segments_copied += found.size();
   co_return cluster::Copy::Reply{found.size() == request.keys.size(), synced};

@@ -78,7 +78,7 @@ wire::Task<wire::Put::Reply> Intake::put(wire::Put request) {
     }
   }
   if (!items.empty()) {
-    const Committer::Appended result = co_await committer_.append(std::move(items));
+    const Committer::Appended result = co_await committer_.append(std::move(items), Committer::Origin::source);
     if (result == Committer::Appended::synced) {
       context_.counters.events_stored += events;
       context_.counters.bytes_stored += bytes;

@@ -33,6 +33,11 @@ struct SliceIndex {
   }
 };
 
+struct Need {
+  std::uint64_t bytes = 0;
+  std::size_t segments = 0;
+};
+
 struct Held {
   std::shared_ptr<SegmentLog> log;
   std::vector<SliceKey> slices;  // in order
@@ -91,6 +96,7 @@ struct SegmentStore::Impl {
   }
 
   bool evictable(const Held& held) const {
+    if (held.log == active) return false;
     if (held.slices.empty()) return true;
     return keep_from && std::ranges::all_of(held.newest, [&](const auto& newest) {
              const auto kept = keep_from->find(newest.first);
@@ -114,26 +120,43 @@ struct SegmentStore::Impl {
     return logs.extract(victim).mapped().log;
   }
 
-  bool has_room(std::uint64_t bytes, std::size_t count, const SegmentLog* spare) {
+  bool has_room(const Need& need, const SegmentLog* spare, Origin origin) {
     const std::uint64_t free = disk.free_bytes() + (spare != nullptr ? spare->disk_bytes() : 0);
+    const auto overdraft = [&](std::uint64_t limit) { return origin == Origin::copy ? limit / 2 : 0; };
     const std::scoped_lock lock(mutex);
-    return usage.bytes + bytes <= budget_bytes && segments + count <= max_segments && free >= bytes + reserve_bytes;
+    return usage.bytes + need.bytes <= budget_bytes + overdraft(budget_bytes) &&
+           segments + need.segments <= max_segments + overdraft(max_segments) &&
+           free >= need.bytes + reserve_bytes - overdraft(reserve_bytes);
   }
 
-  // Makes room for a whole log at once, and starts it in the last file that was evicted. False if there is no room.
-  bool start_log(std::uint64_t bytes, std::size_t count) {
-    if (bytes > budget_bytes) return false;
-    std::shared_ptr<SegmentLog> spare;
-    while (!has_room(bytes, count, spare.get())) {
+  // Evicts until there is room without an overdraft, or nothing more may go. Leaves the last log evicted in `spare`.
+  bool make_room(const Need& need, std::shared_ptr<SegmentLog>& spare) {
+    while (!has_room(need, spare.get(), Origin::source)) {
       auto victim = evict();
-      if (spare) spare->remove();
+      if (spare) std::exchange(spare, nullptr)->remove();
       if (!victim) return false;
       spare = std::move(victim);
     }
+    return true;
+  }
+
+  // Sees that the active log can take the batch. Room is made for a whole log at once, in a file that was evicted.
+  bool prepare(const Need& batch, Origin origin) {
+    const bool fits =
+        active && active->end() + batch.bytes <= active_bytes && active->appended() + batch.segments <= log_segments;
+    if (fits && (!overdrawn || origin == Origin::copy)) return true;
+    if (!fits) finish_log();
+
+    const Need need{std::max(batch.bytes, log_bytes), std::max(batch.segments, log_segments)};
+    std::shared_ptr<SegmentLog> spare;
+    const bool within_budget = need.bytes <= budget_bytes && make_room(need, spare);
+    if (!within_budget && !has_room(need, nullptr, origin)) return false;
+    finish_log();
     const std::uint64_t number = next_number++;
-    if (spare) spare->hand_over(number, bytes);
+    if (spare) spare->hand_over(number, need.bytes);
     active = std::make_shared<SegmentLog>(disk, number);
-    active_bytes = bytes;
+    active_bytes = need.bytes;
+    overdrawn = !within_budget;
     const std::scoped_lock lock(mutex);
     logs[number].log = active;
     return true;
@@ -144,13 +167,10 @@ struct SegmentStore::Impl {
     recount();
   }
 
-  Appended append(std::span<LogEntry> entries, std::span<const Blob> bytes) {
+  Appended append(std::span<LogEntry> entries, std::span<const Blob> bytes, Origin origin) {
     const std::uint64_t size = SegmentLog::batch_bytes(entries);
     try {
-      if (!active || active->end() + size > active_bytes || active->appended() + entries.size() > log_segments) {
-        finish_log();
-        if (!start_log(std::max(size, log_bytes), std::max(entries.size(), log_segments))) return Appended::full;
-      }
+      if (!prepare({size, entries.size()}, origin)) return Appended::full;
       active->write(entries, bytes);
     } catch (const DiskFull&) {
       finish_log();
@@ -185,6 +205,7 @@ struct SegmentStore::Impl {
   // The appending thread's.
   std::shared_ptr<SegmentLog> active;
   std::uint64_t active_bytes = 0;
+  bool overdrawn = false;  // the active log is for copies alone
   std::uint64_t next_number = 1;
   Appended last_result = Appended::synced;
 
@@ -201,7 +222,7 @@ SegmentStore::SegmentStore(Disk& disk, std::uint64_t budget_bytes, Memory memory
     : impl_(std::make_unique<Impl>(disk, budget_bytes, memory)) {}
 SegmentStore::~SegmentStore() = default;
 
-SegmentStore::Appended SegmentStore::append(std::span<const Item> items) {
+SegmentStore::Appended SegmentStore::append(std::span<const Item> items, Origin origin) {
   std::vector<LogEntry> entries;
   std::vector<Blob> bytes;
   {
@@ -218,9 +239,9 @@ SegmentStore::Appended SegmentStore::append(std::span<const Item> items) {
   if (entries.empty()) return Appended::synced;
 
   try {
-    const Appended result = impl_->append(entries, bytes);
+    const Appended result = impl_->append(entries, bytes, origin);
     impl_->recount();
-    if (std::exchange(impl_->last_result, result) != result && result == Appended::full) {
+    if (origin == Origin::source && std::exchange(impl_->last_result, result) != result && result == Appended::full) {
       spdlog::warn("refusing segments: the disk or its budget is full of some that are still needed");
     }
     return result;

@@ -19,6 +19,8 @@ class SegmentStore {
     segment::Header header;
     Blob bytes;  // verified
   };
+  // Only sealing frees a full store, and sealing may need copies, so they may overdraw the budget by half.
+  enum class Origin { source, copy };
   enum class Appended {
     synced,
     full,    // nothing may be evicted to make room; none of the items is listed
@@ -48,7 +50,7 @@ class SegmentStore {
   ~SegmentStore();
 
   // Writes the items that it does not hold yet, with one sync. One thread at a time.
-  Appended append(std::span<const Item> items);
+  Appended append(std::span<const Item> items, Origin origin = Origin::source);
   Listing list(StreamId stream, SliceId slice) const;
   // Those of the keys that it holds, verified, in the order given. One that is damaged is forgotten.
   std::vector<Blob> read(StreamId stream, SliceId slice, std::span<const segment::Key> keys);

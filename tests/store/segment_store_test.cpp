@@ -57,6 +57,18 @@ TEST_F(Segments, EvictsOnlyWhatIsUnprotectedAndNeverBringsItBack) {
   EXPECT_LE(disk.used_bytes(), kBudget + kBlockBytes);
 }
 
+TEST_F(Segments, OnlyCopiesMayOverdrawAndNotWithoutEnd) {
+  SliceId slice = fill(1);
+  for (; store->append(std::array{item(slice, 0)}, SegmentStore::Origin::copy) == Appended::synced; ++slice) {
+    ASSERT_EQ(append(slice + 1000), Appended::full);
+  }
+  EXPECT_THAT(disk.used_bytes(),
+              testing::AllOf(testing::Gt(kBudget * 5 / 4), testing::Le(kBudget * 3 / 2 + kBlockBytes)));
+  store->protect({});
+  EXPECT_EQ(append(slice), Appended::synced);
+  EXPECT_LE(disk.used_bytes(), kBudget);
+}
+
 TEST_F(Segments, BoundsItsIndexWhenSegmentsAreTiny) {
   store.emplace(disk, kGiB, SegmentStore::Memory{.max_segments = 320});
   store->protect({});
