@@ -9,14 +9,18 @@ constexpr Nanos kSurveyTimeout = 2 * kSecond;
 constexpr Nanos kCopyTimeout = 10 * kSecond;
 constexpr Nanos kCheckEvery = 100 * kMillisecond;
 
-// Stops waiting for a target as soon as it stops answering pings.
+bool is_quick(const cluster::Context& context, const wire::Address& peer) {
+  return context.roll.responsive(peer) && !context.roll.health(peer)->slow_disk;
+}
+
+// Stops waiting for a target as soon as it stops answering pings or, unless `patient`, says that its disk is slow.
 wire::Task<std::optional<cluster::Copy::Reply>> copy_to(cluster::Context& context, wire::Address target,
-                                                        cluster::Copy request) {
+                                                        cluster::Copy request, bool patient) {
   const auto reply = wire::call(context.network, target, std::move(request), kCopyTimeout);
   const auto watch = [&]() -> wire::Task<> {
     do {
       co_await wire::sleep(context.loop, kCheckEvery);
-    } while (context.roll.responsive(target));
+    } while (patient ? context.roll.responsive(target) : is_quick(context, target));
     context.loop.post([reply] { reply.set({}); });
   };
   wire::Scope scope;
@@ -60,17 +64,20 @@ wire::Task<Stock::Doubled> Stock::double_up(cluster::Context& context, StreamId 
     return std::ssize(entry.peers) - std::ranges::count(entry.peers, leaving) < 2;
   };
   Doubled failure = Doubled::no_room;
-  for (const wire::Address& target : targets) {
-    cluster::Copy request{{}, stream, slice_};
-    for (const auto& [key, entry] : entries_) {
-      if (short_of_copies(entry) && std::ranges::count(entry.peers, target) == 0) request.keys.push_back({key});
-    }
-    if (request.keys.empty() || target == leaving) continue;
-    const auto reply = co_await copy_to(context, target, request);
-    if (!reply || !reply->fetched) {
-      failure = Doubled::unfetchable;
-    } else if (reply->synced) {
-      for (const segment::Key& key : request.keys) entries_.at(key).peers.push_back(target);
+  for (const bool patient : {false, true}) {
+    failure = Doubled::no_room;
+    for (const wire::Address& target : targets) {
+      cluster::Copy request{{}, stream, slice_};
+      for (const auto& [key, entry] : entries_) {
+        if (short_of_copies(entry) && std::ranges::count(entry.peers, target) == 0) request.keys.push_back({key});
+      }
+      if (request.keys.empty() || target == leaving || (!patient && !is_quick(context, target))) continue;
+      const auto reply = co_await copy_to(context, target, request, patient);
+      if (!reply || !reply->fetched) {
+        failure = Doubled::unfetchable;
+      } else if (reply->synced) {
+        for (const segment::Key& key : request.keys) entries_.at(key).peers.push_back(target);
+      }
     }
   }
   co_return std::ranges::any_of(entries_, [&](const auto& entry) { return short_of_copies(entry.second); })

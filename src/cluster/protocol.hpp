@@ -27,7 +27,8 @@ struct Health {
   bool drained = false;
   ledger::Revision archived = 0;  // every report committed by this revision is on its disk
   std::uint64_t damaged = 0;      // segments that it has found corrupt
-  MSGPACK_DEFINE(boot, following, accepting, current, ready, drained, archived, damaged)
+  bool slow_disk = false;         // a write has been waiting for long
+  MSGPACK_DEFINE(boot, following, accepting, current, ready, drained, archived, damaged, slow_disk)
 };
 
 struct Ping : PeerRequest<64> {

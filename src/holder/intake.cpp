@@ -170,7 +170,8 @@ wire::Task<> Intake::count_grace() {
     co_await wire::sleep(context_.loop, GraceClock::kTick);
     const WindowId open = context_.open_window();
     const cluster::LedgerState& ledger = context_.ledger();
-    if (committer_.delay() > kSlowCommit) grace_.fell_behind();
+    const bool slow_disk = context_.roll.own_health().slow_disk = committer_.delay() > kSlowCommit;
+    if (slow_disk) grace_.fell_behind();
     grace_.tick(context_.loop.now(), open != 0 && ledger.spans_end() >= open, open);
     context_.roll.own_health().damaged = store_.usage().damaged;
 
