@@ -26,9 +26,9 @@ class Account {
     const bool is_same =
         summary.kind == last.kind && summary.culprit == last.culprit && summary.complete == last.complete;
     streak_ = is_same ? streak_ + 1 : 1;
-    // The longest finding; without one, a window that cannot tell; or else the busiest.
+    // The busiest window of a lasting finding; without one, of those that cannot tell, or else of all.
     const bool is_finding = api::is_finding(summary.kind);
-    const Weight weight{is_finding ? streak_ : 0, summary.kind == "unknown", summary.events};
+    const Weight weight{is_finding ? std::min(streak_, kLasting) : 0, summary.kind == "unknown", summary.events};
     if (weight >= heaviest_) {
       heaviest_ = weight;
       most_telling_ = report;
@@ -54,6 +54,7 @@ class Account {
   }
 
  private:
+  static constexpr std::size_t kLasting = 3;
   using Weight = std::tuple<std::size_t, bool, std::uint64_t>;
 
   const Terminal terminal_ = Terminal::standard_output();

@@ -14,6 +14,8 @@ namespace {
 constexpr Nanos kSurveyLength = 10 * kSecond;
 // A link is slow above this many times the usual delay, within these limits.
 constexpr Nanos kSlowFactor = 4, kLeastTolerance = 500 * kMicrosecond, kMostTolerance = 100 * kMillisecond;
+// The least grows with the stretch, which is long when the job is slow-paced.
+constexpr Nanos kToleranceDivisor = kSecond / kLeastTolerance;
 // A clock that gains or loses more than one part in this many has stepped. NTP slews by one in 2,000 at most.
 constexpr Nanos kDriftDivisor = 500;
 // With fewer waking messages than this, only a violation moves a clock.
@@ -135,6 +137,7 @@ class Aligner {
   void add(ClockEvidence evidence) {
     recent_.push_front(std::move(evidence.lives));
     if (recent_.size() > kStretchesRemembered) recent_.pop_back();
+    length_ = evidence.length;
     drift_ = evidence.length / kDriftDivisor + 2 * kLeastTolerance;
     ties_.add(evidence.links);
     Solution solution = solve(evidence.links);
@@ -183,7 +186,7 @@ class Aligner {
     const bool is_trusted = !is_touched_ && violation == 0;
     if (!held_delays.empty()) quickest_ = std::min(quickest_, quantile(held_delays, 4));
     const Nanos usual = std::max(quantile(fresh_delays, 2), is_trusted && !held_delays.empty() ? quickest_ : 0);
-    const Nanos tolerance = solution.tolerance = std::clamp(kSlowFactor * usual, kLeastTolerance, kMostTolerance);
+    const Nanos tolerance = solution.tolerance = std::clamp(kSlowFactor * usual, length_ / kToleranceDivisor, kMostTolerance);
     const auto slow = [&](const std::vector<Nanos>& delays) {
       return delays.end() - std::ranges::upper_bound(delays, tolerance);
     };
@@ -290,6 +293,7 @@ class Aligner {
   std::vector<bool> is_known_;  // messages have tied its clock to another
   std::vector<std::vector<Stretch>> stretches_;
   std::deque<std::vector<ClockEvidence::Passage>> recent_;  // the latest first
+  Nanos length_ = 0;  // of the current stretch
   Nanos drift_ = 0;                                         // the most that a clock drifts in the current stretch
   Nanos quickest_ = kUnmeasured;                            // the usual delay, in the stretch in which it was least
   bool is_first_ = true, was_mixed_ = false;
