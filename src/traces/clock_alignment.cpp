@@ -186,7 +186,8 @@ class Aligner {
     const bool is_trusted = !is_touched_ && violation == 0;
     if (!held_delays.empty()) quickest_ = std::min(quickest_, quantile(held_delays, 4));
     const Nanos usual = std::max(quantile(fresh_delays, 2), is_trusted && !held_delays.empty() ? quickest_ : 0);
-    const Nanos tolerance = solution.tolerance = std::clamp(kSlowFactor * usual, length_ / kToleranceDivisor, kMostTolerance);
+    const Nanos tolerance = solution.tolerance =
+        std::clamp(kSlowFactor * usual, length_ / kToleranceDivisor, kMostTolerance);
     const auto slow = [&](const std::vector<Nanos>& delays) {
       return delays.end() - std::ranges::upper_bound(delays, tolerance);
     };
@@ -293,7 +294,7 @@ class Aligner {
   std::vector<bool> is_known_;  // messages have tied its clock to another
   std::vector<std::vector<Stretch>> stretches_;
   std::deque<std::vector<ClockEvidence::Passage>> recent_;  // the latest first
-  Nanos length_ = 0;  // of the current stretch
+  Nanos length_ = 0;                                        // of the current stretch
   Nanos drift_ = 0;                                         // the most that a clock drifts in the current stretch
   Nanos quickest_ = kUnmeasured;                            // the usual delay, in the stretch in which it was least
   bool is_first_ = true, was_mixed_ = false;

@@ -29,7 +29,9 @@ class LifeCutter {
       : playback_(trace, life, first),
         cutter_(
             life.key, life.names, slice_at(playback_.event().time), [&](segment::OpId op) { return trace.op_name(op); },
-            [this](Blob segment) { segments_.push_back(std::move(segment)); }) {}
+            [this](Blob segment) { segments_.push_back(std::move(segment)); }) {
+    cutter_.resume(life.opening);
+  }
 
   bool done() const { return playback_.done(); }
   void cut(Nanos until) {

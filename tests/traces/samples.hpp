@@ -6,6 +6,7 @@
 #include <string>
 
 #include "traces/jsonl_reader.hpp"
+#include "traces/playback.hpp"
 
 namespace holdup::traces {
 
@@ -24,17 +25,35 @@ inline Trace trace_of(std::string_view text, unsigned threads = 1) {
   return read_jsonl(input, pool);
 }
 
-inline std::string recorded_text(const std::string& name) {
-  Input input(HOLDUP_TEST_DATA "/traces/" + name + "/trace.jsonl.gz");
+inline std::string data_file(const std::string& path) {
+  Input input(HOLDUP_TEST_DATA "/" + path);
   std::string text(8 * kMiB, '\0');
   text.resize(input.read(text.data(), text.size()));
   return text;
 }
 
+inline std::string recorded_text(const std::string& name) { return data_file("traces/" + name + "/trace.jsonl.gz"); }
+
 inline std::vector<Event> events_of(const Life& life) {
   std::vector<Event> events;
   for (Spool::Reader reader(life.events); !reader.done(); reader.next()) events.push_back(reader.event());
   return events;
+}
+
+inline std::vector<std::string> reports_of(std::string_view text, unsigned threads = 1) {
+  Trace trace = trace_of(text, threads);
+  Pool pool(threads);
+  std::vector<std::string> reports;
+  analyze(trace, "job", pool, [&](const std::string& report) { reports.push_back(report); });
+  return reports;
+}
+
+inline std::string bundle_of(std::string_view text) {
+  Trace trace = trace_of(text);
+  Pool pool(1);
+  std::string bytes;
+  write_bundle(trace, "job", pool, [&](std::string_view part) { bytes += part; });
+  return bytes;
 }
 
 // How far ahead a life's clock is, at a time counted from kOrigin.

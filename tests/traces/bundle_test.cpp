@@ -1,0 +1,148 @@
+#include "traces/bundle.hpp"
+
+#include <gmock/gmock.h>
+
+#include <nlohmann/json.hpp>
+
+#include "segment/cutter.hpp"
+#include "traces/jsonl_writer.hpp"
+#include "traces/perfetto_writer.hpp"
+#include "traces/samples.hpp"
+
+namespace holdup::traces {
+namespace {
+
+using nlohmann::json;
+using segment::Kind;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+using Windows = std::vector<BundledWindow>;
+
+ByteSink append_to(std::string& text) {
+  return [&](std::string_view bytes) { text += bytes; };
+}
+
+Windows windows_of(std::string_view bundle) {
+  Input input = input_of(bundle);
+  BundleReader reader(input);
+  Windows windows;
+  while (std::optional<BundledWindow> window = reader.next()) windows.push_back(std::move(*window));
+  return windows;
+}
+
+std::string bundle_from(const Windows& windows, std::size_t first, BundleWriter::Keep keep) {
+  std::string bytes;
+  const auto load = [&](WindowId window) { return windows.at(window - windows[0].sealed.spec.window).sealed; };
+  BundleWriter writer(append_to(bytes), first == 0 ? "" : windows[first - 1].report, load, keep);
+  for (const BundledWindow& window : std::span(windows).subspan(first)) writer.add(window.sealed, window.report);
+  writer.finish();
+  return bytes;
+}
+
+// Checks that the bundle replays, and that its JSON Lines give the same reports.
+void expect_faithful(std::string_view bundle, std::size_t windows) {
+  Input input = input_of(bundle), again = input_of(bundle);
+  BundleReader reader(input), second_reader(again);
+  Pool pool(2);
+  std::vector<std::string> reports;
+  replay(reader, pool, [&](const std::string& recomputed, const std::string& published) {
+    EXPECT_EQ(recomputed, published);
+    reports.push_back(published);
+  });
+  EXPECT_EQ(reports.size(), windows);
+  std::string text;
+  write_jsonl(second_reader, append_to(text));
+  EXPECT_EQ(reports_of(text), reports);
+}
+
+TEST(Bundle, ReplaysFromAnyWindowWithAllOrPartOfTheHorizon) {
+  for (const std::string& text : {recorded_text("flink-straggler"), data_file("examples/long-flight.jsonl")}) {
+    const Windows windows = windows_of(bundle_of(text));
+    for (const std::size_t first : {std::size_t{0}, windows.size() - 2}) {
+      const std::string whole = bundle_from(windows, first, BundleWriter::Keep::whole_horizon);
+      const std::string asked = bundle_from(windows, first, BundleWriter::Keep::asked_slices);
+      expect_faithful(whole, windows.size() - first);
+      expect_faithful(asked, windows.size() - first);
+      EXPECT_LE(asked.size(), whole.size());
+    }
+  }
+}
+
+// Two generations in which segments go missing, a worker's number is used twice, and clocks are corrected.
+Windows troubled_job() {
+  Windows windows(6);
+  const WindowId first = window_at(kOrigin);
+  for (WindowId i = 0; i < 6; ++i) windows[i].sealed.spec = {"j", i < 4 ? 1U : 2U, 2, first + i, first + i / 4 * 4};
+  const auto live = [&](segment::Key key, SliceId from, SliceId to, SliceId lost_slice) {
+    const auto keep = [&](Blob blob) {
+      const SliceId slice = segment::peek(blob.view()).slice - first_slice(first);
+      if (slice != lost_slice)
+        windows[slice / kSlicesPerWindow].sealed.slices[slice % kSlicesPerWindow].push_back(blob);
+    };
+    segment::Cutter cutter(
+        key, {"", "p" + std::to_string(key.incarnation), ""}, first_slice(first) + from,
+        [](segment::OpId) { return "work"; }, keep);
+    for (SliceId slice = from; slice < to; slice += 3) {
+      const Nanos time = kOrigin + slice_start(slice) + key.worker * kMillisecond;
+      cutter.add(time, key.worker == 0 ? Kind::send : Kind::recv, 0, 1 - key.worker, slice);
+      cutter.set_clock({-slice * kMillisecond, slice});
+      cutter.add(time + key.incarnation, slice % 2 == 0 ? Kind::run : Kind::wait, 1, 0, 0);
+    }
+    cutter.advance(kOrigin + slice_start(to));
+  };
+  live({0, 77}, 0, 40, 12);
+  live({1, 99}, 0, 25, 19);
+  live({1, 55}, 21, 38, -1);
+  live({0, 77}, 40, 60, -1);
+  Pool pool(1);
+  std::size_t reported = 0;
+  Analyzer analyzer(pool, [&](const std::string& report) { windows[reported++].report = report; });
+  for (const BundledWindow& window : windows) analyzer.add(window.sealed);
+  analyzer.flush();
+  return windows;
+}
+
+TEST(Bundle, KeepsGapsConflictsClocksAndGenerations) {
+  const Windows windows = troubled_job();
+  for (const std::size_t first : {0, 2}) {
+    expect_faithful(bundle_from(windows, first, BundleWriter::Keep::whole_horizon), windows.size() - first);
+  }
+}
+
+TEST(Bundle, NoticesAnyDamage) {
+  const std::string bundle = bundle_of(data_file("examples/lost-send.jsonl"));
+  for (std::size_t at = 0; at < bundle.size(); at += 1 + at / 50) {
+    std::string damaged = bundle;
+    damaged[at] ^= 4;
+    EXPECT_THROW(windows_of(damaged), Error) << at;
+    EXPECT_THROW(windows_of(bundle.substr(0, at)), Error) << at;
+  }
+  EXPECT_THROW(windows_of(bundle + bundle), Error);
+}
+
+TEST(Bundle, RefusesANewerVersionByName) {
+  std::string bundle = bundle_of(data_file("examples/lost-send.jsonl"));
+  bundle[kBundleMagic.size()] = 2;
+  EXPECT_THAT([&] { windows_of(bundle); }, ThrowsMessage<Error>(HasSubstr("version 2")));
+  EXPECT_THAT([] { trace_of(R"({"worker":0,"ev":"name","holdup":{"version":2}})"); },
+              ThrowsMessage<Error>(HasSubstr("version 2")));
+}
+
+TEST(Perfetto, JoinsASendToItsReceiveAcrossWindows) {
+  Input input = input_of(bundle_of(data_file("examples/long-flight.jsonl")));
+  BundleReader reader(input);
+  std::string text;
+  write_perfetto(reader, {}, append_to(text));
+  std::multimap<std::string, json> named;
+  for (const json& event : json::parse(text).value("traceEvents", json())) named.emplace(event["name"], event);
+  const auto only = [&](const std::string& name) { return named.count(name) == 1 ? named.find(name)->second : json(); };
+  EXPECT_EQ(only("send to 1")["ts"], 400'000);
+  EXPECT_EQ(only("recv from 0")["ts"], 2'900'000);
+  EXPECT_EQ(only("send to 1")["bind_id"], "0x1");
+  EXPECT_EQ(only("recv from 0")["bind_id"], "0x1");
+  EXPECT_EQ(only("join")["dur"], 600'000);
+  EXPECT_EQ(only("message 0 to 1")["dur"], 900'000);
+}
+
+}  // namespace
+}  // namespace holdup::traces
