@@ -10,15 +10,6 @@
 namespace holdup::api {
 namespace {
 
-std::string percent_encode(std::string_view text) {
-  std::string encoded;
-  for (const unsigned char byte : text) {
-    const bool plain = std::isalnum(byte) != 0 || byte == '-' || byte == '_' || byte == '.';
-    encoded += plain ? std::string(1, static_cast<char>(byte)) : fmt::format("%{:02X}", byte);
-  }
-  return encoded;
-}
-
 std::string describe(httplib::Error error, bool tls) {
   switch (error) {
     case httplib::Error::Connection:

@@ -191,6 +191,15 @@ Response error_response(Code code, const std::string& message) {
   return response;
 }
 
+std::string percent_encode(std::string_view text) {
+  std::string encoded;
+  for (const unsigned char byte : text) {
+    const bool plain = std::isalnum(byte) != 0 || byte == '-' || byte == '_' || byte == '.';
+    encoded += plain ? std::string(1, static_cast<char>(byte)) : fmt::format("%{:02X}", byte);
+  }
+  return encoded;
+}
+
 std::string percent_decode(std::string_view text) {
   std::string decoded(text);
   decoded.resize(MHD_http_unescape(decoded.data()));

@@ -67,6 +67,7 @@ struct Response {
 
 Response json_response(const Json& body, Code code = Code::ok);
 Response error_response(Code code, const std::string& message);
+std::string percent_encode(std::string_view text);
 std::string percent_decode(std::string_view text);
 std::string lower_case(std::string text);
 

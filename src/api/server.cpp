@@ -6,6 +6,7 @@
 #include "api/index.hpp"
 #include "api/pinner.hpp"
 #include "api/routes.hpp"
+#include "api/web_files.hpp"
 #include "wire/address.hpp"
 
 namespace holdup::api {
@@ -45,6 +46,18 @@ std::pair<std::string, std::string> split_path(const Request& request) {
                                        : percent_decode(path.substr(kJobsPath.size(), last_slash - kJobsPath.size()))};
 }
 
+Response web_file(const std::string& path) {
+  static const std::map<std::string, std::string> kTypes{{".css", "text/css"},
+                                                         {".html", "text/html"},
+                                                         {".js", "text/javascript"},
+                                                         {".json", "application/json"},
+                                                         {".svg", "image/svg+xml"}};
+  const std::string name = path == "/" ? "/index.html" : path == "/api/v1/openapi.json" ? "/openapi.json" : path;
+  const auto file = name.starts_with('/') ? web_files().find(name.substr(1)) : web_files().end();
+  if (file == web_files().end()) throw Refusal(Code::not_found, "no such path; /api/v1/openapi.json lists them");
+  return {Code::ok, kTypes.at(name.substr(name.rfind('.'))) + "; charset=utf-8", std::string(file->second)};
+}
+
 void check_method(const Request& request, Role role) {
   const bool posts = role == Role::administrator;
   if (posts ? request.method == "POST" : request.method == "GET" || request.method == "HEAD") return;
@@ -81,7 +94,7 @@ struct Server::Impl {
     const Route route = found == kRoutes.end() ? Route{} : found->second;
     guard.admit(request, route.role);
     check_method(request, route.role);
-    if (route.answer == nullptr) throw Refusal(Code::not_found, "no such path; /api/v1/openapi.json lists them");
+    if (route.answer == nullptr) return web_file(request.path);
 
     const Call call{services, request, services.backend.status(), job};
     if (route.needs_reports) call.require_current();

@@ -1,0 +1,61 @@
+// Builds and updates the page. Text only ever becomes text nodes, so no name can turn into markup.
+
+function build(element, attributes, children) {
+  for (const [name, value] of Object.entries(attributes)) {
+    if (value !== undefined && value !== false) element.setAttribute(name, value);
+  }
+  element.append(...present(children));
+  return element;
+}
+
+const present = children => children.flat(Infinity).filter(child => child || child === 0);
+
+export const html = (tag, attributes = {}, ...children) => build(document.createElement(tag), attributes, children);
+export const svg = (tag, attributes = {}, ...children) =>
+  build(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
+
+function patch(old, fresh) {
+  if (old.nodeName !== fresh.nodeName) {
+    old.replaceWith(fresh);
+  } else if (old.nodeType === Node.TEXT_NODE) {
+    if (old.data !== fresh.data) old.data = fresh.data;
+  } else if (!old.isEqualNode(fresh)) {
+    old.getAttributeNames().filter(name => !fresh.hasAttribute(name)).forEach(name => old.removeAttribute(name));
+    for (const {name, value} of fresh.attributes) {
+      if (old.getAttribute(name) !== value) old.setAttribute(name, value);
+    }
+    patchChildren(old, [...fresh.childNodes]);
+  }
+}
+
+function patchChildren(parent, children) {
+  const old = [...parent.childNodes];
+  children.forEach((child, i) => (i < old.length ? patch(old[i], child) : parent.append(child)));
+  old.slice(children.length).forEach(child => child.remove());
+}
+
+// Changes only what differs, so that focus, selected text and tooltips survive each second's update.
+export function show(parent, ...children) {
+  patchChildren(parent, [...html("div", {}, children).childNodes]);
+}
+
+export const heading = (title, note, ...controls) =>
+  html("div", {class: "heading"}, html("h2", {}, title), note && html("span", {class: "muted"}, note), controls);
+
+// One link for each [label, href, chosen].
+export const choices = (label, options) =>
+  html("nav", {class: "choices", "aria-label": label},
+    options.map(([text, href, chosen]) => html("a", {href, "aria-current": chosen && "true"}, text)));
+
+export const legend = entries =>
+  html("ul", {class: "legend"}, entries.map(([kind, text]) => html("li", {}, html("i", {class: kind}), text)));
+
+export const table = (headings, rows) =>
+  html("div", {class: "scroll"}, html("table", {},
+    html("thead", {}, html("tr", {}, headings.map(text => html("th", {scope: "col"}, text)))),
+    html("tbody", {}, rows.map(cells => html("tr", {}, cells.map(cell => html("td", {}, cell)))))));
+
+// A horizontal bar, filled to `fraction`, with any further marks on top.
+export const bar = (fraction, kind, ...marks) =>
+  svg("svg", {class: "bar", "aria-hidden": "true"},
+    svg("rect", {class: kind, width: `${Math.max(100 * fraction, 0.5)}%`, height: "100%", rx: 2}), marks);

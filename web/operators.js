@@ -1,0 +1,81 @@
+// The operator graph, top to bottom along the flow of messages, coloured by share of the path.
+
+import {heat} from "./culprit.js";
+import {heading, html, svg} from "./dom.js";
+import {isFinding, percent, plural, shorten} from "./words.js";
+
+const MAX_OPERATORS = 16, MAX_IN_ROW = 3;
+const BOX = 34, GAP = 20, SIDE = 26;
+
+// Each operator's depth. Edges are taken heaviest first, and one that would close a loop does not count.
+function depths(operators, edges) {
+  const parents = new Map(operators.map(({op}) => [op, []]));
+  const depth = new Map(operators.map(({op}) => [op, 0]));
+  const above = (op, seen = new Set()) =>
+    (seen.has(op) ? seen : parents.get(op).reduce((all, parent) => above(parent, all), seen.add(op)));
+  for (const edge of [...edges].sort((a, b) => b.traffic - a.traffic)) {
+    if (!above(edge.from_op).has(edge.to_op)) parents.get(edge.to_op).push(edge.from_op);
+  }
+  for (let pass = 0; pass < operators.length; ++pass) {
+    parents.forEach((ops, op) => depth.set(op, Math.max(0, ...ops.map(parent => depth.get(parent) + 1))));
+  }
+  return depth;
+}
+
+function layOut(operators, edges, width) {
+  const depth = depths(operators, edges);
+  const rows = [];
+  for (const operator of [...operators].sort((a, b) => depth.get(a.op) - depth.get(b.op) || a.op.localeCompare(b.op))) {
+    const row = rows[rows.length - 1];
+    if (row && row.length < MAX_IN_ROW && depth.get(row[0].op) === depth.get(operator.op)) row.push(operator);
+    else rows.push([operator]);
+  }
+  return new Map(rows.flatMap((row, level) => row.map((operator, i) => {
+    const cell = Math.min((width - 2 * SIDE) / row.length, 250);
+    const middle = width / 2 + (i + 0.5 - row.length / 2) * cell;
+    return [operator.op, {...operator, level, middle, half: cell / 2 - 4, top: 2 + level * (BOX + GAP)}];
+  })));
+}
+
+// An edge to the next row goes straight down. A longer one goes round the right, and one that goes back round the left.
+function arrow(from, to, traffic) {
+  let line, head;
+  if (to.level === from.level + 1) {
+    const bend = to.top - GAP / 2;
+    line = `M${from.middle} ${from.top + BOX}C${from.middle} ${bend} ${to.middle} ${bend - 6} ${to.middle} ${to.top - 5}`;
+    head = `M${to.middle} ${to.top}l-4 -6h8z`;
+  } else {
+    const side = to.level > from.level ? 1 : -1;
+    const [start, end] = [from, to].map(box => [box.middle + side * box.half, box.top + BOX / 2]);
+    const out = side * (Math.max(side * start[0], side * end[0]) + SIDE + 4);
+    line = `M${start}C${out} ${start[1]} ${out} ${end[1]} ${end[0] + side * 5} ${end[1]}`;
+    head = `M${end}l${side * 6} -4v8z`;
+  }
+  return svg("g", {class: "edge"}, svg("title", {}, `${from.op} → ${to.op}: ${percent(traffic)} of messages`),
+    svg("path", {d: line, fill: "none", "stroke-width": 1 + 3 * traffic}), svg("path", {d: head}));
+}
+
+function box({op, share, workers, busy, middle, half, top}, blamed) {
+  const detail = `${plural(workers, "worker")}, ${percent(busy)} busy`;
+  return svg("g", {class: `operator ${heat(share)}${blamed ? " blamed" : ""}`},
+    svg("title", {}, `${op}: ${percent(share)} of the path; ${detail}`),
+    svg("rect", {x: middle - half, y: top, width: 2 * half, height: BOX, rx: 6}),
+    svg("text", {x: middle - half + 8, y: top + 15, class: "name"}, shorten(op || "(unnamed)", Math.floor(half / 3.8) - 7)),
+    svg("text", {x: middle + half - 8, y: top + 15, class: "name", "text-anchor": "end"}, percent(share)),
+    svg("text", {x: middle - half + 8, y: top + 28}, shorten(detail, Math.floor(half / 3) - 2)));
+}
+
+export function operatorsCard({report}, width) {
+  const {operators: all = [], edges: allEdges = [], verdict} = report;
+  const operators = all.slice(0, MAX_OPERATORS);
+  const title = heading("Operators", all.length > operators.length ? `the ${MAX_OPERATORS} with most of the path` : "by share of the path");
+  if (operators.length === 0) return [title, html("p", {class: "muted"}, "No operator ran in this second.")];
+  const drawn = op => operators.some(operator => operator.op === op);
+  const edges = allEdges.filter(edge => edge.from_op !== edge.to_op && drawn(edge.from_op) && drawn(edge.to_op));
+  const boxes = layOut(operators, edges, width);
+  const height = Math.max(...[...boxes.values()].map(({top}) => top)) + BOX + 2;
+  const label = operators.map(({op, share}) => `${op} ${percent(share)}`).join(", ");
+  return [title, svg("svg", {width, height, role: "img", "aria-label": label},
+    edges.map(edge => arrow(boxes.get(edge.from_op), boxes.get(edge.to_op), edge.traffic)),
+    [...boxes.values()].map(operator => box(operator, isFinding(verdict.kind) && verdict.op === operator.op)))];
+}

@@ -1,0 +1,89 @@
+// One window's critical path: what it is made of, and how it crosses the workers' timelines.
+
+import {blamesStep, blamesWorker} from "./culprit.js";
+import {bar, heading, html, legend, svg} from "./dom.js";
+import {duration, percent, shorten} from "./words.js";
+
+const MAX_ENTRIES = 8, MAX_LANES = 12;
+const LANE = 22, AXIS = 20;
+
+function activity(step) {
+  return {
+    run: `Worker ${step.worker}${step.op ? ` · ${step.op}` : ""}`,
+    message: `Messages ${step.from} → ${step.to}`,
+    buffered: `Buffered at worker ${step.worker}`,
+    collective: `Collective ${step.group || 0}`,
+    input: "Waiting for input",
+    unknown: "worker" in step ? `Unknown: worker ${step.worker} is missing` : "Unknown",
+  }[step.kind] || "All the rest";
+}
+
+const colour = (report, step) => (blamesStep(report, step) ? "culprit" : step.kind);
+
+export function pathCard({report}) {
+  const shown = report.path.filter(({kind}) => kind !== "other").slice(0, MAX_ENTRIES);
+  const rest = 1 - shown.reduce((sum, {share}) => sum + share, 0);
+  return [
+    heading("Critical path", "share of this second"),
+    html("div", {class: "shares"}, [...shown, ...rest > 0.001 ? [{kind: "other", share: rest}] : []].map(entry =>
+      html("div", {}, html("span", {}, activity(entry)), html("span", {class: "number"}, percent(entry.share)),
+        bar(entry.share, colour(report, entry))))),
+  ];
+}
+
+// The workers that the path spends longest on or between, in the order in which it reaches them.
+function chooseLanes(report) {
+  const time = new Map();
+  for (const step of report.trace) {
+    for (const worker of [step.worker, step.from, step.to].filter(number => number !== undefined)) {
+      time.set(worker, (time.get(worker) || 0) + step.end_us - step.start_us);
+    }
+  }
+  const longest = [...time.keys()].sort((a, b) => time.get(b) - time.get(a)).slice(0, MAX_LANES);
+  const lanes = [...time.keys()].filter(worker => longest.includes(worker));
+  const elsewhere = time.size > lanes.length || report.trace.some(step => !("worker" in step || "from" in step));
+  return elsewhere ? [...lanes, "elsewhere"] : lanes;
+}
+
+function laneLabel(report, lane, y, narrow) {
+  const worker = report.workers[lane];
+  const text = !worker ? String(lane) : narrow ? `${lane}` : [`Worker ${lane}`, worker.op, worker.host].filter(Boolean).join(" · ");
+  return svg("text", {y: y + 4, class: blamesWorker(report, worker) ? "lane incident" : "lane"}, shorten(text, 36));
+}
+
+export function traceCard({report}, width) {
+  const title = heading("The heaviest path across the workers", "time runs left to right");
+  if (!report.trace || report.trace.length === 0) {
+    return [title, html("p", {class: "muted"}, "No path ran through the workers in this second.")];
+  }
+  const lanes = chooseLanes(report);
+  const narrow = width < 640;
+  const left = narrow ? 64 : 240;
+  const length = (report.end_ms - report.start_ms) * 1000;
+  const x = time => left + time / length * (width - left - 2);
+  const y = worker => LANE * (0.5 + (lanes.includes(worker) ? lanes.indexOf(worker) : lanes.length - 1));
+  const height = lanes.length * LANE + AXIS;
+
+  const steps = report.trace.map((step, i) => {
+    const [start, end] = [x(step.start_us), x(step.end_us)];
+    const previous = report.trace[i - 1];
+    const enters = y("from" in step ? step.from : step.worker);
+    const joint = previous && previous.end_us === step.start_us &&
+      svg("path", {class: "joint", d: `M${start} ${y("to" in previous ? previous.to : previous.worker)}V${enters}`});
+    const tip = svg("title", {}, `${activity(step)}: ${duration((step.end_us - step.start_us) / 1e6)}`);
+    return [joint, step.kind === "message"
+      ? svg("path", {class: `flight ${colour(report, step)}`, d: `M${start} ${enters}L${end} ${y(step.to)}`}, tip)
+      : svg("rect", {class: colour(report, step), x: start, y: enters - 6, width: Math.max(end - start, 1.5), height: 12, rx: 2}, tip)];
+  });
+  const marks = (narrow ? [0.25, 0.5, 0.75] : [0.1, 0.2, 0.3, 0.4, 0.5, 0.6, 0.7, 0.8, 0.9]).map(part =>
+    svg("text", {class: "tick", x: x(part * length), y: height - 4}, duration(part * length / 1e6)));
+  const kinds = [["culprit", "the culprit"], ["run", "work"], ["message", "a message"], ["buffered", "buffered"],
+    ["collective", "a collective"], ["unknown", "unknown"]];
+  return [
+    title,
+    svg("svg", {width, height, role: "img", "aria-label": `The path crosses ${lanes.length} workers' timelines`},
+      lanes.map(lane => [svg("path", {class: "rule", d: `M${left} ${y(lane)}H${width}`}), laneLabel(report, lane, y(lane), narrow)]),
+      steps.map(([joint]) => joint), steps.map(([, shape]) => shape), marks),
+    legend(kinds.filter(([kind]) => report.trace.some(step => colour(report, step) === kind))),
+  ];
+}

@@ -1,0 +1,57 @@
+// Numbers, times and the parts of a report, in words.
+
+const brief = value => (Math.abs(value) < 10 ? Math.round(value * 10) / 10 : Math.round(value)).toLocaleString("en");
+
+export const percent = share => `${brief(100 * share)}%`;
+export const count = brief;
+export const times = ratio => `${brief(ratio)}×`;
+export const plural = (number, noun) => `${count(number)} ${noun}${number === 1 ? "" : "s"}`;
+export const shorten = (text, length) => ([...text].length > length ? `${[...text].slice(0, length - 1).join("")}…` : text);
+
+export function duration(seconds) {
+  const units = [["d", 86400, 2], ["h", 3600, 2], ["min", 60, 2], ["s", 1, 1], ["ms", 1e-3, 1], ["µs", 1e-6, 1]];
+  const [name, length] = units.find(([, unit, least]) => Math.abs(seconds) >= unit * least) || ["ns", 1e-9];
+  return seconds === 0 ? "0 s" : `${brief(seconds / length)} ${name}`;
+}
+
+export function bytes(number) {
+  const unit = Math.min(Math.floor(Math.log2(Math.max(number, 1)) / 10), 4);
+  return `${brief(number / 1024 ** unit)} ${["B", "KiB", "MiB", "GiB", "TiB"][unit]}`;
+}
+
+const timeFormat = options => new Intl.DateTimeFormat("en-GB", {hour: "2-digit", minute: "2-digit", ...options});
+const toMinutes = timeFormat({});
+const toSeconds = timeFormat({second: "2-digit"});
+const withDate = timeFormat({second: "2-digit", day: "numeric", month: "short"});
+const withZone = timeFormat({second: "2-digit", day: "numeric", month: "short", timeZoneName: "short"});
+
+export const minute = window => toMinutes.format(window * 1000);
+export const second = window => toSeconds.format(window * 1000);
+export const dated = window => withDate.format(window * 1000);
+export const zoned = window => withZone.format(window * 1000);
+
+export function someOf(items, most = 8) {
+  return items.slice(0, most).join(", ") + (items.length > most ? ` and ${count(items.length - most)} more` : "");
+}
+
+export const isFinding = kind => kind !== "none" && kind !== "unknown";
+
+export const KINDS = {
+  slow_worker: "Slow worker",
+  skew: "Skew",
+  slow_link: "Slow link",
+  slow_network: "Slow network",
+  silent_worker: "Silent worker",
+  slow_operator: "Slow operator",
+  stalled: "Stalled",
+  none: "No culprit",
+  unknown: "Cannot tell",
+};
+
+// Why a job's next report is late; empty if it is not.
+export function waitingFor(job) {
+  return [["worker", job.waiting_for_workers], ["peer", job.waiting_for_peers]]
+    .filter(([, names]) => names && names.length > 0)
+    .map(([noun, names]) => `${noun}${names.length > 1 ? "s" : ""} ${someOf(names)}`)
+    .join(" and ");
+}

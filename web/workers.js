@@ -1,0 +1,91 @@
+// A heat map of the workers, grouped by host. Hosts keep their places from one second to the next.
+
+import {SHARE_STEPS, blamesWorker, heat} from "./culprit.js";
+import {choices, heading, html, legend, svg} from "./dom.js";
+import {go, link} from "./place.js";
+import {count, percent, plural} from "./words.js";
+
+const BUSY_STEPS = [0.1, 0.3, 0.5, 0.7, 0.9];
+const MAX_LABELLED_HOSTS = 260;
+const byName = new Intl.Collator("en", {numeric: true}).compare;
+
+function byHost(workers) {
+  const hosts = new Map();
+  for (const worker of workers) {
+    const host = worker.host || worker.process || "";
+    (hosts.get(host) || hosts.set(host, []).get(host)).push(worker);
+  }
+  return [...hosts].sort(([a], [b]) => byName(a, b));
+}
+
+function describe(report, worker) {
+  const missing = report.missing.find(entry => entry.worker === worker.worker);
+  return [
+    `Worker ${worker.worker}`, worker.name, worker.op, worker.process, worker.host,
+    `${percent(worker.share)} of the path`, `${percent(worker.busy)} busy`, plural(worker.events, "event"),
+    missing && `events missing (${missing.reason})`, worker.ended && "ended",
+    worker.clock_offset_us && `clock moved by ${count(worker.clock_offset_us / 1000)} ms`,
+  ].filter(Boolean).join(" · ");
+}
+
+function grid(workers, size, width, classOf) {
+  const fitting = Math.max(Math.floor(width / size), 1);
+  const columns = Math.min(workers.length, fitting, workers.length <= 64 ? Math.max(8, Math.ceil(workers.length / 4)) : fitting);
+  return svg("svg", {width: columns * size, height: Math.ceil(workers.length / columns) * size}, workers.map((worker, i) =>
+    svg("rect", {
+      x: i % columns * size + 1, y: Math.floor(i / columns) * size + 1, width: size - 2, height: size - 2, rx: 2,
+      class: classOf(worker), "data-worker": worker.worker,
+    })));
+}
+
+export function workersCard({report, here}, width) {
+  const {workers} = report;
+  const busy = here.colour === "busy";
+  const missing = new Set(report.missing.map(({worker}) => worker));
+  const classOf = worker => [
+    blamesWorker(report, worker) ? "culprit" : missing.has(worker.worker) ? "partial"
+      : busy ? heat(worker.busy, BUSY_STEPS) : heat(worker.share),
+    worker.worker === here.worker ? " chosen" : "",
+  ].join("");
+  const hosts = byHost(workers);
+  const groups = hosts.length > MAX_LABELLED_HOSTS ? [["", hosts.flatMap(([, members]) => members)]] : hosts;
+  const size = workers.length <= 64 ? 24 : workers.length <= 256 ? 16 : width < 640 ? 9 : 11;
+  const steps = (busy ? BUSY_STEPS : SHARE_STEPS).map((step, i) => [`heat-${i + 1}`, `≥ ${percent(step)}`]);
+  const chosen = workers[here.worker];
+  return [
+    heading("Workers by host", plural(workers.length, "worker") + (hosts.length > 1 ? ` on ${count(hosts.length)} hosts` : ""),
+      choices("Colour by", [["Path share", link({colour: undefined}), !busy], ["Busy", link({colour: "busy"}), busy]])),
+    html("div", {class: "hosts", tabindex: 0, role: "group", "aria-label": "Workers; the arrow keys choose one"},
+      groups.map(([host, members]) => html("figure", {},
+        host && html("figcaption", {title: host, class: members.some(one => blamesWorker(report, one)) && "bad"}, host),
+        grid(members, size, width, classOf)))),
+    legend([["heat-0", "less"], ...steps, ["culprit", "the culprit"], ["partial", "events missing"]]),
+    html("p", {class: chosen ? "detail" : "detail muted", role: "status"},
+      chosen ? describe(report, chosen) : "Choose a worker to see it beside its like."),
+  ];
+}
+
+export function listenToWorkers(section, currentView) {
+  const workerOf = ({target}) => currentView().report.workers[target.dataset.worker];
+  section.addEventListener("click", event => workerOf(event) && go({worker: workerOf(event).worker}));
+  section.addEventListener("pointerover", event => {
+    section.title = workerOf(event) ? describe(currentView().report, workerOf(event)) : "";
+  });
+  section.addEventListener("keydown", event => {
+    if (!event.target.matches(".hosts") || event.altKey) return;
+    const {report, here} = currentView();
+    const hosts = byHost(report.workers).map(([, members]) => members.map(({worker}) => worker));
+    const all = hosts.flat();
+    const host = hosts.findIndex(members => members.includes(here.worker));
+    const targets = {
+      ArrowLeft: all[Math.max(all.indexOf(here.worker) - 1, 0)],
+      ArrowRight: all[Math.min(all.indexOf(here.worker) + 1, all.length - 1)],
+      ArrowUp: hosts[Math.max(host - 1, 0)][0],
+      ArrowDown: hosts[Math.min(host + 1, hosts.length - 1)][0],
+      Escape: undefined,
+    };
+    if (!(event.key in targets)) return;
+    go({worker: targets[event.key]});
+    event.preventDefault();
+  });
+}
