@@ -27,7 +27,8 @@ function compare(report, worker, before) {
   const then = before && before.generation === report.generation && before.workers[worker.worker];
   return Object.entries(OF_WORKER).filter(([, read]) => read(worker) !== undefined).map(([measure, read]) => {
     const sorted = like.map(read).filter(value => value !== undefined).sort((a, b) => a - b);
-    const others = sorted.length > 0 ? [0, 1, 2, 3, 4].map(i => sorted[Math.round(i * (sorted.length - 1) / 4)]) : undefined;
+    const quartile = i => sorted[Math.round(i * (sorted.length - 1) / 4)];
+    const others = sorted.length > 0 ? [0, 1, 2, 3, 4].map(quartile) : undefined;
     const past = then && then.op === worker.op ? read(then) : undefined;
     return {measure, value: read(worker), typical: others && others[2], others, past};
   });
@@ -44,9 +45,12 @@ function comparison({measure, value, typical, others, past}, name, blamed) {
   const row = (label, amount, kind, marks) => amount !== undefined &&
     [html("span", {}, label), bar(amount / most, kind, marks), html("span", {class: "number"}, format(amount))];
   return html("div", {class: "comparison"},
-    html("h3", {}, title, typical > 0 && html("span", {class: blamed ? "bad" : "muted"}, ` ${times(value / typical)} its like`)),
+    html("h3", {}, title,
+      typical > 0 && html("span", {class: blamed ? "bad" : "muted"}, ` ${times(value / typical)} its like`)),
     html("div", {class: "bars"},
-      row(name, value, blamed ? "culprit" : "run"), row("Its like", typical, "other", whiskers), row("Before", past, "other")));
+      row(name, value, blamed ? "culprit" : "run"),
+      row("Its like", typical, "other", whiskers),
+      row("Before", past, "other")));
 }
 
 // The worker that was clicked; or else the verdict's suspect; or else the worker with most of the path.
@@ -54,7 +58,8 @@ export function evidenceCard({report, before, here}) {
   const {verdict, workers} = report;
   const chosen = workers[here.worker];
   const aboutVerdict = isFinding(verdict.kind) && (!chosen || chosen.worker === verdict.worker);
-  const worker = aboutVerdict ? workers[verdict.worker] : chosen || workers.reduce((a, b) => (b.share > a.share ? b : a), workers[0]);
+  const foremost = workers.reduce((a, b) => (b.share > a.share ? b : a), workers[0]);
+  const worker = aboutVerdict ? workers[verdict.worker] : chosen || foremost;
 
   const given = aboutVerdict ? verdict.evidence || [] : [];
   const derived = worker && worker.events > 0 ? compare(report, worker, before) : [];
@@ -63,12 +68,12 @@ export function evidenceCard({report, before, here}) {
     ...derived.filter(row => !given.some(({measure}) => measure === row.measure)),
   ];
   const name = worker ? `Worker ${worker.worker}` : "Suspect";
-  const note = aboutVerdict ? worker && worker.op : [worker && worker.op, !chosen && "most of the path"].filter(Boolean).join(" · ");
+  const note = [worker && worker.op, !aboutVerdict && !chosen && "most of the path"].filter(Boolean).join(" · ");
   return [
     heading(worker ? `${name} beside its like` : "The suspect beside its like", note,
       chosen && html("a", {class: "hint", href: link({worker: undefined})}, "Clear")),
     html("div", {}, rows.slice(0, 3).map((row, i) => comparison(row, name, aboutVerdict && i === 0))),
     html("p", {class: "muted"}, rows.length === 0 ? "There is nothing to compare in this window."
-      : rows.some(row => row.others) && "Its like are the others that do the same work: their median, and least to most."),
+      : rows.some(row => row.others) && "Its like: the median and range of the others that do the same work."),
   ];
 }

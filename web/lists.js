@@ -7,19 +7,20 @@ import {sentence} from "./verdict.js";
 import {bytes, dated, duration, percent, waitingFor} from "./words.js";
 
 export function incidentsCard({incidents, incidentsError, pins, job, report}) {
-  const title = heading("Incidents", incidents && incidents.more ? "the newest; holdup incidents lists all" : "newest first");
+  const title = heading("Incidents", incidents && incidents.more ? "the newest only" : "newest first");
   if (!incidents) return [title, html("p", {class: "muted"}, incidentsError ? incidentsError.message : "Loading…")];
   if (incidents.incidents.length === 0) return [title, html("p", {class: "muted"}, `None since ${dated(job.first)}.`)];
   return [title, table(["Began", "What", "Lasted", "Peak", ""], incidents.incidents.map(incident => {
     const {from, to, peak, verdict, ongoing} = incident;
     const pin = pins && pins.pins.find(pinned => pinned.from <= from && from <= pinned.to);
     const shown = report && from <= report.window && report.window <= to;
+    const href = link({job: job.job, at: Math.max(peak, job.first), worker: undefined});
     return [
       dated(from),
-      html("a", {href: link({job: job.job, at: Math.max(peak, job.first), worker: undefined}), "aria-current": shown && "true"}, sentence(verdict)),
+      html("a", {href, "aria-current": shown && "true"}, sentence(verdict)),
       html("span", {class: ongoing && "bad"}, duration(to + 1 - from), ongoing && " so far"),
       percent(verdict.share),
-      pin && html("a", {href: source.bundleUrl(job.job, pin), title: "The events at its onset, for holdup replay"}, "Bundle"),
+      pin && html("a", {href: source.bundleUrl(job.job, pin), title: "Its onset, for holdup replay"}, "Bundle"),
     ];
   }))];
 }
@@ -36,9 +37,11 @@ export function healthCard({status, job, error}) {
   const used = ({bytes: held, budget_bytes: budget}) => `${bytes(held)} of ${bytes(budget)}`;
   const waiting = job && waitingFor(job);
   const facts = [
-    job && ["Next report", waiting ? html("span", {class: "warn"}, `Waiting for ${waiting}`) : job.running ? "Waiting for nobody" : "None: the job has stopped"],
+    job && ["Next report", waiting ? html("span", {class: "warn"}, `Waiting for ${waiting}`)
+      : job.running ? "Waiting for nobody" : "None: the job has stopped"],
     ["Ledger", status.ledger],
-    ["Raw events", `${duration(status.retained_seconds)} kept, ${used(status.segments)}; ${bytes(status.written_bytes_per_day)} written a day`],
+    ["Raw events", `${used(status.segments)}: the last ${duration(status.retained_seconds)}`],
+    ["Written a day", bytes(status.written_bytes_per_day)],
     ["Reports", used(status.reports)],
     ["Pinned incidents", used(status.incidents)],
   ];
@@ -47,8 +50,10 @@ export function healthCard({status, job, error}) {
     html("div", {class: error && "old"},
       table(["Peer", "State", "Clock"], status.peers.map(peer => {
         const [text, tone] = peerState(peer);
-        return [peer.address, html("span", {class: `state ${tone}`}, text), peer.live && duration(peer.clock_offset_us / 1e6)];
+        const offset = peer.live && duration(peer.clock_offset_us / 1e6);
+        return [peer.address, html("span", {class: `state ${tone}`}, text), offset];
       })),
-      html("dl", {class: "pairs"}, facts.filter(Boolean).map(([name, value]) => [html("dt", {}, name), html("dd", {}, value)]))),
+      html("dl", {class: "pairs"},
+        facts.filter(Boolean).map(([name, value]) => [html("dt", {}, name), html("dd", {}, value)]))),
   ];
 }

@@ -16,14 +16,17 @@ import {listenToWorkers, workersCard} from "./workers.js";
 const POLL_MS = 500;
 const MAX_INCIDENTS = 50, MAX_BUCKETS = 360;
 const WINDOWS_BEFORE_ONSET = 6;  // a fault begins a few windows before its verdict
+const WINDOW_CARDS =
+  {evidence: evidenceCard, path: pathCard, operators: operatorsCard, trace: traceCard, workers: workersCard};
 
 const byId = id => document.getElementById(id);
 const [jobs, status, report, before, timeline, incidents, pins] =
   [source.jobs, source.status, source.report, source.report, source.timeline, source.incidents, source.pins]
-    .map(ask => new Answer(ask, update));
+    .map(question => new Answer(question, update));
 const clock = {};  // the last answer about jobs, and when it came
 let round = 0;
 let view = {};
+let drawn = {};  // what the cards of one window were last drawn from
 
 // Cluster time in seconds. It runs on while the peer is silent, and does not depend on the browser's being right.
 function now() {
@@ -31,16 +34,17 @@ function now() {
   return jobs.value && (jobs.value.time_ms + Date.now() - clock.at) / 1000;
 }
 
-// Without a choice: the job that was shown, or else one in trouble, or one that runs, or the last to have run.
+// Without a choice: the job that was shown running, or else one in trouble, or one that runs, or the latest.
 function chooseJob(all, name) {
   if (name !== undefined) return all.find(({job}) => job === name);
-  const rank = job => [job.running && view.job && job.job === view.job.job, job.fresh && job.kind && isFinding(job.kind), job.running]
-    .reduce((sum, holds) => 2 * sum + (holds ? 1 : 0), 0);
+  const rank = ({job, running, fresh, kind}) =>
+    [view.shown === job, fresh && kind && isFinding(kind), running]
+      .reduce((sum, holds) => 2 * sum + (holds ? 1 : 0), 0);
   return [...all].sort((a, b) => rank(b) - rank(a) || b.last - a.last)[0];
 }
 
 // Arguments beyond a question's own make it be asked again when they change.
-function ask({job, here, range, report: shown}) {
+function ask({job, here, range, onset, incidents: listed}) {
   if (source.live) status.want(round, Math.floor(round / 2));
   if (!job || job.last === null) return;
   if (!(here.at < job.first || here.at > job.last)) report.want(round, job.job, here.at || job.last);
@@ -49,8 +53,8 @@ function ask({job, here, range, report: shown}) {
   timeline.want(round, job.job, Math.min(from, job.last), to, Math.round((to + 1 - from) / step),
     Math.floor(Math.min(job.last, to) / Math.min(step, 5)));
   incidents.want(round, job.job, MAX_INCIDENTS, job.last, job.fresh);
-  if (source.live && view.incidents && view.incidents.incidents.length > 0) pins.want(round, job.job, Math.floor(round / 10));
-  if (shown && view.onset > job.first) before.want(round, job.job, Math.max(view.onset - WINDOWS_BEFORE_ONSET, job.first));
+  if (source.live && listed && listed.incidents.length > 0) pins.want(round, job.job, Math.floor(round / 10));
+  if (onset > job.first) before.want(round, job.job, Math.max(onset - WINDOWS_BEFORE_ONSET, job.first));
 }
 
 function currentView() {
@@ -65,8 +69,9 @@ function currentView() {
     timeline: timeline.of(name), timelineError: timeline.error,
     incidents: incidents.of(name), incidentsError: incidents.error, pins: pins.of(name),
   };
+  if (job && (job.running || view.shown === name)) next.shown = name;
   if (job && job.last !== null) next.range = timelineRange(next, view.range);
-  if (next.report && isFinding(next.report.verdict.kind)) next.onset = next.report.window + 1 - next.report.verdict.windows;
+  if (next.report && next.report.verdict.windows) next.onset = next.report.window + 1 - next.report.verdict.windows;
   if (before.of(name) && before.of(name).window < next.onset) next.before = before.of(name);
   return next;
 }
@@ -88,7 +93,8 @@ function drawHeader(trouble) {
   byId("job").selectedIndex = all.indexOf(job);
   byId("job").hidden = all.length === 0;
   show(byId("clock"),
-    view.report && html("a", {href: link({job: job.job, at: view.report.window}), title: "Link to this second"}, zoned(view.report.window)),
+    view.report && html("a", {href: link({job: job.job, at: view.report.window}), title: "Link to this second"},
+      zoned(view.report.window)),
     !fromFile && (live ? html("span", {class: trouble ? "state warn" : "state"}, trouble ? "Not live" : "Live")
       : html("a", {class: "button", href: link({at: undefined})}, "Back to live")));
   const {label: state} = trouble || summary(view.report);
@@ -110,11 +116,10 @@ function update() {
   show(byId("verdict"), trouble ? noAnswerCard(trouble) : verdictCard(view.report, age(view)));
   draw("timeline", timelineCard, view.range);
   byId("window").hidden = Boolean(trouble);
-  const cards = {evidence: evidenceCard, path: pathCard, operators: operatorsCard, trace: traceCard, workers: workersCard};
   const key = JSON.stringify([location.hash, innerWidth, view.before && view.before.window]);
   if (!trouble && (drawn.report !== view.report || drawn.key !== key)) {
-    Object.entries(cards).forEach(([id, card]) => draw(id, card, true));
-    Object.assign(drawn, {report: view.report, key});
+    Object.entries(WINDOW_CARDS).forEach(([id, card]) => draw(id, card, true));
+    drawn = {report: view.report, key};
   }
   draw("incidents", incidentsCard, view.range);
   draw("health", healthCard, view.status);
@@ -125,15 +130,10 @@ function poll() {
   update();
 }
 
-function setTheme(theme) {
-  document.documentElement.dataset.theme = theme;
-  localStorage.setItem("theme", theme);
-}
-
-const drawn = {};  // what the cards of one window were last drawn from
-document.documentElement.dataset.theme = localStorage.getItem("theme") || "";
-byId("theme").addEventListener("click", () =>
-  setTheme(getComputedStyle(document.documentElement).colorScheme === "dark" ? "light" : "dark"));
+byId("theme").addEventListener("click", () => {
+  const root = document.documentElement;
+  root.dataset.theme = getComputedStyle(root).colorScheme === "dark" ? "light" : "dark";
+});
 byId("job").addEventListener("change", ({target}) => {
   location.hash = link({job: target.value, at: undefined, worker: undefined});
 });

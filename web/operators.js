@@ -42,7 +42,7 @@ function arrow(from, to, traffic) {
   let line, head;
   if (to.level === from.level + 1) {
     const bend = to.top - GAP / 2;
-    line = `M${from.middle} ${from.top + BOX}C${from.middle} ${bend} ${to.middle} ${bend - 6} ${to.middle} ${to.top - 5}`;
+    line = `M${[from.middle, from.top + BOX]}C${[from.middle, bend, to.middle, bend - 6, to.middle, to.top - 5]}`;
     head = `M${to.middle} ${to.top}l-4 -6h8z`;
   } else {
     const side = to.level > from.level ? 1 : -1;
@@ -55,12 +55,13 @@ function arrow(from, to, traffic) {
     svg("path", {d: line, fill: "none", "stroke-width": 1 + 3 * traffic}), svg("path", {d: head}));
 }
 
-function box({op, share, workers, busy, middle, half, top}, blamed) {
+function node({op, share, workers, busy, middle, half, top}, blamed) {
   const detail = `${plural(workers, "worker")}, ${percent(busy)} busy`;
   return svg("g", {class: `operator ${heat(share)}${blamed ? " blamed" : ""}`},
     svg("title", {}, `${op}: ${percent(share)} of the path; ${detail}`),
     svg("rect", {x: middle - half, y: top, width: 2 * half, height: BOX, rx: 6}),
-    svg("text", {x: middle - half + 8, y: top + 15, class: "name"}, shorten(op || "(unnamed)", Math.floor(half / 3.8) - 7)),
+    svg("text", {x: middle - half + 8, y: top + 15, class: "name"},
+      shorten(op || "(unnamed)", Math.floor(half / 3.8) - 7)),
     svg("text", {x: middle + half - 8, y: top + 15, class: "name", "text-anchor": "end"}, percent(share)),
     svg("text", {x: middle - half + 8, y: top + 28}, shorten(detail, Math.floor(half / 3) - 2)));
 }
@@ -68,7 +69,8 @@ function box({op, share, workers, busy, middle, half, top}, blamed) {
 export function operatorsCard({report}, width) {
   const {operators: all = [], edges: allEdges = [], verdict} = report;
   const operators = all.slice(0, MAX_OPERATORS);
-  const title = heading("Operators", all.length > operators.length ? `the ${MAX_OPERATORS} with most of the path` : "by share of the path");
+  const title = heading("Operators",
+    `${all.length > MAX_OPERATORS ? `top ${MAX_OPERATORS} ` : ""}by share of the path`);
   if (operators.length === 0) return [title, html("p", {class: "muted"}, "No operator ran in this second.")];
   const drawn = op => operators.some(operator => operator.op === op);
   const edges = allEdges.filter(edge => edge.from_op !== edge.to_op && drawn(edge.from_op) && drawn(edge.to_op));
@@ -77,5 +79,5 @@ export function operatorsCard({report}, width) {
   const label = operators.map(({op, share}) => `${op} ${percent(share)}`).join(", ");
   return [title, svg("svg", {width, height, role: "img", "aria-label": label},
     edges.map(edge => arrow(boxes.get(edge.from_op), boxes.get(edge.to_op), edge.traffic)),
-    [...boxes.values()].map(operator => box(operator, isFinding(verdict.kind) && verdict.op === operator.op)))];
+    [...boxes.values()].map(operator => node(operator, isFinding(verdict.kind) && verdict.op === operator.op)))];
 }

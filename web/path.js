@@ -4,7 +4,8 @@ import {blamesStep, blamesWorker} from "./culprit.js";
 import {bar, heading, html, legend, svg} from "./dom.js";
 import {duration, percent, shorten} from "./words.js";
 
-const MAX_ENTRIES = 8, MAX_LANES = 12;
+const MAX_ENTRIES = 8, MAX_LANES = 9;
+const LEAST_SHARE = 0.001;
 const LANE = 22, AXIS = 20;
 
 function activity(step) {
@@ -21,11 +22,11 @@ function activity(step) {
 const colour = (report, step) => (blamesStep(report, step) ? "culprit" : step.kind);
 
 export function pathCard({report}) {
-  const shown = report.path.filter(({kind}) => kind !== "other").slice(0, MAX_ENTRIES);
+  const shown = report.path.filter(({kind, share}) => kind !== "other" && share >= LEAST_SHARE).slice(0, MAX_ENTRIES);
   const rest = 1 - shown.reduce((sum, {share}) => sum + share, 0);
   return [
     heading("Critical path", "share of this second"),
-    html("div", {class: "shares"}, [...shown, ...rest > 0.001 ? [{kind: "other", share: rest}] : []].map(entry =>
+    html("div", {class: "shares"}, [...shown, ...rest >= LEAST_SHARE ? [{kind: "other", share: rest}] : []].map(entry =>
       html("div", {}, html("span", {}, activity(entry)), html("span", {class: "number"}, percent(entry.share)),
         bar(entry.share, colour(report, entry))))),
   ];
@@ -47,8 +48,8 @@ function chooseLanes(report) {
 
 function laneLabel(report, lane, y, narrow) {
   const worker = report.workers[lane];
-  const text = !worker ? String(lane) : narrow ? `${lane}` : [`Worker ${lane}`, worker.op, worker.host].filter(Boolean).join(" · ");
-  return svg("text", {y: y + 4, class: blamesWorker(report, worker) ? "lane incident" : "lane"}, shorten(text, 36));
+  const text = !worker || narrow ? String(lane) : [`Worker ${lane}`, worker.host].filter(Boolean).join(" · ");
+  return svg("text", {y: y + 4, class: blamesWorker(report, worker) ? "lane incident" : "lane"}, shorten(text, 28));
 }
 
 export function traceCard({report}, width) {
@@ -58,7 +59,7 @@ export function traceCard({report}, width) {
   }
   const lanes = chooseLanes(report);
   const narrow = width < 640;
-  const left = narrow ? 64 : 240;
+  const left = narrow ? 64 : 190;
   const length = (report.end_ms - report.start_ms) * 1000;
   const x = time => left + time / length * (width - left - 2);
   const y = worker => LANE * (0.5 + (lanes.includes(worker) ? lanes.indexOf(worker) : lanes.length - 1));
@@ -71,9 +72,11 @@ export function traceCard({report}, width) {
     const joint = previous && previous.end_us === step.start_us &&
       svg("path", {class: "joint", d: `M${start} ${y("to" in previous ? previous.to : previous.worker)}V${enters}`});
     const tip = svg("title", {}, `${activity(step)}: ${duration((step.end_us - step.start_us) / 1e6)}`);
+    const paint = colour(report, step);
+    const flight = `flight ${paint}${end - start < 2 ? " brief" : ""}`;
     return [joint, step.kind === "message"
-      ? svg("path", {class: `flight ${colour(report, step)}`, d: `M${start} ${enters}L${end} ${y(step.to)}`}, tip)
-      : svg("rect", {class: colour(report, step), x: start, y: enters - 6, width: Math.max(end - start, 1.5), height: 12, rx: 2}, tip)];
+      ? svg("path", {class: flight, d: `M${start} ${enters}L${end} ${y(step.to)}`}, tip)
+      : svg("rect", {class: paint, x: start, y: enters - 6, width: Math.max(end - start, 1.5), height: 12}, tip)];
   });
   const marks = (narrow ? [0.25, 0.5, 0.75] : [0.1, 0.2, 0.3, 0.4, 0.5, 0.6, 0.7, 0.8, 0.9]).map(part =>
     svg("text", {class: "tick", x: x(part * length), y: height - 4}, duration(part * length / 1e6)));
@@ -82,7 +85,8 @@ export function traceCard({report}, width) {
   return [
     title,
     svg("svg", {width, height, role: "img", "aria-label": `The path crosses ${lanes.length} workers' timelines`},
-      lanes.map(lane => [svg("path", {class: "rule", d: `M${left} ${y(lane)}H${width}`}), laneLabel(report, lane, y(lane), narrow)]),
+      lanes.map(lane => svg("path", {class: "rule", d: `M${left} ${y(lane)}H${width}`})),
+      lanes.map(lane => laneLabel(report, lane, y(lane), narrow)),
       steps.map(([joint]) => joint), steps.map(([, shape]) => shape), marks),
     legend(kinds.filter(([kind]) => report.trace.some(step => colour(report, step) === kind))),
   ];

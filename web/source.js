@@ -25,7 +25,8 @@ const peer = {
 };
 
 function file({job, opens_at: opensAt, reports, timeline, incidents}) {
-  const nearest = window => reports.reduce((a, b) => (Math.abs(a.window - window) <= Math.abs(b.window - window) ? a : b));
+  const nearest = window =>
+    reports.reduce((a, b) => (Math.abs(a.window - window) <= Math.abs(b.window - window) ? a : b));
   return {
     live: false,
     opensAt,

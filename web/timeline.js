@@ -2,7 +2,7 @@
 
 import {choices, heading, html, legend, svg} from "./dom.js";
 import {go, link} from "./place.js";
-import {KINDS, dated, isFinding, minute, percent, second} from "./words.js";
+import {KINDS, dated, isFinding, minute, second} from "./words.js";
 
 const SPANS = [["5 min", 300], ["1 hour", 3600], ["1 day", 86400]];
 const LEAST_SPAN = 60;
@@ -87,11 +87,12 @@ export function timelineCard(view, width) {
   const seen = LAYERS.filter(([kind]) => buckets.some(bucket => bucket.shares[kinds.indexOf(kind)] >= 0.01));
   const spans = SPANS.map(([label, span]) => [label, link({span}), span === view.range.span]);
   return [
-    heading("What the critical path was made of", `0 to ${percent(1)} of each second`, !view.fromFile && choices("Span", spans)),
+    heading("What the critical path was made of", "each second’s shares", !view.fromFile && choices("Span", spans)),
     chart(view, width),
     html("div", {class: "heading"},
       legend([["culprit", "the culprit"], ...seen, ["partial", "partial report"], ["absent", "no report"]]),
-      html("span", {class: "muted hint"}, view.timelineError ? view.timelineError.message : "Drag, or use ← → and End")),
+      html("span", {class: "muted hint"},
+        view.timelineError ? view.timelineError.message : "Drag, or use ← → and End")),
   ];
 }
 

@@ -47,7 +47,8 @@ function staleTrouble({job, report, now}) {
   const age = duration(Math.round(now - report.window - 1));
   return trouble("No fresh answer", job.running ? `Reports stopped ${age} ago` : `The job stopped ${age} ago`,
     waiting ? `The next report is waiting for ${waiting}.`
-      : job.running ? "The job has not ended. The analyzer’s health is below." : "It has ended, or sends no more events.",
+      : job.running ? "The job has not ended. The analyzer’s health is below."
+        : "It has ended, or sends no more events.",
     lastSaid(report));
 }
 

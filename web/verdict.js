@@ -53,7 +53,8 @@ function facts(report, when) {
     finding && ["Going on for", duration(verdict.windows)],
     complete ? ["Complete", `All ${plural(workers.length, "worker")}`] : ["Partial", heard, "warn"],
     when,
-  ].filter(Boolean).map(([name, value, tone]) => html("div", {class: tone}, html("dt", {}, name), html("dd", {}, value))));
+  ].filter(Boolean).map(([name, value, tone]) =>
+    html("div", {class: tone}, html("dt", {}, name), html("dd", {}, value))));
 }
 
 function chain({chain: steps = [], workers, verdict}) {
@@ -61,8 +62,8 @@ function chain({chain: steps = [], workers, verdict}) {
   return html("ol", {class: "chain", "aria-label": "From victim to cause"}, steps.map(({worker, op, share}, i) => {
     const last = i === steps.length - 1;
     const byLink = verdict.kind === "slow_link" || verdict.kind === "slow_network";
-    const role = !last ? `blocked, ${percent(share)} of the path` : byLink ? "sending" : `the cause, ${percent(share)} of the path`;
     const slow = last && byLink;
+    const role = slow ? "sending" : `${last ? "the cause" : "blocked"}, ${percent(share)} of the path`;
     return html("li", {},
       i > 0 && html("span", {class: slow ? "arrow bad" : "arrow"}, slow ? "waits on the link from" : "waits for"),
       html("a", {href: link({worker}), class: last && !byLink && "bad"},
@@ -85,16 +86,18 @@ function caveats({missing, given_up: givenUp, conflicts, verdict}) {
   ].filter(Boolean).map(text => html("p", {class: "caveat"}, text));
 }
 
-const card = ({tone, label, title}, ...body) =>
+const card = ({tone, label, title}, body, aside) =>
   html("div", {class: `card verdict ${tone}`},
-    html("p", {class: "label"}, label), html("h1", {"aria-live": "polite"}, title), body);
+    html("div", {}, html("p", {class: "label"}, label), html("h1", {"aria-live": "polite"}, title), body), aside);
 
 // `when` is a fact about the report's age.
 export const verdictCard = (report, when) =>
-  card(summary(report),
+  card(summary(report), [
     html("p", {class: "text"}, report.verdict.text),
     report.verdict.advice && html("p", {class: "text advice"}, report.verdict.advice),
-    caveats(report), facts(report, when), chain(report));
+    caveats(report), facts(report, when),
+  ], chain(report));
 
 // Takes the verdict's place when there is no answer to be trusted.
-export const noAnswerCard = trouble => card(trouble, trouble.details.map(detail => detail && html("p", {class: "text"}, detail)));
+export const noAnswerCard = trouble =>
+  card(trouble, trouble.details.map(detail => detail && html("p", {class: "text"}, detail)));

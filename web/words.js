@@ -6,7 +6,8 @@ export const percent = share => `${brief(100 * share)}%`;
 export const count = brief;
 export const times = ratio => `${brief(ratio)}×`;
 export const plural = (number, noun) => `${count(number)} ${noun}${number === 1 ? "" : "s"}`;
-export const shorten = (text, length) => ([...text].length > length ? `${[...text].slice(0, length - 1).join("")}…` : text);
+export const shorten = (text, length) =>
+  ([...text].length > length ? `${[...text].slice(0, length - 1).join("")}…` : text);
 
 export function duration(seconds) {
   const units = [["d", 86400, 2], ["h", 3600, 2], ["min", 60, 2], ["s", 1, 1], ["ms", 1e-3, 1], ["µs", 1e-6, 1]];

@@ -30,8 +30,10 @@ function describe(report, worker) {
 
 function grid(workers, size, width, classOf) {
   const fitting = Math.max(Math.floor(width / size), 1);
-  const columns = Math.min(workers.length, fitting, workers.length <= 64 ? Math.max(8, Math.ceil(workers.length / 4)) : fitting);
-  return svg("svg", {width: columns * size, height: Math.ceil(workers.length / columns) * size}, workers.map((worker, i) =>
+  const wanted = workers.length <= 64 ? Math.max(8, Math.ceil(workers.length / 4)) : fitting;
+  const columns = Math.min(workers.length, fitting, wanted);
+  const height = Math.ceil(workers.length / columns) * size;
+  return svg("svg", {width: columns * size, height}, workers.map((worker, i) =>
     svg("rect", {
       x: i % columns * size + 1, y: Math.floor(i / columns) * size + 1, width: size - 2, height: size - 2, rx: 2,
       class: classOf(worker), "data-worker": worker.worker,
@@ -53,7 +55,8 @@ export function workersCard({report, here}, width) {
   const steps = (busy ? BUSY_STEPS : SHARE_STEPS).map((step, i) => [`heat-${i + 1}`, `≥ ${percent(step)}`]);
   const chosen = workers[here.worker];
   return [
-    heading("Workers by host", plural(workers.length, "worker") + (hosts.length > 1 ? ` on ${count(hosts.length)} hosts` : ""),
+    heading("Workers by host",
+      plural(workers.length, "worker") + (hosts.length > 1 ? ` on ${count(hosts.length)} hosts` : ""),
       choices("Colour by", [["Path share", link({colour: undefined}), !busy], ["Busy", link({colour: "busy"}), busy]])),
     html("div", {class: "hosts", tabindex: 0, role: "group", "aria-label": "Workers; the arrow keys choose one"},
       groups.map(([host, members]) => html("figure", {},

@@ -13,6 +13,7 @@ namespace {
 
 constexpr std::size_t kMaxListed = 8;
 constexpr int kBarCells = 20;
+constexpr double kLeastShare = 0.001;
 
 // A field as text; empty if it is absent.
 std::string text(const Json& object, const char* name) {
@@ -138,7 +139,7 @@ std::string render_verdict(const Terminal& terminal, const Json& report, const s
   std::string lasted;
   if (answer_of(report) == Answer::finding) {
     subject += "; " + restart_advice(verdict);
-    lasted = ", so for " + format_duration(verdict.value("windows", 1) * kWindowLength);
+    lasted = "; going on for " + format_duration(verdict.value("windows", 1) * kWindowLength);
   }
   std::string result = terminal.paragraph(style, label + ": " + subject);
   result +=
@@ -168,8 +169,8 @@ std::string render_evidence(const Terminal& terminal, const Json& report, std::s
     comparisons.push_back(comparison(evidence));
   }
   for (const Json& entry : report.at("path")) {
-    if (path.size() == path_entries) break;
     const double share = entry.at("share");
+    if (path.size() == path_entries || share < kLeastShare) break;
     path.push_back(fmt::format("{:>5} {} {}", format_percent(share), format_bar(share, kBarCells), activity(entry)));
   }
   return section(terminal, "From victim to cause", chain) + section(terminal, "Evidence", comparisons) +
@@ -207,6 +208,12 @@ std::string waiting_for(const Json& job) {
     if (!names.empty()) parts.push_back(fmt::format("{}{} {}", noun, names.size() > 1 ? "s" : "", some_of(names)));
   }
   return fmt::format("{}", fmt::join(parts, "; "));
+}
+
+std::string render_age(const Json& job, WindowId window, Nanos now) {
+  const Nanos age = std::max(api::report_age(window, now), Nanos{0});
+  return fmt::format("{:.1f} s ago{}", static_cast<double>(age) / kSecond,
+                     job.at("running") ? "" : "; the job has ended");
 }
 
 std::string render_stale(const Terminal& terminal, const Json& job, Nanos now) {

@@ -26,6 +26,8 @@ std::string render_incidents(const Terminal& terminal, const Json& incidents);
 
 // Why a job's next report is late, from its entry in /api/v1/jobs or /api/v1/status; empty if it is not.
 std::string waiting_for(const Json& job);
+// "2 s ago", for render_verdict, given the same entry.
+std::string render_age(const Json& job, WindowId window, Nanos now);
 // The warning that takes the place of a verdict, given the job's entry in /api/v1/jobs and the cluster's time.
 std::string render_stale(const Terminal& terminal, const Json& job, Nanos now);
 

@@ -46,9 +46,7 @@ Answer answer_now(const Options& options, Cluster& cluster, const Json& job, Nan
   if (options.json) {
     print(line);
   } else if (fresh) {
-    const std::string age = format_duration(api::report_age(job.at("last"), now)) + " ago";
-    print(render_verdict(terminal, report, job.at("running") ? age : age + "; the job has ended") +
-          render_evidence(terminal, report));
+    print(render_verdict(terminal, report, render_age(job, job.at("last"), now)) + render_evidence(terminal, report));
   } else {
     print("\nThat old report said:\n" + render_line({}, report));
   }
