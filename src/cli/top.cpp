@@ -28,7 +28,8 @@ struct Options {
 // The whole terminal, with keys read as they are pressed. It is put back as it was, also on a signal to stop.
 class Screen {
  public:
-  Screen() : signals_(watch_signals(), "watch for signals"), has_keys_(tcgetattr(STDIN_FILENO, &saved_) == 0) {
+  Screen()
+      : signals_(check_call(watch_signals(), "watch for signals")), has_keys_(tcgetattr(STDIN_FILENO, &saved_) == 0) {
     enter();
   }
   ~Screen() { leave(); }
