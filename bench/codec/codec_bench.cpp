@@ -3,6 +3,7 @@
 #include <cstdio>
 #include <cstdlib>
 
+#include "segment/column.hpp"
 #include "segment/cutter.hpp"
 #include "segment/honest_load.hpp"
 
@@ -87,7 +88,8 @@ bool measure(std::uint32_t job_size, Nanos grain) {
 }  // namespace
 }  // namespace holdup::segment
 
-int main() {
+int main(int argc, char** argv) {
+  holdup::segment::allow_vectors(argc < 2 || std::string_view(argv[1]) != "--no-vectors");
   std::printf(
       "Each event's cost. Times are in ns: the median, and the worst, of five runs.\n"
       "workers    grain  events/s  messages  bytes    cut + encode          verify          decode\n");

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <atomic>
 #include <bit>
-#include <span>
 #include <vector>
 
 #include "segment/event.hpp"
@@ -57,6 +56,7 @@ class Ring {
       return false;
     }
     records_[head & mask_] = record;
+    __builtin_prefetch(&records_[(head + kWriteAhead) & mask_], 1);
     head_.store(head + 1, std::memory_order_release);
     return true;
   }
@@ -69,7 +69,11 @@ class Ring {
     for (std::uint64_t tail = tail_.load(std::memory_order_relaxed); tail < head;) {
       const std::size_t first = tail & mask_;
       const auto count = std::min<std::size_t>({head - tail, records_.size() - first, kBatchRecords});
-      for (const Record& record : std::span(records_).subspan(first, count)) take(record);
+      const Record* const records = records_.data();
+      for (std::size_t i = first, mask = mask_; i < first + count; ++i) {
+        __builtin_prefetch(&records[(i + kReadAhead) & mask]);
+        take(records[i]);
+      }
       tail_.store(tail += count, std::memory_order_release);
     }
   }
@@ -79,6 +83,7 @@ class Ring {
 
  private:
   static constexpr std::size_t kBatchRecords = 2048;
+  static constexpr std::size_t kWriteAhead = 16, kReadAhead = 64;  // a place was last touched by another core
 
   std::vector<Record> records_;
   std::size_t mask_;

@@ -78,7 +78,7 @@ class Reader {
     return value;
   }
   std::string_view text() { return raw(number()); }
-  bool done() const { return rest_.empty(); }
+  std::size_t left() const { return rest_.size(); }
 
  private:
   std::string_view rest_;

@@ -1,18 +1,25 @@
 #include "segment/column.hpp"
 
+#include <algorithm>
 #include <numeric>
+
+#include "segment/packing.hpp"
 
 namespace holdup::segment {
 namespace {
 
 constexpr std::uint64_t kVaryingFlag = 1;
 constexpr std::size_t kVaryingHeaderBits = 32;
+constexpr std::size_t kSampleSize = 64;
+using Histogram = std::array<std::uint32_t, kWidestPacked + 1>;
 
-}  // namespace
+thread_local bool vectors_allowed = true;
+[[gnu::always_inline]] inline bool use_vectors() { return kMayHaveAvx512 && vectors_allowed && avx512::available(); }
 
-ColumnShape ColumnShape::fit(std::uint64_t least, unsigned widest, std::size_t count, const Histogram& sample) {
+// The cheapest shape for `count` numbers, given how many of a sample need each width.
+Shape fit(std::uint64_t least, unsigned widest, std::size_t count, const Histogram& sample) {
   const auto top = static_cast<std::uint8_t>(widest);
-  const ColumnShape uniform{least, {top, top, top, top}};
+  const Shape uniform{least, {top, top, top, top}};
   // Only a width that some number needs is worth having. `covered` counts the numbers that fit each candidate.
   std::array<std::uint8_t, kWidestPacked + 1> candidates;
   std::array<std::uint32_t, kWidestPacked + 1> covered;
@@ -26,7 +33,7 @@ ColumnShape ColumnShape::fit(std::uint64_t least, unsigned widest, std::size_t c
   }
 
   // Given the second width, the best first and third are independent of each other.
-  ColumnShape best = uniform;
+  Shape best = uniform;
   std::uint64_t best_bits = std::uint64_t{total} * widest;
   for (std::size_t second = 0; second < size; ++second) {
     std::uint64_t below = UINT64_MAX, above = UINT64_MAX;  // bits << 8 | width
@@ -46,47 +53,136 @@ ColumnShape ColumnShape::fit(std::uint64_t least, unsigned widest, std::size_t c
   return best_bits * count / total + 2 * count + kVaryingHeaderBits < count * widest ? best : uniform;
 }
 
-void ColumnShape::write(Writer& out) const {
+void write_shape(Writer& out, const Shape& shape) {
+  const auto& [least, widths] = shape;
   out.number(least);
-  out.number(std::uint64_t{widths[3]} << 1U | (varying_width() ? kVaryingFlag : 0));
-  if (varying_width()) std::for_each_n(widths.begin(), 3, [&](std::uint8_t width) { out.number(width); });
+  out.number(std::uint64_t{widths[3]} << 1U | (shape.varying() ? kVaryingFlag : 0));
+  if (shape.varying()) std::for_each_n(widths.begin(), 3, [&](std::uint8_t width) { out.number(width); });
 }
 
-ColumnShape ColumnShape::read(Reader& in) {
-  ColumnShape shape{in.number()};
+Shape read_shape(Reader& in) {
+  Shape shape{in.number()};
   const std::uint64_t code = in.number(64 << 1U);
   const auto widest = static_cast<std::uint8_t>(code >> 1U);
   require(widest <= kWidestPacked || widest == 64, "a column's width is out of range");
   shape.widths.fill(widest);
   if ((code & kVaryingFlag) == 0) return shape;
   std::generate_n(shape.widths.begin(), 3, [&] { return in.number(widest); });
-  require(std::ranges::is_sorted(shape.widths) && shape.varying_width(), "a column's widths are out of order");
+  require(std::ranges::is_sorted(shape.widths) && shape.varying(), "a column's widths are out of order");
   return shape;
 }
 
-std::size_t ColumnShape::bits(std::string_view choices, std::size_t count) const {
+// The size of the numbers whose widths `choices` names.
+std::size_t chosen_bits(const Shape& shape, const char* choices, std::size_t count) {
   constexpr std::uint64_t kLowBits = 0x5555555555555555;
   std::array<std::size_t, 4> chosen{};
   for (std::size_t i = 0; i < count; i += 32) {
-    const std::uint64_t word =
-        detail::bits_at(choices.data(), 2 * i) & detail::mask_of(2 * std::min<std::size_t>(count - i, 32));
+    const std::uint64_t word = bits_at(choices, 2 * i) & mask_of(2 * std::min<std::size_t>(count - i, 32));
     const std::uint64_t low = word & kLowBits, high = word >> 1U & kLowBits;
     chosen[1] += std::popcount(low & ~high);
     chosen[2] += std::popcount(high & ~low);
     chosen[3] += std::popcount(low & high);
   }
   chosen[0] = count - chosen[1] - chosen[2] - chosen[3];
-  return std::inner_product(chosen.begin(), chosen.end(), widths.begin(), std::size_t{0});
+  return std::inner_product(chosen.begin(), chosen.end(), shape.widths.begin(), std::size_t{0});
 }
 
-Column::Column(Reader& in, std::size_t count) : shape_(ColumnShape::read(in)) {
-  std::size_t bits = count * shape_.widths[3];
-  if (shape_.varying_width()) {
-    const std::string_view choices = in.raw(detail::bytes_for(2 * count));
-    choices_ = choices.data();
-    bits = shape_.bits(choices, count);
-  }
-  numbers_ = in.raw(detail::bytes_for(bits)).data();
+template <class Number>
+Shape shape_of(std::span<const Number> numbers) {
+  const auto [least, most] = column_range(numbers);
+  const unsigned widest = std::bit_width(most - least);
+  if (widest == 0) return {least};
+  if (widest > kWidestPacked) return {least, {64, 64, 64, 64}};
+  Histogram sample{};
+  const std::size_t stride = numbers.size() / kSampleSize | 1U;  // odd, so that it does not follow a short cycle
+  for (std::size_t i = 0; i < numbers.size(); i += stride) ++sample[std::bit_width(numbers[i] - least)];
+  return fit(least, widest, numbers.size(), sample);
 }
+
+// Packs the numbers from `first` on.
+template <class Number>
+char* pack(std::span<const Number> numbers, std::size_t first, const Shape shape, char* choices, BitWriter bits) {
+  const auto excess = [&](std::size_t i) { return numbers[i] - shape.least; };
+  if (shape.widths[0] == 64) {
+    for (std::size_t i = first; i < 2 * numbers.size(); ++i) bits.put(excess(i / 2) >> i % 2 * 32 & UINT32_MAX, 32);
+  } else if (!shape.varying()) {
+    for (std::size_t i = first; i < numbers.size(); ++i) bits.put(excess(i), shape.widths[0]);
+  } else {
+    const std::array limits{mask_of(shape.widths[0]), mask_of(shape.widths[1]), mask_of(shape.widths[2])};
+    for (std::size_t i = first; i < numbers.size(); i += 4) {
+      unsigned four = 0;
+      for (std::size_t k = 0; k < 4 && i + k < numbers.size(); ++k) {
+        const std::uint64_t value = excess(i + k);
+        const unsigned choice = (value > limits[0]) + (value > limits[1]) + (value > limits[2]);
+        bits.put(value, shape.widths[choice]);
+        four |= choice << 2 * k;
+      }
+      choices[i / 4] = static_cast<char>(four);
+    }
+  }
+  return bits.end();
+}
+
+template <class Number>
+void unpack(const PackedColumn column, std::span<Number> numbers, Progress done) {
+  const Shape& shape = column.shape;
+  std::array<std::uint64_t, 4> masks;
+  std::ranges::transform(shape.widths, masks.begin(), mask_of);
+  const auto take = [&](unsigned choice) {
+    numbers[done.numbers++] = shape.least + (bits_at(column.bits, done.bits) & masks[choice]);
+    done.bits += shape.widths[choice];
+  };
+  if (!shape.varying()) {
+    while (done.numbers < numbers.size()) take(0);
+  }
+  while (done.numbers < numbers.size()) {
+    const auto four = static_cast<std::uint8_t>(column.choices[done.numbers / 4]);
+    for (unsigned k = 0; k < 4 && done.numbers < numbers.size(); ++k) take(four >> 2 * k & 3U);
+  }
+}
+
+}  // namespace
+
+template <class Number>
+std::pair<Number, Number> column_range(std::span<const Number> numbers) {
+  return use_vectors() ? avx512::range_of(numbers) : range_of(numbers);
+}
+
+template <class Number>
+void write_column(Writer& out, std::span<const Number> numbers) {
+  const Shape shape = shape_of(numbers);
+  write_shape(out, shape);
+  const unsigned widest = shape.widths[3];
+  if (widest == 0) return;
+  const std::size_t choice_bytes = shape.varying() ? bytes_for(2 * numbers.size()) : 0;
+  char* const choices = out.reserve(choice_bytes + bytes_for(numbers.size() * widest));
+  BitWriter bits(choices + choice_bytes);
+  const std::size_t done = widest <= kWidestPacked && use_vectors() ? avx512::pack(numbers, shape, choices, bits) : 0;
+  out.commit(pack(numbers, done, shape, choices, bits) - choices);
+}
+
+template <class Number>
+void read_column(Reader& in, std::span<Number> numbers) {
+  PackedColumn column{read_shape(in)};
+  const unsigned widest = column.shape.widths[3];
+  if (widest == 0) return std::fill(numbers.begin(), numbers.end(), column.shape.least);
+  std::size_t bits = numbers.size() * widest;
+  if (column.shape.varying()) {
+    column.choices = in.raw(bytes_for(2 * numbers.size())).data();
+    bits = chosen_bits(column.shape, column.choices, numbers.size());
+  }
+  column.readable_bytes = in.left();
+  column.bits = in.raw(bytes_for(bits)).data();
+  unpack(column, numbers, widest <= kWidestPacked && use_vectors() ? avx512::unpack(column, numbers) : Progress{});
+}
+
+template std::pair<std::uint32_t, std::uint32_t> column_range(std::span<const std::uint32_t>);
+template std::pair<std::uint64_t, std::uint64_t> column_range(std::span<const std::uint64_t>);
+template void write_column(Writer&, std::span<const std::uint32_t>);
+template void write_column(Writer&, std::span<const std::uint64_t>);
+template void read_column(Reader&, std::span<std::uint32_t>);
+template void read_column(Reader&, std::span<std::uint64_t>);
+
+void allow_vectors(bool allowed) { vectors_allowed = allowed; }
 
 }  // namespace holdup::segment

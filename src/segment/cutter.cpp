@@ -11,6 +11,10 @@ namespace {
 // Leaves room for a `lost` and an `end`.
 constexpr std::size_t kRoomForEvents = kMaxSegmentEvents - 2;
 constexpr OpId kUnlisted = UINT32_MAX;
+constexpr std::size_t kPrefetchBytes = 1024;  // with many workers, a cutter's events are rarely still in cache
+
+// The label if it is an operator, or else 0. Kinds come in no order that a branch could learn.
+OpId op_of(Kind kind, std::uint32_t label) { return label & -std::uint32_t{names_op(kind)}; }
 
 // The events that decide the state after all of them: what precedes both the last run and the last wait cannot.
 std::span<const Event> deciding(std::span<const Event> events) {
@@ -37,14 +41,10 @@ struct Cutter::Impl {
   std::vector<OpId> local_ops{0};  // the open segment's, by the job's
   std::vector<OpId> job_ops{0};    // and the reverse
 
-  OpId localize(OpId op) {
-    if (op < local_ops.size() && local_ops[op] != kUnlisted) [[likely]] {
-      return local_ops[op];
-    }
-    return list(op);
-  }
+  bool is_listed(OpId op) const { return op < local_ops.size() && local_ops[op] != kUnlisted; }
 
-  [[gnu::noinline]] OpId list(OpId op) {
+  OpId localize(OpId op) {
+    if (is_listed(op)) return local_ops[op];
     if (op >= local_ops.size()) local_ops.resize(op + 1, kUnlisted);
     open.ops.emplace_back(op_names(op));
     job_ops.push_back(op);
@@ -93,6 +93,26 @@ struct Cutter::Impl {
     latest = start = slice_start(++open.header.slice);
     sink(std::move(blob));
   }
+
+  [[gnu::always_inline]] void append(Nanos time, Kind kind, std::uint32_t label, std::uint32_t peer,
+                                     std::uint64_t value) {
+    latest = std::max(latest, time);
+    open.events.push_back({static_cast<std::uint32_t>(latest - start), kind, label, peer, value});
+    __builtin_prefetch(reinterpret_cast<const char*>(&open.events.back()) + kPrefetchBytes, 1);
+  }
+
+  void advance(Nanos time) {
+    while (time >= start + kSliceLength) cut();
+  }
+
+  // All that `add` may have to do. It is kept apart so that the usual case saves no registers.
+  [[gnu::noinline]] void add_with_care(Nanos time, Kind kind, std::uint32_t label, std::uint32_t peer,
+                                       std::uint64_t value) {
+    advance(time);
+    append(time, kind, names_op(kind) ? localize(label) : label, peer, value);
+    if (kind == Kind::end) return cut();
+    if (open.events.size() > kRoomForEvents) truncate(kRoomForEvents);
+  }
 };
 
 Cutter::Cutter(Key key, Names names, SliceId first, OpNames op_names, Sink sink)
@@ -112,26 +132,16 @@ void Cutter::resume(State state) {
 
 void Cutter::add(Nanos time, Kind kind, std::uint32_t label, std::uint32_t peer, std::uint64_t value) {
   Impl& self = *impl_;
-  advance(time);
-  self.latest = std::max(self.latest, time);
-  const std::uint32_t op_mask = -std::uint32_t{names_op(kind)};  // kinds come in no order that a branch could learn
-  label = self.localize(label & op_mask) | (label & ~op_mask);
-  Event& event = self.open.events.emplace_back();
-  event.offset_ns = self.latest - self.start;
-  event.kind = kind;
-  event.label = label;
-  event.peer = peer;
-  event.value = value;
-  if (kind == Kind::end) return self.cut();
-  if (self.open.events.size() > kRoomForEvents) self.truncate(kRoomForEvents);
-}
-
-void Cutter::advance(Nanos time) {
-  while (time >= impl_->start + kSliceLength) [[unlikely]] {
-    impl_->cut();
+  std::vector<Event>& events = self.open.events;
+  const OpId op = op_of(kind, label);
+  if (time >= self.start + kSliceLength || kind == Kind::end || !self.is_listed(op) ||
+      events.size() == events.capacity() || events.size() >= kRoomForEvents) [[unlikely]] {
+    return self.add_with_care(time, kind, label, peer, value);
   }
+  self.append(time, kind, label - op + self.local_ops[op], peer, value);
 }
 
+void Cutter::advance(Nanos time) { impl_->advance(time); }
 void Cutter::set_clock(Clock clock) { impl_->open.clock = clock; }
 void Cutter::set_names(Names names) { impl_->open.names = std::move(names); }
 std::uint64_t Cutter::dropped() const { return impl_->dropped; }

@@ -126,7 +126,8 @@ void decode(std::string_view bytes, Segment& into) {
   into.events.resize(preamble.events());
   const std::uint32_t counted = into.events.empty() ? 0 : read_events(in, into.events, into.ops.size());
   const bool final = !into.events.empty() && into.events.back().kind == Kind::end;
-  require(in.done() && counted == into.header.events && final == into.header.final, "it disagrees with its header");
+  require(in.left() == 0 && counted == into.header.events && final == into.header.final,
+          "it disagrees with its header");
 }
 
 }  // namespace holdup::segment

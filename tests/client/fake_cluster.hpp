@@ -46,6 +46,7 @@ struct FakeCluster {
       const segment::Header header = segment::verify(bytes.view());
       const wire::PutStatus status = request.stream != stream ? wire::PutStatus::closed : answer(peer, header);
       reply.statuses.push_back(status);
+      if (!keeps_segments) continue;
       Stored& copy = offered.try_emplace({request.stream, header.slice, header.key}, bytes).first->second;
       rewritten += copy.bytes.view() != bytes.view();
       if (status == wire::PutStatus::stored) copy.holders.insert(peer);
@@ -68,6 +69,7 @@ struct FakeCluster {
   std::vector<wire::Address> peers;
   WindowId first_window = 0;  // that has a span
   wire::JoinStatus join_status = wire::JoinStatus::joined;
+  bool keeps_segments = true;
   StreamId stream = 1;
   SliceId open_from = 0;
   std::function<wire::PutStatus(const wire::Address&, const segment::Header&)> answer = [](auto&&...) {

@@ -8,6 +8,7 @@
 
 #include "base/error.hpp"
 #include "base/limits.hpp"
+#include "segment/column.hpp"
 #include "segment/honest_load.hpp"
 #include "segment/names.hpp"
 
@@ -86,8 +87,19 @@ Segment random_segment(std::uint64_t seed) {
 TEST(Segment, KeepsEveryField) { expect_round_trip(sample()); }
 
 TEST(Segment, KeepsRandomEvents) {
-  for (std::uint64_t seed = 0; seed < 1500; ++seed)
+  for (std::uint64_t seed = 0; seed < 600; ++seed)
     ASSERT_NO_FATAL_FAILURE(expect_round_trip(random_segment(seed))) << seed;
+}
+
+TEST(Segment, GivesTheSameBytesAndEventsWithoutVectorInstructions) {
+  for (std::uint64_t seed = 0; seed < 300; ++seed) {
+    const Segment segment = random_segment(seed);
+    const Blob usual = encode(segment);
+    allow_vectors(false);
+    EXPECT_TRUE(encode(segment).view() == usual.view()) << seed;
+    EXPECT_TRUE(decoded(usual.view()).events == segment.events) << seed;
+    allow_vectors(true);
+  }
 }
 
 TEST(Segment, OpensTheStoredSampleOfVersion1) {

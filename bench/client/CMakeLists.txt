@@ -1,0 +1,4 @@
+add_executable(client_bench client_bench.cpp)
+target_include_directories(client_bench PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+# Recording goes through the shared library, as in a job; the rest is for the peers that stand in for a cluster.
+target_link_libraries(client_bench PRIVATE holdup_shared holdup_segment holdup_wire)

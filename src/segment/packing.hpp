@@ -1,0 +1,97 @@
+// What the plain loops that pack and unpack a column share with the AVX-512 ones. Those take eight numbers at a time,
+// and leave the rest to the plain ones.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <cstring>
+#include <span>
+#include <utility>
+
+namespace holdup::segment {
+
+// One unaligned word holds a number this wide at any bit offset. Wider columns use whole words.
+inline constexpr unsigned kWidestPacked = 56;
+
+constexpr std::uint64_t mask_of(unsigned width) { return width == 64 ? UINT64_MAX : (std::uint64_t{1} << width) - 1; }
+constexpr std::size_t bytes_for(std::size_t bits) { return (bits + 7) / 8; }
+
+// At least kWidestPacked bits, from this bit on.
+inline std::uint64_t bits_at(const char* bytes, std::size_t position) {
+  std::uint64_t word = 0;
+  std::memcpy(&word, bytes + position / 8, sizeof word);
+  return word >> position % 8;
+}
+
+struct Shape {
+  bool varying() const { return widths[0] != widths[3]; }
+
+  std::uint64_t least = 0;
+  std::array<std::uint8_t, 4> widths{};  // ascending
+};
+
+// Appends up to kWidestPacked bits at a time, and writes a word past them.
+class BitWriter {
+ public:
+  explicit BitWriter(char* out) : out_(out) {}
+  void put(std::uint64_t value, unsigned width) {
+    pending_ |= value << used_;
+    used_ += width;
+    std::memcpy(out_, &pending_, sizeof pending_);
+    out_ += used_ / 8;
+    pending_ >>= used_ & ~7U;
+    used_ %= 8;
+  }
+  char* end() const { return out_ + (used_ > 0); }
+
+ private:
+  char* out_;
+  std::uint64_t pending_ = 0;
+  unsigned used_ = 0;
+};
+
+struct PackedColumn {
+  Shape shape;
+  const char* choices = nullptr;  // if the widths vary
+  const char* bits = nullptr;
+  std::size_t readable_bytes = 0;  // from `bits`, to the end of the segment
+};
+
+// How far a loop has got.
+struct Progress {
+  std::size_t numbers = 0, bits = 0;
+};
+
+// The least and the greatest. The compiler vectorizes it for whatever its caller may use.
+template <class Number>
+[[gnu::always_inline]] inline std::pair<Number, Number> range_of(std::span<const Number> numbers) {
+  Number least = numbers.front(), most = least;
+  for (const Number number : numbers) {
+    least = number < least ? number : least;
+    most = number > most ? number : most;
+  }
+  return {least, most};
+}
+
+#ifdef __x86_64__
+#define HOLDUP_AVX512 gnu::target("avx512f,avx512bw,avx512dq,avx512vl,avx512vbmi,bmi2")
+inline constexpr bool kMayHaveAvx512 = true;
+#else
+#define HOLDUP_AVX512
+inline constexpr bool kMayHaveAvx512 = false;
+#endif
+
+namespace avx512 {
+
+bool available();
+// For widths up to kWidestPacked. Returns how many numbers it has packed.
+template <class Number>
+[[HOLDUP_AVX512]] std::size_t pack(std::span<const Number> numbers, Shape shape, char* choices, BitWriter& bits);
+template <class Number>
+[[HOLDUP_AVX512]] Progress unpack(const PackedColumn& column, std::span<Number> numbers);
+template <class Number>
+[[HOLDUP_AVX512]] std::pair<Number, Number> range_of(std::span<const Number> numbers);
+
+}  // namespace avx512
+
+}  // namespace holdup::segment
