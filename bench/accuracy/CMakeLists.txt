@@ -7,3 +7,5 @@ target_link_libraries(accuracy_suite PUBLIC holdup_traces PRIVATE nlohmann_json:
 
 add_executable(accuracy main.cpp)
 target_link_libraries(accuracy PRIVATE accuracy_suite)
+# With a sanitizer, GCC 12 warns about the inside of <regex>.
+target_compile_options(accuracy PRIVATE -Wno-maybe-uninitialized)
