@@ -43,8 +43,11 @@ std::vector<wire::Seat> Planner::choose_seats() const {
     (fit ? seats : spare).push_back({peer, context_.roll.last_boot(peer)});
   }
   if (seats.size() < 2) return {};
-  // A slice always has three holders, a dead one if need be.
-  std::ranges::stable_partition(spare, [&](const wire::Seat& seat) { return context_.roll.responsive(seat.peer); });
+  // A slice always has three holders, a dead one if need be. A draining one may be gone for good before the seal.
+  std::ranges::stable_sort(spare, {}, [&](const wire::Seat& seat) {
+    const bool leaving = context_.ledger().peers.at(seat.peer)->duty != cluster::Duty::active;
+    return std::pair(leaving, !context_.roll.responsive(seat.peer));
+  });
   if (seats.size() == 2 && !spare.empty()) seats.push_back(spare.front());
   if (seats.size() < 3) return {};
   std::ranges::sort(seats, {}, &wire::Seat::peer);
