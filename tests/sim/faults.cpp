@@ -6,11 +6,12 @@ namespace holdup::sim {
 namespace {
 
 constexpr std::size_t kMaxMachines = 7;
+constexpr Nanos kSlowCommit = 10 * kMillisecond;
 
-std::optional<cluster::Duty> duty_of(const LedgerServer& ledger, const Machine& machine) {
+std::optional<cluster::PeerRecord> record_of(const LedgerServer& ledger, const Machine& machine) {
   const auto found = ledger.contents().find(cluster::keys::peer(machine.address));
   if (found == ledger.contents().end()) return std::nullopt;
-  return unpack<cluster::PeerRecord>(*found->second.value).duty;
+  return unpack<cluster::PeerRecord>(*found->second.value);
 }
 
 }  // namespace
@@ -39,10 +40,11 @@ Faults::Faults(Cluster& cluster, bool singly)
                          &Faults::join,
                          &Faults::drain};
   if (!singly) {
-    all.insert(all.end(), {&Faults::lose_disk, &Faults::cut_all_power, &Faults::cut_links, &Faults::cut_links,
-                           &Faults::drop_frames, &Faults::stop_ledger, &Faults::doubt_commits, &Faults::lag_ledger,
-                           &Faults::kill_source, &Faults::pause_source, &Faults::delay_source,
-                           &Faults::duplicate_source, &Faults::restart_job, &Faults::replace});
+    all.insert(all.end(),
+               {&Faults::lose_disk, &Faults::cut_all_power, &Faults::cut_links, &Faults::cut_links,
+                &Faults::drop_frames, &Faults::stop_ledger, &Faults::doubt_commits, &Faults::lag_ledger,
+                &Faults::kill_source, &Faults::pause_source, &Faults::delay_source, &Faults::duplicate_source,
+                &Faults::restart_job, &Faults::replace, &Faults::lose_two_for_good});
   }
   for (std::int64_t left = random_.between(1, 8); left > 0; --left) kinds_.push_back(random_.pick(all));
 }
@@ -53,7 +55,9 @@ void Faults::inject() {
     backups_[machine.address] = machine.disk.image();
   }
   if (!random_.one_in(odds_)) return;
-  if (singly_ && (!active_.empty() || !cluster_.all_ready())) return;
+  const auto still_slow = [](const Machine* machine) { return machine->boot()->loop.commit_backlog() > kSlowCommit; };
+  if (singly_ && (!active_.empty() || !cluster_.all_ready() || std::ranges::any_of(cluster_.members(), still_slow)))
+    return;
   Undo undo = (this->*random_.pick(kinds_))();
   if (!undo) return;
   active_[++started_] = std::move(undo);
@@ -67,14 +71,18 @@ void Faults::end(std::uint64_t id) {
 
 void Faults::heal() {
   stage_.tell("all faults end");
+  healed_ = true;
   while (!active_.empty()) end(active_.begin()->first);
   for (Machine* machine : cluster_.members()) machine->start();
 }
 
 bool Faults::operate() {
   if (harmed_ != nullptr && !beyond_repair_ && harmed_->ready()) harmed_ = nullptr;
-  if (leaving_ == nullptr) return true;
-  const auto duty = duty_of(stage_.ledger, *leaving_);
+  if (healed_) give_up_lost_peers();
+  if (leaving_ == nullptr) return to_give_up_.empty();
+  const auto record = record_of(stage_.ledger, *leaving_);
+  if (!record) return false;
+  const cluster::Duty duty = record->duty;
   if (duty == cluster::Duty::removed) {
     leaving_->kill();
     std::exchange(leaving_, nullptr)->retired = true;
@@ -90,6 +98,12 @@ bool Faults::operate() {
     }
   }
   return false;
+}
+
+void Faults::give_up_lost_peers() {
+  std::erase_if(to_give_up_,
+                [&](const Machine* lost) { return record_of(stage_.ledger, *lost)->given_up_through != 0; });
+  if (!to_give_up_.empty() && random_.one_in(4)) any_machine().order(peer::Order::give_up, to_give_up_.back()->address);
 }
 
 Machine& Faults::any_machine() {
@@ -234,11 +248,25 @@ Faults::Undo Faults::replace() {
   leaving_->cut_power();
   leaving_->retired = beyond_repair_ = true;
   cluster_.add_machine();
-  // Until its windows are sealed, a restart of one of their other holders would be a second failure.
-  std::erase_if(kinds_, [](Fault kind) {
+  // Should another holder of its windows restart before they are sealed, only the operator can decide.
+  const auto restarts = [](Fault kind) {
     return kind == &Faults::kill || kind == &Faults::cut_power || kind == &Faults::crash_in_disk_call ||
            kind == &Faults::cut_all_power || kind == &Faults::fail_sync;
-  });
+  };
+  if (std::ranges::any_of(kinds_, restarts)) to_give_up_.push_back(leaving_);
+  return nullptr;
+}
+
+Faults::Undo Faults::lose_two_for_good() {
+  if (leaving_ != nullptr || harmed_ != nullptr || cluster_.machines.size() >= kMaxMachines || !cluster_.all_ready())
+    return nullptr;
+  for (int lost = 0; lost < 2; ++lost) {
+    harmed_ = to_give_up_.emplace_back(&any_machine());
+    stage_.tell("{} is gone for good", harmed_->address);
+    harmed_->cut_power();
+    harmed_->retired = beyond_repair_ = true;
+  }
+  while (cluster_.members().size() < 3) cluster_.add_machine();
   return nullptr;
 }
 

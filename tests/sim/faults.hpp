@@ -8,7 +8,7 @@ namespace holdup::sim {
 // deeper than a little of everything.
 //
 // Anything may overlap, with the one bound that the promises have: while a disk that was lost, rolled back or corrupted
-// has not been made good, no other is.
+// has not been made good, no other is. Only `lose_two_for_good` goes past it, and the operator then gives those up.
 class Faults {
  public:
   // With `singly`, there is one fault at a time, of one peer, and the next waits until every peer is ready.
@@ -29,6 +29,7 @@ class Faults {
   Machine& any_machine();
   Machine* expendable_machine();
   Undo restart(Machine& machine);
+  void give_up_lost_peers();
   void end(std::uint64_t id);
 
   Undo kill();
@@ -61,6 +62,7 @@ class Faults {
   Undo join();
   Undo drain();
   Undo replace();
+  Undo lose_two_for_good();
 
   Cluster& cluster_;
   Stage& stage_;
@@ -77,6 +79,8 @@ class Faults {
   bool beyond_repair_ = false;  // no signal tells when that is made good, so it lasts for the run
   Machine* wrong_clock_;
   Machine* leaving_ = nullptr;
+  std::vector<Machine*> to_give_up_;
+  bool healed_ = false;
 };
 
 }  // namespace holdup::sim

@@ -65,7 +65,6 @@ Job::Job(Stage& stage, Oracle& oracle, std::string name, std::size_t processes, 
 
 void Job::begin_run() {
   ++run_;
-  run_began = stage_.world.now();
   workers_ = processes.size() + stage_.random.between(1, 2);
   stage_.tell("{} begins run {} with {} workers", name, run_, workers_);
   for (std::size_t process = 0; process < processes.size(); ++process) {
@@ -76,6 +75,7 @@ void Job::begin_run() {
 
 void Job::start(std::size_t process) {
   if (processes.at(process)) return;
+  last_start = stage_.world.now();
   std::vector<WorkerId> workers;
   for (WorkerId worker = process; worker < workers_; worker += processes.size()) workers.push_back(worker);
   const client::Courier::Options options{name, std::to_string(run_), workers_, seeds_};

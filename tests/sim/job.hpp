@@ -57,7 +57,7 @@ class Job {
   const std::string name;
   std::vector<std::shared_ptr<Source>> processes;  // null while dead
   std::vector<std::shared_ptr<Source>> strays;
-  Nanos run_began = 0;
+  Nanos last_start = 0;  // of any process
   bool restarting = false;
 
  private:

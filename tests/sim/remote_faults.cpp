@@ -113,7 +113,9 @@ Faults::Undo Faults::kill_source() {
   const Victim victim(cluster_);
   stage_.tell("{} dies", victim.job.address(victim.process));
   victim.job.processes[victim.process] = nullptr;
-  return [victim] { victim.job.start(victim.process); };
+  return [victim] {
+    if (!victim.job.restarting) victim.job.start(victim.process);
+  };
 }
 
 Faults::Undo Faults::pause_source() {
@@ -133,7 +135,7 @@ Faults::Undo Faults::delay_source() {
 
 Faults::Undo Faults::duplicate_source() {
   const Victim victim(cluster_);
-  if (!victim.job.strays.empty()) return nullptr;
+  if (!victim.job.strays.empty() || victim.job.restarting) return nullptr;
   stage_.tell("{} runs twice", victim.job.address(victim.process));
   victim.job.abandon(victim.process);
   victim.job.start(victim.process);
@@ -144,17 +146,18 @@ Faults::Undo Faults::duplicate_source() {
 Faults::Undo Faults::restart_job() {
   Job& job = random_.pick(cluster_.jobs);
   // Only the time tells which of two runs is the later, so they begin further apart than a clock is uncertain.
-  if (job.restarting || stage_.world.now() - job.run_began < kSecond) return nullptr;
-  job.restarting = true;
+  if (job.restarting || stage_.world.now() - job.last_start < kSecond) return nullptr;
   const std::uint64_t how = random_.below(3);
+  job.restarting = how != 2;
   stage_.tell("{} {}", job.name, std::array{"ends", "dies", "is replaced"}.at(how));
   if (how == 0) job.finish();
   if (how == 1) std::ranges::fill(job.processes, nullptr);
   if (how == 2) job.begin_run();
   return [&job, how] {
-    job.restarting = false;
     job.strays.clear();
-    if (how != 2) job.begin_run();
+    if (how == 2) return;
+    job.restarting = false;
+    job.begin_run();
   };
 }
 

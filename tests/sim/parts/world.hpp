@@ -85,6 +85,8 @@ class Loop final : public wire::Loop {
   void pause();
   void resume();
   void stop();  // for good; may be called from one of its own callbacks
+  // For how long the commit lane has work.
+  Nanos commit_backlog() const { return commit_lane_free_at_ - now(); }
   bool paused() const { return gate_->state == World::Gate::State::paused; }
   bool stopped() const { return gate_->state == World::Gate::State::stopped; }
 
