@@ -41,7 +41,7 @@ std::vector<wire::Address> copy_targets(const cluster::Context& context, const s
 }  // namespace
 
 bool Fenced::empty() const {
-  return std::ranges::all_of(slices, [](const Stock& stock) { return stock.entries().empty(); });
+  return !given_up && std::ranges::all_of(slices, [](const Stock& stock) { return stock.entries().empty(); });
 }
 
 std::set<wire::Address> holders_of(const wire::Span& span, StreamId stream, WindowId window) {

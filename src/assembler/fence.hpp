@@ -9,6 +9,7 @@ struct Fenced {
   std::array<Stock, kSlicesPerWindow> slices;
   bool given_up = false;  // unless this is set: it rests on an operator's word
 
+  // Whether it is known that nothing was acknowledged.
   bool empty() const;
 };
 

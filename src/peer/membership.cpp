@@ -11,6 +11,8 @@ using cluster::Duty;
 using cluster::PeerRecord;
 
 constexpr int kAttempts = 5;
+// New spans name a dead peer until its pings have timed out.
+constexpr WindowId kStillSeatedWindows = 5;
 
 ledger::Transaction change(const cluster::LedgerState& ledger, const wire::Address& peer, const PeerRecord& record) {
   const auto found = ledger.peers.find(peer);
@@ -62,7 +64,7 @@ wire::Task<std::string> Membership::administer(Order order, wire::Address peer) 
     PeerRecord record = *context_.ledger().peers.at(peer);
     std::string done;
     if (order == Order::give_up) {
-      record.given_up_through = context_.ledger().spans_end();
+      record.given_up_through = context_.ledger().spans_end() + kStillSeatedWindows;
       done = "Reports go on without what " + peer + " held, and those affected say so.";
     } else if (order == Order::drain) {
       record.duty = Duty::draining;
