@@ -10,7 +10,7 @@ namespace {
 // Windows are gathered until there is one for each thread, or until their segments take this much.
 constexpr std::size_t kBatchBytes = 64 * kMiB;
 // Decoded slices of the horizon are kept up to this size. The older ones are decoded again if need be.
-constexpr std::size_t kDecodedBytes = 256 * kMiB;
+constexpr std::size_t kDecodedBytes = 64 * kMiB;
 
 }  // namespace
 

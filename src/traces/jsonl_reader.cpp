@@ -36,6 +36,7 @@ class JsonlReader {
       at_end_ = got < kChunkBytes || too_long_;
       if (!too_long_) whole = at_end_ ? size : text.rfind('\n') + 1;
     }
+    if (at_end_ && whole != 0 && chunk.buffer[whole - 1] != '\n') chunk.buffer[whole++] = '\n';
     chunk.text = {chunk.buffer.data(), whole};
     carried_.assign(chunk.buffer, whole, at_end_ ? 0 : size - whole);
   }
@@ -54,7 +55,7 @@ class JsonlReader {
         for (; next < until; ++next) {
           line = parsed.event_lines[next];
           Event event = parsed.events[next];
-          if (event.kind <= segment::Kind::wait_group) event.label = ops[event.label];
+          if (segment::names_op(event.kind)) event.label = ops[event.label];
           trace_.add(event);
         }
       };

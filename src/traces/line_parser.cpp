@@ -4,23 +4,20 @@
 #include <simdjson.h>
 
 #include <array>
-#include <unordered_map>
+#include <map>
 
 #include "base/error.hpp"
-#include "traces/trace.hpp"
+#include "base/hash.hpp"
+#include "traces/plain_line.hpp"
 
 namespace holdup::traces {
 namespace {
 
+using namespace field;
 using segment::Kind;
 using simdjson::dom::element;
 
 static_assert(kParserPadding >= simdjson::SIMDJSON_PADDING);
-
-enum Field { t, worker, ev, op, seq, ch, to, from, records, on, group, events, name, process, host, note, kFields };
-constexpr std::array<std::string_view, kFields> kFieldNames = {"t",    "worker",  "ev",      "op",    "seq",   "ch",
-                                                               "to",   "from",    "records", "on",    "group", "events",
-                                                               "name", "process", "host",    "holdup"};
 
 std::string shown(element value) {
   constexpr std::size_t kShownBytes = 40;
@@ -37,12 +34,12 @@ std::string_view unit_of(double time) {
 }
 
 // The known fields of one line. A field that is null counts as absent.
-class Line {
+class JsonLine {
  public:
-  explicit Line(simdjson::dom::object object) {
+  explicit JsonLine(simdjson::dom::object object) {
     for (const auto [key, value] : object) {
-      const auto field = std::ranges::find(kFieldNames, key) - kFieldNames.begin();
-      if (field == kFields || value.is_null()) continue;
+      const auto field = std::ranges::find(kNames, key) - kNames.begin();
+      if (field == kCount || value.is_null()) continue;
       if (has(static_cast<Field>(field))) throw Error(fmt::format("\"{}\" appears twice", key));
       values_[field] = value;
       present_ |= 1U << field;
@@ -51,7 +48,7 @@ class Line {
 
   bool has(Field field) const { return (present_ >> field & 1U) != 0; }
   element value(Field field) const {
-    if (!has(field)) throw Error(fmt::format("\"{}\" is missing", kFieldNames[field]));
+    if (!has(field)) throw Error(fmt::format("\"{}\" is missing", kNames[field]));
     return values_[field];
   }
   template <class Number>
@@ -62,18 +59,14 @@ class Line {
     if (double real = 0; !value(field).get(real) && real >= 0 && real <= std::min<double>(kMax, 0x1p53)) {
       if (real == static_cast<double>(static_cast<Number>(real))) return static_cast<Number>(real);
     }
-    throw Error(fmt::format("\"{}\" is {}, and must be a whole number from 0 to {}", kFieldNames[field],
-                            shown(value(field)), kMax));
-  }
-  template <class Number>
-  Number number_or_zero(Field field) const {
-    return has(field) ? number<Number>(field) : 0;
+    throw Error(
+        fmt::format("\"{}\" is {}, and must be a whole number from 0 to {}", kNames[field], shown(value(field)), kMax));
   }
   std::string_view text(Field field) const {
     if (std::string_view text; !value(field).get(text)) return text;
-    throw Error(fmt::format("\"{}\" is {}, and must be a string", kFieldNames[field], shown(value(field))));
+    throw Error(fmt::format("\"{}\" is {}, and must be a string", kNames[field], shown(value(field))));
   }
-  std::string_view text_or_empty(Field field) const { return has(field) ? text(field) : ""; }
+  [[noreturn]] void refuse(std::string_view cause) const { throw Error(std::string(cause)); }
   Nanos time() const {
     if (Nanos ns = 0; !value(t).get(ns) && ns >= kEarliestTime && ns < kLatestTime) return ns;
     double real = 0;
@@ -82,7 +75,7 @@ class Line {
   }
 
  private:
-  std::array<element, kFields> values_;
+  std::array<element, kCount> values_;
   std::uint32_t present_ = 0;
 };
 
@@ -90,7 +83,25 @@ class Parser {
  public:
   explicit Parser(ParsedLines& into) : into_(into) {}
 
-  void parse(std::string_view text) {
+  // Returns where the next line starts.
+  const char* parse(const char* start, const char* end) {
+    if (const char* next = plain_.scan(start); next != nullptr && !plain_.has(note)) {
+      const Event event = describe(plain_, padded_word_of(plain_.text(ev)));
+      if (plain_.fits()) {
+        add(event, plain_.has(op) ? plain_.text(op) : "");
+        return next;
+      }
+    }
+    std::string_view line(start, end);
+    line = line.substr(0, line.find('\n'));
+    // Files that were joined together have a byte-order mark where each began.
+    constexpr std::string_view kMark = "\xEF\xBB\xBF";
+    parse_json(line.substr(line.starts_with(kMark) ? kMark.size() : 0));
+    return line.end() + 1;
+  }
+
+ private:
+  void parse_json(std::string_view text) {
     element root;
     const simdjson::error_code code = json_.parse(text.data(), text.size(), false).get(root);
     if (code == simdjson::EMPTY) return;
@@ -99,18 +110,15 @@ class Parser {
     if (code != simdjson::SUCCESS || !root.is_object()) {
       throw Error("it is not one whole JSON object; a trace has one on each line");
     }
-    const Line line(root.get_object().value_unsafe());
+    const JsonLine line(root.get_object().value_unsafe());
     const std::string_view kind = line.text(ev);
     if (kind == "name") return add_naming(line);
-    Event event{line.time(), line.number<WorkerId>(worker)};
-    describe(line, kind, event);
-    into_.events.push_back(event);
-    into_.event_lines.push_back(into_.lines);
+    const Event event = describe(line, kind.size() < 8 && !kind.ends_with('\0') ? word_of(kind) : 0);
+    add(event, segment::names_op(event.kind) && line.has(op) ? line.text(op) : "");
   }
 
- private:
-  void add_naming(const Line& line) {
-    const auto text = [&](Field field) { return std::string(line.text_or_empty(field)); };
+  void add_naming(const JsonLine& line) {
+    const auto text = [&](Field field) { return std::string(line.has(field) ? line.text(field) : ""); };
     into_.namings.push_back({into_.events.size(),
                              into_.lines,
                              line.number<WorkerId>(worker),
@@ -118,54 +126,60 @@ class Parser {
                              line.has(note) ? simdjson::minify(line.value(note)) : ""});
   }
 
-  void describe(const Line& line, std::string_view kind, Event& event) {
-    if (kind == "send" || kind == "recv") {
-      event.kind = kind == "send" ? Kind::send : Kind::recv;
-      event.peer = line.number<WorkerId>(kind == "send" ? to : from);
-      event.label = line.number<std::uint32_t>(ch);
-      event.value = line.number<std::uint64_t>(seq);
-    } else if (kind == "run") {
-      event.label = intern(line.text(op));
-      event.value = line.number_or_zero<std::uint64_t>(records);
-    } else if (kind == "wait") {
-      describe_wait(line, event);
-    } else if (kind == "output" || kind == "end") {
-      event.kind = kind == "end" ? Kind::end : Kind::output;
-    } else if (kind == "records") {
-      event.kind = Kind::records;
-      event.value = line.number<std::uint64_t>(records);
-    } else if (kind == "lost") {
-      event.kind = Kind::lost;
-      event.value = line.number_or_zero<std::uint64_t>(events);
-    } else {
-      throw Error(fmt::format("\"ev\" is {}, and must be run, wait, send, recv, output, records, lost, end or name",
-                              shown(line.value(ev))));
+  // The event, but for its operator. `kind` is the word of its "ev".
+  template <class Line>
+  static Event describe(Line& line, std::uint64_t kind) {
+    const auto small = [&](Field field) { return line.template number<std::uint32_t>(field); };
+    const auto large = [&](Field field) { return line.template number<std::uint64_t>(field); };
+    const Nanos time = line.time();
+    const WorkerId id = small(worker);
+    switch (kind) {
+      case word_of("send"):
+        return {time, id, Kind::send, small(ch), small(to), large(seq)};
+      case word_of("recv"):
+        return {time, id, Kind::recv, small(ch), small(from), large(seq)};
+      case word_of("run"):
+        line.text(op);
+        return {time, id, Kind::run, 0, 0, line.has(records) ? large(records) : 0};
+      case word_of("wait"):
+        if (line.has(op)) line.text(op);
+        if (line.has(on) && line.has(group)) line.refuse(R"(a wait has both "on" and "group")");
+        if (line.has(on)) return {time, id, Kind::wait_on, 0, small(on)};
+        if (line.has(group)) return {time, id, Kind::wait_group, 0, small(group), large(seq)};
+        return {time, id, Kind::wait};
+      case word_of("output"):
+        return {time, id, Kind::output};
+      case word_of("records"):
+        return {time, id, Kind::records, 0, 0, large(records)};
+      case word_of("lost"):
+        return {time, id, Kind::lost, 0, 0, line.has(events) ? large(events) : 0};
+      case word_of("end"):
+        return {time, id, Kind::end};
+      default:
+        line.refuse(R"("ev" must be run, wait, send, recv, output, records, lost, end or name)");
+        return {};
     }
   }
 
-  void describe_wait(const Line& line, Event& event) {
-    if (line.has(on) && line.has(group)) throw Error(R"(a wait has both "on" and "group")");
-    event.kind = Kind::wait;
-    event.label = intern(line.text_or_empty(op));
-    if (line.has(on)) {
-      event.kind = Kind::wait_on;
-      event.peer = line.number<WorkerId>(on);
-    } else if (line.has(group)) {
-      event.kind = Kind::wait_group;
-      event.peer = line.number<std::uint32_t>(group);
-      event.value = line.number<std::uint64_t>(seq);
-    }
+  void add(Event event, std::string_view op_name) {
+    if (segment::names_op(event.kind)) event.label = intern(op_name);
+    into_.events.push_back(event);
+    into_.event_lines.push_back(into_.lines);
   }
 
-  segment::OpId intern(std::string_view op) {
-    const auto [found, is_new] = op_ids_.try_emplace(std::string(op), into_.ops.size());
+  segment::OpId intern(std::string_view op_name) {
+    segment::OpId& recent = recent_ops_[hash(op_name) % recent_ops_.size()];
+    if (recent < into_.ops.size() && into_.ops[recent].name == op_name) return recent;
+    const auto [found, is_new] = op_ids_.try_emplace(std::string(op_name), into_.ops.size());
     if (is_new) into_.ops.push_back({found->first, into_.lines});
-    return found->second;
+    return recent = found->second;
   }
 
   ParsedLines& into_;
+  PlainLine plain_;
   simdjson::dom::parser json_;
-  std::unordered_map<std::string, segment::OpId> op_ids_;
+  std::map<std::string, segment::OpId> op_ids_;
+  std::array<segment::OpId, 1024> recent_ops_{};  // by the hash of the name
 };
 
 }  // namespace
@@ -179,14 +193,7 @@ void parse_lines(std::string_view text, ParsedLines& into) {
   into.fault.reset();
   Parser parser(into);
   try {
-    for (; !text.empty(); ++into.lines) {
-      const std::size_t size = std::min(text.find('\n'), text.size());
-      std::string_view line = text.substr(0, size);
-      text.remove_prefix(std::min(size + 1, text.size()));
-      // Files that were joined together have a byte-order mark where each began.
-      if (constexpr std::string_view kMark = "\xEF\xBB\xBF"; line.starts_with(kMark)) line.remove_prefix(kMark.size());
-      parser.parse(line);
-    }
+    for (const char* at = text.begin(); at != text.end(); ++into.lines) at = parser.parse(at, text.end());
   } catch (const Error& error) {
     into.fault = error.what();
   }

@@ -35,6 +35,7 @@ struct ParsedLines {
   std::optional<std::string> fault;  // what is wrong with the line after them
 };
 
+// Every line of `text` ends in a newline.
 // Parses up to the first malformed line, reusing the storage of `into`. It checks each line alone, not their order.
 void parse_lines(std::string_view text, ParsedLines& into);
 

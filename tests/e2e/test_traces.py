@@ -107,7 +107,9 @@ def fed_twice(shared_cluster: Cluster, tmp_path_factory: pytest.TempPathFactory)
     assert analysis(published(shared_cluster, "twice", first, len(expected))) == analysis(expected)
 
     assert shared_cluster.run("feed", EXAMPLES / "lost-send.jsonl", "--job", "twice").returncode == 0
-    shared_cluster.wait_for_report("twice", lambda r: r["generation"] == 2 and all(w.get("ended") for w in r["workers"]))
+    shared_cluster.wait_for_report(
+        "twice", lambda r: r["generation"] == 2 and all(w.get("ended") for w in r["workers"])
+    )
     return shared_cluster.reports("twice")
 
 
@@ -124,7 +126,7 @@ def test_exports_give_the_published_reports(
 
 
 def test_perfetto_export_shows_the_chosen_workers(shared_cluster: Cluster, fed_twice: list[Json]) -> None:
-    second = fed_twice[0]["window"]
+    second = fed_twice[1]["window"]
     choice = ["--workers", "0,4", "--from", second, "--to", second]
     result = shared_cluster.run("export", "--job", "twice", "--format", "perfetto", "--out", "-", *choice)
     events = json.loads(result.stdout)["traceEvents"]

@@ -8,6 +8,7 @@
 #include <random>
 
 #include "base/parse.hpp"
+#include "traces/line_parser.hpp"
 #include "traces/samples.hpp"
 
 namespace holdup::traces {
@@ -146,6 +147,29 @@ TEST(JsonlReader, AWorkerIsMissingOnlyAfterALastEventThatIsNoEnd) {
     }
   }
   EXPECT_THAT(silent, ElementsAre(ElementsAre(2), ElementsAre(0, 2), ElementsAre(0, 2), ElementsAre(0, 2)));
+}
+
+// A leading space keeps a line from the short cut, so this compares the two parsers.
+TEST(JsonlReader, ReadsPlainLinesAsTheJsonParserDoes) {
+  const std::string samples[] = {line(1, 12, R"("send","to":4294967295,"ch":10,"seq":12345678,"x":"y")"),
+                                 line(1, 0, R"( "run", "op": "a-long-operator", "records": 9999999999999999999)"),
+                                 line(1, 7, R"("wait","op":"","group":1,"seq":100000000,"an-unknown":0)")};
+  constexpr std::string_view kBytes = "0019{}\",:\\\r\t-.e  op\x7F\xC3/!#";
+  const auto parsed = [](const std::string& text) {
+    const std::string padded = text + std::string(kParserPadding, '"');
+    ParsedLines lines;
+    parse_lines({padded.data(), text.size()}, lines);
+    return std::tuple(lines.events, lines.ops.empty() ? "" : lines.ops[0].name, lines.fault);
+  };
+  std::mt19937 random(1);
+  for (int round = 0; round < 30'000; ++round) {
+    std::string text = samples[round % 3];
+    for (int edits = round % 4; edits > 0; --edits) {
+      const std::size_t at = random() % (text.size() - 1), erased = random() % 2, inserted = random() % 2;
+      text.replace(at, erased, inserted, kBytes[random() % kBytes.size()]);
+    }
+    ASSERT_EQ(parsed(text), parsed(" " + text)) << text;
+  }
 }
 
 TEST(JsonlReader, SurvivesDamagedText) {
