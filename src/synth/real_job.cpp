@@ -8,13 +8,13 @@
 namespace holdup::synth {
 namespace {
 
-// Of a core for each worker, and of the machine for all of them. A worker three times slower is then at its limit.
-constexpr double kDefaultLoad = 0.33;
+constexpr double kCoreLoad = 0.33;     // a worker three times slower is then at its limit
+constexpr double kMachineLoad = 0.25;  // for workers that share cores; their sockets need about as much again
 
 double default_load(const Settings& settings, const Placement& placement) {
   const auto on_this_host = std::ranges::count(placement.hosts, placement.host_of(settings.own[0], settings.workers));
   const double neighbours = 1.0 * settings.workers * on_this_host / placement.hosts.size();
-  return kDefaultLoad * std::min(1.0, usable_cores() / neighbours);
+  return neighbours <= usable_cores() ? kCoreLoad : kMachineLoad * usable_cores() / neighbours;
 }
 
 double nanos_per_round() {

@@ -7,6 +7,7 @@
 #include <cmath>
 #include <list>
 #include <span>
+#include <utility>
 
 #include "base/cores.hpp"
 #include "synth/timeline.hpp"
@@ -69,6 +70,11 @@ class Generator {
     Timeline timeline;
     holdup_worker* handle;
   };
+  struct Remainder {
+    const Worker& worker;
+    std::vector<Event> epoch;
+    std::span<const Event> rest;  // of `epoch`
+  };
   struct Island {
     Timetable timetable;
     std::vector<Worker> workers;
@@ -83,23 +89,31 @@ class Generator {
   };
   using Islands = std::list<Island>;
 
+  // Unlike a real worker, a virtual one can wait for room in its ring. All that must wait do so together, since the
+  // shipper empties every ring in one round.
   void play_epoch(Island& island) {
+    std::list<Remainder> remainders;
     for (Worker& worker : island.workers) {
       worker.timeline.play_epoch(events_);
       outcome_.latency.add(worker.timeline.now() - island.timetable.input_end());
-      if (worker.handle != nullptr) record(worker.handle);
-      holdup_advance(worker.handle, worker.timeline.now());
+      if (const auto rest = record_what_fits(worker, events_); !rest.empty()) {
+        remainders.push_back({worker, std::exchange(events_, {}), rest});
+      }
+    }
+    while (!remainders.empty()) {
+      sleep_for(kMillisecond);
+      for (Remainder& remainder : remainders) remainder.rest = record_what_fits(remainder.worker, remainder.rest);
+      remainders.remove_if([](const Remainder& remainder) { return remainder.rest.empty(); });
     }
   }
 
-  // Unlike a real worker, this one can wait for room in its ring.
-  void record(holdup_worker* handle) {
-    for (std::span<const Event> rest = events_; !rest.empty();) {
-      const std::size_t count = std::min<std::size_t>(rest.size(), holdup_room(handle));
-      if (count == 0) sleep_for(kMillisecond);
-      for (const Event& event : rest.first(count)) record(handle, event);
-      rest = rest.subspan(count);
-    }
+  // Returns the rest.
+  std::span<const Event> record_what_fits(const Worker& worker, std::span<const Event> events) const {
+    if (worker.handle == nullptr) return {};
+    const std::size_t count = std::min<std::size_t>(events.size(), holdup_room(worker.handle));
+    for (const Event& event : events.first(count)) record(worker.handle, event);
+    if (count == events.size()) holdup_advance(worker.handle, worker.timeline.now());
+    return events.subspan(count);
   }
 
   void record(holdup_worker* handle, const Event& event) const {

@@ -5,7 +5,7 @@
 namespace holdup::synth {
 
 // Further behind the clock than this, the virtual job has not kept its pace.
-inline constexpr Nanos kTolerableLag = 500 * kMillisecond;
+inline constexpr Nanos kTolerableLag = kSecond;
 
 struct Generation {
   unsigned threads = 0;  // 0 chooses by the rate and the cores

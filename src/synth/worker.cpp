@@ -134,21 +134,24 @@ void Worker::read_input() {
   next_input_ = std::max(next_input_, now() - kOldestInput);
   if (next_input_ >= (ends_[by_card].sending + 1) * pace_.epoch) return close_epoch(by_card);
   next_input_ += Nanos(between(random_(), 0, 2) * kFrameRecords * kSecond / pace_.records_per_second);
-  std::vector<Record> records(kFrameRecords);
-  std::ranges::generate(records, [this] { return draw_record(); });
+  std::vector<Record> records = draw_records();
   work(Op::source, records, kSourceShare);
   route(by_card, records);
 }
 
-Record Worker::draw_record() {
-  Record record{keys_.draw(random_()), keys_.draw(random_()), random_()};
+std::vector<Record> Worker::draw_records() {
+  const auto draw = [this] { return Record{keys_.draw(random_()), keys_.draw(random_()), random_()}; };
+  std::vector<Record> records(kFrameRecords);
+  std::ranges::generate(records, draw);
   for (const Fault& fault : settings_.faults.all) {
     if (fault.kind != Fault::Kind::skew || !fault.active(next_input_)) continue;
-    // One card takes the share of all payments that gives its owner `factor` times what the others get.
-    const double share = (fault.factor - 1) / (fault.factor - 1 + settings_.workers);
-    if (between(random_(), 0, 1) < share) record.card = keys_.key_of(fault.worker);
+    // A flood of payments with one card, on top of the others.
+    const std::size_t flood = (fault.factor - 1) * kFrameRecords / settings_.workers + between(random_(), 0, 1);
+    for (std::size_t payment = 0; payment < flood; ++payment) {
+      records.emplace_back(draw()).card = keys_.key_of(fault.worker);
+    }
   }
-  return record;
+  return records;
 }
 
 void Worker::hold() {

@@ -64,7 +64,7 @@ class Worker {
 
   Nanos source_due() const;
   void read_input();
-  Record draw_record();
+  std::vector<Record> draw_records();
   void hold();
   void enrich();
   void join();
