@@ -1,18 +1,20 @@
 #include <fmt/core.h>
 
 #include "api/history.hpp"
+#include "api/standalone_page.hpp"
 #include "api/words.hpp"
 #include "cli/command.hpp"
 #include "cli/progress.hpp"
 #include "cli/render.hpp"
 #include "traces/bundle.hpp"
+#include "traces/output.hpp"
 #include "traces/playback.hpp"
 
 namespace holdup::cli {
 namespace {
 
 struct Options {
-  std::string path, job = "trace";
+  std::string path, job = "trace", html;
   bool json = false;
   unsigned threads = 0;
 };
@@ -70,11 +72,15 @@ int run(const Options& options) {
   traces::Pool pool(options.threads);
   Progress progress;
   Account account;
+  api::StandalonePage page;
+  std::optional<traces::Output> page_file;
+  if (!options.html.empty()) page_file.emplace(options.html);
   const auto take = [&](const std::string& report, double fraction) {
     if (const std::string text = options.json ? report + '\n' : account.add(report); !text.empty()) {
       progress.hide();
       print(text);
     }
+    if (page_file) page.add(report);
     progress.show("analysing", fraction);
   };
   if (input.starts_with(traces::kBundleMagic)) {
@@ -89,6 +95,10 @@ int run(const Options& options) {
     });
   }
   progress.hide();
+  if (page_file) {
+    page_file->write(page.html());
+    page_file->commit();
+  }
   if (!options.json) print(account.conclusion());
   return 0;
 }
@@ -97,10 +107,11 @@ Command::Action setup(CLI::App& app) {
   const auto options = std::make_shared<Options>();
   app.add_option("TRACE", options->path, "JSON Lines (plain, .gz, or - for standard input), or a bundle")->required();
   app.add_flag("--json", options->json, "Print each window's report itself, as a line of JSON");
+  app.add_option("--html", options->html, "Also write the reports as one self-contained web page")->type_name("FILE");
   app.add_option("--job", options->job, "The job's name, if the file has none")->capture_default_str();
   app.add_option("--threads", options->threads, "How many cores to use (default: all)")->check(CLI::Range(1, 1024));
   app.footer(R"(Examples:
-  holdup analyze trace.jsonl.gz
+  holdup analyze trace.jsonl.gz --html trace.html
   holdup analyze incident.bundle --json | jq .verdict.text)");
   return [options] { return run(*options); };
 }
