@@ -14,9 +14,9 @@ using test::HonestLoad;
 using test::Timed;
 
 constexpr Nanos kStart = 1'800'000'000 * kSecond;
-constexpr int kSampledWorkers = 20, kRepeats = 5;
+constexpr int kSampledWorkers = 5, kRepeats = 21;
 
-// The median and the worst of several runs, in nanoseconds an event.
+// The best, the median and the worst of several runs, in nanoseconds an event.
 template <class Work>
 void report_time(std::size_t events, Work work) {
   std::vector<double> times;
@@ -27,7 +27,7 @@ void report_time(std::size_t events, Work work) {
                     events);
   }
   std::ranges::sort(times);
-  std::printf("  %6.2f (%5.2f)", times[kRepeats / 2], times.back());
+  std::printf("   %4.1f %4.1f %4.1f", times.front(), times[kRepeats / 2], times.back());
 }
 
 std::vector<Blob> cut(const std::vector<std::vector<Timed>>& workers) {
@@ -91,8 +91,8 @@ bool measure(std::uint32_t job_size, Nanos grain) {
 int main(int argc, char** argv) {
   holdup::segment::allow_vectors(argc < 2 || std::string_view(argv[1]) != "--no-vectors");
   std::printf(
-      "Each event's cost. Times are in ns: the median, and the worst, of five runs.\n"
-      "workers    grain  events/s  messages  bytes    cut + encode          verify          decode\n");
+      "Each event's cost. Times are in ns: the best, median and worst of 21 runs.\n"
+      "workers    grain  events/s  messages  bytes     cut + encode           verify           decode\n");
   for (const std::uint32_t workers : {400, 1000}) {
     for (const holdup::Nanos grain : {64, 1}) {
       if (holdup::segment::measure(workers, grain)) continue;

@@ -4,14 +4,15 @@ namespace holdup::client {
 namespace {
 
 constexpr Nanos kForgetAfter = 5 * kSecond;
-constexpr Nanos kSlewDivisor = 20;  // while it is being corrected, the clock runs 5% fast or slow
+constexpr Nanos kSlewDivisor = 20;       // while it is being corrected, the clock runs 5% fast or slow
+constexpr Nanos kDriftDivisor = 10'000;  // an unchecked clock may be off by 100 parts in a million
 constexpr Nanos kMaxStep = kMillisecond;
 
 }  // namespace
 
 bool ClusterClock::observe(const wire::Address& peer, Nanos sent, Nanos received, Nanos time, Nanos uncertainty) {
   peers_[peer].estimator.add(sent, received, time, uncertainty);
-  peers_[peer].heard_at = received;
+  heard_at_ = peers_[peer].heard_at = received;
   std::erase_if(peers_, [&](const auto& entry) { return received - entry.second.heard_at > kForgetAfter; });
 
   std::vector<wire::OffsetEstimator::Estimate> estimates;
@@ -31,7 +32,8 @@ segment::Clock ClusterClock::read(Nanos now) {
   const Nanos step = std::clamp<Nanos>((now - read_at_.value_or(now)) / kSlewDivisor, 0, kMaxStep);
   offset_ += std::clamp(aim_.offset - offset_, -step, step);
   read_at_ = now;
-  return {offset_, aim_.uncertainty + std::abs(aim_.offset - offset_)};
+  const Nanos unchecked = known() ? std::max<Nanos>(now - heard_at_ - kForgetAfter, 0) : 0;
+  return {offset_, aim_.uncertainty + std::abs(aim_.offset - offset_) + unchecked / kDriftDivisor};
 }
 
 }  // namespace holdup::client

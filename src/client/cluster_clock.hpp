@@ -32,7 +32,7 @@ class ClusterClock {
 
   std::map<wire::Address, Peer> peers_;
   segment::Clock aim_{0, kMaxDrift};
-  Nanos offset_ = 0;
+  Nanos offset_ = 0, heard_at_ = 0;
   std::optional<Nanos> read_at_;
 };
 

@@ -1,5 +1,6 @@
 #include "client/job.hpp"
 
+#include <openssl/ssl.h>
 #include <sys/utsname.h>
 #include <unistd.h>
 
@@ -34,6 +35,13 @@ const holdup_options& checked(const holdup_options& options) {
   require(options.paced_from_ns >= 0 && options.paced_from_ns <= kLatestPacedStart,
           "paced_from_ns must be nanoseconds since the Unix epoch");
   return options;
+}
+
+std::optional<wire::Credentials> credentials(const holdup_options& options) {
+  auto loaded = wire::Credentials::load(text(options.credentials));
+  // A job may exit without closing, and OpenSSL must not be torn down under the shipper.
+  if (loaded) OPENSSL_init_ssl(OPENSSL_INIT_NO_ATEXIT, nullptr);
+  return loaded;
 }
 
 Shipper::Options shipper_options(const holdup_options& options) {
@@ -71,7 +79,7 @@ Job::Job(const holdup_options& options)
               options.ring_events == 0 ? kDefaultRingEvents : std::max(options.ring_events, kLeastRingEvents)),
       process_(getpid()),
       paced_(options.paced_from_ns != 0),
-      runtime_(wire::Credentials::load(text(options.credentials))),
+      runtime_(credentials(options)),
       shipper_(runtime_.loop(), runtime_.network(), roster_, shipper_options(options)) {
   const BlockedSignals blocked;
   thread_ = std::thread([this] { ship(); });

@@ -2,3 +2,5 @@ find_package(OpenSSL REQUIRED)
 holdup_module(wire holdup_base OpenSSL::SSL)
 # Asio would export its symbols, and they could clash with those of the job that loads the client library.
 target_compile_definitions(holdup_wire PRIVATE ASIO_DISABLE_VISIBILITY ASIO_NO_DEPRECATED)
+# Otherwise Asio's allocator depends on the order of includes, and one file frees what another got by other means.
+target_compile_definitions(holdup_wire PRIVATE ASIO_DISABLE_STD_ALIGNED_ALLOC)

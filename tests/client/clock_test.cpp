@@ -46,6 +46,12 @@ TEST(ClusterClock, CorrectsItselfGraduallyAndStatesWhatIsLeft) {
   EXPECT_EQ(clock.read(kNow + kSecond), (segment::Clock{kOffset, kHalfTrip}));
 }
 
+TEST(ClusterClock, GrowsUnsureWhileNoPeerAnswers) {
+  ClusterClock clock;
+  observe(clock, "a", 0);
+  EXPECT_EQ(clock.read(kNow + 65 * kSecond).uncertainty, kHalfTrip + 6 * kMillisecond);
+}
+
 TEST(ClusterClock, JumpsWhenItWasFarOff) {
   ClusterClock clock;
   clock.read(kNow);
