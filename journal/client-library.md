@@ -1,0 +1,64 @@
+# The client library
+
+It runs inside other people's processes, so each choice was made first for what it does when things go wrong.
+
+## Reading the clock
+
+`clock_gettime` costs 22 ns, against a budget of 15 for a whole event, and the cycle counter 9. Storing raw cycles and
+converting them in the shipper would leave `holdup_now` and the `_at` calls on a different clock from the others. The
+usual alternative, a scale and an offset behind a sequence lock, lets a descheduled shipper make the job spin. Instead the
+scale is measured once, over 20 ms, and only the offset moves: one atomic word, corrected every round. The counter is used
+only where the kernel itself chose it.
+
+The benchmark's loop takes 16 to 23 ns an event with the library on, and 10 to 12 with it off. The first version of the
+benchmark had no "off" column and read 24 to 28, which hid the fact that much of it was the loop's own mispredicted branch.
+
+## Saying what was dropped
+
+If a full ring only counted its drops, the gap would be written when room appeared, in a later window than the one that
+lost events, or never. So the ring keeps its last place for a marker with the time of the first drop. `end` and
+`holdup_advance` bypass the ring, so they cannot be dropped. A relay serves many workers, so it keeps the first and last
+time of loss for each, and the shipper opens a gap in every slice between.
+
+`buffered` is the difference of the other counters, read in an order that keeps it from going negative. That alone would
+make the identity true by definition, so the tests compare `acknowledged` and `dropped` with what fake peers decoded.
+
+## What to give up when the buffer is full
+
+Dropping the newest is simplest, but after an outage it delivers a stale minute and loses the seconds that the engineer is
+asking about. So the oldest segments shrink to notes of their counts. One that was ever sent cannot, since a holder may
+have the original under the same key; it can only be dropped whole.
+
+The first rule dropped the very oldest whenever unsent segments were under half the backlog. Seeded random faults found a
+run in which nothing was acknowledged in 12 s: the budget was about one slice, so each new slice evicted the one in
+flight. That frees nothing, because the network still holds the bytes. Now anything unsent shrinks before what is in
+flight goes. It did not rescue a budget that small under constant faults, and the test now demands full delivery once the
+faults heal.
+
+## A clock that is wrong before anyone can say so
+
+Segments must be cut whether or not a cluster answers. I considered decoding and restamping them at first contact, and
+rejected it: it is a second cutting path, for a machine that is both far off and started during an outage. Events wait up
+to 300 ms in the rings, which covers the usual start. After that they state an uncertainty of 1 s. An error within that is
+slewed out, because a step would look like a pause to the analysis. A larger one drops what was held and starts new
+incarnations, since after a step backward the old keys would be used twice.
+
+## Delivery
+
+Delivery uses callbacks where the peers use coroutines, because an exception that leaves a coroutine's scope ends the
+process, and here the process is not ours. State is kept for each batch of a slice and not for each segment: a minute's
+outage of 400 workers is 240,000 segments, and every reply would have walked them. A slow holder is passed over only for
+one that is not slow as well, or overload would add a third copy of everything.
+
+Against a real three-peer cluster, with one peer paused for 3 s and, in another run, the only seed killed, every recorded
+event was acknowledged and in a complete report.
+
+## The shipper's cost
+
+The goal is 20 ns an event. Cutting and encoding take 14 with warm caches, but the running shipper took 49 to 55 on a busy
+machine. By the time that it reads a ring, the records are in another core's cache, and by the cut its own copy has left
+its cache too. Prefetching at those three places gave 36 to 39 in the next run and 23 to 27 in a later one; the machine's
+load changed meanwhile, so the gain is not well measured. It is still a miss.
+
+One idea is untried: leave a slice's events in the ring until it ends, then copy and encode them in one warm buffer. It
+would save two cold passes, but use up a quarter of the ring's slack and apply clock corrections in steps ten times larger.
