@@ -94,6 +94,7 @@ class MeshBuilder {
 
   Mesh build(std::uint64_t rounds) {
     std::vector<Member> members;
+    members.reserve(settings_.own.size());
     for (const WorkerId worker : settings_.own) {
       members.push_back({worker, listen_as(worker), std::vector<Descriptor>(settings_.workers)});
     }

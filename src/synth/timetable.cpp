@@ -20,7 +20,7 @@ constexpr std::array<double, 2> kFlushChance = {0.3, 0.75};  // when quiet, and 
 constexpr double kLaneChance = 0.55;
 constexpr double kMessagesPerSlot = (kFlushChance[0] + kFlushChance[1]) / 2 * kLanes * kLaneChance;
 // Measured: its send and its receive, with their share of the runs and waits.
-constexpr double kEventsPerMessage = 4.65;
+constexpr double kEventsPerMessage = 4.6;
 
 constexpr std::uint32_t kKeyFineness = 16;
 constexpr std::uint32_t kLargestRadix = 32;

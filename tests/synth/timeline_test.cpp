@@ -138,7 +138,7 @@ TEST(VirtualJob, ABacklogHoldsAllData) {
   std::size_t delivered = 0;
   for (const auto& [id, flight] : match(play({.scenario = {.backlog = kSecond}, .duration = 2 * kSecond}))) {
     if (std::get<2>(id) >= kDataChannels || flight.taken == 0) continue;
-    ASSERT_NEAR(flight.taken - flight.sent, kSecond, kSecond / 4);
+    ASSERT_NEAR(flight.taken - flight.sent, kSecond, 250 * kMillisecond);
     ++delivered;
   }
   EXPECT_GT(delivered, 10'000);
