@@ -4,6 +4,7 @@
 #include <deque>
 #include <numeric>
 #include <optional>
+#include <utility>
 
 #include "traces/clock_graph.hpp"
 
@@ -161,6 +162,11 @@ class Aligner {
     bool is_only_fit = true;  // no other offsets leave fewer slow links
   };
 
+  struct Step {
+    Nanos at = 0;      // the first stamp after it
+    Nanos margin = 0;  // stamps this near may have had the wrong correction
+  };
+
   void share_nothing() { std::iota(places_.begin(), places_.end(), 0); }
 
   Solution solve(const std::vector<Link>& links) {
@@ -219,20 +225,23 @@ class Aligner {
       if (std::abs(move) <= solution.tolerance) continue;
       if (!is_touched_ && solution.clocks.graph.wakes(clock) < kWakesToMove && !ties_.is_newly_tied(life)) return false;
       const bool is_bound = is_known_[life] && !ties_.is_newly_tied(life) && recent_.front()[life].from != kUnmeasured;
-      if (is_bound && std::abs(move) > drift_ + solution.tolerance && !scar_of(life, move)) return false;
+      if (is_bound && std::abs(move) > drift_ + solution.tolerance && !step_of(life, move)) return false;
     }
     return true;
   }
 
   // Where a step that calls for this correction lately marked the life's stamps.
-  std::optional<Nanos> scar_of(std::size_t life, Nanos move) const {
+  std::optional<Step> step_of(std::size_t life, Nanos move) const {
     const std::size_t stretches = std::min<std::size_t>(recent_.size(), 3 + std::abs(move) / kSecond);
-    Scar deepest;
+    std::vector<Scar> scars;
     for (std::size_t i = 0; i < stretches; ++i) {
       const Scar& scar = move < 0 ? recent_[i][life].hole : recent_[i][life].thaw;
-      if (scar.size > deepest.size) deepest = scar;
+      if (scar.size >= (move < 0 ? -move - drift_ : kFrozenStamps)) scars.push_back(scar);
     }
-    return deepest.size >= (move < 0 ? -move - drift_ : kFrozenStamps) ? std::optional(deepest.at) : std::nullopt;
+    if (scars.empty()) return std::nullopt;
+    const Scar deepest = std::ranges::max(scars, {}, &Scar::size);
+    const Nanos doubt = scars.size() == 1 ? kSliceLength : static_cast<Nanos>(stretches) * length_;
+    return Step{deepest.at, std::abs(move) + doubt};
   }
 
   void apply(const Solution& solution) {
@@ -242,7 +251,7 @@ class Aligner {
     const bool is_mixed = !is_first_ && !was_mixed_ && graph.violation(solution.prior) > drift_;
     const Nanos doubt = is_mixed ? std::max(moved, graph.violation(solution.prior)) : solution.allowance;
     const Offsets& offsets = is_mixed ? solution.prior : solution.offsets;
-    was_mixed_ = is_mixed;
+    const bool is_resolved = std::exchange(was_mixed_, is_mixed) && moved > drift_;
     is_touched_ = is_touched_ || moved > 0 || doubt > 0;
 
     std::vector<Nanos> ambiguity(offsets.size());
@@ -258,12 +267,12 @@ class Aligner {
     }
     for (std::size_t life = 0; life < offsets_.size(); ++life) {
       const std::uint32_t clock = solution.clocks.of_life[life];
-      correct(life, clocks[clock]);
+      correct(life, clocks[clock], is_resolved);
       is_known_[life] = is_known_[life] || graph.wakes(clock) > 0 || offsets[clock] != 0;
     }
   }
 
-  void correct(std::size_t life, segment::Clock clock) {
+  void correct(std::size_t life, segment::Clock clock, bool is_resolved) {
     std::vector<Stretch>& stretches = stretches_[life];
     const Nanos move = clock.offset - offsets_[life], from = recent_.front()[life].from;
     offsets_[life] = clock.offset;
@@ -273,17 +282,22 @@ class Aligner {
       return;
     }
     if (stretches.empty()) stretches.emplace_back();
-    if (const std::optional<Nanos> scar = std::abs(move) > drift_ ? scar_of(life, move) : std::nullopt) {
-      while (stretches.back().from >= *scar) stretches.pop_back();
-      Stretch before{*scar - std::abs(move) - kSecond, stretches.back().clock};
-      before.clock.uncertainty = std::max(before.clock.uncertainty, std::abs(move));
-      while (stretches.back().from >= before.from) stretches.pop_back();
-      stretches.push_back(before);
-      stretches.push_back({*scar, {clock.offset, clock.uncertainty + std::abs(move)}});
-    } else {
-      clock.uncertainty += std::abs(move);
+    // Once the step is found, the doubt about it is only that of the clocks that made it.
+    if (is_resolved)
+      stretches.back().clock.uncertainty = std::min(stretches.back().clock.uncertainty, clock.uncertainty);
+    if (const std::optional<Step> step = std::abs(move) > drift_ ? step_of(life, move) : std::nullopt) {
+      const Nanos doubt = clock.uncertainty + std::abs(move);
+      const Stretch before{step->at - step->margin, {clock.offset - move, doubt}};
+      while (!stretches.empty() && stretches.back().from >= before.from) stretches.pop_back();
+      stretches.insert(stretches.end(), {before, {step->at, {clock.offset, doubt}}, {step->at + step->margin, clock}});
+      return;
     }
-    if (from != kUnmeasured && from > stretches.back().from && clock != stretches.back().clock) {
+    if (is_resolved) stretches.back().clock.uncertainty += std::abs(move);
+    clock.uncertainty += std::abs(move);
+    if (from == kUnmeasured || clock == stretches.back().clock) return;
+    if (from <= stretches.back().from) {
+      stretches.back().clock = clock;
+    } else {
       stretches.push_back({from, clock});
     }
   }

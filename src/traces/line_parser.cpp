@@ -30,7 +30,19 @@ std::string_view unit_of(double time) {
   if (time >= 1e12 && time < 1e13) return "it looks like milliseconds";
   if (time >= 1e15 && time < 1e16) return "it looks like microseconds";
   if (time < kEarliestTime) return "it is before 1973, so it counts from another start or in another unit";
-  return time < kLatestTime ? "it must be written as a whole number" : "it is after 2116";
+  return time < kLatestTime ? "it has a point or an exponent, which loses digits" : "it is after 2116";
+}
+
+std::string why_not_json(std::string_view text, simdjson::error_code code) {
+  constexpr std::string_view kSpace = " \t\r";
+  const std::size_t first = text.find_first_not_of(kSpace), last = text.find_last_not_of(kSpace);
+  if (code == simdjson::UTF8_ERROR || text.find('\0') != text.npos) return "it is not UTF-8 text";
+  if (text.find("}\r{") != text.npos) return "its lines end in a bare carriage return, and must end in a line feed";
+  if (text[first] == '[') return "it begins an array, but a trace has one object on each line, as `jq -c '.[]'` writes";
+  if (text[first] != '{') return "it does not begin with {, and a trace has only JSON objects, one on each line";
+  if (text[last] != '}') return "it does not end with }: it was cut short, or is not one whole JSON object";
+  if (code == simdjson::NUMBER_ERROR) return "a number is malformed or too large";
+  return fmt::format("it is not one JSON object: {}", simdjson::error_message(code));
 }
 
 // The known fields of one line. A field that is null counts as absent.
@@ -59,19 +71,20 @@ class JsonLine {
     if (double real = 0; !value(field).get(real) && real >= 0 && real <= std::min<double>(kMax, 0x1p53)) {
       if (real == static_cast<double>(static_cast<Number>(real))) return static_cast<Number>(real);
     }
-    throw Error(
-        fmt::format("\"{}\" is {}, and must be a whole number from 0 to {}", kNames[field], shown(value(field)), kMax));
+    refuse(field, fmt::format("must be a whole number from 0 to {}", kMax));
   }
   std::string_view text(Field field) const {
     if (std::string_view text; !value(field).get(text)) return text;
-    throw Error(fmt::format("\"{}\" is {}, and must be a string", kNames[field], shown(value(field))));
+    refuse(field, "must be a string");
   }
-  [[noreturn]] void refuse(std::string_view cause) const { throw Error(std::string(cause)); }
+  [[noreturn]] void refuse(Field field, std::string_view rule) const {
+    throw Error(fmt::format("\"{}\" is {}, and {}", kNames[field], shown(value(field)), rule));
+  }
   Nanos time() const {
     if (Nanos ns = 0; !value(t).get(ns) && ns >= kEarliestTime && ns < kLatestTime) return ns;
     double real = 0;
     throw Error(fmt::format("\"t\" is {}: {}; times are integer nanoseconds since the Unix epoch", shown(value(t)),
-                            value(t).get(real) ? "it is not a number" : unit_of(real)));
+                            value(t).get(real) ? "it is not a JSON number" : unit_of(real)));
   }
 
  private:
@@ -105,11 +118,7 @@ class Parser {
     element root;
     const simdjson::error_code code = json_.parse(text.data(), text.size(), false).get(root);
     if (code == simdjson::EMPTY) return;
-    if (code == simdjson::UTF8_ERROR) throw Error("it is not UTF-8 text");
-    if (code == simdjson::NUMBER_ERROR) throw Error("a number is malformed or too large");
-    if (code != simdjson::SUCCESS || !root.is_object()) {
-      throw Error("it is not one whole JSON object; a trace has one on each line");
-    }
+    if (code != simdjson::SUCCESS || !root.is_object()) throw Error(why_not_json(text, code));
     const JsonLine line(root.get_object().value_unsafe());
     const std::string_view kind = line.text(ev);
     if (kind == "name") return add_naming(line);
@@ -143,7 +152,7 @@ class Parser {
         return {time, id, Kind::run, 0, 0, line.has(records) ? large(records) : 0};
       case word_of("wait"):
         if (line.has(op)) line.text(op);
-        if (line.has(on) && line.has(group)) line.refuse(R"(a wait has both "on" and "group")");
+        if (line.has(on) && line.has(group)) line.refuse(on, "a wait for a group is on no worker");
         if (line.has(on)) return {time, id, Kind::wait_on, 0, small(on)};
         if (line.has(group)) return {time, id, Kind::wait_group, 0, small(group), large(seq)};
         return {time, id, Kind::wait};
@@ -156,7 +165,7 @@ class Parser {
       case word_of("end"):
         return {time, id, Kind::end};
       default:
-        line.refuse(R"("ev" must be run, wait, send, recv, output, records, lost, end or name)");
+        line.refuse(ev, "must be run, wait, send, recv, output, records, lost, end or name");
         return {};
     }
   }

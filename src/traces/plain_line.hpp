@@ -100,7 +100,7 @@ class PlainLine {
     fits_ &= time >= kEarliestTime && time < kLatestTime;
     return time;
   }
-  void refuse(std::string_view /*cause*/) { fits_ = false; }
+  void refuse(field::Field /*field*/, std::string_view /*rule*/) { fits_ = false; }
 
  private:
   static constexpr std::array<char, 8> kNoText{};

@@ -93,13 +93,15 @@ TEST(JsonlReader, NamesTheLineAndTheCause) {
   const std::string good = line(1, 0, R"("wait")") + "\n";
   const std::pair<std::string, std::string> faults[] = {
       {R"({"t":1800000001000000000,"worker":0,"ev":"wa)", "not one whole JSON object"},
-      {"[1]", "not one whole JSON object"},
+      {"[1]", "begins an array"},
+      {"# note", "does not begin with {"},
+      {"{}\r{}\r", "carriage return"},
       {line(1, 0, "\"run\",\"op\":\"caf\xE9\""), "not UTF-8"},
       {R"({"worker":0,"ev":"wait"})", "\"t\" is missing"},
       {R"({"t":1800000001.5,"worker":0,"ev":"wait"})", "looks like seconds"},
       {R"({"t":1800000001000,"worker":0,"ev":"wait"})", "looks like milliseconds"},
       {R"({"t":1800000001000000,"worker":0,"ev":"wait"})", "looks like microseconds"},
-      {R"({"t":"2027-01-15","worker":0,"ev":"wait"})", "not a number"},
+      {R"({"t":"2027-01-15","worker":0,"ev":"wait"})", "not a JSON number"},
       {R"({"t":9800000001000000000,"worker":0,"ev":"wait"})", "after 2116"},
       {line(1, 0, R"("sleep")"), "must be run, wait"},
       {line(1, 0, R"("send","to":-1,"ch":0,"seq":0)"), "\"to\" is -1"},
