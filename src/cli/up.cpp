@@ -195,8 +195,7 @@ bool LocalCluster::start(const Interrupts& interrupts) {
 }
 
 void LocalCluster::announce() const {
-  const std::string cluster = addresses(options_.peers);
-  nlohmann::ordered_json description = {{"cluster", cluster}};
+  nlohmann::ordered_json description = {{"cluster", addresses(options_.peers)}};
   for (const Peer& peer : peers_) {
     description["peers"].push_back(
         {{"pid", peer.process->pid()}, {"url", peer.url}, {"dir", peer.directory}, {"argv", peer.argv}});
@@ -205,7 +204,9 @@ void LocalCluster::announce() const {
 
   fmt::print("{} peers are ready. Their data and logs are in {}\n\nIn another terminal:\n", peers_.size(),
              options_.directory.string());
-  if (addresses(kFounders) != wire::kDefaultCluster) fmt::print("  export HOLDUP_CLUSTER={}\n", cluster);
+  if (addresses(kFounders) != wire::kDefaultCluster) fmt::print("  export HOLDUP_CLUSTER={}\n", addresses(kFounders));
+  if (!options_.credentials.empty())
+    fmt::print("  export HOLDUP_CREDENTIALS='{}'\n", fs::absolute(options_.credentials).string());
   fmt::print(
       "  holdup synth --job demo --workers 8 --fault straggler:worker=3,factor=3,at=10s &\n"
       "  holdup top\n\nOr open {}/ in a browser. Ctrl-C stops the cluster.\n",

@@ -80,11 +80,15 @@ Revision Peer::put(const std::string& key, const std::string& value) {
   return *revision;
 }
 
+Update Peer::read(Revision revision) {
+  std::optional<Update> update;
+  if (!eventually([&] { return (update = follow(revision)).has_value(); })) throw Error(status().state);
+  return *update;
+}
+
 std::map<std::string, std::string> Peer::contents() {
-  std::optional<Update> snapshot;
-  if (!eventually([&] { return (snapshot = follow(0)).has_value(); })) throw Error(status().state);
   std::map<std::string, std::string> contents;
-  for (const Write& write : snapshot->writes) contents[write.key] = *write.value;
+  for (const Write& write : read(0).writes) contents[write.key] = *write.value;
   return contents;
 }
 
@@ -144,8 +148,10 @@ int Cluster::leader() {
 void Cluster::erase_disk(int peer) const { fs::remove_all(directory(peer)); }
 
 void Cluster::keep_disk(int peer) const {
-  fs::remove(directory(peer) / "client:0");
-  fs::copy(directory(peer), root / std::to_string(peer), fs::copy_options::recursive);
+  const fs::path kept = root / std::to_string(peer);
+  fs::create_directory(kept);
+  fs::copy(directory(peer) / "etcd", kept / "etcd", fs::copy_options::recursive);
+  if (fs::exists(directory(peer) / "roster")) fs::copy(directory(peer) / "roster", kept);
 }
 
 void Cluster::restore_disk(int peer) const {

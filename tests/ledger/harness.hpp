@@ -35,8 +35,9 @@ class Peer {
   std::optional<Update> follow(Revision revision);
   void replace_member(const wire::Address& leaving, const wire::Address& joining);
   void give_up_member(const wire::Address& lost);
-  // These two retry until they succeed.
+  // These retry until they succeed.
   Revision put(const std::string& key, const std::string& value);
+  Update read(Revision revision);
   std::map<std::string, std::string> contents();
 
  private:
@@ -81,7 +82,7 @@ class Cluster {
   bool comes_to_say(int peer, const std::string& words);
   int leader();
 
-  // Of a peer that is not running.
+  // Of a peer whose member is not running, or is paused.
   void erase_disk(int peer) const;
   void keep_disk(int peer) const;
   void restore_disk(int peer) const;

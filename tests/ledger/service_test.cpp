@@ -48,8 +48,8 @@ TEST(Service, CommitsAndFollowsThroughMembersAndOthers) {
         writes_until(cluster[peer], first - 1, second),
         ElementsAre(FieldsAre(key, "\xfe\0"s, first), FieldsAre("", "", second), FieldsAre(key, std::nullopt, second)));
     EXPECT_THAT(cluster[peer].contents(), ElementsAre(Pair("", "")));
-    EXPECT_THAT(cluster[peer].follow(second).value(), FieldsAre(false, second, ElementsAre()));
-    EXPECT_EQ(cluster[peer].follow(second + 10).value().revision, second) << "a ledger that is behind must show it";
+    EXPECT_THAT(cluster[peer].read(second), FieldsAre(false, second, ElementsAre()));
+    EXPECT_EQ(cluster[peer].read(second + 10).revision, second) << "a ledger that is behind must show it";
   }
 }
 
