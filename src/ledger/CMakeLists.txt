@@ -1,6 +1,6 @@
-find_package(nlohmann_json REQUIRED)
+find_package(simdjson REQUIRED)
 find_package(PkgConfig REQUIRED)
 find_package(spdlog REQUIRED)
 pkg_check_modules(httplib REQUIRED IMPORTED_TARGET GLOBAL cpp-httplib)
 pkg_check_modules(isal REQUIRED IMPORTED_TARGET GLOBAL libisal)
-holdup_module(ledger holdup_wire nlohmann_json::nlohmann_json spdlog::spdlog PkgConfig::httplib PkgConfig::isal)
+holdup_module(ledger holdup_wire simdjson::simdjson spdlog::spdlog PkgConfig::httplib PkgConfig::isal)

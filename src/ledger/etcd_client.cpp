@@ -1,14 +1,15 @@
 #include "ledger/etcd_client.hpp"
 
+#include <fmt/format.h>
 #include <httplib.h>
 #include <openssl/evp.h>
-
-#include <nlohmann/json.hpp>
+#include <simdjson.h>
 
 namespace holdup::ledger {
 namespace {
 
-using Json = nlohmann::json;
+// Requests hold only numbers, base64 and checked addresses, so they are formatted with no escaping.
+using Json = simdjson::dom::element;
 
 constexpr char kDataPrefix = 'd';
 constexpr const char* kDataEnd = "e";
@@ -23,10 +24,16 @@ std::string encode(std::string_view bytes) {
   return text;
 }
 
-// The gateway leaves out a field that is empty or zero, and spells bytes in base64 and numbers as strings.
-std::string bytes_of(const Json& object, const char* field) {
-  if (!object.contains(field)) return {};
-  const auto& text = object[field].get_ref<const std::string&>();
+// The gateway leaves out a field that is empty, zero or false, and spells bytes in base64 and numbers as strings.
+template <class T>
+T field_of(Json object, const char* field) {
+  T value{};
+  return object[field].get(value) == simdjson::SUCCESS ? value : T{};
+}
+
+std::string bytes_of(Json object, const char* field) {
+  const auto text = field_of<std::string_view>(object, field);
+  if (text.empty()) return {};
   std::string bytes(text.size() / 4 * 3, '\0');
   const int size = EVP_DecodeBlock(reinterpret_cast<unsigned char*>(bytes.data()),
                                    reinterpret_cast<const unsigned char*>(text.data()), static_cast<int>(text.size()));
@@ -35,38 +42,42 @@ std::string bytes_of(const Json& object, const char* field) {
   return bytes;
 }
 
-std::uint64_t number_of(const Json& object, const char* field) { return std::stoull(object.value(field, "0")); }
-
-const Json& list_of(const Json& object, const char* field) {
-  static const Json none = Json::array();
-  return object.contains(field) ? object[field] : none;
+std::uint64_t number_of(Json object, const char* field) {
+  const auto text = field_of<std::string_view>(object, field);
+  return text.empty() ? 0 : std::stoull(std::string(text));
 }
 
-Revision revision_of(const Json& reply) { return number_of(reply.at("header"), "revision"); }
+std::vector<Json> list_of(Json object, const char* field) {
+  std::vector<Json> list;
+  if (simdjson::dom::array array; object[field].get(array) == simdjson::SUCCESS) {
+    for (const Json element : array) list.push_back(element);
+  }
+  return list;
+}
 
-Write write_of(const Json& pair) {
+Revision revision_of(Json reply) { return number_of(reply["header"], "revision"); }
+
+Write write_of(Json pair) {
   return {bytes_of(pair, "key").substr(1), bytes_of(pair, "value"), Revision(number_of(pair, "mod_revision"))};
 }
 
-Json condition(std::string_view key, Revision revision) {
-  return {{"key", encode(key)}, {"target", "MOD"}, {"result", "EQUAL"}, {"mod_revision", std::to_string(revision)}};
+std::string condition(std::string_view key, Revision revision) {
+  return fmt::format(R"({{"key":"{}","target":"MOD","result":"EQUAL","mod_revision":"{}"}})", encode(key), revision);
 }
 
-Json operation(std::string_view key, const std::optional<std::string>& value) {
-  Json result;
-  result[value ? "request_put" : "request_delete_range"]["key"] = encode(key);
-  if (value) result["request_put"]["value"] = encode(*value);
-  return result;
+std::string operation(std::string_view key, const std::optional<std::string>& value) {
+  if (!value) return fmt::format(R"({{"request_delete_range":{{"key":"{}"}}}})", encode(key));
+  return fmt::format(R"({{"request_put":{{"key":"{}","value":"{}"}}}})", encode(key), encode(*value));
 }
 
 // A reply's own revision may be ahead of its events, while the watch is catching up.
-Update update_of(const Json& events) {
+Update update_of(Json result) {
   Update update;
-  for (const Json& event : events) {
-    Write write = write_of(event.at("kv"));
+  for (const Json event : list_of(result, "events")) {
+    Write write = write_of(event["kv"]);
     update.revision = write.revision;
-    if (event.value("type", "PUT") == "DELETE") write.value.reset();
-    if (bytes_of(event.at("kv"), "key").starts_with(kDataPrefix)) update.writes.push_back(std::move(write));
+    if (field_of<std::string_view>(event, "type") == "DELETE") write.value.reset();
+    if (bytes_of(event["kv"], "key").starts_with(kDataPrefix)) update.writes.push_back(std::move(write));
   }
   return update;
 }
@@ -76,6 +87,7 @@ Update update_of(const Json& events) {
 // One connection. Making it costs little beside the call, and one that timed out is never used again.
 struct EtcdClient::Gateway {
   httplib::Client client;
+  simdjson::dom::parser parser;  // holds the last reply
 
   explicit Gateway(const EtcdClient& owner) : client(owner.socket_, 80) {
     client.set_address_family(AF_UNIX);
@@ -84,45 +96,45 @@ struct EtcdClient::Gateway {
     client.set_write_timeout(owner.timeout_);
   }
 
-  static httplib::Request request(const std::string& method, const Json& body) {
+  // A refusal ends with HTTP trailers, which httplib takes for a broken connection. So the body alone is judged.
+  void post(const std::string& method, std::string body, const std::function<bool(std::string_view)>& receive) {
     httplib::Request request;
     request.method = "POST";
     request.path = "/v3/" + method;
     request.headers = {{"Host", "localhost"}, {"Content-Type", "application/json"}};
-    request.body = body.dump();
-    return request;
+    request.body = std::move(body);
+    request.content_receiver = [&](const char* data, std::size_t size, std::uint64_t, std::uint64_t) {
+      return receive({data, size});
+    };
+    client.send(request);
   }
 
-  // A refusal ends with HTTP trailers, which httplib takes for a broken connection. So the body alone is judged.
-  Json call(const std::string& method, const Json& body = Json::object()) {
-    httplib::Request sent = request(method, body);
+  Json call(const std::string& method, std::string body = "{}") {
     std::string text;
-    sent.content_receiver = [&text](const char* data, std::size_t size, std::uint64_t, std::uint64_t) {
-      text.append(data, size);
+    post(method, std::move(body), [&text](std::string_view part) {
+      text += part;
       return true;
-    };
-    client.send(sent);
-    Json reply = Json::parse(text, nullptr, false);
-    if (!reply.is_object()) throw Error("etcd does not answer");
-    if (reply.contains("error")) throw Error(reply.value("message", text));
+    });
+    Json reply;
+    if (parser.parse(text).get(reply) != simdjson::SUCCESS) throw Error("etcd does not answer");
+    if (const auto error = field_of<std::string_view>(reply, "error"); !error.empty()) throw Error(std::string(error));
     return reply;
   }
 
-  std::optional<Revision> transact(Json conditions, Json operations) {
-    Json body;
-    body["compare"] = std::move(conditions);
-    body["success"] = std::move(operations);
-    const Json reply = call("kv/txn", body);
-    if (!reply.value("succeeded", false)) return std::nullopt;
+  std::optional<Revision> transact(const std::vector<std::string>& conditions,
+                                   const std::vector<std::string>& operations) {
+    const Json reply = call("kv/txn", fmt::format(R"({{"compare":[{}],"success":[{}]}})", fmt::join(conditions, ","),
+                                                  fmt::join(operations, ",")));
+    if (!field_of<bool>(reply, "succeeded")) return std::nullopt;
     return revision_of(reply);
   }
 };
 
 EtcdClient::Head EtcdClient::head() const {
-  const Json reply = Gateway(*this).call("kv/range", {{"key", encode(kRosterKey)}});
-  Head head{revision_of(reply), {number_of(reply.at("header"), "cluster_id")}};
-  head.term = number_of(reply.at("header"), "raft_term");
-  for (const Json& pair : list_of(reply, "kvs")) {
+  Gateway gateway(*this);
+  const Json reply = gateway.call("kv/range", fmt::format(R"({{"key":"{}"}})", encode(kRosterKey)));
+  Head head{revision_of(reply), {number_of(reply["header"], "cluster_id")}, number_of(reply["header"], "raft_term")};
+  for (const Json pair : list_of(reply, "kvs")) {
     const Write write = write_of(pair);
     head.roster.version = write.revision;
     head.roster.members = unpack<Roster>(*write.value).members;
@@ -131,93 +143,94 @@ EtcdClient::Head EtcdClient::head() const {
 }
 
 std::optional<Revision> EtcdClient::commit(const Transaction& transaction) const {
-  Json conditions = Json::array();
-  Json operations = Json::array();
-  for (const auto& [key, revision] : transaction.conditions) conditions += condition(kDataPrefix + key, revision);
-  for (const Write& write : transaction.writes) operations += operation(kDataPrefix + write.key, write.value);
-  return Gateway(*this).transact(std::move(conditions), std::move(operations));
+  std::vector<std::string> conditions, operations;
+  conditions.reserve(transaction.conditions.size());
+  operations.reserve(transaction.writes.size());
+  for (const auto& [key, revision] : transaction.conditions)
+    conditions.push_back(condition(kDataPrefix + key, revision));
+  for (const Write& write : transaction.writes) operations.push_back(operation(kDataPrefix + write.key, write.value));
+  return Gateway(*this).transact(conditions, operations);
 }
 
-void EtcdClient::write_nothing() const {
-  Gateway(*this).transact(Json::array(), Json::array({operation(kRosterEnd, std::nullopt)}));
-}
+void EtcdClient::write_nothing() const { Gateway(*this).transact({}, {operation(kRosterEnd, std::nullopt)}); }
 
 bool EtcdClient::write_roster(const Roster& roster) const {
   return Gateway(*this)
-      .transact(Json::array({condition(kRosterKey, roster.version)}),
-                Json::array({operation(kRosterKey, pack(roster))}))
+      .transact({condition(kRosterKey, roster.version)}, {operation(kRosterKey, pack(roster))})
       .has_value();
 }
 
 Update EtcdClient::snapshot() const {
+  Gateway gateway(*this);
   Update update{.snapshot = true};
   for (std::string from(1, kDataPrefix);; from = kDataPrefix + update.writes.back().key + '\0') {
-    const Json reply = Gateway(*this).call("kv/range", {{"key", encode(from)},
-                                                        {"range_end", encode(kDataEnd)},
-                                                        {"limit", kPageKeys},
-                                                        {"revision", std::to_string(update.revision)}});
+    const Json reply =
+        gateway.call("kv/range", fmt::format(R"({{"key":"{}","range_end":"{}","limit":{},"revision":"{}"}})",
+                                             encode(from), encode(kDataEnd), kPageKeys, update.revision));
     if (update.revision == 0) update.revision = revision_of(reply);
-    for (const Json& pair : list_of(reply, "kvs")) update.writes.push_back(write_of(pair));
-    if (!reply.value("more", false)) return update;
+    for (const Json pair : list_of(reply, "kvs")) update.writes.push_back(write_of(pair));
+    if (!field_of<bool>(reply, "more")) return update;
   }
 }
 
 void EtcdClient::watch(Revision revision, const std::function<bool(Update)>& deliver) const {
-  const Json create = {{"key", encode({&kDataPrefix, 1})},
-                       {"range_end", encode(kRosterEnd)},
-                       {"start_revision", std::to_string(revision + 1)}};
-  httplib::Request request = Gateway::request("watch", {{"create_request", create}});
+  const std::string request =
+      fmt::format(R"({{"create_request":{{"key":"{}","range_end":"{}","start_revision":"{}"}}}})",
+                  encode({&kDataPrefix, 1}), encode(kRosterEnd), revision + 1);
+  Gateway gateway(*this);
   std::string line;
   bool cancelled = false;
-  request.content_receiver = [&](const char* data, std::size_t size, std::uint64_t, std::uint64_t) {
-    std::string_view rest(data, size);
+  gateway.post("watch", request, [&](std::string_view rest) {
     for (std::size_t end = 0; (end = rest.find('\n')) != std::string_view::npos; rest.remove_prefix(end + 1)) {
       line += rest.substr(0, end);
-      const Json reply = Json::parse(std::exchange(line, {}), nullptr, false);
-      cancelled = !reply.contains("result") || reply["result"].value("canceled", false);
+      Json result;
+      cancelled =
+          gateway.parser.parse(line)["result"].get(result) != simdjson::SUCCESS || field_of<bool>(result, "canceled");
       if (cancelled) return false;
-      if (reply["result"].contains("events") && !deliver(update_of(reply["result"]["events"]))) return false;
+      line.clear();
+      if (Update update = update_of(result); update.revision != 0 && !deliver(std::move(update))) return false;
     }
     line += rest;
     return true;
-  };
-  Gateway(*this).client.send(request);
+  });
   if (cancelled) throw Error("etcd cancelled the watch");
 }
 
 std::vector<EtcdClient::Member> EtcdClient::members() const {
-  const Json reply = Gateway(*this).call("cluster/member/list");
+  Gateway gateway(*this);
   std::vector<Member> members;
-  for (const Json& member : list_of(reply, "members")) {
-    members.push_back({number_of(member, "ID"), member.at("peerURLs").at(0), member.value("isLearner", false)});
+  for (const Json member : list_of(gateway.call("cluster/member/list"), "members")) {
+    members.push_back({number_of(member, "ID"), std::string(member["peerURLs"].at(0).get_string().value())});
   }
   return members;
 }
 
 MemberId EtcdClient::add_learner(const std::string& url) const {
-  const Json reply = Gateway(*this).call("cluster/member/add", {{"peerURLs", Json::array({url})}, {"isLearner", true}});
-  return number_of(reply.at("member"), "ID");
+  const std::string request = fmt::format(R"({{"peerURLs":["{}"],"isLearner":true}})", url);
+  return number_of(Gateway(*this).call("cluster/member/add", request)["member"], "ID");
 }
 
 void EtcdClient::promote(MemberId id) const {
-  Gateway(*this).call("cluster/member/promote", {{"ID", std::to_string(id)}});
+  Gateway(*this).call("cluster/member/promote", fmt::format(R"({{"ID":"{}"}})", id));
 }
 
 void EtcdClient::remove(MemberId id) const {
-  Gateway(*this).call("cluster/member/remove", {{"ID", std::to_string(id)}});
+  Gateway(*this).call("cluster/member/remove", fmt::format(R"({{"ID":"{}"}})", id));
 }
 
 void EtcdClient::move_leader(MemberId to) const {
-  Gateway(*this).call("maintenance/transfer-leadership", {{"targetID", std::to_string(to)}});
+  Gateway(*this).call("maintenance/transfer-leadership", fmt::format(R"({{"targetID":"{}"}})", to));
 }
 
 EtcdClient::Status EtcdClient::status() const {
-  const Json reply = Gateway(*this).call("maintenance/status");
-  const MemberId id = number_of(reply.at("header"), "member_id");
+  Gateway gateway(*this);
+  const Json reply = gateway.call("maintenance/status");
+  const MemberId id = number_of(reply["header"], "member_id");
+  const auto is_full = [](Json error) { return std::string_view(error).find("NOSPACE") != std::string_view::npos; };
   return {.id = id,
           .leader = number_of(reply, "leader") == id,
-          .learner = reply.value("isLearner", false),
-          .alarmed = list_of(reply, "errors").dump().find("NOSPACE") != std::string::npos,
+          .learner = field_of<bool>(reply, "isLearner"),
+          .alarmed = std::ranges::any_of(list_of(reply, "errors"), is_full),
           .file_bytes = number_of(reply, "dbSize"),
           .used_bytes = number_of(reply, "dbSizeInUse")};
 }
@@ -225,10 +238,11 @@ EtcdClient::Status EtcdClient::status() const {
 void EtcdClient::defragment() const { Gateway(*this).call("maintenance/defragment"); }
 
 void EtcdClient::clear_alarms() const {
-  const Json reply = Gateway(*this).call("maintenance/alarm", {{"action", "GET"}});
-  for (Json alarm : list_of(reply, "alarms")) {
-    alarm["action"] = "DEACTIVATE";
-    if (alarm.value("alarm", "") == "NOSPACE") Gateway(*this).call("maintenance/alarm", alarm);
+  Gateway gateway(*this);
+  for (const Json alarm : list_of(gateway.call("maintenance/alarm", R"({"action":"GET"})"), "alarms")) {
+    Gateway(*this).call(
+        "maintenance/alarm",
+        fmt::format(R"({{"action":"DEACTIVATE","alarm":"NOSPACE","memberID":"{}"}})", number_of(alarm, "memberID")));
   }
 }
 

@@ -19,7 +19,6 @@ class EtcdClient {
   struct Member {
     MemberId id = 0;
     std::string url;
-    bool learner = false;
   };
   struct Status {
     MemberId id = 0;

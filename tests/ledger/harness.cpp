@@ -1,6 +1,7 @@
 #include "ledger/harness.hpp"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <random>
 
@@ -93,6 +94,7 @@ std::map<std::string, std::string> Peer::contents() {
 }
 
 Cluster::Cluster(std::string host) : root(make_root()), host_(std::move(host)) {
+  spdlog::default_logger();  // made before any thread, since ThreadSanitizer cannot see how spdlog guards it
   if (host_.empty()) host_ = fmt::format("127.{}.{}.1", 1 + random_below(250), random_below(250));
   first_port_ = find_ports(host_);
 }
