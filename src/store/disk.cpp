@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "base/descriptor.hpp"
 #include "base/units.hpp"
 
 namespace holdup::store {
@@ -34,30 +35,25 @@ std::shared_ptr<char> allocate_blocks(std::size_t bytes) {
           [](char* blocks) { operator delete(blocks, kAlignment); }};
 }
 
-class Descriptor {
- public:
-  Descriptor(const fs::path& path, int flags)
-      : number_(checked(::open(path.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR), "open", path)) {}
-  Descriptor(const Descriptor&) = delete;
-  ~Descriptor() { close(number_); }
-  int operator*() const { return number_; }
+Descriptor open_path(const fs::path& path, int flags) {
+  return Descriptor(checked(::open(path.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR), "open", path));
+}
 
- private:
-  int number_;
-};
-
-void sync_directory(const fs::path& path) { checked(fsync(*Descriptor(path, O_RDONLY | O_DIRECTORY)), "sync", path); }
+void sync_directory(const fs::path& path) {
+  checked(fsync(open_path(path, O_RDONLY | O_DIRECTORY).number()), "sync", path);
+}
 
 // Reads and writes go through aligned memory whatever the access, so that there is one path.
 class PosixFile final : public File {
  public:
-  PosixFile(fs::path path, Access access) : path_(std::move(path)), descriptor_(path_, O_RDWR | O_CREAT) {
-    if (access == Access::direct) fcntl(*descriptor_, F_SETFL, O_DIRECT);  // a file system in memory may decline
+  PosixFile(fs::path path, Access access) : path_(std::move(path)), descriptor_(open_path(path_, O_RDWR | O_CREAT)) {
+    if (access == Access::direct)
+      fcntl(descriptor_.number(), F_SETFL, O_DIRECT);  // a file system in memory may decline
   }
 
   std::uint64_t size() const override {
     struct stat status {};
-    checked(fstat(*descriptor_, &status), "examine", path_);
+    checked(fstat(descriptor_.number(), &status), "examine", path_);
     return status.st_size;
   }
 
@@ -67,7 +63,8 @@ class PosixFile final : public File {
     const auto blocks = allocate_blocks(wanted);
     std::size_t got = 0;
     for (ssize_t step = 1; step > 0 && got < wanted && got % kBlockBytes == 0; got += step) {
-      step = checked(pread(*descriptor_, blocks.get() + got, wanted - got, offset - skipped + got), "read", path_);
+      step =
+          checked(pread(descriptor_.number(), blocks.get() + got, wanted - got, offset - skipped + got), "read", path_);
     }
     return Blob(blocks, {blocks.get(), got}).part(std::min(skipped, got), size);
   }
@@ -77,7 +74,7 @@ class PosixFile final : public File {
     std::size_t staged = 0;
     const auto drain = [&] {
       for (std::size_t done = 0; done < staged;) {
-        done += checked(pwrite(*descriptor_, stage.get() + done, staged - done, offset + done), "write", path_);
+        done += checked(pwrite(descriptor_.number(), stage.get() + done, staged - done, offset + done), "write", path_);
       }
       offset += std::exchange(staged, 0);
     };
@@ -92,8 +89,8 @@ class PosixFile final : public File {
     drain();
   }
 
-  void truncate(std::uint64_t size) override { checked(ftruncate(*descriptor_, size), "truncate", path_); }
-  void sync() override { checked(fdatasync(*descriptor_), "sync", path_); }
+  void truncate(std::uint64_t size) override { checked(ftruncate(descriptor_.number(), size), "truncate", path_); }
+  void sync() override { checked(fdatasync(descriptor_.number()), "sync", path_); }
 
  private:
   fs::path path_;
@@ -102,9 +99,9 @@ class PosixFile final : public File {
 
 class PosixDisk final : public Disk {
  public:
-  explicit PosixDisk(fs::path path) : path_(std::move(path)), lock_(path_, O_RDONLY | O_DIRECTORY) {
-    if (flock(*lock_, LOCK_EX | LOCK_NB) != 0) throw Error(path_.string() + " is in use by another peer");
-    checked(fchmod(*lock_, S_IRWXU), "make private", path_);
+  explicit PosixDisk(fs::path path) : path_(std::move(path)), lock_(open_path(path_, O_RDONLY | O_DIRECTORY)) {
+    if (flock(lock_.number(), LOCK_EX | LOCK_NB) != 0) throw Error(path_.string() + " is in use by another peer");
+    checked(fchmod(lock_.number(), S_IRWXU), "make private", path_);
     sync_names();  // the last owner may have been killed before it could
   }
 
@@ -137,12 +134,12 @@ class PosixDisk final : public Disk {
 
   std::uint64_t free_bytes() const override {
     struct statvfs status {};
-    checked(fstatvfs(*lock_, &status), "examine", path_);
+    checked(fstatvfs(lock_.number(), &status), "examine", path_);
     return status.f_bavail * status.f_frsize;
   }
 
  private:
-  void sync_names() const { checked(fsync(*lock_), "sync", path_); }
+  void sync_names() const { checked(fsync(lock_.number()), "sync", path_); }
 
   fs::path path_;
   Descriptor lock_;

@@ -15,9 +15,15 @@ Cluster::Cluster(Stage& stage, bool scarce) : stage(stage) {
   const std::size_t processes = random.between(1, job_count == 1 ? 3 : 2);
   if (scarce) segment_bytes = kScarceBytesPerSource * job_count * processes;
 
-  std::vector<wire::Address> seeds;
-  while (std::ssize(seeds) < peers) seeds.push_back(add_machine().address);
+  while (std::ssize(machines) < peers) add_machine();
+  const auto seeds = [this] {
+    std::vector<wire::Address> addresses;
+    addresses.reserve(machines.size());
+    for (const Machine& machine : machines) addresses.push_back(machine.address);
+    return addresses;
+  };
   while (jobs.size() < job_count) jobs.emplace_back(stage, oracle, fmt::format("job{}", jobs.size()), processes, seeds);
+  if (scarce && random.one_in(2)) jobs.front().buffer_bytes = random.between(8, 64) * kKiB;
 }
 
 Machine& Cluster::add_machine() {

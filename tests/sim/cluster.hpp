@@ -8,7 +8,7 @@ namespace holdup::sim {
 
 // The peers and jobs of one run, in a shape drawn from its seed.
 struct Cluster {
-  // With `scarce`, the peers' disks hold little more than the analysis needs.
+  // With `scarce`, the peers' disks hold little more than the analysis needs, and a job's buffers may be small.
   Cluster(Stage& stage, bool scarce);
 
   Machine& add_machine();

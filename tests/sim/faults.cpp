@@ -16,13 +16,13 @@ std::optional<cluster::PeerRecord> record_of(const LedgerServer& ledger, const M
 
 }  // namespace
 
-Faults::Faults(Cluster& cluster, bool singly)
+Faults::Faults(Cluster& cluster, bool singly, int pace)
     : cluster_(cluster),
       stage_(cluster.stage),
       random_(stage_.random),
       singly_(singly),
-      odds_(random_.between(3, 20)),
-      longest_(random_.between(1, 12) * kSecond),
+      odds_(random_.between(3, 20) * pace),
+      longest_(random_.between(1, 12) * kSecond * pace),
       wrong_clock_(&any_machine()) {
   std::vector<Fault> all{&Faults::kill,
                          &Faults::cut_power,
@@ -50,7 +50,7 @@ Faults::Faults(Cluster& cluster, bool singly)
 }
 
 void Faults::inject() {
-  if (random_.one_in(40)) {
+  if (random_.one_in(4 * odds_)) {
     const Machine& machine = any_machine();
     backups_[machine.address] = machine.disk.image();
   }

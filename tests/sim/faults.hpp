@@ -11,8 +11,9 @@ namespace holdup::sim {
 // has not been made good, no other is. Only `lose_two_for_good` goes past it, and the operator then gives those up.
 class Faults {
  public:
-  // With `singly`, there is one fault at a time, of one peer, and the next waits until every peer is ready.
-  Faults(Cluster& cluster, bool singly);
+  // With `singly`, there is one fault at a time, of one peer, and the next waits until every peer is ready. `pace`
+  // stretches the faults and the gaps between them.
+  Faults(Cluster& cluster, bool singly, int pace);
 
   // Call every tick, until the faults are to end.
   void inject();
@@ -20,6 +21,7 @@ class Faults {
   void heal();
   // Call every tick. False until all of an operator's procedures are over.
   bool operate();
+  bool lost_for_good() const { return harmed_ != nullptr && harmed_->retired; }
   bool may_be_corrupt(const Machine& machine) const { return beyond_repair_ && &machine == harmed_; }
 
  private:

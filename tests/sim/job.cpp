@@ -24,15 +24,21 @@ Source::Source(Stage& stage, Oracle& oracle, const wire::Address& address, clien
       job_(options.job),
       job_workers_(options.workers),
       network_(stage.fabric, loop, address),
-      courier_(loop, network_, telling(oracle, std::move(options))),
+      courier_(loop, *this, telling(oracle, std::move(options))),
       slice_(slice_at(loop.wall())) {
   const auto op_names = [](segment::OpId op) -> std::string_view { return op == kWork ? "work" : ""; };
   const auto sink = [this](Blob segment) { cut_.push_back(std::move(segment)); };
   for (const WorkerId worker : workers) {
     const segment::Key key{worker, static_cast<Incarnation>(loop.random())};
     cutters_.try_emplace(worker, key, segment::Names{.process = address}, slice_, op_names, sink);
+    courier_.introduce(key, {.process = address}, slice_);
   }
   tick();
+}
+
+void Source::call(const wire::Address& to, wire::Frame request, Nanos timeout, Respond respond) {
+  for (const Blob& segment : request.blobs) oracle_.sent(job_, segment);
+  network_.call(to, std::move(request), timeout, std::move(respond));
 }
 
 void Source::record(WorkerId worker, segment::Cutter& cutter) {
@@ -49,7 +55,7 @@ void Source::tick() {
   for (; slice_ < slice_at(loop.wall()) && !cutters_.empty(); ++slice_) {
     for (auto& [worker, cutter] : cutters_) record(worker, cutter);
     if (finishing_) cutters_.clear();
-    for (const Blob& segment : cut_) oracle_.sent(job_, segment);
+    for (const Blob& segment : cut_) oracle_.recorded(job_, segment::peek(segment.view()));
     ++held_back_;
     loop.after(lateness, [this, segments = std::exchange(cut_, {})] {
       --held_back_;
@@ -60,7 +66,7 @@ void Source::tick() {
   loop.after(slice_start(slice_ + 1) - loop.wall() + stage_.random.delay(kMillisecond), [this] { tick(); });
 }
 
-Job::Job(Stage& stage, Oracle& oracle, std::string name, std::size_t processes, std::vector<wire::Address> seeds)
+Job::Job(Stage& stage, Oracle& oracle, std::string name, std::size_t processes, Seeds seeds)
     : name(std::move(name)), processes(processes), stage_(stage), oracle_(oracle), seeds_(std::move(seeds)) {}
 
 void Job::begin_run() {
@@ -78,7 +84,7 @@ void Job::start(std::size_t process) {
   last_start = stage_.world.now();
   std::vector<WorkerId> workers;
   for (WorkerId worker = process; worker < workers_; worker += processes.size()) workers.push_back(worker);
-  const client::Courier::Options options{name, std::to_string(run_), workers_, seeds_};
+  const client::Courier::Options options{name, std::to_string(run_), workers_, seeds_(), buffer_bytes};
   processes[process] = std::make_shared<Source>(stage_, oracle_, address(process), options, workers);
 }
 

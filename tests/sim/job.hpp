@@ -8,7 +8,7 @@ namespace holdup::sim {
 
 // One life of one of a job's processes: a few workers, and the real courier. The workers form a ring, and each message
 // is received in the slice after it was sent, so every window's analysis has to look into the one before.
-class Source {
+class Source final : wire::Network {
  public:
   Source(Stage& stage, Oracle& oracle, const wire::Address& address, client::Courier::Options options,
          const std::vector<WorkerId>& workers);
@@ -22,6 +22,10 @@ class Source {
   Nanos lateness = 0;  // for how long it holds segments back
 
  private:
+  // The courier's network, which shows the oracle what really leaves.
+  void call(const wire::Address& to, wire::Frame request, Nanos timeout, Respond respond) override;
+  void serve(Handler handler) override { network_.serve(std::move(handler)); }
+
   void tick();
   void record(WorkerId worker, segment::Cutter& cutter);
 
@@ -29,7 +33,7 @@ class Source {
   Oracle& oracle_;
   std::string job_;
   std::uint32_t job_workers_;
-  Network network_;
+  sim::Network network_;
   client::Courier courier_;
   std::map<WorkerId, segment::Cutter> cutters_;
   std::vector<Blob> cut_;
@@ -41,7 +45,9 @@ class Source {
 // A job through its restarts, rescales and accidents. Process i runs the workers whose numbers leave remainder i.
 class Job {
  public:
-  Job(Stage& stage, Oracle& oracle, std::string name, std::size_t processes, std::vector<wire::Address> seeds);
+  using Seeds = std::function<std::vector<wire::Address>()>;
+
+  Job(Stage& stage, Oracle& oracle, std::string name, std::size_t processes, Seeds seeds);
 
   wire::Address address(std::size_t process) const { return name + "-" + std::to_string(process); }
   // Starts every process of a new run, perhaps of another size.
@@ -59,11 +65,12 @@ class Job {
   std::vector<std::shared_ptr<Source>> strays;
   Nanos last_start = 0;  // of any process
   bool restarting = false;
+  std::size_t buffer_bytes = 64 * kMiB;  // of each process
 
  private:
   Stage& stage_;
   Oracle& oracle_;
-  std::vector<wire::Address> seeds_;
+  Seeds seeds_;
   int run_ = 0;
   std::uint32_t workers_ = 0;
 };

@@ -3,8 +3,8 @@
 namespace holdup::sim {
 namespace {
 
-// Small enough for a run to fill several chunks, and large enough to keep every report.
-constexpr store::ReportStore::Retention kReportRetention{.bytes = kMiB};
+// Small enough for a long run to fill several chunks, and large enough to keep every report.
+constexpr store::ReportStore::Retention kReportRetention{.bytes = 4 * kMiB};
 
 wire::Task<> administer(Stage& stage, peer::Node& node, peer::Order order, wire::Address about) {
   try {

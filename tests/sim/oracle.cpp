@@ -57,6 +57,10 @@ void Oracle::observe(const ledger::Write& write) {
   stage_.tell("  {} report {}{}", published.job, Stage::since_start(published.window), complete ? "" : ", partial");
 }
 
+void Oracle::recorded(const std::string& job, const segment::Header& header) {
+  jobs_[job].recorded[{header.slice, header.key}] = header.checksum;
+}
+
 void Oracle::sent(const std::string& job, const Blob& segment) {
   const segment::Header header = segment::peek(segment.view());
   jobs_[job].sent[{header.slice, header.key}] = segment;
@@ -139,9 +143,27 @@ analysis::SealedWindow Oracle::input_of(const Job& job, const cluster::Manifest&
   return window;
 }
 
-// A worker must have a segment in every slice until one that is final, or else be listed.
+bool Oracle::lacks_events(const Job& job, const std::vector<Blob>& slice, WorkerId worker, Life& life) {
+  bool introduced = false, real = false, continuing = false, dropped = false;
+  for (const Blob& blob : slice) {
+    const segment::Header header = segment::peek(blob.view());
+    if (header.key.worker != worker) continue;
+    const auto recorded = job.recorded.find({header.slice, header.key});
+    if (recorded == job.recorded.end()) {
+      introduced = true;
+      continue;
+    }
+    real = true;
+    continuing = continuing || !header.final;
+    dropped = dropped || recorded->second != header.checksum;
+  }
+  if (!real) return life == Life::alive || (life == Life::unborn && !introduced);
+  life = continuing ? Life::alive : Life::ended;
+  return dropped;
+}
+
 void Oracle::check_contents(const Job& job) {
-  std::set<std::pair<std::uint32_t, WorkerId>> ended;  // with the generation
+  std::map<std::pair<std::uint32_t, WorkerId>, Life> lives;  // with the generation
   for (const auto& [window, report] : job.reports) {
     const analysis::SealedWindow input = input_of(job, report.manifest);
     const simdjson::dom::element json = parse(report.published);
@@ -151,22 +173,14 @@ void Oracle::check_contents(const Job& job) {
             "promise 3: a partial report says that it is complete");
 
     for (WorkerId worker = 0; worker < input.spec.workers; ++worker) {
-      const std::pair life{input.spec.generation, worker};
       std::uint64_t events = 0;
       for (const std::vector<Blob>& slice : input.slices) {
-        int present = 0;
-        int continuing = 0;
-        for (const Blob& blob : slice) {
-          const segment::Header header = segment::peek(blob.view());
-          if (header.key.worker != worker) continue;
-          ++present;
-          continuing += header.final ? 0 : 1;
-          events += header.events;
-        }
-        require(present > 0 || ended.contains(life) || listed.contains(worker), input.spec.job, window,
+        const bool lacking = lacks_events(job, slice, worker, lives[{input.spec.generation, worker}]);
+        require(!lacking || listed.contains(worker), input.spec.job, window,
                 "promise 3: worker {} is missing and not listed", worker);
-        if (continuing > 0) ended.erase(life);
-        if (present > 0 && continuing == 0) ended.insert(life);
+        for (const Blob& blob : slice) {
+          if (const auto header = segment::peek(blob.view()); header.key.worker == worker) events += header.events;
+        }
       }
       const std::uint64_t counted = json["workers"].at(worker)["events"];
       require(counted == events, input.spec.job, window, "promise 1: worker {} has {} events, not {}", worker, counted,

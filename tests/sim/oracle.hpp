@@ -23,6 +23,8 @@ class Oracle {
   // Watches the ledger, and checks each report's place in its chain as it is committed.
   explicit Oracle(Stage& stage);
 
+  void recorded(const std::string& job, const segment::Header& header);
+  // Also the notes that stand for dropped segments, and the empty ones that introduce a worker.
   void sent(const std::string& job, const Blob& segment);
   void acknowledged(const std::string& job, const segment::Header& header);
 
@@ -39,14 +41,19 @@ class Oracle {
  private:
   using SegmentId = std::pair<SliceId, segment::Key>;
   struct Job {
+    std::map<SegmentId, std::uint64_t> recorded;  // checksums
     std::map<SegmentId, Blob> sent;
     std::set<SegmentId> acknowledged;
     Reports reports;
   };
 
+  enum class Life { unborn, alive, ended };
+
   void observe(const ledger::Write& write);
   static analysis::SealedWindow input_of(const Job& job, const cluster::Manifest& manifest);
   static void check_acknowledged(const std::string& name, const Job& job);
+  // Whether the slice lacks events that the worker is known to owe. Moves `life` on to the slice's end.
+  static bool lacks_events(const Job& job, const std::vector<Blob>& slice, WorkerId worker, Life& life);
   static void check_contents(const Job& job);
   static void check_replay(const Job& job);
 

@@ -26,7 +26,8 @@ class Run {
     stage_.world.run_for(stage_.random.between(0, kSecond));
     if (singly_) stage_.world.run_for(kWindowLength - stage_.world.now() % kWindowLength);  // for a whole first window
     for (Job& job : cluster_.jobs) job.begin_run();
-    for (const Nanos end = stage_.world.now() + stage_.random.between(4, 20) * kSecond; stage_.world.now() < end;) {
+    for (const Nanos end = stage_.world.now() + stage_.random.between(4, 20) * kSecond * pace_;
+         stage_.world.now() < end;) {
       faults_.inject();
       tick();
     }
@@ -37,7 +38,11 @@ class Run {
     if (singly_) check_undisturbed();
 
     for (Job& job : cluster_.jobs) job.finish();
-    await("the sources to finish", [&] { return std::ranges::all_of(cluster_.jobs, &Job::done); });
+    // A source cannot learn the fate of its last segments from holders that never come back, and exits without.
+    const Nanos exit_at =
+        faults_.lost_for_good() ? stage_.world.now() + kRecoverWithin / 2 : std::numeric_limits<Nanos>::max();
+    await("the sources to finish",
+          [&] { return stage_.world.now() > exit_at || std::ranges::all_of(cluster_.jobs, &Job::done); });
     await("the last reports", [&] { return oracle_.caught_up(); });
     await("every peer to have every report", [&] {
       return std::ranges::all_of(cluster_.members(),
@@ -96,9 +101,11 @@ class Run {
 
   Stage stage_;
   const bool singly_ = stage_.random.one_in(5);
+  // A few runs are long enough to close silent jobs, trim spans, and leave holes between them.
+  const int pace_ = stage_.random.one_in(100) ? static_cast<int>(stage_.random.between(5, 40)) : 1;
   Cluster cluster_{stage_, !singly_ && stage_.random.one_in(3)};
   Oracle& oracle_ = cluster_.oracle;
-  Faults faults_{cluster_, singly_};
+  Faults faults_{cluster_, singly_, pace_};
   bool settled_ = true;
 };
 
