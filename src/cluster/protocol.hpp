@@ -131,9 +131,9 @@ struct Recall : PeerRequest<70> {
   MSGPACK_DEFINE(job, after, limit)
 
   struct Reply {
-    bool current = false;
+    ledger::Revision archived = 0;  // as in Health; 0 unless it is current
     std::vector<store::Published> reports;
-    MSGPACK_DEFINE(current, reports)
+    MSGPACK_DEFINE(archived, reports)
   };
 };
 

@@ -35,9 +35,10 @@ Archive::Archive(cluster::Context& context, store::ReportStore& store) : context
 }
 
 wire::Task<cluster::Recall::Reply> Archive::recall(cluster::Recall request) {
-  const bool current = context_.roll.own_health().current;
-  return wire::offload(context_.loop, wire::Lane::disk, [&store = store_, request = std::move(request), current] {
-    cluster::Recall::Reply reply{current};
+  const cluster::Health& health = context_.roll.own_health();
+  const ledger::Revision archived = health.current ? health.archived : 0;
+  return wire::offload(context_.loop, wire::Lane::disk, [&store = store_, request = std::move(request), archived] {
+    cluster::Recall::Reply reply{archived};
     std::size_t bytes = 0;
     for (auto& report : store.read(request.job, request.after + 1, std::min(request.limit, kRecallReports))) {
       if (bytes > kRecallBytes) break;
@@ -104,11 +105,15 @@ wire::Task<std::vector<store::Published>> Archive::recall_next(std::string job) 
     const bool written_off = record->given_up_through > last && !context_.roll.health(peer);
     if (peer != context_.self.peer && record->duty != cluster::Duty::removed && !written_off) others.insert(peer);
   }
-  // What a current peer lacks has aged out. Otherwise any peer might be the one that has it.
+  // What a peer lacks has aged out only if it has saved later reports: one that is cut off may feel current and have
+  // seen none of them. Otherwise any peer might be the one that has it.
+  const cluster::Job* asked = context_.ledger().job(job);
+  if (asked == nullptr || asked->reports.empty()) co_return std::vector<store::Published>();
+  const ledger::Revision later = asked->reports.begin()->second->revision;
   const auto conclusive = [&](const Replies& replies) {
     return replies.size() == others.size() || std::ranges::any_of(replies, [&](const auto& reply) {
              const auto& reports = reply.second.reports;
-             return reply.second.current || (!reports.empty() && reports.front().previous <= last);
+             return reply.second.archived >= later || (!reports.empty() && reports.front().previous <= last);
            });
   };
   cluster::Recall request{{}, job, last, 1};
