@@ -11,10 +11,14 @@ constexpr Nanos kLinger = 400 * kMillisecond;
 // What a slice's holders say of it.
 class SliceNews {
  public:
-  SliceNews(const cluster::LedgerState& ledger, const std::array<wire::Seat, 3>& holders, SliceId slice,
+  SliceNews(const cluster::LedgerState& ledger, const cluster::JobRecord& job, const wire::Span& span, SliceId slice,
             const cluster::Replies<cluster::Poll>& replies)
       : index_(slice % kSlicesPerWindow) {
-    for (const wire::Seat& seat : holders) {
+    for (const wire::Seat& seat : span.holders(job.stream, slice)) {
+      if (std::ranges::count(job.vacant, seat) > 0) {
+        graces_.push_back(kGrace);
+        continue;
+      }
       const auto found = replies.find(seat.peer);
       if (found == replies.end()) {
         if (!ledger.gave_up(seat.peer, window_of(slice))) unanswered_.push_back(seat.peer);
@@ -56,7 +60,7 @@ class SliceNews {
   std::size_t index_;
   std::vector<const cluster::Poll::Reply*> answers_;
   std::vector<wire::Address> unanswered_;
-  std::vector<Nanos> graces_;  // of the holders that take segments, longest first
+  std::vector<Nanos> graces_;  // of the holders that take segments or are vacant, longest first
   Nanos quiet_for_ = kLinger;
 };
 
@@ -71,7 +75,7 @@ Awaited awaited(const cluster::LedgerState& ledger, const cluster::JobRecord& jo
   cluster::BitSet left = job.left;
   std::set<WorkerId> workers;
   for (SliceId slice = first_slice(job.next); slice < first_slice(job.next + 1); ++slice) {
-    const SliceNews news(ledger, span.holders(job.stream, slice), slice, replies);
+    const SliceNews news(ledger, job, span, slice, replies);
     const std::optional<Nanos> grace_used = news.grace_used();
     for (WorkerId worker = 0; worker < job.workers; ++worker) {
       const bool present = news.copies(worker) > 0;

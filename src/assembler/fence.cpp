@@ -16,11 +16,14 @@ struct Ballot {
   bool carried_by_order() const { return answers + given_up == 3; }
 };
 
-Ballot ballot(const cluster::LedgerState& ledger, const std::array<wire::Seat, 3>& holders, SliceId slice,
+Ballot ballot(const cluster::LedgerState& ledger, const cluster::JobRecord& job, const wire::Span& span, SliceId slice,
               const Replies& replies) {
   Ballot result;
-  for (const wire::Seat& seat : holders) {
-    if (const auto found = replies.find(seat.peer); found != replies.end()) {
+  for (const wire::Seat& seat : span.holders(job.stream, slice)) {
+    if (std::ranges::count(job.vacant, seat) > 0) {
+      ++result.answers;
+      ++result.votes;
+    } else if (const auto found = replies.find(seat.peer); found != replies.end()) {
       ++result.answers;
       result.votes += found->second.boot == seat.boot && found->second.intact[slice % kSlicesPerWindow] ? 1 : 0;
     } else if (ledger.gave_up(seat.peer, window_of(slice))) {
@@ -52,11 +55,13 @@ std::set<wire::Address> holders_of(const wire::Span& span, StreamId stream, Wind
   return peers;
 }
 
-wire::Task<std::optional<Fenced>> fence(cluster::Context& context, StreamId stream, WindowId window,
-                                        cluster::Ref<wire::Span> span, std::set<wire::Address>& awaited) {
+wire::Task<std::optional<Fenced>> fence(cluster::Context& context, cluster::Ref<cluster::JobRecord> job,
+                                        WindowId window, cluster::Ref<wire::Span> span,
+                                        std::set<wire::Address>& awaited) {
+  const StreamId stream = job->stream;
   const SliceId first = first_slice(window);
   const auto ballot_of = [&](SliceId slice, const Replies& replies) {
-    return ballot(context.ledger(), span->holders(stream, slice), slice, replies);
+    return ballot(context.ledger(), *job, *span, slice, replies);
   };
   const auto decided = [&](const Replies& replies) {
     for (SliceId slice = first; slice < first + kSlicesPerWindow; ++slice) {

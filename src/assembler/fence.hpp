@@ -17,11 +17,13 @@ struct Fenced {
 //
 // A slice needs two votes. A holder votes if it is still the boot that the span names and has lost nothing since,
 // so any two voters include one of the two that acknowledged each segment. Failing that, answers from all three will
-// do, whatever their boots, since at most one of the two disks has been lost. A time-out is never an answer.
+// do, whatever their boots, since at most one of the two disks has been lost. A time-out is never an answer. A seat
+// that was vacant before the generation began has acknowledged nothing, and so votes without being asked.
 //
 // Returns nothing if it has to be tried again, and then names the holders that did not answer in `awaited`.
-wire::Task<std::optional<Fenced>> fence(cluster::Context& context, StreamId stream, WindowId window,
-                                        cluster::Ref<wire::Span> span, std::set<wire::Address>& awaited);
+wire::Task<std::optional<Fenced>> fence(cluster::Context& context, cluster::Ref<cluster::JobRecord> job,
+                                        WindowId window, cluster::Ref<wire::Span> span,
+                                        std::set<wire::Address>& awaited);
 
 // The peers that hold any slice of the window.
 std::set<wire::Address> holders_of(const wire::Span& span, StreamId stream, WindowId window);

@@ -39,8 +39,8 @@ std::vector<wire::Seat> Planner::choose_seats() const {
     if (record->duty == cluster::Duty::removed) continue;
     const auto health = context_.roll.health(peer);
     const bool fit = health && health->following && health->accepting && record->duty == cluster::Duty::active;
-    // A peer that misses a ping keeps the boot that it was last seen with, in case it was only paused.
-    (fit ? seats : spare).push_back({peer, context_.roll.last_boot(peer)});
+    // The boot comes from the ledger, as what this peer last heard may be older.
+    (fit ? seats : spare).push_back({peer, record->boot});
   }
   if (seats.size() < 2) return {};
   // A slice always has three holders, a dead one if need be. A draining one may be gone for good before the seal.

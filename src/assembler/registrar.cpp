@@ -30,6 +30,16 @@ bool was_replaced(const wire::Join& request, const JobRecord& job) {
   return std::ranges::count(job.retired_runs, run_name(request.run, request.workers)) > 0;
 }
 
+std::vector<wire::Seat> vacant_seats(const cluster::LedgerState& ledger, WindowId from) {
+  std::vector<wire::Seat> vacant;
+  for (auto span = ledger.span_from(from); span; span = ledger.span_from(span->last + 1)) {
+    for (const wire::Seat& seat : span->seats) {
+      if (!ledger.occupied(seat) && std::ranges::count(vacant, seat) == 0) vacant.push_back(seat);
+    }
+  }
+  return vacant;
+}
+
 JobRecord retire(JobRecord job, WindowId successor) {
   job.successor = successor;
   // An unnamed run cannot be told from its own restart.
@@ -97,7 +107,8 @@ wire::Join::Reply Registrar::decide(const wire::Join& request, ledger::Transacti
                         .next = first,
                         .sealed = old.sealed,
                         .retired_runs = old.retired_runs,
-                        .began = std::min(request.began, window_start(now + 1))};
+                        .began = std::min(request.began, window_start(now + 1)),
+                        .vacant = vacant_seats(ledger, first)};
   // Touching `plan` fails any trimming of spans that was decided without this generation in view.
   change = {{{cluster::keys::job(request.job), known ? known->record->revision : 0}},
             {{cluster::keys::job(request.job), pack(fresh)}, {cluster::keys::kPlan, ""}}};

@@ -85,7 +85,7 @@ wire::Task<> Sealer::attempt(Record job) {
     changed.next = span->first;  // nobody took segments in a hole
   } else {
     if (!closing && !co_await arrived(job, span)) co_return;
-    const std::optional<Fenced> fenced = co_await fence(context_, job->stream, job->next, span, awaited_.peers);
+    const std::optional<Fenced> fenced = co_await fence(context_, job, job->next, span, awaited_.peers);
     if (!fenced) co_return;
     // Until its successor began, a generation whose workers had not left is reported as silent.
     const bool may_end = closing && fenced->empty() && (all_left(*job) || job->next >= job->successor);
@@ -118,7 +118,7 @@ wire::Task<std::optional<bool>> Sealer::rest_is_empty(Record job) {
     const cluster::Ref<wire::Span> span = context_.ledger().span_from(window);
     if (!span) co_return std::nullopt;
     window = std::max(window, span->first);
-    const std::optional<Fenced> fenced = co_await fence(context_, job->stream, window, span, awaited_.peers);
+    const std::optional<Fenced> fenced = co_await fence(context_, job, window, span, awaited_.peers);
     if (!fenced) co_return std::nullopt;
     if (!fenced->empty()) co_return false;
   }

@@ -80,6 +80,11 @@ Ref<wire::Span> LedgerState::span_of(WindowId window) const {
   return span && span->first <= window ? span : nullptr;
 }
 
+bool LedgerState::occupied(const wire::Seat& seat) const {
+  const auto found = peers.find(seat.peer);
+  return found != peers.end() && found->second->boot == seat.boot && found->second->duty != Duty::removed;
+}
+
 bool LedgerState::gave_up(const wire::Address& peer, WindowId window) const {
   const auto found = peers.find(peer);
   return found != peers.end() && found->second->given_up_through >= window;

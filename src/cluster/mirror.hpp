@@ -46,6 +46,8 @@ struct LedgerState {
   // The first span that ends at or after the window.
   Ref<wire::Span> span_from(WindowId window) const;
   WindowId spans_end() const { return spans.empty() ? 0 : spans.rbegin()->second->last; }
+  // Whether this is the latest boot of a peer that has not been removed. Once that ends, it never holds again.
+  bool occupied(const wire::Seat& seat) const;
   bool gave_up(const wire::Address& peer, WindowId window) const;
 };
 

@@ -3,7 +3,7 @@
 //   format                 kFormat
 //   peer/ADDRESS           PeerRecord
 //   span/WINDOW            wire::Span, by its first window
-//   plan                   empty; rewritten with each new span and generation, for others to compare against
+//   plan                   empty; rewritten with each new span, generation and boot, for others to compare against
 //   job/NAME               JobRecord
 //   manifest/WINDOW/NAME   Manifest, until the horizon has passed it
 //   report/WINDOW/NAME     store::Published, until peers have synced it and it is not the job's last
@@ -29,7 +29,8 @@ enum class Duty : std::uint8_t { active, draining, removed };
 struct PeerRecord {
   Duty duty = Duty::active;
   WindowId given_up_through = 0;  // an operator lets windows up to this one go on without this peer's data
-  MSGPACK_DEFINE(duty, given_up_through)
+  std::uint64_t boot = 0;         // its latest; an earlier one takes no more segments once it has read this
+  MSGPACK_DEFINE(duty, given_up_through, boot)
 };
 
 enum class Phase : std::uint8_t {
@@ -55,8 +56,10 @@ struct JobRecord {
   std::uint32_t empty_windows = 0;        // in a row
   std::vector<std::string> retired_runs;  // the last few that were replaced
   Nanos began = 0;                        // when the source that opened the generation did
+  // Seats in its spans that had been left before it was opened, and so can never hold a segment of it.
+  std::vector<wire::Seat> vacant;
   MSGPACK_DEFINE(generation, stream, run, workers, phase, first, next, sealed, last, successor, left, silent,
-                 empty_windows, retired_runs, began)
+                 empty_windows, retired_runs, began, vacant)
 };
 
 // A stream's id begins with the window in which it was made, which tells one not yet read from one long gone.

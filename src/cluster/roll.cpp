@@ -45,7 +45,6 @@ wire::Task<> Roll::watch(wire::Address peer) {
     neighbour.health.reset();
     if (reply) {
       neighbour.health = reply->health;
-      neighbour.boot = reply->health.boot;
       neighbour.clock.add(sent, loop_.now(), reply->wall);
     }
     co_await wire::sleep(loop_, std::max(kLeastInterval, kIntervalPerPeer * std::ssize(neighbours_)));
@@ -93,12 +92,6 @@ std::optional<Health> Roll::health(const wire::Address& peer) const {
   }
   const auto found = neighbours_.find(peer);
   return found == neighbours_.end() ? std::nullopt : found->second.health;
-}
-
-std::uint64_t Roll::last_boot(const wire::Address& peer) const {
-  if (peer == self_) return own_.boot;
-  const auto found = neighbours_.find(peer);
-  return found == neighbours_.end() ? 0 : found->second.boot;
 }
 
 bool Roll::responsive(const wire::Address& peer) const {

@@ -30,8 +30,6 @@ class Roll {
 
   // What a peer last said, unless it has failed a call or been silent for seconds.
   std::optional<Health> health(const wire::Address& peer) const;
-  // The boot that it last answered from; 0 if it never has.
-  std::uint64_t last_boot(const wire::Address& peer) const;
   // Whether it is live and has no ping overdue, so that an answer is worth waiting for.
   bool responsive(const wire::Address& peer) const;
   // The responsive peers, by address.
@@ -42,7 +40,6 @@ class Roll {
  private:
   struct Neighbour {
     std::optional<Health> health;
-    std::uint64_t boot = 0;
     std::optional<Nanos> ping_sent;  // while one is unanswered
     wire::OffsetEstimator clock;
   };

@@ -48,7 +48,8 @@ PutStatus Intake::admit(StreamId id, const segment::Header& header) {
   if (!span) return PutStatus::retry;
   if (span->first > window) return PutStatus::sealed;
   const auto holders = span->holders(id, header.slice);
-  if (std::ranges::find(holders, context_.self) == holders.end() || !context_.roll.own_health().accepting) {
+  if (std::ranges::find(holders, context_.self) == holders.end() || !context_.ledger().occupied(context_.self) ||
+      !context_.roll.own_health().accepting) {
     return PutStatus::absent;
   }
   if (committer_.busy()) {

@@ -29,9 +29,11 @@ wire::Task<> Membership::enrol() {
     while (!context_.mirror.fresh()) co_await context_.mirror.changed(kSecond);
     const cluster::LedgerState& ledger = context_.ledger();
     const auto own = ledger.peers.find(context_.self.peer);
-    if (own != ledger.peers.end() && own->second->duty != Duty::removed) co_return;
-    const PeerRecord record{Duty::active, own == ledger.peers.end() ? 0 : own->second->given_up_through};
+    PeerRecord record = own == ledger.peers.end() ? PeerRecord{} : PeerRecord(*own->second);
+    if (std::exchange(record.boot, context_.self.boot) == context_.self.boot) co_return;
+    if (record.duty == Duty::removed) record.duty = Duty::active;
     ledger::Transaction transaction = change(ledger, context_.self.peer, record);
+    transaction.writes.push_back({cluster::keys::kPlan, ""});  // fails a span that names the boot before
     if (ledger.format == 0) transaction.writes.push_back({cluster::keys::kFormat, pack(cluster::kFormat)});
     co_await context_.mirror.commit(std::move(transaction));
   }

@@ -5,7 +5,7 @@
 
 namespace holdup::peer {
 
-// Enters this peer in the ledger, and carries out an operator's orders about any peer.
+// Enters this boot of the peer in the ledger, and carries out an operator's orders about any peer.
 class Membership {
  public:
   explicit Membership(cluster::Context& context);

@@ -42,7 +42,8 @@ wire::Task<> Repair::recover() {
   };
   while (!recovered_) {
     co_await wire::sleep(context_.loop, kRecoverEvery);
-    if (!context_.mirror.fresh() || context_.open_window() == 0 || unsealed_seat(earlier_boot)) continue;
+    if (!context_.mirror.fresh() || context_.open_window() == 0 || !context_.ledger().occupied(context_.self)) continue;
+    if (unsealed_seat(earlier_boot)) continue;
     recovered_ = co_await double_needed({});
   }
 }
