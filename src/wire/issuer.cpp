@@ -94,7 +94,7 @@ std::string alternative_name(const std::string& given) {
 
 std::map<std::string, std::string> issue_credentials(const std::vector<std::string>& hosts) {
   std::string names = "DNS:localhost,IP:127.0.0.1,IP:::1";
-  for (const std::string& host : hosts) names += "," + alternative_name(host);
+  for (const std::string& host : hosts) names.append(",").append(alternative_name(host));
   const Identity authority;
   const Identity peer;
   certify(authority, "holdup authority", authority,
