@@ -74,6 +74,6 @@ export function evidenceCard({report, before, here}) {
       chosen && html("a", {class: "hint", href: link({worker: undefined})}, "Clear")),
     html("div", {}, rows.slice(0, 3).map((row, i) => comparison(row, name, aboutVerdict && i === 0))),
     html("p", {class: "muted"}, rows.length === 0 ? "There is nothing to compare in this window."
-      : rows.some(row => row.others) && "Its like: the median and range of the others that do the same work."),
+      : rows.some(row => row.others) && "Its like: the others’ median, and their range."),
   ];
 }

@@ -56,7 +56,7 @@ function arrow(from, to, traffic) {
 }
 
 function node({op, share, workers, busy, middle, half, top}, blamed) {
-  const detail = `${plural(workers, "worker")}, ${percent(busy)} busy`;
+  const detail = `${percent(busy)} busy, ${plural(workers, "worker")}`;
   return svg("g", {class: `operator ${heat(share)}${blamed ? " blamed" : ""}`},
     svg("title", {}, `${op}: ${percent(share)} of the path; ${detail}`),
     svg("rect", {x: middle - half, y: top, width: 2 * half, height: BOX, rx: 6}),
@@ -73,7 +73,9 @@ export function operatorsCard({report}, width) {
     `${all.length > MAX_OPERATORS ? `top ${MAX_OPERATORS} ` : ""}by share of the path`);
   if (operators.length === 0) return [title, html("p", {class: "muted"}, "No operator ran in this second.")];
   const drawn = op => operators.some(operator => operator.op === op);
-  const edges = allEdges.filter(edge => edge.from_op !== edge.to_op && drawn(edge.from_op) && drawn(edge.to_op));
+  const between = allEdges.filter(edge => edge.from_op !== edge.to_op && drawn(edge.from_op) && drawn(edge.to_op));
+  const matters = edge => between.every(other => other.to_op !== edge.to_op || other.traffic < 5 * edge.traffic);
+  const edges = between.filter(matters);  // a trickle beside a main input would only hide the shape
   const boxes = layOut(operators, edges, width);
   const height = Math.max(...[...boxes.values()].map(({top}) => top)) + BOX + 2;
   const label = operators.map(({op, share}) => `${op} ${percent(share)}`).join(", ");

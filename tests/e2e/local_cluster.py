@@ -71,7 +71,7 @@ class Peer:
         self.directory = Path(entry["dir"])
         self.argv: list[str] = entry["argv"]
         self.pid: int | None = entry["pid"]
-        self._restarted: subprocess.Popen[bytes] | None = None
+        self.restarted: subprocess.Popen[bytes] | None = None
         context = ssl.create_default_context(cafile=credentials / "ca.pem") if credentials else None
         self._opener = urllib.request.build_opener(
             urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=context)
@@ -113,8 +113,8 @@ class Peer:
             return
         with contextlib.suppress(ProcessLookupError):
             self._signal(signal.SIGKILL)
-        if self._restarted:
-            self._restarted.wait()
+        if self.restarted:
+            self.restarted.wait()
         wait_for(lambda: not Path(f"/proc/{self.pid}").exists(), f"peer {self.address} to die")
         self.pid = None
 
@@ -124,8 +124,8 @@ class Peer:
         if wipe:
             shutil.rmtree(self.directory)
         with open(f"{self.directory}.log", "ab") as log:
-            self._restarted = subprocess.Popen([*self.argv, *options], stdout=log, stderr=log)
-        self.pid = self._restarted.pid
+            self.restarted = subprocess.Popen([*self.argv, *options], stdout=log, stderr=log)
+        self.pid = self.restarted.pid
 
     def _signal(self, number: int) -> None:
         assert self.pid is not None, f"peer {self.address} is not running"
@@ -172,11 +172,12 @@ class Cluster:
         return self
 
     def __exit__(self, *_: object) -> None:
-        for peer in self.peers:
-            peer.kill()
-        for child in self._children:
-            child.kill()
+        for child in reversed(self._children):
+            child.send_signal(signal.SIGTERM if child is self._up else signal.SIGKILL)
             child.wait()
+        for peer in self.peers:
+            if peer.restarted:
+                peer.kill()
 
     def run(self, *arguments: object, timeout_s: float = 120) -> subprocess.CompletedProcess[str]:
         """Runs a holdup command against this cluster, and captures its output. It does not check the exit code."""

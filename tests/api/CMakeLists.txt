@@ -1,0 +1,1 @@
+holdup_test(api holdup_api)

@@ -1,0 +1,193 @@
+#include <fmt/format.h>
+
+#include <fstream>
+#include <future>
+
+#include "api/fixture.hpp"
+#include "api/index.hpp"
+
+namespace holdup::api {
+namespace {
+
+using testing::HasSubstr;
+using testing::Not;
+
+std::string lines(const std::string& job, WindowId first, std::string_view story) {
+  std::string text;
+  for (const char letter : story) text += make_report(job, first++, letter) + '\n';
+  return text;
+}
+
+TEST(Routes, ServeReportsByteForByteFromAnyWindow) {
+  TestPeer peer;
+  const std::string story = "..3p?...............3";
+  peer.publish("j", story);
+  EXPECT_EQ(peer.get(job_path("j", "reports")), lines("j", kStart, story));
+  EXPECT_EQ(peer.get(job_path("j", "reports") + fmt::format("from={}&limit=3", kStart + 2)),
+            lines("j", kStart + 2, "3p?"));
+  EXPECT_EQ(peer.get(job_path("j", "reports") + fmt::format("from=0&to={}", kStart + 1)), lines("j", kStart, ".."));
+  EXPECT_EQ(peer.get(job_path("j", "reports") + fmt::format("from={}", kStart + 99)), "");
+  EXPECT_EQ(peer.get(job_path("j", "latest")), lines("j", kStart + 20, "3"));
+}
+
+TEST(Routes, AJobsNameMayHoldAnything) {
+  TestPeer peer;
+  for (const std::string job : {"a/b/reports", "..", "100% + ?#&=", "\"<é>\\\n\x1b[2J", "%2F", "*"}) {
+    peer.publish(job, ".");
+    EXPECT_EQ(peer.json(job_path(job, "latest"))["job"], job);
+    EXPECT_EQ(peer.json("/api/v1/jobs/-/latest?job=" + percent_encode(job))["job"], job);
+  }
+  EXPECT_EQ(peer.json("/api/v1/jobs/a/b/reports/latest")["job"], "a/b/reports");
+  EXPECT_THAT(peer.get("/metrics"), HasSubstr(R"(holdup_workers{job_name="\"<é>\\\n)"));
+}
+
+TEST(Routes, RefusalsSayWhatExists) {
+  TestPeer peer;
+  peer.publish("j", "...");
+  EXPECT_THAT([&] { peer.get(job_path("k", "latest")); }, refuses(Code::not_found, "the cluster has 'j'"));
+  for (const char* resource : {"reports", "timeline", "incidents", "bundle"}) {
+    EXPECT_THAT([&] { peer.get(job_path("j", resource) + "to=5"); }, refuses(Code::gone, "from 2027-01-15T08:00:00Z"));
+  }
+  EXPECT_THAT([&] { peer.get(job_path("j", "reports") + "limit=-1"); }, refuses(Code::bad_request, "'limit'"));
+  EXPECT_THAT([&] { peer.get(job_path("j", "reports") + "from=2&to=1"); }, refuses(Code::bad_request));
+  EXPECT_THAT([&] { peer.get("/../index.html"); }, refuses(Code::not_found));
+}
+
+TEST(Routes, APeerThatHasNotCaughtUpGivesNoAnswers) {
+  TestPeer peer;
+  peer.publish("j", "3");
+  peer.backend.change([](peer::Status& status) {
+    status.current = status.ready = false;
+    status.why_not_ready = "fetching reports";
+  });
+  for (const char* resource : {"reports", "latest", "stream", "timeline", "incidents", "bundle"}) {
+    EXPECT_THAT([&] { peer.get(job_path("j", resource)); }, refuses(Code::unavailable, "fetching reports"));
+  }
+  EXPECT_THAT([&] { peer.get("/api/v1/jobs"); }, refuses(Code::unavailable));
+  EXPECT_THAT([&] { peer.get("/readyz"); }, refuses(Code::unavailable));
+  EXPECT_EQ(peer.get("/healthz"), "ok\n");
+  EXPECT_THAT(peer.json("/api/v1/status")["problems"].dump(), HasSubstr("fetching reports"));
+  EXPECT_THAT(peer.get("/metrics"), Not(HasSubstr("holdup_verdict")));
+}
+
+TEST(Routes, MetricsNameTheCulpritUntilTheAnswerIsOld) {
+  TestPeer peer;
+  peer.publish("j", ".333");
+  EXPECT_TRUE(eventually([&] {
+    return peer.get("/metrics").find(R"({job_name="j",kind="slow_worker",culprit="worker 3",host=""} 3)") !=
+           std::string::npos;
+  }));
+  peer.backend.change([](peer::Status& status) {
+    status.time += 30 * kSecond;
+    status.jobs = {{.job = "j", .running = true, .published = kStart + 3}};
+  });
+  EXPECT_THAT(peer.get("/metrics"),
+              AllOf(Not(HasSubstr("slow_worker")), HasSubstr("age_seconds{job_name=\"j\"} 30\n")));
+  EXPECT_EQ(peer.json("/api/v1/jobs")["jobs"][0]["fresh"], false);
+}
+
+TEST(Routes, AStreamWaitsForItsJobAndEndsAfterItsRange) {
+  TestPeer peer;
+  std::string events;
+  peer.client().stream(job_path("j", "stream") + fmt::format("after={}&to={}", kStart, kStart + 2), kPatience,
+                       [&](std::string_view part) {
+                         if (events.empty()) peer.publish("j", ".3 .");
+                         events += part;
+                         return true;
+                       });
+  EXPECT_THAT(events, testing::StartsWith(":\n\n"));
+  EXPECT_EQ(events.substr(events.find("id:")),
+            fmt::format("id: {}\ndata: {}\n\nevent: end\ndata:\n\n", kStart + 1, make_report("j", kStart + 1, '3')));
+}
+
+TEST(Routes, AStreamRefusesToSkipReports) {
+  TestPeer peer;
+  const store::Published late{"j", kStart, kStart - 1, store::Published::compress(make_report("j", kStart, '.'))};
+  peer.backend.reports().append({&late, 1});
+  EXPECT_THAT([&] { peer.get(job_path("j", "stream") + fmt::format("after={}", kStart - 2)); }, refuses(Code::gone));
+  EXPECT_THAT(peer.get(job_path("j", "stream") + fmt::format("after={}&to={}", kStart - 1, kStart)), HasSubstr("id:"));
+}
+
+TEST(Routes, AStreamEndsWhenItsPeerLosesTheLedgerOrStops) {
+  TestPeer peer;
+  std::promise<void> started;
+  auto reading = std::async(std::launch::async, [&, client = peer.client(), first = true]() mutable {
+    try {
+      client.stream(job_path("j", "stream"), kPatience, [&](std::string_view) {
+        if (std::exchange(first, false)) started.set_value();
+        return true;
+      });
+    } catch (const Unreachable&) {  // the connection may close before the last chunk
+    }
+  });
+  started.get_future().wait();
+  peer.restart();
+  EXPECT_EQ(reading.wait_for(kPatience), std::future_status::ready);
+
+  peer.backend.change([](peer::Status& status) { status.ready = false; });
+  EXPECT_EQ(peer.get(job_path("j", "stream")), "");
+}
+
+TEST(Routes, OrdersReachTheBackend) {
+  TestPeer peer;
+  const auto order = [&](const char* what) {
+    return peer.client().post("/api/v1/orders", {{"order", what}, {"peer", "a:1"}}, kPatience);
+  };
+  EXPECT_THAT(order("drain"), HasSubstr("draining a:1"));
+  EXPECT_THAT([&] { order("give-up"); }, refuses(Code::conflict, "still alive"));
+  EXPECT_THAT([&] { order("reboot"); }, refuses(Code::bad_request));
+  EXPECT_THAT([&] { peer.get("/api/v1/orders"); }, refuses(Code::method_not_allowed));
+}
+
+TEST(Routes, EveryDescribedPathExists) {
+  TestPeer peer;
+  peer.publish("j", ".");
+  const Json paths = peer.json("/api/v1/openapi.json")["paths"];
+  ASSERT_GT(paths.size(), 10);
+  for (const auto& [pattern, methods] : paths.items()) {
+    const std::string path = fmt::format(fmt::runtime(pattern), fmt::arg("job", "j"));
+    if (methods.contains("get")) {
+      EXPECT_NO_THROW(peer.get(fmt::format("{}?to={}", path, kStart))) << path;
+    }
+  }
+}
+
+class SavedIndex : public testing::Test {
+ protected:
+  SavedIndex() {
+    peer.publish("j",
+                 std::string(Index::kReportsPerFile - 2, '.') + "3333" + std::string(2 * Index::kReportsPerFile, 'p'));
+    before = answers();
+  }
+  std::string answers() const { return peer.get(job_path("j", "timeline")) + peer.get(job_path("j", "incidents")); }
+  std::vector<std::filesystem::path> files() const {
+    std::vector<std::filesystem::path> found;
+    for (const auto& entry : std::filesystem::directory_iterator(peer.directory.path() / "incidents/summaries")) {
+      if (entry.path().extension() == ".summaries") found.push_back(entry);
+    }
+    std::ranges::sort(found);
+    return found;
+  }
+
+  TestPeer peer;
+  std::string before;
+};
+
+TEST_F(SavedIndex, IsUsedAfterARestart) {
+  std::filesystem::file_time_type written;
+  peer.restart([&] { written = last_write_time(files().at(2)); });
+  EXPECT_EQ(answers(), before);
+  EXPECT_EQ(last_write_time(files().at(2)), written);
+}
+
+TEST_F(SavedIndex, IsRebuiltIfAFileIsDamagedOrLost) {
+  for (const std::size_t victim : {0, 1, 2}) {
+    peer.restart([&] { std::fstream(files().at(victim)).seekp(100) << "damage"; });
+    EXPECT_EQ(answers(), before);
+    peer.restart([&] { remove(files().at(victim)); });
+    EXPECT_EQ(answers(), before);
+  }
+}
+
+}  // namespace
+}  // namespace holdup::api

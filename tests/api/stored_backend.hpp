@@ -1,0 +1,45 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <mutex>
+
+#include "api/backend.hpp"
+
+namespace holdup::test {
+
+// A peer with a real report store and no cluster. Its windows hold no events, and can be made to age out.
+class StoredBackend : public api::Backend {
+ public:
+  explicit StoredBackend(const std::filesystem::path& directory, store::ReportStore::Retention retention = {})
+      : disk_(store::open_disk(directory)), reports_(*disk_, retention) {}
+
+  peer::Status status() override {
+    const std::scoped_lock lock(mutex_);
+    return status_;
+  }
+  store::ReportStore& reports() override { return reports_; }
+  analysis::SealedWindow load(const store::Published& report) override {
+    if (report.window < oldest_events) throw Error("aged out");
+    return {{.job = report.job, .workers = 1, .window = report.window, .earliest = reports_.range(report.job)->first}};
+  }
+  std::string administer(peer::Order order, const std::string& peer) override {
+    if (order != peer::Order::drain) throw Error(peer + " is still alive");
+    return "draining " + peer;
+  }
+
+  void change(const std::function<void(peer::Status&)>& change) {
+    const std::scoped_lock lock(mutex_);
+    change(status_);
+  }
+
+  std::atomic<WindowId> oldest_events = 0;
+
+ private:
+  std::unique_ptr<store::Disk> disk_;
+  store::ReportStore reports_;
+  std::mutex mutex_;
+  peer::Status status_{.self = "127.0.0.1:1", .current = true, .ready = true};
+};
+
+}  // namespace holdup::test

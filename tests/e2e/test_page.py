@@ -1,0 +1,125 @@
+"""The page, in a real browser, against a live cluster."""
+
+import json
+import subprocess
+import time
+import urllib.parse
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from browser import chromium, text_of
+from local_cluster import BINARY, ROOT, Cluster, job_path, wait_for
+from selenium import webdriver
+from selenium.webdriver.common.by import By
+from selenium.webdriver.common.keys import Keys
+
+MARKUP = '</script><img src=x onerror="document.title=1">/é'
+SMALL_JOB = ("--virtual", "--workers", 8, "--rate", 5000)
+
+
+@pytest.fixture
+def page() -> Iterator[webdriver.Chrome]:
+    with chromium() as driver:
+        yield driver
+        # Requests to a peer that was killed fail, which the browser logs too.
+        assert [entry for entry in driver.get_log("browser") if entry["source"] != "network"] == []
+
+
+def sees(page: webdriver.Chrome, selector: str, words: str) -> None:
+    wait_for(lambda: words.lower() in text_of(page, selector).lower(), f"{words!r} in {selector}")
+
+
+def test_it_names_a_fault_without_a_reload_and_says_when_answers_stop(cluster: Cluster, page: webdriver.Chrome) -> None:
+    first, *others = cluster.peers
+    page.get(first.url)
+    page.execute_script("window.neverReloaded = true")
+    sees(page, "h1", "No job has sent events yet")
+    cluster.start("synth", "--job", MARKUP, *SMALL_JOB, "--fault", "straggler:worker=5,factor=4,at=8s")
+    sees(page, "h1", "Nothing is holding the job up")
+    sees(page, "h1", "Worker 5 on host-0 is slow")
+    sees(page, "#verdict", "May help")
+    sees(page, "#evidence", "Before")
+    sees(page, "#incidents", "so far")
+    assert page.title == f"Slow worker · {MARKUP} · holdup"
+
+    for peer in others:
+        peer.kill()
+    sees(page, "#notices", f"peer {others[0].address} does not answer")
+    sees(page, "h1", "Reports stopped")
+    assert text_of(page, "#evidence") == ""
+
+    others[0].restart()
+    sees(page, "h1", "Worker 5 on host-0 is slow")
+    first.pause()
+    sees(page, "h1", "This peer is not answering")
+    first.resume()
+    sees(page, "#clock", "Live")
+    first.kill()
+    sees(page, "h1", "This peer is not answering")
+    assert others[0].url + "/" in [link.get_attribute("href") for link in page.find_elements(By.CSS_SELECTOR, "a")]
+    assert page.execute_script("return window.neverReloaded")
+
+
+def test_a_partial_report_is_not_good_news(cluster: Cluster, page: webdriver.Chrome) -> None:
+    cluster.start("synth", "--job", "part", *SMALL_JOB, "--only", "0-6", "--at", int(time.time()) + 2)
+    page.get(cluster.peers[0].url)
+    sees(page, "#verdict", "Nothing came in time from worker 7")
+    assert page.find_elements(By.CSS_SELECTOR, "#verdict .good") == []
+    assert len(page.find_elements(By.CSS_SELECTOR, "#workers rect.partial, #workers rect.culprit")) == 1
+    assert cluster.run("why").returncode in (1, 3)
+
+
+def test_an_incident_outlives_its_raw_events(tmp_path: Path, page: webdriver.Chrome) -> None:
+    with Cluster(tmp_path / "cluster", options=["--segment-bytes", "64MB"]) as cluster:
+        fault = "straggler:worker=5,factor=4,at=6s,until=10s"
+        cluster.run("synth", "--job", "night", *SMALL_JOB, "--duration", "13s", "--fault", fault)
+        incident = json.loads(cluster.run("incidents", "--json").stdout)
+        wait_for(lambda: cluster.peers[0].get(job_path("night", "pins")).json()["pins"], "the onset to be pinned")
+        cluster.start("synth", "--job", "day", "--virtual", "--workers", 12)
+        unpinned = ("--job", "night", "--from", incident["to"] + 2, "--out", tmp_path / "late.bundle")
+        wait_for(lambda: "aged out" in cluster.run("export", *unpinned).stderr, "raw events to age out", 120)
+
+        cluster.peers[2].kill()
+        for peer in cluster.peers[:2]:
+            bundle = tmp_path / "onset.bundle"
+            during = ("--from", incident["from"], "--to", incident["to"])
+            assert cluster.run("export", "--cluster", peer.url, "--job=night", *during, "--out", bundle).returncode == 0
+            assert cluster.run("replay", bundle).returncode == 0
+            assert "Slow worker: worker 5" in cluster.run("analyze", bundle).stdout
+
+        page.get(cluster.peers[0].url + "/#job=night")
+        sees(page, "#incidents", "Bundle")
+        page.find_element(By.LINK_TEXT, "Worker 5 on host-0 is slow").click()
+        sees(page, "h1", "Worker 5 on host-0 is slow")
+        sees(page, "#clock", "Back to live")
+        sees(page, "#trace", "the culprit")
+
+        page.find_element(By.CSS_SELECTOR, ".chart").send_keys(Keys.HOME, *[Keys.ARROW_RIGHT] * 2)
+        first = cluster.reports("night")[0]["window"]
+        wait_for(lambda: page.current_url.endswith(f"at={first + 2}"), "the address to follow the keys")
+        sees(page, "h1", "Nothing is holding the job up")
+        page.find_element(By.CSS_SELECTOR, ".hosts").send_keys(*[Keys.ARROW_RIGHT] * 3)
+        sees(page, "#evidence", "Worker 2 beside its like")
+
+        page.get(cluster.peers[0].url + "/#job=night&at=5")
+        sees(page, "#verdict", "reports run from")
+        page.get(cluster.peers[0].url + "/#" + urllib.parse.urlencode({"job": MARKUP}))
+        sees(page, "#verdict", "The cluster has day, night")
+
+
+def test_the_standalone_page_keeps_names_as_text_and_fits_a_phone(tmp_path: Path, page: webdriver.Chrome) -> None:
+    lines = (ROOT / "tests/data/examples/ping-pong.jsonl").read_text().splitlines()
+    events = [event | ({"op": MARKUP} if "op" in event else {}) for event in map(json.loads, lines)]
+    events.append({"worker": 0, "ev": "name", "name": MARKUP, "process": MARKUP, "host": MARKUP})
+    html = tmp_path / "page.html"
+    trace = "".join(json.dumps(event) + "\n" for event in events)
+    subprocess.run([BINARY, "analyze", "-", "--job", MARKUP, "--html", html], input=trace, text=True, check=True)
+
+    phone = {"width": 360, "height": 700, "deviceScaleFactor": 1, "mobile": True}
+    page.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", phone)
+    page.get(html.as_uri())
+    sees(page, "#path", MARKUP)
+    sees(page, "#workers", MARKUP)
+    assert page.find_elements(By.TAG_NAME, "img") == []
+    assert page.execute_script("return document.documentElement.scrollWidth") <= phone["width"]
