@@ -5,7 +5,7 @@ import {evidenceCard} from "./evidence.js";
 import {healthCard, incidentsCard} from "./lists.js";
 import {operatorsCard} from "./operators.js";
 import {pathCard, traceCard} from "./path.js";
-import {go, link, place} from "./place.js";
+import {go, link, place, watchPlace} from "./place.js";
 import {Answer, source} from "./source.js";
 import {listenToTimeline, timelineCard, timelineRange} from "./timeline.js";
 import {findTrouble, notices} from "./trouble.js";
@@ -116,7 +116,7 @@ function update() {
   show(byId("verdict"), trouble ? noAnswerCard(trouble) : verdictCard(view.report, age(view)));
   draw("timeline", timelineCard, view.range);
   byId("window").hidden = Boolean(trouble);
-  const key = JSON.stringify([location.hash, innerWidth, view.before && view.before.window]);
+  const key = JSON.stringify([view.here, innerWidth, (view.before || {}).window]);
   if (!trouble && (drawn.report !== view.report || drawn.key !== key)) {
     Object.entries(WINDOW_CARDS).forEach(([id, card]) => draw(id, card, true));
     drawn = {report: view.report, key};
@@ -139,7 +139,7 @@ byId("job").addEventListener("change", ({target}) => {
 });
 listenToTimeline(byId("timeline"), () => view);
 listenToWorkers(byId("workers"), () => view);
-addEventListener("hashchange", update);
+watchPlace(update);
 addEventListener("resize", update);
 document.addEventListener("visibilitychange", poll);
 if (source.live) setInterval(poll, POLL_MS);

@@ -1,7 +1,11 @@
 // What the page is looking at. It all lives in the address's fragment, so any view can be linked to.
 
+const SETTLE_MS = 200;
+let fragment = location.hash;
+let settling, onMove;
+
 export function place() {
-  const fields = new URLSearchParams(location.hash.slice(1));
+  const fields = new URLSearchParams(fragment.slice(1));
   const number = name => (/^\d{1,10}$/.test(fields.get(name)) ? Number(fields.get(name)) : undefined);
   return {
     job: fields.has("job") ? fields.get("job") : undefined,
@@ -16,7 +20,19 @@ export function link(changes) {
   return `#${new URLSearchParams(Object.entries({...place(), ...changes}).filter(([, value]) => value !== undefined))}`;
 }
 
-// Moves without adding to the browser's history, which scrubbing would flood.
+// Moves at once, and changes the address once the moves settle: browsers ignore a flood of changes, as from scrubbing.
 export function go(changes) {
-  location.replace(link(changes));
+  fragment = link(changes);
+  clearTimeout(settling);
+  settling = setTimeout(() => history.replaceState(null, "", fragment), SETTLE_MS);
+  onMove();
+}
+
+export function watchPlace(listener) {
+  onMove = listener;
+  addEventListener("hashchange", () => {
+    clearTimeout(settling);
+    fragment = location.hash;
+    onMove();
+  });
 }

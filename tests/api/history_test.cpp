@@ -76,7 +76,7 @@ TEST(History, TheMostTellingReportIsThePeakOfTheLongestIncident) {
 
 TEST(StandalonePage, KeepsTheFindingOfALongTraceWithinItsBudget) {
   constexpr std::size_t kBudget = 20 * kKiB;
-  const std::string job = "</script><!--";
+  const std::string job = "</script><!--<script>";
   StandalonePage small(kBudget);
   for (WindowId i = 0; i < 2000; ++i) small.add(make_report(job, kStart + i, i == 777 ? '7' : '.'));
   const std::string html = small.html();

@@ -49,7 +49,8 @@ def test_it_names_a_fault_without_a_reload_and_says_when_answers_stop(cluster: C
     sees(page, "h1", "Reports stopped")
     assert text_of(page, "#evidence") == ""
 
-    others[0].restart()
+    for peer in others:
+        peer.restart()
     sees(page, "h1", "Worker 5 on host-0 is slow")
     first.pause()
     sees(page, "h1", "This peer is not answering")
