@@ -10,8 +10,8 @@ usual alternative, a scale and an offset behind a sequence lock, lets a deschedu
 scale is measured once, over 20 ms, and only the offset moves: one atomic word, corrected every round. The counter is used
 only where the kernel itself chose it.
 
-The benchmark's loop takes 16 to 23 ns an event with the library on, and 10 to 12 with it off. The first version of the
-benchmark had no "off" column and read 24 to 28, which hid the fact that much of it was the loop's own mispredicted branch.
+The benchmark's loop takes 16 to 23 ns an event with the library on, and 10 to 12 with it off. Before the ring prefetched its next
+places it read 24 to 28, and there was no "off" column to show how much of that was the loop's own mispredicted branch.
 
 ## Saying what was dropped
 

@@ -125,6 +125,7 @@ void Courier::pump() {
       lot = backlog_.remove(lot, Fate::refused);
       continue;
     }
+    if (window_of(slice) > directory_.last_window()) break;  // an outage may have left hours of them
     const wire::Span* span = directory_.span_of(window_of(slice));
     if (slice >= open_from_ && span != nullptr) dispatch(lot, *span);
     ++lot;

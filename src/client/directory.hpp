@@ -39,6 +39,7 @@ class Directory {
   // Keeps the latest span in any case, for the peers that it names.
   void forget_before(WindowId window);
   const wire::Span* span_of(WindowId window) const;
+  WindowId last_window() const { return spans_.empty() ? 0 : spans_.rbegin()->second.last; }
 
   PeerHealth& peer(const wire::Address& address) { return peers_[address]; }
   std::map<wire::Address, PeerHealth>& peers() { return peers_; }

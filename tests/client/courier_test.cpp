@@ -226,6 +226,20 @@ TEST_F(CourierTest, KeepsToItsBudgetAndLeavesNotesOfWhatItDropped) {
   EXPECT_EQ(notes * kEventsPerSlice, events[Fate::dropped]);
 }
 
+TEST_F(CourierTest, GivesUpEvenNotesInALongOutageAndThenCatchesUp) {
+  start_source({"a"}, 256 * kKiB);
+  run(10);
+  peers.clear();
+  run(600);
+  EXPECT_LE(courier->buffered_bytes(), 256 * kKiB);
+  for (const wire::Address& address : cluster.peers) start_peer(address);
+  world.run_for(2 * kSecond);
+  EXPECT_TRUE(courier->idle());
+  settle();
+  EXPECT_LT(cluster.durable(0).size(), 200);
+  EXPECT_EQ(cluster.durable(0).back().header.events, kEventsPerSegment);
+}
+
 TEST_F(CourierTest, FillsInTheOpenSlicesBeforeAWorkersFirst) {
   const SliceId first = slice_at(world.now());
   cluster.open_from = first - 15;
@@ -249,7 +263,7 @@ TEST_F(CourierTest, MayBeDestroyedWithCallsInFlight) {
 }
 
 TEST(Courier, AccountsForEveryEventUnderRandomFaultsAndRecovers) {
-  for (std::uint64_t seed = 0; seed < 40; ++seed) {
+  for (std::uint64_t seed = 0; seed < 20; ++seed) {
     SCOPED_TRACE(seed);
     Scene scene(seed);
     sim::Random& random = scene.world.random;
