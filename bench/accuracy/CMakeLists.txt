@@ -3,7 +3,7 @@ file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 list(FILTER sources EXCLUDE REGEX "/main\\.cpp$")
 add_library(accuracy_suite STATIC ${sources})
 target_include_directories(accuracy_suite INTERFACE ${PROJECT_SOURCE_DIR}/bench)
-target_link_libraries(accuracy_suite PUBLIC holdup_traces PRIVATE nlohmann_json::nlohmann_json)
+target_link_libraries(accuracy_suite PUBLIC holdup_traces holdup_wire PRIVATE nlohmann_json::nlohmann_json)
 
 add_executable(accuracy main.cpp)
 target_link_libraries(accuracy PRIVATE accuracy_suite)

@@ -134,7 +134,8 @@ class Scope {
       void unhandled_exception() { std::terminate(); }
     };
   };
-  Root run(Task<> task) { co_await task; }
+  // Not inline: GCC 12 puts an inline coroutine's parts in the wrong COMDAT group, and GNU ld then fails.
+  Root run(Task<> task);
 
   std::map<std::size_t, std::coroutine_handle<>> roots_;
   std::size_t next_id_ = 0;
