@@ -1,5 +1,7 @@
 #include "analysis/case.hpp"
 
+#include "analysis/crews.hpp"
+
 namespace holdup::analysis {
 namespace {
 
@@ -27,15 +29,47 @@ Member call_roll(const WorkerFacts& worker, Life life) {
   return member;
 }
 
+Voice listen(const WorkerFacts& worker, const Member& member, Voice before) {
+  // Messages that it sent before it fell silent may take a while to be received.
+  if (member.silent_slices > 0)
+    return member.silent_slices == kSlicesPerWindow && worker.last().heard > 0 ? Voice::unseen : before;
+  if (worker.total(&WorkerSummary::heard) == 0) return before == Voice::none ? Voice::none : Voice::rare;
+  return before == Voice::none || before == Voice::rare ? Voice::lately : Voice::regular;
+}
+
+std::vector<Undelivered> still_undelivered(const Observation& seen, const std::vector<Undelivered>& before) {
+  constexpr std::size_t kKept = 8;
+  std::vector<Undelivered> messages;
+  for (Undelivered message : before) {
+    const WorkerFacts& receiver = seen.workers.at(message.to);
+    const bool link_quiet = seen.link_limit == ~std::uint32_t{0} && !seen.links.contains({message.from, message.to});
+    const bool watched =
+        std::ranges::all_of(receiver.slices, &WorkerSummary::present) && !receiver.ever(&WorkerSummary::dropped);
+    message.age += kWindowLength;
+    if (watched && (receiver.total(&WorkerSummary::received) == 0 || link_quiet)) messages.push_back(message);
+  }
+  for (const Undelivered& message : seen.undelivered) {
+    const auto same = [&](const Undelivered& old) {
+      return old.from == message.from && old.to == message.to && old.ch == message.ch;
+    };
+    if (std::ranges::none_of(messages, same)) messages.push_back(message);
+  }
+  std::ranges::stable_sort(messages, std::greater(), &Undelivered::age);
+  messages.resize(std::min(messages.size(), kKept));
+  return messages;
+}
+
 }  // namespace
 
 Case::Case(const Observation& observation, const Precedent& precedent) : seen(observation), before(precedent.history) {
-  bool marker_stopped = false;
+  crews = join_crews(seen, before.crews);
+  undelivered = still_undelivered(seen, before.undelivered);
   for (WorkerId id = 0; id < seen.workers.size(); ++id) {
     const WorkerFacts& worker = seen.workers[id];
     Member& member = members.emplace_back(call_roll(worker, static_cast<Life>(before.lives[id])));
     member.names =
         worker.names == segment::Names() && !worker.ever(&WorkerSummary::born) ? precedent.names[id] : worker.names;
+    member.voice = listen(worker, member, static_cast<Voice>(before.voices[id]));
     marker_stopped |= member.life == Life::marking && worker.total(&WorkerSummary::outputs) == 0;
   }
   path = marker_stopped && seen.lanes.size() > 1 ? blend(seen.lanes[0], seen.lanes[1]) : seen.lanes[0];

@@ -11,6 +11,7 @@ struct Member {
 
   segment::Names names;
   Life life = Life::unborn;  // at the window's end
+  Voice voice = Voice::none;
   Absence absence = Absence::none;
   int silent_slices = 0;  // in a row, up to the window's end
   Ratio share = 0;
@@ -22,6 +23,9 @@ struct Case {
   const Observation& seen;
   const History& before;
   std::vector<Member> members;
+  std::vector<WorkerId> crews;           // as `join_crews` gives them
+  std::vector<Undelivered> undelivered;  // this window's, and earlier ones whose receivers still take nothing
+  bool marker_stopped = false;           // a worker that used to mark outputs marked none
   PathFacts path;
   Ratio active = 0;  // the part of the path that is not `input`
 

@@ -27,8 +27,9 @@ struct Culprit {
 enum class Strength {
   none,
   fading,        // keeps an accusation, but starts none
-  weak,          // must persist
-  strong,        // must be seen twice
+  weak,          // must be seen in four windows of five
+  fair,          // in three of four
+  strong,        // in two in a row
   overwhelming,  // accuses at once
 };
 
@@ -52,6 +53,7 @@ struct Finding {
   int like = 0;      // how many it was compared with
   int members = 0;   // the workers or links that it stands for
   std::vector<Evidence> evidence;
+  bool stale = false;  // it did nothing in this window by which to judge it afresh
   bool direction_unsure = false;
   std::vector<int> cycle;
   std::vector<std::uint64_t> message;  // the channel and seq of one that never arrived, or nothing

@@ -10,10 +10,12 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Evidence, measure, value, typical, others, pa
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Finding, culprit, strength, op, share, excess, gain, like, members, evidence,
                                    direction_unsure, cycle, message)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Track, finding, strengths, windows)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Habit, cost, longest_run, instances, windows)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Undelivered, from, to, ch, seq, age, link_quiet)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Habit, cost, longest_run, busy, work, instances, windows)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PooledOp, time, records, runs)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Pool, ops, shares, busy, windows)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(History, lives, tracks, habits, pool, step, messages, outputs, busy)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(History, lives, voices, crews, undelivered, tracks, habits, pool, step, outputs,
+                                   busy)
 // NOLINTEND(bugprone-macro-parentheses)
 
 namespace {
@@ -42,6 +44,7 @@ Precedent read_precedent(std::string_view report, const WindowSpec& spec) {
   }
   precedent.names.resize(spec.workers);
   precedent.history.lives.resize(spec.workers, static_cast<char>(Life::unborn));
+  precedent.history.voices.resize(spec.workers, static_cast<char>(Voice::none));
   return precedent;
 }
 

@@ -8,14 +8,23 @@
 #include <string>
 #include <vector>
 
-#include "analysis/engine.hpp"
 #include "analysis/finding.hpp"
-#include "segment/segment.hpp"
+#include "analysis/observation.hpp"
 
 namespace holdup::analysis {
 
 // One letter for each worker, in `History::lives`.
 enum class Life : char { unborn = 'u', alive = 'a', marking = 'm', ended = 'e' };
+
+// One letter for each worker, in `History::voices`: whether others receive its messages. It stands still while the
+// worker is silent, so it tells what was usual before.
+enum class Voice : char {
+  none = '-',
+  rare = 'r',
+  lately = 'l',   // in the last window
+  regular = 'R',  // in the last two
+  unseen = 'U',   // while it was silent, so only its telemetry had stopped
+};
 
 // A culprit against which there was evidence lately.
 struct Track {
@@ -28,6 +37,8 @@ struct Track {
 struct Habit {
   std::int64_t cost = 0;  // picoseconds for a record, or for a run if it counts none
   Nanos longest_run = 0;  // of a typical instance in a window
+  Ratio busy = 0;         // the part of a window that it spends there
+  std::int64_t work = 0;  // of all instances in a window, as in Instance
   int instances = 0;
   int windows = 0;  // that this rests on, up to a few
 };
@@ -45,13 +56,15 @@ struct Pool {
 };
 
 struct History {
-  std::string lives;
+  std::string lives, voices;
+  std::vector<WorkerId> crews;
+  std::vector<Undelivered> undelivered;
   std::vector<Track> tracks;
   std::map<std::string, Habit> habits;
   Pool pool;
   Nanos step = 0;  // roughly, in a job whose runs are long; otherwise 0
   // In a usual window.
-  std::int64_t messages = 0, outputs = 0;
+  std::int64_t outputs = 0;
   Nanos busy = 0;
 };
 

@@ -1,5 +1,6 @@
 #include <optional>
 
+#include "analysis/audit.hpp"
 #include "analysis/report.hpp"
 #include "analysis/starts.hpp"
 #include "analysis/tally.hpp"
@@ -7,7 +8,7 @@
 namespace holdup::analysis {
 
 struct Inquiry::Impl {
-  enum class Stage { survey, search, walk, done };
+  enum class Stage { survey, search, audit, walk, done };
 
   Observation seen;
   Stage stage = Stage::survey;
@@ -33,6 +34,12 @@ struct Inquiry::Impl {
     questions = search->questions();
     if (!questions.empty()) return;
     seen.add_found(search->receives());
+    stage = Stage::audit;
+    questions = plan_audit(seen);
+    if (questions.empty()) begin_walk();
+  }
+
+  void begin_walk() {
     routes = plan_routes(seen, surveys, search->receives());
     seen.lanes.resize(routes.size());
     stage = Stage::walk;
@@ -63,6 +70,7 @@ struct Inquiry::Impl {
     if (tallies.size() != routes.size()) throw Error("a walk's answer does not fit it");
     for (std::size_t lane = 0; lane < routes.size(); ++lane) {
       seen.lanes[lane].add(tallies[lane], walking);
+      if (lane == 0 && walking < seen.last_slice_with_output()) seen.anchored.add(tallies[lane], walking);
       if (walking > 0) {
         routes[lane][walking - 1].frontier = std::move(tallies[lane].frontier);
       } else {
@@ -111,6 +119,9 @@ void Inquiry::accept(const std::vector<std::string>& answers) {
     case Impl::Stage::search:
       impl_->search->accept(answers);
       return impl_->go_on_searching();
+    case Impl::Stage::audit:
+      impl_->seen.undelivered = close_audit(impl_->seen, impl_->questions, answers);
+      return impl_->begin_walk();
     case Impl::Stage::walk:
       return impl_->take_tallies(answers.front());
     case Impl::Stage::done:

@@ -17,11 +17,29 @@ struct Link {
   WorkerId from = 0, to = 0;
   bool local = false;  // both ends are on one host
   bool sampled = false;
-  std::int64_t woken = 0;
-  Nanos delay = 0;  // the mean of the waking receives', or the least of the others'
-  Nanos least = 0;
-  Nanos time = 0;  // on the path
+  // Whether `delay` is the link's own. If not, it is only an upper bound, as it may be time in the receiver's queue.
+  bool measured = false;
+  std::int64_t messages = 0;
+  Nanos delay = 0;  // of a typical message
+  Nanos time = 0;   // on the path
 };
+
+Nanos time_on(const PathFacts& path, const Link& link) {
+  const auto charge = path.charges.find({Activity::message, link.from, link.to});
+  return charge == path.charges.end() ? 0 : charge->second.time;
+}
+
+// Which workers an output may depend on: those in a crew that marks outputs, or all if none does.
+std::vector<bool> find_feeders(const Case& now) {
+  std::vector<bool> marks(now.members.size());
+  for (WorkerId worker = 0; worker < marks.size(); ++worker) {
+    if (now.members[worker].life == Life::marking) marks[now.crews[worker]] = true;
+  }
+  const bool any = std::ranges::count(marks, true) > 0;
+  std::vector<bool> feeders;
+  for (const WorkerId crew : now.crews) feeders.push_back(!any || marks[crew]);
+  return feeders;
+}
 
 // Something that would make a set of links slow.
 struct Theory {
@@ -31,22 +49,25 @@ struct Theory {
 
 class LinkJudge {
  public:
-  explicit LinkJudge(const Case& now) : now_(now) {
+  explicit LinkJudge(const Case& now) : now_(now), feeds_outputs_(find_feeders(now)) {
     for (const auto& [ends, delays] : now.seen.links) {
       const auto [from, to] = ends;
       if (from == to) continue;
-      const auto charge = now.path.charges.find({Activity::message, from, to});
-      links_.push_back({from, to, !host(from).empty() && host(from) == host(to),
-                        link_hash(from, to) <= now.seen.link_limit, delays.woken,
-                        delays.woken > 0 ? delays.woken_sum / delays.woken : delays.least, delays.least,
-                        charge == now.path.charges.end() ? 0 : charge->second.time});
+      Link link{from, to, !host(from).empty() && host(from) == host(to), link_hash(from, to) <= now.seen.link_limit};
+      link.measured = delays.woken > 0;
+      link.messages = delays.woken;
+      link.delay = link.measured ? rough_exp(delays.woken_logs / delays.woken) : delays.least;
+      // One late wake-up among messages that arrive at once is not the link's doing.
+      if (delays.woken <= 2 && delays.queued > 0) link.delay = std::min(link.delay, delays.least);
+      link.time = time_on(now.path, link);
+      links_.push_back(link);
     }
   }
 
   std::vector<Finding> judge() const {
     std::vector<const Link*> seeds;
     for (const Link& link : links_) {
-      if (link.time > 0 && link.woken > 0) seeds.push_back(&link);
+      if (link.time > 0 && link.measured && feeds_outputs_[link.to]) seeds.push_back(&link);
     }
     std::ranges::stable_sort(seeds, std::greater(), &Link::time);
     std::vector<Finding> findings;
@@ -74,7 +95,7 @@ class LinkJudge {
   std::vector<Nanos> like(const Link& seed, const std::function<bool(const Link&)>& left_out) const {
     std::vector<Nanos> same, other;
     for (const Link& link : links_) {
-      if (link.sampled && link.woken > 0 && !left_out(link))
+      if (link.sampled && link.measured && !left_out(link))
         (link.local == seed.local ? same : other).push_back(link.delay);
     }
     return same.empty() ? other : same;
@@ -121,7 +142,7 @@ class LinkJudge {
       for (const Link& link : links_) {
         if (!all[i].covers(link)) continue;
         const bool is = is_slow(link.delay, usual) && link.delay >= seed.delay / 8;
-        slow += is ? 1 : 0;
+        slow += is && link.measured ? 1 : 0;
         fast += !is && !link.local ? 1 : 0;
       }
       if (4 * fast <= slow && 4 * slow > 5 * best_slow) {
@@ -137,40 +158,47 @@ class LinkJudge {
            now_.seen.workers[link.to].most(&WorkerSummary::clock_uncertainty);
   }
 
+  // While outputs flow, a link that matters lies on the paths that lead to them.
+  bool holds_up_outputs(const Theory& theory) const {
+    if (now_.marker_stopped || now_.seen.last_slice_with_output() < kSlicesPerWindow / 2) return true;
+    return std::ranges::any_of(
+        links_, [&](const Link& link) { return theory.covers(link) && time_on(now_.seen.anchored, link) > 0; });
+  }
+
   Finding weigh(const Theory& theory, const Link& seed, Nanos usual) const {
     Finding finding{theory.culprit};
-    std::vector<Nanos> delays, leasts;
+    std::vector<Nanos> delays;
     Nanos time = 0;
     std::int64_t messages = 0;
     for (const Link& link : links_) {
       if (!theory.covers(link)) continue;
       time += link.time;
-      if (!is_slow(link.delay, usual)) continue;
+      if (!is_slow(link.delay, usual) || !link.measured) continue;
       delays.push_back(link.delay);
-      leasts.push_back(link.least);
-      messages += link.woken;
+      messages += link.messages;
     }
     std::vector<Nanos> others = like(seed, theory.covers);
     const Nanos delay = median(delays);
     const Nanos typical = median(others);
     if (others.empty() || !is_slow(delay, typical) || delay - typical <= uncertainty(seed)) return finding;
+    if (const OpUse* use = now_.seen.workers[seed.to].main_use()) finding.op = now_.seen.ops[use->op];
     finding.share = ratio(time, kWindowLength);
     finding.excess = times(now_.of_active(finding.share), ratio(delay - typical, delay));
     finding.like = static_cast<int>(others.size());
     finding.members = static_cast<int>(delays.size());
-    // A receiver that is slow to wake delays some messages. A slow link delays them all.
-    const bool steady = median(leasts) >= 2 * typical && median(leasts) >= delay / 50;
-    const bool apart = delay > 2 * quantile(others, percent(90));
+    const bool apart = delay > 2 * quantile(others, percent(80));
     for (Nanos& other : others) other /= kMicrosecond;
     finding.evidence = {compare("delay_us", delay / kMicrosecond, others)};
-    if (finding.excess < percent(3)) return finding;
-    finding.strength = !steady || !apart || finding.excess < percent(8) ? Strength::fading
-                       : finding.excess < percent(30) || messages < 3   ? Strength::weak
-                                                                        : Strength::strong;
+    if (finding.excess < percent(1) || !holds_up_outputs(theory)) return finding;
+    finding.strength = !apart || finding.excess < percent(3)          ? Strength::fading
+                       : finding.excess < percent(8)                  ? Strength::weak
+                       : finding.excess < percent(25) || messages < 3 ? Strength::fair
+                                                                      : Strength::strong;
     return finding;
   }
 
   const Case& now_;
+  std::vector<bool> feeds_outputs_;
   std::vector<Link> links_;
 };
 

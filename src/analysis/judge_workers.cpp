@@ -8,7 +8,6 @@ namespace {
 using Kind = Culprit::Kind;
 
 constexpr std::size_t kSuspects = 8;
-constexpr Ratio kLeastShare = percent(8);
 
 // Who is judged: one worker, or all of a process's or host's.
 using Group = std::set<WorkerId>;
@@ -37,10 +36,7 @@ std::vector<Contrast> contrast(const Case& now, const Workload& load, const Grou
     for (const Instance& instance : stage.instances) {
       if (group.contains(instance.worker)) {
         ++members;
-        c.ours.time += instance.time;
-        c.ours.work += instance.work;
-        c.ours.runs += instance.runs;
-        c.ours.longest_run = std::max(c.ours.longest_run, instance.longest_run);
+        c.ours.add(instance);
         continue;
       }
       c.costs.push_back(instance.cost());
@@ -60,15 +56,21 @@ std::vector<Contrast> contrast(const Case& now, const Workload& load, const Grou
   return contrasts;
 }
 
-// Whether a value is apart from its like, and not just the tail of their spread or one of many with another role.
-bool stands_out(std::int64_t value, const std::vector<std::int64_t>& like) {
+// Whether a value is apart from its like, and not just the tail of their spread or one of many with another role. A few
+// others may be as bad, since faults can come together.
+bool stands_out(std::int64_t value, std::vector<std::int64_t> like) {
+  const std::size_t allowed = like.size() >= 24 ? 3 : like.size() >= 8 ? 2 : like.size() >= 4 ? 1 : 0;
+  std::ranges::sort(like, std::greater());
   const std::int64_t typical = median(like);
-  const std::int64_t halfway = typical + (value - typical) / 2;
-  const auto near = std::ranges::count_if(like, [&](std::int64_t other) { return other > halfway; });
-  std::vector<std::int64_t> deviations;
-  for (const std::int64_t other : like) deviations.push_back(std::abs(other - typical));
-  const std::int64_t allowed = like.size() >= 24 ? 3 : like.size() >= 8 ? 2 : like.size() >= 3 ? 1 : 0;
-  return near <= allowed && value - typical > 4 * median(deviations);
+  const std::int64_t runner_up = like[allowed];
+  return ratio(value, runner_up) >= percent(110) && value - runner_up >= runner_up - typical;
+}
+
+// How many times its like's usual scatter lies between a value and theirs.
+std::int64_t deviations(std::int64_t value, std::vector<std::int64_t> like) {
+  const std::int64_t typical = median(like);
+  for (std::int64_t& other : like) other = std::abs(other - typical);
+  return (value - typical) / std::max({median(like), typical / 100, std::int64_t{1}});
 }
 
 Evidence cost_evidence(const Case& now, const Contrast& c) {
@@ -100,7 +102,7 @@ class WorkerJudge {
       if (explained.contains(worker)) continue;
       Finding finding = judge_shared_cause(worker, explained);
       if (finding.strength == Strength::none) finding = judge_group({worker}, {.worker = static_cast<int>(worker)});
-      if (finding.strength != Strength::none) findings.push_back(std::move(finding));
+      if (finding.strength != Strength::none || finding.stale) findings.push_back(std::move(finding));
     }
     return findings;
   }
@@ -160,6 +162,19 @@ class WorkerJudge {
     return {};
   }
 
+  // The part of what the group received that it was also sent in this window. Less than all means a backlog is
+  // clearing.
+  Ratio fresh_mail(const Group& group) const {
+    std::int64_t addressed = 0, received = 0;
+    for (const WorkerId worker : group) {
+      addressed += now_.seen.workers[worker].total(&WorkerSummary::addressed);
+      received += now_.seen.workers[worker].total(&WorkerSummary::received);
+    }
+    const bool gaps =
+        std::ranges::any_of(now_.members, [](const Member& m) { return m.absence != Member::Absence::none; });
+    return received < 50 || (gaps && ratio(addressed, received) > percent(80)) ? kOne : ratio(addressed, received);
+  }
+
   Finding judge_group(const Group& group, Culprit culprit) const {
     Finding finding{std::move(culprit)};
     Ratio share = 0, busy = 0;
@@ -169,47 +184,98 @@ class WorkerJudge {
       finding.share += now_.members[worker].share;
     }
     const std::vector<Contrast> contrasts = contrast(now_, load_, group);
-    if (contrasts.empty() || share < kLeastShare) return finding;
+    if (contrasts.empty()) return finding;
 
+    // Time that a slow worker no longer has for its other operators is not gained, so only losses are summed.
     Nanos time = 0, slowness = 0, load = 0;
     for (const Contrast& c : contrasts) {
       time += c.ours.time;
       slowness += c.lost_to_slowness();
       load += std::max<Nanos>(0, c.lost_to_load());
     }
-    time = std::max(time, times(times(kWindowLength, load_.windows), busy) / (group.size() > 1 ? 2 : 1));
+    if (group.size() == 1) time = std::max(time, times(times(kWindowLength, load_.windows), busy));
     const bool skewed = load > slowness;
-    const Contrast& worst =
+    const Contrast worst =
         std::ranges::max(contrasts, {}, skewed ? &Contrast::lost_to_load : &Contrast::lost_to_slowness);
     finding.culprit.kind = skewed ? Kind::skew : Kind::slow_worker;
     finding.op = worst.op;
     finding.like = static_cast<int>(worst.costs.size());
     finding.members = static_cast<int>(group.size());
-    finding.excess = times(share, std::min(kOne, ratio(skewed ? load : slowness, time)));
+    const Ratio lost = std::min(kOne, ratio(skewed ? load : slowness, time));
+    finding.excess = times(share, lost);
     finding.evidence = {cost_evidence(now_, worst), work_evidence(worst, load_.windows)};
     if (skewed) std::ranges::reverse(finding.evidence);
-    finding.strength = skewed ? weigh_skew(worst, finding.excess, busy) : weigh_slowness(worst, finding.excess);
+    finding.strength = skewed ? weigh_skew(worst, finding.excess, busy, fresh_mail(group))
+                              : weigh_slowness(worst, finding.excess, busy);
+    if (!skewed && group.size() == 1) note_pauses(worst, finding);
+    if (load_.pooled) check_latest(group, worst, finding);
     return finding;
   }
 
-  Strength weigh_slowness(const Contrast& c, Ratio excess) const {
+  // Pooled sums are slow to forget, so the runs that ended in this window must agree with them.
+  void check_latest(const Group& group, const Contrast& pooled, Finding& finding) const {
+    Instance latest;
+    const auto stage = window_.stages.find(pooled.op);
+    for (const WorkerId worker : group) {
+      const Instance* instance = stage == window_.stages.end() ? nullptr : stage->second.find(worker);
+      if (instance != nullptr) latest.add(*instance);
+    }
+    finding.stale = latest.runs == 0;
+    if (finding.stale) return;
+    const Stage& all = load_.stages.at(pooled.op);
+    const bool by_size = pooled.ours.runs <= all.typical(&Instance::runs) + Instance::kParts;
+    const Ratio size = ratio(scale(latest.work, all.typical(&Instance::runs), latest.runs), pooled.typical_work);
+    const Ratio apart = finding.culprit.kind == Kind::slow_worker ? ratio(latest.cost(), pooled.typical_cost)
+                        : by_size                                 ? size
+                                                                  : pooled.load();
+    if (apart < percent(112)) {
+      finding.strength = Strength::none;
+    } else if (latest.longest_run >= kWindowLength && finding.strength >= Strength::weak) {
+      finding.strength = Strength::strong;  // each sighting is a whole step
+    }
+  }
+
+  // Says so when a few long runs, not a slower pace, account for the lost time.
+  void note_pauses(const Contrast& c, Finding& finding) const {
+    const Nanos usual = load_.stages.at(c.op).typical(&Instance::longest_run);
+    if (load_.pooled || c.ours.longest_run < 4 * usual || 4 * (c.ours.longest_run - usual) < c.lost_to_slowness())
+      return;
+    finding.evidence.insert(finding.evidence.begin(),
+                            {"pause_us", c.ours.longest_run / kMicrosecond, usual / kMicrosecond});
+  }
+
+  Strength weigh_slowness(const Contrast& c, Ratio excess, Ratio busy) const {
     const Ratio slowness = c.slowness();
     // Small batches cost more for each record, but then they add up to less time.
     if (c.ours.time < times(median(c.times), percent(90))) return Strength::none;
-    if (slowness < percent(112) || excess < percent(2)) return Strength::none;
-    if (slowness < percent(120) || excess < percent(5) || !stands_out(c.ours.cost(), c.costs)) return Strength::fading;
-    if (slowness < percent(170) || excess < percent(15)) return Strength::weak;
+    if (slowness < percent(112) || excess < percent(1)) return Strength::none;
+    const std::int64_t apart = deviations(c.ours.cost(), c.costs);
+    if (slowness < percent(118) || excess < percent(3) || apart < 4 || !stands_out(c.ours.cost(), c.costs))
+      return Strength::fading;
+    if (busy < percent(15) && slowness < percent(200)) return Strength::fading;
+    if (slowness < percent(135) || excess < percent(6)) return Strength::weak;
+    if (slowness < percent(170) || excess < percent(15)) return Strength::fair;
     const Ratio steady = times(slowness, ratio(c.ours.time - c.ours.longest_run, c.ours.time));
-    const bool many_runs = c.ours.runs >= 8 * Instance::kParts && load_.windows == kOne;
-    return steady >= percent(250) && excess >= percent(40) && many_runs ? Strength::overwhelming : Strength::strong;
+    const bool many_runs = c.ours.runs >= 8 * Instance::kParts && !load_.pooled;
+    return steady >= percent(250) && excess >= percent(40) && many_runs && busy >= percent(80) ? Strength::overwhelming
+                                                                                               : Strength::strong;
   }
 
-  static Strength weigh_skew(const Contrast& c, Ratio excess, Ratio busy) {
-    const Ratio load = c.load();
-    if (load < percent(115) || excess < percent(3) || busy < percent(50)) return Strength::none;
-    if (load < percent(125) || excess < percent(8) || !stands_out(c.ours.work, c.works)) return Strength::fading;
-    if (busy < percent(80) && load < percent(200)) return Strength::fading;
-    return load < percent(170) || excess < percent(15) ? Strength::weak : Strength::strong;
+  Strength weigh_skew(const Contrast& c, Ratio excess, Ratio busy, Ratio fresh) const {
+    const Ratio load = times(c.load(), std::min(fresh, percent(200)));
+    if (std::min(load, c.load()) < percent(115) || excess < percent(2) || busy < percent(50)) return Strength::none;
+    if (load < percent(122) || excess < percent(5) || !stands_out(times(c.ours.work, std::min(kOne, fresh)), c.works))
+      return Strength::fading;
+    if (busy < percent(70) && load < percent(200)) return Strength::fading;
+    // Where the load is in the number of runs, a few more may be chance.
+    const std::int64_t runs = load_.stages.at(c.op).typical(&Instance::runs);
+    const std::int64_t more = c.ours.runs - runs;
+    const bool by_number = 2 * ratio(more, runs) > c.load() - kOne;
+    if (by_number && scale(more, more, Instance::kParts) < 12 * runs)
+      return load_.pooled ? Strength::fading : Strength::weak;
+    return load < percent(135)                           ? Strength::weak
+           : load < percent(170) || excess < percent(15) ? Strength::fair
+                                                         : Strength::strong;
   }
 
   const Case& now_;

@@ -12,4 +12,10 @@ std::vector<Finding> judge_workers(const Case& now, const Workload& load, const 
 // Slow links and networks.
 std::vector<Finding> judge_links(const Case& now);
 
+// Slow operators.
+std::vector<Finding> judge_stages(const Case& now, const Workload& load);
+
+// What has stopped for good: a deadlock, a silent worker, a run that never ends or a message that never arrives.
+std::vector<Finding> judge_stalls(const Case& now);
+
 }  // namespace holdup::analysis

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <tuple>
+#include <utility>
 
 namespace holdup::analysis {
 namespace {
@@ -55,6 +56,17 @@ void append(Segment& earlier, const Segment& later) {
   earlier.clock = later.clock;
 }
 
+// A life that is not followed still counts for what is missing: for its own gaps, and for not having ended.
+void set_aside(const Segment& life, Segment& followed, WorkerSummary& summary) {
+  summary.dropped |= life.opening.activity == segment::Activity::lost;
+  for (const segment::Event& event : life.events) {
+    if (event.kind != segment::Kind::lost) continue;
+    summary.dropped = true;
+    summary.lost_events = bounded(summary.lost_events + bounded(event.value));
+  }
+  if (!life.header.final && std::exchange(followed.header.final, false)) followed.events.pop_back();
+}
+
 // Returns false if there is no life to follow.
 bool join_several(std::span<const Blob> segments, Segment& into, WorkerSummary& summary) {
   std::vector<std::pair<Segment, std::string>> lives;
@@ -75,7 +87,8 @@ bool join_several(std::span<const Blob> segments, Segment& into, WorkerSummary& 
       continue;
     }
     summary.conflict = true;
-    if (life.events.size() > into.events.size()) into = std::move(life);
+    if (life.events.size() > into.events.size()) std::swap(into, life);
+    set_aside(life, into, summary);
   }
   return true;
 }

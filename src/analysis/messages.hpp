@@ -1,11 +1,12 @@
 // What an Inquiry and its Slices say to each other.
 //
-// A question is one byte of engine number, one of topic, and a MessagePack struct. There are three topics, in the order
+// A question is one byte of engine number, one of topic, and a MessagePack struct. There are four topics, in the order
 // in which an inquiry uses them:
 //
 //   survey   Each slice of the window totals its workers and matches its receives to its own sends. It returns a
 //            bounded sample of the receives that this leaves open.
 //   look-up  Other slices are asked for the sends of those receives.
+//   audit    Only if some workers look starved: which messages sent to them have they not received?
 //   walk     The slices, last to first, carry the critical paths from their end to their start.
 //
 // Every list has a bound that depends on the number of workers at most, never on events or links. Lists of plain
@@ -49,7 +50,7 @@ struct Records : std::vector<T> {
   }
 };
 
-enum class Topic : std::uint8_t { survey, look_up, walk };
+enum class Topic : std::uint8_t { survey, look_up, audit, walk };
 
 template <class Body>
 std::string ask(Topic topic, const Body& body) {
@@ -70,6 +71,8 @@ struct MessageId {
 inline constexpr Offset kBucketLength = 5 * kMillisecond;
 inline constexpr int kBucketsPerSlice = kSliceEnd / kBucketLength;
 
+inline constexpr std::uint32_t kNoPeer = ~std::uint32_t{0};
+
 // One worker in one slice.
 struct WorkerSummary {
   bool present = false;        // it has a segment
@@ -85,11 +88,14 @@ struct WorkerSummary {
   std::int64_t records = 0;
   Nanos since = 0, period_since = 0;  // from the epoch
 
+  WorkerId partner = kNoPeer;     // a worker that it received from or waited on
+  std::uint32_t group = kNoPeer;  // a collective that it entered
   std::int64_t events = 0, lost_events = 0, outputs = 0;
   std::int64_t sent = 0, received = 0;
   std::int64_t addressed = 0, heard = 0;  // what all workers sent to it, and received from it
   Nanos busy = 0;
   Nanos blocked = 0;       // in waits on another worker or a group
+  Nanos aside = 0;         // in runs that follow no receive and make no send
   Nanos longest_wait = 0;  // of those that ended here
   Nanos clock_offset = 0, clock_uncertainty = 0;
 };
@@ -108,14 +114,17 @@ struct OpUse {
 struct LinkDelays {
   WorkerId from = 0, to = 0;
   std::int64_t woken = 0, queued = 0;
-  Nanos woken_sum = 0, queued_sum = 0;
+  Nanos woken_sum = 0;
+  std::int64_t woken_logs = 0, queued_logs = 0;  // sums of rough_log
   Nanos least = kMaxAmount;
   Nanos waited_sum = 0, waited_most = 0;  // the part of the waking delays for which the receiver waited
 
   void add(Nanos delay, bool waking, Nanos wait) {
     least = std::min(least, delay);
     ++(waking ? woken : queued);
-    (waking ? woken_sum : queued_sum) += delay;
+    (waking ? woken_logs : queued_logs) += rough_log(delay);
+    if (!waking) return;
+    woken_sum += delay;
     waited_sum += std::min(delay, wait);
     waited_most = std::max(waited_most, std::min(delay, wait));
   }
@@ -182,6 +191,34 @@ struct Sighting {
   Offset offset = 0;
 };
 // The answer is Records<Sighting>: one for each of `earlier`, then one for each of `later`.
+
+// ---- Audit ----
+
+struct Audit {
+  Records<WorkerId> receivers;
+
+  MSGPACK_DEFINE(receivers)
+};
+
+// One channel of one link, in one slice.
+struct Balance {
+  struct Send {
+    std::uint64_t seq = 0;
+    Nanos offset = 0;
+  };
+  WorkerId from = 0, to = 0;
+  std::uint64_t ch = 0;
+  std::uint32_t received = 0, open = 0;  // whether there were any receives, and any sends beyond the last of them
+  std::uint64_t last_received = 0;
+  Send first_open, last_open;
+};
+
+struct Balances {
+  Records<Balance> balances;
+  Records<WorkerId> unsure;  // the receivers whose receives are not all here
+
+  MSGPACK_DEFINE(balances, unsure)
+};
 
 // ---- Walk ----
 

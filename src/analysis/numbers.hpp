@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <bit>
 #include <cstdint>
 #include <limits>
 #include <vector>
@@ -43,6 +44,15 @@ void keep_first(std::vector<T>& items, std::size_t count, Before before) {
   }
   std::sort(items.begin(), items.end(), before);
 }
+
+// Sixteen times the binary logarithm, within a tenth of a doubling, and its inverse. Means of it are geometric means,
+// which a few outliers do not move.
+constexpr std::int64_t rough_log(std::int64_t value) {
+  const auto bits = static_cast<std::uint64_t>(std::max<std::int64_t>(value, 16));
+  const int shift = static_cast<int>(std::bit_width(bits)) - 5;
+  return 16 * shift + static_cast<std::int64_t>(bits >> shift);
+}
+constexpr std::int64_t rough_exp(std::int64_t log) { return log < 16 ? 0 : (16 + log % 16) << (log / 16 - 1); }
 
 // Scatters two numbers over 32 bits, for sampling and for hash tables.
 constexpr std::uint32_t mix(std::uint64_t a, std::uint64_t b) {

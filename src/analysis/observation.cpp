@@ -24,7 +24,8 @@ void add_link(LinkDelays& sum, const LinkDelays& link) {
   sum.woken += link.woken;
   sum.queued += link.queued;
   sum.woken_sum += link.woken_sum;
-  sum.queued_sum += link.queued_sum;
+  sum.woken_logs += link.woken_logs;
+  sum.queued_logs += link.queued_logs;
   sum.least = std::min(sum.least, link.least);
   sum.waited_sum += link.waited_sum;
   sum.waited_most = std::max(sum.waited_most, link.waited_most);
@@ -112,6 +113,23 @@ std::int64_t Observation::total(std::int64_t WorkerSummary::*field) const {
   std::int64_t sum = 0;
   for (const WorkerFacts& worker : workers) sum += worker.total(field);
   return sum;
+}
+
+int Observation::last_slice_with_output() const {
+  int slice = kSlicesPerWindow - 1;
+  const auto marks = [&](const WorkerFacts& worker) { return worker.slices[slice].outputs > 0; };
+  while (slice >= 0 && std::ranges::none_of(workers, marks)) --slice;
+  return slice;
+}
+
+Nanos Observation::waiting_for(const WorkerFacts& worker) const {
+  const segment::Activity activity = worker.last().activity;
+  const bool waiting = activity >= segment::Activity::wait && activity <= segment::Activity::wait_group;
+  return waiting ? end() - worker.last().period_since : 0;
+}
+
+Nanos Observation::running_for(const WorkerFacts& worker) const {
+  return worker.last().activity == segment::Activity::run ? end() - worker.last().since : 0;
 }
 
 Records<OpId> Observation::number_ops(const Survey& survey) const {

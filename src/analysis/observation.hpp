@@ -38,6 +38,14 @@ struct PathFacts {
 // The mean of two.
 PathFacts blend(const PathFacts& a, const PathFacts& b);
 
+// A message that its receiver had not taken by the window's end.
+struct Undelivered {
+  WorkerId from = 0, to = 0;
+  std::uint64_t ch = 0, seq = 0;
+  Nanos age = 0;
+  bool link_quiet = false;  // nothing else arrived on its channel either
+};
+
 // Operators are numbered as in `ops`.
 struct Observation {
   WindowSpec spec;
@@ -48,9 +56,16 @@ struct Observation {
   std::map<std::pair<OpId, OpId>, std::int64_t> edges;
   // The walk from the outputs, and, if there are any, a second that ignores them.
   std::vector<PathFacts> lanes;
+  PathFacts anchored;                    // the slices of the first lane in which every path leads to an output
+  std::vector<Undelivered> undelivered;  // oldest first
 
   Nanos end() const { return window_start(spec.window + 1); }
   std::int64_t total(std::int64_t WorkerSummary::*field) const;
+  // Counted from 0, or -1.
+  int last_slice_with_output() const;
+  // How long its wait, or its run, had lasted at the window's end; or 0.
+  Nanos waiting_for(const WorkerFacts& worker) const;
+  Nanos running_for(const WorkerFacts& worker) const;
   // The window's number for each of a survey's operators.
   Records<OpId> number_ops(const Survey& survey) const;
   void add_found(std::span<const OpenReceive> receives);

@@ -4,6 +4,7 @@
 #include <mutex>
 #include <numeric>
 
+#include "analysis/audit.hpp"
 #include "analysis/walk.hpp"
 
 namespace holdup::analysis {
@@ -72,9 +73,13 @@ struct Slice::Impl {
     into.outputs.insert(into.outputs.end(), line.outputs.end() - outputs, line.outputs.end());
   }
 
+  void build_all() {
+    for (WorkerId worker = 0; worker < segments.size(); ++worker) line(worker);
+  }
+
   void take_survey() {
     if (!survey.empty()) return;
-    for (WorkerId worker = 0; worker < segments.size(); ++worker) line(worker);
+    build_all();
     Survey result;
     result.ops = number_ops();
     for (WorkerId worker = 0; worker < segments.size(); ++worker) summarize(worker, result);
@@ -133,6 +138,9 @@ std::string Slice::answer(std::string_view question) {
       return impl_->survey;
     case Topic::look_up:
       return pack(impl_->look_up(unpack<LookUp>(body)));
+    case Topic::audit:
+      impl_->build_all();
+      return pack(audit(unpack<Audit>(body), impl_->segments, impl_->lines));
     case Topic::walk: {
       const auto order = unpack<WalkOrder>(body);
       impl_->take_survey();

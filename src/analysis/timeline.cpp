@@ -78,8 +78,10 @@ class Builder {
       case Kind::wait:
         return wait(event, Reason::idle);
       case Kind::wait_on:
+        summary_.partner = event.peer;
         return wait(event, Reason::on);
       case Kind::wait_group:
+        summary_.group = event.peer;
         wait(event, Reason::group);
         return line_.entries.push_back({event.peer, event.value, event.offset_ns, phase()});
       case Kind::output:
@@ -102,6 +104,7 @@ class Builder {
   void end_run(Offset now, bool done) {
     OpUse& use = line_.uses[op_];
     use.busy += now - std::max<Nanos>(since_, 0);
+    if (!in_touch_) summary_.aside += now - std::max<Nanos>(since_, 0);
     const Nanos length = now - since_;
     if (!done || (length == 0 && records_ == 0)) return;
     use.done_time += length;
@@ -137,10 +140,12 @@ class Builder {
     // The moment between a waking receive and the run that handles it is part of that run.
     if (std::exchange(just_woken_, false) && event.label == op_) {
       records_ = bounded(event.value);
+      prompted_ = false;
       return;
     }
     busy_ ? end_run(event.offset_ns, true) : end_wait(event.offset_ns, Ending::run);
     begin_run(event.offset_ns, event.label, bounded(event.value));
+    in_touch_ = std::exchange(prompted_, false);
   }
 
   void wait(const Event& event, Reason reason) {
@@ -157,6 +162,7 @@ class Builder {
   void send(const Event& event) {
     if (event.peer >= traffic_.addressed.size()) return;
     ++traffic_.addressed[event.peer];
+    in_touch_ = true;
     scratch_.sends.push_back({event.value, event.peer, event.label, event.offset_ns, phase(), op_});
   }
 
@@ -169,8 +175,9 @@ class Builder {
       last.ch = event.label;
       last.seq = event.value;
       begin_run(event.offset_ns, op_, 0);
-      just_woken_ = true;
+      just_woken_ = in_touch_ = true;
     }
+    prompted_ = true;
     if (event.peer >= traffic_.heard.size()) return;
     ++traffic_.heard[event.peer];
     ++summary_.received;
@@ -221,6 +228,7 @@ class Builder {
       line_.uses[op].op = op;
       summary_.busy += line_.uses[op].busy;
     }
+    if (summary_.partner == kNoPeer && !scratch_.receives.empty()) summary_.partner = scratch_.receives.back().peer;
     line_.waits = scratch_.waits;
     line_.runs = scratch_.runs;
     line_.receives = scratch_.receives;
@@ -235,6 +243,8 @@ class Builder {
   std::uint32_t sample_mask_ = 0;
   std::size_t labelled_ = 0;  // the receives before this one have their operator
   bool busy_ = false, just_woken_ = false;
+  bool prompted_ = false;  // a receive has come since the last run began
+  bool in_touch_ = true;   // this run followed a receive, or has sent
   OpId op_ = 0;
   Nanos since_ = 0, period_since_ = 0;  // from the slice's start, so negative if before it
   std::int64_t records_ = 0;

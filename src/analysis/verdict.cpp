@@ -17,34 +17,47 @@ std::ptrdiff_t count(const Track& track, std::size_t windows, Strength strength)
                        [&](char c) { return c >= digit(strength); });
 }
 
-bool holds(const Track& track) {
+// An accusation that is `patient` outlives its evidence by a window.
+bool holds(const Track& track, bool patient) {
   using enum Strength;
-  if (track.windows > 0) return count(track, 2, fading) > 0;
+  if (track.windows > 0) return count(track, patient ? 2 : 1, fading) > 0;
   if (count(track, 1, overwhelming) == 1) return true;
   if (count(track, 1, strong) == 1 && count(track, 2, weak) == 2) return true;
-  return count(track, 1, weak) == 1 && count(track, 4, weak) >= 3;
+  return count(track, 1, weak) == 1 &&
+         (count(track, 5, weak) >= 4 || (count(track, 4, weak) >= 3 && count(track, 4, fair) >= 2));
 }
 
-std::vector<Track> follow(std::vector<Track> tracks, std::vector<Finding> findings) {
+void record(Track& track, const Finding& finding) {
+  track.strengths += digit(finding.strength);
+  if (track.strengths.size() > kWindowsRemembered) track.strengths.erase(0, 1);
+  if (finding.strength != Strength::none) track.finding = finding;
+  track.finding.strength = finding.strength;
+}
+
+std::vector<Track> follow(const History& before, const std::vector<Finding>& findings) {
+  std::vector<Track> tracks = before.tracks;
+  for (const Finding& finding : findings) {
+    const auto same = [&](const Track& track) { return track.finding.culprit == finding.culprit; };
+    if (!finding.stale && std::ranges::none_of(tracks, same)) tracks.push_back({finding});
+  }
   for (Track& track : tracks) {
-    track.strengths += digit(Strength::none);
-    if (track.strengths.size() > kWindowsRemembered) track.strengths.erase(0, 1);
-    track.finding.strength = Strength::none;
+    const auto finding = std::ranges::find(findings, track.finding.culprit, &Finding::culprit);
+    if (finding != findings.end() && finding->stale) {
+      track.finding.share = finding->share;
+      track.windows += track.windows > 0 ? 1 : 0;
+      continue;
+    }
+    record(track, finding == findings.end() ? Finding() : *finding);
+    track.windows = holds(track, before.step < kWindowLength) ? track.windows + 1 : 0;
   }
-  for (Finding& finding : findings) {
-    auto track = std::ranges::find_if(tracks, [&](const Track& t) { return t.finding.culprit == finding.culprit; });
-    if (track == tracks.end()) track = tracks.insert(track, {finding, "0"});
-    track->strengths.back() = digit(finding.strength);
-    track->finding = std::move(finding);
-  }
-  for (Track& track : tracks) track.windows = holds(track) ? track.windows + 1 : 0;
   std::erase_if(tracks,
                 [](const Track& t) { return t.windows == 0 && count(t, kWindowsRemembered, Strength::weak) == 0; });
   // One that is already the verdict keeps its place against a slightly larger rival.
   const auto rank = [](const Track& t) {
     const Ratio weight = t.finding.excess + (t.windows > 1 ? t.finding.excess / 4 : 0);
-    return std::tuple(t.windows > 0, t.finding.strength >= Strength::weak, t.finding.strength != Strength::none,
-                      weight);
+    const bool fresh = t.finding.strength >= Strength::weak;
+    return std::tuple(t.windows > 0, fresh && t.finding.culprit.kind != Culprit::Kind::slow_operator,
+                      t.finding.strength != Strength::none, weight);
   };
   keep_first(tracks, kTracks, [&](const Track& a, const Track& b) {
     return std::tuple(rank(b), a.finding.culprit) < std::tuple(rank(a), b.finding.culprit);
@@ -76,9 +89,39 @@ void learn_pace(const Case& now, History& next) {
   const auto follow_value = [](std::int64_t& usual, std::int64_t value) {
     usual = usual == 0 ? value : usual + (value - usual) / kHabitWindows;
   };
-  follow_value(next.messages, now.seen.total(&WorkerSummary::received));
+
   follow_value(next.outputs, now.seen.total(&WorkerSummary::outputs));
   follow_value(next.busy, now.seen.total(&WorkerSummary::busy));
+}
+
+// The job's own past tells what it can do, if it has been seen doing more. Otherwise the path would shorten by the
+// excess, until the next busiest worker became the limit.
+Ratio likely_gain(const Case& now, const Workload& load, const Finding& finding) {
+  if (finding.excess >= kOne) return 0;
+  const auto habit = now.before.habits.find(finding.op);
+  const auto stage = load.stages.find(finding.op);
+  Ratio gain = ratio(kOne, kOne - times(finding.excess, now.active));
+  if (habit != now.before.habits.end() && stage != load.stages.end() && habit->second.windows >= 2) {
+    const Ratio fall = ratio(times(habit->second.work, load.windows), stage->second.total(&Instance::work));
+    return std::min(fall, 2 * gain);
+  }
+  if (stage != load.stages.end() && finding.culprit.kind != Culprit::Kind::slow_operator) {
+    std::vector<Ratio> busy;
+    for (const Instance& instance : stage->second.instances) busy.push_back(load.busy[instance.worker]);
+    gain = std::min(gain, ratio(kOne, median(busy)));
+  }
+  return gain;
+}
+
+std::vector<Finding> gather_findings(const Case& now, const Workload& load, const Workload& window) {
+  std::vector<Finding> findings = judge_stalls(now);
+  for (auto more : {judge_workers(now, load, window), judge_links(now), judge_stages(now, load)}) {
+    for (Finding& finding : more) {
+      finding.gain = likely_gain(now, load, finding);
+      findings.push_back(std::move(finding));
+    }
+  }
+  return findings;
 }
 
 }  // namespace
@@ -88,12 +131,13 @@ Verdict reach_verdict(const Case& now) {
   History& next = verdict.next;
   for (WorkerId worker = 0; worker < now.members.size(); ++worker) {
     next.lives[worker] = static_cast<char>(now.members[worker].life);
+    next.voices[worker] = static_cast<char>(now.members[worker].voice);
   }
-  const Workload window = measure_window(now);
+  next.crews = now.crews;
+  next.undelivered = now.undelivered;
+  Workload window = measure_window(now);
   const Workload load = pool_window(now, window, next);
-  std::vector<Finding> findings = judge_workers(now, load, window);
-  std::ranges::move(judge_links(now), std::back_inserter(findings));
-  next.tracks = follow(now.before.tracks, std::move(findings));
+  next.tracks = follow(now.before, gather_findings(now, load, window));
 
   for (const Track& track : next.tracks) {
     if (track.windows == 0 || verdict.findings.size() == 2) break;
@@ -101,8 +145,12 @@ Verdict reach_verdict(const Case& now) {
   }
   verdict.unknown = too_much_missing(now);
   verdict.saturated = is_saturated(now, load);
-  if (verdict.findings.empty()) {
-    learn_habits(window, next);
+  // What is usual is learned only while nothing is suspected of having changed.
+  const auto unusual = [](const Track& track) {
+    return track.finding.strength >= Strength::weak && track.finding.evidence.front().measure != "busy_percent";
+  };
+  if (std::ranges::none_of(next.tracks, unusual)) {
+    learn_habits(load, next);
     learn_pace(now, next);
   }
   return verdict;

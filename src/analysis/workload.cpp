@@ -4,28 +4,33 @@ namespace holdup::analysis {
 namespace {
 
 // A job whose typical worker has runs this long does too few in a window to be judged by one.
-constexpr Nanos kLongRun = 100 * kMillisecond;
-constexpr int kStepsPooled = 3;
+constexpr Nanos kLongRun = 200 * kMillisecond;
+constexpr int kStepsPooled = 2;
 constexpr Ratio kMostWindowsPooled = 40 * kOne;
 constexpr std::size_t kPooledOps = 4, kHabits = 32;
 constexpr int kHabitWindows = 16;
 
-Nanos running_for(const Case& now, const WorkerFacts& worker) {
-  return worker.last().activity == segment::Activity::run ? now.seen.end() - worker.last().since : 0;
-}
-
-// The longest run and wait of a typical worker, or 0 if its runs are short.
-Nanos step_seen(const Case& now) {
-  std::vector<Nanos> runs, waits;
+// A step is taken to be a typical worker's longest run plus the longest wait of any. A fault stretches the waits, so
+// they are left out while one is suspected. Returns 0 for a job whose runs are short.
+Nanos estimate_step(const Case& now) {
+  std::vector<Nanos> runs;
+  Nanos wait = 0;
   for (const WorkerFacts& worker : now.seen.workers) {
-    if (!worker.last().born) continue;
-    Nanos longest = running_for(now, worker);
+    Nanos longest = now.seen.running_for(worker);
     for (const OpUse& use : worker.uses) longest = std::max(longest, use.done_longest);
+    if (worker.total(&WorkerSummary::busy) < kWindowLength / 100) continue;
     runs.push_back(longest);
-    waits.push_back(worker.most(&WorkerSummary::longest_wait));
+    wait = std::max(wait, worker.most(&WorkerSummary::longest_wait));
   }
+  const Nanos before = now.before.step;
+  const auto alive =
+      std::ranges::count_if(now.members, [](const Member& member) { return member.life != Life::ended; });
+  if (3 * std::ssize(runs) <= alive) return before;
+  const bool suspicion = std::ranges::any_of(now.before.tracks, [](const Track& track) { return track.windows > 0; });
   const Nanos run = median(runs);
-  return run < kLongRun ? 0 : run + quantile(waits, percent(75));
+  const Nanos step = run < kLongRun ? before - before / 4
+                                    : std::max(suspicion ? run : run + std::min(wait, 16 * run), before - before / 128);
+  return step < kLongRun ? 0 : step;
 }
 
 void fade(std::vector<std::int64_t>& sums, std::size_t workers, Ratio kept) {
@@ -60,16 +65,47 @@ void add_to_pool(const Workload& window, Ratio kept, Pool& pool) {
   pool.windows = times(pool.windows, kept) + kOne;
 }
 
+// Where each instance has only a few runs, one more or less says where the window was cut, not who has more to do.
+void even_out_runs(Stage& stage) {
+  constexpr std::int64_t kFewRuns = 8 * Instance::kParts;
+  const std::int64_t typical = stage.typical(&Instance::runs);
+  if (typical >= kFewRuns) return;
+  for (Instance& instance : stage.instances) {
+    if (std::abs(instance.runs - typical) > Instance::kParts || instance.runs == 0) continue;
+    instance.time = scale(instance.time, typical, instance.runs);
+    instance.work = scale(instance.work, typical, instance.runs);
+    instance.runs = typical;
+  }
+}
+
+// A run that has already taken much longer than its like need not end to be judged.
+void add_overdue_runs(const Case& now, Workload& load, Workload& window) {
+  for (WorkerId id = 0; id < now.members.size(); ++id) {
+    const WorkerFacts& worker = now.seen.workers[id];
+    const Nanos running = now.seen.running_for(worker);
+    const auto stage = load.stages.find(now.seen.ops[worker.last().op]);
+    if (running < kWindowLength || stage == load.stages.end()) continue;
+    const std::int64_t runs = stage->second.typical(&Instance::runs);
+    if (running < times(scale(stage->second.typical(&Instance::time), Instance::kParts, runs), percent(150))) continue;
+    const bool counted = stage->second.counts_records && worker.last().records > 0;
+    const std::int64_t work = counted ? worker.last().records * Instance::kParts
+                                      : scale(stage->second.typical(&Instance::work), Instance::kParts, runs);
+    window.stages[stage->first].put({id, running, running, work, Instance::kParts});
+    stage->second.put({id, scale(running, runs, Instance::kParts), 0, scale(work, runs, Instance::kParts), runs});
+  }
+}
+
 Workload from_pool(const Pool& pool) {
-  Workload load{.windows = pool.windows};
+  Workload load{.windows = pool.windows, .pooled = true};
   for (const auto& [name, op] : pool.ops) {
     Stage& stage = load.stages[name];
     stage.counts_records = std::ranges::any_of(op.records, [](std::int64_t records) { return records > 0; });
     for (WorkerId worker = 0; worker < op.time.size(); ++worker) {
       const std::int64_t work = stage.counts_records ? op.records[worker] : op.runs[worker];
-      if (work >= Instance::kParts / 4)
+      if (work > 0 && op.runs[worker] >= Instance::kParts / 8)
         stage.instances.push_back({worker, op.time[worker] * kMicrosecond, 0, work, op.runs[worker]});
     }
+    even_out_runs(stage);
   }
   for (const Ratio share : pool.shares) load.shares.push_back(ratio(share, pool.windows));
   for (const Ratio busy : pool.busy) load.busy.push_back(ratio(busy, pool.windows));
@@ -81,6 +117,23 @@ Workload from_pool(const Pool& pool) {
 const Instance* Stage::find(WorkerId worker) const {
   const auto found = std::ranges::lower_bound(instances, worker, {}, &Instance::worker);
   return found != instances.end() && found->worker == worker ? &*found : nullptr;
+}
+
+void Stage::put(const Instance& instance) {
+  std::erase_if(instances, [&](const Instance& old) { return old.worker == instance.worker; });
+  instances.insert(std::ranges::lower_bound(instances, instance.worker, {}, &Instance::worker), instance);
+}
+
+std::int64_t Stage::typical(std::int64_t Instance::*field) const {
+  std::vector<std::int64_t> values;
+  for (const Instance& instance : instances) values.push_back(instance.*field);
+  return median(values);
+}
+
+std::int64_t Stage::total(std::int64_t Instance::*field) const {
+  std::int64_t sum = 0;
+  for (const Instance& instance : instances) sum = bounded(sum + instance.*field);
+  return sum;
 }
 
 std::int64_t Stage::typical_cost() const {
@@ -105,39 +158,41 @@ Workload measure_window(const Case& now) {
       Stage& stage = load.stages[now.seen.ops[use.op]];
       stage.counts_records = counting[use.op] > 0;
       stage.instances.push_back(
-          {id, use.done_time, use.done_longest, work * Instance::kParts, use.done_runs * Instance::kParts});
+          {id, use.done_time, use.done_longest, bounded(work) * Instance::kParts, use.done_runs * Instance::kParts});
     }
   }
   return load;
 }
 
-Workload pool_window(const Case& now, const Workload& window, History& next) {
-  next.step = std::max(step_seen(now), next.step - next.step / 64 - kLongRun / 4);
-  if (next.step < kLongRun) {
-    next.step = 0;
+Workload pool_window(const Case& now, Workload& window, History& next) {
+  next.step = estimate_step(now);
+  if (next.step == 0) {
     next.pool = {};
-    return window;
+    Workload load = window;
+    for (auto& [name, stage] : load.stages) even_out_runs(stage);
+    return load;
   }
-  const Ratio span = std::min(kMostWindowsPooled, kOne + ratio(kStepsPooled * next.step, kWindowLength));
+  const Ratio span = std::min(kMostWindowsPooled, std::max(kOne, ratio(kStepsPooled * next.step, kWindowLength)));
   add_to_pool(window, kOne - ratio(kOne, span), next.pool);
-  return from_pool(next.pool);
+  Workload load = from_pool(next.pool);
+  add_overdue_runs(now, load, window);
+  return load;
 }
 
-void learn_habits(const Workload& window, History& next) {
+void learn_habits(const Workload& load, History& next) {
   std::vector<std::pair<Nanos, std::string>> totals;
-  for (const auto& [name, stage] : window.stages) {
-    totals.emplace_back(0, name);
-    for (const Instance& instance : stage.instances) totals.back().first += instance.time;
-  }
+  for (const auto& [name, stage] : load.stages) totals.emplace_back(stage.total(&Instance::time), name);
   keep_first(totals, kHabits, std::greater());
   for (const auto& [time, name] : totals) {
-    const Stage& stage = window.stages.at(name);
-    std::vector<Nanos> longest;
-    for (const Instance& instance : stage.instances) longest.push_back(instance.longest_run);
+    const Stage& stage = load.stages.at(name);
     Habit& habit = next.habits[name];
     habit.windows = std::min(habit.windows + 1, kHabitWindows);
     habit.cost += (stage.typical_cost() - habit.cost) / habit.windows;
-    habit.longest_run = std::max(median(longest), habit.longest_run - habit.longest_run / kHabitWindows);
+    habit.busy +=
+        (ratio(stage.typical(&Instance::time), times(kWindowLength, load.windows)) - habit.busy) / habit.windows;
+    habit.work += (scale(stage.total(&Instance::work), kOne, load.windows) - habit.work) / std::min(habit.windows, 2);
+    habit.longest_run =
+        std::max(stage.typical(&Instance::longest_run), habit.longest_run - habit.longest_run / kHabitWindows);
     habit.instances = std::max(static_cast<int>(stage.instances.size()), habit.instances - 1);
   }
   for (auto habit = next.habits.begin(); habit != next.habits.end() && next.habits.size() > kHabits;) {

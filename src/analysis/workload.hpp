@@ -9,12 +9,18 @@ namespace holdup::analysis {
 struct Instance {
   WorkerId worker = 0;
   Nanos time = 0, longest_run = 0;
-  std::int64_t work = 0;  // records, or runs if the operator counts none; in sixteenths, because pooled sums fade
-  std::int64_t runs = 0;  // in sixteenths
+  std::int64_t work = 0;  // records, or runs if the operator counts none; in parts, because pooled sums fade
+  std::int64_t runs = 0;  // in parts
 
+  void add(const Instance& other) {
+    time += other.time;
+    longest_run = std::max(longest_run, other.longest_run);
+    work = bounded(work + other.work);
+    runs += other.runs;
+  }
   // Picoseconds for a unit of work.
   std::int64_t cost() const { return scale(time, 1000 * kParts, work); }
-  static constexpr std::int64_t kParts = 16;
+  static constexpr std::int64_t kParts = 64;
 };
 
 struct Stage {
@@ -22,6 +28,10 @@ struct Stage {
   std::vector<Instance> instances;  // in order of worker
 
   const Instance* find(WorkerId worker) const;
+  // Replaces the one of the same worker, if there is one.
+  void put(const Instance& instance);
+  std::int64_t typical(std::int64_t Instance::*field) const;
+  std::int64_t total(std::int64_t Instance::*field) const;
   std::int64_t typical_cost() const;
 };
 
@@ -29,15 +39,17 @@ struct Workload {
   std::map<std::string, Stage> stages;
   std::vector<Ratio> shares, busy;  // of each worker, over the same windows
   Ratio windows = kOne;
+  bool pooled = false;
 };
 
 // This window's alone.
 Workload measure_window(const Case& now);
 
-// Adds this window to the history's pool, step and habits, which start as they were before. Returns what to judge by.
-Workload pool_window(const Case& now, const Workload& window, History& next);
+// Adds this window to the history's pool and step, and returns what to judge by. Both it and `window` gain the overdue
+// runs.
+Workload pool_window(const Case& now, Workload& window, History& next);
 
 // Moves the habits toward this window's. Those of a job in trouble should be left as they were.
-void learn_habits(const Workload& window, History& next);
+void learn_habits(const Workload& load, History& next);
 
 }  // namespace holdup::analysis

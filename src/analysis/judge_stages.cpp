@@ -1,0 +1,77 @@
+#include "analysis/judges.hpp"
+
+namespace holdup::analysis {
+namespace {
+
+constexpr Ratio kLeastShare = percent(40);
+constexpr int kLeastHabit = 2;
+
+// How busy the stage's workers are in it, and how busy the other workers of their crews are.
+struct Pressure {
+  std::vector<Ratio> inside, outside;
+  Ratio share = 0;
+};
+
+Pressure pressure_on(const Case& now, const Workload& load, const Stage& stage, OpId op) {
+  Pressure pressure;
+  std::vector<bool> crews(now.members.size());
+  for (const Instance& instance : stage.instances) {
+    pressure.inside.push_back(ratio(instance.time, times(kWindowLength, load.windows)));
+    crews[now.crews[instance.worker]] = true;
+  }
+  for (WorkerId worker = 0; worker < now.members.size(); ++worker) {
+    const bool counts = crews[now.crews[worker]] && now.members[worker].absence == Member::Absence::none;
+    if (counts && stage.find(worker) == nullptr && load.busy[worker] > 0) pressure.outside.push_back(load.busy[worker]);
+  }
+  for (const auto& [account, charge] : now.path.charges) {
+    if (account.activity == Activity::run && account.object == op) pressure.share += ratio(charge.time, kWindowLength);
+  }
+  return pressure;
+}
+
+// It has workers of its own, which are all at their limit while the rest of the job is not.
+bool is_bottleneck(const Pressure& pressure) {
+  return !pressure.outside.empty() && 4 * pressure.outside.size() >= pressure.inside.size() &&
+         quantile(pressure.inside, percent(25)) >= percent(75) && median(pressure.inside) >= percent(85) &&
+         median(pressure.outside) + percent(20) <= median(pressure.inside);
+}
+
+}  // namespace
+
+std::vector<Finding> judge_stages(const Case& now, const Workload& load) {
+  std::vector<Finding> findings;
+  for (OpId op = 0; op < now.seen.ops.size(); ++op) {
+    const std::string& name = now.seen.ops[op];
+    const auto stage = load.stages.find(name);
+    if (stage == load.stages.end() || stage->second.instances.empty()) continue;
+    const Pressure pressure = pressure_on(now, load, stage->second, op);
+    Finding finding{.culprit = {.kind = Culprit::Kind::slow_operator, .op = name},
+                    .op = name,
+                    .share = pressure.share,
+                    .members = static_cast<int>(stage->second.instances.size())};
+    const Ratio share = now.of_active(pressure.share);
+    const std::int64_t cost = stage->second.typical_cost();
+    const auto habit = now.before.habits.find(name);
+    const std::int64_t past =
+        habit != now.before.habits.end() && habit->second.windows >= kLeastHabit ? habit->second.cost : cost;
+    const Ratio slowness = ratio(cost, past);
+    finding.excess = times(share, ratio(cost - past, cost));
+    // Smaller batches cost more for each record, but then the stage is no busier than it was.
+    const bool busier = habit != now.before.habits.end() && median(pressure.inside) >= habit->second.busy;
+    if (share >= kLeastShare && slowness >= percent(125) && finding.excess >= percent(15) && busier &&
+        median(pressure.inside) >= percent(30)) {
+      const char* measure = stage->second.counts_records ? "ns_per_record" : "ns_per_run";
+      finding.evidence.push_back({measure, (cost + 500) / 1000, (past + 500) / 1000, {}, (past + 500) / 1000});
+      finding.strength = slowness >= percent(170) ? Strength::strong : Strength::fair;
+    }
+    if (share >= kLeastShare / 2 && is_bottleneck(pressure)) {
+      finding.evidence.push_back(
+          {"busy_percent", median(pressure.inside) / percent(1), median(pressure.outside) / percent(1)});
+      finding.strength = Strength::strong;
+    }
+    if (finding.strength != Strength::none) findings.push_back(std::move(finding));
+  }
+  return findings;
+}
+
+}  // namespace holdup::analysis
