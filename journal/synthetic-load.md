@@ -41,6 +41,10 @@ the long ones run through watermarks. Work that would overrun a fixed send is cu
 - *Small rings are free, since a virtual worker can wait.* 16,384 entries, in place of 65,536, save 600 MB at 400 workers. But large
   epochs overflowed them, and each worker in turn waited for a 10 ms round of the shipper: the load fell 5 to 20 s behind with a hot key, pauses or 80 ms between
   halves. Once all of them waited together, the lag in those runs was 0.1 to 0.6 s.
+- *Data alone will show a slow link.* A worker used to wait for the last data message on it. At 1,000 workers and 8,000 events/s a link carries under two
+  messages a second, so the fault hardly mattered and 18 of 20 windows named nobody. Watermarks now cross the named link, as they cross all in the real job.
+- *The order of taking messages does not matter.* A worker that waited for a late watermark left later messages in its queue. holdup rightly concluded that they had not
+  arrived, and accused its network in place of the one link. A waiting worker now takes whatever comes, and a test holds it to that.
 - *A healthy worker busy 30% of the time.* A fourfold hot key then saturated it and cut the event rate by 21%. It is now 25%.
 
 ## The real job

@@ -26,6 +26,7 @@ void Timeline::play_epoch(std::vector<Event>& events) {
   events.clear();
   events_ = &events;
   gather_inbox();
+  gather_control();
   stream();
   agree(Timetable::closed);
   enrich();
@@ -61,6 +62,19 @@ void Timeline::gather_inbox() {
   std::ranges::stable_sort(inbox_, {}, &Arrival::time);
 }
 
+void Timeline::gather_control() {
+  for (const auto agreement : {Timetable::closed, Timetable::enriched}) {
+    for (std::size_t level = 0; level < timetable_.levels().size(); ++level) {
+      const auto [stride, messages] = timetable_.levels()[level];
+      for (std::uint32_t nth = 1; nth <= messages; ++nth) {
+        const std::uint32_t from = timetable_.beneath(member_, nth * stride);
+        control_.push_back({timetable_.control_arrival(agreement, level, from, nth), from, kDataChannels + agreement});
+      }
+    }
+  }
+  std::ranges::stable_sort(control_, std::greater(), &Arrival::time);
+}
+
 void Timeline::stream() {
   const Traffic& traffic = timetable_.leaving();
   const double last_send_ns = kLaneStep * (schedule().stream_end - schedule().stream_begin) / traffic.slots;
@@ -94,35 +108,26 @@ void Timeline::stream() {
 }
 
 void Timeline::agree(Timetable::Agreement agreement) {
-  const std::uint32_t channel = kDataChannels + agreement;
-  std::vector<Arrival> heard;
   for (std::size_t level = 0; level < timetable_.levels().size(); ++level) {
-    const auto [stride, messages] = timetable_.levels()[level];
+    const Timetable::Level& plan = timetable_.levels()[level];
     emit(Kind::run, std::uint32_t(Op::exchange));
-    heard.clear();
-    for (std::uint32_t nth = 1; nth <= messages; ++nth) {
+    for (std::uint32_t nth = 1; nth <= plan.messages; ++nth) {
       now_ += kControlGap;
-      emit(Kind::send, channel, timetable_.first() + timetable_.above(member_, nth * stride), timetable_.epoch());
-      const std::uint32_t from = timetable_.beneath(member_, nth * stride);
-      heard.push_back({timetable_.control_arrival(agreement, level, from, nth), from, channel});
+      const WorkerId to = timetable_.first() + timetable_.above(member_, nth * plan.stride);
+      emit(Kind::send, kDataChannels + agreement, to, timetable_.epoch());
     }
-    std::ranges::stable_sort(heard, {}, &Arrival::time);
-    for (const Arrival& arrival : heard) {
-      serve(arrival.time, arrival.time);
+    const Nanos exit = timetable_.entry(agreement, level + 1, member_);
+    while (!control_.empty() && control_.back().time <= exit - plan.handling()) {
+      serve(control_.back().time, control_.back().time);
       debt_ = 0;
-      idle_until(arrival.time, agreement == Timetable::closed ? Op::enrich : Op::join);
-      emit(Kind::recv, channel, timetable_.first() + arrival.from, timetable_.epoch());
-      now_ += kControlGap;
+      take_control(exit);
     }
-    now_ = timetable_.entry(agreement, level + 1, member_);
+    now_ = exit;
   }
 }
 
 void Timeline::enrich() {
   const Schedule& plan = schedule();
-  serve(plan.enrich_begin, plan.enrich_begin);
-  debt_ = 0;
-  idle_until(plan.enrich_begin, Op::enrich);
   while (next_ < inbox_.size()) {
     const Nanos room = (plan.enrich_end - now_) / Nanos(2 * (inbox_.size() - next_));
     take_next(now_ + room);
@@ -134,10 +139,25 @@ void Timeline::enrich() {
 
 // Takes the messages that it can start on before `start_before`.
 void Timeline::serve(Nanos start_before, Nanos end_by) {
-  while (next_ < inbox_.size() && std::max(now_, inbox_[next_].time) < start_before) {
-    idle_until(inbox_[next_].time, Op(inbox_[next_].channel + 1));
-    take_next(end_by);
+  while (true) {
+    const Nanos data = next_ < inbox_.size() ? inbox_[next_].time : kForever;
+    const Nanos control = control_.empty() ? kForever : control_.back().time;
+    if (std::max(now_, std::min(data, control)) >= start_before) return;
+    if (control < data) {
+      take_control(end_by);
+    } else {
+      idle_until(data, Op(inbox_[next_].channel + 1));
+      take_next(end_by);
+    }
   }
+}
+
+void Timeline::take_control(Nanos end_by) {
+  const auto [time, from, channel] = control_.back();
+  control_.pop_back();
+  idle_until(time, channel == kDataChannels + Timetable::closed ? Op::enrich : Op::join);
+  emit(Kind::recv, channel, timetable_.first() + from, timetable_.epoch());
+  now_ = std::min(now_ + kControlGap, end_by);
 }
 
 void Timeline::take_next(Nanos end_by) {

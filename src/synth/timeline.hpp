@@ -43,10 +43,12 @@ class Timeline {
   };
 
   void gather_inbox();
+  void gather_control();
   void stream();
   void agree(Timetable::Agreement agreement);
   void enrich();
   void serve(Nanos start_before, Nanos end_by);
+  void take_control(Nanos end_by);
   void take_next(Nanos end_by);
   Work draw_work(Op op, std::size_t messages);
   void idle_until(Nanos time, Op op);
@@ -57,6 +59,7 @@ class Timeline {
   const std::uint32_t member_;
   Random random_;
   std::vector<std::uint64_t> sent_, taken_;  // the last seq, by member and data channel
+  std::vector<Arrival> control_;             // the agreements' messages, latest first
   std::vector<Arrival> inbox_;
   std::size_t next_ = 0;  // in the inbox
   Nanos now_;

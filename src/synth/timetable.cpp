@@ -53,10 +53,24 @@ Timetable::Timetable(const Settings& settings, const Scenario& scenario, WorkerI
       levels_(plan_levels(size)),
       input_end_(scenario.start),
       schedules_(size, {.output = scenario.start}) {
+  cover_named_links();
   draw_weights();
   choose_pace();
   traffic_.resize(1 + (scenario.backlog + usual_input_ - 1) / usual_input_);
   for (auto& entries : entries_) entries.resize((levels_.size() + 1) * size);
+}
+
+// A real job's watermarks cross every link, and agreements only some. So for a link that a fault names, all members
+// get one more message, of that link's stride, for the whole run.
+void Timetable::cover_named_links() {
+  for (const Fault& fault : settings_.faults.all) {
+    if (fault.kind != Fault::Kind::link || fault.worker - first_ >= size_ || fault.to - first_ >= size_) continue;
+    const std::uint32_t stride = beneath(fault.to - first_, fault.worker - first_);
+    const auto covers = [&](const Level& level) {
+      return stride % level.stride == 0 && stride / level.stride <= level.messages;
+    };
+    if (std::ranges::none_of(levels_, covers)) levels_.push_back({stride, 1});
+  }
 }
 
 void Timetable::draw_weights() {
@@ -118,7 +132,9 @@ void Timetable::draw_traffic(Nanos input) {
   for (auto& lanes : traffic.shifts) std::ranges::generate(lanes, [&] { return below(random_(), size_); });
 }
 
+// All begin after the last output, so that no data reaches a worker that is still in the epoch before.
 void Timetable::plan_streams(Nanos input) {
+  const Nanos begin = last_output();
   const double record_ns = kStreamLoad / (2 * messages_per_ns_ * kRecordsPerMessage);
   for (std::uint32_t member = 0; member < size_; ++member) {
     Schedule& schedule = schedules_[member];
@@ -128,7 +144,7 @@ void Timetable::plan_streams(Nanos input) {
     schedule.held_records = kEnrichLoad * input * key_share_[member] * schedule.heat * between(random_(), 0.9, 1.1) /
                             (record_ns * kOperatorCost[std::size_t(Op::enrich)]);
     const Nanos work = kStreamLoad * input * slowdown * schedule.heat * (key_share_[member] + eagerness_[member]) / 2;
-    schedule.stream_begin = schedule.output;
+    schedule.stream_begin = begin;
     schedule.stream_end = std::max(input_end_, schedule.stream_begin + work) + Nanos(between(random_(), 0, 200e3));
   }
 }
@@ -138,7 +154,7 @@ void Timetable::agree(Agreement agreement, Nanos Schedule::*entered) {
   for (std::uint32_t member = 0; member < size_; ++member) entries[member] = schedules_[member].*entered;
   for (std::size_t level = 0; level < levels_.size(); ++level) {
     const auto [stride, messages] = levels_[level];
-    const Nanos handling = (messages + 1) * kControlGap;
+    const Nanos handling = levels_[level].handling();
     for (std::uint32_t member = 0; member < size_; ++member) {
       Nanos heard = entry(agreement, level, member) + handling;
       for (std::uint32_t nth = 1; nth <= messages; ++nth) {
@@ -149,36 +165,15 @@ void Timetable::agree(Agreement agreement, Nanos Schedule::*entered) {
   }
 }
 
-// A worker needs all of its data first. The agreement outlasts the data on every link but one that is slow alone.
 void Timetable::plan_enrich() {
   for (std::uint32_t member = 0; member < size_; ++member) {
     Schedule& schedule = schedules_[member];
     schedule.enrich_begin = entry(closed, levels_.size(), member);
-    for (const Fault& fault : settings_.faults.all) {
-      if (fault.kind != Fault::Kind::link || fault.to != first_ + member || fault.worker - first_ >= size_) continue;
-      schedule.enrich_begin = std::max(schedule.enrich_begin, last_arrival(fault.worker - first_, member));
-    }
     const Nanos work = schedule.held_records * schedule.record_ns * kOperatorCost[std::size_t(Op::enrich)] *
                        between(random_(), 0.85, 1.15);
     const Nanos paused = settings_.faults.pauses(first_ + member, fault_time_, input_end_ - scenario_.start);
     schedule.enrich_end = schedule.enrich_begin + work + paused;
   }
-}
-
-// 0 if no data arrives on the link in this epoch.
-Nanos Timetable::last_arrival(std::uint32_t from, std::uint32_t to) const {
-  const Traffic& traffic = arriving();
-  Nanos last = 0;
-  for (std::uint32_t slot = 0; slot < traffic.slots; ++slot) {
-    for (std::uint32_t lane = 0; lane < kLanes; ++lane) {
-      if (above(from, traffic.shifts[slot][lane]) != to) continue;
-      if (const Flush sent = flush(traffic, slot, from);
-          happens(traffic, slot, from, sent) && uses_lane(sent, lane, to)) {
-        last = std::max(last, data_arrival(slot, from, sent, lane, to));
-      }
-    }
-  }
-  return last;
 }
 
 // From 40 to 240 us, and mostly near the least.

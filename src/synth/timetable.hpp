@@ -69,6 +69,9 @@ class Timetable {
   // 1, 2, ... `messages` strides above it, and moves on once it has heard from as many below.
   struct Level {
     std::uint32_t stride, messages;
+
+    // To send them all, and again to move on after the last has come.
+    Nanos handling() const { return (messages + 1) * kControlGap; }
   };
   enum Agreement { closed, enriched };
 
@@ -118,6 +121,7 @@ class Timetable {
 
   std::uint32_t wrap(std::uint32_t member) const { return member >= size_ ? member - size_ : member; }
   Nanos flight(std::uint32_t from, std::uint32_t to, std::uint64_t bits) const;
+  void cover_named_links();
   void draw_weights();
   void choose_pace();
   Nanos take_input();
@@ -125,7 +129,6 @@ class Timetable {
   void plan_streams(Nanos input);
   void agree(Agreement agreement, Nanos Schedule::*entered);
   void plan_enrich();
-  Nanos last_arrival(std::uint32_t from, std::uint32_t to) const;
 
   const Settings& settings_;
   const Scenario& scenario_;

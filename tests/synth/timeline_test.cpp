@@ -107,6 +107,7 @@ TEST(VirtualJob, EveryMessageIsTakenOnceAndAfterItLeft) {
   for (const std::uint32_t workers : {1, 2, 7, 33}) expect_causal({.workers = workers, .duration = kSecond / 4});
   for (const std::string& fault : kFaults) expect_causal({.faults = {fault + ",at=200ms,until=700ms"}});
   expect_causal({.faults = kFaults});
+  expect_causal({.workers = 40, .faults = {"link:from=30,to=0,delay=40ms"}, .duration = kSecond / 4});
   expect_causal({.faults = {"straggler:worker=0,factor=100"}});
   expect_causal({.scenario = {.between_halves = 80 * kMillisecond}});
   expect_causal({.rate = 100});
@@ -126,11 +127,28 @@ TEST(VirtualJob, ASevereStragglerCutsTheThroughput) {
   EXPECT_LT(play({.faults = {"straggler:worker=3,factor=20"}, .duration = 4 * kSecond}).rate(), play({}).rate() / 2);
 }
 
+TEST(VirtualJob, ASlowLinkMattersEvenIfItCarriesLittleData) {
+  const Played played = play({.workers = 100, .faults = {"link:from=3,to=58,delay=100ms"}, .rate = 100});
+  EXPECT_GT(played.latency.quantile(0.1), 100 * kMillisecond);
+}
+
 TEST(VirtualJob, OnlyTheSlowLinkIsSlow) {
   for (const auto& [id, flight] : match(play({.faults = {"link:from=3,to=5,delay=40ms"}}))) {
     if (!flight.waking) continue;
     const bool slow = std::get<0>(id) == 3 && std::get<1>(id) == 5;
     ASSERT_NEAR(flight.taken - flight.sent, slow ? 40 * kMillisecond : 0, kMillisecond);
+  }
+}
+
+TEST(VirtualJob, NoWorkerWaitsWhileAMessageIsQueuedForIt) {
+  const Played played = play({.workers = 40, .faults = {"link:from=3,to=20,delay=40ms"}, .duration = kSecond / 4});
+  const auto flights = match(played);
+  Nanos waited_until = 0;
+  for (std::size_t index = 1; index < played.events[20].size(); ++index) {
+    const Event& event = played.events[20][index];
+    if (played.events[20][index - 1].kind == Kind::wait) waited_until = event.time;
+    if (event.kind != Kind::recv || event.peer == 3) continue;
+    ASSERT_LT(waited_until - flights.at({event.peer, 20, event.label, event.value}).sent, kMillisecond);
   }
 }
 
