@@ -31,15 +31,10 @@ struct Clocks {
   ClockGraph graph;
 };
 
-Clocks group_lives(const std::vector<std::uint32_t>& places, const std::vector<Link>& links, Nanos tolerance) {
-  std::vector<bool> is_split(places.size());
-  for (const Link& link : links) {
-    if (places[link.from] != places[link.to]) continue;
-    if (link.wakes >= kWakesToMove && link.waking > tolerance) is_split[places[link.from]] = true;
-  }
+Clocks group_lives(const std::vector<std::uint32_t>& places, const std::vector<Link>& links) {
   std::vector<std::uint32_t> of_life(places.size()), weights;
   for (std::uint32_t life = 0; life < places.size(); ++life) {
-    const bool is_own = places[life] == life || is_split[places[life]];
+    const bool is_own = places[life] == life;
     of_life[life] = is_own ? weights.size() : of_life[places[life]];
     if (is_own) weights.push_back(0);
     ++weights[of_life[life]];
@@ -141,6 +136,7 @@ class Aligner {
     length_ = evidence.length;
     drift_ = evidence.length / kDriftDivisor + 2 * kLeastTolerance;
     ties_.add(evidence.links);
+    check_places(evidence.links);
     Solution solution = solve(evidence.links);
     if (solution.allowance > kLeastTolerance && is_first_) {
       // Perhaps the names are wrong about who shares a clock.
@@ -169,13 +165,21 @@ class Aligner {
 
   void share_nothing() { std::iota(places_.begin(), places_.end(), 0); }
 
-  Solution solve(const std::vector<Link>& links) {
-    if (std::ranges::any_of(links, [&](const Link& link) {
-          return places_[link.from] == places_[link.to] && link.least < -kLeastTolerance;
-        })) {
-      share_nothing();
+  // Lives stop sharing a clock if a message between them arrives before it left, or if their link is slow.
+  void check_places(const std::vector<Link>& links) {
+    std::vector<bool> is_split(places_.size());
+    for (const Link& link : links) {
+      if (places_[link.from] != places_[link.to]) continue;
+      if (link.least < -kLeastTolerance) return share_nothing();
+      if (link.wakes >= (is_first_ ? 1 : kWakesToMove) && link.waking > drift_) is_split[places_[link.from]] = true;
     }
-    Solution solution{group_lives(places_, links, drift_)};
+    for (std::uint32_t life = 0; life < places_.size(); ++life) {
+      if (is_split[places_[life]]) places_[life] = life;
+    }
+  }
+
+  Solution solve(const std::vector<Link>& links) {
+    Solution solution{group_lives(places_, links)};
     const ClockGraph& graph = solution.clocks.graph;
     const Offsets& prior = solution.prior = prior_of(solution.clocks);
     const Nanos violation = graph.violation(prior);

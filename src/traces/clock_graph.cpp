@@ -162,7 +162,7 @@ std::vector<Nanos> ClockGraph::ambiguity(const Offsets& offsets, Nanos tolerance
 }
 
 // A slow link becomes quick if its receiver's clock is set back, or its sender's forward, along with every clock that
-// would otherwise see a violation. That is as good a fit if it makes no more links slow than quick.
+// would otherwise see a violation. That is a rival fit unless it makes far more links slow than quick.
 bool ClockGraph::can_move_delay(const Link& slow, bool receiver, const Offsets& offsets, Nanos tolerance) const {
   const auto near_end = [&](const Link& link) { return receiver ? link.to : link.from; };
   const Nanos enough = slack(slow, offsets) / 2;
@@ -178,17 +178,22 @@ bool ClockGraph::can_move_delay(const Link& slow, bool receiver, const Offsets& 
     }
   }
   if (is_moved[slow.from] && is_moved[slow.to]) return false;
-  std::size_t quickened = 0, slowed = 0;
+  std::size_t quickened = 0, slowed = 0, same_sender = 0, same_receiver = 0;
   for (const std::uint32_t clock : moved) {
     for (const Link* link : touching_[clock]) {
       if (!wakes_anyone(*link) || is_moved[other_end(*link, clock)]) continue;
       const bool is_slow = delay(*link, offsets) > tolerance;
-      quickened += near_end(*link) == clock && is_slow ? 1 : 0;
-      slowed += near_end(*link) != clock && !is_slow ? 1 : 0;
+      if (near_end(*link) != clock) {
+        slowed += is_slow ? 0 : 1;
+      } else if (is_slow) {
+        ++quickened;
+        same_sender += link->from == slow.from ? 1 : 0;
+        same_receiver += link->to == slow.to ? 1 : 0;
+      }
     }
   }
   // If many links of one clock are slow, the culprit is the same whichever way they point.
-  return slowed <= quickened && (moved.size() > 1 || quickened == 1);
+  return slowed <= 2 * quickened && (quickened == 1 || std::max(same_sender, same_receiver) < quickened);
 }
 
 std::vector<std::vector<std::uint32_t>> ClockGraph::parts(bool waking_only) const {

@@ -145,6 +145,20 @@ TEST(ClockAlignment, AdmitsThatARingCannotPlaceADelayThatWasAlwaysThere) {
   expect_aligned(traffic(one_way_ring(), slow_link(1, 2, kOnset)), scattered, kMillisecond, {10});
 }
 
+TEST(ClockAlignment, IsSureOfOneWorkersSlowNetwork) {
+  Wiring all_to_all;
+  for (WorkerId pair = 0; pair < 36; ++pair) {
+    if (pair / 6 != pair % 6) all_to_all.emplace_back(pair / 6, pair % 6);
+  }
+  const Trace truth = traffic(all_to_all, [](WorkerId, WorkerId to, Nanos) { return to == 2 ? 15 * kMillisecond : 0; });
+  EXPECT_LT(residue(truth, scattered, 9 * kSecond).uncertainty, kMillisecond);
+}
+
+TEST(ClockAlignment, DoesNotBelieveAHostsNameAgainstItsMessages) {
+  const auto first_is_behind = [](const Life& life, Nanos) { return life.key.worker == 0 ? -60 * kMillisecond : 0; };
+  expect_aligned(trace_of(recorded_text("flink-healthy-quiet")), first_is_behind, 2 * kMillisecond, {1, 6});
+}
+
 TEST(ClockAlignment, UsesCollectives) {
   std::mt19937_64 random(1);
   Trace truth;
