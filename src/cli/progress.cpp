@@ -4,6 +4,7 @@
 
 #include <iostream>
 
+#include "base/error.hpp"
 #include "cli/terminal.hpp"
 
 namespace holdup::cli {
@@ -34,9 +35,11 @@ void Progress::hide() {
   if (std::exchange(is_shown_, false)) std::cerr << kEraseLine;
 }
 
-traces::Trace read_trace(traces::Input& input, traces::Pool& pool) {
+traces::Trace read_trace(traces::Input& input, traces::Pool& pool) try {
   Progress progress;
   return traces::read_jsonl(input, pool, [&] { progress.show("reading", input.fraction_read()); });
+} catch (const Error& error) {
+  throw Error(printable(error.what()));  // it may quote the file
 }
 
 }  // namespace holdup::cli

@@ -6,7 +6,7 @@
 #include <optional>
 #include <utility>
 
-#include "traces/clock_graph.hpp"
+#include "traces/clock_groups.hpp"
 
 namespace holdup::traces {
 namespace {
@@ -19,56 +19,9 @@ constexpr Nanos kSlowFactor = 4, kLeastTolerance = 500 * kMicrosecond, kMostTole
 constexpr Nanos kToleranceDivisor = kSecond / kLeastTolerance;
 // A clock that gains or loses more than one part in this many has stepped. NTP slews by one in 2,000 at most.
 constexpr Nanos kDriftDivisor = 500;
-// With fewer waking messages than this, only a violation moves a clock.
-constexpr std::uint32_t kWakesToMove = 8;
 // This many equal stamps in a row are the mark of a clock that stepped back.
 constexpr Nanos kFrozenStamps = 8;
 constexpr std::size_t kStretchesRemembered = 8;
-
-// A stretch's clocks. Lives on one host, or in one process, share one, unless their own messages say otherwise.
-struct Clocks {
-  std::vector<std::uint32_t> of_life;
-  ClockGraph graph;
-};
-
-Clocks group_lives(const std::vector<std::uint32_t>& places, const std::vector<Link>& links) {
-  std::vector<std::uint32_t> of_life(places.size()), weights;
-  for (std::uint32_t life = 0; life < places.size(); ++life) {
-    const bool is_own = places[life] == life;
-    of_life[life] = is_own ? weights.size() : of_life[places[life]];
-    if (is_own) weights.push_back(0);
-    ++weights[of_life[life]];
-  }
-  std::vector<Link> between;
-  for (Link link : links) {
-    link.from = of_life[link.from];
-    link.to = of_life[link.to];
-    if (link.from != link.to) between.push_back(link);
-  }
-  const auto ends = [](const Link& link) { return std::pair(link.from, link.to); };
-  std::ranges::stable_sort(between, {}, ends);
-  std::vector<Link> merged;
-  for (const Link& link : between) {
-    if (merged.empty() || ends(merged.back()) != ends(link)) {
-      merged.push_back(link);
-    } else {
-      merged.back().merge(link);
-    }
-  }
-  return {std::move(of_life), ClockGraph(std::move(weights), std::move(merged))};
-}
-
-// For each life, the first life in the same host or process.
-std::vector<std::uint32_t> places_of(const Trace& trace) {
-  std::map<std::pair<std::string_view, std::string_view>, std::uint32_t> firsts;
-  std::vector<std::uint32_t> places;
-  for (const Life& life : trace.lives()) {
-    const std::string_view host = life.names.host, process = host.empty() ? life.names.process : host;
-    const auto index = static_cast<std::uint32_t>(places.size());
-    places.push_back(process.empty() ? index : firsts.try_emplace({host, process}, index).first->second);
-  }
-  return places;
-}
 
 Nanos quantile(const std::vector<Nanos>& sorted, std::size_t divisor) {
   return sorted.empty() ? 0 : sorted[(sorted.size() - 1) / divisor];
@@ -79,43 +32,6 @@ Nanos largest_move(const Offsets& from, const Offsets& to) {
   for (std::size_t i = 0; i < from.size(); ++i) largest = std::max(largest, std::abs(to[i] - from[i]));
   return largest;
 }
-
-// Which lives' clocks have been tied together by waking messages. Until then, each group may be anywhere within bounds.
-class Ties {
- public:
-  explicit Ties(std::size_t lives) : leaders_(lives), wakes_(lives), is_newly_tied_(lives) {
-    std::iota(leaders_.begin(), leaders_.end(), 0);
-  }
-
-  void add(const std::vector<Link>& links) {
-    std::vector<std::uint32_t> before(leaders_.size());
-    for (std::uint32_t life = 0; life < before.size(); ++life) before[life] = leader(life);
-    for (const Link& link : links) {
-      wakes_[link.from] += link.wakes;
-      wakes_[link.to] += link.wakes;
-    }
-    std::vector<bool> has_grown(leaders_.size());
-    for (const Link& link : links) {
-      if (link.wakes == 0 || !is_proven(link.from) || !is_proven(link.to)) continue;
-      if (before[link.from] != before[link.to]) has_grown[before[link.from]] = has_grown[before[link.to]] = true;
-      leaders_[leader(link.from)] = leader(link.to);
-    }
-    for (std::size_t life = 0; life < before.size(); ++life) is_newly_tied_[life] = has_grown[before[life]];
-  }
-  bool is_proven(std::size_t life) const { return wakes_[life] >= kWakesToMove; }
-  // Whether the last links tied its group to another.
-  bool is_newly_tied(std::size_t life) const { return is_newly_tied_[life]; }
-
- private:
-  std::uint32_t leader(std::uint32_t life) {
-    while (leaders_[life] != life) life = leaders_[life] = leaders_[leaders_[life]];
-    return life;
-  }
-
-  std::vector<std::uint32_t> leaders_;
-  std::vector<std::uint64_t> wakes_;
-  std::vector<bool> is_newly_tied_;
-};
 
 // Takes the stretches in order, and keeps each life's corrections.
 class Aligner {
@@ -181,7 +97,7 @@ class Aligner {
   Solution solve(const std::vector<Link>& links) {
     Solution solution{group_lives(places_, links)};
     const ClockGraph& graph = solution.clocks.graph;
-    const Offsets& prior = solution.prior = prior_of(solution.clocks);
+    const Offsets& prior = solution.prior = by_clock(offsets_, solution.clocks);
     const Nanos violation = graph.violation(prior);
 
     Offsets& held = solution.offsets = prior;
@@ -206,17 +122,22 @@ class Aligner {
     const bool is_better = total(fresh_delays) + tolerance < total(held_delays);
     if (violation > drift_ ? is_better || slow(fresh_delays) < slow(held_delays)
                            : is_better && could_happen(solution, fresh)) {
-      held = std::move(fresh);
+      // Moving just the clocks that stand out is the simpler story, if it fits as well.
+      held = prior;
+      graph.settle(held);
+      graph.repair(held);
+      graph.center(held, prior);
+      if (violation <= drift_ || slow(graph.delays(held)) > slow(fresh_delays)) held = std::move(fresh);
     } else {
       solution.is_only_fit = is_better || !is_first_;
     }
     return solution;
   }
 
-  Offsets prior_of(const Clocks& clocks) const {
+  Offsets by_clock(const Offsets& by_life, const Clocks& clocks) const {
     Offsets prior(*std::ranges::max_element(clocks.of_life) + 1);
     for (std::size_t life = offsets_.size(); life-- > 0;) {
-      if (is_known_[life]) prior[clocks.of_life[life]] = offsets_[life];
+      if (is_known_[life]) prior[clocks.of_life[life]] = by_life[life];
     }
     return prior;
   }
@@ -259,9 +180,12 @@ class Aligner {
     is_touched_ = is_touched_ || moved > 0 || doubt > 0;
 
     std::vector<Nanos> ambiguity(offsets.size());
-    if (moved > drift_ || !solution.is_only_fit) is_anchored_ = false;
+    if (is_anchored_) anchor_ = offsets_;
+    has_rival_ = (has_rival_ && !is_anchored_) || !solution.is_only_fit;
+    if (moved > drift_ || has_rival_) is_anchored_ = false;
     if (!is_anchored_ && !is_mixed) {
-      ambiguity = graph.ambiguity(offsets, solution.tolerance);
+      const Offsets anchor = by_clock(anchor_, solution.clocks);
+      ambiguity = graph.ambiguity(offsets, has_rival_ ? nullptr : &anchor, solution.tolerance);
       is_anchored_ = std::ranges::max(ambiguity) == 0;
     }
     std::vector<segment::Clock> clocks;
@@ -318,6 +242,8 @@ class Aligner {
   bool is_first_ = true, was_mixed_ = false;
   bool is_touched_ = false;  // the clocks no longer pass as true
   bool is_anchored_ = true;  // the offsets come from a stretch that left no doubt where its delays lay
+  bool has_rival_ = false;   // since then, other offsets have left fewer links slow
+  Offsets anchor_;           // the offsets at that time, by life
 };
 
 // Workers that all end on the same nanosecond were stamped by one clock, if no message says otherwise.

@@ -10,6 +10,8 @@ using segment::Kind;
 
 // In a busier trace, messages are sampled as if a worker had this many events a second.
 constexpr std::uint64_t kSampledRate = 1024;
+// Where both ends have more links than this, only about this many of them are sampled.
+constexpr std::size_t kSampledLinks = 12;
 // A stretch goes on until it has this many waking messages for each worker, or is this long.
 constexpr std::size_t kWakesPerWorker = 16;
 constexpr Nanos kLongestStretch = 120 * kSecond;
@@ -39,6 +41,16 @@ ClockWitness::ClockWitness(const Trace& trace, Pool& pool, bool with_collectives
     seconds += (life.events.last() - life.first) / kSecond + 1;
   }
   sampling_mask_ = std::bit_floor(trace.events() / seconds / kSampledRate | 1U) - 1;
+  for (WorkerId worker = 0; worker < trace.workers(); ++worker) {
+    sending_masks_.push_back(std::bit_floor(trace.receivers(worker) / kSampledLinks | 1U) - 1);
+    receiving_masks_.push_back(std::bit_floor(trace.senders(worker) / kSampledLinks | 1U) - 1);
+  }
+}
+
+// Both ends of a message come to the same answer. The fewer links are sampled, the more messages on each.
+bool ClockWitness::is_sampled(const Key& key) const {
+  const std::uint64_t link_mask = std::min(sending_masks_[key.from], receiving_masks_[key.to]);
+  return ((KeyHash()({key.from, key.to, 0, 0}) & link_mask) | (KeyHash()(key) & sampling_mask_ & ~link_mask)) == 0;
 }
 
 bool ClockWitness::done() const {
@@ -81,7 +93,6 @@ void ClockWitness::follow(std::uint32_t life, Nanos until, ClockEvidence::Passag
 
 void ClockWitness::sample(std::uint32_t life, const Event& event) {
   Follower& follower = followers_[life];
-  const auto is_sampled = [&](const Key& key) { return (KeyHash()(key) & sampling_mask_) == 0; };
   if (event.kind == Kind::send || event.kind == Kind::recv) {
     const bool is_send = event.kind == Kind::send;
     const Key key{is_send ? event.worker : event.peer, is_send ? event.peer : event.worker, event.label, event.value};
@@ -94,7 +105,7 @@ void ClockWitness::sample(std::uint32_t life, const Event& event) {
   const Event& wait = follower.wait;
   const bool resumes = event.kind != Kind::lost && event.kind != Kind::end;
   if (with_collectives_ && follower.waiting && wait.kind == Kind::wait_group && resumes &&
-      is_sampled({0, 0, wait.peer, wait.value})) {
+      (KeyHash()({0, 0, wait.peer, wait.value}) & sampling_mask_) == 0) {
     follower.collectives.push_back({{wait.peer, wait.value}, event.time - wait.time, event.time, life, now_});
   }
   follower.waiting = segment::is_wait(event.kind);

@@ -85,6 +85,7 @@ class ClockWitness {
   };
 
   void follow(std::uint32_t life, Nanos until, ClockEvidence::Passage& passage);
+  bool is_sampled(const Key& key) const;
   void sample(std::uint32_t life, const Event& event);
   void match_messages();
   void match_collectives();
@@ -94,6 +95,7 @@ class ClockWitness {
   Pool& pool_;
   bool with_collectives_;
   std::uint64_t sampling_mask_ = 0;
+  std::vector<std::uint32_t> sending_masks_, receiving_masks_;  // by worker: how thinly its links are sampled
   std::vector<Follower> followers_;
   Nanos now_ = kUnmeasured;
   std::unordered_map<Key, Flight, KeyHash> flights_;

@@ -71,13 +71,7 @@ Offsets ClockGraph::fit(const Offsets& prior) const {
       placed[clock] = true;
     }
   }
-  // A clock that was placed by a slow link must be put right before the bounds are heeded, or it drags others along.
-  for (int round = 0; round < kPolishRounds; ++round) {
-    for (std::uint32_t clock = 0; clock < weights_.size(); ++clock) {
-      const auto [least, most] = median_move(clock, offsets, placed);
-      offsets[clock] += std::clamp<Nanos>(0, least, most);
-    }
-  }
+  settle(offsets);
   // Between parts there are only bounds, so each moves no more than those demand.
   placed.assign(placed.size(), false);
   for (const std::vector<std::uint32_t>& part : waking_parts) {
@@ -90,6 +84,17 @@ Offsets ClockGraph::fit(const Offsets& prior) const {
   }
   polish(offsets, kUnmeasured);
   return offsets;
+}
+
+// It ignores the bounds, so that a clock that is far off is put right before it can drag others along.
+void ClockGraph::settle(Offsets& offsets) const {
+  const Flags all(weights_.size(), true);
+  for (int round = 0; round < kPolishRounds; ++round) {
+    for (std::uint32_t clock = 0; clock < weights_.size(); ++clock) {
+      const auto [least, most] = median_move(clock, offsets, all);
+      offsets[clock] += std::clamp<Nanos>(0, least, most);
+    }
+  }
 }
 
 void ClockGraph::polish(Offsets& offsets, Nanos reach) const {
@@ -144,7 +149,7 @@ void ClockGraph::center(Offsets& offsets, const Offsets& prior) const {
   }
 }
 
-std::vector<Nanos> ClockGraph::ambiguity(const Offsets& offsets, Nanos tolerance) const {
+std::vector<Nanos> ClockGraph::ambiguity(const Offsets& offsets, const Offsets* anchor, Nanos tolerance) const {
   std::vector<const Link*> slow;
   for (const Link& link : links_) {
     if (wakes_anyone(link) && slack(link, offsets) > tolerance && delay(link, offsets) > tolerance)
@@ -153,9 +158,20 @@ std::vector<Nanos> ClockGraph::ambiguity(const Offsets& offsets, Nanos tolerance
   std::ranges::stable_sort(slow, std::greater(), [&](const Link* link) { return slack(*link, offsets); });
   slow.resize(std::min(slow.size(), kSlowLinksChecked));
   std::vector<Nanos> doubt(weights_.size());
+  Nanos most = kUnmeasured;
+  if (anchor != nullptr && !slow.empty()) {
+    std::vector<Nanos> moves(slow.size());
+    std::ranges::transform(slow, moves.begin(),
+                           [&](const Link* link) { return std::abs(slack(*link, offsets) - slack(*link, *anchor)); });
+    std::ranges::sort(moves);
+    most = 2 * moves[moves.size() / 2];
+    if (most <= tolerance) return doubt;
+  }
   for (const Link* link : slow) {
     if (can_move_delay(*link, true, offsets, tolerance) || can_move_delay(*link, false, offsets, tolerance)) {
-      for (const std::uint32_t end : {link->from, link->to}) doubt[end] = std::max(doubt[end], delay(*link, offsets));
+      for (const std::uint32_t end : {link->from, link->to}) {
+        doubt[end] = std::max(doubt[end], std::min(most, delay(*link, offsets)));
+      }
     }
   }
   return doubt;

@@ -16,6 +16,8 @@ class ClockGraph {
  public:
   // `links` are between different clocks, numbered below `weights.size()`. A weight is how many workers use a clock.
   ClockGraph(std::vector<std::uint32_t> weights, std::vector<Link> links);
+  ClockGraph(ClockGraph&&) = default;  // a copy would point at the original's links
+  ClockGraph& operator=(ClockGraph&&) = default;
 
   // How long before it left the earliest message arrives; 0 if none does.
   Nanos violation(const Offsets& offsets) const;
@@ -27,7 +29,9 @@ class ClockGraph {
 
   // Offsets that make most waking delays nothing. They owe to `prior` only what the links leave open.
   Offsets fit(const Offsets& prior) const;
-  // Moves each clock to the median of what its links ask for, unless that is further than `reach`.
+  // Moves each clock to the median of what its links ask for.
+  void settle(Offsets& offsets) const;
+  // The same within the bounds, unless that is further than `reach`.
   void polish(Offsets& offsets, Nanos reach) const;
   // Delays clocks by the least that leaves no violation. If no offsets can, as when a clock stepped within the
   // stretch, returns the violation that had to be allowed.
@@ -35,7 +39,8 @@ class ClockGraph {
   // Moves each connected part as a whole, so that most of its workers stay near `prior`.
   void center(Offsets& offsets, const Offsets& prior) const;
   // For each clock, how far it may be off because other offsets would put a slow link's delay on other links.
-  std::vector<Nanos> ambiguity(const Offsets& offsets, Nanos tolerance) const;
+  // Clocks that have barely moved from `anchor`, which may be null, are unlikely to be off by much more than that.
+  std::vector<Nanos> ambiguity(const Offsets& offsets, const Offsets* anchor, Nanos tolerance) const;
 
  private:
   // The least and the most that some clocks may move by.

@@ -60,6 +60,7 @@ void Trace::add(const Event& event) {
     minutes_.try_emplace(event.time / kMinute, event);
     worker.noted_until = (event.time / kMinute + 1) * kMinute;
   }
+  if (names_worker) (event.kind == Kind::recv ? worker.senders : worker.receivers).set(event.peer % kPeerBits);
   Life& life = lives_[worker.life];
   life.events.append(event);
   life.ended = event.kind == Kind::end || event.kind == kCease;

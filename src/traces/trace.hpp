@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bitset>
 #include <map>
 #include <memory>
 #include <string>
@@ -66,6 +67,9 @@ class Trace {
   std::string_view op_name(segment::OpId op) const { return op_names_[op]; }
   std::size_t ops() const { return op_names_.size(); }
   std::uint64_t events() const { return events_; }
+  // About how many workers this one sends to, or receives from.
+  std::size_t receivers(WorkerId worker) const { return workers_[worker].receivers.count(); }
+  std::size_t senders(WorkerId worker) const { return workers_[worker].senders.count(); }
   // From the first stamp to the last.
   Nanos length() const { return length_; }
   // In order of generation, worker and time.
@@ -74,10 +78,12 @@ class Trace {
 
  private:
   static constexpr std::size_t kNoLife = ~std::size_t{0};
+  static constexpr std::size_t kPeerBits = 1024;
   struct Worker {
     std::size_t life = kNoLife;
     segment::Names names;
     Nanos noted_until = 0;  // its events before this time are in a minute that `minutes_` has
+    std::bitset<kPeerBits> receivers, senders;
   };
 
   void count_worker(WorkerId worker);
