@@ -29,13 +29,14 @@ void EtcdThreads::submit(Nanos timeout, const wire::Promise<bool>& done, std::fu
   if (pool_->pending >= kMaxPendingCalls) throw Error("too many calls are waiting for etcd");
   ++pool_->pending;
   const Clock::time_point deadline = Clock::now() + std::chrono::nanoseconds(timeout);
-  pool_->threads.enqueue([this, done, deadline, job = std::move(job)] {
+  pool_->threads.enqueue([this, done, deadline, job = std::move(job)]() mutable {
     block_signals();
     const Clock::duration left = deadline - Clock::now();
     const bool in_time = left.count() > 0;
     if (in_time) job(EtcdClient(socket_, left));
     --pool_->pending;
-    loop_.post([done, in_time] { done.set(in_time); });
+    // The job holds its result, and so ends on the thread that reads it.
+    loop_.post([done, in_time, job = std::move(job)] { done.set(in_time); });
   });
 }
 

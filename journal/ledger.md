@@ -1,0 +1,70 @@
+# The ledger: etcd, and never trusting a member's disk
+
+## The problem
+
+Peers need one small linearizable store for spans, manifests and the order of reports. The promise that shapes it is
+that a node may come back with an old or empty disk. Raft assumes the opposite. In an early experiment with etcd 3.4.23,
+a member restarted on such a disk, with the leader down and the third member lagging, elected a leader that lacked every
+recent write, in 4 of 4 runs and with no error anywhere.
+
+## Which store
+
+NuRaft and braft are not in Debian, and its libraft and ZooKeeper predate fixes for lost writes. etcd is packaged and has
+learners, which the repair needs. With 50 ms heartbeats, 500 ms elections and pre-vote, losing its leader stopped writes
+for 0.6 s if calls had deadlines, and for 6 to 7 s if they had none. A resumed leader revoked a live lease in 1 of 6
+trials, so holdup uses no leases.
+
+**JSON gateway or gRPC.** A 100 KB transaction took 2 ms over gRPC and 8 ms over JSON. The gateway stayed: a report
+visible 18 ms after its commit is nothing beside a one-second window, and the 0.8 cores that the leader needs for fifty
+jobs' largest reports are nothing beside those jobs' analysis. gRPC would add its libraries and a code generator to every
+build. Only the gateway was built.
+
+**One watch a member.** The gateway encodes each event again for each watcher, so 48 peers watching directly would
+multiply the cost that already dominates. Member peers keep the contents and 32 MiB of changes, and answer everyone over
+holdup's own wire. A snapshot is sent as pages of different revisions followed by the changes between them, so the
+member keeps no state for a reader.
+
+## Starting a member
+
+With a quorum elsewhere the member is removed and comes back as a learner. Without one, the three logs are compared and
+a pair that includes the latest is started; `recovery.hpp` has the argument. As a control, a build that simply restarted
+the member was put through the stale-disk test: it lost the five latest keys in 7 of 7 runs.
+
+What had to be added to that plan:
+
+- **A roster.** etcd's list drops a member between its removal and its return, so after a crash there it cannot tell a
+  rejoining member from a replaced one. The intended members are a key of their own, which peers also gossip and save.
+- **Requests that name an id.** A single "re-admit me" request, delivered late, would remove the healthy member that
+  came after it. Removal and promotion name one life of a member.
+- **A learner's log does not count.** It can be the latest of the three, and no pair with it has a quorum.
+- **The member that stays is told first.** Otherwise two overlapping rounds could each decide on logs that were never
+  all at rest together.
+- **etcd's strict reconfiguration check is off.** It refuses to add a member until all the others have been connected
+  for 5 s. A stopped member's removal can commit only if the others are a quorum, which is the check that matters.
+- **An operator's way out.** With one host gone for good and another restarted, waiting for all three never ends.
+  `--force-new-cluster` was rejected, since it drops entries past the saved commit index, and that index lags. An empty
+  member started under its old id can vote but not stand, so the survivor wins with its whole log.
+
+## Wrong guesses
+
+- *A promotion that has committed is durable.* A test that cut all power just after one, and damaged the leader's
+  database, never recovered. etcd syncs its commit index only with a later entry, so both survivors still counted the
+  damaged member as one of two voters. A member now commits an empty write before it says that it votes.
+- *Any old copy of the disk will do for the test.* The first copy was taken before a rejoin, so it had a removed id and
+  etcd refused it unaided: the control lost nothing. The dangerous copy is of the member's present life.
+- *Start the three founders at once.* Founding took 0.3 s or 2.2 s. Each asks the others whether it already exists, and
+  waits a second for each that is listening but still asking too. Started in turn, `holdup up` takes under a second.
+- *A deadline on each commit is enough.* Losing the leader stopped writes for up to 1.7 s, because a second attempt
+  could also be forwarded to the dead leader. Ending pending commits when the term changes made it at most 0.94 s.
+- *etcd does not answer.* Its refusals end in HTTP trailers, which cpp-httplib 0.11 reports as a broken connection. The
+  client now judges the body alone.
+- *Go's threads are why an idle member costs CPU.* With one job the leader took 0.09 cores with 32 threads, 0.07 with two
+  and 0.05 with one, but one thread tripled the latency of small commits under load. It runs with two. `GOGC=50` saved
+  about a fifth of its memory at no cost that showed.
+
+## Left as it is
+
+- etcd keeps its last 5,000 entries in memory and 3.4 has no setting for that, so its size follows the size of reports.
+- REJOINNOTE
+- A log does not show whether its member was removed or is still a learner, so a round can start a pair that has no
+  quorum. The next round, 12 s later, tries another. One fault in 284 stopped writes for 15 s, probably this way.
