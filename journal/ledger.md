@@ -56,6 +56,10 @@ What had to be added to that plan:
   waits a second for each that is listening but still asking too. Started in turn, `holdup up` takes under a second.
 - *A deadline on each commit is enough.* Losing the leader stopped writes for up to 1.7 s, because a second attempt
   could also be forwarded to the dead leader. Ending pending commits when the term changes made it at most 0.94 s.
+- *A rejoin takes 0.3 s.* So it did in every short test. In a seven-minute run, once the log was long enough for a new
+  member to get a snapshot, about half took 6.2 s. etcd's log showed its announcement of itself timing out; presumably
+  the entry came back inside the snapshot, where nothing wakes the waiter. A learner that has a snapshot and is silent
+  for a second is now restarted once, and the slowest rejoin in 213 faults took 1.6 s.
 - *etcd does not answer.* Its refusals end in HTTP trailers, which cpp-httplib 0.11 reports as a broken connection. The
   client now judges the body alone.
 - *Go's threads are why an idle member costs CPU.* With one job the leader took 0.09 cores with 32 threads, 0.07 with two
@@ -65,6 +69,5 @@ What had to be added to that plan:
 ## Left as it is
 
 - etcd keeps its last 5,000 entries in memory and 3.4 has no setting for that, so its size follows the size of reports.
-- REJOINNOTE
 - A log does not show whether its member was removed or is still a learner, so a round can start a pair that has no
   quorum. The next round, 12 s later, tries another. One fault in 284 stopped writes for 15 s, probably this way.

@@ -109,6 +109,12 @@ LogEnd Member::log_end() const {
   return fs::exists(options_.directory / kLearnerMark) ? LogEnd{} : read_log_end(options_.directory / kData);
 }
 
+bool Member::has_snapshot() const {
+  std::error_code absent;
+  const fs::directory_iterator files(options_.directory / kData / "member/snap", absent);
+  return std::any_of(begin(files), end(files), [](const auto& file) { return file.path().extension() == ".snap"; });
+}
+
 void Member::wipe() const {
   replace_file(options_.directory / kLearnerMark, "");
   fs::remove_all(options_.directory / kData);

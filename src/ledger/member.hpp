@@ -31,6 +31,7 @@ class Member {
   std::string check_runnable() const;
   // A learner's log is reported as missing, because no quorum has relied on it and it cannot form one.
   LogEnd log_end() const;
+  bool has_snapshot() const;
   // Empties the directory, and marks what it will hold as a learner's log until `count_log`.
   void wipe() const;
   void count_log() const;

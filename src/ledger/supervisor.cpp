@@ -195,6 +195,7 @@ wire::Task<> Supervisor::rejoin(wire::Address sponsor) {
   const AddLearner add{{}, options_.self};
   const AddLearner::Reply added = co_await ask(network_, sponsor, add, kRequestTimeout);
   learner_id_ = added.id;
+  learner_restarted_ = false;
   next_start_at_ = loop_.now() + backoff(rejoins_++);
   co_await on_disk(std::mem_fn(&Member::wipe));
   co_await launch(Stage::learner, members, std::nullopt);
@@ -208,10 +209,11 @@ wire::Task<> Supervisor::seek_promotion(wire::Address sponsor) {
   try {
     status = co_await etcd_.run(kStatusTimeout, std::mem_fn(&EtcdClient::status));
   } catch (const Error&) {
-    co_return;
+    status.reset();
   }
   if (!process_ || process_->pid() != pid) co_return;
   const Turn turn(*this);
+  if (!status) co_return co_await restart_learner();
   // It takes its id from any member's list, and one that lags may still have had the last.
   if (status->id != learner_id_) co_return co_await stop();
   co_await on_disk(std::mem_fn(&Member::count_log));
@@ -220,6 +222,16 @@ wire::Task<> Supervisor::seek_promotion(wire::Address sponsor) {
   stage_ = Stage::voter;
   excused_at_ = loop_.now();
   frontend_.attach();
+}
+
+// If its announcement comes back inside the leader's snapshot, etcd misses it and waits 6 s to repeat it. A restart is
+// quicker, and safe: the disk is the one that this life of the peer has just written.
+wire::Task<> Supervisor::restart_learner() {
+  if (learner_restarted_ || loop_.now() - excused_at_ < kStatusTimeout) co_return;
+  learner_restarted_ = co_await on_disk(std::mem_fn(&Member::has_snapshot));
+  if (!learner_restarted_) co_return;
+  co_await stop();
+  co_await launch(Stage::learner, roster().members, std::nullopt);
 }
 
 wire::Task<Halt::Reply> Supervisor::serve(Halt request) {

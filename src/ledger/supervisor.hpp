@@ -31,6 +31,7 @@ class Supervisor {
   wire::Task<> keep_supervising();
   wire::Task<> supervise();
   wire::Task<> tend();
+  wire::Task<> restart_learner();
   wire::Task<> hand_over_leadership(Survey::Reply survey);
   wire::Task<> rejoin(wire::Address sponsor);
   wire::Task<> seek_promotion(wire::Address sponsor);
@@ -60,6 +61,7 @@ class Supervisor {
 
   Stage stage_ = Stage::stopped;
   MemberId learner_id_ = 0;
+  bool learner_restarted_ = false;
   bool leader_ = false;
   // A Turn is being taken. Shared, because a request's handler may be cancelled after this object has gone.
   const std::shared_ptr<bool> busy_ = std::make_shared<bool>(false);
