@@ -11,11 +11,7 @@
 
 namespace holdup::cluster {
 
-template <std::uint8_t Type>
-struct PeerRequest {
-  static constexpr std::uint8_t kType = Type;
-  static constexpr wire::Role kRole = wire::Role::peer;
-};
+using wire::PeerRequest;
 
 // What a peer says of itself.
 struct Health {

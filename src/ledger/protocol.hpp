@@ -3,14 +3,11 @@
 
 #include "ledger/history.hpp"
 #include "ledger/wal.hpp"
+#include "wire/network.hpp"
 
 namespace holdup::ledger {
 
-template <std::uint8_t Type>
-struct PeerRequest {
-  static constexpr std::uint8_t kType = Type;
-  static constexpr wire::Role kRole = wire::Role::peer;
-};
+using wire::PeerRequest;
 
 struct Done {
   MSGPACK_DEFINE()

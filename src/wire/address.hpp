@@ -8,8 +8,8 @@
 
 namespace holdup::wire {
 
-// A peer uses four ports, upward from the one in its address.
-enum class Port : std::uint16_t { wire = 0, http = 1, ledger_peers = 2, ledger_clients = 3 };
+// A peer uses four ports, upward from the one in its address. The last is spare.
+enum class Port : std::uint16_t { wire = 0, http = 1, ledger_peers = 2 };
 inline constexpr int kPortsPerPeer = 4;
 
 struct Endpoint {

@@ -25,6 +25,13 @@ struct Frame {
   std::vector<Blob> blobs;  // bulk data, which is sent and received without a copy
 };
 
+// The base of a request that only a peer may make.
+template <std::uint8_t Type>
+struct PeerRequest {
+  static constexpr std::uint8_t kType = Type;
+  static constexpr Role kRole = Role::peer;
+};
+
 // Belongs to one Loop's thread.
 class Network {
  public:

@@ -48,7 +48,7 @@ Outcome<Reply> outcome_of(Frame frame) {
 // Sends the request now. Await the result when it is needed, or never.
 template <class Request, class Result = Outcome<typename Request::Reply>>
 Promise<Result> call(Network& network, const Address& to, Request request, Nanos timeout) {
-  const Promise<Result> promise;
+  Promise<Result> promise;
   network.call(to, to_frame(Request::kType, std::move(request)), timeout,
                [promise](Frame frame) { promise.set(outcome_of<typename Request::Reply>(std::move(frame))); });
   return promise;

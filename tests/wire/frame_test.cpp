@@ -48,7 +48,7 @@ TEST(Frame, SizesThatDoNotAddUpAreRefusedEvenWithASoundChecksum) {
 }
 
 TEST(Address, NamesAHostAndFourPorts) {
-  EXPECT_EQ(endpoint("db-1.example:7420", Port::ledger_clients).port, 7423);
+  EXPECT_EQ(endpoint("db-1.example:7420", Port::ledger_peers).port, 7422);
   EXPECT_EQ(endpoint("[::1]:7420").host, "::1");
   for (const char* bad :
        {"", "host", "host:", ":7420", "host:0", "host:65533", "host:12x", "::1:7420", "http://host:1", "a b:1"}) {
