@@ -109,7 +109,8 @@ wire::Task<bool> Sealer::arrived(Record job, cluster::Ref<wire::Span> span) {
   const auto holders = holders_of(*span, job->stream, job->next);
   const auto replies = co_await cluster::canvass<cluster::Poll>(context_, holders, request, kPollTimeout, all_in);
   awaited_ = assembler::awaited(context_.ledger(), *job, *span, replies);
-  co_return awaited_.empty();
+  const bool all_arrived = awaited_.empty();
+  co_return all_arrived;
 }
 
 wire::Task<std::optional<bool>> Sealer::rest_is_empty(Record job) {

@@ -32,8 +32,12 @@ class Run {
       tick();
     }
     faults_.heal();
+    tick();
     const WindowId healed = window_at(stage_.world.now());
-    await("the peers to be ready", [&] { return settled_ && cluster_.all_ready(); });
+    // A drain copies all that the peer has kept, so it is held to a pace: twice that at which the events came.
+    await(
+        "the operator's orders", [&] { return settled_; }, kRecoverWithin + (stage_.world.now() - World::kStart) / 2);
+    await("the peers to be ready", [&] { return cluster_.all_ready(); });
     await("a complete report", [&] { return complete_reports_since(healed); });
     if (singly_) check_undisturbed();
 
@@ -61,9 +65,9 @@ class Run {
   }
 
   template <class Condition>
-  void await(const char* what, Condition condition) {
+  void await(const char* what, Condition condition, Nanos within = kRecoverWithin) {
     stage_.tell("waiting for {}", what);
-    for (const Nanos deadline = stage_.world.now() + kRecoverWithin; !condition(); tick()) {
+    for (const Nanos deadline = stage_.world.now() + within; !condition(); tick()) {
       if (stage_.world.now() < deadline) continue;
       tell_troubles();
       throw Violation(fmt::format("no progress: waited in vain for {}", what));
@@ -106,7 +110,7 @@ class Run {
   Cluster cluster_{stage_, !singly_ && stage_.random.one_in(3)};
   Oracle& oracle_ = cluster_.oracle;
   Faults faults_{cluster_, singly_, pace_};
-  bool settled_ = true;
+  bool settled_ = false;  // as of the last tick
 };
 
 std::string crash_notice;
