@@ -69,7 +69,6 @@ def test_a_directory_resumes_only_as_it_was(tmp_path: Path) -> None:
         report = cluster.wait_for_report("kept")
         assert "is using" in refusal(tmp_path, port + 3 * PORTS_PER_PEER)
     assert "the same --port" in refusal(tmp_path, port + 3 * PORTS_PER_PEER)
-    (tmp_path / "cluster.json").unlink(missing_ok=True)
     with Cluster(tmp_path, port=port) as cluster:
         assert cluster.wait_for_report("kept") == report
 
