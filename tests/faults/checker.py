@@ -1,0 +1,291 @@
+"""Checks a history against the promises in docs/guarantees.md. It knows the documents, and nothing of the code."""
+
+from __future__ import annotations
+
+import bisect
+import math
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass
+from itertools import pairwise
+from operator import itemgetter
+from typing import NamedTuple
+
+from history import History, Json, Source, of_kind
+
+GRACE_S = 6
+SLICES_PER_WINDOW = 10
+FATES = ("acknowledged", "dropped", "refused", "buffered")
+
+
+class Violation(NamedTuple):
+    rule: str
+    text: str
+
+
+Violations = Iterator[Violation]
+
+
+@dataclass(frozen=True)
+class Expect:
+    """What the faults of a run leave of the promises. The defaults hold under any faults that heal."""
+
+    complete: bool = False  # no report lists a worker that was alive and on time
+    within_s: float = math.inf  # from a window's close until some peer serves its report
+    events_age_out: bool = False  # so only some reports can be replayed
+    reports_age_out: bool = False
+    given_up: bool = False  # an operator gave holders up
+    gone: tuple[str, ...] = ()  # peers that never came back
+
+
+class JobCheck:
+    def __init__(self, history: History, job: str, expect: Expect) -> None:
+        self.history, self.job, self.expect = history, job, expect
+        self.sources = [source for source in history.sources if source.job == job]
+        self.answers = sorted(history.observed("answer", job), key=itemgetter("answered"))
+        self.ids: dict[int, str] = {}  # by window, as first served
+        self.appeared: dict[int, float] = {}
+        for answer in self.answers:
+            for window, served in zip(self.windows_of(answer), answer["ids"]):
+                self.ids.setdefault(window, served)
+                self.appeared.setdefault(window, answer["answered"])
+        self.windows = sorted(self.ids)
+        self.reports = {window: history.reports[self.ids[window]] for window in self.windows}
+
+        self.sources_of: dict[int, list[Source]] = defaultdict(list)
+        # By window and worker. A live source knows only bounds on what it sent in a window.
+        self.least: Counter[tuple[int, int]] = Counter()
+        self.most: Counter[tuple[int, int]] = Counter()
+        self.acknowledged: Counter[tuple[int, int]] = Counter()
+        self.segments: Counter[tuple[int, int]] = Counter()
+        self.sent_by: Counter[int] = Counter()
+        for source in self.sources:
+            self._tally(source)
+
+    def _tally(self, source: Source) -> None:
+        for worker in source.workers:
+            self.sources_of[worker].append(source)
+        for record in of_kind(source.records, "sent"):
+            self.sent_by[record["worker"]] += record["events"]
+            if record["latest"] == record["window"]:
+                self.least[record["window"], record["worker"]] += record["events"]
+            for window in range(record["window"], record["latest"] + 1):
+                self.most[window, record["worker"]] += record["events"]
+        for record in of_kind(source.records, "acknowledged"):
+            self.acknowledged[record["window"], record["worker"]] += record["events"]
+            self.segments[record["window"], record["worker"]] += 1
+
+    def windows_of(self, record: Json) -> list[int]:
+        return [self.history.reports[served]["window"] for served in record["ids"]]
+
+    def violations(self) -> Violations:
+        if not self.reports or not any(self.acknowledged.values()):
+            yield Violation("nothing-happened", "no report was served, or no event acknowledged")
+        for rule in (self.acknowledged_reported, self.chain, self.caught_up, self.replays, self.totals, self.prompt):
+            yield from rule()
+        for answer in self.answers:
+            yield from self.answer_is_history(answer)
+        for window, report in self.reports.items():
+            yield from self.well_formed(window, report)
+            listed = {entry["worker"] for entry in report["missing"]}
+            for entry in report["workers"]:
+                yield from self.worker_counted(window, entry["worker"], entry["events"], entry["worker"] in listed)
+                yield from self.worker_listed(window, entry["worker"], entry["worker"] in listed)
+        for source in self.sources:
+            yield from counters_add_up(source)
+
+    def acknowledged_reported(self) -> Violations:
+        """Promise 1."""
+        counted = {(w, row["worker"]): row["events"] for w, report in self.reports.items() for row in report["workers"]}
+        for (window, worker), events in sorted(self.acknowledged.items()):
+            excused = self.expect.given_up and self.reports.get(window, {}).get("given_up")
+            if counted.get((window, worker), 0) < events and not excused:
+                found = f"its report counts {counted.get((window, worker), 0)}" if window in self.ids else "no report"
+                yield Violation("lost", f"window {window}, worker {worker}: {events} acknowledged, but {found}")
+
+    def answer_is_history(self, answer: Json) -> Violations:
+        """Promise 2: whatever a peer serves is an unbroken stretch of the one history, from where it was asked."""
+        windows = self.windows_of(answer)
+        where = f"{answer['peer']} at {answer['answered']:.2f}, asked from {answer['first']},"
+        for window, served in zip(windows, answer["ids"]):
+            if served != self.ids[window]:
+                yield Violation("revised", f"{where} served window {window} as {served}, not {self.ids[window]}")
+        if windows:
+            start = max(answer["first"], windows[0]) if self.expect.reports_age_out else answer["first"]
+            index = bisect.bisect_left(self.windows, start)
+            if windows != self.windows[index:][: len(windows)]:
+                yield Violation(
+                    "order", f"{where} served {windows}; the history goes on with {self.windows[index:][:3]}"
+                )
+
+    def chain(self) -> Violations:
+        """Promise 2: each report names the one before it. Promise 3: no window of a running job is skipped."""
+        active = {window for window, _ in self.least}
+        for before, after in pairwise(self.reports.values()):
+            begins = after["generation"] > before["generation"]
+            linked = after["previous"] == before["digest"] or (begins and not after["previous"])
+            if not linked or after["generation"] < before["generation"]:
+                yield Violation("chain", f"window {after['window']} does not follow window {before['window']}")
+            if not begins and (skipped := active.intersection(range(before["window"] + 1, after["window"]))):
+                yield Violation("skipped", f"windows {sorted(skipped)} had events, and have no report")
+
+    def caught_up(self) -> Violations:
+        """A peer never answers with less than it served before, or than anyone had served when it last started."""
+        floors: dict[str, list[tuple[float, int]]] = defaultdict(list)  # since when a peer must know which window
+        for note in self.history.notes("start"):
+            floors[note["peer"]] += [(note["at"], window) for window, at in self.appeared.items() if at < note["at"]]
+        answered = [answer for answer in self.answers if answer["status"] in (200, 404)]
+        for answer in answered:
+            floors[answer["peer"]] += [(answer["answered"], window) for window in self.windows_of(answer)[-1:]]
+        pending = {peer: sorted(entries, reverse=True) for peer, entries in floors.items()}
+        known: Counter[str] = Counter()
+        for answer in sorted(answered, key=itemgetter("asked")):
+            peer = answer["peer"]
+            while pending[peer] and pending[peer][-1][0] < answer["asked"]:
+                known[peer] = max(known[peer], pending[peer].pop()[1])
+            last = max(self.windows_of(answer), default=0)
+            if len(answer["ids"]) < answer["limit"] and answer["first"] <= known[peer] and last < known[peer]:
+                yield Violation(
+                    "behind",
+                    f"{peer} at {answer['answered']:.2f} answered {answer['status']} with reports up to {last}, "
+                    f"though window {known[peer]} had been served",
+                )
+        for record in self.history.observed("settled", self.job):
+            if not record["reached"] and record["peer"] not in self.expect.gone:
+                yield Violation("stuck", f"{record['peer']} never came to serve window {record['window']}")
+
+    def replays(self) -> Violations:
+        """Promise 2."""
+        replayed: set[int] = set()
+        attempts = self.history.observed("replayed", self.job)
+        for attempt in attempts:
+            windows = self.windows_of(attempt)
+            replayed.update(windows)
+            differing = [window for window, made in zip(windows, attempt["ids"]) if self.ids.get(window, made) != made]
+            if differing or not attempt["same"]:
+                yield Violation("replay", f"windows {differing or windows} replay differently: {attempt['error']}")
+        last = max((window for (window, _), events in self.acknowledged.items() if events), default=0)
+        due = {window for window in self.windows if window <= last} - replayed
+        if due and not (self.expect.events_age_out and replayed):
+            errors = {attempt["error"] for attempt in attempts if not attempt["ids"]}
+            yield Violation("unreplayable", f"{len(due)} windows, {min(due)} to {max(due)}: {sorted(errors)[:3]}")
+
+    def well_formed(self, window: int, report: Json) -> Violations:
+        sizes = {source.opened["workers"] for source in self.sources}
+        numbers = [entry["worker"] for entry in report["workers"]]
+        claims = {
+            "it is this job's": report["job"] == self.job,
+            "`workers` has every worker": len(numbers) in sizes and numbers == list(range(len(numbers))),
+            "`events` is the workers' sum": report["events"] == sum(entry["events"] for entry in report["workers"]),
+            "`complete` is true to `missing`": report["complete"]
+            == (not (report["missing"] or report.get("given_up"))),
+            "only an operator gives data up": self.expect.given_up or not report.get("given_up"),
+            "`path` sums to 1": abs(sum(entry["share"] for entry in report["path"]) - 1) < 0.005,
+        }
+        yield from (Violation("malformed", f"window {window}: not so that {c}") for c, ok in claims.items() if not ok)
+
+    def worker_counted(self, window: int, worker: int, events: int, listed: bool) -> Violations:
+        """Promises 3 and 4: a report counts all that a worker sent, or lists it. It never counts more."""
+        where = f"window {window}, worker {worker}: the report counts {events}"
+        if events < self.least[window, worker] and not listed:
+            yield Violation("unlisted", f"{where} of {self.least[window, worker]} sent, and does not list it")
+        bounded = all(source.fate != "vanished" or window < source.until for source in self.sources_of[worker])
+        if bounded and events > self.most[window, worker]:
+            yield Violation("invented", f"{where}, but at most {self.most[window, worker]} were sent")
+
+    def worker_listed(self, window: int, worker: int, listed: bool) -> Violations:
+        """Promise 3: a dead worker is listed and a shared number flagged. One whose events all came is not listed."""
+        where = f"window {window}, worker {worker}"
+        sources = self.sources_of[worker]
+        present = [source for source in sources if source.since < window + 1 and source.until >= window]
+        throughout = [source for source in present if source.since <= window and source.until >= window + 1]
+        all_came = self.segments[window, worker] == SLICES_PER_WINDOW * len(throughout)
+        all_came &= self.acknowledged[window, worker] >= self.most[window, worker]
+        if not listed and (not sources or is_dead_in(window, sources)):
+            yield Violation("unlisted", f"{where}: no process ran it, and the report does not list it")
+        if not throughout or present != throughout or self.reports[window].get("given_up"):
+            return
+        if listed and all_came:
+            yield Violation("wrongly-listed", f"{where} is listed, though all that it sent was acknowledged")
+        elif listed and self.expect.complete and all(source.opened["delay_s"] < GRACE_S for source in present):
+            yield Violation("incomplete", f"{where} is listed, though it was alive and on time")
+        if len(throughout) > 1 and all_came and worker not in self.reports[window].get("conflicts", []):
+            yield Violation("conflict", f"{where}: two processes used the number, and the report does not say so")
+
+    def totals(self) -> Violations:
+        """What bounds on single windows leave open: over the run, nothing is counted twice or vanishes unlisted."""
+        counted: Counter[int] = Counter()
+        for report in self.reports.values():
+            counted.update({entry["worker"]: entry["events"] for entry in report["workers"]})
+        missing = [entry for report in self.reports.values() for entry in report["missing"]]
+        excused = {entry["worker"] for entry in missing} | {w for window, w in self.most if window not in self.ids}
+        for worker, sent in self.sent_by.items():
+            if any(source.fate == "vanished" for source in self.sources_of[worker]):
+                continue
+            if counted[worker] > sent or (counted[worker] < sent and worker not in excused):
+                yield Violation("total", f"worker {worker} sent {sent} events, and the reports count {counted[worker]}")
+        closed = [counters for source in self.sources for counters in of_kind(source.records, "closed")]
+        said = sum(entry.get("events", 0) for entry in missing)
+        lost = sum(counters["recorded"] - counters["acknowledged"] for counters in closed)
+        if len(closed) == len(self.sources) and said > lost:
+            yield Violation("total", f"the reports say that {said} events were dropped, but the sources lost {lost}")
+
+    def delays_s(self) -> dict[int, float]:
+        return {window: at - (window + 1) for window, at in self.appeared.items()}
+
+    def prompt(self) -> Violations:
+        """Promise 5."""
+        for window, delay_s in self.delays_s().items():
+            if delay_s > self.expect.within_s:
+                yield Violation("late", f"window {window} appeared {delay_s:.2f} s after its close")
+
+    def figures(self) -> Json:
+        delays_s = sorted(self.delays_s().values()) or [math.nan]
+        counters = [of_kind(source.records, "counters", "closed")[-1:] for source in self.sources]
+        return {
+            "reports": len(self.reports),
+            "partial": sum(not report["complete"] for report in self.reports.values()),
+            "median_delay_s": round(delays_s[len(delays_s) // 2], 2),
+            "worst_delay_s": round(delays_s[-1], 2),
+        } | {name: sum(last[name] for lasts in counters for last in lasts) for name in ("recorded", *FATES)}
+
+
+def is_dead_in(window: int, sources: list[Source]) -> bool:
+    """Whether, after a crash, no process ran the worker for a whole slice of the window."""
+    for index in range(SLICES_PER_WINDOW):
+        start = window + index / SLICES_PER_WINDOW
+        begun = [source for source in sources if source.since < start + 1 / SLICES_PER_WINDOW]
+        last = max(begun, key=lambda source: math.inf if source.fate == "vanished" else source.until, default=None)
+        if last and last.fate == "crashed" and last.until <= start:
+            return True
+    return False
+
+
+def counters_add_up(source: Source) -> Violations:
+    """Promise 4: every event is in exactly one counter, and the counters agree with what the source itself saw."""
+    for counters in of_kind(source.records, "counters", "closed"):
+        if counters["recorded"] != sum(counters[fate] for fate in FATES):
+            yield Violation("counters", f"{source.name}: they do not add up: {counters}")
+    for counters in of_kind(source.records, "closed"):
+        for name, kind in (("recorded", "sent"), ("acknowledged", "acknowledged")):
+            if counters[name] != (seen := sum(record["events"] for record in of_kind(source.records, kind))):
+                yield Violation("counters", f"{source.name}: {name} is {counters[name]}, but the source saw {seen}")
+    if source.fate == "ended" and not of_kind(source.records, "closed"):
+        yield Violation("counters", f"{source.name}: holdup_close did not return")
+
+
+def check(history: History, expect: Expect) -> tuple[list[Violation], Json]:
+    """Returns every broken promise, and figures by job."""
+    checks = [JobCheck(history, job, expect) for job in history.jobs()]
+    violations = [violation for job_check in checks for violation in job_check.violations()]
+    if not checks:
+        violations.append(Violation("nothing-happened", "no source was recorded"))
+    return violations, {job_check.job: job_check.figures() for job_check in checks}
+
+
+def describe(violations: list[Violation], examples: int = 4) -> list[str]:
+    """A few lines for each rule that was broken."""
+    by_rule: dict[str, list[str]] = defaultdict(list)
+    for rule, text in violations:
+        by_rule[rule].append(text)
+    return [f"{rule} (of {len(texts)}): {text}" for rule, texts in by_rule.items() for text in texts[:examples]]

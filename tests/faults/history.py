@@ -1,0 +1,107 @@
+"""What a recorder writes and the checker reads.
+
+A recording is a directory of JSON Lines files. Every record has a `kind`; times are Unix seconds unless named `_ns`.
+
+source-N.jsonl, one for each source process:
+  opened        job, workers, first, last, delay_s, at_ns
+  sent          worker, window, events, latest: the last window that the library may have moved them to
+  acknowledged  worker, window, events: one segment
+  counters      the library's five counters; `closed` has their last values
+  ended         at_ns: the workers ended; or `crashed`, if the process then killed itself
+observed.jsonl:
+  report        id, line: each distinct report, once; its id is a hash of its bytes
+  answer        peer, job, first, limit, asked, answered, status, ids: one request for reports; status 0 is no answer
+  replayed      job, ids, same, error: reports recomputed from an export, and whether `replay` found them identical
+  settled       peer, job, window, reached: whether the peer came to serve the last window that was acknowledged here
+  note          at, what, peer: something that the harness did
+"""
+
+from __future__ import annotations
+
+import hashlib
+import json
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+from functools import cached_property
+from pathlib import Path
+from typing import Any
+
+Json = dict[str, Any]
+OBSERVED = "observed.jsonl"
+SOURCES = "source-*.jsonl"
+
+
+def report_id(line: bytes) -> str:
+    return hashlib.sha256(line).hexdigest()[:20]
+
+
+def read_records(path: Path) -> list[Json]:
+    """Leaves out a last line that is still being written."""
+    return [json.loads(line) for line in path.read_bytes().split(b"\n")[:-1]]
+
+
+def of_kind(records: Iterable[Json], *kinds: str) -> list[Json]:
+    return [record for record in records if record["kind"] in kinds]
+
+
+@dataclass
+class Source:
+    name: str
+    records: list[Json]
+
+    @property
+    def opened(self) -> Json:
+        return self.records[0]
+
+    @property
+    def job(self) -> str:
+        return str(self.opened["job"])
+
+    @property
+    def workers(self) -> range:
+        return range(self.opened["first"], self.opened["last"] + 1)
+
+    @property
+    def since(self) -> float:
+        return float(self.opened["at_ns"] / 1e9)
+
+    @cached_property
+    def fate(self) -> str:
+        """`ended`, `crashed`, or `vanished` if it stopped without saying so and may have sent more than it wrote."""
+        return next((str(record["kind"]) for record in of_kind(self.records, "ended", "crashed")), "vanished")
+
+    @cached_property
+    def until(self) -> float:
+        """The time up to which the records tell all that it sent."""
+        stops = [record["at_ns"] / 1e9 for record in of_kind(self.records, "ended", "crashed")]
+        return float(max(stops or [record["window"] for record in of_kind(self.records, "sent")] or [self.since]))
+
+
+@dataclass
+class History:
+    sources: list[Source] = field(default_factory=list)
+    reports: dict[str, Json] = field(default_factory=dict)  # by id
+    observations: list[Json] = field(default_factory=list)
+
+    @classmethod
+    def load(cls, directories: Iterable[Path]) -> History:
+        """Merges the recordings in and under `directories`."""
+        history = cls()
+        for observed in sorted(path for directory in directories for path in directory.rglob(OBSERVED)):
+            for record in read_records(observed):
+                if record["kind"] == "report":
+                    history.reports[record["id"]] = json.loads(record["line"])
+                else:
+                    history.observations.append(record)
+            sources = (Source(str(path), read_records(path)) for path in sorted(observed.parent.glob(SOURCES)))
+            history.sources += [source for source in sources if source.records]
+        return history
+
+    def jobs(self) -> list[str]:
+        return sorted({source.job for source in self.sources})
+
+    def observed(self, kind: str, job: str) -> list[Json]:
+        return [record for record in of_kind(self.observations, kind) if record["job"] == job]
+
+    def notes(self, what: str) -> list[Json]:
+        return [note for note in of_kind(self.observations, "note") if note["what"] == what]

@@ -1,0 +1,179 @@
+"""Runs sources against a cluster and watches every peer, writing the history down. It injects no faults in peers."""
+
+from __future__ import annotations
+
+import contextlib
+import http.client
+import json
+import os
+import random
+import signal
+import subprocess
+import threading
+import time
+from collections.abc import Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
+from pathlib import Path
+
+from history import OBSERVED, SOURCES, Json, of_kind, read_records, report_id
+from local_cluster import BINARY, Peer, Reply, job_path
+
+POLL_S = 0.1
+PAGE = 20  # reports in an answer, and windows in an export
+REPLAY_AFTER_S = 40
+
+
+def peer_at(address: str, credentials: Path | None, directory: Path = Path(), argv: Sequence[str] = ()) -> Peer:
+    host, _, port = address.rpartition(":")
+    url = f"{'https' if credentials else 'http'}://{host}:{int(port) + 1}"
+    return Peer(address, {"url": url, "dir": directory, "argv": list(argv), "pid": None}, credentials)
+
+
+class Recorder:
+    """Records one job. Use it in a `with` block, and call `finish` once the faults have healed.
+
+    `credentials` is a directory with the sources' and the readers' tokens, such as the peers' own.
+    """
+
+    def __init__(self, directory: Path, addresses: Sequence[str], credentials: Path | None, job: str) -> None:
+        directory.mkdir(parents=True)
+        self.directory, self.job = directory, job
+        self.environment = {name: value for name, value in os.environ.items() if not name.startswith("HOLDUP_")}
+        self.environment["HOLDUP_CLUSTER"] = ",".join(addresses)
+        if credentials:
+            self.environment["HOLDUP_CREDENTIALS"] = str(credentials)
+        self.sources: list[subprocess.Popen[bytes]] = []
+        self.newest: dict[str, int] = {}  # the last window that each watched peer has served
+        self._credentials = credentials
+        self._windows: dict[str, int] = {}  # by report id
+        self._replayed = 0  # the last window that needs no more tries
+        self._log = open(directory / OBSERVED, "w", buffering=1)
+        self._lock = threading.RLock()
+        self._stopping = threading.Event()
+        self._pool = ThreadPoolExecutor(max_workers=64)
+        self._tasks: list[Future[None]] = []
+        for address in addresses:
+            self.watch(address)
+
+    def __enter__(self) -> Recorder:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        for source in self.sources:
+            source.kill()
+            source.wait()
+        self._stopping.set()
+        self._pool.shutdown()
+        self._log.close()
+
+    def note(self, what: str, peer: str = "") -> None:
+        self._write(kind="note", at=time.time(), what=what, peer=peer)
+
+    def watch(self, address: str) -> None:
+        self.newest[address] = 0
+        self._tasks.append(self._pool.submit(self._observe, peer_at(address, self._credentials)))
+
+    def replay_meanwhile(self) -> None:
+        """For a run so long that its events age out before its end."""
+        self._tasks.append(self._pool.submit(self._keep_replaying))
+
+    def start_source(self, workers: int, only: range, **options: object) -> subprocess.Popen[bytes]:
+        """`options` are those of source.cpp."""
+        options |= {"job": self.job, "workers": workers, "first": only[0], "last": only[-1]}
+        arguments = [f"--{name.replace('_', '-')}={value}" for name, value in options.items()]
+        with open(self.directory / SOURCES.replace("*", str(len(self.sources))), "wb") as log:
+            command = [str(BINARY.with_name("fault_source")), *arguments]
+            self.sources.append(subprocess.Popen(command, env=self.environment, stdout=log))
+        return self.sources[-1]
+
+    def stop_sources(self, timeout_s: float = 90) -> None:
+        for source in self.sources:
+            source.send_signal(signal.SIGTERM)
+        for source in self.sources:
+            with contextlib.suppress(subprocess.TimeoutExpired):  # the checker sees that it did not close
+                source.wait(timeout_s)
+
+    def finish(self, gone: Sequence[str] = (), timeout_s: float = 90) -> None:
+        """Ends the sources, waits for every peer to serve what was acknowledged, and reads and replays it all."""
+        self.stop_sources()
+        records = (record for path in self.directory.glob(SOURCES) for record in read_records(path))
+        last = max((record["window"] for record in of_kind(records, "acknowledged") if record["events"]), default=0)
+        peers = [peer_at(address, self._credentials) for address in self.newest if address not in gone]
+        deadline = time.monotonic() + timeout_s
+        for peer in peers:
+            while not (reached := self._read_all(peer) >= last) and time.monotonic() < deadline:
+                time.sleep(0.5)
+            self._write(kind="settled", peer=peer.address, job=self.job, window=last, reached=reached)
+        self._stopping.set()
+        for task in self._tasks:
+            task.result()
+        self._replay_until(max(self.newest.values()), retry_later=False)
+
+    def _observe(self, peer: Peer) -> None:
+        """Asks from the last window that the peer served, so every answer shows if it went back. Also rereads."""
+        while not self._stopping.wait(POLL_S):
+            self._ask(peer, self.newest[peer.address])
+            if random.random() < POLL_S:
+                with self._lock:
+                    first = random.choice([0, random.choice([0, *self._windows.values()])])
+                self._ask(peer, first)
+
+    def _read_all(self, peer: Peer) -> int:
+        last = 0
+        while windows := self._ask(peer, last + 1):
+            if windows[-1] <= last:
+                break
+            last = windows[-1]
+        return last
+
+    def _ask(self, peer: Peer, first: int) -> list[int]:
+        asked = time.time()
+        try:
+            reply = peer.get(job_path(self.job, f"reports?from={first}&limit={PAGE}"), timeout_s=3)
+        except (http.client.HTTPException, OSError):  # the answer broke off, as a client can tell
+            reply = Reply(0, b"")
+        answer: Json = {"peer": peer.address, "job": self.job, "first": first, "limit": PAGE, "status": reply.status}
+        answer |= {"asked": asked, "answered": time.time()}
+        ids = self._keep(reply.body if reply.status == 200 else b"")
+        self._write(kind="answer", ids=ids, **answer)
+        windows = [self._windows[served] for served in ids]
+        self.newest[peer.address] = max([self.newest[peer.address], *windows])
+        return windows
+
+    def _keep_replaying(self) -> None:
+        while not self._stopping.wait(PAGE):
+            self._replay_until(max(self.newest.values()) - REPLAY_AFTER_S, retry_later=True)
+
+    def _replay_until(self, last: int, retry_later: bool) -> None:
+        with self._lock:
+            due = sorted({window for window in self._windows.values() if self._replayed < window <= last})
+        for index in range(0, len(due), PAGE):
+            page = due[index:][:PAGE]
+            if not self._replay(page[0], page[-1]) and retry_later and page[-1] > last - 3 * REPLAY_AFTER_S:
+                return
+            self._replayed = page[-1]
+
+    def _replay(self, first: int, last: int) -> bool:
+        """Returns whether the windows could be exported."""
+        command = [str(BINARY), "export", f"--job={self.job}", f"--from={first}", f"--to={last}", "--out=-"]
+        with subprocess.Popen(command, env=self.environment, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as export:
+            replay = subprocess.run([str(BINARY), "replay", "--json", "-"], stdin=export.stdout, capture_output=True)
+            error = (export.communicate()[1] + replay.stderr).decode().strip()
+        same = replay.returncode == 0 or (replay.returncode == 2 and export.returncode != 0)
+        self._write(kind="replayed", job=self.job, ids=self._keep(replay.stdout), same=same, error=error)
+        return export.returncode == 0
+
+    def _keep(self, lines: bytes) -> list[str]:
+        """Writes down the reports that are new, and returns the ids of all."""
+        ids = []
+        with self._lock:
+            for line in lines.splitlines():
+                ids.append(report_id(line))
+                if ids[-1] not in self._windows:
+                    self._write(kind="report", id=ids[-1], line=line.decode())
+                    self._windows[ids[-1]] = json.loads(line)["window"]
+        return ids
+
+    def _write(self, **record: object) -> None:
+        with self._lock:
+            self._log.write(json.dumps(record) + "\n")

@@ -1,0 +1,94 @@
+"""Scenarios in which the job's own processes fail, or its telemetry is late or lost."""
+
+import signal
+import time
+
+from history import History
+from scenario import LIVE, PACED, PROMPT, SAFE, WORKERS, Load, scenario
+from testbed import FOUNDERS, Bed
+
+
+def reasons(bed: Bed) -> set[str]:
+    """Why workers have been missing so far."""
+    reports = History.load([bed.directory]).reports.values()
+    return {entry["reason"] for report in reports for entry in report["missing"]}
+
+
+def load_with(live: dict[str, int] = {}, paced: dict[str, int] = {}) -> Load:
+    def load(bed: Bed) -> None:
+        start = int(time.time())
+        bed.recorder.start_source(WORKERS, PACED, paced_from_s=start, **paced)
+        bed.recorder.start_source(WORKERS, LIVE, **live)
+
+    return load
+
+
+@scenario(PROMPT, quick=True)
+def workers_crash_and_restart(bed: Bed) -> None:
+    bed.recorder.sources[0].send_signal(signal.SIGUSR1)
+    bed.go_on(3)
+    bed.recorder.start_source(WORKERS, LIVE)
+    bed.go_on(3)
+
+
+@scenario(PROMPT)
+def workers_restart_within_a_second(bed: Bed) -> None:
+    source = bed.recorder.sources[0]
+    for _ in range(8):
+        time.sleep(bed.random.random())
+        source.send_signal(signal.SIGUSR1)
+        source.wait()
+        source = bed.recorder.start_source(WORKERS, LIVE)
+        bed.go_on(1)
+
+
+@scenario(PROMPT, quick=True)
+def worker_number_shared(bed: Bed) -> None:
+    """The second process ends; then a third comes, and outlives the first."""
+    second = bed.recorder.start_source(WORKERS, LIVE[2:])
+    bed.go_on(3)
+    second.terminate()
+    bed.recorder.start_source(WORKERS, LIVE[:1])
+    bed.go_on(2)
+    bed.recorder.sources[0].send_signal(signal.SIGUSR1)
+
+
+@scenario(PROMPT)
+def job_restarts(bed: Bed) -> None:
+    for run, workers in enumerate((WORKERS, 3, 12)):
+        bed.recorder.stop_sources()
+        time.sleep(1)
+        bed.recorder.start_source(workers, range(workers), run=run)
+        bed.go_on(3)
+
+
+@scenario(PROMPT, load=load_with(paced={"delay_s": 4}))
+def telemetry_late_within_the_grace(bed: Bed) -> None:
+    bed.go_on(8)
+
+
+@scenario(PROMPT, load=load_with(paced={"delay_s": 9}))
+def telemetry_later_than_the_grace(bed: Bed) -> None:
+    bed.go_on(12)
+    assert reasons(bed) == {"silent"}
+
+
+@scenario(SAFE)
+def source_paused_past_the_grace(bed: Bed) -> None:
+    bed.recorder.sources[0].send_signal(signal.SIGSTOP)
+    bed.go_on(3)
+    bed.recorder.sources[0].send_signal(signal.SIGCONT)
+
+
+@scenario(SAFE, load=load_with(live={"ring_events": 16}), quick=True)
+def rings_overflow(bed: Bed) -> None:
+    bed.go_on()
+    assert "dropped" in reasons(bed)
+
+
+@scenario(SAFE, load=load_with(*2 * [{"buffer_bytes": 1 << 20, "rate": 30_000}]), quick=True)
+def buffers_overflow(bed: Bed) -> None:
+    with bed.paused(*FOUNDERS):
+        time.sleep(8)
+    bed.go_on(0)
+    assert "dropped" in reasons(bed)

@@ -1,0 +1,181 @@
+"""The checker must pass an honest history, and name the promise that each doctored one breaks."""
+
+from collections.abc import Callable
+from dataclasses import replace
+
+import pytest
+from checker import Expect, check
+from history import History, Json, Source, of_kind
+
+WINDOWS = range(100, 106)
+EVENTS = 50  # of each worker in each window
+STRICT = Expect(complete=True, within_s=3)
+
+
+def source(worker: int, windows: range = WINDOWS, fate: str = "ended") -> Source:
+    records: list[Json] = [
+        dict(kind="opened", job="j", workers=2, first=worker, last=worker, delay_s=0, at_ns=windows.start * 10**9)
+    ]
+    for window in windows:
+        records += [dict(kind="sent", worker=worker, window=window, latest=window, events=EVENTS)]
+        records += [dict(kind="acknowledged", worker=worker, window=window, events=EVENTS // 10) for _ in range(10)]
+    records.append(dict(kind=fate, at_ns=windows.stop * 10**9))
+    if fate == "ended":
+        total = EVENTS * len(windows)
+        records.append(dict(kind="closed", recorded=total, acknowledged=total, dropped=0, refused=0, buffered=0))
+    return Source(f"source {worker}", records)
+
+
+def answer(peer: str, at: float, first: int, windows: range | list[int], status: int = 200) -> Json:
+    asked = dict(kind="answer", peer=peer, job="j", first=first, limit=20, asked=at - 0.01, answered=at)
+    return asked | dict(status=status, ids=[str(window) for window in windows])
+
+
+def honest() -> History:
+    history = History([source(0), source(1)])
+    for window in WINDOWS:
+        history.reports[str(window)] = dict(
+            job="j",
+            generation=1,
+            window=window,
+            complete=True,
+            missing=[],
+            events=2 * EVENTS,
+            workers=[dict(worker=worker, events=EVENTS) for worker in range(2)],
+            path=[dict(share=1)],
+            previous=f"d{window - 1}",
+            digest=f"d{window}",
+        )
+        history.observations += [answer(peer, window + 1.5, 0, range(WINDOWS.start, window + 1)) for peer in "ab"]
+    history.observations.append(dict(kind="replayed", job="j", ids=list(history.reports), same=True, error=""))
+    history.observations.append(dict(kind="settled", peer="a", job="j", window=WINDOWS[-1], reached=True))
+    return history
+
+
+def recount(history: History, window: int, events: int, listed: bool = False) -> None:
+    """Changes what a report says of worker 1."""
+    report = history.reports[str(window)]
+    report["workers"][1]["events"] = events
+    report.update(events=EVENTS + events, complete=not listed, missing=[dict(worker=1, reason="silent")] * listed)
+
+
+def refuse(history: History, window: int) -> None:
+    """Makes the cluster have refused one window of worker 1."""
+    records = history.sources[1].records
+    records[:] = [record for record in records if record["kind"] != "acknowledged" or record["window"] != window]
+    records[-1].update(acknowledged=records[-1]["acknowledged"] - EVENTS, refused=EVENTS)
+
+
+def omit(history: History, window: int) -> None:
+    for record in of_kind(history.observations, "answer", "replayed"):
+        record["ids"] = [served for served in record["ids"] if served != str(window)]
+
+
+def other_bytes(history: History, window: int) -> str:
+    history.reports["other"] = history.reports[str(window)] | {"digest": "other"}
+    return "other"
+
+
+def observe(history: History, *records: Json) -> None:
+    history.observations += records
+
+
+def replace_source(history: History, *sources: Source) -> None:
+    history.sources[1:] = sources
+
+
+def last(history: History, kind: str) -> Json:
+    return of_kind(history.observations + history.sources[1].records, kind)[-1]
+
+
+def unsure(history: History) -> None:
+    """Any event of worker 1 may have been moved to the next window, and none was acknowledged."""
+    for record in of_kind(history.sources[1].records, "sent"):
+        record["latest"] += 1
+    for record in of_kind(history.sources[1].records, "acknowledged"):
+        record["events"] = 0
+    last(history, "closed").update(acknowledged=0, buffered=EVENTS * len(WINDOWS))
+
+
+RESTART = dict(kind="note", what="start", peer="c", at=110)
+Doctor = Callable[[History], object]
+
+# The rule that must be broken, and steps that break it.
+DOCTORED: dict[str, tuple[str, list[Doctor]]] = {
+    "one event left out": ("lost", [lambda h: recount(h, 102, EVENTS - 1, listed=True)]),
+    "last report never comes": ("lost", [lambda h: omit(h, 105)]),
+    "given up by nobody": ("malformed", [lambda h: h.reports["102"].update(given_up=True, complete=False)]),
+    "peers differ": ("revised", [lambda h: observe(h, answer("c", 110, 105, []) | {"ids": [other_bytes(h, 105)]})]),
+    "out of order": ("order", [lambda h: observe(h, answer("a", 110, 103, [104, 103, 105]))]),
+    "served twice": ("order", [lambda h: observe(h, answer("a", 110, 104, [104, 104, 105]))]),
+    "a hole": ("order", [lambda h: observe(h, answer("a", 110, 103, [103, 105]))]),
+    "early history forgotten": ("order", [lambda h: observe(h, answer("a", 110, 0, [104, 105]))]),
+    "chain broken": ("chain", [lambda h: h.reports["103"].update(previous="d101")]),
+    "generation falls": ("chain", [lambda h: h.reports["103"].update(generation=0)]),
+    "window skipped": ("skipped", [lambda h: omit(h, 102), lambda h: h.reports["103"].update(previous="d101")]),
+    "peer goes back": ("behind", [lambda h: observe(h, answer("a", 110, 0, [100, 101]))]),
+    "answers before catching up": ("behind", [lambda h: observe(h, RESTART, answer("c", 111, 0, [100]))]),
+    "denies the job": ("behind", [lambda h: observe(h, RESTART, answer("c", 111, 0, [], status=404))]),
+    "never catches up": ("stuck", [lambda h: last(h, "settled").update(reached=False)]),
+    "replay complains": ("replay", [lambda h: last(h, "replayed").update(same=False)]),
+    "replay is not what was served": ("replay", [lambda h: last(h, "replayed")["ids"].append(other_bytes(h, 102))]),
+    "cannot be replayed": ("unreplayable", [lambda h: last(h, "replayed")["ids"].pop(2)]),
+    "refused and unlisted": ("unlisted", [lambda h: refuse(h, 102), lambda h: recount(h, 102, 0)]),
+    "dead and unlisted": (
+        "unlisted",
+        [lambda h: replace_source(h, source(1, WINDOWS[:-1], "crashed")), lambda h: recount(h, 105, 0)],
+    ),
+    "never ran and unlisted": ("unlisted", [replace_source]),
+    "counted twice": ("invented", [lambda h: recount(h, 102, EVENTS + 5)]),
+    "moved and counted twice": ("total", [unsure, lambda h: recount(h, 102, EVENTS + 5)]),
+    "drops made up": ("total", [lambda h: h.reports["102"]["missing"].append(dict(worker=1, events=3))]),
+    "listed for nothing": ("wrongly-listed", [lambda h: recount(h, 102, EVENTS, listed=True)]),
+    "partial": ("incomplete", [lambda h: refuse(h, 102), lambda h: recount(h, 102, 0, listed=True)]),
+    "shared number": ("conflict", [lambda h: replace_source(h, source(1), source(1))]),
+    "complete though missing": ("malformed", [lambda h: h.reports["102"]["missing"].append(dict(worker=1))]),
+    "worker left out": ("malformed", [lambda h: h.reports["102"].update(workers=[], events=0)]),
+    "late": ("late", [lambda h: omit(h, 105), lambda h: observe(h, answer("a", 109.5, 105, [105]))]),
+    "counters off by one": ("counters", [lambda h: last(h, "closed").update(dropped=1)]),
+    "counters miss events": ("counters", [lambda h: last(h, "closed").update(recorded=0, acknowledged=0)]),
+    "close hangs": ("counters", [lambda h: h.sources[1].records.pop()]),
+    "nobody answers": ("nothing-happened", [lambda h: h.observations.clear()]),
+    "no sources": ("nothing-happened", [lambda h: h.sources.clear()]),
+}
+
+# What the documents allow, and the expectation under which they do.
+ALLOWED: dict[str, tuple[Expect, list[Doctor]]] = {
+    "honest": (STRICT, []),
+    "refused and listed": (Expect(), [lambda h: refuse(h, 102), lambda h: recount(h, 102, 0, listed=True)]),
+    "reported though not acknowledged": (STRICT, [lambda h: refuse(h, 102)]),
+    "dead and listed": (
+        STRICT,
+        [lambda h: replace_source(h, source(1, WINDOWS[:-1], "crashed")), lambda h: recount(h, 105, 0, listed=True)],
+    ),
+    "ended": (STRICT, [lambda h: replace_source(h, source(1, WINDOWS[:-1])), lambda h: recount(h, 105, 0)]),
+    "moved forward": (STRICT, [unsure, lambda h: recount(h, 102, EVENTS - 5), lambda h: recount(h, 103, EVENTS + 5)]),
+    "cut off and lagging": (STRICT, [lambda h: observe(h, answer("c", 110, 0, [100]))]),
+    "refuses while catching up": (STRICT, [lambda h: observe(h, RESTART, answer("c", 111, 0, [], status=503))]),
+    "aged out": (replace(STRICT, reports_age_out=True), [lambda h: observe(h, answer("a", 110, 0, [104, 105]))]),
+    "given up": (
+        Expect(given_up=True),
+        [lambda h: recount(h, 102, 0, listed=True), lambda h: h.reports["102"].update(given_up=True)],
+    ),
+}
+
+
+def broken_rules(expect: Expect, steps: list[Doctor]) -> set[str]:
+    history = honest()
+    for step in steps:
+        step(history)
+    return {violation.rule for violation in check(history, expect)[0]}
+
+
+@pytest.mark.parametrize("name", DOCTORED)
+def test_a_broken_promise_is_found(name: str) -> None:
+    rule, steps = DOCTORED[name]
+    assert rule in broken_rules(STRICT, steps)
+
+
+@pytest.mark.parametrize("name", ALLOWED)
+def test_what_the_documents_allow_passes(name: str) -> None:
+    assert broken_rules(*ALLOWED[name]) == set()

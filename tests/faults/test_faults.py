@@ -1,0 +1,38 @@
+"""The quick scenarios, without their limits on time. run_faults.py plays all."""
+
+import json
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+from local_cluster import Cluster
+from run_faults import play_apart, why_skipped
+from scenario import SCENARIOS
+
+HERE = Path(__file__).parent
+
+
+@pytest.mark.parametrize("name", [name for name, scenario in SCENARIOS.items() if scenario.quick])
+def test_the_promises_hold(name: str, tmp_path: Path) -> None:
+    if reason := why_skipped(name):
+        pytest.skip(reason)
+    failures = play_apart(name, tmp_path / name, seed=1, timed=False)["failures"]
+    assert not failures, "\n".join([*failures, f"see {tmp_path / name}"])
+
+
+def test_recordings_made_apart_are_checked_together(tmp_path: Path) -> None:
+    def record(only: str) -> subprocess.Popen[bytes]:
+        options = [f"--cluster={cluster.address}", f"--only={only}", f"--out={tmp_path / 'run' / only}", "--seconds=6"]
+        return subprocess.Popen([sys.executable, HERE / "record.py", *options])
+
+    def check(directory: Path) -> subprocess.CompletedProcess[str]:
+        return subprocess.run([sys.executable, HERE / "check.py", directory], capture_output=True, text=True)
+
+    with Cluster(tmp_path / "cluster") as cluster:
+        recorders = [record("0-2"), record("3-7")]
+        assert [recorder.wait() for recorder in recorders] == [0, 0]
+    whole, part = check(tmp_path / "run"), check(tmp_path / "run" / "0-2")
+    assert whole.returncode == 0, whole.stdout
+    assert json.loads(whole.stdout.splitlines()[0])["faults"]["reports"] >= 5
+    assert part.returncode == 1 and "invented" in part.stdout
