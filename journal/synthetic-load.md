@@ -60,3 +60,6 @@ the long ones run through watermarks. Work that would overrun a fixed send is cu
   to spare and accused nobody either way. On an overloaded machine a thread can be a real straggler, and holdup will say so.
 - **TCP, all pairs.** UDP would need one socket a worker and no start-up, but also retransmission. A machine with one of 1,000 workers needs 1,000 descriptors, which is
   fine; one process is limited to about 140 workers under a limit of 20,000.
+
+With that, eight healthy workers and a three-peer cluster on two cores ran for 20 minutes without a finding in 1,202 windows, though other work shared those cores.
+Forty-eight workers on a machine with no idle time saturated, and a healthy worker was then accused in 3 of 59 windows; that size has not been judged on a quiet machine.
