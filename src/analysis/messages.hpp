@@ -107,6 +107,8 @@ struct OpUse {
   Nanos busy = 0;
   Nanos done_time = 0, done_longest = 0;
   std::int64_t done_records = 0, done_runs = 0;
+  Nanos woken_time = 0;  // the part of `done_time` and of `done_runs` that a waking receive began, with no `run` event
+  std::int64_t woken_runs = 0;
 };
 
 // The delays of a link's waking receives, which are the link's own, and of a sample of the others, which include
@@ -116,14 +118,17 @@ struct LinkDelays {
   std::int64_t woken = 0, queued = 0;
   Nanos woken_sum = 0;
   std::int64_t woken_logs = 0, queued_logs = 0;  // sums of rough_log
-  Nanos least = kMaxAmount;
+  Nanos least = kMaxAmount, queued_most = 0;
   Nanos waited_sum = 0, waited_most = 0;  // the part of the waking delays for which the receiver waited
 
   void add(Nanos delay, bool waking, Nanos wait) {
     least = std::min(least, delay);
     ++(waking ? woken : queued);
     (waking ? woken_logs : queued_logs) += rough_log(delay);
-    if (!waking) return;
+    if (!waking) {
+      queued_most = std::max(queued_most, delay);
+      return;
+    }
     woken_sum += delay;
     waited_sum += std::min(delay, wait);
     waited_most = std::max(waited_most, std::min(delay, wait));

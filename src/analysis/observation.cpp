@@ -13,6 +13,8 @@ void add_use(WorkerFacts& worker, const OpUse& use) {
   sum->done_longest = std::max(sum->done_longest, use.done_longest);
   sum->done_records += use.done_records;
   sum->done_runs += use.done_runs;
+  sum->woken_time += use.woken_time;
+  sum->woken_runs += use.woken_runs;
 }
 
 LinkDelays& link_of(Observation& seen, WorkerId from, WorkerId to) {
@@ -27,6 +29,7 @@ void add_link(LinkDelays& sum, const LinkDelays& link) {
   sum.woken_logs += link.woken_logs;
   sum.queued_logs += link.queued_logs;
   sum.least = std::min(sum.least, link.least);
+  sum.queued_most = std::max(sum.queued_most, link.queued_most);
   sum.waited_sum += link.waited_sum;
   sum.waited_most = std::max(sum.waited_most, link.waited_most);
 }

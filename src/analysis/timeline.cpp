@@ -111,6 +111,9 @@ class Builder {
     use.done_longest = std::max(use.done_longest, length);
     use.done_records = bounded(use.done_records + records_);
     ++use.done_runs;
+    if (!only_woken_) return;
+    use.woken_time += length;
+    ++use.woken_runs;
   }
 
   void end_wait(Offset now, Ending ending) {
@@ -138,14 +141,15 @@ class Builder {
     for (std::size_t i = labelled_; i < scratch_.receives.size(); ++i) scratch_.receives[i].op = event.label;
     labelled_ = scratch_.receives.size();
     // The moment between a waking receive and the run that handles it is part of that run.
-    if (std::exchange(just_woken_, false) && event.label == op_) {
+    if (only_woken_ && event.label == op_) {
       records_ = bounded(event.value);
-      prompted_ = false;
+      prompted_ = only_woken_ = false;
       return;
     }
     busy_ ? end_run(event.offset_ns, true) : end_wait(event.offset_ns, Ending::run);
     begin_run(event.offset_ns, event.label, bounded(event.value));
     in_touch_ = std::exchange(prompted_, false);
+    only_woken_ = false;
   }
 
   void wait(const Event& event, Reason reason) {
@@ -154,7 +158,7 @@ class Builder {
     scratch_.waits.push_back(
         {.begin = event.offset_ns, .reason = reason, .op = event.label, .peer = event.peer, .seq = event.value});
     labelled_ = scratch_.receives.size();
-    busy_ = just_woken_ = false;
+    busy_ = only_woken_ = false;
     op_ = event.label;
     since_ = event.offset_ns;
   }
@@ -175,7 +179,7 @@ class Builder {
       last.ch = event.label;
       last.seq = event.value;
       begin_run(event.offset_ns, op_, 0);
-      just_woken_ = in_touch_ = true;
+      only_woken_ = in_touch_ = true;
     }
     prompted_ = true;
     if (event.peer >= traffic_.heard.size()) return;
@@ -242,7 +246,7 @@ class Builder {
   Scratch& scratch_;
   std::uint32_t sample_mask_ = 0;
   std::size_t labelled_ = 0;  // the receives before this one have their operator
-  bool busy_ = false, just_woken_ = false;
+  bool busy_ = false, only_woken_ = false;
   bool prompted_ = false;  // a receive has come since the last run began
   bool in_touch_ = true;   // this run followed a receive, or has sent
   OpId op_ = 0;

@@ -143,9 +143,13 @@ std::int64_t Stage::typical_cost() const {
 }
 
 Workload measure_window(const Case& now) {
-  std::vector<std::int64_t> counting(now.seen.ops.size());  // instances that count records, less those that do not
+  std::vector<std::int64_t> counting(now.seen.ops.size());  // above 0 if a quarter of the instances count records
+  std::vector<Nanos> announced(counting.size());  // above 0 if most of the time is in runs that have a `run` event
   for (const WorkerFacts& worker : now.seen.workers) {
-    for (const OpUse& use : worker.uses) counting[use.op] += use.done_records > 0 ? 3 : use.done_runs > 0 ? -1 : 0;
+    for (const OpUse& use : worker.uses) {
+      counting[use.op] += use.done_records > 0 ? 3 : use.done_runs > 0 ? -1 : 0;
+      announced[use.op] += use.done_time - 2 * use.woken_time;
+    }
   }
   Workload load;
   for (WorkerId id = 0; id < now.members.size(); ++id) {
@@ -153,12 +157,13 @@ Workload measure_window(const Case& now) {
     load.shares.push_back(now.of_active(now.members[id].share));
     load.busy.push_back(ratio(worker.total(&WorkerSummary::busy), kWindowLength));
     for (const OpUse& use : worker.uses) {
-      const std::int64_t work = counting[use.op] > 0 ? use.done_records : use.done_runs;
+      const std::int64_t runs = use.done_runs - (announced[use.op] > 0 ? use.woken_runs : 0);
+      const std::int64_t work = counting[use.op] > 0 ? use.done_records : runs;
       if (work == 0) continue;
       Stage& stage = load.stages[now.seen.ops[use.op]];
       stage.counts_records = counting[use.op] > 0;
-      stage.instances.push_back(
-          {id, use.done_time, use.done_longest, bounded(work) * Instance::kParts, use.done_runs * Instance::kParts});
+      stage.instances.push_back({id, use.done_time, use.done_longest, bounded(work) * Instance::kParts,
+                                 std::max<std::int64_t>(runs, 1) * Instance::kParts});
     }
   }
   return load;
