@@ -2,8 +2,9 @@
 
 import {isFinding} from "./words.js";
 
-const aboutLinks = ({kind}) => kind === "slow_link" || kind === "slow_network";
+export const aboutLinks = ({kind}) => kind === "slow_link" || kind === "slow_network";
 
+// For a link, those at its ends.
 export function blamesWorker({verdict}, worker) {
   if (!worker || !isFinding(verdict.kind)) return false;
   if (verdict.cycle) return verdict.cycle.includes(worker.worker);

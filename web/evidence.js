@@ -1,5 +1,6 @@
 // A suspect beside its like, and beside its own past.
 
+import {aboutLinks} from "./culprit.js";
 import {bar, heading, html, svg} from "./dom.js";
 import {link} from "./place.js";
 import {count, duration, isFinding, times} from "./words.js";
@@ -49,7 +50,7 @@ function comparison({measure, value, typical, others, past}, name, blamed) {
       typical > 0 && html("span", {class: blamed ? "bad" : "muted"}, ` ${times(value / typical)} its like`)),
     html("div", {class: "bars"},
       row(name, value, blamed ? "culprit" : "run"),
-      row("Its like", typical, "other", whiskers),
+      row("Its like", measure === "waited_ms" ? undefined : typical, "other", whiskers),
       row("Before", past, "other")));
 }
 
@@ -59,7 +60,7 @@ export function evidenceCard({report, before, here}) {
   const chosen = workers[here.worker];
   const aboutVerdict = isFinding(verdict.kind) && (!chosen || chosen.worker === verdict.worker);
   const foremost = workers.reduce((a, b) => (b.share > a.share ? b : a), workers[0]);
-  const worker = aboutVerdict ? workers[verdict.worker] : chosen || foremost;
+  const worker = aboutVerdict ? workers["from" in verdict ? verdict.from : verdict.worker] : chosen || foremost;
 
   const given = aboutVerdict ? verdict.evidence || [] : [];
   const derived = worker && worker.events > 0 ? compare(report, worker, before) : [];
@@ -67,12 +68,14 @@ export function evidenceCard({report, before, here}) {
     ...given.map(row => ({past: (derived.find(({measure}) => measure === row.measure) || {}).past, ...row})),
     ...derived.filter(row => !given.some(({measure}) => measure === row.measure)),
   ];
-  const name = worker ? `Worker ${worker.worker}` : "Suspect";
+  const name = worker && `Worker ${worker.worker}`;
+  const label = row => (row.measure === "delay_us" ? "Slow link" : name || "Suspect");
   const note = [worker && worker.op, !aboutVerdict && !chosen && "most of the path"].filter(Boolean).join(" · ");
   return [
-    heading(worker ? `${name} beside its like` : "The suspect beside its like", note,
-      chosen && html("a", {class: "hint", href: link({worker: undefined})}, "Clear")),
-    html("div", {}, rows.slice(0, 3).map((row, i) => comparison(row, name, aboutVerdict && i === 0))),
+    heading(name && !(aboutVerdict && aboutLinks(verdict)) ? `${name} beside its like`
+      : "The suspect beside its like",
+    note, chosen && html("a", {class: "hint", href: link({worker: undefined})}, "Clear")),
+    html("div", {}, rows.slice(0, 3).map((row, i) => comparison(row, label(row), aboutVerdict && i === 0))),
     html("p", {class: "muted"}, rows.length === 0 ? "There is nothing to compare in this window."
       : rows.some(row => row.others) && "Its like: the others’ median, and their range."),
   ];

@@ -10,18 +10,17 @@ export function incidentsCard({incidents, incidentsError, pins, job, report}) {
   const title = heading("Incidents", incidents && incidents.more ? "the newest only" : "newest first");
   if (!incidents) return [title, html("p", {class: "muted"}, incidentsError ? incidentsError.message : "Loading…")];
   if (incidents.incidents.length === 0) return [title, html("p", {class: "muted"}, `None since ${dated(job.first)}.`)];
-  return [title, table(["Began", "What", "Lasted", "Peak", ""], incidents.incidents.map(incident => {
+  return [title, html("ol", {class: "incidents scroll"}, incidents.incidents.map(incident => {
     const {from, to, peak, verdict, ongoing} = incident;
     const pin = pins && pins.pins.find(pinned => pinned.from <= from && from <= pinned.to);
     const shown = report && from <= report.window && report.window <= to;
     const href = link({job: job.job, at: Math.max(peak, job.first), worker: undefined});
-    return [
-      dated(from),
+    return html("li", {},
       html("a", {href, "aria-current": shown && "true"}, sentence(verdict)),
-      html("span", {class: ongoing && "bad"}, duration(to + 1 - from), ongoing && " so far"),
-      percent(verdict.share),
-      pin && html("a", {href: source.bundleUrl(job.job, pin), title: "Its onset, for holdup replay"}, "Bundle"),
-    ];
+      html("span", {class: "muted"}, `${dated(from)} · `,
+        html("span", {class: ongoing && "bad"}, duration(to + 1 - from), ongoing && " so far"),
+        verdict.share > 0 && ` · up to ${percent(verdict.share)} of the path`,
+        pin && [" · ", html("a", {href: source.bundleUrl(job.job, pin), title: "For holdup replay"}, "Bundle")]));
   }))];
 }
 

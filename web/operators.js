@@ -5,7 +5,7 @@ import {heading, html, svg} from "./dom.js";
 import {isFinding, percent, plural, shorten} from "./words.js";
 
 const MAX_OPERATORS = 16, MAX_IN_ROW = 3;
-const BOX = 34, GAP = 20, SIDE = 26;
+const BOX = 34, GAP = 20, SIDE = 20;
 
 // Each operator's depth. Edges are taken heaviest first, and one that would close a loop does not count.
 function depths(operators, edges) {
@@ -61,9 +61,9 @@ function node({op, share, workers, busy, middle, half, top}, blamed) {
     svg("title", {}, `${op}: ${percent(share)} of the path; ${detail}`),
     svg("rect", {x: middle - half, y: top, width: 2 * half, height: BOX, rx: 6}),
     svg("text", {x: middle - half + 8, y: top + 15, class: "name"},
-      shorten(op || "(unnamed)", Math.floor(half / 3.8) - 7)),
+      shorten(op || "(unnamed)", Math.floor(half / 3.6) - 6)),
     svg("text", {x: middle + half - 8, y: top + 15, class: "name", "text-anchor": "end"}, percent(share)),
-    svg("text", {x: middle - half + 8, y: top + 28}, shorten(detail, Math.floor(half / 3) - 2)));
+    svg("text", {x: middle - half + 8, y: top + 28}, detail.length * 3 < half ? detail : `${percent(busy)} busy`));
 }
 
 export function operatorsCard({report}, width) {

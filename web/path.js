@@ -1,6 +1,6 @@
 // One window's critical path: what it is made of, and how it crosses the workers' timelines.
 
-import {blamesStep, blamesWorker} from "./culprit.js";
+import {blamesStep} from "./culprit.js";
 import {bar, heading, html, legend, svg} from "./dom.js";
 import {duration, percent, shorten} from "./words.js";
 
@@ -49,7 +49,8 @@ function chooseLanes(report) {
 function laneLabel(report, lane, y, narrow) {
   const worker = report.workers[lane];
   const text = !worker || narrow ? String(lane) : [`Worker ${lane}`, worker.host].filter(Boolean).join(" · ");
-  return svg("text", {y: y + 4, class: blamesWorker(report, worker) ? "lane incident" : "lane"}, shorten(text, 28));
+  const blamed = blamesStep(report, {kind: "run", worker: lane});
+  return svg("text", {y: y + 4, class: blamed && "incident"}, shorten(text, 28));
 }
 
 export function traceCard({report}, width) {

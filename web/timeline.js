@@ -1,5 +1,6 @@
 // Path shares over time, with incidents and partial windows marked. It is also the page's scrubber.
 
+import {aboutLinks} from "./culprit.js";
 import {choices, heading, html, legend, svg} from "./dom.js";
 import {go, link} from "./place.js";
 import {KINDS, dated, isFinding, minute, second} from "./words.js";
@@ -47,7 +48,7 @@ function incidentMarks(incidents, range, x, width) {
   let taken = width;  // incidents come newest first, and a label may run on until the next one
   return incidents.filter(({from, to}) => to >= range.from && from <= range.to).map(incident => {
     const left = Math.max(x(incident.from), 0);
-    const text = `${KINDS[incident.kind]}: ${incident.culprit}`;
+    const text = `${KINDS[incident.kind]}: ${incident.culprit.replace(/^(link|operator) /, "")}`;
     const start = Math.max(Math.min(left, width - text.length * 6.5), 0);
     const fits = start + text.length * 6.5 <= taken + 1;
     if (fits) taken = start - 8;
@@ -61,8 +62,11 @@ function chart({timeline, incidents, range, report, job}, width) {
   const x = window => Math.round((window - range.from) / (range.to + 1 - range.from) * width);
   const {buckets = [], kinds = []} = timeline || {};
   const share = (bucket, kind) => bucket.shares[kinds.indexOf(kind)];
-  const layers = LAYERS.map(([kind], i) => blocks(kind, buckets, x, bucket => {
-    const below = LAYERS.slice(0, i + 1).reduce((sum, [lower]) => sum + share(bucket, lower), 0);
+  // The culprit is drawn over the foot of the stack, so its own kind of activity goes there.
+  const stack = bucket => [...new Set([aboutLinks(bucket) ? "message" : "run", ...LAYERS.map(([kind]) => kind)])];
+  const layers = LAYERS.map(([kind]) => blocks(kind, buckets, x, bucket => {
+    const order = stack(bucket);
+    const below = order.slice(0, order.indexOf(kind) + 1).reduce((sum, lower) => sum + share(bucket, lower), 0);
     return [TOP + PLOT * (1 - below), PLOT * share(bucket, kind)];
   }));
   const blamed = bucket => (isFinding(bucket.kind) ? Math.max(bucket.share, 0.03) : 0);

@@ -1,8 +1,11 @@
 // The answer: who, where, why, whether to restart, and how far it can be trusted.
 
+import {aboutLinks, blamesStep} from "./culprit.js";
 import {html} from "./dom.js";
 import {link} from "./place.js";
 import {KINDS, count, duration, isFinding, percent, plural, someOf, times} from "./words.js";
+
+const MAX_CHAIN = 4;
 
 function subject(verdict) {
   const host = verdict.host ? ` on ${verdict.host}` : "";
@@ -44,32 +47,47 @@ export function summary({verdict, complete, missing, workers}) {
 function facts(report, when) {
   const {verdict, complete, missing, workers} = report;
   const finding = isFinding(verdict.kind);
-  const heard = `${count(workers.length - missing.length)} of ${plural(workers.length, "worker")}`;
+  const lacking = missing.length > 0 ? `${count(missing.length)} of ${count(workers.length)} missing` : "Storage lost";
   return html("dl", {class: "facts"}, [
     finding && ["Restart", verdict.restart_helps ? "May help" : "Will not help"],
     verdict.process && ["Process", verdict.process],
-    finding && ["Critical path", percent(verdict.share)],
+    verdict.share > 0 && ["Critical path", percent(verdict.share)],
     verdict.gain > 1.05 && ["If fixed", `${times(verdict.gain)} faster`],
     finding && ["Going on for", duration(verdict.windows)],
-    complete ? ["Complete", `All ${plural(workers.length, "worker")}`] : ["Partial", heard, "warn"],
+    complete ? ["Complete", `All ${plural(workers.length, "worker")}`] : ["Partial", lacking, "warn"],
     when,
   ].filter(Boolean).map(([name, value, tone]) =>
     html("div", {class: tone}, html("dt", {}, name), html("dd", {}, value))));
 }
 
-function chain({chain: steps = [], workers, verdict}) {
-  if (!isFinding(verdict.kind) || steps.length < 2) return null;
-  return html("ol", {class: "chain", "aria-label": "From victim to cause"}, steps.map(({worker, op, share}, i) => {
-    const last = i === steps.length - 1;
-    const byLink = verdict.kind === "slow_link" || verdict.kind === "slow_network";
-    const slow = last && byLink;
-    const role = slow ? "sending" : `${last ? "the cause" : "blocked"}, ${percent(share)} of the path`;
+// The report's chain follows the heaviest waits, which need not lead to the culprit. Only one that does is shown.
+function chainSteps(report) {
+  const {chain: steps = [], path, verdict} = report;
+  if (verdict.cycle) return verdict.cycle.slice(0, MAX_CHAIN).map(worker => ({worker}));
+  if (aboutLinks(verdict)) {
+    const message = path.find(entry => blamesStep(report, entry));
+    return message ? [{worker: message.to}, {worker: message.from}] : [];
+  }
+  const leads = steps.length > 1 && blamesStep(report, {kind: "run", ...steps[steps.length - 1]});
+  return leads ? steps.slice(-MAX_CHAIN) : [];
+}
+
+function chain(report) {
+  const {verdict, workers} = report;
+  const steps = chainSteps(report);
+  const byLink = aboutLinks(verdict);
+  return steps.length > 0 && html("ol", {class: "chain", "aria-label": "From victim to cause"}, steps.map((step, i) => {
+    const {worker, op, share} = step;
+    const cause = i === steps.length - 1 && share !== undefined;
+    const role = share === undefined ? (byLink && i > 0 ? "the sender" : "blocked")
+      : `${cause ? "the cause" : "blocked"}, ${percent(share)} of the path`;
     return html("li", {},
-      i > 0 && html("span", {class: slow ? "arrow bad" : "arrow"}, slow ? "waits on the link from" : "waits for"),
-      html("a", {href: link({worker}), class: last && !byLink && "bad"},
+      i > 0 && html("span", {class: byLink ? "arrow bad" : "arrow"},
+        byLink ? "waits on the link from" : "waits for"),
+      html("a", {href: link({worker}), class: cause && "bad"},
         html("b", {}, `Worker ${worker}`, op && ` · ${op}`),
         html("span", {}, [(workers[worker] || {}).host, role].filter(Boolean).join(" · "))));
-  }));
+  }), verdict.cycle && html("li", {class: "arrow bad"}, `and so on, back to worker ${verdict.cycle[0]}`));
 }
 
 function caveats({missing, given_up: givenUp, conflicts, verdict}) {
@@ -94,7 +112,7 @@ const card = ({tone, label, title}, body, aside) =>
 export const verdictCard = (report, when) =>
   card(summary(report), [
     html("p", {class: "text"}, report.verdict.text),
-    report.verdict.advice && html("p", {class: "text advice"}, report.verdict.advice),
+    (report.complete || report.verdict.kind !== "none") && html("p", {class: "text advice"}, report.verdict.advice),
     caveats(report), facts(report, when),
   ], chain(report));
 

@@ -1,6 +1,6 @@
 // A heat map of the workers, grouped by host. Hosts keep their places from one second to the next.
 
-import {SHARE_STEPS, blamesWorker, heat} from "./culprit.js";
+import {SHARE_STEPS, aboutLinks, blamesWorker, heat} from "./culprit.js";
 import {choices, heading, html, legend, svg} from "./dom.js";
 import {go, link} from "./place.js";
 import {count, percent, plural} from "./words.js";
@@ -44,9 +44,11 @@ export function workersCard({report, here}, width) {
   const {workers} = report;
   const busy = here.colour === "busy";
   const missing = new Set(report.missing.map(({worker}) => worker));
+  const byLink = aboutLinks(report.verdict);
   const classOf = worker => [
-    blamesWorker(report, worker) ? "culprit" : missing.has(worker.worker) ? "partial"
+    !byLink && blamesWorker(report, worker) ? "culprit" : missing.has(worker.worker) ? "partial"
       : busy ? heat(worker.busy, BUSY_STEPS) : heat(worker.share),
+    byLink && blamesWorker(report, worker) ? " link-end" : "",
     worker.worker === here.worker ? " chosen" : "",
   ].join("");
   const hosts = byHost(workers);
@@ -62,7 +64,8 @@ export function workersCard({report, here}, width) {
       groups.map(([host, members]) => html("figure", {},
         host && html("figcaption", {title: host, class: members.some(one => blamesWorker(report, one)) && "bad"}, host),
         grid(members, size, width, classOf)))),
-    legend([["heat-0", "less"], ...steps, ["culprit", "the culprit"], ["partial", "events missing"]]),
+    legend([["heat-0", "less"], ...steps, byLink ? ["link-end", "at a slow link"] : ["culprit", "the culprit"],
+      ["partial", "events missing"]]),
     html("p", {class: chosen ? "detail" : "detail muted", role: "status"},
       chosen ? describe(report, chosen) : "Choose a worker to see it beside its like."),
   ];

@@ -23,6 +23,7 @@ void History::add(const Summary& summary) {
   Row row{.window = summary.window,
           .shares = summary.shares,
           .share = summary.share,
+          .events = static_cast<float>(summary.events),
           .kind = kind == kVerdictKinds.end() ? kUnknown : static_cast<std::uint8_t>(kind - kVerdictKinds.begin()),
           .complete = summary.complete};
   if (is_finding(summary.kind)) {
@@ -96,7 +97,7 @@ Json History::incidents_json(const std::string& job, Windows range, std::size_t 
   return {{"incidents", std::move(list)}, {"more", more}};
 }
 
-// The peak of the incident with most findings; or else the last report that cannot vouch for the job; or the last.
+// The peak of the incident with most findings; or else a report that cannot vouch for the job; or the busiest.
 const History::Row& History::most_telling(Rows::const_iterator begin, Rows::const_iterator end) {
   std::map<WindowId, int> findings;
   for (auto row = begin; row != end; ++row) {
@@ -104,7 +105,7 @@ const History::Row& History::most_telling(Rows::const_iterator begin, Rows::cons
   }
   const auto rank = [&](const Row& row) {
     return std::tuple(row.incident == 0 ? 0 : findings[row.incident], row.incident, row.share, row.kind == kUnknown,
-                      !row.complete, row.window);
+                      !row.complete, row.events, row.window);
   };
   return *std::ranges::max_element(begin, end, {}, rank);
 }

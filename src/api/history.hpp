@@ -39,7 +39,7 @@ class History {
     WindowId window = 0;
     WindowId incident = 0;  // its first window; 0 if this is no finding
     std::array<float, kPathKinds.size()> shares{};
-    float share = 0;
+    float share = 0, events = 0;
     std::uint8_t kind = 0;  // in kVerdictKinds
     bool complete = false;
   };

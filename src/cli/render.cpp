@@ -15,11 +15,16 @@ constexpr std::size_t kMaxListed = 8;
 constexpr int kBarCells = 20;
 constexpr double kLeastShare = 0.001;
 
-// A field as text; empty if it is absent.
-std::string text(const Json& object, const char* name) {
-  if (!object.contains(name)) return "";
-  return object[name].is_string() ? object[name].get<std::string>() : object[name].dump();
+std::string text(const Json& value) { return value.is_string() ? value.get<std::string>() : value.dump(); }
+
+std::vector<std::string> texts(const Json& list) {
+  std::vector<std::string> items;
+  for (const Json& item : list) items.push_back(text(item));
+  return items;
 }
+
+// A field as text; empty if it is absent.
+std::string text(const Json& object, const char* name) { return object.contains(name) ? text(object[name]) : ""; }
 
 std::string optional(std::string_view before, const std::string& text, std::string_view after = "") {
   return text.empty() ? "" : fmt::format("{}{}{}", before, text, after);
@@ -44,6 +49,10 @@ std::string worker_at(const Json& entry) {
 std::string culprit_and_place(const Json& verdict) {
   const std::string host = optional(" on ", text(verdict, "host"));
   if (verdict.contains("worker")) return worker_at(verdict) + optional(" in ", text(verdict, "process")) + host;
+  if (verdict.contains("cycle")) return fmt::format("workers {} wait for each other", some_of(texts(verdict["cycle"])));
+  if (verdict.contains("from")) return fmt::format("from worker {} to {}", text(verdict, "from"), text(verdict, "to"));
+  if (verdict.contains("from_host"))
+    return fmt::format("from {} to {}", text(verdict, "from_host"), text(verdict, "to_host"));
   return api::culprit(verdict) + (verdict.contains("process") ? host : "");
 }
 
@@ -103,8 +112,20 @@ std::string comparison(const Json& evidence) {
     return format_duration(static_cast<Nanos>(evidence[field].get<double>() * static_cast<double>(known->second.unit)));
   };
   return fmt::format("{}: {}{}{}", known == kMeasures.end() ? spaced(name) : known->second.name, value("value"),
-                     optional(", against ", value("typical"), " for its like"),
+                     optional(", against ", name == "waited_ms" ? "" : value("typical"), " for its like"),
                      optional(" and ", value("past"), " before"));
+}
+
+// A report's chain follows the heaviest waits, which need not lead to the culprit.
+bool is_accused(const Json& report, const Json& link) {
+  const Json& verdict = report.at("verdict");
+  if (verdict.at("kind") == "slow_operator") return text(link, "op") == text(verdict, "op");
+  if (verdict.at("kind") == "slow_network") return false;
+  const Json& worker = report.at("workers").at(link.at("worker").get<std::size_t>());
+  for (const char* name : {"worker", "process", "host"}) {
+    if (verdict.contains(name)) return text(worker, name) == text(verdict, name);
+  }
+  return false;
 }
 
 std::string section(const Terminal& terminal, std::string_view title, const std::vector<std::string>& lines) {
@@ -125,10 +146,10 @@ Answer answer_of(const Json& report) {
 std::string render_line(const Terminal& terminal, const Json& report) {
   const auto [style, label, subject] = headline(report);
   const Json& verdict = report.at("verdict");
-  const bool finding = answer_of(report) == Answer::finding;
+  const double share = verdict.value("share", 0.0);
   return fmt::format("{}  {}  {}{}{}\n", terminal.paint(Style::dim, api::utc(report.at("window"))),
                      terminal.paint(style, fmt::format("{:<13}", label)), printable(subject),
-                     finding ? fmt::format(", {} of the path", format_percent(verdict.value("share", 0.0))) : "",
+                     share > 0 ? fmt::format(", {} of the path", format_percent(share)) : "",
                      report.at("complete") ? "" : "  " + terminal.paint(Style::warning, completeness(report)));
 }
 
@@ -147,7 +168,8 @@ std::string render_verdict(const Terminal& terminal, const Json& report, const s
                                                  optional(" (", when, ")"), lasted));
   result += terminal.paragraph(report.at("complete") ? Style::dim : Style::warning, completeness(report));
   result += '\n' + terminal.paragraph(Style::plain, text(verdict, "text"));
-  if (!text(verdict, "advice").empty()) result += terminal.paragraph(Style::bold, text(verdict, "advice"));
+  if (report.at("complete") || verdict.at("kind") != "none")
+    result += terminal.paragraph(Style::bold, text(verdict, "advice"));
   if (verdict.contains("second")) {
     result += '\n' + terminal.paragraph(Style::warning, "Also: " + text(verdict["second"], "text"));
   }
@@ -157,7 +179,7 @@ std::string render_verdict(const Terminal& terminal, const Json& report, const s
 std::string render_evidence(const Terminal& terminal, const Json& report, std::size_t path_entries) {
   std::vector<std::string> chain, comparisons, path;
   const Json links = report.value("chain", Json::array());
-  if (answer_of(report) == Answer::finding && links.size() > 1) {
+  if (links.size() > 1 && is_accused(report, links.back())) {
     for (const Json& link : links) {
       const std::string share = format_percent(link.at("share"));
       chain.push_back(&link == &links.back()
@@ -192,7 +214,7 @@ std::string render_incidents(const Terminal& terminal, const Json& incidents) {
                text(*incident, "job"),
                spaced(verdict.at("kind")),
                {culprit_and_place(verdict), Style::bold},
-               format_percent(verdict.value("share", 0.0)),
+               verdict.value("share", 0.0) > 0 ? format_percent(verdict.at("share")) : "",
                verdict.value("restart_helps", false) ? "may help" : "will not help"});
   }
   return table.render(terminal);
@@ -201,10 +223,7 @@ std::string render_incidents(const Terminal& terminal, const Json& incidents) {
 std::string waiting_for(const Json& job) {
   std::vector<std::string> parts;
   for (const std::string noun : {"worker", "peer"}) {
-    std::vector<std::string> names;
-    for (const Json& name : job.value("waiting_for_" + noun + "s", Json::array())) {
-      names.push_back(name.is_string() ? name.get<std::string>() : name.dump());
-    }
+    const std::vector<std::string> names = texts(job.value("waiting_for_" + noun + "s", Json::array()));
     if (!names.empty()) parts.push_back(fmt::format("{}{} {}", noun, names.size() > 1 ? "s" : "", some_of(names)));
   }
   return fmt::format("{}", fmt::join(parts, "; "));

@@ -81,14 +81,15 @@ Answer answer_range(const Options& options, Cluster& cluster, const Json& job, N
     print(line);
   } else {
     const Terminal terminal = overdue ? Terminal{} : Terminal::standard_output();
-    const Json incidents = cluster.get_json(api::job_path(name, "incidents") + range_query(range)).at("incidents");
+    const Json listed = cluster.get_json(api::job_path(name, "incidents") + range_query(range) + "&limit=10");
     print(render_verdict(terminal, report, "the most telling window") + render_evidence(terminal, report) + '\n');
     print(terminal.paragraph(
         Style::plain,
         fmt::format("{} reports {}: {} with a finding, {} partial, {} unknown.", totals.value("reports", 0),
                     api::describe({totals.at("from"), totals.at("to")}), totals.value("findings", 0),
                     totals.value("partial", 0), totals.value("unknown", 0))));
-    if (!incidents.empty()) print(render_incidents(terminal, incidents));
+    if (!listed.at("incidents").empty()) print(render_incidents(terminal, listed.at("incidents")));
+    if (listed.at("more")) print("`holdup incidents` lists the earlier ones too.\n");
   }
   return overdue ? Answer::cannot_tell : answer_of(report);
 }
