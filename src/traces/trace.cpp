@@ -37,9 +37,11 @@ void Trace::name(WorkerId worker, const segment::Names& names) {
   Worker& known = workers_[worker];
   for (const auto field : {&segment::Names::worker, &segment::Names::process, &segment::Names::host}) {
     check_name(names.*field);
-    if (!(names.*field).empty()) known.names.*field = names.*field;
+    if ((names.*field).empty()) continue;
+    known.is_renamed |= known.life != kNoLife && !(known.names.*field).empty() && known.names.*field != names.*field;
+    known.names.*field = names.*field;
   }
-  if (known.life != kNoLife && !lives_[known.life].ended) lives_[known.life].names = known.names;
+  if (known.life != kNoLife && !lives_[known.life].ended && !known.is_renamed) lives_[known.life].names = known.names;
 }
 
 void Trace::add(const Event& event) {
@@ -50,6 +52,10 @@ void Trace::add(const Event& event) {
   if (worker.life != kNoLife && event.time < lives_[worker.life].events.last()) {
     throw Error(fmt::format("worker {} goes back in time by {} ns; each worker's lines must be in time order",
                             event.worker, lives_[worker.life].events.last() - event.time));
+  }
+  if (worker.is_renamed && !lives_[worker.life].ended && !is_export_) {
+    lives_[worker.life].events.append({event.time, event.worker, Kind::end});
+    lives_[worker.life].ended = true;
   }
   if (worker.life == kNoLife || lives_[worker.life].ended) {
     if (worker.life != kNoLife && event.kind == Kind::end) return;
@@ -72,7 +78,7 @@ void Trace::close() {
   refuse_gaps();
   // Names that follow a worker's last `end` can only be meant for the life that it ended.
   for (const Worker& worker : workers_) {
-    if (worker.life != kNoLife) lives_[worker.life].names = worker.names;
+    if (worker.life != kNoLife && !worker.is_renamed) lives_[worker.life].names = worker.names;
   }
   Nanos first = kLatestTime, last = 0;
   for (const Life& life : lives_) {
@@ -146,6 +152,7 @@ Life& Trace::add_life(segment::Key key, Nanos first) {
   if (lives_.size() == kMaxLives) throw Error(fmt::format("workers start more than {} times", kMaxLives));
   Worker& worker = workers_[key.worker];
   worker.life = lives_.size();
+  worker.is_renamed = false;
   return lives_.emplace_back(Life{key, worker.names, Spool(*scratch_, key.worker), first});
 }
 

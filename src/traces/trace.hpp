@@ -45,7 +45,8 @@ class Trace {
  public:
   // The label of the events that run or wait in this operator.
   segment::OpId op(std::string_view name);
-  // Empty fields keep their values. After an `end`, the names are for the worker's next life, if it has one.
+  // Empty fields keep their values. After an `end`, or if one of them changes, the names are for the worker's next
+  // life, which then begins with its next event.
   void name(WorkerId worker, const segment::Names& names);
   // Each worker's events must come in time order. One that follows an `end` starts a new life.
   void add(const Event& event);
@@ -82,7 +83,8 @@ class Trace {
   struct Worker {
     std::size_t life = kNoLife;
     segment::Names names;
-    Nanos noted_until = 0;  // its events before this time are in a minute that `minutes_` has
+    Nanos noted_until = 0;    // its events before this time are in a minute that `minutes_` has
+    bool is_renamed = false;  // since its life began
     std::bitset<kPeerBits> receivers, senders;
   };
 

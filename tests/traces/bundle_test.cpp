@@ -128,6 +128,14 @@ TEST(Bundle, RefusesANewerVersionByName) {
               ThrowsMessage<Error>(HasSubstr("version 2")));
 }
 
+TEST(Bundle, OpensTheSamplesOfVersionOne) {
+  const Windows windows = windows_of(data_file("formats/version-1.bundle"));
+  const std::vector<std::string> reports = reports_of(data_file("formats/version-1-export.jsonl"));
+  ASSERT_EQ(windows.size(), 3);
+  ASSERT_EQ(reports.size(), 3);
+  EXPECT_EQ(json::parse(reports[1])["missing"], json::parse(windows[1].report)["missing"]);
+}
+
 TEST(Perfetto, JoinsASendToItsReceiveAcrossWindows) {
   Input input = input_of(bundle_of(data_file("examples/long-flight.jsonl")));
   BundleReader reader(input);

@@ -151,6 +151,20 @@ TEST(JsonlReader, AWorkerIsMissingOnlyAfterALastEventThatIsNoEnd) {
   EXPECT_THAT(silent, ElementsAre(ElementsAre(2), ElementsAre(0, 2), ElementsAre(0, 2), ElementsAre(0, 2)));
 }
 
+TEST(JsonlReader, NamesAHostAsItWasInEachWindow) {
+  const auto on = [](std::string_view host) {
+    return fmt::format("{{\"worker\":0,\"ev\":\"name\",\"host\":\"{}\"}}\n", host);
+  };
+  std::vector<std::string> hosts;
+  for (const std::string& text : reports_of(line(0, 0, R"("wait")") + on("old") + on("old") + on("new") +
+                                            line(1.5, 0, R"("wait")") + line(2.5, 0, R"("end")"))) {
+    const json report = json::parse(text);
+    EXPECT_TRUE(report["complete"]);
+    hosts.push_back(report["workers"][0]["host"]);
+  }
+  EXPECT_THAT(hosts, ElementsAre("old", testing::_, "new"));
+}
+
 // A leading space keeps a line from the short cut, so this compares the two parsers.
 TEST(JsonlReader, ReadsPlainLinesAsTheJsonParserDoes) {
   const std::string samples[] = {line(1, 12, R"("send","to":4294967295,"ch":10,"seq":12345678,"x":"y")"),
