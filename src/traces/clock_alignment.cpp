@@ -124,12 +124,12 @@ class Aligner {
                            : is_better && could_happen(solution, fresh)) {
       // Moving just the clocks that stand out is the simpler story, if it fits as well.
       held = prior;
-      graph.settle(held);
+      graph.settle_violators(held, drift_);
       graph.repair(held);
       graph.center(held, prior);
       if (violation <= drift_ || slow(graph.delays(held)) > slow(fresh_delays)) held = std::move(fresh);
     } else {
-      solution.is_only_fit = is_better || !is_first_;
+      solution.is_only_fit = is_better || !is_first_ || slow(fresh_delays) >= slow(held_delays);
     }
     return solution;
   }
@@ -165,7 +165,8 @@ class Aligner {
     }
     if (scars.empty()) return std::nullopt;
     const Scar deepest = std::ranges::max(scars, {}, &Scar::size);
-    const Nanos doubt = scars.size() == 1 ? kSliceLength : static_cast<Nanos>(stretches) * length_;
+    const auto rivals = std::ranges::count_if(scars, [&](const Scar& scar) { return 2 * scar.size > deepest.size; });
+    const Nanos doubt = rivals <= 1 ? kSliceLength : static_cast<Nanos>(stretches) * length_;
     return Step{deepest.at, std::abs(move) + doubt};
   }
 

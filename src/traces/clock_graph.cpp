@@ -97,6 +97,22 @@ void ClockGraph::settle(Offsets& offsets) const {
   }
 }
 
+void ClockGraph::settle_violators(Offsets& offsets, Nanos tolerance) const {
+  const auto violations = [&](std::uint32_t clock) {
+    return std::ranges::count_if(touching_[clock],
+                                 [&](const Link* link) { return slack(*link, offsets) < -tolerance; });
+  };
+  std::multimap<std::ptrdiff_t, std::uint32_t, std::greater<>> worst_first;
+  for (std::uint32_t clock = 0; clock < weights_.size(); ++clock) worst_first.emplace(violations(clock), clock);
+  const Flags all(weights_.size(), true);
+  for (const auto& [count, clock] : worst_first) {
+    if (violations(clock) == 0) continue;
+    const Range allowed = room({&clock, 1}, offsets, all), wanted = median_move(clock, offsets, all);
+    const Nanos move = std::clamp<Nanos>(0, wanted.least, wanted.most);
+    offsets[clock] += allowed.least <= allowed.most ? std::clamp(move, allowed.least, allowed.most) : move;
+  }
+}
+
 void ClockGraph::polish(Offsets& offsets, Nanos reach) const {
   const Flags all(weights_.size(), true);
   for (int round = 0; round < kPolishRounds; ++round) {

@@ -29,9 +29,9 @@ class ClockGraph {
 
   // Offsets that make most waking delays nothing. They owe to `prior` only what the links leave open.
   Offsets fit(const Offsets& prior) const;
-  // Moves each clock to the median of what its links ask for.
-  void settle(Offsets& offsets) const;
-  // The same within the bounds, unless that is further than `reach`.
+  // Moves each clock that has a violation, the worst first, toward the median of what its links ask for.
+  void settle_violators(Offsets& offsets, Nanos tolerance) const;
+  // The same for every clock, unless that is further than `reach`.
   void polish(Offsets& offsets, Nanos reach) const;
   // Delays clocks by the least that leaves no violation. If no offsets can, as when a clock stepped within the
   // stretch, returns the violation that had to be allowed.
@@ -53,6 +53,7 @@ class ClockGraph {
   std::vector<std::vector<std::uint32_t>> parts(bool waking_only) const;
   Range room(std::span<const std::uint32_t> clocks, const Offsets& offsets, const Flags& fixed) const;
   Range median_move(std::uint32_t clock, const Offsets& offsets, const Flags& placed) const;
+  void settle(Offsets& offsets) const;
   bool relax(Offsets& offsets, Nanos allowance) const;
   bool can_move_delay(const Link& slow, bool receiver, const Offsets& offsets, Nanos tolerance) const;
 

@@ -92,8 +92,8 @@ def write_awkward_trace(path: Path) -> None:
     kept += [{"t": origin + 3 * 10**9, "worker": worker, "ev": "end"} for worker in range(8) if worker != 5]
     for event in kept:
         event["t"] += 40_000_000 * (event["worker"] == 1)
-    names = [{"worker": 0, "ev": "name", "name": 'rank "0"', "process": "lmp-é", "host": "a\\b"}]
-    path.write_text("".join(json.dumps(line) + "\n" for line in names + sorted(kept, key=lambda e: e["t"])))
+    names: list[Json] = [{"worker": 0, "ev": "name", "name": 'rank "0"', "process": "lmp-é", "host": "a\\b"}]
+    path.write_text("".join(json.dumps(line) + "\n" for line in names + sorted(kept, key=lambda e: int(e["t"]))))
 
 
 @pytest.fixture(scope="module")

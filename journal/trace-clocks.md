@@ -1,0 +1,53 @@
+# Clocks in trace files
+
+## The problem
+
+A trace file has each worker's own clock and nothing to check it against but its messages. The plan was to shift each
+worker by the least that makes every message arrive after it left. Worked through on paper, that fails twice. A sink or
+a last stage whose clock is *ahead* breaks no bound, so its error stays as a slow network. And in a pipeline, the least
+shift makes one link into each worker quick and leaves the others slow by the senders' errors.
+
+## The options
+
+| design | verdict |
+|---|---|
+| The least shift alone | Kept as one of two candidates. It is right wherever messages go both ways. |
+| Least total delay, as a linear program | Not built. It needs a min-cost flow every second, and with two-way links the total is the same for all offsets. |
+| Merge clusters along their quickest link | Not built. It can lock a slow link in as quick, and make all the others slow. |
+| A fit by medians of *waking* delays, then the least shift | Chosen as the other candidate. Other messages give only bounds: they may have been queued, and would make a straggler's backlog look like its clock. |
+
+The fit must leave fewer slow links and less delay. Later in a trace it must also be something that a clock can do:
+drift, or a step that left a hole or frozen stamps. A collective counts as a message from the member that waited least,
+which is the last to enter on any clocks.
+
+## What went wrong on the way
+
+- **Heeding bounds too early.** A clock placed by way of the slow link dragged its neighbours along, and left them 40 ms
+  off. Medians now settle first, and bounds come second.
+- **A tolerance that followed the delays.** Steady drift raised it as fast as the error grew: 5.75 ms off after 11 s. It
+  now comes from the quickest stretch so far.
+- **A fixed least tolerance.** A training job with true clocks and 46 s steps was moved by up to 3.7 ms. The least
+  tolerance now grows with the stretch.
+- **Believing host names.** With one source 60 ms behind its host, quiet Flink had a false slow link in 7 windows. One
+  slow message within a host, at the start, now parts its workers.
+- **Doubting everyone around a step.** That silenced true link faults for 3 windows. Once the step is found, only the
+  clocks that made it carry the doubt.
+- **Calling a worker's slow network ambiguous,** because its direction is. That lost all 4 windows of the fault whenever
+  any clock was off. The culprit is the same either way.
+- **Matching everything.** With 1,000 workers that all talk to each other, 6M events took 17 s of CPU, most of it here.
+  Sampling about twelve links a worker took that to 2.7 s, with offsets of up to 1 s found to within 142 µs.
+
+## Results
+
+The ten recorded traces were restamped in ten ways: every worker up to 20 ms or 2 s off, every host off, one worker ahead
+or behind (four ways), drift of up to 500 ppm, and a step each way. In 98 of the 100 all five graded windows had the
+true verdict, and no run accused anything wrongly. Several of the fixes above came from these runs, so that is an upper
+bound. The two misses are the slow way between two hosts under large offsets: only the round trip is known, and the
+engine then accused nobody. The accuracy suite's four clock conditions gave no false alarm in 1,802 healthy windows.
+
+## What cannot be known
+
+A delay on the only links of a pure source or sink is its clock error, as far as messages can tell. We chose the miss
+over the false accusation. The exception is a trace whose workers all end on one nanosecond with no early arrival: a
+simulator or a single recorder wrote it, and it is left alone. A delay of under 3 ms that begins on such links passes as
+drift.
