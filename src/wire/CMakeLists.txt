@@ -4,3 +4,5 @@ holdup_module(wire holdup_base OpenSSL::SSL)
 target_compile_definitions(holdup_wire PRIVATE ASIO_DISABLE_VISIBILITY ASIO_NO_DEPRECATED)
 # Otherwise Asio's allocator depends on the order of includes, and one file frees what another got by other means.
 target_compile_definitions(holdup_wire PRIVATE ASIO_DISABLE_STD_ALIGNED_ALLOC)
+# ThreadSanitizer cannot see Asio's fences, and says so at each. What crosses threads here goes through a mutex.
+target_compile_options(holdup_wire PRIVATE $<$<AND:$<CXX_COMPILER_ID:GNU>,$<STREQUAL:${HOLDUP_SANITIZE},thread>>:-Wno-tsan>)

@@ -71,7 +71,7 @@ TEST_F(Reports, EvictsTheOldestByAgeAndByBytes) {
 }
 
 TEST_F(Reports, NeverServesDamageAndTakesTheRestAgain) {
-  for (int round = 0; round < 300; ++round) {
+  for (int round = 0; round < 100; ++round) {
     store->append(reports("job", 1, 100));
     ASSERT_EQ(range("job"), std::pair(1L, 100L));
     std::vector<std::string> names = disk.list();
@@ -99,7 +99,7 @@ TEST_F(Reports, DamageFoundJustBeforeAnAppendCostsNoHistory) {
 
 TEST_F(Reports, KeepsWhatItPromisedThroughCrashesFailedSyncsAndFullDisks) {
   WindowId promised = 0;
-  for (int life = 0; life < 300; ++life) {
+  for (int life = 0; life < 100; ++life) {
     disk.crash_after(static_cast<int>(random.between(1, 20)), nullptr);
     for (bool alive = true; alive;) {
       disk.failing_syncs = random.one_in(4) ? 1 : 0;

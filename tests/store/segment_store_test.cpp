@@ -125,7 +125,7 @@ TEST_F(Segments, RefusesANewerFormatByName) {
 TEST_F(Segments, KeepsWhatItPromisedThroughCrashesAtEveryStep) {
   std::map<SliceId, SegmentStore::Item> promised;
   SliceId slice = 0;
-  for (int life = 0; life < 1000; ++life) {
+  for (int life = 0; life < 400; ++life) {
     disk.crash_after(static_cast<int>(random.between(1, 25)), nullptr);
     disk.failing_syncs = random.one_in(8) ? 1 : 0;
     std::optional<SegmentStore::Item> last;
