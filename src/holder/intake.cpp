@@ -57,7 +57,6 @@ PutStatus Intake::admit(StreamId id, const segment::Header& header) {
     return PutStatus::retry;
   }
   stream.windows[window].arrival_at = context_.loop.now();
-  grace_.took_segment(context_.loop.now(), window);
   return PutStatus::stored;
 }
 
@@ -79,8 +78,10 @@ wire::Task<wire::Put::Reply> Intake::put(wire::Put request) {
     }
   }
   if (!items.empty()) {
+    const SliceId oldest = std::ranges::min(items, {}, [](const auto& item) { return item.header.slice; }).header.slice;
     const Committer::Appended result = co_await committer_.append(std::move(items), Committer::Origin::source);
     if (result == Committer::Appended::synced) {
+      grace_.took_segment(context_.loop.now(), window_of(oldest));
       context_.counters.events_stored += events;
       context_.counters.bytes_stored += bytes;
     } else {
