@@ -59,6 +59,23 @@ std::vector<Undelivered> still_undelivered(const Observation& seen, const std::v
   return messages;
 }
 
+void rank_crews(const std::vector<WorkerId>& crews, std::vector<Member>& members) {
+  constexpr int kTiny = 2;
+  std::vector<int> sizes(crews.size() + 1);
+  std::vector<bool> marks(crews.size());
+  for (WorkerId id = 0; id < crews.size(); ++id) {
+    ++sizes[crews[id]];
+    if (members[id].life == Life::marking) marks[crews[id]] = true;
+  }
+  const bool any_marks = std::ranges::count(marks, true) > 0;
+  const int largest = std::ranges::max(sizes);
+  for (WorkerId id = 0; id < crews.size(); ++id) {
+    const WorkerId crew = crews[id];
+    members[id].feeds_outputs = !any_marks || marks[crew];
+    members[id].bystander = !marks[crew] && sizes[crew] <= kTiny && 2 * sizes[crew] <= largest && largest > kTiny;
+  }
+}
+
 }  // namespace
 
 Case::Case(const Observation& observation, const Precedent& precedent) : seen(observation), before(precedent.history) {
@@ -75,7 +92,14 @@ Case::Case(const Observation& observation, const Precedent& precedent) : seen(ob
   path = marker_stopped && seen.lanes.size() > 1 ? blend(seen.lanes[0], seen.lanes[1]) : seen.lanes[0];
   const std::vector<Ratio> shares = path.worker_shares(members.size());
   for (WorkerId id = 0; id < members.size(); ++id) members[id].share = shares[id];
-  active = kOne - ratio(path.time_in(Activity::input), kWindowLength);
+  rank_crews(crews, members);
+  Nanos time = 0;
+  for (const auto& [account, charge] : path.charges) {
+    const bool on_worker = account.activity <= Activity::buffered || account.activity == Activity::unknown;
+    if (account.activity != Activity::input && !(on_worker && members.at(account.subject).bystander))
+      time += charge.time;
+  }
+  active = ratio(time, kWindowLength);
 }
 
 Ratio Case::of_active(Ratio share) const { return std::min(kOne, ratio(share, std::max(active, kLeastActive))); }

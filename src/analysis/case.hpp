@@ -15,6 +15,8 @@ struct Member {
   Absence absence = Absence::none;
   int silent_slices = 0;  // in a row, up to the window's end
   Ratio share = 0;
+  bool feeds_outputs = true;  // its crew marks outputs, or no crew does
+  bool bystander = false;     // its crew marks none, and is tiny beside the largest
 };
 
 struct Case {
@@ -27,7 +29,7 @@ struct Case {
   std::vector<Undelivered> undelivered;  // this window's, and earlier ones whose receivers still take nothing
   bool marker_stopped = false;           // a worker that used to mark outputs marked none
   PathFacts path;
-  Ratio active = 0;  // the part of the path that is not `input`
+  Ratio active = 0;  // the part of the path that is on neither `input` nor a bystander
 
   // A share of the path as a part of the time when anything was on it.
   Ratio of_active(Ratio share) const;

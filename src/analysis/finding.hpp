@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "analysis/numbers.hpp"
+#include "base/units.hpp"
 
 namespace holdup::analysis {
 
@@ -46,6 +47,7 @@ Evidence compare(std::string measure, std::int64_t value, const std::vector<std:
 struct Finding {
   Culprit culprit;
   Strength strength = Strength::none;
+  WorkerId witness = ~WorkerId{0};  // a worker in which a slow or loaded culprit showed
   std::string op;
   Ratio share = 0;
   Ratio excess = 0;  // the part of the path, waits for input aside, that would go if it were like the others

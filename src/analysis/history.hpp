@@ -31,6 +31,7 @@ struct Track {
   Finding finding;        // the latest
   std::string strengths;  // a digit for each recent window, the latest last
   int windows = 0;        // for how many in a row it has been a finding
+  int unseen = 0;         // for how many its evidence has been stale
 };
 
 // How one operator usually behaves.
@@ -55,17 +56,29 @@ struct Pool {
   Ratio windows = 0;  // how many the sums hold
 };
 
+struct SlowLink {
+  WorkerId from = 0, to = 0;
+  Nanos delay = 0;
+  int unseen = 0;  // windows since it last carried a message
+};
+
 struct History {
   std::string lives, voices;
   std::vector<WorkerId> crews;
   std::vector<Undelivered> undelivered;
   std::vector<Track> tracks;
+  std::vector<WorkerId> recovering;  // accused lately, and busy ever since
+  std::vector<SlowLink> slow_links;
+  std::vector<Nanos> usual_delays;  // quantiles
   std::map<std::string, Habit> habits;
   Pool pool;
   Nanos step = 0;  // roughly, in a job whose runs are long; otherwise 0
   // In a usual window.
   std::int64_t outputs = 0;
   Nanos busy = 0;
+
+  // For how many windows something may go unobserved before it is forgotten.
+  int patience() const { return static_cast<int>(3 + std::min(3 * step / kWindowLength, Nanos{120})); }
 };
 
 // What is read of the previous report.

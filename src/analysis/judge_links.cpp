@@ -1,5 +1,4 @@
 #include <functional>
-#include <optional>
 
 #include "analysis/judges.hpp"
 
@@ -9,102 +8,74 @@ namespace {
 using Kind = Culprit::Kind;
 
 constexpr std::size_t kSeeds = 8;
-// A slow link's delay is at least this many times the usual, and this much longer.
-constexpr int kSlowFactor = 5;
-constexpr Nanos kLeastExcess = 300 * kMicrosecond;
+// A polled link is on no path, so nothing shows its harm but its delay.
+constexpr Nanos kLeastPolledDelay = 2 * kMillisecond;
 
-struct Link {
-  WorkerId from = 0, to = 0;
-  bool local = false;  // both ends are on one host
-  bool sampled = false;
-  // Whether `delay` is the link's own. If not, it is only an upper bound, as it may be time in the receiver's queue.
-  bool measured = false;
-  std::int64_t messages = 0;
-  Nanos delay = 0;  // of a typical message
-  Nanos time = 0;   // on the path
-};
-
-Nanos time_on(const PathFacts& path, const Link& link) {
-  const auto charge = path.charges.find({Activity::message, link.from, link.to});
-  return charge == path.charges.end() ? 0 : charge->second.time;
-}
-
-// Which workers an output may depend on: those in a crew that marks outputs, or all if none does.
-std::vector<bool> find_feeders(const Case& now) {
-  std::vector<bool> marks(now.members.size());
-  for (WorkerId worker = 0; worker < marks.size(); ++worker) {
-    if (now.members[worker].life == Life::marking) marks[now.crews[worker]] = true;
-  }
-  const bool any = std::ranges::count(marks, true) > 0;
-  std::vector<bool> feeders;
-  for (const WorkerId crew : now.crews) feeders.push_back(!any || marks[crew]);
-  return feeders;
-}
+using Cover = std::function<bool(const Link&)>;
 
 // Something that would make a set of links slow.
 struct Theory {
   Culprit culprit;
-  std::function<bool(const Link&)> covers;
+  Cover covers;
 };
+
+Culprit reversed(Culprit link) {
+  std::swap(link.worker, link.to);
+  std::swap(link.host, link.to_host);
+  return link;
+}
 
 class LinkJudge {
  public:
-  explicit LinkJudge(const Case& now) : now_(now), feeds_outputs_(find_feeders(now)) {
-    for (const auto& [ends, delays] : now.seen.links) {
-      const auto [from, to] = ends;
-      if (from == to) continue;
-      Link link{from, to, !host(from).empty() && host(from) == host(to), link_hash(from, to) <= now.seen.link_limit};
-      link.measured = delays.woken > 0;
-      link.messages = delays.woken;
-      link.delay = link.measured ? rough_exp(delays.woken_logs / delays.woken) : delays.least;
-      // One late wake-up among messages that arrive at once is not the link's doing.
-      if (delays.woken <= 2 && delays.queued > 0) link.delay = std::min(link.delay, delays.least);
-      link.time = time_on(now.path, link);
-      links_.push_back(link);
-    }
+  LinkJudge(const Case& now, const Workload& load, const std::vector<Link>& links)
+      : now_(now), load_(load), links_(links) {
+    for (const bool local : {false, true})
+      usual_[local ? 1 : 0] = quantile(like(local, [](const Link&) { return false; }), percent(30));
   }
 
   std::vector<Finding> judge() const {
     std::vector<const Link*> seeds;
     for (const Link& link : links_) {
-      if (link.time > 0 && link.measured && feeds_outputs_[link.to]) seeds.push_back(&link);
+      if (link.measured() && slow(link) && matters(link)) seeds.push_back(&link);
     }
-    std::ranges::stable_sort(seeds, std::greater(), &Link::time);
+    std::ranges::stable_sort(seeds, std::greater(), [&](const Link* link) {
+      return std::tuple(time_on(now_.path, *link), link->fresh(), link->delay);
+    });
     std::vector<Finding> findings;
     for (std::size_t tried = 0; tried < kSeeds && !seeds.empty(); ++tried) {
       const Link& seed = *seeds.front();
-      seeds.erase(seeds.begin());
-      const Nanos usual = usual_delay(seed);
-      if (!is_slow(seed.delay, usual)) continue;
-      const Theory theory = best_theory(seed, usual);
+      const Theory theory = best_theory(seed);
       std::erase_if(seeds, [&](const Link* link) { return theory.covers(*link); });
-      Finding finding = weigh(theory, seed, usual);
-      if (finding.strength != Strength::none) findings.push_back(std::move(finding));
+      findings.push_back(weigh(theory, seed));
     }
     return findings;
   }
 
  private:
   const std::string& host(WorkerId worker) const { return now_.members[worker].names.host; }
+  // Up to half of the links may be slow, as between two hosts, so the usual delay is below the median.
+  bool slow(const Link& link) const { return is_slow(link.delay, usual_[link.local ? 1 : 0]); }
 
-  static bool is_slow(Nanos delay, Nanos usual) {
-    return delay >= kSlowFactor * usual && delay >= usual + kLeastExcess;
+  static Nanos time_on(const PathFacts& path, const Link& link) {
+    const auto charge = path.charges.find({Activity::message, link.from, link.to});
+    return charge == path.charges.end() ? 0 : charge->second.time;
   }
 
-  // The delays of the links that are like this one, those within a host or those between hosts, if there are any.
-  std::vector<Nanos> like(const Link& seed, const std::function<bool(const Link&)>& left_out) const {
+  // Between the steps of a long-stepped job only heartbeats flow, and their receivers do no work that could be late.
+  bool matters(const Link& link) const {
+    return now_.members[link.to].feeds_outputs && (!load_.pooled || load_.busy[link.to] >= percent(1));
+  }
+
+  // The delays of the other links within a host, or between hosts. Failing those, of any links, now or earlier.
+  std::vector<Nanos> like(bool local, const Cover& left_out) const {
     std::vector<Nanos> same, other;
     for (const Link& link : links_) {
-      if (link.sampled && link.measured && !left_out(link))
-        (link.local == seed.local ? same : other).push_back(link.delay);
+      if (link.sampled && link.fresh() && !left_out(link)) (link.local == local ? same : other).push_back(link.delay);
     }
-    return same.empty() ? other : same;
-  }
-
-  // Up to half of the links may be slow, as between two hosts, so this is below the median.
-  Nanos usual_delay(const Link& seed) const {
-    const std::vector<Nanos> delays = like(seed, [&](const Link& link) { return &link == &seed; });
-    return delays.empty() ? seed.delay : quantile(delays, percent(30));
+    if (same.empty()) same = std::move(other);
+    if (same.size() < 4 || load_.pooled)
+      same.insert(same.end(), now_.before.usual_delays.begin(), now_.before.usual_delays.end());
+    return same;
   }
 
   // From the smallest to the largest.
@@ -112,8 +83,9 @@ class LinkJudge {
     const WorkerId a = seed.from;
     const WorkerId b = seed.to;
     const auto network = [](WorkerId worker) { return Culprit{Kind::slow_network, static_cast<int>(worker)}; };
-    std::vector<Theory> all{{{Kind::slow_link, static_cast<int>(a), static_cast<int>(b)},
-                             [=](const Link& l) { return l.from == a && l.to == b; }},
+    const Culprit link{Kind::slow_link, static_cast<int>(a), static_cast<int>(b)};
+    std::vector<Theory> all{{link, [=](const Link& l) { return l.from == a && l.to == b; }},
+                            {link, [=](const Link& l) { return std::minmax(l.from, l.to) == std::minmax(a, b); }},
                             {network(a), [=](const Link& l) { return l.from == a; }},
                             {network(b), [=](const Link& l) { return l.to == b; }},
                             {network(a), [=](const Link& l) { return l.from == a || l.to == a; }},
@@ -121,89 +93,152 @@ class LinkJudge {
     if (seed.local || host(a).empty() || host(b).empty()) return all;
     const auto leaves = [this](const Link& l, WorkerId w) { return !l.local && host(l.from) == host(w); };
     const auto enters = [this](const Link& l, WorkerId w) { return !l.local && host(l.to) == host(w); };
-    all.push_back({{.kind = Kind::slow_link, .host = host(a), .to_host = host(b)},
-                   [=](const Link& l) { return leaves(l, a) && enters(l, b); }});
-    all.push_back({{.kind = Kind::slow_network, .host = host(a)}, [=](const Link& l) { return leaves(l, a); }});
-    all.push_back({{.kind = Kind::slow_network, .host = host(b)}, [=](const Link& l) { return enters(l, b); }});
-    for (const WorkerId w : {a, b}) {
-      all.push_back(
-          {{.kind = Kind::slow_network, .host = host(w)}, [=](const Link& l) { return leaves(l, w) || enters(l, w); }});
-    }
+    const Culprit way{.kind = Kind::slow_link, .host = host(a), .to_host = host(b)};
+    const auto host_network = [this](WorkerId w) { return Culprit{.kind = Kind::slow_network, .host = host(w)}; };
+    all.push_back({way, [=](const Link& l) { return leaves(l, a) && enters(l, b); }});
+    all.push_back(
+        {way, [=](const Link& l) { return (leaves(l, a) && enters(l, b)) || (leaves(l, b) && enters(l, a)); }});
+    all.push_back({host_network(a), [=](const Link& l) { return leaves(l, a); }});
+    all.push_back({host_network(b), [=](const Link& l) { return enters(l, b); }});
+    for (const WorkerId w : {a, b})
+      all.push_back({host_network(w), [=](const Link& l) { return leaves(l, w) || enters(l, w); }});
     return all;
   }
 
   // The smallest theory that explains the most slow links, and covers few fast ones.
-  Theory best_theory(const Link& seed, Nanos usual) const {
+  Theory best_theory(const Link& seed) const {
     std::vector<Theory> all = theories(seed);
     std::size_t best = 0;
-    std::int64_t best_slow = 1;
+    std::int64_t best_explained = 1;
     for (std::size_t i = 1; i < all.size(); ++i) {
-      std::int64_t slow = 0, fast = 0;
+      std::int64_t explained = 0, fast = 0;
       for (const Link& link : links_) {
         if (!all[i].covers(link)) continue;
-        const bool is = is_slow(link.delay, usual) && link.delay >= seed.delay / 8;
-        slow += is && link.measured ? 1 : 0;
-        fast += !is && !link.local ? 1 : 0;
+        const bool as_slow = slow(link) && link.delay >= seed.delay / 8;
+        explained += as_slow && link.measured() ? 1 : 0;
+        fast += !as_slow && !link.local ? 1 : 0;
       }
-      if (4 * fast <= slow && 4 * slow > 5 * best_slow) {
+      if (4 * fast <= explained && 4 * explained > 5 * best_explained) {
         best = i;
-        best_slow = slow;
+        best_explained = explained;
       }
     }
     return std::move(all[best]);
   }
 
-  Nanos uncertainty(const Link& link) const {
-    return now_.seen.workers[link.from].most(&WorkerSummary::clock_uncertainty) +
-           now_.seen.workers[link.to].most(&WorkerSummary::clock_uncertainty);
+  const Link* reverse_of(const Link& link) const {
+    const auto ends = [](const Link& l) { return std::pair(l.from, l.to); };
+    const auto found = std::ranges::lower_bound(links_, std::pair(link.to, link.from), {}, ends);
+    return found != links_.end() && ends(*found) == std::pair(link.to, link.from) ? &*found : nullptr;
+  }
+
+  bool beyond_clock_error(const Link& link) const {
+    const auto error = [&](WorkerId id) { return now_.seen.workers[id].most(&WorkerSummary::clock_uncertainty); };
+    return link.delay - usual_[link.local ? 1 : 0] > error(link.from) + error(link.to);
+  }
+
+  // Clock error adds to one direction what it takes from the other. A delay that it made negative reads as 0, and then
+  // the sum proves nothing.
+  bool slow_round_trip(const Link& link) const {
+    const auto back_ways = [&](const Link& l) {
+      const bool between_hosts =
+          !link.local && !host(link.to).empty() && host(l.from) == host(link.to) && host(l.to) == host(link.from);
+      return l.measured() && (&l == reverse_of(link) || between_hosts);
+    };
+    std::vector<Nanos> back;
+    for (const Link& other : links_) {
+      if (back_ways(other)) back.push_back(other.delay);
+    }
+    return median(back) > kMicrosecond && is_slow((link.delay + median(back)) / 2, usual_[link.local ? 1 : 0]);
   }
 
   // While outputs flow, a link that matters lies on the paths that lead to them.
   bool holds_up_outputs(const Theory& theory) const {
     if (now_.marker_stopped || now_.seen.last_slice_with_output() < kSlicesPerWindow / 2) return true;
-    return std::ranges::any_of(
-        links_, [&](const Link& link) { return theory.covers(link) && time_on(now_.seen.anchored, link) > 0; });
+    return time_covered(now_.seen.anchored, theory) > 0;
   }
 
-  Finding weigh(const Theory& theory, const Link& seed, Nanos usual) const {
-    Finding finding{theory.culprit};
-    std::vector<Nanos> delays;
+  // Waits `on` a worker put time on links that carry no messages, so this goes by the path and not by the table.
+  Nanos time_covered(const PathFacts& path, const Theory& theory) const {
     Nanos time = 0;
-    std::int64_t messages = 0;
-    for (const Link& link : links_) {
-      if (!theory.covers(link)) continue;
-      time += link.time;
-      if (!is_slow(link.delay, usual) || !link.measured) continue;
-      delays.push_back(link.delay);
-      messages += link.messages;
+    for (const auto& [account, charge] : path.charges) {
+      if (account.activity != Activity::message || account.subject == account.object) continue;
+      const bool local = !host(account.subject).empty() && host(account.subject) == host(account.object);
+      time += theory.covers({account.subject, account.object, local}) ? charge.time : 0;
     }
-    std::vector<Nanos> others = like(seed, theory.covers);
+    return time;
+  }
+
+  // Where both directions are slow, or the clocks cannot tell, an accusation keeps the direction that it began with.
+  void settle_direction(const Theory& theory, const Link& seed, Finding& finding) const {
+    if (finding.culprit.kind != Kind::slow_link) return;
+    finding.direction_unsure = !beyond_clock_error(seed);
+    const bool both_ways = theory.covers({seed.to, seed.from, seed.local});
+    const auto tracked = [&](const Track& track) { return track.finding.culprit == reversed(finding.culprit); };
+    if ((finding.direction_unsure || both_ways) && std::ranges::any_of(now_.before.tracks, tracked)) {
+      finding.culprit = reversed(finding.culprit);
+    }
+  }
+
+  Finding weigh(const Theory& theory, const Link& seed) const {
+    Finding finding{theory.culprit};
+    settle_direction(theory, seed, finding);
+    std::vector<Nanos> delays;
+    Nanos waited = 0;
+    std::int64_t messages = 0;
+    bool certain = false;
+    for (const Link& link : links_) {
+      if (!theory.covers(link) || !slow(link) || !link.measured()) continue;
+      delays.push_back(link.delay);
+      messages += matters(link) ? link.messages : 0;
+      waited = std::max(waited, link.waited);
+      certain |= beyond_clock_error(link);
+    }
+    const Nanos time = time_covered(now_.path, theory);
+    finding.share = ratio(time, kWindowLength);
+    finding.stale = messages == 0;
+    std::vector<Nanos> others = like(seed.local, theory.covers);
     const Nanos delay = median(delays);
     const Nanos typical = median(others);
-    if (others.empty() || !is_slow(delay, typical) || delay - typical <= uncertainty(seed)) return finding;
+    if (others.empty() || !is_slow(delay, typical) || !(certain || slow_round_trip(seed))) return finding;
+
     if (const OpUse* use = now_.seen.workers[seed.to].main_use()) finding.op = now_.seen.ops[use->op];
-    finding.share = ratio(time, kWindowLength);
-    finding.excess = times(now_.of_active(finding.share), ratio(delay - typical, delay));
+    // A path has one start for each output, so a link that holds up a few of many workers gets little of it.
+    const Ratio share = std::max(now_.of_active(finding.share), time > 0 ? ratio(waited, kWindowLength) / 2 : 0);
+    finding.excess = times(share, ratio(delay - typical, delay));
     finding.like = static_cast<int>(others.size());
     finding.members = static_cast<int>(delays.size());
     const bool apart = delay > 2 * quantile(others, percent(80));
     for (Nanos& other : others) other /= kMicrosecond;
     finding.evidence = {compare("delay_us", delay / kMicrosecond, others)};
-    if (finding.excess < percent(1) || !holds_up_outputs(theory)) return finding;
-    finding.strength = !apart || finding.excess < percent(3)          ? Strength::fading
-                       : finding.excess < percent(8)                  ? Strength::weak
-                       : finding.excess < percent(25) || messages < 3 ? Strength::fair
-                                                                      : Strength::strong;
+    if (seed.basis == Link::Basis::polled && apart && delay >= kLeastPolledDelay) {
+      finding.strength = messages < 3 || delay < 10 * typical ? Strength::weak
+                         : delay < 100 * typical              ? Strength::fair
+                                                              : Strength::strong;
+    } else if (holds_up_outputs(theory)) {
+      finding.strength = strength(finding.excess, apart, messages, delay > 200 * typical);
+    }
     return finding;
   }
 
+  Strength strength(Ratio excess, bool apart, std::int64_t messages, bool gross) const {
+    if (excess < percent(1) / 2) return Strength::none;
+    if (!apart || excess < percent(gross ? 1 : 3)) return Strength::fading;
+    if (excess < percent(gross ? 2 : 8)) return Strength::weak;
+    const bool whole_step = now_.before.step >= kWindowLength;
+    return excess < percent(gross ? 10 : 25) || (messages < 3 && !whole_step) ? Strength::fair : Strength::strong;
+  }
+
   const Case& now_;
-  std::vector<bool> feeds_outputs_;
-  std::vector<Link> links_;
+  const Workload& load_;
+  const std::vector<Link>& links_;
+  std::array<Nanos, 2> usual_{};  // between hosts, and within one
 };
 
 }  // namespace
 
-std::vector<Finding> judge_links(const Case& now) { return LinkJudge(now).judge(); }
+std::vector<Finding> judge_links(const Case& now, const Workload& load, const std::vector<Link>& links) {
+  return LinkJudge(now, load, links).judge();
+}
 
 }  // namespace holdup::analysis

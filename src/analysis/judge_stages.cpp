@@ -16,7 +16,9 @@ Pressure pressure_on(const Case& now, const Workload& load, const Stage& stage, 
   Pressure pressure;
   std::vector<bool> crews(now.members.size());
   for (const Instance& instance : stage.instances) {
-    pressure.inside.push_back(ratio(instance.time, times(kWindowLength, load.windows)));
+    if (now.members[instance.worker].bystander) continue;
+    pressure.inside.push_back(
+        std::min(load.busy[instance.worker], ratio(instance.time, times(kWindowLength, load.windows))));
     crews[now.crews[instance.worker]] = true;
   }
   for (WorkerId worker = 0; worker < now.members.size(); ++worker) {
@@ -30,10 +32,13 @@ Pressure pressure_on(const Case& now, const Workload& load, const Stage& stage, 
 }
 
 // It has workers of its own, which are all at their limit while the rest of the job is not.
-bool is_bottleneck(const Pressure& pressure) {
-  return !pressure.outside.empty() && 4 * pressure.outside.size() >= pressure.inside.size() &&
-         quantile(pressure.inside, percent(25)) >= percent(75) && median(pressure.inside) >= percent(85) &&
-         median(pressure.outside) + percent(20) <= median(pressure.inside);
+Strength as_bottleneck(const Pressure& pressure) {
+  if (pressure.outside.empty() || 4 * pressure.outside.size() < pressure.inside.size()) return Strength::none;
+  const Ratio inside = median(pressure.inside);
+  const Ratio lead = inside - median(pressure.outside);
+  if (quantile(pressure.inside, percent(25)) < percent(70) || inside < percent(78) || lead < percent(10))
+    return Strength::none;
+  return inside >= percent(85) && lead >= percent(17) ? Strength::strong : Strength::fading;
 }
 
 }  // namespace
@@ -55,19 +60,18 @@ std::vector<Finding> judge_stages(const Case& now, const Workload& load) {
     const std::int64_t past =
         habit != now.before.habits.end() && habit->second.windows >= kLeastHabit ? habit->second.cost : cost;
     const Ratio slowness = ratio(cost, past);
-    finding.excess = times(share, ratio(cost - past, cost));
+    finding.excess = times(share, std::max<Ratio>(0, ratio(cost - past, cost)));
     // Smaller batches cost more for each record, but then the stage is no busier than it was.
     const bool busier = habit != now.before.habits.end() && median(pressure.inside) >= habit->second.busy;
     if (share >= kLeastShare && slowness >= percent(125) && finding.excess >= percent(15) && busier &&
         median(pressure.inside) >= percent(30)) {
-      const char* measure = stage->second.counts_records ? "ns_per_record" : "ns_per_run";
-      finding.evidence.push_back({measure, (cost + 500) / 1000, (past + 500) / 1000, {}, (past + 500) / 1000});
+      finding.evidence.push_back({stage->second.cost_measure(), to_nanos(cost), to_nanos(past), {}, to_nanos(past)});
       finding.strength = slowness >= percent(170) ? Strength::strong : Strength::fair;
     }
-    if (share >= kLeastShare / 2 && is_bottleneck(pressure)) {
+    if (share >= kLeastShare / 2 && as_bottleneck(pressure) != Strength::none) {
       finding.evidence.push_back(
           {"busy_percent", median(pressure.inside) / percent(1), median(pressure.outside) / percent(1)});
-      finding.strength = Strength::strong;
+      finding.strength = std::max(finding.strength, as_bottleneck(pressure));
     }
     if (finding.strength != Strength::none) findings.push_back(std::move(finding));
   }

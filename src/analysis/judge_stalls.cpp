@@ -144,6 +144,7 @@ class StallJudge {
       if (running < kPatience || running < 5 * usual) continue;
       Finding finding = stuck({Kind::slow_worker, static_cast<int>(id)}, 0);
       if (habit->second.instances < 2) finding.culprit = {.kind = Kind::slow_operator, .op = op};
+      finding.witness = id;
       finding.op = op;
       finding.members = 1;
       finding.share = now_.members[id].share;
@@ -171,7 +172,9 @@ class StallJudge {
       const Crew& crew = crew_of(message.to);
       const bool starved =
           crew.outputs_stopped && message.link_quiet && idle_much(message.to) && !slow_to_deliver(message);
-      if (message.age < kPatience || !(stopped(crew) || starved) || gaps_in_crew(message.to)) continue;
+      if (message.age < std::max(kPatience, 2 * now_.before.step) || !(stopped(crew) || starved) ||
+          gaps_in_crew(message.to))
+        continue;
       Finding finding =
           stuck({Kind::stalled, static_cast<int>(message.from), static_cast<int>(message.to)}, message.age);
       finding.message = {message.ch, message.seq};

@@ -2,7 +2,7 @@
 // real share of the path and also stand out from its like. The verdict weighs their findings over time.
 #pragma once
 
-#include "analysis/workload.hpp"
+#include "analysis/link_table.hpp"
 
 namespace holdup::analysis {
 
@@ -10,7 +10,7 @@ namespace holdup::analysis {
 std::vector<Finding> judge_workers(const Case& now, const Workload& load, const Workload& window);
 
 // Slow links and networks.
-std::vector<Finding> judge_links(const Case& now);
+std::vector<Finding> judge_links(const Case& now, const Workload& load, const std::vector<Link>& links);
 
 // Slow operators.
 std::vector<Finding> judge_stages(const Case& now, const Workload& load);

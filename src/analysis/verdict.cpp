@@ -38,16 +38,19 @@ std::vector<Track> follow(const History& before, const std::vector<Finding>& fin
   std::vector<Track> tracks = before.tracks;
   for (const Finding& finding : findings) {
     const auto same = [&](const Track& track) { return track.finding.culprit == finding.culprit; };
-    if (!finding.stale && std::ranges::none_of(tracks, same)) tracks.push_back({finding});
+    if (!finding.stale && finding.strength != Strength::none && std::ranges::none_of(tracks, same))
+      tracks.push_back({finding});
   }
   for (Track& track : tracks) {
     const auto finding = std::ranges::find(findings, track.finding.culprit, &Finding::culprit);
-    if (finding != findings.end() && finding->stale) {
+    const bool stale = finding != findings.end() && finding->stale;
+    track.unseen = stale ? track.unseen + 1 : 0;
+    if (stale && track.unseen <= before.patience()) {
       track.finding.share = finding->share;
       track.windows += track.windows > 0 ? 1 : 0;
       continue;
     }
-    record(track, finding == findings.end() ? Finding() : *finding);
+    record(track, finding == findings.end() || stale ? Finding() : *finding);
     track.windows = holds(track, before.step < kWindowLength) ? track.windows + 1 : 0;
   }
   std::erase_if(tracks,
@@ -113,15 +116,39 @@ Ratio likely_gain(const Case& now, const Workload& load, const Finding& finding)
   return gain;
 }
 
-std::vector<Finding> gather_findings(const Case& now, const Workload& load, const Workload& window) {
+std::vector<Finding> gather_findings(const Case& now, const Workload& load, const Workload& window,
+                                     const std::vector<Link>& links) {
   std::vector<Finding> findings = judge_stalls(now);
-  for (auto more : {judge_workers(now, load, window), judge_links(now), judge_stages(now, load)}) {
+  for (auto more : {judge_workers(now, load, window), judge_links(now, load, links), judge_stages(now, load)}) {
     for (Finding& finding : more) {
       finding.gain = likely_gain(now, load, finding);
       findings.push_back(std::move(finding));
     }
   }
+  // A message that is late in a job that still runs is more likely held up by something else that was found.
+  const auto accuses = [](const Finding& f) {
+    return f.culprit.kind < Culprit::Kind::slow_operator && f.strength >= Strength::weak;
+  };
+  if (std::ranges::any_of(findings, accuses)) {
+    std::erase_if(findings, [](const Finding& f) {
+      return f.culprit.kind == Culprit::Kind::stalled && f.strength == Strength::weak;
+    });
+  }
   return findings;
+}
+
+std::vector<WorkerId> still_recovering(const Workload& load, const History& history) {
+  std::vector<WorkerId> workers = history.recovering;
+  for (const Track& track : history.tracks) {
+    const Culprit& culprit = track.finding.culprit;
+    if (track.windows > 0 && culprit.worker != kNobody && culprit.kind != Culprit::Kind::skew)
+      workers.push_back(culprit.worker);
+  }
+  std::erase_if(workers, [&](WorkerId worker) { return load.busy.at(worker) < percent(85); });
+  std::ranges::sort(workers);
+  workers.erase(std::unique(workers.begin(), workers.end()), workers.end());
+  workers.resize(std::min(workers.size(), kTracks));
+  return workers;
 }
 
 }  // namespace
@@ -137,7 +164,10 @@ Verdict reach_verdict(const Case& now) {
   next.undelivered = now.undelivered;
   Workload window = measure_window(now);
   const Workload load = pool_window(now, window, next);
-  next.tracks = follow(now.before, gather_findings(now, load, window));
+  const std::vector<Link> links = tabulate_links(now, load);
+  remember_links(now, links, next);
+  next.tracks = follow(now.before, gather_findings(now, load, window, links));
+  next.recovering = still_recovering(load, next);
 
   for (const Track& track : next.tracks) {
     if (track.windows == 0 || verdict.findings.size() == 2) break;

@@ -43,7 +43,9 @@ void add_to_pool(const Workload& window, Ratio kept, Pool& pool) {
   for (const auto& [name, stage] : window.stages) pool.ops.try_emplace(name);
   std::vector<std::pair<Nanos, std::string>> totals;
   for (auto& [name, op] : pool.ops) {
-    for (auto* sums : {&op.time, &op.records, &op.runs}) fade(*sums, workers, kept);
+    // While the job waits for one long run, the others' last runs are all there is to compare it with.
+    const bool scant = median(op.runs) < Instance::kParts / 2 && !window.stages.contains(name);
+    for (auto* sums : {&op.time, &op.records, &op.runs}) fade(*sums, workers, scant ? kOne : kept);
     if (const auto stage = window.stages.find(name); stage != window.stages.end()) {
       for (const Instance& instance : stage->second.instances) {
         op.time[instance.worker] += instance.time / kMicrosecond;

@@ -23,10 +23,13 @@ struct Instance {
   static constexpr std::int64_t kParts = 64;
 };
 
+constexpr Nanos to_nanos(std::int64_t picoseconds) { return (picoseconds + 500) / 1000; }
+
 struct Stage {
   bool counts_records = false;
   std::vector<Instance> instances;  // in order of worker
 
+  const char* cost_measure() const { return counts_records ? "ns_per_record" : "ns_per_run"; }
   const Instance* find(WorkerId worker) const;
   // Replaces the one of the same worker, if there is one.
   void put(const Instance& instance);

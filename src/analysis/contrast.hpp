@@ -1,0 +1,40 @@
+// Sets one worker, or all of a process's or host's, beside the other instances of its operators.
+#pragma once
+
+#include <set>
+
+#include "analysis/workload.hpp"
+
+namespace holdup::analysis {
+
+using Group = std::set<WorkerId>;
+
+struct Contrast {
+  std::string op;
+  const Stage* stage = nullptr;
+  Instance ours;  // the mean of the group's instances
+  // Of the others. One with gaps shows its speed, but not its load, so it is only in `costs`.
+  std::vector<std::int64_t> costs, works, times, longest_runs, busy, mail;
+  std::int64_t typical_cost = 0, typical_work = 0;
+
+  Ratio slowness() const { return ratio(ours.cost(), typical_cost); }
+  Ratio load() const { return ratio(ours.work, typical_work); }
+  Nanos time_if_normal(std::int64_t work) const { return scale(work, typical_cost, 1000 * Instance::kParts); }
+  Nanos lost_to_slowness() const { return ours.time - time_if_normal(ours.work); }
+  Nanos lost_to_load() const { return time_if_normal(ours.work - typical_work); }
+
+  Evidence cost_evidence(const History& before) const;
+  Evidence work_evidence(Ratio windows) const;
+};
+
+// One for each of the group's operators that others run too.
+std::vector<Contrast> contrast(const Case& now, const Workload& load, const Group& group);
+
+// Whether a value is apart from its like, and not just the tail of their spread or one of many with another role. A few
+// others may be as bad, since faults can come together.
+bool stands_out(std::int64_t value, std::vector<std::int64_t> like);
+
+// How many times its like's usual scatter lies between a value and theirs.
+std::int64_t deviations(std::int64_t value, std::vector<std::int64_t> like);
+
+}  // namespace holdup::analysis

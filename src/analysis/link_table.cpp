@@ -1,0 +1,134 @@
+#include "analysis/link_table.hpp"
+
+namespace holdup::analysis {
+namespace {
+
+using Basis = Link::Basis;
+
+constexpr std::size_t kRemembered = 64;
+constexpr int kUsualDelays = 9;
+constexpr Ratio kNeverIdle = percent(98);
+
+// Workers that fill every wait with other work. One that has less time for some operator than its like has no waits to
+// fill, and the delays of its messages are a backlog.
+std::vector<bool> find_pollers(const Case& now, const Workload& load) {
+  std::vector<bool> polls;
+  for (WorkerId id = 0; id < now.members.size(); ++id) {
+    polls.push_back(load.busy[id] >= kNeverIdle &&
+                    now.seen.workers[id].total(&WorkerSummary::aside) >= kWindowLength / 10);
+  }
+  const auto candidates = std::ranges::count(polls, true);
+  if (candidates == 0) return polls;
+  std::vector<bool> has_like(polls.size());
+  for (const auto& [op, stage] : load.stages) {
+    std::vector<Ratio> busy;
+    for (const Instance& instance : stage.instances) busy.push_back(load.busy[instance.worker]);
+    const Nanos typical = stage.typical(&Instance::time);
+    if (busy.size() < 3 || typical < times(kWindowLength / 100, load.windows) || median(busy) < kNeverIdle) continue;
+    // One that has no time at all for an operator that most of the others run is not among its instances.
+    const bool common = 2 * std::ssize(busy) > candidates;
+    for (WorkerId id = 0; id < polls.size(); ++id) {
+      const Instance* instance = stage.find(id);
+      if (instance != nullptr) has_like[id] = true;
+      if (instance != nullptr ? 2 * instance->time < typical : common) polls[id] = false;
+    }
+  }
+  for (WorkerId id = 0; id < polls.size(); ++id) polls[id] = polls[id] && has_like[id];
+  return polls;
+}
+
+// Workers that long waited `on` several others which had nothing to do. Only the network can have kept them waiting, so
+// their unread messages are not a backlog of their own making.
+std::vector<bool> find_cut_off(const Case& now) {
+  std::vector<Nanos> time(now.members.size());
+  std::vector<int> peers(time.size());
+  for (const auto& [account, charge] : now.path.charges) {
+    if (account.activity != Activity::message || charge.slowest_delay >= 0 || charge.time < kMillisecond) continue;
+    time.at(account.object) += charge.time;
+    ++peers[account.object];
+  }
+  std::vector<bool> cut_off;
+  for (WorkerId id = 0; id < time.size(); ++id) {
+    const bool blocked = now.seen.workers[id].total(&WorkerSummary::blocked) >= kWindowLength / 5;
+    cut_off.push_back(blocked && peers[id] >= 2 && now.of_active(ratio(time[id], kWindowLength)) >= percent(5));
+  }
+  return cut_off;
+}
+
+Link blank_link(const Case& now, WorkerId from, WorkerId to) {
+  const std::string& host = now.members.at(from).names.host;
+  return {from, to, !host.empty() && host == now.members.at(to).names.host, link_hash(from, to) <= now.seen.link_limit};
+}
+
+}  // namespace
+
+std::vector<Link> tabulate_links(const Case& now, const Workload& load) {
+  const std::vector<bool> polls = find_pollers(now, load);
+  const std::vector<bool> cut_off = find_cut_off(now);
+  std::map<std::pair<WorkerId, WorkerId>, Link> table;
+  for (const auto& [ends, delays] : now.seen.links) {
+    if (ends.first == ends.second) continue;
+    Link link = blank_link(now, ends.first, ends.second);
+    link.messages = delays.woken + delays.queued;
+    link.delay = delays.least;
+    link.waited = delays.waited_sum;
+    if (polls[link.to] || cut_off[link.to]) link.basis = Basis::polled;
+    if (delays.woken > 0) link.basis = Basis::woken;
+    // A late wake-up or two, among messages that arrive at once, are not the link's doing.
+    if (delays.woken > 2 || delays.queued == 0) link.delay = rough_exp(delays.woken_logs / delays.woken);
+    table.emplace_hint(table.end(), ends, link);
+  }
+  for (const SlowLink& old : now.before.slow_links) {
+    Link& link = table.try_emplace({old.from, old.to}, blank_link(now, old.from, old.to)).first->second;
+    if (link.measured() || (link.messages > 0 && 2 * link.delay < old.delay)) continue;
+    link.basis = Basis::remembered;
+    link.delay = old.delay;
+  }
+  std::vector<Link> links;
+  for (const auto& [ends, link] : table) links.push_back(link);
+  return links;
+}
+
+void remember_links(const Case& now, const std::vector<Link>& links, History& next) {
+  std::vector<Nanos> delays = now.before.usual_delays;
+  for (const Link& link : links) {
+    if (link.sampled && link.fresh()) delays.push_back(link.delay);
+  }
+  const Nanos usual = quantile(delays, percent(30));
+  next.slow_links.clear();
+  for (const Link& link : links) {
+    if (!link.measured() || !is_slow(link.delay, usual)) continue;
+    const auto same = [&](const SlowLink& old) { return old.from == link.from && old.to == link.to; };
+    const int unseen = link.messages > 0 ? 0 : std::ranges::find_if(now.before.slow_links, same)->unseen + 1;
+    if (unseen <= now.before.patience()) next.slow_links.push_back({link.from, link.to, link.delay, unseen});
+  }
+  keep_first(next.slow_links, kRemembered, [](const SlowLink& a, const SlowLink& b) {
+    return std::tie(b.delay, a.from, a.to) < std::tie(a.delay, b.from, b.to);
+  });
+  std::erase_if(delays, [&](Nanos delay) { return is_slow(delay, usual); });
+  next.usual_delays.clear();
+  for (int i = 1; i <= kUsualDelays && !delays.empty(); ++i)
+    next.usual_delays.push_back(quantile(delays, i * kOne / (kUsualDelays + 1)));
+}
+
+std::vector<Nanos> find_deaf_spells(const Case& now) {
+  struct Longest {
+    Nanos wait = 0;
+    WorkerId from = 0;
+  };
+  std::vector<Longest> longest(now.members.size());
+  for (const auto& [ends, delays] : now.seen.links) {
+    Longest& mine = longest[ends.second];
+    if (delays.waited_most > std::max(mine.wait, 10 * delays.least)) mine = {delays.waited_most, ends.first};
+  }
+  std::vector<Nanos> spells(longest.size());
+  for (const auto& [ends, delays] : now.seen.links) {
+    const Longest& mine = longest[ends.second];
+    const bool held_too =
+        2 * std::max(delays.queued_most, delays.waited_most) >= mine.wait && 10 * delays.least < mine.wait;
+    if (ends.first != mine.from && held_too) spells[ends.second] = mine.wait;
+  }
+  return spells;
+}
+
+}  // namespace holdup::analysis
