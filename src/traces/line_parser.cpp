@@ -68,7 +68,8 @@ class JsonLine {
     constexpr std::uint64_t kMax = std::numeric_limits<Number>::max();
     if (std::uint64_t whole = 0; !value(field).get(whole) && whole <= kMax) return static_cast<Number>(whole);
     // Tools that keep a column with gaps as floating point write 64 as 64.0.
-    if (double real = 0; !value(field).get(real) && real >= 0 && real <= std::min<double>(kMax, 0x1p53)) {
+    if (double real = 0; !value(field).get(real) && real >= 0 &&
+                         real <= static_cast<double>(std::min<std::uint64_t>(kMax, 1ULL << 53U))) {
       if (real == static_cast<double>(static_cast<Number>(real))) return static_cast<Number>(real);
     }
     refuse(field, fmt::format("must be a whole number from 0 to {}", kMax));

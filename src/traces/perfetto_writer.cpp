@@ -225,7 +225,8 @@ void write_perfetto(BundleReader& bundle, const std::set<WorkerId>& workers, con
       for (const Blob& blob : slice) {
         const segment::Header header = segment::peek(blob.view());
         if (!workers.empty() && !workers.contains(header.key.worker)) continue;
-        if ((shown += header.events) > kMaxPerfettoEvents) {
+        shown += header.events;
+        if (shown > kMaxPerfettoEvents) {
           throw Error(
               fmt::format("that is more than {} events, too many for Perfetto; choose fewer with --workers, or "
                           "a shorter time",
