@@ -69,7 +69,7 @@ export function evidenceCard({report, before, here}) {
     ...derived.filter(row => !given.some(({measure}) => measure === row.measure)),
   ];
   const name = worker && `Worker ${worker.worker}`;
-  const label = row => (row.measure === "delay_us" ? "Slow link" : name || "Suspect");
+  const label = row => (row.measure === "delay_us" ? "Slow link" : name || verdict.op || "Suspect");
   const note = [worker && worker.op, !aboutVerdict && !chosen && "most of the path"].filter(Boolean).join(" · ");
   return [
     heading(name && !(aboutVerdict && aboutLinks(verdict)) ? `${name} beside its like`

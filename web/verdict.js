@@ -22,7 +22,7 @@ const SENTENCES = {
   slow_link: verdict => `the link from ${ends(verdict)} is slow`,
   slow_network: verdict => `the network of ${subject(verdict)} is slow`,
   silent_worker: verdict => `${subject(verdict)} has gone silent`,
-  slow_operator: verdict => `the whole ${verdict.op} stage is the limit`,
+  slow_operator: verdict => `the whole “${verdict.op}” stage is the limit`,
   stalled: verdict => (verdict.cycle ? `workers ${someOf(verdict.cycle, 6)} are waiting for each other`
     : "from" in verdict ? `a message from ${ends(verdict)} never arrived` : "every worker is waiting"),
 };
@@ -87,7 +87,7 @@ function chain(report) {
       html("a", {href: link({worker}), class: cause && "bad"},
         html("b", {}, `Worker ${worker}`, op && ` · ${op}`),
         html("span", {}, [(workers[worker] || {}).host, role].filter(Boolean).join(" · "))));
-  }), verdict.cycle && html("li", {class: "arrow bad"}, `and so on, back to worker ${verdict.cycle[0]}`));
+  }), verdict.cycle && html("li", {}, html("span", {class: "arrow bad"}, `round to worker ${verdict.cycle[0]} again`)));
 }
 
 function caveats({missing, given_up: givenUp, conflicts, verdict}) {

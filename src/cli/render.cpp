@@ -53,6 +53,7 @@ std::string culprit_and_place(const Json& verdict) {
   if (verdict.contains("from")) return fmt::format("from worker {} to {}", text(verdict, "from"), text(verdict, "to"));
   if (verdict.contains("from_host"))
     return fmt::format("from {} to {}", text(verdict, "from_host"), text(verdict, "to_host"));
+  if (verdict.at("kind") == "slow_operator") return fmt::format("the whole {} stage", text(verdict, "op"));
   return api::culprit(verdict) + (verdict.contains("process") ? host : "");
 }
 

@@ -72,7 +72,8 @@ def test_a_partial_report_is_not_good_news(cluster: Cluster, page: webdriver.Chr
 
 
 def test_an_incident_outlives_its_raw_events(tmp_path: Path, page: webdriver.Chrome) -> None:
-    with Cluster(tmp_path / "cluster", options=["--segment-bytes", "64MB"]) as cluster:
+    # So small a quota makes the peers pin only the slices that the analysis asks about, as they do for a large job.
+    with Cluster(tmp_path / "cluster", options=["--segment-bytes", "64MB", "--incident-bytes", "20MB"]) as cluster:
         fault = "straggler:worker=5,factor=4,at=6s,until=10s"
         cluster.run("synth", "--job", "night", *SMALL_JOB, "--duration", "13s", "--fault", fault)
         incident = json.loads(cluster.run("incidents", "--json").stdout)
