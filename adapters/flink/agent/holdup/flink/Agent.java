@@ -1,0 +1,63 @@
+package holdup.flink;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.instrument.Instrumentation;
+import java.lang.reflect.InvocationTargetException;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.util.Properties;
+
+/** The entry point of {@code -javaagent:holdup-flink.jar[=ADDR,...]}. It touches no class of Flink's. */
+public final class Agent {
+  private static final String SUPPORTED_VERSION = "2.2";
+  private static volatile String cluster = "";
+
+  private Agent() {}
+
+  /** Whatever goes wrong, the JVM starts, and its standard error gets one line. */
+  public static void premain(String argument, Instrumentation instrumentation) {
+    try {
+      cluster = argument == null ? "" : argument;
+      final String version = flinkVersion();
+      if (version.startsWith(SUPPORTED_VERSION + ".")) {
+        weave(instrumentation);
+      } else {
+        stayOff("it supports Flink " + SUPPORTED_VERSION + ", and this is " + version);
+      }
+    } catch (InvocationTargetException failure) {
+      stayOff(failure.getCause().toString());
+    } catch (IOException | ReflectiveOperationException | RuntimeException | LinkageError failure) {
+      stayOff(failure.toString());
+    }
+  }
+
+  /** The addresses that the option gave, or nothing for the client library's default. */
+  static String cluster() {
+    return cluster;
+  }
+
+  private static String flinkVersion() throws IOException {
+    try (InputStream file = ClassLoader.getSystemResourceAsStream(".flink-runtime.version.properties")) {
+      final Properties properties = new Properties();
+      if (file != null) {
+        properties.load(file);
+      }
+      return properties.getProperty("project.version", "a JVM without Flink on its class path");
+    }
+  }
+
+  // Byte Buddy lies in a directory of the jar that only this loader reads, so it never meets a job's own copy.
+  private static void weave(Instrumentation instrumentation) throws IOException, ReflectiveOperationException {
+    final URL jar = Agent.class.getProtectionDomain().getCodeSource().getLocation();
+    final URL[] hidden = {new URL("jar:" + jar + "!/weaver/")};
+    new URLClassLoader(hidden, ClassLoader.getPlatformClassLoader())
+        .loadClass("holdup.flink.weaver.Weaver")
+        .getMethod("install", Instrumentation.class)
+        .invoke(null, instrumentation);
+  }
+
+  private static void stayOff(String reason) {
+    System.err.println("holdup: the agent is off: " + reason);
+  }
+}

@@ -1,0 +1,57 @@
+package holdup.flink;
+
+import java.util.List;
+
+/**
+ * One subtask's place in its job, as the JobManager decided it. Only the JobManager sees the whole graph, so this is
+ * how all TaskManagers agree on the run and on the workers' numbers.
+ *
+ * <p>It travels in a field added to the deployment descriptor, as an array of the JDK's own types: a version, then the
+ * fields below in order. Java serialization skips the field where a TaskManager has no agent.
+ */
+final class Assignment {
+  private static final int VERSION = 1;
+
+  String job;
+  String run;
+  int workers;
+  int worker;
+  String op;
+  String name;
+  String process;
+  String host;
+  /** For each input gate, the number of the producing vertex's first subtask. A gate's index is its channel. */
+  int[] firstSenders;
+  /** For each produced partition, who reads its first subpartition; the others follow in order. */
+  int[] firstReceivers;
+  /** For each produced partition, the index of the gate through which it is read. */
+  int[] channels;
+
+  Object encode() {
+    return new Object[] {
+      VERSION, job, run, workers, worker, op, name, process, host, firstSenders, firstReceivers, channels
+    };
+  }
+
+  static Assignment decode(Object encoded) {
+    final var fields = List.of((Object[]) encoded).iterator();
+    final int version = (Integer) fields.next();
+    if (version != VERSION) {
+      throw new IllegalArgumentException(
+          "the JobManager's agent writes assignments of version " + version + ", and this one reads " + VERSION);
+    }
+    final Assignment result = new Assignment();
+    result.job = (String) fields.next();
+    result.run = (String) fields.next();
+    result.workers = (Integer) fields.next();
+    result.worker = (Integer) fields.next();
+    result.op = (String) fields.next();
+    result.name = (String) fields.next();
+    result.process = (String) fields.next();
+    result.host = (String) fields.next();
+    result.firstSenders = (int[]) fields.next();
+    result.firstReceivers = (int[]) fields.next();
+    result.channels = (int[]) fields.next();
+    return result;
+  }
+}

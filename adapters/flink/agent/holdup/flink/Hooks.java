@@ -1,0 +1,108 @@
+package holdup.flink;
+
+import java.io.IOException;
+import org.apache.flink.runtime.deployment.TaskDeploymentDescriptor;
+import org.apache.flink.runtime.execution.Environment;
+import org.apache.flink.runtime.executiongraph.Execution;
+import org.apache.flink.runtime.executiongraph.ExecutionGraph;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Carries an assignment from the JobManager to a task's thread, and keeps that thread's subtask. */
+public final class Hooks {
+  private static final Logger LOG = LoggerFactory.getLogger(Hooks.class);
+  private static final String NOT_STREAMING = "it is a batch job";
+  private static final ThreadLocal<Object> SUBMITTED = new ThreadLocal<>();
+  private static final ThreadLocal<Subtask> CURRENT = new ThreadLocal<>();
+  private static String lastComplaint = "";
+
+  private Hooks() {}
+
+  /** On the JobManager. Each execution graph has one `factory`, which keeps its roster. */
+  public static void deploying(Tagged factory, Execution execution, TaskDeploymentDescriptor descriptor) {
+    try {
+      final Object roster = rosterOf(factory, execution);
+      ((Tagged) (Object) descriptor)
+          .holdupTag(roster instanceof Roster ? ((Roster) roster).assign(execution, descriptor).encode() : roster);
+    } catch (RuntimeException | LinkageError failure) {
+      complain(failure.toString());
+    }
+  }
+
+  // A roster, or the reason why there is none.
+  private static synchronized Object rosterOf(Tagged factory, Execution execution) {
+    if (factory.holdupTag() == null) {
+      final var graph = execution.getVertex().getExecutionGraphAccessor();
+      final boolean streaming = !graph.isDynamic() && Roster.isStreaming((ExecutionGraph) graph);
+      factory.holdupTag(streaming ? new Roster((ExecutionGraph) graph) : NOT_STREAMING);
+    }
+    return factory.holdupTag();
+  }
+
+  /** On a TaskManager, whose thread goes on to construct the task. */
+  public static void submitting(Tagged descriptor) {
+    SUBMITTED.set(descriptor.holdupTag());
+  }
+
+  public static void constructed(Tagged task) {
+    task.holdupTag(SUBMITTED.get());
+    SUBMITTED.remove();
+  }
+
+  /** On the task's own thread, as is all that follows. */
+  public static void starting(Tagged task) {
+    final Object tag = task.holdupTag();
+    if (tag == null || tag instanceof String) {
+      complain(tag == null ? "the JobManager needs the agent too" : (String) tag);
+      return;
+    }
+    try {
+      open(Assignment.decode(tag));
+    } catch (IOException | RuntimeException | LinkageError failure) {
+      complain(failure.toString());
+    }
+  }
+
+  private static void open(Assignment assignment) throws IOException {
+    final Session session = Session.join(assignment);
+    try {
+      CURRENT.set(session == null ? null : new Subtask(session, assignment));
+    } finally {
+      if (session != null && current() == null) {
+        session.leave();
+      }
+    }
+  }
+
+  public static void restoring(Environment environment) {
+    try {
+      if (current() != null) {
+        current().connect(environment);
+      }
+    } catch (RuntimeException | LinkageError failure) {
+      complain("its shuffle is not Flink's usual one: " + failure);
+      stopping();
+    }
+  }
+
+  /** Null unless this is the thread of a task that is being recorded. */
+  public static Subtask current() {
+    return CURRENT.get();
+  }
+
+  public static void stopping() {
+    final Subtask subtask = current();
+    CURRENT.remove();
+    if (subtask != null) {
+      subtask.end();
+    }
+  }
+
+  // All of a job's subtasks fail in the same way, and one line will do.
+  private static synchronized void complain(String reason) {
+    if (!reason.equals(lastComplaint)) {
+      LOG.warn("holdup: a job is not recorded: {}", reason);
+    }
+    lastComplaint = reason;
+  }
+}

@@ -1,0 +1,101 @@
+package holdup.flink;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.apache.flink.runtime.deployment.TaskDeploymentDescriptor;
+import org.apache.flink.runtime.executiongraph.Execution;
+import org.apache.flink.runtime.executiongraph.ExecutionGraph;
+import org.apache.flink.runtime.executiongraph.ExecutionJobVertex;
+import org.apache.flink.runtime.executiongraph.ExecutionVertex;
+import org.apache.flink.runtime.executiongraph.IntermediateResult;
+import org.apache.flink.runtime.executiongraph.IntermediateResultPartition;
+import org.apache.flink.runtime.jobgraph.JobVertexID;
+import org.apache.flink.runtime.scheduler.strategy.ExecutionVertexID;
+
+/** On the JobManager: numbers one execution graph's subtasks, vertex by vertex from the sources, and names its runs. */
+final class Roster {
+  // The library cuts names at 1,024 bytes, which must not lose what tells two of them apart.
+  private static final int MAX_NAME_CODE_POINTS = 240;
+
+  private final ExecutionGraph graph;
+  private final Map<JobVertexID, Integer> firstWorkers = new HashMap<>();
+  private final Map<JobVertexID, String> operators = new HashMap<>();
+  private final Map<ExecutionVertex, Execution> deployed = new HashMap<>();
+  private int workers;
+  private String run;
+
+  Roster(ExecutionGraph graph) {
+    this.graph = graph;
+    final Map<String, Integer> uses = new HashMap<>();
+    for (ExecutionJobVertex vertex : graph.getVerticesTopologically()) {
+      firstWorkers.put(vertex.getJobVertexId(), workers);
+      workers += vertex.getParallelism();
+      // Workers with one operator name are compared, so two vertices that are both called "Map" must differ.
+      final String name = shorten(vertex.getName());
+      final int use = uses.merge(name, 1, Integer::sum);
+      operators.put(vertex.getJobVertexId(), use == 1 ? name : name + " #" + use);
+    }
+  }
+
+  /** Whether all of a graph's subtasks run at once, and pass on their results as they go. */
+  static boolean isStreaming(ExecutionGraph graph) {
+    return graph.getAllIntermediateResults().values().stream()
+        .allMatch(result -> result.getResultType().mustBePipelinedConsumed());
+  }
+
+  synchronized Assignment assign(Execution execution, TaskDeploymentDescriptor descriptor) {
+    final ExecutionVertex subtask = execution.getVertex();
+    final Assignment result = new Assignment();
+    result.job = shorten(graph.getJobName());
+    result.run = runOf(execution);
+    result.workers = workers;
+    result.worker = number(subtask.getID());
+    result.op = operators.get(subtask.getJobvertexId());
+    result.name =
+        result.op + " (" + (subtask.getParallelSubtaskIndex() + 1) + "/" + subtask.getJobVertex().getParallelism() + ")";
+    result.process = execution.getAssignedResourceLocation().getResourceID().getResourceIdString();
+    result.host = execution.getAssignedResourceLocation().getHostname();
+    result.firstSenders = subtask.getJobVertex().getInputs().stream()
+        .mapToInt(input -> firstWorkers.get(input.getProducer().getJobVertexId()))
+        .toArray();
+    assignOutputs(subtask, descriptor, result);
+    return result;
+  }
+
+  private void assignOutputs(ExecutionVertex subtask, TaskDeploymentDescriptor descriptor, Assignment result) {
+    final int outputs = descriptor.getProducedPartitions().size();
+    result.firstReceivers = new int[outputs];
+    result.channels = new int[outputs];
+    for (int i = 0; i < outputs; i++) {
+      final IntermediateResultPartition partition =
+          subtask.getProducedPartitions().get(descriptor.getProducedPartitions().get(i).getPartitionId());
+      final ExecutionVertexID first = partition.getConsumerVertexGroups().get(0).getFirst();
+      final List<IntermediateResult> gates = graph.getJobVertex(first.getJobVertexId()).getInputs();
+      result.firstReceivers[i] = number(first);
+      result.channels[i] = gates.indexOf(partition.getIntermediateResult());
+    }
+  }
+
+  // A run lasts until Flink has replaced all of its executions. When only one region fails over, the rest go on
+  // recording, so its subtasks come back into the same run.
+  private String runOf(Execution execution) {
+    if (deployed.entrySet().stream().allMatch(old -> old.getKey().getCurrentExecutionAttempt() != old.getValue())) {
+      deployed.clear();
+      run = UUID.randomUUID().toString();
+    }
+    deployed.put(execution.getVertex(), execution);
+    return run;
+  }
+
+  private int number(ExecutionVertexID subtask) {
+    return firstWorkers.get(subtask.getJobVertexId()) + subtask.getSubtaskIndex();
+  }
+
+  private static String shorten(String name) {
+    return name.codePointCount(0, name.length()) <= MAX_NAME_CODE_POINTS
+        ? name
+        : name.substring(0, name.offsetByCodePoints(0, MAX_NAME_CODE_POINTS)) + "...";
+  }
+}

@@ -1,0 +1,250 @@
+package holdup.flink;
+
+import java.io.IOException;
+import java.util.Arrays;
+import org.apache.flink.metrics.Counter;
+import org.apache.flink.metrics.SimpleCounter;
+import org.apache.flink.runtime.checkpoint.channel.InputChannelInfo;
+import org.apache.flink.runtime.execution.Environment;
+import org.apache.flink.runtime.io.network.partition.BufferWritingResultPartition;
+import org.apache.flink.runtime.io.network.partition.ResultSubpartition;
+import org.apache.flink.runtime.io.network.partition.consumer.IndexedInputGate;
+import org.apache.flink.runtime.metrics.TimerGauge;
+import org.apache.flink.runtime.metrics.groups.TaskIOMetricGroup;
+import org.apache.flink.streaming.api.operators.StreamOperator;
+import org.apache.flink.streaming.runtime.tasks.mailbox.MailboxProcessor;
+
+/**
+ * Turns what the hooks see of one subtask into its worker's events. A run lasts for one network buffer or one mail, and
+ * its records are read from Flink's own counter when it ends, so nothing is done for each record.
+ *
+ * <p>It belongs to the task's thread. Any thread may call {@link #sent}, and a legacy source's own thread reports
+ * its waits for buffers.
+ */
+public final class Subtask {
+  private enum State { RESTORING, RUNNING, IDLE, BLOCKED }
+
+  private final Assignment assignment;
+  private final Worker worker;
+  private final int mainOp;
+  private final int checkpointOp;
+  private Link[][] inputs = {};
+  private BufferWritingResultPartition[] outputs = {};
+  private MailboxProcessor mailbox;
+  private TaskIOMetricGroup gauges;
+  private Counter records = new SimpleCounter();
+  private long countedRecords;
+
+  private State state = State.RESTORING;
+  private int op;
+  private boolean readsOutside;
+  private boolean legacySource;
+  private volatile boolean outOfBuffers;
+  private TimerGauge suspendedFor;
+  private long watermark = Long.MIN_VALUE;
+  private boolean runHasOutput;
+
+  Subtask(Session session, Assignment assignment) throws IOException {
+    this.assignment = assignment;
+    mainOp = session.operator(assignment.op);
+    checkpointOp = session.operator("checkpoint of " + assignment.op);
+    op = mainOp;
+    // Restoring takes as long as the state is large. Under a name of its own it is compared with nobody's.
+    final int restoreOp = session.operator("restore of " + assignment.name);
+    worker = new Worker(session, assignment);
+    worker.run(restoreOp);
+  }
+
+  /** Finds the other end of every channel, before the first buffer moves. */
+  public void connect(Environment environment) {
+    gauges = environment.getMetricGroup().getIOMetricGroup();
+    inputs = Arrays.stream(environment.getAllInputGates()).map(this::connect).toArray(Link[][]::new);
+    outputs = Arrays.stream(environment.getAllWriters())
+        .map(BufferWritingResultPartition.class::cast)
+        .toArray(BufferWritingResultPartition[]::new);
+    for (int i = 0; i < outputs.length; i++) {
+      ((Tagged) outputs[i].getBufferPool()).holdupTag(this);
+      int receiver = assignment.firstReceivers[i];
+      for (ResultSubpartition subpartition : outputs[i].getAllPartitions()) {
+        ((Tagged) subpartition).holdupTag(new Link(this, receiver++, assignment.channels[i]));
+      }
+    }
+  }
+
+  private Link[] connect(IndexedInputGate gate) {
+    final int index = gate.getGateIndex();
+    final Link[] links = new Link[gate.getNumberOfInputChannels()];
+    Arrays.setAll(links, i -> new Link(
+        this, assignment.firstSenders[index] + gate.getChannel(i).getPartitionId().getProducerId().getSubtaskIndex(),
+        index));
+    return links;
+  }
+
+  /** State is restored, and processing begins. `head` is null in a subtask that had finished before the restart. */
+  public void begin(MailboxProcessor loop, StreamOperator<?> head, boolean hasChainedSources, boolean isLegacySource) {
+    mailbox = loop;
+    readsOutside = inputs.length == 0 || hasChainedSources;
+    legacySource = isLegacySource;
+    if (inputs.length > 0) {
+      records = gauges.getNumRecordsInCounter();
+    } else if (head != null) {
+      records = head.getMetricGroup().getIOMetricGroup().getNumRecordsOutCounter();
+    }
+    countedRecords = records.getCount();
+    state = State.RUNNING;
+    if (legacySource) {
+      worker.idle(mainOp);
+    } else {
+      worker.run(mainOp);
+    }
+  }
+
+  /** The task cannot go on for now. Which of its gauges Flink is about to start says why. */
+  public void suspended(TimerGauge reason) {
+    suspendedFor = reason;
+  }
+
+  /**
+   * The thread will block on its empty mailbox. As in Flink's UI, it counts as busy while an operator yields for its
+   * asynchronous calls, and while its state changelog catches up.
+   */
+  public void awaitMail() {
+    if (!isTraced() || mailbox.isDefaultActionAvailable()) {
+      return;
+    }
+    if (suspendedFor == gauges.getSoftBackPressuredTimePerSecond()) {
+      block();
+    } else if (state != State.IDLE && suspendedFor != gauges.getChangelogBusyTimeMsPerSecond()) {
+      finishRun(State.IDLE);
+      worker.idle(op);
+    }
+  }
+
+  /** A mail is about to run. If it says that input has arrived, the wait is left for the receive to end. */
+  public void mail(boolean resumes) {
+    final boolean messageFollows = resumes && state == State.IDLE && !readsOutside;
+    if (isTraced() && !messageFollows && !(resumes && state == State.RUNNING)) {
+      startRun();
+    }
+  }
+
+  public void received(InputChannelInfo channel, int sequenceNumber) {
+    final Link link = inputs[channel.getGateIdx()][channel.getInputChannelIdx()];
+    if (state == State.RESTORING) {
+      worker.recv(link.peer, link.channel, link.widen(sequenceNumber));
+      return;
+    }
+    final boolean waking = state == State.IDLE;
+    finishRun(State.RUNNING);
+    worker.recv(link.peer, link.channel, link.widen(sequenceNumber));
+    if (!waking) {
+      worker.run(op);
+    }
+  }
+
+  /** A buffer leaves the subpartition that has this tag. */
+  public static void sent(Object tag, int sequenceNumber) {
+    final Link link = (Link) tag;
+    final Subtask sender = link.owner;
+    // A legacy source's work cannot be told from its waits for input. An empty run ends the path at that input.
+    if (sender.legacySource && !sender.outOfBuffers) {
+      sender.markLegacyInput();
+    }
+    sender.worker.send(link.peer, link.channel, link.widen(sequenceNumber));
+  }
+
+  /** An output buffer is begun. A source that never waits has nothing else to end its runs. */
+  public void nextOutputBuffer() {
+    if (isTraced() && inputs.length == 0) {
+      startRun();
+    }
+  }
+
+  /** The thread blocks in the middle of a record, since no output buffer is free. */
+  public void awaitBuffer() {
+    outOfBuffers = true;
+    if (legacySource) {
+      worker.waitOn(mainOp, slowestReceiver());
+    } else if (isTraced()) {
+      block();
+    }
+  }
+
+  public void gotBuffer() {
+    outOfBuffers = false;
+    if (legacySource) {
+      markLegacyInput();
+    } else if (isTraced()) {
+      startRun();
+    }
+  }
+
+  /** The synchronous part of a checkpoint begins or ends. */
+  public void checkpointing(boolean begins) {
+    if (isTraced()) {
+      finishRun(State.RUNNING);
+      op = begins ? checkpointOp : mainOp;
+      worker.run(op);
+    }
+  }
+
+  /** An operator has dealt with a watermark. The last of a chain is the first to say so. */
+  public void passedWatermark(long timestamp) {
+    if (outputs.length == 0 && timestamp > watermark && !runHasOutput && state == State.RUNNING) {
+      runHasOutput = true;
+      worker.output();
+    }
+    watermark = Math.max(watermark, timestamp);
+  }
+
+  void end() {
+    finishRun(State.RESTORING);
+    worker.end();
+  }
+
+  private boolean isTraced() {
+    return state != State.RESTORING && !legacySource;
+  }
+
+  private void markLegacyInput() {
+    worker.run(mainOp);
+    worker.idle(mainOp);
+  }
+
+  private void startRun() {
+    finishRun(State.RUNNING);
+    worker.run(op);
+  }
+
+  private void block() {
+    finishRun(State.BLOCKED);
+    worker.waitOn(op, slowestReceiver());
+  }
+
+  private void finishRun(State next) {
+    final long uncounted = state == State.RUNNING && op == mainOp ? records.getCount() - countedRecords : 0;
+    if (uncounted > 0) {
+      worker.addRecords(uncounted);
+      countedRecords += uncounted;
+    }
+    state = next;
+    runHasOutput = false;
+  }
+
+  // Flink does not say which channel used the buffers up. It is the one with the longest queue, in a pool that is full.
+  private int slowestReceiver() {
+    ResultSubpartition slowest = null;
+    long worst = Long.MIN_VALUE;
+    for (BufferWritingResultPartition output : outputs) {
+      final long full = output.isAvailable() ? 0 : Integer.MAX_VALUE;
+      for (ResultSubpartition subpartition : output.getAllPartitions()) {
+        final long pressure = full + subpartition.unsynchronizedGetNumberOfQueuedBuffers();
+        if (pressure > worst) {
+          worst = pressure;
+          slowest = subpartition;
+        }
+      }
+    }
+    return ((Link) ((Tagged) slowest).holdupTag()).peer;
+  }
+}

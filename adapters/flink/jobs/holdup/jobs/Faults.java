@@ -1,0 +1,69 @@
+package holdup.jobs;
+
+import java.io.IOException;
+import java.io.Reader;
+import java.io.Serializable;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Properties;
+import java.util.concurrent.locks.LockSupport;
+
+/** The trouble that a running job is told to have, by a properties file. Each subtask has its own copy. */
+final class Faults implements Serializable {
+  private static final long serialVersionUID = 1;
+  private static final long MILLISECOND = 1_000_000;
+
+  private final String file;
+  private long readAtMs;
+  private int slowSubtask;
+  private int hotPercent;
+  private int restoreMs;
+  private long owedNs;
+
+  Faults(String file) {
+    this.file = file;
+  }
+
+  /** How many of a hundred records have the same key. */
+  int hotPercent() {
+    refresh();
+    return hotPercent;
+  }
+
+  /** Stands for state that takes one subtask far longer to restore than the others. */
+  void restore(int subtask) throws InterruptedException {
+    refresh();
+    Thread.sleep(subtask == 0 ? restoreMs : 0);
+  }
+
+  /**
+   * Stands for a blocking call to a database, which takes the slow subtask four times as long. It sleeps, a millisecond
+   * at a time, so that the job behaves alike on two cores and on many.
+   */
+  void lookUp(int subtask, long usualNs) {
+    refresh();
+    owedNs += subtask == slowSubtask ? 4 * usualNs : usualNs;
+    if (owedNs >= MILLISECOND) {
+      final long began = System.nanoTime();
+      LockSupport.parkNanos(owedNs);
+      owedNs = Math.max(owedNs - (System.nanoTime() - began), -20 * MILLISECOND);
+    }
+  }
+
+  private void refresh() {
+    if (System.currentTimeMillis() - readAtMs < 100) {
+      return;
+    }
+    readAtMs = System.currentTimeMillis();
+    final Properties settings = new Properties();
+    try (Reader reader = Files.newBufferedReader(Path.of(file))) {
+      settings.load(reader);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+    slowSubtask = Integer.parseInt(settings.getProperty("slow_subtask", "-1"));
+    hotPercent = Integer.parseInt(settings.getProperty("hot_percent", "0"));
+    restoreMs = Integer.parseInt(settings.getProperty("restore_ms", "0"));
+  }
+}

@@ -1,0 +1,29 @@
+package holdup.jobs;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.TimeUnit;
+import org.apache.flink.api.connector.source.SourceSplit;
+import org.apache.flink.api.connector.source.util.ratelimit.RateLimiter;
+
+/** Lets records in as a queue's consumer sees them: in small batches, and after a delay with up to a second's backlog. */
+final class Pace<S extends SourceSplit> implements RateLimiter<S> {
+  private static final long SECOND = 1_000_000_000;
+  private static final long BATCH_NS = SECOND / 100;
+
+  private final long gapNs;
+  private long dueNs = System.nanoTime();
+
+  Pace(double recordsPerSecond) {
+    gapNs = (long) (SECOND / recordsPerSecond);
+  }
+
+  @Override
+  public CompletionStage<Void> acquire(int records) {
+    final long now = System.nanoTime();
+    dueNs = Math.max(dueNs, now - SECOND) + records * gapNs;
+    return dueNs <= now
+        ? CompletableFuture.completedFuture(null)
+        : new CompletableFuture<Void>().completeOnTimeout(null, dueNs - now + BATCH_NS, TimeUnit.NANOSECONDS);
+  }
+}

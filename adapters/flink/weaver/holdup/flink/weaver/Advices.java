@@ -1,0 +1,202 @@
+package holdup.flink.weaver;
+
+import holdup.flink.Hooks;
+import holdup.flink.Subtask;
+import holdup.flink.Tagged;
+import java.util.Optional;
+import net.bytebuddy.asm.Advice.Argument;
+import net.bytebuddy.asm.Advice.FieldValue;
+import net.bytebuddy.asm.Advice.OnMethodEnter;
+import net.bytebuddy.asm.Advice.OnMethodExit;
+import net.bytebuddy.asm.Advice.Return;
+import net.bytebuddy.asm.Advice.This;
+import org.apache.flink.runtime.deployment.TaskDeploymentDescriptor;
+import org.apache.flink.runtime.executiongraph.Execution;
+import org.apache.flink.runtime.io.network.partition.ResultSubpartition.BufferAndBacklog;
+import org.apache.flink.runtime.io.network.partition.consumer.InputChannel;
+import org.apache.flink.runtime.io.network.partition.consumer.InputChannel.BufferAndAvailability;
+import org.apache.flink.runtime.metrics.TimerGauge;
+import org.apache.flink.streaming.api.operators.StreamOperator;
+import org.apache.flink.streaming.api.watermark.Watermark;
+import org.apache.flink.streaming.runtime.tasks.OperatorChain;
+import org.apache.flink.streaming.runtime.tasks.SourceStreamTask;
+import org.apache.flink.streaming.runtime.tasks.StreamTask;
+import org.apache.flink.streaming.runtime.tasks.mailbox.MailboxProcessor;
+
+/**
+ * The code that is copied into Flink's methods; {@link Weaver} says which. These classes are never loaded. Each piece
+ * is wrapped in a handler that discards whatever it throws.
+ */
+final class Advices {
+  private Advices() {}
+
+  interface Deploy {
+    @OnMethodExit(suppress = Throwable.class)
+    static void exit(@This Object factory, @Argument(0) Execution execution, @Return TaskDeploymentDescriptor result) {
+      Hooks.deploying((Tagged) factory, execution, result);
+    }
+  }
+
+  interface Submit {
+    @OnMethodEnter(suppress = Throwable.class)
+    static void enter(@Argument(0) Object descriptor) {
+      Hooks.submitting((Tagged) descriptor);
+    }
+  }
+
+  interface Construct {
+    @OnMethodExit(suppress = Throwable.class)
+    static void exit(@This Object task) {
+      Hooks.constructed((Tagged) task);
+    }
+  }
+
+  interface Start {
+    @OnMethodEnter(suppress = Throwable.class)
+    static void enter(@This Object task) {
+      Hooks.starting((Tagged) task);
+    }
+
+    // A task that is cancelled before it starts has no resources to release.
+    @OnMethodExit(suppress = Throwable.class, onThrowable = Throwable.class)
+    static void exit() {
+      Hooks.stopping();
+    }
+  }
+
+  interface Release {
+    @OnMethodEnter(suppress = Throwable.class)
+    static void enter() {
+      Hooks.stopping();
+    }
+  }
+
+  interface Restore {
+    @OnMethodEnter(suppress = Throwable.class)
+    static void enter(@This StreamTask<?, ?> task) {
+      Hooks.restoring(task.getEnvironment());
+    }
+  }
+
+  interface Begin {
+    @OnMethodEnter(suppress = Throwable.class)
+    @SuppressWarnings("deprecation")
+    static void enter(
+        @This Object task,
+        @FieldValue("mailboxProcessor") MailboxProcessor loop,
+        @FieldValue("mainOperator") StreamOperator<?> head,
+        @FieldValue("operatorChain") OperatorChain<?, ?> chain) {
+      final Subtask subtask = Hooks.current();
+      if (subtask != null) {
+        subtask.begin(loop, head, !chain.getSourceTaskInputs().isEmpty(), task instanceof SourceStreamTask);
+      }
+    }
+  }
+
+  interface Suspend {
+    @OnMethodExit(suppress = Throwable.class)
+    static void exit(@Argument(0) TimerGauge reason) {
+      final Subtask subtask = Hooks.current();
+      if (subtask != null) {
+        subtask.suspended(reason);
+      }
+    }
+  }
+
+  interface TakeMail {
+    @OnMethodEnter(suppress = Throwable.class)
+    static void enter() {
+      final Subtask subtask = Hooks.current();
+      if (subtask != null) {
+        subtask.awaitMail();
+      }
+    }
+  }
+
+  interface RunMail {
+    @OnMethodEnter(suppress = Throwable.class)
+    static void enter(@FieldValue("descriptionFormat") String description) {
+      final Subtask subtask = Hooks.current();
+      if (subtask != null) {
+        subtask.mail("resume default action".equals(description));
+      }
+    }
+  }
+
+  interface Send {
+    // Flink skips a buffer without bytes at the other end.
+    @OnMethodExit(suppress = Throwable.class)
+    static void exit(@This Object subpartition, @Return BufferAndBacklog next) {
+      final Object link = ((Tagged) subpartition).holdupTag();
+      if (link != null && next != null && next.buffer().readableBytes() > 0) {
+        Subtask.sent(link, next.getSequenceNumber());
+      }
+    }
+  }
+
+  interface Receive {
+    @OnMethodExit(suppress = Throwable.class)
+    static void exit(@This InputChannel channel, @Return Optional<BufferAndAvailability> next) {
+      final Subtask subtask = Hooks.current();
+      if (subtask != null && next.isPresent()) {
+        subtask.received(channel.getChannelInfo(), next.get().getSequenceNumber());
+      }
+    }
+  }
+
+  interface BeginBuffer {
+    @OnMethodEnter(suppress = Throwable.class)
+    static void enter() {
+      final Subtask subtask = Hooks.current();
+      if (subtask != null) {
+        subtask.nextOutputBuffer();
+      }
+    }
+  }
+
+  interface AwaitBuffer {
+    @OnMethodEnter(suppress = Throwable.class)
+    static void enter(@This Object pool) {
+      final Subtask subtask = (Subtask) ((Tagged) pool).holdupTag();
+      if (subtask != null) {
+        subtask.awaitBuffer();
+      }
+    }
+
+    @OnMethodExit(suppress = Throwable.class)
+    static void exit(@This Object pool) {
+      final Subtask subtask = (Subtask) ((Tagged) pool).holdupTag();
+      if (subtask != null) {
+        subtask.gotBuffer();
+      }
+    }
+  }
+
+  interface Checkpoint {
+    @OnMethodEnter(suppress = Throwable.class)
+    static void enter() {
+      final Subtask subtask = Hooks.current();
+      if (subtask != null) {
+        subtask.checkpointing(true);
+      }
+    }
+
+    @OnMethodExit(suppress = Throwable.class, onThrowable = Throwable.class)
+    static void exit() {
+      final Subtask subtask = Hooks.current();
+      if (subtask != null) {
+        subtask.checkpointing(false);
+      }
+    }
+  }
+
+  interface PassWatermark {
+    @OnMethodExit(suppress = Throwable.class)
+    static void exit(@Argument(0) Watermark watermark) {
+      final Subtask subtask = Hooks.current();
+      if (subtask != null) {
+        subtask.passedWatermark(watermark.getTimestamp());
+      }
+    }
+  }
+}

@@ -1,0 +1,109 @@
+package holdup.flink.weaver;
+
+import static net.bytebuddy.matcher.ElementMatchers.isConstructor;
+import static net.bytebuddy.matcher.ElementMatchers.named;
+import static net.bytebuddy.matcher.ElementMatchers.takesArguments;
+
+import java.lang.instrument.ClassFileTransformer;
+import java.lang.instrument.Instrumentation;
+import java.security.ProtectionDomain;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import net.bytebuddy.ByteBuddy;
+import net.bytebuddy.ClassFileVersion;
+import net.bytebuddy.asm.Advice;
+import net.bytebuddy.description.method.MethodDescription;
+import net.bytebuddy.description.modifier.FieldManifestation;
+import net.bytebuddy.description.modifier.Visibility;
+import net.bytebuddy.description.type.TypeDescription;
+import net.bytebuddy.dynamic.ClassFileLocator;
+import net.bytebuddy.dynamic.DynamicType;
+import net.bytebuddy.dynamic.scaffold.TypeValidation;
+import net.bytebuddy.implementation.FieldAccessor;
+import net.bytebuddy.matcher.ElementMatcher;
+import net.bytebuddy.pool.TypePool;
+
+/**
+ * Rewrites Flink's classes. All are rewritten before the first is loaded, so either every hook is in place, or
+ * {@link #install} throws and Flink runs untouched.
+ */
+public final class Weaver {
+  private static final String RUNTIME = "org.apache.flink.runtime.";
+  private static final String NETWORK = RUNTIME + "io.network.";
+  private static final String TASKS = "org.apache.flink.streaming.runtime.tasks.";
+  private static final String FACTORY = RUNTIME + "deployment.TaskDeploymentDescriptorFactory";
+  private static final String DESCRIPTOR = RUNTIME + "deployment.TaskDeploymentDescriptor";
+  private static final String TASK = RUNTIME + "taskmanager.Task";
+  private static final String SUBPARTITION = NETWORK + "partition.PipelinedSubpartition";
+  private static final String POOL = NETWORK + "buffer.LocalBufferPool";
+
+  private final ClassFileLocator files = new ClassFileLocator.Compound(
+      ClassFileLocator.ForClassLoader.of(Weaver.class.getClassLoader()), ClassFileLocator.ForClassLoader.ofSystemLoader());
+  // The JDK's classes are loaded, not parsed, since they may be newer than Byte Buddy.
+  private final TypePool types = new TypePool.Default.WithLazyResolution(
+      new TypePool.CacheProvider.Simple(), files, TypePool.Default.ReaderMode.FAST, TypePool.ClassLoading.ofPlatformLoader());
+  private final Map<String, DynamicType.Builder<?>> edits = new HashMap<>();
+
+  private Weaver() {}
+
+  public static void install(Instrumentation instrumentation) {
+    final Weaver weaver = new Weaver();
+    weaver.plan();
+    final Map<String, byte[]> rewritten = new ConcurrentHashMap<>();
+    weaver.edits.forEach((name, edit) -> rewritten.put(name.replace('.', '/'), edit.make(weaver.types).getBytes()));
+    instrumentation.addTransformer(new ClassFileTransformer() {
+      @Override
+      public byte[] transform(ClassLoader loader, String name, Class<?> old, ProtectionDomain domain, byte[] bytes) {
+        return loader == ClassLoader.getSystemClassLoader() && name != null ? rewritten.get(name) : null;
+      }
+    });
+  }
+
+  private void plan() {
+    List.of(FACTORY, DESCRIPTOR, TASK, SUBPARTITION, POOL).forEach(this::tag);
+    hook(FACTORY, named("createDeploymentDescriptor"), "Deploy");
+    hook(RUNTIME + "taskexecutor.TaskExecutor", named("submitTask"), "Submit");
+    hook(TASK, isConstructor(), "Construct");
+    hook(TASK, named("doRun"), "Start");
+    hook(TASK, named("releaseResources"), "Release");
+    hook(TASKS + "StreamTask", named("restore"), "Restore");
+    hook(TASKS + "StreamTask", named("invoke"), "Begin");
+    hook(TASKS + "StreamTask", named("performCheckpoint"), "Checkpoint");
+    hook(TASKS + "mailbox.GaugePeriodTimer", isConstructor(), "Suspend");
+    hook(TASKS + "mailbox.TaskMailboxImpl", named("take"), "TakeMail");
+    hook(TASKS + "mailbox.Mail", named("run"), "RunMail");
+    hook(SUBPARTITION, named("pollBuffer"), "Send");
+    hook(NETWORK + "partition.consumer.LocalInputChannel", named("getNextBuffer"), "Receive");
+    hook(NETWORK + "partition.consumer.RemoteInputChannel", named("getNextBuffer"), "Receive");
+    hook(NETWORK + "partition.BufferWritingResultPartition", named("requestNewBufferBuilderFromPool"), "BeginBuffer");
+    hook(POOL, named("requestBufferBuilderBlocking"), "AwaitBuffer");
+    hook("org.apache.flink.streaming.api.operators.AbstractStreamOperator",
+        named("emitWatermarkDirectly").and(takesArguments(1)), "PassWatermark");
+  }
+
+  private void tag(String name) {
+    edits.put(name, edit(name)
+        .defineField("holdupTag", Object.class, Visibility.PRIVATE, FieldManifestation.VOLATILE)
+        .implement(describe("holdup.flink.Tagged"))
+        .intercept(FieldAccessor.ofField("holdupTag")));
+  }
+
+  private void hook(String name, ElementMatcher<? super MethodDescription> methods, String advice) {
+    if (describe(name).getDeclaredMethods().filter(methods).isEmpty()) {
+      throw new IllegalStateException(name + " has no method that matches " + methods);
+    }
+    final TypeDescription code = describe("holdup.flink.weaver.Advices$" + advice);
+    edits.put(name, edit(name).visit(Advice.to(code, files).on(methods)));
+  }
+
+  private DynamicType.Builder<?> edit(String name) {
+    return edits.computeIfAbsent(name,
+        absent -> new ByteBuddy(ClassFileVersion.JAVA_V11).with(TypeValidation.DISABLED).redefine(describe(name), files));
+  }
+
+  private TypeDescription describe(String name) {
+    return types.describe(name).resolve();
+  }
+}
