@@ -39,7 +39,6 @@ class Recorder:
         directory.mkdir(parents=True)
         self.directory, self.job = directory, job
         self.environment = {name: value for name, value in os.environ.items() if not name.startswith("HOLDUP_")}
-        self.environment["HOLDUP_CLUSTER"] = ",".join(addresses)
         if credentials:
             self.environment["HOLDUP_CREDENTIALS"] = str(credentials)
         self.sources: list[subprocess.Popen[bytes]] = []
@@ -71,6 +70,7 @@ class Recorder:
 
     def watch(self, address: str) -> None:
         self.newest[address] = 0
+        self.environment["HOLDUP_CLUSTER"] = ",".join(self.newest)
         self._tasks.append(self._pool.submit(self._observe, peer_at(address, self._credentials)))
 
     def replay_meanwhile(self) -> None:
