@@ -4,11 +4,10 @@
 // slows both alike. While recording it makes about 150,000 events a second. It prints its figures as JSON.
 #include <fmt/format.h>
 #include <holdup/holdup.h>
-#include <sys/resource.h>
 
 #include <algorithm>
-#include <array>
 #include <ctime>
+#include <fstream>
 #include <string>
 #include <vector>
 
@@ -23,10 +22,13 @@ double seconds(clockid_t clock = CLOCK_MONOTONIC) {
   return static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_nsec) / 1e9;
 }
 
+// getrusage would count the peak of the process that started this one.
 std::int64_t peak_bytes() {
-  rusage usage{};
-  getrusage(RUSAGE_SELF, &usage);
-  return usage.ru_maxrss * 1024;
+  std::ifstream status("/proc/self/status");
+  for (std::string word; status >> word && word != "VmHWM:";) continue;
+  std::int64_t kib = 0;
+  status >> kib;
+  return kib * 1024;
 }
 
 [[gnu::noinline]] void compute(std::uint64_t steps) {

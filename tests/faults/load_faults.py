@@ -174,6 +174,6 @@ def cost_to_the_job(bed: Bed) -> Json:
         accounted = job["acknowledged"] + job["dropped"] + job["refused"] + job["buffered"]
         assert job["made"] == job["recorded"] == accounted and job["dropped"], f"{name}: the counts are wrong: {job}"
         assert job["slowdown_percent"] <= 2, f"{name}: the job was slowed: {job}"
-        assert job["grew_bytes"] <= buffer_bytes + other_bytes, f"{name}: over budget: {job}"
+        assert buffer_bytes <= job["grew_bytes"] <= buffer_bytes + other_bytes, f"{name}: over budget: {job}"
         assert job["close_s"] <= 1, f"{name}: slow to exit: {job}"
     return figures

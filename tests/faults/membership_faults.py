@@ -72,7 +72,8 @@ def two_members_disks_given_up(bed: Bed) -> None:
         bed.wipe(number)
     bed.start(0, 1)
     time.sleep(5)
-    for number in (0, 1):
+    assert "Repeat this command" in bed.try_admin("give-up", 0), "the ledger went on without an order for both"
+    for number in (1, 0):
         bed.admin("give-up", number)
     bed.go_on(12)
 

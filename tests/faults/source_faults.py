@@ -70,7 +70,7 @@ def telemetry_late_within_the_grace(bed: Bed) -> None:
 @scenario(PROMPT, load=load_with(paced={"delay_s": 9}))
 def telemetry_later_than_the_grace(bed: Bed) -> None:
     bed.go_on(12)
-    assert reasons(bed) == {"silent"}
+    assert reasons(bed) == {"silent"}, f"workers are missing as {reasons(bed)}"
 
 
 @scenario(SAFE)
@@ -83,7 +83,7 @@ def source_paused_past_the_grace(bed: Bed) -> None:
 @scenario(SAFE, load=load_with(live={"ring_events": 16}), quick=True)
 def rings_overflow(bed: Bed) -> None:
     bed.go_on()
-    assert "dropped" in reasons(bed)
+    assert reasons(bed) == {"dropped"}, f"workers are missing as {reasons(bed)}"
 
 
 @scenario(SAFE, load=load_with(*2 * [{"buffer_bytes": 1 << 20, "rate": 30_000}]), quick=True)
@@ -91,4 +91,4 @@ def buffers_overflow(bed: Bed) -> None:
     with bed.paused(*FOUNDERS):
         time.sleep(8)
     bed.go_on(0)
-    assert "dropped" in reasons(bed)
+    assert "dropped" in reasons(bed), "no report tells of the drops"

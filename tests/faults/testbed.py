@@ -189,11 +189,16 @@ class Bed:
     def follower(self) -> int:
         return (self.leader() + 1) % len(FOUNDERS)
 
-    def admin(self, order: str, number: int) -> None:
+    def try_admin(self, order: str, number: int) -> str:
+        """Returns why it failed, if it did."""
         self.note(order, number)
         command = [str(BINARY), "admin", order, self.peers[number].address]
         done = subprocess.run(command, env=self.recorder.environment, capture_output=True, text=True)
-        assert done.returncode == 0, f"admin {order} failed: {done.stderr.strip()}"
+        return f"admin {order} failed: {done.stderr.strip()}" if done.returncode else ""
+
+    def admin(self, order: str, number: int) -> None:
+        failure = self.try_admin(order, number)
+        assert not failure, failure
 
     def is_drained(self, number: int) -> bool:
         """As `holdup status` shows it at the newest peer."""
