@@ -17,22 +17,22 @@ from scenario import PROMPT, SAFE, UNNOTICED, Load, scenario
 from soak import Samples
 from testbed import FOUNDERS, Bed, Setup
 
-PEAK_WORKERS, RATE = 400, 150_000
+PEAK_WORKERS, RATE, QUEUED_PERCENT = 400, 150_000, 25
 WORKERS_PER_PROCESS = 80
 BIG = Setup(options=["--segment-bytes=1900MB"])
 AGING = replace(SAFE, events_age_out=True)
 FAULT_S, AWAY_S = 10, 60
 
 
-def heavy_load(workers: int, buffer_bytes: int = 3 << 30) -> Load:
+def heavy_load(workers: int, buffer_bytes: int = 3 << 30, queued_percent: int = QUEUED_PERCENT) -> Load:
     """The last worker has a process of its own. Sources are paced, so a busy machine cannot make their rings drop."""
 
     def load(bed: Bed) -> None:
-        start = int(time.time()) + 1
+        options = {"rate": RATE, "paced_from_s": int(time.time()) + 1, "queued_percent": queued_percent}
         others = range(workers - 1)
         for only in [others[index:][:WORKERS_PER_PROCESS] for index in others[::WORKERS_PER_PROCESS]]:
-            bed.recorder.start_source(workers, only, rate=RATE, paced_from_s=start, buffer_bytes=buffer_bytes)
-        bed.recorder.start_source(workers, range(workers)[-1:], rate=RATE, paced_from_s=start)
+            bed.recorder.start_source(workers, only, buffer_bytes=buffer_bytes, **options)
+        bed.recorder.start_source(workers, range(workers)[-1:], **options)
 
     return load
 
@@ -127,6 +127,11 @@ def peak_dead_for_a_minute(bed: Bed) -> Json:
 
 @scenario(replace(AGING, complete=True), BIG, heavy_load(PEAK_WORKERS // 4), alone=True)
 def quarter_paused_for_a_minute(bed: Bed) -> Json:
+    return clear_backlog(bed, all_paused, 15)
+
+
+@scenario(replace(AGING, complete=True), BIG, heavy_load(PEAK_WORKERS // 4, queued_percent=0), alone=True)
+def quarter_in_lock_step_paused_for_a_minute(bed: Bed) -> Json:
     return clear_backlog(bed, all_paused, 15)
 
 

@@ -37,7 +37,7 @@ def main() -> None:
     share = -(-len(only) // arguments.processes)
     with Recorder(arguments.out, arguments.cluster.split(","), arguments.credentials, arguments.job) as recorder:
         for index in range(0, len(only), share):
-            recorder.start_source(arguments.workers, only[index:][:share], rate=arguments.rate)
+            recorder.start_source(arguments.workers, only[index:][:share], rate=arguments.rate, queued_percent=25)
         recorder.replay_meanwhile()
         time.sleep(arguments.seconds)
         recorder.finish()

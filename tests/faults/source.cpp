@@ -25,7 +25,7 @@ constexpr std::uint32_t kMeanRoundEvents = 6, kMostRoundEvents = 16;
 
 struct Options {
   std::string job, run;
-  std::uint32_t workers = 0, first = 0, last = 0, rate = 3000, ring_events = 0, flush_ms = 60'000;
+  std::uint32_t workers = 0, first = 0, last = 0, rate = 3000, queued_percent = 0, ring_events = 0, flush_ms = 60'000;
   std::size_t buffer_bytes = 0;
   std::int64_t paced_from_s = 0, delay_s = 0;
 };
@@ -123,7 +123,11 @@ class Source {
     for (std::uint64_t i = 0; i < runs; ++i)
       holdup_run_at(handle, at_step(i), ops_.at(i % ops_.size()), 1 + (noise & 7));
     holdup_send_at(handle, at_step(runs), (worker + hop) % workers, 0, seq);
-    holdup_wait_at(handle, at_step(runs + 1), ops_[0]);
+    if ((noise >> 32) % 100 < options_.queued_percent) {
+      holdup_run_at(handle, at_step(runs + 1), ops_[0], 1);
+    } else {
+      holdup_wait_at(handle, at_step(runs + 1), ops_[0]);
+    }
     holdup_recv_at(handle, at_step(kMostRoundEvents - 2), (worker + workers - hop) % workers, 0, seq);
     return runs + 3;
   }
@@ -174,6 +178,8 @@ int main(int argc, char** argv) try {
   app.add_option("--last", options.last)->required();
   app.add_option("--run", options.run);
   app.add_option("--rate", options.rate, "Mean events a second from each worker")->check(CLI::Range(100, 2'000'000));
+  app.add_option("--queued-percent", options.queued_percent,
+                 "Messages that find their receiver busy. With none, critical paths never merge: the costliest case");
   app.add_option("--paced-from-s", options.paced_from_s, "Be a paced job from this Unix second, and not a live one");
   app.add_option("--delay-s", options.delay_s, "Hold a paced job's telemetry back");
   app.add_option("--buffer-bytes", options.buffer_bytes);
