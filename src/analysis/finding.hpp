@@ -10,6 +10,7 @@
 namespace holdup::analysis {
 
 inline constexpr int kNobody = -1;
+inline constexpr WorkerId kNoWitness = ~WorkerId{0};
 
 struct Culprit {
   enum class Kind { slow_worker, skew, slow_link, slow_network, silent_worker, slow_operator, stalled, none, unknown };
@@ -47,7 +48,8 @@ Evidence compare(std::string measure, std::int64_t value, const std::vector<std:
 struct Finding {
   Culprit culprit;
   Strength strength = Strength::none;
-  WorkerId witness = ~WorkerId{0};  // a worker in which a slow or loaded culprit showed
+  // Where the culprit showed most: in one worker, or on one link.
+  WorkerId witness = kNoWitness, witness_to = kNoWitness;
   std::string op;
   Ratio share = 0;
   Ratio excess = 0;  // the part of the path, waits for input aside, that would go if it were like the others

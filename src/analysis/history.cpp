@@ -7,10 +7,10 @@ namespace holdup::analysis {
 // NOLINTBEGIN(bugprone-macro-parentheses)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Culprit, kind, worker, to, process, host, to_host, op)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Evidence, measure, value, typical, others, past)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Finding, culprit, strength, witness, op, share, excess, gain, like, members,
-                                   evidence, direction_unsure, cycle, message)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Track, finding, strengths, windows, unseen)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SlowLink, from, to, delay, unseen)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Finding, culprit, strength, witness, witness_to, op, share, excess, gain, like,
+                                   members, evidence, direction_unsure, cycle, message)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Track, finding, strengths, windows, accused, unseen)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SlowLink, from, to, delay, steady, unseen)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Undelivered, from, to, ch, seq, age, link_quiet)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Habit, cost, longest_run, busy, work, instances, windows)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PooledOp, time, records, runs)

@@ -31,6 +31,7 @@ struct Track {
   Finding finding;        // the latest
   std::string strengths;  // a digit for each recent window, the latest last
   int windows = 0;        // for how many in a row it has been a finding
+  bool accused = false;   // ever
   int unseen = 0;         // for how many its evidence has been stale
 };
 
@@ -59,7 +60,8 @@ struct Pool {
 struct SlowLink {
   WorkerId from = 0, to = 0;
   Nanos delay = 0;
-  int unseen = 0;  // windows since it last carried a message
+  bool steady = false;  // if not, only a message or two were late, as when a fault has just begun
+  int unseen = 0;       // windows since it last carried a message
 };
 
 struct History {
@@ -67,7 +69,7 @@ struct History {
   std::vector<WorkerId> crews;
   std::vector<Undelivered> undelivered;
   std::vector<Track> tracks;
-  std::vector<WorkerId> recovering;  // accused lately, and busy ever since
+  std::map<WorkerId, std::string> recovering;  // accused lately, in this operator, and busy ever since
   std::vector<SlowLink> slow_links;
   std::vector<Nanos> usual_delays;  // quantiles
   std::map<std::string, Habit> habits;

@@ -204,26 +204,30 @@ class LinkJudge {
 
     if (const OpUse* use = now_.seen.workers[seed.to].main_use()) finding.op = now_.seen.ops[use->op];
     // A path has one start for each output, so a link that holds up a few of many workers gets little of it.
-    const Ratio share = std::max(now_.of_active(finding.share), time > 0 ? ratio(waited, kWindowLength) / 2 : 0);
-    finding.excess = times(share, ratio(delay - typical, delay));
+    const Ratio felt = time > 0 ? std::min(kOne, ratio(waited, kWindowLength)) / 2 : 0;
+    finding.excess = times(now_.of_active(finding.share), ratio(delay - typical, delay));
+    finding.witness = seed.from;
+    finding.witness_to = seed.to;
     finding.like = static_cast<int>(others.size());
     finding.members = static_cast<int>(delays.size());
     const bool apart = delay > 2 * quantile(others, percent(80));
     for (Nanos& other : others) other /= kMicrosecond;
     finding.evidence = {compare("delay_us", delay / kMicrosecond, others)};
-    if (seed.basis == Link::Basis::polled && apart && delay >= kLeastPolledDelay) {
-      finding.strength = messages < 3 || delay < 10 * typical ? Strength::weak
-                         : delay < 100 * typical              ? Strength::fair
-                                                              : Strength::strong;
+    finding.strength = Strength::fading;
+    if (!apart) return finding;
+    if (seed.basis == Link::Basis::polled) {
+      if (delay < kLeastPolledDelay || messages < 3) return finding;
+      finding.strength = delay < 10 * typical    ? Strength::weak
+                         : delay < 100 * typical ? Strength::fair
+                                                 : Strength::strong;
     } else if (holds_up_outputs(theory)) {
-      finding.strength = strength(finding.excess, apart, messages, delay > 200 * typical);
+      finding.strength = strength(std::max(finding.excess, felt), messages, delay > 200 * typical);
     }
     return finding;
   }
 
-  Strength strength(Ratio excess, bool apart, std::int64_t messages, bool gross) const {
-    if (excess < percent(1) / 2) return Strength::none;
-    if (!apart || excess < percent(gross ? 1 : 3)) return Strength::fading;
+  Strength strength(Ratio excess, std::int64_t messages, bool gross) const {
+    if (excess < percent(gross ? 1 : 3)) return Strength::fading;
     if (excess < percent(gross ? 2 : 8)) return Strength::weak;
     const bool whole_step = now_.before.step >= kWindowLength;
     return excess < percent(gross ? 10 : 25) || (messages < 3 && !whole_step) ? Strength::fair : Strength::strong;

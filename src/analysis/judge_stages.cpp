@@ -50,10 +50,11 @@ std::vector<Finding> judge_stages(const Case& now, const Workload& load) {
     const auto stage = load.stages.find(name);
     if (stage == load.stages.end() || stage->second.instances.empty()) continue;
     const Pressure pressure = pressure_on(now, load, stage->second, op);
-    Finding finding{.culprit = {.kind = Culprit::Kind::slow_operator, .op = name},
-                    .op = name,
-                    .share = pressure.share,
-                    .members = static_cast<int>(stage->second.instances.size())};
+    Finding finding;
+    finding.culprit.kind = Culprit::Kind::slow_operator;
+    finding.culprit.op = finding.op = name;
+    finding.share = pressure.share;
+    finding.members = static_cast<int>(stage->second.instances.size());
     const Ratio share = now.of_active(pressure.share);
     const std::int64_t cost = stage->second.typical_cost();
     const auto habit = now.before.habits.find(name);
@@ -62,7 +63,8 @@ std::vector<Finding> judge_stages(const Case& now, const Workload& load) {
     const Ratio slowness = ratio(cost, past);
     finding.excess = times(share, std::max<Ratio>(0, ratio(cost - past, cost)));
     // Smaller batches cost more for each record, but then the stage is no busier than it was.
-    const bool busier = habit != now.before.habits.end() && median(pressure.inside) >= habit->second.busy;
+    const bool busier = habit != now.before.habits.end() && median(pressure.inside) >= habit->second.busy &&
+                        3 * finding.members >= 2 * habit->second.instances;
     if (share >= kLeastShare && slowness >= percent(125) && finding.excess >= percent(15) && busier &&
         median(pressure.inside) >= percent(30)) {
       finding.evidence.push_back({stage->second.cost_measure(), to_nanos(cost), to_nanos(past), {}, to_nanos(past)});

@@ -12,10 +12,14 @@ constexpr Nanos kPatience = 800 * kMillisecond;
 constexpr std::size_t kLongestCycle = 64;
 
 Finding stuck(Culprit culprit, Nanos waited) {
-  return {.culprit = std::move(culprit),
-          .strength = Strength::overwhelming,
-          .excess = kOne,
-          .evidence = {{"waited_ms", waited / kMillisecond}}};
+  Finding finding;
+  finding.witness = culprit.worker;
+  finding.witness_to = culprit.to;
+  finding.culprit = std::move(culprit);
+  finding.strength = Strength::overwhelming;
+  finding.excess = kOne;
+  finding.evidence.push_back({"waited_ms", waited / kMillisecond});
+  return finding;
 }
 
 class StallJudge {
@@ -144,7 +148,7 @@ class StallJudge {
       if (running < kPatience || running < 5 * usual) continue;
       Finding finding = stuck({Kind::slow_worker, static_cast<int>(id)}, 0);
       if (habit->second.instances < 2) finding.culprit = {.kind = Kind::slow_operator, .op = op};
-      finding.witness = id;
+
       finding.op = op;
       finding.members = 1;
       finding.share = now_.members[id].share;

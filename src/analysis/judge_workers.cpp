@@ -131,12 +131,11 @@ class WorkerJudge {
     }
     if (group.size() == 1) time = std::max(time, times(times(kWindowLength, load_.windows), standing.busy));
     const bool skewed = load > slowness;
-    const Contrast& worst =
-        *std::ranges::max_element(contrasts, {}, skewed ? &Contrast::lost_to_load : &Contrast::lost_to_slowness);
+    finding.culprit.kind = skewed ? Kind::skew : Kind::slow_worker;
+    const Contrast& worst = worst_of(contrasts, finding.culprit);
     // A path has one start for each output, so a worker that holds up a few of many others gets little of it.
     if (standing.share > 0 && standing.busy >= percent(95)) standing.share = std::max(standing.share, percent(30));
 
-    finding.culprit.kind = skewed ? Kind::skew : Kind::slow_worker;
     finding.op = worst.op;
     finding.like = static_cast<int>(worst.costs.size());
     finding.excess = times(standing.share, std::min(kOne, ratio(skewed ? load : slowness, time)));
@@ -144,12 +143,19 @@ class WorkerJudge {
     if (skewed) std::ranges::reverse(finding.evidence);
     finding.strength =
         skewed ? weigh_skew(worst, finding, standing) : weigh_slowness(worst, finding.excess, standing.busy);
+    if (!skewed && contradicted(worst, contrasts)) finding.strength = std::min(finding.strength, Strength::weak);
     if (load_.pooled) {
       check_latest(group, worst, finding);
     } else if (group.size() == 1 && (!skewed || finding.strength < Strength::weak)) {
       weigh_pauses(contrasts, standing, finding);
     }
     return finding;
+  }
+
+  // Runs that count no records may differ in size, so they are poor evidence beside counted work at a normal speed.
+  static bool contradicted(const Contrast& worst, const std::vector<Contrast>& contrasts) {
+    const auto normal = [](const Contrast& c) { return c.stage->counts_records && c.slowness() < percent(112); };
+    return !worst.stage->counts_records && worst.slowness() < percent(500) && std::ranges::any_of(contrasts, normal);
   }
 
   // Pooled sums are slow to forget, so the runs that ended in this window must agree with them.
@@ -165,8 +171,12 @@ class WorkerJudge {
     const std::int64_t runs = pooled.stage->typical(&Instance::runs);
     const Ratio size = ratio(scale(latest.work, runs, latest.runs), pooled.typical_work);
     const Ratio load = pooled.ours.runs <= runs + Instance::kParts ? size : pooled.load();
-    if ((finding.culprit.kind == Kind::skew ? load : ratio(latest.cost(), pooled.typical_cost)) < percent(112)) {
+    const bool like_ended_too = stage->second.instances.size() >= group.size() + 3;
+    const std::int64_t cost = std::max(pooled.typical_cost, like_ended_too ? stage->second.typical_cost() : 0);
+    if ((finding.culprit.kind == Kind::skew ? load : ratio(latest.cost(), cost)) < percent(112)) {
       finding.strength = Strength::none;
+    } else if (median(pooled.times) < times(kWindowLength / 25, load_.windows) && pooled.slowness() < percent(1000)) {
+      finding.strength = std::min(finding.strength, Strength::fading);  // the operator is a sideline, with few runs
     } else if (latest.longest_run >= kWindowLength && finding.strength >= Strength::weak) {
       finding.strength = Strength::strong;  // each sighting is a whole step
     }
@@ -242,17 +252,27 @@ class WorkerJudge {
   // More runs are a load only if something imposes them: more messages, or outside input that keeps it busy while its
   // like are not. A source that catches up after an incident, or a worker that fills its waits, chooses its runs.
   bool fed_more(const Contrast& c, const Finding& finding, const Standing& standing) const {
-    if (ratio(standing.addressed, std::max<std::int64_t>(median(c.mail), 1)) >= percent(105) && !changed_op(finding))
-      return true;
-    const bool recovering = std::ranges::count(now_.before.recovering, finding.witness) > 0;
-    return standing.busy >= percent(85) && median(c.busy) < percent(95) && !recovering && !changed_op(finding);
+    const auto incident = now_.before.recovering.find(finding.witness);
+    const bool recovering = incident != now_.before.recovering.end();
+    if (recovering && incident->second != c.op) return false;
+    if (ratio(standing.addressed, std::max<std::int64_t>(median(c.mail), 1)) >= percent(105)) return true;
+    return standing.busy >= percent(85) && median(c.busy) < percent(95) &&
+           (!recovering || accused_of(finding.culprit) != nullptr);
   }
 
-  bool changed_op(const Finding& finding) const {
-    const auto same_worker = [&](const Track& track) {
-      return track.finding.witness == finding.witness && track.windows > 0 && track.finding.op != finding.op;
-    };
-    return std::ranges::any_of(now_.before.tracks, same_worker);
+  const Track* accused_of(const Culprit& culprit) const {
+    const auto same = [&](const Track& track) { return track.windows > 0 && track.finding.culprit == culprit; };
+    const auto track = std::ranges::find_if(now_.before.tracks, same);
+    return track == now_.before.tracks.end() ? nullptr : &*track;
+  }
+
+  // The operator that loses most time. An accusation keeps its operator against one that loses only a little more.
+  const Contrast& worst_of(const std::vector<Contrast>& contrasts, const Culprit& culprit) const {
+    const Track* track = accused_of(culprit);
+    return *std::ranges::max_element(contrasts, {}, [&](const Contrast& c) {
+      const Nanos lost = culprit.kind == Kind::skew ? c.lost_to_load() : c.lost_to_slowness();
+      return track != nullptr && track->finding.op == c.op ? 2 * lost : lost;
+    });
   }
 
   const Case& now_;

@@ -55,6 +55,12 @@ std::vector<bool> find_cut_off(const Case& now) {
   return cut_off;
 }
 
+// Most of its messages are quick, but again and again one is held long enough to have been sent twice.
+bool is_lossy(const LinkDelays& delays) {
+  return delays.waited_most >= 20 * kMillisecond && 2 * delays.waited_sum >= 5 * delays.waited_most &&
+         delays.waited_sum >= kWindowLength / 5 && delays.waited_most >= delays.waited_sum / 20;
+}
+
 Link blank_link(const Case& now, WorkerId from, WorkerId to) {
   const std::string& host = now.members.at(from).names.host;
   return {from, to, !host.empty() && host == now.members.at(to).names.host, link_hash(from, to) <= now.seen.link_limit};
@@ -65,6 +71,7 @@ Link blank_link(const Case& now, WorkerId from, WorkerId to) {
 std::vector<Link> tabulate_links(const Case& now, const Workload& load) {
   const std::vector<bool> polls = find_pollers(now, load);
   const std::vector<bool> cut_off = find_cut_off(now);
+  const std::vector<Nanos> deaf = find_deaf_spells(now);
   std::map<std::pair<WorkerId, WorkerId>, Link> table;
   for (const auto& [ends, delays] : now.seen.links) {
     if (ends.first == ends.second) continue;
@@ -72,13 +79,16 @@ std::vector<Link> tabulate_links(const Case& now, const Workload& load) {
     link.messages = delays.woken + delays.queued;
     link.delay = delays.least;
     link.waited = delays.waited_sum;
+    link.waited_most = delays.waited_most;
     if (polls[link.to] || cut_off[link.to]) link.basis = Basis::polled;
     if (delays.woken > 0) link.basis = Basis::woken;
     // A late wake-up or two, among messages that arrive at once, are not the link's doing.
     if (delays.woken > 2 || delays.queued == 0) link.delay = rough_exp(delays.woken_logs / delays.woken);
+    if (is_lossy(delays) && deaf[link.to] == 0) link.delay = delays.woken_sum / delays.woken;
     table.emplace_hint(table.end(), ends, link);
   }
   for (const SlowLink& old : now.before.slow_links) {
+    if (!old.steady && !table.contains({old.from, old.to})) continue;
     Link& link = table.try_emplace({old.from, old.to}, blank_link(now, old.from, old.to)).first->second;
     if (link.measured() || (link.messages > 0 && 2 * link.delay < old.delay)) continue;
     link.basis = Basis::remembered;
@@ -97,13 +107,16 @@ void remember_links(const Case& now, const std::vector<Link>& links, History& ne
   const Nanos usual = quantile(delays, percent(30));
   next.slow_links.clear();
   for (const Link& link : links) {
-    if (!link.measured() || !is_slow(link.delay, usual)) continue;
+    if (!link.measured() || !is_slow(link.delay, usual)) {
+      if (is_slow(link.waited_most / 10, usual)) next.slow_links.push_back({link.from, link.to, link.waited_most});
+      continue;
+    }
     const auto same = [&](const SlowLink& old) { return old.from == link.from && old.to == link.to; };
     const int unseen = link.messages > 0 ? 0 : std::ranges::find_if(now.before.slow_links, same)->unseen + 1;
-    if (unseen <= now.before.patience()) next.slow_links.push_back({link.from, link.to, link.delay, unseen});
+    if (unseen <= now.before.patience()) next.slow_links.push_back({link.from, link.to, link.delay, true, unseen});
   }
   keep_first(next.slow_links, kRemembered, [](const SlowLink& a, const SlowLink& b) {
-    return std::tie(b.delay, a.from, a.to) < std::tie(a.delay, b.from, b.to);
+    return std::tie(b.steady, b.delay, a.from, a.to) < std::tie(a.steady, a.delay, b.from, b.to);
   });
   std::erase_if(delays, [&](Nanos delay) { return is_slow(delay, usual); });
   next.usual_delays.clear();

@@ -20,7 +20,7 @@ struct Link {
   Basis basis = Basis::queued;
   std::int64_t messages = 0;
   Nanos delay = 0;
-  Nanos waited = 0;  // for which the receiver waited while a message was on it
+  Nanos waited = 0, waited_most = 0;  // for which the receiver waited while a message was on it
 
   bool measured() const { return basis != Basis::queued; }
   bool fresh() const { return basis > Basis::remembered; }

@@ -20,7 +20,11 @@ constexpr std::int64_t kEventBudget = 2'000'000, kLookUpBudget = 100'000;
 constexpr std::int64_t kLargeSlice = 200'000;
 constexpr int kLargeJobDepth = 4;
 
-void give_up(OpenReceive& receive) { receive.fate = receive.sender_absent ? Fate::unmatched : Fate::older; }
+// A queued message is taken for a backlog only if a higher seq shows that its link was in use.
+void give_up(OpenReceive& receive) {
+  const bool plausible = receive.arrival.waking != 0 || receive.overtaken;
+  receive.fate = plausible && !receive.sender_absent ? Fate::older : Fate::unmatched;
+}
 
 }  // namespace
 

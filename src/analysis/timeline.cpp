@@ -140,12 +140,6 @@ class Builder {
   void run(const Event& event) {
     for (std::size_t i = labelled_; i < scratch_.receives.size(); ++i) scratch_.receives[i].op = event.label;
     labelled_ = scratch_.receives.size();
-    // The moment between a waking receive and the run that handles it is part of that run.
-    if (only_woken_ && event.label == op_) {
-      records_ = bounded(event.value);
-      prompted_ = only_woken_ = false;
-      return;
-    }
     busy_ ? end_run(event.offset_ns, true) : end_wait(event.offset_ns, Ending::run);
     begin_run(event.offset_ns, event.label, bounded(event.value));
     in_touch_ = std::exchange(prompted_, false);

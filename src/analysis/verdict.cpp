@@ -20,7 +20,9 @@ std::ptrdiff_t count(const Track& track, std::size_t windows, Strength strength)
 // An accusation that is `patient` outlives its evidence by a window.
 bool holds(const Track& track, bool patient) {
   using enum Strength;
-  if (track.windows > 0) return count(track, patient ? 2 : 1, fading) > 0;
+  if (track.windows > 0)
+    return patient ? count(track, 2, weak) > 0 || count(track, 2, fading) == 2 : count(track, 1, fading) == 1;
+  if (track.accused && count(track, 4, weak) >= 2 && count(track, 1, weak) == 1) return true;
   if (count(track, 1, overwhelming) == 1) return true;
   if (count(track, 1, strong) == 1 && count(track, 2, weak) == 2) return true;
   return count(track, 1, weak) == 1 &&
@@ -30,7 +32,8 @@ bool holds(const Track& track, bool patient) {
 void record(Track& track, const Finding& finding) {
   track.strengths += digit(finding.strength);
   if (track.strengths.size() > kWindowsRemembered) track.strengths.erase(0, 1);
-  if (finding.strength != Strength::none) track.finding = finding;
+  if (finding.strength >= Strength::weak || (finding.strength == Strength::fading && finding.op == track.finding.op))
+    track.finding = finding;
   track.finding.strength = finding.strength;
 }
 
@@ -52,6 +55,7 @@ std::vector<Track> follow(const History& before, const std::vector<Finding>& fin
     }
     record(track, finding == findings.end() || stale ? Finding() : *finding);
     track.windows = holds(track, before.step < kWindowLength) ? track.windows + 1 : 0;
+    track.accused |= track.windows > 0;
   }
   std::erase_if(tracks,
                 [](const Track& t) { return t.windows == 0 && count(t, kWindowsRemembered, Strength::weak) == 0; });
@@ -137,17 +141,13 @@ std::vector<Finding> gather_findings(const Case& now, const Workload& load, cons
   return findings;
 }
 
-std::vector<WorkerId> still_recovering(const Workload& load, const History& history) {
-  std::vector<WorkerId> workers = history.recovering;
+std::map<WorkerId, std::string> still_recovering(const Workload& load, const History& history) {
+  std::map<WorkerId, std::string> workers = history.recovering;
   for (const Track& track : history.tracks) {
-    const Culprit& culprit = track.finding.culprit;
-    if (track.windows > 0 && culprit.worker != kNobody && culprit.kind != Culprit::Kind::skew)
-      workers.push_back(culprit.worker);
+    const int worker = track.finding.culprit.worker;
+    if (track.windows > 0 && worker != kNobody && workers.size() < kTracks) workers.emplace(worker, track.finding.op);
   }
-  std::erase_if(workers, [&](WorkerId worker) { return load.busy.at(worker) < percent(85); });
-  std::ranges::sort(workers);
-  workers.erase(std::unique(workers.begin(), workers.end()), workers.end());
-  workers.resize(std::min(workers.size(), kTracks));
+  std::erase_if(workers, [&](const auto& entry) { return load.busy.at(entry.first) < percent(85); });
   return workers;
 }
 

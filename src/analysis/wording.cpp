@@ -74,18 +74,21 @@ class Writer {
     return where.empty() ? fmt::format("worker {}", worker) : fmt::format("worker {} ({})", worker, where);
   }
 
-  // The victim is named only when it accounts for much of the culprit's share.
-  const Hop* victim() const {
-    return chain_.size() > 1 && 2 * chain_.end()[-2].share >= finding_.share ? &chain_.end()[-2] : nullptr;
-  }
+  const Hop* victim() const { return chain_.size() > 1 ? &chain_.end()[-2] : nullptr; }
 
-  std::string on_the_path() const {
-    if (const Hop* hop = victim()) {
-      const std::string& op = now_.seen.ops[hop->op];
-      return fmt::format("Worker {}{}, blocked on messages from worker {}, is on {} of the critical path.", hop->worker,
-                         op.empty() ? "" : fmt::format("'s {} operator", op), culprit_.worker, in_percent(hop->share));
-    }
-    return fmt::format("Worker {} is on {} of the critical path.", culprit_.worker, in_percent(finding_.share));
+  // The victim leads when it accounts for much of the culprit's share. Otherwise the culprit does.
+  std::string with_victim(const std::string& fault) const {
+    std::string plain = fmt::format("Worker {} is on {} of the critical path: its {}.", culprit_.worker,
+                                    in_percent(finding_.share), fault);
+    const Hop* hop = victim();
+    if (hop == nullptr) return plain;
+    const std::string& op = now_.seen.ops[hop->op];
+    const std::string who =
+        fmt::format("Worker {}{}", hop->worker, op.empty() ? "" : fmt::format("'s {} operator", op));
+    if (2 * hop->share < finding_.share)
+      return fmt::format("{} {} is blocked on messages from worker {}.", plain, who, culprit_.worker);
+    return fmt::format("{0}, blocked on messages from worker {1}, is on {2} of the critical path. Worker {1}'s {3}.",
+                       who, culprit_.worker, in_percent(hop->share), fault);
   }
 
   std::string spare_victim() const {
@@ -107,7 +110,7 @@ class Writer {
   }
 
   Words slow_worker() const {
-    return {fmt::format("{} Worker {}'s {} {}.", on_the_path(), culprit_.worker, or_work(finding_.op), slowness()),
+    return {with_victim(fmt::format("{} {}", or_work(finding_.op), slowness())),
             fmt::format("Check or restart {}.{}", runner(culprit_.worker), spare_victim()), true};
   }
 
@@ -123,12 +126,12 @@ class Writer {
 
   Words skew() const {
     const Evidence& evidence = finding_.evidence.front();
-    return {fmt::format("{} Worker {}'s {} gets {} the {} of {}, at a normal speed.", on_the_path(), culprit_.worker,
-                        or_work(finding_.op), factor(evidence.value, evidence.typical), evidence.measure,
-                        the_others(finding_.like)),
-            fmt::format(
-                "A restart will not help: the work would come back. Look for a hot key or an uneven partition on {}.{}",
-                located(culprit_.worker), spare_victim())};
+    return {
+        with_victim(fmt::format("{} gets {} the {} of {}, at a normal speed", or_work(finding_.op),
+                                factor(evidence.value, evidence.typical), evidence.measure, the_others(finding_.like))),
+        fmt::format(
+            "A restart will not help: the work would come back. Look for a hot key or an uneven partition on {}.{}",
+            located(culprit_.worker), spare_victim())};
   }
 
   std::string delays() const {
@@ -210,13 +213,13 @@ class Writer {
 
 std::vector<Hop> trace_chain(const Case& now, const Finding* finding) {
   const auto heaviest = std::ranges::max_element(now.members, {}, &Member::share);
-  const bool named = finding != nullptr && finding->culprit.worker != kNobody;
+  const bool named = finding != nullptr && finding->witness != kNoWitness;
   if (!named && (heaviest == now.members.end() || heaviest->share == 0)) return {};
-  const WorkerId cause = named ? finding->culprit.worker : heaviest - now.members.begin();
+  const WorkerId cause = named ? finding->witness : heaviest - now.members.begin();
   const OpUse* use = now.seen.workers.at(cause).main_use();
   std::vector<Hop> chain{{cause, use == nullptr ? 0 : use->op, now.members[cause].share}};
   if (const auto op = std::ranges::find(now.seen.ops, named ? finding->op : "");
-      op != now.seen.ops.end() && !op->empty()) {
+      op != now.seen.ops.end() && !op->empty() && finding->witness_to == kNoWitness) {
     chain.front().op = op - now.seen.ops.begin();
   }
   while (chain.size() < kLongestChain) {
@@ -224,7 +227,10 @@ std::vector<Hop> trace_chain(const Case& now, const Finding* finding) {
     for (const auto& [key, time] : now.path.blocked) {
       const auto [worker, on, op] = key;
       const Ratio share = ratio(time + kWindowLength / kOne / 2, kWindowLength);
-      if (on != chain.back().worker || share <= victim.share || std::ranges::count(chain, worker, &Hop::worker) > 0)
+      const bool off_the_link =
+          named && chain.size() == 1 && finding->witness_to != kNoWitness && worker != finding->witness_to;
+      if (off_the_link || on != chain.back().worker || share <= victim.share ||
+          std::ranges::count(chain, worker, &Hop::worker) > 0)
         continue;
       victim = {worker, op, share};
     }

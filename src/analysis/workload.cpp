@@ -5,13 +5,14 @@ namespace {
 
 // A job whose typical worker has runs this long does too few in a window to be judged by one.
 constexpr Nanos kLongRun = 200 * kMillisecond;
+constexpr Nanos kStepUnderSuspicion = 3 * kSecond;
 constexpr int kStepsPooled = 2;
 constexpr Ratio kMostWindowsPooled = 40 * kOne;
 constexpr std::size_t kPooledOps = 4, kHabits = 32;
 constexpr int kHabitWindows = 16;
 
 // A step is taken to be a typical worker's longest run plus the longest wait of any. A fault stretches the waits, so
-// they are left out while one is suspected. Returns 0 for a job whose runs are short.
+// they count for little while one is suspected. Returns 0 for a job whose runs are short.
 Nanos estimate_step(const Case& now) {
   std::vector<Nanos> runs;
   Nanos wait = 0;
@@ -28,8 +29,9 @@ Nanos estimate_step(const Case& now) {
   if (3 * std::ssize(runs) <= alive) return before;
   const bool suspicion = std::ranges::any_of(now.before.tracks, [](const Track& track) { return track.windows > 0; });
   const Nanos run = median(runs);
-  const Nanos step = run < kLongRun ? before - before / 4
-                                    : std::max(suspicion ? run : run + std::min(wait, 16 * run), before - before / 128);
+  const Nanos seen =
+      std::min(run + std::min(wait, 16 * run), suspicion ? std::max(run, kStepUnderSuspicion) : kMaxAmount);
+  const Nanos step = run < kLongRun ? before - before / 8 : std::max(seen, before - before / 128);
   return step < kLongRun ? 0 : step;
 }
 

@@ -1,0 +1,1 @@
+holdup_test(analysis holdup_analysis holdup_traces)
