@@ -260,6 +260,7 @@ Faults::Undo Faults::replace() {
 Faults::Undo Faults::lose_two_for_good() {
   if (leaving_ != nullptr || harmed_ != nullptr || cluster_.machines.size() >= kMaxMachines || !cluster_.all_ready())
     return nullptr;
+  lost_two_ = true;
   for (int lost = 0; lost < 2; ++lost) {
     harmed_ = to_give_up_.emplace_back(&any_machine());
     stage_.tell("{} is gone for good", harmed_->address);

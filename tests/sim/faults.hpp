@@ -22,6 +22,7 @@ class Faults {
   // Call every tick. False until all of an operator's procedures are over.
   bool operate();
   bool lost_for_good() const { return harmed_ != nullptr && harmed_->retired; }
+  bool lost_two() const { return lost_two_; }
   bool may_be_corrupt(const Machine& machine) const { return beyond_repair_ && &machine == harmed_; }
 
  private:
@@ -82,7 +83,7 @@ class Faults {
   Machine* wrong_clock_;
   Machine* leaving_ = nullptr;
   std::vector<Machine*> to_give_up_;
-  bool healed_ = false;
+  bool lost_two_ = false, healed_ = false;
 };
 
 }  // namespace holdup::sim

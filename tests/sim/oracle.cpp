@@ -94,11 +94,11 @@ void Oracle::check_current(const Machine& machine) const {
   }
 }
 
-bool Oracle::check_archive(const Machine& machine) const try {
+bool Oracle::check_archive(const Machine& machine, bool two_disks_lost) const try {
   bool whole = true;
   for (const auto& [name, job] : jobs_) {
     const auto held = machine.boot()->reports.read(name, 0, job.reports.size() + 1);
-    auto expected = job.reports.begin();
+    auto expected = two_disks_lost && !held.empty() ? job.reports.find(held.front().window) : job.reports.begin();
     for (const store::Published& report : held) {
       require(expected != job.reports.end() && pack(report) == pack(expected->second.published), name, report.window,
               "promise 2: {} lacks a report, or holds another than was published", machine.address);

@@ -33,8 +33,9 @@ class Oracle {
   bool caught_up() const;
   // A peer that answers for its reports has all that were published before it started.
   void check_current(const Machine& machine) const;
-  // It holds the published bytes, from the first report on, with no gap. False if it is still fetching some.
-  bool check_archive(const Machine& machine) const;
+  // It holds the published bytes, from the first report on, with no gap. False if it is still fetching some. Two
+  // disks may have been the only ones with the earliest.
+  bool check_archive(const Machine& machine, bool two_disks_lost) const;
   // Promise 1, promise 3, and that every report replays to the same bytes.
   void check_reports() const;
 

@@ -49,8 +49,9 @@ class Run {
           [&] { return stage_.world.now() > exit_at || std::ranges::all_of(cluster_.jobs, &Job::done); });
     await("the last reports", [&] { return oracle_.caught_up(); });
     await("every peer to have every report", [&] {
-      return std::ranges::all_of(cluster_.members(),
-                                 [&](const Machine* machine) { return oracle_.check_archive(*machine); });
+      return std::ranges::all_of(cluster_.members(), [&](const Machine* machine) {
+        return oracle_.check_archive(*machine, faults_.lost_two());
+      });
     });
     oracle_.check_reports();
     return stage_.random.next();
