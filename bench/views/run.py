@@ -3,11 +3,12 @@
 
 day    `why` and the page, over a day of 1,000-worker reports, also just after a restart (needs 3 GB of disk)
 pages  the delay of a live 1,000-worker job's reports, with no page open and with fifty
-pins   the delay of reports at 60M events/s while an incident is being pinned, and with pinning off
+pins   the delay of reports at full rate while an incident is being pinned, and with pinning off
 """
 
 import argparse
 import contextlib
+import functools
 import http.client
 import json
 import statistics
@@ -27,7 +28,8 @@ LARGE_JOB = ("--virtual", "--workers", 1000, "--rate", 10_000)
 PAGES = 50
 ROUNDS = 3
 DRAWN = """const done = arguments[0];
-  const drawn = () => ["#workers rect", "#incidents a", ".chart .run[d^=M]"].every(part => document.querySelector(part));
+  const parts = ["#workers rect", "#incidents a", ".chart .run[d^=M]"];
+  const drawn = () => parts.every(part => document.querySelector(part));
   (function check() { drawn() ? requestAnimationFrame(() => done(performance.now())) : setTimeout(check, 2); })();"""
 
 
@@ -131,12 +133,12 @@ def pages(directory: Path, port: int) -> None:
                 show(f"{count} pages on one peer", report_delays_ms(cluster, int(time.time()) + 1, 15))
 
 
-def pins(directory: Path, port: int) -> None:
+def pins(directory: Path, port: int, workers: int) -> None:
     for quota in ["0", "8GB"] * ROUNDS:
         options = ["--segment-bytes", "1700MB", "--incident-bytes", quota]
         with tempfile.TemporaryDirectory(dir=directory) as run, Cluster(Path(run), 3, options, port) as cluster:
             start = int(time.time()) + 2
-            load = ("--virtual", "--workers", 400, "--at", start, "--duration", "21s")
+            load = ("--virtual", "--workers", workers, "--at", start, "--duration", "21s")
             cluster.start("synth", "--job", "job", *load, "--fault", "straggler:worker=37,factor=3,at=6s")
             show(f"--incident-bytes {quota}", report_delays_ms(cluster, start + 6, 14))
             for log in Path(run).glob("*.log"):
@@ -144,13 +146,15 @@ def pins(directory: Path, port: int) -> None:
 
 
 def main() -> None:
-    parts = {part.__name__: part for part in (day, pages, pins)}
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("part", choices=parts)
+    parser.add_argument("part", choices=["day", "pages", "pins"])
+    parser.add_argument("--workers", type=int, default=400, help="for pins; each sends 150,000 events a second")
     parser.add_argument("--dir", type=Path, help="where the temporary directory goes")
     parser.add_argument("--port", type=int, help="the first port")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory(prefix="holdup-views-", dir=options.dir) as directory:
+        parts: dict[str, Callable[[Path, int], None]] = {"day": day, "pages": pages}
+        parts["pins"] = functools.partial(pins, workers=options.workers)
         parts[options.part](Path(directory), options.port or free_ports(12))
 
 

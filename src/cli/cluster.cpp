@@ -85,7 +85,8 @@ Json Cluster::find_peer(std::map<std::string, std::string>& complaints) {
     return jobs;
   }
   std::string message = "no peer of the cluster can answer (is it running? see --cluster and `holdup up`)";
-  for (const auto& [url, complaint] : complaints) message += "\n  " + printable(url + ": " + complaint);
+  for (const auto& [url, complaint] : complaints)
+    message += fmt::format("\n  {}: {}", printable(url), printable(complaint));
   throw api::Unreachable(message);
 }
 

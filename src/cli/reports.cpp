@@ -45,6 +45,7 @@ class Printer {
     }
     if (!ended_) throw api::Unreachable("it has lost touch with the ledger, or is stopping");
   }
+  WindowId printed() const { return printed_; }
   // Why a peer could not go on without skipping reports, if none has sent anything since.
   const std::string& gap() const { return gap_; }
   std::chrono::steady_clock::duration silence() const { return std::chrono::steady_clock::now() - heard_; }
@@ -89,7 +90,15 @@ void print_published(const Options& options, Cluster& cluster) {
   const api::Windows held{job.at("first"), job.at("last")};
   if (!range.overlaps(held)) throw Error(printable(api::no_reports_then(job.at("job"), held)));
   Printer printer(options, job.at("job"), {range.from, std::min(range.to, held.to)});
-  cluster.with_peer([&](const api::Client& peer) { printer.read_from(peer); });
+  // Peers hang up on a reader that pauses, as a pager does, so it tries for as long as it gets anywhere.
+  for (;;) {
+    const WindowId printed = printer.printed();
+    try {
+      return cluster.with_peer([&](const api::Client& peer) { printer.read_from(peer); });
+    } catch (const api::Unreachable&) {
+      if (printer.printed() == printed) throw;
+    }
+  }
 }
 
 // Outlasts the loss of any peer, or for a while of all.

@@ -1,4 +1,6 @@
 """Headless Chromium, for the tests and the benchmark of the page."""
+# Selenium has few annotations.
+# mypy: allow-untyped-calls
 
 import contextlib
 import os

@@ -1,4 +1,6 @@
 """The page, in a real browser, against a live cluster."""
+# Selenium has few annotations.
+# mypy: allow-untyped-calls
 
 import json
 import subprocess
@@ -11,6 +13,7 @@ import pytest
 from browser import chromium, text_of
 from local_cluster import BINARY, ROOT, Cluster, job_path, wait_for
 from selenium import webdriver
+from selenium.webdriver.common.action_chains import ActionChains
 from selenium.webdriver.common.by import By
 from selenium.webdriver.common.keys import Keys
 
@@ -77,7 +80,7 @@ def test_an_incident_outlives_its_raw_events(tmp_path: Path, page: webdriver.Chr
         fault = "straggler:worker=5,factor=4,at=6s,until=10s"
         cluster.run("synth", "--job", "night", *SMALL_JOB, "--duration", "13s", "--fault", fault)
         incident = json.loads(cluster.run("incidents", "--json").stdout)
-        wait_for(lambda: cluster.peers[0].get(job_path("night", "pins")).json()["pins"], "the onset to be pinned")
+        wait_for(lambda: b"from" in cluster.peers[0].get(job_path("night", "pins")).body, "the onset to be pinned")
         cluster.start("synth", "--job", "day", "--virtual", "--workers", 12)
         unpinned = ("--job", "night", "--from", incident["to"] + 2, "--out", tmp_path / "late.bundle")
         wait_for(lambda: "aged out" in cluster.run("export", *unpinned).stderr, "raw events to age out", 120)
@@ -104,10 +107,25 @@ def test_an_incident_outlives_its_raw_events(tmp_path: Path, page: webdriver.Chr
         page.find_element(By.CSS_SELECTOR, ".hosts").send_keys(*[Keys.ARROW_RIGHT] * 3)
         sees(page, "#evidence", "Worker 2 beside its like")
 
+        chart = page.find_element(By.CSS_SELECTOR, ".chart")
+        ActionChains(page).click_and_hold(chart).move_by_offset(chart.size["width"] // 2 - 2, 0).release().perform()
+        last = cluster.reports("night")[-1]["window"]
+        wait_for(lambda: f"at={last}" in page.current_url, "the address to follow the pointer")
+
         page.get(cluster.peers[0].url + "/#job=night&at=5")
         sees(page, "#verdict", "reports run from")
         page.get(cluster.peers[0].url + "/#" + urllib.parse.urlencode({"job": MARKUP}))
         sees(page, "#verdict", "The cluster has day, night")
+
+
+def test_with_credentials_the_reader_token_is_the_password(tmp_path: Path, page: webdriver.Chrome) -> None:
+    credentials = tmp_path / "credentials"
+    subprocess.run([BINARY, "credentials", "127.0.0.1", "--out", credentials], check=True)
+    token = (credentials / "reader" / "reader.token").read_text().strip()
+    page.execute_cdp_cmd("Security.setIgnoreCertificateErrors", {"ignore": True})  # it does not know the authority
+    with Cluster(tmp_path / "cluster", credentials=credentials) as cluster:
+        page.get(cluster.peers[0].url.replace("://", f"://anyone:{token}@"))
+        sees(page, "h1", "No job has sent events yet")
 
 
 def test_the_standalone_page_keeps_names_as_text_and_fits_a_phone(tmp_path: Path, page: webdriver.Chrome) -> None:
