@@ -114,6 +114,7 @@ wire::Task<bool> Sealer::arrived(Record job, cluster::Ref<wire::Span> span) {
 }
 
 wire::Task<std::optional<bool>> Sealer::rest_is_empty(Record job) {
+  if (known_not_empty_.first == job->stream && known_not_empty_.second > job->next) co_return false;
   for (WindowId window = job->next + 1; window <= job->last; ++window) {
     // The spans that it needs are kept only until the record moves on, which also fails this attempt's commit.
     const cluster::Ref<wire::Span> span = context_.ledger().span_from(window);
@@ -121,7 +122,9 @@ wire::Task<std::optional<bool>> Sealer::rest_is_empty(Record job) {
     window = std::max(window, span->first);
     const std::optional<Fenced> fenced = co_await fence(context_, job, window, span, awaited_.peers);
     if (!fenced) co_return std::nullopt;
-    if (!fenced->empty()) co_return false;
+    if (fenced->empty()) continue;
+    known_not_empty_ = {job->stream, window};
+    co_return false;
   }
   co_return true;
 }

@@ -32,6 +32,7 @@ class Sealer {
   cluster::Context& context_;
   std::string name_;
   Awaited awaited_;
+  std::pair<StreamId, WindowId> known_not_empty_;  // so that each window before it need not search again
 };
 
 }  // namespace holdup::assembler
