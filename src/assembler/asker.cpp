@@ -33,7 +33,7 @@ Nanos Asker::patience() const {
   for (const auto& [peer, standing] : standings_) {
     if (standing.slowest_answer > 0) times.push_back(standing.slowest_answer);
   }
-  if (times.empty()) return 2 * kSecond;
+  if (times.empty()) return kSecond;
   std::ranges::sort(times);
   return std::max(kLeastPatience, 4 * times[(times.size() - 1) / 2]);
 }
