@@ -69,23 +69,24 @@ Balances audit(const Audit& question, std::span<const std::vector<Blob>> segment
   Balances answer;
   std::map<LinkId, Balance> balances;
   std::vector<bool> audited(segments.size());
-  segment::Segment events;
+  segment::Segment segment;
   for (const WorkerId to : question.receivers) {
     if (to >= segments.size()) throw Error("an audit names a worker outside the job");
     audited[to] = true;
-    const WorkerSummary summary = join_lives(segments[to], events);
+    WorkerSummary summary;
+    const segment::EventColumns events = join_lives(segments[to], segment, summary);
     if (!summary.present || summary.dropped || senders[to].summary.dropped) answer.unsure.push_back(to);
-    for (const segment::Event& event : events.events) {
-      if (event.kind != segment::Kind::recv) continue;
+    events.for_each([&](const segment::Event& event) {
+      if (event.kind != segment::Kind::recv) return;
       Balance& balance = balance_of(balances, event.peer, to, event.label);
       balance.received = true;
       balance.last_received = std::max(balance.last_received, event.value);
-    }
+    });
   }
   for (WorkerId from = 0; from < senders.size(); ++from) {
-    for (const Transfer& send : senders[from].sends.all()) {
-      if (!audited[send.peer]) continue;
-      Balance& balance = balance_of(balances, from, send.peer, send.ch);
+    for (const Send& send : senders[from].sends.all()) {
+      if (!audited[send.to]) continue;
+      Balance& balance = balance_of(balances, from, send.to, send.ch);
       if (balance.received && send.seq <= balance.last_received) continue;
       balance.last_open = {send.seq, send.offset};
       if (!std::exchange(balance.open, 1)) balance.first_open = balance.last_open;

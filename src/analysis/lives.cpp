@@ -1,12 +1,14 @@
 #include "analysis/lives.hpp"
 
 #include <algorithm>
+#include <optional>
 #include <tuple>
 #include <utility>
 
 namespace holdup::analysis {
 namespace {
 
+using segment::EventColumns;
 using segment::Segment;
 
 bool opens_unborn(const Segment& life) { return life.opening.activity == segment::Activity::unborn; }
@@ -30,14 +32,13 @@ void make_gap(Segment& segment) {
   segment.events.clear();
 }
 
-bool try_decode(const Blob& blob, Segment& into, WorkerSummary& summary) {
+std::optional<EventColumns> try_decode(const Blob& blob, Segment& into, WorkerSummary& summary) {
   summary.events += segment::peek(blob.view()).events;
   try {
-    segment::decode(blob.view(), into);
-    return true;
+    return segment::decode_columns(blob.view(), into);
   } catch (const Error&) {
     summary.dropped = summary.born = true;
-    return false;
+    return std::nullopt;
   }
 }
 
@@ -67,13 +68,16 @@ void set_aside(const Segment& life, Segment& followed, WorkerSummary& summary) {
   if (!life.header.final && std::exchange(followed.header.final, false)) followed.events.pop_back();
 }
 
-// Returns false if there is no life to follow.
-bool join_several(std::span<const Blob> segments, Segment& into, WorkerSummary& summary) {
+// Returns nothing if there is no life to follow.
+std::optional<EventColumns> join_several(std::span<const Blob> segments, Segment& into, WorkerSummary& summary) {
   std::vector<std::pair<Segment, std::string>> lives;
   for (const Blob& blob : segments) {
-    if (try_decode(blob, into, summary)) lives.emplace_back(into, canonical(into));
+    const std::optional<EventColumns> events = try_decode(blob, into, summary);
+    if (!events) continue;
+    events->for_each([&](const segment::Event& event) { into.events.push_back(event); });
+    lives.emplace_back(into, canonical(into));
   }
-  if (lives.empty()) return false;
+  if (lives.empty()) return std::nullopt;
   const auto rank = [](const std::pair<Segment, std::string>& life) {
     const bool born = is_born(life.first);
     return std::tuple(!born, born ? birth(life.first) : 0, born ? death(life.first) : 0, std::string_view(life.second));
@@ -90,24 +94,25 @@ bool join_several(std::span<const Blob> segments, Segment& into, WorkerSummary& 
     if (life.events.size() > into.events.size()) std::swap(into, life);
     set_aside(life, into, summary);
   }
-  return true;
+  return EventColumns(into.events);
 }
 
 }  // namespace
 
-WorkerSummary join_lives(std::span<const Blob> segments, Segment& into) {
-  WorkerSummary summary;
+EventColumns join_lives(std::span<const Blob> segments, Segment& into, WorkerSummary& summary) {
   summary.present = !segments.empty();
-  if (!(segments.size() == 1 ? try_decode(segments.front(), into, summary) : join_several(segments, into, summary))) {
+  const std::optional<EventColumns> events =
+      segments.size() == 1 ? try_decode(segments.front(), into, summary) : join_several(segments, into, summary);
+  if (!events) {
     make_gap(into);
-    return summary;
+    return EventColumns();
   }
-  summary.born |= is_born(into);
+  summary.born |= !opens_unborn(into) || events->size() > 0;
   summary.opened_unborn = opens_unborn(into);
   summary.dropped |= into.opening.activity == segment::Activity::lost;
   summary.clock_offset = into.clock.offset;
   summary.clock_uncertainty = std::clamp<Nanos>(into.clock.uncertainty, 0, kMaxAmount);
-  return summary;
+  return *events;
 }
 
 }  // namespace holdup::analysis

@@ -12,7 +12,8 @@ namespace holdup::analysis {
 // follow. Lives that come one after another are joined, and of those that overlap the busiest is kept. The choice
 // depends on what the segments hold, never on their order or incarnations.
 //
-// Returns the part of the summary that needs no pass over the events.
-WorkerSummary join_lives(std::span<const Blob> segments, segment::Segment& into);
+// Fills in the part of `summary` that needs no pass over the events, and all of `into` but the events, which it
+// returns.
+segment::EventColumns join_lives(std::span<const Blob> segments, segment::Segment& into, WorkerSummary& summary);
 
 }  // namespace holdup::analysis

@@ -2,7 +2,7 @@
 
 #include <atomic>
 #include <mutex>
-#include <numeric>
+#include <optional>
 
 #include "analysis/audit.hpp"
 #include "analysis/walk.hpp"
@@ -14,30 +14,25 @@ namespace {
 constexpr std::size_t kMaxUses = 131072;
 // And this many of its outputs, which are the latest of each worker.
 constexpr std::size_t kMaxOutputs = 16384;
+// The walk is a window's last question, so what it needed is then freed, unless it is as small as this.
+constexpr std::size_t kKeptBytes = 4 * kMiB;
 
-}  // namespace
-
-struct Slice::Impl {
+// What has been decoded of a slice, and the answers that come from it.
+struct Decoded {
   SliceId id;
-  std::vector<std::vector<Blob>> segments;  // by worker
-  std::atomic<std::size_t> memory = 0;
-
-  std::mutex mutex;  // guards the rest
-  std::vector<Timeline> lines;
-  Traffic traffic;
+  std::span<const std::vector<Blob>> segments;  // by worker
+  Arena arena;
+  std::vector<Timeline> lines = std::vector<Timeline>(segments.size());
+  std::size_t line_bytes = 0;
   OpNumbers ops;
-  std::string survey;  // packed; empty until every timeline is built
 
-  const Timeline& line(WorkerId worker) {
-    if (lines.empty()) {
-      lines.resize(segments.size());
-      traffic.addressed.resize(segments.size());
-      traffic.heard.resize(segments.size());
-    }
+  std::size_t memory_bytes() const { return arena.memory_bytes() + line_bytes; }
+
+  const Timeline& line(WorkerId worker, Traffic* traffic = nullptr) {
     Timeline& built = lines[worker];
     if (built.waits.empty()) {
-      built = build_timeline(id, worker, segments[worker], traffic);
-      memory += built.memory_bytes();
+      built = build_timeline(id, worker, lines.size(), segments[worker], arena, traffic);
+      line_bytes += built.memory_bytes();
     }
     return built;
   }
@@ -54,12 +49,12 @@ struct Slice::Impl {
     return {names.begin(), names.end()};
   }
 
-  void summarize(WorkerId worker, Survey& into) const {
+  void summarize(WorkerId worker, const Traffic& traffic, Survey& into) const {
     const Timeline& line = lines[worker];
     WorkerSummary& summary = into.workers.emplace_back(line.summary);
     summary.op = ops[worker][summary.op];
-    summary.addressed = traffic.addressed[worker];
-    summary.heard = traffic.heard[worker];
+    summary.addressed = traffic.addressed(worker);
+    summary.heard = traffic.heard(worker);
     into.names.insert(into.names.end(), {line.names.worker, line.names.process, line.names.host});
 
     std::vector<OpUse> uses = line.uses;
@@ -73,23 +68,19 @@ struct Slice::Impl {
     into.outputs.insert(into.outputs.end(), line.outputs.end() - outputs, line.outputs.end());
   }
 
-  void build_all() {
-    for (WorkerId worker = 0; worker < segments.size(); ++worker) line(worker);
+  void build_all(Traffic* traffic = nullptr) {
+    for (WorkerId worker = 0; worker < segments.size(); ++worker) line(worker, traffic);
   }
 
-  void take_survey() {
-    if (!survey.empty()) return;
-    build_all();
+  // No timeline has been built yet.
+  Survey survey() {
+    Traffic traffic(lines.size());
+    build_all(&traffic);
     Survey result;
     result.ops = number_ops();
-    for (WorkerId worker = 0; worker < segments.size(); ++worker) summarize(worker, result);
-    stitch(lines, ops, result);
-    survey = pack(result);
-    memory += survey.size();
-    for (Timeline& line : lines) {
-      memory -= line.receives.capacity() * sizeof(Transfer);
-      line.receives = std::vector<Transfer>();
-    }
+    for (WorkerId worker = 0; worker < segments.size(); ++worker) summarize(worker, traffic, result);
+    stitch(lines, ops, traffic, result);
+    return result;
   }
 
   const Timeline& sender_of(const MessageId& message) {
@@ -106,10 +97,47 @@ struct Slice::Impl {
       first = last;
     }
     for (const MessageId& message : question.later) {
-      const Transfer* send = sender_of(message).sends.find(message.to, message.ch, message.seq);
+      const Send* send = sender_of(message).sends.find(message.to, message.ch, message.seq);
       sightings.push_back(send != nullptr ? Sighting{Sighting::Kind::found, send->offset} : Sighting{});
     }
     return sightings;
+  }
+};
+
+}  // namespace
+
+struct Slice::Impl {
+  SliceId id;
+  std::vector<std::vector<Blob>> segments;  // by worker
+  std::size_t segment_bytes = 0;
+  std::atomic<std::size_t> derived_bytes = 0;
+
+  std::mutex mutex;  // guards the rest
+  std::optional<Decoded> decoded;
+  std::string survey;  // packed, or empty
+
+  Decoded& decode() { return decoded ? *decoded : decoded.emplace(id, segments); }
+
+  std::string answer(Topic topic, std::string_view body) {
+    switch (topic) {
+      case Topic::survey:
+        if (survey.empty()) survey = pack(decoded.emplace(id, segments).survey());
+        return survey;
+      case Topic::look_up:
+        return pack(decode().look_up(unpack<LookUp>(body)));
+      case Topic::audit:
+        decode().build_all();
+        return pack(audit(unpack<Audit>(body), segments, decoded->lines));
+      case Topic::walk: {
+        const auto order = unpack<WalkOrder>(body);
+        decode().build_all();
+        if (decoded->ops.empty()) decoded->number_ops();
+        std::string tallies = pack(walk(decoded->lines, decoded->ops, order));
+        if (decoded->memory_bytes() > kKeptBytes) decoded.reset();
+        return tallies;
+      }
+    }
+    throw Error("a question to a slice has an unknown topic");
   }
 };
 
@@ -118,7 +146,7 @@ Slice::Slice(SliceId id, std::uint32_t workers, std::vector<Blob> segments) : im
   for (Blob& blob : segments) {
     const WorkerId worker = segment::peek(blob.view()).key.worker;
     if (worker >= workers) continue;
-    impl_->memory += blob.size();
+    impl_->segment_bytes += blob.size();
     impl_->segments[worker].push_back(std::move(blob));
   }
 }
@@ -130,26 +158,12 @@ std::string Slice::answer(std::string_view question) {
   if (question[0] != kEngine) {
     throw Error(fmt::format("a question from engine {} came to engine {}", int{question[0]}, kEngine));
   }
-  const std::string_view body = question.substr(2);
   const std::lock_guard lock(impl_->mutex);
-  switch (static_cast<Topic>(question[1])) {
-    case Topic::survey:
-      impl_->take_survey();
-      return impl_->survey;
-    case Topic::look_up:
-      return pack(impl_->look_up(unpack<LookUp>(body)));
-    case Topic::audit:
-      impl_->build_all();
-      return pack(audit(unpack<Audit>(body), impl_->segments, impl_->lines));
-    case Topic::walk: {
-      const auto order = unpack<WalkOrder>(body);
-      impl_->take_survey();
-      return pack(walk(impl_->lines, impl_->ops, order));
-    }
-  }
-  throw Error("a question to a slice has an unknown topic");
+  std::string reply = impl_->answer(static_cast<Topic>(question[1]), question.substr(2));
+  impl_->derived_bytes = impl_->survey.size() + (impl_->decoded ? impl_->decoded->memory_bytes() : 0);
+  return reply;
 }
 
-std::size_t Slice::memory_bytes() const { return impl_->memory; }
+std::size_t Slice::memory_bytes() const { return impl_->segment_bytes + impl_->derived_bytes; }
 
 }  // namespace holdup::analysis

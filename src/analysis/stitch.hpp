@@ -11,7 +11,7 @@ namespace holdup::analysis {
 using OpNumbers = std::vector<std::vector<OpId>>;
 
 // Fills the survey's `links`, `link_limit`, `edges`, `late` and `open`. `lines` has every worker's timeline.
-void stitch(std::span<const Timeline> lines, const OpNumbers& ops, Survey& survey);
+void stitch(std::span<const Timeline> lines, const OpNumbers& ops, const Traffic& traffic, Survey& survey);
 
 // What the timeline of their sender shows of these messages, which are sorted.
 std::vector<Sighting> look_for(const Timeline& sender, std::span<const MessageId> messages);

@@ -1,7 +1,5 @@
 #include "analysis/timeline.hpp"
 
-#include <bit>
-
 #include "analysis/lives.hpp"
 
 namespace holdup::analysis {
@@ -16,33 +14,53 @@ using Ending = Wait::Ending;
 constexpr std::size_t kMatchAllUpTo = 1024;
 constexpr std::uint32_t kSampleMask = 15;
 
-constexpr std::uint32_t message_hash(WorkerId peer, std::uint32_t ch, std::uint64_t seq) {
-  return mix(std::uint64_t{peer} << 32U | ch, seq);
+// Appends to room that is known to be enough.
+template <class T>
+class Filler {
+ public:
+  explicit Filler(std::span<T> room) : first_(room.data()), end_(first_) {}
+  void push_back(const T& item) { *end_++ = item; }
+  T& back() const { return end_[-1]; }
+  std::span<T> filled() const { return {first_, end_}; }
+
+ private:
+  T *first_, *end_;
+};
+
+template <class T>
+std::span<T> thread_room(std::size_t count) {
+  thread_local std::vector<T> room;
+  if (room.size() < count) room.resize(count);
+  return room;
 }
 
-// Vectors that grow to a segment's size once for each thread. A timeline gets copies that fit exactly.
-struct Scratch {
-  std::vector<Wait> waits;
-  std::vector<Run> runs;
-  std::vector<Transfer> sends, receives;
-};
+bool begins_wait(Kind kind) { return segment::is_wait(kind) || kind >= Kind::lost; }
+bool is_run(Kind kind) { return kind == Kind::run; }
+bool is_send(Kind kind) { return kind == Kind::send; }
+bool is_receive(Kind kind) { return kind == Kind::recv; }
 
 class Builder {
  public:
-  Builder(Timeline& line, WorkerId worker, Traffic& traffic, Scratch& scratch)
-      : line_(line), summary_(line.summary), worker_(worker), traffic_(traffic), scratch_(scratch) {
-    scratch_.waits.clear();
-    scratch_.runs.clear();
-    scratch_.sends.clear();
-    scratch_.receives.clear();
+  Builder(Timeline& line, WorkerId worker, std::uint32_t workers, const segment::EventColumns& events, Arena& arena)
+      : line_(line),
+        summary_(line.summary),
+        worker_(worker),
+        workers_(workers),
+        arena_(arena),
+        waits_(arena.take<Wait>(1 + events.count(begins_wait))),
+        sends_(arena.take<Send>(events.count(is_send))),
+        runs_(thread_room<Run>(1 + events.count(begins_wait) + events.count(is_run))),
+        receives_(thread_room<Receive>(events.count(is_receive))),
+        sample_mask_(events.size() > kMatchAllUpTo ? kSampleMask : 0) {
+    line_.uses.resize(line_.ops.size());
   }
 
-  void build(const segment::Segment& segment) {
-    line_.uses.resize(line_.ops.size());
-    sample_mask_ = segment.events.size() > kMatchAllUpTo ? kSampleMask : 0;
-    open(segment.opening);
-    for (const Event& event : segment.events) add(event);
+  // Returns the waking receives and a sample of the others, which last until the thread's next call.
+  std::span<const Receive> build(const segment::State& opening, const segment::EventColumns& events) {
+    open(opening);
+    events.for_each([&](const Event& event) { add(event); });
     close();
+    return receives_.filled();
   }
 
  private:
@@ -50,7 +68,7 @@ class Builder {
     using enum segment::Activity;
     const auto relative = [&](Nanos time) { return std::clamp(time, line_.start - kMaxAmount / 16, line_.start); };
     line_.opening_since = relative(state.period_since);
-    period_since_ = line_.opening_since - line_.start;
+    period_since_ = idle_since_ = line_.opening_since - line_.start;
     since_ = relative(state.since) - line_.start;
     op_ = state.op;
     Wait first{.op = state.op, .peer = state.peer, .seq = state.value};
@@ -58,13 +76,13 @@ class Builder {
       first = {.end = 0, .ending = Ending::run};
       busy_ = true;
       records_ = bounded(state.value);
-      scratch_.runs.push_back({0, op_});
+      runs_.push_back({0, op_});
     } else if (state.activity == unborn || state.activity == lost) {
       first.reason = state.activity == lost ? Reason::gap : Reason::unborn;
     } else {
       first.reason = state.activity == wait ? Reason::idle : state.activity == wait_on ? Reason::on : Reason::group;
     }
-    scratch_.waits.push_back(first);
+    waits_.push_back(first);
   }
 
   void add(const Event& event) {
@@ -98,7 +116,7 @@ class Builder {
     }
   }
 
-  Phase phase() const { return static_cast<Phase>(2 * scratch_.waits.size() - 2 + (busy_ ? 1 : 0)); }
+  Phase phase() const { return static_cast<Phase>(2 * waits_.filled().size() - 2 + (busy_ ? 1 : 0)); }
 
   // A run that a gap or the slice's end cuts short is not `done`.
   void end_run(Offset now, bool done) {
@@ -117,7 +135,7 @@ class Builder {
   }
 
   void end_wait(Offset now, Ending ending) {
-    Wait& last = scratch_.waits.back();
+    Wait& last = waits_.back();
     last.end = now;
     last.ending = ending;
     if (last.reason == Reason::on || last.reason == Reason::group) summary_.blocked += now - last.begin;
@@ -130,7 +148,7 @@ class Builder {
 
   void begin_run(Offset now, OpId op, std::int64_t records) {
     if (!busy_) period_since_ = now;
-    if (scratch_.runs.empty() || scratch_.runs.back().op != op) scratch_.runs.push_back({now, op});
+    if (runs_.filled().empty() || runs_.back().op != op) runs_.push_back({now, op});
     busy_ = true;
     op_ = op;
     since_ = now;
@@ -138,8 +156,8 @@ class Builder {
   }
 
   void run(const Event& event) {
-    for (std::size_t i = labelled_; i < scratch_.receives.size(); ++i) scratch_.receives[i].op = event.label;
-    labelled_ = scratch_.receives.size();
+    for (Receive& receive : receives_.filled().subspan(labelled_)) receive.op = static_cast<ShortOp>(event.label);
+    labelled_ = receives_.filled().size();
     busy_ ? end_run(event.offset_ns, true) : end_wait(event.offset_ns, Ending::run);
     begin_run(event.offset_ns, event.label, bounded(event.value));
     in_touch_ = std::exchange(prompted_, false);
@@ -148,27 +166,27 @@ class Builder {
 
   void wait(const Event& event, Reason reason) {
     busy_ ? end_run(event.offset_ns, reason != Reason::gap) : end_wait(event.offset_ns, Ending::replaced);
-    if (busy_) period_since_ = event.offset_ns;
-    scratch_.waits.push_back(
+    if (busy_) period_since_ = idle_since_ = event.offset_ns;
+    waits_.push_back(
         {.begin = event.offset_ns, .reason = reason, .op = event.label, .peer = event.peer, .seq = event.value});
-    labelled_ = scratch_.receives.size();
+    labelled_ = receives_.filled().size();
     busy_ = only_woken_ = false;
     op_ = event.label;
     since_ = event.offset_ns;
   }
 
   void send(const Event& event) {
-    if (event.peer >= traffic_.addressed.size()) return;
-    ++traffic_.addressed[event.peer];
+    if (event.peer >= workers_) return;
     in_touch_ = true;
-    scratch_.sends.push_back({event.value, event.peer, event.label, event.offset_ns, phase(), op_});
+    sends_.push_back({event.value, event.label, event.offset_ns, phase(), static_cast<ShortWorker>(event.peer),
+                      static_cast<ShortOp>(op_)});
   }
 
   void receive(const Event& event) {
-    const bool waking = !busy_ && scratch_.waits.back().reason != Reason::gap;
+    const bool waking = !busy_ && waits_.back().reason != Reason::gap;
     if (waking) {
       end_wait(event.offset_ns, Ending::message);
-      Wait& last = scratch_.waits.back();
+      Wait& last = waits_.back();
       last.peer = event.peer;
       last.ch = event.label;
       last.seq = event.value;
@@ -176,11 +194,13 @@ class Builder {
       only_woken_ = in_touch_ = true;
     }
     prompted_ = true;
-    if (event.peer >= traffic_.heard.size()) return;
-    ++traffic_.heard[event.peer];
+    if (event.peer >= workers_) return;
     ++summary_.received;
     if (waking || (message_hash(event.peer + worker_, event.label, event.value) & sample_mask_) == 0) {
-      scratch_.receives.push_back({event.value, event.peer, event.label, event.offset_ns, phase(), op_, waking});
+      const auto wait = static_cast<Offset>(waking ? std::min(event.offset_ns - idle_since_, kSliceLength) : 0);
+      receives_.push_back({event.value, event.label, event.offset_ns, phase(), wait,
+                           static_cast<ShortWorker>(event.peer), static_cast<ShortWorker>(worker_),
+                           static_cast<ShortOp>(op_), waking});
     }
   }
 
@@ -194,7 +214,7 @@ class Builder {
   segment::Activity activity() const {
     using enum segment::Activity;
     if (busy_) return run;
-    switch (scratch_.waits.back().reason) {
+    switch (waits_.back().reason) {
       case Reason::on:
         return wait_on;
       case Reason::group:
@@ -210,41 +230,46 @@ class Builder {
 
   void close() {
     // Sends alone make a worker that has recorded nothing else a waiting one, as they do in a segment's opening state.
-    Wait& first = scratch_.waits.front();
+    Wait& first = waits_.filled().front();
     if (first.reason == Reason::unborn && first.ending == Ending::open && summary_.born) first.reason = Reason::idle;
     busy_ ? end_run(kSliceEnd, false) : end_wait(kSliceEnd, Ending::open);
-    summary_.ended = !busy_ && scratch_.waits.back().reason == Reason::ended;
+    summary_.ended = !busy_ && waits_.back().reason == Reason::ended;
     summary_.activity = activity();
     summary_.op = op_;
-    summary_.peer = busy_ ? 0 : scratch_.waits.back().peer;
+    summary_.peer = busy_ ? 0 : waits_.back().peer;
     summary_.records = busy_ ? records_ : 0;
     summary_.since = line_.start + since_;
     summary_.period_since = line_.start + period_since_;
-    summary_.sent = std::ssize(scratch_.sends);
+    summary_.sent = std::ssize(sends_.filled());
     for (OpId op = 0; op < line_.uses.size(); ++op) {
       line_.uses[op].worker = worker_;
       line_.uses[op].op = op;
       summary_.busy += line_.uses[op].busy;
     }
-    if (summary_.partner == kNoPeer && !scratch_.receives.empty()) summary_.partner = scratch_.receives.back().peer;
-    line_.waits = scratch_.waits;
-    line_.runs = scratch_.runs;
-    line_.receives = scratch_.receives;
-    line_.sends = Sends(scratch_.sends);
+    if (summary_.partner == kNoPeer && !receives_.filled().empty()) summary_.partner = receives_.back().from;
+    const std::span<Run> runs = arena_.take<Run>(runs_.filled().size());
+    std::ranges::copy(runs_.filled(), runs.begin());
+    line_.runs = runs;
+    line_.waits = waits_.filled();
+    line_.sends = Sends(sends_.filled(), arena_);
   }
 
   Timeline& line_;
   WorkerSummary& summary_;
   WorkerId worker_;
-  Traffic& traffic_;
-  Scratch& scratch_;
-  std::uint32_t sample_mask_ = 0;
+  std::uint32_t workers_;
+  Arena& arena_;
+  Filler<Wait> waits_;
+  Filler<Send> sends_;
+  Filler<Run> runs_;
+  Filler<Receive> receives_;
+  std::uint32_t sample_mask_;
   std::size_t labelled_ = 0;  // the receives before this one have their operator
   bool busy_ = false, only_woken_ = false;
   bool prompted_ = false;  // a receive has come since the last run began
   bool in_touch_ = true;   // this run followed a receive, or has sent
   OpId op_ = 0;
-  Nanos since_ = 0, period_since_ = 0;  // from the slice's start, so negative if before it
+  Nanos since_ = 0, period_since_ = 0, idle_since_ = 0;  // from the slice's start, so negative if before it
   std::int64_t records_ = 0;
 };
 
@@ -254,31 +279,6 @@ std::size_t bytes_of(const std::vector<T>& items) {
 }
 
 }  // namespace
-
-Sends::Sends(std::span<const Transfer> sends)
-    : sends_(sends.begin(), sends.end()), slots_(std::bit_ceil(2 * sends.size() + 1)) {
-  for (std::uint32_t i = 0; i < sends_.size(); ++i) {
-    std::uint32_t& slot = slots_[slot_of(sends_[i].peer, sends_[i].ch, sends_[i].seq)];
-    if (slot == 0) slot = i + 1;
-  }
-}
-
-std::size_t Sends::slot_of(WorkerId to, std::uint32_t ch, std::uint64_t seq) const {
-  const std::size_t mask = slots_.size() - 1;
-  std::size_t slot = message_hash(to, ch, seq) & mask;
-  for (; slots_[slot] != 0; slot = (slot + 1) & mask) {
-    const Transfer& send = sends_[slots_[slot] - 1];
-    if (send.seq == seq && send.peer == to && send.ch == ch) break;
-  }
-  return slot;
-}
-
-const Transfer* Sends::find(WorkerId to, std::uint32_t ch, std::uint64_t seq) const {
-  const std::uint32_t slot = slots_[slot_of(to, ch, seq)];
-  return slot == 0 ? nullptr : &sends_[slot - 1];
-}
-
-std::size_t Sends::memory_bytes() const { return bytes_of(sends_) + bytes_of(slots_); }
 
 Phase Timeline::phase_before(Offset offset) const {
   const auto next =
@@ -294,19 +294,21 @@ Nanos Timeline::idle_since(std::size_t wait) const {
 }
 
 std::size_t Timeline::memory_bytes() const {
-  return sizeof *this + bytes_of(ops) + bytes_of(waits) + bytes_of(runs) + sends.memory_bytes() + bytes_of(receives) +
-         bytes_of(entries) + bytes_of(outputs) + bytes_of(uses);
+  return sizeof *this + bytes_of(ops) + bytes_of(entries) + bytes_of(outputs) + bytes_of(uses);
 }
 
-Timeline build_timeline(SliceId slice, WorkerId worker, std::span<const Blob> segments, Traffic& traffic) {
-  thread_local segment::Segment segment;
-  thread_local Scratch scratch;
+// Everything is inlined, so that the builder's state can stay in registers.
+[[gnu::flatten]] Timeline build_timeline(SliceId slice, WorkerId worker, std::uint32_t workers,
+                                         std::span<const Blob> segments, Arena& arena, Traffic* traffic) {
+  segment::Segment segment;
   Timeline line;
   line.start = slice_start(slice);
-  line.summary = join_lives(segments, segment);
-  line.names = segment.names;
-  line.ops = segment.ops;
-  Builder(line, worker, traffic, scratch).build(segment);
+  const segment::EventColumns events = join_lives(segments, segment, line.summary);
+  line.names = std::move(segment.names);
+  line.ops = std::move(segment.ops);
+  const std::span<const Receive> receives =
+      Builder(line, worker, workers, events, arena).build(segment.opening, events);
+  if (traffic != nullptr) traffic->add(events, receives);
   return line;
 }
 

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "analysis/messages.hpp"
+#include "analysis/transfers.hpp"
 #include "segment/segment.hpp"
 
 namespace holdup::analysis {
@@ -45,17 +45,6 @@ struct Run {
   OpId op = 0;
 };
 
-// A send or a receive.
-struct Transfer {
-  std::uint64_t seq = 0;
-  WorkerId peer = 0;
-  std::uint32_t ch = 0;
-  Offset offset = 0;
-  Phase phase = 0;
-  OpId op = 0;
-  bool waking = false;
-};
-
 // The worker entered a collective.
 struct Entry {
   std::uint32_t group = 0;
@@ -64,35 +53,16 @@ struct Entry {
   Phase phase = 0;
 };
 
-// A worker's sends, in time order and by identity.
-class Sends {
- public:
-  Sends() = default;
-  explicit Sends(std::span<const Transfer> sends);
-
-  // The first one with this identity, or null.
-  const Transfer* find(WorkerId to, std::uint32_t ch, std::uint64_t seq) const;
-  const std::vector<Transfer>& all() const { return sends_; }
-  std::size_t memory_bytes() const;
-
- private:
-  std::size_t slot_of(WorkerId to, std::uint32_t ch, std::uint64_t seq) const;
-
-  std::vector<Transfer> sends_;
-  std::vector<std::uint32_t> slots_{0};  // open addressing: an index into `sends_` plus one, or 0
-};
-
-// Operators are numbered as in `ops`.
+// Operators are numbered as in `ops`. The waits, runs and sends are in an arena.
 struct Timeline {
   Nanos start = 0;  // of the slice
   WorkerSummary summary;
   segment::Names names;
   std::vector<std::string> ops{""};
-  Nanos opening_since = 0;  // when the wait or busy period that opens the slice began, from the epoch
-  std::vector<Wait> waits;  // never empty
-  std::vector<Run> runs;
+  Nanos opening_since = 0;      // when the wait or busy period that opens the slice began, from the epoch
+  std::span<const Wait> waits;  // never empty
+  std::span<const Run> runs;
   Sends sends;
-  std::vector<Transfer> receives;  // the waking ones, and a sample of the others
   std::vector<Entry> entries;
   std::vector<Start> outputs;
   std::vector<OpUse> uses;  // by operator
@@ -101,16 +71,12 @@ struct Timeline {
   Phase phase_before(Offset offset) const;
   // When the worker last worked before wait number `wait`, from the epoch.
   Nanos idle_since(std::size_t wait) const;
-  std::size_t memory_bytes() const;
+  std::size_t memory_bytes() const;  // outside the arena
 };
 
-// How many messages each worker was sent, and how many of its own were received.
-struct Traffic {
-  std::vector<std::int64_t> addressed, heard;
-};
-
-// `segments` are all of one worker's in the slice: none, one, or one for each incarnation. Their messages are added to
-// `traffic`, which has an element for each of the job's workers. Messages to others than those are left out.
-Timeline build_timeline(SliceId slice, WorkerId worker, std::span<const Blob> segments, Traffic& traffic);
+// `segments` are all of one worker's in the slice: none, one, or one for each incarnation. Messages to and from others
+// than the job's `workers` are left out. The rest are also added to `traffic`, unless it is null.
+Timeline build_timeline(SliceId slice, WorkerId worker, std::uint32_t workers, std::span<const Blob> segments,
+                        Arena& arena, Traffic* traffic);
 
 }  // namespace holdup::analysis

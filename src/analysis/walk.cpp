@@ -172,7 +172,7 @@ class Walker {
 
   void seek_send(Leg leg, Offset now) {
     const MessageId message = leg.message;
-    const Transfer* send = graph_.line(message.from).sends.find(message.to, message.ch, message.seq);
+    const Send* send = graph_.line(message.from).sends.find(message.to, message.ch, message.seq);
     if (send == nullptr) return carry(leg, now);
     const Nanos delay = std::max<Nanos>(0, leg.received - start_ - send->offset);
     const Charge slowest{{}, send->ch, message.seq, delay};

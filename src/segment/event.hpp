@@ -29,6 +29,7 @@ constexpr bool is_counted(Kind kind) { return kind <= Kind::output; }
 constexpr bool is_wait(Kind kind) { return kind >= Kind::wait && kind <= Kind::wait_group; }
 // Whether the label is an operator.
 constexpr bool names_op(Kind kind) { return kind <= Kind::wait_group; }
+constexpr bool is_end(Kind kind) { return kind == Kind::end; }
 constexpr bool is_message(Kind kind) { return kind == Kind::send || kind == Kind::recv; }
 
 // A field that the kind does not use is 0.

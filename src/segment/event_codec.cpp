@@ -1,18 +1,15 @@
 #include "segment/event_codec.hpp"
 
 #include <algorithm>
+#include <numeric>
 #include <utility>
+#include <vector>
 
 #include "segment/column.hpp"
 
 namespace holdup::segment {
 namespace {
 
-constexpr std::size_t kKinds = static_cast<std::size_t>(Kind::end) + 1;
-constexpr std::size_t kGroupsPerKind = 16;
-constexpr std::size_t kMaxGroups = kKinds * kGroupsPerKind;
-constexpr std::size_t kReadAhead = 96;  // a shipper's events have left the cache by the time that they are cut
-constexpr unsigned kMaxShift = 26;
 constexpr unsigned kMaxLinkBits = 14;
 
 constexpr bool has_label(Kind kind) { return kind <= Kind::recv; }
@@ -24,34 +21,6 @@ constexpr bool has_value(Kind kind) {
 
 // The table of links is cleared for each group, so its size must follow the group's.
 unsigned most_link_bits(std::size_t count) { return std::min<unsigned>(kMaxLinkBits, std::bit_width(count) + 3); }
-
-// The fields of some events. A gap is the time to the next event of the segment.
-struct Fields {
-  std::span<std::uint32_t> gaps, labels, peers;
-  std::span<std::uint64_t> values;
-
-  Fields part(std::size_t first, std::size_t count) const {
-    return {gaps.subspan(first, count), labels.subspan(first, count), peers.subspan(first, count),
-            values.subspan(first, count)};
-  }
-};
-
-// Working memory that a thread keeps from one segment to the next.
-struct Scratch {
-  Fields grouped;
-  std::span<std::uint32_t> groups;  // of the events in time order
-
-  static Scratch get(std::size_t events) {
-    thread_local std::vector<std::uint32_t> narrow;
-    thread_local std::vector<std::uint64_t> wide;
-    if (wide.size() < events) {
-      narrow.resize(4 * events);
-      wide.resize(events);
-    }
-    const auto column = [&](std::size_t number) { return std::span(narrow).subspan(number * events, events); };
-    return {{column(0), column(1), column(2), std::span(wide).first(events)}, column(3)};
-  }
-};
 
 // The latest seq on each link of a group, found by the low bits of the peer.
 class Links {
@@ -115,97 +84,46 @@ void read_group(Reader& in, Kind kind, const Fields& group, std::size_t ops) {
           "an event names an operator that is not listed");
 }
 
-std::size_t slot_of(const Event& event) {
-  return static_cast<std::size_t>(event.kind) * kGroupsPerKind + event.label % kGroupsPerKind;
+void check_order(const EventColumns& events) {
+  std::array<std::uint32_t, kMaxGroups> sizes{};
+  require(column_range<std::uint32_t>(events.order).second < events.groups.size(), "an event is in no group");
+  for (const std::uint32_t number : events.order) ++sizes[number];
+  require(
+      std::ranges::equal(events.groups, std::span(sizes).first(events.groups.size()), {}, &EventColumns::Group::size),
+      "its groups do not add up");
+  const std::uint64_t last_time =
+      std::accumulate(events.fields.gaps.begin(), events.fields.gaps.end(), std::uint64_t{events.first_time});
+  require(last_time <= static_cast<std::uint64_t>(kSliceLength - 1) >> events.shift, "an event lies outside the slice");
+  const bool ends = events.groups[events.order.back()].kind == Kind::end;
+  require(events.count(is_end) == ends, "there are events after the end");
 }
 
 }  // namespace
 
-std::uint32_t write_events(Writer& out, std::span<const Event> events) {
-  const auto [grouped, groups] = Scratch::get(events.size());
-  std::array<std::uint32_t, kMaxGroups> sizes{};
-  std::uint32_t offset_bits = 1U << kMaxShift;
-  for (std::size_t i = 0; i < events.size(); ++i) {
-    __builtin_prefetch(&events[std::min(i + kReadAhead, events.size() - 1)]);
-    offset_bits |= events[i].offset_ns;
-    ++sizes[groups[i] = slot_of(events[i])];
-  }
-  const int shift = std::countr_zero(offset_bits);
-
-  // Numbering the largest groups first lets the column of groups give the rare ones more bits.
-  std::array<std::uint32_t, kMaxGroups> slots, numbers, next;
-  std::size_t used = 0;
-  for (std::size_t slot = 0; slot < kMaxGroups; ++slot) {
-    if (sizes[slot] > 0) slots[used++] = slot;
-  }
-  std::sort(slots.begin(), slots.begin() + used,
-            [&](int a, int b) { return std::pair(sizes[b], a) < std::pair(sizes[a], b); });
-  for (std::size_t number = 0, end = 0; number < used; ++number) {
-    numbers[slots[number]] = number;
-    next[slots[number]] = end += sizes[slots[number]];
-  }
-  std::uint32_t following = events.back().offset_ns;
-  for (std::size_t i = events.size(); i-- > 0;) {
-    const Event& event = events[i];
-    const std::size_t slot = groups[i], place = --next[slot];
-    groups[i] = numbers[slot];
-    grouped.gaps[place] = (std::exchange(following, event.offset_ns) - event.offset_ns) >> shift;
-    grouped.labels[place] = event.label;
-    grouped.peers[place] = event.peer;
-    grouped.values[place] = event.value;
-  }
-
-  out.number(shift);
-  out.number(events.front().offset_ns >> shift);
-  out.number(used);
-  std::uint32_t counted = 0;
-  for (const std::uint32_t slot : std::span(slots).first(used)) {
-    const auto kind = static_cast<Kind>(slot / kGroupsPerKind);
-    counted += is_counted(kind) ? sizes[slot] : 0;
-    write_group(out, kind, grouped.part(next[slot], sizes[slot]));
-  }
-  write_column<std::uint32_t>(out, groups);
-  return counted;
+void write_events(Writer& out, const EventColumns& events) {
+  out.number(events.shift);
+  out.number(events.first_time);
+  out.number(events.groups.size());
+  for (const auto& [kind, first, size] : events.groups) write_group(out, kind, events.fields.part(first, size));
+  write_column<std::uint32_t>(out, events.order);
 }
 
-std::uint32_t read_events(Reader& in, std::span<Event> events, std::size_t ops) {
-  const std::size_t count = events.size();
-  const auto [grouped, groups] = Scratch::get(count);
-  const auto shift = static_cast<unsigned>(in.number(kMaxShift));
-  std::uint64_t time = in.number(kSliceLength);
-  const std::size_t used = in.number(kMaxGroups);
-
-  std::array<std::uint32_t, UINT8_MAX + 1> next{}, ends{};
-  std::array<Kind, UINT8_MAX + 1> kinds{};
-  std::uint32_t placed = 0, counted = 0, endings = 0;
-  for (std::size_t number = 0; number < used; ++number) {
-    const Kind kind = kinds[number] = static_cast<Kind>(in.number(kKinds - 1));
+EventColumns read_events(Reader& in, std::size_t count, std::size_t ops) {
+  EventColumns events(count);
+  if (count == 0) return events;
+  events.shift = static_cast<unsigned>(in.number(kMaxShift));
+  events.first_time = static_cast<std::uint32_t>(in.number(kSliceLength));
+  std::uint32_t placed = 0;
+  for (std::size_t left = in.number(kMaxGroups); left > 0; --left) {
+    const auto kind = static_cast<Kind>(in.number(kKinds - 1));
     const auto size = static_cast<std::uint32_t>(in.number(count - placed));
     require(size > 0, "a group is empty");
-    read_group(in, kind, grouped.part(placed, size), ops);
-    next[number] = placed;
-    ends[number] = placed += size;
-    counted += is_counted(kind) ? size : 0;
-    endings += kind == Kind::end ? size : 0;
+    read_group(in, kind, events.fields.part(placed, size), ops);
+    events.add_group({kind, std::exchange(placed, placed + size), size});
   }
-
-  read_column(in, groups);
-  for (std::size_t i = 0; i < count; ++i) {
-    const auto number = static_cast<std::uint8_t>(groups[i]);
-    const std::size_t place = next[number]++;
-    if (place >= count) break;
-    Event& event = events[i];
-    event.offset_ns = time << shift;
-    event.kind = kinds[number];
-    event.label = grouped.labels[place];
-    event.peer = grouped.peers[place];
-    event.value = grouped.values[place];
-    time += grouped.gaps[place];
-  }
-  require(placed == count && next == ends, "its groups do not add up");
-  require(time <= static_cast<std::uint64_t>(kSliceLength - 1) >> shift, "an event lies outside the slice");
-  require(endings == (events.back().kind == Kind::end), "there are events after the end");
-  return counted;
+  read_column(in, events.order);
+  check_order(events);
+  return events;
 }
 
 }  // namespace holdup::segment

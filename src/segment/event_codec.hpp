@@ -7,19 +7,16 @@
 // before it on the same link, which is nearly always 1. Nothing in the decoder's loops branches on the data.
 #pragma once
 
-#include <span>
-#include <vector>
-
 #include "segment/bytes.hpp"
-#include "segment/event.hpp"
+#include "segment/event_columns.hpp"
 
 namespace holdup::segment {
 
-// `events` are in time order, and there is at least one. Returns how many are of the counted kinds.
-std::uint32_t write_events(Writer& out, std::span<const Event> events);
+// There is at least one event. Their seqs are overwritten.
+void write_events(Writer& out, const EventColumns& events);
 
-// Fills `events`, of which there is at least one, and returns how many are of the counted kinds. Throws Error unless
-// all lie in the slice, their operators are below `ops`, and an `end` comes only last.
-std::uint32_t read_events(Reader& in, std::span<Event> events, std::size_t ops);
+// Throws Error unless there are `count`, all lie in the slice, their operators are below `ops`, and an `end` comes only
+// last.
+EventColumns read_events(Reader& in, std::size_t count, std::size_t ops);
 
 }  // namespace holdup::segment

@@ -91,7 +91,9 @@ Blob encode(const Segment& segment) {
   for (const std::string& op : std::span(segment.ops).subspan(1)) out.text(op);
   write_opening(out, segment.opening, slice_start(preamble.slice));
   if (!segment.events.empty()) {
-    preamble.counted = write_events(out, segment.events);
+    const EventColumns columns(segment.events);
+    write_events(out, columns);
+    preamble.counted = columns.count(is_counted);
     preamble.events_and_final = segment.events.size() | (segment.events.back().kind == Kind::end ? kFinalFlag : 0);
   }
   preamble.bytes = out.view().size() + sizeof(Checksum);
@@ -113,7 +115,7 @@ Header peek(std::string_view bytes) {
           from_raw<Checksum>(bytes.substr(bytes.size() - sizeof(Checksum)))};
 }
 
-void decode(std::string_view bytes, Segment& into) {
+EventColumns decode_columns(std::string_view bytes, Segment& into) {
   const Preamble preamble = checked_preamble(bytes);
   into.header = peek(bytes);
   Reader in(without_checksum(bytes).substr(sizeof preamble));
@@ -123,11 +125,20 @@ void decode(std::string_view bytes, Segment& into) {
   into.ops.front().clear();
   for (std::string& op : std::span(into.ops).subspan(1)) read_name(in, op);
   into.opening = read_opening(in, slice_start(preamble.slice), into.ops.size());
-  into.events.resize(preamble.events());
-  const std::uint32_t counted = into.events.empty() ? 0 : read_events(in, into.events, into.ops.size());
-  const bool final = !into.events.empty() && into.events.back().kind == Kind::end;
-  require(in.left() == 0 && counted == into.header.events && final == into.header.final,
+  into.events.clear();
+  const EventColumns events = read_events(in, preamble.events(), into.ops.size());
+  require(in.left() == 0 && events.count(is_counted) == into.header.events && events.count(is_end) == into.header.final,
           "it disagrees with its header");
+  return events;
+}
+
+void decode(std::string_view bytes, Segment& into) {
+  // The vector is set aside so that it keeps its size, and is not filled with zeros each time.
+  std::vector<Event> events = std::move(into.events);
+  const EventColumns columns = decode_columns(bytes, into);
+  events.resize(columns.size());
+  columns.for_each([next = events.data()](const Event& event) mutable { *next++ = event; });
+  into.events = std::move(events);
 }
 
 }  // namespace holdup::segment

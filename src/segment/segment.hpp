@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "base/blob.hpp"
-#include "segment/event.hpp"
+#include "segment/event_columns.hpp"
 
 namespace holdup::segment {
 
@@ -68,5 +68,8 @@ Header peek(std::string_view bytes);
 // Decodes bytes that `verify` has passed, reusing the storage of `into`. Safe on any bytes: throws Error if they are
 // malformed. Workers named by events are not checked against the job's size.
 void decode(std::string_view bytes, Segment& into);
+
+// The same, but returns the events, and leaves `into` with none.
+EventColumns decode_columns(std::string_view bytes, Segment& into);
 
 }  // namespace holdup::segment

@@ -1,0 +1,82 @@
+#include "segment/event_columns.hpp"
+
+#include <bit>
+#include <vector>
+
+namespace holdup::segment {
+namespace {
+
+constexpr std::size_t kReadAhead = 96;  // a shipper's events have left the cache by the time that they are cut
+
+std::size_t slot_of(const Event& event) {
+  return static_cast<std::size_t>(event.kind) * kGroupsPerKind + event.label % kGroupsPerKind;
+}
+
+std::span<EventColumns::Group> room_for_groups(std::size_t count) {
+  thread_local std::array<EventColumns::Group, kMaxGroups> groups;
+  return std::span(groups).first(count);
+}
+
+}  // namespace
+
+EventColumns::EventColumns(std::size_t events) : groups(room_for_groups(0)) {
+  thread_local std::vector<std::uint32_t> narrow;
+  thread_local std::vector<std::uint64_t> wide;
+  if (wide.size() < events) {
+    narrow.resize(4 * events);
+    wide.resize(events);
+  }
+  const auto column = [&](std::size_t number) { return std::span(narrow).subspan(number * events, events); };
+  fields = {column(0), column(1), column(2), std::span(wide).first(events)};
+  order = column(3);
+}
+
+EventColumns::EventColumns(std::span<const Event> events) : EventColumns(events.size()) {
+  if (events.empty()) return;
+  std::array<std::uint32_t, kMaxGroups> sizes{};
+  std::uint32_t offset_bits = 1U << kMaxShift;
+  for (std::size_t i = 0; i < events.size(); ++i) {
+    __builtin_prefetch(&events[std::min(i + kReadAhead, events.size() - 1)]);
+    offset_bits |= events[i].offset_ns;
+    ++sizes[order[i] = slot_of(events[i])];
+  }
+  const unsigned common_shift = shift = std::countr_zero(offset_bits);
+  first_time = events.front().offset_ns >> shift;
+
+  // Numbering the largest groups first lets the column of groups give the rare ones more bits.
+  std::array<std::uint32_t, kMaxGroups> slots, numbers, next;
+  std::size_t used = 0;
+  for (std::size_t slot = 0; slot < kMaxGroups; ++slot) {
+    if (sizes[slot] > 0) slots[used++] = slot;
+  }
+  std::sort(slots.begin(), slots.begin() + used,
+            [&](int a, int b) { return std::pair(sizes[b], a) < std::pair(sizes[a], b); });
+  for (std::uint32_t end = 0; const std::uint32_t slot : std::span(slots).first(used)) {
+    numbers[slot] = groups.size();
+    add_group({static_cast<Kind>(slot / kGroupsPerKind), end, sizes[slot]});
+    next[slot] = end += sizes[slot];
+  }
+  std::uint32_t following = events.back().offset_ns;
+  for (std::size_t i = events.size(); i-- > 0;) {
+    const Event& event = events[i];
+    const std::size_t slot = order[i], place = --next[slot];
+    order[i] = numbers[slot];
+    fields.gaps[place] = (std::exchange(following, event.offset_ns) - event.offset_ns) >> common_shift;
+    fields.labels[place] = event.label;
+    fields.peers[place] = event.peer;
+    fields.values[place] = event.value;
+  }
+}
+
+void EventColumns::add_group(Group group) {
+  groups = room_for_groups(groups.size() + 1);
+  groups.back() = group;
+}
+
+std::size_t EventColumns::count(bool (*wanted)(Kind)) const {
+  std::size_t events = 0;
+  for (const Group& group : groups) events += wanted(group.kind) ? group.size : 0;
+  return events;
+}
+
+}  // namespace holdup::segment
