@@ -134,12 +134,18 @@ std::vector<Nanos> find_deaf_spells(const Case& now) {
     Longest& mine = longest[ends.second];
     if (delays.waited_most > std::max(mine.wait, 10 * delays.least)) mine = {delays.waited_most, ends.first};
   }
+  // Where receivers take messages in a fixed order, one late message holds the others up too. So if it is always the
+  // same link that ends the long waits, that link is as likely a cause.
+  const auto repeats = [&](WorkerId from, WorkerId to) {
+    const auto same = [&](const SlowLink& old) { return old.from == from && old.to == to; };
+    return is_lossy(now.seen.links.at({from, to})) || std::ranges::any_of(now.before.slow_links, same);
+  };
   std::vector<Nanos> spells(longest.size());
   for (const auto& [ends, delays] : now.seen.links) {
     const Longest& mine = longest[ends.second];
-    const bool held_too =
-        2 * std::max(delays.queued_most, delays.waited_most) >= mine.wait && 10 * delays.least < mine.wait;
-    if (ends.first != mine.from && held_too) spells[ends.second] = mine.wait;
+    if (ends.first == mine.from || 10 * delays.least >= mine.wait || spells[ends.second] > 0) continue;
+    const bool held_too = 2 * delays.queued_most >= mine.wait && !repeats(mine.from, ends.second);
+    if (held_too || 2 * delays.waited_most >= mine.wait) spells[ends.second] = mine.wait;
   }
   return spells;
 }

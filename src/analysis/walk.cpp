@@ -79,7 +79,8 @@ class Walker {
 
   void resume(const Frontier& frontier) {
     for (const Leg& leg : frontier.legs) {
-      if (leg.votes <= 0 || leg.votes > kMaxAmount) throw Error("a walk's votes are out of range");
+      const bool sound = leg.votes > 0 && leg.votes <= kMaxAmount && leg.received >= 0;
+      if (!sound || leg.account.activity == Activity::run) throw Error("a walk's frontier is malformed");
       pursue(leg, kSliceEnd);
     }
     for (const Meter& meter : frontier.meters) {

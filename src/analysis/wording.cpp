@@ -234,7 +234,7 @@ std::vector<Hop> trace_chain(const Case& now, const Finding* finding) {
         continue;
       victim = {worker, op, share};
     }
-    if (victim.share < kLeastBlocked) break;
+    if (victim.share < (chain.size() == 1 ? 1 : kLeastBlocked)) break;
     chain.push_back(victim);
   }
   std::ranges::reverse(chain);
