@@ -43,6 +43,7 @@ SETTINGS = {
     "restart-strategy.type": "fixed-delay",
     "restart-strategy.fixed-delay.attempts": 100,
     "heartbeat.interval": "1s",
+    "web.refresh-interval": "200ms",  # for how long the REST API may give an old answer
 }
 LOGGING = """rootLogger = INFO, out
 appender.out.type = Console
@@ -81,6 +82,7 @@ class Flink:
             "execution.checkpointing.dir": (directory / "checkpoints").as_uri(),
             **settings,
         }
+        self.own_settings: dict[int, Mapping[str, object]] = {}  # by TaskManager, before it starts
         self.faults = directory / "faults.properties"
         directory.mkdir(parents=True, exist_ok=True)
         (directory / "log4j2.properties").write_text(LOGGING)
@@ -103,10 +105,10 @@ class Flink:
             process.wait()
 
     def data_address(self, number: int) -> tuple[str, int]:
-        """Where TaskManager `number`, from 1 to 7, serves its buffers."""
+        """Where TaskManager `number`, from 1 to 7, serves its buffers. Three ports on is a free one."""
         return f"127.0.0.1{number}", self.port + 4 * number
 
-    def start_task_manager(self, number: int, settings: Mapping[str, object] = {}) -> None:
+    def start_task_manager(self, number: int) -> None:
         host, port = self.data_address(number)
         own = {
             "taskmanager.resource-id": f"tm-{number}",
@@ -117,7 +119,7 @@ class Flink:
             "metrics.internal.query-service.port": port + 2,
         }
         main = "runtime.taskexecutor.TaskManagerRunner"
-        self.task_managers[number] = self._start(f"tm-{number}", main, {**own, **settings})
+        self.task_managers[number] = self._start(f"tm-{number}", main, {**own, **self.own_settings.get(number, {})})
 
     def submit(self, name: str, main: str, *arguments: object) -> str:
         """Starts one of adapters/flink/jobs, and returns its id once all its subtasks are running."""

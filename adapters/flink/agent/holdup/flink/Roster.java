@@ -53,8 +53,8 @@ final class Roster {
     result.workers = workers;
     result.worker = number(subtask.getID());
     result.op = operators.get(subtask.getJobvertexId());
-    result.name =
-        result.op + " (" + (subtask.getParallelSubtaskIndex() + 1) + "/" + subtask.getJobVertex().getParallelism() + ")";
+    result.name = result.op + " (" + (subtask.getParallelSubtaskIndex() + 1) + "/"
+        + subtask.getTotalNumberOfParallelSubtasks() + ")";
     result.process = execution.getAssignedResourceLocation().getResourceID().getResourceIdString();
     result.host = execution.getAssignedResourceLocation().getHostname();
     result.firstSenders = subtask.getJobVertex().getInputs().stream()

@@ -134,12 +134,9 @@ public final class Subtask {
       worker.recv(link.peer, link.channel, link.widen(sequenceNumber));
       return;
     }
-    final boolean waking = state == State.IDLE;
     finishRun(State.RUNNING);
     worker.recv(link.peer, link.channel, link.widen(sequenceNumber));
-    if (!waking) {
-      worker.run(op);
-    }
+    worker.run(op);
   }
 
   /** A buffer leaves the subpartition that has this tag. */

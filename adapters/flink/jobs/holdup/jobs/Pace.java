@@ -6,7 +6,7 @@ import java.util.concurrent.TimeUnit;
 import org.apache.flink.api.connector.source.SourceSplit;
 import org.apache.flink.api.connector.source.util.ratelimit.RateLimiter;
 
-/** Lets records in as a queue's consumer sees them: in small batches, and after a delay with up to a second's backlog. */
+/** Lets records in as a queue's consumer sees them: in small batches, with a backlog of a second at most. */
 final class Pace<S extends SourceSplit> implements RateLimiter<S> {
   private static final long SECOND = 1_000_000_000;
   private static final long BATCH_NS = SECOND / 100;

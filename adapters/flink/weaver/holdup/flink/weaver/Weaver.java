@@ -40,10 +40,12 @@ public final class Weaver {
   private static final String POOL = NETWORK + "buffer.LocalBufferPool";
 
   private final ClassFileLocator files = new ClassFileLocator.Compound(
-      ClassFileLocator.ForClassLoader.of(Weaver.class.getClassLoader()), ClassFileLocator.ForClassLoader.ofSystemLoader());
+      ClassFileLocator.ForClassLoader.of(Weaver.class.getClassLoader()),
+      ClassFileLocator.ForClassLoader.ofSystemLoader());
   // The JDK's classes are loaded, not parsed, since they may be newer than Byte Buddy.
   private final TypePool types = new TypePool.Default.WithLazyResolution(
-      new TypePool.CacheProvider.Simple(), files, TypePool.Default.ReaderMode.FAST, TypePool.ClassLoading.ofPlatformLoader());
+      new TypePool.CacheProvider.Simple(), files, TypePool.Default.ReaderMode.FAST,
+      TypePool.ClassLoading.ofPlatformLoader());
   private final Map<String, DynamicType.Builder<?>> edits = new HashMap<>();
 
   private Weaver() {}
@@ -99,8 +101,8 @@ public final class Weaver {
   }
 
   private DynamicType.Builder<?> edit(String name) {
-    return edits.computeIfAbsent(name,
-        absent -> new ByteBuddy(ClassFileVersion.JAVA_V11).with(TypeValidation.DISABLED).redefine(describe(name), files));
+    return edits.computeIfAbsent(name, absent ->
+        new ByteBuddy(ClassFileVersion.JAVA_V11).with(TypeValidation.DISABLED).redefine(describe(name), files));
   }
 
   private TypeDescription describe(String name) {

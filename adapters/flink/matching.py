@@ -1,0 +1,38 @@
+"""How well a job's receives match its sends, worked out from its exported events and not by the analysis."""
+
+import json
+from collections import Counter
+from dataclasses import dataclass
+from pathlib import Path
+
+from local_cluster import Cluster
+
+
+@dataclass
+class Matching:
+    waking: int  # receives that ended a wait
+    matched: int  # those of them that have a send
+    kinds: Counter[tuple[int, str]]  # events by worker and kind, where a wait on another worker is "wait_on"
+    links: set[tuple[int, int]]  # the sender and receiver of every message that was matched
+
+
+def match(cluster: Cluster, job: str, trace: Path) -> Matching:
+    """The job must have had one generation, whose events are all still kept."""
+    cluster.run("export", f"--job={job}", "--format", "jsonl", "--out", trace).check_returncode()
+    sends, receives, waking = set(), set(), []
+    waiting: dict[int, bool] = {}
+    kinds: Counter[tuple[int, str]] = Counter()
+    with trace.open() as lines:
+        for event in map(json.loads, lines):
+            worker, kind = event["worker"], event["ev"]
+            kinds[worker, "wait_on" if "on" in event else kind] += 1
+            if kind == "send":
+                sends.add((worker, event["to"], event["ch"], event["seq"]))
+            elif kind == "recv":
+                message = (event["from"], worker, event["ch"], event["seq"])
+                receives.add(message)
+                waking += [message] if waiting.get(worker) else []
+            if kind in ("wait", "run", "recv"):
+                waiting[worker] = kind == "wait"
+    links = {message[:2] for message in sends & receives}
+    return Matching(len(waking), sum(message in sends for message in waking), kinds, links)

@@ -1,0 +1,69 @@
+"""Follows a job's reports, and grades them phase by phase."""
+
+import json
+import os
+import subprocess
+import threading
+import time
+from collections import Counter
+
+from local_cluster import Cluster, Json
+
+ACCUSATIONS = ("slow_worker", "skew", "slow_link", "slow_network", "silent_worker")
+HEALTHY: Json = {"kind": "none"}
+
+
+class Watch:
+    def __init__(self, cluster: Cluster, job: str) -> None:
+        self._seen: list[tuple[float, Json]] = []
+        self._phases: list[tuple[str, float, Json, float]] = []
+        self._ended = 0.0
+        self._follower = cluster.start(
+            "reports", "--job", job, "--follow", "--json", "--from", int(time.time()), stdout=subprocess.PIPE
+        )
+        threading.Thread(target=self._follow, daemon=True).start()
+
+    def phase(self, name: str, truth: Json, seconds: float = 0) -> None:
+        """From now the verdict should have the fields of `truth`, where `name` is the accused worker's."""
+        self._phases.append((name, time.time(), truth, os.getloadavg()[0]))
+        time.sleep(seconds)
+        self._ended = time.time() - 1  # the job is killed next, with its last events unsent
+
+    def grades(self) -> list[Json]:
+        ends = [phase[1] for phase in self._phases[1:]] + [self._ended]
+        time.sleep(3)
+        return [self._grade(*phase, end) for phase, end in zip(self._phases, ends)]
+
+    def _follow(self) -> None:
+        assert self._follower.stdout
+        for line in self._follower.stdout:
+            self._seen.append((time.time(), json.loads(line)))
+
+    def _grade(self, name: str, onset: float, truth: Json, load: float, end: float) -> Json:
+        seen = [(at, report) for at, report in self._seen if onset < report["window"] + 1 <= end]
+        judged = [judge(report, truth) for _, report in seen]
+        settled = max((i + 1 for i, result in enumerate(judged) if result != "right"), default=0)
+
+        def delay(times: list[float]) -> float | None:
+            return round(times[0] - onset, 1) if times else None
+
+        wrong = [report for (_, report), result in zip(seen, judged) if result == "wrong"]
+        return {
+            "phase": name,
+            "load_average": round(load),
+            "generations": sorted({report["generation"] for _, report in seen}),
+            "verdicts": dict(Counter(judged)),
+            "first_right_s": delay([at for (at, _), result in zip(seen, judged) if result == "right"]),
+            "lasting_right_s": delay([at for at, _ in seen[settled:]]),
+            "first_complete_s": delay([at for at, report in seen if report["complete"]]),
+            "wrong": [f"{report['window']}: {report['verdict']['text']}" for report in wrong[:4]],
+        }
+
+
+def judge(report: Json, truth: Json) -> str:
+    """Either right, wrong (any other accusation), or the verdict's kind."""
+    verdict = report["verdict"]
+    names = {worker["worker"]: worker.get("name") for worker in report["workers"]}
+    if truth.items() <= (verdict | {"name": names.get(verdict.get("worker"))}).items():
+        return "right"
+    return "wrong" if verdict["kind"] in ACCUSATIONS else str(verdict["kind"])
