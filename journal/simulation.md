@@ -1,0 +1,74 @@
+# What the simulation found
+
+**Problem.** The model check covered one slice. Spans, grace, generations, copies of reports, full disks and membership had only been
+reasoned about, and their bugs need three or four things to go wrong in the right order.
+
+## How it is built
+
+The real peers, stores, couriers and engine run in one thread on simulated parts; [the manual](../docs/simulation.md) lists the faults and
+checks. A seed takes about 0.1 s.
+
+- **Each seed draws one to eight kinds of fault**, not a little of all. A run with only wipes and cuts gets deep into those.
+- **A crash must fall inside a store's call**, though offloaded work is one event. So the disk counts down its next few changes, then
+  stops the loop and throws something that no store catches.
+- **A fifth of the runs have one failure at a time**, and demand complete reports within 3 s. Safety checks alone pass a cluster that is
+  merely slow.
+- **The oracle reads what leaves a source**, not what was recorded. That brought in the notes of dropped segments, and with them a bug.
+- **Mutants need no switches in the product.** One file is compiled again without the rule, and linked ahead of its library.
+
+## Bugs
+
+The first 60 seeds passed at the first try. The next 5,540 had 40 failures. None of the bugs lost an acknowledged event. Most stopped the
+reports for good.
+
+| what happened | cause | fix |
+|---|---|---|
+| A running job was refused for good, as "replaced". | The late `Join` of an older run, which had never registered, replaced it. | A source says when it began, and never replaces a later run. |
+| Reports stopped after one disk was lost. | With no room for a copy, a window had been sealed with a segment on that disk alone. | Sealing waits, and copies may overdraw a full store. |
+| One slow disk delayed a window by 6 s. | It was the first choice for a copy, and answered pings. | Peers say when their disk is slow, and are tried last. |
+| A peer lost a job's history. | A reader found damage between the archive's look and its append, which then passed for a deliberate gap. | The store refuses that append once. |
+| An empty peer skipped a job's history. | A cut-off peer felt current and had no reports, which was taken to mean that they had aged out. | Only a peer that has saved later reports is believed. |
+| Reports stopped after a drain. | The drained peer was seated again while another restarted, and then removed. | A dead peer is seated before a draining one. |
+| One failure acted as two. | A planner with an old ping named a boot that had gone. | Boots are in the ledger. |
+| A new generation never sealed. | It began in the past, in spans that named a removed peer and an old boot. | Seats vacated before a generation began vote without being asked. |
+| A give-up did not unblock the reports. | Spans went on naming the dead peer until its pings timed out. | The order covers five more windows. |
+| Nothing was sealed after an outage, with all disks full. | Each retry that was turned away held the grace clock, as if the backlog were coming in. | Only a stored segment holds it. |
+| The next run waited a minute after a long outage. | A closing generation searched all its remaining windows again for each one. | It remembers what it found. |
+| A job's first report took 3.06 s with one slow disk. | With no history, a question was hedged only after 2 s. | 1 s. |
+| A report was wrongly complete, in two ways. | Of two overlapping lives of a worker, the one not followed had dropped events, or had not ended. | It still counts for what is missing. |
+
+Reading the code for the give-up showed one more: a closing generation could end without a report for a window whose data was given up.
+
+## Failures that were the simulation's own
+
+Each of these changed the model or the demand, so each is recorded.
+
+- A cut of 4 ms lost frames without breaking the connection, which left calls hanging for seconds. TCP does not do that. Frames now wait out a
+  cut of under 2 s.
+- "One failure at a time" began the next fault while the last slow disk still had seconds of work queued.
+- Two runs of a job began at the same instant. Nothing can order those, so runs now begin at least a second apart. That is a real limit.
+- A drain of 450 windows took more than the 40 s allowed for recovery. It copies about ten windows a second, so it is now held to a pace.
+- The oracle demanded every report back after two disks were lost for good. A report is promised two copies.
+- A finished source whose last segments' holders are gone for good never learns their fate. The library's close has a time limit, so we left
+  that, and the simulated source exits too.
+
+## Removing a rule
+
+| without | first seed to fail | how |
+|---|---|---|
+| the fence | 17 | an acknowledged segment is not in its report |
+| the fence's wait for syncs | 44 | the same |
+| the fsync before acknowledging | 3 | the cluster never recovers; with an earlier schedule of faults, an acknowledged segment was lost |
+| the restart rule: no vote | 26 | an acknowledged segment is not in its report |
+| the restart rule: no writes | 3 | the same |
+| the copy before sealing | 13 | the cluster never recovers |
+| the compare-and-swap | 1 | a report is published twice |
+
+The fence's removal took 287 seeds to notice, and that of the rule against writes 864, before the simulated sources sent the empty
+segments that introduce a worker. Those arrive late and in a burst, which is probably why.
+
+## The long run
+
+Seeds 1 to 100,000 took 13.5 minutes on 16 cores, at commit `e22a070`, and seven failed: four by the held grace clock, and one each by the
+repeated search, the late first report and the oracle's demand for a third copy. The first three of these causes had survived over
+40,000 earlier seeds.
