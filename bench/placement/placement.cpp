@@ -1,16 +1,17 @@
 // Runs the parts of the analyzer that depend on placement, by slice or by worker, on real sockets and disks: delivery
-// of two synced copies, building timelines, matching receives to sends, and following one path back through a window.
+// of two synced copies, building timelines, matching receives to sends, and following one path back through a slice.
 // The two differ only in `owner`. By worker, matching is a shuffle and the path hops between peers.
 //
 // Usage: placement slice|worker PEERS SECONDS BUNDLE DIRECTORY PORT    (it plays the bundle's last window over and
 // over)
 #include <fmt/format.h>
+#include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <csignal>
-#include <thread>
+#include <set>
 
 #include "analysis/timeline.hpp"
 #include "store/segment_store.hpp"
@@ -50,8 +51,9 @@ struct Count {
 struct Store : Request<1> {
   using Reply = Count;
   bool first = false;
+  std::int64_t done_before = 0;
   std::vector<Blob> blobs;
-  MSGPACK_DEFINE(tick, first)
+  MSGPACK_DEFINE(tick, first, done_before)
 };
 struct Build : Request<2> {
   using Reply = Count;
@@ -105,6 +107,7 @@ class Peer {
   };
 
   Task<Count> keep(Store request) {
+    slices_.erase(slices_.begin(), slices_.lower_bound(request.done_before));
     for (const Blob& blob : request.blobs) {
       queued_.push_back({static_cast<StreamId>(request.tick), segment::verify(blob.view()), blob});
       if (request.first) slices_[request.tick].segments.push_back(blob);
@@ -190,7 +193,6 @@ class Peer {
       at.offset = waking == 0 ? 0 : std::min(at.offset - 1, slice.sent[at.worker][waking - 1]);
       if (waking > 0) at.worker = receives[waking - 1].peer;
     }
-    if (at.offset == 0) slices_.erase(slices_.begin(), slices_.lower_bound(at.tick - 3 * kSlicesPerWindow));
     co_return at;
   }
 
@@ -214,7 +216,7 @@ class Driver {
     runtime_.run();
   }
 
-  std::vector<Nanos> acknowledged, answered;  // from a slice's end, and from a window's
+  std::vector<Nanos> acknowledged, stitched, answered;  // from a slice's end, a window's, and the walk's start
   std::uint64_t shuffled_bytes = 0, walk_calls = 0;
 
  private:
@@ -239,7 +241,7 @@ class Driver {
       const auto last = segments.begin() + std::min(segments.size(), first + kWorkersPerSource);
       const int owner = setup_.owner(tick, first);
       for (const int peer : {owner, setup_.second(owner)}) {
-        const Store request{{tick}, peer == owner, {segments.begin() + first, last}};
+        const Store request{{tick}, peer == owner, *unfinished_.begin(), {segments.begin() + first, last}};
         calls.push_back(wire::call(runtime_.network(), setup_.address(peer), request, kTimeout));
       }
     }
@@ -253,14 +255,15 @@ class Driver {
   Task<> finish_window(std::int64_t last_tick, std::vector<wire::Promise<bool>> slices) {
     const Nanos closed = runtime_.loop().now();
     for (const auto& slice : slices) co_await slice;
+    stitched.push_back(runtime_.loop().now() - closed);
     Walk at{{last_tick}, setup_.workers - 1};
-    for (; at.tick > last_tick - kSlicesPerWindow; --at.tick) {
-      for (at.offset = analysis::kSliceEnd; at.offset > 0; ++walk_calls) {
-        const wire::Address peer = setup_.address(setup_.owner(at.tick, at.worker));
-        at = (co_await wire::call(runtime_.network(), peer, at, kTimeout)).value();
-      }
+    const Nanos began = runtime_.loop().now();
+    for (at.offset = analysis::kSliceEnd; at.offset > 0; ++walk_calls) {
+      const wire::Address peer = setup_.address(setup_.owner(at.tick, at.worker));
+      at = (co_await wire::call(runtime_.network(), peer, at, kTimeout)).value();
     }
-    answered.push_back(runtime_.loop().now() - closed);
+    unfinished_.erase(last_tick + 1 - kSlicesPerWindow);
+    answered.push_back(runtime_.loop().now() - began);
   }
 
   Task<> play(int seconds) {
@@ -268,6 +271,7 @@ class Driver {
     std::vector<wire::Promise<bool>> slices;
     for (std::int64_t tick = 0; tick < seconds * kSlicesPerWindow; ++tick) {
       co_await wire::sleep(runtime_.loop(), start + tick * kSliceLength - runtime_.loop().now());
+      if (slices.empty()) unfinished_.insert(tick);
       scope_.spawn(run_slice(tick, slices.emplace_back()));
       if (slices.size() == kSlicesPerWindow) scope_.spawn(finish_window(tick, std::exchange(slices, {})));
     }
@@ -277,6 +281,7 @@ class Driver {
 
   Setup setup_;
   const analysis::SealedWindow& window_;
+  std::set<std::int64_t> unfinished_;  // windows, by their first tick
   wire::Runtime runtime_{std::nullopt};
   wire::Scope scope_;
 };
@@ -295,7 +300,9 @@ int run(char** argv) {
 
   std::vector<pid_t> children;
   for (int index = 0; index < setup.peers; ++index) {
-    if (children.emplace_back(fork()) == 0) Peer(setup, index, fmt::format("{}/{}", argv[5], index));
+    if (children.emplace_back(fork()) != 0) continue;
+    prctl(PR_SET_PDEATHSIG, SIGKILL);
+    Peer(setup, index, fmt::format("{}/{}", argv[5], index));
   }
   const Driver driver(setup, window, seconds);
   for (const pid_t child : children) {
@@ -306,9 +313,12 @@ int run(char** argv) {
   getrusage(RUSAGE_CHILDREN, &usage);
   const double cpu_s =
       usage.ru_utime.tv_sec + usage.ru_stime.tv_sec + (usage.ru_utime.tv_usec + usage.ru_stime.tv_usec) / 1e6;
-  fmt::print("{} workers, {} peers, by {}: {:.2f} cores, ack {} ms, path {} ms, shuffle {} MB/s, {} calls a path\n",
-             setup.workers, setup.peers, argv[1], cpu_s / seconds, milliseconds(driver.acknowledged),
-             milliseconds(driver.answered), driver.shuffled_bytes / seconds / 1000000, driver.walk_calls / seconds);
+  fmt::print(
+      "{} workers, {} peers, by {}: {:.2f} cores, ack {} ms, stitch {} ms, shuffle {} MB/s, one slice's path {} ms in "
+      "{} calls\n",
+      setup.workers, setup.peers, argv[1], cpu_s / seconds, milliseconds(driver.acknowledged),
+      milliseconds(driver.stitched), driver.shuffled_bytes / seconds / 1000000, milliseconds(driver.answered),
+      driver.walk_calls / seconds);
   return 0;
 }
 
