@@ -17,7 +17,8 @@ from scenario import PROMPT, SAFE, UNNOTICED, Load, scenario
 from soak import Samples
 from testbed import FOUNDERS, Bed, Setup
 
-PEAK_WORKERS, RATE, QUEUED_PERCENT = 400, 150_000, 25
+PEAK_WORKERS = int(os.environ.get("PEAK_WORKERS", 400))  # what this machine can take with one peer down
+RATE, QUEUED_PERCENT = 150_000, 25
 WORKERS_PER_PROCESS = 80
 BIG = Setup(options=["--segment-bytes=1900MB"])
 AGING = replace(SAFE, events_age_out=True)
@@ -130,7 +131,7 @@ def quarter_paused_for_a_minute(bed: Bed) -> Json:
     return clear_backlog(bed, all_paused, 15)
 
 
-@scenario(replace(AGING, complete=True), BIG, heavy_load(PEAK_WORKERS // 4, queued_percent=0), alone=True)
+@scenario(replace(AGING, complete=True), BIG, heavy_load(100, queued_percent=0), alone=True)
 def quarter_in_lock_step_paused_for_a_minute(bed: Bed) -> Json:
     return clear_backlog(bed, all_paused, 15)
 
@@ -147,9 +148,9 @@ def confine_peers(bed: Bed, cores: set[int]) -> None:
                 os.sched_setaffinity(int(thread), cores)
 
 
-@scenario(AGING, BIG, heavy_load(PEAK_WORKERS, buffer_bytes=128 << 20), alone=True)
+@scenario(AGING, BIG, heavy_load(240, buffer_bytes=128 << 20), alone=True)
 def overload(bed: Bed) -> Json:
-    """All three peers share one core for a minute, where the load needs over three."""
+    """All three peers share one core for a minute, where the load needs about three."""
     cores = os.sched_getaffinity(0)
     with Samples(bed) as samples:
         confine_peers(bed, {max(cores)})

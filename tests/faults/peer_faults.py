@@ -2,6 +2,7 @@
 
 import errno
 import os
+import signal
 import time
 from dataclasses import replace
 from pathlib import Path
@@ -286,6 +287,17 @@ def power_cut_of_all_and_one_disk_lost(bed: Bed) -> None:
         bed.wipe(victim)
         bed.start(*FOUNDERS)
         bed.wait_ready()
+
+
+@scenario(SAFE, HOSTS, breaks="lost")
+def control_power_cut_with_syncs_skipped(bed: Bed) -> None:
+    """Shows that a power cut here really loses what was not synced, and that the checker sees it."""
+    for number in FOUNDERS:
+        bed.shim(number, sync_skipped=1)
+    bed.recorder.sources[0].send_signal(signal.SIGUSR1)  # which keeps windows open for the grace
+    time.sleep(3)
+    bed.cut_power(*FOUNDERS)
+    bed.start(*FOUNDERS)
 
 
 @scenario(SAFE, quick=True)

@@ -41,6 +41,7 @@ class Scenario:
     load: Load
     quick: bool  # pytest runs it
     alone: bool  # it needs the whole machine
+    breaks: str  # a rule that the checker must find broken, in a control that goes beyond the guarantees
 
     def play(self, directory: Path, seed: int, timed: bool) -> Json:
         """Returns figures, and `failures`. Keeps the recording and the peers' logs in `directory`."""
@@ -63,7 +64,11 @@ class Scenario:
             keep_ledger_logs(bed)
         expect = self.expect if timed else dataclasses.replace(self.expect, within_s=math.inf)
         violations, by_job = check(History.load([directory]), expect)
-        return {**by_job.get(bed.recorder.job, {}), **figures, "failures": failures + describe(violations)}
+        if not self.breaks:
+            failures += describe(violations)
+        elif not any(violation.rule == self.breaks for violation in violations):
+            failures.append(f"the checker did not find the rule `{self.breaks}` broken")
+        return {**by_job.get(bed.recorder.job, {}), **figures, "failures": failures}
 
 
 def keep_ledger_logs(bed: Bed) -> None:
@@ -76,12 +81,17 @@ SCENARIOS: dict[str, Scenario] = {}
 
 
 def scenario(
-    expect: Expect, setup: Setup = Setup(), load: Load = light_load, quick: bool = False, alone: bool = False
+    expect: Expect,
+    setup: Setup = Setup(),
+    load: Load = light_load,
+    quick: bool = False,
+    alone: bool = False,
+    breaks: str = "",
 ) -> Callable[[Script], Script]:
     """Lists a script under its function's name."""
 
     def register(script: Script) -> Script:
-        SCENARIOS[script.__name__] = Scenario(script, expect, setup, load, quick, alone)
+        SCENARIOS[script.__name__] = Scenario(script, expect, setup, load, quick, alone, breaks)
         return script
 
     return register

@@ -1,5 +1,5 @@
-// Preloaded into a peer, this slows or fails its syncs and shifts its wall clock. The harness sets the faults while the
-// peer runs, in the file that $FAULT_SHIM names. etcd makes its own system calls, and is not affected.
+// Preloaded into a peer, this slows, fails or skips its syncs and shifts its wall clock. The harness sets the faults
+// while the peer runs, in the file that $FAULT_SHIM names. etcd makes its own system calls, and is not affected.
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <sys/mman.h>
@@ -15,7 +15,7 @@ namespace {
 
 // testbed.py writes these, in this order.
 struct Faults {
-  std::atomic<std::int64_t> sync_delay_ms, sync_errno, clock_offset_s;
+  std::atomic<std::int64_t> sync_delay_ms, sync_errno, sync_skipped, clock_offset_s;
 };
 
 const Faults& faults() {
@@ -37,6 +37,7 @@ Function* original(const char* name) {
 
 int faulty_sync(const char* name, int file) {
   if (const std::int64_t delay_ms = faults().sync_delay_ms; delay_ms > 0) usleep(delay_ms * 1000);
+  if (faults().sync_skipped != 0) return 0;
   if (faults().sync_errno == 0) return original<int(int)>(name)(file);
   errno = static_cast<int>(faults().sync_errno);
   return -1;

@@ -139,11 +139,13 @@ class Bed:
         with repeating(stutter, 0.01):
             yield
 
-    def shim(self, number: int, sync_delay_ms: int = 0, sync_errno: int = 0, clock_offset_s: int = 0) -> None:
+    def shim(
+        self, number: int, sync_delay_ms: int = 0, sync_errno: int = 0, sync_skipped: int = 0, clock_offset_s: int = 0
+    ) -> None:
         """Sets the faults of shim.cpp, which outlast a restart."""
-        self.note(f"shim: {sync_delay_ms=} {sync_errno=} {clock_offset_s=}", number)
+        self.note(f"shim: {sync_delay_ms=} {sync_errno=} {sync_skipped=} {clock_offset_s=}", number)
         descriptor = os.open(f"{self.peers[number].directory}.shim", os.O_WRONLY | os.O_CREAT)
-        os.write(descriptor, struct.pack("qqq", sync_delay_ms, sync_errno, clock_offset_s))
+        os.write(descriptor, struct.pack("qqqq", sync_delay_ms, sync_errno, sync_skipped, clock_offset_s))
         os.close(descriptor)
 
     def wipe(self, number: int) -> None:
