@@ -88,8 +88,9 @@ def main() -> None:
             ]
             results = [lane.result() for lane in lanes]
             reports = cluster.reports("lane-0")
-    print(f"lane 0: {sum(r['complete'] for r in reports)} of {len(reports)} reports complete,", end=" ")
-    print(f"median {statistics.median(r['events'] for r in reports):.0f} events/s")
+    events = statistics.median(report["events"] for report in reports if report["complete"])
+    dropping = sum(gap["reason"] == "dropped" for report in reports for gap in report["missing"])
+    print(f"the trivial job records {events:.0f} events/s; its reports list {dropping} drops")
     for work in list(HASH_ROUNDS)[: arguments.lanes]:
         summarize(work, [one for lane, rounds in enumerate(results) if work_of(lane) == work for one in rounds])
 

@@ -74,7 +74,8 @@ NATIVE(void, output, jlong worker) { holdup_output((holdup_worker*)worker); }
 NATIVE(void, end, jlong worker) { holdup_end((holdup_worker*)worker); }
 
 NATIVE(jlong, openRelay, jlong job) { return (jlong)holdup_relay_open((holdup_job*)job); }
-NATIVE(void, relaySend, jlong relay, jint from, jint to, jint ch, jlong seq) {
-  holdup_relay_send((holdup_relay*)relay, from, to, ch, seq);
+NATIVE(void, relaySend, jlong job, jlong relay, jlong ago_ns, jint from, jint to, jint ch, jlong seq) {
+  if (relay == 0) return; /* and the job may be closed */
+  holdup_relay_send_at((holdup_relay*)relay, holdup_now((holdup_job*)job) - ago_ns, from, to, ch, seq);
 }
 NATIVE(void, closeRelay, jlong relay) { holdup_relay_close((holdup_relay*)relay); }

@@ -1,16 +1,38 @@
 package holdup.flink;
 
 /** One end of a channel between two subtasks. Flink lets one thread at a time take buffers from it. */
-final class Link {
-  final Subtask owner;
+public final class Link {
+  private static final long NEVER = Long.MIN_VALUE;
+
   final int peer;
   final int channel;
+  private final Subtask owner;
   private long latest;
+  private volatile long offeredAtNs = NEVER;
 
   Link(Subtask owner, int peer, int channel) {
     this.owner = owner;
     this.peer = peer;
     this.channel = channel;
+  }
+
+  /** From any thread: the reader is being told that there is something to take. */
+  public void offered() {
+    owner.offered();
+    offeredAtNs = System.nanoTime();
+  }
+
+  /** The subpartition was polled, and `gave` a buffer or not. */
+  public void polled(boolean gave, int sequenceNumber) {
+    final long offered = offeredAtNs;
+    offeredAtNs = NEVER;
+    if (gave) {
+      // A local reader takes the buffer itself. Were the send stamped then, its waking up would take no time, and any
+      // remote link would look hundreds of times slower.
+      final Subtask reader = Hooks.current();
+      final boolean woke = offered != NEVER && reader != null && reader.isIdle();
+      owner.sent(woke ? System.nanoTime() - offered : 0, peer, channel, widen(sequenceNumber));
+    }
   }
 
   /** Widens Flink's 32-bit sequence number, which wraps. It may step back a little: barriers overtake data. */

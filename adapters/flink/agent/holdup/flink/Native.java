@@ -74,7 +74,7 @@ final class Native {
 
   static native long openRelay(long job);
 
-  static native void relaySend(long relay, int from, int to, int ch, long seq);
+  static native void relaySend(long job, long relay, long agoNs, int from, int to, int ch, long seq);
 
   static native void closeRelay(long relay);
 }

@@ -74,14 +74,14 @@ final class Session {
   }
 
   /** From any thread, at any time. */
-  void send(int from, int to, int ch, long seq) {
+  void send(long agoNs, int from, int to, int ch, long seq) {
     Handle relay = relays.get(Thread.currentThread());
     if (relay == null) {
       relay = openRelay();
     }
     final long pointer = relay.borrow();
     try {
-      Native.relaySend(pointer, from, to, ch, seq);
+      Native.relaySend(job, pointer, agoNs, from, to, ch, seq);
     } finally {
       relay.giveBack(pointer);
     }

@@ -18,8 +18,8 @@ import org.apache.flink.streaming.runtime.tasks.mailbox.MailboxProcessor;
  * Turns what the hooks see of one subtask into its worker's events. A run lasts for one network buffer or one mail, and
  * its records are read from Flink's own counter when it ends, so nothing is done for each record.
  *
- * <p>It belongs to the task's thread. Any thread may call {@link #sent}, and a legacy source's own thread reports
- * its waits for buffers.
+ * <p>It belongs to the task's thread. Any thread may call {@link #offered} and {@link #sent}, and a legacy source's
+ * own thread reports its waits for buffers.
  */
 public final class Subtask {
   private enum State { RESTORING, RUNNING, IDLE, BLOCKED }
@@ -139,15 +139,16 @@ public final class Subtask {
     worker.run(op);
   }
 
-  /** A buffer leaves the subpartition that has this tag. */
-  public static void sent(Object tag, int sequenceNumber) {
-    final Link link = (Link) tag;
-    final Subtask sender = link.owner;
+  /** Output is ready. */
+  void offered() {
     // A legacy source's work cannot be told from its waits for input. An empty run ends the path at that input.
-    if (sender.legacySource && !sender.outOfBuffers) {
-      sender.markLegacyInput();
+    if (legacySource && !outOfBuffers) {
+      markLegacyInput();
     }
-    sender.worker.send(link.peer, link.channel, link.widen(sequenceNumber));
+  }
+
+  void sent(long agoNs, int to, int ch, long seq) {
+    worker.send(agoNs, to, ch, seq);
   }
 
   /** An output buffer is begun. A source that never waits has nothing else to end its runs. */
@@ -197,6 +198,10 @@ public final class Subtask {
   void end() {
     finishRun(State.RESTORING);
     worker.end();
+  }
+
+  boolean isIdle() {
+    return state == State.IDLE;
   }
 
   private boolean isTraced() {

@@ -42,8 +42,8 @@ final class Worker {
   }
 
   /** This goes through the calling thread's own ring, so it competes with nothing. */
-  void send(int to, int ch, long seq) {
-    session.send(number, to, ch, seq);
+  void send(long agoNs, int to, int ch, long seq) {
+    session.send(agoNs, number, to, ch, seq);
   }
 
   void end() {

@@ -1,6 +1,7 @@
 package holdup.flink.weaver;
 
 import holdup.flink.Hooks;
+import holdup.flink.Link;
 import holdup.flink.Subtask;
 import holdup.flink.Tagged;
 import java.util.Optional;
@@ -123,13 +124,23 @@ final class Advices {
     }
   }
 
+  interface Offer {
+    @OnMethodEnter(suppress = Throwable.class)
+    static void enter(@This Object subpartition) {
+      final Link link = (Link) ((Tagged) subpartition).holdupTag();
+      if (link != null) {
+        link.offered();
+      }
+    }
+  }
+
   interface Send {
     // Flink skips a buffer without bytes at the other end.
     @OnMethodExit(suppress = Throwable.class)
     static void exit(@This Object subpartition, @Return BufferAndBacklog next) {
-      final Object link = ((Tagged) subpartition).holdupTag();
-      if (link != null && next != null && next.buffer().readableBytes() > 0) {
-        Subtask.sent(link, next.getSequenceNumber());
+      final Link link = (Link) ((Tagged) subpartition).holdupTag();
+      if (link != null) {
+        link.polled(next != null && next.buffer().readableBytes() > 0, next == null ? 0 : next.getSequenceNumber());
       }
     }
   }

@@ -76,6 +76,7 @@ public final class Weaver {
     hook(TASKS + "mailbox.GaugePeriodTimer", isConstructor(), "Suspend");
     hook(TASKS + "mailbox.TaskMailboxImpl", named("take"), "TakeMail");
     hook(TASKS + "mailbox.Mail", named("run"), "RunMail");
+    hook(SUBPARTITION, named("notifyDataAvailable"), "Offer");
     hook(SUBPARTITION, named("pollBuffer"), "Send");
     hook(NETWORK + "partition.consumer.LocalInputChannel", named("getNextBuffer"), "Receive");
     hook(NETWORK + "partition.consumer.RemoteInputChannel", named("getNextBuffer"), "Receive");
