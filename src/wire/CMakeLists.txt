@@ -5,4 +5,6 @@ target_compile_definitions(holdup_wire PRIVATE ASIO_DISABLE_VISIBILITY ASIO_NO_D
 # Otherwise Asio's allocator depends on the order of includes, and one file frees what another got by other means.
 target_compile_definitions(holdup_wire PRIVATE ASIO_DISABLE_STD_ALIGNED_ALLOC)
 # ThreadSanitizer cannot see Asio's fences, and says so at each. What crosses threads here goes through a mutex.
-target_compile_options(holdup_wire PRIVATE $<$<AND:$<CXX_COMPILER_ID:GNU>,$<STREQUAL:${HOLDUP_SANITIZE},thread>>:-Wno-tsan>)
+if(HOLDUP_SANITIZE STREQUAL "thread")
+  target_compile_options(holdup_wire PRIVATE $<$<CXX_COMPILER_ID:GNU>:-Wno-tsan>)
+endif()
