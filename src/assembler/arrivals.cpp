@@ -67,7 +67,7 @@ class SliceNews {
 }  // namespace
 
 Awaited awaited(const cluster::LedgerState& ledger, const cluster::JobRecord& job, const wire::Span& span,
-                const cluster::Replies<cluster::Poll>& replies) {
+                const cluster::Replies<cluster::Poll>& replies, bool hurried) {
   // Another assembler has seen enough, and sources can no longer count on this window.
   if (std::ranges::any_of(replies, [](const auto& reply) { return reply.second.fenced; })) return {};
 
@@ -84,7 +84,7 @@ Awaited awaited(const cluster::LedgerState& ledger, const cluster::JobRecord& jo
       if (!expected || !news.deliverable() || news.arrived(worker)) continue;
       if (!grace_used) {
         result.peers.insert(news.unanswered().begin(), news.unanswered().end());
-      } else if (*grace_used < (job.silent.has(worker) && !news.heard(worker) ? kShortGrace : kGrace)) {
+      } else if (!hurried || *grace_used < (job.silent.has(worker) && !news.heard(worker) ? kShortGrace : kGrace)) {
         workers.insert(worker);
       }
     }

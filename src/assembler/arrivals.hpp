@@ -16,8 +16,9 @@ struct Awaited {
   bool empty() const { return workers.empty() && peers.empty(); }
 };
 
-// Whom the job's next window is still worth waiting for, by what its holders say.
+// Whom the job's next window is still worth waiting for, by what its holders say. Unless `hurried`, grace does not
+// run out.
 Awaited awaited(const cluster::LedgerState& ledger, const cluster::JobRecord& job, const wire::Span& span,
-                const cluster::Replies<cluster::Poll>& replies);
+                const cluster::Replies<cluster::Poll>& replies, bool hurried);
 
 }  // namespace holdup::assembler

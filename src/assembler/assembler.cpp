@@ -12,7 +12,7 @@ constexpr Nanos kStandInAfter = 700 * kMillisecond;
 constexpr Nanos kAnyoneAfter = 10 * kSecond;
 constexpr Nanos kCheckEvery = 100 * kMillisecond;
 // Windows analysed side by side. Each keeps its slices decoded in their holders' memory.
-constexpr int kWindowsAtOnce = 3;
+constexpr int kWindowsAtOnce = 4;
 
 }  // namespace
 

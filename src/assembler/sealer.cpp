@@ -17,6 +17,12 @@ constexpr Nanos kLongestPause = 100 * kMillisecond;
 constexpr std::uint32_t kSilentWindowsToClose = 60;
 // Unpublished manifests stay in the ledger, so a long stall in analysis stalls sealing too.
 constexpr std::ptrdiff_t kMaxUnpublished = 120;
+// With this many, a report is waiting for analysis and not for the job, so a late source may as well have more time.
+constexpr std::ptrdiff_t kAnalysisBacklog = 6;
+
+std::ptrdiff_t unpublished(const cluster::Job& job) {
+  return std::distance(job.manifests.upper_bound(job.head), job.manifests.end());
+}
 
 bool all_left(const JobRecord& job) { return job.left.count() == job.workers; }
 
@@ -55,7 +61,7 @@ Sealer::Record Sealer::record() const {
 bool Sealer::due() const {
   const cluster::Job* job = context_.ledger().job(name_);
   if (!job || job->record->phase == Phase::closed) return false;
-  if (std::distance(job->manifests.upper_bound(job->head), job->manifests.end()) >= kMaxUnpublished) return false;
+  if (unpublished(*job) >= kMaxUnpublished) return false;
   const JobRecord& record = *job->record;
   return record.phase == Phase::closing || is_over(record) ||
          (record.next < context_.open_window() && record.next <= context_.ledger().spans_end());
@@ -102,13 +108,15 @@ wire::Task<> Sealer::attempt(Record job) {
 }
 
 wire::Task<bool> Sealer::arrived(Record job, cluster::Ref<wire::Span> span) {
+  const cluster::Job* known = context_.ledger().job(name_);
+  const bool hurried = !known || unpublished(*known) < kAnalysisBacklog;
   const auto all_in = [&](const cluster::Replies<cluster::Poll>& replies) {
-    return assembler::awaited(context_.ledger(), *job, *span, replies).peers.empty();
+    return assembler::awaited(context_.ledger(), *job, *span, replies, hurried).peers.empty();
   };
   const cluster::Poll request{{}, job->stream, job->next};
   const auto holders = holders_of(*span, job->stream, job->next);
   const auto replies = co_await cluster::canvass<cluster::Poll>(context_, holders, request, kPollTimeout, all_in);
-  awaited_ = assembler::awaited(context_.ledger(), *job, *span, replies);
+  awaited_ = assembler::awaited(context_.ledger(), *job, *span, replies, hurried);
   const bool all_arrived = awaited_.empty();
   co_return all_arrived;
 }

@@ -25,7 +25,7 @@ class GraceClock {
     }
     if (now < held_until_) return;
     // Overload slows the clock and does not stop it, or no report would come until the overload ended.
-    reading_ += std::exchange(behind_, false) ? elapsed / 4 : elapsed;
+    reading_ += now < behind_until_ ? elapsed / 4 : elapsed;
   }
 
   // While sources deliver what an outage kept back, the rest of it is still on its way.
@@ -33,17 +33,18 @@ class GraceClock {
     if (window <= backlog_through_) hold(now);
   }
   // The holder turned a segment away, or kept one waiting.
-  void fell_behind() { behind_ = true; }
+  void fell_behind(Nanos now) { behind_until_ = now + kLongestBackOff; }
   Nanos reading() const { return reading_; }
 
  private:
   static constexpr Nanos kPause = 5 * kTick;
   static constexpr Nanos kHold = 300 * kMillisecond;
+  static constexpr Nanos kLongestBackOff = kSecond;  // a source that was turned away may wait this long
   void hold(Nanos now) { held_until_ = now + kHold; }
 
-  Nanos reading_ = 0, ticked_at_ = 0, held_until_ = 0;
+  Nanos reading_ = 0, ticked_at_ = 0, held_until_ = 0, behind_until_ = 0;
   WindowId backlog_through_ = 0;
-  bool outage_ = true, behind_ = false;
+  bool outage_ = true;
 };
 
 }  // namespace holdup::holder

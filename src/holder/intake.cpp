@@ -53,7 +53,7 @@ PutStatus Intake::admit(StreamId id, const segment::Header& header) {
     return PutStatus::absent;
   }
   if (committer_.busy()) {
-    grace_.fell_behind();
+    grace_.fell_behind(context_.loop.now());
     return PutStatus::retry;
   }
   stream.windows[window].arrival_at = context_.loop.now();
@@ -85,7 +85,7 @@ wire::Task<wire::Put::Reply> Intake::put(wire::Put request) {
       context_.counters.events_stored += events;
       context_.counters.bytes_stored += bytes;
     } else {
-      grace_.fell_behind();
+      grace_.fell_behind(context_.loop.now());
       const PutStatus instead = result == Committer::Appended::full ? PutStatus::retry : PutStatus::absent;
       std::ranges::replace(reply.statuses, PutStatus::stored, instead);
     }
@@ -173,7 +173,7 @@ wire::Task<> Intake::count_grace() {
     const WindowId open = context_.open_window();
     const cluster::LedgerState& ledger = context_.ledger();
     const bool slow_disk = context_.roll.own_health().slow_disk = committer_.delay() > kSlowCommit;
-    if (slow_disk) grace_.fell_behind();
+    if (slow_disk) grace_.fell_behind(context_.loop.now());
     grace_.tick(context_.loop.now(), open != 0 && ledger.spans_end() >= open, open);
     context_.roll.own_health().damaged = store_.usage().damaged;
 

@@ -1,0 +1,1 @@
+holdup_test(holder holdup_holder)

@@ -1,0 +1,53 @@
+#include "holder/grace_clock.hpp"
+
+#include <gtest/gtest.h>
+
+namespace holdup::holder {
+namespace {
+
+class GraceClockTest : public testing::Test {
+ protected:
+  GraceClockTest() { run(kSecond); }
+
+  // Returns how much grace passed, with `each_second` done once a second.
+  Nanos run(
+      Nanos duration, const std::function<void()>& each_second = [] {}, bool accepting = true) {
+    const Nanos before = clock.reading();
+    for (Nanos passed = 0; passed < duration; passed += GraceClock::kTick) {
+      if (passed % kSecond == 0) each_second();
+      now += GraceClock::kTick;
+      clock.tick(now, accepting, window_at(now));
+    }
+    return clock.reading() - before;
+  }
+
+  GraceClock clock;
+  Nanos now = 1000 * kSecond;
+};
+
+TEST_F(GraceClockTest, KeepsTimeWhileTheHolderIsWell) { EXPECT_EQ(run(5 * kSecond), 5 * kSecond); }
+
+TEST_F(GraceClockTest, DoesNotCountAPauseOrAnOutage) {
+  now += 60 * kSecond;
+  EXPECT_LT(run(kSecond), kSecond);
+  EXPECT_EQ(run(
+                5 * kSecond, [] {}, false),
+            0);
+}
+
+TEST_F(GraceClockTest, WaitsForAnOutagesBacklogButNotForAWorkerThatIsAlwaysLate) {
+  const WindowId before_outage = window_at(now);
+  run(
+      10 * kSecond, [] {}, false);
+  EXPECT_LT(run(5 * kSecond, [&] { clock.took_segment(now, before_outage); }), 5 * kSecond);
+  EXPECT_EQ(run(5 * kSecond, [&] { clock.took_segment(now, window_at(now) - 3); }), 5 * kSecond);
+}
+
+TEST_F(GraceClockTest, StaysSlowBetweenTheRetriesOfASourceThatWasTurnedAway) {
+  const Nanos passed = run(20 * kSecond, [&] { clock.fell_behind(now); });
+  EXPECT_GT(passed, 0);
+  EXPECT_LT(passed, 7 * kSecond);
+}
+
+}  // namespace
+}  // namespace holdup::holder
