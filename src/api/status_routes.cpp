@@ -66,6 +66,7 @@ Response get_status(const Call& call) {
        {"time_ms", status.time / kMillisecond},
        {"current", status.current},
        {"ready", status.ready},
+       {"repairing", status.repairing},
        {"problems", problems(status)},
        {"ledger", status.ledger_state},
        {"peers", std::move(peers)},

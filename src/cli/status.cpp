@@ -52,6 +52,7 @@ Table storage_table(const Json& status) {
   table.add({"raw events", used("segments"),
              fmt::format("{:.1f} minutes retained; {} written a day", status.value("retained_seconds", 0.0) / 60,
                          format_bytes(status.at("written_bytes_per_day")))});
+  table.add({"second copies", status.at("repairing") ? "being restored" : "in place"});
   table.add({"reports", used("reports")});
   table.add({"pinned incidents", used("incidents"), "bundles: " + status.at("incidents").at("bundles").dump()});
   table.add({"ledger", status.value("ledger", "")});

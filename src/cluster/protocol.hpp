@@ -24,7 +24,8 @@ struct Health {
   ledger::Revision archived = 0;  // every report committed by this revision is on its disk
   std::uint64_t damaged = 0;      // segments that it has found corrupt
   bool slow_disk = false;         // a write has been waiting for long
-  MSGPACK_DEFINE(boot, following, accepting, current, ready, drained, archived, damaged, slow_disk)
+  std::uint64_t repaired = 0;     // the fingerprint of the peers for which it last restored two copies
+  MSGPACK_DEFINE(boot, following, accepting, current, ready, drained, archived, damaged, slow_disk, repaired)
 };
 
 struct Ping : PeerRequest<64> {

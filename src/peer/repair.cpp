@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "assembler/stock.hpp"
+#include "base/hash.hpp"
 
 namespace holdup::peer {
 namespace {
@@ -15,8 +16,7 @@ constexpr Nanos kRecoverEvery = 200 * kMillisecond;
 constexpr Nanos kWatchEvery = kSecond;
 // A restart is usually over by then, with its disk intact.
 constexpr Nanos kSettleFor = 10 * kSecond;
-// Background copying rests this many times as long as it works.
-constexpr int kRestFactor = 2;
+constexpr Nanos kRetryAfter = 3 * kSecond;
 
 }  // namespace
 
@@ -48,20 +48,33 @@ wire::Task<> Repair::recover() {
   }
 }
 
-std::string Repair::fingerprint() const {
+std::uint64_t Repair::fingerprint() const {
   std::string text;
   for (const auto& [peer, record] : context_.ledger().peers) {
     if (const auto health = context_.roll.health(peer)) text += fmt::format("{} {},", health->boot, health->damaged);
   }
-  return text;
+  return hash(text);
+}
+
+bool Repair::under_way() const {
+  const std::uint64_t current = fingerprint();
+  return std::ranges::none_of(context_.ledger().peers, [&](const auto& peer) {
+    const auto health = context_.roll.health(peer.first);
+    return health && health->repaired == current;
+  });
+}
+
+bool Repair::peer_away() const {
+  return std::ranges::any_of(context_.ledger().peers, [&](const auto& peer) {
+    return peer.second->duty != cluster::Duty::removed && !context_.roll.health(peer.first);
+  });
 }
 
 wire::Task<> Repair::watch() {
   const wire::Address& self = context_.self.peer;
   const auto own_seat = [&](const wire::Seat& seat) { return seat.peer == self; };
-  std::string seen;
-  std::string repaired;
-  Nanos seen_at = 0;
+  std::uint64_t seen = 0;
+  Nanos start_at = 0;
   for (;;) {
     co_await wire::sleep(context_.loop, kWatchEvery);
     if (!context_.mirror.fresh() || !context_.roll.own_health().current) continue;
@@ -74,13 +87,13 @@ wire::Task<> Repair::watch() {
       if (needed) drained = co_await double_retained(self);
     }
 
-    const std::string current = fingerprint();
-    if (std::exchange(seen, current) != current) seen_at = context_.loop.now();
-    if (current == repaired || context_.loop.now() - seen_at < kSettleFor || context_.roll.rank(0) != 0) continue;
+    const std::uint64_t current = fingerprint();
+    if (std::exchange(seen, current) != current) start_at = context_.loop.now() + (peer_away() ? kSettleFor : 0);
+    if (!under_way() || context_.loop.now() < start_at || context_.roll.rank(0) != 0) continue;
     const bool needed = co_await double_needed({});
     const bool retained = co_await double_retained({});
-    repaired = needed && retained ? current : "";
-    seen_at = context_.loop.now();
+    if (needed && retained) context_.roll.own_health().repaired = current;
+    start_at = context_.loop.now() + kRetryAfter;
   }
 }
 
@@ -115,7 +128,7 @@ wire::Task<bool> Repair::double_retained(wire::Address leaving) {
       if (outcome == Outcome::failed) co_return false;
       if (outcome == Outcome::aged_out) break;
       window = found.front().previous;
-      co_await wire::sleep(context_.loop, kRestFactor * (context_.loop.now() - began));
+      co_await wire::sleep(context_.loop, context_.loop.now() - began);  // it rests as long as it works
     }
   }
   co_return true;

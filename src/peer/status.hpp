@@ -41,6 +41,7 @@ struct Status {
   bool current = false;  // its reports are up to date with the ledger, so it may answer for them
   bool ready = false;    // current, and its restart no longer counts as a failure
   std::string why_not_ready;
+  bool repairing = false;  // the raw events of some published windows may be on one disk only
   std::string ledger_state;
   std::vector<PeerState> peers;
   std::vector<JobState> jobs;
