@@ -7,7 +7,7 @@ namespace holdup::cli {
 namespace {
 
 constexpr Nanos kRefreshEvery = 100 * kMillisecond;
-constexpr Nanos kLedgerReturnsWithin = 2 * kSecond;
+constexpr Nanos kNewsArrivesWithin = 2 * kSecond;
 constexpr Nanos kStaleAfter = 2 * kSecond;
 
 template <class T>
@@ -70,19 +70,27 @@ std::string PeerBackend::administer(peer::Order order, const std::string& peer) 
   return run_on_loop<std::string>([this, order, peer] { return carry_out(order, peer); });
 }
 
+// News that a peer has become ready takes a moment to get here.
+wire::Task<wire::Address> PeerBackend::find_heir(wire::Address member) {
+  for (const Nanos deadline = loop_.now() + kNewsArrivesWithin; loop_.now() < deadline;) {
+    for (const peer::PeerState& peer : status().peers) {
+      if (peer.ready && !peer.draining && !peer.ledger_member) co_return peer.address;
+    }
+    co_await wire::sleep(loop_, kRefreshEvery);
+  }
+  throw Error(member + " runs a ledger member, and no other peer is ready to take it on");
+}
+
 wire::Task<std::string> PeerBackend::carry_out(peer::Order order, wire::Address address) {
   if (order == peer::Order::give_up) {
     // The ledger may itself be waiting for that peer.
     co_await ledger_.give_up_member(address);
-    co_await node_.wait_for_ledger(kLedgerReturnsWithin);
+    co_await node_.wait_for_ledger(kNewsArrivesWithin);
   }
   node_.check(order, address);
   if (order == peer::Order::remove && std::ranges::count(ledger_.status().members, address) > 0) {
-    const std::vector<peer::PeerState> peers = status().peers;
-    const auto heir = std::ranges::find_if(
-        peers, [](const peer::PeerState& peer) { return peer.ready && !peer.draining && !peer.ledger_member; });
-    if (heir == peers.end()) throw Error(address + " runs a ledger member, and no other peer is ready to take it on");
-    co_await ledger_.replace_member(address, heir->address);
+    const wire::Address heir = co_await find_heir(address);
+    co_await ledger_.replace_member(address, heir);
   }
   co_return co_await node_.administer(order, address);
 }

@@ -24,6 +24,7 @@ class PeerBackend : public api::Backend {
   template <class T>
   T run_on_loop(std::function<wire::Task<T>()> start);
   wire::Task<> refresh_status();
+  wire::Task<wire::Address> find_heir(wire::Address member);
   wire::Task<std::string> carry_out(peer::Order order, wire::Address address);
 
   wire::Loop& loop_;
