@@ -53,7 +53,8 @@ HOLDUP_API holdup_job* holdup_open(const holdup_options* options);
 /* Why this thread's last holdup_open or holdup_worker_open returned null; empty if the library is turned off. */
 HOLDUP_API const char* holdup_error(void);
 /* Ends the workers that are still open (a paced job abandons them), and frees every handle; no thread may be recording.
- * Waits up to `flush_ms` for acknowledgements, but not for a cluster that does not answer. `counters` may be null. */
+ * Waits up to `flush_ms` for acknowledgements, but not for a cluster that does not answer or has been taking nothing.
+ * `counters` may be null. */
 HOLDUP_API void holdup_close(holdup_job* job, uint32_t flush_ms, holdup_counters* counters);
 HOLDUP_API void holdup_read_counters(holdup_job* job, holdup_counters* counters);
 /* Why events are not being acknowledged, in words; empty when they are. Writes and returns as snprintf does. */

@@ -19,6 +19,7 @@ constexpr Nanos kFirstRetry = 50 * kMillisecond;
 constexpr int kMaxRetryDoublings = 4;
 constexpr Nanos kHopelessAfter = kSecond;  // then even a slow third holder is worth trying
 constexpr Nanos kSilentAfter = 750 * kMillisecond;
+constexpr Nanos kStuckAfter = 3 * kSecond;  // longer than a cluster takes to start, or to close a generation
 constexpr std::size_t kAdvisers = 3;
 constexpr SliceId kMaxUnbornSlices = 10 * kSlicesPerWindow;
 constexpr int kCopies = 2;
@@ -52,6 +53,7 @@ Courier::Courier(wire::Loop& loop, wire::Network& network, Options options)
       options_(std::move(options)),
       backlog_([this](const segment::Header& header, Fate fate) {
         if (fate == Fate::acknowledged) problem_.clear();
+        if (fate != Fate::dropped) progress_at_ = loop_.now();
         if (options_.on_settled) options_.on_settled(header, fate);
       }),
       directory_(options_.seeds),
@@ -65,6 +67,7 @@ Courier::Courier(wire::Loop& loop, wire::Network& network, Options options)
 }
 
 void Courier::submit(std::vector<Blob> segments) {
+  if (idle()) progress_at_ = loop_.now();
   for (Blob& segment : segments) backlog_.add(std::move(segment));
   backlog_.trim(options_.budget_bytes);
   pump();
@@ -77,6 +80,11 @@ void Courier::introduce(segment::Key key, segment::Names names, SliceId first) {
 
 bool Courier::answering() const {
   return !directory_.all_down() && loop_.now() - unanswered_since_.value_or(loop_.now()) < kSilentAfter;
+}
+
+bool Courier::stuck() {
+  const auto in_flight = [](const auto& lot) { return lot.second.in_flight(); };
+  return loop_.now() - progress_at_ >= kStuckAfter && std::ranges::none_of(backlog_.lots(), in_flight);
 }
 
 template <class Request, class Done>

@@ -42,6 +42,8 @@ class Courier {
   std::size_t buffered_bytes() const { return backlog_.bytes(); }
   // False once every known peer has failed, or none has answered for a while.
   bool answering() const;
+  // Whether the cluster has taken nothing for seconds, and is not working on anything either.
+  bool stuck();
   // Why segments are not getting through, in words; empty again once one is acknowledged.
   const std::string& problem() const { return problem_; }
   StreamId stream() const { return stream_; }  // 0 while it has not joined
@@ -86,7 +88,7 @@ class Courier {
   SliceId open_from_ = 0;
   bool turned_away_ = false;  // for good
   Nanos created_at_ = loop_.now();
-  Nanos join_at_ = 0, locate_at_ = 0;
+  Nanos join_at_ = 0, locate_at_ = 0, progress_at_ = 0;
   std::uint64_t first_adviser_, joins_ = 0, locates_ = 0;
   std::optional<Nanos> unanswered_since_;
   std::string problem_;

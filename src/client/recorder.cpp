@@ -5,9 +5,14 @@ namespace holdup::client {
 void Worker::drop(Nanos time, segment::Kind kind, std::uint64_t value) {
   const bool counted = segment::is_counted(kind);
   if (counted) dropped.add(1);
-  if (counted || kind == segment::Kind::lost) unreported += counted ? 1 : value;
-  if (ring.head() == head_after_note_) return;
-  ring.push({.time = time, .note = Record::Note::overflow});
+  if (!counted && kind != segment::Kind::lost) return;
+  const std::uint64_t events = counted ? 1 : value;
+  if (ring.head() == head_after_note_) {
+    unreported += events;
+    return;
+  }
+  // The note carries its own first loss, since an earlier gap may take all of `unreported`.
+  ring.push({.time = time, .value = events, .note = Record::Note::overflow});
   head_after_note_ = ring.head();
 }
 

@@ -166,7 +166,8 @@ void Shipper::end_round() {
   if (!outbox_.empty()) courier_.submit(std::exchange(outbox_, {}));
   const bool silent = !courier_.answering() && courier_.problem().empty();
   roster_.set_problem(silent ? "no peer has answered" : courier_.problem());
-  if (finishing_ && timelines_.empty() && (courier_.idle() || !courier_.answering() || loop_.now() >= finish_by_)) {
+  if (finishing_ && timelines_.empty() &&
+      (courier_.idle() || !courier_.answering() || courier_.stuck() || loop_.now() >= finish_by_)) {
     return on_finished_();
   }
   loop_.after(pressed_ || on_finished_ ? kPressedRoundEvery : kRoundEvery, [this] { begin_round(); });

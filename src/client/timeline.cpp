@@ -89,7 +89,9 @@ inline void Timeline::take(const Record& record, const Stamping& stamping) {
 
 void Timeline::take_note(const Record& record, const Stamping& stamping) {
   overflowing_ = record.note == Record::Note::overflow;
-  if (overflowing_) return cutter_->add(stamping(record.time), Kind::lost, 0, 0, worker_.unreported.exchange(0));
+  if (overflowing_) {
+    return cutter_->add(stamping(record.time), Kind::lost, 0, 0, record.value + worker_.unreported.exchange(0));
+  }
   cutter_->advance(stamping(record.time));
   const auto uncertainty = static_cast<Nanos>(std::uint64_t{record.label} << 32U | record.peer);
   cutter_->set_clock({static_cast<Nanos>(record.value), uncertainty});
