@@ -14,6 +14,7 @@ constexpr Nanos kRequestTimeout = 1500 * kMillisecond;
 constexpr Nanos kTendEvery = kSecond;
 constexpr Nanos kStillVoting = 2 * kSecond;
 constexpr Nanos kLearnerPatience = 60 * kSecond;
+constexpr Nanos kLeadInVainFor = kSecond;
 constexpr int kStartsBeforeDamaged = 2;
 
 // A peer that was just killed may have left a member which is still dying.
@@ -122,6 +123,7 @@ wire::Task<> Supervisor::supervise() {
   if (!sighting.in_quorum) {
     excused_at_ = loop_.now();
     if (stage_ == Stage::voter) ++sighting.voters;
+    if (stage_ == Stage::voter && sighting.voters > 1) co_await abdicate();
     const std::string reason = co_await coordinator_.saw_none(roster().members, sighting);
     co_return report("no quorum: " + reason);
   }
@@ -173,6 +175,26 @@ wire::Task<> Supervisor::hand_over_leadership(Survey::Reply survey) {
   spdlog::info("ledger: this member is slow, and asks {} to lead", heir->peer);
   auto move = [id = heir->id](const EtcdClient& client) { client.move_leader(id); };
   co_await etcd_.run(kRequestTimeout, std::move(move));
+}
+
+// A leader can be so slow that no member's read gets through, itself included, so that none seems to be in a quorum.
+wire::Task<> Supervisor::abdicate() {
+  if (loop_.now() < next_handover_at_ || frontend_.confirmed_within(kLeadInVainFor)) co_return;
+  if (!leader_ || loop_.now() < next_tending_at_) co_return;
+  next_tending_at_ = loop_.now() + kTendEvery;
+  auto move = [turn = loop_.random()](const EtcdClient& client) {
+    const EtcdClient::Status status = client.status();
+    std::vector<EtcdClient::Member> others = client.members();
+    std::erase_if(others, [&](const EtcdClient::Member& member) { return member.id == status.id; });
+    if (!status.leader || others.empty()) return;
+    spdlog::info("ledger: this member leads, but too slowly to be read, and hands over");
+    client.move_leader(others[turn % others.size()].id);
+  };
+  try {
+    co_await etcd_.run(kStatusTimeout, std::move(move));
+  } catch (const Error& error) {
+    spdlog::debug("ledger: cannot hand over: {}", error.what());
+  }
 }
 
 wire::Task<> Supervisor::rejoin(wire::Address sponsor) {
@@ -277,6 +299,7 @@ wire::Task<> Supervisor::launch(Stage stage, std::vector<wire::Address> members,
 
 wire::Task<> Supervisor::stop() {
   frontend_.detach();
+  leader_ = false;
   stage_ = Stage::stopped;
   if (!process_) co_return;
   auto end = [process = std::move(process_)]() mutable { process.reset(); };
