@@ -33,11 +33,11 @@ Evidence Contrast::cost_evidence(const History& before) const {
   return evidence;
 }
 
-Evidence Contrast::work_evidence(Ratio windows) const {
-  const auto in_a_window = [&](std::int64_t work) { return scale(work, kOne, windows * Instance::kParts); };
+Evidence Contrast::work_evidence() const {
+  const auto whole = [](std::int64_t work) { return (work + Instance::kParts / 2) / Instance::kParts; };
   std::vector<std::int64_t> others;
-  std::ranges::transform(works, std::back_inserter(others), in_a_window);
-  return compare(stage->counts_records ? "records" : "runs", in_a_window(ours.work), others);
+  std::ranges::transform(works, std::back_inserter(others), whole);
+  return compare(stage->counts_records ? "records" : "runs", whole(ours.work), others);
 }
 
 std::vector<Contrast> contrast(const Case& now, const Workload& load, const Group& group) {

@@ -19,12 +19,12 @@ struct Contrast {
 
   Ratio slowness() const { return ratio(ours.cost(), typical_cost); }
   Ratio load() const { return ratio(ours.work, typical_work); }
-  Nanos time_if_normal(std::int64_t work) const { return scale(work, typical_cost, 1000 * Instance::kParts); }
+  Nanos time_if_normal(std::int64_t work) const { return time_for(work, typical_cost); }
   Nanos lost_to_slowness() const { return ours.time - time_if_normal(ours.work); }
   Nanos lost_to_load() const { return time_if_normal(ours.work - typical_work); }
 
   Evidence cost_evidence(const History& before) const;
-  Evidence work_evidence(Ratio windows) const;
+  Evidence work_evidence() const;
 };
 
 // One for each of the group's operators that others run too.

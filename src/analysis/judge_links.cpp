@@ -11,6 +11,9 @@ constexpr std::size_t kSeeds = 8;
 // A polled link is on no path, so nothing shows its harm but its delay.
 constexpr Nanos kLeastPolledDelay = 2 * kMillisecond;
 
+// A delay this long, and a hundred times the usual, matters even on a small part of the path.
+constexpr Nanos kLeastGrossDelay = 10 * kMillisecond;
+
 using Cover = std::function<bool(const Link&)>;
 
 // Something that would make a set of links slow.
@@ -134,7 +137,12 @@ class LinkJudge {
 
   bool beyond_clock_error(const Link& link) const {
     const auto error = [&](WorkerId id) { return now_.seen.workers[id].most(&WorkerSummary::clock_uncertainty); };
-    return link.delay - usual_[link.local ? 1 : 0] > error(link.from) + error(link.to);
+    const auto offset = [&](WorkerId id) {
+      return std::clamp(now_.seen.workers[id].last().clock_offset, -kMaxAmount, kMaxAmount);
+    };
+    // A delay that equals the correction between the two clocks was probably made by it.
+    const bool corrected_in = std::abs(offset(link.to) - offset(link.from) - link.delay) < link.delay / 20;
+    return link.delay - usual_[link.local ? 1 : 0] > error(link.from) + error(link.to) && !corrected_in;
   }
 
   // Clock error adds to one direction what it takes from the other. A delay that it made negative reads as 0, and then
@@ -152,10 +160,11 @@ class LinkJudge {
     return median(back) > kMicrosecond && is_slow((link.delay + median(back)) / 2, usual_[link.local ? 1 : 0]);
   }
 
-  // While outputs flow, a link that matters lies on the paths that lead to them.
-  bool holds_up_outputs(const Theory& theory) const {
+  // While outputs flow, a link that matters lies on the paths that lead to them, or its receiver does.
+  bool holds_up_outputs(const Theory& theory, const Link& seed) const {
     if (now_.marker_stopped || now_.seen.last_slice_with_output() < kSlicesPerWindow / 2) return true;
-    return time_covered(now_.seen.anchored, theory) > 0;
+    const PathFacts& path = now_.seen.anchored;
+    return time_covered(path, theory) > 0 || path.worker_shares(now_.members.size())[seed.to] > 0;
   }
 
   // Waits `on` a worker put time on links that carry no messages, so this goes by the path and not by the table.
@@ -216,18 +225,29 @@ class LinkJudge {
     finding.strength = Strength::fading;
     if (!apart) return finding;
     if (seed.basis == Link::Basis::polled) {
-      if (delay < kLeastPolledDelay || messages < 3) return finding;
-      finding.strength = delay < 10 * typical    ? Strength::weak
-                         : delay < 100 * typical ? Strength::fair
-                                                 : Strength::strong;
-    } else if (holds_up_outputs(theory)) {
-      finding.strength = strength(std::max(finding.excess, felt), messages, delay > 200 * typical);
+      finding.strength = polled_strength(theory, seed, delay, typical, messages);
+    } else if (holds_up_outputs(theory, seed)) {
+      const bool gross = time > 0 && delay > std::max({100 * typical, kLeastGrossDelay, now_.before.step / 10});
+      finding.strength = strength(std::max(finding.excess, felt), messages, gross);
     }
     return finding;
   }
 
+  // The least of a few queued delays is often long by chance, and a receiver that lags does so on many links.
+  Strength polled_strength(const Theory& theory, const Link& seed, Nanos delay, Nanos typical,
+                           std::int64_t messages) const {
+    std::vector<Nanos> beside;
+    for (const Link& link : links_) {
+      if (link.to == seed.to && !theory.covers(link)) beside.push_back(link.delay);
+    }
+    const Nanos rival = std::max(quantile(beside, percent(75)), quantile(like(seed.local, theory.covers), percent(95)));
+    if (delay < std::max({kLeastPolledDelay, 2 * rival, now_.before.step / 10}) || messages < 3)
+      return Strength::fading;
+    return delay < 10 * typical ? Strength::weak : delay < 100 * typical ? Strength::fair : Strength::strong;
+  }
+
   Strength strength(Ratio excess, std::int64_t messages, bool gross) const {
-    if (excess < percent(gross ? 1 : 3)) return Strength::fading;
+    if (excess < percent(3) && !gross) return Strength::fading;
     if (excess < percent(gross ? 2 : 8)) return Strength::weak;
     const bool whole_step = now_.before.step >= kWindowLength;
     return excess < percent(gross ? 10 : 25) || (messages < 3 && !whole_step) ? Strength::fair : Strength::strong;

@@ -3,30 +3,26 @@
 namespace holdup::analysis {
 namespace {
 
-constexpr Ratio kLeastShare = percent(40);
 constexpr int kLeastHabit = 2;
 
-// How busy the stage's workers are in it, and how busy the other workers of their crews are.
+// How busy a stage's workers are in it and in all, and how busy the other workers of their crews are.
 struct Pressure {
-  std::vector<Ratio> inside, outside;
-  Ratio share = 0;
+  std::vector<Ratio> inside, in_all, outside;
 };
 
-Pressure pressure_on(const Case& now, const Workload& load, const Stage& stage, OpId op) {
+Pressure pressure_on(const Case& now, const Workload& load, const Stage& stage) {
   Pressure pressure;
   std::vector<bool> crews(now.members.size());
   for (const Instance& instance : stage.instances) {
     if (now.members[instance.worker].bystander) continue;
+    pressure.in_all.push_back(load.busy[instance.worker]);
     pressure.inside.push_back(
-        std::min(load.busy[instance.worker], ratio(instance.time, times(kWindowLength, load.windows))));
+        std::min(pressure.in_all.back(), ratio(instance.time, times(kWindowLength, load.windows))));
     crews[now.crews[instance.worker]] = true;
   }
   for (WorkerId worker = 0; worker < now.members.size(); ++worker) {
     const bool counts = crews[now.crews[worker]] && now.members[worker].absence == Member::Absence::none;
     if (counts && stage.find(worker) == nullptr && load.busy[worker] > 0) pressure.outside.push_back(load.busy[worker]);
-  }
-  for (const auto& [account, charge] : now.path.charges) {
-    if (account.activity == Activity::run && account.object == op) pressure.share += ratio(charge.time, kWindowLength);
   }
   return pressure;
 }
@@ -41,41 +37,61 @@ Strength as_bottleneck(const Pressure& pressure) {
   return inside >= percent(85) && lead >= percent(17) ? Strength::strong : Strength::fading;
 }
 
+// Its cost over its usual cost, or 0 if that is not known.
+Ratio slowness_of(const Case& now, const std::string& op, const Stage& stage) {
+  const auto habit = now.before.habits.find(op);
+  if (habit == now.before.habits.end() || habit->second.windows < kLeastHabit) return 0;
+  return 3 * std::ssize(stage.instances) < 2 * habit->second.instances
+             ? 0
+             : ratio(stage.typical_cost(), habit->second.cost);
+}
+
+// It costs more than it used to, and its workers are now at their limit. Smaller batches also cost more for each
+// record, but leave a stage no busier; and machines that are short of CPU slow every operator alike.
+Strength as_slowed(const Case& now, const Workload& load, const std::string& op, const Pressure& pressure) {
+  const Ratio slowness = slowness_of(now, op, load.stages.at(op));
+  if (slowness < percent(125) || median(pressure.inside) < now.before.habits.at(op).busy) return Strength::none;
+  std::vector<Ratio> others;
+  for (const auto& [other, stage] : load.stages) {
+    const Ratio theirs = slowness_of(now, other, stage);
+    if (other != op && theirs > 0 && stage.typical(&Instance::time) >= kWindowLength / 50) others.push_back(theirs);
+  }
+  if (slowness < times(median(others), percent(125)) || median(pressure.in_all) < percent(70)) return Strength::none;
+  return slowness >= percent(170) ? Strength::strong : Strength::fair;
+}
+
+Finding judge_stage(const Case& now, const Workload& load, const std::string& op, Ratio share) {
+  const Stage& stage = load.stages.at(op);
+  const Pressure pressure = pressure_on(now, load, stage);
+  Finding finding;
+  finding.culprit.kind = Culprit::Kind::slow_operator;
+  finding.culprit.op = finding.op = op;
+  finding.share = share;
+  finding.members = static_cast<int>(stage.instances.size());
+  if (now.of_active(share) >= percent(40)) finding.strength = as_slowed(now, load, op, pressure);
+  if (finding.strength != Strength::none) {
+    const std::int64_t cost = stage.typical_cost();
+    const std::int64_t past = now.before.habits.at(op).cost;
+    finding.excess = times(now.of_active(share), ratio(cost - past, cost));
+    finding.evidence.push_back({stage.cost_measure(), to_nanos(cost), to_nanos(past), {}, to_nanos(past)});
+  }
+  if (const Strength strength = as_bottleneck(pressure); strength != Strength::none) {
+    finding.evidence.push_back(
+        {"busy_percent", median(pressure.inside) / percent(1), median(pressure.outside) / percent(1)});
+    finding.strength = std::max(finding.strength, strength);
+  }
+  return finding;
+}
+
 }  // namespace
 
 std::vector<Finding> judge_stages(const Case& now, const Workload& load) {
+  std::vector<Nanos> on_path = now.path.op_times(now.seen.ops.size());
   std::vector<Finding> findings;
-  for (OpId op = 0; op < now.seen.ops.size(); ++op) {
-    const std::string& name = now.seen.ops[op];
-    const auto stage = load.stages.find(name);
-    if (stage == load.stages.end() || stage->second.instances.empty()) continue;
-    const Pressure pressure = pressure_on(now, load, stage->second, op);
-    Finding finding;
-    finding.culprit.kind = Culprit::Kind::slow_operator;
-    finding.culprit.op = finding.op = name;
-    finding.share = pressure.share;
-    finding.members = static_cast<int>(stage->second.instances.size());
-    const Ratio share = now.of_active(pressure.share);
-    const std::int64_t cost = stage->second.typical_cost();
-    const auto habit = now.before.habits.find(name);
-    const std::int64_t past =
-        habit != now.before.habits.end() && habit->second.windows >= kLeastHabit ? habit->second.cost : cost;
-    const Ratio slowness = ratio(cost, past);
-    finding.excess = times(share, std::max<Ratio>(0, ratio(cost - past, cost)));
-    // Smaller batches cost more for each record, but then the stage is no busier than it was.
-    const bool busier = habit != now.before.habits.end() && median(pressure.inside) >= habit->second.busy &&
-                        3 * finding.members >= 2 * habit->second.instances;
-    if (share >= kLeastShare && slowness >= percent(125) && finding.excess >= percent(15) && busier &&
-        median(pressure.inside) >= percent(30)) {
-      finding.evidence.push_back({stage->second.cost_measure(), to_nanos(cost), to_nanos(past), {}, to_nanos(past)});
-      finding.strength = slowness >= percent(170) ? Strength::strong : Strength::fair;
-    }
-    if (share >= kLeastShare / 2 && as_bottleneck(pressure) != Strength::none) {
-      finding.evidence.push_back(
-          {"busy_percent", median(pressure.inside) / percent(1), median(pressure.outside) / percent(1)});
-      finding.strength = std::max(finding.strength, as_bottleneck(pressure));
-    }
-    if (finding.strength != Strength::none) findings.push_back(std::move(finding));
+  for (OpId op = 0; op < on_path.size(); ++op) {
+    const Ratio share = ratio(on_path[op], kWindowLength);
+    if (now.of_active(share) < percent(20) || !load.stages.contains(now.seen.ops[op])) continue;
+    findings.push_back(judge_stage(now, load, now.seen.ops[op], share));
   }
   return findings;
 }

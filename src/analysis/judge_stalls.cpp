@@ -26,6 +26,8 @@ class StallJudge {
  public:
   explicit StallJudge(const Case& now)
       : now_(now), seen_(now.seen), patience_(std::max(kPatience, now.before.step / 2)) {
+    for (const SlowLink& link : now.before.slow_links)
+      in_flight_ = std::max(in_flight_, link.steady ? 2 * link.delay : 0);
     for (WorkerId id = 0; id < seen_.workers.size(); ++id) {
       const WorkerFacts& worker = seen_.workers[id];
       Crew& crew = crews_[now.crews[id]];
@@ -44,8 +46,8 @@ class StallJudge {
 
   // A stall has one cause, and these come in order of how much they explain.
   std::vector<Finding> judge() const {
-    for (const auto find : {&StallJudge::deadlock, &StallJudge::silent_worker, &StallJudge::endless_run,
-                            &StallJudge::undelivered, &StallJudge::unanswered_wait}) {
+    for (const auto find :
+         {&StallJudge::deadlock, &StallJudge::silent_worker, &StallJudge::endless_run, &StallJudge::dead_link}) {
       if (std::optional<Finding> finding = (this->*find)()) return {std::move(*finding)};
     }
     return {};
@@ -170,14 +172,23 @@ class StallJudge {
     return finding;
   }
 
+  // Whichever came first, unless the worker that is waited on lacks a message itself.
+  std::optional<Finding> dead_link() const {
+    std::optional<Finding> message = undelivered();
+    std::optional<Finding> wait = unanswered_wait();
+    if (!message || !wait) return message ? message : wait;
+    const bool older = message->evidence.front().value >= wait->evidence.front().value;
+    return older || message->culprit.to == wait->culprit.worker ? message : wait;
+  }
+
   // A receiver may leave messages aside while it waits for one in particular, but that one is the oldest.
   std::optional<Finding> undelivered() const {
     for (const Undelivered& message : now_.undelivered) {
       const Crew& crew = crew_of(message.to);
-      const bool starved =
-          crew.outputs_stopped && message.link_quiet && idle_much(message.to) && !slow_to_deliver(message);
-      if (message.age < std::max(kPatience, 2 * now_.before.step) || !(stopped(crew) || starved) ||
-          gaps_in_crew(message.to))
+      const bool starved = crew.outputs_stopped && message.link_quiet && idle_much(message.to) &&
+                           !seen_.links.contains({message.from, message.to});
+      if (message.age < in_flight_ || seen_.workers[message.to].last().activity != segment::Activity::wait ||
+          !(stopped(crew) || starved) || gaps_in_crew(message.to))
         continue;
       Finding finding =
           stuck({Kind::stalled, static_cast<int>(message.from), static_cast<int>(message.to)}, message.age);
@@ -195,8 +206,6 @@ class StallJudge {
                                times(kWindowLength, percent(90));
   }
 
-  bool slow_to_deliver(const Undelivered& message) const { return seen_.links.contains({message.from, message.to}); }
-
   bool gaps_in_crew(WorkerId worker) const {
     for (WorkerId other = 0; other < now_.members.size(); ++other) {
       const Member& member = now_.members[other];
@@ -210,7 +219,7 @@ class StallJudge {
   std::optional<Finding> unanswered_wait() const {
     std::optional<Finding> longest;
     for (WorkerId id = 0; id < seen_.workers.size(); ++id) {
-      const std::optional<WorkerId> on = blocker(id, patience_ + kWindowLength);
+      const std::optional<WorkerId> on = blocker(id, in_flight_);
       if (!on || !stopped(crew_of(id)) || gaps_in_crew(id)) continue;
       if (seen_.workers[*on].last().activity == segment::Activity::wait_on) continue;
       Finding finding =
@@ -223,6 +232,7 @@ class StallJudge {
   const Case& now_;
   const Observation& seen_;
   Nanos patience_;
+  Nanos in_flight_ = std::max(kPatience, 2 * now_.before.step);  // for this long, a message may yet arrive
   std::map<WorkerId, Crew> crews_;
 };
 

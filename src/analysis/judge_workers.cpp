@@ -16,10 +16,22 @@ struct Standing {
   std::int64_t addressed = 0, received = 0;
 };
 
+// By what factor the messages sent are undercounted, because their senders' events are missing.
+Ratio unseen_mail(const Case& now) {
+  std::int64_t heard = 0, unseen = 0;
+  for (WorkerId id = 0; id < now.members.size(); ++id) {
+    const WorkerFacts& worker = now.seen.workers[id];
+    heard += worker.total(&WorkerSummary::heard);
+    if (now.members[id].absence == Member::Absence::none) continue;
+    unseen += std::max<std::int64_t>(0, worker.total(&WorkerSummary::heard) - worker.total(&WorkerSummary::sent));
+  }
+  return heard > unseen ? ratio(heard, heard - unseen) : kOne;
+}
+
 class WorkerJudge {
  public:
   WorkerJudge(const Case& now, const Workload& load, const Workload& window)
-      : now_(now), load_(load), window_(window), deaf_(find_deaf_spells(now)) {}
+      : now_(now), load_(load), window_(window), deaf_(find_deaf_spells(now)), unseen_mail_(unseen_mail(now)) {}
 
   std::vector<Finding> judge() const {
     std::vector<Finding> findings;
@@ -34,7 +46,18 @@ class WorkerJudge {
   }
 
  private:
-  // Those most on the path, the busiest and deafest, and any that are already suspected.
+  // By each worker, to being slower than its like.
+  std::vector<Nanos> time_lost() const {
+    std::vector<Nanos> lost(now_.members.size());
+    for (const auto& [op, stage] : load_.stages) {
+      const std::int64_t cost = stage.typical_cost();
+      for (const Instance& instance : stage.instances)
+        lost[instance.worker] += instance.time - time_for(instance.work, cost);
+    }
+    return lost;
+  }
+
+  // Those most on the path, the busiest, slowest and deafest, and any that are already suspected.
   std::vector<WorkerId> suspects() const {
     std::vector<WorkerId> chosen;
     const auto add_top = [&](const std::vector<std::int64_t>& scores, std::size_t count) {
@@ -47,6 +70,7 @@ class WorkerJudge {
     };
     add_top(load_.shares, kSuspects);
     add_top(load_.busy, kBusiest);
+    add_top(time_lost(), kBusiest);
     add_top(deaf_, 2);
     for (const Track& track : now_.before.tracks) {
       if (const Kind kind = track.finding.culprit.kind; kind == Kind::slow_worker || kind == Kind::skew)
@@ -139,7 +163,7 @@ class WorkerJudge {
     finding.op = worst.op;
     finding.like = static_cast<int>(worst.costs.size());
     finding.excess = times(standing.share, std::min(kOne, ratio(skewed ? load : slowness, time)));
-    finding.evidence = {worst.cost_evidence(now_.before), worst.work_evidence(load_.windows)};
+    finding.evidence = {worst.cost_evidence(now_.before), worst.work_evidence()};
     if (skewed) std::ranges::reverse(finding.evidence);
     finding.strength =
         skewed ? weigh_skew(worst, finding, standing) : weigh_slowness(worst, finding.excess, standing.busy);
@@ -229,8 +253,9 @@ class WorkerJudge {
 
   Strength weigh_skew(const Contrast& c, const Finding& finding, const Standing& standing) const {
     // A worker that takes more messages than it is sent is only clearing a backlog.
-    const Ratio fresh =
-        standing.received < 50 ? kOne : std::min(ratio(standing.addressed, standing.received), percent(200));
+    const Ratio fresh = standing.received < 50
+                            ? kOne
+                            : std::min(ratio(times(standing.addressed, unseen_mail_), standing.received), percent(200));
     const Ratio load = times(c.load(), fresh);
     if (std::min(load, c.load()) < percent(115) || finding.excess < percent(2) || standing.busy < percent(50))
       return Strength::none;
@@ -279,6 +304,7 @@ class WorkerJudge {
   const Workload& load_;
   const Workload& window_;
   std::vector<Nanos> deaf_;
+  Ratio unseen_mail_;
 };
 
 }  // namespace

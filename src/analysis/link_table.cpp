@@ -61,6 +61,13 @@ bool is_lossy(const LinkDelays& delays) {
          delays.waited_sum >= kWindowLength / 5 && delays.waited_most >= delays.waited_sum / 20;
 }
 
+// The geometric mean, or the mean if that is close, since it is exact.
+Nanos typical_delay(const LinkDelays& delays) {
+  const Nanos geometric = rough_exp(delays.woken_logs / delays.woken);
+  const Nanos mean = delays.woken_sum / delays.woken;
+  return mean <= times(geometric, percent(115)) ? mean : geometric;
+}
+
 Link blank_link(const Case& now, WorkerId from, WorkerId to) {
   const std::string& host = now.members.at(from).names.host;
   return {from, to, !host.empty() && host == now.members.at(to).names.host, link_hash(from, to) <= now.seen.link_limit};
@@ -83,7 +90,7 @@ std::vector<Link> tabulate_links(const Case& now, const Workload& load) {
     if (polls[link.to] || cut_off[link.to]) link.basis = Basis::polled;
     if (delays.woken > 0) link.basis = Basis::woken;
     // A late wake-up or two, among messages that arrive at once, are not the link's doing.
-    if (delays.woken > 2 || delays.queued == 0) link.delay = rough_exp(delays.woken_logs / delays.woken);
+    if (delays.woken > 2 || delays.queued == 0) link.delay = typical_delay(delays);
     if (is_lossy(delays) && deaf[link.to] == 0) link.delay = delays.woken_sum / delays.woken;
     table.emplace_hint(table.end(), ends, link);
   }

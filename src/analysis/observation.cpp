@@ -94,12 +94,20 @@ Nanos PathFacts::time_in(Activity activity) const {
   return time;
 }
 
+std::vector<Nanos> PathFacts::op_times(std::size_t ops) const {
+  std::vector<Nanos> times(ops);
+  for (const auto& [account, charge] : charges) {
+    if (account.activity == Activity::run) times.at(account.object) += charge.time;
+  }
+  return times;
+}
+
 std::vector<Ratio> PathFacts::worker_shares(std::size_t workers) const {
   std::vector<Ratio> shares(workers);
   for (const auto& [account, charge] : charges) {
     if (account.activity == Activity::run) shares.at(account.subject) += charge.time;
   }
-  for (Ratio& share : shares) share = ratio(share + kWindowLength / kOne / 2, kWindowLength);
+  for (Ratio& share : shares) share = of_window(share);
   return shares;
 }
 

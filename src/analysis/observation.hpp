@@ -10,6 +10,9 @@
 
 namespace holdup::analysis {
 
+// To the nearest.
+constexpr Ratio of_window(Nanos time) { return ratio(time + kWindowLength / kOne / 2, kWindowLength); }
+
 struct WorkerFacts {
   segment::Names names;  // the latest
   std::array<WorkerSummary, kSlicesPerWindow> slices;
@@ -31,6 +34,8 @@ struct PathFacts {
 
   void add(const Tally& tally, int slice);
   Nanos time_in(Activity activity) const;
+  // Of each operator's runs.
+  std::vector<Nanos> op_times(std::size_t ops) const;
   // Of each worker's runs.
   std::vector<Ratio> worker_shares(std::size_t workers) const;
 };

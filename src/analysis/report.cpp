@@ -20,7 +20,6 @@ constexpr std::size_t kPathEntries = 32, kBlockedEntries = 16, kOperators = 32, 
 
 // Printed with the fewest digits that read back the same, which are the ratio's own.
 double decimal(Ratio value) { return static_cast<double>(value) / kOne; }
-Ratio of_window(Nanos time) { return ratio(time + kWindowLength / kOne / 2, kWindowLength); }
 
 template <class T>
 void put_unless_empty(Json& object, const char* key, const T& value) {
@@ -125,7 +124,7 @@ void put_speed(Json& entry, const OpUse& use) {
 Json operators_json(const Case& now) {
   std::vector<OpUse> sums(now.seen.ops.size());
   std::vector<std::int64_t> instances(sums.size());
-  std::vector<Nanos> on_path(sums.size());
+  const std::vector<Nanos> on_path = now.path.op_times(sums.size());
   for (const WorkerFacts& worker : now.seen.workers) {
     for (const OpUse& use : worker.uses) {
       ++instances[use.op];
@@ -134,9 +133,7 @@ Json operators_json(const Case& now) {
       sums[use.op].done_records = bounded(sums[use.op].done_records + use.done_records);
     }
   }
-  for (const auto& [account, charge] : now.path.charges) {
-    if (account.activity == Activity::run) on_path.at(account.object) += charge.time;
-  }
+
   std::vector<std::pair<Ratio, std::pair<Nanos, OpId>>> order;
   for (OpId op = 0; op < sums.size(); ++op) {
     if (instances[op] > 0) order.push_back({of_window(on_path[op]), {-sums[op].busy, op}});
@@ -264,7 +261,8 @@ Json finding_json(const Case& now, const Track& track) {
   verdict["advice"] = words.advice;
   verdict["restart_helps"] = words.restart_helps;
   verdict["windows"] = track.windows;
-  if (finding.gain > kOne) verdict["gain"] = decimal(finding.gain / 100 * 100);
+  if (finding.excess > 0 && finding.excess < kOne) verdict["excess"] = decimal(finding.excess);
+  if (finding.gain >= percent(105)) verdict["gain"] = decimal(finding.gain / 100 * 100);
   put_unless_empty(verdict, "direction_unsure", finding.direction_unsure);
   Json& list = verdict["evidence"] = Json::array();
   for (const Evidence& evidence : finding.evidence) {

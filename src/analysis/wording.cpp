@@ -226,7 +226,7 @@ std::vector<Hop> trace_chain(const Case& now, const Finding* finding) {
     Hop victim;
     for (const auto& [key, time] : now.path.blocked) {
       const auto [worker, on, op] = key;
-      const Ratio share = ratio(time + kWindowLength / kOne / 2, kWindowLength);
+      const Ratio share = of_window(time);
       const bool off_the_link =
           named && chain.size() == 1 && finding->witness_to != kNoWitness && worker != finding->witness_to;
       if (off_the_link || on != chain.back().worker || share <= victim.share ||

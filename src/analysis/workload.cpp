@@ -84,11 +84,14 @@ void even_out_runs(Stage& stage) {
 
 // A run that has already taken much longer than its like need not end to be judged.
 void add_overdue_runs(const Case& now, Workload& load, Workload& window) {
+  std::vector<Nanos> all;
+  for (const WorkerFacts& worker : now.seen.workers) all.push_back(now.seen.running_for(worker));
+  const Nanos at_least = std::max(kWindowLength, times(median(all), percent(150)));
   for (WorkerId id = 0; id < now.members.size(); ++id) {
     const WorkerFacts& worker = now.seen.workers[id];
     const Nanos running = now.seen.running_for(worker);
     const auto stage = load.stages.find(now.seen.ops[worker.last().op]);
-    if (running < kWindowLength || stage == load.stages.end()) continue;
+    if (running < at_least || stage == load.stages.end()) continue;
     const std::int64_t runs = stage->second.typical(&Instance::runs);
     if (running < times(scale(stage->second.typical(&Instance::time), Instance::kParts, runs), percent(150))) continue;
     const bool counted = stage->second.counts_records && worker.last().records > 0;

@@ -23,6 +23,7 @@ struct Instance {
   static constexpr std::int64_t kParts = 64;
 };
 
+constexpr Nanos time_for(std::int64_t work, std::int64_t cost) { return scale(work, cost, 1000 * Instance::kParts); }
 constexpr Nanos to_nanos(std::int64_t picoseconds) { return (picoseconds + 500) / 1000; }
 
 struct Stage {
