@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "peer/repair.hpp"
+
 namespace holdup::peer {
 namespace {
 
@@ -55,7 +57,9 @@ void Membership::check(Order order, const wire::Address& peer) const {
   if (std::ranges::count_if(peers, stays) < 3) throw Error("a cluster needs three peers: start another one first");
   if (order == Order::drain && peers.at(peer)->duty == Duty::removed) throw Error(peer + " has been removed");
   const auto health = context_.roll.health(peer);
-  if (order == Order::remove && health && !health->drained) {
+  // A generation that begins in the past can give a drained peer windows again.
+  const auto its_seat = [&](const wire::Seat& seat) { return seat.peer == peer; };
+  if (order == Order::remove && health && (!health->drained || unsealed_seat(context_, its_seat))) {
     throw Error(peer + " is running and has not been drained: drain it, and wait until `holdup status` says so");
   }
 }
@@ -75,7 +79,9 @@ wire::Task<std::string> Membership::administer(Order order, wire::Address peer) 
       record.duty = Duty::removed;
       done = peer + " is no longer part of the cluster, and may be stopped.";
     }
-    if (co_await context_.mirror.commit(change(context_.ledger(), peer, record))) co_return done;
+    ledger::Transaction transaction = change(context_.ledger(), peer, record);
+    transaction.conditions.push_back({cluster::keys::kPlan, context_.ledger().plan_revision});
+    if (co_await context_.mirror.commit(std::move(transaction))) co_return done;
   }
   throw Error("the ledger did not take the change; try again");
 }

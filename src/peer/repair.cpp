@@ -25,13 +25,13 @@ Repair::Repair(cluster::Context& context, store::ReportStore& reports) : context
   scope_.spawn(watch());
 }
 
-bool Repair::unsealed_seat(const std::function<bool(const wire::Seat&)>& matches) const {
-  const cluster::LedgerState& ledger = context_.ledger();
-  WindowId from = context_.open_window();
+bool unsealed_seat(const cluster::Context& context, const std::function<bool(const wire::Seat&)>& matches) {
+  const cluster::LedgerState& ledger = context.ledger();
+  WindowId from = context.open_window();
   for (const auto& [name, job] : ledger.jobs) {
     if (job.record->phase != cluster::Phase::closed) from = std::min(from, job.record->next);
   }
-  return ledger.spans_end() < context_.open_window() || std::ranges::any_of(ledger.spans, [&](const auto& span) {
+  return ledger.spans_end() < context.open_window() || std::ranges::any_of(ledger.spans, [&](const auto& span) {
            return span.second->last >= from && std::ranges::any_of(span.second->seats, matches);
          });
 }
@@ -43,7 +43,7 @@ wire::Task<> Repair::recover() {
   while (!recovered_) {
     co_await wire::sleep(context_.loop, kRecoverEvery);
     if (!context_.mirror.fresh() || context_.open_window() == 0 || !context_.ledger().occupied(context_.self)) continue;
-    if (unsealed_seat(earlier_boot)) continue;
+    if (unsealed_seat(context_, earlier_boot)) continue;
     recovered_ = co_await double_needed({});
   }
 }
@@ -81,8 +81,9 @@ wire::Task<> Repair::watch() {
     const auto own = context_.ledger().peers.find(self);
     const bool draining = own != context_.ledger().peers.end() && own->second->duty == cluster::Duty::draining;
     bool& drained = context_.roll.own_health().drained;
-    drained = drained && draining;
-    if (draining && !drained && !unsealed_seat(own_seat)) {
+    const bool unseated = draining && !unsealed_seat(context_, own_seat);
+    drained = drained && unseated;
+    if (unseated && !drained) {
       const bool needed = co_await double_needed(self);
       if (needed) drained = co_await double_retained(self);
     }

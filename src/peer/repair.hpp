@@ -4,6 +4,9 @@
 
 namespace holdup::peer {
 
+// Whether a window that is not sealed yet has a holder that `matches`.
+bool unsealed_seat(const cluster::Context& context, const std::function<bool(const wire::Seat&)>& matches);
+
 // Restores two copies of sealed segments after a peer has died, restarted, found damage or begun to drain.
 class Repair {
  public:
@@ -20,8 +23,6 @@ class Repair {
 
   wire::Task<> recover();
   wire::Task<> watch();
-  // Whether a window that is not sealed yet has a holder that `matches`.
-  bool unsealed_seat(const std::function<bool(const wire::Seat&)>& matches) const;
   // Changes whenever a copy may have been lost.
   std::uint64_t fingerprint() const;
   bool peer_away() const;
