@@ -21,6 +21,17 @@ endif()
 
 find_package(Threads REQUIRED)
 
+# The client library's header-only dependencies, which have no CMake package of their own on Debian.
+set(headers asio.hpp msgpack.hpp xxhash.h)
+set(packages libasio-dev libmsgpack-cxx-dev libxxhash-dev)
+foreach(header package IN ZIP_LISTS headers packages)
+  find_path(HOLDUP_INCLUDE_${package} ${header})
+  if(NOT HOLDUP_INCLUDE_${package})
+    message(FATAL_ERROR "holdup needs ${header}: on Debian, install ${package}")
+  endif()
+  include_directories(SYSTEM ${HOLDUP_INCLUDE_${package}})
+endforeach()
+
 # holdup_module(NAME LIBRARY...): the static library holdup_NAME, from every .cpp file in this directory.
 function(holdup_module name)
   file(GLOB sources CONFIGURE_DEPENDS *.cpp)

@@ -7,6 +7,7 @@
 
 #include "api/server.hpp"
 #include "cli/command.hpp"
+#include "cli/config_file.hpp"
 #include "cli/peer_backend.hpp"
 #include "wire/address.hpp"
 #include "wire/runtime.hpp"
@@ -82,6 +83,7 @@ int run_peer(const Options& options) {
 Command::Action setup(CLI::App& app) {
   const auto options = std::make_shared<Options>();
   const CLI::AsSizeValue size(false);
+  add_config_option(app);
   app.add_option("--address", options->address, "HOST:PORT at which others reach it; it uses four ports from PORT")
       ->required();
   app.add_option("--founders", options->founders, "The cluster's first three peers; the same on every peer")
