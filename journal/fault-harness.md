@@ -1,0 +1,66 @@
+# Checking the promises from outside
+
+**Problem.** The simulator runs the real protocol, but on a model of the disk, the network and the ledger, and its
+authors know what the code does. It cannot find a promise that the documents make and the code does not keep, nor
+anything in etcd, the HTTP server or the library's rings. So the checker was written from the guarantees, the report
+format and the C header, before reading any of the peer's code.
+
+## Choices
+
+**A source of our own.** `synth` gives only totals, and `feed --acks` needs a trace and uses the library in paced mode,
+where rings never drop. Promise 3 can only be checked against what was *sent*, for each worker and window. `fault_source`
+writes that down, in live or paced mode.
+
+**Bounds, not counts.** A live event that is stored over 10 ms after its slice may be moved forward, which on a busy
+machine is common. The source reads the clock again after storing, and notes the last window that the events could
+have reached. The checker then has a least and a most for each window, and an exact total for the run. To crash, a
+source writes its counts and then kills itself, so even its last window is exact.
+
+**Ask again from the last window served.** Polling for new reports cannot tell a peer with nothing new from one that has
+forgotten its history. With one window of overlap every answer shows it. That found the second bug below, which lasts
+about 100 ms.
+
+**Recording is apart from injecting.** The checker needs to know nothing of the faults, so the same two commands work
+when they come from outside. Notes of restarts, when there are any, only make one rule stricter.
+
+**A real file system for power cuts.** A preloaded library that drops unsynced writes would miss etcd, which makes its
+own system calls, and would be a second model of a disk. Shutting an ext4 down without flushing its journal covers both
+programs. With syncs skipped the same cut does lose acknowledged events, so the fault has teeth. For slow disks the
+library had to do: freezing a file system in a duty cycle would reach etcd too, but a harness that died at the wrong
+moment would leave processes that cannot be killed.
+
+**Namespaces around every scenario.** The scenario's process is process 1 of its own. Ports cannot collide, and peers,
+mounts and packet filters all go when it ends.
+
+## What the first run found
+
+Of 51 scenarios 42 passed, on a machine with a load average near 90. None lost or revised anything that was
+acknowledged, which is the part that the model checker and the simulator had been over. The failures were all elsewhere:
+
+| scenario | finding |
+|---|---|
+| `slow_network` | A ledger leader behind a 300 kbit/s link kept its place, and reports were 12 s late. The hand-over for slow leaders ran only after a step that a slow leader could not finish. |
+| `files_corrupt_while_running` | After cutting damaged reports off, a peer briefly answered 200 with none. |
+| `worker_number_shared` | When one of two processes with the same worker number crashed, its last 405 events were gone and the worker was not listed. |
+| `rings_overflow` | Ring drops were reported as `silent`: a count of 0 in the library meant something else to the engine. |
+| `power_cut_of_all_and_one_disk_lost` | A peer was ready long before old events had two copies again, and nothing said when they had. A second disk, 16 s later, took 20 published windows' events with it. |
+| `cost_to_the_job` | Closing waited its full 5 s for a cluster that turned every segment away. |
+| `dead_member_replaced` | `admin remove` refused a new peer as heir just after its `/readyz` had passed. |
+
+The load scenarios added two more. When the peers' budgets filled, live workers' events were refused as late. And the
+source's first job was a lock-step shuffle, in which every message wakes its receiver and no two paths ever merge: at
+15M events a second the cluster fell 87 s behind. We had meant it as an easy load. It is a real shape, that of an
+all-to-all exchange, so it stays as a scenario; the figures at scale use a job in which a quarter of the messages find
+the receiver busy.
+
+## Our own mistakes
+
+- The first disks had 600 MB, and peers keep 512 MiB free, so every segment was refused. All reports were honestly
+  partial and no promise was broken. Only the rule that a run must have acknowledged something failed it.
+- The job's memory seemed to grow by 0 bytes: `getrusage` carries the parent's peak across `exec`. The scenario now
+  also demands that it grows by at least the buffer.
+- The recorder exported through the founders alone, after all three had been replaced.
+- We expected the first of two `give-up` orders for ledger members to succeed. It fails and says to repeat it, which is
+  right, and the scenario now demands that.
+- Timing whole runs with and without recording cannot show 2% on a shared machine. The busy job alternates stretches of
+  under 3 ms and takes the median ratio. That leaves out the shipper's thread, whose CPU time is given beside it.
