@@ -252,6 +252,15 @@ def every_disk_replaced_in_turn(bed: Bed) -> None:
         bed.go_on(LONG_S)
 
 
+@scenario(UNNOTICED)
+def every_disk_replaced_as_soon_as_repaired(bed: Bed) -> None:
+    bed.go_on(2 * LONG_S)  # past the horizon, whose copies are made before a peer is ready
+    for number in FOUNDERS:
+        bed.wipe(number)
+        bed.start(number)
+        bed.wait_repaired()
+
+
 @scenario(replace(UNNOTICED, events_age_out=True))
 def every_disk_replaced_as_soon_as_ready(bed: Bed) -> None:
     for number in 2 * list(FOUNDERS):

@@ -214,6 +214,12 @@ class Bed:
         for number in self.present():
             self.peers[number].wait_ready(PATIENCE_S)
 
+    def wait_repaired(self) -> None:
+        """Until every peer is ready, and says that all raw events have two copies."""
+        self.wait_ready()
+        peers = [self.peers[number] for number in self.present()]
+        wait_for(lambda: not any(p.get("/api/v1/status").json()["repairing"] for p in peers), "repair", PATIENCE_S)
+
     def newest_window(self) -> int:
         return max(self.recorder.newest.values())
 
