@@ -45,7 +45,7 @@ struct Call {
   peer::Status status;
   std::string job;  // of a route under /api/v1/jobs/
 
-  // Throws Refusal unless this peer has caught up on reports.
+  // Throws Refusal unless this peer has caught up on reports, and has lost none of them since.
   void require_current() const;
   // The windows that the query's `from` and `to` ask for; by default all.
   Windows asked() const;

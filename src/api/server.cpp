@@ -58,6 +58,19 @@ Response web_file(const std::string& path) {
   return {Code::ok, kTypes.at(name.substr(name.rfind('.'))) + "; charset=utf-8", std::string(file->second)};
 }
 
+// Damage that any thread finds meanwhile shortens the store, so an answer or a refusal stands only if there was none.
+Response answer_from_reports(const Route& route, const Call& call) {
+  call.require_current();
+  try {
+    Response response = route.answer(call);
+    call.require_current();
+    return response;
+  } catch (const Error&) {
+    call.require_current();
+    throw;
+  }
+}
+
 void check_method(const Request& request, Role role) {
   const bool posts = role == Role::administrator;
   if (posts ? request.method == "POST" : request.method == "GET" || request.method == "HEAD") return;
@@ -97,8 +110,7 @@ struct Server::Impl {
     if (route.answer == nullptr) return web_file(request.path);
 
     const Call call{services, request, services.backend.status(), job};
-    if (route.needs_reports) call.require_current();
-    return route.answer(call);
+    return route.needs_reports ? answer_from_reports(route, call) : route.answer(call);
   }
 
   // A load balancer needs no token to ask, and without one learns only yes or no.

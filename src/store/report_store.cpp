@@ -131,6 +131,7 @@ struct ReportStore::Impl {
     {
       const std::scoped_lock lock(mutex);
       for (const Chunk& chunk : chunks) bytes -= chunk.bytes;
+      mending[job] = std::max(mending[job], jobs.at(job).last);
       jobs.erase(job);
     }
     for (; chunks.size() > sound; chunks.pop_back()) disk.remove(chunk_name(group_of(job), chunks.back().first));
@@ -183,6 +184,7 @@ struct ReportStore::Impl {
     if (!extends) job.chunks.push_back(chunk);
     job.chunks.back().bytes += records.size();
     job.last = last;
+    if (mending.contains(first.job) && mending.at(first.job) <= last) mending.erase(first.job);
     bytes += records.size();
     return reports;
   }
@@ -209,6 +211,7 @@ struct ReportStore::Impl {
   // Reading what follows takes either mutex, and changing it takes both. Only the first is held across the disk.
   std::mutex disk_mutex, mutex;
   std::map<std::string, Job> jobs;
+  std::map<std::string, WindowId> mending;  // the last report that each had before it was damaged
   std::uint64_t bytes = 0;
   std::set<std::string> shortened;  // by damage, since their last append; under the first mutex
 };
@@ -263,6 +266,11 @@ std::vector<ReportStore::Range> ReportStore::jobs() const {
   ranges.reserve(impl_->jobs.size());
   for (const auto& [name, job] : impl_->jobs) ranges.push_back({name, job.chunks.front().first, job.last});
   return ranges;
+}
+
+bool ReportStore::is_mending(const std::string& job) const {
+  const std::scoped_lock lock(impl_->mutex);
+  return impl_->mending.contains(job);
 }
 
 ReportStore::Usage ReportStore::usage() const {

@@ -25,7 +25,7 @@ struct Published {
   MSGPACK_DEFINE(job, window, previous, compressed_report, manifest)
 };
 
-// A peer's own copy of every job's reports. Thread-safe. `jobs`, `range` and `usage` never wait for the disk.
+// A peer's own copy of every job's reports. Thread-safe. Only `append` and `read` wait for the disk.
 class ReportStore {
  public:
   struct Retention {
@@ -55,6 +55,8 @@ class ReportStore {
   std::vector<Published> read(const std::string& job, WindowId from, std::size_t limit);
   std::optional<Range> range(const std::string& job) const;
   std::vector<Range> jobs() const;  // by name
+  // Whether `read` has dropped reports of the job that are not all back yet.
+  bool is_mending(const std::string& job) const;
   Usage usage() const;
 
  private:

@@ -70,6 +70,23 @@ TEST(Routes, APeerThatHasNotCaughtUpGivesNoAnswers) {
   EXPECT_THAT(peer.get("/metrics"), Not(HasSubstr("holdup_verdict")));
 }
 
+TEST(Routes, APeerThatFindsDamageGivesNoAnswersUntilItsReportsAreBack) {
+  TestPeer peer;
+  peer.backend.change([](peer::Status& status) { status.jobs = {{.job = "j"}}; });
+  peer.publish("j", "..3");
+  peer.get(job_path("j", "timeline"));  // so that the index has done its reading
+  for (const auto& file : std::filesystem::directory_iterator(peer.directory.path() / "reports")) {
+    if (file.file_size() > 0) std::fstream(file.path()).seekp(-4, std::ios::end) << "torn";
+  }
+  const std::string last = job_path("j", "reports") + fmt::format("from={}", kStart + 2);
+  for (const std::string& path :
+       {job_path("j", "latest"), last, job_path("j", "latest"), std::string("/api/v1/jobs")}) {
+    EXPECT_THAT([&] { peer.get(path); }, refuses(Code::unavailable, "damage")) << path;
+  }
+  peer.publish("j", "3");
+  EXPECT_EQ(peer.get(last), lines("j", kStart + 2, "3"));
+}
+
 TEST(Routes, MetricsNameTheCulpritUntilTheAnswerIsOld) {
   TestPeer peer;
   peer.publish("j", ".333");
