@@ -22,7 +22,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tests" / "e2e"))
 from browser import chromium  # noqa: E402
-from local_cluster import BINARY, Cluster, free_ports, job_path  # noqa: E402
+from local_cluster import BINARY, Cluster, free_ports, job_path, wait_for  # noqa: E402
 
 LARGE_JOB = ("--virtual", "--workers", 1000, "--rate", 10_000)
 PAGES = 50
@@ -141,6 +141,8 @@ def pins(directory: Path, port: int, workers: int) -> None:
             load = ("--virtual", "--workers", workers, "--at", start, "--duration", "21s")
             cluster.start("synth", "--job", "job", *load, "--fault", "straggler:worker=37,factor=3,at=6s")
             show(f"--incident-bytes {quota}", report_delays_ms(cluster, start + 6, 14))
+            if quota != "0":
+                wait_for(lambda: b"from" in cluster.peers[0].get(job_path("job", "pins")).body, "the pin")
             for log in Path(run).glob("*.log"):
                 print(*[f"  {line}\n" for line in log.read_text().splitlines() if " pin" in line], sep="", end="")
 
