@@ -29,6 +29,7 @@ reports for good.
 | A peer lost a job's history. | A reader found damage between the archive's look and its append, which then passed for a deliberate gap. | The store refuses that append once. |
 | An empty peer skipped a job's history. | A cut-off peer felt current and had no reports, which was taken to mean that they had aged out. | Only a peer that has saved later reports is believed. |
 | Reports stopped after a drain. | The drained peer was seated again while another restarted, and then removed. | A dead peer is seated before a draining one. |
+| The same, another way. | A generation began in the past, in spans of a peer that had just said it was drained. | Removal checks for unsealed windows itself. |
 | One failure acted as two. | A planner with an old ping named a boot that had gone. | Boots are in the ledger. |
 | A new generation never sealed. | It began in the past, in spans that named a removed peer and an old boot. | Seats vacated before a generation began vote without being asked. |
 | A give-up did not unblock the reports. | Spans went on naming the dead peer until its pings timed out. | The order covers five more windows. |
@@ -70,5 +71,7 @@ segments that introduce a worker. Those arrive late and in a burst, which is pro
 ## The long run
 
 Seeds 1 to 100,000 took 13.5 minutes on 16 cores, at commit `e22a070`, and seven failed: four by the held grace clock, and one each by the
-repeated search, the late first report and the oracle's demand for a third copy. The first three of these causes had survived over
-40,000 earlier seeds.
+repeated search, the late first report and the oracle's demand for a third copy. None broke promise 1 or 3.
+
+With those fixed, 67,900 further seeds gave two failures, both the drained peer that a new generation seated again. After that fix both
+pass, as do seeds 1 to 3,000. Each round has found something rarer than the last, so more of the kind are likely left.
