@@ -71,3 +71,12 @@ What had to be added to that plan:
 - etcd keeps its last 5,000 entries in memory and 3.4 has no setting for that, so its size follows the size of reports.
 - A log does not show whether its member was removed or is still a learner, so a round can start a pair that has no
   quorum. The next round, 12 s later, tries another. One fault in 284 stopped writes for 15 s, probably this way.
+
+## A leader too slow to hand over
+
+With the leader's link throttled to 300 kbit/s behind a 0.5 s queue, reports came 12.3 s late. Its heartbeats still got
+out, so nobody called an election, but no linearizable read met its deadline, so every peer saw "no quorum" and the
+hand-over, which ran only inside a quorum, never started. Asking etcd to move the leadership from outside a quorum gave
+5.4 s: etcd abandons a transfer that takes longer than one election time-out, and the transfer crosses the same slow
+link. Stopping the member would need all three hosts if the other two then could not elect. So the peer pauses its
+member for 1.8 s, which needs nothing from the slow link and loses nothing if no election follows: 1.6 s (one run each).

@@ -67,6 +67,7 @@ wire::Task<> Frontend::keep_confirming() {
       const Nanos began = loop_.now();
       head_ = co_await etcd_.run(kConfirmTimeout, std::mem_fn(&EtcdClient::head));
       confirmed_at_ = loop_.now();
+      if (loop_.now() - began < kFresh / 2) promptly_confirmed_at_ = loop_.now();
       slow_confirmations_ <<= 1;
       slow_confirmations_[0] = loop_.now() - began > kSlow;
       if (head_.term != term) {

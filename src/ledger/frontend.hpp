@@ -22,6 +22,7 @@ class Frontend {
   // Whether a quorum has confirmed the member within that time.
   bool confirmed_within(Nanos time) const;
   bool in_quorum() const;
+  Nanos promptly_confirmed_at() const { return promptly_confirmed_at_; }
   // Whether many of the latest confirmations were slow.
   bool sluggish() const;
 
@@ -43,6 +44,7 @@ class Frontend {
   void require_current() const;
 
   wire::Loop& loop_;
+  Nanos promptly_confirmed_at_ = 0;
   EtcdThreads& etcd_;
   History history_{{}};
   EtcdClient::Head head_;

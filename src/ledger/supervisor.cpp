@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include <csignal>
+
 #include "ledger/recovery.hpp"
 
 namespace holdup::ledger {
@@ -14,7 +16,8 @@ constexpr Nanos kRequestTimeout = 1500 * kMillisecond;
 constexpr Nanos kTendEvery = kSecond;
 constexpr Nanos kStillVoting = 2 * kSecond;
 constexpr Nanos kLearnerPatience = 60 * kSecond;
-constexpr Nanos kLeadInVainFor = kSecond;
+constexpr Nanos kStuckAfter = 800 * kMillisecond;
+constexpr Nanos kElectionTakes = 1800 * kMillisecond;  // with its last heartbeats still in a queue
 constexpr int kStartsBeforeDamaged = 2;
 
 // A peer that was just killed may have left a member which is still dying.
@@ -68,6 +71,7 @@ Supervisor::Supervisor(const ServiceOptions& options, wire::Loop& loop, wire::Ne
   router.on<Halt>([this](Halt request) { return serve(std::move(request)); });
   router.on<Release>([this](Release request) { return serve(request); });
   scope_.spawn(keep_supervising());
+  scope_.spawn(step_aside_when_stuck());
 }
 
 ServiceStatus Supervisor::status() const {
@@ -123,7 +127,6 @@ wire::Task<> Supervisor::supervise() {
   if (!sighting.in_quorum) {
     excused_at_ = loop_.now();
     if (stage_ == Stage::voter) ++sighting.voters;
-    if (stage_ == Stage::voter && sighting.voters > 1) co_await abdicate();
     const std::string reason = co_await coordinator_.saw_none(roster().members, sighting);
     co_return report("no quorum: " + reason);
   }
@@ -177,23 +180,28 @@ wire::Task<> Supervisor::hand_over_leadership(Survey::Reply survey) {
   co_await etcd_.run(kRequestTimeout, std::move(move));
 }
 
-// A leader can be so slow that no member's read gets through, itself included, so that none seems to be in a quorum.
-wire::Task<> Supervisor::abdicate() {
-  if (loop_.now() < next_handover_at_ || frontend_.confirmed_within(kLeadInVainFor)) co_return;
-  if (!leader_ || loop_.now() < next_tending_at_) co_return;
-  next_tending_at_ = loop_.now() + kTendEvery;
-  auto move = [turn = loop_.random()](const EtcdClient& client) {
-    const EtcdClient::Status status = client.status();
-    std::vector<EtcdClient::Member> others = client.members();
-    std::erase_if(others, [&](const EtcdClient::Member& member) { return member.id == status.id; });
-    if (!status.leader || others.empty()) return;
-    spdlog::info("ledger: this member leads, but too slowly to be read, and hands over");
-    client.move_leader(others[turn % others.size()].id);
-  };
-  try {
-    co_await etcd_.run(kStatusTimeout, std::move(move));
-  } catch (const Error& error) {
-    spdlog::debug("ledger: cannot hand over: {}", error.what());
+// A leader can be too slow even to hand over, which has to finish within one election time-out. Pausing it has the
+// others elect without its help. If they cannot, it goes on with its own memory and disk, so this is always safe.
+wire::Task<> Supervisor::step_aside_when_stuck() {
+  Nanos watching_since = loop_.now();
+  for (;;) {
+    const Nanos slept_at = loop_.now();
+    co_await wire::sleep(loop_, kStep);
+    if (!leader_ || loop_.now() - slept_at > kStuckAfter / 2) watching_since = loop_.now();
+    if (loop_.now() - std::max(watching_since, frontend_.promptly_confirmed_at()) < kStuckAfter) continue;
+    try {
+      const EtcdClient::Status status = co_await etcd_.run(kStatusTimeout, std::mem_fn(&EtcdClient::status));
+      leader_ = status.leader && process_;
+    } catch (const Error&) {
+      leader_ = false;  // then its heartbeats have stopped too
+    }
+    if (!leader_) continue;
+    spdlog::info("ledger: this member leads too slowly to be read, and pauses for the others to elect");
+    process_->send_signal(SIGSTOP);
+    co_await wire::sleep(loop_, kElectionTakes);
+    if (process_) process_->send_signal(SIGCONT);
+    co_await wire::sleep(loop_, kPatience);
+    watching_since = loop_.now();
   }
 }
 

@@ -33,7 +33,7 @@ class Supervisor {
   wire::Task<> tend();
   wire::Task<> restart_learner();
   wire::Task<> hand_over_leadership(Survey::Reply survey);
-  wire::Task<> abdicate();
+  wire::Task<> step_aside_when_stuck();
   wire::Task<> rejoin(wire::Address sponsor);
   wire::Task<> seek_promotion(wire::Address sponsor);
   Standing standing() const;
