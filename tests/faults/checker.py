@@ -101,7 +101,8 @@ class JobCheck:
             excused = self.expect.given_up and self.reports.get(window, {}).get("given_up")
             if counted.get((window, worker), 0) < events and not excused:
                 found = f"its report counts {counted.get((window, worker), 0)}" if window in self.ids else "no report"
-                yield Violation("lost", f"window {window}, worker {worker}: {events} acknowledged, but {found}")
+                rule = "lost" if self.windows and window <= self.windows[-1] else "unreported"
+                yield Violation(rule, f"window {window}, worker {worker}: {events} acknowledged, but {found}")
 
     def answer_is_history(self, answer: Json) -> Violations:
         """Promise 2: whatever a peer serves is an unbroken stretch of the one history, from where it was asked."""

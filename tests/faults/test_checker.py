@@ -103,7 +103,8 @@ Doctor = Callable[[History], object]
 # The rule that must be broken, and steps that break it.
 DOCTORED: dict[str, tuple[str, list[Doctor]]] = {
     "one event left out": ("lost", [lambda h: recount(h, 102, EVENTS - 1, listed=True)]),
-    "last report never comes": ("lost", [lambda h: omit(h, 105)]),
+    "last report never comes": ("unreported", [lambda h: omit(h, 105)]),
+    "a report is passed over": ("lost", [lambda h: omit(h, 102)]),
     "given up by nobody": ("malformed", [lambda h: h.reports["102"].update(given_up=True, complete=False)]),
     "peers differ": ("revised", [lambda h: observe(h, answer("c", 110, 105, []) | {"ids": [other_bytes(h, 105)]})]),
     "out of order": ("order", [lambda h: observe(h, answer("a", 110, 103, [104, 103, 105]))]),
