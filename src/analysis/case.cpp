@@ -10,13 +10,15 @@ constexpr Ratio kLeastActive = percent(5);
 
 // The empty segments that a new incarnation sends for the time before its birth stand for a worker that had not begun,
 // or had ended. They cannot stand for one that was alive.
-Member call_roll(const WorkerFacts& worker, Life life) {
+// Nor can one of several `lives` stand for another.
+Member call_roll(const WorkerFacts& worker, Life life, std::uint32_t lives) {
   Member member;
   bool silent = false, cut_off = false;
   for (const WorkerSummary& slice : worker.slices) {
     const bool alive = life == Life::alive || life == Life::marking;
     const bool lacking = slice.present ? slice.opened_unborn && alive : life != Life::ended;
-    silent |= lacking || slice.cut_off;
+    silent |= lacking || slice.cut_off || (slice.lives_in < lives && !slice.dropped);
+    lives = slice.lives_out;
     cut_off = slice.cut_off || (cut_off && slice.events == 0);
     member.silent_slices = lacking && !slice.born ? member.silent_slices + 1 : 0;
     if (slice.dropped && (!cut_off || slice.lost_events > 0)) member.absence = Member::Absence::dropped;
@@ -83,7 +85,8 @@ Case::Case(const Observation& observation, const Precedent& precedent) : seen(ob
   undelivered = still_undelivered(seen, before.undelivered);
   for (WorkerId id = 0; id < seen.workers.size(); ++id) {
     const WorkerFacts& worker = seen.workers[id];
-    Member& member = members.emplace_back(call_roll(worker, static_cast<Life>(before.lives[id])));
+    Member& member = members.emplace_back(
+        call_roll(worker, static_cast<Life>(before.lives[id]), before.shared.contains(id) ? before.shared.at(id) : 0));
     member.names =
         worker.names == segment::Names() && !worker.ever(&WorkerSummary::born) ? precedent.names[id] : worker.names;
     member.voice = listen(worker, member, static_cast<Voice>(before.voices[id]));

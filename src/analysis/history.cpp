@@ -15,8 +15,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Undelivered, from, to, ch, seq, age, link_qui
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Habit, cost, longest_run, busy, work, instances, windows)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PooledOp, time, records, runs)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Pool, ops, shares, busy, windows)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(History, lives, voices, crews, undelivered, tracks, recovering, slow_links,
-                                   usual_delays, habits, pool, step, outputs, busy)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(History, lives, voices, shared, crews, undelivered, tracks, recovering, debts,
+                                   slow_links, usual_delays, habits, pool, step, outputs, busy)
 // NOLINTEND(bugprone-macro-parentheses)
 
 namespace {

@@ -66,10 +66,12 @@ struct SlowLink {
 
 struct History {
   std::string lives, voices;
+  std::map<WorkerId, std::uint32_t> shared;  // how many incarnations are alive, where that is more than one
   std::vector<WorkerId> crews;
   std::vector<Undelivered> undelivered;
   std::vector<Track> tracks;
   std::map<WorkerId, std::string> recovering;  // accused lately, in this operator, and busy ever since
+  std::map<WorkerId, Ratio> debts;             // how many windows of work it has fallen behind its like
   std::vector<SlowLink> slow_links;
   std::vector<Nanos> usual_delays;  // quantiles
   std::map<std::string, Habit> habits;
@@ -79,6 +81,7 @@ struct History {
   std::int64_t outputs = 0;
   Nanos busy = 0;
 
+  Ratio debt_of(WorkerId worker) const { return debts.contains(worker) ? debts.at(worker) : 0; }
   // For how many windows something may go unobserved before it is forgotten.
   int patience() const { return static_cast<int>(3 + std::min(3 * step / kWindowLength, Nanos{120})); }
 };

@@ -8,9 +8,8 @@ namespace {
 using Kind = Culprit::Kind;
 
 constexpr std::size_t kSeeds = 8;
-// A polled link is on no path, so nothing shows its harm but its delay.
-constexpr Nanos kLeastPolledDelay = 2 * kMillisecond;
-
+// A thread on a busy machine can take this long to wake, or to poll, so shorter delays count for less.
+constexpr Nanos kSchedulingDelay = 2 * kMillisecond;
 // A delay this long, and a hundred times the usual, matters even on a small part of the path.
 constexpr Nanos kLeastGrossDelay = 10 * kMillisecond;
 
@@ -66,7 +65,8 @@ class LinkJudge {
 
   // Between the steps of a long-stepped job only heartbeats flow, and their receivers do no work that could be late.
   bool matters(const Link& link) const {
-    return now_.members[link.to].feeds_outputs && (!load_.pooled || load_.busy[link.to] >= percent(1));
+    return now_.members[link.to].feeds_outputs && !now_.members[link.to].bystander &&
+           (!load_.pooled || load_.busy[link.to] >= percent(1));
   }
 
   // The delays of the other links within a host, or between hosts. Failing those, of any links, now or earlier.
@@ -223,12 +223,18 @@ class LinkJudge {
     for (Nanos& other : others) other /= kMicrosecond;
     finding.evidence = {compare("delay_us", delay / kMicrosecond, others)};
     finding.strength = Strength::fading;
-    if (!apart) return finding;
+    // The way between hosts is always slower than the way within one.
+    const auto crosses = [&](const Link& link) { return link.fresh() && !link.local && !theory.covers(link); };
+    if (!apart || (!seed.local && !host(seed.to).empty() && delay < kLeastGrossDelay &&
+                   std::ranges::none_of(links_, crosses) && finding.share < percent(15)))
+      return finding;
     if (seed.basis == Link::Basis::polled) {
       finding.strength = polled_strength(theory, seed, delay, typical, messages);
     } else if (holds_up_outputs(theory, seed)) {
       const bool gross = time > 0 && delay > std::max({100 * typical, kLeastGrossDelay, now_.before.step / 10});
-      finding.strength = strength(std::max(finding.excess, felt), messages, gross);
+      const Ratio harm =
+          delay < kSchedulingDelay ? std::min(finding.excess, 2 * finding.share) : std::max(finding.excess, felt);
+      finding.strength = strength(delay < kSchedulingDelay ? harm / 2 : harm, messages, gross);
     }
     return finding;
   }
@@ -241,8 +247,7 @@ class LinkJudge {
       if (link.to == seed.to && !theory.covers(link)) beside.push_back(link.delay);
     }
     const Nanos rival = std::max(quantile(beside, percent(75)), quantile(like(seed.local, theory.covers), percent(95)));
-    if (delay < std::max({kLeastPolledDelay, 2 * rival, now_.before.step / 10}) || messages < 3)
-      return Strength::fading;
+    if (delay < std::max({kSchedulingDelay, 2 * rival, now_.before.step / 10}) || messages < 3) return Strength::fading;
     return delay < 10 * typical ? Strength::weak : delay < 100 * typical ? Strength::fair : Strength::strong;
   }
 

@@ -56,7 +56,9 @@ Strength as_slowed(const Case& now, const Workload& load, const std::string& op,
     const Ratio theirs = slowness_of(now, other, stage);
     if (other != op && theirs > 0 && stage.typical(&Instance::time) >= kWindowLength / 50) others.push_back(theirs);
   }
-  if (slowness < times(median(others), percent(125)) || median(pressure.in_all) < percent(70)) return Strength::none;
+  if (slowness < times(median(others), percent(125))) return Strength::none;
+  if (median(pressure.in_all) < percent(70) && (now.active < percent(90) || pressure.inside.size() > 1))
+    return Strength::none;
   return slowness >= percent(170) ? Strength::strong : Strength::fair;
 }
 

@@ -213,7 +213,11 @@ class WorkerJudge {
     const Contrast& worst = *std::ranges::max_element(contrasts, {}, overrun);
     // A run is not a pause just for being as slow as the worker's others.
     const Nanos mean_run = scale(worst.ours.time - worst.ours.longest_run, Instance::kParts, worst.ours.runs);
-    const Nanos usual = std::max({quantile(worst.longest_runs, percent(75)), mean_run, quantile(deaf_, percent(75))});
+    // Nor for holding more records, as the runs of a worker with a backlog do.
+    const Ratio size = ratio(ratio(worst.ours.work, worst.ours.runs),
+                             ratio(worst.typical_work, worst.stage->typical(&Instance::runs)));
+    const Nanos usual = std::max({times(quantile(worst.longest_runs, percent(75)), std::max(kOne, size)), mean_run,
+                                  quantile(deaf_, percent(75))});
     const Nanos in_run =
         overrun(worst) >= kLeastPause && worst.ours.longest_run >= 4 * usual ? worst.ours.longest_run : 0;
     const Nanos pause = std::max(in_run, deaf_[finding.witness]);
@@ -258,6 +262,8 @@ class WorkerJudge {
                             : std::min(ratio(times(standing.addressed, unseen_mail_), standing.received), percent(200));
     const Ratio load = times(c.load(), fresh);
     if (std::min(load, c.load()) < percent(115) || finding.excess < percent(2) || standing.busy < percent(50))
+      return Strength::none;
+    if (4 * now_.before.debt_of(finding.witness) > c.load() - kOne && accused_of(finding.culprit) == nullptr)
       return Strength::none;
     const std::int64_t runs = c.stage->typical(&Instance::runs);
     const std::int64_t more = c.ours.runs - runs;

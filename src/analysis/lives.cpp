@@ -68,6 +68,11 @@ void set_aside(const Segment& life, Segment& followed, WorkerSummary& summary) {
   if (!life.header.final && std::exchange(followed.header.final, false)) followed.events.pop_back();
 }
 
+void count_life(const Segment& life, bool born, WorkerSummary& summary) {
+  summary.lives_in += opens_unborn(life) ? 0 : 1;
+  summary.lives_out += born && !life.header.final ? 1 : 0;
+}
+
 // Returns nothing if there is no life to follow.
 std::optional<EventColumns> join_several(std::span<const Blob> segments, Segment& into, WorkerSummary& summary) {
   std::vector<std::pair<Segment, std::string>> lives;
@@ -76,6 +81,7 @@ std::optional<EventColumns> join_several(std::span<const Blob> segments, Segment
     if (!events) continue;
     events->for_each([&](const segment::Event& event) { into.events.push_back(event); });
     lives.emplace_back(into, canonical(into));
+    count_life(into, is_born(into), summary);
   }
   if (lives.empty()) return std::nullopt;
   const auto rank = [](const std::pair<Segment, std::string>& life) {
@@ -108,6 +114,7 @@ EventColumns join_lives(std::span<const Blob> segments, Segment& into, WorkerSum
     return EventColumns();
   }
   summary.born |= !opens_unborn(into) || events->size() > 0;
+  if (segments.size() == 1) count_life(into, summary.born, summary);
   summary.opened_unborn = opens_unborn(into);
   summary.dropped |= into.opening.activity == segment::Activity::lost;
   summary.clock_offset = into.clock.offset;

@@ -88,13 +88,15 @@ struct WorkerSummary {
   std::int64_t records = 0;
   Nanos since = 0, period_since = 0;  // from the epoch
 
-  WorkerId partner = kNoPeer;     // a worker that it received from or waited on
-  std::uint32_t group = kNoPeer;  // a collective that it entered
+  std::uint32_t lives_in = 0, lives_out = 0;  // the incarnations that were alive at its start, and at its end
+  WorkerId partner = kNoPeer;                 // a worker that it received from or waited on
+  std::uint32_t group = kNoPeer;              // a collective that it entered
   std::int64_t events = 0, lost_events = 0, outputs = 0;
   std::int64_t sent = 0, received = 0;
   std::int64_t addressed = 0, heard = 0;  // what all workers sent to it, and received from it
   Nanos busy = 0;
   Nanos blocked = 0;       // in waits on another worker or a group
+  Nanos idle = 0;          // in waits that outside input or a timer ended here
   Nanos aside = 0;         // in runs that follow no receive and make no send
   Nanos longest_wait = 0;  // of those that ended here
   Nanos clock_offset = 0, clock_uncertainty = 0;

@@ -234,6 +234,7 @@ void put_culprit(Json& verdict, const Case& now, const Finding& finding) {
   } else if (culprit.worker != kNobody) {
     const segment::Names& names = now.members.at(culprit.worker).names;
     verdict["worker"] = culprit.worker;
+    put_unless_empty(verdict, "name", names.worker);
     put_unless_empty(verdict, "process", names.process);
     put_unless_empty(verdict, "host", names.host);
   } else {

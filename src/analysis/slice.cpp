@@ -6,12 +6,15 @@
 
 #include "analysis/audit.hpp"
 #include "analysis/walk.hpp"
+#include "segment/names.hpp"
 
 namespace holdup::analysis {
 namespace {
 
 // A survey holds at most this many uses of operators, shared out among the workers.
-constexpr std::size_t kMaxUses = 131072;
+constexpr std::size_t kMaxUses = 65536;
+// And this many bytes of their names.
+constexpr std::size_t kMaxNamesBytes = 3 * kMiB;
 // And this many of its outputs, which are the latest of each worker.
 constexpr std::size_t kMaxOutputs = 16384;
 // The walk is a window's last question, so what it needed is then freed, unless it is as small as this.
@@ -55,7 +58,10 @@ struct Decoded {
     summary.op = ops[worker][summary.op];
     summary.addressed = traffic.addressed(worker);
     summary.heard = traffic.heard(worker);
-    into.names.insert(into.names.end(), {line.names.worker, line.names.process, line.names.host});
+    const std::size_t room = kMaxNamesBytes / 3 / lines.size();
+    for (const std::string* name : {&line.names.worker, &line.names.process, &line.names.host}) {
+      into.names.push_back(name->size() <= room ? *name : segment::clean_name(name->substr(0, room)));
+    }
 
     std::vector<OpUse> uses = line.uses;
     std::erase_if(uses, [](const OpUse& use) { return use.busy == 0 && use.done_runs == 0; });

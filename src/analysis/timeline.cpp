@@ -139,6 +139,7 @@ class Builder {
     last.end = now;
     last.ending = ending;
     if (last.reason == Reason::on || last.reason == Reason::group) summary_.blocked += now - last.begin;
+    if (last.reason == Reason::idle && ending == Ending::run) summary_.idle += now - period_since_;
     if (last.reason == Reason::unborn || last.reason >= Reason::gap) {
       period_since_ = now;
     } else if (ending != Ending::open) {

@@ -1,5 +1,6 @@
 #include "analysis/verdict.hpp"
 
+#include "analysis/backlog.hpp"
 #include "analysis/judges.hpp"
 
 namespace holdup::analysis {
@@ -82,14 +83,18 @@ bool too_much_missing(const Case& now) {
   return 2 * missing > expected || hidden >= percent(50);
 }
 
-// A job that keeps up with its input has no worker that is always busy, and paths that end there.
+// Either nobody waits for input, or the path lies on workers with no time to spare.
 bool is_saturated(const Case& now, const Workload& load) {
-  Ratio pressed = 0;
-  for (WorkerId worker = 0; worker < now.members.size(); ++worker) {
-    const Ratio blocked = ratio(now.seen.workers[worker].total(&WorkerSummary::blocked), kWindowLength);
-    if (load.busy[worker] + blocked >= percent(85)) pressed += now.members[worker].share;
+  Ratio flat_out = 0;
+  bool idles = false;
+  for (WorkerId id = 0; id < now.members.size(); ++id) {
+    if (now.members[id].bystander) continue;
+    const WorkerFacts& worker = now.seen.workers[id];
+    idles |= worker.total(&WorkerSummary::idle) >= kWindowLength / 50;
+    if (load.busy[id] + of_window(worker.total(&WorkerSummary::blocked)) >= percent(97))
+      flat_out += now.members[id].share;
   }
-  return pressed >= percent(50) || now.path.time_in(Activity::input) + now.path.time_in(Activity::buffered) == 0;
+  return now.active >= percent(25) && (!idles || now.of_active(flat_out) >= percent(50));
 }
 
 void learn_pace(const Case& now, History& next) {
@@ -141,14 +146,15 @@ std::vector<Finding> gather_findings(const Case& now, const Workload& load, cons
   return findings;
 }
 
-std::map<WorkerId, std::string> still_recovering(const Workload& load, const History& history) {
-  std::map<WorkerId, std::string> workers = history.recovering;
-  for (const Track& track : history.tracks) {
-    const int worker = track.finding.culprit.worker;
-    if (track.windows > 0 && worker != kNobody && workers.size() < kTracks) workers.emplace(worker, track.finding.op);
+void keep_roll(const Case& now, History& next) {
+  next.shared.clear();
+  for (WorkerId id = 0; id < now.members.size(); ++id) {
+    next.lives[id] = static_cast<char>(now.members[id].life);
+    next.voices[id] = static_cast<char>(now.members[id].voice);
+    if (const std::uint32_t lives = now.seen.workers[id].last().lives_out; lives > 1) next.shared[id] = lives;
   }
-  std::erase_if(workers, [&](const auto& entry) { return load.busy.at(entry.first) < percent(85); });
-  return workers;
+  next.crews = now.crews;
+  next.undelivered = now.undelivered;
 }
 
 }  // namespace
@@ -156,18 +162,13 @@ std::map<WorkerId, std::string> still_recovering(const Workload& load, const His
 Verdict reach_verdict(const Case& now) {
   Verdict verdict{.next = now.before};
   History& next = verdict.next;
-  for (WorkerId worker = 0; worker < now.members.size(); ++worker) {
-    next.lives[worker] = static_cast<char>(now.members[worker].life);
-    next.voices[worker] = static_cast<char>(now.members[worker].voice);
-  }
-  next.crews = now.crews;
-  next.undelivered = now.undelivered;
+  keep_roll(now, next);
   Workload window = measure_window(now);
   const Workload load = pool_window(now, window, next);
   const std::vector<Link> links = tabulate_links(now, load);
   remember_links(now, links, next);
   next.tracks = follow(now.before, gather_findings(now, load, window, links));
-  next.recovering = still_recovering(load, next);
+  reckon_backlogs(now, load, next);
 
   for (const Track& track : next.tracks) {
     if (track.windows == 0 || verdict.findings.size() == 2) break;

@@ -19,9 +19,11 @@ std::string factor(std::int64_t value, std::int64_t base) {
 
 std::string duration(std::int64_t micros) {
   if (micros < 1000) return fmt::format("{} µs", micros);
-  if (micros < 10'000) return fmt::format("{}.{} ms", micros / 1000, micros / 100 % 10);
-  if (micros < 1'000'000) return fmt::format("{} ms", micros / 1000);
-  return fmt::format("{}.{} s", micros / 1'000'000, micros / 100'000 % 10);
+  const std::int64_t unit = micros < 999'500 ? 1000 : 1'000'000;
+  const char* name = unit == 1000 ? "ms" : "s";
+  const std::int64_t tenths = (10 * micros + unit / 2) / unit;
+  return tenths < 100 ? fmt::format("{}.{} {}", tenths / 10, tenths % 10, name)
+                      : fmt::format("{} {}", (tenths + 5) / 10, name);
 }
 
 std::string or_work(const std::string& op) { return op.empty() ? "work" : op; }
@@ -62,16 +64,21 @@ class Writer {
     return place(names.process, names.host);
   }
 
+  std::string named(int worker) const {
+    const std::string& name = now_.members.at(worker).names.worker;
+    return name.empty() ? fmt::format("worker {}", worker) : fmt::format("worker {} ({})", worker, name);
+  }
+
   // What to restart, as nobody can restart a thread.
   std::string runner(int worker) const {
     const std::string where = place_of(worker);
-    return where.empty() ? fmt::format("the process that runs worker {}", worker)
-                         : fmt::format("{}, which runs worker {}", where, worker);
+    return where.empty() ? fmt::format("the process that runs {}", named(worker))
+                         : fmt::format("{}, which runs {}", where, named(worker));
   }
 
   std::string located(int worker) const {
     const std::string where = place_of(worker);
-    return where.empty() ? fmt::format("worker {}", worker) : fmt::format("worker {} ({})", worker, where);
+    return where.empty() ? named(worker) : fmt::format("{} in {}", named(worker), where);
   }
 
   const Hop* victim() const { return chain_.size() > 1 ? &chain_.end()[-2] : nullptr; }

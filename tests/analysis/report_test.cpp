@@ -95,6 +95,19 @@ TEST(Missing, OverlappingLivesAreBothCountedAndBothMissed) {
   EXPECT_EQ(report["missing"], only(0, "silent"));
 }
 
+TEST(Missing, OneOfTwoLivesCannotStandForTheOther) {
+  for (const Nanos crash : {ms(1000), ms(1500)}) {
+    Script script = busy_workers(3);
+    const std::size_t twin = script.add_incarnation(0);
+    script.run(twin, 0, "op");
+    script[twin].silent_from = crash;
+    const std::vector<Json> all = reports(script, 3);
+    EXPECT_EQ(all[0]["missing"], Json::array());
+    EXPECT_EQ(all[1]["missing"], only(0, "silent"));
+    EXPECT_TRUE(all[2]["complete"]);
+  }
+}
+
 TEST(Missing, ASegmentThatCannotBeDecodedIsDropped) {
   std::vector<SealedWindow> windows = busy_workers(3).cut(1);
   Blob& blob = windows[0].slices[0][1];

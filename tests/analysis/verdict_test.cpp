@@ -140,6 +140,26 @@ TEST(Verdict, ASecondSuspect) {
   EXPECT_EQ(report["verdict"]["worker"].get<int>() + report["verdict"]["second"]["worker"].get<int>(), 7);
 }
 
+// Worker 0 feeds four others, which ask for each batch. Worker 1 restores its state for the first four seconds.
+Script catching_up() {
+  Script script(5);
+  script.run(0, 0, "source");
+  script.run(1, 0, "restore");
+  for (WorkerId id = 1; id < 5; ++id) {
+    for (Nanos now = id == 1 ? ms(4000) : 0; now < ms(14'000); now += id == 1 && now < ms(7000) ? ms(10) : ms(25)) {
+      script.message(0, now, id, now + ms(1) / 10);
+      script.run(id, now + ms(1) / 10, "enrich", 100);
+      script.wait(id, now + ms(9), "enrich");
+      script.add(id, now + ms(9), Kind::output);
+    }
+  }
+  return script;
+}
+
+TEST(Verdict, ClearingABacklogIsNotSkew) {
+  for (const Json& report : reports(catching_up(), 12)) EXPECT_NE(report["verdict"]["kind"], "skew");
+}
+
 TEST(Verdict, OneHiccupAccusesNobody) {
   const Lockstep job{
       .work = [](WorkerId id) { return id == 5 ? ms(600) : ms(10); }, .from = ms(3200), .until = ms(3215)};
