@@ -23,14 +23,17 @@ std::vector<Ratio> relative_loads(const Case& now, const Workload& load) {
     const auto stage = load.stages.find(now.seen.ops[use->op]);
     const Instance* instance = stage == load.stages.end() ? nullptr : stage->second.find(id);
     if (instance != nullptr) loads[id] = ratio(instance->work, typical[stage->first]);
-    if (instances[use->op] == 1) loads[id] = 0;
+    const auto habit = now.before.habits.find(now.seen.ops[use->op]);
+    const bool shared = habit != now.before.habits.end() && habit->second.instances > 1;
+    if (instances[use->op] == 1 && !shared) loads[id] = 0;
   }
   return loads;
 }
 
 Ratio next_debt(Ratio debt, Ratio load, Ratio busy) {
-  if (load >= percent(110)) return debt - (load - kOne);
-  if (busy < kFlatOut) return debt / 2;
+  // Back-pressure holds its like back too, so it fell further behind than they show.
+  if (load >= percent(110)) return debt - (load - kOne) / 2;
+  if (busy < kFlatOut) return debt / 4;
   return load < percent(85) ? std::min(kMostDebt, debt + kOne - load) : debt - debt / 8;
 }
 

@@ -41,6 +41,7 @@ struct Habit {
   Nanos longest_run = 0;  // of a typical instance in a window
   Ratio busy = 0;         // the part of a window that it spends there
   std::int64_t work = 0;  // of all instances in a window, as in Instance
+  bool counts_records = false;
   int instances = 0;
   int windows = 0;  // that this rests on, up to a few
 };

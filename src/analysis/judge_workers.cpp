@@ -206,18 +206,24 @@ class WorkerJudge {
     }
   }
 
+  // A run is no pause just for being as slow as the worker's others, or for holding more records, as they do when a
+  // worker has a backlog.
+  static Nanos longest_to_expect(const Contrast& c) {
+    const Nanos other_runs = scale(c.ours.time - c.ours.longest_run, Instance::kParts, c.ours.runs - Instance::kParts);
+    const Nanos their_runs =
+        scale(c.stage->typical(&Instance::time), Instance::kParts, c.stage->typical(&Instance::runs));
+    const Ratio size = ratio(ratio(c.ours.work, c.ours.runs), ratio(c.typical_work, c.stage->typical(&Instance::runs)));
+    const Ratio longer =
+        std::max({kOne, size, 8 * other_runs >= c.ours.longest_run ? ratio(other_runs, their_runs) : 0});
+    return std::max(times(quantile(c.longest_runs, percent(75)), longer), other_runs);
+  }
+
   // A pause adds little to the time for a record, but all that passes through the worker waits for it. It may fall in a
   // run, or in a wait.
   void weigh_pauses(const std::vector<Contrast>& contrasts, const Standing& standing, Finding& finding) const {
     const auto overrun = [](const Contrast& c) { return c.ours.longest_run - quantile(c.longest_runs, percent(75)); };
     const Contrast& worst = *std::ranges::max_element(contrasts, {}, overrun);
-    // A run is not a pause just for being as slow as the worker's others.
-    const Nanos mean_run = scale(worst.ours.time - worst.ours.longest_run, Instance::kParts, worst.ours.runs);
-    // Nor for holding more records, as the runs of a worker with a backlog do.
-    const Ratio size = ratio(ratio(worst.ours.work, worst.ours.runs),
-                             ratio(worst.typical_work, worst.stage->typical(&Instance::runs)));
-    const Nanos usual = std::max({times(quantile(worst.longest_runs, percent(75)), std::max(kOne, size)), mean_run,
-                                  quantile(deaf_, percent(75))});
+    const Nanos usual = std::max(longest_to_expect(worst), quantile(deaf_, percent(75)));
     const Nanos in_run =
         overrun(worst) >= kLeastPause && worst.ours.longest_run >= 4 * usual ? worst.ours.longest_run : 0;
     const Nanos pause = std::max(in_run, deaf_[finding.witness]);

@@ -158,6 +158,11 @@ Workload measure_window(const Case& now) {
       announced[use.op] += use.done_time - 2 * use.woken_time;
     }
   }
+  // A window in which an operator happens to finish no records does not change how it is measured.
+  for (OpId op = 0; op < counting.size(); ++op) {
+    const auto habit = now.before.habits.find(now.seen.ops[op]);
+    if (habit != now.before.habits.end() && habit->second.counts_records) counting[op] = 1;
+  }
   Workload load;
   for (WorkerId id = 0; id < now.members.size(); ++id) {
     const WorkerFacts& worker = now.seen.workers[id];
@@ -198,6 +203,7 @@ void learn_habits(const Workload& load, History& next) {
   for (const auto& [time, name] : totals) {
     const Stage& stage = load.stages.at(name);
     Habit& habit = next.habits[name];
+    if (stage.counts_records && !habit.counts_records) habit = {.counts_records = true};
     habit.windows = std::min(habit.windows + 1, kHabitWindows);
     habit.cost += (stage.typical_cost() - habit.cost) / habit.windows;
     habit.busy +=
