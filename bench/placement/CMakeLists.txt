@@ -1,2 +1,0 @@
-add_executable(placement placement.cpp)
-target_link_libraries(placement PRIVATE holdup_store holdup_traces holdup_wire)
