@@ -12,8 +12,10 @@ default quota would hold four incidents. But the analysis rarely asks about most
 |---|---|---|
 | with its whole horizon | about 1.7 GB (11 times a window; not run) | reading and writing it, on two peers |
 | with only the slices that the analysis asks about | 172 MB (measured) | analysing the window again, on two peers |
+| back to the earliest slice that its publisher asked about | the same, as look-ups go back slice by slice | one number stored with each report |
 
-Both are used. A small job gets the whole horizon and five windows before the onset, since it is cheap and a later engine may ask
+The second ran the engine on two peers during the very incident, so it gave way to the third, which is used beside
+the first. A small job gets the whole horizon and five windows before the onset, since it is cheap and a later engine may ask
 about other slices. A large one gets the asked slices, and fewer windows, to stay near a sixteenth of the quota.
 
 ## Who keeps it

@@ -95,7 +95,7 @@ Response serve_live(const Call& call, Windows windows, std::shared_ptr<void> slo
   }
   return bundle_response(windows, pushed_stream([&backend = call.services.backend, job = call.job, windows,
                                                  slot = std::move(slot)](const traces::ByteSink& sink) {
-                           write_bundle(backend, job, windows, traces::BundleWriter::Keep::whole_horizon, sink);
+                           write_bundle(backend, job, windows, Keep::whole_horizon, sink);
                          }));
 }
 

@@ -24,15 +24,22 @@ std::string report_before(Backend& backend, const store::Published& report) {
   return report.previous == 0 ? "" : first_from(backend, report.job, report.previous).report();
 }
 
+SliceId reach_of(Backend& backend, const std::string& job, Windows range) {
+  SliceId reach = first_slice(range.from);
+  for (const store::Published& report : backend.reports().read(job, range.from, analysis::kHorizonWindows)) {
+    if (report.window <= range.to) reach = std::min(reach, report.reach);
+  }
+  return reach;
+}
+
 }  // namespace
 
-void write_bundle(Backend& backend, const std::string& job, Windows range, traces::BundleWriter::Keep keep,
-                  traces::ByteSink sink) {
+void write_bundle(Backend& backend, const std::string& job, Windows range, Keep keep, traces::ByteSink sink) {
   store::Published report = first_from(backend, job, range.from);
   if (report.window > range.to) throw Error(fmt::format("job '{}' was not running then", job));
   traces::BundleWriter writer(
       std::move(sink), report_before(backend, report), [&](WindowId window) { return load(backend, job, window); },
-      keep);
+      keep == Keep::asked_slices ? reach_of(backend, job, range) : 0);
   while (report.window <= range.to) {
     writer.add(backend.load(report), report.report());
     if (report.window == range.to) break;

@@ -9,10 +9,14 @@
 
 namespace holdup::api {
 
+enum class Keep {
+  whole_horizon,
+  asked_slices,  // only as far back as the reports' own analysis reached
+};
+
 // Holds about one window at a time. Throws Error if there is no report in `range`, or something that they depend on
 // has aged out.
-void write_bundle(Backend& backend, const std::string& job, Windows range, traces::BundleWriter::Keep keep,
-                  traces::ByteSink sink);
+void write_bundle(Backend& backend, const std::string& job, Windows range, Keep keep, traces::ByteSink sink);
 
 // Whether a bundle with its whole horizon could begin at the job's first report from `window` on.
 bool can_replay_from(Backend& backend, const std::string& job, WindowId window);

@@ -16,7 +16,6 @@ namespace {
 
 using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
-using Keep = traces::BundleWriter::Keep;
 
 constexpr int kCopies = 2;
 constexpr int kMaxTries = 4;

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "api/backend.hpp"
+#include "api/bundles.hpp"
 #include "api/index.hpp"
 #include "api/pin_store.hpp"
 #include "traces/bundle.hpp"
@@ -25,7 +26,7 @@ class Pinner {
  private:
   struct Plan {
     Windows windows;
-    traces::BundleWriter::Keep keep;
+    Keep keep;
   };
   struct Progress {
     WindowId next = 0;  // onsets before this have been dealt with

@@ -51,6 +51,7 @@ wire::Task<bool> Publisher::analyse() {
     if (!job) co_return false;
     std::vector<cluster::Ask> requests;
     for (const analysis::Question& question : inquiry_->questions()) {
+      reach_ = std::min(reach_, question.slice);
       const cluster::Manifest& manifest = *job->manifests.at(window_of(question.slice));
       requests.push_back({{}, manifest.slice(question.slice), manifest_->spec.workers, question.bytes});
     }
@@ -68,10 +69,10 @@ wire::Task<> Publisher::publish() {
   ledger::Transaction transaction{
       {{cluster::keys::head(name_), job.head_revision}, {cluster::keys::manifest(name_, window_), manifest_->revision}},
       {{cluster::keys::head(name_), pack(window_)}}};
-  const auto write = [inquiry = inquiry_, manifest = manifest_, previous] {
+  const auto write = [inquiry = inquiry_, manifest = manifest_, previous, reach = reach_] {
     const std::string report = inquiry->report(previous ? previous->report() : "");
     return pack(store::Published{manifest->spec.job, manifest->spec.window, manifest->previous,
-                                 store::Published::compress(report), pack<cluster::Manifest>(*manifest)});
+                                 store::Published::compress(report), pack<cluster::Manifest>(*manifest), reach});
   };
   std::string record = co_await wire::offload(context_.loop, wire::Lane::analysis, write);
   transaction.writes.push_back({cluster::keys::report(name_, window_), std::move(record)});

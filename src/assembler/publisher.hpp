@@ -26,6 +26,7 @@ class Publisher {
   std::string name_;
   cluster::Ref<cluster::Manifest> manifest_;
   WindowId window_;
+  SliceId reach_ = first_slice(window_);
   ledger::Revision begun_at_;
   std::shared_ptr<analysis::Inquiry> inquiry_;
 };

@@ -19,10 +19,11 @@ struct Published {
   WindowId previous = 0;  // the window of the job's report before this one, or 0
   std::string compressed_report;
   std::string manifest;  // packed
+  SliceId reach = 0;     // the earliest slice that the analysis asked about
 
   static std::string compress(std::string_view report);
   std::string report() const;  // throws Error
-  MSGPACK_DEFINE(job, window, previous, compressed_report, manifest)
+  MSGPACK_DEFINE(job, window, previous, compressed_report, manifest, reach)
 };
 
 // A peer's own copy of every job's reports. Thread-safe. Only `append` and `read` wait for the disk.

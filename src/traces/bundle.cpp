@@ -30,15 +30,15 @@ std::uint64_t chained(std::uint64_t checksum, BundleRecord type, std::string_vie
 
 }  // namespace
 
-BundleWriter::BundleWriter(ByteSink sink, std::string_view previous, Loader load, Keep keep)
-    : sink_(std::move(sink)), load_(std::move(load)), keep_(keep) {
+BundleWriter::BundleWriter(ByteSink sink, std::string_view previous, Loader load, SliceId reach)
+    : sink_(std::move(sink)), load_(std::move(load)), reach_(reach) {
   sink_(kBundleMagic);
   sink_(raw_bytes(kBundleVersion));
   write(BundleRecord::previous, previous);
 }
 
 void BundleWriter::add(const analysis::SealedWindow& window, std::string_view report) {
-  add_horizon(window);
+  if (!std::exchange(begun_, true)) add_horizon(window.spec);
   for (const std::vector<Blob>& slice : window.slices) {
     for (const Blob& segment : slice) write(BundleRecord::segment, segment.view());
   }
@@ -47,37 +47,14 @@ void BundleWriter::add(const analysis::SealedWindow& window, std::string_view re
 
 void BundleWriter::finish() { write(BundleRecord::end, {}); }
 
-void BundleWriter::add_horizon(const analysis::SealedWindow& window) {
-  const analysis::WindowSpec& spec = window.spec;
-  const WindowId oldest = std::max(spec.earliest, spec.window - analysis::kHorizonWindows);
-  if (!first_) {
-    first_ = spec;
-    if (keep_ == Keep::asked_slices) {
-      asker_.emplace(
-          pool_, [](const std::string&) {}, "", [this](SliceId slice) { return add_asked_slice(slice); });
-    } else {
-      for (SliceId slice = first_slice(oldest); slice < first_slice(spec.window); ++slice) {
-        loaded_.erase(window_of(slice) - 1);
-        add_asked_slice(slice);
-      }
+void BundleWriter::add_horizon(const analysis::WindowSpec& first) {
+  const WindowId oldest = std::max({first.earliest, first.window - analysis::kHorizonWindows, window_of(reach_)});
+  for (WindowId window = oldest; window < first.window; ++window) {
+    const analysis::SealedWindow loaded = load_(window);
+    for (SliceId slice = std::max(reach_, first_slice(window)); slice < first_slice(window + 1); ++slice) {
+      for (const Blob& segment : loaded.slices[slice % kSlicesPerWindow]) write(BundleRecord::horizon, segment.view());
     }
   }
-  if (asker_ && spec.generation == first_->generation && oldest < first_->window) {
-    asker_->add(window);
-    asker_->flush();
-  } else {
-    asker_.reset();
-    loaded_.clear();
-  }
-}
-
-std::vector<Blob> BundleWriter::add_asked_slice(SliceId slice) {
-  const WindowId window = window_of(slice);
-  if (window >= first_->window) return {};
-  if (!loaded_.contains(window)) loaded_[window] = load_(window);
-  std::vector<Blob> segments = std::move(loaded_[window].slices[slice - first_slice(window)]);
-  for (const Blob& segment : segments) write(BundleRecord::horizon, segment.view());
-  return segments;
 }
 
 void BundleWriter::write(BundleRecord type, std::string_view payload) {

@@ -6,7 +6,7 @@
 //   type (8 bits) | size (32) | checksum (64) | payload                                  integers are little-endian
 //
 //   previous   the report before the first, or nothing; always the first record
-//   horizon    a segment from before the first window; it comes before the first window that asks about it
+//   horizon    a segment from before the first window; these come before any other segment
 //   segment    a segment of the next window
 //   window     MessagePack [WindowSpec, published report]; it closes the segments since the last such record
 //   end        nothing; a file without it was cut short
@@ -34,30 +34,23 @@ class BundleWriter {
  public:
   // Loads a window of the first window's generation that lies in its horizon. It is called at most once for each.
   using Loader = std::function<analysis::SealedWindow(WindowId)>;
-  enum class Keep {
-    whole_horizon,  // so that a later engine, which may ask about other slices, can analyse it too
-    asked_slices,   // only what this engine asks about: smaller, at the cost of analysing up to ten windows
-  };
 
-  // `previous` is the report before the first, or empty.
-  BundleWriter(ByteSink sink, std::string_view previous, Loader load, Keep keep = Keep::whole_horizon);
+  // `previous` is the report before the first, or empty. The horizon is kept from `reach` on. All of it lets a later
+  // engine, which may ask about other slices, analyse the bundle too.
+  BundleWriter(ByteSink sink, std::string_view previous, Loader load, SliceId reach = 0);
 
   void add(const analysis::SealedWindow& window, std::string_view report);
   void finish();
 
  private:
-  void add_horizon(const analysis::SealedWindow& window);
-  std::vector<Blob> add_asked_slice(SliceId slice);
+  void add_horizon(const analysis::WindowSpec& first);
   void write(BundleRecord type, std::string_view payload);
 
   ByteSink sink_;
   Loader load_;
-  Keep keep_;
+  SliceId reach_;
   std::uint64_t checksum_ = 0;
-  std::optional<analysis::WindowSpec> first_;
-  Pool pool_{1};
-  std::optional<Analyzer> asker_;
-  std::map<WindowId, analysis::SealedWindow> loaded_;
+  bool begun_ = false;
 };
 
 struct BundledWindow {

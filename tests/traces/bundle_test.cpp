@@ -30,10 +30,10 @@ Windows windows_of(std::string_view bundle) {
   return windows;
 }
 
-std::string bundle_from(const Windows& windows, std::size_t first, BundleWriter::Keep keep) {
+std::string bundle_from(const Windows& windows, std::size_t first, SliceId reach = 0) {
   std::string bytes;
   const auto load = [&](WindowId window) { return windows.at(window - windows[0].sealed.spec.window).sealed; };
-  BundleWriter writer(append_to(bytes), first == 0 ? "" : windows[first - 1].report, load, keep);
+  BundleWriter writer(append_to(bytes), first == 0 ? "" : windows[first - 1].report, load, reach);
   for (const BundledWindow& window : std::span(windows).subspan(first)) writer.add(window.sealed, window.report);
   writer.finish();
   return bytes;
@@ -55,17 +55,30 @@ void expect_faithful(std::string_view bundle, std::size_t windows) {
   EXPECT_EQ(reports_of(text), reports);
 }
 
-TEST(Bundle, ReplaysFromAnyWindowWithAllOrPartOfTheHorizon) {
+TEST(Bundle, ReplaysFromAnyWindow) {
   for (const std::string& text : {recorded_text("flink-straggler"), data_file("examples/long-flight.jsonl")}) {
     const Windows windows = windows_of(bundle_of(text));
     for (const std::size_t first : {std::size_t{0}, windows.size() - 2}) {
-      const std::string whole = bundle_from(windows, first, BundleWriter::Keep::whole_horizon);
-      const std::string asked = bundle_from(windows, first, BundleWriter::Keep::asked_slices);
-      expect_faithful(whole, windows.size() - first);
-      expect_faithful(asked, windows.size() - first);
-      EXPECT_LE(asked.size(), whole.size());
+      expect_faithful(bundle_from(windows, first), windows.size() - first);
     }
   }
+}
+
+TEST(Bundle, KeepsTheHorizonOnlyAsFarBackAsAsked) {
+  const Windows windows = windows_of(bundle_of(data_file("examples/long-flight.jsonl")));
+  const SliceId send = first_slice(windows[0].sealed.spec.window) + 4;
+  const auto replays = [&](SliceId reach) {
+    const std::string bundle = bundle_from(windows, 2, reach);
+    Input input = input_of(bundle);
+    BundleReader reader(input);
+    Pool pool(1);
+    bool same = true;
+    replay(reader, pool, [&](const auto& recomputed, const auto& published) { same &= recomputed == published; });
+    EXPECT_EQ(reader.horizon().begin()->first, reach);
+    return same;
+  };
+  EXPECT_TRUE(replays(send));
+  EXPECT_FALSE(replays(send + 1));
 }
 
 // Two generations in which segments go missing, a worker's number is used twice, and clocks are corrected.
@@ -105,7 +118,7 @@ Windows troubled_job() {
 TEST(Bundle, KeepsGapsConflictsClocksAndGenerations) {
   const Windows windows = troubled_job();
   for (const std::size_t first : {0, 2}) {
-    expect_faithful(bundle_from(windows, first, BundleWriter::Keep::whole_horizon), windows.size() - first);
+    expect_faithful(bundle_from(windows, first), windows.size() - first);
   }
 }
 
