@@ -36,8 +36,38 @@ std::vector<LinkDelays> LinkChoice::choose() {
   return chosen;
 }
 
-void LinkChoice::keep(LinkDelays link) {
-  candidates_.push_back(link);
+// A link has a few matches, so a branch at its end would often be mispredicted. There is none.
+std::span<const LinkChoice::Outline> LinkChoice::outline(std::span<const Match> matches) {
+  if (outlines_.size() <= matches.size()) outlines_.resize(2 * matches.size() + 1);
+  Outline* link = outlines_.data();
+  Outline sum;
+  std::uint32_t to = kNoPeer;
+  for (const Match& match : matches) {
+    const bool fresh = match.to != std::exchange(to, match.to);
+    const Nanos same = Nanos{fresh} - 1;  // all ones, or 0
+    link += fresh;
+    sum.waited_sum = (sum.waited_sum & same) + std::min(match.delay, match.wait);
+    sum.least = std::min(sum.least | ~static_cast<Offset>(same), match.delay);
+    *link = sum;
+    ++sum.last;
+  }
+  return {outlines_.data() + 1, link + 1};
+}
+
+void LinkChoice::offer(WorkerId from, std::span<const Match> matches) {
+  std::size_t first = 0;
+  for (const Outline& link : outline(matches)) {
+    ++offered_;
+    if (link.waited_sum > waited_floor_ || link.least > least_floor_ || link_hash(from, matches[first].to) <= limit_) {
+      keep(from, matches.subspan(first, link.last + 1 - first));
+    }
+    first = link.last + 1;
+  }
+}
+
+void LinkChoice::keep(WorkerId from, std::span<const Match> matches) {
+  LinkDelays& link = candidates_.emplace_back(LinkDelays{from, matches.front().to});
+  for (const Match& match : matches) link.add(match.delay, match.waking != 0, match.wait);
   if (candidates_.size() < prune_at_) return;
   candidates_ = choose();
   prune_at_ = 2 * candidates_.size();

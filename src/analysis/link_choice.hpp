@@ -2,29 +2,40 @@
 // whose least delay is longest. A large job has a million links in a slice, so only the candidates are ever stored.
 #pragma once
 
+#include <span>
 #include <vector>
 
 #include "analysis/messages.hpp"
 
 namespace holdup::analysis {
 
+// A receive whose send is in the slice.
+struct Match {
+  Offset delay = 0, wait = 0;  // there is no wait unless it is waking
+  std::uint16_t to = 0, waking = 0;
+};
+
 class LinkChoice {
  public:
-  // Each link once, in order of sender and then of receiver.
-  void offer(const LinkDelays& link) {
-    ++offered_;
-    if (link.waited_sum > waited_floor_ || link.least > least_floor_ || link_hash(link.from, link.to) <= limit_) {
-      keep(link);
-    }
-  }
+  // One sender's matches, in order of receiver. Senders come in order too.
+  void offer(WorkerId from, std::span<const Match> matches);
   // Fills the survey's `links` and `link_limit`.
   void finish(Survey& survey);
 
  private:
-  void keep(LinkDelays link);
+  // What the choice depends on, for the link whose last match is `last`.
+  struct Outline {
+    Nanos waited_sum = 0;
+    Offset least = 0;
+    std::uint32_t last = 0;
+  };
+
+  std::span<const Outline> outline(std::span<const Match> matches);
+  void keep(WorkerId from, std::span<const Match> matches);
   // Moves the candidates that are in the sample, and after them the slowest, to a vector of their own.
   std::vector<LinkDelays> choose();
 
+  std::vector<Outline> outlines_;
   std::vector<LinkDelays> candidates_;
   std::size_t prune_at_ = 8192;
   std::int64_t offered_ = 0;

@@ -25,16 +25,19 @@ struct Decoded {
   SliceId id;
   std::span<const std::vector<Blob>> segments;  // by worker
   Arena arena;
+  std::optional<Traffic> traffic{segments.size()};  // until the survey has been taken
   std::vector<Timeline> lines = std::vector<Timeline>(segments.size());
   std::size_t line_bytes = 0;
   OpNumbers ops;
 
-  std::size_t memory_bytes() const { return arena.memory_bytes() + line_bytes; }
+  std::size_t memory_bytes() const {
+    return arena.memory_bytes() + line_bytes + (traffic ? traffic->memory_bytes() : 0);
+  }
 
-  const Timeline& line(WorkerId worker, Traffic* traffic = nullptr) {
+  const Timeline& line(WorkerId worker) {
     Timeline& built = lines[worker];
     if (built.waits.empty()) {
-      built = build_timeline(id, worker, lines.size(), segments[worker], arena, traffic);
+      built = build_timeline(id, worker, segments[worker], arena, *traffic);
       line_bytes += built.memory_bytes();
     }
     return built;
@@ -52,12 +55,12 @@ struct Decoded {
     return {names.begin(), names.end()};
   }
 
-  void summarize(WorkerId worker, const Traffic& traffic, Survey& into) const {
+  void summarize(WorkerId worker, Survey& into) const {
     const Timeline& line = lines[worker];
     WorkerSummary& summary = into.workers.emplace_back(line.summary);
     summary.op = ops[worker][summary.op];
-    summary.addressed = traffic.addressed(worker);
-    summary.heard = traffic.heard(worker);
+    summary.addressed = traffic->workers()[worker].addressed;
+    summary.heard = traffic->workers()[worker].heard;
     const std::size_t room = kMaxNamesBytes / 3 / lines.size();
     for (const std::string* name : {&line.names.worker, &line.names.process, &line.names.host}) {
       into.names.push_back(name->size() <= room ? *name : segment::clean_name(name->substr(0, room)));
@@ -74,18 +77,18 @@ struct Decoded {
     into.outputs.insert(into.outputs.end(), line.outputs.end() - outputs, line.outputs.end());
   }
 
-  void build_all(Traffic* traffic = nullptr) {
-    for (WorkerId worker = 0; worker < segments.size(); ++worker) line(worker, traffic);
+  void build_all() {
+    for (WorkerId worker = 0; worker < segments.size(); ++worker) line(worker);
   }
 
-  // No timeline has been built yet.
+  // No timeline has been built yet, so they add to the traffic in order.
   Survey survey() {
-    Traffic traffic(lines.size());
-    build_all(&traffic);
+    build_all();
     Survey result;
     result.ops = number_ops();
-    for (WorkerId worker = 0; worker < segments.size(); ++worker) summarize(worker, traffic, result);
-    stitch(lines, ops, traffic, result);
+    for (WorkerId worker = 0; worker < segments.size(); ++worker) summarize(worker, result);
+    stitch(lines, ops, *traffic, result);
+    traffic.reset();
     return result;
   }
 

@@ -41,10 +41,18 @@ class Sample {
   std::uint32_t limit_ = ~std::uint32_t{0};
 };
 
+std::size_t count_receives(const Traffic& traffic) {
+  std::size_t count = 0;
+  for (const Traffic::Worker& sender : traffic.workers()) {
+    for (const std::span<const Receive> piece : sender.receives()) count += piece.size();
+  }
+  return count;
+}
+
 class Stitcher {
  public:
   Stitcher(std::span<const Timeline> lines, const OpNumbers& ops, const Traffic& traffic)
-      : lines_(lines), ops_(ops), traffic_(traffic), edge_stride_(1 + traffic.receives() / kEdgeSample) {}
+      : lines_(lines), ops_(ops), traffic_(traffic), edge_stride_(1 + count_receives(traffic) / kEdgeSample) {}
 
   void run(Survey& survey) {
     for (WorkerId from = 0; from < lines_.size(); ++from) match_all(from);
@@ -65,11 +73,11 @@ class Stitcher {
  private:
   static std::size_t open_size(bool waking) { return waking ? kOpenWakingPerBucket : kOpenQueuedPerBucket; }
 
-  Arrival arrival(const Receive& receive, Nanos delay) const {
+  Arrival arrival(WorkerId from, const Receive& receive, Nanos delay) const {
     const Timeline& line = lines_[receive.to];
     Nanos wait = receive.wait;
     if (wait == kSliceLength) wait = line.start + receive.offset - line.idle_since(receive.phase / 2);
-    return {{receive.from, receive.to, receive.seq, receive.ch},
+    return {{from, receive.to, receive.seq, receive.ch},
             delay,
             wait,
             receive.offset,
@@ -79,31 +87,37 @@ class Stitcher {
   }
 
   void match_all(WorkerId from) {
-    const Sends& sends = lines_[from].sends;
-    LinkDelays link{from, kNoPeer};
-    traffic_.for_each_receive(from, [&](const Receive& receive) {
-      const std::size_t bucket = 2 * (receive.offset / kBucketLength) + (receive.waking ? 1 : 0);
-      const Send* send = sends.find(receive.to, receive.ch, receive.seq);
-      if (send == nullptr) return open_[bucket].add(arrival(receive, 0), open_size(receive.waking));
-
-      const Nanos delay = std::max<Nanos>(0, Nanos{receive.offset} - send->offset);
-      if (delay > late_[bucket].delay) late_[bucket] = arrival(receive, delay);
-      if (link.to != receive.to) {
-        if (link.to != kNoPeer) links_.offer(link);
-        link = {from, receive.to};
+    const Sends::Index sends = lines_[from].sends.index();
+    std::size_t matched = 0, until_edge = until_edge_;
+    for (const std::span<const Receive> piece : traffic_.workers()[from].receives()) {
+      if (matches_.size() < matched + piece.size()) matches_.resize(2 * (matched + piece.size()));
+      Match* const matches = matches_.data();
+      for (const Receive& receive : piece) {
+        const std::size_t bucket = 2 * (receive.offset / kBucketLength) + receive.waking;
+        const Send* send = sends.find(receive.to, receive.ch, receive.seq);
+        if (send == nullptr) [[unlikely]] {
+          open_[bucket].add(arrival(from, receive, 0), open_size(receive.waking));
+          continue;
+        }
+        const Offset delay = std::max(receive.offset, send->offset) - send->offset;
+        if (delay > late_[bucket].delay) [[unlikely]]
+          late_[bucket] = arrival(from, receive, delay);
+        matches[matched++] = {delay, receive.wait, receive.to, receive.waking};
+        if (--until_edge > 0) [[likely]]
+          continue;
+        until_edge = edge_stride_;
+        edges_[std::uint64_t{ops_[from][send->op]} << 32U | ops_[receive.to][receive.op]] += edge_stride_;
       }
-      link.add(delay, receive.waking, receive.wait);
-      if (--until_edge_ > 0) return;
-      until_edge_ = edge_stride_;
-      edges_[std::uint64_t{ops_[from][send->op]} << 32U | ops_[receive.to][receive.op]] += edge_stride_;
-    });
-    if (link.to != kNoPeer) links_.offer(link);
+    }
+    until_edge_ = until_edge;
+    links_.offer(from, std::span(matches_).first(matched));
   }
 
   std::span<const Timeline> lines_;
   const OpNumbers& ops_;
   const Traffic& traffic_;
   std::size_t edge_stride_, until_edge_ = 1;
+  std::vector<Match> matches_;  // room for one sender's
   LinkChoice links_;
   std::unordered_map<std::uint64_t, std::int64_t> edges_;
   std::array<Arrival, 2 * kBucketsPerSlice> late_;

@@ -1,11 +1,11 @@
 #include "analysis/timeline.hpp"
 
 #include "analysis/lives.hpp"
+#include "segment/vectors.hpp"
 
 namespace holdup::analysis {
 namespace {
 
-using segment::Event;
 using segment::Kind;
 using Reason = Wait::Reason;
 using Ending = Wait::Ending;
@@ -20,6 +20,14 @@ class Filler {
  public:
   explicit Filler(std::span<T> room) : first_(room.data()), end_(first_) {}
   void push_back(const T& item) { *end_++ = item; }
+  // Without a branch. There must be room even if it is not wanted.
+  void push_back_if(bool wanted, const T& item) {
+    *end_ = item;
+    end_ += wanted;
+  }
+  bool empty() const { return end_ == first_; }
+  void clear() { end_ = first_; }
+  T pop_back() { return *--end_; }
   T& back() const { return end_[-1]; }
   std::span<T> filled() const { return {first_, end_}; }
 
@@ -39,28 +47,38 @@ bool is_run(Kind kind) { return kind == Kind::run; }
 bool is_send(Kind kind) { return kind == Kind::send; }
 bool is_receive(Kind kind) { return kind == Kind::recv; }
 
+// The runs of one operator that have ended, and that began in one way: with a `run`, or with a waking receive.
+struct Runs {
+  Nanos time = 0, longest = 0;
+  std::int64_t count = 0;
+  Nanos unfinished = 0;  // the busy time that `time` lacks; negative if a run began before the slice
+  unsigned __int128 records = 0;
+};
+
+// Each instruction on the paths of runs, waits, sends and receives costs the engine about 1%.
 class Builder {
  public:
-  Builder(Timeline& line, WorkerId worker, std::uint32_t workers, const segment::EventColumns& events, Arena& arena)
+  Builder(Timeline& line, WorkerId worker, const segment::EventColumns& events, Arena& arena, Traffic& traffic)
       : line_(line),
         summary_(line.summary),
         worker_(worker),
-        workers_(workers),
+        fields_(events.fields),
         arena_(arena),
+        traffic_(traffic),
+        peers_(traffic.workers()),
         waits_(arena.take<Wait>(1 + events.count(begins_wait))),
         sends_(arena.take<Send>(events.count(is_send))),
-        runs_(thread_room<Run>(1 + events.count(begins_wait) + events.count(is_run))),
-        receives_(thread_room<Receive>(events.count(is_receive))),
+        runs_(thread_room<Run>(2 + events.count(begins_wait) + events.count(is_run))),
+        unlabelled_(thread_room<Receive*>(events.count(is_receive))),
+        totals_(thread_room<Runs>(2 * line.ops.size()).first(2 * line.ops.size())),
         sample_mask_(events.size() > kMatchAllUpTo ? kSampleMask : 0) {
-    line_.uses.resize(line_.ops.size());
+    std::ranges::fill(totals_, Runs{});
   }
 
-  // Returns the waking receives and a sample of the others, which last until the thread's next call.
-  std::span<const Receive> build(const segment::State& opening, const segment::EventColumns& events) {
+  void build(const segment::State& opening, const segment::EventColumns& events) {
     open(opening);
-    events.for_each([&](const Event& event) { add(event); });
+    events.for_each_place([&](Kind kind, Offset now, std::size_t place) { add(kind, now, place); });
     close();
-    return receives_.filled();
   }
 
  private:
@@ -69,152 +87,170 @@ class Builder {
     const auto relative = [&](Nanos time) { return std::clamp(time, line_.start - kMaxAmount / 16, line_.start); };
     line_.opening_since = relative(state.period_since);
     period_since_ = idle_since_ = line_.opening_since - line_.start;
-    since_ = relative(state.since) - line_.start;
+    const Nanos since = relative(state.since) - line_.start;
     op_ = state.op;
     Wait first{.op = state.op, .peer = state.peer, .seq = state.value};
     if (state.activity == run) {
       first = {.end = 0, .ending = Ending::run};
-      busy_ = true;
-      records_ = bounded(state.value);
-      runs_.push_back({0, op_});
+      begin_run(0, op_, state.value, false);
+      phase_ = 1;
+      total_->unfinished = since;
     } else if (state.activity == unborn || state.activity == lost) {
       first.reason = state.activity == lost ? Reason::gap : Reason::unborn;
     } else {
       first.reason = state.activity == wait ? Reason::idle : state.activity == wait_on ? Reason::on : Reason::group;
     }
+    since_ = since;
     waits_.push_back(first);
   }
 
-  void add(const Event& event) {
+  void add(Kind kind, Offset now, std::size_t place) {
+    if (kind == Kind::run) return run(now, fields_.labels[place], fields_.values[place]);
+    if (kind == Kind::send) return send(now, fields_.peers[place], fields_.labels[place], fields_.values[place]);
+    if (kind == Kind::recv) return receive(now, fields_.peers[place], fields_.labels[place], fields_.values[place]);
+    if (kind == Kind::wait) [[likely]]
+      return wait({.begin = now, .reason = Reason::idle, .op = fields_.labels[place]});
+    add_other({now, kind, fields_.labels[place], fields_.peers[place], fields_.values[place]});
+  }
+
+  void add_other(const segment::Event& event) {
+    Wait next{.begin = event.offset_ns, .op = event.label, .peer = event.peer, .seq = event.value};
     switch (event.kind) {
-      case Kind::run:
-        return run(event);
-      case Kind::send:
-        return send(event);
-      case Kind::recv:
-        return receive(event);
-      case Kind::wait:
-        return wait(event, Reason::idle);
       case Kind::wait_on:
         summary_.partner = event.peer;
-        return wait(event, Reason::on);
+        next.reason = Reason::on;
+        break;
       case Kind::wait_group:
         summary_.group = event.peer;
-        wait(event, Reason::group);
-        return line_.entries.push_back({event.peer, event.value, event.offset_ns, phase()});
+        next.reason = Reason::group;
+        break;
       case Kind::output:
         return output(event.offset_ns);
       case Kind::records:
-        records_ = bounded(records_ + bounded(event.value));
+        records_ = bounded(records_) + bounded(event.value);
         return;
       case Kind::lost:
         (event.value > 0 ? summary_.dropped : summary_.cut_off) = true;
         summary_.lost_events = bounded(summary_.lost_events + bounded(event.value));
-        return wait({event.offset_ns}, Reason::gap);
-      case Kind::end:
-        return wait({event.offset_ns}, Reason::ended);
+        next = {.begin = event.offset_ns, .reason = Reason::gap};
+        break;
+      default:
+        next = {.begin = event.offset_ns, .reason = Reason::ended};
     }
+    wait(next);
+    if (event.kind == Kind::wait_group) line_.entries.push_back({event.peer, event.value, event.offset_ns, phase_});
   }
 
-  Phase phase() const { return static_cast<Phase>(2 * waits_.filled().size() - 2 + (busy_ ? 1 : 0)); }
+  bool busy() const { return Timeline::busy_in(phase_); }
+
+  void begin_run(Offset now, OpId op, std::uint64_t records, bool woken) {
+    runs_.push_back_if(op != std::exchange(last_run_op_, op), {now, op});
+    total_ = &totals_[2 * std::size_t{op} + (woken ? 1 : 0)];
+    op_ = op;
+    since_ = now;
+    records_ = records;
+  }
 
   // A run that a gap or the slice's end cuts short is not `done`.
   void end_run(Offset now, bool done) {
-    OpUse& use = line_.uses[op_];
-    use.busy += now - std::max<Nanos>(since_, 0);
-    if (!in_touch_) summary_.aside += now - std::max<Nanos>(since_, 0);
     const Nanos length = now - since_;
-    if (!done || (length == 0 && records_ == 0)) return;
-    use.done_time += length;
-    use.done_longest = std::max(use.done_longest, length);
-    use.done_records = bounded(use.done_records + records_);
-    ++use.done_runs;
-    if (!only_woken_) return;
-    use.woken_time += length;
-    ++use.woken_runs;
+    if (!in_touch_) summary_.aside += length;
+    if (!done || (length | records_) == 0) [[unlikely]] {
+      total_->unfinished += length;
+      return;
+    }
+    total_->time += length;
+    if (length > total_->longest) [[unlikely]]
+      total_->longest = length;
+    total_->records += records_;
+    ++total_->count;
   }
 
   void end_wait(Offset now, Ending ending) {
     Wait& last = waits_.back();
     last.end = now;
     last.ending = ending;
-    if (last.reason == Reason::on || last.reason == Reason::group) summary_.blocked += now - last.begin;
+    if (last.reason != Reason::idle) [[unlikely]] {
+      if (last.reason == Reason::on || last.reason == Reason::group) {
+        summary_.blocked += now - last.begin;
+      } else {
+        period_since_ = now;
+      }
+    }
     if (last.reason == Reason::idle && ending == Ending::run) summary_.idle += now - period_since_;
-    if (last.reason == Reason::unborn || last.reason >= Reason::gap) {
+    if (ending == Ending::open) return;
+    if (now - period_since_ > summary_.longest_wait) [[unlikely]]
+      summary_.longest_wait = now - period_since_;
+    if (last.work_follows()) {
       period_since_ = now;
-    } else if (ending != Ending::open) {
-      summary_.longest_wait = std::max(summary_.longest_wait, now - period_since_);
+      ++phase_;
     }
   }
 
-  void begin_run(Offset now, OpId op, std::int64_t records) {
-    if (!busy_) period_since_ = now;
-    if (runs_.filled().empty() || runs_.back().op != op) runs_.push_back({now, op});
-    busy_ = true;
-    op_ = op;
-    since_ = now;
-    records_ = records;
-  }
-
-  void run(const Event& event) {
-    for (Receive& receive : receives_.filled().subspan(labelled_)) receive.op = static_cast<ShortOp>(event.label);
-    labelled_ = receives_.filled().size();
-    busy_ ? end_run(event.offset_ns, true) : end_wait(event.offset_ns, Ending::run);
-    begin_run(event.offset_ns, event.label, bounded(event.value));
+  void run(Offset now, OpId op, std::uint64_t records) {
+    while (!unlabelled_.empty()) unlabelled_.pop_back()->op = op;
+    busy() ? end_run(now, true) : end_wait(now, Ending::run);
+    begin_run(now, op, records, false);
     in_touch_ = std::exchange(prompted_, false);
-    only_woken_ = false;
   }
 
-  void wait(const Event& event, Reason reason) {
-    busy_ ? end_run(event.offset_ns, reason != Reason::gap) : end_wait(event.offset_ns, Ending::replaced);
-    if (busy_) period_since_ = idle_since_ = event.offset_ns;
-    waits_.push_back(
-        {.begin = event.offset_ns, .reason = reason, .op = event.label, .peer = event.peer, .seq = event.value});
-    labelled_ = receives_.filled().size();
-    busy_ = only_woken_ = false;
-    op_ = event.label;
-    since_ = event.offset_ns;
+  void wait(const Wait& next) {
+    if (busy()) [[likely]] {
+      end_run(next.begin, next.reason != Reason::gap);
+      period_since_ = idle_since_ = next.begin;
+      ++phase_;
+    } else {
+      end_wait(next.begin, Ending::replaced);
+      phase_ += 2;
+    }
+    waits_.push_back(next);
+    unlabelled_.clear();
+    op_ = next.op;
+    since_ = next.begin;
   }
 
-  void send(const Event& event) {
-    if (event.peer >= workers_) return;
+  void send(Offset now, WorkerId to, std::uint32_t ch, std::uint64_t seq) {
+    if (to >= peers_.size()) [[unlikely]]
+      return;
+    ++peers_[to].addressed;
     in_touch_ = true;
-    sends_.push_back({event.value, event.label, event.offset_ns, phase(), static_cast<ShortWorker>(event.peer),
-                      static_cast<ShortOp>(op_)});
+    sends_.push_back({seq, ch, now, phase_, static_cast<ShortWorker>(to), static_cast<ShortOp>(op_)});
   }
 
-  void receive(const Event& event) {
-    const bool waking = !busy_ && waits_.back().reason != Reason::gap;
-    if (waking) {
-      end_wait(event.offset_ns, Ending::message);
-      Wait& last = waits_.back();
-      last.peer = event.peer;
-      last.ch = event.label;
-      last.seq = event.value;
-      begin_run(event.offset_ns, op_, 0);
-      only_woken_ = in_touch_ = true;
-    }
+  void receive(Offset now, WorkerId from, std::uint32_t ch, std::uint64_t seq) {
     prompted_ = true;
-    if (event.peer >= workers_) return;
-    ++summary_.received;
-    if (waking || (message_hash(event.peer + worker_, event.label, event.value) & sample_mask_) == 0) {
-      const auto wait = static_cast<Offset>(waking ? std::min(event.offset_ns - idle_since_, kSliceLength) : 0);
-      receives_.push_back({event.value, event.label, event.offset_ns, phase(), wait,
-                           static_cast<ShortWorker>(event.peer), static_cast<ShortWorker>(worker_),
-                           static_cast<ShortOp>(op_), waking});
+    const bool waking = !busy() && waits_.back().reason != Reason::gap;
+    if (waking) {
+      end_wait(now, Ending::message);
+      Wait& last = waits_.back();
+      last.peer = from;
+      last.ch = ch;
+      last.seq = seq;
+      begin_run(now, op_, 0, true);
+      in_touch_ = true;
     }
+    if (from >= peers_.size()) [[unlikely]]
+      return;
+    ++peers_[from].heard;
+    ++summary_.received;
+    if (!waking && (mix(std::uint64_t{from + worker_} << 32U | ch, seq) & sample_mask_) != 0) return;
+    const auto wait = static_cast<Offset>(waking ? std::min(now - idle_since_, kSliceLength) : 0);
+    Receive& kept = traffic_.add_receive(peers_[from]);
+    kept = {seq, ch, now, phase_, wait, op_, static_cast<ShortWorker>(worker_), waking};
+    unlabelled_.push_back(&kept);
+    last_sender_ = from;
   }
 
   void output(Offset now) {
     ++summary_.outputs;
     std::vector<Start>& outputs = line_.outputs;
     if (outputs.empty() || outputs.back().offset / kBucketLength != now / kBucketLength) outputs.emplace_back();
-    outputs.back() = {now, worker_, phase(), outputs.back().votes + 1};
+    outputs.back() = {now, worker_, phase_, outputs.back().votes + 1};
   }
 
   segment::Activity activity() const {
     using enum segment::Activity;
-    if (busy_) return run;
+    if (busy()) return run;
     switch (waits_.back().reason) {
       case Reason::on:
         return wait_on;
@@ -229,25 +265,35 @@ class Builder {
     }
   }
 
+  OpUse use_of(OpId op) const {
+    const Runs &named = totals_[2 * std::size_t{op}], &woken = totals_[2 * std::size_t{op} + 1];
+    return {.worker = worker_,
+            .op = op,
+            .busy = named.time + named.unfinished + woken.time + woken.unfinished,
+            .done_time = named.time + woken.time,
+            .done_longest = std::max(named.longest, woken.longest),
+            .done_records =
+                static_cast<std::int64_t>(std::min<unsigned __int128>(named.records + woken.records, kMaxAmount)),
+            .done_runs = named.count + woken.count,
+            .woken_time = woken.time,
+            .woken_runs = woken.count};
+  }
+
   void close() {
     // Sends alone make a worker that has recorded nothing else a waiting one, as they do in a segment's opening state.
     Wait& first = waits_.filled().front();
     if (first.reason == Reason::unborn && first.ending == Ending::open && summary_.born) first.reason = Reason::idle;
-    busy_ ? end_run(kSliceEnd, false) : end_wait(kSliceEnd, Ending::open);
-    summary_.ended = !busy_ && waits_.back().reason == Reason::ended;
+    busy() ? end_run(kSliceEnd, false) : end_wait(kSliceEnd, Ending::open);
+    summary_.ended = !busy() && waits_.back().reason == Reason::ended;
     summary_.activity = activity();
     summary_.op = op_;
-    summary_.peer = busy_ ? 0 : waits_.back().peer;
-    summary_.records = busy_ ? records_ : 0;
+    summary_.peer = busy() ? 0 : waits_.back().peer;
+    summary_.records = busy() ? bounded(records_) : 0;
     summary_.since = line_.start + since_;
     summary_.period_since = line_.start + period_since_;
     summary_.sent = std::ssize(sends_.filled());
-    for (OpId op = 0; op < line_.uses.size(); ++op) {
-      line_.uses[op].worker = worker_;
-      line_.uses[op].op = op;
-      summary_.busy += line_.uses[op].busy;
-    }
-    if (summary_.partner == kNoPeer && !receives_.filled().empty()) summary_.partner = receives_.back().from;
+    for (OpId op = 0; op < line_.ops.size(); ++op) summary_.busy += line_.uses.emplace_back(use_of(op)).busy;
+    if (summary_.partner == kNoPeer) summary_.partner = last_sender_;
     const std::span<Run> runs = arena_.take<Run>(runs_.filled().size());
     std::ranges::copy(runs_.filled(), runs.begin());
     line_.runs = runs;
@@ -258,20 +304,24 @@ class Builder {
   Timeline& line_;
   WorkerSummary& summary_;
   WorkerId worker_;
-  std::uint32_t workers_;
+  segment::Fields fields_;
   Arena& arena_;
+  Traffic& traffic_;
+  std::span<Traffic::Worker> peers_;
   Filler<Wait> waits_;
   Filler<Send> sends_;
   Filler<Run> runs_;
-  Filler<Receive> receives_;
+  Filler<Receive*> unlabelled_;  // the receives that the next run will give its operator
+  std::span<Runs> totals_;       // two for each operator
   std::uint32_t sample_mask_;
-  std::size_t labelled_ = 0;  // the receives before this one have their operator
-  bool busy_ = false, only_woken_ = false;
+  Phase phase_ = 0;
   bool prompted_ = false;  // a receive has come since the last run began
   bool in_touch_ = true;   // this run followed a receive, or has sent
-  OpId op_ = 0;
+  OpId op_ = 0, last_run_op_ = ~OpId{0};
+  WorkerId last_sender_ = kNoPeer;
   Nanos since_ = 0, period_since_ = 0, idle_since_ = 0;  // from the slice's start, so negative if before it
-  std::int64_t records_ = 0;
+  std::uint64_t records_ = 0;
+  Runs* total_ = nullptr;  // that this run adds to
 };
 
 template <class T>
@@ -298,18 +348,16 @@ std::size_t Timeline::memory_bytes() const {
   return sizeof *this + bytes_of(ops) + bytes_of(entries) + bytes_of(outputs) + bytes_of(uses);
 }
 
-// Everything is inlined, so that the builder's state can stay in registers.
-[[gnu::flatten]] Timeline build_timeline(SliceId slice, WorkerId worker, std::uint32_t workers,
-                                         std::span<const Blob> segments, Arena& arena, Traffic* traffic) {
+Timeline build_timeline(SliceId slice, WorkerId worker, std::span<const Blob> segments, Arena& arena,
+                        Traffic& traffic) {
   segment::Segment segment;
   Timeline line;
   line.start = slice_start(slice);
   const segment::EventColumns events = join_lives(segments, segment, line.summary);
   line.names = std::move(segment.names);
   line.ops = std::move(segment.ops);
-  const std::span<const Receive> receives =
-      Builder(line, worker, workers, events, arena).build(segment.opening, events);
-  if (traffic != nullptr) traffic->add(events, receives);
+  segment::with_best_instructions(
+      [&] { Builder(line, worker, events, arena, traffic).build(segment.opening, events); });
   return line;
 }
 

@@ -67,16 +67,15 @@ struct Timeline {
   std::vector<Start> outputs;
   std::vector<OpUse> uses;  // by operator
 
-  bool busy_in(Phase phase) const { return phase % 2 == 1; }
+  static bool busy_in(Phase phase) { return phase % 2 == 1; }
   Phase phase_before(Offset offset) const;
   // When the worker last worked before wait number `wait`, from the epoch.
   Nanos idle_since(std::size_t wait) const;
   std::size_t memory_bytes() const;  // outside the arena
 };
 
-// `segments` are all of one worker's in the slice: none, one, or one for each incarnation. Messages to and from others
-// than the job's `workers` are left out. The rest are also added to `traffic`, unless it is null.
-Timeline build_timeline(SliceId slice, WorkerId worker, std::uint32_t workers, std::span<const Blob> segments,
-                        Arena& arena, Traffic* traffic);
+// `segments` are all of one worker's in the slice: none, one, or one for each incarnation. Their messages are added to
+// `traffic`. Messages to and from others than its workers are left out.
+Timeline build_timeline(SliceId slice, WorkerId worker, std::span<const Blob> segments, Arena& arena, Traffic& traffic);
 
 }  // namespace holdup::analysis

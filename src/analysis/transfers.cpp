@@ -10,37 +10,29 @@ constexpr std::size_t kChunkStep = 34;
 
 }  // namespace
 
-void Sends::index() const {
-  slots_ = arena_->take<std::uint32_t>(std::bit_ceil(2 * sends_.size() + 1));
-  std::ranges::fill(slots_, 0);
-  for (std::uint32_t number = 0; const Send& send : sends_) {
-    std::uint32_t& slot = slots_[slot_of(send.to, send.ch, send.seq)];
-    ++number;
-    if (slot == 0) slot = number;
+Sends::Index::Index(std::span<const Send> sends, Arena& arena)
+    : sends_(sends.data()), shift_(std::countl_zero(std::uint64_t{2 * sends.size() + 1})) {
+  const std::span<std::uint32_t> firsts = arena.take<std::uint32_t>((UINT64_MAX >> shift_) + 1);
+  std::ranges::fill(firsts, kNone);
+  firsts_ = firsts.data();
+  nexts_ = arena.take<std::uint32_t>(sends.size()).data();
+  const Index self = *this;  // which the stores below cannot touch
+  for (std::size_t i = sends.size(); i-- > 0;) {
+    nexts_[i] = std::exchange(firsts[self.chain_of(sends[i].to, sends[i].ch, sends[i].seq)], i);
   }
 }
 
-void Traffic::grow(Sender& sender) {
-  const auto chunk = sender.chunks.emplace_back(arena_.take<Receive>(kChunkStep * (sender.chunks.size() + 1)));
-  sender.next = chunk.data();
-  sender.end = chunk.data() + chunk.size();
+std::vector<std::span<const Receive>> Traffic::Worker::receives() const {
+  std::vector<std::span<const Receive>> pieces = chunks_;
+  if (!pieces.empty()) pieces.back() = {pieces.back().data(), next_};
+  return pieces;
 }
 
-void Traffic::add(const segment::EventColumns& events, std::span<const Receive> to_match) {
-  for (const auto& [kind, first, size] : events.groups) {
-    if (!segment::is_message(kind)) continue;
-    const std::span<std::int64_t> counts = kind == segment::Kind::send ? addressed_ : heard_;
-    for (const WorkerId peer : events.fields.peers.subspan(first, size)) {
-      if (peer < counts.size()) ++counts[peer];
-    }
-  }
-  receives_ += to_match.size();
-  for (const Receive& receive : to_match) {
-    Sender& sender = senders_[receive.from];
-    if (sender.next == sender.end) grow(sender);
-    *sender.next++ = receive;
-    __builtin_prefetch(sender.next + 2, 1);
-  }
+void Traffic::grow(Worker& sender) {
+  const std::span<Receive> chunk = arena_.take<Receive>(kChunkStep * (sender.chunks_.size() + 1));
+  sender.chunks_.emplace_back(chunk);
+  sender.next_ = chunk.data();
+  sender.end_ = chunk.data() + chunk.size();
 }
 
 }  // namespace holdup::analysis

@@ -2,13 +2,13 @@
 // sender's are brought together, to be matched while they are in the cache.
 #pragma once
 
+#include <optional>
 #include <span>
 #include <vector>
 
 #include "analysis/arena.hpp"
 #include "analysis/messages.hpp"
 #include "base/limits.hpp"
-#include "segment/event_columns.hpp"
 
 namespace holdup::analysis {
 
@@ -31,82 +31,87 @@ struct Receive {
   Offset offset = 0;
   Phase phase = 0;
   Offset wait = 0;  // that it ended, up to a slice's length
-  ShortWorker from = 0, to = 0;
-  ShortOp op = 0;  // that the receiver ran next
-  bool waking = false;
+  OpId op = 0;      // that the receiver ran next
+  ShortWorker to = 0;
+  std::uint16_t waking = 0;
 };
 
-constexpr std::uint32_t message_hash(WorkerId peer, std::uint32_t ch, std::uint64_t seq) {
-  return mix(std::uint64_t{peer} << 32U | ch, seq);
-}
-
-// A worker's sends, in time order and by identity. The first `find` makes the index, so it is not thread-safe.
+// A worker's sends, in time order and by identity.
 class Sends {
  public:
+  // Finds sends by their identity. It lasts as long as the arena.
+  class Index {
+   public:
+    Index(std::span<const Send> sends, Arena& arena);
+
+    // The first one with this identity, or null.
+    const Send* find(WorkerId to, std::uint32_t ch, std::uint64_t seq) const {
+      for (std::uint32_t next = firsts_[chain_of(to, ch, seq)]; next != kNone; next = nexts_[next]) {
+        if (const Send& send = sends_[next]; send.seq == seq && send.to == to && send.ch == ch) return &send;
+      }
+      return nullptr;
+    }
+
+   private:
+    static constexpr std::uint32_t kNone = UINT32_MAX;
+
+    std::size_t chain_of(WorkerId to, std::uint32_t ch, std::uint64_t seq) const {
+      return (to * 0xC13FA9A902A6328FU + ch * 0x91E10DA5C79E7B1DU + seq * 0x9E3779B97F4A7C15U) >> shift_;
+    }
+
+    const Send* sends_;
+    unsigned shift_;
+    std::uint32_t *firsts_, *nexts_;
+  };
+
   Sends() = default;
   Sends(std::span<const Send> sends, Arena& arena) : sends_(sends), arena_(&arena) {}
 
-  // The first one with this identity, or null.
-  const Send* find(WorkerId to, std::uint32_t ch, std::uint64_t seq) const {
-    if (slots_.empty()) [[unlikely]]
-      index();
-    const std::uint32_t slot = slots_[slot_of(to, ch, seq)];
-    return slot == 0 ? nullptr : &sends_[slot - 1];
-  }
   std::span<const Send> all() const { return sends_; }
+  // The first call makes it, so it is not thread-safe.
+  const Index& index() const { return index_ ? *index_ : index_.emplace(sends_, *arena_); }
+  const Send* find(WorkerId to, std::uint32_t ch, std::uint64_t seq) const { return index().find(to, ch, seq); }
 
  private:
-  void index() const;
-  std::size_t slot_of(WorkerId to, std::uint32_t ch, std::uint64_t seq) const {
-    const std::size_t mask = slots_.size() - 1;
-    std::size_t slot = message_hash(to, ch, seq) & mask;
-    for (; slots_[slot] != 0; slot = (slot + 1) & mask) {
-      const Send& send = sends_[slots_[slot] - 1];
-      if (send.seq == seq && send.to == to && send.ch == ch) break;
-    }
-    return slot;
-  }
-
   std::span<const Send> sends_;
   Arena* arena_ = nullptr;
-  mutable std::span<std::uint32_t> slots_;  // open addressing: an index into `sends_` plus one, or 0
+  mutable std::optional<Index> index_;
 };
 
-// What a survey gathers from all workers: how many messages each was sent, how many of its own were received, and those
-// of the receives that are to be matched.
+// What a survey gathers about each worker from the events of all.
 class Traffic {
  public:
-  explicit Traffic(std::size_t workers) : addressed_(workers), heard_(workers), senders_(workers) {}
+  class Worker {
+   public:
+    // Those of the receives of its messages that are to be matched, in the order of their adding, in a few pieces.
+    std::vector<std::span<const Receive>> receives() const;
 
-  // One worker's.
-  void add(const segment::EventColumns& events, std::span<const Receive> to_match);
+    std::int64_t addressed = 0, heard = 0;  // the messages sent to it, and received from it
 
-  std::int64_t addressed(WorkerId worker) const { return addressed_[worker]; }
-  std::int64_t heard(WorkerId worker) const { return heard_[worker]; }
-  std::size_t receives() const { return receives_; }
-  // In the order in which they were added.
-  template <class Visit>
-  void for_each_receive(WorkerId from, Visit visit) const {
-    const Sender& sender = senders_[from];
-    for (const std::span<Receive> chunk : sender.chunks) {
-      const Receive* end = chunk.data() + chunk.size();
-      if (end == sender.end) end = sender.next;
-      for (const Receive* receive = chunk.data(); receive != end; ++receive) visit(*receive);
-    }
+   private:
+    friend Traffic;
+    Receive *next_ = nullptr, *end_ = nullptr;  // in the last chunk
+    std::vector<std::span<const Receive>> chunks_;
+  };
+
+  explicit Traffic(std::size_t workers) : workers_(workers) {}
+
+  std::span<Worker> workers() { return workers_; }
+  std::span<const Worker> workers() const { return workers_; }
+  std::size_t memory_bytes() const { return arena_.memory_bytes(); }
+  // Room for a receive, which lasts as long as the Traffic.
+  Receive& add_receive(Worker& sender) {
+    if (sender.next_ == sender.end_) [[unlikely]]
+      grow(sender);
+    __builtin_prefetch(sender.next_ + 2, 1);
+    return *sender.next_++;
   }
 
  private:
-  struct Sender {
-    Receive *next = nullptr, *end = nullptr;  // in the last chunk
-    std::vector<std::span<Receive>> chunks;
-  };
-
-  void grow(Sender& sender);
+  void grow(Worker& sender);
 
   Arena arena_;
-  std::vector<std::int64_t> addressed_, heard_;
-  std::vector<Sender> senders_;
-  std::size_t receives_ = 0;
+  std::vector<Worker> workers_;
 };
 
 }  // namespace holdup::analysis

@@ -85,7 +85,7 @@ class Walker {
     }
     for (const Meter& meter : frontier.meters) {
       const Timeline& line = graph_.line(meter.victim.on);
-      if (const Phase phase = line.phase_before(kSliceEnd); line.busy_in(phase)) {
+      if (const Phase phase = line.phase_before(kSliceEnd); Timeline::busy_in(phase)) {
         meter_work(meter, line.waits[phase / 2], kSliceEnd);
       }
     }
@@ -95,7 +95,7 @@ class Walker {
     const Timeline& line = graph_.line(start.worker);
     const Phase phase = start.phase == kByTime ? line.phase_before(start.offset) : start.phase;
     if (phase / 2 >= line.waits.size() || start.votes == 0) throw Error("a walk starts outside its slice");
-    if (line.busy_in(phase) && (line.runs.empty() || !line.waits[phase / 2].work_follows())) {
+    if (Timeline::busy_in(phase) && (line.runs.empty() || !line.waits[phase / 2].work_follows())) {
       throw Error("a walk starts outside its slice");
     }
     seek_work(to_work_of(start.worker, {Activity::buffered, start.worker}, start.votes), phase, start.offset);
@@ -153,7 +153,7 @@ class Walker {
   void seek_work(Leg leg, Phase phase, Offset now) {
     const WorkerId worker = leg.message.from;
     const Timeline& line = graph_.line(worker);
-    while (!line.busy_in(phase)) {
+    while (!Timeline::busy_in(phase)) {
       const Wait& wait = line.waits[phase / 2];
       if (wait.reason == Reason::unborn) return;
       if (wait.reason == Reason::gap) leg = into_gap(worker);
@@ -251,10 +251,10 @@ class Walker {
       const Timeline& line = graph_.line(victim.on);
       const Phase phase = line.phase_before(place.offset);
       const Wait& wait = line.waits[phase / 2];
-      if (!line.busy_in(phase) && (wait.reason == Reason::gap || wait.reason == Reason::unborn)) {
+      if (!Timeline::busy_in(phase) && (wait.reason == Reason::gap || wait.reason == Reason::unborn)) {
         return stay(place, {Activity::unknown, victim.on}, votes, victim);
       }
-      if (line.busy_in(phase) || line.idle_since(phase / 2) >= victim.since) {
+      if (Timeline::busy_in(phase) || line.idle_since(phase / 2) >= victim.since) {
         const Account link{Activity::message, victim.on, place.worker};
         return seek_work(to_work_of(victim.on, link, votes, victim), phase, place.offset);
       }

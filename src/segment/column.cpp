@@ -13,9 +13,6 @@ constexpr std::size_t kVaryingHeaderBits = 32;
 constexpr std::size_t kSampleSize = 64;
 using Histogram = std::array<std::uint32_t, kWidestPacked + 1>;
 
-thread_local bool vectors_allowed = true;
-[[gnu::always_inline]] inline bool use_vectors() { return kMayHaveAvx512 && vectors_allowed && avx512::available(); }
-
 // The cheapest shape for `count` numbers, given how many of a sample need each width.
 Shape fit(std::uint64_t least, unsigned widest, std::size_t count, const Histogram& sample) {
   const auto top = static_cast<std::uint8_t>(widest);
@@ -145,7 +142,14 @@ void unpack(const PackedColumn column, std::span<Number> numbers, Progress done)
 
 template <class Number>
 std::pair<Number, Number> column_range(std::span<const Number> numbers) {
-  return use_vectors() ? avx512::range_of(numbers) : range_of(numbers);
+  return with_best_instructions([numbers] {
+    Number least = numbers.front(), most = least;
+    for (const Number number : numbers) {
+      least = number < least ? number : least;
+      most = number > most ? number : most;
+    }
+    return std::pair(least, most);
+  });
 }
 
 template <class Number>
@@ -165,11 +169,14 @@ template <class Number>
 void read_column(Reader& in, std::span<Number> numbers) {
   PackedColumn column{read_shape(in)};
   const unsigned widest = column.shape.widths[3];
-  if (widest == 0) return std::fill(numbers.begin(), numbers.end(), column.shape.least);
+  if (widest == 0) {
+    return with_best_instructions(
+        [numbers, least = static_cast<Number>(column.shape.least)] { std::ranges::fill(numbers, least); });
+  }
   std::size_t bits = numbers.size() * widest;
   if (column.shape.varying()) {
     column.choices = in.raw(bytes_for(2 * numbers.size())).data();
-    bits = chosen_bits(column.shape, column.choices, numbers.size());
+    bits = with_best_instructions([&] { return chosen_bits(column.shape, column.choices, numbers.size()); });
   }
   column.readable_bytes = in.left();
   column.bits = in.raw(bytes_for(bits)).data();
@@ -182,7 +189,5 @@ template void write_column(Writer&, std::span<const std::uint32_t>);
 template void write_column(Writer&, std::span<const std::uint64_t>);
 template void read_column(Reader&, std::span<std::uint32_t>);
 template void read_column(Reader&, std::span<std::uint64_t>);
-
-void allow_vectors(bool allowed) { vectors_allowed = allowed; }
 
 }  // namespace holdup::segment

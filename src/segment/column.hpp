@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "segment/bytes.hpp"
+#include "segment/vectors.hpp"
 
 namespace holdup::segment {
 
@@ -20,8 +21,5 @@ void write_column(Writer& out, std::span<const Number> numbers);
 // Throws Error.
 template <class Number>
 void read_column(Reader& in, std::span<Number> numbers);
-
-// Whether this thread uses vector instructions, which it does if the processor has them. Only the speed differs.
-void allow_vectors(bool allowed);
 
 }  // namespace holdup::segment

@@ -67,9 +67,9 @@ void read_seqs(Reader& in, const Fields group) {
   const auto link_bits = static_cast<unsigned>(in.number(most_link_bits(group.values.size())));
   const Links links(link_bits, in.number());
   read_column(in, group.values);
-  for (std::size_t i = 0; i < group.values.size(); ++i) {
-    group.values[i] = links[group.peers[i]] += unzigzag(group.values[i]) + 1;
-  }
+  for (std::uint64_t& step : group.values) step = unzigzag(step) + 1;
+#pragma GCC unroll 4
+  for (std::size_t i = 0; i < group.values.size(); ++i) group.values[i] = links[group.peers[i]] += group.values[i];
 }
 
 void read_group(Reader& in, Kind kind, const Fields& group, std::size_t ops) {
@@ -85,8 +85,9 @@ void read_group(Reader& in, Kind kind, const Fields& group, std::size_t ops) {
 }
 
 void check_order(const EventColumns& events) {
-  std::array<std::uint32_t, kMaxGroups> sizes{};
   require(column_range<std::uint32_t>(events.order).second < events.groups.size(), "an event is in no group");
+  std::array<std::uint32_t, kMaxGroups> sizes{};
+#pragma GCC unroll 8
   for (const std::uint32_t number : events.order) ++sizes[number];
   require(
       std::ranges::equal(events.groups, std::span(sizes).first(events.groups.size()), {}, &EventColumns::Group::size),
@@ -118,11 +119,11 @@ EventColumns read_events(Reader& in, std::size_t count, std::size_t ops) {
     const auto kind = static_cast<Kind>(in.number(kKinds - 1));
     const auto size = static_cast<std::uint32_t>(in.number(count - placed));
     require(size > 0, "a group is empty");
-    read_group(in, kind, events.fields.part(placed, size), ops);
+    with_best_instructions([&] { read_group(in, kind, events.fields.part(placed, size), ops); });
     events.add_group({kind, std::exchange(placed, placed + size), size});
   }
   read_column(in, events.order);
-  check_order(events);
+  with_best_instructions([&] { check_order(events); });
   return events;
 }
 

@@ -43,19 +43,31 @@ struct EventColumns {
   std::size_t size() const { return order.size(); }
   std::size_t count(bool (*wanted)(Kind)) const;
 
-  // Calls `visit(event)` for each, in time order. Once that is inlined, only the fields that it reads are loaded.
+  Event event(Kind kind, std::uint32_t offset_ns, std::size_t place) const {
+    return {offset_ns, kind, fields.labels[place], fields.peers[place], fields.values[place]};
+  }
+
+  // Calls `visit(kind, offset_ns, place)` for each event, in time order. The place is in `fields`.
   template <class Visit>
-  [[gnu::always_inline]] void for_each(Visit visit) const {
-    std::array<Group, kMaxGroups> rest;
-    std::ranges::copy(groups, rest.begin());
-    const Fields from = fields;
+  [[gnu::always_inline]] void for_each_place(Visit visit) const {
+    std::array<std::uint32_t, kMaxGroups> places;
+    std::array<Kind, kMaxGroups> kinds;
+    std::ranges::transform(groups, places.begin(), &Group::first);
+    std::ranges::transform(groups, kinds.begin(), &Group::kind);
+    const std::uint32_t* const gaps = fields.gaps.data();
     const std::uint32_t unit_ns = 1U << shift;
     std::uint32_t offset_ns = first_time * unit_ns;
-    for (const std::uint32_t number : order) {
-      const std::size_t place = rest[number].first++;
-      const std::uint32_t now_ns = std::exchange(offset_ns, offset_ns + from.gaps[place] * unit_ns);
-      visit(Event{now_ns, rest[number].kind, from.labels[place], from.peers[place], from.values[place]});
+    for (const std::size_t number : order) {
+      const std::size_t place = places[number]++;
+      visit(kinds[number], offset_ns, place);
+      offset_ns += gaps[place] * unit_ns;
     }
+  }
+
+  template <class Visit>
+  void for_each(Visit visit) const {
+    for_each_place(
+        [&](Kind kind, std::uint32_t offset_ns, std::size_t place) { visit(event(kind, offset_ns, place)); });
   }
 
   unsigned shift = 0;  // times count units of 2^shift ns

@@ -6,7 +6,8 @@
 #include <cstdint>
 #include <cstring>
 #include <span>
-#include <utility>
+
+#include "segment/vectors.hpp"
 
 namespace holdup::segment {
 
@@ -62,35 +63,13 @@ struct Progress {
   std::size_t numbers = 0, bits = 0;
 };
 
-// The least and the greatest. The compiler vectorizes it for whatever its caller may use.
-template <class Number>
-[[gnu::always_inline]] inline std::pair<Number, Number> range_of(std::span<const Number> numbers) {
-  Number least = numbers.front(), most = least;
-  for (const Number number : numbers) {
-    least = number < least ? number : least;
-    most = number > most ? number : most;
-  }
-  return {least, most};
-}
-
-#ifdef __x86_64__
-#define HOLDUP_AVX512 gnu::target("avx512f,avx512bw,avx512dq,avx512vl,avx512vbmi,bmi2")
-inline constexpr bool kMayHaveAvx512 = true;
-#else
-#define HOLDUP_AVX512
-inline constexpr bool kMayHaveAvx512 = false;
-#endif
-
 namespace avx512 {
 
-bool available();
 // For widths up to kWidestPacked. Returns how many numbers it has packed.
 template <class Number>
 [[HOLDUP_AVX512]] std::size_t pack(std::span<const Number> numbers, Shape shape, char* choices, BitWriter& bits);
 template <class Number>
 [[HOLDUP_AVX512]] Progress unpack(const PackedColumn& column, std::span<Number> numbers);
-template <class Number>
-[[HOLDUP_AVX512]] std::pair<Number, Number> range_of(std::span<const Number> numbers);
 
 }  // namespace avx512
 

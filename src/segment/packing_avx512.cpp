@@ -64,13 +64,60 @@ template <std::size_t Joined, class Number>
   return i;
 }
 
-}  // namespace
+// Sixteen numbers of up to kWidestNarrow bits lie within one 64-byte load, and each within one 32-bit word.
+constexpr std::size_t kNarrowLanes = 16;
+constexpr unsigned kWidestNarrow = 25;
+using Narrow = std::uint32_t __attribute__((vector_size(sizeof(Lanes))));
 
-bool available() {
-  static const bool has = __builtin_cpu_supports("avx512vbmi") && __builtin_cpu_supports("avx512vl") &&
-                          __builtin_cpu_supports("avx512dq") && __builtin_cpu_supports("bmi2");
-  return has;
+[[HOLDUP_AVX512]] Narrow running_sum(Narrow lanes) {
+  const Lanes zero = _mm512_setzero_si512();
+  lanes += Narrow(_mm512_alignr_epi32(Lanes(lanes), zero, 15));
+  lanes += Narrow(_mm512_alignr_epi32(Lanes(lanes), zero, 14));
+  lanes += Narrow(_mm512_alignr_epi32(Lanes(lanes), zero, 12));
+  return lanes + Narrow(_mm512_alignr_epi32(Lanes(lanes), zero, 8));
 }
+
+[[HOLDUP_AVX512]] void store(std::uint32_t* to, Narrow excess, std::uint64_t least) {
+  _mm512_storeu_si512(to, Lanes(excess + static_cast<std::uint32_t>(least)));
+}
+[[HOLDUP_AVX512]] void store(std::uint64_t* to, Narrow excess, std::uint64_t least) {
+  store(to, _mm512_add_epi64(_mm512_cvtepu32_epi64(_mm512_castsi512_si256(Lanes(excess))), all(least)));
+  store(to + kLanes, _mm512_add_epi64(_mm512_cvtepu32_epi64(_mm512_extracti64x4_epi64(Lanes(excess), 1)), all(least)));
+}
+
+// The numbers of these widths that begin at these bits of `bytes`.
+[[HOLDUP_AVX512]] Narrow extract(const char* bytes, Narrow starts, Narrow widths) {
+  const Lanes low_byte_everywhere = _mm512_setr4_epi32(0, 0x04040404, 0x08080808, 0x0C0C0C0C);
+  const Narrow places = Narrow(_mm512_shuffle_epi8(Lanes(starts >> 3U), low_byte_everywhere)) + 0x03020100U;
+  const auto words = Narrow(_mm512_permutexvar_epi8(Lanes(places), _mm512_loadu_si512(bytes)));
+  return words >> (starts & 7U) & ~(~Narrow{} << widths);
+}
+
+template <bool Varying, class Number>
+[[HOLDUP_AVX512]] Progress unpack_narrow(const PackedColumn column, std::span<Number> numbers) {
+  const auto& width = column.shape.widths;
+  const Lanes width_of = _mm512_setr4_epi32(width[0], width[1], width[2], width[3]);
+  const Narrow lane{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15};
+  Progress done;
+  for (; done.numbers + kNarrowLanes <= numbers.size() && done.bits / 8 + sizeof(Lanes) <= column.readable_bytes;
+       done.numbers += kNarrowLanes) {
+    const char* bytes = column.bits + done.bits / 8;
+    if constexpr (Varying) {
+      const auto choices = static_cast<std::uint32_t>(bits_at(column.choices + done.numbers / 4, 0));
+      const auto widths = Narrow(_mm512_permutexvar_epi32(Lanes(choices >> 2 * lane), width_of));
+      const Narrow ends = running_sum(widths);
+      const Narrow starts = ends - widths + static_cast<std::uint32_t>(done.bits % 8);
+      store(&numbers[done.numbers], extract(bytes, starts, widths), column.shape.least);
+      done.bits += ends[kNarrowLanes - 1];
+    } else {
+      store(&numbers[done.numbers], extract(bytes, lane * width[0], Narrow{} + width[0]), column.shape.least);
+      done.bits += kNarrowLanes * width[0];
+    }
+  }
+  return done;
+}
+
+}  // namespace
 
 template <class Number>
 [[HOLDUP_AVX512]] std::size_t pack(std::span<const Number> numbers, Shape shape, char* choices, BitWriter& bits) {
@@ -86,6 +133,8 @@ template <class Number>
   const PackedColumn column = packed;
   const auto& width = column.shape.widths;
   const bool varying = column.shape.varying();
+  if (width[3] <= kWidestNarrow)
+    return varying ? unpack_narrow<true>(column, numbers) : unpack_narrow<false>(column, numbers);
   const Lanes width_of = _mm512_setr4_epi64(width[0], width[1], width[2], width[3]);
   const Lanes choice_shifts = _mm512_setr_epi64(0, 2, 4, 6, 8, 10, 12, 14);
   const Lanes low_byte_everywhere = _mm512_setr4_epi64(0, 0x0808080808080808, 0, 0x0808080808080808);
@@ -110,17 +159,10 @@ template <class Number>
   return done;
 }
 
-template <class Number>
-[[HOLDUP_AVX512]] std::pair<Number, Number> range_of(std::span<const Number> numbers) {
-  return segment::range_of(numbers);
-}
-
 template std::size_t pack(std::span<const std::uint32_t>, Shape, char*, BitWriter&);
 template std::size_t pack(std::span<const std::uint64_t>, Shape, char*, BitWriter&);
 template Progress unpack(const PackedColumn&, std::span<std::uint32_t>);
 template Progress unpack(const PackedColumn&, std::span<std::uint64_t>);
-template std::pair<std::uint32_t, std::uint32_t> range_of(std::span<const std::uint32_t>);
-template std::pair<std::uint64_t, std::uint64_t> range_of(std::span<const std::uint64_t>);
 
 }  // namespace holdup::segment::avx512
 #endif
