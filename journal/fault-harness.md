@@ -53,6 +53,12 @@ source's first job was a lock-step shuffle, in which every message wakes its rec
 all-to-all exchange, so it stays as a scenario; the figures at scale use a job in which a quarter of the messages find
 the receiver busy.
 
+All of these but the lock-step job were fixed. Their scenarios then passed unchanged, except that the 400-worker run
+which showed the refusals was not repeated; `overload` refused nothing after the fix. The slow leader took two tries:
+the first fix waited to hear from the other members, which it could not do over the slow link. A report that is late
+with no fault at all, on a machine with twice as many runnable threads as cores, is also still open; the low priority of
+the analysis threads is the suspect.
+
 ## Our own mistakes
 
 - The first disks had 600 MB, and peers keep 512 MiB free, so every segment was refused. All reports were honestly
@@ -62,5 +68,6 @@ the receiver busy.
 - The recorder exported through the founders alone, after all three had been replaced.
 - We expected the first of two `give-up` orders for ledger members to succeed. It fails and says to repeat it, which is
   right, and the scenario now demands that.
+- A run that gave up on a slow backlog called the awaited windows `lost`. They are now `unreported`, and fail as before.
 - Timing whole runs with and without recording cannot show 2% on a shared machine. The busy job alternates stretches of
   under 3 ms and takes the median ratio. That leaves out the shipper's thread, whose CPU time is given beside it.
