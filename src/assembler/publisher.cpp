@@ -58,7 +58,7 @@ wire::Task<bool> Publisher::analyse() {
     auto answers = co_await asker_.ask_all(std::move(requests));
     if (!answers) co_return false;
     auto accept = [inquiry = inquiry_, answers = std::move(*answers)] { inquiry->accept(answers); };
-    co_await wire::offload(context_.loop, wire::Lane::analysis, std::move(accept));
+    co_await wire::offload(context_.loop, wire::Lane::analysis, std::move(accept), manifest_->stream);
   }
   co_return true;
 }
@@ -74,7 +74,7 @@ wire::Task<> Publisher::publish() {
     return pack(store::Published{manifest->spec.job, manifest->spec.window, manifest->previous,
                                  store::Published::compress(report), pack<cluster::Manifest>(*manifest), reach});
   };
-  std::string record = co_await wire::offload(context_.loop, wire::Lane::analysis, write);
+  std::string record = co_await wire::offload(context_.loop, wire::Lane::analysis, write, manifest_->stream);
   transaction.writes.push_back({cluster::keys::report(name_, window_), std::move(record)});
   if (pending() && co_await context_.mirror.commit(std::move(transaction))) ++context_.counters.reports_published;
 }

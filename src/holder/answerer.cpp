@@ -31,7 +31,7 @@ wire::Task<cluster::Ask::Reply> Answerer::answer(cluster::Ask request) {
   }
   const auto work = [slice, question = std::move(request.question)] { return slice->answer(question); };
   cluster::Ask::Reply reply;
-  reply.answer = co_await wire::offload(context_.loop, wire::Lane::analysis, work);
+  reply.answer = co_await wire::offload(context_.loop, wire::Lane::analysis, work, std::get<0>(id));
   evict();
   co_return reply;
 }

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/share.hpp"
+
 namespace holdup::holder {
 namespace {
 
@@ -25,6 +27,7 @@ wire::Promise<Committer::Appended> Committer::append(std::vector<Item> items, Or
   Batch& batch = *batches_.back();
   for (Item& item : items) {
     batch.bytes += item.bytes.size();
+    batch.bytes_of[item.stream] += item.bytes.size();
     batch.items.push_back(std::move(item));
   }
   wire::Promise<Appended> result = batch.waiters.emplace_back();
@@ -41,10 +44,13 @@ wire::Task<> Committer::settle(StreamId stream, SliceId end) {
   co_await done;
 }
 
-bool Committer::busy() const {
-  std::size_t bytes = 0;
-  for (const auto& batch : batches_) bytes += batch->bytes;
-  return bytes > kMaxQueuedBytes;
+bool Committer::has_room_for(StreamId stream) const {
+  std::size_t own = 0, all = 0;
+  for (const auto& batch : batches_) {
+    all += batch->bytes;
+    if (const auto found = batch->bytes_of.find(stream); found != batch->bytes_of.end()) own += found->second;
+  }
+  return room_in_share(own, all, kMaxQueuedBytes) > 0 && own < store_.room_for(stream);
 }
 
 Nanos Committer::delay() const { return batches_.empty() ? 0 : context_.loop.now() - batches_.front()->opened_at; }

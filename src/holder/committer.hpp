@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <vector>
 
 #include "cluster/context.hpp"
@@ -21,8 +22,8 @@ class Committer {
   wire::Promise<Appended> append(std::vector<Item> items, Origin origin);
   // Waits for every item now queued of the stream's slices before `end`.
   wire::Task<> settle(StreamId stream, SliceId end);
-  // Whether the queue is too long to take more from sources.
-  bool busy() const;
+  // Whether the stream is within its share of the queue and of the store, so that its sources may add more.
+  bool has_room_for(StreamId stream) const;
   // How long the oldest queued item has waited.
   Nanos delay() const;
 
@@ -31,6 +32,7 @@ class Committer {
     std::vector<Item> items;
     std::vector<wire::Promise<Appended>> waiters;
     std::size_t bytes = 0;
+    std::map<StreamId, std::size_t> bytes_of;
     Nanos opened_at = 0;
     Origin origin = Origin::source;
   };

@@ -23,7 +23,8 @@ Exchange::Exchange(cluster::Context& context, store::SegmentStore& store, Commit
 }
 
 wire::Task<cluster::Fetch::Reply> Exchange::serve(cluster::Fetch request) {
-  return wire::offload(context_.loop, wire::Lane::disk, [&store = store_, request = std::move(request)] {
+  const StreamId stream = request.stream;
+  auto read = [&store = store_, request = std::move(request)] {
     cluster::Fetch::Reply reply;
     std::size_t bytes = 0;
     for (const segment::Key& key : request.keys) {
@@ -35,7 +36,8 @@ wire::Task<cluster::Fetch::Reply> Exchange::serve(cluster::Fetch request) {
       }
     }
     return reply;
-  });
+  };
+  return wire::offload(context_.loop, wire::Lane::disk, std::move(read), stream);
 }
 
 std::vector<wire::Address> Exchange::likely_sources(StreamId stream, SliceId slice) const {
@@ -74,7 +76,7 @@ wire::Task<std::vector<Blob>> Exchange::load(cluster::SliceManifest manifest) {
     const std::vector<segment::Key> keys(manifest.keys.begin(), manifest.keys.end());
     return store.read(manifest.stream, manifest.slice, keys);
   };
-  const std::vector<Blob> own = co_await wire::offload(context_.loop, wire::Lane::disk, read);
+  const std::vector<Blob> own = co_await wire::offload(context_.loop, wire::Lane::disk, read, manifest.stream);
   Found found;
   for (const Blob& blob : own) found.emplace(segment::peek(blob.view()).key, blob);
   if (found.size() < manifest.keys.size()) {

@@ -52,8 +52,8 @@ PutStatus Intake::admit(StreamId id, const segment::Header& header) {
       !context_.roll.own_health().accepting) {
     return PutStatus::absent;
   }
-  if (committer_.busy()) {
-    grace_.fell_behind(context_.loop.now());
+  if (!committer_.has_room_for(id)) {
+    stream.grace.fell_behind(context_.loop.now());
     return PutStatus::retry;
   }
   stream.windows[window].arrival_at = context_.loop.now();
@@ -80,12 +80,13 @@ wire::Task<wire::Put::Reply> Intake::put(wire::Put request) {
   if (!items.empty()) {
     const SliceId oldest = std::ranges::min(items, {}, [](const auto& item) { return item.header.slice; }).header.slice;
     const Committer::Appended result = co_await committer_.append(std::move(items), Committer::Origin::source);
+    GraceClock& grace = streams_[request.stream].grace;
     if (result == Committer::Appended::synced) {
-      grace_.took_segment(context_.loop.now(), window_of(oldest));
+      grace.took_segment(context_.loop.now(), window_of(oldest));
       context_.counters.events_stored += events;
       context_.counters.bytes_stored += bytes;
     } else {
-      grace_.fell_behind(context_.loop.now());
+      grace.fell_behind(context_.loop.now());
       const PutStatus instead = result == Committer::Appended::full ? PutStatus::retry : PutStatus::absent;
       std::ranges::replace(reply.statuses, PutStatus::stored, instead);
     }
@@ -115,7 +116,7 @@ wire::Task<cluster::Poll::Reply> Intake::poll(cluster::Poll request) {
       reply.heard.set(worker, stream.heard_until[worker] > now);
     }
     if (const auto window = stream.windows.find(request.window); window != stream.windows.end()) {
-      reply.grace_used = grace_.reading() - window->second.grace_from.value_or(grace_.reading());
+      reply.grace_used = stream.grace.reading() - window->second.grace_from.value_or(stream.grace.reading());
       reply.quiet_for = now - window->second.arrival_at;
     }
     reply.fenced = first_slice(request.window) < stream.fenced_before;
@@ -173,18 +174,18 @@ wire::Task<> Intake::count_grace() {
     const WindowId open = context_.open_window();
     const cluster::LedgerState& ledger = context_.ledger();
     const bool slow_disk = context_.roll.own_health().slow_disk = committer_.delay() > kSlowCommit;
-    if (slow_disk) grace_.fell_behind(context_.loop.now());
-    grace_.tick(context_.loop.now(), open != 0 && ledger.spans_end() >= open, open);
     context_.roll.own_health().damaged = store_.usage().damaged;
 
     for (auto& [id, stream] : streams_) {
       if (!stream.record) continue;
+      if (slow_disk) stream.grace.fell_behind(context_.loop.now());
+      stream.grace.tick(context_.loop.now(), open != 0 && ledger.spans_end() >= open, open);
       WindowId& window = stream.grace_begun_before;
       for (window = std::max(window, stream.record->next); window < open; ++window) {
         const auto span = ledger.span_from(window);
         if (!span || span->first >= open) break;
         window = std::max(window, span->first);
-        stream.windows[window].grace_from = grace_.reading();
+        stream.windows[window].grace_from = stream.grace.reading();
       }
     }
   }

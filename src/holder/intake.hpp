@@ -26,6 +26,7 @@ class Intake {
     cluster::Ref<cluster::JobRecord> record;  // null until the mirror shows it, and once it has been replaced
     SliceId fenced_before = 0;
     ledger::Revision fenced_at = 0;
+    GraceClock grace;
     WindowId grace_begun_before = 0;
     std::map<WindowId, Window> windows;  // those not yet sealed
     std::vector<Nanos> heard_until;      // by worker
@@ -43,7 +44,6 @@ class Intake {
   cluster::Context& context_;
   store::SegmentStore& store_;
   Committer& committer_;
-  GraceClock grace_;
   std::map<StreamId, Stream> streams_;
   wire::Scope scope_;
 };

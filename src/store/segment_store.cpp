@@ -6,6 +6,7 @@
 #include <mutex>
 #include <set>
 
+#include "base/share.hpp"
 #include "store/segment_reads.hpp"
 
 namespace holdup::store {
@@ -38,10 +39,16 @@ struct Need {
   std::size_t segments = 0;
 };
 
+// One stream's part of a log.
+struct Part {
+  SliceId newest = 0;
+  std::uint64_t cost_bytes = 0;  // of the budget, in which a small segment counts for its place in the index
+};
+
 struct Held {
   std::shared_ptr<SegmentLog> log;
   std::vector<SliceKey> slices;  // in order
-  std::map<StreamId, SliceId> newest;
+  std::map<StreamId, Part> parts;
 };
 
 }  // namespace
@@ -80,7 +87,9 @@ struct SegmentStore::Impl {
       }
       const auto place = std::ranges::lower_bound(held.slices, key);
       if (place == held.slices.end() || *place != key) held.slices.insert(place, key);
-      held.newest[entry.stream] = std::max(held.newest[entry.stream], entry.slice);
+      Part& part = held.parts[entry.stream];
+      part.newest = std::max(part.newest, entry.slice);
+      part.cost_bytes += std::max<std::uint64_t>(entry.size, budget_bytes / max_segments + 1);
     }
   }
 
@@ -95,13 +104,35 @@ struct SegmentStore::Impl {
     for (const auto& [number, held] : logs) usage.bytes += held.log->disk_bytes();
   }
 
+  bool is_needed(StreamId stream, const Part& part) const {
+    if (!keep_from) return true;
+    const auto kept = keep_from->find(stream);
+    return kept != keep_from->end() && part.newest >= kept->second;
+  }
+
   bool evictable(const Held& held) const {
-    if (held.log == active) return false;
-    if (held.slices.empty()) return true;
-    return keep_from && std::ranges::all_of(held.newest, [&](const auto& newest) {
-             const auto kept = keep_from->find(newest.first);
-             return kept == keep_from->end() || newest.second < kept->second;
-           });
+    return held.log != active &&
+           std::ranges::none_of(held.parts, [&](const auto& each) { return is_needed(each.first, each.second); });
+  }
+
+  // A whole log is charged to the streams that need it, by their parts. Under the mutex.
+  void count_needed() {
+    needed_by.clear();
+    needed_bytes = 0;
+    for (const auto& [number, held] : logs) {
+      std::uint64_t all = 0, needed = 0;
+      for (const auto& [stream, part] : held.parts) {
+        all += part.cost_bytes;
+        needed += is_needed(stream, part) ? part.cost_bytes : 0;
+      }
+      for (const auto& [stream, part] : held.parts) {
+        if (!is_needed(stream, part)) continue;
+        const double fraction = static_cast<double>(part.cost_bytes) / static_cast<double>(needed);
+        const auto bytes = static_cast<std::uint64_t>(fraction * static_cast<double>(std::max(all, log_bytes)));
+        needed_by[stream] += bytes;
+        needed_bytes += bytes;
+      }
+    }
   }
 
   // Forgets the oldest log that may go, and returns it with its files untouched.
@@ -159,6 +190,7 @@ struct SegmentStore::Impl {
     overdrawn = !within_budget;
     const std::scoped_lock lock(mutex);
     logs[number].log = active;
+    count_needed();
     return true;
   }
 
@@ -214,6 +246,9 @@ struct SegmentStore::Impl {
   std::map<SliceKey, SliceIndex> slices;
   std::size_t segments = 0;
   std::optional<std::map<StreamId, SliceId>> keep_from;
+  // What may not be evicted. It is counted at each new log, and at each `protect` once it is enough to matter.
+  std::map<StreamId, std::uint64_t> needed_by;
+  std::uint64_t needed_bytes = 0;
   RecentSegments recent;
   Usage usage;
 };
@@ -242,7 +277,8 @@ SegmentStore::Appended SegmentStore::append(std::span<const Item> items, Origin 
     const Appended result = impl_->append(entries, bytes, origin);
     impl_->recount();
     if (origin == Origin::source && std::exchange(impl_->last_result, result) != result && result == Appended::full) {
-      spdlog::warn("refusing segments: the disk or its budget is full of some that are still needed");
+      spdlog::warn("refusing segments: the budget is full of some that are still needed, or under {} MiB would be free",
+                   impl_->reserve_bytes / kMiB);
     }
     return result;
   } catch (const Error& error) {
@@ -286,7 +322,16 @@ std::vector<Blob> SegmentStore::read(StreamId stream, SliceId slice, std::span<c
 
 void SegmentStore::protect(std::map<StreamId, SliceId> keep_from) {
   const std::scoped_lock lock(impl_->mutex);
+  if (impl_->keep_from == keep_from) return;
   impl_->keep_from = std::move(keep_from);
+  if (impl_->needed_bytes > impl_->budget_bytes / 2) impl_->count_needed();
+}
+
+std::uint64_t SegmentStore::room_for(StreamId stream) const {
+  const std::scoped_lock lock(impl_->mutex);
+  const auto own = impl_->needed_by.find(stream);
+  const std::uint64_t own_bytes = own == impl_->needed_by.end() ? 0 : own->second;
+  return room_in_share(own_bytes, impl_->needed_bytes + impl_->log_bytes, impl_->budget_bytes);
 }
 
 SegmentStore::Usage SegmentStore::usage() const {

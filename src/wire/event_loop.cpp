@@ -3,10 +3,10 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <asio/executor_work_guard.hpp>
 #include <asio/post.hpp>
 #include <asio/steady_timer.hpp>
-#include <map>
 
 #include "base/cores.hpp"
 
@@ -14,6 +14,8 @@ namespace holdup::wire {
 namespace {
 
 constexpr int kDiskThreads = 4;
+// Only for streams with nothing running, so that a short task need not wait until another stream's long one ends.
+constexpr int kSpareThreads = 3;
 constexpr int kAnalysisNiceness = 5;
 constexpr std::array kLaneNames{"holdup-commit", "holdup-disk", "holdup-analysis"};
 
@@ -61,32 +63,48 @@ void EventLoop::after(Nanos delay, Callback callback) {
   waiting.async_wait([timer = std::move(timer), callback = std::move(callback)](std::error_code) { callback(); });
 }
 
-void EventLoop::offload(Lane lane, Callback work, Callback done) {
+void EventLoop::offload(Lane lane, StreamId stream, Callback work, Callback done) {
   Pool& pool = pools_.at(static_cast<std::size_t>(lane));
   if (pool.threads.empty()) {
-    for (int left = threads_of(lane); left > 0; --left) {
+    pool.width = threads_of(lane);
+    for (int left = pool.width + (lane == Lane::commit ? 0 : kSpareThreads); left > 0; --left) {
       pool.threads.emplace_back([this, lane](const std::stop_token& stop) { serve(lane, stop); });
     }
   }
   {
     const std::scoped_lock lock(pool.mutex);
-    pool.queue.emplace_back(std::move(work), std::move(done));
+    pool.backlogs[stream].queue.emplace_back(std::move(work), std::move(done));
   }
   pool.wake.notify_one();
+}
+
+std::map<StreamId, EventLoop::Pool::Backlog>::iterator EventLoop::Pool::next() {
+  const auto first = std::ranges::min_element(backlogs, {}, [](const auto& each) {
+    return std::tuple(each.second.queue.empty(), each.second.running, each.second.served_at);
+  });
+  if (first == backlogs.end() || first->second.queue.empty()) return backlogs.end();
+  return running < width || first->second.running == 0 ? first : backlogs.end();
 }
 
 void EventLoop::serve(Lane lane, const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), kLaneNames.at(static_cast<std::size_t>(lane)));
   if (lane == Lane::analysis) setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, 0) + kAnalysisNiceness);
   Pool& pool = pools_.at(static_cast<std::size_t>(lane));
-  while (true) {
-    std::unique_lock lock(pool.mutex);
-    if (!pool.wake.wait(lock, stop, [&] { return !pool.queue.empty(); }) || io_.stopped()) return;
-    auto [work, done] = std::move(pool.queue.front());
-    pool.queue.pop_front();
+  std::unique_lock lock(pool.mutex);
+  while (pool.wake.wait(lock, stop, [&] { return pool.next() != pool.backlogs.end(); }) && !io_.stopped()) {
+    const auto chosen = pool.next();
+    Pool::Backlog& backlog = chosen->second;
+    auto [work, done] = std::move(backlog.queue.front());
+    backlog.queue.pop_front();
+    backlog.served_at = ++pool.starts;
+    ++backlog.running;
+    ++pool.running;
     lock.unlock();
     std::exchange(work, nullptr)();
     post(std::move(done));
+    lock.lock();
+    --pool.running;
+    if (--backlog.running == 0 && backlog.queue.empty()) pool.backlogs.erase(chosen);
   }
 }
 

@@ -4,6 +4,7 @@
 #include <asio/io_context.hpp>
 #include <condition_variable>
 #include <deque>
+#include <map>
 #include <mutex>
 #include <random>
 #include <thread>
@@ -24,7 +25,7 @@ class EventLoop final : public Loop {
   std::uint64_t random() override { return random_(); }
   void post(Callback callback) override;
   void after(Nanos delay, Callback callback) override;
-  void offload(Lane lane, Callback work, Callback done) override;
+  void offload(Lane lane, StreamId stream, Callback work, Callback done) override;
   // Runs `work` on a thread that nothing waits for, so it must own all that it uses. `done` follows on the loop's
   // thread, if the loop is still there.
   void detach(Callback work, Callback done);
@@ -36,9 +37,19 @@ class EventLoop final : public Loop {
  private:
   // The queue is as long as its callers let it be: each awaits its work.
   struct Pool {
+    struct Backlog {
+      std::deque<std::pair<Callback, Callback>> queue;
+      int running = 0;
+      std::uint64_t served_at = 0;  // on `starts`
+    };
+    // The one whose work may start now, or the end.
+    std::map<StreamId, Backlog>::iterator next();
+
     std::mutex mutex;
     std::condition_variable_any wake;
-    std::deque<std::pair<Callback, Callback>> queue;
+    std::map<StreamId, Backlog> backlogs;
+    int width = 0, running = 0;
+    std::uint64_t starts = 0;
     std::vector<std::jthread> threads;
   };
   struct Mailbox;

@@ -28,8 +28,9 @@ class Loop {
   virtual std::uint64_t random() = 0;
   virtual void post(Callback callback) = 0;
   virtual void after(Nanos delay, Callback callback) = 0;
-  // Runs `work` on the lane's threads, and then `done` on the loop's.
-  virtual void offload(Lane lane, Callback work, Callback done) = 0;
+  // Runs `work` on the lane's threads, and then `done` on the loop's. The threads are shared evenly among the streams
+  // that have work, and the peer's own work counts as stream 0. Each stream's work starts in order.
+  virtual void offload(Lane lane, StreamId stream, Callback work, Callback done) = 0;
 };
 
 inline Task<> sleep(Loop& loop, Nanos delay) {
@@ -41,7 +42,7 @@ inline Task<> sleep(Loop& loop, Nanos delay) {
 // Returns what `work` returns, or throws what it throws. It may outlive a cancelled caller, so it must not refer to
 // the caller's variables.
 template <class Work, class T = std::invoke_result_t<Work>>
-Task<T> offload(Loop& loop, Lane lane, Work work) {
+Task<T> offload(Loop& loop, Lane lane, Work work, StreamId stream = 0) {
   struct Job {
     Work work;
     detail::Result<T> result;
@@ -60,7 +61,7 @@ Task<T> offload(Loop& loop, Lane lane, Work work) {
       job->error = std::current_exception();
     }
   };
-  loop.offload(lane, run, [done] { done.set(true); });
+  loop.offload(lane, stream, run, [done] { done.set(true); });
   co_await done;
   if (job->error) std::rethrow_exception(job->error);
   co_return job->result.take();

@@ -57,6 +57,22 @@ TEST_F(Segments, EvictsOnlyWhatIsUnprotectedAndNeverBringsItBack) {
   EXPECT_LE(disk.used_bytes(), kBudget + kBlockBytes);
 }
 
+TEST_F(Segments, AStreamAtItsShareLeavesRoomForAnother) {
+  store->protect({{kStream, 1}});
+  SliceId slice = 1;
+  for (; store->room_for(kStream) > 0; ++slice) ASSERT_EQ(append(slice), Appended::synced);
+  EXPECT_GT(store->usage().bytes, kBudget * 3 / 4);
+  for (SliceId later = 1; later < 1000; ++later) {
+    store->protect({{kStream, 1}, {kStream + 1, later}});
+    SegmentStore::Item modest = item(later, 0);
+    modest.stream = kStream + 1;
+    ASSERT_GT(store->room_for(modest.stream), 0);
+    ASSERT_EQ(store->append({&modest, 1}), Appended::synced);
+  }
+  store->protect({{kStream, slice}});
+  EXPECT_GT(store->room_for(kStream), kBudget / 2);
+}
+
 TEST_F(Segments, OnlyCopiesMayOverdrawAndNotWithoutEnd) {
   SliceId slice = fill(1);
   for (; store->append(std::array{item(slice, 0)}, SegmentStore::Origin::copy) == Appended::synced; ++slice) {

@@ -3,6 +3,7 @@
 #include <latch>
 
 #include "base/error.hpp"
+#include "wire/event_loop.hpp"
 #include "wire/runtime.hpp"
 
 namespace holdup::wire {
@@ -39,11 +40,24 @@ TEST(Loop, ACommitDoesNotWaitForOtherLanes) {
   };
   for (int i = 0; i < 2000; ++i)
     runtime.loop().offload(
-        i % 2 == 0 ? Lane::disk : Lane::analysis, [&] { committed.wait(); }, [] {});
+        i % 2 == 0 ? Lane::disk : Lane::analysis, 0, [&] { committed.wait(); }, [] {});
   Scope scope;
   scope.spawn(commit());
   runtime.run();
   EXPECT_EQ(thrown, "from the lane");
+}
+
+TEST(Loop, OneStreamsBacklogDoesNotHoldUpAnothersWork) {
+  std::latch modest_done(1);
+  EventLoop loop;
+  for (int i = 0; i < 2000; ++i) {
+    loop.offload(
+        Lane::analysis, 1, [&] { modest_done.wait(); }, [] {});
+  }
+  loop.offload(
+      Lane::analysis, 2, [&] { modest_done.count_down(); }, [&] { loop.stop(); });
+  loop.run();
+  EXPECT_TRUE(modest_done.try_wait());
 }
 
 TEST(Loop, IsDestroyedWithCallsAndLookUpsUnderWay) {

@@ -80,7 +80,7 @@ class Loop final : public wire::Loop {
   std::uint64_t random() override { return world_.random.next(); }
   void post(Callback callback) override { after(0, std::move(callback)); }
   void after(Nanos delay, Callback callback) override { world_.schedule(delay, gate_, std::move(callback)); }
-  void offload(wire::Lane lane, Callback work, Callback done) override;
+  void offload(wire::Lane lane, StreamId stream, Callback work, Callback done) override;
 
   void pause();
   void resume();
