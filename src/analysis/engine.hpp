@@ -20,6 +20,10 @@ namespace holdup::analysis {
 
 // Rises whenever the same events would give another report.
 inline constexpr int kEngine = 1;
+// Rises when a report's fields change in a way that would mislead an older reader.
+inline constexpr int kReportVersion = 1;
+// Throws Error if a report with this `version` is from a newer holdup.
+void check_report_version(std::int64_t version);
 // How many windows before its own an inquiry may ask about.
 inline constexpr int kHorizonWindows = 10;
 

@@ -22,6 +22,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(History, lives, voices, shared, crews, undeli
 namespace {
 
 Precedent read(const nlohmann::json& report, const WindowSpec& spec) {
+  check_report_version(report.at("version"));
   Precedent precedent{report.at("digest")};
   const nlohmann::json& workers = report.at("workers");
   if (report.at("generation") != spec.generation || workers.size() != spec.workers) return precedent;
@@ -35,6 +36,12 @@ Precedent read(const nlohmann::json& report, const WindowSpec& spec) {
 }
 
 }  // namespace
+
+void check_report_version(std::int64_t version) {
+  if (version <= kReportVersion) return;
+  throw Error("the report is in format version " + std::to_string(version) + ", and this build reads version " +
+              std::to_string(kReportVersion));
+}
 
 Precedent read_precedent(std::string_view report, const WindowSpec& spec) {
   Precedent precedent;

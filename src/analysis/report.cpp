@@ -15,7 +15,6 @@ namespace {
 using Json = nlohmann::ordered_json;
 using Kind = Culprit::Kind;
 
-constexpr int kVersion = 1;
 constexpr std::size_t kPathEntries = 32, kBlockedEntries = 16, kOperators = 32, kEdges = 48, kTraceSteps = 64;
 
 // Printed with the fewest digits that read back the same, which are the ratio's own.
@@ -296,7 +295,7 @@ std::string write_report(const Observation& seen, std::string_view previous) {
   const Case now(seen, precedent);
   const Verdict verdict = reach_verdict(now);
 
-  Json report{{"version", kVersion},
+  Json report{{"version", kReportVersion},
               {"engine", kEngine},
               {"job", spec.job},
               {"generation", spec.generation},

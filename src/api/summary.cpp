@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "analysis/engine.hpp"
+
 namespace holdup::api {
 
 std::string culprit(const Json& verdict) {
@@ -25,6 +27,7 @@ std::string culprit(const Json& verdict) {
 Summary summarize(const std::string& report) {
   thread_local simdjson::dom::parser parser;
   const simdjson::dom::element root = parser.parse(report);
+  analysis::check_report_version(root["version"].get_int64());
   const simdjson::dom::element verdict = root["verdict"];
   Summary summary{
       .window = root["window"].get_int64(),

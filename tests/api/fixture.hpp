@@ -21,7 +21,8 @@ inline std::string make_report(const std::string& job, WindowId window, char let
   Json verdict{{"kind", letter == '?' ? "unknown" : "none"}};
   if (std::isdigit(letter) != 0) verdict = {{"kind", "slow_worker"}, {"worker", letter - '0'}, {"share", share}};
   const bool complete = letter != 'p' && letter != '?';
-  return Json{{"job", job},
+  return Json{{"version", 1},
+              {"job", job},
               {"generation", 1},
               {"window", window},
               {"complete", complete},
