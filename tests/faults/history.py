@@ -49,9 +49,10 @@ class Source:
     name: str
     records: list[Json]
 
-    @property
+    @cached_property
     def opened(self) -> Json:
-        return self.records[0]
+        """The empty segments that introduce a worker may be acknowledged before this is written."""
+        return of_kind(self.records, "opened")[0]
 
     @property
     def job(self) -> str:
@@ -94,7 +95,7 @@ class History:
                 else:
                     history.observations.append(record)
             sources = (Source(str(path), read_records(path)) for path in sorted(observed.parent.glob(SOURCES)))
-            history.sources += [source for source in sources if source.records]
+            history.sources += [source for source in sources if of_kind(source.records, "opened")]
         return history
 
     def jobs(self) -> list[str]:
