@@ -22,6 +22,7 @@ struct Inquiry::Impl {
 
   void take_surveys(const std::vector<std::string>& answers) {
     std::vector<Survey> taken;
+    taken.reserve(answers.size());
     for (const std::string& answer : answers) taken.push_back(unpack<Survey>(answer));
     seen = observe(seen.spec, taken);
     surveys = std::move(taken);

@@ -22,6 +22,7 @@ std::vector<bool> find_pollers(const Case& now, const Workload& load) {
   std::vector<bool> has_like(polls.size());
   for (const auto& [op, stage] : load.stages) {
     std::vector<Ratio> busy;
+    busy.reserve(stage.instances.size());
     for (const Instance& instance : stage.instances) busy.push_back(load.busy[instance.worker]);
     const Nanos typical = stage.typical(&Instance::time);
     if (busy.size() < 3 || typical < times(kWindowLength / 100, load.windows) || median(busy) < kNeverIdle) continue;
@@ -102,6 +103,7 @@ std::vector<Link> tabulate_links(const Case& now, const Workload& load) {
     link.delay = old.delay;
   }
   std::vector<Link> links;
+  links.reserve(table.size());
   for (const auto& [ends, link] : table) links.push_back(link);
   return links;
 }

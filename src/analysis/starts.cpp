@@ -42,6 +42,7 @@ std::vector<Placed> late_starts(SliceId first, std::span<const Survey> surveys, 
     if (receive.fate != OpenReceive::Fate::unmatched) offer(static_cast<int>(receive.slice - first), receive.arrival);
   }
   std::vector<Placed> starts;
+  starts.reserve(latest.size());
   for (const auto& [bucket, arrival] : latest) {
     starts.push_back(
         {std::get<0>(bucket), {arrival.offset, arrival.message.to, arrival.phase, votes_for(arrival.delay)}});

@@ -122,6 +122,7 @@ Records<Blocking> charge_blocked(const Paths& paths, const Earnings& earnings) {
 // Votes only grow along a path, so taking the heaviest piece again and again stays on one path until a heavier begins.
 Records<Step> heaviest_path(const std::vector<Piece>& pieces) {
   std::vector<const Piece*> pending;
+  pending.reserve(pieces.size());
   for (const Piece& piece : pieces) pending.push_back(&piece);
   std::ranges::sort(pending, {}, &Piece::end);
   const auto lighter = [](const Piece* a, const Piece* b) {

@@ -303,6 +303,7 @@ std::vector<Tally> walk(std::span<const Timeline> lines, const OpNumbers& ops, c
   if (lines.empty()) return std::vector<Tally>(order.lanes.size());
   const Graph graph(lines, ops, order);
   std::vector<Tally> tallies;
+  tallies.reserve(order.lanes.size());
   for (const Lane& lane : order.lanes) tallies.push_back(walk_lane(graph, lane));
   return tallies;
 }

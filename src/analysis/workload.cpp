@@ -85,6 +85,7 @@ void even_out_runs(Stage& stage) {
 // A run that has already taken much longer than its like need not end to be judged.
 void add_overdue_runs(const Case& now, Workload& load, Workload& window) {
   std::vector<Nanos> all;
+  all.reserve(now.members.size());
   for (const WorkerFacts& worker : now.seen.workers) all.push_back(now.seen.running_for(worker));
   const Nanos at_least = std::max(kWindowLength, times(median(all), percent(150)));
   for (WorkerId id = 0; id < now.members.size(); ++id) {
@@ -133,6 +134,7 @@ void Stage::put(const Instance& instance) {
 
 std::int64_t Stage::typical(std::int64_t Instance::*field) const {
   std::vector<std::int64_t> values;
+  values.reserve(instances.size());
   for (const Instance& instance : instances) values.push_back(instance.*field);
   return median(values);
 }
@@ -145,6 +147,7 @@ std::int64_t Stage::total(std::int64_t Instance::*field) const {
 
 std::int64_t Stage::typical_cost() const {
   std::vector<std::int64_t> costs;
+  costs.reserve(instances.size());
   for (const Instance& instance : instances) costs.push_back(instance.cost());
   return median(costs);
 }
@@ -198,6 +201,7 @@ Workload pool_window(const Case& now, Workload& window, History& next) {
 
 void learn_habits(const Workload& load, History& next) {
   std::vector<std::pair<Nanos, std::string>> totals;
+  totals.reserve(load.stages.size());
   for (const auto& [name, stage] : load.stages) totals.emplace_back(stage.total(&Instance::time), name);
   keep_first(totals, kHabits, std::greater());
   for (const auto& [time, name] : totals) {

@@ -115,6 +115,24 @@ TEST(Property, OnlyTheHeadingDependsOnWhenAJobRan) {
   }
 }
 
+TEST(Property, AbsurdNumbersStillGiveWholeReports) {
+  constexpr int kLonger = 8;
+  std::mt19937_64 random(1);
+  for (std::uint64_t seed = 0; seed < 30; ++seed) {
+    Script script = random_job(seed, kLonger);
+    for (std::size_t actor = 0; actor < script.actors().size(); ++actor) {
+      script[actor].clock = {static_cast<Nanos>(random()), static_cast<Nanos>(random() >> (1 + random() % 63))};
+      for (Line& line : script[actor].lines) {
+        if (line.kind == Kind::run || line.kind == Kind::lost) line.value = random() >> (random() % 64);
+        if ((line.kind == Kind::recv || line.kind == Kind::wait_on) && random() % 8 == 0) line.peer = random();
+      }
+    }
+    for (const Json& report : reports(script, kLonger)) {
+      EXPECT_NEAR(share_of(report["path"], Json::object()), 1, 1e-9) << seed;
+    }
+  }
+}
+
 TEST(Property, ADamagedQuestionIsAnsweredOrRefused) {
   std::mt19937 random(1);
   int refused = 0;
