@@ -1,0 +1,70 @@
+#include "activity.hpp"
+
+namespace holdup::mpi {
+
+void Activity::send(Nanos time, const Message& message) {
+  holdup_send_at(worker_, time, message.peer, message.ch, message.seq);
+}
+
+void Activity::take(Nanos time, const Message& message) {
+  if (message.seq == 0 || (waiting_ && !follows_thread())) return;
+  holdup_recv_at(worker_, time, message.peer, message.ch, message.seq);
+  waiting_ = false;
+}
+
+void Activity::block(Nanos time, Site site, const Cause& cause) {
+  if (!follows_thread() || (waiting_ && cause == cause_)) return;
+  if (!waiting_) waiting_since_ = time;
+  waiting_ = true;
+  cause_ = cause;
+  const holdup_op op = sites_.op(site);
+  switch (cause.kind) {
+    case Cause::Kind::anything:
+      return holdup_wait_at(worker_, time, op);
+    case Cause::Kind::worker:
+      return holdup_wait_on_at(worker_, time, op, cause.peer);
+    case Cause::Kind::group:
+      return holdup_wait_group_at(worker_, time, op, cause.peer, cause.seq);
+  }
+}
+
+void Activity::run(Nanos time, Site site) {
+  if (!follows_thread()) return;
+  holdup_run_at(worker_, time, sites_.op(site), 0);
+  waiting_ = false;
+}
+
+void Activity::pass(Nanos time, Site site, const Cause& collective) {
+  block(time, site, collective);
+  block(time, site, {Cause::Kind::group, alone_->group(), alone_->next_collective()});
+  run(time, site);
+}
+
+void Activity::poll_failed(Nanos entered, Site site, const Cause& cause) {
+  if (!follows_thread()) return;
+  poll_site_ = site;
+  // A loop that polls for several things in turn waits for any of them.
+  poll_cause_ = !polling_.active() || cause == poll_cause_ ? cause : Cause{};
+  apply(polling_.failed(entered, now()));
+}
+
+void Activity::stop_polling(Nanos entered) {
+  if (polling_.active() && follows_thread()) apply(polling_.end(entered));
+}
+
+void Activity::proceed(Nanos entered) {
+  if (!polling_.active()) return;
+  stop_polling(entered);
+  if (waiting()) run(entered, poll_site_);
+}
+
+void Activity::apply(const std::optional<Polling::Stretch>& stretch) {
+  if (!stretch) return;
+  if (stretch->idle) {
+    block(stretch->since, poll_site_, poll_cause_);
+  } else if (waiting_) {
+    run(stretch->since, poll_site_);
+  }
+}
+
+}  // namespace holdup::mpi

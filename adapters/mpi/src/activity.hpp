@@ -1,0 +1,69 @@
+// A rank's timeline. Every blocking call ends in one run, whether or not it had to wait, so that ranks which do the
+// same have the same number of runs, and their times can be compared.
+#pragma once
+
+#include <pthread.h>
+
+#include "call_sites.hpp"
+#include "communicator.hpp"
+#include "polling.hpp"
+
+namespace holdup::mpi {
+
+// What a rank waits for.
+struct Cause {
+  enum class Kind : std::uint8_t { anything, worker, group };
+  bool operator==(const Cause&) const = default;
+
+  Kind kind = Kind::anything;
+  std::uint32_t peer = 0;  // a worker or a group
+  std::uint64_t seq = 0;
+};
+
+// Not thread-safe. With `only_this_thread`, other threads' calls add messages, but no waits or runs.
+class Activity {
+ public:
+  // `alone` is a communicator of this rank only.
+  Activity(holdup_job* job, holdup_worker* worker, std::shared_ptr<Communicator> alone, bool only_this_thread)
+      : job_(job), worker_(worker), sites_(job), alone_(std::move(alone)), only_this_thread_(only_this_thread) {}
+
+  Nanos now() const { return holdup_now(job_); }
+  bool follows_thread() const { return !only_this_thread_ || pthread_equal(thread_, pthread_self()) != 0; }
+  bool waiting() const { return waiting_ && follows_thread(); }
+  bool polling() const { return polling_.active(); }
+  Nanos waiting_since() const { return waiting_since_; }
+
+  void send(Nanos time, const Message& message);
+  // Ends a wait, as the message that woke the rank.
+  void take(Nanos time, const Message& message);
+  void block(Nanos time, Site site, const Cause& cause);
+  void run(Nanos time, Site site);
+  // The rank entered the collective at `time` and was not held there, so other members may depend on it but it
+  // depends on none of them. That is said by a wait of no length in a collective of its own. A run follows.
+  void pass(Nanos time, Site site, const Cause& collective);
+
+  void poll_failed(Nanos entered, Site site, const Cause& cause);
+  // For every call but a failed poll. If the rank was polling until now, its wait stays open.
+  void stop_polling(Nanos entered);
+  // For a call that does not block.
+  void proceed(Nanos entered);
+
+ private:
+  void apply(const std::optional<Polling::Stretch>& stretch);
+
+  holdup_job* job_;
+  holdup_worker* worker_;
+  CallSites sites_;
+  std::shared_ptr<Communicator> alone_;
+  bool only_this_thread_;
+  pthread_t thread_ = pthread_self();
+
+  bool waiting_ = false;
+  Nanos waiting_since_ = 0;
+  Cause cause_;
+  Polling polling_;
+  Site poll_site_ = nullptr;
+  Cause poll_cause_;
+};
+
+}  // namespace holdup::mpi

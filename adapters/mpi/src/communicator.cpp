@@ -1,0 +1,130 @@
+#include "communicator.hpp"
+
+#include <algorithm>
+#include <numeric>
+
+namespace holdup::mpi {
+namespace {
+
+// Some programs use a new tag for every step, so tags that are equal modulo this prime share a stream.
+constexpr std::uint32_t kStreamsPerPeer = 1021;
+
+std::vector<int> world_ranks(MPI_Comm handle, int (*group_of)(MPI_Comm, MPI_Group*)) {
+  MPI_Group group = MPI_GROUP_NULL, world = MPI_GROUP_NULL;
+  group_of(handle, &group);
+  PMPI_Comm_group(MPI_COMM_WORLD, &world);
+  int size = 0;
+  PMPI_Group_size(group, &size);
+  std::vector<int> ranks(size), translated(size);
+  std::iota(ranks.begin(), ranks.end(), 0);
+  PMPI_Group_translate_ranks(group, size, ranks.data(), world, translated.data());
+  PMPI_Group_free(&group);
+  PMPI_Group_free(&world);
+  return translated;
+}
+
+std::uint64_t hash_of(const std::vector<int>& ranks) {
+  return std::accumulate(ranks.begin(), ranks.end(), std::uint64_t{0}, mix);
+}
+
+bool might_take(const Posting& posting, int source, int tag) {
+  return (posting.source == source || posting.source == MPI_ANY_SOURCE) &&
+         (posting.tag == tag || posting.tag == MPI_ANY_TAG);
+}
+
+}  // namespace
+
+std::uint64_t mix(std::uint64_t hash, std::uint64_t value) {
+  hash = (hash + value + 1) * 0x9e3779b97f4a7c15U;
+  return hash ^ hash >> 29U;
+}
+
+bool is_complete(MPI_Request request, MPI_Status& status) {
+  int complete = 0;
+  return PMPI_Request_get_status(request, &complete, &status) != MPI_SUCCESS || complete != 0;
+}
+
+void Posting::learn(const MPI_Status& status) {
+  int cancelled = 0;
+  if (cancelling) PMPI_Test_cancelled(&status, &cancelled);
+  source = cancelled != 0 || status.MPI_SOURCE < 0 ? MPI_PROC_NULL : status.MPI_SOURCE;
+  tag = status.MPI_TAG;
+  cancelling = false;
+  handle = MPI_REQUEST_NULL;
+}
+
+std::shared_ptr<Communicator> Communicator::predefined(MPI_Comm handle) {
+  return Communicator(0, {}).child(handle, handle == MPI_COMM_SELF ? 1 : 0);
+}
+
+std::shared_ptr<Communicator> Communicator::child(MPI_Comm handle, int tag) {
+  int inter = 0;
+  PMPI_Comm_test_inter(handle, &inter);
+  const std::vector<int> local = world_ranks(handle, PMPI_Comm_group);
+  std::vector<int> remote = inter != 0 ? world_ranks(handle, PMPI_Comm_remote_group) : local;
+  if (std::ranges::count(local, MPI_UNDEFINED) + std::ranges::count(remote, MPI_UNDEFINED) > 0) return nullptr;
+  // A sum is the same from both sides of an intercommunicator.
+  const std::uint64_t id = child_id(mix(hash_of(local) + hash_of(remote), tag));
+  return std::make_shared<Communicator>(id, std::move(remote));
+}
+
+std::shared_ptr<Communicator> Communicator::duplicate() {
+  return std::make_shared<Communicator>(child_id(0), workers_);
+}
+
+std::uint64_t Communicator::child_id(std::uint64_t likeness) { return mix(mix(id_, likeness), children_[likeness]++); }
+
+std::uint32_t Communicator::channel(int tag) const { return group() + tag % kStreamsPerPeer; }
+
+Communicator::Stream& Communicator::stream(int rank, int tag) {
+  return streams_[std::uint64_t{kStreamsPerPeer} * rank + tag % kStreamsPerPeer];
+}
+
+Message Communicator::send(int rank, int tag) { return {worker(rank), channel(tag), ++stream(rank, tag).sent}; }
+
+void Communicator::withdraw(const Posting& posting) {
+  if (const auto found = std::ranges::find(unnumbered_, &posting); found != unnumbered_.end()) unnumbered_.erase(found);
+}
+
+// An earlier receive that could have taken this one's message has been matched already, or it would have. If it is a
+// wildcard whose data is still on the way, MPI cannot say with what. Two messages may then swap numbers, but the
+// stream's count comes out right.
+void Communicator::number_earlier(const Posting& posting, Stream& from) {
+  for (auto next = unnumbered_.begin(); next != unnumbered_.end() && *next != &posting;) {
+    Posting& earlier = **next;
+    const bool ask =
+        !earlier.certain() && earlier.handle != MPI_REQUEST_NULL && might_take(earlier, posting.source, posting.tag);
+    if (MPI_Status status; ask && is_complete(earlier.handle, status)) earlier.learn(status);
+    if (earlier.certain() && earlier.source == posting.source && earlier.tag == posting.tag) {
+      earlier.seq = ++from.received;
+      next = unnumbered_.erase(next);
+    } else {
+      ++next;
+    }
+  }
+}
+
+Message Communicator::receive(Posting& posting) {
+  if (!has(posting.source) || !posting.certain()) {
+    withdraw(posting);
+    return {};
+  }
+  Stream& from = stream(posting.source, posting.tag);
+  if (posting.seq == 0) {
+    number_earlier(posting, from);
+    posting.seq = ++from.received;
+    withdraw(posting);
+  }
+  return {worker(posting.source), channel(posting.tag), posting.seq == from.probed ? 0 : posting.seq};
+}
+
+Message Communicator::probe(const MPI_Status& status) {
+  const Posting found{status.MPI_SOURCE, status.MPI_TAG};
+  Stream& from = stream(found.source, found.tag);
+  number_earlier(found, from);
+  if (from.probed > from.received) return {};
+  from.probed = from.received + 1;
+  return {worker(found.source), channel(found.tag), from.probed};
+}
+
+}  // namespace holdup::mpi

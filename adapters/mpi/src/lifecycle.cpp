@@ -1,0 +1,110 @@
+// Joining and leaving the job. Nothing runs before MPI_Init, so a process that never calls it is left alone, and
+// nothing is sent through MPI, so a rank without the library holds up no other.
+#include <cerrno>
+#include <cstdio>
+#include <cstdlib>
+#include <string>
+#include <utility>
+
+#include "rank.hpp"
+
+using namespace holdup::mpi;
+
+namespace {
+
+constexpr std::uint32_t kFlushMs = 2000;
+// The shipper empties a ring every few milliseconds, but shares the rank's core.
+constexpr std::uint32_t kRingEvents = 1U << 18U;
+
+bool saw_init = false;
+bool speaks = false;  // rank 0 does, for all
+
+std::string environment(const char* name) {
+  const char* value = std::getenv(name);
+  return value == nullptr ? "" : value;
+}
+
+// The same in all ranks of a launch. mpirun's namespaces have only 16 bits of its own, so its random key is added.
+std::string launch_id() {
+  std::uint64_t hash = 0;
+  for (const char* name : {"PMIX_NAMESPACE", "OMPI_MCA_orte_precondition_transports"}) {
+    for (const char c : environment(name)) hash = mix(hash, c);
+  }
+  char text[9];
+  std::snprintf(text, sizeof text, "%08x", static_cast<std::uint32_t>(hash));
+  return text;
+}
+
+// A launch under a name that is in use replaces the other, so only a name that the user gave is used bare.
+std::string job_name(const std::string& launch) {
+  std::string name = environment("HOLDUP_JOB");
+  MPI_Comm parent = MPI_COMM_NULL;
+  PMPI_Comm_get_parent(&parent);
+  if (!name.empty()) return parent == MPI_COMM_NULL ? name : name + "-" + launch;
+  const std::string programs = environment("OMPI_NUM_APP_CTX");
+  return (programs.empty() || programs == "1" ? program_invocation_short_name : "mpi") + ("-" + launch);
+}
+
+void join(Site site) {
+  int number = 0, size = 0, threads = 0;
+  PMPI_Comm_rank(MPI_COMM_WORLD, &number);
+  PMPI_Comm_size(MPI_COMM_WORLD, &size);
+  PMPI_Query_thread(&threads);
+  speaks = number == 0;
+
+  const std::string launch = launch_id(), name = job_name(launch), label = "rank " + std::to_string(number);
+  holdup_options options{sizeof options, name.c_str(), static_cast<std::uint32_t>(size), launch.c_str()};
+  options.ring_events = kRingEvents;
+  recording.job = holdup_open(&options);
+  if (recording.job != nullptr) recording.worker = holdup_worker_open(recording.job, number, label.c_str(), {}, {});
+  if (recording.worker == nullptr) {
+    if (speaks && *holdup_error() != 0) std::fprintf(stderr, "holdup: not recording: %s\n", holdup_error());
+    return;
+  }
+  if (speaks) std::fprintf(stderr, "holdup: recording %d ranks as job %s\n", size, name.c_str());
+  recording.concurrent = threads == MPI_THREAD_MULTIPLE;
+  recording.rank = new Rank(recording.job, recording.worker, recording.concurrent);
+  record([&](Rank& rank) { rank.activity.run(now(), site); });
+}
+
+int initialized(int code, Site site) {
+  saw_init = true;
+  try {
+    if (code == MPI_SUCCESS) join(site);
+  } catch (const std::exception& error) {
+    std::fprintf(stderr, "holdup: not recording: %s\n", error.what());
+  }
+  return code;
+}
+
+void leave() {
+  char problem[512];
+  if (speaks && holdup_problem(recording.job, problem, sizeof problem) > 0) {
+    std::fprintf(stderr, "holdup: events were not delivered: %s\n", problem);
+  }
+  holdup_close(std::exchange(recording.job, nullptr), kFlushMs, nullptr);
+}
+
+// Open MPI's Fortran bindings go straight to PMPI, so all that can be done is to say so. Starting MPI leaves a mark
+// that is still there at exit.
+[[gnu::destructor]] void explain_silence() {
+  int used = 0;
+  if (!saw_init && environment("OMPI_COMM_WORLD_RANK") == "0" && PMPI_Initialized(&used) == MPI_SUCCESS && used != 0) {
+    std::fputs("holdup: nothing was recorded: MPI was not started from C or C++, and Fortran cannot be seen\n", stderr);
+  }
+}
+
+}  // namespace
+
+int MPI_Init(int* argc, char*** argv) { return initialized(PMPI_Init(argc, argv), HOLDUP_CALL_SITE); }
+
+int MPI_Init_thread(int* argc, char*** argv, int required, int* provided) {
+  return initialized(PMPI_Init_thread(argc, argv, required, provided), HOLDUP_CALL_SITE);
+}
+
+int MPI_Finalize() {
+  if (const std::unique_ptr<Rank> rank{recording.rank.exchange(nullptr)}) holdup_end(recording.worker);
+  const int code = PMPI_Finalize();
+  leave();
+  return code;
+}

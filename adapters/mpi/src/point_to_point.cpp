@@ -1,0 +1,245 @@
+// Sends, receives and probes. A blocking send or receive is made as the standard defines it, a start and a wait, since
+// only a look between the two tells whether it had to wait.
+#include "rank.hpp"
+
+using namespace holdup::mpi;
+
+namespace {
+
+using Kind = Request::Kind;
+
+Request describe(Kind kind, MPI_Comm comm, int peer, int tag) {
+  Request request;
+  record([&](Rank& rank) { request = rank.describe(kind, comm, peer, tag); });
+  return request;
+}
+
+// One half of a blocking call.
+struct Half {
+  Half(Kind kind, MPI_Comm comm, int peer, int tag) : request(describe(kind, comm, peer, tag)) {}
+  bool known() const { return request.communicator != nullptr; }
+
+  void started(Nanos entered) {
+    record([&](Rank& rank) {
+      rank.activity.stop_polling(entered);
+      if (known()) rank.start(entered, request, MPI_REQUEST_NULL);
+    });
+  }
+
+  // Sets `blocked`, and takes the time of the look as waiting too, since it may have given up the core.
+  int wait(Nanos since, Site site, MPI_Status* wanted) {
+    blocked = !is_complete(handle, status);
+    if (blocked) record([&](Rank& rank) { rank.activity.block(since, site, known() ? request.cause() : Cause{}); });
+    const int code = PMPI_Wait(&handle, wanted != MPI_STATUS_IGNORE ? wanted : &status);
+    if (wanted != MPI_STATUS_IGNORE) status = *wanted;
+    return code;
+  }
+
+  Completed completed() { return {known() ? &request : nullptr, MPI_REQUEST_NULL, &status}; }
+
+  Request request;
+  MPI_Request handle = MPI_REQUEST_NULL;
+  MPI_Status status{};
+  bool blocked = false;
+};
+
+void complete(Site site, std::initializer_list<Completed> halves) {
+  record([&](Rank& rank) { rank.complete(now(), site, {halves.begin(), halves.size()}); });
+}
+
+template <class Begin, class Whole>
+int blocking(Kind kind, MPI_Comm comm, int peer, int tag, Site site, MPI_Status* status, Begin begin, Whole whole) {
+  Half half(kind, comm, peer, tag);
+  if (!half.known()) return whole();
+  const Nanos entered = now();
+  if (const int code = begin(&half.handle); code != MPI_SUCCESS) return code;
+  half.started(entered);
+  const int code = half.wait(entered, site, status);
+  complete(site, {half.completed()});
+  return code;
+}
+
+template <class Begin>
+int immediate(Kind kind, MPI_Comm comm, int peer, int tag, bool persistent, MPI_Request* handle, Begin begin) {
+  const Nanos entered = now();
+  const int code = begin();
+  if (code != MPI_SUCCESS) return code;
+  record([&](Rank& rank) {
+    Request request = rank.describe(kind, comm, peer, tag);
+    if (!request.communicator) return;
+    request.persistent = persistent;
+    Request& kept = rank.keep(*handle, std::move(request));
+    rank.activity.proceed(entered);
+    if (!persistent) rank.start(entered, kept, *handle);
+  });
+  return code;
+}
+
+int start_all(Nanos entered, int code, std::span<const MPI_Request> handles) {
+  record([&](Rank& rank) {
+    rank.activity.proceed(entered);
+    for (MPI_Request handle : handles) {
+      if (const std::shared_ptr<Request> request = rank.find(handle)) rank.start(entered, *request, handle);
+    }
+  });
+  return code;
+}
+
+// Open MPI's MPI_Iprobe looks before it makes progress, so a message that is still in the transport takes two.
+bool has_arrived(int source, int tag, MPI_Comm comm) {
+  int found = 0;
+  for (int look = 0; look < 2 && found == 0; ++look) PMPI_Iprobe(source, tag, comm, &found, MPI_STATUS_IGNORE);
+  return found != 0;
+}
+
+Cause awaited(Request& probe) {
+  probe.posting.source = probe.peer;
+  return probe.cause();
+}
+
+// `found` is null for a probe that blocks. A matching probe `takes` its message out of the stream.
+template <class Call>
+int probe(int source, int tag, MPI_Comm comm, const int* found, bool takes, MPI_Status* wanted, Site site, Call call) {
+  Request request = describe(Kind::receive, comm, source, tag);
+  if (!request.communicator) return call(wanted);
+  const Nanos entered = now();
+  if (found == nullptr && !has_arrived(source, tag, comm)) {
+    record([&](Rank& rank) {
+      rank.activity.stop_polling(entered);
+      rank.activity.block(entered, site, awaited(request));
+    });
+  }
+  MPI_Status own{};
+  MPI_Status* status = wanted != MPI_STATUS_IGNORE ? wanted : &own;
+  const int code = call(status);
+  record([&](Rank& rank) {
+    Activity& activity = rank.activity;
+    if (code == MPI_SUCCESS && found != nullptr && *found == 0) {
+      return activity.poll_failed(entered, site, awaited(request));
+    }
+    activity.stop_polling(entered);
+    const Nanos time = now();
+    if (code == MPI_SUCCESS) {
+      Posting posting{status->MPI_SOURCE, status->MPI_TAG};
+      Communicator& communicator = *request.communicator;
+      activity.take(time, takes ? communicator.receive(posting) : communicator.probe(*status));
+    }
+    activity.run(time, site);
+  });
+  return code;
+}
+
+}  // namespace
+
+#define SEND_MODE(whole, begin, prepare)                                                              \
+  int MPI_##whole(const void* buf, int count, MPI_Datatype type, int dest, int tag, MPI_Comm comm) {  \
+    return blocking(                                                                                  \
+        Kind::send, comm, dest, tag, HOLDUP_CALL_SITE, MPI_STATUS_IGNORE,                             \
+        [&](MPI_Request* handle) { return PMPI_##begin(buf, count, type, dest, tag, comm, handle); }, \
+        [&] { return PMPI_##whole(buf, count, type, dest, tag, comm); });                             \
+  }                                                                                                   \
+  IMMEDIATE(begin, const void, Kind::send, false)                                                     \
+  IMMEDIATE(prepare, const void, Kind::send, true)
+
+// NOLINTBEGIN(bugprone-macro-parentheses): Buffer is a type.
+#define IMMEDIATE(name, Buffer, kind, persistent)                                                                     \
+  int MPI_##name(Buffer* buf, int count, MPI_Datatype type, int peer, int tag, MPI_Comm comm, MPI_Request* request) { \
+    return immediate(kind, comm, peer, tag, persistent, request,                                                      \
+                     [&] { return PMPI_##name(buf, count, type, peer, tag, comm, request); });                        \
+  }
+// NOLINTEND(bugprone-macro-parentheses)
+
+SEND_MODE(Send, Isend, Send_init)
+SEND_MODE(Ssend, Issend, Ssend_init)
+SEND_MODE(Bsend, Ibsend, Bsend_init)
+SEND_MODE(Rsend, Irsend, Rsend_init)
+IMMEDIATE(Irecv, void, Kind::receive, false)
+IMMEDIATE(Recv_init, void, Kind::receive, true)
+
+int MPI_Recv(void* buf, int count, MPI_Datatype type, int source, int tag, MPI_Comm comm, MPI_Status* status) {
+  return blocking(
+      Kind::receive, comm, source, tag, HOLDUP_CALL_SITE, status,
+      [&](MPI_Request* handle) { return PMPI_Irecv(buf, count, type, source, tag, comm, handle); },
+      [&] { return PMPI_Recv(buf, count, type, source, tag, comm, status); });
+}
+
+int MPI_Sendrecv(const void* sendbuf, int sendcount, MPI_Datatype sendtype, int dest, int sendtag, void* recvbuf,
+                 int recvcount, MPI_Datatype recvtype, int source, int recvtag, MPI_Comm comm, MPI_Status* status) {
+  Half out(Kind::send, comm, dest, sendtag), in(Kind::receive, comm, source, recvtag);
+  if (!(out.known() && (in.known() || source == MPI_PROC_NULL)) && !(in.known() && dest == MPI_PROC_NULL)) {
+    return PMPI_Sendrecv(sendbuf, sendcount, sendtype, dest, sendtag, recvbuf, recvcount, recvtype, source, recvtag,
+                         comm, status);
+  }
+  const Site site = HOLDUP_CALL_SITE;
+  const Nanos entered = now();
+  // A send to nobody checks the arguments, so that a call which is refused leaves no receive behind.
+  int code = PMPI_Send(sendbuf, sendcount, sendtype, MPI_PROC_NULL, sendtag, comm);
+  if (code == MPI_SUCCESS) code = PMPI_Irecv(recvbuf, recvcount, recvtype, source, recvtag, comm, &in.handle);
+  if (code == MPI_SUCCESS) code = PMPI_Isend(sendbuf, sendcount, sendtype, dest, sendtag, comm, &out.handle);
+  if (code != MPI_SUCCESS) {
+    if (in.handle != MPI_REQUEST_NULL) PMPI_Request_free(&in.handle);
+    return code;
+  }
+  in.started(entered);
+  out.started(entered);
+  const int sent = out.wait(entered, site, MPI_STATUS_IGNORE);
+  const int received = in.wait(entered, site, status);
+  in.blocked ? complete(site, {in.completed(), out.completed()}) : complete(site, {out.completed(), in.completed()});
+  return sent != MPI_SUCCESS ? sent : received;
+}
+
+// This one cannot be taken apart without a copy of the buffer, so which half it waited for is a guess.
+int MPI_Sendrecv_replace(void* buf, int count, MPI_Datatype type, int dest, int sendtag, int source, int recvtag,
+                         MPI_Comm comm, MPI_Status* status) {
+  Half out(Kind::send, comm, dest, sendtag), in(Kind::receive, comm, source, recvtag);
+  if (!out.known() && !in.known()) {
+    return PMPI_Sendrecv_replace(buf, count, type, dest, sendtag, source, recvtag, comm, status);
+  }
+  const Site site = HOLDUP_CALL_SITE;
+  const Nanos entered = now();
+  const bool for_message = in.known() && !has_arrived(source, recvtag, comm);
+  // The send is recorded before the call blocks, so it must be known that MPI will accept it.
+  const bool sound = count >= 0 && type != MPI_DATATYPE_NULL && (out.known() || dest == MPI_PROC_NULL) &&
+                     (in.known() || source == MPI_PROC_NULL);
+  if (sound) {
+    in.started(entered);
+    out.started(entered);
+    if (for_message) record([&](Rank& rank) { rank.activity.block(entered, site, in.request.cause()); });
+  }
+  MPI_Status* filled = status != MPI_STATUS_IGNORE ? status : &in.status;
+  const int code = PMPI_Sendrecv_replace(buf, count, type, dest, sendtag, source, recvtag, comm, filled);
+  if (sound) complete(site, {{in.completed().request, MPI_REQUEST_NULL, filled}, out.completed()});
+  return code;
+}
+
+int MPI_Start(MPI_Request* request) {
+  const Nanos entered = now();
+  const int code = PMPI_Start(request);
+  return code == MPI_SUCCESS ? start_all(entered, code, {request, 1}) : code;
+}
+
+int MPI_Startall(int count, MPI_Request requests[]) {
+  const Nanos entered = now();
+  const int code = PMPI_Startall(count, requests);
+  return code == MPI_SUCCESS ? start_all(entered, code, {requests, requests + count}) : code;
+}
+
+int MPI_Probe(int source, int tag, MPI_Comm comm, MPI_Status* status) {
+  return probe(source, tag, comm, nullptr, false, status, HOLDUP_CALL_SITE,
+               [&](MPI_Status* filled) { return PMPI_Probe(source, tag, comm, filled); });
+}
+
+int MPI_Iprobe(int source, int tag, MPI_Comm comm, int* flag, MPI_Status* status) {
+  return probe(source, tag, comm, flag, false, status, HOLDUP_CALL_SITE,
+               [&](MPI_Status* filled) { return PMPI_Iprobe(source, tag, comm, flag, filled); });
+}
+
+int MPI_Mprobe(int source, int tag, MPI_Comm comm, MPI_Message* message, MPI_Status* status) {
+  return probe(source, tag, comm, nullptr, true, status, HOLDUP_CALL_SITE,
+               [&](MPI_Status* filled) { return PMPI_Mprobe(source, tag, comm, message, filled); });
+}
+
+int MPI_Improbe(int source, int tag, MPI_Comm comm, int* flag, MPI_Message* message, MPI_Status* status) {
+  return probe(source, tag, comm, flag, true, status, HOLDUP_CALL_SITE,
+               [&](MPI_Status* filled) { return PMPI_Improbe(source, tag, comm, flag, message, filled); });
+}

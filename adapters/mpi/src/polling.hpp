@@ -1,0 +1,36 @@
+// Tells a loop that only polls, which is waiting, from one that polls between pieces of work.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+namespace holdup::mpi {
+
+using Nanos = std::int64_t;
+
+// A streak of failed polls on one thread. It is judged a stretch at a time, in retrospect.
+class Polling {
+ public:
+  struct Stretch {
+    Nanos since = 0;
+    bool idle = false;
+  };
+
+  bool active() const { return polls_ > 0; }
+  // Both return the stretch that ends here, if it is long enough to judge.
+  std::optional<Stretch> failed(Nanos entered, Nanos left);
+  std::optional<Stretch> end(Nanos entered);
+
+ private:
+  std::optional<Stretch> judge(Nanos now);
+
+  // Of this stretch:
+  std::int64_t polls_ = 0;
+  Nanos since_ = 0, between_polls_ = 0;
+  std::optional<Nanos> cpu_before_;
+
+  Nanos last_left_ = 0;
+  bool expect_gaps_ = false;
+};
+
+}  // namespace holdup::mpi

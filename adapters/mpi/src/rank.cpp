@@ -1,0 +1,131 @@
+#include "rank.hpp"
+
+namespace holdup::mpi {
+namespace {
+
+using Kind = Request::Kind;
+
+// A larger message may stay with its sender until the receiver calls MPI. The receiver then waits for the transfer
+// however late it came, so a wait of about that length says that two ranks met, not that the message was late.
+constexpr int kAlwaysEagerBytes = 4000;
+constexpr Nanos kHandshake = 500'000, kTransferPerByte = 1;
+
+bool only_a_transfer(Nanos waited, const MPI_Status& status) {
+  MPI_Count bytes = 0;
+  PMPI_Get_elements_x(&status, MPI_BYTE, &bytes);
+  return bytes > kAlwaysEagerBytes && waited < kHandshake + bytes * kTransferPerByte;
+}
+
+bool is_active(const Completed& completed, Kind kind) {
+  return completed.request != nullptr && completed.request->active && completed.request->kind == kind;
+}
+
+}  // namespace
+
+Cause Request::cause() const {
+  if (kind == Kind::collective) return {Cause::Kind::group, communicator->group(), round};
+  const int rank = kind == Kind::receive ? posting.source : peer;
+  return communicator->has(rank) ? Cause{Cause::Kind::worker, communicator->worker(rank)} : Cause{};
+}
+
+Rank::Rank(holdup_job* job, holdup_worker* worker, bool concurrent)
+    : activity(job, worker, Communicator::predefined(MPI_COMM_SELF)->duplicate(), concurrent), concurrent_(concurrent) {
+  for (MPI_Comm handle : {MPI_COMM_WORLD, MPI_COMM_SELF}) name(handle, Communicator::predefined(handle));
+  int* largest_tag = nullptr;
+  int found = 0;
+  PMPI_Comm_get_attr(MPI_COMM_WORLD, MPI_TAG_UB, &largest_tag, &found);
+  largest_tag_ = *largest_tag;
+}
+
+const std::shared_ptr<Communicator>& Rank::communicator(MPI_Comm handle) const {
+  static const std::shared_ptr<Communicator> unknown;
+  const auto found = communicators_.find(handle);
+  return found == communicators_.end() ? unknown : found->second;
+}
+
+void Rank::name(MPI_Comm handle, std::shared_ptr<Communicator> communicator) {
+  communicators_.erase(handle);
+  if (communicator) communicators_[handle] = std::move(communicator);
+}
+
+Request Rank::describe(Kind kind, MPI_Comm handle, int peer, int tag) const {
+  const std::shared_ptr<Communicator>& known = communicator(handle);
+  const bool receive = kind == Kind::receive;
+  const bool sound = known && (known->has(peer) || (receive && peer == MPI_ANY_SOURCE)) &&
+                     ((tag >= 0 && tag <= largest_tag_) || (receive && tag == MPI_ANY_TAG));
+  return {kind, sound ? known : nullptr, peer, tag};
+}
+
+std::shared_ptr<Request> Rank::find(MPI_Request handle) const {
+  const auto found = requests_.find(handle);
+  return found == requests_.end() ? nullptr : found->second;
+}
+
+// The handle may be known already: Open MPI has one for all sends that finished at once, another thread may not have
+// recorded its completion yet, or code that this library does not see completed it.
+Request& Rank::keep(MPI_Request handle, Request request) {
+  std::shared_ptr<Request>& kept = requests_[handle];
+  if (kept.use_count() == 1 && kept->active && kept->kind == Kind::receive) {
+    kept->posting.handle = MPI_REQUEST_NULL;
+    kept->communicator->receive(kept->posting);
+  }
+  kept = std::make_shared<Request>(std::move(request));
+  return *kept;
+}
+
+void Rank::start(Nanos time, Request& request, MPI_Request handle) {
+  if (request.active) return;
+  request.active = true;
+  request.seen_complete = false;
+  if (request.kind == Kind::send) {
+    activity.send(time, request.communicator->send(request.peer, request.tag));
+  } else if (request.kind == Kind::receive) {
+    // Another thread could free the request while this one asks about it.
+    request.posting = {request.peer, request.tag, false, concurrent_ ? MPI_REQUEST_NULL : handle};
+    request.communicator->post(request.posting);
+  } else {
+    request.round = request.communicator->next_collective();
+  }
+}
+
+void Rank::end_wait(Nanos time, Site site, const Completed& waker) {
+  if (waker.request == nullptr || !waker.request->active) return activity.block(time, site, {});
+  Request& request = *waker.request;
+  if (request.kind == Kind::receive && !only_a_transfer(time - activity.waiting_since(), *waker.status)) {
+    activity.take(time, request.communicator->receive(request.posting));
+    request.active = false;
+  }
+  if (!activity.waiting()) return;
+  activity.block(time, site, request.cause());
+  if (request.kind == Kind::collective) request.active = false;
+}
+
+void Rank::complete(Nanos time, Site site, std::span<const Completed> requests) {
+  for (const Completed& completed : requests) {
+    if (is_active(completed, Kind::receive)) completed.request->posting.learn(*completed.status);
+  }
+  if (activity.waiting() && !requests.empty()) end_wait(time, site, requests.front());
+  bool running = activity.waiting();
+  if (running) activity.run(time, site);
+  for (const Completed& completed : requests) {
+    Request* request = completed.request;
+    if (request == nullptr) continue;
+    if (is_active(completed, Kind::receive)) activity.take(time, request->communicator->receive(request->posting));
+    if (is_active(completed, Kind::collective)) {
+      activity.pass(time, site, request->cause());
+      running = true;
+    }
+    request->active = false;
+    if (!request->persistent && completed.handle != MPI_REQUEST_NULL) forget(completed.handle, *request);
+  }
+  if (!running) activity.run(time, site);
+}
+
+void Rank::forget(MPI_Request handle, Request& request) {
+  if (request.active && request.kind == Kind::receive) request.communicator->receive(request.posting);
+  request.active = false;
+  const auto found = requests_.find(handle);
+  if (found != requests_.end() && found->second.get() == &request) requests_.erase(found);
+}
+
+}  // namespace holdup::mpi

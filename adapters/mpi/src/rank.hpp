@@ -1,0 +1,92 @@
+// All that the library knows about this process, from MPI_Init to MPI_Finalize.
+#pragma once
+
+#include <atomic>
+#include <mutex>
+#include <span>
+
+#include "activity.hpp"
+
+namespace holdup::mpi {
+
+struct Request {
+  enum class Kind : std::uint8_t { send, receive, collective };
+  Cause cause() const;
+
+  Kind kind = Kind::send;
+  std::shared_ptr<Communicator> communicator;
+  int peer = 0, tag = 0;    // as the program gave them
+  std::uint64_t round = 0;  // of a collective
+  bool persistent = false, active = false;
+  bool seen_complete = false;
+  Posting posting;  // of an active receive
+};
+
+// A request that a call has completed. Its `request` is null if the library does not know it.
+struct Completed {
+  Request* request = nullptr;
+  MPI_Request handle = MPI_REQUEST_NULL;
+  const MPI_Status* status = nullptr;
+};
+
+// Reached only through `record`.
+class Rank {
+ public:
+  Rank(holdup_job* job, holdup_worker* worker, bool concurrent);
+
+  // Null for one that was not made through this library.
+  const std::shared_ptr<Communicator>& communicator(MPI_Comm handle) const;
+  // With null, forgets the handle.
+  void name(MPI_Comm handle, std::shared_ptr<Communicator> communicator);
+  // With no communicator, if there is nothing to record or MPI will refuse the call.
+  Request describe(Request::Kind kind, MPI_Comm handle, int peer, int tag) const;
+
+  // MPI may give a completed request's handle to another thread at once, so look it up before the call.
+  std::shared_ptr<Request> find(MPI_Request handle) const;
+  Request& keep(MPI_Request handle, Request request);
+  void start(Nanos time, Request& request, MPI_Request handle);
+  // Takes the messages, ends the wait and begins a run. If the rank waited, the first request is what it waited for.
+  void complete(Nanos time, Site site, std::span<const Completed> requests);
+  void forget(MPI_Request handle, Request& request);
+
+  Activity activity;
+
+ private:
+  void end_wait(Nanos time, Site site, const Completed& waker);
+
+  bool concurrent_;
+  int largest_tag_ = 0;
+  std::unordered_map<MPI_Comm, std::shared_ptr<Communicator>> communicators_;
+  std::unordered_map<MPI_Request, std::shared_ptr<Request>> requests_;
+};
+
+struct Recording {
+  std::atomic<Rank*> rank = nullptr;
+  holdup_job* job = nullptr;
+  holdup_worker* worker = nullptr;
+  bool concurrent = false;  // MPI_THREAD_MULTIPLE, without which the program keeps its calls apart
+  std::mutex mutex;
+};
+inline Recording recording;
+
+// Calls `action(rank)`, which must not block, and returns true; or false if nothing is being recorded. If memory runs
+// out the recording ends, and reports list the rank as missing.
+template <class Action>
+bool record(Action&& action) noexcept {
+  std::unique_lock lock(recording.mutex, std::defer_lock);
+  if (recording.concurrent) lock.lock();
+  Rank* rank = recording.rank.load(std::memory_order_relaxed);
+  if (rank == nullptr) return false;
+  try {
+    action(*rank);
+    return true;
+  } catch (const std::exception&) {
+    recording.rank = nullptr;
+    holdup_abandon(recording.worker);
+    return false;
+  }
+}
+
+inline Nanos now() { return holdup_now(recording.job); }
+
+}  // namespace holdup::mpi

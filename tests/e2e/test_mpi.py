@@ -1,0 +1,123 @@
+"""The preloaded library in real Open MPI jobs. The first run installs Open MPI and LAMMPS."""
+
+import json
+import subprocess
+import time
+from collections import Counter, defaultdict
+from pathlib import Path
+
+import pytest
+from local_cluster import ROOT, Cluster, Json, free_ports, wait_for
+from local_mpi import LIBRARY, Job, build, lammps, recording, spare_cores
+from matching import match
+
+pytestmark = pytest.mark.xdist_group("mpi")
+RANKS = 4
+LATE_S = 0.3  # as in calls.cpp
+
+
+@pytest.fixture(scope="module", autouse=True)
+def library() -> None:
+    build("mpi_programs", packages=["mpi-jobs"])
+
+
+def run_calls(scenario: str, directory: Path, environment: dict[str, str]) -> tuple[list[str], str]:
+    """What each rank saw, and what the job wrote to stderr."""
+    directory.mkdir()
+    cores = (spare_cores(RANKS) * RANKS)[:RANKS]
+    job = Job([ROOT / "build/mpi_calls", scenario, directory], cores, environment, stderr=subprocess.PIPE)
+    _, errors = job.finish(120)
+    return [(directory / str(rank)).read_text() for rank in range(RANKS)], errors
+
+
+def record(cluster: Cluster, scenario: str, directory: Path) -> tuple[list[str], list[Json]]:
+    """Checks that the library changes nothing that the ranks see. Returns that, and their events."""
+    seen, _ = run_calls(scenario, directory / "with", recording(scenario, cluster.address))
+    assert seen == run_calls(scenario, directory / "without", {})[0]
+    trace = directory / "trace.jsonl"
+
+    def all_events() -> list[Json] | None:
+        exported = cluster.run("export", "--job", scenario, "--format", "jsonl", "--out", trace).returncode == 0
+        events = list(map(json.loads, trace.read_text().splitlines())) if exported else []
+        return events if sum(event["ev"] == "end" for event in events) == RANKS else None
+
+    return seen, wait_for(all_events, "the job's events")
+
+
+def messages(events: list[Json], kind: str) -> list[tuple[int, int, int, int]]:
+    ends = ("worker", "to") if kind == "send" else ("from", "worker")
+    return [(e[ends[0]], e[ends[1]], e["ch"], e["seq"]) for e in events if e["ev"] == kind]
+
+
+def test_every_call_keeps_its_results_and_every_message_matches(shared_cluster: Cluster, tmp_path: Path) -> None:
+    _, events = record(shared_cluster, "everything", tmp_path)
+    sends = messages(events, "send")
+    assert len(sends) == len(set(sends)) == 2 * (14 * RANKS - 1) + (6 + 4 + 8 + 5) * RANKS
+    assert sorted(messages(events, "recv")) == sorted(sends)
+
+    members = defaultdict(set)
+    for event in events:
+        if "group" in event:
+            members[event["group"], event["seq"]].add(event["worker"])
+    by_group = defaultdict(set)
+    for (group, _), workers in members.items():
+        by_group[group].add(tuple(sorted(workers)))
+    assert all(len(memberships) == 1 for memberships in by_group.values())
+    shared = Counter(workers for (workers,) in by_group.values() if len(workers) > 1)
+    assert shared == {(0, 1, 2, 3): 7, (0, 2): 2, (1, 3): 1}
+
+
+def test_receives_that_complete_in_any_order_name_the_right_messages(shared_cluster: Cluster, tmp_path: Path) -> None:
+    seen, events = record(shared_cluster, "any_order", tmp_path)
+    assert [f"{sender} {seq}" for sender, _, _, seq in messages(events, "recv")] == seen[0].splitlines() != []
+
+
+def test_threads_may_call_at_once(shared_cluster: Cluster, tmp_path: Path) -> None:
+    _, events = record(shared_cluster, "threads", tmp_path)
+    sends, receives = set(messages(events, "send")), messages(events, "recv")
+    assert len(sends) == 3 * 200 * RANKS
+    assert len(receives) >= 200 * RANKS and set(receives) <= sends
+
+
+def test_polling_is_waiting_unless_there_is_work_between_polls(shared_cluster: Cluster, tmp_path: Path) -> None:
+    _, events = record(shared_cluster, "waits", tmp_path)
+    own = [event for event in events if event["worker"] == 0 and "t" in event]
+    waited_s: dict[tuple[str, object], float] = defaultdict(float)
+    for event, following in zip(own, own[1:]):
+        if event["ev"] == "wait":
+            function = event["op"].removeprefix("(anonymous namespace)::")
+            waited_s[function, "group" if "group" in event else event.get("on")] += (following["t"] - event["t"]) / 1e9
+    for wait in ("spinning", 1), ("sleeping", 1), ("rendezvous", 1), ("rooted", "group"):
+        assert waited_s[wait] > LATE_S / 3, waited_s
+    assert waited_s["working", 1] < LATE_S / 3
+
+
+def test_job_runs_as_before_when_nothing_can_be_recorded(tmp_path: Path) -> None:
+    seen, _ = run_calls("any_order", tmp_path / "without", {})
+    cases = {
+        "nobody": ({"HOLDUP_CLUSTER": f"127.0.0.1:{free_ports(1)}"}, "holdup: events were not delivered"),
+        "refused": ({"HOLDUP_JOB": "x" * 2000}, "holdup: not recording: the job's name"),
+    }
+    for name, (environment, line) in cases.items():
+        again, errors = run_calls("any_order", tmp_path / name, {"LD_PRELOAD": str(LIBRARY)} | environment)
+        assert again == seen and errors.count(line) == 1
+    other = subprocess.run(["/bin/echo", "hello"], env={"LD_PRELOAD": str(LIBRARY)}, capture_output=True, check=True)
+    assert (other.stdout, other.stderr) == (b"hello\n", b"")
+
+
+def test_lammps_straggler_is_named(shared_cluster: Cluster, tmp_path: Path) -> None:
+    cores = spare_cores(RANKS)
+    environment = recording("melt", shared_cluster.address)
+    with Job(lammps(120, len(cores)), cores, environment, stdout=subprocess.DEVNULL) as job:
+        shared_cluster.wait_for_report("melt", lambda report: report["complete"] and report["events"] > 500)
+        onset = time.time()
+
+        def accused(report: Json) -> bool:
+            verdict = report["verdict"]
+            return report["window"] > onset and (verdict["kind"], verdict.get("worker")) == ("slow_worker", 1)
+
+        with job.crowded(1, rivals=5):
+            verdict = shared_cluster.wait_for_report("melt", accused)["verdict"]
+        assert verdict["op"].startswith("LAMMPS_NS::") and str(job.pid(1)) in verdict["process"]
+        events = match(shared_cluster, "melt", tmp_path / "trace.jsonl")
+        assert events.waking > 10 and events.matched == events.waking
