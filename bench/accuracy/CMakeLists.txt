@@ -9,3 +9,7 @@ add_executable(accuracy main.cpp)
 target_link_libraries(accuracy PRIVATE accuracy_suite)
 # With a sanitizer, GCC 12 warns about the inside of <regex>.
 target_compile_options(accuracy PRIVATE -Wno-maybe-uninitialized)
+
+if(NOT HOLDUP_SANITIZE)
+  add_test(NAME accuracy_quick COMMAND accuracy --failures /w4,)
+endif()

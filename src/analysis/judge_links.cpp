@@ -236,7 +236,16 @@ class LinkJudge {
           delay < kSchedulingDelay ? std::min(finding.excess, 2 * finding.share) : std::max(finding.excess, felt);
       finding.strength = strength(delay < kSchedulingDelay ? harm / 2 : harm, messages, gross);
     }
+    if (receiver_pauses(seed)) finding.strength = Strength::fading;
     return finding;
+  }
+
+  // A few long delays into a worker that is known to pause are probably its pauses.
+  bool receiver_pauses(const Link& link) const {
+    const auto pauses = [&](const Track& track) {
+      return track.finding.witness == link.to && track.finding.evidence.front().measure == "pause_us" && track.accused;
+    };
+    return link.waited_most >= 2 * link.delay && std::ranges::any_of(now_.before.tracks, pauses);
   }
 
   // The least of a few queued delays is often long by chance, and a receiver that lags does so on many links.
@@ -247,7 +256,8 @@ class LinkJudge {
       if (link.to == seed.to && !theory.covers(link)) beside.push_back(link.delay);
     }
     const Nanos rival = std::max(quantile(beside, percent(75)), quantile(like(seed.local, theory.covers), percent(95)));
-    if (delay < std::max({kSchedulingDelay, 2 * rival, now_.before.step / 10}) || messages < 3) return Strength::fading;
+    if (delay < std::max(kSchedulingDelay, 2 * rival) || messages < 3 || load_.pooled) return Strength::fading;
+    if (beside.empty()) return Strength::fair;  // nothing shows that the receiver keeps up
     return delay < 10 * typical ? Strength::weak : delay < 100 * typical ? Strength::fair : Strength::strong;
   }
 

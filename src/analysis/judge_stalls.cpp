@@ -185,15 +185,17 @@ class StallJudge {
   std::optional<Finding> undelivered() const {
     for (const Undelivered& message : now_.undelivered) {
       const Crew& crew = crew_of(message.to);
-      const bool starved = crew.outputs_stopped && message.link_quiet && idle_much(message.to) &&
-                           !seen_.links.contains({message.from, message.to});
+      const bool passed_over =
+          message.link_quiet && idle_much(message.to) && !seen_.links.contains({message.from, message.to});
+      const bool starved =
+          crew.outputs_stopped && (passed_over || seen_.waiting_for(seen_.workers[message.to]) >= in_flight_);
       if (message.age < in_flight_ || seen_.workers[message.to].last().activity != segment::Activity::wait ||
           !(stopped(crew) || starved) || gaps_in_crew(message.to))
         continue;
       Finding finding =
           stuck({Kind::stalled, static_cast<int>(message.from), static_cast<int>(message.to)}, message.age);
       finding.message = {message.ch, message.seq};
-      if (!stopped(crew)) finding.strength = Strength::weak;
+      if (!stopped(crew)) finding.strength = Strength::fair;
       return finding;
     }
     return std::nullopt;

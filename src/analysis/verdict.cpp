@@ -140,7 +140,7 @@ std::vector<Finding> gather_findings(const Case& now, const Workload& load, cons
   };
   if (std::ranges::any_of(findings, accuses)) {
     std::erase_if(findings, [](const Finding& f) {
-      return f.culprit.kind == Culprit::Kind::stalled && f.strength == Strength::weak;
+      return f.culprit.kind == Culprit::Kind::stalled && f.strength != Strength::overwhelming;
     });
   }
   return findings;
