@@ -11,8 +11,9 @@ constexpr Nanos kStandInAfter = 700 * kMillisecond;
 // Past the third in line, peers step in only when something is badly wrong.
 constexpr Nanos kAnyoneAfter = 10 * kSecond;
 constexpr Nanos kCheckEvery = 100 * kMillisecond;
-// Windows analysed side by side. Each keeps its slices decoded in their holders' memory.
+// A job's windows are analysed side by side, as far as their decoded slices fit in the peers' memory.
 constexpr int kWindowsAtOnce = 4;
+constexpr std::uint64_t kEventsAtOncePerPeer = 45'000'000;
 
 }  // namespace
 
@@ -60,7 +61,10 @@ void Assembler::start_work(const std::string& name, const cluster::Job& job) {
 
   auto next = job.manifests.upper_bound(job.head);
   const Nanos unpublished_for = work.publish_stall.update(next == job.manifests.end() ? 0 : next->first, now);
+  std::uint64_t events = 0;
   for (int i = 0; i < kWindowsAtOnce && next != job.manifests.end(); ++i, ++next) {
+    events += next->second->events;
+    if (i > 0 && events > kEventsAtOncePerPeer * context_.roll.responsive_peers().size()) break;
     if (!work.publishing.contains(next->first) && my_turn(job, next->first, i == 0 ? unpublished_for : 0)) {
       scope_.spawn(publish(work, name, next->second));
     }

@@ -152,6 +152,9 @@ ledger::Transaction Sealer::seal(const Record& job, const Fenced& fenced) const 
   std::array<cluster::Checksums, kSlicesPerWindow> checksums;
   std::ranges::transform(fenced.slices, checksums.begin(), &Stock::checksums);
   manifest.set_segments(checksums);
+  for (const Stock& stock : fenced.slices) {
+    for (const auto& [key, entry] : stock.entries()) manifest.events += entry.events;
+  }
 
   JobRecord sealed = *job;
   sealed.sealed = sealed.next++;

@@ -11,6 +11,7 @@ class Stock {
   struct Entry {
     std::uint64_t checksum = 0;
     bool final = false;
+    std::uint32_t events = 0;
     std::vector<wire::Address> peers;  // that have it
   };
 

@@ -36,10 +36,11 @@ struct Manifest {
   std::vector<SegmentKey> keys;
   std::array<BitSet, kSlicesPerWindow> members;  // which of `keys` each slice has
   std::array<std::uint64_t, kSlicesPerWindow> digests{};
+  std::uint64_t events = 0;  // tells how much memory its analysis takes
 
   void set_segments(const std::array<Checksums, kSlicesPerWindow>& slices);
   SliceManifest slice(SliceId id) const;
-  MSGPACK_DEFINE(spec, stream, previous, keys, members, digests)
+  MSGPACK_DEFINE(spec, stream, previous, keys, members, digests, events)
 };
 
 }  // namespace holdup::cluster

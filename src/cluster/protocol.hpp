@@ -68,7 +68,8 @@ struct Survey : PeerRequest<66> {
     SegmentKey key;
     std::uint64_t checksum = 0;
     bool final = false;
-    MSGPACK_DEFINE(key, checksum, final)
+    std::uint32_t events = 0;
+    MSGPACK_DEFINE(key, checksum, final, events)
   };
   struct Reply {
     std::uint64_t boot = 0;

@@ -143,7 +143,7 @@ wire::Task<cluster::Survey::Reply> Intake::survey(cluster::Survey request) {
     const auto listing = store_.list(request.stream, first_slice(request.window) + i);
     reply.intact[i] = listing.intact;
     for (const segment::Header& header : listing.headers) {
-      reply.slices[i].push_back({{header.key}, header.checksum, header.final});
+      reply.slices[i].push_back({{header.key}, header.checksum, header.final, header.events});
     }
   }
   co_return reply;

@@ -16,8 +16,8 @@ namespace holdup::synth {
 namespace {
 
 constexpr double kEventsPerThread = 8e6;  // a second; about a third of what a thread can do
-constexpr Nanos kGrain = 64;               // as the client library stamps a live job
-constexpr Nanos kLongestHold = kSecond;    // a longer epoch, with a long pause in it, is recorded before its end
+constexpr Nanos kGrain = 64;              // as the client library stamps a live job
+constexpr Nanos kLongestHold = kSecond;   // a longer epoch, with a long pause in it, is recorded before its end
 constexpr std::uint32_t kWorkersPerProcess = 4;
 constexpr std::uint32_t kWorkersPerHost = 8;
 

@@ -1,6 +1,5 @@
 #include "wire/event_loop.hpp"
 
-#include <sys/resource.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -16,7 +15,6 @@ namespace {
 constexpr int kDiskThreads = 4;
 // Only for streams with nothing running, so that a short task need not wait until another stream's long one ends.
 constexpr int kSpareThreads = 3;
-constexpr int kAnalysisNiceness = 5;
 constexpr std::array kLaneNames{"holdup-commit", "holdup-disk", "holdup-analysis"};
 
 int threads_of(Lane lane) {
@@ -88,7 +86,6 @@ std::map<StreamId, EventLoop::Pool::Backlog>::iterator EventLoop::Pool::next() {
 
 void EventLoop::serve(Lane lane, const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), kLaneNames.at(static_cast<std::size_t>(lane)));
-  if (lane == Lane::analysis) setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, 0) + kAnalysisNiceness);
   Pool& pool = pools_.at(static_cast<std::size_t>(lane));
   std::unique_lock lock(pool.mutex);
   while (pool.wake.wait(lock, stop, [&] { return pool.next() != pool.backlogs.end(); }) && !io_.stopped()) {

@@ -13,7 +13,7 @@ namespace holdup::wire {
 enum class Lane {
   commit,    // one thread: segment writes and their syncs
   disk,      // reads, and all other writes
-  analysis,  // a thread a core, at a lower priority
+  analysis,  // a thread a core
 };
 
 // Callbacks run one at a time on the loop's thread, and never from inside the call that took them. Only `post` may
