@@ -34,7 +34,7 @@ def steps_per_s(program: str, cores: list[int], environment: dict[str, str]) -> 
 
 
 def measure(program: str, cores: list[int], rounds: int, cluster: Cluster) -> None:
-    modes = {
+    modes: dict[str, dict[str, str]] = {
         "off": {},
         "on": recording(program, cluster.address),
         "down": recording(program, f"127.0.0.1:{free_ports(1)}"),

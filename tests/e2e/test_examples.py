@@ -1,0 +1,61 @@
+"""The examples in docs/your-own-engine.md, and the Python binding."""
+
+import subprocess
+import sys
+
+import holdup
+import pytest
+from local_cluster import BINARY, ROOT, Cluster, free_ports, wait_for
+
+LIBRARY = BINARY.parent / "libholdup.so.0"
+
+
+@pytest.fixture(autouse=True)
+def library(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("HOLDUP_LIBRARY", str(LIBRARY))
+
+
+@pytest.mark.parametrize(
+    "command, op",
+    [([BINARY.parent / "example_steps"], "update"), ([sys.executable, ROOT / "examples/scoring.py"], "score")],
+    ids=["c++", "python"],
+)
+def test_example_is_diagnosed(shared_cluster: Cluster, command: list[str], op: str) -> None:
+    binding = {"PYTHONPATH": str(ROOT / "adapters/python"), "HOLDUP_LIBRARY": str(LIBRARY)}
+    subprocess.run([*command, op, "6"], env=shared_cluster.environment | binding, check=True, timeout=120)
+    report = shared_cluster.wait_for_report(op, lambda report: report["verdict"]["kind"] == "slow_worker")
+    assert (report["verdict"]["worker"], report["verdict"]["op"], report["complete"]) == (2, op, True)
+
+
+def test_binding_delivers_every_kind_of_event(shared_cluster: Cluster) -> None:
+    with holdup.Job("Prüfung", 2, cluster=shared_cluster.address) as job:
+        op, worker = job.op("größe"), job.worker(0, "first", "pod-1", "rack-4")
+        worker.run(op, 3)
+        worker.add_records(4)
+        worker.send(1, 5, 2**40)
+        worker.wait(op)
+        worker.recv(1, 5, 6)
+        worker.wait_on(op, 1)
+        worker.wait_group(op, 7, 8)
+        worker.output()
+        worker.lost(9)
+        job.worker(1).end()
+        assert job.counters().recorded == 7
+        assert job.close(flush_s=30) == holdup.Counters(7, 7, 0, 0, 0)
+    worker.run(op)  # after the close, this does nothing
+    report = shared_cluster.wait_for_report("Prüfung", lambda report: report["missing"])
+    assert report["missing"] == [{"worker": 0, "reason": "dropped", "events": 9}]
+    assert {"name": "first", "process": "pod-1", "host": "rack-4"}.items() <= report["workers"][0].items()
+
+
+def test_binding_explains_refusals_and_can_be_turned_off(monkeypatch: pytest.MonkeyPatch) -> None:
+    with pytest.raises(ValueError, match="from 1 to 16384 workers"):
+        holdup.Job("job", 0)
+    with holdup.Job("job", 1, cluster=f"127.0.0.1:{free_ports(1)}") as job:
+        with pytest.raises(ValueError, match="worker"):
+            job.worker(1)
+        assert wait_for(job.problem, "the library to notice that nobody listens")
+    monkeypatch.setenv("HOLDUP_DISABLE", "1")
+    with holdup.Job("job", 1) as job, job.worker(0) as worker:
+        worker.run(job.op("work"))
+        assert job.counters().recorded == 0
