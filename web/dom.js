@@ -1,10 +1,14 @@
 // Builds and updates the page. Text only ever becomes text nodes, so no name can turn into markup.
 
+// Spells out control characters, and those that would reverse the rest of a sentence.
+export const printable = text => text.replace(/[\p{Cc}\u2028-\u202e\u2066-\u2069]/gu,
+  character => `\\u${character.charCodeAt(0).toString(16).padStart(4, "0")}`);
+
 function build(element, attributes, children) {
   for (const [name, value] of Object.entries(attributes)) {
     if (value !== undefined && value !== false) element.setAttribute(name, value);
   }
-  element.append(...present(children));
+  element.append(...present(children).map(child => (typeof child === "string" ? printable(child) : child)));
   return element;
 }
 

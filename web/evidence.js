@@ -3,7 +3,7 @@
 import {aboutLinks} from "./culprit.js";
 import {bar, heading, html, svg} from "./dom.js";
 import {link} from "./place.js";
-import {count, duration, isFinding, times} from "./words.js";
+import {count, duration, isFinding, isStuck, times} from "./words.js";
 
 const MEASURES = {
   ns_per_record: ["Time per record", value => duration(value / 1e9)],
@@ -71,10 +71,10 @@ export function evidenceCard({report, before, here}) {
   const name = worker && `Worker ${worker.worker}`;
   const label = row => (row.measure === "delay_us" ? "Slow link" : name || verdict.op || "Suspect");
   const note = [worker && worker.op, !aboutVerdict && !chosen && "most of the path"].filter(Boolean).join(" · ");
+  const title = aboutVerdict && isStuck(verdict.kind) ? "What the job waits for"
+    : `${name && !(aboutVerdict && aboutLinks(verdict)) ? name : "The suspect"} beside its like`;
   return [
-    heading(name && !(aboutVerdict && aboutLinks(verdict)) ? `${name} beside its like`
-      : "The suspect beside its like",
-    note, chosen && html("a", {class: "hint", href: link({worker: undefined})}, "Clear")),
+    heading(title, note, chosen && html("a", {class: "hint", href: link({worker: undefined})}, "Clear")),
     html("div", {}, rows.slice(0, 3).map((row, i) => comparison(row, label(row), aboutVerdict && i === 0))),
     html("p", {class: "muted"}, rows.length === 0 ? "There is nothing to compare in this window."
       : rows.some(row => row.others) && "Its like: the others’ median, and their range."),

@@ -1,6 +1,6 @@
 // Ties the page together. Whenever anything changes, `update` asks for what the view now needs and draws what it has.
 
-import {html, show} from "./dom.js";
+import {html, printable, show} from "./dom.js";
 import {evidenceCard} from "./evidence.js";
 import {healthCard, incidentsCard} from "./lists.js";
 import {operatorsCard} from "./operators.js";
@@ -98,7 +98,8 @@ function drawHeader(trouble) {
     !fromFile && (live ? html("span", {class: trouble ? "state warn" : "state"}, trouble ? "Not live" : "Live")
       : html("a", {class: "button", href: link({at: undefined})}, "Back to live")));
   const {label: state} = trouble || summary(view.report);
-  document.title = [live || trouble ? state : `Past: ${state}`, job && job.job, "holdup"].filter(Boolean).join(" · ");
+  document.title = [live || trouble ? state : `Past: ${state}`, job && printable(job.job), "holdup"]
+    .filter(Boolean).join(" · ");
 }
 
 function age({report: shown, live, fromFile}) {

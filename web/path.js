@@ -2,19 +2,19 @@
 
 import {blamesStep} from "./culprit.js";
 import {bar, heading, html, legend, svg} from "./dom.js";
-import {duration, percent, shorten} from "./words.js";
+import {duration, isStuck, percent, shorten} from "./words.js";
 
 const MAX_ENTRIES = 8, MAX_LANES = 9;
 const LEAST_SHARE = 0.001;
 const LANE = 22, AXIS = 20;
 
-function activity(step) {
+function activity(report, step) {
   return {
     run: `Worker ${step.worker}${step.op ? ` · ${step.op}` : ""}`,
     message: `Messages ${step.from} → ${step.to}`,
     buffered: `Buffered at worker ${step.worker}`,
     collective: `Collective ${step.group || 0}`,
-    input: "Waiting for input",
+    input: isStuck(report.verdict.kind) ? "Nothing is running" : "Waiting for input",
     unknown: "worker" in step ? `Unknown: worker ${step.worker} is missing` : "Unknown",
   }[step.kind] || "All the rest";
 }
@@ -27,7 +27,7 @@ export function pathCard({report}) {
   return [
     heading("Critical path", "share of this second"),
     html("div", {class: "shares"}, [...shown, ...rest >= LEAST_SHARE ? [{kind: "other", share: rest}] : []].map(entry =>
-      html("div", {}, html("span", {}, activity(entry)), html("span", {class: "number"}, percent(entry.share)),
+      html("div", {}, html("span", {}, activity(report, entry)), html("span", {class: "number"}, percent(entry.share)),
         bar(entry.share, colour(report, entry))))),
   ];
 }
@@ -72,7 +72,7 @@ export function traceCard({report}, width) {
     const enters = y("from" in step ? step.from : step.worker);
     const joint = previous && previous.end_us === step.start_us &&
       svg("path", {class: "joint", d: `M${start} ${y("to" in previous ? previous.to : previous.worker)}V${enters}`});
-    const tip = svg("title", {}, `${activity(step)}: ${duration((step.end_us - step.start_us) / 1e6)}`);
+    const tip = svg("title", {}, `${activity(report, step)}: ${duration((step.end_us - step.start_us) / 1e6)}`);
     const paint = colour(report, step);
     const flight = `flight ${paint}${end - start < 2 ? " brief" : ""}`;
     return [joint, step.kind === "message"

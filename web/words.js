@@ -36,6 +36,8 @@ export function someOf(items, most = 8) {
 }
 
 export const isFinding = kind => kind !== "none" && kind !== "unknown";
+// Then an empty path does not mean that the job lacks input.
+export const isStuck = kind => kind === "stalled" || kind === "silent_worker";
 
 export const KINDS = {
   slow_worker: "Slow worker",

@@ -86,14 +86,16 @@ Headline headline(const Json& report) {
           verdict.value("saturated", false) ? "the job is evenly at its limit" : "the job keeps up with its input"};
 }
 
-std::string activity(const Json& entry) {
+std::string activity(const Json& verdict, const Json& entry) {
   const std::string kind = entry.at("kind");
   if (kind == "run") return worker_at(entry);
   if (kind == "message") return fmt::format("messages from worker {} to {}", text(entry, "from"), text(entry, "to"));
   if (kind == "buffered") return "messages held at worker " + text(entry, "worker");
   if (kind == "collective") return "collective" + optional(" of group ", text(entry, "group"));
   if (kind == "unknown") return "unknown: events are missing" + optional(" from worker ", text(entry, "worker"));
-  return kind == "input" ? "waiting for input" : "everything else";
+  if (kind != "input") return "everything else";
+  const bool stuck = verdict.at("kind") == "stalled" || verdict.at("kind") == "silent_worker";
+  return stuck ? "nothing is running" : "waiting for input";
 }
 
 std::string comparison(const Json& evidence) {
@@ -194,7 +196,8 @@ std::string render_evidence(const Terminal& terminal, const Json& report, std::s
   for (const Json& entry : report.at("path")) {
     const double share = entry.at("share");
     if (path.size() == path_entries || share < kLeastShare) break;
-    path.push_back(fmt::format("{:>5} {} {}", format_percent(share), format_bar(share, kBarCells), activity(entry)));
+    path.push_back(fmt::format("{:>5} {} {}", format_percent(share), format_bar(share, kBarCells),
+                               activity(report.at("verdict"), entry)));
   }
   return section(terminal, "From victim to cause", chain) + section(terminal, "Evidence", comparisons) +
          section(terminal, "Critical path", path);

@@ -143,3 +143,20 @@ def test_the_standalone_page_keeps_names_as_text_and_fits_a_phone(tmp_path: Path
     sees(page, "#workers", MARKUP)
     assert page.find_elements(By.TAG_NAME, "img") == []
     assert page.execute_script("return document.documentElement.scrollWidth") <= phone["width"]
+
+
+def test_a_stall_is_no_wait_for_input_and_a_name_cannot_reverse_it(tmp_path: Path, page: webdriver.Chrome) -> None:
+    start = 1_800_000_000 * 10**9
+    events: list[dict[str, object]] = [{"worker": 0, "ev": "name", "host": "a\u202e\x1b"}]
+    for worker in (0, 1):
+        events.append({"t": start, "worker": worker, "ev": "run", "op": "join"})
+        events.append({"t": start + 1000, "worker": worker, "ev": "wait", "on": 1 - worker})
+        events.append({"t": start + 5 * 10**9 - 1, "worker": worker, "ev": "end"})
+    html = tmp_path / "page.html"
+    trace = "".join(json.dumps(event) + "\n" for event in events)
+    terminal = subprocess.check_output([BINARY, "analyze", "-", "--html", html], input=trace, text=True)
+    assert "nothing is running" in terminal and "waiting for input" not in terminal
+
+    page.get(html.as_uri())
+    sees(page, "#path", "Nothing is running")
+    sees(page, "#workers", r"a\u202e\u001b")
