@@ -41,7 +41,7 @@ Json parse(const std::string& body) {
 }  // namespace
 
 void ClusterOptions::add_to(CLI::App& app) {
-  app.add_option("--cluster", addresses, "Peers' addresses or URLs (default: those of `holdup up`)")
+  app.add_option("--cluster", addresses, "Peers' addresses, or URLs if only reading (default: those of `holdup up`)")
       ->envname("HOLDUP_CLUSTER")
       ->type_name("ADDR,...");
   app.add_option("--credentials", credentials, "A directory from `holdup credentials` (default: $HOLDUP_CREDENTIALS)")

@@ -57,7 +57,7 @@ class ClusterTime {
         time_ = reply->time;
         read_at_ = steady_clock::now();
       } else {
-        failures.push_back(fmt::format("{}: {}", peer, reply ? "it is not ready" : reply.failure));
+        failures.push_back(reply ? peer + ": it is not ready" : reply.failure);
       }
       if (time_ != 0 || failures.size() == peers.size()) runtime.stop();
     };

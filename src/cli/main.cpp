@@ -4,6 +4,7 @@
 #include <string_view>
 
 #include "cli/command.hpp"
+#include "cli/terminal.hpp"
 
 namespace holdup::cli {
 
@@ -35,6 +36,11 @@ int main(int argc, char** argv) {
     app.parse(argc, argv);
     return actions.at(app.get_subcommands().front())();
   } catch (const CLI::ParseError& error) {
+    if (error.get_exit_code() != 0 && app.get_subcommands().empty()) {
+      if (argc > 1) std::cerr << "holdup: '" << holdup::cli::printable(argv[1]) << "' is not a command\n\n";
+      std::cerr << app.help();
+      return holdup::cli::kExitError;
+    }
     return app.exit(error) == 0 ? 0 : holdup::cli::kExitError;
   } catch (const std::exception& error) {
     std::cerr << "holdup: " << error.what() << '\n';

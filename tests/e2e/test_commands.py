@@ -141,6 +141,13 @@ def test_an_unreachable_cluster_is_a_clear_error(command: str) -> None:
     assert result.returncode == 2 and f"http://127.0.0.1:{port + 1}: cannot connect" in result.stderr
 
 
+@pytest.mark.parametrize("arguments", [[], ["wy"]])
+def test_without_a_command_it_lists_them(arguments: list[str]) -> None:
+    result = subprocess.run([BINARY, *arguments], capture_output=True, text=True)
+    assert result.returncode == 2 and "Say what is holding a job up" in result.stderr
+    assert ("'wy' is not a command" in result.stderr) == bool(arguments)
+
+
 def test_with_credentials_each_door_needs_its_token(tmp_path: Path) -> None:
     own, foreign = tmp_path / "own", tmp_path / "foreign"
     for directory in (own, foreign):

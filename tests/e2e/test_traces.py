@@ -152,6 +152,7 @@ def test_feeding_sealed_windows_says_so(shared_cluster: Cluster, fed_twice: list
 def test_feeding_with_no_cluster_fails_at_once() -> None:
     result = holdup("feed", EXAMPLES / "ping-pong.jsonl", "--job", "j", "--cluster", f"127.0.0.1:{free_ports(1)}")
     assert result.returncode == 2 and "cannot reach the cluster" in result.stderr
+    assert result.stderr.count("127.0.0.1") == 1
 
 
 def test_replay_refuses_a_damaged_bundle(tmp_path: Path) -> None:
