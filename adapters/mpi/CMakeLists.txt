@@ -11,7 +11,7 @@ add_library(holdup_mpi SHARED ${sources})
 target_link_libraries(holdup_mpi PRIVATE holdup::holdup PkgConfig::HOLDUP_MPI)
 target_link_options(holdup_mpi PRIVATE LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map
                     LINKER:--no-undefined)
-set_target_properties(holdup_mpi PROPERTIES BUILD_RPATH_USE_ORIGIN ON INTERPROCEDURAL_OPTIMIZATION ON)
+set_target_properties(holdup_mpi PROPERTIES BUILD_RPATH_USE_ORIGIN ON)
 
 file(GLOB programs CONFIGURE_DEPENDS programs/*.cpp)
 add_custom_target(mpi_programs)

@@ -95,7 +95,7 @@ def test_polling_is_waiting_unless_there_is_work_between_polls(shared_cluster: C
 def test_job_runs_as_before_when_nothing_can_be_recorded(tmp_path: Path) -> None:
     seen, _ = run_calls("any_order", tmp_path / "without", {})
     cases = {
-        "nobody": ({"HOLDUP_CLUSTER": f"127.0.0.1:{free_ports(1)}"}, "holdup: events were not delivered"),
+        "nobody": ({"HOLDUP_CLUSTER": f"127.0.0.1:{free_ports(1)}"}, "events were not delivered"),
         "refused": ({"HOLDUP_JOB": "x" * 2000}, "holdup: not recording: the job's name"),
     }
     for name, (environment, line) in cases.items():

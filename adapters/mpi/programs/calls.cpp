@@ -260,7 +260,7 @@ void work(std::chrono::microseconds length) {
 }
 
 #define POLLING(name, between)                                   \
-  [[gnu::noipa]] void name() {                                   \
+  [[gnu::noinline]] void name() {                                \
     int value = 0, flag = 0;                                     \
     for (MPI_Request request = expect_late(value); flag == 0;) { \
       MPI_Test(&request, &flag, MPI_STATUS_IGNORE);              \
@@ -271,7 +271,7 @@ POLLING(spinning, void())
 POLLING(sleeping, std::this_thread::sleep_for(1ms))
 POLLING(working, work(1ms))
 
-[[gnu::noipa]] void rendezvous() {
+[[gnu::noinline]] void rendezvous() {
   std::vector<int> data(kLarge);
   if (rank == 0) MPI_Send(data.data(), kLarge, MPI_INT, 1, 0, MPI_COMM_WORLD);
   if (rank != 1) return;
@@ -279,7 +279,7 @@ POLLING(working, work(1ms))
   MPI_Recv(data.data(), kLarge, MPI_INT, 0, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
 }
 
-[[gnu::noipa]] void rooted() {
+[[gnu::noinline]] void rooted() {
   int sum = 0;
   if (rank == 1) std::this_thread::sleep_for(kLate);
   MPI_Reduce(&rank, &sum, 1, MPI_INT, MPI_SUM, 0, MPI_COMM_WORLD);

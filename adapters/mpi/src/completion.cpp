@@ -12,7 +12,7 @@ namespace {
 // library stops looking at a request after this long.
 constexpr Nanos kLongestWatch = 5'000'000'000;
 
-// The requests of one call. Unless `watched`, the call must go to MPI with nothing but `statuses()` in between.
+// The requests of one call. Unless it is `watched`, the call must go straight to MPI.
 class Completion {
  public:
   // `wanted` has room for `statuses`, or is null.
@@ -118,8 +118,10 @@ class Completion {
     record([&](Rank& rank) {
       std::pmr::vector<Completed> done(&memory_);
       list(done);
-      std::erase_if(done, [](const Completed& one) { return one.handle == MPI_REQUEST_NULL; });
-      // A loop may test a request that has long been null beside one that it still waits for.
+      std::erase_if(done, [](const Completed& one) {
+        return one.handle == MPI_REQUEST_NULL || (one.request != nullptr && !one.request->active);
+      });
+      // A loop may test a request that is long done beside one that it still waits for.
       if (done.empty() && rank.activity.polling()) return;
       rank.activity.stop_polling(entered_);
       if (last_unknown_) rank.activity.run(now(), site_);

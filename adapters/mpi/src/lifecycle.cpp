@@ -1,8 +1,10 @@
 // Joining and leaving the job. Nothing runs before MPI_Init, so a process that never calls it is left alone, and
 // nothing is sent through MPI, so a rank without the library holds up no other.
 #include <cerrno>
+#include <cinttypes>
 #include <cstdio>
 #include <cstdlib>
+#include <stdexcept>
 #include <string>
 #include <utility>
 
@@ -45,7 +47,16 @@ std::string job_name(const std::string& launch) {
   return (programs.empty() || programs == "1" ? program_invocation_short_name : "mpi") + ("-" + launch);
 }
 
+// Another MPI's handles and constants mean other things, so its calls can only be passed on.
+bool is_open_mpi() {
+  char version[8192] = "";  // as much as MPICH may write
+  int length = 0;
+  PMPI_Get_library_version(version, &length);
+  return std::string_view(version).starts_with("Open MPI");
+}
+
 void join(Site site) {
+  if (!is_open_mpi()) throw std::runtime_error("this library is for Open MPI");
   int number = 0, size = 0, threads = 0;
   PMPI_Comm_rank(MPI_COMM_WORLD, &number);
   PMPI_Comm_size(MPI_COMM_WORLD, &size);
@@ -78,11 +89,14 @@ int initialized(int code, Site site) {
 }
 
 void leave() {
-  char problem[512];
-  if (speaks && holdup_problem(recording.job, problem, sizeof problem) > 0) {
-    std::fprintf(stderr, "holdup: events were not delivered: %s\n", problem);
+  char problem[512] = "";
+  holdup_problem(recording.job, problem, sizeof problem);
+  holdup_counters events;
+  holdup_close(std::exchange(recording.job, nullptr), kFlushMs, &events);
+  if (speaks && events.acknowledged < events.recorded) {
+    std::fprintf(stderr, "holdup: %" PRIu64 " of rank 0's %" PRIu64 " events were not delivered. %s\n",
+                 events.recorded - events.acknowledged, events.recorded, problem);
   }
-  holdup_close(std::exchange(recording.job, nullptr), kFlushMs, nullptr);
 }
 
 // Open MPI's Fortran bindings go straight to PMPI, so all that can be done is to say so. Starting MPI leaves a mark

@@ -47,6 +47,16 @@ void complete(Site site, std::initializer_list<Completed> halves) {
   record([&](Rank& rank) { rank.complete(now(), site, {halves.begin(), halves.size()}); });
 }
 
+// One half may be to or from nobody.
+bool is_exchange(const Half& out, const Half& in) {
+  const auto sound = [](const Half& half) { return half.known() || half.request.peer == MPI_PROC_NULL; };
+  return sound(out) && sound(in) && (out.known() || in.known());
+}
+
+void complete_exchange(Site site, Half& out, Half& in) {
+  in.blocked ? complete(site, {in.completed(), out.completed()}) : complete(site, {out.completed(), in.completed()});
+}
+
 template <class Begin, class Whole>
 int blocking(Kind kind, MPI_Comm comm, int peer, int tag, Site site, MPI_Status* status, Begin begin, Whole whole) {
   Half half(kind, comm, peer, tag);
@@ -166,7 +176,7 @@ int MPI_Recv(void* buf, int count, MPI_Datatype type, int source, int tag, MPI_C
 int MPI_Sendrecv(const void* sendbuf, int sendcount, MPI_Datatype sendtype, int dest, int sendtag, void* recvbuf,
                  int recvcount, MPI_Datatype recvtype, int source, int recvtag, MPI_Comm comm, MPI_Status* status) {
   Half out(Kind::send, comm, dest, sendtag), in(Kind::receive, comm, source, recvtag);
-  if (!(out.known() && (in.known() || source == MPI_PROC_NULL)) && !(in.known() && dest == MPI_PROC_NULL)) {
+  if (!is_exchange(out, in)) {
     return PMPI_Sendrecv(sendbuf, sendcount, sendtype, dest, sendtag, recvbuf, recvcount, recvtype, source, recvtag,
                          comm, status);
   }
@@ -184,7 +194,7 @@ int MPI_Sendrecv(const void* sendbuf, int sendcount, MPI_Datatype sendtype, int 
   out.started(entered);
   const int sent = out.wait(entered, site, MPI_STATUS_IGNORE);
   const int received = in.wait(entered, site, status);
-  in.blocked ? complete(site, {in.completed(), out.completed()}) : complete(site, {out.completed(), in.completed()});
+  complete_exchange(site, out, in);
   return sent != MPI_SUCCESS ? sent : received;
 }
 
@@ -192,23 +202,25 @@ int MPI_Sendrecv(const void* sendbuf, int sendcount, MPI_Datatype sendtype, int 
 int MPI_Sendrecv_replace(void* buf, int count, MPI_Datatype type, int dest, int sendtag, int source, int recvtag,
                          MPI_Comm comm, MPI_Status* status) {
   Half out(Kind::send, comm, dest, sendtag), in(Kind::receive, comm, source, recvtag);
-  if (!out.known() && !in.known()) {
+  // The send is recorded before the call blocks, so it must be known that MPI will accept it.
+  if (!is_exchange(out, in) || count < 0 || type == MPI_DATATYPE_NULL) {
     return PMPI_Sendrecv_replace(buf, count, type, dest, sendtag, source, recvtag, comm, status);
   }
   const Site site = HOLDUP_CALL_SITE;
   const Nanos entered = now();
-  const bool for_message = in.known() && !has_arrived(source, recvtag, comm);
-  // The send is recorded before the call blocks, so it must be known that MPI will accept it.
-  const bool sound = count >= 0 && type != MPI_DATATYPE_NULL && (out.known() || dest == MPI_PROC_NULL) &&
-                     (in.known() || source == MPI_PROC_NULL);
-  if (sound) {
-    in.started(entered);
-    out.started(entered);
-    if (for_message) record([&](Rank& rank) { rank.activity.block(entered, site, in.request.cause()); });
+  MPI_Count size = 0;
+  PMPI_Type_size_x(type, &size);
+  in.blocked = in.known() && !has_arrived(source, recvtag, comm);
+  out.blocked = out.known() && size * count > kAlwaysEagerBytes;
+  in.started(entered);
+  out.started(entered);
+  if (in.blocked || out.blocked) {
+    record([&](Rank& rank) { rank.activity.block(entered, site, (in.blocked ? in : out).request.cause()); });
   }
   MPI_Status* filled = status != MPI_STATUS_IGNORE ? status : &in.status;
   const int code = PMPI_Sendrecv_replace(buf, count, type, dest, sendtag, source, recvtag, comm, filled);
-  if (sound) complete(site, {{in.completed().request, MPI_REQUEST_NULL, filled}, out.completed()});
+  in.status = *filled;
+  complete_exchange(site, out, in);
   return code;
 }
 

@@ -5,9 +5,8 @@ namespace {
 
 using Kind = Request::Kind;
 
-// A larger message may stay with its sender until the receiver calls MPI. The receiver then waits for the transfer
-// however late it came, so a wait of about that length says that two ranks met, not that the message was late.
-constexpr int kAlwaysEagerBytes = 4000;
+// The receiver of a large message waits for the transfer however late it came, so a wait of about that length says
+// that two ranks met, not that the message was late.
 constexpr Nanos kHandshake = 500'000, kTransferPerByte = 1;
 
 bool only_a_transfer(Nanos waited, const MPI_Status& status) {

@@ -9,6 +9,9 @@
 
 namespace holdup::mpi {
 
+// A larger message may stay with its sender until the receiver calls MPI.
+inline constexpr MPI_Count kAlwaysEagerBytes = 4000;
+
 struct Request {
   enum class Kind : std::uint8_t { send, receive, collective };
   Cause cause() const;
