@@ -122,7 +122,7 @@ class Flink:
         self.task_managers[number] = self._start(f"tm-{number}", main, {**own, **self.own_settings.get(number, {})})
 
     def submit(self, name: str, main: str, *arguments: object) -> str:
-        """Starts one of adapters/flink/jobs, and returns its id once all its subtasks are running."""
+        """Starts one of adapters/flink/jobs, and returns its id once all its subtasks are running or done."""
         command = [*self._java, "-XX:TieredStopAtLevel=1", "org.apache.flink.client.cli.CliFrontend", "run", "-d"]
         command += [f"-Dpipeline.name={name}", "-c", f"holdup.jobs.{main}", str(JOBS), *map(str, arguments)]
         with open(self.directory / "client.log", "ab") as log:
@@ -138,7 +138,9 @@ class Flink:
 
     def is_running(self, job_id: str) -> bool:
         vertices = self.vertices(job_id)
-        return bool(vertices) and all(vertex["tasks"]["RUNNING"] == vertex["parallelism"] for vertex in vertices)
+        return bool(vertices) and all(
+            v["tasks"]["RUNNING"] + v["tasks"]["FINISHED"] == v["parallelism"] for v in vertices
+        )
 
     def cancel(self, job_id: str) -> None:
         self.rest(f"/jobs/{job_id}?mode=cancel", "PATCH", {})

@@ -12,6 +12,8 @@ from local_cluster import Cluster
 class Matching:
     waking: int  # receives that ended a wait
     matched: int  # those of them that have a send
+    unpaired: int  # sends without a receive, and receives without a send
+    records: Counter[str]  # by operator
     kinds: Counter[tuple[int, str]]  # events by worker and kind, where a wait on another worker is "wait_on"
     links: set[tuple[int, int]]  # the sender and receiver of every message that was matched
 
@@ -22,6 +24,8 @@ def match(cluster: Cluster, job: str, trace: Path) -> Matching:
     sends, receives, waking = set(), set(), []
     waiting: dict[int, bool] = {}
     kinds: Counter[tuple[int, str]] = Counter()
+    records: Counter[str] = Counter()
+    running: dict[int, str] = {}
     with trace.open() as lines:
         for event in map(json.loads, lines):
             worker, kind = event["worker"], event["ev"]
@@ -32,7 +36,12 @@ def match(cluster: Cluster, job: str, trace: Path) -> Matching:
                 message = (event["from"], worker, event["ch"], event["seq"])
                 receives.add(message)
                 waking += [message] if waiting.get(worker) else []
+            elif kind in ("run", "records"):
+                running[worker] = event.get("op", running.get(worker))
+                records[running[worker]] += event.get("records", 0)
             if kind in ("wait", "run", "recv"):
                 waiting[worker] = kind == "wait"
     links = {message[:2] for message in sends & receives}
-    return Matching(len(waking), sum(message in sends for message in waking), kinds, links)
+    return Matching(
+        len(waking), sum(message in sends for message in waking), len(sends ^ receives), records, kinds, links
+    )

@@ -33,15 +33,32 @@ def check_events(cluster: Cluster, report: Json, trace: Path) -> None:
         return [worker["worker"] for worker in report["workers"] if worker["name"].startswith(op)]
 
     events = match(cluster, JOB, trace)
-    assert events.waking > 100 and events.matched == events.waking
+    assert events.matched == events.waking > 100
     all_to_all = [("Source: payments", "enrich"), ("enrich", "join"), ("Source: merchants", "join"), ("join", "score")]
     links = {(a, b) for x, y in [*all_to_all, ("Source: rules", "score")] for a in stage(x) for b in stage(y)}
     assert events.links == links | set(zip(stage("score"), stage("alerts")))
     assert [worker for worker, kind in sorted(events.kinds) if kind == "output"] == stage("alerts")
 
 
-def test_straggler_is_named_and_a_restart_is_a_new_generation(cluster: Cluster, tmp_path: Path) -> None:
+def check_odd_shapes(cluster: Cluster, flink: Flink, trace: Path) -> None:
+    flink.submit("odd", "OddShapes")
+    cluster.wait_for_report("odd", all_ended)
+    events = match(cluster, "odd", trace)
+    assert events.unpaired == 0 and len(events.links) == 7 + 7 + 2 * 4 + 4 * 2 + 2 * 2
+    millions = {"Source: Sequence Source": 1, "Map": 1, "Map #2": 1, "Co-Map": 2, "Sink: Writer": 3}
+    assert +events.records == {op: count * 10**6 for op, count in millions.items()}
+
+
+def all_ended(report: Json) -> bool:
+    return all(worker.get("ended") for worker in report["workers"])
+
+
+def test_channels_match_a_straggler_is_named_and_a_restart_is_a_new_generation(
+    cluster: Cluster, tmp_path: Path
+) -> None:
     with Flink(tmp_path / "flink", cluster.address, {"restart-strategy.fixed-delay.delay": "0s"}) as flink:
+        check_odd_shapes(cluster, flink, tmp_path / "odd.jsonl")
+
         job_id = flink.submit(JOB, "FraudScoring", flink.faults)
         running = time.time()
         first = cluster.wait_for_report(JOB, lambda report: report["complete"] and report["window"] > running + 3)
@@ -65,8 +82,8 @@ def test_straggler_is_named_and_a_restart_is_a_new_generation(cluster: Cluster, 
         assert {worker["process"] for worker in resumed["workers"]} == {"tm-1"}
 
         flink.cancel(job_id)
-        cluster.wait_for_report(JOB, lambda report: all(worker.get("ended") for worker in report["workers"]))
-        wait_for(lambda: flink.log("tm-1").count(" acknowledged, ") >= 2, "both runs' handles to be closed")
+        cluster.wait_for_report(JOB, all_ended)
+        wait_for(lambda: flink.log("tm-1").count(" acknowledged, ") >= 3, "every run's handle to be closed")
 
 
 @pytest.mark.parametrize("version, reason", [("1.20.1", "this is 1.20.1"), ("2.2.9", "Cannot resolve type")])

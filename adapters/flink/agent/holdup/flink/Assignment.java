@@ -22,14 +22,14 @@ final class Assignment {
   String host;
   /** For each input gate, the number of the producing vertex's first subtask. A gate's index is its channel. */
   int[] firstSenders;
-  /** For each produced partition, who reads its first subpartition; the others follow in order. */
-  int[] firstReceivers;
+  /** For each produced partition, who reads each of its subpartitions. */
+  int[][] receivers;
   /** For each produced partition, the index of the gate through which it is read. */
   int[] channels;
 
   Object encode() {
     return new Object[] {
-      VERSION, job, run, workers, worker, op, name, process, host, firstSenders, firstReceivers, channels
+      VERSION, job, run, workers, worker, op, name, process, host, firstSenders, receivers, channels
     };
   }
 
@@ -50,7 +50,7 @@ final class Assignment {
     result.process = (String) fields.next();
     result.host = (String) fields.next();
     result.firstSenders = (int[]) fields.next();
-    result.firstReceivers = (int[]) fields.next();
+    result.receivers = (int[][]) fields.next();
     result.channels = (int[]) fields.next();
     return result;
   }

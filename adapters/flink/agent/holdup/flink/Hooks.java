@@ -94,7 +94,7 @@ public final class Hooks {
     final Subtask subtask = current();
     CURRENT.remove();
     if (subtask != null) {
-      subtask.end();
+      subtask.stop();
     }
   }
 

@@ -8,6 +8,7 @@ public final class Link {
   final int channel;
   private final Subtask owner;
   private long latest;
+  private boolean released;
   private volatile long offeredAtNs = NEVER;
 
   Link(Subtask owner, int peer, int channel) {
@@ -32,6 +33,14 @@ public final class Link {
       final Subtask reader = Hooks.current();
       final boolean woke = offered != NEVER && reader != null && reader.isIdle();
       owner.sent(woke ? System.nanoTime() - offered : 0, peer, channel, widen(sequenceNumber));
+    }
+  }
+
+  /** From any thread: no more buffers will leave. Flink may say so twice. */
+  public synchronized void released() {
+    if (!released) {
+      released = true;
+      owner.release();
     }
   }
 

@@ -66,16 +66,28 @@ final class Roster {
 
   private void assignOutputs(ExecutionVertex subtask, TaskDeploymentDescriptor descriptor, Assignment result) {
     final int outputs = descriptor.getProducedPartitions().size();
-    result.firstReceivers = new int[outputs];
+    result.receivers = new int[outputs][];
     result.channels = new int[outputs];
     for (int i = 0; i < outputs; i++) {
       final IntermediateResultPartition partition =
           subtask.getProducedPartitions().get(descriptor.getProducedPartitions().get(i).getPartitionId());
       final ExecutionVertexID first = partition.getConsumerVertexGroups().get(0).getFirst();
       final List<IntermediateResult> gates = graph.getJobVertex(first.getJobVertexId()).getInputs();
-      result.firstReceivers[i] = number(first);
+      result.receivers[i] = receivers(partition);
       result.channels[i] = gates.indexOf(partition.getIntermediateResult());
     }
+  }
+
+  // Where a rescale edge fans out, subpartitions are not read in the order of the subtasks.
+  private int[] receivers(IntermediateResultPartition partition) {
+    final int[] receivers = new int[partition.getNumberOfSubpartitions()];
+    for (ExecutionVertexID reader : partition.getConsumerVertexGroups().get(0)) {
+      graph.getJobVertex(reader.getJobVertexId()).getTaskVertices()[reader.getSubtaskIndex()]
+          .getExecutionVertexInputInfo(partition.getIntermediateResult().getId())
+          .getConsumedSubpartitionGroups().values()
+          .forEach(subpartitions -> receivers[subpartitions.getStartIndex()] = number(reader));
+    }
+    return receivers;
   }
 
   // A run lasts until Flink has replaced all of its executions. When only one region fails over, the rest go on

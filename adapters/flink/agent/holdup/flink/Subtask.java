@@ -2,6 +2,7 @@ package holdup.flink;
 
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.flink.metrics.Counter;
 import org.apache.flink.metrics.SimpleCounter;
 import org.apache.flink.runtime.checkpoint.channel.InputChannelInfo;
@@ -18,16 +19,18 @@ import org.apache.flink.streaming.runtime.tasks.mailbox.MailboxProcessor;
  * Turns what the hooks see of one subtask into its worker's events. A run lasts for one network buffer or one mail, and
  * its records are read from Flink's own counter when it ends, so nothing is done for each record.
  *
- * <p>It belongs to the task's thread. Any thread may call {@link #offered} and {@link #sent}, and a legacy source's
+ * <p>It belongs to the task's thread. Any thread may call it for an outgoing {@link Link}, and a legacy source's
  * own thread reports its waits for buffers.
  */
 public final class Subtask {
-  private enum State { RESTORING, RUNNING, IDLE, BLOCKED }
+  // A subtask is untraced while it restores its state, and after it has stopped.
+  private enum State { UNTRACED, RUNNING, IDLE, BLOCKED }
 
   private final Assignment assignment;
   private final Worker worker;
   private final int mainOp;
   private final int checkpointOp;
+  private final AtomicInteger users = new AtomicInteger(1);  // the task, and each subpartition until it is released
   private Link[][] inputs = {};
   private BufferWritingResultPartition[] outputs = {};
   private MailboxProcessor mailbox;
@@ -35,7 +38,7 @@ public final class Subtask {
   private Counter records = new SimpleCounter();
   private long countedRecords;
 
-  private State state = State.RESTORING;
+  private State state = State.UNTRACED;
   private int op;
   private boolean readsOutside;
   private boolean legacySource;
@@ -64,9 +67,10 @@ public final class Subtask {
         .toArray(BufferWritingResultPartition[]::new);
     for (int i = 0; i < outputs.length; i++) {
       ((Tagged) outputs[i].getBufferPool()).holdupTag(this);
-      int receiver = assignment.firstReceivers[i];
       for (ResultSubpartition subpartition : outputs[i].getAllPartitions()) {
-        ((Tagged) subpartition).holdupTag(new Link(this, receiver++, assignment.channels[i]));
+        final int receiver = assignment.receivers[i][subpartition.getSubPartitionIndex()];
+        ((Tagged) subpartition).holdupTag(new Link(this, receiver, assignment.channels[i]));
+        users.incrementAndGet();
       }
     }
   }
@@ -130,7 +134,7 @@ public final class Subtask {
 
   public void received(InputChannelInfo channel, int sequenceNumber) {
     final Link link = inputs[channel.getGateIdx()][channel.getInputChannelIdx()];
-    if (state == State.RESTORING) {
+    if (state == State.UNTRACED) {
       worker.recv(link.peer, link.channel, link.widen(sequenceNumber));
       return;
     }
@@ -195,9 +199,17 @@ public final class Subtask {
     watermark = Math.max(watermark, timestamp);
   }
 
-  void end() {
-    finishRun(State.RESTORING);
-    worker.end();
+  /** The task is over, though its last buffers may be yet to leave. */
+  void stop() {
+    finishRun(State.UNTRACED);
+    worker.idle(mainOp);
+    release();
+  }
+
+  void release() {
+    if (users.decrementAndGet() == 0) {
+      worker.end();
+    }
   }
 
   boolean isIdle() {
@@ -205,7 +217,7 @@ public final class Subtask {
   }
 
   private boolean isTraced() {
-    return state != State.RESTORING && !legacySource;
+    return state != State.UNTRACED && !legacySource;
   }
 
   private void markLegacyInput() {

@@ -145,6 +145,16 @@ final class Advices {
     }
   }
 
+  interface CloseLink {
+    @OnMethodExit(suppress = Throwable.class, onThrowable = Throwable.class)
+    static void exit(@This Object subpartition) {
+      final Link link = (Link) ((Tagged) subpartition).holdupTag();
+      if (link != null) {
+        link.released();
+      }
+    }
+  }
+
   interface Receive {
     @OnMethodExit(suppress = Throwable.class)
     static void exit(@This InputChannel channel, @Return Optional<BufferAndAvailability> next) {

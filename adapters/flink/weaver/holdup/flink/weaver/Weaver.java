@@ -78,6 +78,7 @@ public final class Weaver {
     hook(TASKS + "mailbox.Mail", named("run"), "RunMail");
     hook(SUBPARTITION, named("notifyDataAvailable"), "Offer");
     hook(SUBPARTITION, named("pollBuffer"), "Send");
+    hook(SUBPARTITION, named("release"), "CloseLink");
     hook(NETWORK + "partition.consumer.LocalInputChannel", named("getNextBuffer"), "Receive");
     hook(NETWORK + "partition.consumer.RemoteInputChannel", named("getNextBuffer"), "Receive");
     hook(NETWORK + "partition.BufferWritingResultPartition", named("requestNewBufferBuilderFromPool"), "BeginBuffer");
