@@ -36,6 +36,7 @@ class Expect:
     reports_age_out: bool = False
     given_up: bool = False  # an operator gave holders up
     gone: tuple[str, ...] = ()  # peers that never came back
+    clock_error_s: float = 0  # how far a recorder's clock was from the cluster's, as measured
 
 
 class JobCheck:
@@ -61,6 +62,10 @@ class JobCheck:
         self.sent_by: Counter[int] = Counter()
         for source in self.sources:
             self._tally(source)
+        # The library moves events to the cluster's time, so a wrong clock takes this many across a window's edge.
+        self.movable: Counter[int] = Counter()
+        for (_, worker), events in self.most.items():
+            self.movable[worker] = max(self.movable[worker], math.ceil(events * expect.clock_error_s))
 
     def _tally(self, source: Source) -> None:
         for worker in source.workers:
@@ -142,7 +147,7 @@ class JobCheck:
         known: Counter[str] = Counter()
         for answer in sorted(answered, key=itemgetter("asked")):
             peer = answer["peer"]
-            while pending[peer] and pending[peer][-1][0] < answer["asked"]:
+            while pending[peer] and pending[peer][-1][0] < answer["asked"] - 2 * self.expect.clock_error_s:
                 known[peer] = max(known[peer], pending[peer].pop()[1])
             last = max(self.windows_of(answer), default=0)
             if len(answer["ids"]) < answer["limit"] and answer["first"] <= known[peer] and last < known[peer]:
@@ -188,10 +193,10 @@ class JobCheck:
     def worker_counted(self, window: int, worker: int, events: int, listed: bool) -> Violations:
         """Promises 3 and 4: a report counts all that a worker sent, or lists it. It never counts more."""
         where = f"window {window}, worker {worker}: the report counts {events}"
-        if events < self.least[window, worker] and not listed:
+        if events < self.least[window, worker] - self.movable[worker] and not listed:
             yield Violation("unlisted", f"{where} of {self.least[window, worker]} sent, and does not list it")
         bounded = all(source.fate != "vanished" or window < source.until for source in self.sources_of[worker])
-        if bounded and events > self.most[window, worker]:
+        if bounded and events > self.most[window, worker] + self.movable[worker]:
             yield Violation("invented", f"{where}, but at most {self.most[window, worker]} were sent")
 
     def worker_listed(self, window: int, worker: int, listed: bool) -> Violations:
@@ -237,7 +242,7 @@ class JobCheck:
     def prompt(self) -> Violations:
         """Promise 5."""
         for window, delay_s in self.delays_s().items():
-            if delay_s > self.expect.within_s:
+            if delay_s + self.expect.clock_error_s > self.expect.within_s:
                 yield Violation("late", f"window {window} appeared {delay_s:.2f} s after its close")
 
     def figures(self) -> Json:

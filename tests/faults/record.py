@@ -2,7 +2,7 @@
 """Sends a job's events to a running cluster and records what every peer serves, for check.py.
 
 Faults come from elsewhere, and must heal before the run ends. Recorders on several machines can share a job: give them
-the same --job, --workers and --rate, and each its own --only. Their clocks must agree with the cluster's.
+the same --job, --workers and --rate, and each its own --only. Tell check.py how far their clocks were off.
 """
 
 import argparse

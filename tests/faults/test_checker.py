@@ -122,6 +122,7 @@ DOCTORED: dict[str, tuple[str, list[Doctor]]] = {
     "replay is not what was served": ("replay", [lambda h: last(h, "replayed")["ids"].append(other_bytes(h, 102))]),
     "cannot be replayed": ("unreplayable", [lambda h: last(h, "replayed")["ids"].pop(2)]),
     "refused and unlisted": ("unlisted", [lambda h: refuse(h, 102), lambda h: recount(h, 102, 0)]),
+    "one event vanishes": ("total", [lambda h: refuse(h, 102), lambda h: recount(h, 102, EVENTS - 1)]),
     "dead and unlisted": (
         "unlisted",
         [lambda h: replace_source(h, source(1, WINDOWS[:-1], "crashed")), lambda h: recount(h, 105, 0)],
@@ -154,6 +155,10 @@ ALLOWED: dict[str, tuple[Expect, list[Doctor]]] = {
     ),
     "ended": (STRICT, [lambda h: replace_source(h, source(1, WINDOWS[:-1])), lambda h: recount(h, 105, 0)]),
     "moved forward": (STRICT, [unsure, lambda h: recount(h, 102, EVENTS - 5), lambda h: recount(h, 103, EVENTS + 5)]),
+    "moved by a clock": (
+        replace(STRICT, clock_error_s=0.04),
+        [lambda h: refuse(h, 102), lambda h: recount(h, 102, EVENTS - 2), lambda h: recount(h, 103, EVENTS + 2)],
+    ),
     "cut off and lagging": (STRICT, [lambda h: observe(h, answer("c", 110, 0, [100]))]),
     "refuses while catching up": (STRICT, [lambda h: observe(h, RESTART, answer("c", 111, 0, [], status=503))]),
     "aged out": (replace(STRICT, reports_age_out=True), [lambda h: observe(h, answer("a", 110, 0, [104, 105]))]),
@@ -171,10 +176,11 @@ def broken_rules(expect: Expect, steps: list[Doctor]) -> set[str]:
     return {violation.rule for violation in check(history, expect)[0]}
 
 
+@pytest.mark.parametrize("clock_error_s", [0, 0.06])
 @pytest.mark.parametrize("name", DOCTORED)
-def test_a_broken_promise_is_found(name: str) -> None:
+def test_a_broken_promise_is_found(name: str, clock_error_s: float) -> None:
     rule, steps = DOCTORED[name]
-    assert rule in broken_rules(STRICT, steps)
+    assert rule in broken_rules(replace(STRICT, clock_error_s=clock_error_s), steps)
 
 
 @pytest.mark.parametrize("name", ALLOWED)
