@@ -30,9 +30,33 @@ bool began_long_wait(const Observation& seen, const WorkerFacts& worker) {
   return worker.last().activity == segment::Activity::wait && wait >= kLongWait && wait < kLongWait + kWindowLength;
 }
 
-Balance& balance_of(std::map<LinkId, Balance>& balances, WorkerId from, WorkerId to, std::uint64_t ch) {
-  return balances.try_emplace({from, to, ch}, Balance{from, to, ch}).first->second;
-}
+// The balances of the links to a few receivers, in order of sender, receiver and channel.
+class Books {
+ public:
+  Books(std::span<const WorkerId> receivers, std::size_t workers) : places_(workers, kNoPeer) {
+    if (receivers.size() > kReceivers) throw Error("an audit names too many workers");
+    for (const WorkerId to : receivers) {
+      if (to >= workers) throw Error("an audit names a worker outside the job");
+      places_[to] = static_cast<std::uint32_t>(std::ranges::count_if(receivers, [&](WorkerId id) { return id < to; }));
+    }
+    links_.resize(workers * kReceivers);
+  }
+
+  bool covers(WorkerId to) const { return places_[to] != kNoPeer; }
+  Balance& of(WorkerId from, WorkerId to, std::uint64_t ch) {
+    return links_[from * kReceivers + places_[to]].try_emplace(ch, Balance{from, to, ch}).first->second;
+  }
+  template <class Visit>
+  void for_each(Visit visit) const {
+    for (const auto& link : links_) {
+      for (const auto& [ch, balance] : link) visit(balance);
+    }
+  }
+
+ private:
+  std::vector<std::uint32_t> places_;  // of the receivers, by worker
+  std::vector<std::map<std::uint64_t, Balance>> links_;
+};
 
 }  // namespace
 
@@ -67,38 +91,35 @@ std::vector<Question> plan_audit(const Observation& seen) {
 
 Balances audit(const Audit& question, std::span<const std::vector<Blob>> segments, std::span<const Timeline> senders) {
   Balances answer;
-  std::map<LinkId, Balance> balances;
-  std::vector<bool> audited(segments.size());
+  Books books(question.receivers, segments.size());
   segment::Segment segment;
   for (const WorkerId to : question.receivers) {
-    if (to >= segments.size()) throw Error("an audit names a worker outside the job");
-    audited[to] = true;
     WorkerSummary summary;
     const segment::EventColumns events = join_lives(segments[to], segment, summary);
     if (!summary.present || summary.dropped || senders[to].summary.dropped) answer.unsure.push_back(to);
     events.for_each([&](const segment::Event& event) {
-      if (event.kind != segment::Kind::recv) return;
-      Balance& balance = balance_of(balances, event.peer, to, event.label);
+      if (event.kind != segment::Kind::recv || event.peer >= senders.size()) return;
+      Balance& balance = books.of(event.peer, to, event.label);
       balance.received = true;
       balance.last_received = std::max(balance.last_received, event.value);
     });
   }
   for (WorkerId from = 0; from < senders.size(); ++from) {
     for (const Send& send : senders[from].sends.all()) {
-      if (!audited[send.to]) continue;
-      Balance& balance = balance_of(balances, from, send.to, send.ch);
+      if (!books.covers(send.to)) continue;
+      Balance& balance = books.of(from, send.to, send.ch);
       if (balance.received && send.seq <= balance.last_received) continue;
       balance.last_open = {send.seq, send.offset};
       if (!std::exchange(balance.open, 1)) balance.first_open = balance.last_open;
     }
   }
-  for (const auto& [link, balance] : balances) {
+  books.for_each([&](const Balance& balance) {
     if (answer.balances.size() < kMaxBalances) {
       answer.balances.push_back(balance);
     } else if (std::ranges::count(answer.unsure, balance.to) == 0) {
       answer.unsure.push_back(balance.to);
     }
-  }
+  });
   return answer;
 }
 

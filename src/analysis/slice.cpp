@@ -25,19 +25,16 @@ struct Decoded {
   SliceId id;
   std::span<const std::vector<Blob>> segments;  // by worker
   Arena arena;
-  std::optional<Traffic> traffic{segments.size()};  // until the survey has been taken
   std::vector<Timeline> lines = std::vector<Timeline>(segments.size());
   std::size_t line_bytes = 0;
   OpNumbers ops;
 
-  std::size_t memory_bytes() const {
-    return arena.memory_bytes() + line_bytes + (traffic ? traffic->memory_bytes() : 0);
-  }
+  std::size_t memory_bytes() const { return arena.memory_bytes() + line_bytes; }
 
-  const Timeline& line(WorkerId worker) {
+  const Timeline& line(WorkerId worker, Traffic& traffic) {
     Timeline& built = lines[worker];
     if (built.waits.empty()) {
-      built = build_timeline(id, worker, segments[worker], arena, *traffic);
+      built = build_timeline(id, worker, segments[worker], arena, traffic);
       line_bytes += built.memory_bytes();
     }
     return built;
@@ -55,12 +52,12 @@ struct Decoded {
     return {names.begin(), names.end()};
   }
 
-  void summarize(WorkerId worker, Survey& into) const {
+  void summarize(WorkerId worker, const Traffic& traffic, Survey& into) const {
     const Timeline& line = lines[worker];
     WorkerSummary& summary = into.workers.emplace_back(line.summary);
     summary.op = ops[worker][summary.op];
-    summary.addressed = traffic->workers()[worker].addressed;
-    summary.heard = traffic->workers()[worker].heard;
+    summary.addressed = traffic.workers()[worker].addressed;
+    summary.heard = traffic.workers()[worker].heard;
     const std::size_t room = kMaxNamesBytes / 3 / lines.size();
     for (const std::string* name : {&line.names.worker, &line.names.process, &line.names.host}) {
       into.names.push_back(name->size() <= room ? *name : segment::clean_name(name->substr(0, room)));
@@ -77,36 +74,39 @@ struct Decoded {
     into.outputs.insert(into.outputs.end(), line.outputs.end() - outputs, line.outputs.end());
   }
 
-  void build_all() {
-    for (WorkerId worker = 0; worker < segments.size(); ++worker) line(worker);
+  // Returns the traffic of the workers that had no timeline yet.
+  std::unique_ptr<Traffic> build_all() {
+    auto traffic = std::make_unique<Traffic>(lines.size());
+    for (WorkerId worker = 0; worker < segments.size(); ++worker) line(worker, *traffic);
+    return traffic;
   }
 
-  // No timeline has been built yet, so they add to the traffic in order.
+  // No timeline has been built yet.
   Survey survey() {
-    build_all();
+    const std::unique_ptr<const Traffic> traffic = build_all();
     Survey result;
     result.ops = number_ops();
-    for (WorkerId worker = 0; worker < segments.size(); ++worker) summarize(worker, result);
+    for (WorkerId worker = 0; worker < segments.size(); ++worker) summarize(worker, *traffic, result);
     stitch(lines, ops, *traffic, result);
-    traffic.reset();
     return result;
   }
 
-  const Timeline& sender_of(const MessageId& message) {
+  const Timeline& sender_of(const MessageId& message, Traffic& traffic) {
     if (message.from >= segments.size()) throw Error("a look-up names a worker outside the job");
-    return line(message.from);
+    return line(message.from, traffic);
   }
 
   Records<Sighting> look_up(const LookUp& question) {
     if (!std::ranges::is_sorted(question.earlier)) throw Error("a look-up is not sorted");
+    Traffic unused(lines.size());
     Records<Sighting> sightings;
     for (auto first = question.earlier.begin(); first != question.earlier.end();) {
       const auto last = std::ranges::upper_bound(first, question.earlier.end(), first->from, {}, &MessageId::from);
-      std::ranges::copy(look_for(sender_of(*first), {first, last}), std::back_inserter(sightings));
+      std::ranges::copy(look_for(sender_of(*first, unused), {first, last}), std::back_inserter(sightings));
       first = last;
     }
     for (const MessageId& message : question.later) {
-      const Send* send = sender_of(message).sends.find(message.to, message.ch, message.seq);
+      const Send* send = sender_of(message, unused).sends.find(message.to, message.ch, message.seq);
       sightings.push_back(send != nullptr ? Sighting{Sighting::Kind::found, send->offset} : Sighting{});
     }
     return sightings;

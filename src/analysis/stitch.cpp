@@ -1,6 +1,7 @@
 #include "analysis/stitch.hpp"
 
 #include <array>
+#include <bitset>
 #include <tuple>
 #include <unordered_map>
 
@@ -142,7 +143,10 @@ std::vector<Sighting> look_for(const Timeline& sender, std::span<const MessageId
     any_quiet |= sightings.back().kind == quiet;
   }
   if (!any_quiet) return sightings;
+  std::bitset<kMaxWorkers> asked;
+  for (const MessageId& message : messages) asked[message.to % kMaxWorkers] = true;
   for (const Send& send : sender.sends.all()) {
+    if (!asked[send.to]) continue;
     auto message = std::ranges::lower_bound(messages, send.to, {}, &MessageId::to);
     for (; message != messages.end() && message->to == send.to; ++message) {
       Sighting& sighting = sightings[message - messages.begin()];

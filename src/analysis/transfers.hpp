@@ -98,7 +98,6 @@ class Traffic {
 
   std::span<Worker> workers() { return workers_; }
   std::span<const Worker> workers() const { return workers_; }
-  std::size_t memory_bytes() const { return arena_.memory_bytes(); }
   // Room for a receive, which lasts as long as the Traffic.
   Receive& add_receive(Worker& sender) {
     if (sender.next_ == sender.end_) [[unlikely]]

@@ -17,6 +17,14 @@ constexpr int kMaxInstantHops = 256;
 // How far a wait on a worker that waits on another is followed.
 constexpr int kMaxWaitChain = 16;
 
+// Paths that never merge would visit every wait of every worker. After this many hops in a slice a path is quick: its
+// further hops count against an allowance, which is a number for the slice and one more for so many of its waits.
+constexpr int kFreeHops = 8;
+constexpr std::int64_t kAllowedHops = 4096, kWaitsPerAllowedHop = 64;
+// Paths may end at any hop, and an instant with none left would go to `input`. So this many quick ones are never
+// thinned.
+constexpr int kLeastPaths = 8;
+
 struct Place {
   WorkerId worker = 0;
   Phase phase = 0;
@@ -36,6 +44,7 @@ class Graph {
     }
     for (const Ruling& ruling : order.rulings) rulings_[{ruling.worker, ruling.phase}] = ruling.kind;
     for (WorkerId worker = 0; worker < lines.size(); ++worker) {
+      allowed_hops += std::ssize(lines[worker].waits) / kWaitsPerAllowedHop;
       for (const Entry& entry : lines[worker].entries) {
         const auto [last, fresh] = last_entries_.try_emplace({entry.group, entry.seq});
         if (fresh || entry.offset > last->second.offset) last->second = {worker, entry.phase, entry.offset};
@@ -60,6 +69,7 @@ class Graph {
 
   std::span<const Timeline> lines;
   OpNumbers ops;  // the window's numbers
+  std::int64_t allowed_hops = kAllowedHops;
 
  private:
   const std::vector<WorkerId>& doubted_;
@@ -103,7 +113,11 @@ class Walker {
 
   // Returns the paths that reach the floor.
   Frontier finish() {
-    while (!seats_.empty()) {
+    while (!seats_.empty() || parked_) {
+      if (seats_.empty()) {
+        go(*std::exchange(parked_, std::nullopt));
+        continue;
+      }
       auto node = seats_.extract(std::prev(seats_.end()));
       const auto [begin, worker, phase] = node.key();
       leave({worker, phase, begin}, node.mapped());
@@ -115,8 +129,17 @@ class Walker {
   // The paths in one busy period.
   struct Seat {
     std::vector<std::pair<Offset, std::int64_t>> arrivals;  // when, and with what votes
-    int hops = 0;
+    int instant_hops = 0, hops = 0;                         // the most that any has made in no time, and in this slice
   };
+
+  // A path that is about to leave the start of a busy period.
+  struct Hop {
+    Place place{.offset = kSliceEnd + 1};
+    std::int64_t votes = 0;
+    int instant_hops = 0, hops = 0;
+  };
+
+  static bool is_quick(const auto& path) { return path.hops > kFreeHops; }
 
   // Charges a leg from `now` back to `until`, and returns where that ended.
   Offset charge(const Leg& leg, Offset now, Offset until, Charge detail = {}) {
@@ -165,7 +188,10 @@ class Walker {
     if (leg.victim.on == worker) meter_work({leg.victim, leg.votes}, before, now);
     Seat& seat = seats_[{std::min(before.end, now), worker, phase}];
     seat.arrivals.emplace_back(now, leg.votes);
-    if (before.end >= left_at_) seat.hops = std::max(seat.hops, hops_ + 1);
+    const bool was_quick = is_quick(seat);
+    seat.hops = std::max(seat.hops, last_.hops + 1);
+    quick_seats_ += is_quick(seat) && !was_quick ? 1 : 0;
+    if (before.end >= last_.place.offset) seat.instant_hops = std::max(seat.instant_hops, last_.instant_hops + 1);
   }
 
   // A path that runs into a gap keeps one vote, so that it counts only where no other path is alive.
@@ -196,6 +222,7 @@ class Walker {
 
   // `place` is the start of a busy period.
   void leave(const Place& place, Seat& seat) {
+    quick_seats_ -= is_quick(seat) ? 1 : 0;
     std::ranges::sort(seat.arrivals, std::greater());
     seat.arrivals.emplace_back(std::max(place.offset, floor_), 0);
     Leg leg = to_work_of(place.worker, {Activity::run, place.worker}, 0);
@@ -203,10 +230,31 @@ class Walker {
       leg.votes += seat.arrivals[i].second;
       charge(leg, seat.arrivals[i].first, seat.arrivals[i + 1].first);
     }
-    if (place.offset < floor_ || seat.hops > kMaxInstantHops) return;
-    left_at_ = place.offset;
-    hops_ = seat.hops;
-    follow_cause(place, leg.votes);
+    if (place.offset < floor_ || seat.instant_hops > kMaxInstantHops) return;
+    const Hop hop{place, leg.votes, seat.instant_hops, seat.hops};
+    // Half of the allowance is there at once, and the rest comes with the time walked.
+    const std::int64_t allowed = scale(graph_.allowed_hops, 2 * kSliceLength - place.offset, 2 * kSliceLength);
+    is_quick(hop) && counted_hops_ >= allowed&& quick_seats_ >= kLeastPaths ? pair_off(hop) : go(hop);
+  }
+
+  // Of two paths, one goes on with the votes of both. Its chance is its part of them, so that no share is favoured.
+  void pair_off(const Hop& hop) {
+    if (!parked_) {
+      parked_ = hop;
+      return;
+    }
+    const Hop other = *std::exchange(parked_, std::nullopt);
+    const std::int64_t votes = hop.votes + other.votes;
+    const std::uint32_t lot = mix(start_ + hop.place.offset, hop.place.worker);
+    Hop survivor = scale(votes, lot, std::int64_t{1} << 32U) < hop.votes ? hop : other;
+    survivor.votes = votes;
+    go(survivor);
+  }
+
+  void go(const Hop& hop) {
+    counted_hops_ += is_quick(hop) ? 1 : 0;
+    last_ = hop;
+    follow_cause(hop.place, hop.votes);
   }
 
   void follow_cause(const Place& place, std::int64_t votes) {
@@ -271,8 +319,9 @@ class Walker {
   Paths& paths_;
   Frontier frontier_;
   std::map<std::tuple<Offset, WorkerId, Phase>, Seat> seats_;  // by when their periods began
-  Offset left_at_ = kSliceEnd + 1;                             // of the seat that was left last, as is `hops_`
-  int hops_ = 0;
+  Hop last_;
+  std::optional<Hop> parked_;  // until there is another to pair it with
+  std::int64_t counted_hops_ = 0, quick_seats_ = 0;
 };
 
 Tally walk_lane(const Graph& graph, const Lane& lane) {

@@ -2,7 +2,7 @@
 //
 // A path stays on a worker while it is busy, and then goes to whatever ended its wait. Paths that meet merge and add
 // their votes. Where they lead does not depend on their votes, so the walk first traces their pieces, and `tally` then
-// divides the time among them.
+// divides the time among them. If many paths hop quickly and never meet, a fair sample of them goes on for all.
 #pragma once
 
 #include <span>

@@ -31,6 +31,30 @@ TEST(Walk, AMessageSentDuringAWaitWasBuffered) {
   EXPECT_DOUBLE_EQ(share_of(report["blocked"], {{"worker", 1}, {"op", "use"}, {"on", 0}}), 0.5);
 }
 
+// Twenty pairs play ping-pong, so their paths never merge. The first pair's messages are slow.
+TEST(Walk, ThinningQuickPathsLeavesASlowOneItsShare) {
+  constexpr WorkerId kPairs = 20;
+  Script script(2 * kPairs);
+  for (WorkerId pair = 0; pair < kPairs; ++pair) {
+    const Nanos step = pair == 0 ? ms(25) : 100 * kMicrosecond, work = 25 * kMicrosecond;
+    WorkerId worker = 2 * pair;
+    script.wait(worker + 1, 0);
+    for (Nanos time = 0; time < kSecond; time += step, worker ^= 1U) {
+      script.run(worker, time, "hit");
+      if (time + step == kSecond) break;
+      script.message(worker, time + work, worker ^ 1U, time + step);
+      script.wait(worker, time + work);
+    }
+    script.add(worker, kSecond - 1, Kind::output);
+  }
+  const Json path = reports(script, 1)[0]["path"];
+  EXPECT_EQ(share_of(path, {{"kind", "input"}}), 0);
+  EXPECT_NEAR(share_of(path, link(0, 1)) + share_of(path, link(1, 0)), 0.975 / kPairs, 0.001);
+  // Without thinning, each of the other links would have three quarters of a fortieth.
+  EXPECT_TRUE(
+      std::ranges::any_of(path, [](const Json& entry) { return entry.value("from", 0) > 1 && entry["share"] > 0.03; }));
+}
+
 TEST(Walk, NoSendIsInventedForAnUnmatchedReceive) {
   Script script = two_workers();
   script.message(0, -1, 1, ms(700));
