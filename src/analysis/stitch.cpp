@@ -88,7 +88,9 @@ class Stitcher {
   }
 
   void match_all(WorkerId from) {
-    const Sends::Index sends = lines_[from].sends.index();
+    const std::span<const Send> all = lines_[from].sends.all();
+    index_room_.resize(std::max(index_room_.size(), Sends::Index::room_for(all.size())));
+    const Sends::Index sends(all, index_room_);
     std::size_t matched = 0, until_edge = until_edge_;
     for (const std::span<const Receive> piece : traffic_.workers()[from].receives()) {
       if (matches_.size() < matched + piece.size()) matches_.resize(2 * (matched + piece.size()));
@@ -118,7 +120,8 @@ class Stitcher {
   const OpNumbers& ops_;
   const Traffic& traffic_;
   std::size_t edge_stride_, until_edge_ = 1;
-  std::vector<Match> matches_;  // room for one sender's
+  std::vector<std::uint32_t> index_room_;  // for one sender, as is the next
+  std::vector<Match> matches_;
   LinkChoice links_;
   std::unordered_map<std::uint64_t, std::int64_t> edges_;
   std::array<Arrival, 2 * kBucketsPerSlice> late_;

@@ -2,6 +2,7 @@
 // sender's are brought together, to be matched while they are in the cache.
 #pragma once
 
+#include <bit>
 #include <optional>
 #include <span>
 #include <vector>
@@ -39,10 +40,11 @@ struct Receive {
 // A worker's sends, in time order and by identity.
 class Sends {
  public:
-  // Finds sends by their identity. It lasts as long as the arena.
+  // Finds sends by their identity. It lasts as long as they and its room do.
   class Index {
    public:
-    Index(std::span<const Send> sends, Arena& arena);
+    static std::size_t room_for(std::size_t sends) { return std::bit_ceil(2 * sends + 2) + sends; }
+    Index(std::span<const Send> sends, std::span<std::uint32_t> room);
 
     // The first one with this identity, or null.
     const Send* find(WorkerId to, std::uint32_t ch, std::uint64_t seq) const {
@@ -68,9 +70,11 @@ class Sends {
   Sends(std::span<const Send> sends, Arena& arena) : sends_(sends), arena_(&arena) {}
 
   std::span<const Send> all() const { return sends_; }
-  // The first call makes it, so it is not thread-safe.
-  const Index& index() const { return index_ ? *index_ : index_.emplace(sends_, *arena_); }
-  const Send* find(WorkerId to, std::uint32_t ch, std::uint64_t seq) const { return index().find(to, ch, seq); }
+  // The first call makes an index, so it is not thread-safe. Few workers need one that lasts.
+  const Send* find(WorkerId to, std::uint32_t ch, std::uint64_t seq) const {
+    if (!index_) index_.emplace(sends_, arena_->take<std::uint32_t>(Index::room_for(sends_.size())));
+    return index_->find(to, ch, seq);
+  }
 
  private:
   std::span<const Send> sends_;
