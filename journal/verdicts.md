@@ -44,6 +44,9 @@ The step must be guessed. A typical worker's longest run plus the upper quartile
 9 s steps, and 5 false accusations in its 187 windows. With the longest wait of any worker, and a test that a few more runs
 may be chance, there were none.
 
+Restores in a rescaled Flink job, each an operator with one instance, once passed for steps and filled the pool, which hid
+a hot key for 23 windows. Operators with one instance now count for neither.
+
 ## Wrong turns
 
 - **A hundred times the usual delay is enough.** It rescued a few mild link faults, and accused 3 ms links in 113 windows of
@@ -74,5 +77,7 @@ rounds of it, two with fresh seeds, then gave 98.3%, short of the 99% we aim for
 
 - When one slow credit link stops a worker from reading its inputs, their delays cannot be measured, and we name that link
   instead of the worker's network. Guessing wide would be wrong for one slow link in a barrier, which looks the same.
+- A serial phase that one MPI rank runs under the same name as the parallel ones reads as a slow worker, for 5 windows of a
+  healthy HPCC run. Without records, only a hundredfold difference tells the two apart.
 - A link that takes seconds is `stalled` for a window, until its first message arrives.
 - After a clock step in a one-way ring, alignment can leave a delay on one link that looks real.

@@ -10,10 +10,7 @@ constexpr Ratio kMostDebt = 60 * kOne, kLeastDebt = percent(10);
 // Each worker's work in its main operator over its like's. It is 0 for one that is busy with something that nobody else
 // does, such as restoring its state.
 std::vector<Ratio> relative_loads(const Case& now, const Workload& load) {
-  std::vector<int> instances(now.seen.ops.size());
-  for (const WorkerFacts& worker : now.seen.workers) {
-    for (const OpUse& use : worker.uses) ++instances[use.op];
-  }
+  const std::vector<int> instances = now.seen.instances();
   std::map<std::string, std::int64_t> typical;
   for (const auto& [op, stage] : load.stages) typical[op] = stage.typical(&Instance::work);
   std::vector<Ratio> loads(now.members.size(), kOne);

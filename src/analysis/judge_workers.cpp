@@ -247,6 +247,9 @@ class WorkerJudge {
 
   Strength weigh_slowness(const Contrast& c, Ratio excess, Ratio busy) const {
     const Ratio slowness = c.slowness();
+    // A few uncounted runs that dwarf all others are other work under the same name, such as a serial section.
+    if (!c.stage->counts_records && slowness >= 100 * kOne && c.ours.runs <= 4 * Instance::kParts)
+      return Strength::none;
     // Small batches cost more for each record, but then they add up to less time.
     if (c.ours.time < times(median(c.times), percent(90))) return Strength::none;
     if (slowness < percent(112) || excess < percent(1)) return Strength::none;

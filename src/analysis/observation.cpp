@@ -126,6 +126,14 @@ std::int64_t Observation::total(std::int64_t WorkerSummary::*field) const {
   return sum;
 }
 
+std::vector<int> Observation::instances() const {
+  std::vector<int> counts(ops.size());
+  for (const WorkerFacts& worker : workers) {
+    for (const OpUse& use : worker.uses) ++counts[use.op];
+  }
+  return counts;
+}
+
 int Observation::last_slice_with_output() const {
   int slice = kSlicesPerWindow - 1;
   const auto marks = [&](const WorkerFacts& worker) { return worker.slices[slice].outputs > 0; };

@@ -66,6 +66,8 @@ struct Observation {
 
   Nanos end() const { return window_start(spec.window + 1); }
   std::int64_t total(std::int64_t WorkerSummary::*field) const;
+  // How many workers ran each operator.
+  std::vector<int> instances() const;
   // Counted from 0, or -1.
   int last_slice_with_output() const;
   // How long its wait, or its run, had lasted at the window's end; or 0.

@@ -287,13 +287,22 @@ Json verdict_json(const Case& now, const Verdict& verdict) {
   return calm;
 }
 
+// No path starts in waits that have not ended. If they are for a silent worker, that time was not spent on input.
+void charge_silence(Finding& finding, PathFacts& path) {
+  if (finding.culprit.kind != Kind::silent_worker) return;
+  Charge& unknown = path.charges[{Activity::unknown, finding.witness}];
+  unknown.time += std::exchange(path.charges[{Activity::input}].time, 0);
+  finding.share = of_window(unknown.time);
+}
+
 }  // namespace
 
 std::string write_report(const Observation& seen, std::string_view previous) {
   const WindowSpec& spec = seen.spec;
   const Precedent precedent = read_precedent(previous, spec);
-  const Case now(seen, precedent);
-  const Verdict verdict = reach_verdict(now);
+  Case now(seen, precedent);
+  Verdict verdict = reach_verdict(now);
+  if (!verdict.findings.empty()) charge_silence(verdict.findings.front().finding, now.path);
 
   Json report{{"version", kReportVersion},
               {"engine", kEngine},

@@ -38,7 +38,23 @@ void record(Track& track, const Finding& finding) {
   track.finding.strength = finding.strength;
 }
 
-std::vector<Track> follow(const History& before, const std::vector<Finding>& findings) {
+// An idle worker is no longer the suspect once the job waits for another.
+bool displaced(const Case& now, const Finding& finding) {
+  if (finding.witness == kNoWitness || finding.witness_to != kNoWitness || finding.members != 1) return false;
+  const bool idle = now.seen.workers.at(finding.witness).total(&WorkerSummary::busy) == 0;
+  return idle && std::ranges::max(now.members, {}, &Member::share).share >= percent(90);
+}
+
+// What is left on the path of a finding that this window does not bear out.
+Ratio share_left(const Case& now, const Finding& finding) {
+  if (finding.witness == kNoWitness) return 0;
+  if (finding.witness_to == kNoWitness) return now.members.at(finding.witness).share;
+  const auto link = now.path.charges.find({Activity::message, finding.witness, finding.witness_to});
+  return link == now.path.charges.end() ? 0 : of_window(link->second.time);
+}
+
+std::vector<Track> follow(const Case& now, const std::vector<Finding>& findings) {
+  const History& before = now.before;
   std::vector<Track> tracks = before.tracks;
   for (const Finding& finding : findings) {
     const auto same = [&](const Track& track) { return track.finding.culprit == finding.culprit; };
@@ -49,12 +65,14 @@ std::vector<Track> follow(const History& before, const std::vector<Finding>& fin
     const auto finding = std::ranges::find(findings, track.finding.culprit, &Finding::culprit);
     const bool stale = finding != findings.end() && finding->stale;
     track.unseen = stale ? track.unseen + 1 : 0;
-    if (stale && track.unseen <= before.patience()) {
+    if (stale && track.unseen <= before.patience() && !displaced(now, track.finding)) {
       track.finding.share = finding->share;
       track.windows += track.windows > 0 ? 1 : 0;
       continue;
     }
     record(track, finding == findings.end() || stale ? Finding() : *finding);
+    if (track.finding.strength < Strength::weak)
+      track.finding.share = finding == findings.end() ? share_left(now, track.finding) : finding->share;
     track.windows = holds(track, before.step < kWindowLength) ? track.windows + 1 : 0;
     track.accused |= track.windows > 0;
   }
@@ -167,7 +185,7 @@ Verdict reach_verdict(const Case& now) {
   const Workload load = pool_window(now, window, next);
   const std::vector<Link> links = tabulate_links(now, load);
   remember_links(now, links, next);
-  next.tracks = follow(now.before, gather_findings(now, load, window, links));
+  next.tracks = follow(now, gather_findings(now, load, window, links));
   reckon_backlogs(now, load, next);
 
   for (const Track& track : next.tracks) {

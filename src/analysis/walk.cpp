@@ -108,7 +108,10 @@ class Walker {
     if (Timeline::busy_in(phase) && (line.runs.empty() || !line.waits[phase / 2].work_follows())) {
       throw Error("a walk starts outside its slice");
     }
-    seek_work(to_work_of(start.worker, {Activity::buffered, start.worker}, start.votes), phase, start.offset);
+    // An output at the very end of a wait comes of whatever ended it.
+    const Wait& wait = line.waits[phase / 2];
+    const Phase from = wait.work_follows() && wait.end == start.offset ? phase | 1U : phase;
+    seek_work(to_work_of(start.worker, {Activity::buffered, start.worker}, start.votes), from, start.offset);
   }
 
   // Returns the paths that reach the floor.

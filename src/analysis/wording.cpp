@@ -248,7 +248,11 @@ std::vector<Hop> trace_chain(const Case& now, const Finding* finding) {
   return chain;
 }
 
-Words describe(const Case& now, const Finding& finding) { return Writer(now, finding).write(); }
+Words describe(const Case& now, const Finding& finding) {
+  Words words = Writer(now, finding).write();
+  if (finding.strength == Strength::none) words.text += " That was last measured a window ago, so it may be over.";
+  return words;
+}
 
 Words describe_calm(const Case& now, const Verdict& verdict) {
   const auto missing =

@@ -14,11 +14,13 @@ constexpr int kHabitWindows = 16;
 // A step is taken to be a typical worker's longest run plus the longest wait of any. A fault stretches the waits, so
 // they count for little while one is suspected. Returns 0 for a job whose runs are short.
 Nanos estimate_step(const Case& now) {
+  // What only one worker does, such as restoring its state, is no part of a step.
+  const std::vector<int> instances = now.seen.instances();
   std::vector<Nanos> runs;
   Nanos wait = 0;
   for (const WorkerFacts& worker : now.seen.workers) {
-    Nanos longest = now.seen.running_for(worker);
-    for (const OpUse& use : worker.uses) longest = std::max(longest, use.done_longest);
+    Nanos longest = instances[worker.last().op] > 1 ? now.seen.running_for(worker) : 0;
+    for (const OpUse& use : worker.uses) longest = std::max(longest, instances[use.op] > 1 ? use.done_longest : 0);
     if (worker.total(&WorkerSummary::busy) < kWindowLength / 100) continue;
     runs.push_back(longest);
     wait = std::max(wait, worker.most(&WorkerSummary::longest_wait));
@@ -56,7 +58,9 @@ void add_to_pool(const Workload& window, Ratio kept, Pool& pool) {
       }
     }
     totals.emplace_back(0, name);
+    // An operator with one instance has nothing to be compared with.
     for (const std::int64_t time : op.time) totals.back().first += time;
+    totals.back().first -= std::ranges::max(op.time);
   }
   std::ranges::sort(totals, std::greater());
   for (std::size_t i = kPooledOps; i < totals.size(); ++i) pool.ops.erase(totals[i].second);

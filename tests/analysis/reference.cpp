@@ -102,12 +102,21 @@ class Reference {
     return Spot{taken.peer, send - sent.begin()};
   }
 
+  // The start of the work that ends this spot's wait at the same instant, or else the spot.
+  Spot at_work(Spot spot) const {
+    for (Spot next = spot; next.line < std::ssize(lines(spot.worker)) && line(next).time == line(spot).time;
+         ++next.line) {
+      if (busy(next)) return next;
+    }
+    return spot;
+  }
+
   std::vector<Origin> find_outputs() const {
     std::map<std::pair<WorkerId, Nanos>, Origin> last;
     for_each_line(Kind::output, [&](Spot spot, const Line& output) {
       if (output.time < low_ || output.time >= high_) return;
       Origin& origin = last[{spot.worker, output.time / kBucket}];
-      origin = {output.time, spot, origin.votes + 1024};
+      origin = {output.time, at_work(spot), origin.votes + 1024};
     });
     std::vector<Origin> origins;
     origins.reserve(last.size());

@@ -170,7 +170,7 @@ TEST(Verdict, AFrozenWorkerIsNamedButLostTelemetryIsNot) {
   Script frozen = Lockstep{.work = [](WorkerId id) { return id == 4 ? ms(60'000) : ms(10); }, .from = ms(3400)}.play(8);
   Script healthy = Lockstep().play(8);
   frozen[4].silent_from = healthy[4].silent_from = ms(3500);
-  expect_verdict(reports(frozen, 8)[4], {{"kind", "silent_worker"}, {"worker", 4}, {"process", "p2"}});
+  expect_verdict(reports(frozen, 8)[4], {{"kind", "silent_worker"}, {"worker", 4}, {"process", "p2"}, {"share", 1}});
   for (const Json& report : reports(healthy, 8)) expect_verdict(report, {{"kind", "none"}});
 }
 

@@ -78,6 +78,7 @@ TEST(Walk, ACollectiveLeadsToItsLastMember) {
   for (WorkerId worker = 0; worker < 3; ++worker) {
     script.run(worker, 0, "step");
     script.add(worker, worker == 1 ? ms(590) : ms(300), Kind::wait_group, 4, 9);
+    script.add(worker, ms(610), Kind::output);
     script.run(worker, ms(610), "next");
   }
   const Json path = reports(script, 1)[0]["path"];
