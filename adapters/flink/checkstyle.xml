@@ -12,7 +12,10 @@
       <property name="separatedStaticGroups" value="true"/>
       <property name="separated" value="true"/>
     </module>
-    <module name="Indentation"><property name="basicOffset" value="2"/><property name="arrayInitIndent" value="2"/></module>
+    <module name="Indentation">
+      <property name="basicOffset" value="2"/>
+      <property name="arrayInitIndent" value="2"/>
+    </module>
     <module name="NeedBraces"/>
     <module name="LeftCurly"/>
     <module name="OneStatementPerLine"/>

@@ -124,17 +124,29 @@ def rescale(flink: Flink, watch: Watch) -> None:
             watch.phase(f"rescaled to {parallelism}", hot_enrich(parallelism), FAULT_S)
 
 
-def sql(flink: Flink, watch: Watch) -> None:
+def slow_down_join(flink: Flink, watch: Watch, main: str) -> str:
+    """Returns the name that the planner gave the join."""
+    job_id = start(flink, watch, main)
+    watch.phase("a healthy minute", HEALTHY, 60)
+    (join,) = [str(vertex["name"]) for vertex in flink.vertices(job_id) if "Join" in vertex["name"]]
+    inject(flink, watch, "slow worker", {"kind": "slow_worker", "name": f"{join} (4/4)"}, slow_subtask=3)
+    return join
+
+
+def sql_join(flink: Flink, watch: Watch) -> None:
     with flink:
-        job_id = start(flink, watch, "SqlJoin")
-        watch.phase("a healthy minute", HEALTHY, 60)
-        (join,) = [vertex["name"] for vertex in flink.vertices(job_id) if vertex["name"].startswith("Join")]
-        inject(flink, watch, "slow worker", {"kind": "slow_worker", "name": f"{join} (4/4)"}, slow_subtask=3)
+        join = slow_down_join(flink, watch, "SqlJoin")
         inject(flink, watch, "hot key", {"kind": "skew", "op": join}, hot_percent=HOT_PERCENT)
 
 
+def sql_windows(flink: Flink, watch: Watch) -> None:
+    with flink:
+        slow_down_join(flink, watch, "SqlWindows")
+
+
 SCENARIOS: dict[str, Callable[[Flink, Watch], None]] = {
-    scenario.__name__: scenario for scenario in (slow_worker, hot_key, slow_link, frozen, lost, rescale, sql, healthy)
+    scenario.__name__: scenario
+    for scenario in (slow_worker, hot_key, slow_link, frozen, lost, rescale, sql_join, sql_windows, healthy)
 }
 
 

@@ -1,5 +1,7 @@
 """The Java agent in a real Flink cluster. The first run installs Java and Flink, unless FLINK_HOME names one."""
 
+import os
+import shutil
 import subprocess
 import time
 import zipfile
@@ -16,6 +18,8 @@ JOB = "Betrugsprüfung 💳"
 
 @pytest.fixture(scope="module", autouse=True)
 def agent() -> None:
+    if not (os.environ.get("FLINK_HOME") or shutil.which("micromamba")):
+        pytest.skip("set FLINK_HOME to a Flink 2.2 release, or install micromamba")
     subprocess.run([ROOT / "adapters/flink/build"], check=True)
 
 

@@ -1,0 +1,67 @@
+# The Flink agent
+
+The agent has to turn an unmodified Flink job into holdup's events, with every TaskManager agreeing on the workers'
+numbers and on the run, at a cost that nobody notices. Hook points came from reading Flink 2.2.0's source.
+
+## Who numbers the workers
+
+A TaskManager knows its own subtasks and their inputs' producers. It does not know the job's size, who reads its output,
+or whether a restart was of the whole job.
+
+| option | verdict |
+|---|---|
+| Ask the REST API for the job plan, as the prototype did | Not built. It needs the address and credentials, blocks a starting task, and around a rescale two TaskManagers can get different answers, since the API caches for 3 s. |
+| Put the plan in the job's configuration | Not built. That is serialized once for each execution graph, and the default scheduler keeps its graph across restarts. |
+| Add a field to the deployment descriptor | Chosen. The JobManager fills it from the live graph at each deployment. The class has a fixed `serialVersionUID`, so a side without the agent ignores the field or reads null. Both cases were run, and the job was unharmed. |
+
+The price is that the JobManager needs the agent too. `env.java.opts.all` keeps that to one option.
+
+The run is a random name, replaced when every execution that was given it has been replaced. Attempt numbers would not
+do: when one region of a job fails over, only its attempts rise, and the other regions go on recording. In a job of four
+regions, one failure left all 20 reports complete and in one generation.
+
+## What went wrong
+
+**Half the records were missing.** A receive that ends a wait puts the worker back to work, so the agent wrote no `run`
+after it. The analysis does not count that stretch as a run, and showed 3,974 of 8,000 records a second. Now every
+buffer starts a run, and the test checks a finite job's counts to the record.
+
+**Local channels had no delay.** A local reader takes its buffer from the sender's queue itself, so a send stamped at
+that moment arrives in 2 to 20 µs, while a remote one includes two threads waking up. The fraud job never showed it. The
+first SQL job, on a machine with a load average of 74, got a false `slow_link` in 31 of 75 healthy windows: "1.9 ms,
+against 8 µs on other links". A local send that wakes its reader is now stamped when the reader was notified. The next
+run, at a load average of 100, had none in 75. The analysis also became slower to accuse a link of under 2 ms.
+
+**Subpartition i is not read by the i-th consumer.** It is on all-to-all and forward edges, and so 99.99% of receives
+matched. A job with a `rescale` edge from 3 subtasks to 7 matched 99.4%: Flink gives consumer c subpartition c modulo the
+group's size. Worse, most of the swapped messages still matched, each with the other link's send. The agent now asks the
+graph who reads what, and the test demands that no send or receive is left over, which a share of matches cannot show.
+
+**A finished subtask still sends.** Its last buffers leave after its thread has ended, and 4 of a short job's 22 waking
+receives had no send. Its worker now ends when its subpartitions are released.
+
+**A backlog looked like a hot key.** A subtask that had taken 8 s to restore, or had been slow, then handled 2.5 times
+its like's records for six windows, and was accused of skew. Under credit-based flow control the backlog waits at the
+senders, where no event shows it. Stamping sends when a buffer fills would show it, but sequence numbers are given out
+later, and a channel blocked for a checkpoint's alignment would look like a slow link. So the events stayed as they were,
+and the analysis now remembers how far each worker has fallen behind.
+
+## Smaller choices
+
+- **Why a task waits** is taken from the gauge that Flink is about to start, not from asking whether the output is
+  available. Buffers can come back between the two, and a long-queued message would then seem to have woken the task.
+- **Restoring** is a run under a name of its own for each subtask, so that it has no like to be slower than. Recorded as a
+  wait, it would leave its blocked senders waiting on a worker that does nothing, which is what a dead link looks like.
+- **Legacy sources** run in a thread of their own, whose work cannot be told from its waits for input. They are recorded as
+  waiting for input, or as blocked. Called always busy, any source with a quiet partition would have the most time per record.
+- **Byte Buddy** is isolated, not relocated: it lies in a directory of the jar that only a private class loader reads. That
+  needs no build tool. All classes are rewritten before Flink starts, so a missing hook point means no hooks, not some.
+- **Native handles** are borrowed with a compare-and-swap. Netty's threads can outlive a job, and a use after free would
+  kill the TaskManager, which no `catch` prevents.
+
+## Measuring the overhead
+
+On a shared machine, single runs said that the agent made Flink 80% faster. On a quiet one, fresh JVMs running the
+trivial job still ranged from 8.7 to 11.9 million records a second without the agent. So the benchmark starts a new
+cluster for each sample and runs lanes side by side. That resolves the job with real work to 0.2%, and the trivial one
+only to 2.5%.
