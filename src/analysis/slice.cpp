@@ -56,8 +56,8 @@ struct Decoded {
     const Timeline& line = lines[worker];
     WorkerSummary& summary = into.workers.emplace_back(line.summary);
     summary.op = ops[worker][summary.op];
-    summary.addressed = traffic.workers()[worker].addressed;
-    summary.heard = traffic.workers()[worker].heard;
+    summary.addressed = traffic.addressed(worker);
+    summary.heard = traffic.heard(worker);
     const std::size_t room = kMaxNamesBytes / 3 / lines.size();
     for (const std::string* name : {&line.names.worker, &line.names.process, &line.names.host}) {
       into.names.push_back(name->size() <= room ? *name : segment::clean_name(name->substr(0, room)));

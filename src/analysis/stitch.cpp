@@ -44,8 +44,8 @@ class Sample {
 
 std::size_t count_receives(const Traffic& traffic) {
   std::size_t count = 0;
-  for (const Traffic::Worker& sender : traffic.workers()) {
-    for (const std::span<const Receive> piece : sender.receives()) count += piece.size();
+  for (WorkerId from = 0; from < traffic.workers(); ++from) {
+    for (const std::span<const Receive> piece : traffic.receives(from)) count += piece.size();
   }
   return count;
 }
@@ -92,7 +92,7 @@ class Stitcher {
     index_room_.resize(std::max(index_room_.size(), Sends::Index::room_for(all.size())));
     const Sends::Index sends(all, index_room_);
     std::size_t matched = 0, until_edge = until_edge_;
-    for (const std::span<const Receive> piece : traffic_.workers()[from].receives()) {
+    for (const std::span<const Receive> piece : traffic_.receives(from)) {
       if (matches_.size() < matched + piece.size()) matches_.resize(2 * (matched + piece.size()));
       Match* const matches = matches_.data();
       for (const Receive& receive : piece) {

@@ -65,7 +65,7 @@ class Builder {
         fields_(events.fields),
         arena_(arena),
         traffic_(traffic),
-        peers_(traffic.workers()),
+        workers_(traffic.workers()),
         waits_(arena.take<Wait>(1 + events.count(begins_wait))),
         sends_(arena.take<Send>(events.count(is_send))),
         runs_(thread_room<Run>(2 + events.count(begins_wait) + events.count(is_run))),
@@ -210,9 +210,8 @@ class Builder {
   }
 
   void send(Offset now, WorkerId to, std::uint32_t ch, std::uint64_t seq) {
-    if (to >= peers_.size()) [[unlikely]]
+    if (to >= workers_) [[unlikely]]
       return;
-    ++peers_[to].addressed;
     in_touch_ = true;
     sends_.push_back({seq, ch, now, phase_, static_cast<ShortWorker>(to), static_cast<ShortOp>(op_)});
   }
@@ -229,13 +228,11 @@ class Builder {
       begin_run(now, op_, 0, true);
       in_touch_ = true;
     }
-    if (from >= peers_.size()) [[unlikely]]
+    if (from >= workers_) [[unlikely]]
       return;
-    ++peers_[from].heard;
-    ++summary_.received;
     if (!waking && (mix(std::uint64_t{from + worker_} << 32U | ch, seq) & sample_mask_) != 0) return;
     const auto wait = static_cast<Offset>(waking ? std::min(now - idle_since_, kSliceLength) : 0);
-    Receive& kept = traffic_.add_receive(peers_[from]);
+    Receive& kept = traffic_.add_receive(from);
     kept = {seq, ch, now, phase_, wait, op_, static_cast<ShortWorker>(worker_), waking};
     unlabelled_.push_back(&kept);
     last_sender_ = from;
@@ -307,7 +304,7 @@ class Builder {
   segment::Fields fields_;
   Arena& arena_;
   Traffic& traffic_;
-  std::span<Traffic::Worker> peers_;
+  std::size_t workers_;
   Filler<Wait> waits_;
   Filler<Send> sends_;
   Filler<Run> runs_;
@@ -356,6 +353,7 @@ Timeline build_timeline(SliceId slice, WorkerId worker, std::span<const Blob> se
   const segment::EventColumns events = join_lives(segments, segment, line.summary);
   line.names = std::move(segment.names);
   line.ops = std::move(segment.ops);
+  line.summary.received = traffic.count(events);
   segment::with_best_instructions(
       [&] { Builder(line, worker, events, arena, traffic).build(segment.opening, events); });
   return line;

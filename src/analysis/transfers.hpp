@@ -10,6 +10,7 @@
 #include "analysis/arena.hpp"
 #include "analysis/messages.hpp"
 #include "base/limits.hpp"
+#include "segment/event_columns.hpp"
 
 namespace holdup::analysis {
 
@@ -85,36 +86,37 @@ class Sends {
 // What a survey gathers about each worker from the events of all.
 class Traffic {
  public:
-  class Worker {
-   public:
-    // Those of the receives of its messages that are to be matched, in the order of their adding, in a few pieces.
-    std::vector<std::span<const Receive>> receives() const;
+  explicit Traffic(std::size_t workers) : addressed_(workers), heard_(workers), rooms_(workers), chunks_(workers) {}
 
-    std::int64_t addressed = 0, heard = 0;  // the messages sent to it, and received from it
-
-   private:
-    friend Traffic;
-    Receive *next_ = nullptr, *end_ = nullptr;  // in the last chunk
-    std::vector<std::span<const Receive>> chunks_;
-  };
-
-  explicit Traffic(std::size_t workers) : workers_(workers) {}
-
-  std::span<Worker> workers() { return workers_; }
-  std::span<const Worker> workers() const { return workers_; }
-  // Room for a receive, which lasts as long as the Traffic.
-  Receive& add_receive(Worker& sender) {
-    if (sender.next_ == sender.end_) [[unlikely]]
-      grow(sender);
-    __builtin_prefetch(sender.next_ + 2, 1);
-    return *sender.next_++;
+  std::size_t workers() const { return rooms_.size(); }
+  // Counts one worker's messages, and returns how many it received.
+  std::int64_t count(const segment::EventColumns& events);
+  // Room for a receive that is to be matched, which lasts as long as the Traffic.
+  Receive& add_receive(WorkerId from) {
+    Room& room = rooms_[from];
+    if (room.next == room.end) [[unlikely]]
+      grow(from);
+    __builtin_prefetch(room.next + 2, 1);
+    return *room.next++;
   }
 
+  // How many messages were sent to the worker, and how many of its own were received.
+  std::int64_t addressed(WorkerId worker) const { return addressed_[worker]; }
+  std::int64_t heard(WorkerId worker) const { return heard_[worker]; }
+  // In the order of their adding, in a few pieces.
+  std::vector<std::span<const Receive>> receives(WorkerId from) const;
+
  private:
-  void grow(Worker& sender);
+  struct Room {
+    Receive *next = nullptr, *end = nullptr;  // in the last chunk
+  };
+
+  void grow(WorkerId from);
 
   Arena arena_;
-  std::vector<Worker> workers_;
+  std::vector<std::int64_t> addressed_, heard_;
+  std::vector<Room> rooms_;
+  std::vector<std::vector<std::span<const Receive>>> chunks_;
 };
 
 }  // namespace holdup::analysis
