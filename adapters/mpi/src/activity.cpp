@@ -9,7 +9,7 @@ void Activity::send(Nanos time, const Message& message) {
 void Activity::take(Nanos time, const Message& message) {
   if (message.seq == 0 || (waiting_ && !follows_thread())) return;
   holdup_recv_at(worker_, time, message.peer, message.ch, message.seq);
-  waiting_ = false;
+  wake(time);
 }
 
 void Activity::block(Nanos time, Site site, const Cause& cause) {
@@ -31,6 +31,11 @@ void Activity::block(Nanos time, Site site, const Cause& cause) {
 void Activity::run(Nanos time, Site site) {
   if (!follows_thread()) return;
   holdup_run_at(worker_, time, sites_.op(site), 0);
+  wake(time);
+}
+
+void Activity::wake(Nanos time) {
+  if (waiting_) waited_ += time - waiting_since_;
   waiting_ = false;
 }
 

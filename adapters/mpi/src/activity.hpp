@@ -32,6 +32,8 @@ class Activity {
   bool waiting() const { return waiting_ && follows_thread(); }
   bool polling() const { return polling_.active(); }
   Nanos waiting_since() const { return waiting_since_; }
+  // Only differences mean anything: how long the rank was not waiting between two times.
+  Nanos worked(Nanos time) const { return (waiting_ ? waiting_since_ : time) - waited_; }
 
   void send(Nanos time, const Message& message);
   // Ends a wait, as the message that woke the rank.
@@ -49,6 +51,7 @@ class Activity {
   void proceed(Nanos entered);
 
  private:
+  void wake(Nanos time);
   void apply(const std::optional<Polling::Stretch>& stretch);
 
   holdup_job* job_;
@@ -59,7 +62,7 @@ class Activity {
   pthread_t thread_ = pthread_self();
 
   bool waiting_ = false;
-  Nanos waiting_since_ = 0;
+  Nanos waiting_since_ = 0, waited_ = 0;
   Cause cause_;
   Polling polling_;
   Site poll_site_ = nullptr;

@@ -74,6 +74,8 @@ void join(Site site) {
   }
   if (speaks) std::fprintf(stderr, "holdup: recording %d ranks as job %s\n", size, name.c_str());
   recording.concurrent = threads == MPI_THREAD_MULTIPLE;
+  const std::string yielding = environment("OMPI_MCA_mpi_yield_when_idle");
+  recording.yields = (yielding.empty() ? environment("OMPI_MCA_mpi_oversubscribe") : yielding) == "1";
   recording.rank = new Rank(recording.job, recording.worker, recording.concurrent);
   record([&](Rank& rank) { rank.activity.run(now(), site); });
 }

@@ -14,10 +14,28 @@ Request describe(Kind kind, MPI_Comm comm, int peer, int tag) {
   return request;
 }
 
+// Open MPI's MPI_Iprobe looks before it makes progress, so a message that is still in the transport takes two.
+bool has_arrived(int source, int tag, MPI_Comm comm) {
+  int found = 0;
+  for (int look = 0; look < 2 && found == 0; ++look) PMPI_Iprobe(source, tag, comm, &found, MPI_STATUS_IGNORE);
+  return found != 0;
+}
+
+bool is_large(int count, MPI_Datatype type) {
+  MPI_Count size = 0;
+  if (count > 0 && type != MPI_DATATYPE_NULL) PMPI_Type_size_x(type, &size);
+  return size * count > kAlwaysEagerBytes;
+}
+
 // One half of a blocking call.
 struct Half {
   Half(Kind kind, MPI_Comm comm, int peer, int tag) : request(describe(kind, comm, peer, tag)) {}
   bool known() const { return request.communicator != nullptr; }
+
+  // Before a receive is posted.
+  void look_ahead(int count, MPI_Datatype type, MPI_Comm comm) {
+    blocked = request.posted_first = known() && is_large(count, type) && !has_arrived(request.peer, request.tag, comm);
+  }
 
   void started(Nanos entered) {
     record([&](Rank& rank) {
@@ -28,7 +46,7 @@ struct Half {
 
   // Sets `blocked`, and takes the time of the look as waiting too, since it may have given up the core.
   int wait(Nanos since, Site site, MPI_Status* wanted) {
-    blocked = !is_complete(handle, status);
+    blocked = blocked || !is_complete(handle, status);
     if (blocked) record([&](Rank& rank) { rank.activity.block(since, site, known() ? request.cause() : Cause{}); });
     const int code = PMPI_Wait(&handle, wanted != MPI_STATUS_IGNORE ? wanted : &status);
     if (wanted != MPI_STATUS_IGNORE) status = *wanted;
@@ -62,7 +80,7 @@ int blocking(Kind kind, MPI_Comm comm, int peer, int tag, Site site, MPI_Status*
   Half half(kind, comm, peer, tag);
   if (!half.known()) return whole();
   const Nanos entered = now();
-  if (const int code = begin(&half.handle); code != MPI_SUCCESS) return code;
+  if (const int code = begin(half); code != MPI_SUCCESS) return code;
   half.started(entered);
   const int code = half.wait(entered, site, status);
   complete(site, {half.completed()});
@@ -70,7 +88,8 @@ int blocking(Kind kind, MPI_Comm comm, int peer, int tag, Site site, MPI_Status*
 }
 
 template <class Begin>
-int immediate(Kind kind, MPI_Comm comm, int peer, int tag, bool persistent, MPI_Request* handle, Begin begin) {
+int immediate(Kind kind, MPI_Comm comm, int peer, int tag, bool persistent, MPI_Request* handle, Begin begin,
+              bool posted_first = false) {
   const Nanos entered = now();
   const int code = begin();
   if (code != MPI_SUCCESS) return code;
@@ -78,6 +97,7 @@ int immediate(Kind kind, MPI_Comm comm, int peer, int tag, bool persistent, MPI_
     Request request = rank.describe(kind, comm, peer, tag);
     if (!request.communicator) return;
     request.persistent = persistent;
+    request.posted_first = posted_first;
     Request& kept = rank.keep(*handle, std::move(request));
     rank.activity.proceed(entered);
     if (!persistent) rank.start(entered, kept, *handle);
@@ -93,13 +113,6 @@ int start_all(Nanos entered, int code, std::span<const MPI_Request> handles) {
     }
   });
   return code;
-}
-
-// Open MPI's MPI_Iprobe looks before it makes progress, so a message that is still in the transport takes two.
-bool has_arrived(int source, int tag, MPI_Comm comm) {
-  int found = 0;
-  for (int look = 0; look < 2 && found == 0; ++look) PMPI_Iprobe(source, tag, comm, &found, MPI_STATUS_IGNORE);
-  return found != 0;
 }
 
 Cause awaited(Request& probe) {
@@ -141,14 +154,14 @@ int probe(int source, int tag, MPI_Comm comm, const int* found, bool takes, MPI_
 
 }  // namespace
 
-#define SEND_MODE(whole, begin, prepare)                                                              \
-  int MPI_##whole(const void* buf, int count, MPI_Datatype type, int dest, int tag, MPI_Comm comm) {  \
-    return blocking(                                                                                  \
-        Kind::send, comm, dest, tag, HOLDUP_CALL_SITE, MPI_STATUS_IGNORE,                             \
-        [&](MPI_Request* handle) { return PMPI_##begin(buf, count, type, dest, tag, comm, handle); }, \
-        [&] { return PMPI_##whole(buf, count, type, dest, tag, comm); });                             \
-  }                                                                                                   \
-  IMMEDIATE(begin, const void, Kind::send, false)                                                     \
+#define SEND_MODE(whole, begin, prepare)                                                             \
+  int MPI_##whole(const void* buf, int count, MPI_Datatype type, int dest, int tag, MPI_Comm comm) { \
+    return blocking(                                                                                 \
+        Kind::send, comm, dest, tag, HOLDUP_CALL_SITE, MPI_STATUS_IGNORE,                            \
+        [&](Half& half) { return PMPI_##begin(buf, count, type, dest, tag, comm, &half.handle); },   \
+        [&] { return PMPI_##whole(buf, count, type, dest, tag, comm); });                            \
+  }                                                                                                  \
+  IMMEDIATE(begin, const void, Kind::send, false)                                                    \
   IMMEDIATE(prepare, const void, Kind::send, true)
 
 // NOLINTBEGIN(bugprone-macro-parentheses): Buffer is a type.
@@ -163,13 +176,23 @@ SEND_MODE(Send, Isend, Send_init)
 SEND_MODE(Ssend, Issend, Ssend_init)
 SEND_MODE(Bsend, Ibsend, Bsend_init)
 SEND_MODE(Rsend, Irsend, Rsend_init)
-IMMEDIATE(Irecv, void, Kind::receive, false)
 IMMEDIATE(Recv_init, void, Kind::receive, true)
+
+int MPI_Irecv(void* buf, int count, MPI_Datatype type, int source, int tag, MPI_Comm comm, MPI_Request* request) {
+  Half half(Kind::receive, comm, source, tag);
+  // This call must not give up the core, which would count as work.
+  if (half.known() && !recording.yields) half.look_ahead(count, type, comm);
+  const auto begin = [&] { return PMPI_Irecv(buf, count, type, source, tag, comm, request); };
+  return immediate(Kind::receive, comm, source, tag, false, request, begin, half.request.posted_first);
+}
 
 int MPI_Recv(void* buf, int count, MPI_Datatype type, int source, int tag, MPI_Comm comm, MPI_Status* status) {
   return blocking(
       Kind::receive, comm, source, tag, HOLDUP_CALL_SITE, status,
-      [&](MPI_Request* handle) { return PMPI_Irecv(buf, count, type, source, tag, comm, handle); },
+      [&](Half& half) {
+        half.look_ahead(count, type, comm);
+        return PMPI_Irecv(buf, count, type, source, tag, comm, &half.handle);
+      },
       [&] { return PMPI_Recv(buf, count, type, source, tag, comm, status); });
 }
 
@@ -182,6 +205,7 @@ int MPI_Sendrecv(const void* sendbuf, int sendcount, MPI_Datatype sendtype, int 
   }
   const Site site = HOLDUP_CALL_SITE;
   const Nanos entered = now();
+  in.look_ahead(recvcount, recvtype, comm);
   // A send to nobody checks the arguments, so that a call which is refused leaves no receive behind.
   int code = PMPI_Send(sendbuf, sendcount, sendtype, MPI_PROC_NULL, sendtag, comm);
   if (code == MPI_SUCCESS) code = PMPI_Irecv(recvbuf, recvcount, recvtype, source, recvtag, comm, &in.handle);
@@ -193,6 +217,8 @@ int MPI_Sendrecv(const void* sendbuf, int sendcount, MPI_Datatype sendtype, int 
   in.started(entered);
   out.started(entered);
   const int sent = out.wait(entered, site, MPI_STATUS_IGNORE);
+  // If the send blocked, the message may have come meanwhile.
+  if (out.blocked) in.blocked = false;
   const int received = in.wait(entered, site, status);
   complete_exchange(site, out, in);
   return sent != MPI_SUCCESS ? sent : received;
@@ -208,10 +234,8 @@ int MPI_Sendrecv_replace(void* buf, int count, MPI_Datatype type, int dest, int 
   }
   const Site site = HOLDUP_CALL_SITE;
   const Nanos entered = now();
-  MPI_Count size = 0;
-  PMPI_Type_size_x(type, &size);
-  in.blocked = in.known() && !has_arrived(source, recvtag, comm);
-  out.blocked = out.known() && size * count > kAlwaysEagerBytes;
+  in.blocked = in.request.posted_first = in.known() && !has_arrived(source, recvtag, comm);
+  out.blocked = out.known() && is_large(count, type);
   in.started(entered);
   out.started(entered);
   if (in.blocked || out.blocked) {

@@ -5,14 +5,12 @@ namespace {
 
 using Kind = Request::Kind;
 
-// The receiver of a large message waits for the transfer however late it came, so a wait of about that length says
-// that two ranks met, not that the message was late.
-constexpr Nanos kHandshake = 500'000, kTransferPerByte = 1;
-
-bool only_a_transfer(Nanos waited, const MPI_Status& status) {
+// The receiver of a large message waits for the transfer however late it came itself. So the message woke it only if
+// it had not been offered when the receive was posted, nor could have lain for long while the rank worked since.
+bool woke(const Request& request, const MPI_Status& status, Nanos waited, Nanos worked) {
   MPI_Count bytes = 0;
   PMPI_Get_elements_x(&status, MPI_BYTE, &bytes);
-  return bytes > kAlwaysEagerBytes && waited < kHandshake + bytes * kTransferPerByte;
+  return bytes <= kAlwaysEagerBytes || (request.posted_first && worked - request.worked_before < waited / 2);
 }
 
 bool is_active(const Completed& completed, Kind kind) {
@@ -81,6 +79,7 @@ void Rank::start(Nanos time, Request& request, MPI_Request handle) {
   } else if (request.kind == Kind::receive) {
     // Another thread could free the request while this one asks about it.
     request.posting = {request.peer, request.tag, false, concurrent_ ? MPI_REQUEST_NULL : handle};
+    request.worked_before = activity.worked(time);
     request.communicator->post(request.posting);
   } else {
     request.round = request.communicator->next_collective();
@@ -90,7 +89,8 @@ void Rank::start(Nanos time, Request& request, MPI_Request handle) {
 void Rank::end_wait(Nanos time, Site site, const Completed& waker) {
   if (waker.request == nullptr || !waker.request->active) return activity.block(time, site, {});
   Request& request = *waker.request;
-  if (request.kind == Kind::receive && !only_a_transfer(time - activity.waiting_since(), *waker.status)) {
+  const Nanos waited = time - activity.waiting_since();
+  if (request.kind == Kind::receive && woke(request, *waker.status, waited, activity.worked(time))) {
     activity.take(time, request.communicator->receive(request.posting));
     request.active = false;
   }

@@ -22,7 +22,10 @@ struct Request {
   std::uint64_t round = 0;  // of a collective
   bool persistent = false, active = false;
   bool seen_complete = false;
-  Posting posting;  // of an active receive
+  // Of an active receive:
+  Posting posting;
+  bool posted_first = false;  // its message is known not to have been there
+  Nanos worked_before = 0;
 };
 
 // A request that a call has completed. Its `request` is null if the library does not know it.
@@ -68,6 +71,7 @@ struct Recording {
   holdup_job* job = nullptr;
   holdup_worker* worker = nullptr;
   bool concurrent = false;  // MPI_THREAD_MULTIPLE, without which the program keeps its calls apart
+  bool yields = false;      // a look that finds nothing gives up the core
   std::mutex mutex;
 };
 inline Recording recording;
