@@ -13,6 +13,7 @@ from matching import match
 
 pytestmark = pytest.mark.xdist_group("mpi")
 RANKS = 4
+YIELDING = {"OMPI_MCA_mpi_yield_when_idle": "1"}  # other tests may be using the same cores
 LATE_S = 0.3  # as in calls.cpp
 
 
@@ -25,7 +26,7 @@ def run_calls(scenario: str, directory: Path, environment: dict[str, str]) -> tu
     """What each rank saw, and what the job wrote to stderr."""
     directory.mkdir()
     cores = (spare_cores(RANKS) * RANKS)[:RANKS]
-    job = Job([ROOT / "build/mpi_calls", scenario, directory], cores, environment, stderr=subprocess.PIPE)
+    job = Job([ROOT / "build/mpi_calls", scenario, directory], cores, environment | YIELDING, stderr=subprocess.PIPE)
     _, errors = job.finish(120)
     return [(directory / str(rank)).read_text() for rank in range(RANKS)], errors
 

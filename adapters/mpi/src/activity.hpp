@@ -24,8 +24,14 @@ struct Cause {
 class Activity {
  public:
   // `alone` is a communicator of this rank only.
-  Activity(holdup_job* job, holdup_worker* worker, std::shared_ptr<Communicator> alone, bool only_this_thread)
-      : job_(job), worker_(worker), sites_(job), alone_(std::move(alone)), only_this_thread_(only_this_thread) {}
+  Activity(holdup_job* job, holdup_worker* worker, std::shared_ptr<Communicator> alone, bool only_this_thread,
+           bool polls_yield)
+      : job_(job),
+        worker_(worker),
+        sites_(job),
+        alone_(std::move(alone)),
+        only_this_thread_(only_this_thread),
+        polling_(polls_yield) {}
 
   Nanos now() const { return holdup_now(job_); }
   bool follows_thread() const { return !only_this_thread_ || pthread_equal(thread_, pthread_self()) != 0; }

@@ -1,6 +1,7 @@
 #include "polling.hpp"
 
-#include <ctime>
+#include <sys/resource.h>
+
 #include <utility>
 
 namespace holdup::mpi {
@@ -9,15 +10,19 @@ namespace {
 constexpr Nanos kStretch = 50'000;
 constexpr Nanos kEmptyLoop = 250;      // the most that a loop with no work spends between polls
 constexpr Nanos kCpuToSleep = 50'000;  // the most CPU time that sleeping and waking take
+// A rank that loses its core for this long is not ready for its message, and the delay is its own, not the link's.
+constexpr Nanos kPreempted = 500'000;
 
-// A system call, so it is made once a stretch.
-Nanos thread_cpu_time() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return time.tv_sec * 1'000'000'000 + time.tv_nsec;
-}
+Nanos nanos(const timeval& time) { return time.tv_sec * 1'000'000'000 + time.tv_usec * 1000; }
 
 }  // namespace
+
+// A system call, so it is made once a stretch.
+Polling::Usage Polling::usage() {
+  rusage used{};
+  getrusage(RUSAGE_THREAD, &used);
+  return {nanos(used.ru_utime) + nanos(used.ru_stime), used.ru_nvcsw};
+}
 
 std::optional<Polling::Stretch> Polling::failed(Nanos entered, Nanos left) {
   if (active()) {
@@ -25,7 +30,7 @@ std::optional<Polling::Stretch> Polling::failed(Nanos entered, Nanos left) {
   } else {
     since_ = entered;
     between_polls_ = 0;
-    cpu_before_ = std::exchange(expect_gaps_, false) ? std::optional(thread_cpu_time()) : std::nullopt;
+    before_ = std::exchange(expect_gaps_, false) ? std::optional(usage()) : std::nullopt;
   }
   last_left_ = left;
   ++polls_;
@@ -42,13 +47,12 @@ std::optional<Polling::Stretch> Polling::end(Nanos entered) {
 std::optional<Polling::Stretch> Polling::judge(Nanos now) {
   const Nanos length = now - since_;
   if (length < kStretch) return std::nullopt;
-  const Nanos cpu_now = thread_cpu_time();
+  const Usage used = usage();
   const bool spun = between_polls_ < polls_ * kEmptyLoop || between_polls_ < length / 4;
-  const Nanos cpu = cpu_now - cpu_before_.value_or(0);
-  const bool slept = cpu_before_ && cpu < length / 2 && cpu < polls_ * kCpuToSleep;
-  const Stretch stretch{since_, spun || slept};
+  const bool slept = before_ && used.sleeps > before_->sleeps && used.cpu - before_->cpu < polls_ * kCpuToSleep;
+  const Stretch stretch{since_, slept || (spun && (polls_yield_ || length < kPreempted))};
   expect_gaps_ = !spun;
-  cpu_before_ = cpu_now;
+  before_ = used;
   since_ = now;
   between_polls_ = 0;
   polls_ = 1;

@@ -16,21 +16,31 @@ class Polling {
     bool idle = false;
   };
 
+  // Where polls give up the core, losing it is part of waiting.
+  explicit Polling(bool polls_yield) : polls_yield_(polls_yield) {}
+
   bool active() const { return polls_ > 0; }
   // Both return the stretch that ends here, if it is long enough to judge.
   std::optional<Stretch> failed(Nanos entered, Nanos left);
   std::optional<Stretch> end(Nanos entered);
 
  private:
+  struct Usage {
+    Nanos cpu = 0;
+    std::int64_t sleeps = 0;
+  };
+
+  static Usage usage();
   std::optional<Stretch> judge(Nanos now);
 
   // Of this stretch:
   std::int64_t polls_ = 0;
   Nanos since_ = 0, between_polls_ = 0;
-  std::optional<Nanos> cpu_before_;
+  std::optional<Usage> before_;
 
   Nanos last_left_ = 0;
   bool expect_gaps_ = false;
+  bool polls_yield_;
 };
 
 }  // namespace holdup::mpi

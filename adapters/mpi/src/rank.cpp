@@ -26,7 +26,8 @@ Cause Request::cause() const {
 }
 
 Rank::Rank(holdup_job* job, holdup_worker* worker, bool concurrent)
-    : activity(job, worker, Communicator::predefined(MPI_COMM_SELF)->duplicate(), concurrent), concurrent_(concurrent) {
+    : activity(job, worker, Communicator::predefined(MPI_COMM_SELF)->duplicate(), concurrent, recording.yields),
+      concurrent_(concurrent) {
   for (MPI_Comm handle : {MPI_COMM_WORLD, MPI_COMM_SELF}) name(handle, Communicator::predefined(handle));
   int* largest_tag = nullptr;
   int found = 0;
