@@ -31,9 +31,9 @@ def run_calls(scenario: str, directory: Path, environment: dict[str, str]) -> tu
     return [(directory / str(rank)).read_text() for rank in range(RANKS)], errors
 
 
-def record(cluster: Cluster, scenario: str, directory: Path) -> tuple[list[str], list[Json]]:
+def record(cluster: Cluster, scenario: str, directory: Path, **settings: str) -> tuple[list[str], list[Json]]:
     """Checks that the library changes nothing that the ranks see. Returns that, and their events."""
-    seen, _ = run_calls(scenario, directory / "with", recording(scenario, cluster.address))
+    seen, _ = run_calls(scenario, directory / "with", recording(scenario, cluster.address) | settings)
     assert seen == run_calls(scenario, directory / "without", {})[0]
     trace = directory / "trace.jsonl"
 
@@ -91,6 +91,13 @@ def test_polling_is_waiting_unless_there_is_work_between_polls(shared_cluster: C
     for wait in ("spinning", 1), ("sleeping", 1), ("rendezvous", 1), ("rooted", "group"):
         assert waited_s[wait] > LATE_S / 3, waited_s
     assert waited_s["working", 1] < LATE_S / 3
+
+
+def test_late_receiver_is_not_woken_by_a_message_that_waited_for_it(shared_cluster: Cluster, tmp_path: Path) -> None:
+    """Over TCP it must still wait for the transfer, which would pass for a slow link."""
+    _, events = record(shared_cluster, "late_receiver", tmp_path, OMPI_MCA_btl="self,tcp")
+    own = [event["ev"] for event in events if event["worker"] == 1]
+    assert own[-4:] == ["wait", "run", "recv", "end"]
 
 
 def test_job_runs_as_before_when_nothing_can_be_recorded(tmp_path: Path) -> None:

@@ -293,11 +293,19 @@ void waits() {
   }
 }
 
+void late_receiver() {
+  MPI_Barrier(MPI_COMM_WORLD);
+  rendezvous();
+}
+
 }  // namespace
 
 int main(int argc, char** argv) {
-  const std::map<std::string, void (*)()> scenarios = {
-      {"everything", everything}, {"any_order", any_order}, {"threads", threads}, {"waits", waits}};
+  const std::map<std::string, void (*)()> scenarios = {{"everything", everything},
+                                                       {"any_order", any_order},
+                                                       {"threads", threads},
+                                                       {"waits", waits},
+                                                       {"late_receiver", late_receiver}};
   if (argc != 3 || !scenarios.contains(argv[1])) return 2;
   const auto scenario = scenarios.at(argv[1]);
   int provided = 0;

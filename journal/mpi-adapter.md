@@ -1,0 +1,75 @@
+# The MPI library
+
+The aim was an `LD_PRELOAD` library that tells the truth about waiting, numbers messages so that both ends agree, and cannot
+change or hang a program. Figures are from four ranks on a 32-core virtual machine. Development ran at a load average of 45
+to 75, where other processes make real stragglers; [docs/mpi.md](../docs/mpi.md) has the figures from a quiet one.
+
+## Agreeing without messages
+
+Putting a number into each message would change datatypes, counts and probes, and a broadcast at start-up hangs if one rank
+lacks the library. Neither was built. Everything is derived:
+
+- **Communicators**: a hash of the parent, the members, and the count of such children. A plain creation counter would not
+  do, since `MPI_Comm_create_group` involves only some of the parent's ranks.
+- **Messages**: a count for each communicator, peer and tag. Counting at completion is wrong when receives complete out of
+  order, and counting at posting is wrong for wildcards and cancelled receives. So a receive is numbered at completion, after
+  the earlier postings that took from the same stream; MPI's ordering rule says that those are matched already, and
+  `MPI_Request_get_status` says with what. The test sends each message's true number as its payload, and completes 2,400
+  receives, two thirds of them wildcards, in random order. Comparing only the *sets* of sends and receives would pass any
+  permutation.
+- **The run**: a hash of two variables that the launcher gives every rank.
+
+## Whether a call waited
+
+Timing a call and deciding afterwards is cheapest, but a frozen or deadlocked job never returns, and would look busy. So a
+wait is recorded before blocking, after one look that says it is needed. That is why blocking sends and receives are split
+into a start and a wait. Collectives are not split: the non-blocking ones use other algorithms, and a sum could round
+differently.
+
+`MPI_Waitall` does not say which request came last, so the library watches them with `MPI_Request_get_status` and then
+makes the real call. **Wrong guess:** that the look would show a failed request. An old version of Open MPI's source copies
+the whole status, but with 4.1.4 the test in which one receive is truncated and another never completes hung under the
+library, where the plain program returned an error. The watch is now limited to 5 s a request.
+
+## The late receiver
+
+A large message waits at its sender, so a late receiver still blocks for the handshake. Recorded as a waking receive, that
+is a message with a delay of 20 ms. The trial was a four-stage pipeline over TCP with 400 KB messages, whose second stage
+is three times slower.
+
+| a large message wakes its receiver | right verdicts | `slow_link` | the slow stage's share of the path |
+|---|---|---|---|
+| whenever it blocked | 0 of 25 | 25 | 32% |
+| if the wait exceeded 0.5 ms and 1 ns a byte | 2 of 24 | 20 | 79% |
+| if a probe before posting found nothing, and the rank has worked little since | 10 of 12 | 0 | 95% |
+
+The second rule was chosen first, because it needs no probes, and it passed every test. In one run a third of the
+handshakes outlasted it on the busy machine, and the waking receives are all that a link is measured by. A first trial, a
+ring with `MPI_Waitall`, showed no difference between the first two rules, and nearly got the rule deleted. The probes cost
+two progress calls for each large receive. When ranks share cores a failed probe yields, which would count as work, so
+`MPI_Irecv` leaves them out there.
+
+## Polling
+
+A failed test may be followed by another, by a sleep or by a minute of work, and nothing says which. So stretches of 50 µs
+are judged in retrospect: by the time between polls, and by the thread's CPU time and voluntary context switches.
+
+At first, a polling rank that lost its core stayed waiting. With three rivals on one core, `hpcc`'s RandomAccess was then
+reported as a slow link into that rank (1.8 ms against 6 µs). Such a stretch now counts as the rank's own time. This is the
+one change made after seeing `hpcc`, so its slow-worker figure is not from an unseen program.
+
+## Rooted collectives
+
+A `group` wait leads to the member that entered last, which is wrong for a leaf that left before that member came. Recording
+a broadcast as messages would cost the root an event for every rank, and make a late parent in the tree look like a slow
+link. Instead everybody enters the group, and a member that leaves within 20 µs replaces its wait by one of no length in a
+group of its own. Others can depend on it, and it depends on nobody. This was reasoned, not compared.
+
+## What MPI cannot tell
+
+There are no records, so more work and a slower machine look alike. Counting CPU time as records would separate a crowded
+core from a larger share of atoms, but would call a throttled CPU skew, and costs a system call for each MPI call. It was
+not built. The same blindness makes `hpcc`'s one-rank phases look like a slow worker.
+
+Interposing `PMPI_*` as well would catch Fortran, but every operator would be named after Open MPI's binding, and the
+library's own inner calls would be seen. Fortran programs get one line that says why nothing was recorded.
