@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <atomic>
 #include <bit>
+#include <span>
 #include <vector>
 
 #include "segment/event.hpp"
@@ -63,17 +64,13 @@ class Ring {
   // How many records were ever pushed. From any thread.
   std::uint64_t head() const { return head_.load(std::memory_order_acquire); }
 
-  // The consumer's side. Hands `take` the records before `head`, in order, freeing their places as it goes.
+  // The consumer's side. Hands `take` the records before `head`, a span at a time, freeing their places as it goes.
   template <class Take>
   void drain(std::uint64_t head, Take take) {
     for (std::uint64_t tail = tail_.load(std::memory_order_relaxed); tail < head;) {
       const std::size_t first = tail & mask_;
       const auto count = std::min<std::size_t>({head - tail, records_.size() - first, kBatchRecords});
-      const Record* const records = records_.data();
-      for (std::size_t i = first, mask = mask_; i < first + count; ++i) {
-        __builtin_prefetch(&records[(i + kReadAhead) & mask]);
-        take(records[i]);
-      }
+      take(std::span<const Record>(records_).subspan(first, count));
       tail_.store(tail += count, std::memory_order_release);
     }
   }
@@ -83,7 +80,7 @@ class Ring {
 
  private:
   static constexpr std::size_t kBatchRecords = 2048;
-  static constexpr std::size_t kWriteAhead = 16, kReadAhead = 64;  // a place was last touched by another core
+  static constexpr std::size_t kWriteAhead = 16;  // a place was last touched by another core
 
   std::vector<Record> records_;
   std::size_t mask_;

@@ -119,10 +119,11 @@ void Shipper::drain_relays() {
     const std::uint64_t head = relay->ring.head();
     if (!closed) relays_.push_back(relay);
     admit();  // the workers that those records name
-    relay->ring.drain(head, [this](const Record& record) {
-      Timeline* timeline = record.sender < by_worker_.size() ? by_worker_[record.sender] : nullptr;
-      if (timeline != nullptr) return timeline->relay(record);
-      roster_.count(Fate::dropped, 1);
+    relay->ring.drain(head, [this](std::span<const Record> records) {
+      for (const Record& record : records) {
+        Timeline* timeline = record.sender < by_worker_.size() ? by_worker_[record.sender] : nullptr;
+        timeline != nullptr ? timeline->relay(record) : roster_.count(Fate::dropped, 1);
+      }
     });
     if (closed) roster_.retire(relay);
   }

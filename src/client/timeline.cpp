@@ -58,9 +58,12 @@ bool Timeline::drain(const Stamping& stamping, Nanos complete_to) {
   if (!started()) return !leaving();
   if (!std::ranges::is_sorted(relayed_, {}, &Record::time)) std::ranges::stable_sort(relayed_, {}, &Record::time);
   if (overflowing_) report_overflow();
-  worker_.ring.drain(head_, [&](const Record& record) {
-    if (next_relayed_ < relayed_.size()) take_relayed(record.time, stamping);
-    take(record, stamping);
+  worker_.ring.drain(head_, [&](std::span<const Record> records) {
+    for (; !records.empty(); records = records.subspan(1)) {
+      if (next_relayed_ == relayed_.size()) records = take_ordinary(records, stamping);
+      take_relayed(records.front().time, stamping);
+      take(records.front(), stamping);
+    }
   });
   complete_to = std::max(complete_to, advanced_to_);
   take_relayed(leaving() ? RelayLoss::kNever : complete_to, stamping);
@@ -75,6 +78,25 @@ bool Timeline::drain(const Stamping& stamping, Nanos complete_to) {
   cutter_dropped_ = cutter_->dropped();
   if (leaving()) count_dropped(uncut_);
   return !leaving();
+}
+
+// This is the shipper's loop over every event. It stops at a record that needs more care, or else at the last one.
+std::span<const Record> Timeline::take_ordinary(std::span<const Record> records, const Stamping stamping) {
+  constexpr std::size_t kReadAheadBytes = 2048;  // a record was last touched by another core
+  segment::Cutter::Room room = cutter_->lend_room();
+  const Record* record = records.data();
+  std::uint64_t counted = 0;
+  for (; record != &records.back(); ++record) {
+    __builtin_prefetch(reinterpret_cast<const char*>(record) + kReadAheadBytes);
+    if (record->note != Record::Note::none ||
+        !room.try_add(stamping(record->time), record->kind, record->label, record->peer, record->value)) {
+      break;
+    }
+    counted += segment::is_counted(record->kind);
+  }
+  cutter_->take_back(room);
+  uncut_ += counted;
+  return records.subspan(record - records.data());
 }
 
 inline void Timeline::take(const Record& record, const Stamping& stamping) {

@@ -48,6 +48,8 @@ class Timeline {
   bool leaving() const { return life_ != Worker::Life::open; }
 
  private:
+  // Returns the records that are left.
+  std::span<const Record> take_ordinary(std::span<const Record> records, Stamping stamping);
   void take(const Record& record, const Stamping& stamping);
   void take_note(const Record& record, const Stamping& stamping);
   void take_relayed(Nanos until, const Stamping& stamping);

@@ -10,11 +10,7 @@ namespace {
 
 // Leaves room for a `lost` and an `end`.
 constexpr std::size_t kRoomForEvents = kMaxSegmentEvents - 2;
-constexpr OpId kUnlisted = UINT32_MAX;
-constexpr std::size_t kPrefetchBytes = 1024;  // with many workers, a cutter's events are rarely still in cache
-
-// The label if it is an operator, or else 0. Kinds come in no order that a branch could learn.
-OpId op_of(Kind kind, std::uint32_t label) { return label & -std::uint32_t{names_op(kind)}; }
+constexpr std::size_t kLentEvents = 128;
 
 // The events that decide the state after all of them: what precedes both the last run and the last wait cannot.
 std::span<const Event> deciding(std::span<const Event> events) {
@@ -33,7 +29,8 @@ std::span<const Event> deciding(std::span<const Event> events) {
 struct Cutter::Impl {
   OpNames op_names;
   Sink sink;
-  Segment open;
+  Segment open;  // its events are only the first `count`, and the rest is room
+  std::size_t count = 0;
   Nanos start = 0, latest = 0;
   State state;              // after the events before `applied`
   std::size_t applied = 0;  // it is brought up to date only when needed, which spares `add` all its branches
@@ -52,10 +49,10 @@ struct Cutter::Impl {
   }
 
   void update_state() {
-    for (const Event& event : deciding(std::span(open.events).subspan(applied))) {
+    for (const Event& event : deciding(std::span(open.events).first(count).subspan(applied))) {
       apply(state, start + event.offset_ns, event);
     }
-    applied = open.events.size();
+    applied = count;
   }
 
   // Replaces the events from `kept` on, but for an `end`, with one `lost`. The next segment still opens in the true
@@ -63,6 +60,7 @@ struct Cutter::Impl {
   void truncate(std::size_t kept) {
     update_state();
     std::vector<Event>& events = open.events;
+    events.resize(count);
     const Event last = events.back();
     Event gap{events[kept].offset_ns, Kind::lost};
     for (const Event& event : std::span(events).subspan(kept)) {
@@ -72,46 +70,52 @@ struct Cutter::Impl {
     events.resize(kept);
     events.push_back(gap);
     if (last.kind == Kind::end) events.push_back(last);
-    applied = events.size();
+    applied = count = events.size();
   }
 
   void cut() {
     update_state();
-    Blob blob = encode(open);
+    Blob blob = encode(open, std::span(open.events).first(count));
     while (blob.size() > kMaxSegmentBytes) {
-      truncate(open.events.size() / 2);
+      truncate(count / 2);
       blob = encode(open);
     }
     const OpId current = job_ops[state.op];
     for (const OpId op : std::span(job_ops).subspan(1)) local_ops[op] = kUnlisted;
     job_ops.resize(1);
     open.ops.resize(1);
-    open.events.clear();
-    applied = 0;
+    applied = count = 0;
     state.op = localize(current);
     open.opening = state;
     latest = start = slice_start(++open.header.slice);
     sink(std::move(blob));
   }
 
-  [[gnu::always_inline]] void append(Nanos time, Kind kind, std::uint32_t label, std::uint32_t peer,
-                                     std::uint64_t value) {
-    latest = std::max(latest, time);
-    open.events.push_back({static_cast<std::uint32_t>(latest - start), kind, label, peer, value});
-    __builtin_prefetch(reinterpret_cast<const char*>(&open.events.back()) + kPrefetchBytes, 1);
+  Room room(std::size_t events) {
+    if (open.events.size() < count + events) open.events.resize(count + events);
+    Room room;
+    room.next_ = open.events.data() + count;
+    room.end_ = room.next_ + (count + events <= kRoomForEvents ? events : 0);
+    room.start_ = start;
+    room.latest_ = latest;
+    room.local_ops_ = local_ops;
+    return room;
   }
 
   void advance(Nanos time) {
     while (time >= start + kSliceLength) cut();
   }
 
-  // All that `add` may have to do. It is kept apart so that the usual case saves no registers.
+  // All that `add` may have to do.
   [[gnu::noinline]] void add_with_care(Nanos time, Kind kind, std::uint32_t label, std::uint32_t peer,
                                        std::uint64_t value) {
     advance(time);
-    append(time, kind, names_op(kind) ? localize(label) : label, peer, value);
+    latest = std::max(latest, time);
+    if (open.events.size() == count) open.events.emplace_back();
+    open.events[count++] = {static_cast<std::uint32_t>(latest - start), kind, names_op(kind) ? localize(label) : label,
+                            peer, value};
     if (kind == Kind::end) return cut();
-    if (open.events.size() > kRoomForEvents) truncate(kRoomForEvents);
+    if (count > kRoomForEvents) truncate(kRoomForEvents);
   }
 };
 
@@ -131,14 +135,15 @@ void Cutter::resume(State state) {
 }
 
 void Cutter::add(Nanos time, Kind kind, std::uint32_t label, std::uint32_t peer, std::uint64_t value) {
-  Impl& self = *impl_;
-  std::vector<Event>& events = self.open.events;
-  const OpId op = op_of(kind, label);
-  if (time >= self.start + kSliceLength || kind == Kind::end || !self.is_listed(op) ||
-      events.size() == events.capacity() || events.size() >= kRoomForEvents) [[unlikely]] {
-    return self.add_with_care(time, kind, label, peer, value);
-  }
-  self.append(time, kind, label - op + self.local_ops[op], peer, value);
+  Room room = impl_->room(1);
+  room.try_add(time, kind, label, peer, value) ? take_back(room) : impl_->add_with_care(time, kind, label, peer, value);
+}
+
+Cutter::Room Cutter::lend_room() { return impl_->room(kLentEvents); }
+
+void Cutter::take_back(Room room) {
+  impl_->count = room.next_ - impl_->open.events.data();
+  impl_->latest = room.latest_;
 }
 
 void Cutter::advance(Nanos time) { impl_->advance(time); }

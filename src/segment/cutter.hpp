@@ -1,7 +1,9 @@
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <memory>
+#include <span>
 #include <string_view>
 
 #include "segment/segment.hpp"
@@ -17,6 +19,34 @@ class Cutter {
   using OpNames = std::function<std::string_view(OpId)>;
   using Sink = std::function<void(Blob)>;
 
+  // Adds ordinary events with no call for each: a short stretch of the open segment, on loan.
+  class Room {
+   public:
+    // Does what `add` would, or else returns false and does nothing.
+    [[gnu::always_inline]] bool try_add(Nanos time, Kind kind, std::uint32_t label, std::uint32_t peer,
+                                        std::uint64_t value) {
+      // Kinds come in no order that a branch could learn.
+      const OpId op = label & -std::uint32_t{names_op(kind)};
+      if (time >= start_ + kSliceLength || kind == Kind::end || op >= local_ops_.size() ||
+          local_ops_[op] == kUnlisted || next_ == end_) [[unlikely]] {
+        return false;
+      }
+      latest_ = std::max(latest_, time);
+      *next_++ = {static_cast<std::uint32_t>(latest_ - start_), kind, label - op + local_ops_[op], peer, value};
+      __builtin_prefetch(reinterpret_cast<const char*>(next_) + kPrefetchBytes, 1);
+      return true;
+    }
+
+   private:
+    friend Cutter;
+    static constexpr std::size_t kPrefetchBytes =
+        1024;  // with many workers, a cutter's events are rarely still in cache
+
+    Event *next_ = nullptr, *end_ = nullptr;
+    Nanos start_ = 0, latest_ = 0;
+    std::span<const OpId> local_ops_;
+  };
+
   Cutter(Key key, Names names, SliceId first, OpNames op_names, Sink sink);
   Cutter(Cutter&&) noexcept;
   ~Cutter();
@@ -26,6 +56,9 @@ class Cutter {
   // First cuts the slices that end by `time`. A time before the last event's, or before the open slice, is moved
   // forward. `end` cuts the final segment, after which nothing may be added.
   void add(Nanos time, Kind kind, std::uint32_t label, std::uint32_t peer, std::uint64_t value);
+  // Nothing else may be called between these two.
+  Room lend_room();
+  void take_back(Room room);
   // Cuts the slices that end by `time`.
   void advance(Nanos time);
   // These apply from the open slice on.
@@ -35,6 +68,7 @@ class Cutter {
   std::uint64_t dropped() const;
 
  private:
+  static constexpr OpId kUnlisted = UINT32_MAX;
   struct Impl;
   std::unique_ptr<Impl> impl_;
 };

@@ -47,10 +47,10 @@ void seqs_to_steps(Writer& out, const Fields group) {
   out.number(link_bits);
   out.number(least);
   const Links links(link_bits, least);
-  for (std::size_t i = 0; i < group.values.size(); ++i) {
-    const std::uint64_t seq = group.values[i];
-    group.values[i] = zigzag(seq - std::exchange(links[group.peers[i]], seq) - 1);
-  }
+#pragma GCC unroll 4
+  for (std::size_t i = 0; i < group.values.size(); ++i)
+    group.values[i] -= std::exchange(links[group.peers[i]], group.values[i]);
+  for (std::uint64_t& step : group.values) step = zigzag(step - 1);
 }
 
 void write_group(Writer& out, Kind kind, const Fields& group) {
@@ -59,7 +59,7 @@ void write_group(Writer& out, Kind kind, const Fields& group) {
   write_column<std::uint32_t>(out, group.gaps);
   if (has_label(kind)) write_column<std::uint32_t>(out, group.labels);
   if (has_peer(kind)) write_column<std::uint32_t>(out, group.peers);
-  if (has_seq(kind)) seqs_to_steps(out, group);
+  if (has_seq(kind)) with_best_instructions([&] { seqs_to_steps(out, group); });
   if (has_value(kind)) write_column<std::uint64_t>(out, group.values);
 }
 

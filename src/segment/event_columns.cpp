@@ -6,7 +6,7 @@
 namespace holdup::segment {
 namespace {
 
-constexpr std::size_t kReadAhead = 96;  // a shipper's events have left the cache by the time that they are cut
+constexpr std::size_t kReadAheadBytes = 2048;  // a shipper's events have left the cache by the time that they are cut
 
 std::size_t slot_of(const Event& event) {
   return static_cast<std::size_t>(event.kind) * kGroupsPerKind + event.label % kGroupsPerKind;
@@ -35,8 +35,9 @@ EventColumns::EventColumns(std::span<const Event> events) : EventColumns(events.
   if (events.empty()) return;
   std::array<std::uint32_t, kMaxGroups> sizes{};
   std::uint32_t offset_bits = 1U << kMaxShift;
+#pragma GCC unroll 4
   for (std::size_t i = 0; i < events.size(); ++i) {
-    __builtin_prefetch(&events[std::min(i + kReadAhead, events.size() - 1)]);
+    __builtin_prefetch(reinterpret_cast<const char*>(&events[i]) + kReadAheadBytes);
     offset_bits |= events[i].offset_ns;
     ++sizes[order[i] = slot_of(events[i])];
   }

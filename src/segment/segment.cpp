@@ -79,7 +79,9 @@ void read_name(Reader& in, std::string& name) {
 
 }  // namespace
 
-Blob encode(const Segment& segment) {
+Blob encode(const Segment& segment) { return encode(segment, segment.events); }
+
+Blob encode(const Segment& segment, std::span<const Event> events) {
   thread_local Writer out;
   out.clear();
   Preamble preamble{.slice = segment.header.slice, .key = segment.header.key};
@@ -90,11 +92,11 @@ Blob encode(const Segment& segment) {
   out.number(segment.ops.size() - 1);
   for (const std::string& op : std::span(segment.ops).subspan(1)) out.text(op);
   write_opening(out, segment.opening, slice_start(preamble.slice));
-  if (!segment.events.empty()) {
-    const EventColumns columns(segment.events);
+  if (!events.empty()) {
+    const EventColumns columns(events);
     write_events(out, columns);
     preamble.counted = columns.count(is_counted);
-    preamble.events_and_final = segment.events.size() | (segment.events.back().kind == Kind::end ? kFinalFlag : 0);
+    preamble.events_and_final = events.size() | (events.back().kind == Kind::end ? kFinalFlag : 0);
   }
   preamble.bytes = out.view().size() + sizeof(Checksum);
   std::memcpy(out.data(), &preamble, sizeof preamble);

@@ -58,6 +58,8 @@ struct Segment {
 // Of the header, only `slice` and `key` are read: the rest follows from the events. The opening's times must not be
 // after the slice's start.
 Blob encode(const Segment& segment);
+// The same, with these events in place of its own.
+Blob encode(const Segment& segment, std::span<const Event> events);
 
 // Checks the version, limits, sizes and checksum, at memory speed. Throws Error naming the cause.
 Header verify(std::string_view bytes);
