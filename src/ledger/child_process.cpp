@@ -60,8 +60,10 @@ std::string ChildProcess::Exit::describe() const {
 }
 
 ChildProcess::ChildProcess(Options options) {
+  spdlog::file_event_handlers make_private;
+  make_private.after_open = [](const std::string& /*name*/, FILE* file) { fchmod(fileno(file), S_IRUSR | S_IWUSR); };
   const auto log = std::make_shared<spdlog::logger>(
-      "child", std::make_shared<spdlog::sinks::rotating_file_sink_st>(options.log, kLogBytes, 1));
+      "child", std::make_shared<spdlog::sinks::rotating_file_sink_st>(options.log, kLogBytes, 1, false, make_private));
   log->set_pattern("%v");
   log->flush_on(spdlog::level::info);
   std::array<int, 2> output{};
