@@ -73,23 +73,25 @@ Awaited awaited(const cluster::LedgerState& ledger, const cluster::JobRecord& jo
 
   Awaited result;
   cluster::BitSet left = job.left;
-  std::set<WorkerId> workers;
+  cluster::BitSet workers;
   for (SliceId slice = first_slice(job.next); slice < first_slice(job.next + 1); ++slice) {
     const SliceNews news(ledger, job, span, slice, replies);
     const std::optional<Nanos> grace_used = news.grace_used();
+    bool incomplete = false;
     for (WorkerId worker = 0; worker < job.workers; ++worker) {
       const bool present = news.copies(worker) > 0;
       const bool expected = present || !left.has(worker);
       if (present) left.set(worker, !news.continues(worker));
       if (!expected || !news.deliverable() || news.arrived(worker)) continue;
-      if (!grace_used) {
-        result.peers.insert(news.unanswered().begin(), news.unanswered().end());
-      } else if (!hurried || *grace_used < (job.silent.has(worker) && !news.heard(worker) ? kShortGrace : kGrace)) {
-        workers.insert(worker);
-      }
+      incomplete = true;
+      const Nanos grace = job.silent.has(worker) && !news.heard(worker) ? kShortGrace : kGrace;
+      if (grace_used && (!hurried || *grace_used < grace)) workers.set(worker, true);
     }
+    if (incomplete && !grace_used) result.peers.insert(news.unanswered().begin(), news.unanswered().end());
   }
-  result.workers.assign(workers.begin(), workers.end());
+  for (WorkerId worker = 0; worker < job.workers; ++worker) {
+    if (workers.has(worker)) result.workers.push_back(worker);
+  }
   return result;
 }
 

@@ -14,6 +14,8 @@ constexpr Nanos kPollTimeout = kSecond;
 // Most windows are in within moments, and the rest are waiting out a grace of seconds.
 constexpr Nanos kFirstPause = 10 * kMillisecond;
 constexpr Nanos kLongestPause = 100 * kMillisecond;
+// A poll costs every holder time for each worker, and frequent ones would slow the arrivals that they wait for.
+constexpr Nanos kPausePerWorker = 20 * kMicrosecond;
 constexpr std::uint32_t kSilentWindowsToClose = 60;
 // Unpublished manifests stay in the ledger, so a long stall in analysis stalls sealing too.
 constexpr std::ptrdiff_t kMaxUnpublished = 120;
@@ -70,7 +72,8 @@ bool Sealer::due() const {
 wire::Task<> Sealer::step() {
   const Record job = record();
   const auto unchanged = [&] { return record() && record()->revision == job->revision; };
-  for (Nanos pause = kFirstPause; unchanged(); pause = std::min(pause + pause / 8, kLongestPause)) {
+  const Nanos first_pause = std::clamp(job->workers * kPausePerWorker, kFirstPause, kLongestPause);
+  for (Nanos pause = first_pause; unchanged(); pause = std::min(pause + pause / 8, kLongestPause)) {
     if (context_.mirror.fresh()) co_await attempt(job);
     if (unchanged()) co_await wire::sleep(context_.loop, pause);
   }
