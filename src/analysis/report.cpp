@@ -4,10 +4,13 @@
 
 #include <nlohmann/json.hpp>
 #include <numeric>
+#include <set>
 
 #include "analysis/tally.hpp"
 #include "analysis/wording.hpp"
 #include "base/hash.hpp"
+#include "base/limits.hpp"
+#include "segment/names.hpp"
 
 namespace holdup::analysis {
 namespace {
@@ -180,6 +183,26 @@ Json trace_json(const Case& now) {
   return trace;
 }
 
+// A report must fit in one ledger transaction once it is compressed, when a name that recurs costs next to nothing.
+void shorten_names(Json& workers) {
+  constexpr std::size_t kDistinctNamesBytes = 512 * kKiB;
+  std::vector<std::string*> names;
+  std::set<std::string_view> distinct;
+  for (Json& worker : workers) {
+    for (Json& field : worker) {
+      if (field.is_string()) distinct.insert(*names.emplace_back(field.get_ptr<std::string*>()));
+    }
+  }
+  std::size_t room = kMaxNameBytes;
+  const auto add = [&](std::size_t sum, std::string_view name) { return sum + std::min(name.size(), room); };
+  while (std::accumulate(distinct.begin(), distinct.end(), std::size_t{0}, add) > kDistinctNamesBytes) {
+    room -= room / 8 + 1;
+  }
+  for (std::string* name : names) {
+    if (name->size() > room) *name = segment::clean_name(name->substr(0, room));
+  }
+}
+
 Json workers_json(const Case& now) {
   Json workers = Json::array();
   for (WorkerId id = 0; id < now.members.size(); ++id) {
@@ -202,6 +225,7 @@ Json workers_json(const Case& now) {
     put_unless_empty(entry, "clock_offset_us", offset / kMicrosecond);
     put_unless_empty(entry, "ended", member.life == Life::ended);
   }
+  shorten_names(workers);
   return workers;
 }
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "analysis/engine.hpp"
 #include "api/summary.hpp"
 #include "api/words.hpp"
 
@@ -141,6 +142,7 @@ std::string section(const Terminal& terminal, std::string_view title, const std:
 }  // namespace
 
 Answer answer_of(const Json& report) {
+  analysis::check_report_version(report.at("version"));
   const std::string kind = report.at("verdict").at("kind");
   if (api::is_finding(kind)) return Answer::finding;
   return kind == "none" && report.at("complete") ? Answer::all_clear : Answer::cannot_tell;

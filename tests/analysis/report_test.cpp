@@ -152,6 +152,19 @@ TEST(Report, DigestsChainAcrossGenerationsButHistoryDoesNot) {
   EXPECT_EQ(second["missing"], only(1, "silent"));
 }
 
+TEST(Report, LongNamesAreCutSoThatTheLedgerTakesIt) {
+  Script script = busy_workers(1000);
+  for (WorkerId worker = 0; worker < 1000; ++worker) {
+    const std::string name = std::to_string(worker) + std::string(1000, 'n');
+    script[worker].names = {"worker " + name, "process " + name, "host"};
+  }
+  const std::string bytes = report_bytes(script.cut(1))[0];
+  EXPECT_LT(bytes.size(), 768 * kKiB);
+  const Json last = Json::parse(bytes)["workers"].back();
+  EXPECT_TRUE(last["name"].get<std::string>().starts_with("worker 999nnn"));
+  EXPECT_EQ(last["host"], "host");
+}
+
 TEST(Report, ALongPathIsSummedUpAndStaysSmall) {
   const std::string bytes = report_bytes(busy_workers(1000).cut(2))[1];
   const Json path = Json::parse(bytes)["path"];
