@@ -9,6 +9,7 @@ inline constexpr std::uint32_t kMaxWorkers = 16384;            // in a job
 inline constexpr std::uint32_t kMaxOperators = 4096;           // distinct names in a job
 inline constexpr std::size_t kMaxNameBytes = 1024;             // a job, operator, worker, process or host
 inline constexpr std::uint32_t kMaxSegmentEvents = 1U << 20U;  // ten million a second from one worker
+inline constexpr std::uint64_t kMaxSliceEvents = 1U << 25U;    // of one job, which the analysis decodes all at once
 inline constexpr std::size_t kMaxSegmentBytes = 16 * kMiB;
 inline constexpr std::size_t kMaxFrameBytes = 32 * kMiB;
 

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/limits.hpp"
+
 namespace holdup::holder {
 namespace {
 
@@ -26,7 +28,7 @@ Intake::Intake(cluster::Context& context, store::SegmentStore& store, Committer&
   scope_.spawn(count_grace());
 }
 
-PutStatus Intake::admit(StreamId id, const segment::Header& header) {
+PutStatus Intake::admit(StreamId id, const segment::Header& header, std::uint32_t decoded_events) {
   if (!context_.mirror.loaded()) return PutStatus::retry;
   const auto found = streams_.find(id);
   if (found == streams_.end() || !found->second.record) {
@@ -56,6 +58,11 @@ PutStatus Intake::admit(StreamId id, const segment::Header& header) {
     stream.grace.fell_behind(context_.loop.now());
     return PutStatus::retry;
   }
+  Admitted& slice = stream.windows[window].slices[header.slice % kSlicesPerWindow];
+  if (slice.events + decoded_events > kMaxSliceEvents && !slice.keys.contains(header.key)) {
+    throw Error(fmt::format("the job is over its limit of {} events in 100 ms", kMaxSliceEvents));
+  }
+  if (slice.keys.insert(header.key).second) slice.events += decoded_events;
   stream.windows[window].arrival_at = context_.loop.now();
   return PutStatus::stored;
 }
@@ -68,7 +75,8 @@ wire::Task<wire::Put::Reply> Intake::put(wire::Put request) {
   for (const Blob& blob : request.blobs) {
     try {
       const segment::Header header = segment::verify(blob.view());
-      if (reply.statuses.emplace_back(admit(request.stream, header)) != PutStatus::stored) continue;
+      reply.statuses.push_back(admit(request.stream, header, segment::decoded_events(blob.view())));
+      if (reply.statuses.back() != PutStatus::stored) continue;
       items.push_back({request.stream, header, blob});
       events += header.events;
       bytes += blob.size();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "cluster/context.hpp"
 #include "holder/committer.hpp"
@@ -18,9 +19,14 @@ class Intake {
   Intake(cluster::Context& context, store::SegmentStore& store, Committer& committer);
 
  private:
+  struct Admitted {
+    std::set<segment::Key> keys;
+    std::uint64_t events = 0;
+  };
   struct Window {
     std::optional<Nanos> grace_from;  // on the grace clock
     Nanos arrival_at = 0;
+    std::array<Admitted, kSlicesPerWindow> slices;
   };
   struct Stream {
     cluster::Ref<cluster::JobRecord> record;  // null until the mirror shows it, and once it has been replaced
@@ -36,7 +42,7 @@ class Intake {
   wire::Task<cluster::Poll::Reply> poll(cluster::Poll request);
   wire::Task<cluster::Survey::Reply> survey(cluster::Survey request);
   // `stored` means that the segment may be stored.
-  wire::PutStatus admit(StreamId id, const segment::Header& header);
+  wire::PutStatus admit(StreamId id, const segment::Header& header, std::uint32_t decoded_events);
   void count(wire::PutStatus status);
   void follow_ledger();
   wire::Task<> count_grace();

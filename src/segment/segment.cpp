@@ -117,6 +117,8 @@ Header peek(std::string_view bytes) {
           from_raw<Checksum>(bytes.substr(bytes.size() - sizeof(Checksum)))};
 }
 
+std::uint32_t decoded_events(std::string_view bytes) { return from_raw<Preamble>(bytes).events(); }
+
 EventColumns decode_columns(std::string_view bytes, Segment& into) {
   const Preamble preamble = checked_preamble(bytes);
   into.header = peek(bytes);

@@ -3,10 +3,13 @@
 #include <ranges>
 
 #include "base/limits.hpp"
+#include "segment/segment.hpp"
 
 namespace holdup::traces {
 namespace {
 
+// A sealed slice is the union of what its three holders took.
+constexpr std::uint64_t kMaxSealedEvents = 3 * kMaxSliceEvents;
 // Windows are gathered until there is one for each thread, or until their segments take this much.
 constexpr std::size_t kBatchBytes = 64 * kMiB;
 // Decoded slices of the horizon are kept up to this size. The older ones are decoded again if need be.
@@ -82,7 +85,14 @@ bool Analyzer::ask_round() {
 analysis::Slice& Analyzer::slice(SliceId id) {
   if (horizon_ && !held_.contains(id)) held_[id].segments = horizon_(id);
   Held& held = held_[id];
-  if (!held.slice) held.slice = std::make_unique<analysis::Slice>(id, last_.workers, held.segments);
+  if (held.slice) return *held.slice;
+  std::uint64_t events = 0;
+  for (const Blob& bytes : held.segments) events += segment::decoded_events(bytes.view());
+  if (events > kMaxSealedEvents) {
+    throw Error("100 ms of window " + std::to_string(window_of(id)) + " hold more than the limit of " +
+                std::to_string(kMaxSealedEvents) + " events");
+  }
+  held.slice = std::make_unique<analysis::Slice>(id, last_.workers, held.segments);
   return *held.slice;
 }
 

@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/limits.hpp"
 #include "segment/cutter.hpp"
 #include "traces/jsonl_writer.hpp"
 #include "traces/perfetto_writer.hpp"
@@ -120,6 +121,20 @@ TEST(Bundle, KeepsGapsConflictsClocksAndGenerations) {
   for (const std::size_t first : {0, 2}) {
     expect_faithful(bundle_from(windows, first), windows.size() - first);
   }
+}
+
+TEST(Bundle, RefusesASliceThatWouldDecodeToMoreThanAClusterTakes) {
+  const segment::Segment full{.header = {.slice = slice_at(kOrigin)},
+                              .events{kMaxSegmentEvents, {.kind = Kind::records}}};
+  analysis::SealedWindow window{{.job = "job", .workers = 1, .window = window_at(kOrigin)}};
+  window.slices[0].assign(1000, segment::encode(full));
+  Pool pool(1);
+  Analyzer analyzer(pool, [](const std::string&) {});
+  const auto analyse = [&] {
+    analyzer.add(window);
+    analyzer.flush();
+  };
+  EXPECT_THAT(analyse, ThrowsMessage<Error>(HasSubstr("more than the limit")));
 }
 
 TEST(Bundle, NoticesAnyDamage) {

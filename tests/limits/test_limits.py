@@ -4,7 +4,7 @@ import json
 import subprocess
 from pathlib import Path
 
-from local_cluster import Cluster
+from local_cluster import BINARY, Cluster
 
 
 def test_a_job_that_overflows_the_disk_budget_costs_another_nothing(tmp_path: Path) -> None:
@@ -19,3 +19,12 @@ def test_a_job_that_overflows_the_disk_budget_costs_another_nothing(tmp_path: Pa
         assert all(report["complete"] for report in cluster.reports("modest"))
         turned_away = json.loads(runaway.communicate()[0])["events"]
         assert turned_away["acknowledged"] < turned_away["recorded"] / 2
+
+
+def test_a_slice_past_the_limit_is_refused_before_it_is_acknowledged(tmp_path: Path) -> None:
+    with Cluster(tmp_path / "cluster") as cluster:
+        output = subprocess.check_output(BINARY.with_name("limits_flood"), env=cluster.environment, timeout=120)
+        acknowledged, refused = map(int, output.split()[:2])
+        assert acknowledged <= 2**25 and acknowledged + refused == 40_000_000
+        report = cluster.wait_for_report("flood")
+        assert acknowledged <= report["events"] and len(report["missing"]) == 40 - report["events"] // 1_000_000
