@@ -8,19 +8,16 @@
 namespace holdup::fuzz {
 namespace {
 
-TEST(Fuzz, EveryTargetTakesItsSeeds) {
+// A finding is a file in tests/data/findings/TARGET. Many would show only under the sanitizers.
+TEST(Fuzz, EveryTargetSurvivesItsSeedsAndFindings) {
   for (const auto& [name, target] : kTargets) {
-    const std::vector<std::string> seeds = target->seeds();
-    EXPECT_FALSE(seeds.empty()) << name;
-    for (const std::string& seed : seeds) EXPECT_NO_THROW(target->run(seed)) << name;
-  }
-}
-
-// Each is tests/data/findings/TARGET-WHAT. Many show only under the sanitizers.
-TEST(Fuzz, EveryFindingStaysFixed) {
-  for (const auto& file : std::filesystem::directory_iterator(HOLDUP_TEST_DATA "/findings")) {
-    const std::string name = file.path().filename();
-    EXPECT_NO_THROW(kTargets.at(name.substr(0, name.find('-')))->run(traces::data_file("findings/" + name))) << name;
+    std::vector<std::string> inputs = target->seeds();
+    std::error_code none_yet;
+    for (const auto& file : std::filesystem::directory_iterator(HOLDUP_TEST_DATA "/findings/" + name, none_yet)) {
+      inputs.push_back(traces::data_file("findings/" + name + "/" + file.path().filename().string()));
+    }
+    EXPECT_FALSE(inputs.empty()) << name;
+    for (const std::string& input : inputs) EXPECT_NO_THROW(target->run(input)) << name;
   }
 }
 
