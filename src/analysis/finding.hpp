@@ -58,7 +58,7 @@ struct Finding {
   int members = 0;   // the workers or links that it stands for
   std::vector<Evidence> evidence;
   bool stale = false;  // it did nothing in this window by which to judge it afresh
-  bool direction_unsure = false;
+  bool direction_unsure = false, both_ways = false;
   std::vector<int> cycle;
   std::vector<std::uint64_t> message;  // the channel and seq of one that never arrived, or nothing
 };

@@ -8,7 +8,7 @@ namespace holdup::analysis {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Culprit, kind, worker, to, process, host, to_host, op)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Evidence, measure, value, typical, others, past)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Finding, culprit, strength, witness, witness_to, op, share, excess, gain, like,
-                                   members, evidence, direction_unsure, cycle, message)
+                                   members, evidence, direction_unsure, both_ways, cycle, message)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Track, finding, strengths, windows, accused, unseen)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SlowLink, from, to, delay, steady, unseen)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Undelivered, from, to, ch, seq, age, link_quiet)
@@ -16,7 +16,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Habit, cost, longest_run, busy, work, counts_
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PooledOp, time, records, runs)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Pool, ops, shares, busy, windows)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(History, lives, voices, shared, crews, undelivered, tracks, recovering, debts,
-                                   slow_links, usual_delays, habits, pool, step, outputs, busy)
+                                   pauses, slow_links, usual_delays, habits, pool, step, outputs, busy)
 // NOLINTEND(bugprone-macro-parentheses)
 
 namespace {

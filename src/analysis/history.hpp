@@ -73,6 +73,7 @@ struct History {
   std::vector<Track> tracks;
   std::map<WorkerId, std::string> recovering;  // accused lately, in this operator, and busy ever since
   std::map<WorkerId, Ratio> debts;             // how many windows of work it has fallen behind its like
+  std::map<WorkerId, Nanos> pauses;            // the longest lately, fading, for one worker of each of a few processes
   std::vector<SlowLink> slow_links;
   std::vector<Nanos> usual_delays;  // quantiles
   std::map<std::string, Habit> habits;

@@ -1,4 +1,5 @@
 #include <functional>
+#include <optional>
 
 #include "analysis/judges.hpp"
 
@@ -8,6 +9,8 @@ namespace {
 using Kind = Culprit::Kind;
 
 constexpr std::size_t kSeeds = 8;
+// One worker can be on most of this many links, so they need the past beside them.
+constexpr std::size_t kFewLinks = 8;
 // A thread on a busy machine can take this long to wake, or to poll, so shorter delays count for less.
 constexpr Nanos kSchedulingDelay = 2 * kMillisecond;
 // A delay this long, and a hundred times the usual, matters even on a small part of the path.
@@ -76,7 +79,7 @@ class LinkJudge {
       if (link.sampled && link.fresh() && !left_out(link)) (link.local == local ? same : other).push_back(link.delay);
     }
     if (same.empty()) same = std::move(other);
-    if (same.size() < 4 || load_.pooled)
+    if (same.size() < kFewLinks || load_.pooled)
       same.insert(same.end(), now_.before.usual_delays.begin(), now_.before.usual_delays.end());
     return same;
   }
@@ -126,7 +129,28 @@ class LinkJudge {
         best_explained = explained;
       }
     }
-    return std::move(all[best]);
+    return std::move(all[lone_end(all, best, seed).value_or(best)]);
+  }
+
+  // A pair that is slow both ways may be all the network that one end has, while the other end's other links are fine.
+  // Then the fault is that end's.
+  std::optional<std::size_t> lone_end(const std::vector<Theory>& all, std::size_t best, const Link& seed) const {
+    const Theory& pair = all[best];
+    const auto unsure = [&](const Link& l) { return pair.covers(l) && l.measured() && !beyond_clock_error(l); };
+    if (pair.culprit.kind != Kind::slow_link || !both_ways(pair, seed) || std::ranges::any_of(links_, unsure))
+      return {};
+    std::vector<std::size_t> ends;
+    for (std::size_t i = 0; i < all.size(); ++i) {
+      const auto alike = [&](const Link& link) { return all[i].covers(link) == pair.covers(link); };
+      const bool same_scale = all[i].culprit.host.empty() == pair.culprit.host.empty();
+      if (all[i].culprit.kind == Kind::slow_network && same_scale && std::ranges::all_of(links_, alike))
+        ends.push_back(i);
+    }
+    return ends.size() == 1 ? std::optional(ends.front()) : std::nullopt;
+  }
+
+  static bool both_ways(const Theory& theory, const Link& seed) {
+    return theory.covers({seed.to, seed.from, seed.local});
   }
 
   const Link* reverse_of(const Link& link) const {
@@ -182,9 +206,9 @@ class LinkJudge {
   void settle_direction(const Theory& theory, const Link& seed, Finding& finding) const {
     if (finding.culprit.kind != Kind::slow_link) return;
     finding.direction_unsure = !beyond_clock_error(seed);
-    const bool both_ways = theory.covers({seed.to, seed.from, seed.local});
+    finding.both_ways = both_ways(theory, seed);
     const auto tracked = [&](const Track& track) { return track.finding.culprit == reversed(finding.culprit); };
-    if ((finding.direction_unsure || both_ways) && std::ranges::any_of(now_.before.tracks, tracked)) {
+    if ((finding.direction_unsure || finding.both_ways) && std::ranges::any_of(now_.before.tracks, tracked)) {
       finding.culprit = reversed(finding.culprit);
     }
   }

@@ -41,9 +41,10 @@ Strength as_bottleneck(const Pressure& pressure) {
 Ratio slowness_of(const Case& now, const std::string& op, const Stage& stage) {
   const auto habit = now.before.habits.find(op);
   if (habit == now.before.habits.end() || habit->second.windows < kLeastHabit) return 0;
-  return 3 * std::ssize(stage.instances) < 2 * habit->second.instances
-             ? 0
-             : ratio(stage.typical_cost(), habit->second.cost);
+  if (3 * std::ssize(stage.instances) < 2 * habit->second.instances) return 0;
+  std::vector<std::int64_t> costs;
+  std::ranges::transform(stage.instances, std::back_inserter(costs), &Instance::cost);
+  return ratio(quantile(costs, percent(49)), habit->second.cost);  // more than half must have slowed
 }
 
 // It costs more than it used to, and its workers are now at their limit. Smaller batches also cost more for each
@@ -70,6 +71,7 @@ Finding judge_stage(const Case& now, const Workload& load, const std::string& op
   finding.culprit.op = finding.op = op;
   finding.share = share;
   finding.members = static_cast<int>(stage.instances.size());
+  if (finding.members == 1) finding.witness = stage.instances.front().worker;
   if (now.of_active(share) >= percent(40)) finding.strength = as_slowed(now, load, op, pressure);
   if (finding.strength != Strength::none) {
     const std::int64_t cost = stage.typical_cost();

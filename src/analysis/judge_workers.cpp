@@ -1,5 +1,6 @@
 #include "analysis/contrast.hpp"
 #include "analysis/judges.hpp"
+#include "analysis/pauses.hpp"
 
 namespace holdup::analysis {
 namespace {
@@ -7,7 +8,6 @@ namespace {
 using Kind = Culprit::Kind;
 
 constexpr std::size_t kSuspects = 8, kBusiest = 4;
-constexpr Nanos kLeastPause = 15 * kMillisecond;
 
 // What is known of a group apart from its operators.
 struct Standing {
@@ -26,6 +26,11 @@ Ratio unseen_mail(const Case& now) {
     unseen += std::max<std::int64_t>(0, worker.total(&WorkerSummary::heard) - worker.total(&WorkerSummary::sent));
   }
   return heard > unseen ? ratio(heard, heard - unseen) : kOne;
+}
+
+// A stage that has slowed leaves backlogs, and the worker with the largest takes longest to clear its own.
+bool is_slowed_stage(const Track& track) {
+  return track.accused && track.finding.culprit.kind == Kind::slow_operator && track.finding.evidence.front().past > 0;
 }
 
 class WorkerJudge {
@@ -229,6 +234,7 @@ class WorkerJudge {
     const Nanos pause = std::max(in_run, deaf_[finding.witness]);
     if (pause < kLeastPause || pause < 4 * usual || worst.longest_runs.empty()) return;
     if (now_.seen.workers[finding.witness].most(&WorkerSummary::clock_uncertainty) >= pause / 2) return;
+    if (pause < 2 * common_pause(now_, finding.witness)) return;
 
     const Ratio share = std::max(standing.share, now_.of_active(ratio(pause, kWindowLength)) / 2);
     const Strength strength = share < percent(3)                               ? Strength::fading
@@ -257,8 +263,9 @@ class WorkerJudge {
     if (slowness < percent(118) || excess < percent(3) || !apart) return Strength::fading;
     if (busy < percent(15) && slowness < percent(200)) return Strength::fading;
     if (slowness < percent(135) || excess < percent(6)) return Strength::weak;
-    if (slowness < percent(170) || excess < percent(15)) return Strength::fair;
     const Ratio steady = times(slowness, ratio(c.ours.time - c.ours.longest_run, c.ours.time));
+    const bool one_long_run = c.ours.runs >= 4 * Instance::kParts && steady < percent(110);
+    if (slowness < percent(170) || excess < percent(15) || one_long_run) return Strength::fair;
     const bool many_runs = c.ours.runs >= 8 * Instance::kParts && !load_.pooled;
     return steady >= percent(250) && excess >= percent(40) && many_runs && busy >= percent(80) ? Strength::overwhelming
                                                                                                : Strength::strong;
@@ -274,6 +281,8 @@ class WorkerJudge {
       return Strength::none;
     if (4 * now_.before.debt_of(finding.witness) > c.load() - kOne && accused_of(finding.culprit) == nullptr)
       return Strength::none;
+    if (std::ranges::any_of(now_.before.tracks, is_slowed_stage) && accused_of(finding.culprit) == nullptr)
+      return Strength::none;
     const std::int64_t runs = c.stage->typical(&Instance::runs);
     const std::int64_t more = c.ours.runs - runs;
     const bool by_number = 2 * ratio(more, runs) > c.load() - kOne;
@@ -281,6 +290,8 @@ class WorkerJudge {
     const bool apart = stands_out(times(c.ours.work, std::min(kOne, fresh)), c.works);
     if (load < percent(122) || finding.excess < percent(5) || !apart) return Strength::fading;
     if (standing.busy < percent(70) && load < percent(200)) return Strength::fading;
+    // Partitions are seldom even, which is harmless while the fullest has time to spare and the job waits for input.
+    if (standing.busy < percent(80) && load < percent(160) && now_.active < percent(97)) return Strength::fading;
     // A few more runs may be chance.
     if (by_number && scale(more, more, Instance::kParts) < 12 * runs)
       return load_.pooled ? Strength::fading : Strength::weak;

@@ -2,6 +2,7 @@
 
 #include "analysis/backlog.hpp"
 #include "analysis/judges.hpp"
+#include "analysis/pauses.hpp"
 
 namespace holdup::analysis {
 namespace {
@@ -18,13 +19,23 @@ std::ptrdiff_t count(const Track& track, std::size_t windows, Strength strength)
                        [&](char c) { return c >= digit(strength); });
 }
 
-// An accusation that is `patient` outlives its evidence by a window.
-bool holds(const Track& track, bool patient) {
+// Where runs are uneven, some worker stands out in most windows, and seldom the same one.
+bool suspicion_wanders(const History& before) {
+  const auto came_and_went = [](const Track& track) {
+    return track.finding.culprit.kind == Culprit::Kind::slow_worker && !track.accused &&
+           count(track, kWindowsRemembered, Strength::fair) > 0 && count(track, 1, Strength::weak) == 0;
+  };
+  return std::ranges::count_if(before.tracks, came_and_went) >= 2;
+}
+
+// An accusation that is `patient` outlives its evidence by a window. A `wary` one needs longer to begin.
+bool holds(const Track& track, bool patient, bool wary) {
   using enum Strength;
   if (track.windows > 0)
     return patient ? count(track, 2, weak) > 0 || count(track, 2, fading) == 2 : count(track, 1, fading) == 1;
   if (track.accused && count(track, 4, weak) >= 2 && count(track, 1, weak) == 1) return true;
   if (count(track, 1, overwhelming) == 1) return true;
+  if (wary) return count(track, 3, strong) == 3 || count(track, 4, weak) == 4;
   if (count(track, 1, strong) == 1 && count(track, 2, weak) == 2) return true;
   return count(track, 1, weak) == 1 &&
          (count(track, 5, weak) >= 4 || (count(track, 4, weak) >= 3 && count(track, 4, fair) >= 2));
@@ -73,7 +84,8 @@ std::vector<Track> follow(const Case& now, const std::vector<Finding>& findings)
     record(track, finding == findings.end() || stale ? Finding() : *finding);
     if (track.finding.strength < Strength::weak)
       track.finding.share = finding == findings.end() ? share_left(now, track.finding) : finding->share;
-    track.windows = holds(track, before.step < kWindowLength) ? track.windows + 1 : 0;
+    const bool wary = track.finding.culprit.kind == Culprit::Kind::slow_worker && suspicion_wanders(before);
+    track.windows = holds(track, before.step < kWindowLength, wary) ? track.windows + 1 : 0;
     track.accused |= track.windows > 0;
   }
   std::erase_if(tracks,
@@ -187,6 +199,7 @@ Verdict reach_verdict(const Case& now) {
   remember_links(now, links, next);
   next.tracks = follow(now, gather_findings(now, load, window, links));
   reckon_backlogs(now, load, next);
+  remember_pauses(now, window, next);
 
   for (const Track& track : next.tracks) {
     if (track.windows == 0 || verdict.findings.size() == 2) break;

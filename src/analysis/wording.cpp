@@ -143,10 +143,11 @@ class Writer {
 
   std::string delays() const {
     const Evidence& evidence = finding_.evidence.front();
-    return fmt::format(
-        "take {}, against {} on other links, and are on {} of the critical path.{}", duration(evidence.value),
-        duration(evidence.typical), in_percent(finding_.share),
-        finding_.direction_unsure ? " The clocks show only the round trip, so the direction is unsure." : "");
+    return fmt::format("take {}, against {} on other links, and are on {} of the critical path.{}",
+                       duration(evidence.value), duration(evidence.typical), in_percent(finding_.share),
+                       finding_.direction_unsure ? " The clocks show only the round trip, so the direction is unsure."
+                       : finding_.both_ways      ? " The way back is slow too."
+                                                 : "");
   }
 
   Words slow_link() const {
@@ -187,6 +188,15 @@ class Writer {
         evidence.measure == "busy_percent"
             ? fmt::format("is busy {}% of the time, and the rest of the job {}%", evidence.value, evidence.typical)
             : slowness();
+    if (finding_.members == 1 && evidence.measure != "busy_percent") {
+      return {
+          fmt::format("The {} stage, which only worker {} runs, is on {} of the critical path: it {}.",
+                      or_work(culprit_.op), finding_.witness, in_percent(finding_.share), why),
+          fmt::format("With one instance, the operator and its machine look alike. Check what {} calls, and check or "
+                      "restart {}.",
+                      or_work(culprit_.op), runner(static_cast<int>(finding_.witness))),
+          true};
+    }
     return {fmt::format("The {} stage as a whole is the limit, on {} of the critical path: it {}.",
                         or_work(culprit_.op), in_percent(finding_.share), why),
             fmt::format("No one machine is at fault, so a restart will not help. Make {} cheaper, check what it calls, "

@@ -1,0 +1,117 @@
+// Healthy jobs that look like faulty ones, and faults in jobs too small to have many peers to compare with.
+#include <gmock/gmock.h>
+
+#include <set>
+#include <utility>
+
+#include "analysis/numbers.hpp"
+#include "analysis/script.hpp"
+
+namespace holdup::analysis {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr Nanos kHop = 100 * kMicrosecond;
+using Work = std::function<Nanos(WorkerId, Nanos now)>;
+using Delay = std::function<Nanos(WorkerId from, WorkerId to)>;
+
+bool in_fault(Nanos now) { return now >= ms(4000) && now < ms(9000); }
+
+// Worker 0 gives each of the others a task, and collects the results before the next round. `delay` is the fault's.
+Script rounds(WorkerId servers, int windows, const Work& work, const Delay& delay = {}) {
+  Script script(servers + 1);
+  for (Nanos now = 0; now < windows * kSecond;) {
+    const auto hop = [&](WorkerId from, WorkerId to) { return kHop + (delay && in_fault(now) ? delay(from, to) : 0); };
+    script.run(0, now, "plan");
+    std::set<Nanos> results;
+    for (WorkerId id = 1; id <= servers; ++id) {
+      const Nanos begun = now + hop(0, id), done = begun + work(id, now) + id * kMicrosecond;
+      script.message(0, now, id, begun);
+      script.run(id, begun, "task", 100);
+      script.message(id, done, 0, done + hop(id, 0));
+      script.wait(id, done);
+      results.insert(done + hop(id, 0));
+    }
+    for (const Nanos arrival : results) script.wait(0, std::exchange(now, arrival) + 1);
+    script.add(0, now, Kind::output);
+  }
+  return script;
+}
+
+Nanos even(WorkerId /*worker*/, Nanos /*now*/) { return ms(5); }
+
+// The findings, as "kind worker", without repeats.
+std::set<std::string> findings_in(const std::vector<Json>& all) {
+  std::set<std::string> findings;
+  for (const Json& report : all) {
+    const Json& verdict = report["verdict"];
+    if (verdict["kind"] != "none")
+      findings.insert(verdict["kind"].get<std::string>() + " " + verdict.value("worker", Json()).dump());
+  }
+  return findings;
+}
+
+Nanos collecting_garbage(WorkerId id, Nanos now) { return mix(id, now) % 400 == 0 ? ms(70) : ms(5); }
+
+TEST(Lookalikes, PausesThatEveryWorkerHasAccuseNobody) {
+  EXPECT_THAT(findings_in(reports(rounds(8, 60, collecting_garbage), 60)), testing::IsEmpty());
+}
+
+TEST(Lookalikes, LongerPausesStandOutFromCommonOnes) {
+  const auto work = [](WorkerId id, Nanos now) {
+    return id == 3 && in_fault(now) && now % kSecond < ms(80) ? ms(200) : collecting_garbage(id, now);
+  };
+  EXPECT_THAT(findings_in(reports(rounds(8, 14, work), 14)), testing::ElementsAre("slow_worker 3"));
+}
+
+TEST(Lookalikes, AStragglerThatIsANewWorkerEveryFewSecondsIsChance) {
+  constexpr std::array<WorkerId, 12> kUnlucky{0, 0, 0, 1, 2, 3, 4, 4, 5, 6, 7, 7};
+  const auto work = [&](WorkerId id, Nanos now) { return id == kUnlucky.at(now / kSecond) ? ms(10) : ms(5); };
+  EXPECT_THAT(findings_in(reports(rounds(8, 12, work), 12)), testing::IsEmpty());
+}
+
+TEST(Lookalikes, AnUnevenPartitionThatKeepsUpIsNoSkew) {
+  Script script(6);
+  for (WorkerId id = 0; id < 6; ++id) {
+    for (Nanos now = 0; now < ms(8000); now += ms(20)) {
+      const Nanos done = now + (id == 2 ? ms(15) : ms(10));
+      script.run(id, now, "process", id == 2 ? 150 : 100);
+      script.add(id, done, Kind::output);
+      script.wait(id, done);
+    }
+  }
+  EXPECT_THAT(findings_in(reports(script, 8)), testing::IsEmpty());
+}
+
+TEST(SmallJobs, OneSlowWorkerOfTwoIsNotTheWholeStage) {
+  const auto work = [](WorkerId id, Nanos now) { return id == 2 && in_fault(now) ? ms(15) : ms(5); };
+  EXPECT_THAT(findings_in(reports(rounds(2, 12, work), 12)), testing::ElementsAre("slow_worker 2"));
+}
+
+TEST(SmallJobs, AStageWithOneInstanceNamesItsWorker) {
+  const auto work = [](WorkerId, Nanos now) { return in_fault(now) ? ms(15) : ms(5); };
+  const Json verdict = reports(rounds(1, 8, work), 8)[7]["verdict"];
+  EXPECT_EQ(verdict["kind"], "slow_operator");
+  EXPECT_EQ(verdict["restart_helps"], true);
+  EXPECT_THAT(verdict["advice"], HasSubstr("restart the process that runs worker 1"));
+}
+
+TEST(SmallJobs, AWorkerWhoseOnlyPartnerIsSlowToReachBothWaysHasASlowNetwork) {
+  const auto delay = [](WorkerId from, WorkerId to) { return from == 3 || to == 3 ? ms(15) : 0; };
+  EXPECT_THAT(findings_in(reports(rounds(6, 12, even, delay), 12)), testing::ElementsAre("slow_network 3"));
+}
+
+TEST(SmallJobs, APairThatIsSlowBothWaysSaysSo) {
+  const Json verdict = reports(rounds(1, 8, even, [](WorkerId, WorkerId) { return ms(15); }), 8)[7]["verdict"];
+  EXPECT_EQ(verdict["kind"], "slow_link");
+  EXPECT_THAT(verdict["text"], HasSubstr("The way back is slow too."));
+}
+
+TEST(SmallJobs, AWorkerOnEveryLinkIsJudgedByThePast) {
+  const Script script = rounds(2, 12, even, [](WorkerId, WorkerId) { return ms(15); });
+  EXPECT_THAT(findings_in(reports(script, 12)), testing::ElementsAre("slow_network 0"));
+}
+
+}  // namespace
+}  // namespace holdup::analysis
