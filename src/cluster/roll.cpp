@@ -72,6 +72,8 @@ std::optional<Roll::Time> Roll::time() const {
     }
   }
   if (offsets.size() < 2 || 2 * offsets.size() <= neighbours_.size()) return std::nullopt;
+  // Of two clocks that disagree, either may be the wrong one, and a source would believe it.
+  if (offsets.size() == 2 && std::abs(offsets.back()) > kSecond) return std::nullopt;
   std::ranges::sort(offsets);
   std::ranges::sort(uncertainties);
   return Time{loop_.wall() + offsets[(offsets.size() - 1) / 2], uncertainties[offsets.size() / 2]};
