@@ -23,7 +23,8 @@ std::vector<wire::Address> Asker::candidates(const cluster::SliceManifest& slice
   if (std::ranges::count(peers, context_.self.peer) == 0) peers.push_back(context_.self.peer);
   std::erase_if(peers, [&](const wire::Address& peer) { return !context_.roll.health(peer); });
   std::ranges::stable_sort(peers, {}, [&](const wire::Address& peer) {
-    return std::pair(!context_.roll.responsive(peer), standings_[peer].shunned_until > context_.loop.now());
+    const bool shunned = standings_[peer].shunned_until > context_.loop.now();
+    return std::pair(!context_.roll.responsive(peer), shunned || !context_.roll.near(peer));
   });
   return peers;
 }

@@ -10,10 +10,10 @@ constexpr Nanos kCopyTimeout = 10 * kSecond;
 constexpr Nanos kCheckEvery = 100 * kMillisecond;
 
 bool is_quick(const cluster::Context& context, const wire::Address& peer) {
-  return context.roll.responsive(peer) && !context.roll.health(peer)->slow_disk;
+  return context.roll.near(peer) && !context.roll.health(peer)->slow_disk;
 }
 
-// Stops waiting for a target as soon as it stops answering pings or, unless `patient`, says that its disk is slow.
+// Stops waiting for a target as soon as it stops answering pings or, unless `patient`, shows itself to be slow.
 wire::Task<std::optional<cluster::Copy::Reply>> copy_to(cluster::Context& context, wire::Address target,
                                                         cluster::Copy request, bool patient) {
   const auto reply = wire::call(context.network, target, std::move(request), kCopyTimeout);

@@ -7,6 +7,8 @@ namespace {
 
 constexpr Nanos kPingTimeout = 2 * kSecond;
 constexpr Nanos kOverdueAfter = 250 * kMillisecond;
+constexpr Nanos kNearTrip = 40 * kMillisecond;
+constexpr int kFarFactor = 4;
 // A peer sends at most 50 pings a second, whatever the cluster's size.
 constexpr Nanos kLeastInterval = 200 * kMillisecond;
 constexpr Nanos kIntervalPerPeer = 20 * kMillisecond;
@@ -45,6 +47,8 @@ wire::Task<> Roll::watch(wire::Address peer) {
     neighbour.health.reset();
     if (reply) {
       neighbour.health = reply->health;
+      const Nanos trip = loop_.now() - sent;
+      neighbour.trip = std::min(trip, std::exchange(neighbour.last_trip, trip));
       neighbour.clock.add(sent, loop_.now(), reply->wall);
     }
     co_await wire::sleep(loop_, std::max(kLeastInterval, kIntervalPerPeer * std::ssize(neighbours_)));
@@ -103,6 +107,14 @@ bool Roll::responsive(const wire::Address& peer) const {
   return neighbour.health && loop_.now() - neighbour.ping_sent.value_or(loop_.now()) < kOverdueAfter;
 }
 
+bool Roll::near(const wire::Address& peer) const {
+  if (peer == self_ || !responsive(peer)) return peer == self_;
+  const Nanos trip = neighbours_.at(peer).trip;
+  return trip <= kNearTrip || std::ranges::none_of(neighbours_, [&](const auto& other) {
+           return responsive(other.first) && kFarFactor * other.second.trip < trip;
+         });
+}
+
 std::vector<wire::Address> Roll::responsive_peers() const {
   std::vector<wire::Address> result;
   for (const auto& [peer, record] : mirror_.state().peers) {
@@ -113,7 +125,7 @@ std::vector<wire::Address> Roll::responsive_peers() const {
 
 std::size_t Roll::rank(std::uint64_t turn) const {
   std::vector<wire::Address> line = responsive_peers();
-  std::erase_if(line, [&](const wire::Address& peer) { return !health(peer)->following; });
+  std::erase_if(line, [&](const wire::Address& peer) { return !health(peer)->following || !near(peer); });
   const auto place = static_cast<std::size_t>(std::ranges::find(line, self_) - line.begin());
   return place == line.size() ? place + 1 : (place + line.size() - turn % line.size()) % line.size();
 }

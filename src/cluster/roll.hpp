@@ -23,7 +23,7 @@ class Roll {
 
   // What this peer tells the others. Each part of the peer keeps its own fields up to date.
   Health& own_health();
-  // The lower median of the peers' clocks, once most of them have been read.
+  // The lower median of the peers' clocks, once most of them have been read. If that is only two, they must agree.
   std::optional<Time> time() const;
   // How far a peer's clock is ahead of that.
   Nanos clock_offset(const wire::Address& peer) const;
@@ -32,6 +32,8 @@ class Roll {
   std::optional<Health> health(const wire::Address& peer) const;
   // Whether it is live and has no ping overdue, so that an answer is worth waiting for.
   bool responsive(const wire::Address& peer) const;
+  // Whether it is responsive, and not far slower to answer than the others: work of many round trips can go to it.
+  bool near(const wire::Address& peer) const;
   // The responsive peers, by address.
   std::vector<wire::Address> responsive_peers() const;
   // How many peers come before this one in the line for a piece of shared work, which `turn` picks.
@@ -41,6 +43,7 @@ class Roll {
   struct Neighbour {
     std::optional<Health> health;
     std::optional<Nanos> ping_sent;  // while one is unanswered
+    Nanos last_trip = 0, trip = 0;   // the latter is the shorter of the last two
     wire::OffsetEstimator clock;
   };
 

@@ -52,6 +52,7 @@ std::vector<wire::Address> Exchange::likely_sources(StreamId stream, SliceId sli
     });
   }
   std::ranges::stable_partition(peers, [&](const wire::Address& peer) { return context_.roll.responsive(peer); });
+  std::ranges::stable_partition(peers, [&](const wire::Address& peer) { return context_.roll.near(peer); });
   return peers;
 }
 
