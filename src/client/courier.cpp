@@ -166,6 +166,8 @@ void Courier::locate(const wire::Address& peer) {
   directory_.peer(peer).asked_at = loop_.now();
   ask(peer, wire::Locate{from}, kAskTimeout, [=, this](const std::optional<wire::Locate::Reply>& reply) {
     if (!reply || reply->time == 0) return;
+    // The first round trip includes the handshake, all on the way out, which would put the clock ahead.
+    if (!std::exchange(directory_.peer(peer).met, true)) return locate(peer);
     if (clock_.observe(peer, sent, options_.own_clock(), reply->time, reply->uncertainty) && options_.on_clock_jump) {
       backlog_.clear(Fate::dropped);
       introductions_.clear();

@@ -23,6 +23,7 @@ class PeerHealth {
 
   bool down = false;   // its last call failed; only probes go to it
   Nanos asked_at = 0;  // for the time and the spans
+  bool met = false;    // it has told the time
 
  private:
   std::multiset<Nanos> puts_;  // when those in flight were sent
