@@ -101,6 +101,7 @@ bool Faults::operate() {
 }
 
 void Faults::give_up_lost_peers() {
+  gave_up_ = gave_up_ || !to_give_up_.empty();
   std::erase_if(to_give_up_,
                 [&](const Machine* lost) { return record_of(stage_.ledger, *lost)->given_up_through != 0; });
   if (!to_give_up_.empty() && random_.one_in(4)) any_machine().order(peer::Order::give_up, to_give_up_.back()->address);
@@ -260,13 +261,13 @@ Faults::Undo Faults::replace() {
 Faults::Undo Faults::lose_two_for_good() {
   if (leaving_ != nullptr || harmed_ != nullptr || cluster_.machines.size() >= kMaxMachines || !cluster_.all_ready())
     return nullptr;
-  lost_two_ = true;
   for (int lost = 0; lost < 2; ++lost) {
     harmed_ = to_give_up_.emplace_back(&any_machine());
     stage_.tell("{} is gone for good", harmed_->address);
-    harmed_->cut_power();
     harmed_->retired = beyond_repair_ = true;
   }
+  cluster_.oracle.excuse_reports(to_give_up_, cluster_.members());
+  for (Machine* lost : to_give_up_) lost->cut_power();
   while (cluster_.members().size() < 3) cluster_.add_machine();
   return nullptr;
 }

@@ -21,8 +21,8 @@ class Faults {
   void heal();
   // Call every tick. False until all of an operator's procedures are over.
   bool operate();
-  bool lost_for_good() const { return harmed_ != nullptr && harmed_->retired; }
-  bool lost_two() const { return lost_two_; }
+  bool only_draining() const { return leaving_ != nullptr && !leaving_->retired && to_give_up_.empty(); }
+  bool gave_up() const { return gave_up_; }
   bool may_be_corrupt(const Machine& machine) const { return beyond_repair_ && &machine == harmed_; }
 
  private:
@@ -83,7 +83,7 @@ class Faults {
   Machine* wrong_clock_;
   Machine* leaving_ = nullptr;
   std::vector<Machine*> to_give_up_;
-  bool lost_two_ = false, healed_ = false;
+  bool gave_up_ = false, healed_ = false;
 };
 
 }  // namespace holdup::sim

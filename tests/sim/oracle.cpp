@@ -94,11 +94,23 @@ void Oracle::check_current(const Machine& machine) const {
   }
 }
 
-bool Oracle::check_archive(const Machine& machine, bool two_disks_lost) const try {
+void Oracle::excuse_reports(const std::vector<Machine*>& lost, const std::vector<Machine*>& survivors) {
+  for (auto& [name, job] : jobs_) {
+    const auto last_held = [&name = name](const Machine* machine) {
+      const auto held = machine->boot()->reports.range(name);
+      return held ? held->last : 0;
+    };
+    const WindowId on_all_lost = last_held(std::ranges::min(lost, {}, last_held));
+    if (on_all_lost > last_held(std::ranges::max(survivors, {}, last_held))) job.excused_through = on_all_lost;
+  }
+}
+
+bool Oracle::check_archive(const Machine& machine) const try {
   bool whole = true;
   for (const auto& [name, job] : jobs_) {
     const auto held = machine.boot()->reports.read(name, 0, job.reports.size() + 1);
-    auto expected = two_disks_lost && !held.empty() ? job.reports.find(held.front().window) : job.reports.begin();
+    auto expected = job.reports.upper_bound(job.excused_through);
+    if (!held.empty() && held.front().window <= job.excused_through) expected = job.reports.find(held.front().window);
     for (const store::Published& report : held) {
       require(expected != job.reports.end() && pack(report) == pack(expected->second.published), name, report.window,
               "promise 2: {} lacks a report, or holds another than was published", machine.address);

@@ -33,9 +33,10 @@ class Oracle {
   bool caught_up() const;
   // A peer that answers for its reports has all that were published before it started.
   void check_current(const Machine& machine) const;
-  // It holds the published bytes, from the first report on, with no gap. False if it is still fetching some. Two
-  // disks may have been the only ones with the earliest.
-  bool check_archive(const Machine& machine, bool two_disks_lost) const;
+  // If reports are on the `lost` machines alone, a job's history may resume after them. All must be running.
+  void excuse_reports(const std::vector<Machine*>& lost, const std::vector<Machine*>& survivors);
+  // It holds the published bytes, from the first report on, with no gap. False if it is still fetching some.
+  bool check_archive(const Machine& machine) const;
   // Promise 1, promise 3, and that every report replays to the same bytes.
   void check_reports() const;
 
@@ -46,6 +47,7 @@ class Oracle {
     std::map<SegmentId, Blob> sent;
     std::set<SegmentId> acknowledged;
     Reports reports;
+    WindowId excused_through = 0;
   };
 
   enum class Life { unborn, alive, ended };

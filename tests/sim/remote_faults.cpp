@@ -145,8 +145,8 @@ Faults::Undo Faults::duplicate_source() {
 // The old run ends, dies or lingers, and the new one follows at once or later.
 Faults::Undo Faults::restart_job() {
   Job& job = random_.pick(cluster_.jobs);
-  // Only the time tells which of two runs is the later, so they begin further apart than a clock is uncertain.
-  if (job.restarting || stage_.world.now() - job.last_start < kSecond) return nullptr;
+  // Only the time tells which of two runs is the later, so they cannot begin in the same instant.
+  if (job.restarting || stage_.world.now() - job.last_start < 20 * kMillisecond) return nullptr;
   const std::uint64_t how = random_.below(3);
   job.restarting = how != 2;
   stage_.tell("{} {}", job.name, std::array{"ends", "dies", "is replaced"}.at(how));

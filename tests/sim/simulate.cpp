@@ -34,24 +34,25 @@ class Run {
     faults_.heal();
     tick();
     const WindowId healed = window_at(stage_.world.now());
-    // A drain copies all that the peer has kept, so it is held to a pace: twice that at which the events came.
+    // A drain copies all that the peer has kept, so it alone is held to a pace: twice that at which the events came.
+    const Nanos drained_by = stage_.world.now() + kRecoverWithin + (stage_.world.now() - World::kStart) / 2;
+    await("the peers to be ready", [&] { return (settled_ || faults_.only_draining()) && cluster_.all_ready(); });
+    await("a complete report", [&] { return complete_reports_since(healed); });
     await(
-        "the operator's orders", [&] { return settled_; }, kRecoverWithin + (stage_.world.now() - World::kStart) / 2);
-    await("the peers to be ready", [&] { return cluster_.all_ready(); });
+        "the drain", [&] { return settled_ && cluster_.all_ready(); }, drained_by - stage_.world.now());
     await("a complete report", [&] { return complete_reports_since(healed); });
     if (singly_) check_undisturbed();
 
     for (Job& job : cluster_.jobs) job.finish();
-    // A source cannot learn the fate of its last segments from holders that never come back, and exits without.
+    // A source cannot learn the fate of its last segments from holders that were given up, and exits without.
     const Nanos exit_at =
-        faults_.lost_for_good() ? stage_.world.now() + kRecoverWithin / 2 : std::numeric_limits<Nanos>::max();
+        faults_.gave_up() ? stage_.world.now() + kRecoverWithin / 2 : std::numeric_limits<Nanos>::max();
     await("the sources to finish",
           [&] { return stage_.world.now() > exit_at || std::ranges::all_of(cluster_.jobs, &Job::done); });
     await("the last reports", [&] { return oracle_.caught_up(); });
     await("every peer to have every report", [&] {
-      return std::ranges::all_of(cluster_.members(), [&](const Machine* machine) {
-        return oracle_.check_archive(*machine, faults_.lost_two());
-      });
+      return std::ranges::all_of(cluster_.members(),
+                                 [&](const Machine* machine) { return oracle_.check_archive(*machine); });
     });
     oracle_.check_reports();
     return stage_.random.next();
