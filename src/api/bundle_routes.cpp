@@ -142,6 +142,8 @@ Response get_bundle(const Call& call) {
   });
   if (best != pins.rend() && overlap(*best) > 0 && (!live || best->windows.from <= asked.from))
     return serve_pin(call, *best);
+  // More would age out while the user asked again.
+  if (live) return serve_live(call, *live, std::move(slot));
   call.asked_and_held();
   throw aged_out(call, call.held(), pins);
 }

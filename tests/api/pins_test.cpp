@@ -103,7 +103,8 @@ TEST_F(AgedOut, OtherTimesGetWhatIsLeftOrAMessage) {
   EXPECT_EQ(download(other, query(40, 45)).windows, span(40, 45));
   EXPECT_EQ(download(other, "").windows, span(44, 60));
   EXPECT_THAT([&] { download(other, query(2, 4)); }, refuses(Code::gone, "pinned from 2027-01-15T08:00:15Z"));
-  EXPECT_THAT([&] { download(other, query(26, 60)); }, refuses(Code::gone, "the cluster has them from"));
+  EXPECT_EQ(download(other, query(26, 60)).windows, span(44, 60));
+  EXPECT_THAT([&] { download(other, query(26, 35)); }, refuses(Code::gone, "the cluster has them from"));
 }
 
 TEST(Pinner, CountsAnOnsetThatItCouldNotKeep) {
