@@ -23,6 +23,18 @@ engine of the time got 400 of them right in every window.
 
 The suite's tuning set went from 27 wrong windows to 26, with the same 5 silent and no false ones.
 
+## Three hours of healthy jobs
+
+Every shape then ran healthy on a new seed: as it was, with runs jittered by 40%, and with 25% and no `records` or `output`.
+Of 10,800 windows, 170 were accused. Of those, 73 were in jobs with a few uneven runs a window, and 97 in one with Zipf keys
+and no `records`. The root was shared: "four deviations from its like" took the deviation from five or so values in one window,
+and those are often close together by luck. Each operator now keeps its usual scatter. An instance whose runs are few or
+uncounted must be six of those above its like, and in a job of long steps so must its latest run.
+
+That left 7 windows, all with 700 ms steps and 40% jitter, which is still far above one an hour for such a job. The suite did
+not move, and `training-straggler` went from 1,039 right windows of 1,058 to 1,042. The price: pauses that cost a third of
+the throughput, in 700 ms steps with 12% jitter, were named after four windows and now are not in seven.
+
 ## A wrong turn
 
 For the uneven tasks we first asked for more deviations from the like when runs were few. It changed nothing: that job's
@@ -32,5 +44,4 @@ sums were pooled, and the rule left those alone. The sign of chance was across w
 
 - A shard with three times the records doubled a paced job's latency at 40% busy, and is not named. A healthy job with Zipf
   keys looks the same, and the format does not say what latency users can bear.
-- Without `records`, a worker that always has 1.6x the work is sometimes a slow worker.
 - One dead link, while everything else flows and outputs go on, is not reported: the job is not stalled.

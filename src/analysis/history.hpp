@@ -38,6 +38,7 @@ struct Track {
 // How one operator usually behaves.
 struct Habit {
   std::int64_t cost = 0;  // picoseconds for a record, or for a run if it counts none
+  Ratio scatter = 0;      // how far a typical instance's cost is from that
   Nanos longest_run = 0;  // of a typical instance in a window
   Ratio busy = 0;         // the part of a window that it spends there
   std::int64_t work = 0;  // of all instances in a window, as in Instance

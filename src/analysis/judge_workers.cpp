@@ -8,6 +8,7 @@ namespace {
 using Kind = Culprit::Kind;
 
 constexpr std::size_t kSuspects = 8, kBusiest = 4;
+constexpr std::int64_t kManyRuns = 8 * Instance::kParts;
 
 // What is known of a group apart from its operators.
 struct Standing {
@@ -206,6 +207,8 @@ class WorkerJudge {
       finding.strength = Strength::none;
     } else if (median(pooled.times) < times(kWindowLength / 25, load_.windows) && pooled.slowness() < percent(1000)) {
       finding.strength = std::min(finding.strength, Strength::fading);  // the operator is a sideline, with few runs
+    } else if (finding.culprit.kind != Kind::skew && ratio(latest.cost(), cost) < reach_of_chance(pooled)) {
+      finding.strength = std::min(finding.strength, Strength::fading);
     } else if (latest.longest_run >= kWindowLength && finding.strength >= Strength::weak) {
       finding.strength = Strength::strong;  // each sighting is a whole step
     }
@@ -251,6 +254,14 @@ class WorkerJudge {
     finding.evidence.insert(finding.evidence.begin(), {"pause_us", pause / kMicrosecond, usual / kMicrosecond});
   }
 
+  // How slow a healthy instance can look, when its runs are few or of unknown size. One window's handful of others may
+  // be close together by luck, so this goes by the operator's past.
+  Ratio reach_of_chance(const Contrast& c) const {
+    const auto habit = now_.before.habits.find(c.op);
+    const bool well_measured = c.stage->counts_records && c.ours.runs >= kManyRuns;
+    return well_measured || habit == now_.before.habits.end() ? kOne : kOne + 6 * habit->second.scatter;
+  }
+
   Strength weigh_slowness(const Contrast& c, Ratio excess, Ratio busy) const {
     const Ratio slowness = c.slowness();
     // A few uncounted runs that dwarf all others are other work under the same name, such as a serial section.
@@ -260,13 +271,13 @@ class WorkerJudge {
     if (c.ours.time < times(median(c.times), percent(90))) return Strength::none;
     if (slowness < percent(112) || excess < percent(1)) return Strength::none;
     const bool apart = deviations(c.ours.cost(), c.costs) >= 4 && stands_out(c.ours.cost(), c.costs);
-    if (slowness < percent(118) || excess < percent(3) || !apart) return Strength::fading;
+    if (slowness < std::max(percent(118), reach_of_chance(c)) || excess < percent(3) || !apart) return Strength::fading;
     if (busy < percent(15) && slowness < percent(200)) return Strength::fading;
     if (slowness < percent(135) || excess < percent(6)) return Strength::weak;
     const Ratio steady = times(slowness, ratio(c.ours.time - c.ours.longest_run, c.ours.time));
     const bool one_long_run = c.ours.runs >= 4 * Instance::kParts && steady < percent(110);
     if (slowness < percent(170) || excess < percent(15) || one_long_run) return Strength::fair;
-    const bool many_runs = c.ours.runs >= 8 * Instance::kParts && !load_.pooled;
+    const bool many_runs = c.ours.runs >= kManyRuns && !load_.pooled;
     return steady >= percent(250) && excess >= percent(40) && many_runs && busy >= percent(80) ? Strength::overwhelming
                                                                                                : Strength::strong;
   }

@@ -156,6 +156,15 @@ std::int64_t Stage::typical_cost() const {
   return median(costs);
 }
 
+Ratio Stage::scatter() const {
+  if (instances.size() < 3) return 0;
+  const std::int64_t typical = typical_cost();
+  std::vector<std::int64_t> distances;
+  distances.reserve(instances.size());
+  for (const Instance& instance : instances) distances.push_back(std::abs(instance.cost() - typical));
+  return ratio(median(distances), typical);
+}
+
 Workload measure_window(const Case& now) {
   std::vector<std::int64_t> counting(now.seen.ops.size());  // above 0 if a quarter of the instances count records
   std::vector<Nanos> announced(counting.size());  // above 0 if most of the time is in runs that have a `run` event
@@ -214,6 +223,7 @@ void learn_habits(const Workload& load, History& next) {
     if (stage.counts_records && !habit.counts_records) habit = {.counts_records = true};
     habit.windows = std::min(habit.windows + 1, kHabitWindows);
     habit.cost += (stage.typical_cost() - habit.cost) / habit.windows;
+    habit.scatter += (stage.scatter() - habit.scatter) / habit.windows;
     habit.busy +=
         (ratio(stage.typical(&Instance::time), times(kWindowLength, load.windows)) - habit.busy) / habit.windows;
     habit.work += (scale(stage.total(&Instance::work), kOne, load.windows) - habit.work) / std::min(habit.windows, 2);

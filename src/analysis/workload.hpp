@@ -37,6 +37,8 @@ struct Stage {
   std::int64_t typical(std::int64_t Instance::*field) const;
   std::int64_t total(std::int64_t Instance::*field) const;
   std::int64_t typical_cost() const;
+  // The median distance of the instances' costs from the typical one, as a part of it; 0 if they are too few.
+  Ratio scatter() const;
 };
 
 struct Workload {

@@ -71,6 +71,20 @@ TEST(Lookalikes, AStragglerThatIsANewWorkerEveryFewSecondsIsChance) {
   EXPECT_THAT(findings_in(reports(rounds(8, 12, work), 12)), testing::IsEmpty());
 }
 
+// Each step takes between 0.5 and 1 s, evenly.
+Nanos uneven_step(WorkerId id, Nanos now) { return ms(500) + ms(mix(id, now) % 500); }
+
+TEST(Lookalikes, UnevenLongStepsAccuseNobody) {
+  const std::vector<Json> all = reports(rounds(6, 300, uneven_step), 300);
+  EXPECT_THAT(findings_in({all.begin() + 10, all.end()}), testing::IsEmpty());
+}
+
+TEST(Lookalikes, AStragglerStandsOutFromUnevenLongSteps) {
+  const auto work = [](WorkerId id, Nanos now) { return uneven_step(id, now) * (id == 3 && now > ms(20'000) ? 3 : 1); };
+  const std::vector<Json> all = reports(rounds(6, 50, work), 50);
+  for (int window = 30; window < 50; ++window) EXPECT_EQ(all[window]["verdict"].value("worker", -1), 3) << window;
+}
+
 TEST(Lookalikes, AnUnevenPartitionThatKeepsUpIsNoSkew) {
   Script script(6);
   for (WorkerId id = 0; id < 6; ++id) {
