@@ -61,4 +61,4 @@ out of line took about 0.7 ns from `add`.
 
 **Decoding misses its goal**, at 5.7 ns at best. To go further the analysis must stop asking for events in time order.
 Operator totals are sums over a group's gap column, and sends are already grouped by channel; only the few workers that a
-path visits need the merge. The format allows that as it is.
+path visits need the merge. The format allows that as it is. [The engine's speed](engine-speed.md) tells what came of this.

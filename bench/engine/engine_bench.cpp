@@ -1,5 +1,6 @@
 // The engine's CPU time and memory for each event, on one core and with no cluster. It cuts two windows of the virtual
-// job, in which worker 7 is a straggler, into segments, and analyses them several times.
+// job, in which worker 7 is a straggler, into segments, and analyses them several times. The first run also pays for
+// fresh memory. It exits with 1 unless the second window names the straggler.
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
@@ -32,8 +33,9 @@ void record_island(const synth::Settings& settings, const synth::Scenario& scena
   std::vector<std::pair<synth::Timeline, segment::Cutter>> workers;
   for (WorkerId worker = first; worker < first + timetable.size(); ++worker) {
     const auto keep = [&](Blob bytes) { into[segment::peek(bytes.view()).slice].push_back(std::move(bytes)); };
-    workers.emplace_back(synth::Timeline(timetable, worker),
-                         segment::Cutter({worker, 1}, {}, slice_at(scenario.start), [](segment::OpId op) { return kOps.at(op); }, keep));
+    workers.emplace_back(synth::Timeline(timetable, worker), segment::Cutter(
+                                                                 {worker, 1}, {}, slice_at(scenario.start),
+                                                                 [](segment::OpId op) { return kOps.at(op); }, keep));
   }
   std::vector<synth::Event> events;
   while (timetable.input_end() <= window_start(kFirst + kWindows) + kSliceLength) {
@@ -65,9 +67,9 @@ Run analyse(Recording& recording, std::uint32_t workers, WindowId earliest) {
   std::map<SliceId, analysis::Slice> slices;
   double clock_ns = cpu_ns();
   const auto charge = [&](std::size_t part) {
-const double before_ns = std::exchange(clock_ns, cpu_ns());
-run.cpu_ns.at(part) += clock_ns - before_ns;
-};
+    const double before_ns = std::exchange(clock_ns, cpu_ns());
+    run.cpu_ns.at(part) += clock_ns - before_ns;
+  };
   std::string report;
   for (WindowId window = kFirst; window < kFirst + kWindows; ++window) {
     analysis::Inquiry inquiry({"bench", 1, workers, window, earliest});
@@ -123,9 +125,11 @@ int bench(int argc, char** argv) {
   for (int repeat = 0; repeat < repeats; ++repeat) {
     const Run run = analyse(recording, settings.workers, window_at(scenario.start));
     fmt::print("{:5.1f} ns an event:", run.total_ns() / events);
-    for (std::size_t part = 0; part < kParts.size(); ++part) fmt::print(" {} {:.1f},", kParts.at(part), run.cpu_ns.at(part) / events);
+    for (std::size_t part = 0; part < kParts.size(); ++part)
+      fmt::print(" {} {:.1f},", kParts.at(part), run.cpu_ns.at(part) / events);
     fmt::print(" {:.1f} bytes; {} {}, digest {:08x}\n", static_cast<double>(run.peak_bytes) * kWindows / events,
-               run.verdict.value("kind", ""), run.verdict.value("worker", -1), static_cast<std::uint32_t>(hash(run.reports)));
+               run.verdict.value("kind", ""), run.verdict.value("worker", -1),
+               static_cast<std::uint32_t>(hash(run.reports)));
     right &= run.verdict.value("worker", -1) == kStraggler;
   }
   return right ? 0 : 1;
@@ -134,9 +138,7 @@ int bench(int argc, char** argv) {
 }  // namespace
 }  // namespace holdup
 
-int main(int argc, char** argv) try {
-  return holdup::bench(argc, argv);
-} catch (const std::exception& error) {
+int main(int argc, char** argv) try { return holdup::bench(argc, argv); } catch (const std::exception& error) {
   std::fprintf(stderr, "%s\n", error.what());
   return 2;
 }
