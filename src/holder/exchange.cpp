@@ -25,16 +25,13 @@ Exchange::Exchange(cluster::Context& context, store::SegmentStore& store, Commit
 wire::Task<cluster::Fetch::Reply> Exchange::serve(cluster::Fetch request) {
   const StreamId stream = request.stream;
   auto read = [&store = store_, request = std::move(request)] {
-    cluster::Fetch::Reply reply;
+    const std::uint64_t damaged = store.usage().damaged;
+    const std::vector<segment::Key> keys(request.keys.begin(), request.keys.end());
+    cluster::Fetch::Reply reply{.blobs = store.read(request.stream, request.slice, keys, kFetchBytes)};
     std::size_t bytes = 0;
-    for (const segment::Key& key : request.keys) {
-      reply.more = bytes >= kFetchBytes;
-      if (reply.more) break;
-      for (Blob& blob : store.read(request.stream, request.slice, {&key, 1})) {
-        bytes += blob.size();
-        reply.blobs.push_back(std::move(blob));
-      }
-    }
+    for (const Blob& blob : reply.blobs) bytes += blob.size();
+    // Damage may have kept a reply from filling up.
+    reply.more = bytes >= kFetchBytes || store.usage().damaged != damaged;
     return reply;
   };
   return wire::offload(context_.loop, wire::Lane::disk, std::move(read), stream);

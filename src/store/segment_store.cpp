@@ -25,8 +25,15 @@ struct SliceIndex {
   std::vector<Located> segments;  // by key
   bool intact = true;
 
-  auto position(segment::Key key) {
-    return std::ranges::lower_bound(segments, key, {}, [](const Located& each) { return each.entry.key; });
+  static segment::Key key_of(const Located& each) { return each.entry.key; }
+  auto position(segment::Key key) { return std::ranges::lower_bound(segments, key, {}, key_of); }
+  // Of a key that is there twice, the later stays. Inserting one at a time would be quadratic in the workers.
+  void merge(std::vector<Located> added) {
+    std::ranges::stable_sort(added, {}, key_of);
+    const auto middle = segments.insert(segments.end(), added.begin(), added.end());
+    std::ranges::inplace_merge(segments, middle, {}, key_of);
+    const auto earlier = std::ranges::unique(segments.rbegin(), segments.rend(), {}, key_of);
+    segments.erase(segments.begin(), earlier.begin().base());
   }
   Located* find(segment::Key key) {
     const auto found = position(key);
@@ -76,20 +83,21 @@ struct SegmentStore::Impl {
   void index(std::uint64_t number, std::span<const LogEntry> entries) {
     const std::scoped_lock lock(mutex);
     Held& held = logs.at(number);
+    std::map<SliceKey, std::vector<Located>> added;
     for (const LogEntry& entry : entries) {
       const SliceKey key{entry.slice, entry.stream};
-      SliceIndex& slice = slices[key];
-      if (Located* known = slice.find(entry.key)) {
-        *known = {entry, number};
-      } else {
-        slice.segments.insert(slice.position(entry.key), {entry, number});
-        ++segments;
-      }
+      added[key].push_back({entry, number});
       const auto place = std::ranges::lower_bound(held.slices, key);
       if (place == held.slices.end() || *place != key) held.slices.insert(place, key);
       Part& part = held.parts[entry.stream];
       part.newest = std::max(part.newest, entry.slice);
       part.cost_bytes += std::max<std::uint64_t>(entry.size, budget_bytes / max_segments + 1);
+    }
+    for (auto& [key, list] : added) {
+      SliceIndex& slice = slices[key];
+      segments -= slice.segments.size();
+      slice.merge(std::move(list));
+      segments += slice.segments.size();
     }
   }
 
@@ -299,13 +307,18 @@ SegmentStore::Listing SegmentStore::list(StreamId stream, SliceId slice) const {
   return listing;
 }
 
-std::vector<Blob> SegmentStore::read(StreamId stream, SliceId slice, std::span<const segment::Key> keys) {
+std::vector<Blob> SegmentStore::read(StreamId stream, SliceId slice, std::span<const segment::Key> keys,
+                                     std::size_t enough_bytes) {
   std::vector<Fetch> fetches;
+  std::size_t bytes = 0;
   {
     const std::scoped_lock lock(impl_->mutex);
     for (const segment::Key key : keys) {
       const Located* at = impl_->find(stream, slice, key);
-      if (at != nullptr) fetches.push_back({*at, impl_->logs.at(at->log).log, impl_->recent.find(*at)});
+      if (at == nullptr) continue;
+      fetches.push_back({*at, impl_->logs.at(at->log).log, impl_->recent.find(*at)});
+      bytes += at->entry.size;
+      if (bytes >= enough_bytes) break;
     }
   }
   read_all(fetches);

@@ -53,7 +53,9 @@ class SegmentStore {
   Appended append(std::span<const Item> items, Origin origin = Origin::source);
   Listing list(StreamId stream, SliceId slice) const;
   // Those of the keys that it holds, verified, in the order given. One that is damaged is forgotten.
-  std::vector<Blob> read(StreamId stream, SliceId slice, std::span<const segment::Key> keys);
+  // It stops after the one that reaches `enough_bytes`.
+  std::vector<Blob> read(StreamId stream, SliceId slice, std::span<const segment::Key> keys,
+                         std::size_t enough_bytes = SIZE_MAX);
   // From now each of these streams' slices from the one given on is kept, and the rest may be evicted, oldest first.
   // Nothing is evicted before the first call.
   void protect(std::map<StreamId, SliceId> keep_from);
