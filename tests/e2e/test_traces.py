@@ -1,7 +1,9 @@
 """Trace files and the cluster give one analysis: feed, analyze, export and replay."""
 
+import ctypes
 import gzip
 import json
+import struct
 import subprocess
 import time
 from collections import Counter
@@ -162,3 +164,30 @@ def test_replay_refuses_a_damaged_bundle(tmp_path: Path) -> None:
     bundle.write_bytes(bundle.read_bytes()[:-20])
     result = holdup("replay", bundle)
     assert result.returncode == 2 and "truncated" in result.stderr
+
+
+def doctored(bundle: bytes, old: bytes, new: bytes) -> bytes:
+    """The bundle with some text replaced by as much other text, and with checksums that match it."""
+    xxh3 = ctypes.CDLL("libxxhash.so.0").XXH3_64bits_withSeed
+    xxh3.argtypes, xxh3.restype = [ctypes.c_char_p, ctypes.c_size_t, ctypes.c_uint64], ctypes.c_uint64
+    head = struct.Struct("<BIQ")
+    result, checksum = bundle[:12], 0
+    while len(result) < len(bundle):
+        kind, size, _ = head.unpack_from(bundle, len(result))
+        start = len(result) + head.size
+        payload = bundle[start:][:size].replace(old, new)
+        checksum = xxh3(payload, size, checksum + kind)
+        result += head.pack(kind, size, checksum) + payload
+    return result
+
+
+@pytest.mark.parametrize(
+    "old, new, said",
+    [(b'"events":80', b'"events":81', "differs in: events"), (b'"engine":1', b'"engine":9', "Engine 9")],
+)
+def test_replay_says_what_differs(tmp_path: Path, old: bytes, new: bytes, said: str) -> None:
+    bundle = tmp_path / "a.bundle"
+    assert holdup("export", "--trace", EXAMPLES / "ping-pong.jsonl", "--out", bundle).returncode == 0
+    bundle.write_bytes(doctored(bundle.read_bytes(), old, new))
+    result = holdup("replay", bundle)
+    assert result.returncode == 1 and said in result.stdout, result
