@@ -40,7 +40,7 @@ side. `build/engine_bench` gives the same measure with no cluster.
 | the stitch's index in scratch memory, and made again only for a walk or look-up | 16.5 to 17 |
 | messages counted from the columns, not in the builder | 16 to 17; 23 in the worst pair |
 
-The first and last rows are three fresh seeds at 400 workers, and the others one seed. None of these steps changed a
+The first and last rows are three fresh seeds at 400 workers, and the others one seed at 100 or 400. None of these steps changed a
 report: I compared the recordings in `tests/data`, six exported bundles and, with a throwaway fuzzer, every answer's bytes
 for 400 random jobs with gaps, restarts and repeated seqs.
 
@@ -92,6 +92,9 @@ With islands, and with 80 ms between the halves, the straggler is not named in t
 code or the new. With islands a cluster did not name it in ten.
 
 Memory for each event fell only from 23 bytes to 20. What a peer gains is that it is freed sooner and shared between threads.
+
+`analyze --threads 1` on a bundle of 240M events took 4.2 s of user time, and 0.7 to 3.5 s in the kernel, at a load
+average of 76: 31M to 49M events a second, from 15M to 20M. That misses the goal of 60M. It was never timed on a quiet machine.
 
 ## The shipper
 
