@@ -14,6 +14,8 @@ set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 set(CMAKE_LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers)
+# In a unity build GCC takes each .cpp file for a header, and warns of its types in unnamed namespaces.
+add_compile_options($<$<COMPILE_LANG_AND_ID:CXX,GNU>:-Wno-subobject-linkage>)
 if(HOLDUP_SANITIZE)
   add_compile_options(-fsanitize=${HOLDUP_SANITIZE} -fno-sanitize-recover=all -fno-omit-frame-pointer -O1 -g1)
   add_link_options(-fsanitize=${HOLDUP_SANITIZE})
@@ -46,10 +48,19 @@ function(holdup_module name)
   target_link_libraries(holdup_${name} ${scope} ${ARGN})
 endfunction()
 
+# For a target whose files spend most of their compile time on the same templates. CMAKE_UNITY_BUILD=OFF undoes it.
+function(holdup_compile_together target)
+  if(NOT DEFINED CMAKE_UNITY_BUILD)
+    set_target_properties(${target} PROPERTIES UNITY_BUILD ON)
+  endif()
+endfunction()
+
 # holdup_test(NAME LIBRARY...): the GoogleTest program NAME_test, from every .cpp file in this directory.
 function(holdup_test name)
   file(GLOB sources CONFIGURE_DEPENDS *.cpp)
   add_executable(${name}_test ${sources})
+  holdup_compile_together(${name}_test)
+  target_compile_options(${name}_test PRIVATE -O1)
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_compile_definitions(${name}_test PRIVATE HOLDUP_TEST_DATA="${PROJECT_SOURCE_DIR}/tests/data")
   target_link_libraries(${name}_test PRIVATE GTest::gmock_main ${ARGN})

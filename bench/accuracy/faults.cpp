@@ -6,7 +6,7 @@ namespace holdup::accuracy {
 namespace {
 
 using std::to_string;
-using Result = std::optional<Injection>;
+using MaybeInjection = std::optional<Injection>;
 using Links = std::vector<std::pair<WorkerId, WorkerId>>;
 
 constexpr double kLeastFactor = 1.25, kMostFactor = 6;
@@ -27,12 +27,14 @@ Injection slowed(const WorkerSet& workers, Op op, Answer right) {
   return {{Effect::slow, workers, {}, op}, kLeastFactor, kMostFactor, {std::move(right)}};
 }
 
-Result straggler(const Site& site) { return slowed(only(site.victim), Op::work, in_work("slow_worker", site.victim)); }
-Result slow_thread(const Site& site) {
+MaybeInjection straggler(const Site& site) {
+  return slowed(only(site.victim), Op::work, in_work("slow_worker", site.victim));
+}
+MaybeInjection slow_thread(const Site& site) {
   return slowed(only(site.victim), Op::none, on_worker("slow_worker", site.victim));
 }
 
-Result slow_process(const Site& site) {
+MaybeInjection slow_process(const Site& site) {
   const Layout& layout = site.job.layout;
   if (layout.process_of(site.victim).count() < 2 || layout.process_of(site.victim) == layout.host_of(site.victim)) {
     return std::nullopt;
@@ -41,7 +43,7 @@ Result slow_process(const Site& site) {
                 {{"kind", "slow_worker"}, {"process", layout.process_name(site.victim)}, {"worker", ""}});
 }
 
-Result slow_host(const Site& site) {
+MaybeInjection slow_host(const Site& site) {
   const Layout& layout = site.job.layout;
   const WorkerSet host = layout.host_of(site.victim);
   const std::size_t inside = std::ranges::count_if(site.job.suspects, [&host](WorkerId id) { return host[id]; });
@@ -51,7 +53,7 @@ Result slow_host(const Site& site) {
 }
 
 // Where every worker runs every operator, a slower one leaves a job that looks as even as it did.
-Result slow_operator(const Site& site) {
+MaybeInjection slow_operator(const Site& site) {
   WorkerSet all;
   for (const WorkerId id : site.job.suspects) all.set(id);
   Injection injection = slowed(all, Op::work, on_operator(Op::work));
@@ -60,18 +62,18 @@ Result slow_operator(const Site& site) {
 }
 
 // With no like to compare it with, a slow hub is both a slow worker and a slow stage.
-Result slow_hub(const Site& site) {
+MaybeInjection slow_hub(const Site& site) {
   if (!site.job.hub) return std::nullopt;
   Injection injection = slowed(only(*site.job.hub), Op::merge, on_operator(Op::merge));
   injection.right.push_back(on_worker("slow_worker", *site.job.hub));
   return injection;
 }
 
-Result hot_keys(const Site& site) {
+MaybeInjection hot_keys(const Site& site) {
   return Injection{{Effect::skew, only(site.victim)}, kLeastFactor, kMostFactor, {in_work("skew", site.victim)}};
 }
 
-Result pauses(const Site& site) {
+MaybeInjection pauses(const Site& site) {
   return Injection{{Effect::pause, only(site.victim)},
                    0.04 * kPausePeriod,
                    0.6 * kPausePeriod,
@@ -79,8 +81,8 @@ Result pauses(const Site& site) {
 }
 
 // A stop that finds the worker waiting looks like a hitch in its network.
-Result stops(const Site& site) {
-  Result injection = pauses(site);
+MaybeInjection stops(const Site& site) {
+  MaybeInjection injection = pauses(site);
   injection->fault.effect = Effect::stop;
   injection->tolerated.push_back(on_worker("slow_network", site.victim));
   return injection;
@@ -97,7 +99,7 @@ Links links_in_use(const Site& site, const WorkerSet& senders, const WorkerSet& 
 }
 
 // A verdict is right if, of the links in use, it covers just those that the fault does. The narrowest comes first.
-Result on_network(const Site& site, Effect effect, const WorkerSet& senders, const WorkerSet& receivers) {
+MaybeInjection on_network(const Site& site, Effect effect, const WorkerSet& senders, const WorkerSet& receivers) {
   const Links links = links_in_use(site, senders, receivers);
   if (links.empty()) return std::nullopt;
   const double most = std::max(kMostDelay, 2 * static_cast<double>(site.job.step));
@@ -124,27 +126,27 @@ Result on_network(const Site& site, Effect effect, const WorkerSet& senders, con
 }
 
 template <Effect effect>
-Result one_link(const Site& site) {
+MaybeInjection one_link(const Site& site) {
   return site.feeder ? on_network(site, effect, only(*site.feeder), only(site.victim)) : std::nullopt;
 }
 
 template <bool whole_host, bool outward>
-Result network_card(const Site& site) {
+MaybeInjection network_card(const Site& site) {
   const WorkerSet inside = whole_host ? site.job.layout.host_of(site.victim) : only(site.victim);
   return on_network(site, Effect::delay, outward ? inside : ~inside, outward ? ~inside : inside);
 }
 
-Result between_hosts(const Site& site) {
+MaybeInjection between_hosts(const Site& site) {
   const Layout& layout = site.job.layout;
   if (!site.feeder || layout.host_of(site.victim)[*site.feeder]) return std::nullopt;
   return on_network(site, Effect::delay, layout.host_of(*site.feeder), layout.host_of(site.victim));
 }
 
-Result frozen(const Site& site) {
+MaybeInjection frozen(const Site& site) {
   return Injection{{Effect::freeze, only(site.victim)}, 0, 0, {on_worker("silent_worker", site.victim)}};
 }
 
-Result dead_link(const Site& site) {
+MaybeInjection dead_link(const Site& site) {
   if (!site.feeder) return std::nullopt;
   return Injection{{Effect::drop, only(*site.feeder), only(site.victim)},
                    0,
@@ -153,7 +155,7 @@ Result dead_link(const Site& site) {
                    {on_link("slow_link", *site.feeder, site.victim)}};
 }
 
-Result deadlock(const Site& site) {
+MaybeInjection deadlock(const Site& site) {
   const std::vector<WorkerId>& all = site.job.suspects;
   const WorkerId other = site.feeder.value_or(site.victim == all.front() ? all.back() : all.front());
   const std::string cycle = to_string(std::min(other, site.victim)) + "," + to_string(std::max(other, site.victim));

@@ -120,13 +120,13 @@ Job deep(WorkerId size) {
   return streaming({{stages, true, Pressure::waits, 0, 5 * kMillisecond}});
 }
 
-constexpr Shape kShapes[] = {
+constexpr Shape kHeldOutShapes[] = {
     {"tree", tree}, {"butterfly", butterfly}, {"training", training}, {"scatter-gather", scatter_gather},
     {"deep", deep},
 };
 
 }  // namespace
 
-std::span<const Shape> held_out_shapes() { return kShapes; }
+std::span<const Shape> held_out_shapes() { return kHeldOutShapes; }
 
 }  // namespace holdup::accuracy

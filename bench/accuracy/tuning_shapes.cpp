@@ -117,7 +117,7 @@ Job branches(WorkerId size) {
 
 constexpr Nanos kFlush = 20 * kMillisecond;
 
-constexpr Shape kShapes[] = {
+constexpr Shape kTuningShapes[] = {
     {"barrier", barrier},
     {"collective", collective},
     {"ring", ring},
@@ -163,6 +163,6 @@ constexpr Shape kShapes[] = {
 
 }  // namespace
 
-std::span<const Shape> tuning_shapes() { return kShapes; }
+std::span<const Shape> tuning_shapes() { return kTuningShapes; }
 
 }  // namespace holdup::accuracy

@@ -11,3 +11,4 @@ file(GLOB web_files CONFIGURE_DEPENDS ${web}/*.css ${web}/*.html ${web}/*.js ${w
 add_custom_command(OUTPUT web_files.cpp DEPENDS embed.cmake ${web_files} VERBATIM
   COMMAND ${CMAKE_COMMAND} "-DFILES=${web_files}" -DOUTPUT=web_files.cpp -P ${CMAKE_CURRENT_SOURCE_DIR}/embed.cmake)
 target_sources(holdup_api PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/web_files.cpp)
+set_source_files_properties(${CMAKE_CURRENT_BINARY_DIR}/web_files.cpp PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)

@@ -14,9 +14,9 @@ namespace {
 
 constexpr int kVersion = 1;
 constexpr std::string_view kSuffix = ".summaries";
-constexpr std::size_t kReportsPerRead = 64;
+constexpr std::size_t kReportsPerStep = 64;
 constexpr auto kSweepPeriod = std::chrono::minutes(1);
-constexpr auto kPollPeriod = std::chrono::milliseconds(250);
+constexpr auto kIndexPeriod = std::chrono::milliseconds(250);
 
 struct SummaryFile {
   int version = kVersion;
@@ -78,7 +78,7 @@ void Index::run(const std::stop_token& stop) {
     }
     if (update_all()) continue;
     std::unique_lock lock(mutex_);
-    wanted_.wait_for(lock, stop, kPollPeriod, [&] { return std::exchange(is_wanted_, false); });
+    wanted_.wait_for(lock, stop, kIndexPeriod, [&] { return std::exchange(is_wanted_, false); });
   }
 }
 
@@ -114,7 +114,7 @@ bool Index::update(const store::ReportStore::Range& range) {
   if (job.history.latest().window >= range.last) return false;
 
   const std::vector<store::Published> batch =
-      reports_.read(range.job, job.history.latest().window + 1, kReportsPerRead);
+      reports_.read(range.job, job.history.latest().window + 1, kReportsPerStep);
   for (const store::Published& report : batch) {
     if (report.previous != job.history.latest().window) job.unsaved.clear();
     if (job.unsaved.empty()) job.before_unsaved = report.previous;
@@ -126,7 +126,7 @@ bool Index::update(const store::ReportStore::Range& range) {
     advanced_.notify_all();
     if (job.unsaved.size() == kReportsPerFile) save(range.job, job);
   }
-  return batch.size() == kReportsPerRead;
+  return batch.size() == kReportsPerStep;
 }
 
 Index::Job Index::load(const store::ReportStore::Range& range) {

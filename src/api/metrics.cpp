@@ -12,7 +12,7 @@ namespace holdup::api {
 namespace {
 
 // Short, because with many jobs to index a scrape must still end in time.
-constexpr auto kIndexPatience = std::chrono::milliseconds(20);
+constexpr auto kScrapePatience = std::chrono::milliseconds(20);
 
 using Labels = std::vector<std::pair<std::string_view, std::string>>;
 
@@ -118,7 +118,7 @@ Response get_metrics(const Call& call) {
   // An old answer is left out, so that it can neither hold an alert nor pass for good health.
   for (const store::ReportStore::Range& range : call.services.backend.reports().jobs()) {
     if (!status.current || !is_fresh(range.last, status.time)) continue;
-    call.services.index.read(range.job, std::max(range.first, range.last - 1), kIndexPatience,
+    call.services.index.read(range.job, std::max(range.first, range.last - 1), kScrapePatience,
                              [&](const History& history) { add_answer(out, range.job, history); });
   }
   return {.type = "text/plain; version=0.0.4; charset=utf-8", .body = out.text()};

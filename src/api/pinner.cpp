@@ -20,7 +20,7 @@ using Clock = std::chrono::steady_clock;
 constexpr int kCopies = 2;
 constexpr int kMaxTries = 4;
 constexpr int kLowestPriority = 19;
-constexpr auto kPollPeriod = 500ms;
+constexpr auto kPinPeriod = 500ms;
 constexpr std::uint64_t kBytesPerSecond = 100 * kMiB;
 // A fault begins a few windows before its verdict.
 constexpr WindowId kWindowsBefore = 5, kWindowsAfter = 2;
@@ -48,7 +48,7 @@ void Pinner::run(const std::stop_token& stop) {
       visit(job, still_held[job.job] = progress[job.job], stop);
     }
     progress = std::move(still_held);
-    sleep_until(Clock::now() + kPollPeriod, stop);
+    sleep_until(Clock::now() + kPinPeriod, stop);
   }
 }
 

@@ -11,8 +11,8 @@
 namespace holdup::api {
 namespace {
 
-constexpr std::int64_t kMaxBuckets = 1200;
-constexpr std::size_t kMaxIncidents = 1000;
+constexpr std::int64_t kPageBuckets = 1200;
+constexpr std::size_t kPageIncidents = 1000;
 
 std::string replace_all(std::string_view text, std::string_view old, std::string_view fresh) {
   std::string result;
@@ -67,8 +67,8 @@ std::string StandalonePage::html() const {
   const Json whole = history_.timeline_json(range_, 1).at("buckets").front();
   const std::string data =
       fmt::format(R"({{"job":{},"opens_at":{},"timeline":{},"incidents":{},"reports":[{}]}})", Json(job).dump(),
-                  whole.at("window").dump(), history_.timeline_json(range_, kMaxBuckets).dump(),
-                  history_.incidents_json(job, range_, kMaxIncidents, window_start(kLastWindow)).dump(),
+                  whole.at("window").dump(), history_.timeline_json(range_, kPageBuckets).dump(),
+                  history_.incidents_json(job, range_, kPageIncidents, window_start(kLastWindow)).dump(),
                   fmt::join(reports_ | std::views::values, ","));
   // In JSON a '<' can only be inside a string, where it has another spelling that cannot end the script.
   const std::string_view page = web_files().at("index.html");

@@ -7,7 +7,7 @@ namespace holdup::assembler {
 namespace {
 
 constexpr Nanos kAskTimeout = 30 * kSecond;
-constexpr Nanos kCheckEvery = 100 * kMillisecond;
+constexpr Nanos kWakeEvery = 100 * kMillisecond;
 constexpr Nanos kLeastPatience = 400 * kMillisecond;
 constexpr Nanos kShunFor = 10 * kSecond;
 
@@ -71,7 +71,7 @@ wire::Task<std::optional<std::string>> Asker::ask(cluster::Ask request) {
     } else if (std::ranges::none_of(pending, live)) {
       co_return std::nullopt;
     }
-    context_.loop.after(kCheckEvery, [woken] { woken.set(false); });
+    context_.loop.after(kWakeEvery, [woken] { woken.set(false); });
     co_await woken;
   }
   if (pending.contains(peers.front())) standings_[peers.front()].shunned_until = context_.loop.now() + kShunFor;

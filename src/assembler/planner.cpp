@@ -8,8 +8,8 @@ namespace {
 // Each window named in advance is one that a restarted peer cannot take, so stay just far enough ahead to hide an
 // election in the ledger.
 constexpr Nanos kLead = kSecond;
-constexpr Nanos kStandInAfter = 300 * kMillisecond;
-constexpr Nanos kCheckEvery = 100 * kMillisecond;
+constexpr Nanos kNextPlannerAfter = 300 * kMillisecond;
+constexpr Nanos kPlanEvery = 100 * kMillisecond;
 constexpr std::size_t kSpansPerReply = 16;
 
 }  // namespace
@@ -56,12 +56,12 @@ std::vector<wire::Seat> Planner::choose_seats() const {
 
 wire::Task<> Planner::keep_ahead() {
   for (;;) {
-    co_await wire::sleep(context_.loop, kCheckEvery);
+    co_await wire::sleep(context_.loop, kPlanEvery);
     const auto time = context_.roll.time();
     if (!time || !context_.mirror.fresh()) continue;
     const WindowId end = context_.ledger().spans_end();
     const auto rank = static_cast<Nanos>(std::min<std::size_t>(context_.roll.rank(end), 3));
-    if (time->now + kLead - rank * kStandInAfter < window_start(end + 1)) continue;
+    if (time->now + kLead - rank * kNextPlannerAfter < window_start(end + 1)) continue;
 
     const WindowId first = std::max(end + 1, window_at(time->now) - kReachBackWindows);
     const wire::Span span{first, window_at(time->now + kLead), choose_seats()};

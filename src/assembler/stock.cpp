@@ -7,7 +7,7 @@ namespace {
 
 constexpr Nanos kSurveyTimeout = 2 * kSecond;
 constexpr Nanos kCopyTimeout = 10 * kSecond;
-constexpr Nanos kCheckEvery = 100 * kMillisecond;
+constexpr Nanos kWatchEvery = 100 * kMillisecond;
 
 bool is_quick(const cluster::Context& context, const wire::Address& peer) {
   return context.roll.near(peer) && !context.roll.health(peer)->slow_disk;
@@ -19,7 +19,7 @@ wire::Task<std::optional<cluster::Copy::Reply>> copy_to(cluster::Context& contex
   const auto reply = wire::call(context.network, target, std::move(request), kCopyTimeout);
   const auto watch = [&]() -> wire::Task<> {
     do {
-      co_await wire::sleep(context.loop, kCheckEvery);
+      co_await wire::sleep(context.loop, kWatchEvery);
     } while (patient ? context.roll.responsive(target) : is_quick(context, target));
     context.loop.post([reply] { reply.set({}); });
   };

@@ -1,7 +1,7 @@
 #include "cli/cluster.hpp"
 #include "cli/terminal.hpp"
 
-namespace holdup::cli {
+namespace holdup::cli::admin_command {
 namespace {
 
 // Removing a peer may have to move its member of the ledger.
@@ -45,4 +45,4 @@ Example:
 const Command command("admin", "Drain, remove or give up a peer", setup);
 
 }  // namespace
-}  // namespace holdup::cli
+}  // namespace holdup::cli::admin_command

@@ -10,7 +10,7 @@
 #include "traces/output.hpp"
 #include "traces/playback.hpp"
 
-namespace holdup::cli {
+namespace holdup::cli::analyze_command {
 namespace {
 
 struct Options {
@@ -119,4 +119,4 @@ Command::Action setup(CLI::App& app) {
 const Command command("analyze", "Analyse a trace file or a bundle, with no cluster", setup);
 
 }  // namespace
-}  // namespace holdup::cli
+}  // namespace holdup::cli::analyze_command

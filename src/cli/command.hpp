@@ -9,7 +9,7 @@ namespace holdup::cli {
 
 inline constexpr int kExitError = 2;
 
-// A subcommand. Each is a constant in a file of its own, and adds itself to the program.
+// A subcommand. Each is a constant in a file and namespace of its own, and adds itself to the program.
 struct Command {
   // Returns the exit code. What it throws is printed, and exits with kExitError.
   using Action = std::function<int()>;

@@ -5,7 +5,7 @@
 #include "cli/cluster.hpp"
 #include "cli/terminal.hpp"
 
-namespace holdup::cli {
+namespace holdup::cli::completion_command {
 namespace {
 
 const std::map<std::string, std::string> kScripts{
@@ -98,4 +98,4 @@ Command::Action setup(CLI::App& app) {
 const Command command("completion", "Print a script that completes commands, options and jobs in a shell", setup);
 
 }  // namespace
-}  // namespace holdup::cli
+}  // namespace holdup::cli::completion_command

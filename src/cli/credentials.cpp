@@ -6,7 +6,7 @@
 #include "store/disk.hpp"
 #include "wire/issuer.hpp"
 
-namespace holdup::cli {
+namespace holdup::cli::credentials_command {
 namespace {
 
 namespace fs = std::filesystem;
@@ -47,4 +47,4 @@ const Command kCredentials(
     });
 
 }  // namespace
-}  // namespace holdup::cli
+}  // namespace holdup::cli::credentials_command

@@ -14,7 +14,7 @@
 #include "traces/perfetto_writer.hpp"
 #include "traces/playback.hpp"
 
-namespace holdup::cli {
+namespace holdup::cli::export_command {
 namespace {
 
 // A peer gathers a window from the whole cluster before it sends any of it.
@@ -113,4 +113,4 @@ Examples:
 const Command command("export", "Save a job's events, to keep or to look at", setup);
 
 }  // namespace
-}  // namespace holdup::cli
+}  // namespace holdup::cli::export_command

@@ -22,7 +22,7 @@
 #include "wire/runtime.hpp"
 #include "wire/source_protocol.hpp"
 
-namespace holdup::cli {
+namespace holdup::cli::feed_command {
 namespace {
 
 using segment::Kind;
@@ -321,4 +321,4 @@ Examples:
 const Command command("feed", "Play a trace file to a cluster, in real time", setup);
 
 }  // namespace
-}  // namespace holdup::cli
+}  // namespace holdup::cli::feed_command

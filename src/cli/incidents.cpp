@@ -7,7 +7,7 @@
 #include "cli/render.hpp"
 #include "cli/time_range.hpp"
 
-namespace holdup::cli {
+namespace holdup::cli::incidents_command {
 namespace {
 
 struct Options {
@@ -83,4 +83,4 @@ Command::Action setup(CLI::App& app) {
 const Command command("incidents", "List past and present incidents", setup);
 
 }  // namespace
-}  // namespace holdup::cli
+}  // namespace holdup::cli::incidents_command

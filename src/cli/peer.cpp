@@ -12,7 +12,7 @@
 #include "wire/address.hpp"
 #include "wire/runtime.hpp"
 
-namespace holdup::cli {
+namespace holdup::cli::peer_command {
 namespace {
 
 struct Options {
@@ -105,4 +105,4 @@ Command::Action setup(CLI::App& app) {
 const Command kPeer("peer", "Run one node of a cluster", setup);
 
 }  // namespace
-}  // namespace holdup::cli
+}  // namespace holdup::cli::peer_command

@@ -14,7 +14,7 @@ using namespace std::chrono_literals;
 
 constexpr auto kFirstAfter = 500ms, kPeriod = 100ms;
 constexpr std::string_view kEraseLine = "\r\x1b[K";
-constexpr int kBarCells = 20;
+constexpr int kProgressCells = 20;
 
 }  // namespace
 
@@ -27,7 +27,8 @@ void Progress::show(std::string_view task, double fraction) {
   if (!is_terminal_ || std::chrono::steady_clock::now() < next_) return;
   next_ = std::chrono::steady_clock::now() + kPeriod;
   is_shown_ = true;
-  const std::string measure = fraction > 0 ? format_bar(fraction, kBarCells) + " " + format_percent(fraction) : "...";
+  const std::string measure =
+      fraction > 0 ? format_bar(fraction, kProgressCells) + " " + format_percent(fraction) : "...";
   std::cerr << std::string(kEraseLine) + std::string(task) + " " + measure;
 }
 

@@ -8,7 +8,7 @@
 #include "cli/terminal.hpp"
 #include "traces/bundle.hpp"
 
-namespace holdup::cli {
+namespace holdup::cli::replay_command {
 namespace {
 
 using Json = nlohmann::ordered_json;
@@ -82,4 +82,4 @@ Example:
 const Command command("replay", "Recompute a bundle's reports, and compare them with the published ones", setup);
 
 }  // namespace
-}  // namespace holdup::cli
+}  // namespace holdup::cli::replay_command

@@ -8,7 +8,7 @@
 #include "cli/render.hpp"
 #include "cli/time_range.hpp"
 
-namespace holdup::cli {
+namespace holdup::cli::reports_command {
 namespace {
 
 using namespace std::chrono_literals;
@@ -148,4 +148,4 @@ Command::Action setup(CLI::App& app) {
 const Command command("reports", "Print a job's reports in order, one a line", setup);
 
 }  // namespace
-}  // namespace holdup::cli
+}  // namespace holdup::cli::reports_command

@@ -4,7 +4,7 @@
 #include "cli/cluster.hpp"
 #include "cli/render.hpp"
 
-namespace holdup::cli {
+namespace holdup::cli::status_command {
 namespace {
 
 struct Options {
@@ -95,4 +95,4 @@ Command::Action setup(CLI::App& app) {
 const Command command("status", "Show the analyzer's own health", setup);
 
 }  // namespace
-}  // namespace holdup::cli
+}  // namespace holdup::cli::status_command

@@ -12,7 +12,7 @@
 #include "synth/real_job.hpp"
 #include "synth/virtual_job.hpp"
 
-namespace holdup::cli {
+namespace holdup::cli::synth_command {
 namespace {
 
 constexpr double kRealRate = 10'000, kVirtualRate = 150'000;
@@ -182,4 +182,4 @@ Command::Action setup(CLI::App& app) {
 const Command command("synth", "Run a synthetic job, with faults if wanted", setup);
 
 }  // namespace
-}  // namespace holdup::cli
+}  // namespace holdup::cli::synth_command

@@ -14,7 +14,7 @@
 #include "cli/render.hpp"
 #include "cli/time_range.hpp"
 
-namespace holdup::cli {
+namespace holdup::cli::top_command {
 namespace {
 
 constexpr int kRefreshMs = 500;
@@ -193,4 +193,4 @@ Example:
 const Command command("top", "Watch the answer live, on the whole terminal", setup);
 
 }  // namespace
-}  // namespace holdup::cli
+}  // namespace holdup::cli::top_command

@@ -15,7 +15,7 @@
 #include "wire/credentials.hpp"
 #include "wire/source_protocol.hpp"
 
-namespace holdup::cli {
+namespace holdup::cli::up_command {
 namespace {
 
 namespace fs = std::filesystem;
@@ -250,4 +250,4 @@ Command::Action setup(CLI::App& app) {
 const Command kUp("up", "Run a cluster on this machine until interrupted", setup);
 
 }  // namespace
-}  // namespace holdup::cli
+}  // namespace holdup::cli::up_command

@@ -7,7 +7,7 @@
 #include "cli/render.hpp"
 #include "cli/time_range.hpp"
 
-namespace holdup::cli {
+namespace holdup::cli::why_command {
 namespace {
 
 struct Options {
@@ -127,4 +127,4 @@ Examples:
 const Command command("why", "Say what is holding a job up", setup);
 
 }  // namespace
-}  // namespace holdup::cli
+}  // namespace holdup::cli::why_command

@@ -12,20 +12,19 @@
 namespace holdup::synth {
 namespace {
 
-using Kind = Fault::Kind;
 using Fields = std::map<std::string_view, std::string_view>;
 
 constexpr double kMaxFactor = 100;
 
 struct Form {
-  Kind kind;
+  Fault::Kind kind;
   std::string_view name, example;  // the example has every field that the kind needs
 };
-constexpr std::array<Form, 5> kForms = {{{Kind::straggler, "straggler", "worker=3,factor=3"},
-                                         {Kind::skew, "skew", "worker=3,factor=4"},
-                                         {Kind::link, "link", "from=3,to=5,delay=40ms"},
-                                         {Kind::network, "network", "worker=3,delay=15ms"},
-                                         {Kind::pause, "pause", "worker=3,for=150ms,every=500ms"}}};
+constexpr std::array<Form, 5> kForms = {{{Fault::Kind::straggler, "straggler", "worker=3,factor=3"},
+                                         {Fault::Kind::skew, "skew", "worker=3,factor=4"},
+                                         {Fault::Kind::link, "link", "from=3,to=5,delay=40ms"},
+                                         {Fault::Kind::network, "network", "worker=3,delay=15ms"},
+                                         {Fault::Kind::pause, "pause", "worker=3,for=150ms,every=500ms"}}};
 
 Fields split_fields(std::string_view text) {
   Fields fields;
@@ -57,8 +56,8 @@ void check_names(const Fields& fields, const Form& form) {
 void check_values(const Fault& fault) {
   if (fault.factor < 1 || fault.factor > kMaxFactor) throw Error(fmt::format("factor must be 1 to {}", kMaxFactor));
   if (fault.until <= fault.at) throw Error("until must be later than at");
-  if (fault.kind == Kind::link && fault.worker == fault.to) throw Error("from and to must differ");
-  if (fault.kind == Kind::pause && fault.length >= fault.every) throw Error("for must be shorter than every");
+  if (fault.kind == Fault::Kind::link && fault.worker == fault.to) throw Error("from and to must differ");
+  if (fault.kind == Fault::Kind::pause && fault.length >= fault.every) throw Error("for must be shorter than every");
 }
 
 Fault parse(std::string_view spec, std::uint32_t workers) {
@@ -83,7 +82,7 @@ Fault parse(std::string_view spec, std::uint32_t workers) {
   return fault;
 }
 
-double product(const std::vector<Fault>& faults, Kind kind, WorkerId worker, Nanos time) {
+double product(const std::vector<Fault>& faults, Fault::Kind kind, WorkerId worker, Nanos time) {
   double factor = 1;
   for (const Fault& fault : faults) {
     if (fault.kind == kind && fault.worker == worker && fault.active(time)) factor *= fault.factor;
@@ -105,15 +104,17 @@ Fault parse_fault(std::string_view spec, std::uint32_t workers) {
   }
 }
 
-double Faults::slowdown(WorkerId worker, Nanos time) const { return product(all, Kind::straggler, worker, time); }
+double Faults::slowdown(WorkerId worker, Nanos time) const {
+  return product(all, Fault::Kind::straggler, worker, time);
+}
 
-double Faults::heat(WorkerId worker, Nanos time) const { return product(all, Kind::skew, worker, time); }
+double Faults::heat(WorkerId worker, Nanos time) const { return product(all, Fault::Kind::skew, worker, time); }
 
 Nanos Faults::delay(WorkerId from, WorkerId to, Nanos time) const {
   Nanos total = 0;
   for (const Fault& fault : all) {
-    const bool on_link = fault.kind == Kind::link && fault.worker == from && fault.to == to;
-    const bool on_network = fault.kind == Kind::network && (fault.worker == from) != (fault.worker == to);
+    const bool on_link = fault.kind == Fault::Kind::link && fault.worker == from && fault.to == to;
+    const bool on_network = fault.kind == Fault::Kind::network && (fault.worker == from) != (fault.worker == to);
     if ((on_link || on_network) && fault.active(time)) total += fault.delay;
   }
   return total;
@@ -122,7 +123,7 @@ Nanos Faults::delay(WorkerId from, WorkerId to, Nanos time) const {
 Nanos Faults::pauses(WorkerId worker, Nanos begin, Nanos end) const {
   Nanos total = 0;
   for (const Fault& fault : all) {
-    if (fault.kind != Kind::pause || fault.worker != worker) continue;
+    if (fault.kind != Fault::Kind::pause || fault.worker != worker) continue;
     total += fault.length * (pauses_before(fault, end) - pauses_before(fault, begin));
   }
   return total;

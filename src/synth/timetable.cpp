@@ -22,7 +22,7 @@ constexpr double kMessagesPerSlot = (kFlushChance[0] + kFlushChance[1]) / 2 * kL
 // Measured: its send and its receive, with their share of the runs and waits.
 constexpr double kEventsPerMessage = 4.6;
 
-constexpr std::uint32_t kKeyFineness = 16;
+constexpr std::uint32_t kCoarseKeys = 16;
 constexpr std::uint32_t kLargestRadix = 32;
 
 // The fewest levels that span `size` members, all of about the same radix.
@@ -75,7 +75,7 @@ void Timetable::cover_named_links() {
 
 void Timetable::draw_weights() {
   constexpr std::uint32_t kDrawsPerMember = 1024;
-  const Keys keys(size_, kKeyFineness);
+  const Keys keys(size_, kCoarseKeys);
   key_share_.resize(size_);
   for (std::uint32_t draw = 0; draw < kDrawsPerMember * size_; ++draw) {
     key_share_[keys.owner(keys.draw(random_()))] += 1.0 / kDrawsPerMember;

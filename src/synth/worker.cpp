@@ -10,7 +10,7 @@ constexpr double kSourceShare = 0.04, kEnrichShare = 0.8, kJoinShare = 0.06, kSc
 // Measured: what a frame on each of the two exchanges brings with it.
 constexpr double kEventsPerFramePair = 12;
 // Where threads share cores, the kernel preempts the one with the most work, which would make it a real straggler.
-constexpr std::uint32_t kKeyFineness = 128;
+constexpr std::uint32_t kFineKeys = 128;
 constexpr Nanos kOldestInput = kSecond;  // a source that is further behind leaves its input unread
 constexpr Nanos kStopCheckGap = 50 * kMillisecond;
 constexpr std::uint64_t kPaymentsPerAlert = 1000;
@@ -45,7 +45,7 @@ Worker::Worker(const Settings& settings, const Terms& terms, WorkerId id, Links&
       recording_(recording),
       handle_(recording.open_worker(id)),
       stop_(stop),
-      keys_(settings.workers, kKeyFineness),
+      keys_(settings.workers, kFineKeys),
       epochs_((settings.duration + pace_.epoch - 1) / pace_.epoch),
       random_(mix(terms.start, id)),
       last_due_(settings.workers),

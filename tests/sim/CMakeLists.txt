@@ -7,6 +7,7 @@ target_link_libraries(holdup_sim_parts PUBLIC holdup_base)
 # The whole cluster from one seed. scripts/simulate runs many seeds side by side.
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_executable(simulate ${sources})
+holdup_compile_together(simulate)
 target_link_libraries(simulate PRIVATE holdup_sim_parts holdup_client holdup_peer holdup_traces)
 if(HOLDUP_SANITIZE)
   add_test(NAME sim COMMAND simulate 1 10)
