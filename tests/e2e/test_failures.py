@@ -20,7 +20,7 @@ def acknowledged(job: "subprocess.Popen[str]") -> int:
 
 
 def reports_holding(peer: Peer, job: str, events: int) -> list[Json]:
-    wait_for(lambda: sum(report["events"] for report in peer.reports(job)) == events, "every event to be reported")
+    wait_for(lambda: sum(int(report["events"]) for report in peer.reports(job)) == events, "every event to be reported")
     return peer.reports(job)
 
 
