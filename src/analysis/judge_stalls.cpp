@@ -103,6 +103,11 @@ class StallJudge {
     for (WorkerId worker = 0; worker < waited_on.size(); ++worker) {
       if (const auto on = blocker(worker, patience_))
         waited_on[*on] = std::max(waited_on[*on], seen_.waiting_for(seen_.workers[worker]));
+      // Timers cut a wait into short ones. It is one wait if no message got through.
+      const Nanos blocked = seen_.workers[worker].total(&WorkerSummary::blocked);
+      if (const auto on = blocker(worker, 0);
+          on && blocked >= patience_ && seen_.workers[*on].total(&WorkerSummary::addressed) == 0)
+        waited_on[*on] = std::max(waited_on[*on], blocked);
     }
     const auto silent =
         std::ranges::count_if(now_.members, [](const Member& member) { return member.silent_slices > 0; });

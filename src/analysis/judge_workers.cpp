@@ -34,6 +34,8 @@ bool is_slowed_stage(const Track& track) {
   return track.accused && track.finding.culprit.kind == Kind::slow_operator && track.finding.evidence.front().past > 0;
 }
 
+constexpr int kWarmUpWindows = 3;
+
 class WorkerJudge {
  public:
   WorkerJudge(const Case& now, const Workload& load, const Workload& window)
@@ -127,6 +129,10 @@ class WorkerJudge {
       if (finding.strength == Strength::none || finding.culprit.kind != Kind::slow_worker) continue;
       explained.insert(group->begin(), group->end());
       finding.witness = worker;
+      // A new process loads and compiles its code for a second or two, and a restart would only repeat that.
+      const auto habit = now_.before.habits.find(finding.op);
+      if (!load_.pooled && (habit == now_.before.habits.end() || habit->second.windows < kWarmUpWindows))
+        finding.strength = std::min(finding.strength, Strength::weak);
       return finding;
     }
     return {};

@@ -91,6 +91,13 @@ TEST(Verdict, SlowProcessAndSlowHost) {
                   {{"kind", "slow_worker"}, {"worker", nullptr}, {"process", nullptr}, {"host", "h1"}});
 }
 
+TEST(Verdict, AProcessMayWarmUpButNotStaySlow) {
+  Lockstep cold{.work = [](WorkerId id) { return id / 2 == 1 ? ms(40) : ms(10); }, .from = 0, .until = ms(2000)};
+  for (const Json& report : reports(cold.play(6), 6)) expect_verdict(report, {{"kind", "none"}});
+  cold.until = kNever;
+  expect_verdict(reports(cold.play(6), 6)[3], {{"kind", "slow_worker"}, {"process", "p1"}});
+}
+
 TEST(Verdict, Skew) {
   expect_incident(
       {[](WorkerId id) { return id == 2 ? ms(25) : ms(10); }, [](WorkerId id) { return id == 2 ? 250 : 100; }},
@@ -172,6 +179,19 @@ TEST(Verdict, AFrozenWorkerIsNamedButLostTelemetryIsNot) {
   frozen[4].silent_from = healthy[4].silent_from = ms(3500);
   expect_verdict(reports(frozen, 8)[4], {{"kind", "silent_worker"}, {"worker", 4}, {"process", "p2"}, {"share", 1}});
   for (const Json& report : reports(healthy, 8)) expect_verdict(report, {{"kind", "none"}});
+}
+
+TEST(Verdict, TimersDoNotHideAWaitOnAFrozenWorker) {
+  Script script(3);
+  script.run(1, 0, "sink");
+  script[1].silent_from = ms(1000);
+  for (Nanos time = 0; time < ms(6000); time += ms(200)) {
+    script.run(0, time, "source");
+    script.add(0, time + 50 * kMicrosecond, Kind::wait_on, 1);
+    script.run(2, time, "other source");
+    script.wait(2, time + ms(5));
+  }
+  expect_verdict(reports(script, 6)[4], {{"kind", "silent_worker"}, {"worker", 1}});
 }
 
 TEST(Verdict, ARunThatNeverEnds) {
