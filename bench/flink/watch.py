@@ -40,7 +40,11 @@ class Watch:
             self._seen.append((time.time(), json.loads(line)))
 
     def _grade(self, name: str, onset: float, truth: Json, load: float, end: float) -> Json:
-        seen = [(at, report) for at, report in self._seen if onset < report["window"] + 1 <= end]
+        seen = [
+            (at, report)
+            for at, report in self._seen
+            if onset < min(at, report["window"] + 1) and report["window"] + 1 <= end
+        ]
         judged = [judge(report, truth) for _, report in seen]
         settled = max((i + 1 for i, result in enumerate(judged) if result != "right"), default=0)
 
