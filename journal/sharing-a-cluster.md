@@ -43,3 +43,19 @@ Reading the limits against each other found inputs that were within all of them 
   Cutting every name to an equal part would leave 8 bytes at 16,384 workers. The budget is on *different* names, since repeats compress away.
 - A segment was limited, but a slice, which is decoded all at once, was not. Dropping the excess in the engine would have broken
   the first promise, so holders refuse it before they acknowledge. They count each segment once, or retries would use the limit up.
+
+## Ten times the workers
+
+`synth --virtual --rate 1000` for 25 s with a straggler, in a process for each 1,000 workers, on three peers. The machine's load average
+was 60 to 100 on 32 cores, so the delays say little.
+
+| workers | peers' CPU | a peer's peak memory | close to report |
+|---|---|---|---|
+| 1,000 | 13 s | 0.4 GB | 0.5 to 1.4 s |
+| 4,000 | 51 s | 1.4 GB | 1.9 to 7 s |
+| 10,000, before the fixes below | 116 s, for 4 reports | 2.7 GB | 46 s for the first |
+| 10,000, after | 128 and 139 s, for 8 and 11 reports | 3.5 and 3.8 GB | 15 to 27 s in one run, 10 to 11 s in the other |
+
+The runs at 10,000 were stopped before all 25 reports were in. The store put each segment into a sorted list alone, which is quadratic and took 18% of the
+CPU; it now merges a batch. A fetch read each 500-byte segment from the disk alone, for 33%; it now reads runs. The profile is flat after that. A quarter of the
+segments were still copied at sealing, probably because the fence goes ahead on two answers when the third's long list is late.
