@@ -53,6 +53,23 @@ Each of these changed the model or the demand, so each is recorded.
 - A finished source whose last segments' holders are gone for good never learns their fate. The library's close has a time limit, so we left
   that, and the simulated source exits too.
 
+### A second look at those
+
+Each was checked later against the promises and the commit that made it. The first two mend the model and demand no less. The other four
+had a real limit behind them, now in the guarantees, and each excused more than that limit.
+
+| change | what else it excused | now |
+|---|---|---|
+| runs a second apart | Any restart within a second of a process starting, which is what a crash loop does. | 20 ms apart. |
+| a drain's pace | Every run got the longer time, with or without a drain, and then 40 s more to be ready. | Peers are ready in 40 s and report on, while a drain runs. |
+| two disks lost | Any peer could lack any number of early reports, even those that a survivor held. | Only what no survivor held, and what came before it. |
+| a source that exits | Runs with a single dead peer too. | Only after a give-up. |
+
+With all four tightened, one of 40,000 seeds failed, in a run with starts 267 ms apart. The close starts were not the cause. A peer had
+booted while a second was paused and a third's clock was an hour behind, and took the lower median of the two clocks that it had. A run that
+joined then was recorded as an hour old, so the run before it came back, replaced it, and had it refused for good. Two clocks that differ by
+over a second now give no time. Seeds 1 to 40,000 then passed.
+
 ## Removing a rule
 
 | without | first seed to fail | how |
