@@ -209,11 +209,12 @@ class WorkerJudge {
     const Ratio load = pooled.ours.runs <= runs + Instance::kParts ? size : pooled.load();
     const bool like_ended_too = stage->second.instances.size() >= group.size() + 3;
     const std::int64_t cost = std::max(pooled.typical_cost, like_ended_too ? stage->second.typical_cost() : 0);
+    const bool sideline =
+        median(pooled.times) < times(kWindowLength / 25, load_.windows) && pooled.slowness() < percent(1000);
+    const bool by_chance = finding.culprit.kind != Kind::skew && ratio(latest.cost(), cost) < reach_of_chance(pooled);
     if ((finding.culprit.kind == Kind::skew ? load : ratio(latest.cost(), cost)) < percent(112)) {
       finding.strength = Strength::none;
-    } else if (median(pooled.times) < times(kWindowLength / 25, load_.windows) && pooled.slowness() < percent(1000)) {
-      finding.strength = std::min(finding.strength, Strength::fading);  // the operator is a sideline, with few runs
-    } else if (finding.culprit.kind != Kind::skew && ratio(latest.cost(), cost) < reach_of_chance(pooled)) {
+    } else if (sideline || by_chance) {
       finding.strength = std::min(finding.strength, Strength::fading);
     } else if (latest.longest_run >= kWindowLength && finding.strength >= Strength::weak) {
       finding.strength = Strength::strong;  // each sighting is a whole step
