@@ -35,6 +35,9 @@ That left 7 windows, all with 700 ms steps and 40% jitter, which is still far ab
 not move, and `training-straggler` went from 1,039 right windows of 1,058 to 1,042. The price: pauses that cost a third of
 the throughput, in 700 ms steps with 12% jitter, were named after four windows and now are not in seven.
 
+With all of these changes the held-out set stayed at 98.3% right and 3 false windows, and went from 83 wrong to 81. Hot keys
+fell from 98.0% to 97.8%. The second simulator's later figures come from traces that we tuned on, so they flatter us.
+
 ## A wrong turn
 
 For the uneven tasks we first asked for more deviations from the like when runs were few. It changed nothing: that job's
