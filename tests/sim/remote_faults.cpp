@@ -73,7 +73,7 @@ Faults::Undo Faults::cut_links() {
 
 Faults::Undo Faults::slow_network() {
   const wire::Address address = any_machine().address;
-  stage_.fabric.extra_delay[address] = random_.between(5, singly_ ? 50 : 600) * kMillisecond;
+  stage_.fabric.extra_delay[address] = random_.between(5, singly_ ? 100 : 600) * kMillisecond;
   stage_.tell("{}'s network takes {} ms", address, stage_.fabric.extra_delay[address] / kMillisecond);
   return [this, address] { stage_.fabric.extra_delay.erase(address); };
 }
