@@ -28,6 +28,9 @@ charged in full to the jobs that need it.
 The share is of the budget and not of the physical disk. The store may not touch the disk on the event loop, and a cached
 figure would go on refusing a job after space had been freed, with no write to correct it.
 
+With a budget of 16 MB on two cores, the small job once had a quarter of its events unacknowledged, and eight more runs did not repeat it. The
+cause was not found. The free ninth is then under 2 MB, which one request of the large job can overshoot. The test uses 48 MB, at which eight runs passed.
+
 ## The threads
 
 The analysis lane was first in, first out, and a window takes many rounds of questions, so a small job waited behind
