@@ -73,3 +73,15 @@ not built. The same blindness makes `hpcc`'s one-rank phases look like a slow wo
 
 Interposing `PMPI_*` as well would catch Fortran, but every operator would be named after Open MPI's binding, and the
 library's own inner calls would be seen. Fortran programs get one line that says why nothing was recorded.
+
+## What is still missed
+
+**Overhead.** A `Sendrecv` to oneself went from 170 to 330 ns under the library, which suggested about 0.1% for LAMMPS.
+Alternating runs gave 3.3%. The estimate left out the shipper: it inherits the rank's binding, wakes 158 times a second, and
+takes 0.68% of the core. Four ranks in lock step each pay for all four shippers, which would make 2.7%. That fits, but was not
+tested by moving the shippers. Two things to try are waking all shippers at the same instant of cluster time, and waking them
+less often while their rings are nearly empty.
+
+**Healthy jobs.** 16 of 599 windows of healthy LAMMPS accuse a rank, in seven bursts. The accusations that were read are of
+1.1 to 1.3 times the others' time. The virtual cores probably do differ by that much for a second or two, but that is no
+reason to restart one: mild evidence from runs without records should have to last longer.
