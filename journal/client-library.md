@@ -62,3 +62,11 @@ load changed meanwhile, so the gain is not well measured. It is still a miss.
 
 One idea is untried: leave a slice's events in the ring until it ends, then copy and encode them in one warm buffer. It
 would save two cold passes, but use up a quarter of the ring's slack and apply clock corrections in steps ten times larger.
+
+## Waking on a common beat
+
+The shipper first woke every 10 ms and the courier every 25 ms, each on its own phase: 140 wake-ups a second, and 0.7% of
+a core. LAMMPS on four ranks lost 3.3% ± 1.3 of its throughput, about four times that, as ranks in lock step all wait for
+whichever is interrupted. Both now wake together every 20 ms of the wall clock, so that all processes are interrupted at
+once, and sooner only when a ring is filling at a pace that needs it. The price is that a worker going from idle to over
+3M events a second can overflow a default ring once, where it took 6M.

@@ -2,6 +2,7 @@
 
 #include <bit>
 
+#include "client/beat.hpp"
 #include "wire/rpc.hpp"
 
 namespace holdup::client {
@@ -10,7 +11,6 @@ namespace {
 using AttemptState = Lot::Attempt::State;
 using wire::PutStatus;
 
-constexpr Nanos kTick = 25 * kMillisecond;
 constexpr Nanos kAskTimeout = 2 * kSecond, kPutTimeout = 5 * kSecond;
 constexpr Nanos kLocateEvery = 500 * kMillisecond, kUrgentLocateEvery = 100 * kMillisecond;
 constexpr Nanos kProbeEvery = 250 * kMillisecond;
@@ -117,7 +117,7 @@ void Courier::tick() {
     directory_.forget_before(std::min(oldest, current_window() - 1));
   }
   pump();
-  loop_.after(kTick, [self = std::weak_ptr(self_), this] {
+  loop_.after(until_beat(loop_), [self = std::weak_ptr(self_), this] {
     if (!self.expired()) tick();
   });
 }

@@ -1,12 +1,14 @@
 #include "client/shipper.hpp"
 
+#include "client/beat.hpp"
+
 namespace holdup::client {
 namespace {
 
-constexpr Nanos kRoundEvery = 10 * kMillisecond, kPressedRoundEvery = kMillisecond;
-constexpr std::size_t kPressedFraction = 8;
-constexpr Nanos kLongestTurn = kMillisecond;    // then the network gets the thread
-constexpr Nanos kCutDelay = 10 * kMillisecond;  // for events that are stamped a little before they are stored
+constexpr Nanos kPressedRoundEvery = kMillisecond;
+constexpr double kPressedFill = 1.0 / 8;
+constexpr Nanos kLongestTurn = kMillisecond;            // then the network gets the thread
+constexpr Nanos kCutDelay = kBeatPhase - kMillisecond;  // for events stamped a little before they are stored
 constexpr Nanos kFirstContactWait = 300 * kMillisecond;
 constexpr Nanos kMaxPacedLead = 3600 * kSecond;
 constexpr std::uint64_t kMaxRelayGaps = 600;
@@ -49,16 +51,21 @@ void Shipper::begin_round() {
   const bool paced = options_.paced_from != 0;
   admit();
   finishing_ = on_finished_ != nullptr;
-  pressed_ = false;
+  double fill = 0;  // of the fullest ring
   for (Timeline& timeline : timelines_) {
     Worker& worker = timeline.worker();
     if (finishing_ && worker.life == Worker::Life::open) {
       worker.leave(paced ? Worker::Life::abandoned : Worker::Life::ended, now);
     }
-    pressed_ |= timeline.observe() > worker.ring.capacity() / kPressedFraction;
+    fill = std::max(fill, static_cast<double>(timeline.observe()) / worker.ring.capacity());
   }
   admit();  // a relay that was opened since may have recorded before what was just observed
-  for (const Relay* relay : relays_) pressed_ |= relay->ring.waiting() > relay->ring.capacity() / kPressedFraction;
+  for (const Relay* relay : relays_) {
+    fill = std::max(fill, static_cast<double>(relay->ring.waiting()) / relay->ring.capacity());
+  }
+  const Nanos elapsed = now - std::exchange(round_at_, now);
+  pressed_ = fill > kPressedFill;
+  safe_pause_ = fill > 0 ? static_cast<Nanos>(elapsed * kPressedFill / fill) : kBeat;
 
   // The first events wait in the rings for a moment, so that they too are stamped in cluster time.
   const bool expecting = !courier_.knows_clock() && courier_.answering() && now - opened_at_ < kFirstContactWait;
@@ -171,7 +178,8 @@ void Shipper::end_round() {
       (courier_.idle() || !courier_.answering() || courier_.stuck() || loop_.now() >= finish_by_)) {
     return on_finished_();
   }
-  loop_.after(pressed_ || on_finished_ ? kPressedRoundEvery : kRoundEvery, [this] { begin_round(); });
+  const Nanos pause = pressed_ || on_finished_ ? 0 : std::min(safe_pause_, until_beat(loop_));
+  loop_.after(std::max(pause, kPressedRoundEvery), [this] { begin_round(); });
 }
 
 }  // namespace holdup::client

@@ -50,6 +50,8 @@ class Shipper {
   Stamping stamping_;
   segment::Clock clock_;
   Nanos complete_to_ = 0;
+  Nanos round_at_ = 0;
+  Nanos safe_pause_ = 0;  // in which no ring gets pressed, at the last round's pace
   bool pressed_ = false;  // some ring is filling quickly
   bool finishing_ = false;
   bool stamping_begun_ = false;
