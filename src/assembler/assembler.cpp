@@ -12,7 +12,7 @@ constexpr Nanos kStandInAfter = 700 * kMillisecond;
 constexpr Nanos kAnyoneAfter = 10 * kSecond;
 constexpr Nanos kCheckEvery = 100 * kMillisecond;
 // A job's windows are analysed side by side, as far as their decoded slices fit in the peers' memory.
-constexpr int kWindowsAtOnce = 4;
+constexpr int kLeastWindowsAtOnce = 2, kWindowsAtOnce = 4;
 constexpr std::uint64_t kEventsAtOncePerPeer = 45'000'000;
 
 }  // namespace
@@ -64,7 +64,7 @@ void Assembler::start_work(const std::string& name, const cluster::Job& job) {
   std::uint64_t events = 0;
   for (int i = 0; i < kWindowsAtOnce && next != job.manifests.end(); ++i, ++next) {
     events += next->second->events;
-    if (i > 0 && events > kEventsAtOncePerPeer * context_.roll.responsive_peers().size()) break;
+    if (i >= kLeastWindowsAtOnce && events > kEventsAtOncePerPeer * context_.roll.responsive_peers().size()) break;
     if (!work.publishing.contains(next->first) && my_turn(job, next->first, i == 0 ? unpublished_for : 0)) {
       scope_.spawn(publish(work, name, next->second));
     }

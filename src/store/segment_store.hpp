@@ -41,7 +41,7 @@ class SegmentStore {
   struct Memory {
     std::size_t max_segments = 2'000'000;  // the index takes about 100 bytes for each, so their number has a budget too
     std::size_t recent_bytes =
-        256 * kMiB;  // of the last few seconds' segments, so that analysis need not read the disk
+        512 * kMiB;  // of the last few seconds' segments, so that analysis need not read the disk
   };
 
   // Recovers, and syncs, whatever is readable. Throws Error if the files are of a newer version.
