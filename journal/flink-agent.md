@@ -46,6 +46,22 @@ senders, where no event shows it. Stamping sends when a buffer fills would show 
 later, and a channel blocked for a checkpoint's alignment would look like a slow link. So the events stayed as they were,
 and the analysis now remembers how far each worker has fallen behind.
 
+**A restore looked like a long step.** The analysis took restores of a second or two for the job's own steps, pooled its
+windows, and missed a hot key for 23 s. It now ignores them when it estimates the step.
+
+**A replacement TaskManager was accused.** In 3 of 8 restarts onto a new JVM, its first window cost up to 10 times as much
+for each record, which is true and useless. Not crediting the process with the path's time in restores changed nothing,
+since the cold subtasks held enough of it themselves. Now evidence against a process or host is weak for a generation's
+first three windows. Five would have delayed a fault that a unit test starts at 3 s; two would not have covered the
+recordings. It makes 4 of the accuracy suite's 5,035 windows late, and 4 further restarts drew no accusation.
+
+**Timers hid a frozen TaskManager.** The first run named it in 19 of 20 windows, the next two in 6 and 5. The rule wanted
+one wait of 800 ms on a silent worker, and a blocked source still wakes for its watermark timer. Hiding timers in the agent
+would also hide a window's firing, so the analysis now adds up waits on a worker to which nothing was sent.
+
+**Flink itself** once ended the surviving TaskManager when the other was killed: `BufferManager.recycle` threw the
+connection's error during a task's clean-up, with no frame of the agent's in the trace. The test starts a spare.
+
 ## Smaller choices
 
 - **Why a task waits** is taken from the gauge that Flink is about to start, not from asking whether the output is
