@@ -2,6 +2,7 @@ holdup_module(client holdup_segment holdup_wire)
 
 # libholdup.so, which jobs load. It exports the C interface alone, and stays loaded while its threads may run.
 add_library(holdup_shared SHARED api.cpp)
+set_source_files_properties(api.cpp PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)  # the static library has it too
 set_target_properties(holdup_shared PROPERTIES OUTPUT_NAME holdup VERSION ${PROJECT_VERSION} SOVERSION 0
                                                LINK_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
 target_include_directories(holdup_shared PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)

@@ -89,5 +89,7 @@ def test_without_credentials_a_peer_stays_on_loopback(tmp_path: Path) -> None:
     port = free_ports(12)
     founders = ",".join(f"127.0.0.1:{port + offset}" for offset in (0, 4, 8))
     options = [f"--address=127.0.0.1:{port}", f"--founders={founders}", f"--dir={tmp_path}", "--listen=0.0.0.0"]
-    result = subprocess.run([BINARY, "peer", *options], env={"PATH": "/usr/bin"}, capture_output=True, text=True, timeout=60)
+    result = subprocess.run(
+        [BINARY, "peer", *options], env={"PATH": "/usr/bin"}, capture_output=True, text=True, timeout=60
+    )
     assert result.returncode == 2 and "beyond loopback a peer needs credentials" in result.stderr
