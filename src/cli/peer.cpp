@@ -69,7 +69,7 @@ int run_peer(const Options& options) {
   const auto member_is_behind = [&ledger] { return ledger->status().is_member && !ledger->status().voting; };
   peer::Node node({.address = options.address, .member_is_behind = member_is_behind}, runtime.loop(), runtime.network(),
                   router, *ledger, segments, reports);
-  PeerBackend backend(runtime.loop(), node, *ledger, reports);
+  PeerBackend backend(runtime, node, *ledger, reports);
 
   const Running running(runtime);
   const api::Server server(

@@ -1,7 +1,8 @@
 #include "cli/peer_backend.hpp"
 
 #include <algorithm>
-#include <future>
+
+#include "wire/blocking.hpp"
 
 namespace holdup::cli {
 namespace {
@@ -10,28 +11,11 @@ constexpr Nanos kRefreshEvery = 100 * kMillisecond;
 constexpr Nanos kNewsArrivesWithin = 2 * kSecond;
 constexpr Nanos kStaleAfter = 2 * kSecond;
 
-template <class T>
-wire::Task<> deliver(wire::Task<T> task, std::shared_ptr<std::promise<T>> result) {
-  try {
-    result->set_value(co_await task);
-  } catch (const std::exception& error) {
-    result->set_exception(std::make_exception_ptr(Error(error.what())));
-  }
-}
-
 }  // namespace
 
-PeerBackend::PeerBackend(wire::Loop& loop, peer::Node& node, ledger::Service& ledger, store::ReportStore& reports)
-    : loop_(loop), node_(node), ledger_(ledger), reports_(reports) {
+PeerBackend::PeerBackend(wire::Runtime& runtime, peer::Node& node, ledger::Service& ledger, store::ReportStore& reports)
+    : runtime_(runtime), loop_(runtime.loop()), node_(node), ledger_(ledger), reports_(reports) {
   scope_.spawn(refresh_status());
-}
-
-template <class T>
-T PeerBackend::run_on_loop(std::function<wire::Task<T>()> start) {
-  const auto result = std::make_shared<std::promise<T>>();
-  std::future<T> future = result->get_future();
-  loop_.post([this, start, result] { scope_.spawn(deliver(start(), result)); });
-  return future.get();
 }
 
 peer::Status PeerBackend::status() {
@@ -53,6 +37,10 @@ wire::Task<> PeerBackend::refresh_status() {
     status.ledger_state = ledger.state;
     for (peer::PeerState& peer : status.peers)
       peer.ledger_member = std::ranges::count(ledger.members, peer.address) > 0;
+    const wire::Runtime::Refusals refused = runtime_.refusals();
+    status.counters.push_back(
+        {"connections_refused", "Connections turned away or dropped as faulty.", refused.connections});
+    status.counters.push_back({"requests_refused", "Requests turned away for want of memory.", refused.requests});
     {
       const std::lock_guard lock(mutex_);
       status_ = std::move(status);
@@ -63,11 +51,11 @@ wire::Task<> PeerBackend::refresh_status() {
 }
 
 analysis::SealedWindow PeerBackend::load(const store::Published& report) {
-  return run_on_loop<analysis::SealedWindow>([this, report] { return node_.load(report); });
+  return wire::run_blocking(loop_, scope_, [this, report] { return node_.load(report); });
 }
 
 std::string PeerBackend::administer(peer::Order order, const std::string& peer) {
-  return run_on_loop<std::string>([this, order, peer] { return carry_out(order, peer); });
+  return wire::run_blocking(loop_, scope_, [this, order, peer] { return carry_out(order, peer); });
 }
 
 // News that a peer has become ready takes a moment to get here.

@@ -6,6 +6,7 @@
 #include "api/backend.hpp"
 #include "ledger/service.hpp"
 #include "peer/node.hpp"
+#include "wire/runtime.hpp"
 
 namespace holdup::cli {
 
@@ -13,7 +14,7 @@ namespace holdup::cli {
 // calls may come.
 class PeerBackend : public api::Backend {
  public:
-  PeerBackend(wire::Loop& loop, peer::Node& node, ledger::Service& ledger, store::ReportStore& reports);
+  PeerBackend(wire::Runtime& runtime, peer::Node& node, ledger::Service& ledger, store::ReportStore& reports);
 
   peer::Status status() override;
   store::ReportStore& reports() override { return reports_; }
@@ -21,12 +22,11 @@ class PeerBackend : public api::Backend {
   std::string administer(peer::Order order, const std::string& peer) override;
 
  private:
-  template <class T>
-  T run_on_loop(std::function<wire::Task<T>()> start);
   wire::Task<> refresh_status();
   wire::Task<wire::Address> find_heir(wire::Address member);
   wire::Task<std::string> carry_out(peer::Order order, wire::Address address);
 
+  const wire::Runtime& runtime_;
   wire::Loop& loop_;
   peer::Node& node_;
   ledger::Service& ledger_;

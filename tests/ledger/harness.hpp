@@ -2,11 +2,11 @@
 #pragma once
 
 #include <filesystem>
-#include <future>
 #include <map>
 #include <thread>
 
 #include "ledger/service.hpp"
+#include "wire/blocking.hpp"
 #include "wire/runtime.hpp"
 
 namespace holdup::ledger::test {
@@ -23,11 +23,7 @@ class Peer {
   // Returns or throws what the task that `begin(service)` makes does.
   template <class Begin>
   auto run(Begin begin) {
-    using T = decltype(begin(*service_).await_resume());
-    const auto promise = std::make_shared<std::promise<T>>();
-    std::future<T> future = promise->get_future();
-    runtime_.loop().post([&, promise] { scope_.spawn(fulfil<T>(begin(*service_), promise)); });
-    return future.get();
+    return wire::run_blocking(runtime_.loop(), scope_, [&] { return begin(*service_); });
   }
 
   ServiceStatus status();
@@ -41,20 +37,6 @@ class Peer {
   std::map<std::string, std::string> contents();
 
  private:
-  template <class T>
-  static wire::Task<> fulfil(wire::Task<T> task, std::shared_ptr<std::promise<T>> promise) {
-    try {
-      if constexpr (std::is_void_v<T>) {
-        co_await task;
-        promise->set_value();
-      } else {
-        promise->set_value(co_await task);
-      }
-    } catch (...) {
-      promise->set_exception(std::current_exception());
-    }
-  }
-
   wire::Runtime runtime_;
   wire::Router router_;
   std::unique_ptr<Service> service_;
