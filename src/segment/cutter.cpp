@@ -148,7 +148,6 @@ void Cutter::take_back(Room room) {
 
 void Cutter::advance(Nanos time) { impl_->advance(time); }
 void Cutter::set_clock(Clock clock) { impl_->open.clock = clock; }
-void Cutter::set_names(Names names) { impl_->open.names = std::move(names); }
 std::uint64_t Cutter::dropped() const { return impl_->dropped; }
 
 }  // namespace holdup::segment

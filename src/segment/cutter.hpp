@@ -61,9 +61,8 @@ class Cutter {
   void take_back(Room room);
   // Cuts the slices that end by `time`.
   void advance(Nanos time);
-  // These apply from the open slice on.
+  // It applies from the open slice on.
   void set_clock(Clock clock);
-  void set_names(Names names);
   // How many events of the counted kinds did not fit in their segments, which show them as `lost`.
   std::uint64_t dropped() const;
 
