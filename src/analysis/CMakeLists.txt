@@ -1,4 +1,3 @@
 find_package(fmt REQUIRED)
 find_package(nlohmann_json REQUIRED)
 holdup_module(analysis holdup_segment fmt::fmt nlohmann_json::nlohmann_json)
-set_target_properties(holdup_analysis PROPERTIES UNITY_BUILD OFF)

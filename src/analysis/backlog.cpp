@@ -3,7 +3,7 @@
 namespace holdup::analysis {
 namespace {
 
-constexpr std::size_t kRemembered = 16;
+constexpr std::size_t kDebtsRemembered = 16;
 constexpr Ratio kFlatOut = percent(85);
 constexpr Ratio kMostDebt = 60 * kOne, kLeastDebt = percent(10);
 
@@ -47,13 +47,13 @@ void reckon_backlogs(const Case& now, const Workload& load, History& next) {
         frozen ? next_debt(now.before.debt_of(id), 0, kOne) : next_debt(now.before.debt_of(id), loads[id], busy);
     if (debt >= kLeastDebt) debts.emplace_back(debt, id);
   }
-  keep_first(debts, kRemembered, std::greater());
+  keep_first(debts, kDebtsRemembered, std::greater());
   next.debts.clear();
   for (const auto& [debt, id] : debts) next.debts[id] = debt;
 
   for (const Track& track : next.tracks) {
     const int worker = track.finding.culprit.worker;
-    if (track.windows > 0 && worker != kNobody && next.recovering.size() < kRemembered)
+    if (track.windows > 0 && worker != kNobody && next.recovering.size() < kDebtsRemembered)
       next.recovering.emplace(worker, track.finding.op);
   }
   std::erase_if(next.recovering, [&](const auto& entry) { return load.busy.at(entry.first) < kFlatOut; });

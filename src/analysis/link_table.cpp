@@ -5,7 +5,7 @@ namespace {
 
 using Basis = Link::Basis;
 
-constexpr std::size_t kRemembered = 64;
+constexpr std::size_t kLinksRemembered = 64;
 constexpr int kUsualDelays = 9;
 constexpr Ratio kNeverIdle = percent(98);
 
@@ -124,7 +124,7 @@ void remember_links(const Case& now, const std::vector<Link>& links, History& ne
     const int unseen = link.messages > 0 ? 0 : std::ranges::find_if(now.before.slow_links, same)->unseen + 1;
     if (unseen <= now.before.patience()) next.slow_links.push_back({link.from, link.to, link.delay, true, unseen});
   }
-  keep_first(next.slow_links, kRemembered, [](const SlowLink& a, const SlowLink& b) {
+  keep_first(next.slow_links, kLinksRemembered, [](const SlowLink& a, const SlowLink& b) {
     return std::tie(b.steady, b.delay, a.from, a.to) < std::tie(a.steady, a.delay, b.from, b.to);
   });
   std::erase_if(delays, [&](Nanos delay) { return is_slow(delay, usual); });

@@ -5,7 +5,7 @@
 namespace holdup::analysis {
 namespace {
 
-constexpr std::size_t kRemembered = 8;
+constexpr std::size_t kPausesRemembered = 8;
 constexpr int kFadingWindows = 64;
 // A worker that has been accused for this long is at fault, and no example of what is common.
 constexpr int kConvicted = 3;
@@ -51,7 +51,7 @@ void remember_pauses(const Case& now, const Workload& window, History& next) {
   next.pauses.clear();
   for (const auto& entry : ranked) {
     const auto beside = [&](const auto& kept) { return same_process(now, entry.second, kept.first); };
-    if (next.pauses.size() < kRemembered && std::ranges::none_of(next.pauses, beside))
+    if (next.pauses.size() < kPausesRemembered && std::ranges::none_of(next.pauses, beside))
       next.pauses[entry.second] = entry.first;
   }
 }

@@ -6,7 +6,6 @@
 namespace holdup::analysis {
 namespace {
 
-using segment::Kind;
 using Reason = Wait::Reason;
 using Ending = Wait::Ending;
 
@@ -42,10 +41,10 @@ std::span<T> thread_room(std::size_t count) {
   return room;
 }
 
-bool begins_wait(Kind kind) { return segment::is_wait(kind) || kind >= Kind::lost; }
-bool is_run(Kind kind) { return kind == Kind::run; }
-bool is_send(Kind kind) { return kind == Kind::send; }
-bool is_receive(Kind kind) { return kind == Kind::recv; }
+bool begins_wait(segment::Kind kind) { return segment::is_wait(kind) || kind >= segment::Kind::lost; }
+bool is_run(segment::Kind kind) { return kind == segment::Kind::run; }
+bool is_send(segment::Kind kind) { return kind == segment::Kind::send; }
+bool is_receive(segment::Kind kind) { return kind == segment::Kind::recv; }
 
 // The runs of one operator that have ended, and that began in one way: with a `run`, or with a waking receive.
 struct Runs {
@@ -77,7 +76,7 @@ class Builder {
 
   void build(const segment::State& opening, const segment::EventColumns& events) {
     open(opening);
-    events.for_each_place([&](Kind kind, Offset now, std::size_t place) { add(kind, now, place); });
+    events.for_each_place([&](segment::Kind kind, Offset now, std::size_t place) { add(kind, now, place); });
     close();
   }
 
@@ -104,11 +103,13 @@ class Builder {
     waits_.push_back(first);
   }
 
-  void add(Kind kind, Offset now, std::size_t place) {
-    if (kind == Kind::run) return run(now, fields_.labels[place], fields_.values[place]);
-    if (kind == Kind::send) return send(now, fields_.peers[place], fields_.labels[place], fields_.values[place]);
-    if (kind == Kind::recv) return receive(now, fields_.peers[place], fields_.labels[place], fields_.values[place]);
-    if (kind == Kind::wait) [[likely]]
+  void add(segment::Kind kind, Offset now, std::size_t place) {
+    if (kind == segment::Kind::run) return run(now, fields_.labels[place], fields_.values[place]);
+    if (kind == segment::Kind::send)
+      return send(now, fields_.peers[place], fields_.labels[place], fields_.values[place]);
+    if (kind == segment::Kind::recv)
+      return receive(now, fields_.peers[place], fields_.labels[place], fields_.values[place]);
+    if (kind == segment::Kind::wait) [[likely]]
       return wait({.begin = now, .reason = Reason::idle, .op = fields_.labels[place]});
     add_other({now, kind, fields_.labels[place], fields_.peers[place], fields_.values[place]});
   }
@@ -116,20 +117,20 @@ class Builder {
   void add_other(const segment::Event& event) {
     Wait next{.begin = event.offset_ns, .op = event.label, .peer = event.peer, .seq = event.value};
     switch (event.kind) {
-      case Kind::wait_on:
+      case segment::Kind::wait_on:
         summary_.partner = event.peer;
         next.reason = Reason::on;
         break;
-      case Kind::wait_group:
+      case segment::Kind::wait_group:
         summary_.group = event.peer;
         next.reason = Reason::group;
         break;
-      case Kind::output:
+      case segment::Kind::output:
         return output(event.offset_ns);
-      case Kind::records:
+      case segment::Kind::records:
         records_ = bounded(records_) + bounded(event.value);
         return;
-      case Kind::lost:
+      case segment::Kind::lost:
         (event.value > 0 ? summary_.dropped : summary_.cut_off) = true;
         summary_.lost_events = bounded(summary_.lost_events + bounded(event.value));
         next = {.begin = event.offset_ns, .reason = Reason::gap};
@@ -138,7 +139,8 @@ class Builder {
         next = {.begin = event.offset_ns, .reason = Reason::ended};
     }
     wait(next);
-    if (event.kind == Kind::wait_group) line_.entries.push_back({event.peer, event.value, event.offset_ns, phase_});
+    if (event.kind == segment::Kind::wait_group)
+      line_.entries.push_back({event.peer, event.value, event.offset_ns, phase_});
   }
 
   bool busy() const { return Timeline::busy_in(phase_); }

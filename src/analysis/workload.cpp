@@ -9,7 +9,7 @@ constexpr Nanos kStepUnderSuspicion = 3 * kSecond;
 constexpr int kStepsPooled = 2;
 constexpr Ratio kMostWindowsPooled = 40 * kOne;
 constexpr std::size_t kPooledOps = 4, kHabits = 32;
-constexpr int kHabitWindows = 16;
+constexpr int kWorkloadWindows = 16;
 
 // A step is taken to be a typical worker's longest run plus the longest wait of any. A fault stretches the waits, so
 // they count for little while one is suspected. Returns 0 for a job whose runs are short.
@@ -221,14 +221,14 @@ void learn_habits(const Workload& load, History& next) {
     const Stage& stage = load.stages.at(name);
     Habit& habit = next.habits[name];
     if (stage.counts_records && !habit.counts_records) habit = {.counts_records = true};
-    habit.windows = std::min(habit.windows + 1, kHabitWindows);
+    habit.windows = std::min(habit.windows + 1, kWorkloadWindows);
     habit.cost += (stage.typical_cost() - habit.cost) / habit.windows;
     habit.scatter += (stage.scatter() - habit.scatter) / habit.windows;
     habit.busy +=
         (ratio(stage.typical(&Instance::time), times(kWindowLength, load.windows)) - habit.busy) / habit.windows;
     habit.work += (scale(stage.total(&Instance::work), kOne, load.windows) - habit.work) / std::min(habit.windows, 2);
     habit.longest_run =
-        std::max(stage.typical(&Instance::longest_run), habit.longest_run - habit.longest_run / kHabitWindows);
+        std::max(stage.typical(&Instance::longest_run), habit.longest_run - habit.longest_run / kWorkloadWindows);
     habit.instances = std::max(static_cast<int>(stage.instances.size()), habit.instances - 1);
   }
   for (auto habit = next.habits.begin(); habit != next.habits.end() && next.habits.size() > kHabits;) {

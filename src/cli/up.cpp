@@ -131,7 +131,7 @@ LocalCluster::~LocalCluster() {
 
 std::string LocalCluster::addresses(int peers) const {
   std::string list = address(0);
-  for (int i = 1; i < peers; ++i) list += "," + address(i);
+  for (int i = 1; i < peers; ++i) list.append(",").append(address(i));
   return list;
 }
 
