@@ -88,6 +88,8 @@ int run(int argc, char** argv) {
   app.add_flag("--held-out", options.selection.held_out, "Other seeds, sizes and shapes than those used for tuning");
   app.add_option("--rounds", options.selection.rounds, "Draw the whole set this many times")
       ->check(CLI::Range(1, 1000));
+  app.add_option("--first-round", options.selection.first_round, "Each round has seeds of its own; begin with this one")
+      ->check(CLI::Range(0, 1'000'000));
   app.add_option("--healthy-hours", options.selection.healthy_hours, "Only healthy jobs, for this much simulated time")
       ->check(CLI::Range(0.0, 1000.0));
   app.add_option("--threads", options.threads, "Cases to run at once")->check(CLI::Range(1, 1024));
