@@ -22,6 +22,7 @@ constexpr Nanos kDriftDivisor = 500;
 // This many equal stamps in a row are the mark of a clock that stepped back.
 constexpr Nanos kFrozenStamps = 8;
 constexpr std::size_t kStretchesRemembered = 8;
+constexpr int kMostMixed = 3;
 
 Nanos quantile(const std::vector<Nanos>& sorted, std::size_t divisor) {
   return sorted.empty() ? 0 : sorted[(sorted.size() - 1) / divisor];
@@ -174,10 +175,12 @@ class Aligner {
     const ClockGraph& graph = solution.clocks.graph;
     const Nanos moved = largest_move(solution.prior, solution.offsets);
     // A stretch with a step inside it has no right offsets. The next one does, and they apply from the step on.
-    const bool is_mixed = !is_first_ && !was_mixed_ && graph.violation(solution.prior) > drift_;
+    // A step can reach into the next stretch as well, which shows in that no offsets fit it.
+    const bool may_mix = mixed_ == 0 || (mixed_ < kMostMixed && solution.allowance > drift_);
+    const bool is_mixed = !is_first_ && may_mix && graph.violation(solution.prior) > drift_;
     const Nanos doubt = is_mixed ? std::max(moved, graph.violation(solution.prior)) : solution.allowance;
     const Offsets& offsets = is_mixed ? solution.prior : solution.offsets;
-    const bool is_resolved = std::exchange(was_mixed_, is_mixed) && moved > drift_;
+    const bool is_resolved = std::exchange(mixed_, is_mixed ? mixed_ + 1 : 0) > 0 && !is_mixed && moved > drift_;
     is_touched_ = is_touched_ || moved > 0 || doubt > 0;
 
     std::vector<Nanos> ambiguity(offsets.size());
@@ -187,7 +190,8 @@ class Aligner {
     if (!is_anchored_ && !is_mixed) {
       const Offsets anchor = by_clock(anchor_, solution.clocks);
       ambiguity = graph.ambiguity(offsets, has_rival_ ? nullptr : &anchor, solution.tolerance);
-      is_anchored_ = std::ranges::max(ambiguity) == 0;
+      // Messages from before a move can hide the delay that it left on a link, so only a later stretch can clear it.
+      is_anchored_ = std::ranges::max(ambiguity) == 0 && (is_first_ || moved <= drift_);
     }
     std::vector<segment::Clock> clocks;
     for (std::uint32_t clock = 0; clock < offsets.size(); ++clock) {
@@ -240,7 +244,8 @@ class Aligner {
   Nanos length_ = 0;                                        // of the current stretch
   Nanos drift_ = 0;                                         // the most that a clock drifts in the current stretch
   Nanos quickest_ = kUnmeasured;                            // the usual delay, in the stretch in which it was least
-  bool is_first_ = true, was_mixed_ = false;
+  int mixed_ = 0;                                           // how many stretches in a row have had a step inside them
+  bool is_first_ = true;
   bool is_touched_ = false;  // the clocks no longer pass as true
   bool is_anchored_ = true;  // the offsets come from a stretch that left no doubt where its delays lay
   bool has_rival_ = false;   // since then, other offsets have left fewer links slow
