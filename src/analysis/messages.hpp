@@ -95,6 +95,7 @@ struct WorkerSummary {
   std::int64_t sent = 0, received = 0;
   std::int64_t addressed = 0, heard = 0;  // what all workers sent to it, and received from it
   Nanos busy = 0;
+  Nanos worked_until = 0;  // from the slice's start to the end of its last work here
   Nanos blocked = 0;       // in waits on another worker or a group
   Nanos idle = 0;          // in waits that outside input or a timer ended here
   Nanos aside = 0;         // in runs that follow no receive and make no send
@@ -118,7 +119,7 @@ struct OpUse {
 struct LinkDelays {
   WorkerId from = 0, to = 0;
   std::int64_t woken = 0, queued = 0;
-  Nanos woken_sum = 0;
+  Nanos woken_sum = 0, woken_most = 0;
   std::int64_t woken_logs = 0, queued_logs = 0;  // sums of rough_log
   Nanos least = kMaxAmount, queued_most = 0;
   Nanos waited_sum = 0, waited_most = 0;  // the part of the waking delays for which the receiver waited
@@ -132,6 +133,7 @@ struct LinkDelays {
       return;
     }
     woken_sum += delay;
+    woken_most = std::max(woken_most, delay);
     waited_sum += std::min(delay, wait);
     waited_most = std::max(waited_most, std::min(delay, wait));
   }

@@ -31,6 +31,7 @@ void add_link(LinkDelays& sum, const LinkDelays& link) {
   sum.least = std::min(sum.least, link.least);
   sum.queued_most = std::max(sum.queued_most, link.queued_most);
   sum.waited_sum += link.waited_sum;
+  sum.woken_most = std::max(sum.woken_most, link.woken_most);
   sum.waited_most = std::max(sum.waited_most, link.waited_most);
 }
 

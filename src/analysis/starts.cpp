@@ -70,6 +70,21 @@ void cut(Route& route, Nanos time) {
   if (time >= 0) route[time / kSliceLength].cuts.push_back(time % kSliceLength);
 }
 
+// With nothing else to start from, the path starts where work last ended.
+void start_at_last_work(const Observation& seen, Route& route) {
+  const auto is_busy = [](const WorkerFacts& worker) { return busy_at_end(worker.last()); };
+  if (std::ranges::any_of(seen.workers, is_busy)) return;
+  std::optional<Placed> last;
+  for (WorkerId worker = 0; worker < seen.workers.size(); ++worker) {
+    for (int slice = 0; slice < kSlicesPerWindow; ++slice) {
+      const Nanos until = std::min(seen.workers[worker].slices[slice].worked_until, kSliceLength);
+      const Placed end{slice, {static_cast<Offset>(until), worker, kByTime, 1}};
+      if (until > 0 && (!last || end.time() > last->time())) last = end;
+    }
+  }
+  if (last) route[last->slice].starts.push_back(last->start);
+}
+
 Route plan_route(const Observation& seen, std::vector<Placed> starts, const std::vector<Placed>& late) {
   const Nanos last_output = latest(starts);
   std::ranges::copy_if(late, std::back_inserter(starts),
@@ -89,6 +104,7 @@ Route plan_route(const Observation& seen, std::vector<Placed> starts, const std:
       route[slice].starts.push_back({kSliceEnd, worker, kByTime, stopped ? votes_for(end - summary.since) : 1});
     }
   }
+  if (starts.empty()) start_at_last_work(seen, route);
   if (!stopped_at_end && last_start > last_output) cut(route, last_start);
   cut(route, last_output);
   return route;

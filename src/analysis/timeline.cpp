@@ -290,6 +290,7 @@ class Builder {
     summary_.records = busy() ? bounded(records_) : 0;
     summary_.since = line_.start + since_;
     summary_.period_since = line_.start + period_since_;
+    summary_.worked_until = busy() ? kSliceLength : std::max<Nanos>(0, idle_since_);
     summary_.sent = std::ssize(sends_.filled());
     for (OpId op = 0; op < line_.ops.size(); ++op) summary_.busy += line_.uses.emplace_back(use_of(op)).busy;
     if (summary_.partner == kNoPeer) summary_.partner = last_sender_;

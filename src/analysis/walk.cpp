@@ -296,7 +296,8 @@ class Walker {
     seek_send({Goal::send, link, message, start_ + place.offset, votes, victim}, place.offset);
   }
 
-  // Whichever of the two worked last held the victim up, and the time since then is the link's.
+  // Whichever of the two worked last held the victim up, and the time since then is the link's. One that waits on a
+  // third only passes the blame on.
   void follow_wait(const Place& place, std::int64_t votes, Victim victim) {
     for (int hop = 0; hop < kMaxWaitChain && victim.on < graph_.lines.size(); ++hop) {
       const Timeline& line = graph_.line(victim.on);
@@ -305,14 +306,16 @@ class Walker {
       if (!Timeline::busy_in(phase) && (wait.reason == Reason::gap || wait.reason == Reason::unborn)) {
         return stay(place, {Activity::unknown, victim.on}, votes, victim);
       }
-      if (Timeline::busy_in(phase) || line.idle_since(phase / 2) >= victim.since) {
+      const bool on_a_third = !Timeline::busy_in(phase) && wait.reason == Reason::on &&
+                              wait.ending != Wait::Ending::message && wait.peer != place.worker;
+      if (on_a_third && hop + 1 < kMaxWaitChain) {
+        victim.on = wait.peer;
+      } else if (Timeline::busy_in(phase) || line.idle_since(phase / 2) >= victim.since) {
         const Account link{Activity::message, victim.on, place.worker};
         return seek_work(to_work_of(victim.on, link, votes, victim), phase, place.offset);
+      } else {
+        return stay(place, {Activity::message, place.worker, victim.on}, votes, victim);
       }
-      const bool on_a_third =
-          wait.reason == Reason::on && wait.ending != Wait::Ending::message && wait.peer != place.worker;
-      if (!on_a_third) return stay(place, {Activity::message, place.worker, victim.on}, votes, victim);
-      victim.on = wait.peer;
     }
   }
 

@@ -60,6 +60,7 @@ class Reference {
         follow({end, spot, stopped ? votes_for(end - run_began(spot)) : 1}, floor);
       }
     }
+    if (outputs.empty() && late.empty()) follow_last_work();
     return divide();
   }
 
@@ -158,6 +159,18 @@ class Reference {
     return 4 * active <= born;
   }
 
+  void follow_last_work() {
+    std::optional<Origin> last;
+    for (WorkerId worker = 0; worker < states_.size(); ++worker) {
+      Spot spot = before(worker, high_);
+      if (busy(spot)) return;
+      while (spot.line >= 0 && !busy(previous(spot))) spot = previous(spot);
+      if (spot.line >= 0 && line(spot).time > (last ? last->time : low_))
+        last = {line(spot).time, before(worker, line(spot).time), 1};
+    }
+    if (last) follow(*last, low_);
+  }
+
   // Charges the path back to `time`.
   void spend(const Json& entry, Nanos time, bool blocks) {
     time = std::clamp(time, floor_, std::max(now_, floor_));
@@ -191,17 +204,18 @@ class Reference {
   static Json unknown(WorkerId worker) { return {{"kind", "unknown"}, {"worker", worker}}; }
 
   std::optional<Spot> after_wait_on(Spot waiting) {
-    for (WorkerId on = state(waiting).peer, hops = 0; hops < 16; ++hops) {
+    for (WorkerId on = state(waiting).peer, hops = 1;; ++hops) {
       victim_["on"] = on;
       const Spot theirs = before(on, now_);
       const segment::State& other = state(theirs);
       if (other.activity == Activity::lost || other.activity == Activity::unborn) return to_work(waiting, unknown(on));
+      if (other.activity == Activity::wait_on && other.peer != waiting.worker && hops < 16) {
+        on = other.peer;
+        continue;
+      }
       if (busy(theirs) || other.period_since >= victim_since_) return to_work(theirs, link(on, waiting.worker));
-      if (other.activity != Activity::wait_on || other.peer == waiting.worker)
-        return to_work(waiting, link(waiting.worker, on));
-      on = other.peer;
+      return to_work(waiting, link(waiting.worker, on));
     }
-    return std::nullopt;
   }
 
   std::optional<Spot> after_collective(const segment::State& wait) {

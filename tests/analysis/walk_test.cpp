@@ -21,6 +21,12 @@ Script two_workers() {
   return script;
 }
 
+TEST(Walk, AWindowWithNoStartIsWalkedFromItsLastWork) {
+  const Json report = reports(two_workers(), 1)[0];
+  EXPECT_DOUBLE_EQ(share_of(report["path"], run_of(0)), 0.4);
+  EXPECT_DOUBLE_EQ(share_of(report["path"], {{"kind", "input"}}), 0.6);
+}
+
 TEST(Walk, AMessageSentDuringAWaitWasBuffered) {
   Script script = two_workers();
   script.message(0, ms(650), 1, ms(700));
