@@ -1,5 +1,7 @@
 #include "analysis/case.hpp"
 
+#include <numeric>
+
 #include "analysis/crews.hpp"
 
 namespace holdup::analysis {
@@ -78,6 +80,25 @@ void rank_crews(const std::vector<WorkerId>& crews, std::vector<Member>& members
   }
 }
 
+// Crews do not wait for each other, so each has a critical path of its own, of which the window's is a blend.
+void measure_dilution(const std::vector<WorkerId>& crews, const PathFacts& path, std::vector<Member>& members) {
+  const auto counts = [&](WorkerId id) { return members.at(id).feeds_outputs && !members[id].bystander; };
+  std::vector<Nanos> times(crews.size());
+  std::vector<std::int64_t> sizes(crews.size());
+  for (const auto& [account, charge] : path.charges) {
+    const bool in_crew = account.activity <= Activity::buffered;
+    if (in_crew && counts(account.subject)) times[crews[account.subject]] += charge.time;
+  }
+  for (WorkerId id = 0; id < crews.size(); ++id) sizes[crews[id]] += counts(id) ? 1 : 0;
+  const Nanos time = std::reduce(times.begin(), times.end());
+  const std::int64_t size = std::reduce(sizes.begin(), sizes.end());
+  for (WorkerId id = 0; id < crews.size(); ++id) {
+    const WorkerId crew = crews[id];
+    if (counts(id) && times[crew] > 0)
+      members[id].dilution = std::min(ratio(time, times[crew]), ratio(size, sizes[crew]));
+  }
+}
+
 }  // namespace
 
 Case::Case(const Observation& observation, const Precedent& precedent) : seen(observation), before(precedent.history) {
@@ -96,6 +117,7 @@ Case::Case(const Observation& observation, const Precedent& precedent) : seen(ob
   const std::vector<Ratio> shares = path.worker_shares(members.size());
   for (WorkerId id = 0; id < members.size(); ++id) members[id].share = shares[id];
   rank_crews(crews, members);
+  measure_dilution(crews, path, members);
   Nanos time = 0;
   for (const auto& [account, charge] : path.charges) {
     const bool on_worker = account.activity <= Activity::buffered || account.activity == Activity::unknown;

@@ -15,6 +15,7 @@ struct Member {
   Absence absence = Absence::none;
   int silent_slices = 0;  // in a row, up to the window's end
   Ratio share = 0;
+  Ratio dilution = kOne;      // by what factor the paths of other crews shrink the shares of its own
   bool feeds_outputs = true;  // its crew marks outputs, or no crew does
   bool bystander = false;     // its crew marks none, and is tiny beside the largest
 };

@@ -46,7 +46,7 @@ std::vector<Contrast> contrast(const Case& now, const Workload& load, const Grou
     const Stage& stage = entry.second;
     const auto members = std::ranges::count_if(group, [&](WorkerId worker) { return stage.find(worker) != nullptr; });
     if (members == 0 || members == std::ssize(stage.instances)) continue;
-    Contrast c{entry.first, &stage};
+    Contrast c{.op = entry.first, .stage = &stage, .instances = static_cast<int>(members)};
     for (const Instance& instance : stage.instances) {
       group.contains(instance.worker) ? c.ours.add(instance) : add_other(c, now, load, instance);
     }

@@ -12,7 +12,8 @@ using Group = std::set<WorkerId>;
 struct Contrast {
   std::string op;
   const Stage* stage = nullptr;
-  Instance ours;  // the mean of the group's instances
+  Instance ours;      // the mean of the group's instances
+  int instances = 0;  // how many those are
   // Of the others. One with gaps shows its speed, but not its load, so it is only in `costs`.
   std::vector<std::int64_t> costs, works, times, longest_runs, busy, mail;
   std::int64_t typical_cost = 0, typical_work = 0;

@@ -8,7 +8,7 @@ namespace holdup::analysis {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Culprit, kind, worker, to, process, host, to_host, op)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Evidence, measure, value, typical, others, past)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Finding, culprit, strength, witness, witness_to, op, share, excess, gain, like,
-                                   members, evidence, direction_unsure, both_ways, cycle, message)
+                                   members, evidence, direction_unsure, both_ways, may_be_wider, cycle, message)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Track, finding, strengths, windows, accused, unseen)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SlowLink, from, to, delay, steady, unseen)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Undelivered, from, to, ch, seq, age, link_quiet)

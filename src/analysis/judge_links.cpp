@@ -51,7 +51,7 @@ class LinkJudge {
       const Link& seed = *seeds.front();
       const Theory theory = best_theory(seed);
       std::erase_if(seeds, [&](const Link* link) { return theory.covers(*link); });
-      findings.push_back(weigh(theory, seed));
+      if (!inside_accused_network(theory.culprit)) findings.push_back(weigh(theory, seed));
     }
     return findings;
   }
@@ -60,6 +60,21 @@ class LinkJudge {
   const std::string& host(WorkerId worker) const { return now_.members[worker].names.host; }
   // Up to half of the links may be slow, as between two hosts, so the usual delay is below the median.
   bool slow(const Link& link) const { return is_slow(link.delay, usual_[link.local ? 1 : 0]); }
+
+  // Not every link of a slow network is measured in every window, least of all as it recovers. A part is no new
+  // culprit.
+  bool inside_accused_network(const Culprit& part) const {
+    const auto contains = [&](const Track& track) {
+      const Culprit& whole = track.finding.culprit;
+      if (track.windows == 0 || whole.kind != Kind::slow_network || whole == part) return false;
+      const auto has = [&](int end) {
+        return end != kNobody && (whole.host.empty() ? end == whole.worker : host(end) == whole.host);
+      };
+      return has(part.worker) || has(part.to) ||
+             (!whole.host.empty() && (part.host == whole.host || part.to_host == whole.host));
+    };
+    return std::ranges::any_of(now_.before.tracks, contains);
+  }
 
   static Nanos time_on(const PathFacts& path, const Link& link) {
     const auto charge = path.charges.find({Activity::message, link.from, link.to});
@@ -213,18 +228,31 @@ class LinkJudge {
     }
   }
 
+  // A receiver that waits for a slow credit leaves its inputs unread, however fast they come.
+  bool hides_others(const Link& seed) const {
+    bool any = false;
+    for (const Link& link : links_) {
+      if (link.to != seed.to || link.from == seed.from) continue;
+      if (link.measured() || link.delay < 2 * seed.delay) return false;
+      any = true;
+    }
+    return any;
+  }
+
   Finding weigh(const Theory& theory, const Link& seed) const {
     Finding finding{theory.culprit};
     settle_direction(theory, seed, finding);
+    finding.may_be_wider = theory.culprit.kind == Kind::slow_link && theory.culprit.host.empty() && hides_others(seed);
     std::vector<Nanos> delays;
     Nanos waited = 0;
     std::int64_t messages = 0;
-    bool certain = false;
+    bool certain = false, fresh = false;
     for (const Link& link : links_) {
       if (!theory.covers(link) || !slow(link) || !link.measured()) continue;
       delays.push_back(link.delay);
       messages += matters(link) ? link.messages : 0;
       waited = std::max(waited, link.waited);
+      fresh |= link.fresh();
       certain |= beyond_clock_error(link);
     }
     const Nanos time = time_covered(now_.path, theory);
@@ -260,7 +288,10 @@ class LinkJudge {
           delay < kSchedulingDelay ? std::min(finding.excess, 2 * finding.share) : std::max(finding.excess, felt);
       finding.strength = strength(delay < kSchedulingDelay ? harm / 2 : harm, messages, gross);
     }
-    if (receiver_pauses(seed)) finding.strength = Strength::fading;
+    // What is only remembered keeps a suspicion, but starts none.
+    const auto suspected = [&](const Track& track) { return track.finding.culprit == finding.culprit; };
+    if (receiver_pauses(seed) || (!fresh && std::ranges::none_of(now_.before.tracks, suspected)))
+      finding.strength = Strength::fading;
     return finding;
   }
 

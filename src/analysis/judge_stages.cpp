@@ -72,7 +72,8 @@ Finding judge_stage(const Case& now, const Workload& load, const std::string& op
   finding.share = share;
   finding.members = static_cast<int>(stage.instances.size());
   if (finding.members == 1) finding.witness = stage.instances.front().worker;
-  if (now.of_active(share) >= percent(40)) finding.strength = as_slowed(now, load, op, pressure);
+  if (now.of_active(share) >= percent(slowness_of(now, op, stage) >= 2 * kOne ? 25 : 40))
+    finding.strength = as_slowed(now, load, op, pressure);
   if (finding.strength != Strength::none) {
     const std::int64_t cost = stage.typical_cost();
     const std::int64_t past = now.before.habits.at(op).cost;

@@ -189,6 +189,12 @@ class StallJudge {
   // A receiver may leave messages aside while it waits for one in particular, but that one is the oldest.
   std::optional<Finding> undelivered() const {
     for (const Undelivered& message : now_.undelivered) {
+      // Messages that several receivers have lacked for as long are more likely on a slow network than on a dead link.
+      const auto as_late = [&](const Undelivered& other) {
+        return other.to != message.to && ratio(other.age, message.age) >= percent(90);
+      };
+      if (now_.before.step > 0 && message.age < 2 * in_flight_ && std::ranges::any_of(now_.undelivered, as_late))
+        continue;
       const Crew& crew = crew_of(message.to);
       const bool passed_over =
           message.link_quiet && idle_much(message.to) && !seen_.links.contains({message.from, message.to});
@@ -225,13 +231,16 @@ class StallJudge {
   // Everyone has stopped, and somebody waits on a worker that has nothing to do.
   std::optional<Finding> unanswered_wait() const {
     std::optional<Finding> longest;
+    Nanos longest_wait = 0;
     for (WorkerId id = 0; id < seen_.workers.size(); ++id) {
       const std::optional<WorkerId> on = blocker(id, in_flight_);
       if (!on || !stopped(crew_of(id)) || gaps_in_crew(id)) continue;
       if (seen_.workers[*on].last().activity == segment::Activity::wait_on) continue;
-      Finding finding =
-          stuck({Kind::stalled, static_cast<int>(*on), static_cast<int>(id)}, seen_.waiting_for(seen_.workers[id]));
-      if (!longest || finding.evidence.front().value > longest->evidence.front().value) longest = std::move(finding);
+      // Others queue up behind the first within microseconds.
+      const Nanos wait = seen_.waiting_for(seen_.workers[id]);
+      if (wait <= longest_wait) continue;
+      longest_wait = wait;
+      longest = stuck({Kind::stalled, static_cast<int>(*on), static_cast<int>(id)}, wait);
     }
     return longest;
   }

@@ -8,11 +8,11 @@ namespace {
 using Kind = Culprit::Kind;
 
 constexpr std::size_t kSuspects = 8, kBusiest = 4;
-constexpr std::int64_t kManyRuns = 8 * Instance::kParts;
+constexpr std::int64_t kFewRuns = 4 * Instance::kParts, kManyRuns = 8 * Instance::kParts;
 
 // What is known of a group apart from its operators.
 struct Standing {
-  Ratio share = 0;  // of the active path, over the windows that are pooled
+  Ratio share = 0;  // of its crew's active path, over the windows that are pooled
   Ratio busy = 0;   // of its busiest member
   std::int64_t addressed = 0, received = 0;
 };
@@ -141,7 +141,7 @@ class WorkerJudge {
   Standing standing_of(const Group& group) const {
     Standing standing;
     for (const WorkerId worker : group) {
-      standing.share += load_.shares[worker];
+      standing.share = std::min(kOne, standing.share + times(load_.shares[worker], now_.members[worker].dilution));
       standing.busy = std::max(standing.busy, load_.busy[worker]);
       standing.addressed += now_.seen.workers[worker].total(&WorkerSummary::addressed);
       standing.received += now_.seen.workers[worker].total(&WorkerSummary::received);
@@ -185,6 +185,7 @@ class WorkerJudge {
     } else if (group.size() == 1 && (!skewed || finding.strength < Strength::weak)) {
       weigh_pauses(contrasts, standing, finding);
     }
+    if (group.size() == 1) finding.excess = ratio(finding.excess, now_.members[finding.witness].dilution);
     return finding;
   }
 
@@ -266,19 +267,28 @@ class WorkerJudge {
   Ratio reach_of_chance(const Contrast& c) const {
     const auto habit = now_.before.habits.find(c.op);
     const bool well_measured = c.stage->counts_records && c.ours.runs >= kManyRuns;
-    return well_measured || habit == now_.before.habits.end() ? kOne : kOne + 6 * habit->second.scatter;
+    if (well_measured || habit == now_.before.habits.end()) return kOne;
+    return kOne + (c.instances >= 4 ? 3 : 6) * habit->second.scatter;  // the mean of four scatters half as far
+  }
+
+  // One name may cover phases that have nothing in common, some of them serial. A few uncounted runs are no evidence
+  // while even the others' are nothing like the operator's past.
+  bool changes_work(const Contrast& c) const {
+    const auto habit = now_.before.habits.find(c.op);
+    return !c.stage->counts_records && c.ours.runs <= kFewRuns && habit != now_.before.habits.end() &&
+           c.typical_cost > 3 * habit->second.cost;
   }
 
   Strength weigh_slowness(const Contrast& c, Ratio excess, Ratio busy) const {
     const Ratio slowness = c.slowness();
     // A few uncounted runs that dwarf all others are other work under the same name, such as a serial section.
-    if (!c.stage->counts_records && slowness >= 100 * kOne && c.ours.runs <= 4 * Instance::kParts)
-      return Strength::none;
+    if (!c.stage->counts_records && slowness >= 100 * kOne && c.ours.runs <= kFewRuns) return Strength::none;
     // Small batches cost more for each record, but then they add up to less time.
     if (c.ours.time < times(median(c.times), percent(90))) return Strength::none;
     if (slowness < percent(112) || excess < percent(1)) return Strength::none;
     const bool apart = deviations(c.ours.cost(), c.costs) >= 4 && stands_out(c.ours.cost(), c.costs);
     if (slowness < std::max(percent(118), reach_of_chance(c)) || excess < percent(3) || !apart) return Strength::fading;
+    if (changes_work(c)) return Strength::fading;
     if (busy < percent(15) && slowness < percent(200)) return Strength::fading;
     if (slowness < percent(135) || excess < percent(6)) return Strength::weak;
     const Ratio steady = times(slowness, ratio(c.ours.time - c.ours.longest_run, c.ours.time));
@@ -324,7 +334,9 @@ class WorkerJudge {
     const auto incident = now_.before.recovering.find(finding.witness);
     const bool recovering = incident != now_.before.recovering.end();
     if (recovering && incident->second != c.op) return false;
-    if (ratio(standing.addressed, std::max<std::int64_t>(median(c.mail), 1)) >= percent(105)) return true;
+    const WorkerFacts& worker = now_.seen.workers[finding.witness];
+    const bool prompted = ratio(worker.total(&WorkerSummary::aside), worker.total(&WorkerSummary::busy)) < percent(90);
+    if (prompted && ratio(standing.addressed, std::max<std::int64_t>(median(c.mail), 1)) >= percent(105)) return true;
     return standing.busy >= percent(85) && median(c.busy) < percent(95) &&
            (!recovering || accused_of(finding.culprit) != nullptr);
   }

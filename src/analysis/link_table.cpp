@@ -86,6 +86,7 @@ std::vector<Link> tabulate_links(const Case& now, const Workload& load) {
     Link link = blank_link(now, ends.first, ends.second);
     link.messages = delays.woken + delays.queued;
     link.delay = delays.least;
+    link.longest = delays.woken_most;
     link.waited = delays.waited_sum;
     link.waited_most = delays.waited_most;
     if (polls[link.to] || cut_off[link.to]) link.basis = Basis::polled;
@@ -117,7 +118,7 @@ void remember_links(const Case& now, const std::vector<Link>& links, History& ne
   next.slow_links.clear();
   for (const Link& link : links) {
     if (!link.measured() || !is_slow(link.delay, usual)) {
-      if (is_slow(link.waited_most / 10, usual)) next.slow_links.push_back({link.from, link.to, link.waited_most});
+      if (is_slow(link.longest / 10, usual)) next.slow_links.push_back({link.from, link.to, link.longest});
       continue;
     }
     const auto same = [&](const SlowLink& old) { return old.from == link.from && old.to == link.to; };

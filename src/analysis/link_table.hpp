@@ -20,6 +20,7 @@ struct Link {
   Basis basis = Basis::queued;
   std::int64_t messages = 0;
   Nanos delay = 0;
+  Nanos longest = 0;                  // of the waking receives
   Nanos waited = 0, waited_most = 0;  // for which the receiver waited while a message was on it
 
   bool measured() const { return basis != Basis::queued; }

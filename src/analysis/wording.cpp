@@ -155,11 +155,12 @@ class Writer {
     const auto end = [&](int worker, const std::string& host) {
       return hosts ? host : fmt::format("worker {}", worker);
     };
-    return {
-        fmt::format("Messages from {} to {} {}", end(culprit_.worker, culprit_.host),
-                    end(culprit_.to, culprit_.to_host), delays()),
-        fmt::format("Check the network from {} to {}. Neither end is slow, so a restart is unlikely to help.",
-                    hosts ? culprit_.host : located(culprit_.worker), hosts ? culprit_.to_host : located(culprit_.to))};
+    return {fmt::format("Messages from {} to {} {}", end(culprit_.worker, culprit_.host),
+                        end(culprit_.to, culprit_.to_host), delays()),
+            fmt::format(
+                "Check the network from {} to {}. Neither end is slow, so a restart is unlikely to help.{}",
+                hosts ? culprit_.host : located(culprit_.worker), hosts ? culprit_.to_host : located(culprit_.to),
+                finding_.may_be_wider ? " A backlog hides the receiver's other links, which may be slow too." : "")};
   }
 
   Words slow_network() const {

@@ -54,6 +54,28 @@ std::set<std::string> findings_in(const std::vector<Json>& all) {
 
 Nanos collecting_garbage(WorkerId id, Nanos now) { return mix(id, now) % 400 == 0 ? ms(70) : ms(5); }
 
+// Separate pairs of a source and a sink, paced by their input.
+Script pairs(WorkerId count, int windows, const Work& work) {
+  Script script(2 * count);
+  for (WorkerId source = 0; source < 2 * count; source += 2) {
+    for (Nanos now = 0; now < windows * kSecond; now += ms(20)) {
+      const Nanos sent = now + work(source, now), done = sent + kHop + ms(1);
+      script.run(source, now, "read", 100);
+      script.message(source, sent, source + 1, sent + kHop);
+      script.wait(source, sent);
+      script.run(source + 1, sent + kHop, "write", 100);
+      script.add(source + 1, done, Kind::output);
+      script.wait(source + 1, done);
+    }
+  }
+  return script;
+}
+
+TEST(Lookalikes, AStragglerIsNamedAmongManySeparatePipelines) {
+  const auto work = [](WorkerId id, Nanos now) { return id == 6 && in_fault(now) ? ms(8) : ms(4); };
+  EXPECT_THAT(findings_in(reports(pairs(200, 9, work), 9)), testing::ElementsAre("slow_worker 6"));
+}
+
 TEST(Lookalikes, PausesThatEveryWorkerHasAccuseNobody) {
   EXPECT_THAT(findings_in(reports(rounds(8, 60, collecting_garbage), 60)), testing::IsEmpty());
 }
