@@ -40,7 +40,10 @@ far away would have been left out of it. So being near is a separate hint, and r
 
 - Late in three of those delays, all of the same peer, the harness's job was given `slow_link` for 9 windows in all. Its messages are scripted
   on each machine's own clock, so in cluster time they really were 26 to 79 ms long in one direction, but they were so throughout. Cluster
-  time moved by about 20 ms during one such fault. We did not find out why that tips the verdict.
+  time moved by about 20 ms during one such fault. Reading the code gave a cause for the movement. After 16 slow pings a peer had
+  forgotten its last good measurement of the delayed one, took that clock to equal its own, and so could pick another median than its
+  neighbour, while still stating the median of the uncertainties, which was small. A good sample now ages instead of expiring, and the
+  stated uncertainty is that of the median itself. That fault has not been run again on separate machines.
 - Twice a peer could not pin an incident, as it could not get the events.
 
 ## No false findings

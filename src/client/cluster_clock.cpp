@@ -4,8 +4,7 @@ namespace holdup::client {
 namespace {
 
 constexpr Nanos kForgetAfter = 5 * kSecond;
-constexpr Nanos kSlewDivisor = 20;       // while it is being corrected, the clock runs 5% fast or slow
-constexpr Nanos kDriftDivisor = 10'000;  // an unchecked clock may be off by 100 parts in a million
+constexpr Nanos kSlewDivisor = 20;  // while it is being corrected, the clock runs 5% fast or slow
 constexpr Nanos kMaxStep = kMillisecond;
 
 }  // namespace
@@ -33,7 +32,7 @@ segment::Clock ClusterClock::read(Nanos now) {
   offset_ += std::clamp(aim_.offset - offset_, -step, step);
   read_at_ = now;
   const Nanos unchecked = known() ? std::max<Nanos>(now - heard_at_ - kForgetAfter, 0) : 0;
-  return {offset_, aim_.uncertainty + std::abs(aim_.offset - offset_) + unchecked / kDriftDivisor};
+  return {offset_, aim_.uncertainty + std::abs(aim_.offset - offset_) + wire::drift_in(unchecked)};
 }
 
 }  // namespace holdup::client

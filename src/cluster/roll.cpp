@@ -13,6 +13,16 @@ constexpr int kFarFactor = 4;
 constexpr Nanos kLeastInterval = 200 * kMillisecond;
 constexpr Nanos kIntervalPerPeer = 20 * kMillisecond;
 
+// Clocks that may well agree, such as those of one machine, are taken to.
+Nanos likeliest(const wire::OffsetEstimator::Estimate& estimate) {
+  return std::abs(estimate.offset) <= estimate.uncertainty ? 0 : estimate.offset;
+}
+
+Nanos lower_median(std::vector<Nanos> values) {
+  std::ranges::sort(values);
+  return values[(values.size() - 1) / 2];
+}
+
 }  // namespace
 
 Roll::Roll(wire::Seat self, wire::Loop& loop, wire::Network& network, wire::Router& router, Mirror& mirror)
@@ -61,33 +71,31 @@ std::optional<wire::OffsetEstimator::Estimate> Roll::offset_from_own_clock(const
   auto estimate = found == neighbours_.end() ? std::nullopt : found->second.clock.best();
   if (!estimate) return std::nullopt;
   estimate->offset -= loop_.wall() - loop_.now();
-  // Clocks that may well agree, such as those of one machine, are taken to.
-  if (std::abs(estimate->offset) <= estimate->uncertainty) estimate->offset = 0;
   return estimate;
 }
 
 std::optional<Roll::Time> Roll::time() const {
-  std::vector<Nanos> offsets{0};
-  std::vector<Nanos> uncertainties{0};
+  std::vector<Nanos> offsets{0}, least{0}, most{0};
   for (const auto& [peer, neighbour] : neighbours_) {
     if (const auto estimate = offset_from_own_clock(peer)) {
-      offsets.push_back(estimate->offset);
-      uncertainties.push_back(estimate->uncertainty);
+      offsets.push_back(likeliest(*estimate));
+      least.push_back(estimate->offset - estimate->uncertainty);
+      most.push_back(estimate->offset + estimate->uncertainty);
     }
   }
   if (offsets.size() < 2 || 2 * offsets.size() <= neighbours_.size()) return std::nullopt;
   // Of two clocks that disagree, either may be the wrong one, and a source would believe it.
   if (offsets.size() == 2 && std::abs(offsets.back()) > kSecond) return std::nullopt;
-  std::ranges::sort(offsets);
-  std::ranges::sort(uncertainties);
-  return Time{loop_.wall() + offsets[(offsets.size() - 1) / 2], uncertainties[offsets.size() / 2]};
+  // One badly measured clock can decide which is the median, so the uncertainty is that of the median itself.
+  const Nanos offset = lower_median(offsets);
+  return Time{loop_.wall() + offset, std::max(offset - lower_median(least), lower_median(most) - offset)};
 }
 
 Nanos Roll::clock_offset(const wire::Address& peer) const {
   const auto cluster = time();
   const auto estimate = offset_from_own_clock(peer);
   if (!cluster || (!estimate && peer != self_)) return 0;
-  return loop_.wall() + (estimate ? estimate->offset : 0) - cluster->now;
+  return loop_.wall() + (estimate ? likeliest(*estimate) : 0) - cluster->now;
 }
 
 std::optional<Health> Roll::health(const wire::Address& peer) const {
