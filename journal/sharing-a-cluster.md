@@ -28,8 +28,14 @@ charged in full to the jobs that need it.
 The share is of the budget and not of the physical disk. The store may not touch the disk on the event loop, and a cached
 figure would go on refusing a job after space had been freed, with no write to correct it.
 
-With a budget of 16 MB on two cores, the small job once had a quarter of its events unacknowledged, and eight more runs did not repeat it. The
-cause was not found. The free ninth is then under 2 MB, which one request of the large job can overshoot. The test uses 48 MB, at which eight runs passed.
+The share could still be overshot. With a budget of 16 MB on two cores, the test's small job once had a quarter of its events
+unacknowledged. Eight more runs did not repeat it, and the budget was raised to 48 MB, which only hid the fault. At 8 MB, where
+the free ninth is less than one 2 MB request of the large job, it failed in 3 runs of 3, and at 16 MB in 2 of 5.
+
+The source's giving up at close was suspected, but by then it had been turned away for some 13 s. There were two causes. A request was
+admitted whole if the job had any room at all; and the store counted a new log before writing to it, so the latest batch
+was charged to nobody and let a second request in. Now each segment must fit with those before it, and the count follows the
+write. After that, 6 runs of 6 passed at each size, and the test is back at 16 MB.
 
 ## The threads
 

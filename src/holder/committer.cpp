@@ -44,13 +44,13 @@ wire::Task<> Committer::settle(StreamId stream, SliceId end) {
   co_await done;
 }
 
-bool Committer::has_room_for(StreamId stream) const {
+bool Committer::has_room_for(StreamId stream, std::size_t bytes) const {
   std::size_t own = 0, all = 0;
   for (const auto& batch : batches_) {
     all += batch->bytes;
     if (const auto found = batch->bytes_of.find(stream); found != batch->bytes_of.end()) own += found->second;
   }
-  return room_in_share(own, all, kMaxQueuedBytes) > 0 && own < store_.room_for(stream);
+  return room_in_share(own, all, kMaxQueuedBytes) > 0 && own + bytes <= store_.room_for(stream);
 }
 
 Nanos Committer::delay() const { return batches_.empty() ? 0 : context_.loop.now() - batches_.front()->opened_at; }

@@ -22,8 +22,8 @@ class Committer {
   wire::Promise<Appended> append(std::vector<Item> items, Origin origin);
   // Waits for every item now queued of the stream's slices before `end`.
   wire::Task<> settle(StreamId stream, SliceId end);
-  // Whether the stream is within its share of the queue and of the store, so that its sources may add more.
-  bool has_room_for(StreamId stream) const;
+  // Whether the stream's sources may add so much and stay within its share of the store, and it has some of the queue.
+  bool has_room_for(StreamId stream, std::size_t bytes) const;
   // How long the oldest queued item has waited.
   Nanos delay() const;
 

@@ -28,7 +28,8 @@ Intake::Intake(cluster::Context& context, store::SegmentStore& store, Committer&
   scope_.spawn(count_grace());
 }
 
-PutStatus Intake::admit(StreamId id, const segment::Header& header, std::uint32_t decoded_events) {
+PutStatus Intake::admit(StreamId id, const segment::Header& header, std::uint32_t decoded_events,
+                        std::size_t request_bytes) {
   if (!context_.mirror.loaded()) return PutStatus::retry;
   const auto found = streams_.find(id);
   if (found == streams_.end() || !found->second.record) {
@@ -54,7 +55,7 @@ PutStatus Intake::admit(StreamId id, const segment::Header& header, std::uint32_
       !context_.roll.own_health().accepting) {
     return PutStatus::absent;
   }
-  if (!committer_.has_room_for(id)) {
+  if (!committer_.has_room_for(id, request_bytes)) {
     stream.grace.fell_behind(context_.loop.now());
     return PutStatus::retry;
   }
@@ -75,7 +76,8 @@ wire::Task<wire::Put::Reply> Intake::put(wire::Put request) {
   for (const Blob& blob : request.blobs) {
     try {
       const segment::Header header = segment::verify(blob.view());
-      reply.statuses.push_back(admit(request.stream, header, segment::decoded_events(blob.view())));
+      reply.statuses.push_back(
+          admit(request.stream, header, segment::decoded_events(blob.view()), bytes + blob.size()));
       if (reply.statuses.back() != PutStatus::stored) continue;
       items.push_back({request.stream, header, blob});
       events += header.events;

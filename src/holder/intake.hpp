@@ -41,8 +41,10 @@ class Intake {
   wire::Task<wire::Put::Reply> put(wire::Put request);
   wire::Task<cluster::Poll::Reply> poll(cluster::Poll request);
   wire::Task<cluster::Survey::Reply> survey(cluster::Survey request);
-  // `stored` means that the segment may be stored.
-  wire::PutStatus admit(StreamId id, const segment::Header& header, std::uint32_t decoded_events);
+  // `stored` means that the segment may be stored. `request_bytes` is its size with those admitted before it in its
+  // Put.
+  wire::PutStatus admit(StreamId id, const segment::Header& header, std::uint32_t decoded_events,
+                        std::size_t request_bytes);
   void count(wire::PutStatus status);
   void follow_ledger();
   wire::Task<> count_grace();

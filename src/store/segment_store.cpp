@@ -198,7 +198,6 @@ struct SegmentStore::Impl {
     overdrawn = !within_budget;
     const std::scoped_lock lock(mutex);
     logs[number].log = active;
-    count_needed();
     return true;
   }
 
@@ -221,6 +220,7 @@ struct SegmentStore::Impl {
     const std::scoped_lock lock(mutex);
     for (std::size_t i = 0; i < entries.size(); ++i) recent.add({entries[i], active->number()}, bytes[i]);
     usage.written_bytes += size;
+    if (active->appended() == entries.size()) count_needed();  // a log's first batch decides its size
     return Appended::synced;
   }
 
@@ -254,7 +254,7 @@ struct SegmentStore::Impl {
   std::map<SliceKey, SliceIndex> slices;
   std::size_t segments = 0;
   std::optional<std::map<StreamId, SliceId>> keep_from;
-  // What may not be evicted. It is counted at each new log, and at each `protect` once it is enough to matter.
+  // What may not be evicted. Counted once a new log is written to, and at each `protect` if it is enough to matter.
   std::map<StreamId, std::uint64_t> needed_by;
   std::uint64_t needed_bytes = 0;
   RecentSegments recent;

@@ -8,7 +8,7 @@ from local_cluster import BINARY, Cluster
 
 
 def test_a_job_that_overflows_the_disk_budget_costs_another_nothing(tmp_path: Path) -> None:
-    with Cluster(tmp_path / "cluster", options=["--segment-bytes", "48MB"]) as cluster:
+    with Cluster(tmp_path / "cluster", options=["--segment-bytes", "16MB"]) as cluster:
         synth = ["synth", "--virtual", "--json", "--duration=15s"]
         runaway = cluster.start(*synth, "--job=runaway", "--workers=40", stdout=subprocess.PIPE)
         modest = json.loads(cluster.run(*synth, "--job=modest", "--workers=4", "--rate=2000").stdout)["events"]

@@ -73,6 +73,16 @@ TEST_F(Segments, AStreamAtItsShareLeavesRoomForAnother) {
   EXPECT_GT(store->room_for(kStream), kBudget / 2);
 }
 
+TEST_F(Segments, ABatchLargerThanALogCountsAgainstTheShareAtOnce) {
+  store->protect({{kStream, 1}});
+  std::vector<SegmentStore::Item> items;
+  for (std::size_t bytes = 0; bytes < kBudget / 2; bytes += items.back().bytes.size()) {
+    items.push_back(item(1, static_cast<WorkerId>(items.size())));
+  }
+  ASSERT_EQ(store->append(items), Appended::synced);
+  EXPECT_LT(store->room_for(kStream), kBudget / 2);
+}
+
 TEST_F(Segments, OnlyCopiesMayOverdrawAndNotWithoutEnd) {
   SliceId slice = fill(1);
   for (; store->append(std::array{item(slice, 0)}, SegmentStore::Origin::copy) == Appended::synced; ++slice) {
