@@ -24,7 +24,7 @@ if(HOLDUP_TESTS)
   find_package(GTest REQUIRED)
   holdup_add_subdirectories(tests)
   if(HOLDUP_SANITIZE)
-    add_subdirectory(bench/accuracy)  # the one benchmark that has tests
+    add_subdirectory(bench/accuracy EXCLUDE_FROM_ALL)  # tests/accuracy links its library
   else()
     holdup_add_subdirectories(bench)
   endif()
