@@ -21,8 +21,8 @@ dearest check took 15%, so dropping checks would have bought little.
 - *Precompiled headers* were not built. They save the parse, a fifth to a third, and nothing of clang-tidy's matching.
 - *Sanitizers at `-O0`* save 40% of the compile, but the tests run clusters in real time, and the engine's cases already took
   two minutes under ThreadSanitizer at `-O1`.
-- *Unity builds* share the parse, the instantiations and the matching. Chosen. Lint fell to 21 CPU minutes, and the whole `tsan` stage,
-  tests included, to 16.
+- *Unity builds* share the parse, the instantiations and the matching. Chosen. Lint fell to 21 CPU minutes, and to 14 once the engine had joined in on a quieter machine; the whole `tsan` stage,
+  tests included, took 16.
 
 **What it cost.** About twenty private names clashed and were renamed, and each command got a namespace. The shared library failed to
 link once, because `api.cpp` is in the static library too and its unity object was now always pulled in. Two clang-tidy checks

@@ -73,7 +73,8 @@ std::vector<Case> select_cases(const Selection& selection) {
   std::vector<Case> cases;
   const auto wants_more = [&](std::uint32_t round) {
     const double hours = static_cast<double>(std::ssize(cases) * kHealthyLength) / (3600.0 * kSecond);
-    return selection.healthy_hours > 0 ? hours < selection.healthy_hours : round < selection.first_round + selection.rounds;
+    return selection.healthy_hours > 0 ? hours < selection.healthy_hours
+                                       : round < selection.first_round + selection.rounds;
   };
   for (std::uint32_t round = selection.first_round; wants_more(round); ++round) {
     for (const Shape& shape : tuning_shapes()) add_round(selection, round, shape, cases);
