@@ -22,6 +22,8 @@ class Frontend {
   // Whether a quorum has confirmed the member within that time.
   bool confirmed_within(Nanos time) const;
   bool in_quorum() const;
+  // Whether it has read the member's contents. It can tell only of the changes since then.
+  bool has_loaded() const { return history_.revision() != 0; }
   Nanos promptly_confirmed_at() const { return promptly_confirmed_at_; }
   // Whether many of the latest confirmations were slow.
   bool sluggish() const;

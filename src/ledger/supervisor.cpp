@@ -75,7 +75,7 @@ Supervisor::Supervisor(const ServiceOptions& options, wire::Loop& loop, wire::Ne
 }
 
 ServiceStatus Supervisor::status() const {
-  const bool voting = frontend_.confirmed_within(kStillVoting);
+  const bool voting = frontend_.confirmed_within(kStillVoting) && frontend_.has_loaded();
   return {.members = roster().members,
           .is_member = roster().has(options_.self),
           .voting = voting,
