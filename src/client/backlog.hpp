@@ -32,7 +32,6 @@ struct Lot {
     enum class State : std::uint8_t { unsent, in_flight, stored, never };
     State state = State::unsent;
     Nanos at = 0;  // when it was sent, or may be sent again
-    int retries = 0;
   };
 
   bool in_flight() const { return std::ranges::count(attempts, Attempt::State::in_flight, &Attempt::state) > 0; }

@@ -9,20 +9,20 @@ namespace holdup::client {
 namespace {
 
 using AttemptState = Lot::Attempt::State;
+using wire::kCopies;
 using wire::PutStatus;
 
 constexpr Nanos kAskTimeout = 2 * kSecond, kPutTimeout = 5 * kSecond;
 constexpr Nanos kLocateEvery = 500 * kMillisecond, kUrgentLocateEvery = 100 * kMillisecond;
 constexpr Nanos kProbeEvery = 250 * kMillisecond;
 constexpr Nanos kJoinAgainAfter = 100 * kMillisecond, kJoinElsewhereAfter = 500 * kMillisecond;
-constexpr Nanos kFirstRetry = 50 * kMillisecond;
-constexpr int kMaxRetryDoublings = 4;
+// Peers back off, and lots do not, so that the oldest lot is the first to be offered when there is room again.
+constexpr Nanos kRetryAfter = 50 * kMillisecond;
 constexpr Nanos kHopelessAfter = kSecond;  // then even a slow third holder is worth trying
 constexpr Nanos kSilentAfter = 750 * kMillisecond;
 constexpr Nanos kStuckAfter = 3 * kSecond;  // longer than a cluster takes to start, or to close a generation
 constexpr std::size_t kAdvisers = 3;
 constexpr SliceId kMaxUnbornSlices = 10 * kSlicesPerWindow;
-constexpr int kCopies = 2;
 
 // What a holder has done with the parcels that are not yet settled.
 AttemptState standing(const Lot& lot, int holder) {
@@ -289,8 +289,7 @@ void Courier::on_put(const Shipment& shipment, const std::optional<wire::Put::Re
   }
   for (int holder = 0; holder < 3; ++holder) {
     Lot::Attempt& attempt = lot->second.attempts[holder];
-    if (holder == shipment.holder)
-      attempt.at = loop_.now() + (kFirstRetry << std::min(attempt.retries++, kMaxRetryDoublings));
+    if (holder == shipment.holder) attempt.at = loop_.now() + kRetryAfter;
     if (holder == shipment.holder || attempt.state != AttemptState::in_flight)
       attempt.state = standing(lot->second, holder);
   }

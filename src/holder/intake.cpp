@@ -28,8 +28,28 @@ Intake::Intake(cluster::Context& context, store::SegmentStore& store, Committer&
   scope_.spawn(count_grace());
 }
 
-PutStatus Intake::admit(StreamId id, const segment::Header& header, std::uint32_t decoded_events,
-                        std::size_t request_bytes) {
+void Intake::Stream::count_senders(Nanos now) {
+  senders = 0;
+  for (WorkerId worker = 0; worker < record->workers; ++worker) {
+    const bool heard = worker < heard_until.size() && heard_until[worker] > now;
+    senders += heard || !(record->left.has(worker) || record->silent.has(worker));
+  }
+}
+
+std::uint64_t Intake::Stream::bytes_due_before(WindowId window, std::size_t seats) const {
+  const std::uint64_t usual_segments = senders * kSlicesPerWindow * wire::kCopies / seats;
+  std::uint64_t due = usual_segments * static_cast<std::uint64_t>(window - record->next);
+  std::uint64_t segments = 0, bytes = 0;
+  for (const auto& [id, admitted] : windows) {
+    if (id >= record->next && id < window) due -= std::min(admitted.segments, usual_segments);
+    segments += admitted.segments;
+    bytes += admitted.bytes;
+  }
+  return segments == 0 ? 0 : due * (bytes / segments);
+}
+
+PutStatus Intake::admit(StreamId id, const segment::Header& header, const Blob& blob, std::size_t bytes_before) {
+  const std::uint32_t decoded_events = segment::decoded_events(blob.view());
   if (!context_.mirror.loaded()) return PutStatus::retry;
   const auto found = streams_.find(id);
   if (found == streams_.end() || !found->second.record) {
@@ -55,16 +75,22 @@ PutStatus Intake::admit(StreamId id, const segment::Header& header, std::uint32_
       !context_.roll.own_health().accepting) {
     return PutStatus::absent;
   }
-  if (!committer_.has_room_for(id, request_bytes)) {
+  // Only reports free room, and they come in order. A source that is ahead must leave some for those that are behind.
+  if (!committer_.has_room_for(id, bytes_before + blob.size() + stream.bytes_due_before(window, span->seats.size()))) {
     stream.grace.fell_behind(context_.loop.now());
     return PutStatus::retry;
   }
-  Admitted& slice = stream.windows[window].slices[header.slice % kSlicesPerWindow];
+  Window& admitted = stream.windows[window];
+  Admitted& slice = admitted.slices[header.slice % kSlicesPerWindow];
   if (slice.events + decoded_events > kMaxSliceEvents && !slice.keys.contains(header.key)) {
     throw Error(fmt::format("the job is over its limit of {} events in 100 ms", kMaxSliceEvents));
   }
-  if (slice.keys.insert(header.key).second) slice.events += decoded_events;
-  stream.windows[window].arrival_at = context_.loop.now();
+  if (slice.keys.insert(header.key).second) {
+    slice.events += decoded_events;
+    ++admitted.segments;
+    admitted.bytes += blob.size();
+  }
+  admitted.arrival_at = context_.loop.now();
   return PutStatus::stored;
 }
 
@@ -76,8 +102,7 @@ wire::Task<wire::Put::Reply> Intake::put(wire::Put request) {
   for (const Blob& blob : request.blobs) {
     try {
       const segment::Header header = segment::verify(blob.view());
-      reply.statuses.push_back(
-          admit(request.stream, header, segment::decoded_events(blob.view()), bytes + blob.size()));
+      reply.statuses.push_back(admit(request.stream, header, blob, bytes));
       if (reply.statuses.back() != PutStatus::stored) continue;
       items.push_back({request.stream, header, blob});
       events += header.events;
@@ -188,6 +213,7 @@ wire::Task<> Intake::count_grace() {
 
     for (auto& [id, stream] : streams_) {
       if (!stream.record) continue;
+      stream.count_senders(context_.loop.now());
       if (slow_disk) stream.grace.fell_behind(context_.loop.now());
       stream.grace.tick(context_.loop.now(), open != 0 && ledger.spans_end() >= open, open);
       WindowId& window = stream.grace_begun_before;

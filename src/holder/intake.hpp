@@ -26,6 +26,7 @@ class Intake {
   struct Window {
     std::optional<Nanos> grace_from;  // on the grace clock
     Nanos arrival_at = 0;
+    std::uint64_t segments = 0, bytes = 0;  // admitted
     std::array<Admitted, kSlicesPerWindow> slices;
   };
   struct Stream {
@@ -36,15 +37,18 @@ class Intake {
     WindowId grace_begun_before = 0;
     std::map<WindowId, Window> windows;  // those not yet sealed
     std::vector<Nanos> heard_until;      // by worker
+    std::uint64_t senders = 0;           // workers that have neither left nor gone silent
+
+    void count_senders(Nanos now);
+    // About how much a holder, one of `seats`, has yet to take of the unsealed windows before `window`.
+    std::uint64_t bytes_due_before(WindowId window, std::size_t seats) const;
   };
 
   wire::Task<wire::Put::Reply> put(wire::Put request);
   wire::Task<cluster::Poll::Reply> poll(cluster::Poll request);
   wire::Task<cluster::Survey::Reply> survey(cluster::Survey request);
-  // `stored` means that the segment may be stored. `request_bytes` is its size with those admitted before it in its
-  // Put.
-  wire::PutStatus admit(StreamId id, const segment::Header& header, std::uint32_t decoded_events,
-                        std::size_t request_bytes);
+  // `stored` means that the segment may be stored. `bytes_before` were admitted before it in its Put.
+  wire::PutStatus admit(StreamId id, const segment::Header& header, const Blob& blob, std::size_t bytes_before);
   void count(wire::PutStatus status);
   void follow_ledger();
   wire::Task<> count_grace();

@@ -24,6 +24,9 @@ struct Seat {
   MSGPACK_DEFINE(peer, boot)
 };
 
+// A segment is acknowledged once this many of its three holders have it.
+inline constexpr int kCopies = 2;
+
 // The peers that hold a run of windows. Spans never change or overlap. After a long outage there is a hole between
 // two of them, whose slices nobody takes.
 struct Span {
