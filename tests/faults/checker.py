@@ -14,6 +14,7 @@ from typing import NamedTuple
 from history import History, Json, Source, of_kind
 
 GRACE_S = 6
+REACH_BACK_S = 300  # after a longer outage, older windows get no report
 SLICES_PER_WINDOW = 10
 FATES = ("acknowledged", "dropped", "refused", "buffered")
 
@@ -132,7 +133,8 @@ class JobCheck:
             linked = after["previous"] == before["digest"] or (begins and not after["previous"])
             if not linked or after["generation"] < before["generation"]:
                 yield Violation("chain", f"window {after['window']} does not follow window {before['window']}")
-            if not begins and (skipped := active.intersection(range(before["window"] + 1, after["window"]))):
+            oldest = max(before["window"] + 1, math.ceil(self.appeared[after["window"]] - REACH_BACK_S))
+            if not begins and (skipped := active.intersection(range(oldest, after["window"]))):
                 yield Violation("skipped", f"windows {sorted(skipped)} had events, and have no report")
 
     def caught_up(self) -> Violations:

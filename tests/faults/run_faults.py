@@ -18,7 +18,7 @@ from history import Json  # noqa: E402
 from hosts import ISOLATE, shell, why_unavailable  # noqa: E402
 from scenario import SCENARIOS  # noqa: E402
 
-for module in ("peer_faults", "membership_faults", "source_faults", "soak", "load_faults"):
+for module in ("peer_faults", "membership_faults", "source_faults", "limit_faults", "soak", "load_faults"):
     importlib.import_module(module)
 
 

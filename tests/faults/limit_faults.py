@@ -1,0 +1,97 @@
+"""Scenarios that go to the limits in docs/guarantees.md, and demand that they lie where it says."""
+
+import signal
+import time
+from dataclasses import replace
+
+from checker import REACH_BACK_S
+from history import History, Json
+from load_faults import all_paused, clear_backlog
+from scenario import PROMPT, SAFE, UNNOTICED, scenario
+from testbed import FOUNDERS, Bed, Setup
+
+SILENT_WINDOWS_TO_CLOSE = 60
+
+
+def reports(bed: Bed) -> dict[int, Json]:
+    return {report["window"]: report for report in History.load([bed.directory]).reports.values()}
+
+
+@scenario(PROMPT)
+def dead_worker_delays_reports_only_at_first(bed: Bed) -> None:
+    bed.recorder.sources[0].send_signal(signal.SIGUSR1)
+    bed.go_on(10)
+    for _ in range(5):
+        bed.go_on(1)
+        assert time.time() - (bed.newest_window() + 1) < 3, "reports still wait for the whole grace"
+
+
+@scenario(SAFE)
+def two_holders_restart_at_once(bed: Bed) -> None:
+    for away_s in (0, 1, 8):
+        first = int(time.time()) - 1
+        bed.kill(0, 1)
+        time.sleep(away_s)
+        bed.start(0, 1)
+        bed.wait_ready()
+        bed.go_on(5)
+        partial = [window for window, report in reports(bed).items() if window >= first and not report["complete"]]
+        assert len(partial) <= 3, f"after {away_s} s away, windows {partial} are partial"
+
+
+@scenario(UNNOTICED, Setup(peers=5))
+def second_holder_lost_after_repair(bed: Bed) -> None:
+    """Neither comes back, and every report must still replay."""
+    bed.go_on(24)
+    for number in (3, 4):
+        bed.kill(number)
+        bed.gone.add(number)
+        bed.go_on(12)
+        bed.wait_repaired()
+
+
+@scenario(UNNOTICED)
+def third_peer_cannot_be_removed(bed: Bed) -> None:
+    for order in ("drain", "remove"):
+        assert bed.try_admin(order, 0), f"admin {order} went below three peers"
+    bed.go_on()
+
+
+def uneven_processes(bed: Bed) -> None:
+    start = int(time.time())
+    for only in (range(1), range(1, 4), range(4, 16)):
+        bed.recorder.start_source(16, only, rate=100_000, paced_from_s=start)
+
+
+@scenario(replace(SAFE, complete=True, events_age_out=True), Setup(options=["--segment-bytes=64MB"]), uneven_processes)
+def backlog_larger_than_the_budget(bed: Bed) -> Json:
+    """The quickest process must not take the room that the next report needs for the others."""
+    return clear_backlog(bed, all_paused, 60)
+
+
+@scenario(SAFE)
+def job_silent_until_it_is_closed(bed: Bed) -> None:
+    for source in bed.recorder.sources:
+        source.send_signal(signal.SIGSTOP)
+    time.sleep(SILENT_WINDOWS_TO_CLOSE + 15)
+    silent = sum(not report["events"] for report in reports(bed).values())
+    for source in bed.recorder.sources:
+        source.send_signal(signal.SIGCONT)
+    bed.go_on(5)
+    first, last = (reports(bed)[window] for window in (min(reports(bed)), bed.newest_window()))
+    assert silent == SILENT_WINDOWS_TO_CLOSE, f"{silent} windows were reported silent"
+    assert last["generation"] == first["generation"] + 1 and last["complete"], "the job did not return"
+
+
+@scenario(SAFE)
+def analyzer_away_past_five_minutes(bed: Bed) -> Json:
+    bed.kill(*FOUNDERS)
+    time.sleep(REACH_BACK_S + 20)
+    bed.start(*FOUNDERS)
+    bed.wait_ready()
+    back = int(time.time())
+    bed.go_on(5)
+    found = reports(bed)
+    wanting = [window for window in range(back - REACH_BACK_S, back) if not found.get(window, {}).get("complete")]
+    assert not wanting, f"windows of the last five minutes have no complete report: {wanting}"
+    return {"without_a_report": max(found) - min(found) + 1 - len(found)}
