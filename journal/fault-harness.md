@@ -59,6 +59,35 @@ the first fix waited to hear from the other members, which it could not do over 
 with no fault at all, on a machine with twice as many runnable threads as cores, is also still open; the low priority of
 the analysis threads is the suspect.
 
+## A second look, at 400 workers on a quiet machine
+
+The five single faults passed at 60M events a second, and so did the lock-step job. `peak_paused_for_a_minute`, which had
+passed with 120 workers, did not: the cluster settled at 25 s late and stayed there, 115 of 183 reports were partial, and
+5.2 of 11.0 billion events were refused from sources that had room for them. Under four cores were busy, and no peer logged
+anything.
+
+The 25 s gave it away. It is the 6 s of grace, counted at a quarter because holders were turning segments away. The backlog
+was 7 GB for each peer and the budget 1.9 GB. The quickest source filled it with windows far ahead; the next window could
+not be completed, so nothing was published and nothing freed until its grace ran out; and the room that this freed went to
+the same source. With 120 workers nearly all of the backlog had fitted. `backlog_larger_than_the_budget` shows it with 16.
+
+| | 16 workers, 64 MB | 400 workers, 1.9 GB |
+|---|---|---|
+| Before | 37% of events refused | 47% refused, and never cleared |
+| A holder leaves room for what earlier windows still lack | none refused | none refused; cleared in 85 s, at a load average of 48 |
+| Also, a source's lots no longer back off one by one | none refused | none refused; cleared in 48 s, at a load average of 27 |
+
+Each is one run, and the loads differ, so the second step's gain is not cleanly measured. Its reason is that the oldest lot
+had been turned away most often, and so waited longest, up to 800 ms, just when it was the only one wanted.
+
+Two other ways were considered and not built. Letting the next window overdraw the budget ends the livelock, but then
+delivery, sealing and analysis take turns, about a second a window, which never catches up. A fixed limit on how far a source
+may lead has to exceed the grace, and seven windows did not fit. What an earlier window lacks is estimated from the number of
+workers and the mean segment, and not from past windows, which a restarted peer does not have.
+
+Reading the guarantees against the scenarios also showed six stated limits that nothing tested on real processes. All six
+held (`limit_faults.py`). The checker did not know the five-minute one, and called its 19 windows `skipped`.
+
 ## Our own mistakes
 
 - The first disks had 600 MB, and peers keep 512 MiB free, so every segment was refused. All reports were honestly
