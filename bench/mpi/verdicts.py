@@ -16,10 +16,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
-sys.path[:0] = [
-    str(Path(__file__).resolve().parents[2] / directory)
-    for directory in ("tests/e2e", "adapters/flink", "adapters/mpi", "bench/flink")
-]
+sys.path[:0] = [str(Path(__file__).resolve().parents[2] / directory) for directory in ("tests/e2e", "adapters/mpi")]
 from local_cluster import Cluster  # noqa: E402
 from local_mpi import Job, build, lammps, recording  # noqa: E402
 from matching import match  # noqa: E402
