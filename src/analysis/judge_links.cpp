@@ -288,6 +288,9 @@ class LinkJudge {
           delay < kSchedulingDelay ? std::min(finding.excess, 2 * finding.share) : std::max(finding.excess, felt);
       finding.strength = strength(delay < kSchedulingDelay ? harm / 2 : harm, messages, gross);
     }
+    // Until a long step has ended, nothing shows which links it depends on.
+    if (now_.before.step >= kWindowLength && now_.before.pool.windows <= kOne)
+      finding.strength = std::min(finding.strength, Strength::weak);
     // What is only remembered keeps a suspicion, but starts none.
     const auto suspected = [&](const Track& track) { return track.finding.culprit == finding.culprit; };
     if (receiver_pauses(seed) || (!fresh && std::ranges::none_of(now_.before.tracks, suspected)))

@@ -335,8 +335,9 @@ class WorkerJudge {
     const bool recovering = incident != now_.before.recovering.end();
     if (recovering && incident->second != c.op) return false;
     const WorkerFacts& worker = now_.seen.workers[finding.witness];
-    const bool prompted = ratio(worker.total(&WorkerSummary::aside), worker.total(&WorkerSummary::busy)) < percent(90);
-    if (prompted && ratio(standing.addressed, std::max<std::int64_t>(median(c.mail), 1)) >= percent(105)) return true;
+    const bool aside = ratio(worker.total(&WorkerSummary::aside), worker.total(&WorkerSummary::busy)) >= percent(90);
+    if (aside && standing.received > 0 && !c.stage->counts_records) return false;
+    if (ratio(standing.addressed, std::max<std::int64_t>(median(c.mail), 1)) >= percent(105)) return true;
     return standing.busy >= percent(85) && median(c.busy) < percent(95) &&
            (!recovering || accused_of(finding.culprit) != nullptr);
   }
