@@ -69,15 +69,46 @@ all-to-all job; the second is spoiled for good by one gap. Instead a few receive
 The path would shorten by the culprit's excess, but that says nothing of a job that is limited by its input. So the gain is
 the stage's throughput before the incident over its throughput now, and the path's estimate only where there is no "before".
 
-## Still wrong
+## The first held-out runs
 
 The first run on the held-out set, with five shapes never seen, was right in 98.4% of 6,420 windows, with 35 wrong and none
 of 8,162 healthy windows accused. We then made three fixes from its failures, so later runs on those seeds flatter us. Three
 rounds of it, two with fresh seeds, then gave 98.3%, short of the 99% we aim for.
 
-- When one slow credit link stops a worker from reading its inputs, their delays cannot be measured, and we name that link
-  instead of the worker's network. Guessing wide would be wrong for one slow link in a barrier, which looks the same.
-- A serial phase that one MPI rank runs under the same name as the parallel ones reads as a slow worker, for 5 windows of a
-  healthy HPCC run. Without records, only a hundredfold difference tells the two apart.
-- A link that takes seconds is `stalled` for a window, until its first message arrives.
-- After a clock step in a one-way ring, alignment can leave a delay on one link that looks real.
+## Fresh seeds
+
+The tuning set's own seeds were right in 99.5% of windows or more, but two new rounds of the same shapes gave 98.3%, with 28
+wrong and 2 false. So the gap to the held-out set may owe more to fitted seeds than to unseen shapes. We drew six new rounds,
+two at a time, and followed the wrong answers first. Counts are windows of the cases that showed each miss.
+
+| miss | root | change | before, after |
+|---|---|---|---|
+| A slow credit link was named for its receiver's network. | The backlog hides the other links. At the onset they did wake the receiver late, but we remembered only how long it had waited. | Each link's longest waking delay is remembered. | 33 wrong, 2 |
+| A slow host's network was renamed after one worker, or a worker's after one link. | Not every link is measured in every window, least of all in a recovery. | A part of an accused network is no finding, and remembered delays start none. | 7 wrong, 0 |
+| A 5 s network was `stalled`. | Two steps had passed. | In long steps, messages that several receivers lack get twice as long. | 2 wrong, 0 |
+| A clock step made a host's network slow. | The step spanned two stretches, and the second's offsets fell 163 ms short. | A stretch that no offsets fit is still inside the step. | 2 false and 2 wrong, 0 |
+| A step left 41 ms on one link of a ring. | The stretch that moved the clocks also declared them certain. | Only a later stretch can. | 2 wrong, 0 |
+| A dead link in a rendezvous was blamed on the next waiter. | Two waits 0.4 ms apart were compared in milliseconds. | Nanoseconds. | 16 wrong, 0 |
+| A slow link that no output needs was accused for a whole healthy run. | It held the path before the first long step ended, and fading evidence kept it. | Links are weak evidence until then. | 59 false, 0 |
+| Healthy HPCC's serial phase was a slow worker. | One name covers phases of all sizes: the other ranks' runs were 6.6x the operator's past too. | A few uncounted runs start nothing while that is so. | 5 false, 0 |
+| A 3x straggler among 25 separate pipelines was not named. | Each pipeline has a 25th of the path. | A worker's share is judged within its crew. Links' shares are not yet. | never, second window |
+| A 1.3x host in long steps was silent. | Four workers' mean had to clear the scatter of one. | Half as far, for four or more. | 71 silent, 20 |
+| A hub that became 3x slower was silent. | It held 38% of the path, and we asked for 40%. | 25% if its cost has doubled. | 12 silent, 0 |
+| Background work was skew, on a worker with a slow network. | It had most time to fill. | Uncounted runs that touch no message are no load. Our first try only barred one of two ways to count as fed, and changed nothing. | 12 wrong, 8 |
+
+The tuning set went from 26 wrong windows to 12, and the recordings did not move. A straggler behind 80 ms between the job's
+halves needed no change: given six windows in place of two, it was named in five.
+
+Two rules of the walk changed too. A wait on a worker that waits on a third now always goes on to the third; it used to do
+so only if the second had not worked meanwhile. On 87 cases with such waits both rules gave 99.0% and the same 15 wrong, so
+we took the simpler one. And a window with no start at all is walked from its last work, where it used to be all `input`.
+
+## Still wrong
+
+[The accuracy page](../docs/accuracy.md) has the held-out figures.
+
+- If a worker waits for a slow credit before any delayed input reaches it, its other links are never measured, and we name
+  the credit link alone. That link is slow, and a wider guess could as well be wrong, so the advice says that others may be.
+- In one paced job of 48 workers with credits, a dead link was blamed on a link into its sender, for 12 windows. We did not
+  find out why.
+- Delays under 2 ms count for little, since a busy machine makes them too. That misses some links which cost a paced job 25%.
