@@ -105,10 +105,15 @@ we took the simpler one. And a window with no start at all is walked from its la
 
 ## Still wrong
 
-[The accuracy page](../docs/accuracy.md) has the held-out figures.
+On held-out seeds that had never been run, these changes took 99 wrong windows to 64 and 16 false to 7, and left the share of
+right ones at 98.7%. So most of the fixes were of rare cases, and each new draw brings others.
+[The accuracy page](../docs/accuracy.md) has the figures.
 
 - If a worker waits for a slow credit before any delayed input reaches it, its other links are never measured, and we name
   the credit link alone. That link is slow, and a wider guess could as well be wrong, so the advice says that others may be.
 - In one paced job of 48 workers with credits, a dead link was blamed on a link into its sender, for 12 windows. We did not
   find out why.
 - Delays under 2 ms count for little, since a busy machine makes them too. That misses some links which cost a paced job 25%.
+- One held-out case got worse, from no wrong window to 8: the way between two hosts was named as one host's network. The likely
+  cause is the new rule that a part of an accused network is no finding, which also keeps a first guess that was too wide.
+- A clock step in a one-way pipeline can still leave a slow network, with no round trip to disprove it.
