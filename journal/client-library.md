@@ -70,3 +70,8 @@ a core. LAMMPS on four ranks lost 3.3% ± 1.3 of its throughput, about four time
 whichever is interrupted. Both now wake together every 20 ms of the wall clock, so that all processes are interrupted at
 once, and sooner only when a ring is filling at a pace that needs it. The price is that a worker going from idle to over
 3M events a second can overflow a default ring once, where it took 6M.
+
+Afterwards LAMMPS lost 1.8% ± 0.4, and 0.9% ± 0.6 with the analyzer down (2.4% ± 1.1 before). That is 449b2ef, with four copies of
+`bench/mpi/overhead.py lammps --rounds 7` side by side on a 32-core AMD EPYC virtual machine; they gave 2.9, 1.4, 0.6 and 2.3%.
+It points the right way but does not prove the gain: the difference is 1.5 ± 1.4 points, and old and new were not alternated on one machine.
+The shipper took 33 to 39 ns an event there. That processor lacks AVX-512, and cutting and encoding alone take 21 ns on it.

@@ -81,7 +81,10 @@ Alternating runs gave 3.3%. The estimate left out the shipper: it inherits the r
 takes 0.68% of the core. Four ranks in lock step each pay for all four shippers, which would make 2.7%. That fits, but was not
 tested by moving the shippers. Two things to try are waking all shippers at the same instant of cluster time, and waking them
 less often while their rings are nearly empty.
+Both were then done; [the result](client-library.md#waking-on-a-common-beat) is with the library.
 
 **Healthy jobs.** 16 of 599 windows of healthy LAMMPS accuse a rank, in seven bursts. The accusations that were read are of
 1.1 to 1.3 times the others' time. The virtual cores probably do differ by that much for a second or two, but that is no
 reason to restart one: mild evidence from runs without records should have to last longer.
+After later changes to the engine, two healthy minutes at 449b2ef accused nobody in 124 windows. Seven bursts in ten minutes
+would leave about one such run in four clean by chance, so that does not show the fault to be gone.
