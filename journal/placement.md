@@ -33,7 +33,8 @@ each, alternating, at 400 workers and 12 peers:
 | by slice | 8.8, 4.7, 4.9 | 56, 49, 57 ms | 1,072, 444, 487 ms | none | under 1 ms, 1 call |
 | by worker | 4.8, 4.8, 5.2 | 29, 28, 33 ms | 73, 69, 77 ms | 200 MB/s | 177, 167, 188 ms, about 650 calls |
 
-The first run by slice was also the machine's first, which may explain it.
+The first run by slice was also the machine's first, which may explain it. At 1,000 workers and 32 peers a call in the
+experiment failed in each of three runs, probably on its one sender's full queue, so that load has no comparison yet.
 
 We expected the shuffle to cost by worker its CPU. It did not: the cores are equal, and it stitches six times sooner,
 because every peer works on every slice. It does add 200 MB/s to the 310 MB/s of delivery.
