@@ -92,3 +92,7 @@ repeated search, the late first report and the oracle's demand for a third copy.
 
 With those fixed, 67,900 further seeds gave two failures, both the drained peer that a new generation seated again. After that fix both
 pass, as do seeds 1 to 3,000. Each round has found something rarer than the last, so more of the kind are likely left.
+
+A second 100,000, at `a473d4f`, took five minutes on 30 cores, and seed 67625 failed. A peer that had just dropped damaged reports still
+told a catching-up peer that it had saved them all, so that one took them for aged out and never fetched them. A peer that is mending a
+job's reports now makes no such claim. That seed passes, as do seeds 1 to 10,000.

@@ -38,7 +38,8 @@ wire::Task<cluster::Recall::Reply> Archive::recall(cluster::Recall request) {
   const cluster::Health& health = context_.roll.own_health();
   const ledger::Revision archived = health.current ? health.archived : 0;
   return wire::offload(context_.loop, wire::Lane::disk, [&store = store_, request = std::move(request), archived] {
-    cluster::Recall::Reply reply{archived};
+    // What it has dropped as damaged has not aged out.
+    cluster::Recall::Reply reply{store.is_mending(request.job) ? 0 : archived};
     std::size_t bytes = 0;
     for (auto& report : store.read(request.job, request.after + 1, std::min(request.limit, kRecallReports))) {
       if (bytes > kRecallBytes) break;
