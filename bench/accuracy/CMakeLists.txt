@@ -1,5 +1,5 @@
 find_package(nlohmann_json REQUIRED)
-file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
 list(FILTER sources EXCLUDE REGEX "/main\\.cpp$")
 add_library(accuracy_suite STATIC ${sources})
 target_include_directories(accuracy_suite INTERFACE ${PROJECT_SOURCE_DIR}/bench)

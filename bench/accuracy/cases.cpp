@@ -25,7 +25,7 @@ Case draw(const Selection& selection, std::uint32_t round, Case drawn) {
   Random random(drawn.seed, ~0U);
   const bool needs_hosts = drawn.fault != nullptr && drawn.fault->needs_hosts;
   do {
-    drawn.size = random.one_of(selection.held_out ? kHeldOutSizes : kTuningSizes);
+    drawn.size = drawn.shape->scale * random.one_of(selection.held_out ? kHeldOutSizes : kTuningSizes);
   } while (needs_hosts && drawn.size < kThreeHosts);
   drawn.outputs = random.chance(0.6) || drawn.condition->needs_outputs;
   drawn.records = random.chance(0.7);
@@ -77,7 +77,8 @@ std::vector<Case> select_cases(const Selection& selection) {
                                        : round < selection.first_round + selection.rounds;
   };
   for (std::uint32_t round = selection.first_round; wants_more(round); ++round) {
-    for (const Shape& shape : tuning_shapes()) add_round(selection, round, shape, cases);
+    for (const Shape& shape : selection.new_shapes ? new_shapes() : tuning_shapes())
+      add_round(selection, round, shape, cases);
     if (!selection.held_out) continue;
     for (const Shape& shape : held_out_shapes()) add_round(selection, round, shape, cases);
   }

@@ -70,6 +70,7 @@ MaybeInjection slow_hub(const Site& site) {
 }
 
 MaybeInjection hot_keys(const Site& site) {
+  if (!site.job.keyed) return std::nullopt;
   return Injection{{Effect::skew, only(site.victim)}, kLeastFactor, kMostFactor, {in_work("skew", site.victim)}};
 }
 

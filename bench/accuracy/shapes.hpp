@@ -10,13 +10,26 @@ namespace holdup::accuracy {
 struct Shape {
   std::string_view name;
   Job (*build)(WorkerId size);  // the job has about `size` workers
+  WorkerId scale = 1;           // its cases are this many times the usual size
 };
 
 std::span<const Shape> tuning_shapes();
 std::span<const Shape> held_out_shapes();
+std::span<const Shape> new_shapes();
+
+// Each has a file in shapes/, which describes it.
+Job ring_all_reduce(WorkerId size);
+Job supersteps(WorkerId size);
+Job task_queue(WorkerId size);
+Job wavefront(WorkerId size);
+Job windowed_join(WorkerId size);
 
 // A job whose workers are packed into processes and hosts: neighbours together, or else dealt out like cards.
 Job placed(std::vector<Program> programs, bool dealt);
+// A job whose workers all run one program, and are all suspects.
+Job alike(WorkerId workers, Nanos step, const Program& program);
+// Neighbours together, on hosts of two to eight workers.
+Layout uneven_hosts(WorkerId workers);
 
 // ---- Jobs that go in steps ----
 
@@ -28,8 +41,12 @@ Job stepped(WorkerId workers, Nanos step, const Exchange& exchange);
 // One worker's part of a step, which grows with its share of the keys.
 Task<> compute(Worker& worker, double cost);
 // Sends one message to each of `receivers`, then takes `expected`.
-Task<> swap(Worker& worker, std::vector<WorkerId> receivers, std::size_t expected, std::uint32_t tag,
+Task<> swap(Worker& worker, const std::vector<WorkerId>& receivers, std::size_t expected, std::uint32_t tag,
             std::uint32_t channel = 0);
+// Takes `expected` messages, in any order.
+Task<> gather(Worker& worker, std::size_t expected, std::uint32_t tag, std::uint32_t channel);
+// Waits for a timer or for outside input, and takes no message meanwhile.
+Task<> idle_until(Worker& worker, Op op, Nanos time);
 // Takes every message, and does next to nothing with it.
 Task<> absorb(Worker& worker);
 std::vector<WorkerId> numbers(WorkerId first, WorkerId count);
@@ -60,6 +77,9 @@ struct Flow {
 
 // Stages with workers of their own, numbered from `first` in order; each Stage's `first` is filled in.
 std::vector<Stage> in_a_row(std::vector<Stage> stages, WorkerId first = 0);
+// A worker of `stage` for one batch. Keys are never spread quite evenly, and hot ones pile up on Op::work.
+WorkerId route(Worker& sender, const Stage& stage);
+void broadcast(Worker& sender, const Stage& stage, std::uint32_t channel, std::uint32_t tag);
 // The flows run side by side, on workers that follow one another.
 Job streaming(const std::vector<Flow>& flows);
 

@@ -34,12 +34,27 @@ Job placed(std::vector<Program> programs, bool dealt) {
   return job;
 }
 
-Job stepped(WorkerId workers, Nanos step, const Exchange& exchange) {
-  const Program program = [=](Worker& worker) { return step_forever(worker, step, exchange); };
+Job alike(WorkerId workers, Nanos step, const Program& program) {
   Job job = placed(std::vector(workers, program), false);
   job.suspects = numbers(0, workers);
   job.step = step;
   return job;
+}
+
+Layout uneven_hosts(WorkerId workers) {
+  constexpr WorkerId kHostSizes[] = {2, 4, 6, 8, 3, 4};
+  Layout layout;
+  for (std::uint32_t host = 0, process = 0; layout.workers() < workers; ++host) {
+    const WorkerId size = std::min(kHostSizes[host % std::size(kHostSizes)], workers - layout.workers());
+    layout.host.resize(layout.workers() + size, host);
+    layout.process.resize(layout.workers() - size / 2, process++);
+    layout.process.resize(layout.workers(), process++);
+  }
+  return layout;
+}
+
+Job stepped(WorkerId workers, Nanos step, const Exchange& exchange) {
+  return alike(workers, step, [=](Worker& worker) { return step_forever(worker, step, exchange); });
 }
 
 Task<> compute(Worker& worker, double cost) {
@@ -47,11 +62,20 @@ Task<> compute(Worker& worker, double cost) {
   return worker.run(Op::work, static_cast<std::uint32_t>(kStepRecords * load), cost * load, kStepJitter);
 }
 
-Task<> swap(Worker& worker, std::vector<WorkerId> receivers, std::size_t expected, std::uint32_t tag,
+Task<> swap(Worker& worker, const std::vector<WorkerId>& receivers, std::size_t expected, std::uint32_t tag,
             std::uint32_t channel) {
   for (const WorkerId receiver : receivers) worker.send(receiver, channel, tag);
+  return gather(worker, expected, tag, channel);
+}
+
+Task<> gather(Worker& worker, std::size_t expected, std::uint32_t tag, std::uint32_t channel) {
   const Filter filter{channel_bit(channel), tag};
   for (; expected > 0; --expected) co_await worker.take(Op::exchange, filter);
+}
+
+Task<> idle_until(Worker& worker, Op op, Nanos time) {
+  const Filter nothing{0};
+  co_await worker.take(op, nothing, time);
 }
 
 Task<> absorb(Worker& worker) {

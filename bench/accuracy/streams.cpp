@@ -86,7 +86,7 @@ class Streamer {
     const double cost = size * own.busy * own.width / batches_per_nanosecond(flow_);
     co_await worker_.run(own.op, static_cast<std::uint32_t>(kBatchRecords * size), cost);
     if (is_last(stage)) co_return worker_.complete(worker_.now());
-    const WorkerId to = route(flow_.stages[stage + 1]);
+    const WorkerId to = route(worker_, flow_.stages[stage + 1]);
     std::uint32_t& in_flight = in_flight_[{stage + 1, to}];
     if (flow_.pressure == Pressure::none || in_flight < credits(flow_, stage + 1)) {
       ++in_flight;
@@ -124,20 +124,6 @@ class Streamer {
     return true;
   }
 
-  // Keys are never spread quite evenly, and hot ones pile up on Op::work.
-  WorkerId route(const Stage& stage) {
-    const auto weight = [&](WorkerId id) {
-      return (0.95 + 0.025 * (id * 3 % 5)) * (stage.op == Op::work ? worker_.key_share(id) : 1);
-    };
-    const WorkerId last = stage.first + stage.width - 1;
-    double total = 0;
-    for (WorkerId id = stage.first; id <= last; ++id) total += weight(id);
-    double left = total * worker_.random().unit();
-    WorkerId id = stage.first;
-    while (id < last && (left -= weight(id)) >= 0) ++id;
-    return id;
-  }
-
   void broadcast(std::uint32_t stage, std::uint32_t channel, std::uint32_t epoch) {
     for (const WorkerId to : numbers(flow_.stages[stage].first, flow_.stages[stage].width)) send(to, channel, epoch);
   }
@@ -169,6 +155,23 @@ Task<> stream(Worker& worker, Flow flow) {
 std::vector<Stage> in_a_row(std::vector<Stage> stages, WorkerId first) {
   for (Stage& stage : stages) stage.first = std::exchange(first, first + stage.width);
   return stages;
+}
+
+WorkerId route(Worker& sender, const Stage& stage) {
+  const auto weight = [&](WorkerId id) {
+    return (0.95 + 0.025 * (id * 3 % 5)) * (stage.op == Op::work ? sender.key_share(id) : 1);
+  };
+  const WorkerId last = stage.first + stage.width - 1;
+  double total = 0;
+  for (WorkerId id = stage.first; id <= last; ++id) total += weight(id);
+  double left = total * sender.random().unit();
+  WorkerId id = stage.first;
+  while (id < last && (left -= weight(id)) >= 0) ++id;
+  return id;
+}
+
+void broadcast(Worker& sender, const Stage& stage, std::uint32_t channel, std::uint32_t tag) {
+  for (const WorkerId to : numbers(stage.first, stage.width)) sender.send(to, channel, tag);
 }
 
 Job streaming(const std::vector<Flow>& flows) {

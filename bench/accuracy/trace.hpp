@@ -18,13 +18,26 @@ using segment::Kind;
 inline constexpr Nanos kNever = std::numeric_limits<Nanos>::max() / 2;
 inline constexpr WindowId kFirstWindow = 1800000000;  // the window in which every job starts
 
-using WorkerSet = std::bitset<128>;
+using WorkerSet = std::bitset<320>;
 inline WorkerSet only(WorkerId worker) { return WorkerSet().set(worker); }
 
 // Every shape has `work`, which is where faults in one operator go.
-enum class Op : std::uint8_t { none, source, parse, work, update, sink, merge, exchange, control, compact, audit };
-inline constexpr std::array<std::string_view, 11> kOpNames = {
-    "", "source", "parse", "work", "update", "sink", "merge", "exchange", "control", "compact", "audit"};
+enum class Op : std::uint8_t {
+  none,
+  source,
+  parse,
+  work,
+  update,
+  sink,
+  merge,
+  exchange,
+  control,
+  compact,
+  audit,
+  snapshot
+};
+inline constexpr std::array<std::string_view, 12> kOpNames = {
+    "", "source", "parse", "work", "update", "sink", "merge", "exchange", "control", "compact", "audit", "snapshot"};
 inline std::string name_of(Op op) { return std::string(kOpNames[static_cast<std::size_t>(op)]); }
 
 // `label`, `peer` and `value` mean what they do in segment::Event.

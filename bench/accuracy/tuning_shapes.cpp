@@ -161,8 +161,14 @@ constexpr Shape kTuningShapes[] = {
     {"branches", branches},
 };
 
+constexpr Shape kNewShapes[] = {
+    {"ring-all-reduce", ring_all_reduce}, {"supersteps", supersteps},       {"task-queue", task_queue},
+    {"wavefront", wavefront, 3},          {"windowed-join", windowed_join},
+};
+
 }  // namespace
 
+std::span<const Shape> new_shapes() { return kNewShapes; }
 std::span<const Shape> tuning_shapes() { return kTuningShapes; }
 
 }  // namespace holdup::accuracy

@@ -115,12 +115,13 @@ void Worker::output(std::optional<Nanos> since) {
   ++bin.results;
 }
 
-void Worker::complete(Nanos since) {
+void Worker::complete(Nanos since, double units) {
   world_.history_.last_completion = now();
   since = std::min(since, now() - 1);
   for (SliceId slice = slice_at(since); slice <= slice_at(now()); ++slice) {
     const Nanos inside = std::min(now(), slice_start(slice + 1)) - std::max(since, slice_start(slice));
-    world_.history_.bins[id_][slice].completed += static_cast<double>(inside) / static_cast<double>(now() - since);
+    world_.history_.bins[id_][slice].completed +=
+        units * static_cast<double>(inside) / static_cast<double>(now() - since);
   }
 }
 

@@ -61,9 +61,11 @@ struct Message {
 struct Filter {
   std::uint32_t channels = ~0U;
   std::optional<std::uint32_t> tag;
+  WorkerSet blocked;  // senders whose messages stay queued
 
   bool accepts(const Message& message) const {
-    return (channels & channel_bit(message.channel)) != 0 && tag.value_or(message.tag) == message.tag;
+    return (channels & channel_bit(message.channel)) != 0 && tag.value_or(message.tag) == message.tag &&
+           !blocked[message.from];
   }
 };
 
@@ -93,8 +95,8 @@ class Worker {
 
   // Marks a result that users have waited for since `since`, if latency means anything in this job.
   void output(std::optional<Nanos> since);
-  // Counts one unit of throughput, spread over the time since `since`.
-  void complete(Nanos since);
+  // Counts `units` of throughput, spread over the time since `since`.
+  void complete(Nanos since, double units = 1);
 
  private:
   friend class World;
@@ -132,6 +134,7 @@ struct Job {
   Nanos step = 0;                  // between results, when healthy
   bool staged = false;             // Op::work has workers of its own
   bool in_steps = true;            // each worker has one part in each result; otherwise batches are shared out
+  bool keyed = true;               // work belongs to a worker, so one can have too much
   Nanos heartbeat = 0;             // how often another thread of each suspect writes to the last worker
   WorkerSet never_idle;            // these do background work whenever they would wait for a message
   std::vector<Fault> quirks;       // part of the healthy job

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <set>
 
 #include "accuracy/shapes.hpp"
@@ -10,6 +11,7 @@ namespace {
 std::vector<Shape> all_shapes() {
   std::vector<Shape> shapes(tuning_shapes().begin(), tuning_shapes().end());
   shapes.insert(shapes.end(), held_out_shapes().begin(), held_out_shapes().end());
+  shapes.insert(shapes.end(), new_shapes().begin(), new_shapes().end());
   return shapes;
 }
 
@@ -58,6 +60,31 @@ TEST_P(EveryShape, DependsOnlyOnItsSeed) {
   const Nanos first = simulate(job, 1).last_completion;
   EXPECT_EQ(simulate(job, 1).last_completion, first);
   EXPECT_NE(simulate(job, 2).last_completion, first);
+}
+
+// Whoever accuses a worker of a healthy job should be wrong: none takes much longer or gets much more than its like.
+TEST_P(EveryShape, IsEvenWhenHealthy) {
+  const Job job = GetParam().build(8);
+  const History history = World::simulate(job, {}, 1, std::max(10 * kSecond, 20 * job.step), true);
+  std::vector<Event> doing(job.layout.workers(), {.kind = Kind::wait});
+  std::vector<double> time(doing.size()), records(doing.size());
+  for (const Event& event : history.trace) {
+    if (event.kind == Kind::send || event.kind == Kind::output) continue;
+    const Event before = std::exchange(doing[event.worker], event);
+    if (before.kind != Kind::run || before.label != static_cast<std::uint32_t>(Op::work)) continue;
+    time[event.worker] += static_cast<double>(event.time - before.time);
+    records[event.worker] += before.value;
+  }
+  const auto most_over_mean = [&job](const auto& measure) {
+    double most = 0, sum = 0;
+    for (const WorkerId id : job.suspects) {
+      most = std::max(most, measure(id));
+      sum += measure(id);
+    }
+    return most * static_cast<double>(job.suspects.size()) / sum;
+  };
+  EXPECT_LT(most_over_mean([&](WorkerId id) { return time[id] / records[id]; }), 1.1);
+  EXPECT_LT(most_over_mean([&](WorkerId id) { return records[id]; }), 1.15);
 }
 
 INSTANTIATE_TEST_SUITE_P(Simulator, EveryShape, testing::ValuesIn(all_shapes()));
