@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Drives virtual load with a fault through a cluster, checks every report, and prints what it cost.
+"""Drives a synthetic job with faults through a cluster, checks every report, and prints what it cost.
 
 Exits with 1 on a wrong or absent answer, an incomplete or late report, a lost event, or a load that lost its pace.
 """
@@ -7,7 +7,7 @@ Exits with 1 on a wrong or absent answer, an incomplete or late report, a lost e
 import argparse
 import contextlib
 import json
-import os
+import re
 import signal
 import subprocess
 import sys
@@ -18,8 +18,9 @@ from collections.abc import Iterator
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tests" / "e2e"))
-from grading import Seen, Truth, grade  # noqa: E402
+from grading import Seen, grade  # noqa: E402
 from local_cluster import BINARY, Cluster, Json  # noqa: E402
+from truth import FAULTS, Fault, Truth, draw_faults  # noqa: E402
 from usage import Usage  # noqa: E402
 
 SETTLE_S = 15  # for the last reports, after the job's end
@@ -30,26 +31,40 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--workers", type=int, default=400)
     parser.add_argument("--rate", type=int, default=150_000, help="events a second from each worker")
     parser.add_argument("--duration", type=int, default=30, help="in seconds")
-    parser.add_argument("--fault", default="straggler", choices=[*Truth.FAULTS, "none"], help="from a third of the way")
+    parser.add_argument("--fault", action="append", choices=[*FAULTS, "none"], help="repeat it for several in turn")
+    parser.add_argument("--turn", type=int, help="a new fault every so many seconds, and not one in the whole run")
+    parser.add_argument("--link-ms", type=int, default=40, help="the delay of a slow link")
     parser.add_argument("--peers", type=int, default=3)
     parser.add_argument("--upset", choices=["kill", "pause"], help="the last peer, at half time; a pause lasts 5 s")
     parser.add_argument("--cluster", help="use this cluster, whose costs are then not measured")
+    parser.add_argument("--part", default="0/1", help="I/N plays the Ith of N shares of the workers; part 0 grades")
+    parser.add_argument(
+        "--at", type=int, help="the start in Unix seconds, and the faults' seed; the same for all parts"
+    )
+    parser.add_argument("--hosts", help="run the real job on these machines, one for each part")
+    parser.add_argument("--keep", type=Path, help="write the reports here, each with the time of its arrival")
     parser.add_argument("--dir", type=Path, help="where the local cluster's temporary directory goes")
     parser.add_argument("--port", type=int, help="the local cluster's first port")
     parser.add_argument("--segment-bytes", default="2GB", help="each peer's disk for raw events")
     parser.add_argument("--json", action="store_true")
     parser.add_argument("synth", nargs="*", help="after --, more options for holdup synth, such as --backlog 3s")
     options = parser.parse_args()
+    options.part, options.parts = map(int, options.part.split("/"))
+    options.turn = options.turn or options.duration
+    options.fault = [kind for kind in options.fault or ["straggler"] if kind != "none"]
     if options.cluster and options.upset:
         parser.error("--upset needs the local cluster")
-    if options.workers < 4 or options.duration < 9:
+    if options.parts > 1 and not (options.cluster and options.at):
+        parser.error("--part needs --cluster and --at")
+    if options.workers < 4 or not 9 <= options.turn <= options.duration:
         parser.error("a verdict needs at least 4 workers and 9 seconds")
     return options
 
 
 @contextlib.contextmanager
 def holdup(*arguments: object) -> Iterator["subprocess.Popen[str]"]:
-    with subprocess.Popen([BINARY, *map(str, arguments)], stdout=subprocess.PIPE, text=True) as process:
+    command = [str(BINARY), *map(str, arguments)]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as process:
         try:
             yield process
         finally:
@@ -69,40 +84,88 @@ def upset_peer(how: str, cluster: Cluster) -> None:
     cluster.peers[-1].resume()
 
 
-def measure(options: argparse.Namespace, cluster: Cluster | None) -> Json:
-    job, start = f"load-{os.getpid()}", int(time.time()) + 2
-    truth = Truth.draw(options.fault, options.workers, start, options.duration)
-    load = ["--workers", options.workers, "--rate", options.rate, "--duration", options.duration, "--at", start]
-    address = cluster.address if cluster else options.cluster
-    watched = cluster.peers[0].address if cluster else address  # it is never upset
+def synth_arguments(options: argparse.Namespace, at: int, faults: list[Fault]) -> list[object]:
+    first, end = (options.workers * part // options.parts for part in (options.part, options.part + 1))
+    return [
+        *("--workers", options.workers, "--only", f"{first}-{end - 1}", "--rate", options.rate),
+        *("--duration", options.duration, "--json"),
+        *(("--hosts", options.hosts) if options.hosts else ("--virtual", "--at", at)),
+        *(f"--fault={fault.spec}" for fault in faults),
+        *options.synth,
+    ]
+
+
+def objects(process: "subprocess.Popen[str]") -> Iterator[Json]:
+    """Passes on the process's other lines, which are messages."""
+    for line in process.stdout or ():
+        if line.startswith("{"):
+            yield json.loads(line)
+        else:
+            sys.stderr.write(line)
+
+
+def await_start(synth: "subprocess.Popen[str]") -> float:
+    line = synth.stdout.readline() if synth.stdout else ""
+    start = re.match(r"The job starts at ([0-9.]+)", line)
+    return float(start[1]) if start else sys.exit(f"holdup synth did not start: {line}")
+
+
+def summarise(synth: "subprocess.Popen[str]") -> Json:
+    summary = next(objects(synth), None) or sys.exit("holdup synth failed")
+    events = summary["events"]
+    failures = [] if summary.get("kept_pace", True) else ["the load did not keep its pace"]
+    if events["acknowledged"] != events["recorded"]:
+        failures.append(f"not every event was acknowledged: {events}")
+    lag_s = round(summary.get("worst_lag_ms", 0) / 1000, 3)
+    return {"events_recorded": events["recorded"], "load_worst_lag_s": lag_s, "failures": failures}
+
+
+@contextlib.contextmanager
+def following(address: str, job: str, start: float) -> Iterator[list[Seen]]:
     seen: list[Seen] = []
-    with (
-        holdup("reports", "--cluster", watched, "--job", job, "--follow", "--json", "--from", start) as follower,
-        holdup(
-            "synth", "--cluster", address, "--job", job, "--virtual", "--json", *load, *truth.arguments, *options.synth
-        ) as synth,
-    ):
+    with holdup("reports", "--cluster", address, "--job", job, "--follow", "--json", "--from", int(start)) as follower:
 
         def follow() -> None:
-            for line in follower.stdout or ():
-                seen.append(Seen(time.time(), json.loads(line)))
+            for report in objects(follower):
+                seen.append(Seen(time.time(), report))
 
         threading.Thread(target=follow, daemon=True).start()
-        sleep_until(start + 1)
-        if synth.poll() is not None:
-            sys.exit("holdup synth did not start")
-        usage = Usage(cluster.peers if cluster else [])
-        sleep_until(start + options.duration / 2)
-        usage.sample()
-        if cluster and options.upset:
-            upset_peer(options.upset, cluster)
-        sleep_until(start + options.duration)
-        usage.sample()
-        summary = json.loads(synth.communicate()[0])
-        deadline = time.time() + SETTLE_S
-        while time.time() < deadline and sum(one.report["events"] for one in seen) < summary["events"]["recorded"]:
-            time.sleep(0.1)
-    return {"fault": truth.spec} | usage.figures() | grade(seen, truth, summary)
+        yield seen
+
+
+def measure_peers(options: argparse.Namespace, cluster: Cluster, start: float) -> Usage:
+    sleep_until(start + 1)
+    usage = Usage(cluster.peers)
+    sleep_until(start + options.duration / 2)
+    usage.sample()
+    if options.upset:
+        upset_peer(options.upset, cluster)
+    sleep_until(start + options.duration)
+    usage.sample()
+    return usage
+
+
+def measure(options: argparse.Namespace, cluster: Cluster | None) -> Json:
+    at = options.at or int(time.time()) + 2
+    job, address = f"load-{at}", cluster.address if cluster else options.cluster
+    faults = draw_faults(options.fault, options.workers, options.duration, options.turn, options.link_ms, at)
+    with holdup("synth", "--cluster", address, "--job", job, *synth_arguments(options, at, faults)) as synth:
+        truth = Truth(faults, await_start(synth), options.duration)
+        if options.part != 0:
+            return summarise(synth)
+        with following(address.split(",")[0], job, truth.start) as seen:  # the first peer is never upset
+            usage = measure_peers(options, cluster, truth.start) if cluster else None
+            load = summarise(synth)
+            deadline = time.time() + SETTLE_S
+            while time.time() < deadline and not (seen and seen[-1].report["window"] >= truth.windows.stop):
+                time.sleep(0.1)
+    if options.keep:
+        options.keep.write_text("".join(json.dumps(vars(one)) + "\n" for one in seen))
+    figures = grade(seen, truth)
+    figures["failures"] += load.pop("failures")
+    if options.parts == 1 and figures["events_reported"] != load["events_recorded"]:
+        figures["failures"].append("the reports do not hold exactly the events recorded")
+    return {"start": truth.start} | (usage.figures() if usage else {}) | load | figures
 
 
 def main() -> int:

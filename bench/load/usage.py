@@ -45,8 +45,6 @@ class Usage:
                 self._peak_kib = max(self._peak_kib, number_after("VmHWM:", Path(f"/proc/{pid}/status").read_text()))
 
     def figures(self) -> Json:
-        if not self._peers:
-            return {}
         elapsed_s = self._sampled - self._began
         metrics = [peer.get("/metrics").body.decode() for peer in self._peers]
         stored = {
