@@ -36,6 +36,37 @@ These showed up in a listing of every case's throughput and latency, before any 
 
 Owed windows rose from 3,786 to 5,027 with the first, third, fourth and fifth of these, larger delays, and faults that last 11 s instead of 9.
 
+## A held-out set wears out
+
+Three rules came from failures on the five held-out shapes, so those no longer measured anything unseen. Five more were
+written from how real jobs work, without reading the engine's judges, and each with something that looks like a fault
+and is not.
+
+| shape | what is healthy in it, and might not look so | right, of owed windows | wrong | false |
+|---|---|---|---|---|
+| ring all-reduce on unlike hosts | each host's leader is up to 20% busier; worker 0 stops all for a checkpoint | 97.3% of 1,012 | 17 | 0 |
+| graph supersteps | one step is 40 times another, and each has a different worker last | 98.2% of 1,006 | 2 | 0 |
+| task queue | tasks differ in size, and a slow worker is no busier than the rest | 99.1% of 988 | 0 | 0 |
+| wavefront, up to 289 workers | workers wait for up to 82% of the time, and the corners are always critical | 93.8% of 1,151 | 60 | 13 |
+| windowed join | bursts when windows fire; messages queued while checkpoint barriers align | 96.3% of 1,064 | 0 | 0 |
+
+Those are rounds 1 to 4, before any rule had seen the shapes: 96.9% right, 79 wrong, and 13 false in 6,916 healthy
+windows. The worn set gave 98.7% and 64 wrong in 3.6 times as many owed windows, so it had flattered the engine by a
+factor of four in wrong answers. Round 0 alone gave 98.3% and 7 wrong; one round is too few to judge by.
+
+**A shape is checked before the engine sees it.** We listed each healthy job's load, cost per record, latency and
+throughput at five sizes, and each case's fault size and impact. A test now keeps part of that for every shape: no
+worker is 10% slower or has 15% more records than the mean. Three choices came from asking what the events can show:
+
+- Supersteps count progress in vertices. Counted in steps, the impact would depend on which part of the search fell
+  into the five windows.
+- A task queue has no hot keys, since no work belongs to a worker.
+- A join's window fires in the same operator that takes its rows. In another one, hot keys would have two right operators.
+
+One miss looked unfair and was not. In the widest wavefront, a worker's stops were blamed on one link, and a step there
+is close to two periods of the stops, so we suspected that they always hit the same message. In both traces, messages
+that ended a wait came late on three or four links, so the events do tell the two apart.
+
 ## Left out
 
 Workers do not compete for cores or bandwidth, so a slow host is a factor and not a cause. Collectives do not cross
