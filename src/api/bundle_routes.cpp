@@ -6,34 +6,26 @@
 #include <nlohmann/json.hpp>
 
 #include "api/bundles.hpp"
-#include "api/client.hpp"
-#include "api/pin_store.hpp"
 #include "api/pushed_stream.hpp"
+#include "api/remote_pins.hpp"
 #include "api/routes.hpp"
 #include "api/words.hpp"
 
 namespace holdup::api {
 namespace {
 
-using namespace std::chrono_literals;
-
-constexpr auto kListPatience = 1s, kRelayPatience = 10s;
 constexpr std::size_t kMaxPinsInMessage = 5;
 
-struct Pinned {
-  Windows windows;
+struct Pinned : PinStore::Bundle {
   std::string peer;
 };
-
-Json windows_json(Windows windows) { return {{"from", windows.from}, {"to", windows.to}}; }
 
 // A peer that does not answer is left out: each bundle is on another too.
 std::vector<Pinned> pinned_on(const Call& call, const std::string& address) {
   std::vector<Pinned> found;
   try {
     const Client peer(address, call.services.credentials);
-    const Json answer = Json::parse(peer.get(job_path(call.job, "pins") + "local=1", kListPatience));
-    for (const Json& pin : answer.at("pins")) found.push_back({{pin.at("from"), pin.at("to")}, address});
+    for (const PinStore::Bundle& pin : list_pins(peer, call.job)) found.push_back({pin, address});
   } catch (const Error&) {
     found.clear();
   }
@@ -50,7 +42,7 @@ std::vector<Pinned> pinned(const Call& call) {
     answers.push_back(std::async(std::launch::async, pinned_on, std::cref(call), peer.address));
   }
   std::vector<Pinned> all;
-  for (const Windows windows : call.services.pins.list(call.job)) all.push_back({windows, call.status.self});
+  for (const PinStore::Bundle& pin : call.services.pins.list(call.job)) all.push_back({pin, call.status.self});
   for (auto& answer : answers) std::ranges::move(answer.get(), std::back_inserter(all));
   std::ranges::stable_sort(all, {}, [](const Pinned& pin) { return std::pair(pin.windows.from, pin.windows.to); });
   all.erase(std::ranges::unique(all, {}, &Pinned::windows).begin(), all.end());
@@ -77,16 +69,10 @@ Response serve_own_pin(const Call& call, Windows windows) {
 // Another peer's is relayed, as the client may not be able to reach that peer.
 Response serve_pin(const Call& call, const Pinned& pin) {
   if (pin.peer == call.status.self) return serve_own_pin(call, pin.windows);
-  const std::string path =
-      fmt::format("{}local=1&from={}&to={}", job_path(call.job, "bundle"), pin.windows.from, pin.windows.to);
   return bundle_response(pin.windows,
-                         pushed_stream([peer = Client(pin.peer, call.services.credentials), path,
-                                        slot = call.services.streams.take()](const traces::ByteSink& sink) {
-                           peer.stream(path, kRelayPatience, [&](std::string_view part) {
-                             sink(part);
-                             return true;
-                           });
-                         }));
+                         pushed_stream([peer = Client(pin.peer, call.services.credentials), job = call.job,
+                                        windows = pin.windows, slot = call.services.streams.take()](
+                                           const traces::ByteSink& sink) { read_pin(peer, job, windows, sink); }));
 }
 
 Response serve_live(const Call& call, Windows windows, std::shared_ptr<void> slot) {
@@ -114,7 +100,9 @@ Refusal aged_out(const Call& call, Windows held, const std::vector<Pinned>& pins
 
 Response get_pins(const Call& call) {
   Json pins = Json::array();
-  for (const Pinned& pin : pinned(call)) pins.push_back(windows_json(pin.windows));
+  for (const Pinned& pin : pinned(call)) {
+    pins.push_back({{"from", pin.windows.from}, {"to", pin.windows.to}, {"bytes", pin.bytes}});
+  }
   return json_response({{"pins", std::move(pins)}});
 }
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cinttypes>
 #include <map>
+#include <utility>
 
 #include "base/error.hpp"
 #include "base/hash.hpp"
@@ -16,6 +17,10 @@ constexpr const char* kUnfinished = "unfinished";
 // Syncing as it goes keeps a pile of dirty pages from getting in the way of the syncs that acknowledge events.
 constexpr std::size_t kSyncEveryBytes = 4 * kMiB;
 constexpr std::uint64_t kSpareDiskBytes = 64 * kMiB;
+
+void forget(auto& pins, const std::string& name) {
+  std::erase_if(pins, [&](const auto& pin) { return pin.file_name() == name; });
+}
 
 }  // namespace
 
@@ -33,20 +38,20 @@ PinStore::PinStore(const std::filesystem::path& directory, std::uint64_t budget_
     pin.bytes = disk_->open(name)->size();
     pins_.push_back(pin);
   }
-  std::ranges::sort(pins_, {}, [](const Pin& pin) { return pin.windows.from; });
-  make_room(0, 0);
+  make_room(std::nullopt);
 }
 
 void PinStore::add(const std::string& job, Windows windows, const std::function<void(const traces::ByteSink&)>& write) {
-  Pin pin{hash(job), windows};
+  Pin pin{{windows}, hash(job)};
   const std::shared_ptr<store::File> file = disk_->open(kUnfinished);
   std::string pending;
   const auto flush = [&] {
-    make_room(pin.job_hash, pin.bytes + pending.size());
+    const std::uint64_t offset = std::exchange(pin.bytes, pin.bytes + pending.size());
+    if (pin.bytes > budget_bytes_) throw Error("it is larger than --incident-bytes");
+    if (disk_->free_bytes() < kSpareDiskBytes) make_room(pin);
     if (disk_->free_bytes() < kSpareDiskBytes) throw Error("the disk is nearly full");
-    file->write(pin.bytes, std::array<std::string_view, 1>{pending});
+    file->write(offset, std::array<std::string_view, 1>{pending});
     file->sync();
-    pin.bytes += pending.size();
     pending.clear();
   };
   try {
@@ -55,36 +60,67 @@ void PinStore::add(const std::string& job, Windows windows, const std::function<
       if (pending.size() >= kSyncEveryBytes) flush();
     });
     flush();
+    if (!would_keep(job, pin)) throw Error("later incidents fill --incident-bytes");
+    make_room(pin);
     disk_->rename(kUnfinished, pin.file_name());
   } catch (...) {
     disk_->remove(kUnfinished);
     throw;
   }
   const std::scoped_lock lock(mutex_);
-  std::erase_if(pins_, [&](const Pin& old) { return old.file_name() == pin.file_name(); });
+  forget(pins_, pin.file_name());
   pins_.push_back(pin);
 }
 
-void PinStore::make_room(std::uint64_t job_hash, std::uint64_t bytes) {
-  if (bytes > budget_bytes_) throw Error("it is larger than --incident-bytes");
-  while (usage().bytes + bytes > budget_bytes_) {
+bool PinStore::would_keep(const std::string& job, const Bundle& bundle) const {
+  const Pin pin{bundle, hash(job)};
+  return bundle.bytes <= budget_bytes_ && std::ranges::count(surplus(pin), pin.file_name()) == 0;
+}
+
+std::vector<std::string> PinStore::surplus(const std::optional<Pin>& added) const {
+  std::unique_lock lock(mutex_);
+  std::vector<Pin> pins = pins_;
+  lock.unlock();
+  if (added) {
+    forget(pins, added->file_name());
+    pins.push_back(*added);
+  }
+  std::ranges::sort(pins, {}, [](const Pin& pin) { return std::tie(pin.windows.from, pin.windows.to, pin.job_hash); });
+  std::uint64_t bytes = 0;
+  std::map<std::uint64_t, std::uint64_t> job_bytes;
+  for (const Pin& pin : pins) {
+    bytes += pin.bytes;
+    job_bytes[pin.job_hash] += pin.bytes;
+  }
+  std::vector<std::string> names;
+  while (bytes > budget_bytes_) {
+    const auto end = pins.end() - (pins.back().bytes <= budget_bytes_ ? 1 : 0);
+    const auto victim =
+        std::ranges::max_element(pins.begin(), end, {}, [&](const Pin& pin) { return job_bytes[pin.job_hash]; });
+    bytes -= victim->bytes;
+    job_bytes[victim->job_hash] -= victim->bytes;
+    names.push_back(victim->file_name());
+    pins.erase(victim);
+  }
+  return names;
+}
+
+void PinStore::make_room(const std::optional<Pin>& added) {
+  for (const std::string& name : surplus(added)) {
     std::unique_lock lock(mutex_);
-    std::map<std::uint64_t, std::uint64_t> job_bytes{{job_hash, bytes}};
-    for (const Pin& pin : pins_) job_bytes[pin.job_hash] += pin.bytes;
-    const auto victim = std::ranges::max_element(pins_, {}, [&](const Pin& pin) { return job_bytes[pin.job_hash]; });
-    const std::string name = victim->file_name();
-    pins_.erase(victim);
+    forget(pins_, name);
     lock.unlock();
     disk_->remove(name);
   }
 }
 
-std::vector<Windows> PinStore::list(const std::string& job) const {
+std::vector<PinStore::Bundle> PinStore::list(const std::string& job) const {
   const std::scoped_lock lock(mutex_);
-  std::vector<Windows> found;
+  std::vector<Bundle> found;
   for (const Pin& pin : pins_) {
-    if (pin.job_hash == hash(job)) found.push_back(pin.windows);
+    if (pin.job_hash == hash(job)) found.push_back(pin);
   }
+  std::ranges::sort(found, {}, [](const Bundle& bundle) { return bundle.windows.from; });
   return found;
 }
 

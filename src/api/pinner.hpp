@@ -9,16 +9,18 @@
 #include "api/index.hpp"
 #include "api/pin_store.hpp"
 #include "traces/bundle.hpp"
+#include "wire/credentials.hpp"
 
 namespace holdup::api {
 
 // Pins a bundle of each incident's onset before its raw events age out, on a thread of the lowest priority.
 //
 // Peers do not confer. Each sees the same incidents, and pins those for which it is one of the two peers that rank
-// highest by a hash of the peer, the job and the onset.
+// highest by a hash of the peer, the job and the onset. Such a keeper that lacks a pin, as it was away, lost its disk
+// or has taken another's place, copies it from any peer that has it.
 class Pinner {
  public:
-  Pinner(Backend& backend, Index& index, PinStore& store);
+  Pinner(Backend& backend, Index& index, PinStore& store, std::optional<wire::Credentials> credentials);
 
   // Onsets that this peer should have pinned and could not. Thread-safe.
   std::uint64_t failures() const { return failures_; }
@@ -36,12 +38,19 @@ class Pinner {
   void run(const std::stop_token& stop);
   void visit(const store::ReportStore::Range& job, Progress& progress, const std::stop_token& stop);
   Plan plan(const Incident& incident, bool smallest) const;
-  void pin(const std::string& job, const Plan& plan, const std::stop_token& stop);
+  bool holds(const std::string& job, Windows windows) const;
+  // Copies the pins that this peer should keep and lacks. Returns whether every live peer could be read.
+  bool copy_missing(const store::ReportStore::Range& job, const std::stop_token& stop);
+  void copy_from(const std::string& address, const store::ReportStore::Range& job, const std::stop_token& stop);
+  std::optional<Incident> first_incident(const store::ReportStore::Range& job, WindowId from);
+  void pin(const std::string& job, Windows windows, const std::function<void(const traces::ByteSink&)>& write,
+           const std::stop_token& stop);
   void sleep_until(std::chrono::steady_clock::time_point time, const std::stop_token& stop);
 
   Backend& backend_;
   Index& index_;
   PinStore& store_;
+  const std::optional<wire::Credentials> credentials_;
   std::atomic<std::uint64_t> failures_ = 0;
   std::mutex mutex_;
   std::condition_variable_any stopped_;

@@ -94,7 +94,7 @@ struct Server::Impl {
       : guard(options.credentials, options.advertised_host),
         index(backend.reports(), options.incident_directory / "summaries"),
         pins(options.incident_directory / "bundles", options.incident_bytes),
-        pinner(backend, index, pins),
+        pinner(backend, index, pins, options.credentials),
         services{backend, index, pins, pinner, options.credentials, stopping.get_token()},
         listener(options.bind_host, options.port, options.credentials,
                  [this](const Request& request) { return answer(request); }) {}

@@ -13,6 +13,12 @@ void add(PinStore& store, const std::string& job, WindowId window, std::size_t b
   store.add(job, {window, window}, [&](const traces::ByteSink& sink) { sink(std::string(bytes, 'x')); });
 }
 
+std::vector<WindowId> held(const PinStore& store, const std::string& job) {
+  std::vector<WindowId> windows;
+  for (const PinStore::Bundle& bundle : store.list(job)) windows.push_back(bundle.windows.from);
+  return windows;
+}
+
 TEST(PinStore, AJobThatFlapsEvictsItsOwnOldest) {
   const test::ScratchDirectory directory;
   {
@@ -21,8 +27,8 @@ TEST(PinStore, AJobThatFlapsEvictsItsOwnOldest) {
     for (WindowId window = 2; window <= 6; ++window) add(store, "flapping", window, 100);
   }
   const PinStore reopened(directory.path(), 350);
-  EXPECT_THAT(reopened.list("quiet"), ElementsAre(Windows{1, 1}));
-  EXPECT_THAT(reopened.list("flapping"), ElementsAre(Windows{5, 5}, Windows{6, 6}));
+  EXPECT_THAT(held(reopened, "quiet"), ElementsAre(1));
+  EXPECT_THAT(held(reopened, "flapping"), ElementsAre(5, 6));
   EXPECT_EQ(reopened.usage().bytes, 300);
 }
 
@@ -32,8 +38,43 @@ TEST(PinStore, KeepsNothingOfABundleThatFails) {
   add(store, "j", 1, 100);
   EXPECT_THROW(add(store, "j", 2, 101), Error);
   EXPECT_THROW(store.add("j", {3, 3}, [](const traces::ByteSink&) { throw Error("aged out"); }), Error);
-  EXPECT_THAT(store.list("j"), ElementsAre(Windows{1, 1}));
+  EXPECT_THAT(held(store, "j"), ElementsAre(1));
   EXPECT_FALSE(exists(directory.path() / "unfinished"));
+}
+
+TEST(PinStore, ABundleThatProvesTooLargeEvictsNothing) {
+  const test::ScratchDirectory directory;
+  PinStore store(directory.path(), 10 * kMiB);
+  add(store, "j", 1, 4 * kMiB);
+  add(store, "j", 2, 4 * kMiB);
+  const auto write_in_parts = [](const traces::ByteSink& sink) {
+    for (int part = 0; part < 11; ++part) sink(std::string(kMiB, 'x'));
+  };
+  EXPECT_THROW(store.add("j", {3, 3}, write_in_parts), Error);
+  EXPECT_THAT(held(store, "j"), ElementsAre(1, 2));
+}
+
+TEST(PinStore, AnOldBundleNeverEvictsALaterOneOfItsJob) {
+  const test::ScratchDirectory directory;
+  PinStore store(directory.path(), 250);
+  add(store, "j", 5, 100);
+  add(store, "j", 3, 100);
+  EXPECT_FALSE(store.would_keep("j", {{2, 2}, 100}));
+  EXPECT_THROW(add(store, "j", 2, 100), Error);
+  EXPECT_TRUE(store.would_keep("j", {{2, 2}, 50}));
+  add(store, "j", 4, 100);
+  EXPECT_THAT(held(store, "j"), ElementsAre(4, 5));
+}
+
+TEST(PinStore, TheNewestStaysThoughItsJobHasTheMost) {
+  const test::ScratchDirectory directory;
+  PinStore store(directory.path(), 300);
+  add(store, "a", 1, 100);
+  add(store, "b", 2, 100);
+  add(store, "large", 3, 200);
+  EXPECT_THAT(held(store, "a"), IsEmpty());
+  EXPECT_THAT(held(store, "b"), ElementsAre(2));
+  EXPECT_THAT(held(store, "large"), ElementsAre(3));
 }
 
 TEST(Pinner, ExactlyTwoLivePeersKeepEachOnset) {
@@ -97,6 +138,16 @@ TEST_F(AgedOut, AnyPeerServesTheOnsetAsItWas) {
   }
   keeper.restart();
   EXPECT_TRUE(download(keeper, query(20, 20)).bytes == while_held);
+}
+
+TEST_F(AgedOut, AKeeperThatCannotGetTheEventsCopiesThePin) {
+  TestPeer late{kGiB};
+  late.backend.oldest_events = kStart + 30;
+  late.backend.change([&](peer::Status& status) { status.peers = {{keeper.address(), true, true}}; });
+  late.publish("j", std::string(20, '.') + "33333" + std::string(35, '.'));
+  ASSERT_TRUE(eventually([&] { return !late.json(job_path("j", "pins") + "local=1")["pins"].empty(); }));
+  EXPECT_TRUE(download(late, query(15, 22) + "&local=1").bytes == while_held);
+  EXPECT_THAT(late.get("/metrics"), testing::HasSubstr("unpinned_incidents_total 0"));
 }
 
 TEST_F(AgedOut, OtherTimesGetWhatIsLeftOrAMessage) {
