@@ -1,7 +1,9 @@
+#include <malloc.h>
 #include <semaphore.h>
 #include <spdlog/sinks/stdout_color_sinks.h>
 #include <spdlog/spdlog.h>
 
+#include <condition_variable>
 #include <csignal>
 #include <thread>
 
@@ -35,6 +37,26 @@ void catch_interrupts() {
   std::signal(SIGPIPE, SIG_IGN);
 }
 
+// Left alone, glibc gives nearly every thread a heap of its own and keeps each at its peak, so a peer whose threads take
+// turns at large tasks grows for hours. Make this before any other thread.
+class HeapTrimmer {
+ public:
+  HeapTrimmer() {
+    mallopt(M_ARENA_MAX, kHeaps);
+    thread_ = std::jthread([](const std::stop_token& stop) {
+      std::mutex mutex;
+      std::unique_lock lock(mutex);
+      std::condition_variable_any stopped;
+      while (!stopped.wait_for(lock, stop, kTrimEvery, [&] { return stop.stop_requested(); })) malloc_trim(0);
+    });
+  }
+
+ private:
+  static constexpr int kHeaps = 4;
+  static constexpr std::chrono::seconds kTrimEvery{10};
+  std::jthread thread_;
+};
+
 // Runs the loop on a thread of its own while it lives.
 class Running {
  public:
@@ -50,6 +72,7 @@ int run_peer(const Options& options) {
   if (options.founders.size() < 3) throw Error("--founders must name at least three peers");
   spdlog::set_default_logger(spdlog::stderr_color_mt(options.address));
   catch_interrupts();
+  const HeapTrimmer trimmer;
   const auto credentials = wire::Credentials::load(options.credentials);
   const wire::Endpoint http = wire::endpoint(options.address, wire::Port::http);
   const std::string bind_host = options.bind_host.empty() ? http.host : options.bind_host;
