@@ -62,9 +62,14 @@ wire::Task<std::optional<std::string>> Asker::ask(cluster::Ask request) {
   Nanos hedge_at = 0;
   const auto responsive = [&](const wire::Address& peer) { return context_.roll.responsive(peer); };
   const auto live = [&](const wire::Address& peer) { return context_.roll.health(peer).has_value(); };
+  const auto near = [&](const wire::Address& peer) { return context_.roll.near(peer); };
+  const auto worth_hedging = [&] {
+    return context_.loop.now() >= hedge_at || std::ranges::none_of(pending, responsive) ||
+           (std::ranges::none_of(pending, near) && near(peers[tried]));
+  };
   while (!answer) {
     const wire::Promise<bool> woken = news = {};
-    if (tried < peers.size() && (context_.loop.now() >= hedge_at || std::ranges::none_of(pending, responsive))) {
+    if (tried < peers.size() && worth_hedging()) {
       if (!pending.empty()) ++context_.counters.questions_hedged;
       calls.spawn(put(peers[tried++]));
       hedge_at = context_.loop.now() + patience();

@@ -25,7 +25,8 @@ struct Health {
   std::uint64_t damaged = 0;      // segments that it has found corrupt
   bool slow_disk = false;         // a write has been waiting for long
   std::uint64_t repaired = 0;     // the fingerprint of the peers for which it last restored two copies
-  MSGPACK_DEFINE(boot, following, accepting, current, ready, drained, archived, damaged, slow_disk, repaired)
+  double stalled = 0;             // the part of the last moments in which its loop was behind time
+  MSGPACK_DEFINE(boot, following, accepting, current, ready, drained, archived, damaged, slow_disk, repaired, stalled)
 };
 
 struct Ping : PeerRequest<64> {

@@ -9,6 +9,10 @@ constexpr Nanos kPingTimeout = 2 * kSecond;
 constexpr Nanos kOverdueAfter = 250 * kMillisecond;
 constexpr Nanos kNearTrip = 40 * kMillisecond;
 constexpr int kFarFactor = 4;
+// A CPU quota stops a process for most of every 100 ms. Pings can fall into step with that and miss it; a timer cannot.
+constexpr Nanos kStallProbe = 20 * kMillisecond;
+constexpr Nanos kStallMemory = 400 * kMillisecond;
+constexpr double kStarvedAbove = 0.5, kStarvedFactor = 3;
 // A peer sends at most 50 pings a second, whatever the cluster's size.
 constexpr Nanos kLeastInterval = 200 * kMillisecond;
 constexpr Nanos kIntervalPerPeer = 20 * kMillisecond;
@@ -29,6 +33,7 @@ Roll::Roll(wire::Seat self, wire::Loop& loop, wire::Network& network, wire::Rout
     : self_(std::move(self.peer)), loop_(loop), network_(network), mirror_(mirror), own_{.boot = self.boot} {
   router.on<Ping>([this](Ping) { return answer(); });
   mirror.on_change([this] { watch_new_peers(); });
+  scope_.spawn(measure_stalls());
 }
 
 Health& Roll::own_health() {
@@ -37,6 +42,16 @@ Health& Roll::own_health() {
 }
 
 wire::Task<Ping::Reply> Roll::answer() { co_return Ping::Reply{loop_.wall(), own_health()}; }
+
+wire::Task<> Roll::measure_stalls() {
+  for (;;) {
+    const Nanos slept_at = loop_.now();
+    co_await wire::sleep(loop_, kStallProbe);
+    // One pause, however long, is not starvation.
+    const auto slept = static_cast<double>(std::clamp(loop_.now() - slept_at, kStallProbe, kStallMemory / 3));
+    own_.stalled += (slept - kStallProbe - own_.stalled * slept) / kStallMemory;
+  }
+}
 
 void Roll::watch_new_peers() {
   for (const auto& [peer, record] : mirror_.state().peers) {
@@ -115,13 +130,21 @@ bool Roll::responsive(const wire::Address& peer) const {
   return neighbour.health && loop_.now() - neighbour.ping_sent.value_or(loop_.now()) < kOverdueAfter;
 }
 
-bool Roll::near(const wire::Address& peer) const {
-  if (peer == self_ || !responsive(peer)) return peer == self_;
-  const Nanos trip = neighbours_.at(peer).trip;
-  return trip <= kNearTrip || std::ranges::none_of(neighbours_, [&](const auto& other) {
+bool Roll::far(const wire::Address& peer) const {
+  const Nanos trip = peer == self_ ? 0 : neighbours_.at(peer).trip;
+  return trip > kNearTrip && std::ranges::any_of(neighbours_, [&](const auto& other) {
            return responsive(other.first) && kFarFactor * other.second.trip < trip;
          });
 }
+
+bool Roll::starved(const wire::Address& peer) const {
+  const double stalled = health(peer)->stalled;
+  return stalled > kStarvedAbove && std::ranges::any_of(responsive_peers(), [&](const wire::Address& other) {
+           return health(other)->following && !far(other) && kStarvedFactor * health(other)->stalled < stalled;
+         });
+}
+
+bool Roll::near(const wire::Address& peer) const { return responsive(peer) && !far(peer) && !starved(peer); }
 
 std::vector<wire::Address> Roll::responsive_peers() const {
   std::vector<wire::Address> result;

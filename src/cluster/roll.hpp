@@ -32,7 +32,8 @@ class Roll {
   std::optional<Health> health(const wire::Address& peer) const;
   // Whether it is live and has no ping overdue, so that an answer is worth waiting for.
   bool responsive(const wire::Address& peer) const;
-  // Whether it is responsive, and not far slower to answer than the others: work of many round trips can go to it.
+  // Whether it is responsive, and neither much farther away nor much shorter of CPU than others, so that work can go to
+  // it. This peer may find that it is not.
   bool near(const wire::Address& peer) const;
   // The responsive peers, by address.
   std::vector<wire::Address> responsive_peers() const;
@@ -50,6 +51,9 @@ class Roll {
   void watch_new_peers();
   wire::Task<> watch(wire::Address peer);
   wire::Task<Ping::Reply> answer();
+  wire::Task<> measure_stalls();
+  bool far(const wire::Address& peer) const;
+  bool starved(const wire::Address& peer) const;
   std::optional<wire::OffsetEstimator::Estimate> offset_from_own_clock(const wire::Address& peer) const;
 
   wire::Address self_;

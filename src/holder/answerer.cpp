@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <atomic>
+#include <mutex>
 
 namespace holdup::holder {
 namespace {
@@ -11,6 +13,29 @@ namespace {
 constexpr Nanos kKeepFor = 1500 * kMillisecond;
 
 }  // namespace
+
+// A peer that steps in for a slow assembler repeats its questions, and a slice that has been walked would have to be
+// decoded again. Thread-safe.
+class Answerer::RememberingSlice {
+ public:
+  RememberingSlice(SliceId id, std::uint32_t workers, std::vector<Blob> segments)
+      : slice_(id, workers, std::move(segments)) {}
+
+  std::string answer(const std::string& question) {
+    const std::scoped_lock lock(mutex_);
+    if (const auto known = answers_.find(question); known != answers_.end()) return known->second;
+    const std::string& answer = answers_.emplace(question, slice_.answer(question)).first->second;
+    answer_bytes_ += question.size() + answer.size();
+    return answer;
+  }
+  std::size_t memory_bytes() const { return slice_.memory_bytes() + answer_bytes_; }
+
+ private:
+  analysis::Slice slice_;
+  std::mutex mutex_;
+  std::map<std::string, std::string> answers_;
+  std::atomic<std::size_t> answer_bytes_ = 0;
+};
 
 Answerer::Answerer(cluster::Context& context, Exchange& exchange, std::size_t budget_bytes)
     : context_(context), exchange_(exchange), budget_bytes_(budget_bytes) {
@@ -40,7 +65,7 @@ wire::Task<> Answerer::load(Id id, cluster::SliceManifest manifest, std::uint32_
   Loaded slice;
   try {
     std::vector<Blob> segments = co_await exchange_.load(manifest);
-    slice = std::make_shared<analysis::Slice>(manifest.slice, workers, std::move(segments));
+    slice = std::make_shared<RememberingSlice>(manifest.slice, workers, std::move(segments));
   } catch (const Error& error) {
     spdlog::debug("cannot load slice {}: {}", manifest.slice, error.what());
   }
@@ -51,17 +76,24 @@ wire::Task<> Answerer::load(Id id, cluster::SliceManifest manifest, std::uint32_
   for (const auto& waiter : waiters) waiter.set(slice);
 }
 
+bool Answerer::unpublished(const Id& id) const {
+  const WindowId window = window_of(std::get<1>(id));
+  return std::ranges::any_of(context_.ledger().jobs, [&](const auto& job) {
+    return job.second.record->stream == std::get<0>(id) && window > job.second.head;
+  });
+}
+
 void Answerer::evict() {
-  std::vector<std::pair<Nanos, Id>> idle;
+  std::vector<std::tuple<bool, Nanos, Id>> idle;
   std::size_t bytes = 0;
   for (const auto& [id, entry] : entries_) {
     if (!entry.slice) continue;
     bytes += entry.slice->memory_bytes();
-    if (entry.slice.use_count() == 1) idle.emplace_back(entry.asked_at, id);
+    if (entry.slice.use_count() == 1) idle.emplace_back(unpublished(id), entry.asked_at, id);
   }
   std::ranges::sort(idle);
-  for (const auto& [asked_at, id] : idle) {
-    if (bytes <= budget_bytes_ && context_.loop.now() - asked_at < kKeepFor) break;
+  for (const auto& [awaited, asked_at, id] : idle) {
+    if (bytes <= budget_bytes_ && (awaited || context_.loop.now() - asked_at < kKeepFor)) break;
     bytes -= std::min(bytes, entries_.at(id).slice->memory_bytes());
     entries_.erase(id);
   }

@@ -9,14 +9,15 @@
 
 namespace holdup::holder {
 
-// Answers the engine's questions about slices. A slice stays in memory while questions keep coming, within a budget;
-// forgetting one costs time only.
+// Answers the engine's questions about slices. A slice stays in memory, within a budget, until its window is published
+// and questions have stopped coming; forgetting one costs time only.
 class Answerer {
  public:
   Answerer(cluster::Context& context, Exchange& exchange, std::size_t budget_bytes);
 
  private:
-  using Loaded = std::shared_ptr<analysis::Slice>;
+  class RememberingSlice;
+  using Loaded = std::shared_ptr<RememberingSlice>;
   using Id = std::tuple<StreamId, SliceId, std::uint64_t>;  // the last is the manifest's digest
   struct Entry {
     Loaded slice;  // null while it is loading
@@ -26,6 +27,7 @@ class Answerer {
 
   wire::Task<cluster::Ask::Reply> answer(cluster::Ask request);
   wire::Task<> load(Id id, cluster::SliceManifest manifest, std::uint32_t workers);
+  bool unpublished(const Id& id) const;
   void evict();
   wire::Task<> evict_periodically();
 
