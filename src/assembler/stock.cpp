@@ -9,10 +9,6 @@ constexpr Nanos kSurveyTimeout = 2 * kSecond;
 constexpr Nanos kCopyTimeout = 10 * kSecond;
 constexpr Nanos kWatchEvery = 100 * kMillisecond;
 
-bool is_quick(const cluster::Context& context, const wire::Address& peer) {
-  return context.roll.near(peer) && !context.roll.health(peer)->slow_disk;
-}
-
 // Stops waiting for a target as soon as it stops answering pings or, unless `patient`, shows itself to be slow.
 wire::Task<std::optional<cluster::Copy::Reply>> copy_to(cluster::Context& context, wire::Address target,
                                                         cluster::Copy request, bool patient) {
@@ -20,7 +16,7 @@ wire::Task<std::optional<cluster::Copy::Reply>> copy_to(cluster::Context& contex
   const auto watch = [&]() -> wire::Task<> {
     do {
       co_await wire::sleep(context.loop, kWatchEvery);
-    } while (patient ? context.roll.responsive(target) : is_quick(context, target));
+    } while (patient ? context.roll.responsive(target) : context.roll.quick(target));
     context.loop.post([reply] { reply.set({}); });
   };
   wire::Scope scope;
@@ -71,7 +67,7 @@ wire::Task<Stock::Doubled> Stock::double_up(cluster::Context& context, StreamId 
       for (const auto& [key, entry] : entries_) {
         if (short_of_copies(entry) && std::ranges::count(entry.peers, target) == 0) request.keys.push_back({key});
       }
-      if (request.keys.empty() || target == leaving || (!patient && !is_quick(context, target))) continue;
+      if (request.keys.empty() || target == leaving || (!patient && !context.roll.quick(target))) continue;
       const auto reply = co_await copy_to(context, target, request, patient);
       if (!reply || !reply->fetched) {
         failure = Doubled::unfetchable;

@@ -37,8 +37,8 @@ void catch_interrupts() {
   std::signal(SIGPIPE, SIG_IGN);
 }
 
-// Left alone, glibc gives nearly every thread a heap of its own and keeps each at its peak, so a peer whose threads take
-// turns at large tasks grows for hours. Make this before any other thread.
+// Left alone, glibc gives nearly every thread a heap of its own and keeps each at its peak, so a peer whose threads
+// take turns at large tasks grows for hours. Make this before any other thread.
 class HeapTrimmer {
  public:
   HeapTrimmer() {

@@ -12,7 +12,8 @@ template <class Request>
 using Replies = std::map<wire::Address, typename Request::Reply>;
 
 // Puts one request to several peers, and returns the replies that came. It waits for all of them, or for `timeout`;
-// but once they are `enough`, it waits only a moment more, and not at all for peers that are unresponsive.
+// but once they are `enough`, it waits only a moment more for a slow peer, and not at all for an unresponsive one. A
+// quick peer gets longer, since what it holds would otherwise look lost, and be copied.
 template <class Request>
 wire::Task<Replies<Request>> canvass(Context& context, std::set<wire::Address> peers, Request request, Nanos timeout,
                                      std::function<bool(const Replies<Request>&)> enough) {
@@ -31,14 +32,18 @@ wire::Task<Replies<Request>> canvass(Context& context, std::set<wire::Address> p
   wire::Scope calls;
   for (const wire::Address& peer : peers) calls.spawn(ask(peer));
 
-  std::optional<Nanos> deadline;
+  std::optional<Nanos> enough_at;
   while (!tally.awaited.empty()) {
     const wire::Promise<bool> news = tally.news = {};
     if (enough(tally.replies)) {
-      if (!deadline) deadline = context.loop.now() + kMoment;
-      const auto responsive = [&](const wire::Address& peer) { return context.roll.responsive(peer); };
-      if (context.loop.now() >= *deadline || std::ranges::none_of(tally.awaited, responsive)) break;
-      context.loop.after(*deadline - context.loop.now(), [news] { news.set(false); });
+      if (!enough_at) enough_at = context.loop.now();
+      const Nanos waited = context.loop.now() - *enough_at;
+      const auto worth_awaiting = [&](const wire::Address& peer) {
+        return context.roll.responsive(peer) &&
+               waited < (context.roll.quick(peer) ? context.roll.overdue_after() : kMoment);
+      };
+      if (std::ranges::none_of(tally.awaited, worth_awaiting)) break;
+      context.loop.after(kMoment, [news] { news.set(false); });
     }
     co_await news;
   }

@@ -74,6 +74,7 @@ wire::Task<> Roll::watch(wire::Address peer) {
       neighbour.health = reply->health;
       const Nanos trip = loop_.now() - sent;
       neighbour.trip = std::min(trip, std::exchange(neighbour.last_trip, trip));
+      neighbour.longest_trip = std::max(std::min(trip, kPingTimeout / kFarFactor), neighbour.longest_trip * 7 / 8);
       neighbour.clock.add(sent, loop_.now(), reply->wall);
     }
     co_await wire::sleep(loop_, std::max(kLeastInterval, kIntervalPerPeer * std::ssize(neighbours_)));
@@ -123,17 +124,24 @@ std::optional<Health> Roll::health(const wire::Address& peer) const {
   return found == neighbours_.end() ? std::nullopt : found->second.health;
 }
 
+Nanos Roll::overdue_after() const {
+  Nanos quickest = kPingTimeout;
+  for (const auto& [peer, neighbour] : neighbours_) quickest = std::min(quickest, neighbour.longest_trip);
+  return std::clamp(kFarFactor * quickest, kOverdueAfter, kPingTimeout);
+}
+
 bool Roll::responsive(const wire::Address& peer) const {
   const auto found = neighbours_.find(peer);
   if (found == neighbours_.end()) return peer == self_;
   const Neighbour& neighbour = found->second;
-  return neighbour.health && loop_.now() - neighbour.ping_sent.value_or(loop_.now()) < kOverdueAfter;
+  const Nanos waited = loop_.now() - neighbour.ping_sent.value_or(loop_.now());
+  return neighbour.health && (waited < kOverdueAfter || waited < overdue_after());
 }
 
 bool Roll::far(const wire::Address& peer) const {
   const Nanos trip = peer == self_ ? 0 : neighbours_.at(peer).trip;
   return trip > kNearTrip && std::ranges::any_of(neighbours_, [&](const auto& other) {
-           return responsive(other.first) && kFarFactor * other.second.trip < trip;
+           return responsive(other.first) && kFarFactor * other.second.longest_trip < trip;
          });
 }
 

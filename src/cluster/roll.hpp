@@ -30,11 +30,15 @@ class Roll {
 
   // What a peer last said, unless it has failed a call or been silent for seconds.
   std::optional<Health> health(const wire::Address& peer) const;
+  // How long a ping may take. It is longer while all peers are slow, since turning from one to another only adds work.
+  Nanos overdue_after() const;
   // Whether it is live and has no ping overdue, so that an answer is worth waiting for.
   bool responsive(const wire::Address& peer) const;
   // Whether it is responsive, and neither much farther away nor much shorter of CPU than others, so that work can go to
   // it. This peer may find that it is not.
   bool near(const wire::Address& peer) const;
+  // Whether it is near, and its disk keeps up.
+  bool quick(const wire::Address& peer) const { return near(peer) && !health(peer)->slow_disk; }
   // The responsive peers, by address.
   std::vector<wire::Address> responsive_peers() const;
   // How many peers come before this one in the line for a piece of shared work, which `turn` picks.
@@ -45,6 +49,7 @@ class Roll {
     std::optional<Health> health;
     std::optional<Nanos> ping_sent;  // while one is unanswered
     Nanos last_trip = 0, trip = 0;   // the latter is the shorter of the last two
+    Nanos longest_trip = 0;          // lately
     wire::OffsetEstimator clock;
   };
 
