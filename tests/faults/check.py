@@ -22,7 +22,6 @@ def main() -> int:
     parser.add_argument("--reports-age-out", action="store_true", help="peers may have trimmed their oldest reports")
     parser.add_argument("--given-up", action="store_true", help="an operator gave peers up")
     parser.add_argument("--gone", nargs="+", default=(), metavar="ADDR", help="peers that never came back")
-    parser.add_argument("--clock-error-s", type=float, default=0, help="the most that a recorder's clock was off")
     options = vars(parser.parse_args())
 
     violations, figures = check(History.load(options.pop("directories")), Expect(**options))

@@ -16,6 +16,8 @@ from history import History, Json, Source, of_kind
 GRACE_S = 6
 REACH_BACK_S = 300  # after a longer outage, older windows get no report
 SLICES_PER_WINDOW = 10
+SLEW_S = 0.05  # how far the library may move its clock in a window
+UNSETTLED_S = 1  # for how long after it opens the library is finding the time, and how far off it may be
 FATES = ("acknowledged", "dropped", "refused", "buffered")
 
 
@@ -37,20 +39,19 @@ class Expect:
     reports_age_out: bool = False
     given_up: bool = False  # an operator gave holders up
     gone: tuple[str, ...] = ()  # peers that never came back
-    clock_error_s: float = 0  # how far a recorder's clock was from the cluster's, as measured
 
 
 class JobCheck:
     def __init__(self, history: History, job: str, expect: Expect) -> None:
         self.history, self.job, self.expect = history, job, expect
         self.sources = [source for source in history.sources if source.job == job]
-        self.answers = sorted(history.observed("answer", job), key=itemgetter("answered"))
+        self.answers = sorted(history.observed("answer", job), key=self.answered_at)
         self.ids: dict[int, str] = {}  # by window, as first served
-        self.appeared: dict[int, float] = {}
+        self.appeared: dict[int, float] = {}  # in cluster time
         for answer in self.answers:
             for window, served in zip(self.windows_of(answer), answer["ids"]):
                 self.ids.setdefault(window, served)
-                self.appeared.setdefault(window, answer["answered"])
+                self.appeared.setdefault(window, self.answered_at(answer))
         self.windows = sorted(self.ids)
         self.reports = {window: history.reports[self.ids[window]] for window in self.windows}
 
@@ -61,12 +62,12 @@ class JobCheck:
         self.acknowledged: Counter[tuple[int, int]] = Counter()
         self.segments: Counter[tuple[int, int]] = Counter()
         self.sent_by: Counter[int] = Counter()
+        self.lag_s: dict[tuple[int, int], float] = defaultdict(float)
         for source in self.sources:
             self._tally(source)
-        # The library moves events to the cluster's time, so a wrong clock takes this many across a window's edge.
-        self.movable: Counter[int] = Counter()
+        self.peak: Counter[int] = Counter()  # a worker's most events in a window
         for (_, worker), events in self.most.items():
-            self.movable[worker] = max(self.movable[worker], math.ceil(events * expect.clock_error_s))
+            self.peak[worker] = max(self.peak[worker], events)
 
     def _tally(self, source: Source) -> None:
         for worker in source.workers:
@@ -76,10 +77,24 @@ class JobCheck:
             if record["latest"] == record["window"]:
                 self.least[record["window"], record["worker"]] += record["events"]
             for window in range(record["window"], record["latest"] + 1):
-                self.most[window, record["worker"]] += record["events"]
+                key = window, record["worker"]
+                self.most[key] += record["events"]
+                self.lag_s[key] = max(self.lag_s[key], record["lag_ns"] / 1e9)
         for record in of_kind(source.records, "acknowledged"):
             self.acknowledged[record["window"], record["worker"]] += record["events"]
             self.segments[record["window"], record["worker"]] += 1
+
+    def answered_at(self, answer: Json) -> float:
+        return self.history.clocks[answer["recorder"]].latest(answer["answered"])
+
+    def lag_around_s(self, window: int, worker: int) -> float:
+        return max(self.lag_s[near, worker] for near in (window - 1, window, window + 1))
+
+    def running(self, window: int, worker: int) -> tuple[list[Source], list[Source]]:
+        """The worker's processes that may have run in some of the window, and those that surely ran in all of it."""
+        errors = [(source, clock_error_s(source, window)) for source in self.sources_of[worker]]
+        present = [s for s, error in errors if s.since - error < window + 1 and s.until + error >= window]
+        return present, [s for s, error in errors if s.since + error <= window and s.until - error >= window + 1]
 
     def windows_of(self, record: Json) -> list[int]:
         return [self.history.reports[served]["window"] for served in record["ids"]]
@@ -96,6 +111,7 @@ class JobCheck:
             listed = {entry["worker"] for entry in report["missing"]}
             for entry in report["workers"]:
                 yield from self.worker_counted(window, entry["worker"], entry["events"], entry["worker"] in listed)
+                yield from self.slices_counted(window, entry["worker"], entry["events"], entry["worker"] in listed)
                 yield from self.worker_listed(window, entry["worker"], entry["worker"] in listed)
         for source in self.sources:
             yield from counters_add_up(source)
@@ -133,23 +149,43 @@ class JobCheck:
             linked = after["previous"] == before["digest"] or (begins and not after["previous"])
             if not linked or after["generation"] < before["generation"]:
                 yield Violation("chain", f"window {after['window']} does not follow window {before['window']}")
-            oldest = max(before["window"] + 1, math.ceil(self.appeared[after["window"]] - REACH_BACK_S))
-            if not begins and (skipped := active.intersection(range(oldest, after["window"]))):
+            skipped = active.intersection(range(before["window"] + 1, after["window"]))
+            if skipped and not begins and (skipped := skipped.difference(self.out_of_reach(after["window"]))):
                 yield Violation("skipped", f"windows {sorted(skipped)} had events, and have no report")
 
+    def out_of_reach(self, resumed: int) -> range:
+        """If five minutes with no report came before that of `resumed`: their windows that were by then too old."""
+        times = sorted(at for at in self.appeared.values() if at <= self.appeared[resumed])
+        outages = [(began, ended) for began, ended in pairwise(times) if ended - began > REACH_BACK_S]
+        if not outages:
+            return range(0)
+        began, ended = outages[-1]
+        return range(int(began), math.ceil(min(ended, self.appeared[resumed] - REACH_BACK_S)))
+
     def caught_up(self) -> Violations:
-        """A peer never answers with less than it served before, or than anyone had served when it last started."""
+        for recorder in range(len(self.history.clocks)):
+            yield from self.never_behind(recorder)
+        for record in self.history.observed("settled", self.job):
+            if not record["reached"] and record["peer"] not in self.expect.gone:
+                yield Violation("stuck", f"{record['peer']} never came to serve window {record['window']}")
+
+    def never_behind(self, recorder: int) -> Violations:
+        """A peer never answers with less than it served before, or than anyone had served when it last started.
+
+        Only one recorder's times are compared, so no clock need be right.
+        """
+        answered = [each for each in self.answers if each["recorder"] == recorder and each["status"] in (200, 404)]
         floors: dict[str, list[tuple[float, int]]] = defaultdict(list)  # since when a peer must know which window
-        for note in self.history.notes("start"):
-            floors[note["peer"]] += [(note["at"], window) for window, at in self.appeared.items() if at < note["at"]]
-        answered = [answer for answer in self.answers if answer["status"] in (200, 404)]
         for answer in answered:
             floors[answer["peer"]] += [(answer["answered"], window) for window in self.windows_of(answer)[-1:]]
+        served = [floor for entries in floors.values() for floor in entries]
+        for note in (note for note in self.history.notes("start") if note["recorder"] == recorder):
+            floors[note["peer"]].append((note["at"], max((w for at, w in served if at < note["at"]), default=0)))
         pending = {peer: sorted(entries, reverse=True) for peer, entries in floors.items()}
         known: Counter[str] = Counter()
         for answer in sorted(answered, key=itemgetter("asked")):
             peer = answer["peer"]
-            while pending[peer] and pending[peer][-1][0] < answer["asked"] - 2 * self.expect.clock_error_s:
+            while pending[peer] and pending[peer][-1][0] < answer["asked"]:
                 known[peer] = max(known[peer], pending[peer].pop()[1])
             last = max(self.windows_of(answer), default=0)
             if len(answer["ids"]) < answer["limit"] and answer["first"] <= known[peer] and last < known[peer]:
@@ -158,9 +194,6 @@ class JobCheck:
                     f"{peer} at {answer['answered']:.2f} answered {answer['status']} with reports up to {last}, "
                     f"though window {known[peer]} had been served",
                 )
-        for record in self.history.observed("settled", self.job):
-            if not record["reached"] and record["peer"] not in self.expect.gone:
-                yield Violation("stuck", f"{record['peer']} never came to serve window {record['window']}")
 
     def replays(self) -> Violations:
         """Promise 2."""
@@ -195,20 +228,35 @@ class JobCheck:
     def worker_counted(self, window: int, worker: int, events: int, listed: bool) -> Violations:
         """Promises 3 and 4: a report counts all that a worker sent, or lists it. It never counts more."""
         where = f"window {window}, worker {worker}: the report counts {events}"
-        if events < self.least[window, worker] - self.movable[worker] and not listed:
+        # The library moves events to the cluster's time, so another clock takes some across a window's edge.
+        error_s = max((clock_error_s(source, window) for source in self.sources_of[worker]), default=0)
+        movable = math.ceil(self.peak[worker] * (error_s + self.lag_around_s(window, worker))) if error_s else 0
+        if events < self.least[window, worker] - movable and not listed:
             yield Violation("unlisted", f"{where} of {self.least[window, worker]} sent, and does not list it")
         bounded = all(source.fate != "vanished" or window < source.until for source in self.sources_of[worker])
-        if bounded and events > self.most[window, worker] + self.movable[worker]:
+        if bounded and events > self.most[window, worker] + movable:
             yield Violation("invented", f"{where}, but at most {self.most[window, worker]} were sent")
+
+    def slices_counted(self, window: int, worker: int, events: int, listed: bool) -> Violations:
+        """The same, whatever the clocks, from the windows that the library itself gave its acknowledged segments."""
+        present, throughout = self.running(window, worker)
+        if not throughout or present != throughout:
+            return
+        where = f"window {window}, worker {worker}: the report counts {events}"
+        lacking = SLICES_PER_WINDOW * len(throughout) - self.segments[window, worker]
+        none_empty = self.lag_around_s(window, worker) < 0.5 / SLICES_PER_WINDOW
+        if lacking == 0 and events > self.acknowledged[window, worker]:
+            yield Violation("invented", f"{where}, but all its slices held {self.acknowledged[window, worker]}")
+        if lacking > 0 and none_empty and events == self.acknowledged[window, worker] and not listed:
+            yield Violation("unlisted", f"{where}, which is without {lacking} slices, and does not list it")
 
     def worker_listed(self, window: int, worker: int, listed: bool) -> Violations:
         """Promise 3: a dead worker is listed and a shared number flagged. One whose events all came is not listed."""
         where = f"window {window}, worker {worker}"
         sources = self.sources_of[worker]
-        present = [source for source in sources if source.since < window + 1 and source.until >= window]
-        throughout = [source for source in present if source.since <= window and source.until >= window + 1]
+        present, throughout = self.running(window, worker)
         all_came = self.segments[window, worker] == SLICES_PER_WINDOW * len(throughout)
-        all_came &= self.acknowledged[window, worker] >= self.most[window, worker]
+        all_came &= self.acknowledged[window, worker] >= self.most[window, worker] or all(s.whole for s in sources)
         if not listed and (not sources or is_dead_in(window, sources)):
             yield Violation("unlisted", f"{where}: no process ran it, and the report does not list it")
         if not throughout or present != throughout or self.reports[window].get("given_up"):
@@ -235,7 +283,9 @@ class JobCheck:
         closed = [counters for source in self.sources for counters in of_kind(source.records, "closed")]
         said = sum(entry.get("events", 0) for entry in missing)
         lost = sum(counters["recorded"] - counters["acknowledged"] for counters in closed)
-        if len(closed) == len(self.sources) and said > lost:
+        all_noted = lost == sum(counters["dropped"] for counters in closed) and not self.expect.given_up
+        all_noted &= all(entry.get("reason") == "dropped" for entry in missing)
+        if len(closed) == len(self.sources) and (said > lost or (said < lost and all_noted)):
             yield Violation("total", f"the reports say that {said} events were dropped, but the sources lost {lost}")
 
     def delays_s(self) -> dict[int, float]:
@@ -244,13 +294,16 @@ class JobCheck:
     def prompt(self) -> Violations:
         """Promise 5."""
         for window, delay_s in self.delays_s().items():
-            if delay_s + self.expect.clock_error_s > self.expect.within_s:
+            if delay_s > self.expect.within_s:
                 yield Violation("late", f"window {window} appeared {delay_s:.2f} s after its close")
 
     def figures(self) -> Json:
         delays_s = sorted(self.delays_s().values()) or [math.nan]
         counters = [of_kind(source.records, "counters", "closed")[-1:] for source in self.sources]
+        offsets_s = [bound for clock in self.history.clocks for both in clock.offsets_s.values() for bound in both]
+        measured = {"cluster_ahead_ms": [round(1000 * end(offsets_s)) for end in (min, max)]} if offsets_s else {}
         return {
+            **measured,
             "reports": len(self.reports),
             "partial": sum(not report["complete"] for report in self.reports.values()),
             "median_delay_s": round(delays_s[len(delays_s) // 2], 2),
@@ -258,13 +311,22 @@ class JobCheck:
         } | {name: sum(last[name] for lasts in counters for last in lasts) for name in ("recorded", *FATES)}
 
 
+def clock_error_s(source: Source, window: int) -> float:
+    """How far the library may have moved the source's events around then. Zero on the peers' own machine."""
+    if not source.clock.apart:
+        return 0
+    return source.clock.error_s(window) + (UNSETTLED_S if window <= source.since + UNSETTLED_S else SLEW_S)
+
+
 def is_dead_in(window: int, sources: list[Source]) -> bool:
     """Whether, after a crash, no process ran the worker for a whole slice of the window."""
     for index in range(SLICES_PER_WINDOW):
         start = window + index / SLICES_PER_WINDOW
-        begun = [source for source in sources if source.since < start + 1 / SLICES_PER_WINDOW]
+        begun = [
+            source for source in sources if source.since - clock_error_s(source, window) < start + 1 / SLICES_PER_WINDOW
+        ]
         last = max(begun, key=lambda source: math.inf if source.fate == "vanished" else source.until, default=None)
-        if last and last.fate == "crashed" and last.until <= start:
+        if last and last.fate == "crashed" and last.until + clock_error_s(last, window) <= start:
             return True
     return False
 

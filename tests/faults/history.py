@@ -4,7 +4,8 @@ A recording is a directory of JSON Lines files. Every record has a `kind`; times
 
 source-N.jsonl, one for each source process:
   opened        job, workers, first, last, delay_s, at_ns
-  sent          worker, window, events, latest: the last window that the library may have moved them to
+  sent          worker, window, events, latest: the last window that the library may have moved them to,
+                lag_ns: the longest from an event's time until it was stored
   acknowledged  worker, window, events: one segment
   counters      the library's five counters; `closed` has their last values
   ended         at_ns: the workers ended; or `crashed`, if the process then killed itself
@@ -13,6 +14,7 @@ observed.jsonl:
   answer        peer, job, first, limit, asked, answered, status, ids: one request for reports; status 0 is no answer
   replayed      job, ids, same, error: reports recomputed from an export, and whether `replay` found them identical
   settled       peer, job, window, reached: whether the peer came to serve the last window that was acknowledged here
+  clock         asked, answered, time: cluster time as a ready peer gave it; only from a machine with its own clock
   note          at, what, peer: something that the harness did
 """
 
@@ -25,6 +27,8 @@ from dataclasses import dataclass, field
 from functools import cached_property
 from pathlib import Path
 from typing import Any
+
+from clock import Clock
 
 Json = dict[str, Any]
 OBSERVED = "observed.jsonl"
@@ -48,6 +52,7 @@ def of_kind(records: Iterable[Json], *kinds: str) -> list[Json]:
 class Source:
     name: str
     records: list[Json]
+    clock: Clock = field(default_factory=Clock)
 
     @cached_property
     def opened(self) -> Json:
@@ -72,6 +77,11 @@ class Source:
         return next((str(record["kind"]) for record in of_kind(self.records, "ended", "crashed")), "vanished")
 
     @cached_property
+    def whole(self) -> bool:
+        """Whether it closed with every event acknowledged."""
+        return any(counters["acknowledged"] == counters["recorded"] for counters in of_kind(self.records, "closed"))
+
+    @cached_property
     def until(self) -> float:
         """The time up to which the records tell all that it sent."""
         stops = [record["at_ns"] / 1e9 for record in of_kind(self.records, "ended", "crashed")]
@@ -82,19 +92,22 @@ class Source:
 class History:
     sources: list[Source] = field(default_factory=list)
     reports: dict[str, Json] = field(default_factory=dict)  # by id
-    observations: list[Json] = field(default_factory=list)
+    observations: list[Json] = field(default_factory=list)  # each with its `recorder`, an index into `clocks`
+    clocks: list[Clock] = field(default_factory=list)
 
     @classmethod
     def load(cls, directories: Iterable[Path]) -> History:
         """Merges the recordings in and under `directories`."""
         history = cls()
         for observed in sorted(path for directory in directories for path in directory.rglob(OBSERVED)):
-            for record in read_records(observed):
+            records = read_records(observed)
+            for record in records:
                 if record["kind"] == "report":
                     history.reports[record["id"]] = json.loads(record["line"])
                 else:
-                    history.observations.append(record)
-            sources = (Source(str(path), read_records(path)) for path in sorted(observed.parent.glob(SOURCES)))
+                    history.observations.append(record | {"recorder": len(history.clocks)})
+            history.clocks.append(clock := Clock(of_kind(records, "clock")))
+            sources = (Source(str(path), read_records(path), clock) for path in sorted(observed.parent.glob(SOURCES)))
             history.sources += [source for source in sources if of_kind(source.records, "opened")]
         return history
 

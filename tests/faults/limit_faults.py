@@ -5,7 +5,7 @@ import time
 from dataclasses import replace
 
 from checker import REACH_BACK_S
-from history import History, Json
+from history import History, Json, of_kind
 from load_faults import all_paused, clear_backlog
 from scenario import PROMPT, SAFE, UNNOTICED, scenario
 from testbed import FOUNDERS, Bed, Setup
@@ -94,4 +94,8 @@ def analyzer_away_past_five_minutes(bed: Bed) -> Json:
     found = reports(bed)
     wanting = [window for window in range(back - REACH_BACK_S, back) if not found.get(window, {}).get("complete")]
     assert not wanting, f"windows of the last five minutes have no complete report: {wanting}"
+    for source in History.load([bed.directory]).sources:
+        unreported = [sent for sent in of_kind(source.records, "sent") if sent["window"] < back]
+        events = sum(sent["events"] for sent in unreported if {sent["window"], sent["latest"]}.isdisjoint(found))
+        assert 0 < events <= of_kind(source.records, "counters")[-1]["refused"], f"{events} events are not all refused"
     return {"without_a_report": max(found) - min(found) + 1 - len(found)}

@@ -2,7 +2,7 @@
 """Sends a job's events to a running cluster and records what every peer serves, for check.py.
 
 Faults come from elsewhere, and must heal before the run ends. Recorders on several machines can share a job: give them
-the same --job, --workers and --rate, and each its own --only. Tell check.py how far their clocks were off.
+the same --job, --workers and --rate, and each its own --only. Each measures its clock against the cluster's.
 """
 
 import argparse
@@ -38,6 +38,7 @@ def main() -> None:
     with Recorder(arguments.out, arguments.cluster.split(","), arguments.credentials, arguments.job) as recorder:
         for index in range(0, len(only), share):
             recorder.start_source(arguments.workers, only[index:][:share], rate=arguments.rate, queued_percent=25)
+        recorder.measure_clock()
         recorder.replay_meanwhile()
         time.sleep(arguments.seconds)
         recorder.finish()

@@ -18,7 +18,7 @@ from pathlib import Path
 from history import OBSERVED, SOURCES, Json, of_kind, read_records, report_id
 from local_cluster import BINARY, Peer, Reply, job_path
 
-POLL_S = 0.1
+POLL_S, MEASURE_S = 0.1, 1
 PAGE = 20  # reports in an answer, and windows in an export
 REPLAY_AFTER_S = 40
 
@@ -76,6 +76,11 @@ class Recorder:
     def replay_meanwhile(self) -> None:
         """For a run so long that its events age out before its end."""
         self._tasks.append(self._pool.submit(self._keep_replaying))
+
+    def measure_clock(self) -> None:
+        """For a machine whose clock is not the peers'. Without this the checker allows no error at all."""
+        for address in self.newest:
+            self._tasks.append(self._pool.submit(self._keep_measuring, peer_at(address, self._credentials)))
 
     def start_source(self, workers: int, only: range, **options: object) -> subprocess.Popen[bytes]:
         """`options` are those of source.cpp."""
@@ -139,6 +144,13 @@ class Recorder:
         windows = [self._windows[served] for served in ids]
         self.newest[peer.address] = max([self.newest[peer.address], *windows])
         return windows
+
+    def _keep_measuring(self, peer: Peer) -> None:
+        while not self._stopping.wait(MEASURE_S):
+            with contextlib.suppress(http.client.HTTPException, OSError):
+                asked, reply, answered = time.time(), peer.get("/api/v1/jobs", timeout_s=3), time.time()
+                if reply.status == 200 and reply.json()["ready"]:
+                    self._write(kind="clock", asked=asked, answered=answered, time=reply.json()["time_ms"] / 1000)
 
     def _keep_replaying(self) -> None:
         while not self._stopping.wait(PAGE):

@@ -1,5 +1,5 @@
-// Preloaded into a peer, this slows, fails or skips its syncs and shifts its wall clock. The harness sets the faults
-// while the peer runs, in the file that $FAULT_SHIM names. etcd makes its own system calls, and is not affected.
+// Preloaded into a process, this slows, fails or skips its syncs and shifts its wall clock. The harness sets the faults
+// while it runs, in the file that $FAULT_SHIM names. etcd makes its own system calls, and is not affected.
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <sys/mman.h>
@@ -15,7 +15,7 @@ namespace {
 
 // testbed.py writes these, in this order.
 struct Faults {
-  std::atomic<std::int64_t> sync_delay_ms, sync_errno, sync_skipped, clock_offset_s;
+  std::atomic<std::int64_t> sync_delay_ms, sync_errno, sync_skipped, clock_offset_ms;
 };
 
 const Faults& faults() {
@@ -53,7 +53,11 @@ extern "C" {
 [[gnu::visibility("default")]] int clock_gettime(clockid_t clock, timespec* now) noexcept {
   static auto* const read_clock = original<int(clockid_t, timespec*)>("clock_gettime");
   const int result = read_clock(clock, now);
-  if (clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE) now->tv_sec += faults().clock_offset_s;
+  if (clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE) {
+    constexpr std::int64_t kSecond = 1'000'000'000;
+    const std::int64_t shifted = now->tv_sec * kSecond + now->tv_nsec + faults().clock_offset_ms * 1'000'000;
+    *now = {.tv_sec = shifted / kSecond, .tv_nsec = shifted % kSecond};
+  }
   return result;
 }
 

@@ -103,7 +103,9 @@ class Source {
         events += play_round(handle, worker, round);
       }
       if (paced()) holdup_advance(handle, start_of(until));
-      sent_[{worker, window, paced() ? window : std::max(window, (now() - kSurelyInTime) / kSecond)}] += events;
+      const Nanos stored = paced() ? start_of(round_) : now();
+      sent_[{worker, window, std::max(window, (stored - kSurelyInTime) / kSecond)}] += events;
+      lag_ = std::max(lag_, stored - start_of(round_));
     }
     round_ = until;
     if (start_of(round_) / kSecond > window) write_sent();
@@ -134,9 +136,11 @@ class Source {
 
   void write_sent() {
     for (const auto& [key, events] : sent_) {
-      write_record(R"("kind":"sent","worker":{},"window":{},"latest":{},"events":{})", key[0], key[1], key[2], events);
+      write_record(R"("kind":"sent","worker":{},"window":{},"latest":{},"events":{},"lag_ns":{})", key[0], key[1],
+                   key[2], events, lag_);
     }
     sent_.clear();
+    lag_ = 0;
     holdup_counters counters;
     holdup_read_counters(job_, &counters);
     write_counters("counters", counters);
@@ -147,6 +151,7 @@ class Source {
   std::int64_t rounds_per_slice_;
   Nanos round_length_;
   std::int64_t round_ = 0;  // the next to play
+  Nanos lag_ = 0;           // the longest that an event in `sent_` took to be stored
   std::array<holdup_op, 6> ops_{};
   std::vector<holdup_worker*> handles_;
   std::map<std::array<std::int64_t, 3>, std::uint64_t> sent_;  // by worker, window and latest window

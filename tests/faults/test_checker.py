@@ -5,6 +5,7 @@ from dataclasses import replace
 
 import pytest
 from checker import Expect, check
+from clock import Clock
 from history import History, Json, Source, of_kind
 
 WINDOWS = range(100, 106)
@@ -17,7 +18,7 @@ def source(worker: int, windows: range = WINDOWS, fate: str = "ended") -> Source
         dict(kind="opened", job="j", workers=2, first=worker, last=worker, delay_s=0, at_ns=windows.start * 10**9)
     ]
     for window in windows:
-        records += [dict(kind="sent", worker=worker, window=window, latest=window, events=EVENTS)]
+        records += [dict(kind="sent", worker=worker, window=window, latest=window, events=EVENTS, lag_ns=0)]
         records += [dict(kind="acknowledged", worker=worker, window=window, events=EVENTS // 10) for _ in range(10)]
     records.append(dict(kind=fate, at_ns=windows.stop * 10**9))
     if fate == "ended":
@@ -27,13 +28,13 @@ def source(worker: int, windows: range = WINDOWS, fate: str = "ended") -> Source
 
 
 def answer(peer: str, at: float, first: int, windows: range | list[int], status: int = 200) -> Json:
-    asked = dict(kind="answer", peer=peer, job="j", first=first, limit=20, asked=at - 0.01, answered=at)
+    asked = dict(kind="answer", recorder=0, peer=peer, job="j", first=first, limit=20, asked=at - 0.01, answered=at)
     return asked | dict(status=status, ids=[str(window) for window in windows])
 
 
-def honest() -> History:
-    history = History([source(0), source(1)])
-    for window in WINDOWS:
+def honest(windows: range = WINDOWS) -> History:
+    history = History([source(0, windows), source(1, windows)], clocks=[Clock()])
+    for window in windows:
         history.reports[str(window)] = dict(
             job="j",
             generation=1,
@@ -48,7 +49,7 @@ def honest() -> History:
         )
         history.observations += [answer(peer, window + 1.5, 0, range(WINDOWS.start, window + 1)) for peer in "ab"]
     history.observations.append(dict(kind="replayed", job="j", ids=list(history.reports), same=True, error=""))
-    history.observations.append(dict(kind="settled", peer="a", job="j", window=WINDOWS[-1], reached=True))
+    history.observations.append(dict(kind="settled", peer="a", job="j", window=windows[-1], reached=True))
     return history
 
 
@@ -59,11 +60,49 @@ def recount(history: History, window: int, events: int, listed: bool = False) ->
     report.update(events=EVENTS + events, complete=not listed, missing=[dict(worker=1, reason="silent")] * listed)
 
 
-def refuse(history: History, window: int) -> None:
-    """Makes the cluster have refused one window of worker 1."""
-    records = history.sources[1].records
-    records[:] = [record for record in records if record["kind"] != "acknowledged" or record["window"] != window]
-    records[-1].update(acknowledged=records[-1]["acknowledged"] - EVENTS, refused=EVENTS)
+def segments(history: History, window: int) -> list[Json]:
+    return [record for record in of_kind(history.sources[1].records, "acknowledged") if record["window"] == window]
+
+
+def refuse(history: History, window: int, slices: int = 10) -> None:
+    """Makes the cluster have refused so much of one window of worker 1."""
+    closed = last(history, "closed")
+    for record in segments(history, window)[:slices]:
+        history.sources[1].records.remove(record)
+        closed.update(
+            acknowledged=closed["acknowledged"] - record["events"], refused=closed["refused"] + record["events"]
+        )
+
+
+def drop(history: History, window: int, said: bool) -> None:
+    """Worker 1's ring drops one event."""
+    segments(history, window)[0]["events"] -= 1
+    closed = last(history, "closed")
+    closed.update(acknowledged=closed["acknowledged"] - 1, dropped=closed["dropped"] + 1)
+    recount(history, window, EVENTS - 1, listed=said)
+    history.reports[str(window)]["missing"] = [dict(worker=1, reason="dropped", events=1)] * said
+
+
+def move(history: History, window: int, events: int) -> None:
+    """The library puts events of worker 1 in the next window."""
+    for each, change in ((window, -events), (window + 1, events)):
+        segments(history, each)[0]["events"] += change
+        recount(history, each, EVENTS + change)
+
+
+def measure(history: History, offset_s: float) -> None:
+    """The recorder finds cluster time so far ahead of its own."""
+    history.clocks = [Clock([dict(asked=100, answered=100.002, time=100.001 + offset_s)])]
+    for each in history.sources:
+        each.clock = history.clocks[0]
+
+
+def stall(history: History, window: int) -> None:
+    """Worker 1 stores its events so late that a slice is empty, and that one is not acknowledged."""
+    empty, following = segments(history, window)[:2]
+    following["events"] += empty["events"]
+    history.sources[1].records.remove(empty)
+    of_kind(history.sources[1].records, "sent")[window - WINDOWS.start]["lag_ns"] = 120_000_000
 
 
 def omit(history: History, window: int) -> None:
@@ -93,11 +132,11 @@ def unsure(history: History) -> None:
     for record in of_kind(history.sources[1].records, "sent"):
         record["latest"] += 1
     for record in of_kind(history.sources[1].records, "acknowledged"):
-        record["events"] = 0
+        history.sources[1].records.remove(record)
     last(history, "closed").update(acknowledged=0, buffered=EVENTS * len(WINDOWS))
 
 
-RESTART = dict(kind="note", what="start", peer="c", at=110)
+RESTART = dict(kind="note", recorder=0, what="start", peer="c", at=110)
 Doctor = Callable[[History], object]
 
 # The rule that must be broken, and steps that break it.
@@ -122,6 +161,17 @@ DOCTORED: dict[str, tuple[str, list[Doctor]]] = {
     "replay is not what was served": ("replay", [lambda h: last(h, "replayed")["ids"].append(other_bytes(h, 102))]),
     "cannot be replayed": ("unreplayable", [lambda h: last(h, "replayed")["ids"].pop(2)]),
     "refused and unlisted": ("unlisted", [lambda h: refuse(h, 102), lambda h: recount(h, 102, 0)]),
+    "one slice refused and unlisted, and the worker listed elsewhere": (
+        "unlisted",
+        [lambda h: refuse(h, 103, 1), lambda h: recount(h, 103, EVENTS - 5)]
+        + [lambda h: refuse(h, 101), lambda h: recount(h, 101, 0, listed=True)],
+    ),
+    "one drop listed and one not": ("total", [lambda h: drop(h, 102, True), lambda h: drop(h, 103, False)]),
+    "one event made up, and the worker short elsewhere": (
+        "invented",
+        [lambda h: recount(h, 103, EVENTS + 1), lambda h: refuse(h, 101), lambda h: recount(h, 101, 0, listed=True)],
+    ),
+    "moved further than the clock was off": ("unlisted", [lambda h: move(h, 103, EVENTS // 2)]),
     "one event vanishes": ("total", [lambda h: refuse(h, 102), lambda h: recount(h, 102, EVENTS - 1)]),
     "dead and unlisted": (
         "unlisted",
@@ -155,9 +205,13 @@ ALLOWED: dict[str, tuple[Expect, list[Doctor]]] = {
     ),
     "ended": (STRICT, [lambda h: replace_source(h, source(1, WINDOWS[:-1])), lambda h: recount(h, 105, 0)]),
     "moved forward": (STRICT, [unsure, lambda h: recount(h, 102, EVENTS - 5), lambda h: recount(h, 103, EVENTS + 5)]),
-    "moved by a clock": (
-        replace(STRICT, clock_error_s=0.04),
-        [lambda h: refuse(h, 102), lambda h: recount(h, 102, EVENTS - 2), lambda h: recount(h, 103, EVENTS + 2)],
+    "moved by a clock": (STRICT, [lambda h: measure(h, 0.04), lambda h: move(h, 103, 2)]),
+    "drops listed": (Expect(), [lambda h: drop(h, 102, True), lambda h: drop(h, 103, True)]),
+    "an empty slice not acknowledged": (STRICT, [lambda h: stall(h, 103)]),
+    "seen late only by a fast clock": (
+        STRICT,
+        [lambda h: measure(h, -0.6), lambda h: omit(h, 105), lambda h: observe(h, answer("a", 109.5, 105, [105]))]
+        + [lambda h: last(h, "replayed")["ids"].append("105")],
     ),
     "cut off and lagging": (STRICT, [lambda h: observe(h, answer("c", 110, 0, [100]))]),
     "refuses while catching up": (STRICT, [lambda h: observe(h, RESTART, answer("c", 111, 0, [], status=503))]),
@@ -176,13 +230,30 @@ def broken_rules(expect: Expect, steps: list[Doctor]) -> set[str]:
     return {violation.rule for violation in check(history, expect)[0]}
 
 
-@pytest.mark.parametrize("clock_error_s", [0, 0.06])
+@pytest.mark.parametrize("offset_s", [None, 0.112, -0.112])
 @pytest.mark.parametrize("name", DOCTORED)
-def test_a_broken_promise_is_found(name: str, clock_error_s: float) -> None:
+def test_a_broken_promise_is_found(name: str, offset_s: float | None) -> None:
     rule, steps = DOCTORED[name]
-    assert rule in broken_rules(replace(STRICT, clock_error_s=clock_error_s), steps)
+    assert rule in broken_rules(STRICT, [*steps, lambda h: offset_s and measure(h, offset_s)])
 
 
 @pytest.mark.parametrize("name", ALLOWED)
 def test_what_the_documents_allow_passes(name: str) -> None:
     assert broken_rules(*ALLOWED[name]) == set()
+
+
+@pytest.mark.parametrize(
+    "skipped, served_at, allowed",
+    [
+        (range(110, 130), lambda window: window + 1.5 if window < 105 else max(430, window + 1.5), True),
+        (range(110, 131), lambda window: window + 1.5 if window < 105 else max(430, window + 1.5), False),
+        (range(102, 130), lambda window: 106 if window < 102 else max(430, window + 1.5), False),
+        (range(110, 130), lambda window: window + 1.5 + 35 * min(window - 100, 10), False),
+    ],
+    ids=["too old", "one within reach", "some from before the outage", "slow, with no outage"],
+)
+def test_only_an_outage_excuses_old_windows(skipped: range, served_at: Callable[[int], float], allowed: bool) -> None:
+    history = honest(range(100, 440))
+    history.reports[str(skipped.stop)]["previous"] = f"d{skipped.start - 1}"
+    history.observations = [answer("a", served_at(w), w, [w]) for w in range(100, 440) if w not in skipped]
+    assert ("skipped" not in {violation.rule for violation in check(history, Expect())[0]}) == allowed

@@ -9,6 +9,7 @@ import pytest
 from local_cluster import Cluster
 from run_faults import play_apart, why_skipped
 from scenario import SCENARIOS
+from testbed import shimmed, write_shim
 
 HERE = Path(__file__).parent
 
@@ -21,18 +22,21 @@ def test_the_promises_hold(name: str, tmp_path: Path) -> None:
     assert not failures, "\n".join([*failures, f"see {tmp_path / name}"])
 
 
-def test_recordings_made_apart_are_checked_together(tmp_path: Path) -> None:
-    def record(only: str) -> subprocess.Popen[bytes]:
+def test_recordings_made_apart_on_wrong_clocks_are_checked_together(tmp_path: Path) -> None:
+    def record(only: str, clock_offset_ms: int) -> subprocess.Popen[bytes]:
+        write_shim(shim := tmp_path / f"{only}.shim", clock_offset_ms=clock_offset_ms)
         options = [f"--cluster={cluster.address}", f"--only={only}", f"--out={tmp_path / 'run' / only}", "--seconds=6"]
-        return subprocess.Popen([sys.executable, HERE / "record.py", *options])
+        return subprocess.Popen([*shimmed(shim), sys.executable, HERE / "record.py", *options])
 
     def check(directory: Path) -> subprocess.CompletedProcess[str]:
         return subprocess.run([sys.executable, HERE / "check.py", directory], capture_output=True, text=True)
 
     with Cluster(tmp_path / "cluster") as cluster:
-        recorders = [record("0-2"), record("3-7")]
+        recorders = [record("0-2", 112), record("3-7", -250)]
         assert [recorder.wait() for recorder in recorders] == [0, 0]
     whole, part = check(tmp_path / "run"), check(tmp_path / "run" / "0-2")
     assert whole.returncode == 0, whole.stdout
-    assert json.loads(whole.stdout.splitlines()[0])["faults"]["reports"] >= 5
+    figures = json.loads(whole.stdout.splitlines()[0])["faults"]
+    least_ms, most_ms = figures["cluster_ahead_ms"]
+    assert figures["reports"] >= 5 and least_ms < -100 and most_ms > 240
     assert part.returncode == 1 and "invented" in part.stdout

@@ -63,8 +63,7 @@ class Bed:
     def add_peer(self) -> int:
         number = len(self.peers)
         directory, address = self.directory / f"peer-{number}", self._addresses[number]
-        argv = ["env", f"LD_PRELOAD={BINARY.with_name('libfault_shim.so')}", f"FAULT_SHIM={directory}.shim"]
-        argv += ["ASAN_OPTIONS=verify_asan_link_order=0", str(BINARY), "peer", f"--address={address}"]
+        argv = [*shimmed(Path(f"{directory}.shim")), str(BINARY), "peer", f"--address={address}"]
         argv += [f"--dir={directory}", f"--founders={','.join(self._addresses[:3])}", *self.setup.options]
         if self.setup.hosts:
             argv = [*self.network.enter(number), *argv, f"--credentials={self._credentials}"]
@@ -144,9 +143,8 @@ class Bed:
     ) -> None:
         """Sets the faults of shim.cpp, which outlast a restart."""
         self.note(f"shim: {sync_delay_ms=} {sync_errno=} {sync_skipped=} {clock_offset_s=}", number)
-        descriptor = os.open(f"{self.peers[number].directory}.shim", os.O_WRONLY | os.O_CREAT)
-        os.write(descriptor, struct.pack("qqqq", sync_delay_ms, sync_errno, sync_skipped, clock_offset_s))
-        os.close(descriptor)
+        path = Path(f"{self.peers[number].directory}.shim")
+        write_shim(path, sync_delay_ms, sync_errno, sync_skipped, clock_offset_s * 1000)
 
     def wipe(self, number: int) -> None:
         self.kill(number)
@@ -230,6 +228,20 @@ class Bed:
 
     def resident_bytes(self, number: int) -> int:
         return sum(map(resident_bytes, self.processes(number)))
+
+
+def shimmed(path: Path) -> list[str]:
+    """What to put before a command to give it the faults that `write_shim` sets in `path`."""
+    library = BINARY.with_name("libfault_shim.so")
+    return ["env", f"LD_PRELOAD={library}", f"FAULT_SHIM={path}", "ASAN_OPTIONS=verify_asan_link_order=0"]
+
+
+def write_shim(
+    path: Path, sync_delay_ms: int = 0, sync_errno: int = 0, sync_skipped: int = 0, clock_offset_ms: int = 0
+) -> None:
+    descriptor = os.open(path, os.O_WRONLY | os.O_CREAT)  # never truncated, as it is mapped
+    os.write(descriptor, struct.pack("qqqq", sync_delay_ms, sync_errno, sync_skipped, clock_offset_ms))
+    os.close(descriptor)
 
 
 def send(pids: Sequence[int], number: signal.Signals) -> None:
