@@ -62,6 +62,8 @@ class JobCheck:
         self.acknowledged: Counter[tuple[int, int]] = Counter()
         self.segments: Counter[tuple[int, int]] = Counter()
         self.sent_by: Counter[int] = Counter()
+        self.first_window: dict[str, int] = {}  # by source
+        self.forfeited: Counter[int] = Counter()
         self.lag_s: dict[tuple[int, int], float] = defaultdict(float)
         for source in self.sources:
             self._tally(source)
@@ -72,11 +74,16 @@ class JobCheck:
     def _tally(self, source: Source) -> None:
         for worker in source.workers:
             self.sources_of[worker].append(source)
+        # Generations do not share a window: the one in which a run ended is that run's alone.
+        earlier = [s for s in self.sources if s.opened["run"] != source.opened["run"] and s.until <= source.since]
+        first = self.first_window[source.name] = max((int(each.until) + 1 for each in earlier), default=0)
         for record in of_kind(source.records, "sent"):
             self.sent_by[record["worker"]] += record["events"]
-            if record["latest"] == record["window"]:
+            if record["window"] < first:
+                self.forfeited[record["worker"]] += record["events"]
+            elif record["latest"] == record["window"]:
                 self.least[record["window"], record["worker"]] += record["events"]
-            for window in range(record["window"], record["latest"] + 1):
+            for window in range(max(first, record["window"]), record["latest"] + 1):
                 key = window, record["worker"]
                 self.most[key] += record["events"]
                 self.lag_s[key] = max(self.lag_s[key], record["lag_ns"] / 1e9)
@@ -93,6 +100,7 @@ class JobCheck:
     def running(self, window: int, worker: int) -> tuple[list[Source], list[Source]]:
         """The worker's processes that may have run in some of the window, and those that surely ran in all of it."""
         errors = [(source, clock_error_s(source, window)) for source in self.sources_of[worker]]
+        errors = [(source, error) for source, error in errors if window >= self.first_window[source.name]]
         present = [s for s, error in errors if s.since - error < window + 1 and s.until + error >= window]
         return present, [s for s, error in errors if s.since + error <= window and s.until - error >= window + 1]
 
@@ -278,7 +286,7 @@ class JobCheck:
         for worker, sent in self.sent_by.items():
             if any(source.fate == "vanished" for source in self.sources_of[worker]):
                 continue
-            if counted[worker] > sent or (counted[worker] < sent and worker not in excused):
+            if counted[worker] > sent or (counted[worker] < sent - self.forfeited[worker] and worker not in excused):
                 yield Violation("total", f"worker {worker} sent {sent} events, and the reports count {counted[worker]}")
         closed = [counters for source in self.sources for counters in of_kind(source.records, "closed")]
         said = sum(entry.get("events", 0) for entry in missing)

@@ -3,7 +3,7 @@
 A recording is a directory of JSON Lines files. Every record has a `kind`; times are Unix seconds unless named `_ns`.
 
 source-N.jsonl, one for each source process:
-  opened        job, workers, first, last, delay_s, at_ns
+  opened        job, run, workers, first, last, delay_s, at_ns
   sent          worker, window, events, latest: the last window that the library may have moved them to,
                 lag_ns: the longest from an event's time until it was stored
   acknowledged  worker, window, events: one segment

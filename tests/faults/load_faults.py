@@ -38,6 +38,7 @@ def heavy_load(workers: int, buffer_bytes: int = 3 << 30, queued_percent: int = 
     return load
 
 
+LOCK_STEP = heavy_load(100, queued_percent=0)  # every message wakes its receiver, so no two paths ever merge
 at_peak = scenario(replace(UNNOTICED, events_age_out=True), BIG, heavy_load(PEAK_WORKERS), alone=True)
 
 
@@ -131,9 +132,24 @@ def quarter_paused_for_a_minute(bed: Bed) -> Json:
     return clear_backlog(bed, all_paused, 15)
 
 
-@scenario(replace(AGING, complete=True), BIG, heavy_load(100, queued_percent=0), alone=True)
+@scenario(replace(AGING, complete=True), BIG, LOCK_STEP, alone=True)
 def quarter_in_lock_step_paused_for_a_minute(bed: Bed) -> Json:
     return clear_backlog(bed, all_paused, 15)
+
+
+@scenario(AGING, BIG, LOCK_STEP, alone=True)
+def quarter_in_lock_step_dead_for_a_minute(bed: Bed) -> Json:
+    return clear_backlog(bed, all_killed, 15)
+
+
+@scenario(replace(UNNOTICED, events_age_out=True), BIG, LOCK_STEP, alone=True)
+def quarter_in_lock_step_leader_killed(bed: Bed) -> None:
+    peak_leader_killed(bed)
+
+
+@scenario(replace(UNNOTICED, events_age_out=True), BIG, heavy_load(PEAK_WORKERS, queued_percent=0), alone=True)
+def peak_in_lock_step_leader_killed(bed: Bed) -> None:
+    peak_leader_killed(bed)
 
 
 @scenario(AGING, BIG, heavy_load(PEAK_WORKERS // 4), alone=True)

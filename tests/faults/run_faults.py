@@ -18,8 +18,9 @@ from history import Json  # noqa: E402
 from hosts import ISOLATE, shell, why_unavailable  # noqa: E402
 from scenario import SCENARIOS  # noqa: E402
 
-for module in ("peer_faults", "membership_faults", "source_faults", "limit_faults", "soak", "load_faults"):
-    importlib.import_module(module)
+for subject in ("peer", "membership", "source", "ledger", "pin", "limit", "load"):
+    importlib.import_module(f"{subject}_faults")
+importlib.import_module("soak")
 
 
 def why_skipped(name: str) -> str:

@@ -61,8 +61,9 @@ class Source {
       handles_.push_back(holdup_worker_open(job, w, nullptr, nullptr, nullptr));
     }
     round_ = paced() ? round_at(options.paced_from_s * kSecond) : round_at(now()) + 1;
-    write_record(R"("kind":"opened","job":"{}","workers":{},"first":{},"last":{},"delay_s":{},"at_ns":{})", options.job,
-                 options.workers, options.first, options.last, options.delay_s, start_of(round_));
+    write_record(R"("kind":"opened","job":"{}","run":"{}","workers":{},"first":{},"last":{},"delay_s":{},"at_ns":{})",
+                 options.job, options.run, options.workers, options.first, options.last, options.delay_s,
+                 start_of(round_));
   }
 
   void run() {

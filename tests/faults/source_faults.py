@@ -42,6 +42,40 @@ def workers_restart_within_a_second(bed: Bed) -> None:
         bed.go_on(1)
 
 
+def early_in_a_second() -> int:
+    time.sleep(1.15 - time.time() % 1)
+    return int(time.time())
+
+
+@scenario(PROMPT)
+def workers_end_and_return_within_a_second(bed: Bed) -> None:
+    """Twice in one window, so that it holds three lives of each. Nothing is missing, and no number is shared."""
+    source = bed.recorder.sources[0]
+    for _ in range(4):
+        early_in_a_second()
+        for _ in range(2):
+            source.terminate()
+            source.wait()
+            source = bed.recorder.start_source(WORKERS, LIVE)
+            time.sleep(0.3)
+        bed.go_on(1)
+    history = History.load([bed.directory])
+    assert any(int(each.since) == int(each.until) for each in history.sources[:-1]), "no life fitted in one window"
+    assert all(each.whole for each in history.sources if each.fate == "ended"), "events were not acknowledged"
+    assert not reasons(bed), f"workers are missing as {reasons(bed)}"
+    assert not any(report.get("conflicts") for report in history.reports.values()), "a conflict is reported"
+
+
+@scenario(PROMPT, load=lambda bed: bed.recorder.start_source(WORKERS, range(WORKERS)))
+def job_restarts_within_a_second(bed: Bed) -> None:
+    """The new run's events in the window of the old one's end are refused, and no others."""
+    for run in range(4):
+        early_in_a_second()
+        bed.recorder.stop_sources()
+        bed.recorder.start_source(WORKERS, range(WORKERS), run=run)
+        bed.go_on(2)
+
+
 @scenario(PROMPT, quick=True)
 def worker_number_shared(bed: Bed) -> None:
     """The second process ends; then a third comes, and outlives the first."""

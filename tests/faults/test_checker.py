@@ -15,7 +15,16 @@ STRICT = Expect(complete=True, within_s=3)
 
 def source(worker: int, windows: range = WINDOWS, fate: str = "ended") -> Source:
     records: list[Json] = [
-        dict(kind="opened", job="j", workers=2, first=worker, last=worker, delay_s=0, at_ns=windows.start * 10**9)
+        dict(
+            kind="opened",
+            job="j",
+            run="",
+            workers=2,
+            first=worker,
+            last=worker,
+            delay_s=0,
+            at_ns=windows.start * 10**9,
+        )
     ]
     for window in windows:
         records += [dict(kind="sent", worker=worker, window=window, latest=window, events=EVENTS, lag_ns=0)]
@@ -24,7 +33,7 @@ def source(worker: int, windows: range = WINDOWS, fate: str = "ended") -> Source
     if fate == "ended":
         total = EVENTS * len(windows)
         records.append(dict(kind="closed", recorded=total, acknowledged=total, dropped=0, refused=0, buffered=0))
-    return Source(f"source {worker}", records)
+    return Source(f"source {worker} from {windows.start}", records)
 
 
 def answer(peer: str, at: float, first: int, windows: range | list[int], status: int = 200) -> Json:
@@ -88,6 +97,16 @@ def move(history: History, window: int, events: int) -> None:
     for each, change in ((window, -events), (window + 1, events)):
         segments(history, each)[0]["events"] += change
         recount(history, each, EVENTS + change)
+
+
+def restart(history: History, window: int, run: str) -> None:
+    """Worker 1 ends early in window 102. Another process runs it from then on, and `window` of its events is refused."""
+    replace_source(history, source(1, range(100, 102)), source(1, range(102, 106)))
+    history.sources[2].opened["run"] = run
+    records = history.sources[2].records
+    records[:] = [record for record in records if record["kind"] != "acknowledged" or record["window"] != window]
+    records[-1].update(acknowledged=records[-1]["acknowledged"] - EVENTS, refused=EVENTS)
+    recount(history, window, 0)
 
 
 def measure(history: History, offset_s: float) -> None:
@@ -172,6 +191,8 @@ DOCTORED: dict[str, tuple[str, list[Doctor]]] = {
         [lambda h: recount(h, 103, EVENTS + 1), lambda h: refuse(h, 101), lambda h: recount(h, 101, 0, listed=True)],
     ),
     "moved further than the clock was off": ("unlisted", [lambda h: move(h, 103, EVENTS // 2)]),
+    "a restart in the same run loses its first window": ("unlisted", [lambda h: restart(h, 102, run="")]),
+    "a new run loses its second window": ("unlisted", [lambda h: restart(h, 103, run="new")]),
     "one event vanishes": ("total", [lambda h: refuse(h, 102), lambda h: recount(h, 102, EVENTS - 1)]),
     "dead and unlisted": (
         "unlisted",
@@ -206,6 +227,7 @@ ALLOWED: dict[str, tuple[Expect, list[Doctor]]] = {
     "ended": (STRICT, [lambda h: replace_source(h, source(1, WINDOWS[:-1])), lambda h: recount(h, 105, 0)]),
     "moved forward": (STRICT, [unsure, lambda h: recount(h, 102, EVENTS - 5), lambda h: recount(h, 103, EVENTS + 5)]),
     "moved by a clock": (STRICT, [lambda h: measure(h, 0.04), lambda h: move(h, 103, 2)]),
+    "a new run loses its first window": (STRICT, [lambda h: restart(h, 102, run="new")]),
     "drops listed": (Expect(), [lambda h: drop(h, 102, True), lambda h: drop(h, 103, True)]),
     "an empty slice not acknowledged": (STRICT, [lambda h: stall(h, 103)]),
     "seen late only by a fast clock": (

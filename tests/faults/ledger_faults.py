@@ -1,0 +1,94 @@
+"""Scenarios in which the whole ledger is wrong or full."""
+
+import json
+import shutil
+import subprocess
+import time
+from collections.abc import Sequence
+from dataclasses import replace
+
+from history import Json
+from local_cluster import BINARY, wait_for
+from scenario import SAFE, scenario
+from testbed import FOUNDERS, PATIENCE_S, Bed, Setup
+
+LEDGER_BYTES, FILLER_BYTES = 1 << 30, 900_000
+
+
+def refuses_the_ledger(bed: Bed, number: int) -> bool:
+    """Whether it is not ready, and says why."""
+    reply = bed.peers[number].get("/api/v1/status")
+    said = " ".join(reply.json()["problems"]) if reply.status == 200 else ""
+    return "ledger" in said and "report" in said and bed.peers[number].get("/readyz").status != 200
+
+
+def demand_refusal(bed: Bed, numbers: Sequence[int], seconds: float) -> None:
+    for number in numbers:
+        wait_for(lambda: refuses_the_ledger(bed, number), f"peer {number} to refuse the ledger", 30)
+    time.sleep(seconds)
+    assert all(refuses_the_ledger(bed, number) for number in numbers), "a peer took the ledger after all"
+
+
+@scenario(SAFE)
+def every_ledger_older_than_the_reports(bed: Bed) -> None:
+    """Only the ledger is restored from backups. Its refusal must cost nothing once the right one is back."""
+    for number in FOUNDERS:
+        bed.back_up(number)
+    bed.go_on()
+    bed.kill(*FOUNDERS)
+    for peer in bed.peers:
+        (peer.directory / "ledger").rename(f"{peer.directory}.old/right")
+        shutil.move(f"{peer.directory}.old/ledger", peer.directory)
+    bed.start(*FOUNDERS)
+    demand_refusal(bed, FOUNDERS, 10)
+    bed.kill(*FOUNDERS)
+    for peer in bed.peers:
+        shutil.rmtree(peer.directory / "ledger")
+        shutil.move(f"{peer.directory}.old/right", peer.directory / "ledger")
+    bed.start(*FOUNDERS)
+
+
+@scenario(SAFE, Setup(peers=4), breaks="revised")
+def control_every_member_restored_from_a_backup(bed: Bed) -> None:
+    """The members make another history. The fourth peer has the first, and must not join theirs until it is emptied."""
+    for number in FOUNDERS:
+        bed.back_up(number)
+    bed.go_on(12)
+    bed.kill(*FOUNDERS)
+    for number in FOUNDERS:
+        bed.restore(number)
+    bed.start(*FOUNDERS)
+    demand_refusal(bed, [3], 0)
+    bed.go_on()  # the ledger's head is now past its own
+    demand_refusal(bed, [3], 2)
+    bed.start(3)
+    demand_refusal(bed, [3], 5)
+    bed.wipe(3)
+    bed.start(3)
+
+
+def etcdctl(bed: Bed, number: int, *arguments: str, value: bytes = b"") -> subprocess.CompletedProcess[bytes]:
+    command = ["etcdctl", "--endpoints=unix://client:0", "--command-timeout=30s", *arguments]
+    return subprocess.run(command, cwd=bed.peers[number].directory / "ledger", input=value, capture_output=True)
+
+
+@scenario(replace(SAFE, complete=True), alone=True)
+def full_ledger(bed: Bed) -> Json:
+    """Keys that are not holdup's fill it. It takes 7 GB of disk."""
+
+    def says_full() -> bool:
+        return "full" in json.loads(subprocess.check_output(status, env=bed.recorder.environment))["ledger"]
+
+    status = [str(BINARY), "status", "--json"]
+    leader = bed.leader()
+    for key in range(2 * LEDGER_BYTES // FILLER_BYTES):
+        if b"space exceeded" in etcdctl(bed, leader, "put", f"filler/{key}", value=b"x" * FILLER_BYTES).stderr:
+            break
+    assert 0.8 < key * FILLER_BYTES / LEDGER_BYTES < 1.1, f"the ledger took {key * FILLER_BYTES} bytes"
+    wait_for(says_full, "status to say that the ledger is full", PATIENCE_S)
+    time.sleep(10)
+    assert etcdctl(bed, leader, "del", "--prefix", "filler/").returncode == 0, "the full ledger refused a deletion"
+    freed = time.monotonic()
+    bed.go_on(0)
+    assert not says_full(), "status still says that the ledger is full"
+    return {"resumed_s": round(time.monotonic() - freed, 1)}

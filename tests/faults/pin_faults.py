@@ -1,0 +1,85 @@
+"""Scenarios on pinned incidents. Synthetic jobs with faults run beside the recorded one."""
+
+import json
+import subprocess
+from dataclasses import replace
+
+from history import Json
+from local_cluster import BINARY, job_path
+from scenario import UNNOTICED, scenario
+from testbed import FOUNDERS, Bed, Setup, repeating
+
+INCIDENT_BYTES = 1536 << 10  # three pins
+INCIDENTS, EVERY_S = 9, 9
+
+
+def holdup(bed: Bed, *arguments: object, given: bytes = b"") -> subprocess.CompletedProcess[bytes]:
+    return subprocess.run(
+        [str(BINARY), *map(str, arguments)], env=bed.recorder.environment, input=given, capture_output=True
+    )
+
+
+def run_with_incidents(bed: Bed, job: str, count: int) -> list[int]:
+    """Returns the first window of each."""
+    starts = [4 + EVERY_S * index for index in range(count)]
+    faults = [f"--fault=straggler:worker={at % 8},factor=4,at={at}s,until={at + 4}s" for at in starts]
+    holdup(
+        bed,
+        "synth",
+        f"--job={job}",
+        "--virtual",
+        "--workers=8",
+        "--rate=20000",
+        f"--duration={starts[-1] + 8}s",
+        *faults,
+    )
+    bed.go_on()
+    onsets = sorted(
+        json.loads(line)["from"] for line in holdup(bed, "incidents", f"--job={job}", "--json").stdout.splitlines()
+    )
+    assert len(onsets) == count, f"{job} had {len(onsets)} incidents"
+    return onsets
+
+
+def is_kept(bed: Bed, job: str, window: int) -> bool:
+    """Whether the window replays as it was served. If not, the export must say that it has aged out."""
+    export = holdup(bed, "export", f"--job={job}", f"--from={window}", f"--to={window}", "--out=-")
+    if export.returncode:
+        assert b"aged out" in export.stderr, export.stderr.decode()
+        return False
+    served = holdup(bed, "reports", f"--job={job}", f"--from={window}", f"--to={window}", "--json").stdout
+    replay = holdup(bed, "replay", "--json", "-", given=export.stdout)
+    assert served and served in replay.stdout and not replay.returncode, f"window {window} of {job} replays differently"
+    return True
+
+
+@scenario(
+    replace(UNNOTICED, events_age_out=True),
+    Setup(options=["--segment-bytes=32MB", f"--incident-bytes={INCIDENT_BYTES}"]),
+)
+def pins_keep_to_their_quota_and_outlive_any_peer(bed: Bed) -> Json:
+    used = [0]
+
+    def measure() -> None:
+        used.extend(peer.get("/api/v1/status").json()["incidents"]["bytes"] for peer in bed.peers)
+
+    with repeating(measure, 0.2):
+        (rare,) = run_with_incidents(bed, "rare", 1)
+        onsets = run_with_incidents(bed, "flapping", INCIDENTS)
+    holdup(bed, "synth", "--job=filler", "--virtual", "--workers=8", "--rate=60000", "--duration=35s")
+    assert not is_kept(bed, "flapping", onsets[-1] + 5), "raw events have not aged out"
+
+    kept = [is_kept(bed, "flapping", onset) for onset in onsets]
+    assert max(used) <= INCIDENT_BYTES, f"pins took {max(used)} bytes"
+    assert not kept[0] and kept[-1], f"the oldest must go and the newest stay, but these are kept: {kept}"
+    for victim in FOUNDERS:
+        bed.kill(victim)
+        assert is_kept(bed, "rare", rare) and is_kept(bed, "flapping", onsets[-1]), f"a pin went with peer {victim}"
+        bed.start(victim)
+        bed.wait_ready()
+    keeper = next(n for n in FOUNDERS if bed.peers[n].get(job_path("rare", "pins?local=1")).json()["pins"])
+    bed.wipe(keeper)
+    bed.start(keeper)
+    bed.wait_ready()
+    assert is_kept(bed, "rare", rare), "a pin went with one disk"
+    return {"pinned_bytes": max(used), "kept": kept}
