@@ -104,6 +104,9 @@ class JobCheck:
         present = [s for s, error in errors if s.since - error < window + 1 and s.until + error >= window]
         return present, [s for s, error in errors if s.since + error <= window and s.until - error >= window + 1]
 
+    def unacknowledged_slices(self, window: int, worker: int) -> int:
+        return max(0, SLICES_PER_WINDOW * len(self.running(window, worker)[1]) - self.segments[window, worker])
+
     def windows_of(self, record: Json) -> list[int]:
         return [self.history.reports[served]["window"] for served in record["ids"]]
 
@@ -238,6 +241,8 @@ class JobCheck:
         where = f"window {window}, worker {worker}: the report counts {events}"
         # The library moves events to the cluster's time, so another clock takes some across a window's edge.
         error_s = max((clock_error_s(source, window) for source in self.sources_of[worker]), default=0)
+        if error_s and any(abs(window - source.since) <= UNSETTLED_S for source in self.sources_of[worker]):
+            error_s += UNSETTLED_S
         movable = math.ceil(self.peak[worker] * (error_s + self.lag_around_s(window, worker))) if error_s else 0
         if events < self.least[window, worker] - movable and not listed:
             yield Violation("unlisted", f"{where} of {self.least[window, worker]} sent, and does not list it")
@@ -251,7 +256,7 @@ class JobCheck:
         if not throughout or present != throughout:
             return
         where = f"window {window}, worker {worker}: the report counts {events}"
-        lacking = SLICES_PER_WINDOW * len(throughout) - self.segments[window, worker]
+        lacking = self.unacknowledged_slices(window, worker)
         none_empty = self.lag_around_s(window, worker) < 0.5 / SLICES_PER_WINDOW
         if lacking == 0 and events > self.acknowledged[window, worker]:
             yield Violation("invented", f"{where}, but all its slices held {self.acknowledged[window, worker]}")
@@ -292,9 +297,17 @@ class JobCheck:
         said = sum(entry.get("events", 0) for entry in missing)
         lost = sum(counters["recorded"] - counters["acknowledged"] for counters in closed)
         all_noted = lost == sum(counters["dropped"] for counters in closed) and not self.expect.given_up
-        all_noted &= all(entry.get("reason") == "dropped" for entry in missing)
-        if len(closed) == len(self.sources) and (said > lost or (said < lost and all_noted)):
-            yield Violation("total", f"the reports say that {said} events were dropped, but the sources lost {lost}")
+        all_noted &= not any(
+            entry.get("reason") != "dropped" or self.unacknowledged_slices(window, entry["worker"])
+            for window, report in self.reports.items()
+            for entry in report["missing"]
+        )
+        # A dropped event that had reached one holder may be counted instead.
+        absent = sum(self.sent_by.values()) - sum(counted.values())
+        if len(closed) == len(self.sources) and (said > lost or (said != absent and all_noted)):
+            yield Violation(
+                "total", f"the reports tell of {said} drops, but the sources lost {lost}, and {absent} are not counted"
+            )
 
     def delays_s(self) -> dict[int, float]:
         return {window: at - (window + 1) for window, at in self.appeared.items()}
@@ -309,7 +322,7 @@ class JobCheck:
         delays_s = sorted(self.delays_s().values()) or [math.nan]
         counters = [of_kind(source.records, "counters", "closed")[-1:] for source in self.sources]
         offsets_s = [bound for clock in self.history.clocks for both in clock.offsets_s.values() for bound in both]
-        measured = {"cluster_ahead_ms": [round(1000 * end(offsets_s)) for end in (min, max)]} if offsets_s else {}
+        measured: Json = {"cluster_ahead_ms": [round(1000 * end(offsets_s)) for end in (min, max)]} if offsets_s else {}
         return {
             **measured,
             "reports": len(self.reports),
@@ -321,9 +334,7 @@ class JobCheck:
 
 def clock_error_s(source: Source, window: int) -> float:
     """How far the library may have moved the source's events around then. Zero on the peers' own machine."""
-    if not source.clock.apart:
-        return 0
-    return source.clock.error_s(window) + (UNSETTLED_S if window <= source.since + UNSETTLED_S else SLEW_S)
+    return source.clock.error_s(window) + SLEW_S if source.clock.apart else 0
 
 
 def is_dead_in(window: int, sources: list[Source]) -> bool:

@@ -14,7 +14,7 @@ class Clock:
 
     def __init__(self, samples: Iterable[dict[str, Any]] = ()) -> None:
         self.offsets_s: dict[int, tuple[float, float]] = {}  # by period: the least and most that the cluster is ahead
-        for sample in sorted(samples, key=lambda sample: sample["answered"] - sample["asked"]):
+        for sample in sorted(samples, key=lambda sample: float(sample["answered"] - sample["asked"])):
             bounds = sample["time"] - sample["answered"], sample["time"] + RESOLUTION_S - sample["asked"]
             self.offsets_s.setdefault(int(sample["asked"] // PERIOD_S), bounds)
 

@@ -66,7 +66,11 @@ def workers_end_and_return_within_a_second(bed: Bed) -> None:
     assert not any(report.get("conflicts") for report in history.reports.values()), "a conflict is reported"
 
 
-@scenario(PROMPT, load=lambda bed: bed.recorder.start_source(WORKERS, range(WORKERS)))
+def one_process(bed: Bed) -> None:
+    bed.recorder.start_source(WORKERS, range(WORKERS))
+
+
+@scenario(PROMPT, load=one_process)
 def job_restarts_within_a_second(bed: Bed) -> None:
     """The new run's events in the window of the old one's end are refused, and no others."""
     for run in range(4):

@@ -100,7 +100,7 @@ def move(history: History, window: int, events: int) -> None:
 
 
 def restart(history: History, window: int, run: str) -> None:
-    """Worker 1 ends early in window 102. Another process runs it from then on, and `window` of its events is refused."""
+    """Worker 1 ends as window 102 begins, and another process takes over, whose `window` is refused."""
     replace_source(history, source(1, range(100, 102)), source(1, range(102, 106)))
     history.sources[2].opened["run"] = run
     records = history.sources[2].records
@@ -191,7 +191,7 @@ DOCTORED: dict[str, tuple[str, list[Doctor]]] = {
         [lambda h: recount(h, 103, EVENTS + 1), lambda h: refuse(h, 101), lambda h: recount(h, 101, 0, listed=True)],
     ),
     "moved further than the clock was off": ("unlisted", [lambda h: move(h, 103, EVENTS // 2)]),
-    "a restart in the same run loses its first window": ("unlisted", [lambda h: restart(h, 102, run="")]),
+    "a restart in the same run loses its first window": ("total", [lambda h: restart(h, 102, run="")]),
     "a new run loses its second window": ("unlisted", [lambda h: restart(h, 103, run="new")]),
     "one event vanishes": ("total", [lambda h: refuse(h, 102), lambda h: recount(h, 102, EVENTS - 1)]),
     "dead and unlisted": (
@@ -252,11 +252,11 @@ def broken_rules(expect: Expect, steps: list[Doctor]) -> set[str]:
     return {violation.rule for violation in check(history, expect)[0]}
 
 
-@pytest.mark.parametrize("offset_s", [None, 0.112, -0.112])
+@pytest.mark.parametrize("offset_s", [0, 0.112, -0.112])
 @pytest.mark.parametrize("name", DOCTORED)
-def test_a_broken_promise_is_found(name: str, offset_s: float | None) -> None:
+def test_a_broken_promise_is_found(name: str, offset_s: float) -> None:
     rule, steps = DOCTORED[name]
-    assert rule in broken_rules(STRICT, [*steps, lambda h: offset_s and measure(h, offset_s)])
+    assert rule in broken_rules(STRICT, [*steps, lambda h: measure(h, offset_s)] if offset_s else steps)
 
 
 @pytest.mark.parametrize("name", ALLOWED)

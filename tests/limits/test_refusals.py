@@ -10,7 +10,7 @@ from pathlib import Path
 
 import holdup
 import pytest
-from local_cluster import BINARY, Cluster, Peer, job_path, wait_for
+from local_cluster import BINARY, Cluster, Json, Peer, job_path, wait_for
 
 START_NS = 1_800_000_000 * 10**9
 
@@ -32,9 +32,9 @@ def assert_refused(done: subprocess.CompletedProcess[str], *causes: str) -> None
     assert all(cause in done.stderr for cause in causes), done.stderr
 
 
-def counted(cluster: Cluster, job: str, events: int) -> list[dict[str, object]]:
+def counted(cluster: Cluster, job: str, events: int) -> list[Json]:
     """The job's reports, once they count exactly so many events."""
-    wait_for(lambda: sum(report["events"] for report in cluster.reports(job)) == events, f"{events} events of {job}")
+    wait_for(lambda: sum(int(report["events"]) for report in cluster.reports(job)) == events, f"the events of {job}")
     return cluster.reports(job)
 
 

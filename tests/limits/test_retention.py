@@ -5,7 +5,11 @@ import re
 from pathlib import Path
 
 import pytest
-from local_cluster import Cluster, job_path, wait_for
+from local_cluster import Cluster, Json, Peer, job_path, wait_for
+
+
+def pins(peer: Peer, query: str = "") -> list[Json]:
+    return list(peer.get(job_path("j", f"pins{query}")).json()["pins"])
 
 
 def test_an_export_names_what_it_lacks_and_a_pin_outlives_either_keeper(tmp_path: Path) -> None:
@@ -24,7 +28,7 @@ def test_an_export_names_what_it_lacks_and_a_pin_outlives_either_keeper(tmp_path
     with Cluster(tmp_path / "cluster", options=["--segment-bytes=16MB"]) as cluster:
         job = ("--job=j", "--virtual", "--workers=8", "--rate=80000", "--duration=24s")
         cluster.run("synth", *job, "--fault=straggler:worker=3,factor=4,at=3s,until=6s")
-        (pin,) = wait_for(lambda: cluster.peers[0].get(job_path("j", "pins")).json()["pins"], "the pin")
+        (pin,) = wait_for(lambda: pins(cluster.peers[0]), "the pin")
         last = cluster.wait_for_report("j", lambda report: report["workers"][0].get("ended"))["window"]
 
         for first in (pin["to"] + 1, pin["from"]):
@@ -34,7 +38,7 @@ def test_an_export_names_what_it_lacks_and_a_pin_outlives_either_keeper(tmp_path
             if "aged out" not in said or not {absent[0], absent[-1]} <= set(map(int, re.findall(r"\d{10}", said))):
                 untold.append(said)
 
-        keepers = [peer for peer in cluster.peers if peer.get(job_path("j", "pins?local=1")).json()["pins"]]
+        keepers = [peer for peer in cluster.peers if pins(peer, "?local=1")]
         assert len(keepers) == 2
         for keeper in keepers:
             keeper.kill()
