@@ -1,12 +1,11 @@
 #include "traces/clock_alignment.hpp"
 
 #include <algorithm>
-#include <deque>
 #include <numeric>
 #include <optional>
 #include <utility>
 
-#include "traces/clock_groups.hpp"
+#include "traces/clock_steps.hpp"
 
 namespace holdup::traces {
 namespace {
@@ -19,10 +18,8 @@ constexpr Nanos kSlowFactor = 4, kLeastTolerance = 500 * kMicrosecond, kMostTole
 constexpr Nanos kToleranceDivisor = kSecond / kLeastTolerance;
 // A clock that gains or loses more than one part in this many has stepped. NTP slews by one in 2,000 at most.
 constexpr Nanos kDriftDivisor = 500;
-// This many equal stamps in a row are the mark of a clock that stepped back.
-constexpr Nanos kFrozenStamps = 8;
-constexpr std::size_t kStretchesRemembered = 8;
-constexpr int kMostMixed = 3;
+// A step is taken as found after this many stretches, and one for each second of it, even if they disagree.
+constexpr std::size_t kMostUnsettled = 4;
 
 Nanos quantile(const std::vector<Nanos>& sorted, std::size_t divisor) {
   return sorted.empty() ? 0 : sorted[(sorted.size() - 1) / divisor];
@@ -42,17 +39,18 @@ class Aligner {
         ties_(places_.size()),
         offsets_(places_.size()),
         is_known_(places_.size()),
-        stretches_(places_.size()) {}
+        stretches_(places_.size()),
+        first_doubted_(places_.size()) {}
 
   const Offsets& offsets() const { return offsets_; }
   std::vector<Stretch> take(std::size_t life) { return std::move(stretches_[life]); }
 
   void add(ClockEvidence evidence) {
-    recent_.push_front(std::move(evidence.lives));
-    if (recent_.size() > kStretchesRemembered) recent_.pop_back();
     length_ = evidence.length;
     drift_ = evidence.length / kDriftDivisor + 2 * kLeastTolerance;
+    steps_.begin_stretch(std::move(evidence.lives), length_, drift_, unsettled_);
     ties_.add(evidence.links);
+    const std::vector<std::uint32_t> places = places_;
     check_places(evidence.links);
     Solution solution = solve(evidence.links);
     if (solution.allowance > kLeastTolerance && is_first_) {
@@ -63,7 +61,11 @@ class Aligner {
       if (apart.allowance <= kLeastTolerance) solution = std::move(apart);
       if (solution.allowance > kLeastTolerance) places_ = named;
     }
-    apply(solution);
+    const bool is_settled = settles(solution);
+    apply(solution, is_settled);
+    if (is_settled) steps_.learn_delays(evidence.links, offsets_, solution.tolerance);
+    // The workers of one host do not all show a step at the same stamp, so only a settled stretch parts them.
+    if (!is_settled) places_ = places;
     is_first_ = false;
   }
 
@@ -73,11 +75,7 @@ class Aligner {
     Offsets prior, offsets;
     Nanos tolerance = 0, allowance = 0;
     bool is_only_fit = true;  // no other offsets leave fewer slow links
-  };
-
-  struct Step {
-    Nanos at = 0;      // the first stamp after it
-    Nanos margin = 0;  // stamps this near may have had the wrong correction
+    bool is_step = false;     // one step of some clocks explains all that has changed
   };
 
   void share_nothing() { std::iota(places_.begin(), places_.end(), 0); }
@@ -105,9 +103,7 @@ class Aligner {
     if (is_touched_) graph.polish(held, drift_);
     solution.allowance = graph.repair(held);
     graph.center(held, prior);
-    Offsets fresh = graph.fit(prior);
-    graph.repair(fresh);
-    graph.center(fresh, prior);
+    Offsets fresh = graph.best_fit(prior);
 
     const std::vector<Nanos> held_delays = graph.delays(held), fresh_delays = graph.delays(fresh);
     const bool is_trusted = !is_touched_ && violation == 0;
@@ -115,22 +111,24 @@ class Aligner {
     const Nanos usual = std::max(quantile(fresh_delays, 2), is_trusted && !held_delays.empty() ? quickest_ : 0);
     const Nanos tolerance = solution.tolerance =
         std::clamp(kSlowFactor * usual, length_ / kToleranceDivisor, kMostTolerance);
-    const auto slow = [&](const std::vector<Nanos>& delays) {
-      return delays.end() - std::ranges::upper_bound(delays, tolerance);
-    };
+    const auto slow = [&](const Offsets& offsets) { return graph.slow_links(offsets, tolerance); };
     const auto total = [](const std::vector<Nanos>& delays) { return std::reduce(delays.begin(), delays.end()); };
-    if (slow(fresh_delays) >= slow(held_delays) && violation <= drift_) return solution;
+    const bool leaves_fewer = slow(fresh) < slow(held);
+    if (!leaves_fewer && violation <= drift_) return solution;
     const bool is_better = total(fresh_delays) + tolerance < total(held_delays);
-    if (violation > drift_ ? is_better || slow(fresh_delays) < slow(held_delays)
-                           : is_better && could_happen(solution, fresh)) {
+    if (std::optional<Offsets> stepped = is_first_ ? std::nullopt : steps_.fit(places_, links, prior, tolerance);
+        stepped && (violation > drift_ || (is_better && could_happen(solution, *stepped)))) {
+      held = std::move(*stepped);
+      solution.is_step = true;
+    } else if (violation > drift_ ? is_better || leaves_fewer : is_better && could_happen(solution, fresh)) {
       // Moving just the clocks that stand out is the simpler story, if it fits as well.
       held = prior;
       graph.settle_violators(held, drift_);
       graph.repair(held);
       graph.center(held, prior);
-      if (violation <= drift_ || slow(graph.delays(held)) > slow(fresh_delays)) held = std::move(fresh);
+      if (violation <= drift_ || slow(held) > slow(fresh)) held = std::move(fresh);
     } else {
-      solution.is_only_fit = is_better || !is_first_ || slow(fresh_delays) >= slow(held_delays);
+      solution.is_only_fit = is_better || !is_first_ || !leaves_fewer;
     }
     return solution;
   }
@@ -150,44 +148,41 @@ class Aligner {
       const Nanos move = fresh[clock] - solution.offsets[clock];
       if (std::abs(move) <= solution.tolerance) continue;
       if (!is_touched_ && solution.clocks.graph.wakes(clock) < kWakesToMove && !ties_.is_newly_tied(life)) return false;
-      const bool is_bound = is_known_[life] && !ties_.is_newly_tied(life) && recent_.front()[life].from != kUnmeasured;
-      if (is_bound && std::abs(move) > drift_ + solution.tolerance && !step_of(life, move)) return false;
+      const bool is_bound = is_known_[life] && !ties_.is_newly_tied(life) && steps_.first_stamp(life) != kUnmeasured;
+      if (is_bound && std::abs(move) > drift_ + solution.tolerance && !steps_.locate(life, move)) return false;
     }
     return true;
   }
 
-  // Where a step that calls for this correction lately marked the life's stamps.
-  std::optional<Step> step_of(std::size_t life, Nanos move) const {
-    const std::size_t stretches = std::min<std::size_t>(recent_.size(), 3 + std::abs(move) / kSecond);
-    std::vector<Scar> scars;
-    for (std::size_t i = 0; i < stretches; ++i) {
-      const Scar& scar = move < 0 ? recent_[i][life].hole : recent_[i][life].thaw;
-      if (scar.size >= (move < 0 ? -move - drift_ : kFrozenStamps)) scars.push_back(scar);
-    }
-    if (scars.empty()) return std::nullopt;
-    const Scar deepest = std::ranges::max(scars, {}, &Scar::size);
-    const auto rivals = std::ranges::count_if(scars, [&](const Scar& scar) { return 2 * scar.size > deepest.size; });
-    const Nanos doubt = rivals <= 1 ? kSliceLength : static_cast<Nanos>(stretches) * length_;
-    return Step{deepest.at, std::abs(move) + doubt};
+  // A stretch with a step inside it has no right offsets, yet on one-way links some offsets fit it, and the step may
+  // reach into the next. So a step is believed only once two stretches in a row agree on it.
+  bool settles(const Solution& solution) {
+    const Nanos violation = solution.clocks.graph.violation(solution.prior);
+    if (is_first_ || (violation <= drift_ && !solution.is_step)) return true;
+    Offsets proposal;
+    for (const std::uint32_t clock : solution.clocks.of_life) proposal.push_back(solution.offsets[clock]);
+    const Offsets before = std::exchange(proposal_, proposal);
+    if (unsettled_ == 0) return false;
+    const bool agree = solution.allowance <= drift_ && largest_move(before, proposal) <= 2 * drift_;
+    return agree || unsettled_ >= kMostUnsettled + violation / kSecond;
   }
 
-  void apply(const Solution& solution) {
+  void apply(const Solution& solution, bool is_settled) {
     const ClockGraph& graph = solution.clocks.graph;
     const Nanos moved = largest_move(solution.prior, solution.offsets);
-    // A stretch with a step inside it has no right offsets. The next one does, and they apply from the step on.
-    // A step can reach into the next stretch as well, which shows in that no offsets fit it.
-    const bool may_mix = mixed_ == 0 || (mixed_ < kMostMixed && solution.allowance > drift_);
-    const bool is_mixed = !is_first_ && may_mix && graph.violation(solution.prior) > drift_;
-    const Nanos doubt = is_mixed ? std::max(moved, graph.violation(solution.prior)) : solution.allowance;
-    const Offsets& offsets = is_mixed ? solution.prior : solution.offsets;
-    const bool is_resolved = std::exchange(mixed_, is_mixed ? mixed_ + 1 : 0) > 0 && !is_mixed && moved > drift_;
+    const Nanos doubt = is_settled ? solution.allowance : std::max(moved, graph.violation(solution.prior));
+    const Offsets& offsets = is_settled ? solution.offsets : solution.prior;
+    const bool is_resolved = unsettled_ > 0 && is_settled && moved > drift_;
+    for (std::size_t life = 0; life < offsets_.size() && unsettled_ == 0; ++life)
+      first_doubted_[life] = std::max<std::size_t>(stretches_[life].size(), 1);
+    unsettled_ = is_settled ? 0 : unsettled_ + 1;
     is_touched_ = is_touched_ || moved > 0 || doubt > 0;
 
     std::vector<Nanos> ambiguity(offsets.size());
     if (is_anchored_) anchor_ = offsets_;
     has_rival_ = (has_rival_ && !is_anchored_) || !solution.is_only_fit;
-    if (moved > drift_ || has_rival_) is_anchored_ = false;
-    if (!is_anchored_ && !is_mixed) {
+    if ((is_settled && moved > drift_ && !solution.is_step) || has_rival_) is_anchored_ = false;
+    if (!is_anchored_ && is_settled) {
       const Offsets anchor = by_clock(anchor_, solution.clocks);
       ambiguity = graph.ambiguity(offsets, has_rival_ ? nullptr : &anchor, solution.tolerance);
       // Messages from before a move can hide the delay that it left on a link, so only a later stretch can clear it.
@@ -207,7 +202,7 @@ class Aligner {
 
   void correct(std::size_t life, segment::Clock clock, bool is_resolved) {
     std::vector<Stretch>& stretches = stretches_[life];
-    const Nanos move = clock.offset - offsets_[life], from = recent_.front()[life].from;
+    const Nanos move = clock.offset - offsets_[life], from = steps_.first_stamp(life);
     offsets_[life] = clock.offset;
     if (!is_known_[life]) {
       stretches.clear();
@@ -216,16 +211,18 @@ class Aligner {
     }
     if (stretches.empty()) stretches.emplace_back();
     // Once the step is found, the doubt about it is only that of the clocks that made it.
-    if (is_resolved)
-      stretches.back().clock.uncertainty = std::min(stretches.back().clock.uncertainty, clock.uncertainty);
-    if (const std::optional<Step> step = std::abs(move) > drift_ ? step_of(life, move) : std::nullopt) {
-      const Nanos doubt = clock.uncertainty + std::abs(move);
+    const std::optional<Step> step = std::abs(move) > drift_ ? steps_.locate(life, move) : std::nullopt;
+    for (std::size_t i = first_doubted_[life]; is_resolved && i < stretches.size(); ++i) {
+      Nanos& doubt = stretches[i].clock.uncertainty;
+      doubt = std::min(doubt, clock.uncertainty) + (step || std::abs(move) <= drift_ ? 0 : std::abs(move) + drift_);
+    }
+    if (step) {
+      const Nanos doubt = clock.uncertainty + std::abs(move) + drift_;
       const Stretch before{step->at - step->margin, {clock.offset - move, doubt}};
       while (!stretches.empty() && stretches.back().from >= before.from) stretches.pop_back();
       stretches.insert(stretches.end(), {before, {step->at, {clock.offset, doubt}}, {step->at + step->margin, clock}});
       return;
     }
-    if (is_resolved) stretches.back().clock.uncertainty += std::abs(move);
     clock.uncertainty += std::abs(move);
     if (from == kUnmeasured || clock == stretches.back().clock) return;
     if (from <= stretches.back().from) {
@@ -240,11 +237,13 @@ class Aligner {
   Offsets offsets_;             // by life, as are the next two
   std::vector<bool> is_known_;  // messages have tied its clock to another
   std::vector<std::vector<Stretch>> stretches_;
-  std::deque<std::vector<ClockEvidence::Passage>> recent_;  // the latest first
-  Nanos length_ = 0;                                        // of the current stretch
-  Nanos drift_ = 0;                                         // the most that a clock drifts in the current stretch
-  Nanos quickest_ = kUnmeasured;                            // the usual delay, in the stretch in which it was least
-  int mixed_ = 0;                                           // how many stretches in a row have had a step inside them
+  std::vector<std::size_t> first_doubted_;  // by life: the first of its stretches that is unsettled
+  StepFinder steps_;
+  Nanos length_ = 0;              // of the current stretch
+  Nanos drift_ = 0;               // the most that a clock drifts in the current stretch
+  Nanos quickest_ = kUnmeasured;  // the usual delay, in the stretch in which it was least
+  std::size_t unsettled_ = 0;     // how many stretches in a row may have had a step inside them
+  Offsets proposal_;              // what the last of them called for, by life
   bool is_first_ = true;
   bool is_touched_ = false;  // the clocks no longer pass as true
   bool is_anchored_ = true;  // the offsets come from a stretch that left no doubt where its delays lay

@@ -17,6 +17,8 @@ constexpr std::size_t kWakesPerWorker = 16;
 constexpr Nanos kLongestStretch = 120 * kSecond;
 // Half a message waits this long for the other half, so this is also the largest clock error that can be found.
 constexpr Nanos kPatience = 30 * kSecond;
+// A broadcast has equal stamps on any clock, so in the mark of a step other events count for this many sends.
+constexpr Nanos kWeightOfWork = 8;
 
 }  // namespace
 
@@ -82,10 +84,16 @@ void ClockWitness::follow(std::uint32_t life, Nanos until, ClockEvidence::Passag
   for (Spool::Reader& reader = follower.reader; !reader.done() && reader.event().time < until; reader.next()) {
     const Event& event = reader.event();
     passage.from = std::min(passage.from, event.time);
+    ++passage.stamps;
     const Nanos silence = event.time - follower.last;
     if (silence > passage.hole.size) passage.hole = {event.time, silence};
-    if (silence > 0 && follower.equal_stamps > passage.thaw.size) passage.thaw = {event.time, follower.equal_stamps};
-    follower.equal_stamps = silence == 0 ? follower.equal_stamps + 1 : 1;
+    if (silence > 0) {
+      if (follower.equal_weight > passage.thaw.size) passage.thaw = {event.time, follower.equal_weight};
+      passage.most_equal = std::max(passage.most_equal, follower.equal_stamps);
+      follower.equal_stamps = follower.equal_weight = 0;
+    }
+    ++follower.equal_stamps;
+    follower.equal_weight += event.kind == Kind::send ? 1 : kWeightOfWork;
     follower.last = event.time;
     sample(life, event);
   }

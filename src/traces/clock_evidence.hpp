@@ -25,14 +25,16 @@ struct Link {
 // A place where a life's clock may have stepped.
 struct Scar {
   Nanos at = 0;    // the first stamp after it
-  Nanos size = 0;  // how long the life recorded nothing
+  Nanos size = 0;  // how long the life recorded nothing, or the weight of its equal stamps
 };
 
 struct ClockEvidence {
   struct Passage {
     Nanos from = kUnmeasured;  // the life's first stamp in this stretch
-    Scar hole;                 // the longest, as a step forward leaves
-    Scar thaw;                 // the end of the longest run of equal stamps, as a step back leaves; `size` counts them
+    Nanos stamps = 0;
+    Scar hole;             // the longest, as a step forward leaves
+    Scar thaw;             // the end of the weightiest run of equal stamps, as a step back leaves
+    Nanos most_equal = 0;  // the number of stamps in the longest
   };
 
   std::vector<Link> links;  // between lives, in order
@@ -79,7 +81,7 @@ class ClockWitness {
     Spool::Reader reader;
     Event wait;  // the last, while it lasts
     bool waiting = false;
-    Nanos last = 0, equal_stamps = 0;
+    Nanos last = 0, equal_stamps = 0, equal_weight = 0;
     std::vector<std::pair<Key, Half>> sends, recvs;
     std::vector<Member> collectives;
   };

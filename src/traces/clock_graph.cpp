@@ -54,10 +54,22 @@ Nanos ClockGraph::typical_delay(std::uint32_t clock, const Offsets& offsets) con
   return *middle;
 }
 
+std::ptrdiff_t ClockGraph::slow_links(const Offsets& offsets, Nanos tolerance) const {
+  return std::ranges::count_if(
+      links_, [&](const Link& link) { return wakes_anyone(link) && std::abs(delay(link, offsets)) > tolerance; });
+}
+
 std::uint32_t ClockGraph::wakes(std::uint32_t clock) const {
   std::uint32_t wakes = 0;
   for (const Link* link : touching_[clock]) wakes += link->wakes;
   return wakes;
+}
+
+Offsets ClockGraph::best_fit(const Offsets& prior) const {
+  Offsets offsets = fit(prior);
+  repair(offsets);
+  center(offsets, prior);
+  return offsets;
 }
 
 Offsets ClockGraph::fit(const Offsets& prior) const {

@@ -25,10 +25,14 @@ class ClockGraph {
   std::vector<Nanos> delays(const Offsets& offsets) const;
   // The median waking delay of one clock's links, or 0.
   Nanos typical_delay(std::uint32_t clock, const Offsets& offsets) const;
+  std::ptrdiff_t slow_links(const Offsets& offsets, Nanos tolerance) const;
   std::uint32_t wakes(std::uint32_t clock) const;
+  // Each connected part's clocks, in an order in which each is next to an earlier one. The largest part is first.
+  std::vector<std::vector<std::uint32_t>> parts(bool waking_only) const;
 
-  // Offsets that make most waking delays nothing. They owe to `prior` only what the links leave open.
-  Offsets fit(const Offsets& prior) const;
+  // Offsets that make most waking delays nothing, and none negative. They owe to `prior` only what the links leave
+  // open.
+  Offsets best_fit(const Offsets& prior) const;
   // Moves each clock that has a violation, the worst first, toward the median of what its links ask for.
   void settle_violators(Offsets& offsets, Nanos tolerance) const;
   // The same for every clock, unless that is further than `reach`.
@@ -49,8 +53,7 @@ class ClockGraph {
   };
   using Flags = std::vector<bool>;
 
-  // Each connected part's clocks, in an order in which each is next to an earlier one. The largest part is first.
-  std::vector<std::vector<std::uint32_t>> parts(bool waking_only) const;
+  Offsets fit(const Offsets& prior) const;
   Range room(std::span<const std::uint32_t> clocks, const Offsets& offsets, const Flags& fixed) const;
   Range median_move(std::uint32_t clock, const Offsets& offsets, const Flags& placed) const;
   void settle(Offsets& offsets) const;

@@ -139,6 +139,32 @@ TEST(ClockAlignment, FollowsSteps) {
   }
 }
 
+// On one-way links some offsets fit even a stretch with a step inside it, and they are wrong.
+TEST(ClockAlignment, FollowsAHostsStepWhereverItFalls) {
+  const Trace truth = traffic(pipeline());
+  for (const std::vector<WorkerId>& host : {std::vector<WorkerId>{4, 5, 10, 11}, {0, 1, 2, 5, 6, 8, 9}}) {
+    for (const Nanos step : {400 * kMillisecond, -400 * kMillisecond}) {
+      for (Nanos at = 5 * kSecond; at < 6 * kSecond; at += 110 * kMillisecond) {
+        SCOPED_TRACE(testing::Message() << host.size() << " workers step by " << step << " at " << at);
+        const auto stepping = [&](const Life& life, Nanos time) {
+          return std::ranges::count(host, life.key.worker) > 0 && time >= at ? step : 0;
+        };
+        expect_aligned(truth, stepping, kMillisecond / 2, {10});
+      }
+    }
+  }
+}
+
+TEST(ClockAlignment, AStepLeavesAnEarlierDelayWhereItWas) {
+  const auto slow_source = [](WorkerId from, WorkerId, Nanos time) {
+    return from == 0 && time >= 2 * kSecond ? 40 * kMillisecond : 0;
+  };
+  const auto stepping = [](const Life& life, Nanos time) {
+    return life.key.worker == 5 && time >= kOnset ? 300 * kMillisecond : 0;
+  };
+  expect_aligned(traffic(pipeline(), slow_source), stepping, kMillisecond, {10});
+}
+
 TEST(ClockAlignment, AdmitsThatARingCannotPlaceADelayThatWasAlwaysThere) {
   EXPECT_GE(residue(traffic(one_way_ring(), slow_link(1, 2, 0)), scattered, 9 * kSecond).uncertainty,
             20 * kMillisecond);
