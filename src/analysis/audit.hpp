@@ -12,11 +12,11 @@ namespace holdup::analysis {
 // No questions, in most windows.
 std::vector<Question> plan_audit(const Observation& seen);
 
+// A job takes a while to run down after a link dies, and the first worker to stop need not be at either end of it. So
+// if `seen.arrears` show that a stall has just begun, these ask about more workers and an earlier time.
+std::vector<Question> widen_audit(const Observation& seen);
+
 // A slice's answer. `segments` are by worker, and `senders` has every worker's timeline.
 Balances audit(const Audit& question, std::span<const std::vector<Blob>> segments, std::span<const Timeline> senders);
-
-// The oldest undelivered message of each link, oldest first, and a bounded number.
-std::vector<Undelivered> close_audit(const Observation& seen, const std::vector<Question>& questions,
-                                     const std::vector<std::string>& answers);
 
 }  // namespace holdup::analysis

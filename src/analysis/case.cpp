@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "analysis/crews.hpp"
+#include "analysis/undelivered.hpp"
 
 namespace holdup::analysis {
 namespace {
@@ -41,26 +42,14 @@ Voice listen(const WorkerFacts& worker, const Member& member, Voice before) {
   return before == Voice::none || before == Voice::rare ? Voice::lately : Voice::regular;
 }
 
-std::vector<Undelivered> still_undelivered(const Observation& seen, const std::vector<Undelivered>& before) {
-  constexpr std::size_t kKept = 8;
-  std::vector<Undelivered> messages;
-  for (Undelivered message : before) {
-    const WorkerFacts& receiver = seen.workers.at(message.to);
-    const bool link_quiet = seen.link_limit == ~std::uint32_t{0} && !seen.links.contains({message.from, message.to});
-    const bool watched =
-        std::ranges::all_of(receiver.slices, &WorkerSummary::present) && !receiver.ever(&WorkerSummary::dropped);
-    message.age += kWindowLength;
-    if (watched && (receiver.total(&WorkerSummary::received) == 0 || link_quiet)) messages.push_back(message);
+void time_quiet(const WorkerFacts& worker, char quiet, char usual, Member& member) {
+  constexpr int kLongest = '~' - '0';
+  member.quiet = quiet - '0';
+  member.usual_quiet = std::max(0, usual - '0' - (worker.total(&WorkerSummary::heard) > 0 ? 1 : 0));
+  for (const WorkerSummary& slice : worker.slices) {
+    if (slice.heard > 0) member.usual_quiet = std::max(member.usual_quiet, member.quiet);
+    member.quiet = slice.heard > 0 ? 0 : std::min(member.quiet + 1, kLongest);
   }
-  for (const Undelivered& message : seen.undelivered) {
-    const auto same = [&](const Undelivered& old) {
-      return old.from == message.from && old.to == message.to && old.ch == message.ch;
-    };
-    if (std::ranges::none_of(messages, same)) messages.push_back(message);
-  }
-  std::ranges::stable_sort(messages, std::greater(), &Undelivered::age);
-  messages.resize(std::min(messages.size(), kKept));
-  return messages;
 }
 
 void rank_crews(const std::vector<WorkerId>& crews, std::vector<Member>& members) {
@@ -103,7 +92,7 @@ void measure_dilution(const std::vector<WorkerId>& crews, const PathFacts& path,
 
 Case::Case(const Observation& observation, const Precedent& precedent) : seen(observation), before(precedent.history) {
   crews = join_crews(seen, before.crews);
-  undelivered = still_undelivered(seen, before.undelivered);
+  arrears = carry_arrears(seen, before.arrears);
   for (WorkerId id = 0; id < seen.workers.size(); ++id) {
     const WorkerFacts& worker = seen.workers[id];
     Member& member = members.emplace_back(
@@ -111,6 +100,7 @@ Case::Case(const Observation& observation, const Precedent& precedent) : seen(ob
     member.names =
         worker.names == segment::Names() && !worker.ever(&WorkerSummary::born) ? precedent.names[id] : worker.names;
     member.voice = listen(worker, member, static_cast<Voice>(before.voices[id]));
+    if (member.voice != Voice::none) time_quiet(worker, before.quiet[id], before.usual_quiet[id], member);
     marker_stopped |= member.life == Life::marking && worker.total(&WorkerSummary::outputs) == 0;
   }
   path = marker_stopped && seen.lanes.size() > 1 ? blend(seen.lanes[0], seen.lanes[1]) : seen.lanes[0];

@@ -14,6 +14,8 @@ struct Member {
   Voice voice = Voice::none;
   Absence absence = Absence::none;
   int silent_slices = 0;  // in a row, up to the window's end
+  int quiet = 0;          // slices in a row, up to the window's end, in which nobody received from it
+  int usual_quiet = 0;    // the longest such spell that ended lately
   Ratio share = 0;
   Ratio dilution = kOne;      // by what factor the paths of other crews shrink the shares of its own
   bool feeds_outputs = true;  // its crew marks outputs, or no crew does
@@ -26,9 +28,9 @@ struct Case {
   const Observation& seen;
   const History& before;
   std::vector<Member> members;
-  std::vector<WorkerId> crews;           // as `join_crews` gives them
-  std::vector<Undelivered> undelivered;  // this window's, and earlier ones whose receivers still take nothing
-  bool marker_stopped = false;           // a worker that used to mark outputs marked none
+  std::vector<WorkerId> crews;  // as `join_crews` gives them
+  Arrears arrears;
+  bool marker_stopped = false;  // a worker that used to mark outputs marked none
   PathFacts path;
   Ratio active = 0;  // the part of the path that is on neither `input` nor a bystander
 

@@ -11,12 +11,15 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Finding, culprit, strength, witness, witness_
                                    members, evidence, direction_unsure, both_ways, may_be_wider, cycle, message)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Track, finding, strengths, windows, accused, unseen)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SlowLink, from, to, delay, steady, unseen)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Undelivered, from, to, ch, seq, age, link_quiet)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Undelivered, from, to, ch, seq, age, interval, next_in_line, passed_over, overtaken,
+                                   alone)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Arrears, messages, due)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Habit, cost, scatter, longest_run, busy, work, counts_records, instances, windows)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PooledOp, time, records, runs)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Pool, ops, shares, busy, windows)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(History, lives, voices, shared, crews, undelivered, tracks, recovering, debts,
-                                   pauses, slow_links, usual_delays, habits, pool, step, outputs, busy)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(History, lives, voices, quiet, usual_quiet, shared, crews, arrears, tracks,
+                                   recovering, debts, pauses, slow_links, usual_delays, habits, pool, step, outputs,
+                                   busy)
 // NOLINTEND(bugprone-macro-parentheses)
 
 namespace {
@@ -53,6 +56,8 @@ Precedent read_precedent(std::string_view report, const WindowSpec& spec) {
   precedent.names.resize(spec.workers);
   precedent.history.lives.resize(spec.workers, static_cast<char>(Life::unborn));
   precedent.history.voices.resize(spec.workers, static_cast<char>(Voice::none));
+  precedent.history.quiet.resize(spec.workers, '0');
+  precedent.history.usual_quiet.resize(spec.workers, '0');
   return precedent;
 }
 

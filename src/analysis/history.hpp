@@ -68,9 +68,10 @@ struct SlowLink {
 
 struct History {
   std::string lives, voices;
+  std::string quiet, usual_quiet;  // as in Member, a character for each worker from '0' up, less the trailing 0s
   std::map<WorkerId, std::uint32_t> shared;  // how many incarnations are alive, where that is more than one
   std::vector<WorkerId> crews;
-  std::vector<Undelivered> undelivered;
+  Arrears arrears;
   std::vector<Track> tracks;
   std::map<WorkerId, std::string> recovering;  // accused lately, in this operator, and busy ever since
   std::map<WorkerId, Ratio> debts;             // how many windows of work it has fallen behind its like

@@ -1,14 +1,16 @@
 #include <optional>
+#include <utility>
 
 #include "analysis/audit.hpp"
 #include "analysis/report.hpp"
 #include "analysis/starts.hpp"
 #include "analysis/tally.hpp"
+#include "analysis/undelivered.hpp"
 
 namespace holdup::analysis {
 
 struct Inquiry::Impl {
-  enum class Stage { survey, search, audit, walk, done };
+  enum class Stage { survey, search, audit, wider_audit, walk, done };
 
   Observation seen;
   Stage stage = Stage::survey;
@@ -37,6 +39,13 @@ struct Inquiry::Impl {
     seen.add_found(search->receives());
     stage = Stage::audit;
     questions = plan_audit(seen);
+    if (questions.empty()) begin_walk();
+  }
+
+  void take_balances(const std::vector<std::string>& answers) {
+    seen.arrears = close_audit(seen, questions, answers);
+    questions.clear();
+    if (std::exchange(stage, Stage::wider_audit) == Stage::audit) questions = widen_audit(seen);
     if (questions.empty()) begin_walk();
   }
 
@@ -121,8 +130,8 @@ void Inquiry::accept(const std::vector<std::string>& answers) {
       impl_->search->accept(answers);
       return impl_->go_on_searching();
     case Impl::Stage::audit:
-      impl_->seen.undelivered = close_audit(impl_->seen, impl_->questions, answers);
-      return impl_->begin_walk();
+    case Impl::Stage::wider_audit:
+      return impl_->take_balances(answers);
     case Impl::Stage::walk:
       return impl_->take_tallies(answers.front());
     case Impl::Stage::done:

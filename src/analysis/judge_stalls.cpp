@@ -1,4 +1,5 @@
 #include <optional>
+#include <set>
 
 #include "analysis/judges.hpp"
 
@@ -9,6 +10,7 @@ using Kind = Culprit::Kind;
 
 // Nothing counts as stuck sooner than this.
 constexpr Nanos kPatience = 800 * kMillisecond;
+constexpr int kLeastQuiet = 12;  // slices
 constexpr std::size_t kLongestCycle = 64;
 
 Finding stuck(Culprit culprit, Nanos waited) {
@@ -38,7 +40,9 @@ class StallJudge {
       crew.blocked |= worker.last().activity == segment::Activity::wait_on ||
                       worker.last().activity == segment::Activity::wait_group;
       crew.waits.push_back(seen_.waiting_for(worker));
+      crew.in_long_run |= seen_.running_for(worker) >= kPatience / 2;
       if (now.members[id].life != Life::marking) continue;
+      crew.marks = true;
       crew.outputs_stopped |=
           worker.total(&WorkerSummary::outputs) == 0 && now.before.outputs > 0 && now.before.step == 0;
     }
@@ -56,7 +60,7 @@ class StallJudge {
  private:
   struct Crew {
     int present = 0;
-    bool working = false, blocked = false, outputs_stopped = false;
+    bool working = false, blocked = false, in_long_run = false, marks = false, outputs_stopped = false;
     std::vector<Nanos> waits;
   };
 
@@ -120,8 +124,10 @@ class StallJudge {
                                      [](const WorkerSummary& s) { return s.heard > 0; });
       if (member.silent_slices < kSlicesPerWindow - 2 || heard) continue;
       const bool fell_quiet = member.voice == Voice::regular || member.voice == Voice::unseen;
+      // While the job still works, it may only be between two of its turns.
+      const bool overdue = member.quiet >= std::max(kLeastQuiet, 2 * member.usual_quiet);
       const bool ignores_mail =
-          fell_quiet && now_.before.step == 0 && worker.last().addressed + worker.slices[8].addressed > 0;
+          fell_quiet && overdue && now_.before.step == 0 && worker.last().addressed + worker.slices[8].addressed > 0;
       const bool missed = stopped(crew) && (fell_quiet || crew.blocked || member.voice == Voice::rare);
       if (waited_on[id] == 0 && !missed && !(ignores_mail && (silent == 1 || crew.outputs_stopped))) continue;
       const Nanos waited = std::max(waited_on[id], missed ? median(crew.waits) : 0);
@@ -186,30 +192,53 @@ class StallJudge {
     return older || message->culprit.to == wait->culprit.worker ? message : wait;
   }
 
-  // A receiver may leave messages aside while it waits for one in particular, but that one is the oldest.
+  // Each crew's likeliest message is judged, and no other: those behind it may have been left aside because of it.
   std::optional<Finding> undelivered() const {
-    for (const Undelivered& message : now_.undelivered) {
-      // Messages that several receivers have lacked for as long are more likely on a slow network than on a dead link.
-      const auto as_late = [&](const Undelivered& other) {
-        return other.to != message.to && ratio(other.age, message.age) >= percent(90);
-      };
-      if (now_.before.step > 0 && message.age < 2 * in_flight_ && std::ranges::any_of(now_.undelivered, as_late))
-        continue;
+    std::set<WorkerId> judged;
+    for (const Undelivered& message : now_.arrears.messages) {
+      const bool is_ready =
+          seen_.workers[message.to].last().activity == segment::Activity::wait || idle_much(message.to);
+      if (!is_ready || !judged.insert(now_.crews[message.to]).second) continue;
       const Crew& crew = crew_of(message.to);
-      const bool passed_over =
-          message.link_quiet && idle_much(message.to) && !seen_.links.contains({message.from, message.to});
-      const bool starved =
-          crew.outputs_stopped && (passed_over || seen_.waiting_for(seen_.workers[message.to]) >= in_flight_);
-      if (message.age < in_flight_ || seen_.workers[message.to].last().activity != segment::Activity::wait ||
-          !(stopped(crew) || starved) || gaps_in_crew(message.to))
+      if (message.age < time_to_arrive(message) || !(stopped(crew) || starves(message)) || gaps_in_crew(message.to))
         continue;
       Finding finding =
           stuck({Kind::stalled, static_cast<int>(message.from), static_cast<int>(message.to)}, message.age);
       finding.message = {message.ch, message.seq};
-      if (!stopped(crew)) finding.strength = Strength::fair;
+      if (stopped(crew)) return finding;
+      finding.strength = Strength::fair;
+      finding.members = 1;  // it stands for this link, and not for the whole job
       return finding;
     }
     return std::nullopt;
+  }
+
+  // Two and a half steps, which the time between the link's own messages measures better than runs and waits do.
+  Nanos time_to_arrive(const Undelivered& message) const {
+    const Nanos step = now_.before.step;
+    // Messages that several receivers have lacked for as long are more likely on a slow network than on a dead link.
+    const auto as_late = [&](const Undelivered& other) {
+      return other.to != message.to && ratio(other.age, message.age) >= percent(90);
+    };
+    Nanos time = step > 0 && std::ranges::any_of(now_.arrears.messages, as_late) ? 2 * in_flight_ : in_flight_;
+    // The queue on a link that is known to be slow may still be growing.
+    for (const SlowLink& link : now_.before.slow_links) {
+      if (link.steady && link.from == message.from && link.to == message.to) time = std::max(time, 4 * link.delay);
+    }
+    return std::max(time, times(std::min(message.interval, std::max(2 * step, kWindowLength)), percent(250)));
+  }
+
+  // The rest of the crew still works, but the receiver has to go without.
+  bool starves(const Undelivered& message) const {
+    const Crew& crew = crew_of(message.to);
+    const bool waits = seen_.waiting_for(seen_.workers[message.to]) >= in_flight_;
+    const bool takes_others =
+        message.passed_over && idle_much(message.to) && !seen_.links.contains({message.from, message.to});
+    if (crew.marks) return crew.outputs_stopped && (waits || takes_others);
+    // With no outputs to show the harm, nothing else may explain it.
+    const Member& receiver = now_.members[message.to];
+    if (receiver.bystander || !receiver.feeds_outputs || crew.in_long_run || message.overtaken) return false;
+    return message.alone && (takes_others || (waits && message.next_in_line && message.interval > 0));
   }
 
   bool idle_much(WorkerId id) const {
@@ -231,15 +260,18 @@ class StallJudge {
   // Everyone has stopped, and somebody waits on a worker that has nothing to do.
   std::optional<Finding> unanswered_wait() const {
     std::optional<Finding> longest;
-    Nanos longest_wait = 0;
+    std::pair<bool, Nanos> best;
     for (WorkerId id = 0; id < seen_.workers.size(); ++id) {
       const std::optional<WorkerId> on = blocker(id, in_flight_);
       if (!on || !stopped(crew_of(id)) || gaps_in_crew(id)) continue;
       if (seen_.workers[*on].last().activity == segment::Activity::wait_on) continue;
-      // Others queue up behind the first within microseconds.
+      // Others queue up behind the first within microseconds, and may even be ahead of it. But the idle worker, in
+      // turn, is waiting to hear from the one that it has already answered.
       const Nanos wait = seen_.waiting_for(seen_.workers[id]);
-      if (wait <= longest_wait) continue;
-      longest_wait = wait;
+      const auto due = now_.arrears.due.find(*on);
+      const std::pair rank(due != now_.arrears.due.end() && due->second == id, wait);
+      if (rank <= best) continue;
+      best = rank;
       longest = stuck({Kind::stalled, static_cast<int>(*on), static_cast<int>(id)}, wait);
     }
     return longest;

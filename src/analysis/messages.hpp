@@ -6,7 +6,8 @@
 //   survey   Each slice of the window totals its workers and matches its receives to its own sends. It returns a
 //            bounded sample of the receives that this leaves open.
 //   look-up  Other slices are asked for the sends of those receives.
-//   audit    Only if some workers look starved: which messages sent to them have they not received?
+//   audit    Only if some workers look starved: which messages sent to them have they not received? If that finds
+//            a stall, it is asked again, of more workers and earlier slices.
 //   walk     The slices, last to first, carry the critical paths from their end to their start.
 //
 // Every list has a bound that depends on the number of workers at most, never on events or links. Lists of plain
@@ -219,6 +220,8 @@ struct Balance {
   std::uint64_t ch = 0;
   std::uint32_t received = 0, open = 0;  // whether there were any receives, and any sends beyond the last of them
   std::uint64_t last_received = 0;
+  Nanos received_offset = 0;   // of the last receive
+  Nanos answered_offset = -1;  // of the last send that was received here, if any
   Send first_open, last_open;
 };
 

@@ -70,6 +70,10 @@ std::int64_t WorkerFacts::most(std::int64_t WorkerSummary::*field) const {
 
 bool WorkerFacts::ever(bool WorkerSummary::*flag) const { return std::ranges::any_of(slices, flag); }
 
+bool WorkerFacts::is_whole() const {
+  return std::ranges::all_of(slices, &WorkerSummary::present) && !ever(&WorkerSummary::dropped);
+}
+
 const OpUse* WorkerFacts::main_use() const {
   return uses.empty() ? nullptr : &*std::ranges::max_element(uses, {}, &OpUse::busy);
 }

@@ -22,6 +22,10 @@ struct WorkerFacts {
   std::int64_t total(std::int64_t WorkerSummary::*field) const;
   std::int64_t most(std::int64_t WorkerSummary::*field) const;
   bool ever(bool WorkerSummary::*flag) const;
+  // How many more messages it was sent than it took.
+  std::int64_t deficit() const { return total(&WorkerSummary::addressed) - total(&WorkerSummary::received); }
+  // None of its events are missing.
+  bool is_whole() const;
   // The operator that it ran longest, or null.
   const OpUse* main_use() const;
 };
@@ -48,7 +52,17 @@ struct Undelivered {
   WorkerId from = 0, to = 0;
   std::uint64_t ch = 0, seq = 0;
   Nanos age = 0;
-  bool link_quiet = false;  // nothing else arrived on its channel either
+  Nanos interval = 0;         // since the send before it on its channel, which was received; 0 if unknown
+  bool next_in_line = false;  // the receiver has gone longer without this sender than without any other
+  bool passed_over = false;   // the receiver took a message that was sent later on a channel of the same number
+  bool overtaken = false;     // a later message between the same two workers got through
+  bool alone = false;         // the receiver has long lacked no other sender's messages
+};
+
+// What receivers lack.
+struct Arrears {
+  std::vector<Undelivered> messages;  // a bounded number, the likeliest to be lost first
+  std::map<WorkerId, WorkerId> due;   // for some workers in long waits, the sender that is next in line
 };
 
 // Operators are numbered as in `ops`.
@@ -61,8 +75,8 @@ struct Observation {
   std::map<std::pair<OpId, OpId>, std::int64_t> edges;
   // The walk from the outputs, and, if there are any, a second that ignores them.
   std::vector<PathFacts> lanes;
-  PathFacts anchored;                    // the slices of the first lane in which every path leads to an output
-  std::vector<Undelivered> undelivered;  // oldest first
+  PathFacts anchored;  // the slices of the first lane in which every path leads to an output
+  Arrears arrears;
 
   Nanos end() const { return window_start(spec.window + 1); }
   std::int64_t total(std::int64_t WorkerSummary::*field) const;

@@ -85,7 +85,8 @@ std::vector<Track> follow(const Case& now, const std::vector<Finding>& findings)
     if (track.finding.strength < Strength::weak)
       track.finding.share = finding == findings.end() ? share_left(now, track.finding) : finding->share;
     const bool wary = track.finding.culprit.kind == Culprit::Kind::slow_worker && suspicion_wanders(before);
-    track.windows = holds(track, before.step < kWindowLength, wary) ? track.windows + 1 : 0;
+    const bool patient = before.step < kWindowLength && track.finding.culprit.kind != Culprit::Kind::stalled;
+    track.windows = holds(track, patient, wary) ? track.windows + 1 : 0;
     track.accused |= track.windows > 0;
   }
   std::erase_if(tracks,
@@ -181,10 +182,13 @@ void keep_roll(const Case& now, History& next) {
   for (WorkerId id = 0; id < now.members.size(); ++id) {
     next.lives[id] = static_cast<char>(now.members[id].life);
     next.voices[id] = static_cast<char>(now.members[id].voice);
+    next.quiet[id] = static_cast<char>('0' + now.members[id].quiet);
+    next.usual_quiet[id] = static_cast<char>('0' + now.members[id].usual_quiet);
     if (const std::uint32_t lives = now.seen.workers[id].last().lives_out; lives > 1) next.shared[id] = lives;
   }
+  for (std::string* digits : {&next.quiet, &next.usual_quiet}) digits->erase(digits->find_last_not_of('0') + 1);
   next.crews = now.crews;
-  next.undelivered = now.undelivered;
+  next.arrears = now.arrears;
 }
 
 }  // namespace

@@ -214,8 +214,12 @@ class Writer {
     const std::string what = finding_.message.empty()
                                  ? "messages"
                                  : fmt::format("message {} on channel {}", finding_.message[1], finding_.message[0]);
-    return {fmt::format("The job is stalled: worker {} has waited {} and has not received {} from worker {}.",
-                        culprit_.to, waited(), what, culprit_.worker),
+    const bool rest_works = finding_.members > 0;
+    return {rest_works
+                ? fmt::format("Part of the job is cut off: for {}, worker {} has not received {} from worker {}.",
+                              waited(), culprit_.to, what, culprit_.worker)
+                : fmt::format("The job is stalled: worker {} has waited {} and has not received {} from worker {}.",
+                              culprit_.to, waited(), what, culprit_.worker),
             fmt::format("Check the connection from {} to {}. Restarting either end would make a new one.",
                         located(culprit_.worker), located(culprit_.to)),
             true};

@@ -1,0 +1,143 @@
+#include <gtest/gtest.h>
+
+#include "analysis/script.hpp"
+
+namespace holdup::analysis {
+namespace {
+
+constexpr Nanos kLost = -1;
+
+// The verdict's kind, and the ends of the link that it names.
+std::string named(const Json& report) {
+  const Json& verdict = report["verdict"];
+  const std::string kind = verdict["kind"];
+  return verdict.contains("from") ? kind + " " + verdict["from"].dump() + ">" + verdict["to"].dump() : kind;
+}
+
+void expect_never(const std::vector<Json>& all, const std::string& kind) {
+  for (const Json& report : all) EXPECT_NE(report["verdict"]["kind"], kind) << report["verdict"];
+}
+
+// The sender works for a millisecond and sends. If the message arrives, the receiver works for as long.
+void hand_over(Script& script, WorkerId from, Nanos sent, WorkerId to, Nanos received) {
+  script.run(from, sent - ms(1), "make");
+  script.message(from, sent, to, received);
+  script.wait(from, sent);
+  if (received == kLost) return;
+  script.run(to, received, "take");
+  script.wait(to, received + ms(1));
+}
+
+TEST(Stall, AnOlderMessageThatIsNotYetWantedIsNotTheLostOne) {
+  Script script(3);
+  script.wait(2, 0);
+  // Worker 2 takes 0's message first, though 1 sends earlier.
+  for (Nanos step = 0; step <= ms(3000); step += ms(100)) {
+    const bool dead = step == ms(3000);
+    hand_over(script, 0, step + ms(40), 2, dead ? kLost : step + ms(40));
+    hand_over(script, 1, step + ms(10), 2, dead ? kLost : step + ms(41));
+  }
+  const std::vector<Json> all = reports(script, 16);
+  for (const int window : {4, 15}) EXPECT_EQ(named(all[window]), "stalled 0>2");
+}
+
+TEST(Stall, AJobMayRunDownLongAfterItsLinkDied) {
+  Script script(4);
+  for (WorkerId id = 0; id < 4; ++id) script.wait(id, 0);
+  // Worker 1 uses up its two credits for 3, and then leaves 0's messages unread. Worker 2 carries on for a while.
+  for (Nanos time = ms(20); time < ms(6000); time += ms(20)) {
+    hand_over(script, 2, time + ms(10), 3, time + ms(10));
+    if (time < ms(2040)) hand_over(script, 1, time + ms(5), 3, time < ms(2000) ? time + ms(5) : kLost);
+    if (time < ms(5000)) hand_over(script, 0, time, 1, time < ms(4900) ? time : kLost);
+  }
+  EXPECT_EQ(named(reports(script, 10)[9]), "stalled 1>3");
+}
+
+// Workers 0 to 2 each feed 3 and 4, and nobody marks outputs.
+Script fan(const std::function<bool(WorkerId from, WorkerId to, Nanos time)>& arrives) {
+  Script script(5);
+  for (WorkerId id = 0; id < 5; ++id) script.wait(id, 0);
+  for (Nanos step = ms(20); step < ms(10'000); step += ms(20)) {
+    for (WorkerId link = 0; link < 6; ++link) {
+      const WorkerId from = link / 2, to = 3 + link % 2;
+      const Nanos time = step + ms(3) * link;
+      hand_over(script, from, time, to, arrives(from, to, time) ? time : kLost);
+    }
+  }
+  return script;
+}
+
+TEST(Stall, OneDeadLinkIsNamedWhileTheOthersFlow) {
+  const auto arrives = [](WorkerId from, WorkerId to, Nanos time) { return from != 1 || to != 4 || time < ms(3300); };
+  const std::vector<Json> all = reports(fan(arrives), 10);
+  EXPECT_EQ(named(all[2]), "none");
+  for (const int window : {6, 9}) EXPECT_EQ(named(all[window]), "stalled 1>4");
+  EXPECT_TRUE(all[9]["verdict"]["text"].get<std::string>().starts_with("Part of the job")) << all[9]["verdict"];
+}
+
+TEST(Stall, AReceiverThatShutsSeveralInputsHasNoDeadLink) {
+  const auto arrives = [](WorkerId from, WorkerId to, Nanos time) { return from == 0 || to != 4 || time < ms(3300); };
+  expect_never(reports(fan(arrives), 10), "stalled");
+}
+
+TEST(Stall, AStarvedReceiverIsNamedWhileTheOthersFlow) {
+  Script script(4);
+  for (WorkerId id = 0; id < 4; ++id) script.wait(id, 0);
+  for (Nanos step = ms(20); step < ms(12'000); step += ms(20)) {
+    for (WorkerId to = 1; to < 4; ++to) {
+      const Nanos time = step + ms(3) * to;
+      hand_over(script, 0, time, to, to == 2 && time > ms(3300) ? kLost : time);
+    }
+  }
+  const std::vector<Json> all = reports(script, 12);
+  for (const int window : {6, 11}) EXPECT_EQ(named(all[window]), "stalled 0>2");
+}
+
+TEST(Stall, TheIdleWorkerOfARendezvousShowsWhomItHasAnswered) {
+  Script script(3);
+  script.wait(0, 0);
+  for (Nanos step = ms(100); step < ms(3000); step += ms(100)) {
+    hand_over(script, 1, step, 0, step);
+    hand_over(script, 2, step + ms(20), 0, step + ms(20));
+  }
+  // It is 1's turn, but 2 began to wait first.
+  script.add(2, ms(3000), Kind::wait_on, 0);
+  script.add(1, ms(3010), Kind::wait_on, 0);
+  const std::vector<Json> all = reports(script, 9);
+  for (const int window : {4, 8}) EXPECT_EQ(named(all[window]), "stalled 0>1");
+}
+
+TEST(Stall, AMessageHasTwoOfItsLinksOwnStepsToArrive) {
+  Script script(4);
+  // A step takes 2.8 s, of which its longest run is 2 s. In the fifth, one message takes 5.3 s.
+  Nanos time = 0;
+  for (int step = 0; step < 7; ++step) {
+    const Nanos delay = step == 4 ? ms(5300) : ms(1);
+    for (WorkerId id = 0; id < 4; ++id) {
+      script.run(id, time, "forward");
+      script.run(id, time + ms(2000), "backward");
+      script.message(id, time + ms(2800), (id + 1) % 4, kLost);
+      script.wait(id, time + ms(2800));
+      script.add(id, time + ms(2800) + (id == 1 ? delay : ms(1)), Kind::recv, (id + 3) % 4, step);
+      script.wait(id, time + ms(2800) + (id == 1 ? delay : ms(1)));
+    }
+    time += ms(2800) + delay;
+  }
+  expect_never(reports(script, 24), "stalled");
+}
+
+TEST(Stall, AWorkerWithoutTelemetryMayBeQuietBetweenItsTurns) {
+  Script script(3);
+  for (WorkerId id = 0; id < 3; ++id) script.wait(id, 0);
+  // Worker 0 is sent mail all the time, and answers once in 1.1 s.
+  for (Nanos time = ms(20); time < ms(16'000); time += ms(20)) {
+    hand_over(script, 1, time, 0, time);
+    hand_over(script, 1, time + ms(5), 2, time + ms(5));
+    if (time % ms(1100) == 0) hand_over(script, 0, time + ms(10), 2, time + ms(10));
+  }
+  script[0].silent_from = ms(4000);
+  expect_never(reports(script, 16), "silent_worker");
+}
+
+}  // namespace
+}  // namespace holdup::analysis
