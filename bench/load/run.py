@@ -117,7 +117,12 @@ def summarise(synth: "subprocess.Popen[str]") -> Json:
     if events["acknowledged"] != events["recorded"]:
         failures.append(f"not every event was acknowledged: {events}")
     lag_s = round(summary.get("worst_lag_ms", 0) / 1000, 3)
-    return {"events_recorded": events["recorded"], "load_worst_lag_s": lag_s, "failures": failures}
+    return {
+        "seconds": summary["seconds"],
+        "events_recorded": events["recorded"],
+        "load_worst_lag_s": lag_s,
+        "failures": failures,
+    }
 
 
 @contextlib.contextmanager
@@ -156,8 +161,8 @@ def measure(options: argparse.Namespace, cluster: Cluster | None) -> Json:
         with following(address.split(",")[0], job, truth.start) as seen:  # the first peer is never upset
             usage = measure_peers(options, cluster, truth.start) if cluster else None
             load = summarise(synth)
-            deadline = time.time() + SETTLE_S
-            while time.time() < deadline and not (seen and seen[-1].report["window"] >= truth.windows.stop):
+            deadline, last_window = time.time() + SETTLE_S, int(truth.start + load["seconds"])
+            while time.time() < deadline and not (seen and seen[-1].report["window"] >= last_window):
                 time.sleep(0.1)
     if options.keep:
         options.keep.write_text("".join(json.dumps(vars(one)) + "\n" for one in seen))

@@ -33,7 +33,8 @@ def draw_faults(kinds: list[str], workers: int, duration_s: int, turn_s: int, li
     faults = []
     for begin, kind in zip(range(0, duration_s - turn_s + 1, turn_s), itertools.cycle(kinds)):
         fields, verdict = FAULTS[kind]
-        first, second = chance.sample(range(workers), 2)
+        first = chance.randrange(workers // 2 * 2)
+        second = first ^ 1  # the real job links only neighbours
         onset, end = round(begin + turn_s // 3 + chance.random(), 3), begin + turn_s
         culprit = {"from": first, "to": second} if kind == "link" else {"worker": first}
         spec = f"{kind}:{fields.format(first, second, link_ms)},at={onset}s,until={end}s"

@@ -68,7 +68,7 @@ void Links::read(WorkerId from, const Receiver& receiver) {
   std::string_view rest = link.unparsed.append(buffer.data(), size);
   while (rest.size() >= sizeof(Frame::Header)) {
     Frame frame{from_raw<Frame::Header>(rest)};
-    if (frame.header.kind > Frame::Kind::stopped || frame.header.exchange > 1) {
+    if (frame.header.kind > Frame::Kind::stopped || frame.header.exchange >= kExchanges) {
       throw Error(fmt::format("worker {} sent a malformed frame", from));
     }
     if (rest.size() < sizeof frame.header + frame.header.records * sizeof(Record)) break;

@@ -1,4 +1,4 @@
-// The real job's network: one TCP connection for each pair of workers.
+// The real job's network: one TCP connection for each pair of neighbours.
 #pragma once
 
 #include <functional>
@@ -17,6 +17,7 @@ struct Record {
 };
 
 inline constexpr std::size_t kFrameRecords = 32;
+inline constexpr std::uint8_t kExchanges = 3;
 
 struct Frame {
   enum class Kind : std::uint8_t {
@@ -42,7 +43,7 @@ class Links {
  public:
   using Receiver = std::function<void(WorkerId from, Frame frame)>;
 
-  // By worker; the one to itself is empty.
+  // By worker, and empty where there is no connection.
   explicit Links(std::vector<Descriptor> sockets);
 
   // Credits keep the socket from filling. A broken connection shows in `poll`.

@@ -13,11 +13,12 @@
 #include "base/error.hpp"
 #include "base/hash.hpp"
 #include "base/raw.hpp"
+#include "synth/grid.hpp"
 
 namespace holdup::synth {
 namespace {
 
-constexpr int kProtocolVersion = 1;
+constexpr int kProtocolVersion = 2;
 constexpr Nanos kPatience = 300 * kSecond;
 constexpr timeval kCallTimeout{.tv_sec = 1};
 constexpr Nanos kRetryGap = 100 * kMillisecond;
@@ -30,8 +31,12 @@ struct Hello {
 
 struct Stopped {};
 
+// Worker 0 starts the job, and so reaches everyone.
+bool are_connected(WorkerId a, WorkerId b) { return a == 0 || b == 0 || are_neighbours(a, b); }
+
 void reserve_descriptors(const Settings& settings) {
-  const rlim_t needed = settings.own.size() * (settings.workers + 1) + kSpareDescriptors;
+  rlim_t needed = kSpareDescriptors;
+  for (const WorkerId worker : settings.own) needed += mates(worker, settings.workers, are_connected).size() + 1;
   rlimit limit{};
   check_call(getrlimit(RLIMIT_NOFILE, &limit), "raise the limit on open files");
   if (needed > limit.rlim_max) {
@@ -76,8 +81,8 @@ bool send_value(const Descriptor& socket, const T& value) {
   return send(socket.number(), raw_bytes(value).data(), sizeof value, MSG_NOSIGNAL) == sizeof value;
 }
 
-// Each worker dials those below it, and worker 0 last. The kernel completes a connection before it is accepted, so
-// one thread can do it all; and once worker 0 has heard from everyone, every connection stands.
+// Each worker dials its neighbours below it, and worker 0 last. The kernel completes a connection before it is
+// accepted, so one thread can do it all; and once worker 0 has heard from everyone, every connection stands.
 class MeshBuilder {
  public:
   MeshBuilder(const Settings& settings, const Placement& placement, const std::atomic<bool>& stop)
@@ -92,20 +97,22 @@ class MeshBuilder {
     }
   }
 
-  Mesh build(std::uint64_t rounds) {
+  Mesh build(std::uint64_t record_ps) {
     std::vector<Member> members;
     members.reserve(settings_.own.size());
     for (const WorkerId worker : settings_.own) {
       members.push_back({worker, listen_as(worker), std::vector<Descriptor>(settings_.workers)});
     }
     for (Member& member : members) {
-      for (WorkerId to = member.worker; to-- > 0;) member.sockets[to] = dial(member.worker, to);
+      for (WorkerId to = member.worker; to-- > 0;) {
+        if (are_connected(member.worker, to)) member.sockets[to] = dial(member.worker, to);
+      }
     }
     for (Member& member : members) accept_all(member);
 
     Mesh mesh;
     for (Member& member : members) {
-      mesh.terms = member.worker == 0 ? announce(member, rounds) : await_terms(member);
+      mesh.terms = member.worker == 0 ? announce(member, record_ps) : await_terms(member);
       mesh.links.emplace_back(std::move(member.sockets));
     }
     return mesh;
@@ -154,7 +161,7 @@ class MeshBuilder {
 
   void accept_all(Member& member) const {
     for (WorkerId awaited = member.worker + 1; awaited < settings_.workers; ++awaited) {
-      while (!member.sockets[awaited]) {
+      while (are_connected(member.worker, awaited) && !member.sockets[awaited]) {
         keep_waiting_for(awaited);
         Descriptor socket(accept4(member.listener.number(), nullptr, nullptr, SOCK_CLOEXEC));
         Hello hello;
@@ -171,8 +178,8 @@ class MeshBuilder {
     member.listener = Descriptor();
   }
 
-  Terms announce(const Member& member, std::uint64_t rounds) const {
-    const Terms terms{unix_now() + 100 * kMillisecond + 2 * kMillisecond * settings_.workers, rounds};
+  Terms announce(const Member& member, std::uint64_t record_ps) const {
+    const Terms terms{unix_now() + 100 * kMillisecond + 2 * kMillisecond * settings_.workers, record_ps};
     for (WorkerId to = 1; to < settings_.workers; ++to) {
       if (!send_value(member.sockets[to], terms)) throw Error(fmt::format("worker {} left before the start", to));
     }
@@ -204,14 +211,14 @@ class MeshBuilder {
 
 }  // namespace
 
-std::optional<Mesh> connect_mesh(const Settings& settings, const Placement& placement, std::uint64_t rounds,
+std::optional<Mesh> connect_mesh(const Settings& settings, const Placement& placement, std::uint64_t record_ps,
                                  const std::atomic<bool>& stop) {
   if (settings.is_split() && placement.port + settings.workers > 65536) {
     throw Error(fmt::format("--port {} leaves no room for {} workers", placement.port, settings.workers));
   }
   reserve_descriptors(settings);
   try {
-    return MeshBuilder(settings, placement, stop).build(rounds);
+    return MeshBuilder(settings, placement, stop).build(record_ps);
   } catch (const Stopped&) {
     return std::nullopt;
   }

@@ -17,10 +17,10 @@ struct Placement {
   }
 };
 
-// What worker 0 decides for all, so that machines of different speeds run the same job.
+// What worker 0 decides for all, so that machines of different sizes run the same job.
 struct Terms {
-  Nanos start = 0;           // Unix time; it also names the run
-  std::uint64_t rounds = 0;  // of computation for each record
+  Nanos start = 0;              // Unix time; it also names the run
+  std::uint64_t record_ps = 0;  // the CPU time that a record takes, in picoseconds
 };
 
 struct Mesh {
@@ -28,9 +28,9 @@ struct Mesh {
   std::vector<Links> links;  // of this process's workers, in order
 };
 
-// Connects this process's workers to all, whichever process starts first, waiting up to five minutes for the others.
-// Returns nothing if `stop` is set meanwhile. `rounds` counts only in worker 0's process. Throws Error.
-std::optional<Mesh> connect_mesh(const Settings& settings, const Placement& placement, std::uint64_t rounds,
+// Connects this process's workers to their neighbours, whichever process starts first, waiting up to five minutes for
+// the others. Returns nothing if `stop` is set meanwhile. `record_ps` counts only in worker 0's process. Throws Error.
+std::optional<Mesh> connect_mesh(const Settings& settings, const Placement& placement, std::uint64_t record_ps,
                                  const std::atomic<bool>& stop);
 
 }  // namespace holdup::synth

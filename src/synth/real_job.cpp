@@ -1,8 +1,13 @@
 #include "synth/real_job.hpp"
 
+#include <fmt/core.h>
+
 #include <algorithm>
+#include <cmath>
 
 #include "base/cores.hpp"
+#include "base/error.hpp"
+#include "synth/grid.hpp"
 #include "synth/worker.hpp"
 
 namespace holdup::synth {
@@ -17,24 +22,21 @@ double default_load(const Settings& settings, const Placement& placement) {
   return neighbours <= usable_cores() ? kCoreLoad : kMachineLoad * usable_cores() / neighbours;
 }
 
-double nanos_per_round() {
-  constexpr std::uint64_t kRounds = 50'000;
-  volatile std::uint64_t features = 0;
-  Nanos best = kForever;
-  for (int trial = 0; trial < 20; ++trial) {
-    const Nanos begin = unix_now();
-    features = compute(features, kRounds);
-    best = std::min(best, unix_now() - begin);
+void check_links(const Faults& faults) {
+  for (const Fault& fault : faults.all) {
+    if (fault.kind != Fault::Kind::link || are_neighbours(fault.worker, fault.to)) continue;
+    throw Error(fmt::format("workers {} and {} exchange no messages: name two of the same {}, counted from worker 0",
+                            fault.worker, fault.to, kRowWorkers));
   }
-  return 1.0 * best / kRounds;
 }
 
 }  // namespace
 
 Outcome run_real_job(const Settings& settings, const Placement& placement, double load, Control& control) {
-  const double nanos_per_record =
+  check_links(settings.faults);
+  const double record_ns =
       (load > 0 ? load : default_load(settings, placement)) * kSecond / Pace(settings).records_per_second;
-  std::optional<Mesh> mesh = connect_mesh(settings, placement, nanos_per_record / nanos_per_round(), control.stop);
+  std::optional<Mesh> mesh = connect_mesh(settings, placement, std::llround(1e3 * record_ns), control.stop);
   if (!mesh) return {};
 
   Recording recording(settings, std::to_string(mesh->terms.start));

@@ -1,6 +1,9 @@
 #include "synth/worker.hpp"
 
 #include <algorithm>
+#include <ctime>
+
+#include "synth/grid.hpp"
 
 namespace holdup::synth {
 namespace {
@@ -16,7 +19,13 @@ constexpr Nanos kStopCheckGap = 50 * kMillisecond;
 constexpr std::uint64_t kPaymentsPerAlert = 1000;
 
 std::uint32_t channel(const Frame& frame) {
-  return frame.header.exchange + (frame.header.kind == Frame::Kind::credit ? 2 : 0);
+  return frame.header.exchange + (frame.header.kind == Frame::Kind::credit ? kExchanges : 0);
+}
+
+Nanos thread_cpu_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return time.tv_sec * kSecond + time.tv_nsec;
 }
 
 }  // namespace
@@ -25,14 +34,9 @@ std::uint32_t channel(const Frame& frame) {
 Pace::Pace(const Settings& settings)
     : epoch(std::clamp(2 * kMillisecond * settings.workers, 50 * kMillisecond, 250 * kMillisecond)) {
   const double frames = settings.rate / kEventsPerFramePair;
-  const double watermarks = 1.0 * settings.workers * kSecond / epoch;
+  const double watermarks = 1.0 * std::min(settings.workers, kRowWorkers) * kSecond / epoch;
   records_per_second = kFrameRecords * std::max(frames - watermarks / 2, frames / 2);
   credits = std::clamp<std::uint32_t>(4 * (1 + frames / watermarks), 4, 64);
-}
-
-std::uint64_t compute(std::uint64_t features, std::uint64_t rounds) {
-  for (std::uint64_t round = 0; round < rounds; ++round) features = mix(features, round);
-  return features;
 }
 
 Worker::Worker(const Settings& settings, const Terms& terms, WorkerId id, Links& links, const Recording& recording,
@@ -45,14 +49,17 @@ Worker::Worker(const Settings& settings, const Terms& terms, WorkerId id, Links&
       recording_(recording),
       handle_(recording.open_worker(id)),
       stop_(stop),
-      keys_(settings.workers, kFineKeys),
+      row_(mates(id, settings.workers, in_one_row)),
+      column_(mates(id, settings.workers, in_one_column)),
+      keys_(row_.size(), kFineKeys),
       epochs_((settings.duration + pace_.epoch - 1) / pace_.epoch),
       random_(mix(terms.start, id)),
       last_due_(settings.workers),
       sent_(settings.workers),
       taken_(settings.workers),
       outcome_{.start = terms.start} {
-  for (Ends& ends : ends_) ends.links.assign(settings.workers, {.credits = pace_.credits});
+  for (const WorkerId mate : row_) ends_[by_card].links[mate].credits = pace_.credits;
+  ends_[by_merchant].links = ends_[by_card].links;
 }
 
 Nanos Worker::now() const { return unix_now() - terms_.start; }
@@ -83,9 +90,11 @@ bool Worker::step() {
   const bool may_enrich = ends_[by_merchant].outbox.empty();
   if (!credit_inbox_.empty()) {
     take_credit();
+  } else if (!ends_[by_column].inbox.empty()) {
+    sink();
   } else if (!ends_[by_merchant].inbox.empty()) {
     join();
-  } else if (may_enrich && !open.empty() && open.begin()->second.watermarks == settings_.workers) {
+  } else if (may_enrich && !open.empty() && open.begin()->second.watermarks == row_.size()) {
     enrich();
   } else if (may_enrich && !ends_[by_card].inbox.empty()) {
     hold();
@@ -104,7 +113,9 @@ void Worker::record_wait() {
   if (const auto& outbox = ends_[by_card].outbox; !outbox.empty()) {
     return holdup_wait_on(handle_, recording_[Op::source], outbox.front().peer);
   }
-  holdup_wait(handle_, recording_[outputs_ < ends_[by_merchant].sending ? Op::join : Op::enrich]);
+  const std::uint32_t scored = ends_[by_column].sending;
+  const Op waiter = outputs_ < scored ? Op::sink : scored < ends_[by_merchant].sending ? Op::join : Op::enrich;
+  holdup_wait(handle_, recording_[waiter]);
 }
 
 void Worker::pump(Nanos patience) {
@@ -144,11 +155,11 @@ std::vector<Record> Worker::draw_records() {
   std::vector<Record> records(kFrameRecords);
   std::ranges::generate(records, draw);
   for (const Fault& fault : settings_.faults.all) {
-    if (fault.kind != Fault::Kind::skew || !fault.active(next_input_)) continue;
+    if (fault.kind != Fault::Kind::skew || !fault.active(next_input_) || !in_one_row(id_, fault.worker)) continue;
     // A flood of payments with one card, on top of the others.
-    const std::size_t flood = (fault.factor - 1) * kFrameRecords / settings_.workers + between(random_(), 0, 1);
+    const std::size_t flood = (fault.factor - 1) * kFrameRecords / row_.size() + between(random_(), 0, 1);
     for (std::size_t payment = 0; payment < flood; ++payment) {
-      records.emplace_back(draw()).card = keys_.key_of(fault.worker);
+      records.emplace_back(draw()).card = keys_.key_of(fault.worker - row_.front());
     }
   }
   return records;
@@ -186,22 +197,36 @@ void Worker::join() {
   }
   auto& open = ends_[by_merchant].open;
   const std::uint32_t epoch = parcel.frame.header.epoch;
-  if (parcel.frame.header.kind == Frame::Kind::last_data && ++open[epoch].watermarks == settings_.workers) {
-    open.erase(epoch);
-    holdup_run(handle_, recording_[Op::sink], 0);
-    outcome_.latency.add(now() - ++outputs_ * pace_.epoch);
-    holdup_output(handle_);
-  }
   holdup_run(handle_, recording_[Op::exchange], 0);
+  if (parcel.frame.header.kind == Frame::Kind::last_data && ++open[epoch].watermarks == row_.size()) {
+    open.erase(epoch);
+    for (const WorkerId mate : column_)
+      send(mate, {{.epoch = epoch, .kind = Frame::Kind::last_data, .exchange = by_column}});
+    ++ends_[by_column].sending;
+  }
   return_credit(parcel);
 }
 
-// A straggler computes more for the same result. A pause strikes inside `enrich`, as a garbage collector's would.
+void Worker::sink() {
+  const std::uint32_t epoch = take(ends_[by_column].inbox).frame.header.epoch;
+  holdup_run(handle_, recording_[Op::sink], 0);
+  auto& open = ends_[by_column].open;
+  if (++open[epoch].watermarks < column_.size()) return;
+  open.erase(epoch);
+  outcome_.latency.add(now() - ++outputs_ * pace_.epoch);
+  holdup_output(handle_);
+}
+
+// Work is a set amount of CPU time, so that a slower machine is no straggler unless it is told to be. A pause strikes
+// inside `enrich`, as a garbage collector's would.
 void Worker::work(Op op, std::vector<Record>& records, double share) {
   holdup_run(handle_, recording_[op], records.size());
   const Nanos time = now();
-  const auto rounds = std::uint64_t(terms_.rounds * share * settings_.faults.slowdown(id_, time));
-  for (Record& record : records) record.features = compute(record.features ^ record.card, rounds);
+  const double cost = terms_.record_ps / 1e3 * share * settings_.faults.slowdown(id_, time) * records.size();
+  const Nanos done = thread_cpu_time() + Nanos(cost);
+  do {
+    for (Record& record : records) record.features = mix(record.features, record.card);
+  } while (thread_cpu_time() < done);
   if (op != Op::enrich) return;
   const Nanos resume = time + settings_.faults.pauses(id_, std::exchange(pauses_served_, time), time);
   while (!stop_ && now() < resume) sleep_for(std::min(resume - now(), kStopCheckGap));
@@ -210,7 +235,7 @@ void Worker::work(Op op, std::vector<Record>& records, double share) {
 void Worker::route(Exchange exchange, const std::vector<Record>& records) {
   Ends& ends = ends_[exchange];
   for (const Record& record : records) {
-    const WorkerId to = keys_.owner(exchange == by_card ? record.card : record.merchant);
+    const WorkerId to = row_[keys_.owner(exchange == by_card ? record.card : record.merchant)];
     std::vector<Record>& unsent = ends.links[to].unsent;
     unsent.push_back(record);
     if (unsent.size() == kFrameRecords) enqueue(exchange, to, Frame::Kind::data);
@@ -219,8 +244,8 @@ void Worker::route(Exchange exchange, const std::vector<Record>& records) {
 }
 
 void Worker::close_epoch(Exchange exchange) {
-  for (WorkerId step = 1; step <= settings_.workers; ++step) {
-    enqueue(exchange, (id_ + step) % settings_.workers, Frame::Kind::last_data);
+  for (std::size_t step = 1; step <= row_.size(); ++step) {
+    enqueue(exchange, row_[(id_ - row_.front() + step) % row_.size()], Frame::Kind::last_data);
   }
   ++ends_[exchange].sending;
   flush(exchange);

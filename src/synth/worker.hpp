@@ -1,9 +1,9 @@
 // One thread of the real job, with an instance of every operator:
 //
-//   source --by card--> enrich --by merchant--> join -> score -> sink
+//   source --by card--> enrich --by merchant--> join -> score --by column--> sink
 //
-// `enrich` must see a card's payments in order, so it holds an epoch's records until every source's watermark is
-// in. The sink outputs once every `enrich` has passed the watermark on. Each link of an exchange has a few credits.
+// `enrich` must see a card's payments in order, so it holds an epoch's records until the watermark is in from every
+// source of its row. The sink outputs once each row has scored the epoch. Each link within a row has a few credits.
 #pragma once
 
 #include <deque>
@@ -23,9 +23,6 @@ struct Pace {
   std::uint32_t credits;
 };
 
-// The job's unit of real work, a chain of hashes that cannot be shortened.
-std::uint64_t compute(std::uint64_t features, std::uint64_t rounds);
-
 class Worker {
  public:
   // The arguments must outlive it.
@@ -36,7 +33,7 @@ class Worker {
   Outcome run();
 
  private:
-  enum Exchange : std::uint8_t { by_card, by_merchant };
+  enum Exchange : std::uint8_t { by_card, by_merchant, by_column };
   struct Parcel {
     WorkerId peer;
     Frame frame;
@@ -51,7 +48,7 @@ class Worker {
   };
   // This worker's two ends of an exchange.
   struct Ends {
-    std::vector<Link> links;
+    std::map<WorkerId, Link> links;
     std::deque<Parcel> outbox, inbox;
     std::map<std::uint32_t, Epoch> open;  // at the receiving end
     std::uint32_t sending = 0;            // the epoch
@@ -68,6 +65,7 @@ class Worker {
   void hold();
   void enrich();
   void join();
+  void sink();
   void work(Op op, std::vector<Record>& records, double share);
 
   void route(Exchange exchange, const std::vector<Record>& records);
@@ -88,15 +86,17 @@ class Worker {
   const Recording& recording_;
   holdup_worker* const handle_;
   std::atomic<bool>& stop_;
+  const std::vector<WorkerId> row_, column_;
   const Keys keys_;
   const Nanos epochs_;
   Random random_;
 
-  std::array<Ends, 2> ends_;
+  std::array<Ends, kExchanges> ends_;
   std::deque<Parcel> credit_inbox_;
   std::multimap<Nanos, Parcel> in_flight_;  // read from a socket, and held for as long as a fault delays it
   std::vector<Nanos> last_due_;             // by sender, to keep its frames in order
-  std::vector<std::array<std::uint64_t, 4>> sent_, taken_;  // the last seq, by worker and channel
+  std::vector<std::array<std::uint64_t, std::size_t{2} * kExchanges>> sent_,
+      taken_;  // the last seq, by worker and channel
   Nanos next_input_ = 0;
   Nanos pauses_served_ = 0;  // up to this time
   std::uint32_t outputs_ = 0;
