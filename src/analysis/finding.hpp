@@ -59,7 +59,7 @@ struct Finding {
   std::vector<Evidence> evidence;
   bool stale = false;  // it did nothing in this window by which to judge it afresh
   bool direction_unsure = false, both_ways = false;
-  bool may_be_wider = false;  // a backlog hides the delay of every other link to the same receiver
+  bool may_be_wider = false;  // queues hide the delay of the links that would tell
   std::vector<int> cycle;
   std::vector<std::uint64_t> message;  // the channel and seq of one that never arrived, or nothing
 };

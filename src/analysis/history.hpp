@@ -64,6 +64,7 @@ struct SlowLink {
   Nanos delay = 0;
   bool steady = false;  // if not, only a message or two were late, as when a fault has just begun
   int unseen = 0;       // windows since it last carried a message
+  int needed = 0;       // for how many more measurements it counts as on the way to an output
 };
 
 struct History {

@@ -6,6 +6,10 @@ namespace {
 using Basis = Link::Basis;
 
 constexpr std::size_t kLinksRemembered = 64;
+// One worker can be on most of this many links, so they need the past beside them.
+constexpr std::size_t kFewLinks = 8;
+// Few paths pass through any one link of a wide job, so one that they did counts as needed for this many measurements.
+constexpr int kNeededFor = 4;
 constexpr int kUsualDelays = 9;
 constexpr Ratio kNeverIdle = percent(98);
 
@@ -69,23 +73,85 @@ Nanos typical_delay(const LinkDelays& delays) {
   return mean <= times(geometric, percent(115)) ? mean : geometric;
 }
 
-Link blank_link(const Case& now, WorkerId from, WorkerId to) {
-  const std::string& host = now.members.at(from).names.host;
-  return {from, to, !host.empty() && host == now.members.at(to).names.host, link_hash(from, to) <= now.seen.link_limit};
+// Whether a link that was slow before, and has not been measured since, may be taken to be so still.
+bool still_slow(const Case& now, const SlowLink& old, const Link& link) {
+  if (link.measured()) return false;
+  if (link.messages > 0) return 2 * link.delay >= old.delay;
+  // Of the links outside the sample only the slow ones are reported, so after a step without it, it is quick.
+  if (!link.sampled)
+    return old.unseen < now.before.step / kWindowLength ||
+           now.seen.workers[old.to].total(&WorkerSummary::received) == 0;
+  return old.unseen <= now.before.patience();
+}
+
+// Whether a delay is more than the error of the two clocks. An offset that moved in this window was wrong for a part of
+// it, and a delay that equals the correction between the clocks was probably made by it.
+void mark_certain(const Case& now, const UsualDelays& usual, std::vector<Link>& links) {
+  struct Clock {
+    Nanos offset = 0, moved = 0, uncertainty = 0;
+  };
+  std::vector<Clock> clocks;
+  for (const WorkerFacts& worker : now.seen.workers) {
+    Nanos low = kMaxAmount, high = -kMaxAmount;
+    for (const WorkerSummary& slice : worker.slices) {
+      if (!slice.present) continue;
+      low = std::min(low, std::max(slice.clock_offset, -kMaxAmount));
+      high = std::max(high, std::min(slice.clock_offset, kMaxAmount));
+    }
+    clocks.push_back(
+        {(low + high) / 2, std::max<Nanos>(0, high - low), worker.most(&WorkerSummary::clock_uncertainty)});
+  }
+  for (Link& link : links) {
+    const Clock &from = clocks[link.from], &to = clocks[link.to];
+    const Link* back = find_link(links, link.to, link.from);
+    // A message that seems to arrive before it left proves the correction wrong.
+    const Nanos slack = back != nullptr && back->messages > 0 && back->delay == 0 ? link.delay / 2 : link.delay / 20;
+    const bool corrected_in = std::abs(to.offset - from.offset - link.delay) < slack + from.moved + to.moved;
+    link.certain = link.delay - usual.like(link) > from.uncertainty + to.uncertainty && !corrected_in;
+  }
 }
 
 }  // namespace
+
+LinkMaker::LinkMaker(const Case& now) : limit_(now.seen.link_limit) {
+  std::map<std::string_view, int> firsts{{"", kNobody}};
+  for (const Member& member : now.members)
+    hosts_.push_back(firsts.try_emplace(member.names.host, static_cast<int>(hosts_.size())).first->second);
+}
+
+Link LinkMaker::operator()(WorkerId from, WorkerId to) const {
+  const int near = hosts_.at(from), far = hosts_.at(to);
+  return {from, to, near, far, near != kNobody && near == far, link_hash(from, to) <= limit_};
+}
+
+std::vector<Nanos> like_delays(const Case& now, const Workload& load, std::span<const Link> links, bool local,
+                               const std::function<bool(const Link&)>& left_out) {
+  std::vector<Nanos> same, other;
+  for (const Link& link : links) {
+    if (link.sampled && link.fresh() && !(left_out && left_out(link)))
+      (link.local == local ? same : other).push_back(link.delay);
+  }
+  if (same.empty()) same = std::move(other);
+  if (same.size() < kFewLinks || load.pooled)
+    same.insert(same.end(), now.before.usual_delays.begin(), now.before.usual_delays.end());
+  return same;
+}
+
+UsualDelays::UsualDelays(const Case& now, const Workload& load, std::span<const Link> links)
+    : local(quantile(like_delays(now, load, links, true), percent(30))),
+      remote(quantile(like_delays(now, load, links, false), percent(30))) {}
 
 std::vector<Link> tabulate_links(const Case& now, const Workload& load) {
   const std::vector<bool> polls = find_pollers(now, load);
   const std::vector<bool> cut_off = find_cut_off(now);
   const std::vector<Nanos> deaf = find_deaf_spells(now);
+  const LinkMaker blank_link(now);
   std::map<std::pair<WorkerId, WorkerId>, Link> table;
   for (const auto& [ends, delays] : now.seen.links) {
     if (ends.first == ends.second) continue;
-    Link link = blank_link(now, ends.first, ends.second);
+    Link link = blank_link(ends.first, ends.second);
     link.messages = delays.woken + delays.queued;
-    link.delay = delays.least;
+    link.delay = link.least = delays.least;
     link.longest = delays.woken_most;
     link.waited = delays.waited_sum;
     link.waited_most = delays.waited_most;
@@ -97,16 +163,33 @@ std::vector<Link> tabulate_links(const Case& now, const Workload& load) {
     table.emplace_hint(table.end(), ends, link);
   }
   for (const SlowLink& old : now.before.slow_links) {
-    if (!old.steady && !table.contains({old.from, old.to})) continue;
-    Link& link = table.try_emplace({old.from, old.to}, blank_link(now, old.from, old.to)).first->second;
-    if (link.measured() || (link.messages > 0 && 2 * link.delay < old.delay)) continue;
+    const auto known = table.find({old.from, old.to});
+    Link link = known == table.end() ? blank_link(old.from, old.to) : known->second;
+    if (known != table.end()) known->second.needed = std::max(0, old.needed - (link.fresh() ? 1 : 0));
+    if (!still_slow(now, old, link)) continue;
+    link.needed = old.needed;
     link.basis = Basis::remembered;
-    link.delay = old.delay;
+    link.delay = link.least = old.delay;
+    table[{old.from, old.to}] = link;
+  }
+  const bool marks =
+      std::ranges::any_of(now.members, [](const Member& member) { return member.life == Life::marking; });
+  for (const auto& [account, charge] : (marks ? now.seen.anchored : now.path).charges) {
+    const auto link =
+        account.activity == Activity::message ? table.find({account.subject, account.object}) : table.end();
+    if (link != table.end() && charge.time > 0) link->second.needed = kNeededFor;
   }
   std::vector<Link> links;
   links.reserve(table.size());
   for (const auto& [ends, link] : table) links.push_back(link);
+  mark_certain(now, UsualDelays(now, load, links), links);
   return links;
+}
+
+const Link* find_link(std::span<const Link> links, WorkerId from, WorkerId to) {
+  const auto ends = [](const Link& link) { return std::pair(link.from, link.to); };
+  const auto found = std::ranges::lower_bound(links, std::pair(from, to), {}, ends);
+  return found != links.end() && ends(*found) == std::pair(from, to) ? &*found : nullptr;
 }
 
 void remember_links(const Case& now, const std::vector<Link>& links, History& next) {
@@ -117,13 +200,17 @@ void remember_links(const Case& now, const std::vector<Link>& links, History& ne
   const Nanos usual = quantile(delays, percent(30));
   next.slow_links.clear();
   for (const Link& link : links) {
-    if (!link.measured() || !is_slow(link.delay, usual)) {
+    if (!link.measured() || link.basis == Basis::polled || !is_slow(link.delay, usual)) {
       if (is_slow(link.longest / 10, usual)) next.slow_links.push_back({link.from, link.to, link.longest});
       continue;
     }
     const auto same = [&](const SlowLink& old) { return old.from == link.from && old.to == link.to; };
-    const int unseen = link.messages > 0 ? 0 : std::ranges::find_if(now.before.slow_links, same)->unseen + 1;
-    if (unseen <= now.before.patience()) next.slow_links.push_back({link.from, link.to, link.delay, true, unseen});
+    const auto old = std::ranges::find_if(now.before.slow_links, same);
+    const int unseen = link.messages > 0 ? 0 : old->unseen + 1;
+    // In the window in which a fault begins, the mean is of messages from before it too.
+    const bool begun =
+        link.least < link.delay / 8 && (old == now.before.slow_links.end() || old->delay < link.longest / 8);
+    next.slow_links.push_back({link.from, link.to, begun ? link.longest : link.delay, true, unseen, link.needed});
   }
   keep_first(next.slow_links, kLinksRemembered, [](const SlowLink& a, const SlowLink& b) {
     return std::tie(b.steady, b.delay, a.from, a.to) < std::tie(a.steady, a.delay, b.from, b.to);

@@ -2,6 +2,9 @@
 // on receivers that poll, and on slow links that were measured in earlier windows and have not been since.
 #pragma once
 
+#include <functional>
+#include <span>
+
 #include "analysis/workload.hpp"
 
 namespace holdup::analysis {
@@ -15,13 +18,18 @@ struct Link {
   };
 
   WorkerId from = 0, to = 0;
-  bool local = false;  // both ends are on one host
+  int from_host = kNobody, to_host = kNobody;  // the lowest worker on each, if it has a name
+  bool local = false;                          // both ends are on one host
   bool sampled = false;
+  bool certain = false;  // the clocks cannot have made its delay
   Basis basis = Basis::queued;
   std::int64_t messages = 0;
   Nanos delay = 0;
+  Nanos least = 0;                    // of all its messages
   Nanos longest = 0;                  // of the waking receives
   Nanos waited = 0, waited_most = 0;  // for which the receiver waited while a message was on it
+
+  int needed = 0;  // as in SlowLink
 
   bool measured() const { return basis != Basis::queued; }
   bool fresh() const { return basis > Basis::remembered; }
@@ -30,8 +38,39 @@ struct Link {
 // A slow link's delay is several times the usual, and longer by more than a thread takes to wake.
 constexpr bool is_slow(Nanos delay, Nanos usual) { return delay >= 5 * usual && delay >= usual + 300 * kMicrosecond; }
 
+// The delays of healthy links. Up to half of the links may be slow, as between two hosts, so these are below the
+// median.
+struct UsualDelays {
+  UsualDelays(const Case& now, const Workload& load, std::span<const Link> links);
+
+  Nanos like(const Link& link) const { return link.local ? local : remote; }
+  bool exceeded_by(const Link& link) const { return is_slow(link.delay, like(link)); }
+
+  Nanos local = 0, remote = 0;
+};
+
+// The delays of the links within a host, or between hosts, but for those `left_out`. Failing those, of any links, now
+// or earlier.
+std::vector<Nanos> like_delays(const Case& now, const Workload& load, std::span<const Link> links, bool local,
+                               const std::function<bool(const Link&)>& left_out = {});
+
+// Numbers the hosts, so that links can be compared without their names.
+class LinkMaker {
+ public:
+  explicit LinkMaker(const Case& now);
+  // With no delays.
+  Link operator()(WorkerId from, WorkerId to) const;
+
+ private:
+  std::vector<int> hosts_;
+  std::uint32_t limit_;
+};
+
 // In order of sender, then receiver. Messages to oneself are left out.
 std::vector<Link> tabulate_links(const Case& now, const Workload& load);
+
+// In such a table; or null.
+const Link* find_link(std::span<const Link> links, WorkerId from, WorkerId to);
 
 // Updates the usual delays and the slow links that the next window starts from.
 void remember_links(const Case& now, const std::vector<Link>& links, History& next);

@@ -160,7 +160,7 @@ class Writer {
             fmt::format(
                 "Check the network from {} to {}. Neither end is slow, so a restart is unlikely to help.{}",
                 hosts ? culprit_.host : located(culprit_.worker), hosts ? culprit_.to_host : located(culprit_.to),
-                finding_.may_be_wider ? " A backlog hides the receiver's other links, which may be slow too." : "")};
+                finding_.may_be_wider ? " Queues hide the delay of other links nearby, which may be slow too." : "")};
   }
 
   Words slow_network() const {

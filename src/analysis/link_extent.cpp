@@ -1,0 +1,126 @@
+#include "analysis/link_extent.hpp"
+
+namespace holdup::analysis {
+namespace {
+
+// What one link adds to the score of a theory that covers it. A fault slows all its links, while chance slows a few
+// others, so a quick link weighs more than a slow one.
+enum class Testimony { quick = -8, quicker = -2, spared = -1, none = 0, likely = 2, slow = 4 };
+
+// Clock error moves delay from one direction to the other, so a quick link may be the slow one of its pair.
+bool swapped_by_clocks(const Link& link, std::span<const Link> links, const UsualDelays& usual) {
+  const Link* back = find_link(links, link.to, link.from);
+  return back != nullptr && back->measured() && !back->certain && usual.exceeded_by(*back);
+}
+
+Testimony testify(const Link& link, const Link& seed, std::span<const Link> links, const UsualDelays& usual) {
+  if (!usual.exceeded_by(link) || link.delay < seed.delay / 8) {
+    const bool sometimes_slow = 2 * link.longest >= seed.delay && link.longest <= 2 * seed.longest;
+    if (link.basis == Link::Basis::remembered || sometimes_slow || swapped_by_clocks(link, links, usual))
+      return Testimony::none;
+    // A fault in a worker's network may spare the links that never leave its host.
+    return link.local && !seed.local ? Testimony::spared : Testimony::quick;
+  }
+  if (link.basis == Link::Basis::woken || link.basis == Link::Basis::remembered) return Testimony::slow;
+  // The rest give only an upper bound.
+  if (3 * link.delay < 2 * std::min(seed.least, seed.delay)) return Testimony::quicker;
+  // A receiver that waits out one slow message leaves others unread for as long. It cannot do that to all of a stream.
+  const bool stream = link.messages * link.delay > 3 * kWindowLength / 2;
+  const bool close = link.delay >= seed.least - seed.least / 20 && link.delay <= seed.delay + seed.delay / 4;
+  return (stream && close) || link.basis == Link::Basis::polled ? Testimony::likely : Testimony::none;
+}
+
+// From the smallest to the largest.
+std::vector<Theory> theories_about(const Case& now, const Link& seed) {
+  using enum Culprit::Kind;
+  const Theory::End a{static_cast<int>(seed.from)}, b{static_cast<int>(seed.to)}, any;
+  std::vector<Theory> all;
+  const auto add = [&](const Theory::End& from, const Theory::End& to, const Culprit& way, const Culprit& sender,
+                       const Culprit& receiver) {
+    all.insert(all.end(), {{way, from, to},
+                           {way, from, to, true},
+                           {sender, from, any},
+                           {receiver, any, to},
+                           {sender, from, any, true},
+                           {receiver, any, to, true}});
+  };
+  add(a, b, {slow_link, a.worker, b.worker}, {slow_network, a.worker}, {slow_network, b.worker});
+  if (seed.local || seed.from_host == kNobody || seed.to_host == kNobody) return all;
+  const std::string &near = now.members[seed.from].names.host, &far = now.members[seed.to].names.host;
+  add({.host = seed.from_host}, {.host = seed.to_host}, {.kind = slow_link, .host = near, .to_host = far},
+      {.kind = slow_network, .host = near}, {.kind = slow_network, .host = far});
+  return all;
+}
+
+// How the links that a theory covers testify.
+struct Hearing {
+  std::int64_t score = 0;
+  int covered = 0, silent = 0;
+};
+
+std::vector<Hearing> hear(const std::vector<Theory>& theories, std::span<const Link> links, const Link& seed,
+                          const UsualDelays& usual) {
+  std::vector<Hearing> hearings(theories.size());
+  for (const Link& link : links) {
+    const Testimony testimony = testify(link, seed, links, usual);
+    for (std::size_t i = 0; i < theories.size(); ++i) {
+      if (!theories[i].covers(link)) continue;
+      hearings[i].score += static_cast<int>(testimony);
+      ++hearings[i].covered;
+      hearings[i].silent += testimony == Testimony::none ? 1 : 0;
+    }
+  }
+  return hearings;
+}
+
+// A pair that is slow both ways may be all the network that one end has, while the other end's other links are fine.
+// Then the fault is that end's.
+std::size_t lone_end(const std::vector<Theory>& all, const std::vector<Hearing>& hearings, std::size_t best) {
+  const Theory& pair = all[best];
+  if (pair.culprit.kind != Culprit::Kind::slow_link || !pair.both_ways) return best;
+  // The pair's theory is followed by those of each end in one direction, and then in both.
+  const std::size_t sender = best + 3, receiver = best + 4;
+  const auto alike = [&](std::size_t end) { return hearings[end].covered == hearings[best].covered; };
+  if (alike(sender) == alike(receiver)) return best;
+  return alike(sender) ? sender : receiver;
+}
+
+}  // namespace
+
+bool Theory::covers(const Link& link) const {
+  if (link.local && (from.host != kNobody || to.host != kNobody)) return false;
+  const auto has = [](const End& end, WorkerId worker, int host) {
+    return (end.worker == kNobody || end.worker == static_cast<int>(worker)) &&
+           (end.host == kNobody || end.host == host);
+  };
+  return (has(from, link.from, link.from_host) && has(to, link.to, link.to_host)) ||
+         (both_ways && has(to, link.from, link.from_host) && has(from, link.to, link.to_host));
+}
+
+Extent find_extent(const Case& now, std::span<const Link> links, const Link& seed, const UsualDelays& usual) {
+  const std::vector<Theory> all = theories_about(now, seed);
+  const std::vector<Hearing> hearings = hear(all, links, seed, usual);
+  // Not every link is measured in every window, so of equals the one that stands accused stays.
+  const auto rank = [&](std::size_t i) {
+    const auto accused = [&](const Track& track) {
+      return track.windows > 0 && track.finding.culprit == all[i].culprit;
+    };
+    return std::pair(hearings[i].score, std::ranges::any_of(now.before.tracks, accused));
+  };
+  std::size_t best = 0;
+  for (std::size_t i = 1; i < all.size(); ++i) {
+    if (rank(i) > rank(best)) best = i;
+  }
+  const auto doubtful = [&](const Link& link) { return all[best].covers(link) && link.measured() && !link.certain; };
+  if (std::ranges::none_of(links, doubtful)) best = lone_end(all, hearings, best);
+
+  Extent extent{all[best]};
+  for (std::size_t i = best + 1; i < all.size(); ++i) {
+    if (all[i].culprit == all[best].culprit || hearings[i].score < hearings[best].score) continue;
+    extent.unopposed = true;
+    extent.hidden |= hearings[i].silent > hearings[best].silent;
+  }
+  return extent;
+}
+
+}  // namespace holdup::analysis

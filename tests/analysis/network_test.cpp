@@ -1,0 +1,212 @@
+// How far a slow network reaches, when it is forgotten, and when a small delay matters.
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include <set>
+
+#include "analysis/script.hpp"
+
+namespace holdup::analysis {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr Nanos kQuick = 100 * kMicrosecond, kOnset = ms(3000), kRecovery = ms(9000);
+constexpr int kWiredWindows = 14;
+
+struct Trip {
+  Nanos delay = kQuick;  // if negative, there is no message
+  bool wakes = true;
+};
+// Of the message that is received at this time.
+using Course = std::function<Trip(Nanos)>;
+
+// A job drawn link by link. Each receiver takes one message from each of its senders in every period, in the order in
+// which they were added, and marks an output for each that wakes it.
+class Wiring {
+ public:
+  // A digit for each worker's host.
+  explicit Wiring(const std::string& hosts, Nanos period = ms(100)) : script(hosts.size()), period_(period) {
+    for (WorkerId id = 0; id < hosts.size(); ++id) script[id].names.host = fmt::format("h{}", hosts[id]);
+  }
+
+  void link(
+      WorkerId from, WorkerId to, const Course& course = [](Nanos) { return Trip(); }) {
+    const Nanos phase = ms(1) * inputs_[to]++;
+    for (Nanos taken = period_ / 2 + work + phase; taken < kWiredWindows * kSecond; taken += period_) {
+      const Trip trip = course(taken);
+      if (trip.delay < 0) continue;
+      if (!trip.wakes) script.run(to, taken - 10 * kMicrosecond, "tidy");
+      const Nanos sent = std::max(work, taken - trip.delay);
+      script.run(from, sent - work, "make", 1);
+      script.message(from, sent, to, taken);
+      script.wait(from, sent);
+      script.run(to, taken, "take", 1);
+      if (trip.wakes) script.add(to, taken + kQuick, Kind::output);
+      script.wait(to, taken + kQuick);
+    }
+  }
+
+  // Healthy links to compare with, among the last `count` workers.
+  void add_healthy(WorkerId count) {
+    const auto end = static_cast<WorkerId>(script.actors().size());
+    for (WorkerId from = end - count; from < end; ++from) {
+      for (WorkerId to = end - count; to < end; ++to) {
+        if (from != to) link(from, to);
+      }
+    }
+  }
+
+  // Who is accused in each window, or "".
+  std::vector<std::string> verdicts() {
+    for (WorkerId id = 0; id < script.actors().size(); ++id) script.wait(id, 0);
+    std::vector<std::string> all;
+    for (const Json& report : reports(script, kWiredWindows)) {
+      std::string& culprit = all.emplace_back();
+      const Json& verdict = report["verdict"];
+      if (verdict["kind"] != "slow_link" && verdict["kind"] != "slow_network") continue;
+      for (const char* field : {"from", "to", "from_host", "to_host", verdict.contains("worker") ? "worker" : "host"}) {
+        if (verdict.contains(field))
+          culprit += fmt::format("{}{}", culprit.empty() ? "" : ">", text_of(verdict[field]));
+      }
+    }
+    return all;
+  }
+
+  std::set<std::string> accused() {
+    const std::vector<std::string> all = verdicts();
+    std::set<std::string> culprits(all.begin(), all.end());
+    culprits.erase("");
+    return culprits;
+  }
+
+  Script script;
+  Nanos work = kQuick / 2;  // to make a message
+
+ private:
+  static std::string text_of(const Json& value) { return value.is_string() ? value.get<std::string>() : value.dump(); }
+
+  Nanos period_;
+  std::map<WorkerId, int> inputs_;
+};
+
+Course during_fault(Trip trip) {
+  return [=](Nanos now) { return now >= kOnset && now < kRecovery ? trip : Trip(); };
+}
+Course slowed_by(Nanos delay) { return during_fault({delay}); }
+Course queued_for(Nanos delay) { return during_fault({delay, false}); }
+
+TEST(Extent, AQuickLinkWithinTheHostShowsThatTheHostIsSlowAndNotItsOnlySender) {
+  Wiring job("00123456789");
+  job.add_healthy(6);
+  job.link(0, 1);
+  for (const WorkerId to : {2, 3, 4}) job.link(0, to, slowed_by(ms(40)));
+  EXPECT_THAT(job.accused(), ElementsAre("h0"));
+}
+
+TEST(Extent, OneMoreSlowLinkWidensATheoryThatNothingContradicts) {
+  Wiring job("000001111123456789");
+  job.add_healthy(7);
+  for (WorkerId from = 0; from < 5; ++from) job.link(from, 5 + from, slowed_by(ms(40)));
+  job.link(0, 10, slowed_by(ms(40)));
+  job.link(11, 5);
+  job.link(11, 10);
+  EXPECT_THAT(job.accused(), ElementsAre("h0"));
+}
+
+TEST(Extent, LinksThatAreAlreadyExplainedLendNothingToASecondTheory) {
+  Wiring job("00112345678");
+  job.add_healthy(6);
+  for (const WorkerId from : {0, 1}) {
+    for (const WorkerId to : {2, 3}) job.link(from, to, slowed_by(ms(40)));
+  }
+  job.link(0, 5);
+  job.link(4, 2, slowed_by(ms(1)));
+  EXPECT_THAT(job.accused(), ElementsAre("h0>h1"));
+}
+
+TEST(Extent, AQueueThatIsShorterThanTheFaultClearsItsLink) {
+  Wiring job("0123456789");
+  job.add_healthy(5);
+  job.link(2, 4, slowed_by(ms(60)));
+  for (const WorkerId from : {0, 1}) job.link(from, 4, queued_for(ms(15)));
+  job.link(2, 5);
+  EXPECT_EQ(job.verdicts()[4], "2>4");
+}
+
+TEST(Extent, AQueueThatHidesTheOtherLinksCostsOneWindow) {
+  Wiring job("0123456789");
+  job.add_healthy(5);
+  job.link(2, 4, slowed_by(ms(60)));
+  for (const WorkerId from : {0, 1}) job.link(from, 4, queued_for(ms(95)));
+  job.link(2, 5);
+  const std::vector<std::string> verdicts = job.verdicts();
+  EXPECT_EQ(verdicts[4], "");
+  EXPECT_EQ(verdicts[5], "2>4");
+}
+
+TEST(Extent, AStreamThatIsNeverQuickerThanTheFaultSharesIt) {
+  Wiring job("0012345678", ms(20));
+  job.add_healthy(6);
+  job.link(2, 0, slowed_by(ms(70)));
+  job.link(3, 1, queued_for(ms(75)));
+  job.link(2, 4);
+  EXPECT_THAT(job.accused(), ElementsAre("h0"));
+}
+
+TEST(Extent, AVerySlowLinkIsNotNamedBeforeTheOthersHaveHadTheirTurn) {
+  Wiring job("0123456789");
+  job.add_healthy(7);
+  job.link(0, 2, slowed_by(ms(900)));
+  job.link(1, 2, [](Nanos now) { return Trip{now >= kOnset + ms(2000) && now < kRecovery ? ms(900) : -1}; });
+  job.link(0, 3);
+  EXPECT_THAT(job.accused(), ElementsAre("2"));
+}
+
+TEST(Recovery, ABacklogKeepsNoLinkAccused) {
+  Wiring job("0123456789");
+  job.add_healthy(8);
+  job.link(0, 1, [](Nanos now) { return now < kRecovery ? slowed_by(ms(40))(now) : Trip{ms(60), false}; });
+  std::erase_if(job.script[1].lines, [](const Line& line) { return line.kind == Kind::wait && line.time > kRecovery; });
+  for (Nanos now = kRecovery; now < kWiredWindows * kSecond; now += kQuick) job.script.run(1, now, "catch up", 1);
+  const std::vector<std::string> verdicts = job.verdicts();
+  EXPECT_EQ(verdicts[8], "0>1");
+  EXPECT_EQ(verdicts[11], "");
+}
+
+TEST(Harm, AShortDelayOfEveryMessageCountsInAJobThatIsMostlyIdle) {
+  Wiring job("0123456789");
+  job.add_healthy(8);
+  job.link(0, 1, slowed_by(1200 * kMicrosecond));
+  EXPECT_EQ(job.verdicts()[7], "0>1");
+}
+
+TEST(Harm, TheSameDelayOfMostMessagesMayBeABusyMachine) {
+  Wiring job("0123456789");
+  job.add_healthy(8);
+  job.link(0, 1, [](Nanos now) { return Trip{now % kSecond < ms(100) ? kQuick : 1200 * kMicrosecond}; });
+  EXPECT_THAT(job.accused(), IsEmpty());
+}
+
+TEST(Harm, ALinkIsJudgedWithinItsOwnPipeline) {
+  Wiring job(std::string(80, '0'), ms(4));
+  job.work = 3800 * kMicrosecond;
+  for (WorkerId from = 2; from < 80; from += 2) job.link(from, from + 1);
+  job.link(0, 1, slowed_by(1500 * kMicrosecond));
+  EXPECT_EQ(job.verdicts()[7], "0>1");
+}
+
+// The delay is 26 ms by the corrected clocks, of which the correction made 20, and replies arrive before they leave.
+TEST(Clocks, ACorrectionThatTheWayBackDisprovesIsNoSlowLink) {
+  Wiring job("0123456789");
+  job.add_healthy(8);
+  job.link(0, 1, slowed_by(ms(26)));
+  job.link(2, 0);
+  job.link(1, 0, slowed_by(0));
+  job.script[1].clock.offset = ms(20);
+  EXPECT_THAT(job.accused(), IsEmpty());
+}
+
+}  // namespace
+}  // namespace holdup::analysis
