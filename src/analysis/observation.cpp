@@ -70,6 +70,16 @@ std::int64_t WorkerFacts::most(std::int64_t WorkerSummary::*field) const {
 
 bool WorkerFacts::ever(bool WorkerSummary::*flag) const { return std::ranges::any_of(slices, flag); }
 
+Nanos WorkerFacts::clock_jump() const {
+  Nanos least = kMaxAmount, most = -kMaxAmount;
+  for (const WorkerSummary& slice : slices) {
+    if (!slice.present) continue;
+    least = std::min(least, std::max(slice.clock_offset, -kMaxAmount));
+    most = std::max(most, std::min(slice.clock_offset, kMaxAmount));
+  }
+  return std::max<Nanos>(0, most - least);
+}
+
 bool WorkerFacts::is_whole() const {
   return std::ranges::all_of(slices, &WorkerSummary::present) && !ever(&WorkerSummary::dropped);
 }

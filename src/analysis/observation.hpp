@@ -24,6 +24,8 @@ struct WorkerFacts {
   bool ever(bool WorkerSummary::*flag) const;
   // How many more messages it was sent than it took.
   std::int64_t deficit() const { return total(&WorkerSummary::addressed) - total(&WorkerSummary::received); }
+  // How far the correction of its clock moved within the window. Delays on either side of a jump cannot be added up.
+  Nanos clock_jump() const;
   // None of its events are missing.
   bool is_whole() const;
   // The operator that it ran longest, or null.

@@ -31,6 +31,12 @@ Nanos largest_move(const Offsets& from, const Offsets& to) {
   return largest;
 }
 
+Offsets by_life(const Offsets& by_clock, const Clocks& clocks) {
+  Offsets offsets;
+  for (const std::uint32_t clock : clocks.of_life) offsets.push_back(by_clock[clock]);
+  return offsets;
+}
+
 // Takes the stretches in order, and keeps each life's corrections.
 class Aligner {
  public:
@@ -133,10 +139,10 @@ class Aligner {
     return solution;
   }
 
-  Offsets by_clock(const Offsets& by_life, const Clocks& clocks) const {
+  Offsets by_clock(const Offsets& offsets, const Clocks& clocks) const {
     Offsets prior(*std::ranges::max_element(clocks.of_life) + 1);
     for (std::size_t life = offsets_.size(); life-- > 0;) {
-      if (is_known_[life]) prior[clocks.of_life[life]] = by_life[life];
+      if (is_known_[life]) prior[clocks.of_life[life]] = offsets[life];
     }
     return prior;
   }
@@ -149,7 +155,7 @@ class Aligner {
       if (std::abs(move) <= solution.tolerance) continue;
       if (!is_touched_ && solution.clocks.graph.wakes(clock) < kWakesToMove && !ties_.is_newly_tied(life)) return false;
       const bool is_bound = is_known_[life] && !ties_.is_newly_tied(life) && steps_.first_stamp(life) != kUnmeasured;
-      if (is_bound && std::abs(move) > drift_ + solution.tolerance && !steps_.locate(life, move)) return false;
+      if (is_bound && std::abs(move) > drift_ + solution.tolerance && !steps_.find_scar(life, move)) return false;
     }
     return true;
   }
@@ -159,8 +165,7 @@ class Aligner {
   bool settles(const Solution& solution) {
     const Nanos violation = solution.clocks.graph.violation(solution.prior);
     if (is_first_ || (violation <= drift_ && !solution.is_step)) return true;
-    Offsets proposal;
-    for (const std::uint32_t clock : solution.clocks.of_life) proposal.push_back(solution.offsets[clock]);
+    const Offsets proposal = by_life(solution.offsets, solution.clocks);
     const Offsets before = std::exchange(proposal_, proposal);
     if (unsettled_ == 0) return false;
     const bool agree = solution.allowance <= drift_ && largest_move(before, proposal) <= 2 * drift_;
@@ -193,14 +198,15 @@ class Aligner {
       const Nanos noise = is_touched_ ? std::min(graph.typical_delay(clock, offsets), solution.tolerance) : 0;
       clocks.push_back({offsets[clock], noise + doubt + ambiguity[clock]});
     }
+    const std::vector<std::optional<Step>> steps = steps_.locate(offsets_, by_life(offsets, solution.clocks));
     for (std::size_t life = 0; life < offsets_.size(); ++life) {
       const std::uint32_t clock = solution.clocks.of_life[life];
-      correct(life, clocks[clock], is_resolved);
+      correct(life, clocks[clock], steps[life], is_resolved);
       is_known_[life] = is_known_[life] || graph.wakes(clock) > 0 || offsets[clock] != 0;
     }
   }
 
-  void correct(std::size_t life, segment::Clock clock, bool is_resolved) {
+  void correct(std::size_t life, segment::Clock clock, const std::optional<Step>& step, bool is_resolved) {
     std::vector<Stretch>& stretches = stretches_[life];
     const Nanos move = clock.offset - offsets_[life], from = steps_.first_stamp(life);
     offsets_[life] = clock.offset;
@@ -211,7 +217,6 @@ class Aligner {
     }
     if (stretches.empty()) stretches.emplace_back();
     // Once the step is found, the doubt about it is only that of the clocks that made it.
-    const std::optional<Step> step = std::abs(move) > drift_ ? steps_.locate(life, move) : std::nullopt;
     for (std::size_t i = first_doubted_[life]; is_resolved && i < stretches.size(); ++i) {
       Nanos& doubt = stretches[i].clock.uncertainty;
       doubt = std::min(doubt, clock.uncertainty) + (step || std::abs(move) <= drift_ ? 0 : std::abs(move) + drift_);

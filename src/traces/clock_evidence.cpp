@@ -17,6 +17,7 @@ constexpr std::size_t kWakesPerWorker = 16;
 constexpr Nanos kLongestStretch = 120 * kSecond;
 // Half a message waits this long for the other half, so this is also the largest clock error that can be found.
 constexpr Nanos kPatience = 30 * kSecond;
+constexpr Nanos kWellBefore = 3 * kMillisecond;
 // A broadcast has equal stamps on any clock, so in the mark of a step other events count for this many sends.
 constexpr Nanos kWeightOfWork = 8;
 
@@ -63,18 +64,21 @@ ClockEvidence ClockWitness::next(Nanos length, const std::vector<Nanos>& offsets
   if (now_ == kUnmeasured) {
     for (std::size_t i = 0; i < offsets.size(); ++i) now_ = std::min(now_, trace_.lives()[i].first + offsets[i]);
   }
-  ClockEvidence evidence{.lives = std::vector<ClockEvidence::Passage>(followers_.size())};
+  ClockEvidence evidence;
+  offsets_ = offsets;
+  passages_.assign(followers_.size(), {});
   wakes_ = 0;
   const auto is_thin = [&] { return wakes_ < kWakesPerWorker * trace_.workers() && evidence.length < kLongestStretch; };
   while (!done() && (evidence.length < length || is_thin())) {
     now_ += kSecond;
     evidence.length += kSecond;
-    pool_.for_each(followers_.size(), [&](std::size_t i) { follow(i, now_ - offsets[i], evidence.lives[i]); });
+    pool_.for_each(followers_.size(), [&](std::size_t i) { follow(i, now_ - offsets[i], passages_[i]); });
     match_messages();
     match_collectives();
   }
   for (const auto& [pair, link] : links_) evidence.links.push_back(link);
   links_.clear();
+  evidence.lives = std::move(passages_);
   std::ranges::sort(evidence.links, {}, [](const Link& link) { return std::pair(link.from, link.to); });
   return evidence;
 }
@@ -138,8 +142,7 @@ void ClockWitness::match_messages() {
     // A restart may use numbers again, so a receive from before it can be of an earlier message.
     const Life& sender = trace_.lives()[send.life];
     if (sender.key.incarnation == 1 || recv.time >= sender.first) {
-      const Nanos delay = recv.time - send.time;
-      note({send.life, recv.life, delay, recv.waking ? delay : kUnmeasured, recv.waking});
+      note(send, recv, recv.waking ? recv.time - send.time : kUnmeasured);
     }
     return true;
   });
@@ -159,15 +162,19 @@ void ClockWitness::match_collectives() {
     if (is_new) continue;
     Member& last = found->second;
     if (member.waited < last.waited) std::swap(member, last);
-    const Nanos apart = member.left - last.left;
-    note({last.life, member.life, apart + last.waited, apart, 1});
-    note({member.life, last.life, member.waited - apart});
+    note({last.left - last.waited, last.life}, {member.left, member.life}, member.left - last.left);
+    note({member.left - member.waited, member.life}, {last.left, last.life}, kUnmeasured);
   }
   std::erase_if(last_to_enter_, [&](const auto& entry) { return entry.second.noted + kPatience < now_; });
 }
 
-void ClockWitness::note(const Link& link) {
+void ClockWitness::note(const Half& send, const Half& recv, Nanos waking_delay) {
+  const Link link{send.life, recv.life, recv.time - send.time, waking_delay, waking_delay != kUnmeasured};
   if (link.from == link.to) return;
+  if (link.least + offsets_[link.to] - offsets_[link.from] < -kWellBefore) {
+    passages_[link.from].early_send = std::min(passages_[link.from].early_send, send.time);
+    passages_[link.to].early_recv = std::min(passages_[link.to].early_recv, recv.time);
+  }
   const auto [found, is_new] = links_.try_emplace(std::uint64_t{link.from} << 32U | link.to, link);
   if (!is_new) found->second.merge(link);
   wakes_ += link.wakes;

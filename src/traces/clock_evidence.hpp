@@ -35,6 +35,8 @@ struct ClockEvidence {
     Scar hole;             // the longest, as a step forward leaves
     Scar thaw;             // the end of the weightiest run of equal stamps, as a step back leaves
     Nanos most_equal = 0;  // the number of stamps in the longest
+    // Its first stamps on messages that arrived well before they left, by the offsets known so far.
+    Nanos early_send = kUnmeasured, early_recv = kUnmeasured;
   };
 
   std::vector<Link> links;  // between lives, in order
@@ -91,7 +93,7 @@ class ClockWitness {
   void sample(std::uint32_t life, const Event& event);
   void match_messages();
   void match_collectives();
-  void note(const Link& link);
+  void note(const Half& send, const Half& recv, Nanos waking_delay);
 
   const Trace& trace_;
   Pool& pool_;
@@ -104,6 +106,8 @@ class ClockWitness {
   std::map<std::pair<std::uint32_t, std::uint64_t>, Member> last_to_enter_;
   std::unordered_map<std::uint64_t, Link> links_;
   std::size_t wakes_ = 0;
+  std::vector<Nanos> offsets_;  // by life, for the stretch that is being read, as is the next
+  std::vector<ClockEvidence::Passage> passages_;
 };
 
 }  // namespace holdup::traces

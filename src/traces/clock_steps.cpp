@@ -34,7 +34,7 @@ void StepFinder::learn_delays(const std::vector<Link>& links, const Offsets& off
   slow_ = std::move(slow);
 }
 
-std::optional<Step> StepFinder::locate(std::size_t life, Nanos move) const {
+std::optional<Step> StepFinder::find_scar(std::size_t life, Nanos move) const {
   const std::size_t stretches =
       std::min<std::size_t>(recent_.size(), std::max<std::size_t>(3, 2 + unsettled_) + std::abs(move) / kSecond);
   const Nanos usual_stamps = recent_.front()[life].stamps * (move / kMillisecond) / (length_ / kMillisecond);
@@ -50,6 +50,28 @@ std::optional<Step> StepFinder::locate(std::size_t life, Nanos move) const {
   const auto rivals = std::ranges::count_if(scars, [&](const Scar& scar) { return 2 * scar.size > deepest.size; });
   const Nanos doubt = rivals <= 1 ? kSliceLength : static_cast<Nanos>(stretches) * length_;
   return Step{deepest.at, std::abs(move) + doubt};
+}
+
+// A short step hides among a life's ordinary holes. But it came no later than the first message that it made early.
+std::vector<std::optional<Step>> StepFinder::locate(const Offsets& before, const Offsets& after) const {
+  std::vector<std::optional<Step>> steps(before.size());
+  Nanos onset = kUnmeasured;
+  for (std::size_t life = 0; life < steps.size(); ++life) {
+    const Nanos move = after[life] - before[life];
+    if (std::abs(move) <= drift_) continue;
+    steps[life] = find_scar(life, move);
+    for (std::size_t i = 0; unsettled_ > 0 && i <= unsettled_ && i < recent_.size(); ++i) {
+      const Nanos early = move < 0 ? recent_[i][life].early_send : recent_[i][life].early_recv;
+      if (early != kUnmeasured) onset = std::min(onset, early + before[life]);
+    }
+  }
+  for (std::size_t life = 0; life < steps.size() && onset != kUnmeasured; ++life) {
+    const Nanos size = std::abs(after[life] - before[life]), at = onset - before[life];
+    const std::optional<Step> scar = steps[life];
+    const bool is_plain = scar && scar->margin <= size + kSliceLength && scar->at <= at + scar->margin;
+    if (size > drift_ && !is_plain) steps[life] = Step{at, size + std::min(length_, 2 * kSecond)};
+  }
+  return steps;
 }
 
 std::optional<Offsets> StepFinder::fit(const std::vector<std::uint32_t>& places, std::vector<Link> links,
@@ -70,34 +92,43 @@ std::optional<Offsets> StepFinder::fit(const std::vector<std::uint32_t>& places,
   const Nanos size = sizes[sizes.size() / 2];
 
   Offsets offsets = prior;
+  bool has_rival = false;  // a clock that is left alone may have made another step
   for (std::size_t clock = 0; clock < free.size(); ++clock) {
-    if (std::abs(std::abs(free[clock] - prior[clock]) - size) <= drift_) offsets[clock] = free[clock];
+    const Nanos move = free[clock] - prior[clock];
+    if (std::abs(std::abs(move) - size) <= drift_) {
+      offsets[clock] = free[clock];
+    } else if (std::abs(move) > drift_) {
+      has_rival = has_rival || is_scarred(clocks, clock, move);
+    }
   }
   graph.polish(offsets, drift_);
   if (graph.violation(offsets) > drift_) return std::nullopt;
   graph.repair(offsets);
-  if (graph.slow_links(offsets, tolerance + drift_) > graph.slow_links(free, tolerance)) return std::nullopt;
+  if (has_rival && graph.slow_links(offsets, tolerance + drift_) > graph.slow_links(free, tolerance))
+    return std::nullopt;
   if (graph.violation(prior) > drift_) blame_the_scarred(clocks, prior, offsets);
   return offsets;
 }
 
+bool StepFinder::is_scarred(const Clocks& clocks, std::size_t clock, Nanos move) const {
+  for (std::size_t life = 0; life < clocks.of_life.size(); ++life) {
+    if (clocks.of_life[life] == clock && !find_scar(life, move)) return false;
+  }
+  return true;
+}
+
 // Messages cannot tell a step of some clocks from the opposite step of all the others, but the stamps can.
 void StepFinder::blame_the_scarred(const Clocks& clocks, const Offsets& prior, Offsets& offsets) const {
-  std::vector<std::vector<std::size_t>> lives(offsets.size());
-  for (std::size_t life = 0; life < clocks.of_life.size(); ++life) lives[clocks.of_life[life]].push_back(life);
   for (const std::vector<std::uint32_t>& part : clocks.graph.parts(false)) {
     const auto move_of = [&](std::uint32_t clock) { return offsets[clock] - prior[clock]; };
-    const auto unscarred = [&](Nanos shift) {
-      std::ptrdiff_t count = 0;
-      for (const std::uint32_t clock : part) {
+    const auto could_be = [&](Nanos shift) {
+      return std::ranges::all_of(part, [&](std::uint32_t clock) {
         const Nanos move = move_of(clock) - shift;
-        if (std::abs(move) > drift_)
-          count += std::ranges::count_if(lives[clock], [&](std::size_t life) { return !locate(life, move); });
-      }
-      return count;
+        return std::abs(move) <= drift_ || is_scarred(clocks, clock, move);
+      });
     };
     const Nanos step = move_of(std::ranges::max(part, {}, [&](std::uint32_t c) { return std::abs(move_of(c)); }));
-    if (unscarred(0) == 0 || unscarred(step) > 0) continue;
+    if (could_be(0) || !could_be(step)) continue;
     for (const std::uint32_t clock : part) offsets[clock] -= step;
   }
 }

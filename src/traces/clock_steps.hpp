@@ -25,14 +25,17 @@ class StepFinder {
   // The life's first stamp in this stretch, or kUnmeasured.
   Nanos first_stamp(std::size_t life) const { return recent_.front()[life].from; }
   // Where a step that calls for this correction lately marked the life's stamps.
-  std::optional<Step> locate(std::size_t life, Nanos move) const;
-  // The offsets, by clock, after one step from `prior`, if that explains the links as well as any offsets do.
+  std::optional<Step> find_scar(std::size_t life, Nanos move) const;
+  // For each life that a step moved from one of these offsets to the other, where it did, if anything shows that.
+  std::vector<std::optional<Step>> locate(const Offsets& before, const Offsets& after) const;
+  // The offsets, by clock, after one step from `prior`, if that leaves no message early and no sign of another.
   std::optional<Offsets> fit(const std::vector<std::uint32_t>& places, std::vector<Link> links, const Offsets& prior,
                              Nanos tolerance) const;
 
  private:
   using Delays = std::map<std::pair<std::uint32_t, std::uint32_t>, Nanos>;
 
+  bool is_scarred(const Clocks& clocks, std::size_t clock, Nanos move) const;
   void blame_the_scarred(const Clocks& clocks, const Offsets& prior, Offsets& offsets) const;
 
   std::deque<std::vector<ClockEvidence::Passage>> recent_;  // the latest first

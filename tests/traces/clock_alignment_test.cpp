@@ -165,6 +165,23 @@ TEST(ClockAlignment, AStepLeavesAnEarlierDelayWhereItWas) {
   expect_aligned(traffic(pipeline(), slow_source), stepping, kMillisecond, {10});
 }
 
+TEST(ClockAlignment, PlacesAStepThatIsShorterThanTheUsualHoles) {
+  const auto stepping = [](const Life& life, Nanos time) {
+    return life.key.worker == 2 && time >= kOnset ? 6 * kMillisecond : 0;
+  };
+  expect_aligned(traffic(one_way_ring()), stepping, kMillisecond / 2, {4, 7});
+}
+
+TEST(ClockAlignment, DoesNotTakeADelayThatBeginsWithAStepForAnother) {
+  const auto slow_source = [](WorkerId from, WorkerId, Nanos time) {
+    return from == 0 && time >= kOnset ? 40 * kMillisecond : 0;
+  };
+  const auto stepping = [](const Life& life, Nanos time) {
+    return life.key.worker / 2 == 2 && time >= kOnset ? 300 * kMillisecond : 0;
+  };
+  expect_aligned(traffic(pipeline(), slow_source), stepping, kMillisecond, {10});
+}
+
 TEST(ClockAlignment, AdmitsThatARingCannotPlaceADelayThatWasAlwaysThere) {
   EXPECT_GE(residue(traffic(one_way_ring(), slow_link(1, 2, 0)), scattered, 9 * kSecond).uncertainty,
             20 * kMillisecond);
