@@ -1,16 +1,22 @@
 """Scenarios that go to the limits in docs/guarantees.md, and demand that they lie where it says."""
 
+import contextlib
+import os
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 
+import holdup
 from checker import REACH_BACK_S
 from history import History, Json, of_kind
 from load_faults import all_paused, clear_backlog
+from local_cluster import BINARY, wait_for
 from scenario import PROMPT, SAFE, UNNOTICED, scenario
 from testbed import FOUNDERS, Bed, Setup
 
 SILENT_WINDOWS_TO_CLOSE = 60
+MOST_JOBS = 256
 
 
 def reports(bed: Bed) -> dict[int, Json]:
@@ -55,6 +61,31 @@ def third_peer_cannot_be_removed(bed: Bed) -> None:
     for order in ("drain", "remove"):
         assert bed.try_admin(order, 0), f"admin {order} went below three peers"
     bed.go_on()
+
+
+@scenario(replace(SAFE, complete=True), alone=True)
+def one_job_too_many(bed: Bed) -> None:
+    """It is told so, and keeps its events until there is room. The recorded job is one of the others."""
+
+    def running() -> int:
+        return sum(job["running"] for job in bed.peers[0].get("/api/v1/status").json()["jobs"])
+
+    def start(name: str) -> holdup.Job:
+        job = stack.enter_context(holdup.Job(name, 1, cluster=bed.peers[0].address, ring_events=16))
+        job.worker(0).output()
+        return job
+
+    os.environ["HOLDUP_LIBRARY"] = str(BINARY.with_name("libholdup.so"))
+    with contextlib.ExitStack() as stack:
+        others = [start(f"job {number}") for number in range(MOST_JOBS - 1)]
+        wait_for(lambda: running() == MOST_JOBS, "all jobs to run")
+        extra = start("extra")
+        wait_for(lambda: str(MOST_JOBS) in extra.problem(), "the library to name the limit")
+        assert extra.counters().buffered == 1, f"the job did not keep its event: {extra.counters()}"
+        with ThreadPoolExecutor(len(others)) as pool:
+            list(pool.map(holdup.Job.close, others))
+        wait_for(lambda: extra.counters().acknowledged, "the job's event to be acknowledged")
+    wait_for(lambda: any(report["events"] for report in bed.peers[0].reports("extra")), "its report")
 
 
 def uneven_processes(bed: Bed) -> None:

@@ -13,7 +13,8 @@ import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "e2e"))
+ROOT = Path(__file__).resolve().parents[2]
+sys.path[:0] = [str(ROOT / "tests" / "e2e"), str(ROOT / "adapters" / "python")]
 from history import Json  # noqa: E402
 from hosts import ISOLATE, shell, why_unavailable  # noqa: E402
 from scenario import SCENARIOS  # noqa: E402
