@@ -1,7 +1,6 @@
 #include "assembler/asker.hpp"
 
 #include <algorithm>
-#include <set>
 
 namespace holdup::assembler {
 namespace {
@@ -10,6 +9,18 @@ constexpr Nanos kAskTimeout = 30 * kSecond;
 constexpr Nanos kWakeEvery = 100 * kMillisecond;
 constexpr Nanos kLeastPatience = 400 * kMillisecond;
 constexpr Nanos kShunFor = 10 * kSecond;
+
+// A question's entry among a peer's unanswered ones. It goes when the call is cancelled, too.
+class Unanswered {
+ public:
+  Unanswered(std::multiset<Nanos>& all, Nanos asked_at) : all_(all), own_(all.insert(asked_at)) {}
+  Unanswered(const Unanswered&) = delete;
+  ~Unanswered() { all_.erase(own_); }
+
+ private:
+  std::multiset<Nanos>& all_;
+  std::multiset<Nanos>::iterator own_;
+};
 
 }  // namespace
 
@@ -32,9 +43,10 @@ std::vector<wire::Address> Asker::candidates(const cluster::SliceManifest& slice
 Nanos Asker::patience() const {
   std::vector<Nanos> times;
   for (const auto& [peer, standing] : standings_) {
-    if (standing.slowest_answer > 0) times.push_back(standing.slowest_answer);
+    const Nanos waited = standing.unanswered.empty() ? 0 : context_.loop.now() - *standing.unanswered.begin();
+    if (standing.slowest_answer + waited > 0) times.push_back(std::max(standing.slowest_answer, waited));
   }
-  if (times.empty()) return kSecond;
+  if (times.size() < 2) return kSecond;
   std::ranges::sort(times);
   return std::max(kLeastPatience, 4 * times[(times.size() - 1) / 2]);
 }
@@ -46,6 +58,7 @@ wire::Task<std::optional<std::string>> Asker::ask(cluster::Ask request) {
   const auto put = [&](wire::Address peer) -> wire::Task<> {
     const Nanos asked_at = context_.loop.now();
     pending.insert(peer);
+    const Unanswered entry(standings_[peer].unanswered, asked_at);
     auto reply = co_await wire::call(context_.network, peer, request, kAskTimeout);
     pending.erase(peer);
     if (reply) {
@@ -59,12 +72,12 @@ wire::Task<std::optional<std::string>> Asker::ask(cluster::Ask request) {
 
   const std::vector<wire::Address> peers = candidates(request.slice);
   std::size_t tried = 0;
-  Nanos hedge_at = 0;
+  Nanos tried_at = 0;
   const auto responsive = [&](const wire::Address& peer) { return context_.roll.responsive(peer); };
   const auto live = [&](const wire::Address& peer) { return context_.roll.health(peer).has_value(); };
   const auto near = [&](const wire::Address& peer) { return context_.roll.near(peer); };
   const auto worth_hedging = [&] {
-    return context_.loop.now() >= hedge_at || std::ranges::none_of(pending, responsive) ||
+    return context_.loop.now() - tried_at >= patience() || std::ranges::none_of(pending, responsive) ||
            (std::ranges::none_of(pending, near) && near(peers[tried]));
   };
   while (!answer) {
@@ -72,7 +85,7 @@ wire::Task<std::optional<std::string>> Asker::ask(cluster::Ask request) {
     if (tried < peers.size() && worth_hedging()) {
       if (!pending.empty()) ++context_.counters.questions_hedged;
       calls.spawn(put(peers[tried++]));
-      hedge_at = context_.loop.now() + patience();
+      tried_at = context_.loop.now();
     } else if (std::ranges::none_of(pending, live)) {
       co_return std::nullopt;
     }

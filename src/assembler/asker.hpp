@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "cluster/context.hpp"
 
@@ -18,11 +19,12 @@ class Asker {
   struct Standing {
     Nanos slowest_answer = 0;  // lately
     Nanos shunned_until = 0;
+    std::multiset<Nanos> unanswered;  // when each question was put
   };
 
   wire::Task<std::optional<std::string>> ask(cluster::Ask request);
   std::vector<wire::Address> candidates(const cluster::SliceManifest& slice);
-  // How long a responsive peer may take: several times what most peers need.
+  // How long a responsive peer may take: several times what most peers need, or have taken so far.
   Nanos patience() const;
 
   cluster::Context& context_;
