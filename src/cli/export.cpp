@@ -28,20 +28,42 @@ struct Options {
 
 traces::Input read_back(const traces::ScratchFile& file) { return {file.duplicate(), "the exported bundle"}; }
 
-traces::Input download(const Options& options) {
+// What the peer's header, FROM-TO, lacks of the windows that were asked for and have reports; as lines for stderr.
+std::string left_out(api::Windows asked, const Json& job, const std::string& header) {
+  if (job.at("first").is_null()) return "";
+  const api::Windows wanted{std::max<WindowId>(asked.from, job.at("first")),
+                            std::min<WindowId>(asked.to, job.at("last"))};
+  const api::Windows served{std::stoll(header), std::stoll(header.substr(header.find('-') + 1))};
+  std::string lines;
+  if (wanted.from < served.from) {
+    lines += fmt::format("holdup: the events {} have aged out, and are not in it\n",
+                         api::describe({wanted.from, served.from - 1}));
+  }
+  if (wanted.to > served.to) {
+    lines += fmt::format(
+        "holdup: it is a pinned incident whose raw events have aged out; those {} are not in it, so export them "
+        "separately for any that are left\n",
+        api::describe({served.to + 1, wanted.to}));
+  }
+  return lines;
+}
+
+traces::Input download(const Options& options, std::string& warnings) {
   Cluster cluster(options.cluster);
   const Json jobs = cluster.jobs();
-  const std::string job = Cluster::choose_job(jobs, options.job).at("job");
-  const std::string path = api::job_path(job, "bundle") + range_query(options.range.windows(cluster_time(jobs)));
+  const Json job = Cluster::choose_job(jobs, options.job);
+  const api::Windows asked = options.range.windows(cluster_time(jobs));
+  const std::string path = api::job_path(job.at("job"), "bundle") + range_query(asked);
   std::optional<traces::ScratchFile> file;
   Progress progress;
   cluster.with_peer([&](const api::Client& peer) {
     file.emplace();
-    peer.stream(path, kBundlePatience, [&](std::string_view bytes) {
+    const api::Client::Headers headers = peer.stream(path, kBundlePatience, [&](std::string_view bytes) {
       const traces::ScratchFile::Extent part = file->append(bytes);
       progress.show("fetched " + format_bytes(part.offset + part.size), 0);
       return true;
     });
+    if (options.range.given()) warnings = left_out(asked, job, headers.at("holdup-windows"));
   });
   return read_back(*file);
 }
@@ -66,7 +88,8 @@ int run(const Options& options) {
   if (!options.trace.empty() && options.range.given())
     throw Error("a time range needs a cluster; --trace converts a whole file");
   traces::Output output(options.out);
-  traces::Input input = options.trace.empty() ? download(options) : bundle_of_file(options);
+  std::string warnings;
+  traces::Input input = options.trace.empty() ? download(options, warnings) : bundle_of_file(options);
   Progress progress;
   const traces::ByteSink sink = [&](std::string_view bytes) {
     output.write(bytes);
@@ -86,7 +109,8 @@ int run(const Options& options) {
   progress.hide();
   std::cerr << printable(fmt::format("holdup: exported job '{}' {}", bundle.last()->job,
                                      api::describe({bundle.first_window(), bundle.last()->window})))
-            << '\n';
+            << '\n'
+            << warnings;
   return 0;
 }
 

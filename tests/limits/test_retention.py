@@ -4,7 +4,6 @@ import json
 import re
 from pathlib import Path
 
-import pytest
 from local_cluster import Cluster, Json, Peer, job_path, wait_for
 
 
@@ -45,5 +44,4 @@ def test_an_export_names_what_it_lacks_and_a_pin_outlives_either_keeper(tmp_path
             assert export(pin["from"], pin["to"])[0] == list(range(pin["from"], pin["to"] + 1))
             keeper.restart()
             keeper.wait_ready()
-    if untold:
-        pytest.xfail(f"the export does not name the windows that it lacks: {untold}")
+    assert not untold, f"the export does not name the windows that it lacks: {untold}"
