@@ -92,6 +92,37 @@ that 10 reports were partial where 2 are usual; we think that the quartered grac
 Reading the guarantees against the scenarios also showed six stated limits that nothing tested on real processes. All six
 held (`limit_faults.py`). The checker did not know the five-minute one, and called its 19 windows `skipped`.
 
+## A review of the tests that had been loosened
+
+Four tests had been changed after they failed. Each was judged again from the promises alone.
+
+**The allowed clock error was not as strict.** It was a number given to the checker after the run, and it let that many seconds' events cross
+a window's edge. At 112 ms a whole slice fitted inside it, and only a worker's total was left, which is waived once the worker is listed anywhere.
+
+| option | why not, or why |
+|---|---|
+| Measure the offset, and keep the rule | Nobody picks the number, but a slice still fits in 112 ms. |
+| Use the offset that reports state | The product would set its own tolerance. |
+| Have the source count in 10 ms steps, and shift those | Tight, but a hundred times the records, and still off by the library's own error. |
+| Count the library's acknowledged segments | Chosen. Ten acknowledged slices fix a window's count exactly; with fewer, a report must count more or list the worker. No clock is involved. |
+
+The last fails for a slice that is empty because its source stalled, so the source notes its lag. The measured offset is still used, for delays and for a
+coarse check that events land in the right second. Times of two recorders are no longer compared at all. As a trial, two recorders ran 170 s with clocks 112 ms
+ahead and 25 ms behind, while peers were killed and paused. The recording passed; with 668 single slices then taken out of it, the checker named all 668.
+
+**The excuse for old windows was too wide.** It asked only that the next report came five minutes later, so a cluster that was merely that far behind could
+skip windows, also ones from before an outage. It now takes five minutes with no report, and the scenario demands that those events are counted as refused.
+
+**Exporting what is left of a range is right, but it was silent.** Asked for 19 windows, `export` wrote 5, with the same line and exit code as for a whole
+range. The changed test looked only at the API's windows. `tests/limits/test_retention.py` demands that the command names what is absent.
+
+**The eased load was disclosed, but only one of its scenarios was kept.** The single faults and the dead cluster had lost their lock-step form. With 100 workers on
+six cores of a busy machine, a killed leader now cost 1.6 s, and a minute's backlog took 13.3 s after a pause and 15.0 s after a kill, against a limit of 15.
+
+Going through the manual for untested claims found two more faults. A peer refused a ledger that had gone back, but forgot that when restarted, and then served its own
+reports followed by the other history's. And 128 idle jobs, half of the stated limit, took a core of each peer and fell behind without end, where 64 took a quarter.
+A full ledger cost no event, and writes resumed 8 s after it was emptied.
+
 ## Our own mistakes
 
 - The first disks had 600 MB, and peers keep 512 MiB free, so every segment was refused. All reports were honestly
@@ -102,5 +133,7 @@ held (`limit_faults.py`). The checker did not know the five-minute one, and call
 - We expected the first of two `give-up` orders for ledger members to succeed. It fails and says to repeat it, which is
   right, and the scenario now demands that.
 - A run that gave up on a slow backlog called the awaited windows `lost`. They are now `unreported`, and fail as before.
+- We demanded that reports tell of exactly the drops that the library counts. A segment that is dropped after one holder got it is reported whole, as the
+  manual says. The rule is now that counted and told add up to what was sent.
 - Timing whole runs with and without recording cannot show 2% on a shared machine. The busy job alternates stretches of
   under 3 ms and takes the median ratio. That leaves out the shipper's thread, whose CPU time is given beside it.

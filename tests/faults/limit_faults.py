@@ -63,7 +63,7 @@ def third_peer_cannot_be_removed(bed: Bed) -> None:
     bed.go_on()
 
 
-@scenario(replace(SAFE, complete=True), alone=True)
+@scenario(PROMPT, alone=True)
 def one_job_too_many(bed: Bed) -> None:
     """It is told so, and keeps its events until there is room. The recorded job is one of the others."""
 
@@ -79,6 +79,7 @@ def one_job_too_many(bed: Bed) -> None:
     with contextlib.ExitStack() as stack:
         others = [start(f"job {number}") for number in range(MOST_JOBS - 1)]
         wait_for(lambda: running() == MOST_JOBS, "all jobs to run")
+        bed.go_on(15)
         extra = start("extra")
         wait_for(lambda: str(MOST_JOBS) in extra.problem(), "the library to name the limit")
         assert extra.counters().buffered == 1, f"the job did not keep its event: {extra.counters()}"
