@@ -1,6 +1,7 @@
 #include "analysis/audit.hpp"
 
 #include <numeric>
+#include <unordered_map>
 
 #include "analysis/lives.hpp"
 #include "analysis/undelivered.hpp"
@@ -8,7 +9,7 @@
 namespace holdup::analysis {
 namespace {
 
-constexpr std::size_t kReceivers = 32, kWiderReceivers = 256, kMaxBalances = 16384;
+constexpr std::size_t kReceivers = 32, kWiderReceivers = 256, kStalledReceivers = 2048, kMaxBalances = 16384;
 constexpr int kWiderWindows = 6;
 // Above this many events in a window, earlier windows are audited only if much of the job has stopped.
 constexpr std::int64_t kLargeWindow = 2'000'000;
@@ -27,14 +28,23 @@ bool began_long_wait(const Observation& seen, const WorkerFacts& worker) {
   return worker.last().activity == segment::Activity::wait && wait >= kLongWait && wait < kLongWait + kWindowLength;
 }
 
-// Much of the job has stopped, or there is little to read.
-bool can_look_back(const Observation& seen) {
+// Whether this part of the workers are in long waits.
+bool have_stopped(const Observation& seen, Ratio part) {
   const auto waits = [&](const WorkerFacts& worker) { return seen.waiting_for(worker) >= kLongWait; };
-  return seen.total(&WorkerSummary::events) <= kLargeWindow ||
-         4 * std::ranges::count_if(seen.workers, waits) >= std::ssize(seen.workers);
+  return ratio(std::ranges::count_if(seen.workers, waits), std::ssize(seen.workers)) >= part;
 }
 
-// About the `most` receivers that lack most, from `from` on.
+bool can_look_back(const Observation& seen) {
+  return seen.total(&WorkerSummary::events) <= kLargeWindow || have_stopped(seen, percent(25));
+}
+
+// Where nobody works, nothing singles out the receiver that lacks a message, and there are few new events to read.
+bool is_at_a_standstill(const Observation& seen) {
+  const auto works = [](const WorkerFacts& worker) { return worker.last().busy > kSliceLength / 20; };
+  return have_stopped(seen, percent(25)) && std::ranges::none_of(seen.workers, works);
+}
+
+// About the `most` receivers that lack most, or all at a standstill, from `from` on.
 std::vector<Question> ask_about(const Observation& seen, std::vector<WorkerId> receivers, std::size_t most,
                                 Nanos from) {
   std::erase_if(receivers, [&](WorkerId id) { return !seen.workers[id].is_whole(); });
@@ -47,7 +57,8 @@ std::vector<Question> ask_about(const Observation& seen, std::vector<WorkerId> r
   const auto rank = [&](WorkerId id) {
     return std::tuple(seen.workers[id].deficit() <= 0, !is_awaited[id], -seen.waiting_for(seen.workers[id]), id);
   };
-  keep_first(receivers, most, [&](WorkerId a, WorkerId b) { return rank(a) < rank(b); });
+  keep_first(receivers, is_at_a_standstill(seen) ? kStalledReceivers : most,
+             [&](WorkerId a, WorkerId b) { return rank(a) < rank(b); });
   Audit audit;
   audit.receivers.assign(receivers.begin(), receivers.end());
   std::vector<Question> questions;
@@ -61,29 +72,29 @@ std::vector<Question> ask_about(const Observation& seen, std::vector<WorkerId> r
 class Books {
  public:
   Books(std::span<const WorkerId> receivers, std::size_t workers) : places_(workers, kNoPeer) {
-    if (receivers.size() > kWiderReceivers) throw Error("an audit names too many workers");
+    if (receivers.size() > kStalledReceivers) throw Error("an audit names too many workers");
     for (std::uint32_t place = 0; place < receivers.size(); ++place) {
       if (receivers[place] >= workers) throw Error("an audit names a worker outside the job");
       places_[receivers[place]] = place;
     }
-    links_.resize(workers * receivers.size());
+    links_.resize(receivers.size());
   }
 
   bool covers(WorkerId to) const { return places_[to] != kNoPeer; }
-  Balance& of(WorkerId from, WorkerId to, std::uint64_t ch) {
-    return links_[places_[to] * places_.size() + from].try_emplace(ch, Balance{from, to, ch}).first->second;
+  Balance& of(WorkerId from, WorkerId to, std::uint32_t ch) {
+    return links_[places_[to]].try_emplace(std::uint64_t{from} << 32U | ch, Balance{from, to, ch}).first->second;
   }
-  // In the order in which the receivers were named.
+  // In the order in which the receivers were named, and then of sender and channel.
   template <class Visit>
   void for_each(Visit visit) const {
-    for (const auto& link : links_) {
-      for (const auto& [ch, balance] : link) visit(balance);
+    for (const auto& inbox : links_) {
+      for (const auto& [key, balance] : std::map(inbox.begin(), inbox.end())) visit(balance);
     }
   }
 
  private:
   std::vector<std::uint32_t> places_;  // of the receivers, by worker
-  std::vector<std::map<std::uint64_t, Balance>> links_;
+  std::vector<std::unordered_map<std::uint64_t, Balance>> links_;
 };
 
 }  // namespace

@@ -43,12 +43,11 @@ Voice listen(const WorkerFacts& worker, const Member& member, Voice before) {
 }
 
 void time_quiet(const WorkerFacts& worker, char quiet, char usual, Member& member) {
-  constexpr int kLongest = '~' - '0';
   member.quiet = quiet - '0';
   member.usual_quiet = std::max(0, usual - '0' - (worker.total(&WorkerSummary::heard) > 0 ? 1 : 0));
   for (const WorkerSummary& slice : worker.slices) {
     if (slice.heard > 0) member.usual_quiet = std::max(member.usual_quiet, member.quiet);
-    member.quiet = slice.heard > 0 ? 0 : std::min(member.quiet + 1, kLongest);
+    member.quiet = slice.heard > 0 ? 0 : std::min(member.quiet + 1, Member::kLongestQuiet);
   }
 }
 

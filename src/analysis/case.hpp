@@ -8,6 +8,7 @@ namespace holdup::analysis {
 
 struct Member {
   enum class Absence { none, silent, dropped };
+  static constexpr int kLongestQuiet = '~' - '0';  // stands for any longer
 
   segment::Names names;
   Life life = Life::unborn;  // at the window's end

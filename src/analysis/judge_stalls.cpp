@@ -2,6 +2,7 @@
 #include <set>
 
 #include "analysis/judges.hpp"
+#include "analysis/undelivered.hpp"
 
 namespace holdup::analysis {
 namespace {
@@ -29,29 +30,17 @@ class StallJudge {
   explicit StallJudge(const Case& now)
       : now_(now), seen_(now.seen), patience_(std::max(kPatience, now.before.step / 2)) {
     for (const SlowLink& link : now.before.slow_links)
-      in_flight_ = std::max(in_flight_, link.steady ? 2 * link.delay : 0);
+      slow_flight_ = std::max(slow_flight_, link.steady ? 2 * link.delay : 0);
+    in_flight_ = std::max(in_flight_, slow_flight_);
     for (WorkerId id = 0; id < seen_.workers.size(); ++id) {
-      const WorkerFacts& worker = seen_.workers[id];
-      Crew& crew = crews_[now.crews[id]];
-      if (now.members[id].life == Life::ended || now.members[id].silent_slices > 0) continue;
-      ++crew.present;
-      const Nanos late_busy = worker.total(&WorkerSummary::busy) - worker.slices[0].busy - worker.slices[1].busy;
-      crew.working |= late_busy > kWindowLength / 200 || worker.last().activity == segment::Activity::lost;
-      crew.blocked |= worker.last().activity == segment::Activity::wait_on ||
-                      worker.last().activity == segment::Activity::wait_group;
-      crew.waits.push_back(seen_.waiting_for(worker));
-      crew.in_long_run |= seen_.running_for(worker) >= kPatience / 2;
-      if (now.members[id].life != Life::marking) continue;
-      crew.marks = true;
-      crew.outputs_stopped |=
-          worker.total(&WorkerSummary::outputs) == 0 && now.before.outputs > 0 && now.before.step == 0;
+      enlist(now.members[id], seen_.workers[id], crews_[now.crews[id]]);
     }
   }
 
   // A stall has one cause, and these come in order of how much they explain.
   std::vector<Finding> judge() const {
-    for (const auto find :
-         {&StallJudge::deadlock, &StallJudge::silent_worker, &StallJudge::endless_run, &StallJudge::dead_link}) {
+    for (const auto find : {&StallJudge::standing, &StallJudge::deadlock, &StallJudge::silent_worker,
+                            &StallJudge::endless_run, &StallJudge::dead_link}) {
       if (std::optional<Finding> finding = (this->*find)()) return {std::move(*finding)};
     }
     return {};
@@ -60,9 +49,42 @@ class StallJudge {
  private:
   struct Crew {
     int present = 0;
-    bool working = false, blocked = false, in_long_run = false, marks = false, outputs_stopped = false;
+    bool working = false, blocked = false, in_long_run = false;
+    bool talking = false;  // some worker is heard about as often as usual
+    bool novel = false;    // some worker's time goes on more than its usual work on the side
+    bool marks = false, outputs_stopped = false;
+    bool thinned = false;  // some worker has ended, or its events are lacking
+    bool has_gap = false;  // what some worker is doing is unknown
     std::vector<Nanos> waits;
   };
+
+  void enlist(const Member& member, const WorkerFacts& worker, Crew& crew) const {
+    const segment::Activity activity = worker.last().activity;
+    const bool lost = activity == segment::Activity::lost && member.silent_slices == 0;
+    crew.thinned |= member.life == Life::ended || member.absence != Member::Absence::none;
+    if (member.life == Life::ended) return;
+    crew.has_gap |= lost || (member.silent_slices > 0 && member.voice != Voice::unseen);
+    if (member.silent_slices > 0) return;
+    ++crew.present;
+    const Nanos busy = worker.total(&WorkerSummary::busy);
+    // One that has lost its events stays so until it next runs or waits, which in a stall is never.
+    const bool works = busy - worker.slices[0].busy - worker.slices[1].busy > kWindowLength / 200;
+    crew.working |= works || (lost && (member.quiet < kSlicesPerWindow || member.voice == Voice::none));
+    crew.blocked |= activity == segment::Activity::wait_on || activity == segment::Activity::wait_group;
+    crew.in_long_run |= seen_.running_for(worker) >= kPatience / 2;
+    crew.talking |= member.voice != Voice::none && !overdue(member);
+    crew.novel |= works && (ratio(worker.total(&WorkerSummary::aside), busy) < percent(90) ||
+                            !now_.before.habits.contains(seen_.ops[worker.last().op]));
+    crew.waits.push_back(seen_.waiting_for(worker));
+    if (member.life != Life::marking) return;
+    crew.marks = true;
+    crew.outputs_stopped |= now_.before.step > 0
+                                ? seen_.waiting_for(worker) >= in_flight_
+                                : worker.total(&WorkerSummary::outputs) == 0 && now_.before.outputs > 0;
+  }
+
+  // It has not been heard for longer than is usual between two of its turns.
+  static bool overdue(const Member& member) { return member.quiet >= std::max(kLeastQuiet, 2 * member.usual_quiet); }
 
   const Crew& crew_of(WorkerId worker) const { return crews_.at(now_.crews[worker]); }
 
@@ -71,6 +93,35 @@ class StallJudge {
     if (crew.present == 0 || crew.working) return false;
     return std::ranges::max(crew.waits) >= patience_ ||
            (now_.before.step == 0 && now_.before.busy > kWindowLength / 10);
+  }
+
+  // It moved so lately that what it then sent may still be on a slow link, however old its other messages are.
+  bool may_resume(const Crew& crew) const {
+    return slow_flight_ >= kPatience / 2 && !crew.waits.empty() && std::ranges::min(crew.waits) < slow_flight_;
+  }
+
+  // Some still work, but only on the side: most wait, or else nobody talks any more.
+  bool marks_time(const Crew& crew) const {
+    if (crew.present == 0 || crew.in_long_run) return false;
+    return median(crew.waits) >= in_flight_ || !(crew.talking || crew.novel);
+  }
+
+  // A stall lasts until something moves. Workers that end or fall silent meanwhile only take the evidence with them.
+  std::optional<Finding> standing() const {
+    for (const Track& track : now_.before.tracks) {
+      Finding finding = track.finding;
+      if (finding.culprit.kind != Kind::stalled || track.windows == 0 || finding.strength != Strength::overwhelming)
+        continue;
+      const WorkerId stuck_worker = finding.cycle.empty() ? finding.witness_to : finding.cycle.front();
+      const WorkerFacts& worker = seen_.workers.at(stuck_worker);
+      const bool has_moved = worker.total(&WorkerSummary::received) + worker.total(&WorkerSummary::busy) > 0;
+      const bool has_left = now_.before.lives[stuck_worker] == static_cast<char>(Life::ended);
+      const Crew& crew = crew_of(stuck_worker);
+      if (!crew.thinned || crew.present == 0 || crew.working || has_moved || has_left) continue;
+      finding.evidence.front().value += kWindowLength / kMillisecond;
+      return finding;
+    }
+    return std::nullopt;
   }
 
   // The worker that this one has long been blocked by.
@@ -124,11 +175,10 @@ class StallJudge {
                                      [](const WorkerSummary& s) { return s.heard > 0; });
       if (member.silent_slices < kSlicesPerWindow - 2 || heard) continue;
       const bool fell_quiet = member.voice == Voice::regular || member.voice == Voice::unseen;
-      // While the job still works, it may only be between two of its turns.
-      const bool overdue = member.quiet >= std::max(kLeastQuiet, 2 * member.usual_quiet);
-      const bool ignores_mail =
-          fell_quiet && overdue && now_.before.step == 0 && worker.last().addressed + worker.slices[8].addressed > 0;
-      const bool missed = stopped(crew) && (fell_quiet || crew.blocked || member.voice == Voice::rare);
+      const bool ignores_mail = fell_quiet && overdue(member) && now_.before.step == 0 &&
+                                worker.last().addressed + worker.slices[8].addressed > 0;
+      const bool missed = stopped(crew) ? fell_quiet || crew.blocked || member.voice == Voice::rare
+                                        : member.voice == Voice::regular && overdue(member) && marks_time(crew);
       if (waited_on[id] == 0 && !missed && !(ignores_mail && (silent == 1 || crew.outputs_stopped))) continue;
       const Nanos waited = std::max(waited_on[id], missed ? median(crew.waits) : 0);
       suspects.emplace_back(waited_on[id] == 0, member.voice == Voice::unseen, id,
@@ -145,7 +195,20 @@ class StallJudge {
           other == id || (!a.process.empty() && a.process == b.process) || (!a.host.empty() && a.host == b.host);
       if (indirect && other_alive_unseen == alive_unseen && !together) return std::nullopt;
     }
+    // A link that died between two others, before it fell quiet, would have stopped it too.
+    for (const Undelivered& message : now_.arrears.messages) {
+      const int quiet = now_.members[id].quiet;
+      const bool came_first = quiet < Member::kLongestQuiet && message.age >= (quiet - 1) * kSliceLength;
+      if (came_first && looks_lost(message) && now_.crews[message.to] == now_.crews[id]) return std::nullopt;
+    }
     return stuck({Kind::silent_worker, static_cast<int>(id)}, waited);
+  }
+
+  // By more signs than a message has that is left aside while its receiver waits for another.
+  bool looks_lost(const Undelivered& message) const {
+    return message.next_in_line && !message.overtaken && (message.passed_over || message.alone) &&
+           message.interval > 0 && now_.members[message.from].silent_slices == 0 &&
+           seen_.workers[message.to].last().activity == segment::Activity::wait;
   }
 
   // A thread that hangs inside an operator, while its process still ships segments.
@@ -200,8 +263,8 @@ class StallJudge {
           seen_.workers[message.to].last().activity == segment::Activity::wait || idle_much(message.to);
       if (!is_ready || !judged.insert(now_.crews[message.to]).second) continue;
       const Crew& crew = crew_of(message.to);
-      if (message.age < time_to_arrive(message) || !(stopped(crew) || starves(message)) || gaps_in_crew(message.to))
-        continue;
+      if (message.age < time_to_arrive(message) || !(stopped(crew) || starves(message))) continue;
+      if ((crew.has_gap && !looks_lost(message)) || may_resume(crew)) continue;
       Finding finding =
           stuck({Kind::stalled, static_cast<int>(message.from), static_cast<int>(message.to)}, message.age);
       finding.message = {message.ch, message.seq};
@@ -234,11 +297,17 @@ class StallJudge {
     const bool waits = seen_.waiting_for(seen_.workers[message.to]) >= in_flight_;
     const bool takes_others =
         message.passed_over && idle_much(message.to) && !seen_.links.contains({message.from, message.to});
-    if (crew.marks) return crew.outputs_stopped && (waits || takes_others);
-    // With no outputs to show the harm, nothing else may explain it.
+    if (crew.marks && !crew.outputs_stopped) return false;
+    if (crew.marks && now_.before.step == 0) return waits || takes_others;
+    // With no outputs to show the harm at once, nothing else may explain it.
     const Member& receiver = now_.members[message.to];
     if (receiver.bystander || !receiver.feeds_outputs || crew.in_long_run || message.overtaken) return false;
-    return message.alone && (takes_others || (waits && message.next_in_line && message.interval > 0));
+    // A sender whose messages several receivers hold back is ahead of its like, as when a checkpoint is aligned.
+    const auto held_too = [&](const Undelivered& other) {
+      return other.from == message.from && other.to != message.to && other.age >= kLongWait;
+    };
+    return (takes_others && message.alone && std::ranges::none_of(now_.arrears.messages, held_too)) ||
+           (waits && looks_lost(message));
   }
 
   bool idle_much(WorkerId id) const {
@@ -248,22 +317,13 @@ class StallJudge {
                                times(kWindowLength, percent(90));
   }
 
-  bool gaps_in_crew(WorkerId worker) const {
-    for (WorkerId other = 0; other < now_.members.size(); ++other) {
-      const Member& member = now_.members[other];
-      if (now_.crews[other] == now_.crews[worker] && member.silent_slices > 0 && member.voice != Voice::unseen)
-        return true;
-    }
-    return false;
-  }
-
   // Everyone has stopped, and somebody waits on a worker that has nothing to do.
   std::optional<Finding> unanswered_wait() const {
     std::optional<Finding> longest;
     std::pair<bool, Nanos> best;
     for (WorkerId id = 0; id < seen_.workers.size(); ++id) {
       const std::optional<WorkerId> on = blocker(id, in_flight_);
-      if (!on || !stopped(crew_of(id)) || gaps_in_crew(id)) continue;
+      if (!on || !stopped(crew_of(id)) || crew_of(id).has_gap || may_resume(crew_of(id))) continue;
       if (seen_.workers[*on].last().activity == segment::Activity::wait_on) continue;
       // Others queue up behind the first within microseconds, and may even be ahead of it. But the idle worker, in
       // turn, is waiting to hear from the one that it has already answered.
@@ -281,6 +341,7 @@ class StallJudge {
   const Observation& seen_;
   Nanos patience_;
   Nanos in_flight_ = std::max(kPatience, 2 * now_.before.step);  // for this long, a message may yet arrive
+  Nanos slow_flight_ = 0;  // the same, as far as it is owed to links that are known to be slow
   std::map<WorkerId, Crew> crews_;
 };
 

@@ -121,19 +121,17 @@ bool still_lacked(const Observation& seen, const Undelivered& message) {
 
 Arrears close_audit(const Observation& seen, const std::vector<Question>& questions,
                     const std::vector<std::string>& answers) {
-  // Going from the last slice to the first, a receive is known before the sends that it answers. Receives are read one
-  // slice ahead, since a clock that is a little off can put them before their sends.
+  // All receives come first, since a clock that is off can put one before its send.
   std::map<WorkerId, Inbox> inboxes;
+  std::vector<Balances> slices;
+  for (std::size_t i = 0; i < questions.size(); ++i)
+    note_receives(slices.emplace_back(unpack<Balances>(answers[i])), slice_start(questions[i].slice), inboxes);
+  // A message may have been taken in any gap that follows it.
   std::set<WorkerId> unsure;
-  Balances later;
-  for (std::size_t i = questions.size(); i-- > 0;) {
-    auto slice = unpack<Balances>(answers[i]);
-    note_receives(slice, slice_start(questions[i].slice), inboxes);
-    note_sends(later, slice_start(questions[i].slice + 1), unsure, inboxes);
-    unsure.insert(slice.unsure.begin(), slice.unsure.end());
-    later = std::move(slice);
+  for (std::size_t i = slices.size(); i-- > 0;) {
+    unsure.insert(slices[i].unsure.begin(), slices[i].unsure.end());
+    note_sends(slices[i], slice_start(questions[i].slice), unsure, inboxes);
   }
-  note_sends(later, slice_start(questions.front().slice), unsure, inboxes);
 
   Arrears arrears;
   for (const auto& [to, inbox] : inboxes) read_inbox(seen, to, inbox, arrears);

@@ -80,6 +80,28 @@ TEST(Stall, AReceiverThatShutsSeveralInputsHasNoDeadLink) {
   expect_never(reports(fan(arrives), 10), "stalled");
 }
 
+TEST(Stall, ASenderThatAllHoldBackHasNoDeadLink) {
+  expect_never(reports(fan([](WorkerId from, WorkerId, Nanos time) { return from != 1 || time < ms(3300); }), 10),
+               "stalled");
+}
+
+TEST(Stall, AMessageMayWaitLongBehindSlowOnes) {
+  Script script(4);
+  for (WorkerId id = 0; id < 4; ++id) script.wait(id, 0);
+  // Worker 3 wants this one only when 0 and 1 are done. Their messages take 1.7 s.
+  hand_over(script, 2, ms(3000), 3, kLost);
+  for (int turn = 0; turn < 8; ++turn) {
+    const Nanos sent = ms(10) + turn * ms(1705);
+    hand_over(script, turn % 2, sent, 1 - turn % 2, sent + ms(1700));
+  }
+  for (Nanos time = ms(20); time < ms(1000); time += ms(20)) {
+    hand_over(script, 3, time, 2, time);
+    hand_over(script, 2, time + ms(5), 0, time + ms(5));
+  }
+  const std::vector<Json> all = reports(script, 13);
+  expect_never({all.begin() + 4, all.end()}, "stalled");
+}
+
 TEST(Stall, AStarvedReceiverIsNamedWhileTheOthersFlow) {
   Script script(4);
   for (WorkerId id = 0; id < 4; ++id) script.wait(id, 0);
@@ -124,6 +146,62 @@ TEST(Stall, AMessageHasTwoOfItsLinksOwnStepsToArrive) {
     time += ms(2800) + delay;
   }
   expect_never(reports(script, 24), "stalled");
+}
+
+TEST(Stall, AReceiveThatIsStampedBeforeItsSendIsNoLoss) {
+  Script script(2);
+  script.wait(1, 0);
+  hand_over(script, 0, ms(900), 1, ms(500));
+  expect_never(reports(script, 5), "stalled");
+}
+
+// Workers pass a message round, each 100 ms, until the one from `last` at 2.7 s is lost.
+Script ring(WorkerId workers, WorkerId last) {
+  Script script(workers);
+  for (WorkerId id = 0; id < workers; ++id) {
+    for (Nanos step = ms(100); step <= ms(2700); step += ms(100)) {
+      const Nanos time = step + id * kMicrosecond;
+      hand_over(script, id, time, (id + 1) % workers, id == last && step == ms(2700) ? kLost : time + ms(5));
+    }
+  }
+  // Its receiver is the last to wait.
+  script.run((last + 1) % workers, ms(2750), "tidy");
+  script.wait((last + 1) % workers, ms(2751));
+  return script;
+}
+
+TEST(Stall, AtAStandstillEveryReceiverIsAudited) { EXPECT_EQ(named(reports(ring(300, 150), 5)[4]), "stalled 150>151"); }
+
+TEST(Stall, ItStandsWhenOtherWorkersEndOrFallSilent) {
+  Script script = ring(5, 1);
+  script[4].silent_from = ms(6000);
+  script.add(0, ms(7500), Kind::end);
+  const std::vector<Json> all = reports(script, 10);
+  for (const int window : {5, 7, 9}) EXPECT_EQ(named(all[window]), "stalled 1>2");
+}
+
+// Three workers talk in a ring until worker 0 freezes.
+Script ring_that_freezes() {
+  Script script(3);
+  for (Nanos time = ms(50); time < ms(4000); time += ms(50)) {
+    for (WorkerId id = 0; id < 3; ++id) hand_over(script, id, time + ms(5) * id, (id + 1) % 3, time + ms(5) * id);
+  }
+  script[0].silent_from = ms(4000);
+  return script;
+}
+
+TEST(Stall, AnotherWorkersLostEventsDoNotHideAFrozenOne) {
+  Script script = ring_that_freezes();
+  script.add(2, ms(3990), Kind::lost, 0, 5);
+  EXPECT_EQ(named(reports(script, 7)[6]), "silent_worker");
+}
+
+TEST(Stall, BackgroundWorkDoesNotHideAFrozenWorker) {
+  Script script = ring_that_freezes();
+  for (Nanos time = ms(20); time < ms(8000); time += time < ms(4000) ? ms(50) : ms(2)) {
+    for (const WorkerId id : {1, 2}) script.run(id, time, "compact");
+  }
+  EXPECT_EQ(named(reports(script, 7)[6]), "silent_worker");
 }
 
 TEST(Stall, AWorkerWithoutTelemetryMayBeQuietBetweenItsTurns) {
