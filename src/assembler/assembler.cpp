@@ -15,7 +15,7 @@ constexpr Nanos kAnyoneAfter = 10 * kSecond;
 constexpr Nanos kCheckEvery = 100 * kMillisecond;
 // A job's windows are analysed side by side, as far as their decoded slices fit in the peers' memory.
 constexpr int kLeastWindowsAtOnce = 2, kWindowsAtOnce = 8;
-constexpr std::uint64_t kEventsAtOncePerPeer = 45'000'000;
+constexpr std::uint64_t kEventsAtOncePerPeer = 64'000'000;
 
 }  // namespace
 
