@@ -13,6 +13,7 @@ const MEASURES = {
   pause_us: ["Longest pause", value => duration(value / 1e6)],
   delay_us: ["Link delay", value => duration(value / 1e6)],
   busy_percent: ["Busy", value => `${count(value)}%`],
+  path_percent: ["On the path", value => `${count(value)}%`],
   waited_ms: ["Waited for", value => duration(value / 1e3)],
 };
 

@@ -5,46 +5,66 @@ namespace {
 
 constexpr std::size_t kDebtsRemembered = 16;
 constexpr Ratio kFlatOut = percent(85);
+constexpr Nanos kSlack = kWindowLength / 50;
 constexpr Ratio kMostDebt = 60 * kOne, kLeastDebt = percent(10);
 
-// Each worker's work in its main operator over its like's. It is 0 for one that is busy with something that nobody else
-// does, such as restoring its state.
-std::vector<Ratio> relative_loads(const Case& now, const Workload& load) {
-  const std::vector<int> instances = now.seen.instances();
-  std::map<std::string, std::int64_t> typical;
-  for (const auto& [op, stage] : load.stages) typical[op] = stage.typical(&Instance::work);
-  std::vector<Ratio> loads(now.members.size(), kOne);
-  for (WorkerId id = 0; id < loads.size(); ++id) {
-    const OpUse* use = now.seen.workers[id].main_use();
-    if (use == nullptr) continue;
-    const auto stage = load.stages.find(now.seen.ops[use->op]);
-    const Instance* instance = stage == load.stages.end() ? nullptr : stage->second.find(id);
-    if (instance != nullptr) loads[id] = ratio(instance->work, typical[stage->first]);
-    const auto habit = now.before.habits.find(now.seen.ops[use->op]);
-    const bool shared = habit != now.before.habits.end() && habit->second.instances > 1;
-    if (instances[use->op] == 1 && !shared) loads[id] = 0;
+// How one worker keeps up with its like.
+struct Pace {
+  Ratio load = kOne;    // its work over theirs
+  bool behind = false;  // it had no time to spare, so work that it did not do is waiting for it
+};
+
+// Its operators count by the time that they take its like. The load is 0 for a worker that is busy with something that
+// nobody else does, such as restoring its state.
+std::vector<Pace> measure_paces(const Case& now, const Workload& load) {
+  const std::size_t workers = now.members.size();
+  std::vector<Nanos> done(workers), due(workers);
+  std::vector<bool> awaits_input(workers);  // its like do
+  for (const auto& [op, stage] : load.stages) {
+    if (load.fillers.contains(op)) continue;
+    const std::int64_t cost = stage.typical_cost(), work = stage.typical(&Instance::work);
+    std::vector<Nanos> idle;
+    for (const Instance& instance : stage.instances)
+      idle.push_back(now.seen.workers[instance.worker].total(&WorkerSummary::idle));
+    const bool paced = median(idle) >= kSlack;
+    for (const Instance& instance : stage.instances) {
+      done[instance.worker] += time_for(instance.work, cost);
+      due[instance.worker] += time_for(work, cost);
+      if (paced) awaits_input[instance.worker] = true;
+    }
   }
-  return loads;
+  const std::vector<int> instances = now.seen.instances();
+  std::vector<Pace> paces(workers);
+  for (WorkerId id = 0; id < workers; ++id) {
+    const WorkerFacts& worker = now.seen.workers[id];
+    const OpUse* use = worker.main_use();
+    if (use == nullptr) continue;
+    const auto habit = now.before.habits.find(now.seen.ops[use->op]);
+    const bool shared = instances[use->op] > 1 || (habit != now.before.habits.end() && habit->second.instances > 1);
+    paces[id].load = !shared ? 0 : due[id] > 0 ? ratio(done[id], due[id]) : kOne;
+    paces[id].behind = of_window(worker.total(&WorkerSummary::busy)) >= kFlatOut ||
+                       (awaits_input[id] && worker.total(&WorkerSummary::idle) == 0 &&
+                        now.members[id].absence == Member::Absence::none);
+  }
+  return paces;
 }
 
-Ratio next_debt(Ratio debt, Ratio load, Ratio busy) {
+Ratio next_debt(Ratio debt, Pace pace) {
   // Back-pressure holds its like back too, so it fell further behind than they show.
-  if (load >= percent(110)) return debt - (load - kOne) / 2;
-  if (busy < kFlatOut) return debt / 4;
-  return load < percent(85) ? std::min(kMostDebt, debt + kOne - load) : debt - debt / 8;
+  if (pace.load >= percent(110)) return debt - (pace.load - kOne) / 2;
+  if (!pace.behind) return debt / 4;
+  return pace.load < percent(85) ? std::min(kMostDebt, debt + kOne - pace.load) : debt - debt / 8;
 }
 
 }  // namespace
 
 void reckon_backlogs(const Case& now, const Workload& load, History& next) {
-  const std::vector<Ratio> loads = relative_loads(now, load);
+  const std::vector<Pace> paces = measure_paces(now, load);
   std::vector<std::pair<Ratio, WorkerId>> debts;
-  for (WorkerId id = 0; id < loads.size(); ++id) {
+  for (WorkerId id = 0; id < paces.size(); ++id) {
     const Member& member = now.members[id];
     const bool frozen = member.silent_slices == kSlicesPerWindow && member.voice == Voice::regular;
-    const Ratio busy = of_window(now.seen.workers[id].total(&WorkerSummary::busy));
-    const Ratio debt =
-        frozen ? next_debt(now.before.debt_of(id), 0, kOne) : next_debt(now.before.debt_of(id), loads[id], busy);
+    const Ratio debt = next_debt(now.before.debt_of(id), frozen ? Pace{0, true} : paces[id]);
     if (debt >= kLeastDebt) debts.emplace_back(debt, id);
   }
   keep_first(debts, kDebtsRemembered, std::greater());

@@ -3,6 +3,8 @@
 namespace holdup::analysis {
 namespace {
 
+constexpr std::int64_t kFewMessages = 20;
+
 // Among a few instances, one or two that have slowed down as well would hide the suspect. They are left out if some
 // other is as fast as the operator has always been.
 void drop_fellow_sufferers(std::vector<std::int64_t>& costs, const Habit& habit) {
@@ -20,6 +22,12 @@ void add_other(Contrast& c, const Case& now, const Workload& load, const Instanc
   c.longest_runs.push_back(instance.longest_run);
   c.busy.push_back(load.busy[instance.worker]);
   c.mail.push_back(now.seen.workers[instance.worker].total(&WorkerSummary::addressed));
+}
+
+// Work whose output is buffered can look like a filler, but more of it comes with more messages.
+bool gets_more_mail(const Case& now, const Workload& load, const Group& group, const Contrast& c) {
+  const std::int64_t mail = standing_of(now, load, group).addressed / std::ssize(group);
+  return mail >= kFewMessages + times(quantile(c.mail, percent(75)), percent(130));
 }
 
 }  // namespace
@@ -57,9 +65,24 @@ std::vector<Contrast> contrast(const Case& now, const Workload& load, const Grou
     c.ours.runs /= members;
     c.typical_cost = median(c.costs);
     c.typical_work = c.works.empty() ? c.ours.work : median(c.works);
+    c.typical_runs = stage.typical(&Instance::runs);
+    c.filler = load.fillers.contains(c.op) && !gets_more_mail(now, load, group, c);
     contrasts.push_back(std::move(c));
   }
   return contrasts;
+}
+
+Standing standing_of(const Case& now, const Workload& load, const Group& group) {
+  Standing standing;
+  for (const WorkerId worker : group) {
+    const WorkerFacts& facts = now.seen.workers[worker];
+    standing.share = std::min(kOne, standing.share + times(load.shares[worker], now.members[worker].dilution));
+    standing.busy = std::max(standing.busy, load.busy[worker]);
+    standing.addressed += facts.total(&WorkerSummary::addressed);
+    standing.received += facts.total(&WorkerSummary::received);
+    standing.sent += facts.total(&WorkerSummary::sent);
+  }
+  return standing;
 }
 
 bool stands_out(std::int64_t value, std::vector<std::int64_t> like) {

@@ -57,7 +57,8 @@ struct Finding {
   int like = 0;      // how many it was compared with
   int members = 0;   // the workers or links that it stands for
   std::vector<Evidence> evidence;
-  bool stale = false;  // it did nothing in this window by which to judge it afresh
+  Nanos run_pause = 0;  // the latest pause that fell inside a run, where no network can have caused it
+  bool stale = false;   // it did nothing in this window by which to judge it afresh
   bool direction_unsure = false, both_ways = false;
   bool may_be_wider = false;  // queues hide the delay of the links that would tell
   std::vector<int> cycle;

@@ -8,18 +8,21 @@ namespace holdup::analysis {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Culprit, kind, worker, to, process, host, to_host, op)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Evidence, measure, value, typical, others, past)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Finding, culprit, strength, witness, witness_to, op, share, excess, gain, like,
-                                   members, evidence, direction_unsure, both_ways, may_be_wider, cycle, message)
+                                   members, evidence, run_pause, direction_unsure, both_ways, may_be_wider, cycle,
+                                   message)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Track, finding, strengths, windows, accused, unseen)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SlowLink, from, to, delay, steady, unseen, needed)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Undelivered, from, to, ch, seq, age, interval, next_in_line, passed_over, overtaken,
                                    alone)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Arrears, messages, due)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Habit, cost, scatter, longest_run, busy, work, counts_records, instances, windows)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Habit, cost, longest_run, busy, work, fullest, counts_records, instances, windows)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Scatter, cost, size, samples)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Lead, op, worker, trait, odds, level, unseen)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PooledOp, time, records, runs)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Pool, ops, shares, busy, windows)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(History, lives, voices, quiet, usual_quiet, shared, crews, arrears, tracks,
-                                   recovering, debts, pauses, slow_links, usual_delays, habits, pool, step, outputs,
-                                   busy)
+                                   recovering, debts, pauses, slow_links, usual_delays, habits, scatters, leads,
+                                   fillers, pool, step, outputs, busy)
 // NOLINTEND(bugprone-macro-parentheses)
 
 namespace {

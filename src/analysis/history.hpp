@@ -5,6 +5,7 @@
 #include <map>
 #include <nlohmann/json_fwd.hpp>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -33,18 +34,46 @@ struct Track {
   int windows = 0;        // for how many in a row it has been a finding
   bool accused = false;   // ever
   int unseen = 0;         // for how many its evidence has been stale
+
+  static char digit(Strength strength) { return static_cast<char>('0' + static_cast<int>(strength)); }
+  // In how many of the last `span` windows the evidence was at least this strong.
+  std::ptrdiff_t count(std::size_t span, Strength strength) const {
+    return std::count_if(strengths.end() - std::min(span, strengths.size()), strengths.end(),
+                         [&](char c) { return c >= digit(strength); });
+  }
 };
 
 // How one operator usually behaves.
 struct Habit {
   std::int64_t cost = 0;  // picoseconds for a record, or for a run if it counts none
-  Ratio scatter = 0;      // how far a typical instance's cost is from that
   Nanos longest_run = 0;  // of a typical instance in a window
   Ratio busy = 0;         // the part of a window that it spends there
   std::int64_t work = 0;  // of all instances in a window, as in Instance
+  Ratio fullest = 0;      // the most work of any instance, over a typical one's
   bool counts_records = false;
   int instances = 0;
   int windows = 0;  // that this rests on, up to a few
+};
+
+// Of a run: the time for a unit of work, or the units that it holds.
+enum class Trait { cost, size };
+
+// The standard deviation of the logarithm of one operator's single runs. It begins as a cautious guess.
+struct Scatter {
+  Ratio cost = percent(20), size = percent(20);
+  int samples = 3;  // that this rests on, up to a few hundred
+
+  Ratio of(Trait trait) const { return trait == Trait::cost ? cost : size; }
+};
+
+// An instance whose runs have lately exceeded its like's.
+struct Lead {
+  std::string op;
+  WorkerId worker = 0;
+  Trait trait = Trait::cost;
+  Ratio odds = 0;   // the logarithm of those against chance
+  Ratio level = 0;  // by how much, roughly
+  int unseen = 0;   // windows since it last finished a run
 };
 
 // Sums that fade, for each worker. Times are in microseconds.
@@ -80,6 +109,9 @@ struct History {
   std::vector<SlowLink> slow_links;
   std::vector<Nanos> usual_delays;  // quantiles
   std::map<std::string, Habit> habits;
+  std::map<std::string, Scatter> scatters;
+  std::vector<Lead> leads;
+  std::set<std::string> fillers;  // the operators with which workers fill their waits
   Pool pool;
   Nanos step = 0;  // roughly, in a job whose runs are long; otherwise 0
   // In a usual window.
@@ -87,6 +119,15 @@ struct History {
   Nanos busy = 0;
 
   Ratio debt_of(WorkerId worker) const { return debts.contains(worker) ? debts.at(worker) : 0; }
+  // Or null.
+  const Track* track_of(const Culprit& culprit) const {
+    const auto track = std::ranges::find(tracks, culprit, [](const Track& t) { return t.finding.culprit; });
+    return track == tracks.end() ? nullptr : &*track;
+  }
+  bool accuses(const Culprit& culprit) const {
+    const Track* track = track_of(culprit);
+    return track != nullptr && track->windows > 0;
+  }
   // For how many windows something may go unobserved before it is forgotten.
   int patience() const { return static_cast<int>(3 + std::min(3 * step / kWindowLength, Nanos{120})); }
 };

@@ -8,6 +8,7 @@ constexpr int kLeastHabit = 2;
 // How busy a stage's workers are in it and in all, and how busy the other workers of their crews are.
 struct Pressure {
   std::vector<Ratio> inside, in_all, outside;
+  std::int64_t addressed = 0, received = 0;  // its workers' messages
 };
 
 Pressure pressure_on(const Case& now, const Workload& load, const Stage& stage) {
@@ -19,6 +20,8 @@ Pressure pressure_on(const Case& now, const Workload& load, const Stage& stage) 
     pressure.inside.push_back(
         std::min(pressure.in_all.back(), ratio(instance.time, times(kWindowLength, load.windows))));
     crews[now.crews[instance.worker]] = true;
+    pressure.addressed += now.seen.workers[instance.worker].total(&WorkerSummary::addressed);
+    pressure.received += now.seen.workers[instance.worker].total(&WorkerSummary::received);
   }
   for (WorkerId worker = 0; worker < now.members.size(); ++worker) {
     const bool counts = crews[now.crews[worker]] && now.members[worker].absence == Member::Absence::none;
@@ -29,12 +32,22 @@ Pressure pressure_on(const Case& now, const Workload& load, const Stage& stage) 
 
 // It has workers of its own, which are all at their limit while the rest of the job is not.
 Strength as_bottleneck(const Pressure& pressure) {
-  if (pressure.outside.empty() || 4 * pressure.outside.size() < pressure.inside.size()) return Strength::none;
+  // A coordinator or two always have time to spare, so beside them it must also be falling behind.
+  const bool swamped = ratio(pressure.addressed, pressure.received) >= percent(115);
+  if (pressure.outside.empty() || (4 * pressure.outside.size() < pressure.inside.size() && !swamped))
+    return Strength::none;
   const Ratio inside = median(pressure.inside);
   const Ratio lead = inside - median(pressure.outside);
   if (quantile(pressure.inside, percent(25)) < percent(70) || inside < percent(78) || lead < percent(10))
     return Strength::none;
   return inside >= percent(85) && lead >= percent(17) ? Strength::strong : Strength::fading;
+}
+
+// One worker runs it while the others wait, in a job that would go a fifth faster if it took half as long.
+Strength as_serial(const Case& now, const Pressure& pressure, Ratio share) {
+  if (pressure.inside.size() != 1 || pressure.outside.size() < 2 || now.active < percent(97)) return Strength::none;
+  if (pressure.inside.front() > times(share, percent(125))) return Strength::none;
+  return share >= percent(33) ? Strength::fair : share >= percent(25) ? Strength::fading : Strength::none;
 }
 
 // Its cost over its usual cost, or 0 if that is not known.
@@ -72,7 +85,7 @@ Finding judge_stage(const Case& now, const Workload& load, const std::string& op
   finding.share = share;
   finding.members = static_cast<int>(stage.instances.size());
   if (finding.members == 1) finding.witness = stage.instances.front().worker;
-  if (now.of_active(share) >= percent(slowness_of(now, op, stage) >= 2 * kOne ? 25 : 40))
+  if (now.of_active(share) >= percent(slowness_of(now, op, stage) >= 2 * kOne ? 12 : 40))
     finding.strength = as_slowed(now, load, op, pressure);
   if (finding.strength != Strength::none) {
     const std::int64_t cost = stage.typical_cost();
@@ -80,10 +93,16 @@ Finding judge_stage(const Case& now, const Workload& load, const std::string& op
     finding.excess = times(now.of_active(share), ratio(cost - past, cost));
     finding.evidence.push_back({stage.cost_measure(), to_nanos(cost), to_nanos(past), {}, to_nanos(past)});
   }
-  if (const Strength strength = as_bottleneck(pressure); strength != Strength::none) {
+  if (const Strength strength = as_bottleneck(pressure);
+      strength != Strength::none && now.of_active(share) >= percent(20)) {
     finding.evidence.push_back(
         {"busy_percent", median(pressure.inside) / percent(1), median(pressure.outside) / percent(1)});
     finding.strength = std::max(finding.strength, strength);
+  }
+  if (finding.strength == Strength::none) {
+    finding.strength = as_serial(now, pressure, share);
+    finding.evidence.push_back({"path_percent", share / percent(1),
+                                ratio(now.active - share, kOne * std::ssize(pressure.outside)) / percent(1)});
   }
   return finding;
 }
@@ -95,7 +114,7 @@ std::vector<Finding> judge_stages(const Case& now, const Workload& load) {
   std::vector<Finding> findings;
   for (OpId op = 0; op < on_path.size(); ++op) {
     const Ratio share = ratio(on_path[op], kWindowLength);
-    if (now.of_active(share) < percent(20) || !load.stages.contains(now.seen.ops[op])) continue;
+    if (now.of_active(share) < percent(12) || !load.stages.contains(now.seen.ops[op])) continue;
     findings.push_back(judge_stage(now, load, now.seen.ops[op], share));
   }
   return findings;

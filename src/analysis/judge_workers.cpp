@@ -1,6 +1,7 @@
-#include "analysis/contrast.hpp"
+#include "analysis/chance.hpp"
 #include "analysis/judges.hpp"
 #include "analysis/pauses.hpp"
+#include "analysis/skew.hpp"
 
 namespace holdup::analysis {
 namespace {
@@ -8,46 +9,24 @@ namespace {
 using Kind = Culprit::Kind;
 
 constexpr std::size_t kSuspects = 8, kBusiest = 4;
-constexpr std::int64_t kFewRuns = 4 * Instance::kParts, kManyRuns = 8 * Instance::kParts;
-
-// What is known of a group apart from its operators.
-struct Standing {
-  Ratio share = 0;  // of its crew's active path, over the windows that are pooled
-  Ratio busy = 0;   // of its busiest member
-  std::int64_t addressed = 0, received = 0;
-};
-
-// By what factor the messages sent are undercounted, because their senders' events are missing.
-Ratio unseen_mail(const Case& now) {
-  std::int64_t heard = 0, unseen = 0;
-  for (WorkerId id = 0; id < now.members.size(); ++id) {
-    const WorkerFacts& worker = now.seen.workers[id];
-    heard += worker.total(&WorkerSummary::heard);
-    if (now.members[id].absence == Member::Absence::none) continue;
-    unseen += std::max<std::int64_t>(0, worker.total(&WorkerSummary::heard) - worker.total(&WorkerSummary::sent));
-  }
-  return heard > unseen ? ratio(heard, heard - unseen) : kOne;
-}
-
-// A stage that has slowed leaves backlogs, and the worker with the largest takes longest to clear its own.
-bool is_slowed_stage(const Track& track) {
-  return track.accused && track.finding.culprit.kind == Kind::slow_operator && track.finding.evidence.front().past > 0;
-}
-
 constexpr int kWarmUpWindows = 3;
+constexpr std::int64_t kFewRuns = 4 * Instance::kParts, kManyRuns = 8 * Instance::kParts;
 
 class WorkerJudge {
  public:
   WorkerJudge(const Case& now, const Workload& load, const Workload& window)
-      : now_(now), load_(load), window_(window), deaf_(find_deaf_spells(now)), unseen_mail_(unseen_mail(now)) {}
+      : now_(now),
+        load_(load),
+        window_(window),
+        leads_(weigh_runs(now.before, load, window, true)),
+        stops_(find_stops(now)) {}
 
   std::vector<Finding> judge() const {
     std::vector<Finding> findings;
     Group explained;
     for (const WorkerId worker : suspects()) {
       if (explained.contains(worker)) continue;
-      Finding finding = judge_shared_cause(worker, explained);
-      if (finding.strength == Strength::none) finding = judge_group({worker}, {.worker = static_cast<int>(worker)});
+      Finding finding = judge_suspect(worker, explained);
       if (finding.strength != Strength::none || finding.stale) findings.push_back(std::move(finding));
     }
     return findings;
@@ -79,7 +58,7 @@ class WorkerJudge {
     add_top(load_.shares, kSuspects);
     add_top(load_.busy, kBusiest);
     add_top(time_lost(), kBusiest);
-    add_top(deaf_, 2);
+    add_top(stops_, 2);
     for (const Track& track : now_.before.tracks) {
       if (const Kind kind = track.finding.culprit.kind; kind == Kind::slow_worker || kind == Kind::skew)
         chosen.push_back(track.finding.witness);
@@ -100,53 +79,84 @@ class WorkerJudge {
     return group;
   }
 
-  // Whether at least two members do real work, and nearly all of those are slow.
-  bool all_slow(const Group& group, const std::vector<Contrast>& contrasts) const {
-    std::vector<Ratio> slowness;
+  enum class Extent { unseen, part, unclear, whole };
+
+  // A group is slow as a whole if at least two members do real work, and nearly all of those are slow beyond chance.
+  Extent extent_of(const Group& group, bool accused) const {
+    const std::vector<Contrast> contrasts = contrast(now_, load_, group);
+    std::vector<Ratio> slowness, certainties;
     for (const WorkerId worker : group) {
       Nanos time = 0, normal = 0;
+      Ratio certain = 0;
       for (const Contrast& c : contrasts) {
         const Instance* instance = c.stage->find(worker);
         if (instance == nullptr) continue;
         time += instance->time;
         normal += c.time_if_normal(instance->work);
+        Contrast own = {.op = c.op, .stage = c.stage, .ours = *instance, .typical_cost = c.typical_cost};
+        certain += beyond_chance(now_.before, own, Trait::cost) ? kOne : certainty(leads_, c, {worker}, Trait::cost);
       }
-      if (time > times(kWindowLength / 200, load_.windows)) slowness.push_back(ratio(time, normal) - kOne);
+      if (time <= times(kWindowLength / 200, load_.windows)) continue;
+      slowness.push_back(ratio(time, normal) - kOne);
+      certainties.push_back(certain);
     }
-    if (slowness.size() < 2) return false;
-    return quantile(slowness, percent(12)) > std::clamp(std::ranges::max(slowness) / 4, percent(10), percent(50));
+    if (slowness.size() < 2) return Extent::unseen;
+    const Ratio least = quantile(slowness, percent(12)), most = std::ranges::max(slowness);
+    const Ratio certain = quantile(certainties, percent(12));
+    if (accused && certain >= percent(30) && least > most / 8) return Extent::whole;
+    if (least <= std::clamp(times(most, percent(40)), percent(10), percent(50))) return Extent::part;
+    const auto alone = [&](WorkerId worker) {
+      return now_.before.accuses({Kind::slow_worker, static_cast<int>(worker)});
+    };
+    if (certain >= percent(std::ranges::any_of(group, alone) ? 100 : 50)) return Extent::whole;
+    return certain >= percent(15) || 2 * least > most ? Extent::unclear : Extent::part;
   }
 
-  // The worker's host, or failing that its process, if all of it is slow.
-  Finding judge_shared_cause(WorkerId worker, Group& explained) const {
+  // A new process loads and compiles its code for a second or two, and a restart would only repeat that. Unlike a
+  // fault, that gets better from one window to the next.
+  bool may_be_warming_up(const Finding& finding) const {
+    const auto habit = now_.before.habits.find(finding.op);
+    if (load_.pooled || (habit != now_.before.habits.end() && habit->second.windows >= kWarmUpWindows)) return false;
+    const Track* track = now_.before.track_of(finding.culprit);
+    return track == nullptr || std::ssize(track->strengths) + 1 < kWarmUpWindows || track->finding.op != finding.op ||
+           ratio(finding.evidence.front().value, track->finding.evidence.front().value) < percent(85);
+  }
+
+  // The worker's host, or failing that its process, if all of it is slow; or else the worker. While it is unclear how
+  // much is slow, nothing new is accused.
+  Finding judge_suspect(WorkerId worker, Group& explained) const {
     const segment::Names& names = now_.members[worker].names;
     const Group process = neighbours(worker, &segment::Names::process);
     const Group host = neighbours(worker, &segment::Names::host);
+    Strength most = Strength::overwhelming;
     for (const Group* group : {&host, &process}) {
-      if (group->size() < 2 || !all_slow(*group, contrast(now_, load_, *group))) continue;
+      if (group->size() < 2) continue;
       const bool whole_host = group == &host && host != process;
-      Finding finding = judge_group(*group, {.process = whole_host ? "" : names.process, .host = names.host});
-      if (finding.strength == Strength::none || finding.culprit.kind != Kind::slow_worker) continue;
+      const Culprit place{Kind::slow_worker, kNobody, kNobody, whole_host ? "" : names.process, names.host};
+      const bool accused = now_.before.accuses(place);
+      const Extent extent = extent_of(*group, accused);
+      if (const Track* track = now_.before.track_of(place);
+          extent == Extent::unseen && track != nullptr && (accused || track->count(1, Strength::weak) > 0)) {
+        Finding finding{place};
+        for (const WorkerId member : *group) finding.share += now_.members[member].share;
+        finding.stale = load_.pooled || (track->unseen < 2 && finding.share >= percent(50));
+        explained.insert(group->begin(), group->end());
+        return finding;
+      }
+      if (accused || extent == Extent::unclear) most = Strength::fading;
+      if (extent != Extent::whole) continue;
+      Finding finding = judge_group(*group, place);
+      if ((finding.strength == Strength::none && !(accused && finding.stale)) || finding.culprit != place) continue;
       explained.insert(group->begin(), group->end());
       finding.witness = worker;
-      // A new process loads and compiles its code for a second or two, and a restart would only repeat that.
-      const auto habit = now_.before.habits.find(finding.op);
-      if (!load_.pooled && (habit == now_.before.habits.end() || habit->second.windows < kWarmUpWindows))
-        finding.strength = std::min(finding.strength, Strength::weak);
+      if (!finding.stale && may_be_warming_up(finding)) finding.strength = std::min(finding.strength, Strength::weak);
+      if (!accused) finding.strength = std::min(finding.strength, most);
       return finding;
     }
-    return {};
-  }
-
-  Standing standing_of(const Group& group) const {
-    Standing standing;
-    for (const WorkerId worker : group) {
-      standing.share = std::min(kOne, standing.share + times(load_.shares[worker], now_.members[worker].dilution));
-      standing.busy = std::max(standing.busy, load_.busy[worker]);
-      standing.addressed += now_.seen.workers[worker].total(&WorkerSummary::addressed);
-      standing.received += now_.seen.workers[worker].total(&WorkerSummary::received);
-    }
-    return standing;
+    Finding finding = judge_group({worker}, {Kind::slow_worker, static_cast<int>(worker)});
+    if (finding.culprit.kind == Kind::slow_worker && !now_.before.accuses(finding.culprit))
+      finding.strength = std::min(finding.strength, most);
+    return finding;
   }
 
   Finding judge_group(const Group& group, Culprit culprit) const {
@@ -155,13 +165,18 @@ class WorkerJudge {
     finding.members = static_cast<int>(group.size());
     for (const WorkerId worker : group) finding.share += now_.members[worker].share;
     const std::vector<Contrast> contrasts = contrast(now_, load_, group);
-    if (contrasts.empty()) return finding;
-    Standing standing = standing_of(group);
+    // While the job waits for it, its like may have nothing to do that it could be compared with.
+    const Track* track = now_.before.track_of(finding.culprit);
+    finding.stale = !load_.pooled && track != nullptr && track->unseen < 2 && finding.share >= percent(50) &&
+                    std::ranges::count(contrasts, track->finding.op, &Contrast::op) == 0;
+    if (contrasts.empty() || finding.stale) return finding;
+    Standing standing = standing_of(now_, load_, group);
 
     // Work that a loaded worker has no time left for is not a saving, so only surpluses count.
-    Nanos time = 0, slowness = 0, load = 0;
+    Nanos time = 0, slowness = 0, load = 0, filled = 0;
     for (const Contrast& c : contrasts) {
       time += c.ours.time;
+      filled += c.filler ? c.time_if_normal(c.ours.work) : 0;
       slowness += c.lost_to_slowness();
       load += std::max<Nanos>(0, c.lost_to_load());
     }
@@ -169,6 +184,7 @@ class WorkerJudge {
     const bool skewed = load > slowness;
     finding.culprit.kind = skewed ? Kind::skew : Kind::slow_worker;
     const Contrast& worst = worst_of(contrasts, finding.culprit);
+    if (!worst.filler) time -= filled;
     // A path has one start for each output, so a worker that holds up a few of many others gets little of it.
     if (standing.share > 0 && standing.busy >= percent(95)) standing.share = std::max(standing.share, percent(30));
 
@@ -177,16 +193,23 @@ class WorkerJudge {
     finding.excess = times(standing.share, std::min(kOne, ratio(skewed ? load : slowness, time)));
     finding.evidence = {worst.cost_evidence(now_.before), worst.work_evidence()};
     if (skewed) std::ranges::reverse(finding.evidence);
-    finding.strength =
-        skewed ? weigh_skew(worst, finding, standing) : weigh_slowness(worst, finding.excess, standing.busy);
+    finding.strength = skewed ? weigh_skew(now_, load_, worst, finding, standing)
+                              : weigh_slowness(worst, finding.excess, standing.busy);
     if (!skewed && contradicted(worst, contrasts)) finding.strength = std::min(finding.strength, Strength::weak);
+    if (may_be_chance(worst, group, skewed)) finding.strength = std::min(finding.strength, Strength::fading);
     if (load_.pooled) {
       check_latest(group, worst, finding);
     } else if (group.size() == 1 && (!skewed || finding.strength < Strength::weak)) {
-      weigh_pauses(contrasts, standing, finding);
+      weigh_pauses(now_, stops_, contrasts, standing, finding);
     }
     if (group.size() == 1) finding.excess = ratio(finding.excess, now_.members[finding.witness].dilution);
     return finding;
+  }
+
+  bool may_be_chance(const Contrast& c, const Group& group, bool skewed) const {
+    const Trait trait = skewed ? Trait::size : Trait::cost;
+    if (skewed && c.by_number()) return false;
+    return certainty(leads_, c, group, trait) < kOne && (load_.pooled || !beyond_chance(now_.before, c, trait));
   }
 
   // Runs that count no records may differ in size, so they are poor evidence beside counted work at a normal speed.
@@ -212,63 +235,15 @@ class WorkerJudge {
     const std::int64_t cost = std::max(pooled.typical_cost, like_ended_too ? stage->second.typical_cost() : 0);
     const bool sideline =
         median(pooled.times) < times(kWindowLength / 25, load_.windows) && pooled.slowness() < percent(1000);
-    const bool by_chance = finding.culprit.kind != Kind::skew && ratio(latest.cost(), cost) < reach_of_chance(pooled);
     if ((finding.culprit.kind == Kind::skew ? load : ratio(latest.cost(), cost)) < percent(112)) {
       finding.strength = Strength::none;
-    } else if (sideline || by_chance) {
+    } else if (sideline) {
       finding.strength = std::min(finding.strength, Strength::fading);
-    } else if (latest.longest_run >= kWindowLength && finding.strength >= Strength::weak) {
-      finding.strength = Strength::strong;  // each sighting is a whole step
+    } else if (finding.strength >= Strength::weak && !(finding.culprit.kind == Kind::skew && pooled.by_number()) &&
+               latest.longest_run >= kWindowLength) {
+      // Its runs have already been weighed one by one, and each is a whole step.
+      finding.strength = latest.overdue || group.size() > 1 ? Strength::strong : Strength::overwhelming;
     }
-  }
-
-  // A run is no pause just for being as slow as the worker's others, or for holding more records, as they do when a
-  // worker has a backlog.
-  static Nanos longest_to_expect(const Contrast& c) {
-    const Nanos other_runs = scale(c.ours.time - c.ours.longest_run, Instance::kParts, c.ours.runs - Instance::kParts);
-    const Nanos their_runs =
-        scale(c.stage->typical(&Instance::time), Instance::kParts, c.stage->typical(&Instance::runs));
-    const Ratio size = ratio(ratio(c.ours.work, c.ours.runs), ratio(c.typical_work, c.stage->typical(&Instance::runs)));
-    const Ratio longer =
-        std::max({kOne, size, 8 * other_runs >= c.ours.longest_run ? ratio(other_runs, their_runs) : 0});
-    return std::max(times(quantile(c.longest_runs, percent(75)), longer), other_runs);
-  }
-
-  // A pause adds little to the time for a record, but all that passes through the worker waits for it. It may fall in a
-  // run, or in a wait.
-  void weigh_pauses(const std::vector<Contrast>& contrasts, const Standing& standing, Finding& finding) const {
-    const auto overrun = [](const Contrast& c) { return c.ours.longest_run - quantile(c.longest_runs, percent(75)); };
-    const Contrast& worst = *std::ranges::max_element(contrasts, {}, overrun);
-    const Nanos usual = std::max(longest_to_expect(worst), quantile(deaf_, percent(75)));
-    const Nanos in_run =
-        overrun(worst) >= kLeastPause && worst.ours.longest_run >= 4 * usual ? worst.ours.longest_run : 0;
-    const Nanos pause = std::max(in_run, deaf_[finding.witness]);
-    if (pause < kLeastPause || pause < 4 * usual || worst.longest_runs.empty()) return;
-    if (now_.seen.workers[finding.witness].most(&WorkerSummary::clock_uncertainty) >= pause / 2) return;
-    if (pause < 2 * common_pause(now_, finding.witness)) return;
-
-    const Ratio share = std::max(standing.share, now_.of_active(ratio(pause, kWindowLength)) / 2);
-    const Strength strength = share < percent(3)                               ? Strength::fading
-                              : pause < 2 * kLeastPause                        ? Strength::weak
-                              : pause < 4 * kLeastPause || share < percent(10) ? Strength::fair
-                                                                               : Strength::strong;
-    const bool slow_anyway = finding.culprit.kind == Kind::slow_worker && finding.strength >= Strength::weak;
-    if (slow_anyway && times(finding.excess, kWindowLength) > 4 * times(standing.share, pause)) return;
-    finding.strength = slow_anyway ? std::max(finding.strength, strength) : strength;
-    finding.culprit.kind = Kind::slow_worker;
-    if (!slow_anyway)
-      finding.op = std::ranges::max_element(contrasts, {}, [](const Contrast& c) { return c.ours.time; })->op;
-    finding.excess = std::max(finding.excess, std::min(share, now_.of_active(ratio(pause, kWindowLength))));
-    finding.evidence.insert(finding.evidence.begin(), {"pause_us", pause / kMicrosecond, usual / kMicrosecond});
-  }
-
-  // How slow a healthy instance can look, when its runs are few or of unknown size. One window's handful of others may
-  // be close together by luck, so this goes by the operator's past.
-  Ratio reach_of_chance(const Contrast& c) const {
-    const auto habit = now_.before.habits.find(c.op);
-    const bool well_measured = c.stage->counts_records && c.ours.runs >= kManyRuns;
-    if (well_measured || habit == now_.before.habits.end()) return kOne;
-    return kOne + (c.instances >= 4 ? 3 : 6) * habit->second.scatter;  // the mean of four scatters half as far
   }
 
   // One name may cover phases that have nothing in common, some of them serial. A few uncounted runs are no evidence
@@ -280,14 +255,19 @@ class WorkerJudge {
   }
 
   Strength weigh_slowness(const Contrast& c, Ratio excess, Ratio busy) const {
+    // The path understates the harm where a queue builds before the worker, and where few paths start in a long step.
+    // Elsewhere a machine that is a little slower than the rest, as one always is, holds nothing up.
+    const Ratio least = percent(load_.pooled || busy >= percent(55) ? 3 : 6);
     const Ratio slowness = c.slowness();
     // A few uncounted runs that dwarf all others are other work under the same name, such as a serial section.
     if (!c.stage->counts_records && slowness >= 100 * kOne && c.ours.runs <= kFewRuns) return Strength::none;
     // Small batches cost more for each record, but then they add up to less time.
-    if (c.ours.time < times(median(c.times), percent(90))) return Strength::none;
-    if (slowness < percent(112) || excess < percent(1)) return Strength::none;
+    const bool whole_batches =
+        c.stage->counts_records && ratio(c.load(), ratio(c.ours.runs, c.typical_runs)) >= percent(90);
+    if (!whole_batches && c.ours.time < times(median(c.times), percent(90))) return Strength::none;
+    if (slowness < percent(112) || excess < least / 2) return Strength::none;
     const bool apart = deviations(c.ours.cost(), c.costs) >= 4 && stands_out(c.ours.cost(), c.costs);
-    if (slowness < std::max(percent(118), reach_of_chance(c)) || excess < percent(3) || !apart) return Strength::fading;
+    if (slowness < percent(118) || excess < least || !apart) return Strength::fading;
     if (changes_work(c)) return Strength::fading;
     if (busy < percent(15) && slowness < percent(200)) return Strength::fading;
     if (slowness < percent(135) || excess < percent(6)) return Strength::weak;
@@ -299,58 +279,9 @@ class WorkerJudge {
                                                                                                : Strength::strong;
   }
 
-  Strength weigh_skew(const Contrast& c, const Finding& finding, const Standing& standing) const {
-    // A worker that takes more messages than it is sent is only clearing a backlog.
-    const Ratio fresh = standing.received < 50
-                            ? kOne
-                            : std::min(ratio(times(standing.addressed, unseen_mail_), standing.received), percent(200));
-    const Ratio load = times(c.load(), fresh);
-    if (std::min(load, c.load()) < percent(115) || finding.excess < percent(2) || standing.busy < percent(50))
-      return Strength::none;
-    if (4 * now_.before.debt_of(finding.witness) > c.load() - kOne && accused_of(finding.culprit) == nullptr)
-      return Strength::none;
-    if (std::ranges::any_of(now_.before.tracks, is_slowed_stage) && accused_of(finding.culprit) == nullptr)
-      return Strength::none;
-    const std::int64_t runs = c.stage->typical(&Instance::runs);
-    const std::int64_t more = c.ours.runs - runs;
-    const bool by_number = 2 * ratio(more, runs) > c.load() - kOne;
-    if (by_number && !load_.pooled && !fed_more(c, finding, standing)) return Strength::none;
-    const bool apart = stands_out(times(c.ours.work, std::min(kOne, fresh)), c.works);
-    if (load < percent(122) || finding.excess < percent(5) || !apart) return Strength::fading;
-    if (standing.busy < percent(70) && load < percent(200)) return Strength::fading;
-    // Partitions are seldom even, which is harmless while the fullest has time to spare and the job waits for input.
-    if (standing.busy < percent(80) && load < percent(160) && now_.active < percent(97)) return Strength::fading;
-    // A few more runs may be chance.
-    if (by_number && scale(more, more, Instance::kParts) < 12 * runs)
-      return load_.pooled ? Strength::fading : Strength::weak;
-    return load < percent(135)                                   ? Strength::weak
-           : load < percent(170) || finding.excess < percent(15) ? Strength::fair
-                                                                 : Strength::strong;
-  }
-
-  // More runs are a load only if something imposes them: more messages, or outside input that keeps it busy while its
-  // like are not. A source that catches up after an incident, or a worker that fills its waits, chooses its runs.
-  bool fed_more(const Contrast& c, const Finding& finding, const Standing& standing) const {
-    const auto incident = now_.before.recovering.find(finding.witness);
-    const bool recovering = incident != now_.before.recovering.end();
-    if (recovering && incident->second != c.op) return false;
-    const WorkerFacts& worker = now_.seen.workers[finding.witness];
-    const bool aside = ratio(worker.total(&WorkerSummary::aside), worker.total(&WorkerSummary::busy)) >= percent(90);
-    if (aside && standing.received > 0 && !c.stage->counts_records) return false;
-    if (ratio(standing.addressed, std::max<std::int64_t>(median(c.mail), 1)) >= percent(105)) return true;
-    return standing.busy >= percent(85) && median(c.busy) < percent(95) &&
-           (!recovering || accused_of(finding.culprit) != nullptr);
-  }
-
-  const Track* accused_of(const Culprit& culprit) const {
-    const auto same = [&](const Track& track) { return track.windows > 0 && track.finding.culprit == culprit; };
-    const auto track = std::ranges::find_if(now_.before.tracks, same);
-    return track == now_.before.tracks.end() ? nullptr : &*track;
-  }
-
   // The operator that loses most time. An accusation keeps its operator against one that loses only a little more.
   const Contrast& worst_of(const std::vector<Contrast>& contrasts, const Culprit& culprit) const {
-    const Track* track = accused_of(culprit);
+    const Track* track = now_.before.accuses(culprit) ? now_.before.track_of(culprit) : nullptr;
     return *std::ranges::max_element(contrasts, {}, [&](const Contrast& c) {
       const Nanos lost = culprit.kind == Kind::skew ? c.lost_to_load() : c.lost_to_slowness();
       return track != nullptr && track->finding.op == c.op ? 2 * lost : lost;
@@ -360,8 +291,8 @@ class WorkerJudge {
   const Case& now_;
   const Workload& load_;
   const Workload& window_;
-  std::vector<Nanos> deaf_;
-  Ratio unseen_mail_;
+  std::vector<Lead> leads_;
+  std::vector<Nanos> stops_;
 };
 
 }  // namespace

@@ -109,6 +109,7 @@ struct OpUse {
   WorkerId worker = 0;
   OpId op = 0;
   Nanos busy = 0;
+  Nanos looping = 0;  // in runs that touch no message and follow a run of the same operator
   Nanos done_time = 0, done_longest = 0;
   std::int64_t done_records = 0, done_runs = 0;
   Nanos woken_time = 0;  // the part of `done_time` and of `done_runs` that a waking receive began, with no `run` event

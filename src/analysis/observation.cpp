@@ -9,6 +9,7 @@ void add_use(WorkerFacts& worker, const OpUse& use) {
   auto sum = std::ranges::lower_bound(worker.uses, use.op, {}, &OpUse::op);
   if (sum == worker.uses.end() || sum->op != use.op) sum = worker.uses.insert(sum, {use.worker, use.op});
   sum->busy += use.busy;
+  sum->looping += use.looping;
   sum->done_time += use.done_time;
   sum->done_longest = std::max(sum->done_longest, use.done_longest);
   sum->done_records += use.done_records;

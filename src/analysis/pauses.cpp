@@ -16,8 +16,7 @@ bool same_process(const Case& now, WorkerId a, WorkerId b) {
   return a == b || (!ours.process.empty() && ours.process == theirs.process && ours.host == theirs.host);
 }
 
-}  // namespace
-
+// How long a pause two other processes than this worker's have had lately; or 0.
 Nanos common_pause(const Case& now, WorkerId worker) {
   std::vector<Nanos> others;
   for (const auto& [other, pause] : now.before.pauses) {
@@ -25,6 +24,85 @@ Nanos common_pause(const Case& now, WorkerId worker) {
   }
   keep_first(others, 2, std::greater());
   return others.size() < 2 ? 0 : others.back();
+}
+
+// A run is no pause just for being as slow as the worker's others, or for holding more records, as they do when a
+// worker has a backlog.
+Nanos longest_to_expect(const Contrast& c) {
+  const Nanos other_runs = scale(c.ours.time - c.ours.longest_run, Instance::kParts, c.ours.runs - Instance::kParts);
+  const Nanos their_runs = scale(c.stage->typical(&Instance::time), Instance::kParts, c.typical_runs);
+  const Ratio size = ratio(ratio(c.ours.work, c.ours.runs), ratio(c.typical_work, c.typical_runs));
+  const Ratio longer = std::max({kOne, size, 8 * other_runs >= c.ours.longest_run ? ratio(other_runs, their_runs) : 0});
+  return std::max(times(quantile(c.longest_runs, percent(75)), longer), other_runs);
+}
+
+Strength strength_of_pause(Nanos pause, Ratio share) {
+  if (share < percent(3)) return Strength::fading;
+  if (pause < 2 * kLeastPause) return Strength::weak;
+  return pause < 4 * kLeastPause || share < percent(10) ? Strength::fair : Strength::strong;
+}
+
+bool explains(Nanos pause, Nanos delay) { return pause > 0 && 4 * delay <= 5 * pause; }
+
+}  // namespace
+
+Nanos pause_in(const Finding& finding) {
+  const bool pauses = finding.culprit.kind == Culprit::Kind::slow_worker && !finding.evidence.empty() &&
+                      finding.evidence.front().measure == "pause_us";
+  return pauses ? finding.evidence.front().value * kMicrosecond : 0;
+}
+
+std::vector<Nanos> find_stops(const Case& now) {
+  std::vector<Nanos> stops = find_deaf_spells(now), known(stops.size());
+  for (const Track& track : now.before.tracks) {
+    if (track.finding.run_pause > 0) known.at(track.finding.witness) = track.finding.run_pause;
+  }
+  for (const auto& [ends, delays] : now.seen.links) {
+    const Nanos wait = delays.waited_most;
+    if (explains(known[ends.second], wait) && 3 * wait >= known[ends.second] && wait >= 10 * delays.least)
+      stops[ends.second] = std::max(stops[ends.second], wait);
+  }
+  return stops;
+}
+
+bool is_echo_of_pauses(const Case& now, const Finding& finding, const std::vector<Finding>& findings) {
+  const Culprit& culprit = finding.culprit;
+  if (culprit.kind != Culprit::Kind::slow_link && culprit.kind != Culprit::Kind::slow_network) return false;
+  const auto link = now.seen.links.find({finding.witness, finding.witness_to});
+  if (link == now.seen.links.end()) return false;
+  const auto echoes = [&](const Finding& other) {
+    return other.witness == finding.witness_to && explains(other.run_pause, link->second.waited_most) &&
+           10 * link->second.least <= other.run_pause;
+  };
+  return culprit.worker != kNobody &&
+         (culprit.to != kNobody || culprit.worker == static_cast<int>(finding.witness_to)) &&
+         (std::ranges::any_of(findings, echoes) || std::ranges::any_of(now.before.tracks, echoes, &Track::finding));
+}
+
+void weigh_pauses(const Case& now, const std::vector<Nanos>& stops, const std::vector<Contrast>& contrasts,
+                  const Standing& standing, Finding& finding) {
+  const auto overrun = [](const Contrast& c) { return c.ours.longest_run - quantile(c.longest_runs, percent(75)); };
+  const Contrast& worst = *std::ranges::max_element(contrasts, {}, overrun);
+  const Nanos usual_stop = quantile(stops, percent(75)), stop = stops[finding.witness];
+  const Nanos usual = std::max(longest_to_expect(worst), usual_stop);
+  const Nanos in_run =
+      overrun(worst) >= kLeastPause && worst.ours.longest_run >= 4 * usual ? worst.ours.longest_run : 0;
+  const Nanos pause = std::max(in_run, stop >= std::max(4 * usual_stop, 2 * usual) ? stop : 0);
+  if (pause < kLeastPause || worst.longest_runs.empty()) return;
+  if (now.seen.workers[finding.witness].most(&WorkerSummary::clock_uncertainty) >= pause / 2) return;
+  if (pause < 2 * common_pause(now, finding.witness)) return;
+
+  const Track* track = now.before.track_of({Culprit::Kind::slow_worker, static_cast<int>(finding.witness)});
+  finding.run_pause = in_run > 0 || track == nullptr ? in_run : track->finding.run_pause;
+  const bool slow_anyway = finding.culprit.kind == Culprit::Kind::slow_worker && finding.strength >= Strength::weak;
+  if (slow_anyway && times(finding.excess, kWindowLength) > 4 * times(standing.share, pause)) return;
+  const Ratio part = now.of_active(ratio(pause, kWindowLength)), share = std::max(standing.share, part / 2);
+  finding.strength = std::max(slow_anyway ? finding.strength : Strength::none, strength_of_pause(pause, share));
+  finding.culprit.kind = Culprit::Kind::slow_worker;
+  if (!slow_anyway)
+    finding.op = std::ranges::max_element(contrasts, {}, [](const Contrast& c) { return c.ours.time; })->op;
+  finding.excess = std::max(finding.excess, std::min(share, part));
+  finding.evidence.insert(finding.evidence.begin(), {"pause_us", pause / kMicrosecond, usual / kMicrosecond});
 }
 
 void remember_pauses(const Case& now, const Workload& window, History& next) {

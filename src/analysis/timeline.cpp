@@ -48,7 +48,7 @@ bool is_receive(segment::Kind kind) { return kind == segment::Kind::recv; }
 
 // The runs of one operator that have ended, and that began in one way: with a `run`, or with a waking receive.
 struct Runs {
-  Nanos time = 0, longest = 0;
+  Nanos time = 0, longest = 0, looping = 0;
   std::int64_t count = 0;
   Nanos unfinished = 0;  // the busy time that `time` lacks; negative if a run began before the slice
   unsigned __int128 records = 0;
@@ -156,7 +156,10 @@ class Builder {
   // A run that a gap or the slice's end cuts short is not `done`.
   void end_run(Offset now, bool done) {
     const Nanos length = now - since_;
-    if (!in_touch_) summary_.aside += length;
+    if (!in_touch_) {
+      summary_.aside += length;
+      if (Nanos{runs_.back().begin} < since_) total_->looping += length;
+    }
     if (!done || (length | records_) == 0) [[unlikely]] {
       total_->unfinished += length;
       return;
@@ -269,6 +272,7 @@ class Builder {
     return {.worker = worker_,
             .op = op,
             .busy = named.time + named.unfinished + woken.time + woken.unfinished,
+            .looping = named.looping,
             .done_time = named.time + woken.time,
             .done_longest = std::max(named.longest, woken.longest),
             .done_records =

@@ -1,48 +1,52 @@
 #include "analysis/verdict.hpp"
 
 #include "analysis/backlog.hpp"
+#include "analysis/chance.hpp"
 #include "analysis/judges.hpp"
 #include "analysis/pauses.hpp"
 
 namespace holdup::analysis {
 namespace {
 
-constexpr std::size_t kTracks = 6, kWindowsRemembered = 5;
+constexpr std::size_t kTracks = 6, kWindowsRemembered = 7;
 constexpr int kHabitWindows = 8;
-
-char digit(Strength strength) { return static_cast<char>('0' + static_cast<int>(strength)); }
-
-// In how many of the last `windows` the evidence was at least this strong.
-std::ptrdiff_t count(const Track& track, std::size_t windows, Strength strength) {
-  const std::string& all = track.strengths;
-  return std::count_if(all.end() - std::min(windows, all.size()), all.end(),
-                       [&](char c) { return c >= digit(strength); });
-}
 
 // Where runs are uneven, some worker stands out in most windows, and seldom the same one.
 bool suspicion_wanders(const History& before) {
   const auto came_and_went = [](const Track& track) {
     return track.finding.culprit.kind == Culprit::Kind::slow_worker && !track.accused &&
-           count(track, kWindowsRemembered, Strength::fair) > 0 && count(track, 1, Strength::weak) == 0;
+           track.count(5, Strength::fair) > 0 && track.count(1, Strength::weak) == 0;
   };
   return std::ranges::count_if(before.tracks, came_and_went) >= 2;
+}
+
+// Pauses need not fall in every window.
+bool comes_and_goes(const Track& track) {
+  const std::string& all = track.strengths;
+  const auto seen = [](char c) { return c >= Track::digit(Strength::weak); };
+  const auto gap = std::find_if_not(std::ranges::find_if(all, seen), all.end(), seen);
+  const bool fitful = pause_in(track.finding) > 0 || (track.finding.culprit.kind == Culprit::Kind::slow_worker &&
+                                                      track.count(kWindowsRemembered, Strength::strong) >= 3);
+  return fitful && std::any_of(gap, all.end(), seen);
 }
 
 // An accusation that is `patient` outlives its evidence by a window. A `wary` one needs longer to begin.
 bool holds(const Track& track, bool patient, bool wary) {
   using enum Strength;
+  if (track.windows > 0 && patient && comes_and_goes(track)) return track.count(3, weak) > 0;
   if (track.windows > 0)
-    return patient ? count(track, 2, weak) > 0 || count(track, 2, fading) == 2 : count(track, 1, fading) == 1;
-  if (track.accused && count(track, 4, weak) >= 2 && count(track, 1, weak) == 1) return true;
-  if (count(track, 1, overwhelming) == 1) return true;
-  if (wary) return count(track, 3, strong) == 3 || count(track, 4, weak) == 4;
-  if (count(track, 1, strong) == 1 && count(track, 2, weak) == 2) return true;
-  return count(track, 1, weak) == 1 &&
-         (count(track, 5, weak) >= 4 || (count(track, 4, weak) >= 3 && count(track, 4, fair) >= 2));
+    return patient ? track.count(2, weak) > 0 || track.count(2, fading) == 2 : track.count(1, fading) == 1;
+  if (track.accused && track.count(4, weak) >= 2 && track.count(1, weak) == 1) return true;
+  if (track.count(1, overwhelming) == 1) return true;
+  if (comes_and_goes(track) && track.count(1, weak) == 1 && track.count(kWindowsRemembered, weak) >= 3) return true;
+  if (wary) return track.count(3, strong) == 3 || track.count(4, weak) == 4;
+  if (track.count(1, strong) == 1 && track.count(2, weak) == 2) return true;
+  return track.count(1, weak) == 1 &&
+         (track.count(5, weak) >= 4 || (track.count(4, weak) >= 3 && track.count(4, fair) >= 2));
 }
 
 void record(Track& track, const Finding& finding) {
-  track.strengths += digit(finding.strength);
+  track.strengths += Track::digit(finding.strength);
   if (track.strengths.size() > kWindowsRemembered) track.strengths.erase(0, 1);
   if (finding.strength >= Strength::weak || (finding.strength == Strength::fading && finding.op == track.finding.op))
     track.finding = finding;
@@ -90,7 +94,7 @@ std::vector<Track> follow(const Case& now, const std::vector<Finding>& findings)
     track.accused |= track.windows > 0;
   }
   std::erase_if(tracks,
-                [](const Track& t) { return t.windows == 0 && count(t, kWindowsRemembered, Strength::weak) == 0; });
+                [](const Track& t) { return t.windows == 0 && t.count(kWindowsRemembered, Strength::weak) == 0; });
   // One that is already the verdict keeps its place against a slightly larger rival.
   const auto rank = [](const Track& t) {
     const Ratio weight = t.finding.excess + (t.windows > 1 ? t.finding.excess / 4 : 0);
@@ -165,6 +169,9 @@ std::vector<Finding> gather_findings(const Case& now, const Workload& load, cons
       findings.push_back(std::move(finding));
     }
   }
+  const std::vector<Finding> all = findings;
+  std::erase_if(findings,
+                [&](const Finding& f) { return f.strength != Strength::none && is_echo_of_pauses(now, f, all); });
   // A message that is late in a job that still runs is more likely held up by something else that was found.
   const auto accuses = [](const Finding& f) {
     return f.culprit.kind < Culprit::Kind::slow_operator && f.strength >= Strength::weak;
@@ -204,6 +211,8 @@ Verdict reach_verdict(const Case& now) {
   next.tracks = follow(now, gather_findings(now, load, window, links));
   reckon_backlogs(now, load, next);
   remember_pauses(now, window, next);
+  next.leads = weigh_runs(now.before, load, window, false);
+  learn_scatter(now, load, window, next);
 
   for (const Track& track : next.tracks) {
     if (track.windows == 0 || verdict.findings.size() == 2) break;
@@ -213,7 +222,7 @@ Verdict reach_verdict(const Case& now) {
   verdict.saturated = is_saturated(now, load);
   // What is usual is learned only while nothing is suspected of having changed.
   const auto unusual = [](const Track& track) {
-    return track.finding.strength >= Strength::weak && track.finding.evidence.front().measure != "busy_percent";
+    return track.finding.strength >= Strength::weak && !track.finding.evidence.front().measure.ends_with("_percent");
   };
   if (std::ranges::none_of(next.tracks, unusual)) {
     learn_habits(load, next);

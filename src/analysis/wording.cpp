@@ -185,6 +185,14 @@ class Writer {
 
   Words slow_operator() const {
     const Evidence& evidence = finding_.evidence.front();
+    if (evidence.measure == "path_percent") {
+      return {
+          fmt::format(
+              "The {} stage, which only worker {} runs, is on {} of the critical path: the others wait while it runs.",
+              or_work(culprit_.op), finding_.witness, in_percent(finding_.share)),
+          fmt::format("Make {} cheaper, or share it among several workers. If it used to be quicker, check {}.",
+                      or_work(culprit_.op), runner(static_cast<int>(finding_.witness)))};
+    }
     const std::string why =
         evidence.measure == "busy_percent"
             ? fmt::format("is busy {}% of the time, and the rest of the job {}%", evidence.value, evidence.typical)
@@ -265,7 +273,10 @@ std::vector<Hop> trace_chain(const Case& now, const Finding* finding) {
 
 Words describe(const Case& now, const Finding& finding) {
   Words words = Writer(now, finding).write();
-  if (finding.strength == Strength::none) words.text += " That was last measured a window ago, so it may be over.";
+  if (finding.strength == Strength::none) {
+    words.text = "This may be over, since the latest window did not show it. " + words.text;
+    words.advice = "Wait for the next report before you act. " + words.advice;
+  }
   return words;
 }
 

@@ -11,19 +11,48 @@ constexpr Ratio kMostWindowsPooled = 40 * kOne;
 constexpr std::size_t kPooledOps = 4, kHabits = 32;
 constexpr int kWorkloadWindows = 16;
 
+// Background work runs again and again without touching a message, on workers that take messages and never wait for
+// one. How much of it a worker does tells how much time it has to spare, not how loaded it is.
+std::set<std::string> find_fillers(const Case& now) {
+  std::vector<int> votes(now.seen.ops.size());
+  for (const WorkerFacts& worker : now.seen.workers) {
+    const bool waits =
+        worker.total(&WorkerSummary::busy) + worker.total(&WorkerSummary::blocked) < times(kWindowLength, percent(98));
+    for (const OpUse& use : worker.uses) {
+      if (use.busy < kWindowLength / 50 || worker.ever(&WorkerSummary::dropped)) continue;
+      const bool loops = 2 * use.looping >= use.busy && use.done_runs > 1;
+      if (waits) {
+        --votes[use.op];
+      } else if (loops && worker.total(&WorkerSummary::received) > 0 && use.busy < worker.total(&WorkerSummary::busy)) {
+        ++votes[use.op];
+      }
+    }
+  }
+  std::set<std::string> fillers = now.before.fillers;
+  for (OpId op = 0; op < votes.size(); ++op) {
+    if (votes[op] > 0 && fillers.size() < kHabits) fillers.insert(now.seen.ops[op]);
+    if (votes[op] < 0) fillers.erase(now.seen.ops[op]);
+  }
+  return fillers;
+}
+
 // A step is taken to be a typical worker's longest run plus the longest wait of any. A fault stretches the waits, so
 // they count for little while one is suspected. Returns 0 for a job whose runs are short.
-Nanos estimate_step(const Case& now) {
+Nanos estimate_step(const Case& now, const std::set<std::string>& fillers) {
   // What only one worker does, such as restoring its state, is no part of a step.
   const std::vector<int> instances = now.seen.instances();
   std::vector<Nanos> runs;
   Nanos wait = 0;
   for (const WorkerFacts& worker : now.seen.workers) {
     Nanos longest = instances[worker.last().op] > 1 ? now.seen.running_for(worker) : 0;
-    for (const OpUse& use : worker.uses) longest = std::max(longest, instances[use.op] > 1 ? use.done_longest : 0);
-    if (worker.total(&WorkerSummary::busy) < kWindowLength / 100) continue;
+    Nanos filled = 0;
+    for (const OpUse& use : worker.uses) {
+      longest = std::max(longest, instances[use.op] > 1 ? use.done_longest : 0);
+      filled += fillers.contains(now.seen.ops[use.op]) ? use.busy : 0;
+    }
+    if (worker.total(&WorkerSummary::busy) - filled < kWindowLength / 100) continue;
     runs.push_back(longest);
-    wait = std::max(wait, worker.most(&WorkerSummary::longest_wait));
+    wait = std::max({wait, filled, worker.most(&WorkerSummary::longest_wait)});
   }
   const Nanos before = now.before.step;
   const auto alive =
@@ -102,7 +131,7 @@ void add_overdue_runs(const Case& now, Workload& load, Workload& window) {
     const bool counted = stage->second.counts_records && worker.last().records > 0;
     const std::int64_t work = counted ? worker.last().records * Instance::kParts
                                       : scale(stage->second.typical(&Instance::work), Instance::kParts, runs);
-    window.stages[stage->first].put({id, running, running, work, Instance::kParts});
+    window.stages[stage->first].put({id, running, running, work, Instance::kParts, true});
     stage->second.put({id, scale(running, runs, Instance::kParts), 0, scale(work, runs, Instance::kParts), runs});
   }
 }
@@ -156,15 +185,6 @@ std::int64_t Stage::typical_cost() const {
   return median(costs);
 }
 
-Ratio Stage::scatter() const {
-  if (instances.size() < 3) return 0;
-  const std::int64_t typical = typical_cost();
-  std::vector<std::int64_t> distances;
-  distances.reserve(instances.size());
-  for (const Instance& instance : instances) distances.push_back(std::abs(instance.cost() - typical));
-  return ratio(median(distances), typical);
-}
-
 Workload measure_window(const Case& now) {
   std::vector<std::int64_t> counting(now.seen.ops.size());  // above 0 if a quarter of the instances count records
   std::vector<Nanos> announced(counting.size());  // above 0 if most of the time is in runs that have a `run` event
@@ -179,7 +199,7 @@ Workload measure_window(const Case& now) {
     const auto habit = now.before.habits.find(now.seen.ops[op]);
     if (habit != now.before.habits.end() && habit->second.counts_records) counting[op] = 1;
   }
-  Workload load;
+  Workload load{.fillers = find_fillers(now)};
   for (WorkerId id = 0; id < now.members.size(); ++id) {
     const WorkerFacts& worker = now.seen.workers[id];
     load.shares.push_back(now.of_active(now.members[id].share));
@@ -198,7 +218,8 @@ Workload measure_window(const Case& now) {
 }
 
 Workload pool_window(const Case& now, Workload& window, History& next) {
-  next.step = estimate_step(now);
+  next.step = estimate_step(now, window.fillers);
+  next.fillers = window.fillers;
   if (next.step == 0) {
     next.pool = {};
     Workload load = window;
@@ -208,6 +229,7 @@ Workload pool_window(const Case& now, Workload& window, History& next) {
   const Ratio span = std::min(kMostWindowsPooled, std::max(kOne, ratio(kStepsPooled * next.step, kWindowLength)));
   add_to_pool(window, kOne - ratio(kOne, span), next.pool);
   Workload load = from_pool(next.pool);
+  load.fillers = window.fillers;
   add_overdue_runs(now, load, window);
   return load;
 }
@@ -219,11 +241,14 @@ void learn_habits(const Workload& load, History& next) {
   keep_first(totals, kHabits, std::greater());
   for (const auto& [time, name] : totals) {
     const Stage& stage = load.stages.at(name);
+    if (stage.instances.empty()) continue;
     Habit& habit = next.habits[name];
     if (stage.counts_records && !habit.counts_records) habit = {.counts_records = true};
     habit.windows = std::min(habit.windows + 1, kWorkloadWindows);
     habit.cost += (stage.typical_cost() - habit.cost) / habit.windows;
-    habit.scatter += (stage.scatter() - habit.scatter) / habit.windows;
+    const Ratio fullest =
+        ratio(std::ranges::max(stage.instances, {}, &Instance::work).work, stage.typical(&Instance::work));
+    habit.fullest += (fullest - habit.fullest) / habit.windows;
     habit.busy +=
         (ratio(stage.typical(&Instance::time), times(kWindowLength, load.windows)) - habit.busy) / habit.windows;
     habit.work += (scale(stage.total(&Instance::work), kOne, load.windows) - habit.work) / std::min(habit.windows, 2);

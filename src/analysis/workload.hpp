@@ -11,12 +11,14 @@ struct Instance {
   Nanos time = 0, longest_run = 0;
   std::int64_t work = 0;  // records, or runs if the operator counts none; in parts, because pooled sums fade
   std::int64_t runs = 0;  // in parts
+  bool overdue = false;   // its run has not ended
 
   void add(const Instance& other) {
     time += other.time;
     longest_run = std::max(longest_run, other.longest_run);
     work = bounded(work + other.work);
     runs += other.runs;
+    overdue |= other.overdue;
   }
   // Picoseconds for a unit of work.
   std::int64_t cost() const { return scale(time, 1000 * kParts, work); }
@@ -37,13 +39,12 @@ struct Stage {
   std::int64_t typical(std::int64_t Instance::*field) const;
   std::int64_t total(std::int64_t Instance::*field) const;
   std::int64_t typical_cost() const;
-  // The median distance of the instances' costs from the typical one, as a part of it; 0 if they are too few.
-  Ratio scatter() const;
 };
 
 struct Workload {
   std::map<std::string, Stage> stages;
   std::vector<Ratio> shares, busy;  // of each worker, over the same windows
+  std::set<std::string> fillers;    // as in History
   Ratio windows = kOne;
   bool pooled = false;
 };

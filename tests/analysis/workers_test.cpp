@@ -1,0 +1,184 @@
+// Workers that look slow or overloaded and are not, and faults in workers that are easy to miss.
+#include <gmock/gmock.h>
+
+#include <set>
+#include <utility>
+
+#include "analysis/numbers.hpp"
+#include "analysis/script.hpp"
+
+namespace holdup::analysis {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+constexpr WorkerId kShards = 8, kHub = kShards;
+constexpr Nanos kFlight = 100 * kMicrosecond;
+
+struct Piecework {
+  Nanos time = ms(4);
+  std::uint64_t records = 100;
+};
+
+// A hub gives each shard a task, and merges their results. Shards are two to a process.
+struct Scatterer {
+  std::function<Piecework(WorkerId, Nanos now)> task = [](WorkerId, Nanos) { return Piecework(); };
+  Nanos merge = 50 * kMicrosecond;
+  Nanos period = 0;                 // between requests; or 0 if there is always another
+  std::set<WorkerId> compacting{};  // those that fill their waits with other work
+
+  std::vector<Json> play(int windows) const {
+    Script script(kShards + 1);
+    std::vector<Nanos> free(kShards);
+    for (WorkerId id = 0; id < kShards; ++id) script[id].names.process = "p" + std::to_string(id / 2);
+    for (Nanos now = 0; now < windows * kSecond;) {
+      const Nanos asked = now;
+      script.run(kHub, asked, "plan");
+      std::set<Nanos> results;
+      for (WorkerId id = 0; id < kShards; ++id) results.insert(serve(script, id, asked, free[id]) + kFlight);
+      for (const Nanos arrival : results) script.wait(kHub, std::exchange(now, arrival) + 1);
+      script.run(kHub, now, "merge", 100);
+      script.add(kHub, now += merge, Kind::output);
+      if (now < asked + period) script.wait(kHub, std::exchange(now, asked + period));
+    }
+    return reports(script, windows);
+  }
+
+  Nanos serve(Script& script, WorkerId id, Nanos asked, Nanos& free) const {
+    const Nanos begun = asked + kFlight;
+    const Piecework work = task(id, asked);
+    if (!compacting.contains(id)) script.wait(id, free);
+    for (; compacting.contains(id) && free < begun; free += ms(1)) script.run(id, free, "compact", 10);
+    script.message(kHub, asked, id, begun);
+    script.run(id, begun, "task", work.records);
+    free = begun + work.time + id * kMicrosecond;
+    script.message(id, free, kHub, free + kFlight);
+    return free++;
+  }
+};
+
+// For each window, "kind worker-or-process", or "" if there is no finding.
+std::vector<std::string> culprits_in(const std::vector<Json>& all) {
+  std::vector<std::string> culprits;
+  for (const Json& report : all) {
+    const Json& verdict = report["verdict"];
+    const std::string who = verdict.contains("worker") ? verdict["worker"].dump() : verdict.value("process", "");
+    culprits.push_back(verdict["kind"] == "none" ? "" : verdict["kind"].get<std::string>() + " " + who);
+  }
+  return culprits;
+}
+
+std::set<std::string> all_culprits(const std::vector<Json>& all) {
+  const std::vector<std::string> culprits = culprits_in(all);
+  std::set<std::string> distinct(culprits.begin(), culprits.end());
+  distinct.erase("");
+  return distinct;
+}
+
+Piecework sized(std::uint64_t records) { return {static_cast<Nanos>(records) * 40 * kMicrosecond, records}; }
+
+TEST(Skew, TheWorkerWithMostTimeForBackgroundWorkHasNone) {
+  const auto task = [](WorkerId id, Nanos now) {
+    return sized(id == 2 && mix(id, now) % 10 > 0 ? 50 : 500 + mix(id, now) % 50);
+  };
+  const Scatterer job{.task = task, .merge = ms(5), .compacting = {0, 1, 2, 3, 4, 5, 6, 7}};
+  const std::vector<Json> all = job.play(10);
+  EXPECT_THAT(all_culprits(all), IsEmpty());
+  EXPECT_EQ(all.back()["state"]["fillers"], Json::array({"compact"}));
+}
+
+TEST(Skew, LongBatchesOfUnevenSizeAreChance) {
+  const auto task = [](WorkerId id, Nanos now) { return sized(6000 + mix(id, now) % 9000 + mix(now, id) % 9000); };
+  EXPECT_THAT(all_culprits(Scatterer{.task = task}.play(400)), IsEmpty());
+}
+
+TEST(Skew, ANewHotKeyIsNamedThoughItsWorkerHasTimeToSpare) {
+  const auto task = [](WorkerId id, Nanos now) { return sized(id == 2 && now > ms(5000) ? 160 : 100); };
+  EXPECT_EQ(culprits_in(Scatterer{.task = task, .period = ms(16)}.play(9)).back(), "skew 2");
+}
+
+TEST(Skew, AStandingOneMustBeGrossIfItsWorkerHasTimeToSpare) {
+  const auto with = [](std::uint64_t records) {
+    return Scatterer{.task = [=](WorkerId id, Nanos) { return sized(id == 2 ? records : 100); }, .period = ms(30)};
+  };
+  EXPECT_THAT(all_culprits(with(160).play(8)), IsEmpty());
+  EXPECT_THAT(all_culprits(with(300).play(8)), ElementsAre("skew 2"));
+}
+
+// Source 0 gets no credit for six seconds, and then reads what has piled up.
+TEST(Skew, ASourceThatCatchesUpHasNone) {
+  constexpr WorkerId kSources = 6;
+  Script script(2 * kSources);
+  for (WorkerId id = 0; id < kSources; ++id) {
+    const WorkerId sink = kSources + id;
+    Nanos now = 0;
+    for (Nanos input = 0; now < ms(14'000); input += ms(10)) {
+      const bool throttled = id == 0 && now > ms(3000) && now < ms(9000);
+      if (throttled) script.add(id, std::exchange(now, now + ms(100)), Kind::wait_on, sink);
+      if (now < input) script.wait(id, std::exchange(now, input));
+      script.run(id, now, "read", 100);
+      now += ms(4);
+      script.message(id, now, sink, now + kFlight);
+      script.run(sink, now + kFlight, "write", 100);
+      script.add(sink, now + 2 * kFlight, Kind::output);
+      script.wait(sink, now + 2 * kFlight);
+    }
+  }
+  EXPECT_THAT(all_culprits(reports(script, 14)), testing::Not(testing::Contains("skew 0")));
+}
+
+TEST(SlowWorkers, AProcessThatIsSlowFromTheStartIsNamedInTheThirdWindow) {
+  const Scatterer job{.task = [](WorkerId id, Nanos) { return Piecework{id / 2 == 1 ? ms(12) : ms(4)}; }};
+  EXPECT_THAT(culprits_in(job.play(3)), ElementsAre("", "", "slow_worker p1"));
+}
+
+TEST(SlowWorkers, AProcessThatWarmsUpIsNotNamed) {
+  const auto task = [](WorkerId id, Nanos now) {
+    return Piecework{ms(4) << (id / 2 == 1 ? std::max<Nanos>(0, 3 - now / kSecond) : 0)};
+  };
+  EXPECT_THAT(all_culprits(Scatterer{.task = task}.play(6)), IsEmpty());
+}
+
+TEST(SlowWorkers, OneOfAProcessIsNotTheWholeOfItHoweverUnevenTheSteps) {
+  const auto task = [](WorkerId id, Nanos now) {
+    return Piecework{(ms(700) + ms(mix(id, now) % 900)) * (id == 3 ? 2 : 1)};
+  };
+  EXPECT_THAT(all_culprits(Scatterer{.task = task}.play(300)), ElementsAre("slow_worker 3"));
+}
+
+TEST(SlowWorkers, OneOddRunDoesNotRenewAnAccusationInLongSteps) {
+  const auto task = [](WorkerId id, Nanos now) {
+    const bool slow = id == 3 && (now < ms(30'000) || (now >= ms(34'000) && now < ms(36'000)));
+    return Piecework{slow ? ms(3000) : ms(2000)};
+  };
+  const std::vector<std::string> culprits = culprits_in(Scatterer{.task = task}.play(45));
+  EXPECT_EQ(culprits[28], "slow_worker 3");
+  EXPECT_THAT(std::vector(culprits.begin() + 34, culprits.end()), testing::Each(""));
+}
+
+TEST(SlowWorkers, PausesNeedNotFallInEveryWindow) {
+  const auto task = [](WorkerId id, Nanos now) {
+    return Piecework{id == 3 && now % ms(3000) < ms(5) ? ms(600) : ms(4)};
+  };
+  const std::vector<std::string> culprits = culprits_in(Scatterer{.task = task}.play(16));
+  EXPECT_THAT(std::vector(culprits.begin() + 6, culprits.end()), testing::Each("slow_worker 3"));
+}
+
+TEST(SlowWorkers, AnAccusationThatTheLatestWindowDoesNotBearOutSaysSo) {
+  const auto task = [](WorkerId id, Nanos now) { return Piecework{id == 3 && now < ms(3980) ? ms(12) : ms(4)}; };
+  const Json verdict = Scatterer{.task = task}.play(5).back()["verdict"];
+  EXPECT_THAT(verdict["text"], testing::StartsWith("This may be over"));
+  EXPECT_THAT(verdict["advice"], testing::StartsWith("Wait"));
+}
+
+TEST(Stages, ASerialStageIsAFindingOnceItHoldsAThirdOfThePath) {
+  EXPECT_THAT(all_culprits(Scatterer{.merge = ms(1)}.play(6)), IsEmpty());
+  const Json verdict = Scatterer{.merge = ms(3)}.play(6).back()["verdict"];
+  EXPECT_EQ(verdict["kind"], "slow_operator");
+  EXPECT_THAT(verdict["text"], HasSubstr("which only worker 8 runs"));
+}
+
+}  // namespace
+}  // namespace holdup::analysis
