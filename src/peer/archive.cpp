@@ -35,6 +35,7 @@ Archive::Archive(cluster::Context& context, store::ReportStore& store) : context
 }
 
 wire::Task<cluster::Recall::Reply> Archive::recall(cluster::Recall request) {
+  if (!context_.mirror.refusal().empty()) throw Error("this peer's reports are of another history than the ledger's");
   const cluster::Health& health = context_.roll.own_health();
   const ledger::Revision archived = health.current ? health.archived : 0;
   return wire::offload(context_.loop, wire::Lane::disk, [&store = store_, request = std::move(request), archived] {
@@ -54,10 +55,14 @@ void Archive::check_ledger() {
   for (const store::ReportStore::Range& held : store_.jobs()) {
     const cluster::Job* job = context_.ledger().job(held.job);
     if (held.last > std::max(job ? job->head : 0, context_.ledger().expired)) {
-      return context_.mirror.refuse(
-          fmt::format("it lacks the report of window {} that this peer has, so it has lost writes", held.last));
+      return refuse_for_lacking(held.last);
     }
   }
+}
+
+void Archive::refuse_for_lacking(WindowId window) {
+  context_.mirror.refuse(
+      fmt::format("it lacks the report of window {} that this peer has, so it has lost writes", window));
 }
 
 WindowId Archive::last_held(const std::string& job) const {
@@ -68,6 +73,7 @@ WindowId Archive::last_held(const std::string& job) const {
 
 wire::Task<> Archive::keep_up() {
   cluster::Health& health = context_.roll.own_health();
+  ledger::Revision compared = 0;  // every job's last report as of this revision is known to be the one held
   for (;;) {
     while (!context_.mirror.loaded()) co_await context_.mirror.changed(kSecond);
     const ledger::Revision revision = context_.ledger().revision;
@@ -75,6 +81,9 @@ wire::Task<> Archive::keep_up() {
     std::vector<std::string> behind;
     for (const auto& [name, job] : context_.ledger().jobs) {
       const WindowId last = last_held(name);
+      if (last == job.head && job.head_revision > compared && job.reports.contains(last) && store_.range(name)) {
+        batch.push_back(*job.reports.at(last));
+      }
       if (last >= job.head) continue;
       std::vector<store::Published> reports = following(job, last);
       if (reports.empty()) behind.push_back(name);
@@ -89,6 +98,7 @@ wire::Task<> Archive::keep_up() {
     const bool stuck = batch.empty() && !behind.empty();
     const bool saved = co_await save(std::move(batch));
     health.current = saved && behind.empty();
+    if (saved) compared = revision;
     if (health.current) health.archived = revision;
     if (stuck || !saved) {
       co_await wire::sleep(context_.loop, kRetryPause);
@@ -145,9 +155,20 @@ wire::Task<std::vector<store::Published>> Archive::recall_next(std::string job) 
 wire::Task<bool> Archive::save(std::vector<store::Published> reports) {
   if (reports.empty()) co_return true;
   try {
-    auto append = [&store = store_, reports = std::move(reports)] { return store.append(reports); };
-    const auto evicted = co_await wire::offload(context_.loop, wire::Lane::disk, std::move(append));
-    for (const store::ReportStore::Range& range : evicted) aged_out_[range.job] = range.last;
+    const auto shared = std::make_shared<const std::vector<store::Published>>(std::move(reports));
+    const auto compare = [&lineage = lineage_, shared, expired = context_.ledger().expired] {
+      return lineage.contradicted(*shared, expired);
+    };
+    if (const auto window = co_await wire::offload(context_.loop, wire::Lane::disk, compare)) {
+      refuse_for_lacking(*window);
+      co_return false;
+    }
+    const auto append = [&store = store_, shared] { return store.append(*shared); };
+    const auto evicted = co_await wire::offload(context_.loop, wire::Lane::disk, append);
+    for (const store::ReportStore::Range& range : evicted) {
+      aged_out_[range.job] = range.last;
+      lineage_.forget(range.job);
+    }
   } catch (const Error& error) {
     if (context_.roll.own_health().current) spdlog::error("cannot save reports: {}", error.what());
     co_return false;

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "cluster/context.hpp"
+#include "peer/lineage.hpp"
 
 namespace holdup::peer {
 
@@ -17,13 +18,16 @@ class Archive {
   wire::Task<> keep_up();
   // Refuses a ledger that lacks a report which this peer has.
   void check_ledger();
+  void refuse_for_lacking(WindowId window);
   WindowId last_held(const std::string& job) const;
   // The job's next reports from other peers; none if the peers that may have them do not answer.
   wire::Task<std::vector<store::Published>> recall_next(std::string job);
+  // Refuses the ledger instead, if they are of another history than this peer's.
   wire::Task<bool> save(std::vector<store::Published> reports);
 
   cluster::Context& context_;
   store::ReportStore& store_;
+  Lineage lineage_{store_};                   // only `save` uses it
   std::map<std::string, WindowId> aged_out_;  // each job's last report, where that has been saved and then evicted
   wire::Scope scope_;
 };

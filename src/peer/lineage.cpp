@@ -1,0 +1,44 @@
+#include "peer/lineage.hpp"
+
+#include <set>
+
+namespace holdup::peer {
+namespace {
+
+// A report ends with its `previous` and `digest`, so there is no need to parse the rest.
+std::string closing_field(std::string_view report, const std::string& name) {
+  const std::string key = '"' + name + "\":\"";
+  const std::size_t found = report.rfind(key);
+  if (found == std::string_view::npos) throw Error("a report lacks its " + name);
+  report.remove_prefix(found + key.size());
+  return std::string(report.substr(0, report.find('"')));
+}
+
+}  // namespace
+
+Lineage::Tip Lineage::held_tip(const std::string& job) {
+  const auto held = store_.range(job);
+  if (!held) return {};
+  if (tips_[job].window == held->last) return tips_[job];
+  const std::vector<store::Published> last = store_.read(job, held->last, 1);
+  if (last.empty()) throw Error("a job's last report has gone");
+  return {held->last, closing_field(last.front().report(), "digest")};
+}
+
+std::optional<WindowId> Lineage::contradicted(std::span<const store::Published> reports, WindowId expired) {
+  std::set<std::string> begun;
+  for (const store::Published& report : reports) {
+    const Tip tip = begun.insert(report.job).second ? held_tip(report.job) : tips_.at(report.job);
+    const std::string text = report.report();
+    Tip next{report.window, closing_field(text, "digest")};
+    const bool afresh = report.previous == 0 && tip.window <= expired;
+    const bool after_a_gap = report.previous > tip.window;  // the store then drops what it held
+    const bool follows = report.previous == tip.window && closing_field(text, "previous") == tip.digest;
+    if (report.window == tip.window ? next.digest != tip.digest : !(afresh || after_a_gap || follows))
+      return tip.window;
+    tips_[report.job] = std::move(next);
+  }
+  return std::nullopt;
+}
+
+}  // namespace holdup::peer
