@@ -11,6 +11,7 @@ namespace {
 
 // Long enough for the next window's look-ups.
 constexpr Nanos kKeepFor = 1500 * kMillisecond;
+constexpr Nanos kEvictEvery = 250 * kMillisecond;
 
 }  // namespace
 
@@ -55,9 +56,11 @@ wire::Task<cluster::Ask::Reply> Answerer::answer(cluster::Ask request) {
     if (!slice) throw Error("the slice's segments cannot be reached");
   }
   const auto work = [slice, question = std::move(request.question)] { return slice->answer(question); };
+  const std::size_t bytes_before = slice->memory_bytes();
   cluster::Ask::Reply reply;
   reply.answer = co_await wire::offload(context_.loop, wire::Lane::analysis, work, std::get<0>(id));
-  evict();
+  bytes_ += slice->memory_bytes() - std::min(bytes_before, slice->memory_bytes());
+  if (bytes_ > budget_bytes_) evict();
   co_return reply;
 }
 
@@ -66,6 +69,7 @@ wire::Task<> Answerer::load(Id id, cluster::SliceManifest manifest, std::uint32_
   try {
     std::vector<Blob> segments = co_await exchange_.load(manifest);
     slice = std::make_shared<RememberingSlice>(manifest.slice, workers, std::move(segments));
+    bytes_ += slice->memory_bytes();
   } catch (const Error& error) {
     spdlog::debug("cannot load slice {}: {}", manifest.slice, error.what());
   }
@@ -76,32 +80,31 @@ wire::Task<> Answerer::load(Id id, cluster::SliceManifest manifest, std::uint32_
   for (const auto& waiter : waiters) waiter.set(slice);
 }
 
-bool Answerer::unpublished(const Id& id) const {
-  const WindowId window = window_of(std::get<1>(id));
-  return std::ranges::any_of(context_.ledger().jobs, [&](const auto& job) {
-    return job.second.record->stream == std::get<0>(id) && window > job.second.head;
-  });
-}
-
 void Answerer::evict() {
+  std::map<StreamId, WindowId> heads;
+  for (const auto& [name, job] : context_.ledger().jobs) heads[job.record->stream] = job.head;
+  const auto unpublished = [&](const Id& id) {
+    const auto head = heads.find(std::get<0>(id));
+    return head != heads.end() && window_of(std::get<1>(id)) > head->second;
+  };
   std::vector<std::tuple<bool, Nanos, Id>> idle;
-  std::size_t bytes = 0;
+  bytes_ = 0;
   for (const auto& [id, entry] : entries_) {
     if (!entry.slice) continue;
-    bytes += entry.slice->memory_bytes();
+    bytes_ += entry.slice->memory_bytes();
     if (entry.slice.use_count() == 1) idle.emplace_back(unpublished(id), entry.asked_at, id);
   }
   std::ranges::sort(idle);
   for (const auto& [awaited, asked_at, id] : idle) {
-    if (bytes <= budget_bytes_ && (awaited || context_.loop.now() - asked_at < kKeepFor)) break;
-    bytes -= std::min(bytes, entries_.at(id).slice->memory_bytes());
+    if (bytes_ <= budget_bytes_ && (awaited || context_.loop.now() - asked_at < kKeepFor)) break;
+    bytes_ -= std::min(bytes_, entries_.at(id).slice->memory_bytes());
     entries_.erase(id);
   }
 }
 
 wire::Task<> Answerer::evict_periodically() {
   for (;;) {
-    co_await wire::sleep(context_.loop, kKeepFor);
+    co_await wire::sleep(context_.loop, kEvictEvery);
     evict();
   }
 }

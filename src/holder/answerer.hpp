@@ -27,13 +27,13 @@ class Answerer {
 
   wire::Task<cluster::Ask::Reply> answer(cluster::Ask request);
   wire::Task<> load(Id id, cluster::SliceManifest manifest, std::uint32_t workers);
-  bool unpublished(const Id& id) const;
   void evict();
   wire::Task<> evict_periodically();
 
   cluster::Context& context_;
   Exchange& exchange_;
   std::size_t budget_bytes_;
+  std::size_t bytes_ = 0;  // at most: as of the last eviction, and what answers have added since
   std::map<Id, Entry> entries_;
   wire::Scope scope_;
 };

@@ -191,7 +191,10 @@ void Intake::follow_ledger() {
   for (const auto& [name, job] : ledger.jobs) {
     const std::optional<WindowId> needed = job.needed_from();
     if (!needed) continue;
-    for (const auto& [window, manifest] : job.manifests) keep_from[manifest->stream] = first_slice(*needed);
+    for (const auto& [window, manifest] : job.manifests) {
+      if (manifest->stream == job.record->stream) break;  // earlier generations come first
+      keep_from[manifest->stream] = first_slice(*needed);
+    }
     keep_from[job.record->stream] = first_slice(*needed);
     Stream& stream = streams_[job.record->stream];
     stream.record = job.record;
