@@ -84,11 +84,16 @@ class Books {
   Balance& of(WorkerId from, WorkerId to, std::uint32_t ch) {
     return links_[places_[to]].try_emplace(std::uint64_t{from} << 32U | ch, Balance{from, to, ch}).first->second;
   }
-  // In the order in which the receivers were named, and then of sender and channel.
-  template <class Visit>
-  void for_each(Visit visit) const {
+  // Adds as many receivers' balances as fit, in the order in which they were named. The rest are unsure.
+  void close(Balances& answer) const {
     for (const auto& inbox : links_) {
-      for (const auto& [key, balance] : std::map(inbox.begin(), inbox.end())) visit(balance);
+      if (answer.balances.size() + inbox.size() > kMaxBalances) {
+        answer.unsure.push_back(inbox.begin()->second.to);
+        continue;
+      }
+      for (const auto& [key, balance] : inbox) answer.balances.push_back(balance);
+      std::ranges::sort(answer.balances.end() - std::ssize(inbox), answer.balances.end(), {},
+                        [](const Balance& balance) { return std::pair(balance.from, balance.ch); });
     }
   }
 
@@ -155,13 +160,7 @@ Balances audit(const Audit& question, std::span<const std::vector<Blob>> segment
       if (!std::exchange(balance.open, 1)) balance.first_open = balance.last_open;
     }
   }
-  books.for_each([&](const Balance& balance) {
-    if (answer.balances.size() < kMaxBalances) {
-      answer.balances.push_back(balance);
-    } else if (answer.unsure.empty() || answer.unsure.back() != balance.to) {
-      answer.unsure.push_back(balance.to);
-    }
-  });
+  books.close(answer);
   return answer;
 }
 

@@ -14,8 +14,10 @@ std::string named(const Json& report) {
   return verdict.contains("from") ? kind + " " + verdict["from"].dump() + ">" + verdict["to"].dump() : kind;
 }
 
+// Not even as a second suspect.
 void expect_never(const std::vector<Json>& all, const std::string& kind) {
-  for (const Json& report : all) EXPECT_NE(report["verdict"]["kind"], kind) << report["verdict"];
+  for (const Json& report : all)
+    EXPECT_EQ(report["verdict"].dump().find('"' + kind + '"'), std::string::npos) << report["verdict"];
 }
 
 // The sender works for a millisecond and sends. If the message arrives, the receiver works for as long.
@@ -124,6 +126,7 @@ TEST(Stall, TheIdleWorkerOfARendezvousShowsWhomItHasAnswered) {
   }
   // It is 1's turn, but 2 began to wait first.
   script.add(2, ms(3000), Kind::wait_on, 0);
+  script.run(1, ms(3005), "make");
   script.add(1, ms(3010), Kind::wait_on, 0);
   const std::vector<Json> all = reports(script, 9);
   for (const int window : {4, 8}) EXPECT_EQ(named(all[window]), "stalled 0>1");
