@@ -119,9 +119,9 @@ range. The changed test looked only at the API's windows. `tests/limits/test_ret
 **The eased load was disclosed, but only one of its scenarios was kept.** The single faults and the dead cluster had lost their lock-step form. With 100 workers on
 six cores of a busy machine, a killed leader now cost 1.6 s, and a minute's backlog took 13.3 s after a pause and 15.0 s after a kill, against a limit of 15.
 
-Going through the manual for untested claims found two more faults. A peer refused a ledger that had gone back, but forgot that when restarted, and then served its own
+Going through the manual for untested claims found three more faults. A peer refused a ledger that had gone back, but forgot that when restarted, and then served its own
 reports followed by the other history's. And 128 idle jobs, half of the stated limit, took a core of each peer and fell behind without end, where 64 took a quarter.
-A full ledger cost no event, and writes resumed 8 s after it was emptied.
+A job that the ledger had forgotten, after 1,024 others, lost its earlier reports when it ran again. A full ledger cost no event, and writes resumed 8 s after it was emptied.
 
 ## Our own mistakes
 

@@ -16,7 +16,7 @@ from scenario import PROMPT, SAFE, UNNOTICED, scenario
 from testbed import FOUNDERS, Bed, Setup
 
 SILENT_WINDOWS_TO_CLOSE = 60
-MOST_JOBS = 256
+MOST_JOBS, REMEMBERED_JOBS = 256, 1024
 
 
 def reports(bed: Bed) -> dict[int, Json]:
@@ -63,6 +63,16 @@ def third_peer_cannot_be_removed(bed: Bed) -> None:
     bed.go_on()
 
 
+def one_event(bed: Bed, name: str, worker: int = 0, workers: int = 1) -> holdup.Job:
+    """Opens a handle beside the recorded job, and records an event."""
+    os.environ["HOLDUP_LIBRARY"] = str(BINARY.with_name("libholdup.so"))
+    cluster = bed.recorder.environment["HOLDUP_CLUSTER"]
+    credentials = str(bed.directory / "credentials" / "job") if bed.setup.hosts else None
+    job = holdup.Job(name, workers, cluster=cluster, credentials=credentials, ring_events=16)
+    job.worker(worker).output()
+    return job
+
+
 @scenario(PROMPT, alone=True)
 def one_job_too_many(bed: Bed) -> None:
     """It is told so, and keeps its events until there is room. The recorded job is one of the others."""
@@ -70,23 +80,58 @@ def one_job_too_many(bed: Bed) -> None:
     def running() -> int:
         return sum(job["running"] for job in bed.peers[0].get("/api/v1/status").json()["jobs"])
 
-    def start(name: str) -> holdup.Job:
-        job = stack.enter_context(holdup.Job(name, 1, cluster=bed.peers[0].address, ring_events=16))
-        job.worker(0).output()
-        return job
-
-    os.environ["HOLDUP_LIBRARY"] = str(BINARY.with_name("libholdup.so"))
     with contextlib.ExitStack() as stack:
-        others = [start(f"job {number}") for number in range(MOST_JOBS - 1)]
+        others = [stack.enter_context(one_event(bed, f"job {number}")) for number in range(MOST_JOBS - 1)]
         wait_for(lambda: running() == MOST_JOBS, "all jobs to run")
         bed.go_on(15)
-        extra = start("extra")
+        extra = stack.enter_context(one_event(bed, "extra"))
         wait_for(lambda: str(MOST_JOBS) in extra.problem(), "the library to name the limit")
         assert extra.counters().buffered == 1, f"the job did not keep its event: {extra.counters()}"
         with ThreadPoolExecutor(len(others)) as pool:
             list(pool.map(holdup.Job.close, others))
         wait_for(lambda: extra.counters().acknowledged, "the job's event to be acknowledged")
     wait_for(lambda: any(report["events"] for report in bed.peers[0].reports("extra")), "its report")
+
+
+@scenario(PROMPT, alone=True)
+def more_finished_jobs_than_are_remembered(bed: Bed) -> None:
+    """One that is forgotten begins at generation 1 again, and keeps its reports."""
+
+    def run(name: str) -> None:
+        assert one_event(bed, name).close(flush_s=30).acknowledged == 1, f"{name} lost its event"
+
+    def generations(name: str) -> list[int]:
+        return [report["generation"] for report in bed.peers[0].reports(name) if report["events"]]
+
+    run("forgotten")
+    with ThreadPoolExecutor(8) as pool:
+        for first in range(0, REMEMBERED_JOBS, 8):
+            list(pool.map(run, [f"job {number}" for number in range(first, first + 8)]))
+            time.sleep(0.6)
+    run("remembered")
+    bed.go_on(15)
+    for name, expected in (("remembered", [1, 2]), ("forgotten", [1, 1])):
+        run(name)
+        bed.go_on(3)
+        assert generations(name) == expected, f"{name} has generations {generations(name)}"
+
+
+@scenario(PROMPT, Setup(hosts=True), alone=True)
+def more_connections_than_files(bed: Bed) -> None:
+    """With 256 files a peer takes 172 connections from jobs. The rest are told so, and the peers keep their own."""
+    for number in FOUNDERS:
+        bed.peers[number].argv[:0] = ["prlimit", "--nofile=256"]
+        bed.start(number)
+        bed.wait_ready()
+    bed.go_on(2)
+    handles = [one_event(bed, "crowd", worker, 200) for worker in range(200)]
+    wait_for(lambda: any("connections" in handle.problem() for handle in handles), "a job to be told of the limit")
+    bed.go_on(2)
+    with ThreadPoolExecutor(len(handles)) as pool:
+        closed = list(pool.map(holdup.Job.close, handles))
+    acknowledged = sum(counters.acknowledged for counters in closed)
+    assert acknowledged >= 150, f"only {acknowledged} handles were served"
+    wait_for(lambda: sum(each["events"] for each in bed.peers[0].reports("crowd")) >= acknowledged, "their events")
 
 
 def uneven_processes(bed: Bed) -> None:

@@ -13,7 +13,6 @@ def pins(peer: Peer, query: str = "") -> list[Json]:
 
 def test_an_export_names_what_it_lacks_and_a_pin_outlives_either_keeper(tmp_path: Path) -> None:
     bundle = tmp_path / "out.bundle"
-    untold = []
 
     def export(first: int, last: int) -> tuple[list[int], str]:
         """The windows that replay as they were served, and what the command said."""
@@ -34,8 +33,7 @@ def test_an_export_names_what_it_lacks_and_a_pin_outlives_either_keeper(tmp_path
             windows, said = export(first, last)
             absent = sorted(set(range(first, last + 1)) - set(windows))
             assert absent, "nothing has aged out"
-            if "aged out" not in said or not {absent[0], absent[-1]} <= set(map(int, re.findall(r"\d{10}", said))):
-                untold.append(said)
+            assert "aged out" in said and {absent[0], absent[-1]} <= set(map(int, re.findall(r"\d{10}", said))), said
 
         keepers = [peer for peer in cluster.peers if pins(peer, "?local=1")]
         assert len(keepers) == 2
@@ -44,4 +42,3 @@ def test_an_export_names_what_it_lacks_and_a_pin_outlives_either_keeper(tmp_path
             assert export(pin["from"], pin["to"])[0] == list(range(pin["from"], pin["to"] + 1))
             keeper.restart()
             keeper.wait_ready()
-    assert not untold, f"the export does not name the windows that it lacks: {untold}"
