@@ -29,6 +29,8 @@ class Answerer::RememberingSlice {
     answer_bytes_ += question.size() + answer.size();
     return answer;
   }
+  // The first question is the one that decodes it.
+  wire::Lane lane() const { return answer_bytes_ == 0 ? wire::Lane::survey : wire::Lane::analysis; }
   std::size_t memory_bytes() const { return slice_.memory_bytes() + answer_bytes_; }
 
  private:
@@ -58,7 +60,7 @@ wire::Task<cluster::Ask::Reply> Answerer::answer(cluster::Ask request) {
   const auto work = [slice, question = std::move(request.question)] { return slice->answer(question); };
   const std::size_t bytes_before = slice->memory_bytes();
   cluster::Ask::Reply reply;
-  reply.answer = co_await wire::offload(context_.loop, wire::Lane::analysis, work, std::get<0>(id));
+  reply.answer = co_await wire::offload(context_.loop, slice->lane(), work, std::get<0>(id));
   bytes_ += slice->memory_bytes() - std::min(bytes_before, slice->memory_bytes());
   if (bytes_ > budget_bytes_) evict();
   co_return reply;

@@ -15,7 +15,7 @@ namespace {
 constexpr int kDiskThreads = 4;
 // Only for streams with nothing running, so that a short task need not wait until another stream's long one ends.
 constexpr int kSpareThreads = 3;
-constexpr std::array kLaneNames{"holdup-commit", "holdup-disk", "holdup-analysis"};
+constexpr std::array kLaneNames{"holdup-commit", "holdup-disk", "holdup-survey", "holdup-analysis"};
 
 int threads_of(Lane lane) {
   if (lane == Lane::commit) return 1;

@@ -59,7 +59,7 @@ class EventLoop final : public Loop {
   asio::io_context io_{1};
   std::mt19937_64 random_;
   std::shared_ptr<Mailbox> mailbox_;
-  std::array<Pool, 3> pools_;
+  std::array<Pool, 4> pools_;
 };
 
 }  // namespace holdup::wire

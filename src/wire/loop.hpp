@@ -13,7 +13,8 @@ namespace holdup::wire {
 enum class Lane {
   commit,    // one thread: segment writes and their syncs
   disk,      // reads, and all other writes
-  analysis,  // a thread a core
+  survey,    // a thread a core: decoding whole slices
+  analysis,  // as many again, for a window's later steps, which are short and each wait for the last
 };
 
 // Callbacks run one at a time on the loop's thread, and never from inside the call that took them. Only `post` may

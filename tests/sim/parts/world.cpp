@@ -40,7 +40,7 @@ Loop::Loop(World& world)
       origin_(world.now() - world.random.between(kSecond, 100'000 * kSecond)) {}
 
 void Loop::offload(wire::Lane lane, StreamId /*stream*/, Callback work, Callback done) {
-  Nanos delay = world_.random.delay(lane == wire::Lane::analysis ? analysis_delay : disk_delay);
+  Nanos delay = world_.random.delay(lane >= wire::Lane::survey ? analysis_delay : disk_delay);
   if (lane == wire::Lane::commit) {
     commit_lane_free_at_ = std::max(commit_lane_free_at_, now()) + delay;
     delay = commit_lane_free_at_ - now();
