@@ -148,15 +148,18 @@ Balances audit(const Audit& question, std::span<const std::vector<Blob>> segment
       balance.last_received = std::max(balance.last_received, event.value);
     });
   }
+  OpenSends sends;
   for (WorkerId from = 0; from < senders.size(); ++from) {
-    for (const Send& send : senders[from].sends.all()) {
+    sends.open(senders[from].sends);
+    for (std::size_t i = 0; i < sends.size(); ++i) {
+      const SendId send = sends.id(i);
       if (!books.covers(send.to)) continue;
       Balance& balance = books.of(from, send.to, send.ch);
       if (balance.received && send.seq <= balance.last_received) {
-        balance.answered_offset = send.offset;
+        balance.answered_offset = sends.offset(i);
         continue;
       }
-      balance.last_open = {send.seq, send.offset};
+      balance.last_open = {send.seq, sends.offset(i)};
       if (!std::exchange(balance.open, 1)) balance.first_open = balance.last_open;
     }
   }

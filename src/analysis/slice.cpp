@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <atomic>
+#include <map>
 #include <mutex>
 #include <optional>
 
@@ -33,7 +34,7 @@ struct Decoded {
 
   const Timeline& line(WorkerId worker, Traffic& traffic) {
     Timeline& built = lines[worker];
-    if (built.waits.empty()) {
+    if (built.waits.size() == 0) {
       built = build_timeline(id, worker, segments[worker], arena, traffic);
       line_bytes += built.memory_bytes();
     }
@@ -105,9 +106,11 @@ struct Decoded {
       std::ranges::copy(look_for(sender_of(*first, unused), {first, last}), std::back_inserter(sightings));
       first = last;
     }
+    std::map<WorkerId, SendFinder> finders;
     for (const MessageId& message : question.later) {
-      const Send* send = sender_of(message, unused).sends.find(message.to, message.ch, message.seq);
-      sightings.push_back(send != nullptr ? Sighting{Sighting::Kind::found, send->offset} : Sighting{});
+      const Sends& sends = sender_of(message, unused).sends;
+      const std::uint32_t send = finders.try_emplace(message.from, sends).first->second.find(send_id(message));
+      sightings.push_back(send != kNoSend ? Sighting{Sighting::Kind::found, sends.offset[send]} : Sighting{});
     }
     return sightings;
   }

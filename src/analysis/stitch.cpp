@@ -88,28 +88,28 @@ class Stitcher {
   }
 
   void match_all(WorkerId from) {
-    const std::span<const Send> all = lines_[from].sends.all();
-    index_room_.resize(std::max(index_room_.size(), Sends::Index::room_for(all.size())));
-    const Sends::Index sends(all, index_room_);
+    sends_.open(lines_[from].sends);
+    index_.fill(sends_);
     std::size_t matched = 0, until_edge = until_edge_;
     for (const std::span<const Receive> piece : traffic_.receives(from)) {
       if (matches_.size() < matched + piece.size()) matches_.resize(2 * (matched + piece.size()));
       Match* const matches = matches_.data();
       for (const Receive& receive : piece) {
         const std::size_t bucket = 2 * (receive.offset / kBucketLength) + receive.waking;
-        const Send* send = sends.find(receive.to, receive.ch, receive.seq);
-        if (send == nullptr) [[unlikely]] {
+        const std::uint32_t send = index_.find(sends_, {receive.to, receive.ch, receive.seq});
+        if (send == kNoSend) [[unlikely]] {
           open_[bucket].add(arrival(from, receive, 0), open_size(receive.waking));
           continue;
         }
-        const Offset delay = std::max(receive.offset, send->offset) - send->offset;
+        const Offset delay = receive.offset - std::min(receive.offset, sends_.offset(send));
         if (delay > late_[bucket].delay) [[unlikely]]
           late_[bucket] = arrival(from, receive, delay);
         matches[matched++] = {delay, receive.wait, receive.to, receive.waking};
         if (--until_edge > 0) [[likely]]
           continue;
         until_edge = edge_stride_;
-        edges_[std::uint64_t{ops_[from][send->op]} << 32U | ops_[receive.to][receive.op]] += edge_stride_;
+        edges_[std::uint64_t{ops_[from][lines_[from].sends.op[send]]} << 32U | ops_[receive.to][receive.op]] +=
+            edge_stride_;
       }
     }
     until_edge_ = until_edge;
@@ -120,7 +120,8 @@ class Stitcher {
   const OpNumbers& ops_;
   const Traffic& traffic_;
   std::size_t edge_stride_, until_edge_ = 1;
-  std::vector<std::uint32_t> index_room_;  // for one sender, as is the next
+  OpenSends sends_;  // of one sender, as are the next two
+  SendIndex index_;
   std::vector<Match> matches_;
   LinkChoice links_;
   std::unordered_map<std::uint64_t, std::int64_t> edges_;
@@ -138,17 +139,21 @@ std::vector<Sighting> look_for(const Timeline& sender, std::span<const MessageId
   using enum Sighting::Kind;
   const WorkerSummary& summary = sender.summary;
   std::vector<Sighting> sightings;
+  SendFinder finder(sender.sends);
   bool any_quiet = false;
   for (const MessageId& message : messages) {
-    const Send* send = sender.sends.find(message.to, message.ch, message.seq);
+    const std::uint32_t send = finder.find(send_id(message));
     const Sighting missed{summary.opened_unborn ? never : summary.present ? quiet : absent};
-    sightings.push_back(send != nullptr ? Sighting{found, send->offset} : missed);
+    sightings.push_back(send != kNoSend ? Sighting{found, sender.sends.offset[send]} : missed);
     any_quiet |= sightings.back().kind == quiet;
   }
   if (!any_quiet) return sightings;
   std::bitset<kMaxWorkers> asked;
   for (const MessageId& message : messages) asked[message.to % kMaxWorkers] = true;
-  for (const Send& send : sender.sends.all()) {
+  thread_local OpenSends sends;
+  sends.open(sender.sends);
+  for (std::size_t i = 0; i < sends.size(); ++i) {
+    const SendId send = sends.id(i);
     if (!asked[send.to]) continue;
     auto message = std::ranges::lower_bound(messages, send.to, {}, &MessageId::to);
     for (; message != messages.end() && message->to == send.to; ++message) {

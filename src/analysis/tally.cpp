@@ -60,10 +60,10 @@ class Earnings {
 // Calls `visit(op, begin, end)` for each run in part of a busy period.
 template <class Visit>
 void for_each_run(const Timeline& line, Offset begin, Offset end, Visit visit) {
-  auto run = std::ranges::upper_bound(line.runs, begin, {}, &Run::begin) - 1;
-  for (; begin < end; ++run) {
-    const Offset until = run + 1 == line.runs.end() ? end : std::min(end, run[1].begin);
-    visit(run->op, begin, until);
+  const Runs& runs = line.runs;
+  for (std::size_t run = runs.begin.count_below(begin + 1) - 1; begin < end; ++run) {
+    const Offset until = run + 1 == runs.size() ? end : std::min(end, runs.begin[run + 1]);
+    visit(runs.op[run], begin, until);
     begin = until;
   }
 }

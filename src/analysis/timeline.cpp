@@ -1,5 +1,7 @@
 #include "analysis/timeline.hpp"
 
+#include <functional>
+
 #include "analysis/lives.hpp"
 #include "segment/vectors.hpp"
 
@@ -12,6 +14,20 @@ using Ending = Wait::Ending;
 // Of the receives that wake nobody, a segment with more events than this has one in 16 matched.
 constexpr std::size_t kMatchAllUpTo = 1024;
 constexpr std::uint32_t kSampleMask = 15;
+
+struct Run {
+  Offset begin = 0;
+  OpId op = 0;
+};
+
+struct Send {
+  std::uint64_t seq = 0;
+  std::uint32_t ch = 0;
+  Offset offset = 0;
+  Phase phase = 0;
+  ShortWorker to = 0;
+  std::uint16_t op = 0;
+};
 
 // Appends to room that is known to be enough.
 template <class T>
@@ -47,7 +63,7 @@ bool is_send(segment::Kind kind) { return kind == segment::Kind::send; }
 bool is_receive(segment::Kind kind) { return kind == segment::Kind::recv; }
 
 // The runs of one operator that have ended, and that began in one way: with a `run`, or with a waking receive.
-struct Runs {
+struct RunTotals {
   Nanos time = 0, longest = 0, looping = 0;
   std::int64_t count = 0;
   Nanos unfinished = 0;  // the busy time that `time` lacks; negative if a run began before the slice
@@ -65,19 +81,20 @@ class Builder {
         arena_(arena),
         traffic_(traffic),
         workers_(traffic.workers()),
-        waits_(arena.take<Wait>(1 + events.count(begins_wait))),
-        sends_(arena.take<Send>(events.count(is_send))),
+        waits_(thread_room<Wait>(1 + events.count(begins_wait))),
+        sends_(thread_room<Send>(events.count(is_send))),
         runs_(thread_room<Run>(2 + events.count(begins_wait) + events.count(is_run))),
         unlabelled_(thread_room<Receive*>(events.count(is_receive))),
-        totals_(thread_room<Runs>(2 * line.ops.size()).first(2 * line.ops.size())),
+        totals_(thread_room<RunTotals>(2 * line.ops.size()).first(2 * line.ops.size())),
         sample_mask_(events.size() > kMatchAllUpTo ? kSampleMask : 0) {
-    std::ranges::fill(totals_, Runs{});
+    std::ranges::fill(totals_, RunTotals{});
   }
 
   void build(const segment::State& opening, const segment::EventColumns& events) {
     open(opening);
     events.for_each_place([&](segment::Kind kind, Offset now, std::size_t place) { add(kind, now, place); });
     close();
+    pack();
   }
 
  private:
@@ -218,7 +235,7 @@ class Builder {
     if (to >= workers_) [[unlikely]]
       return;
     in_touch_ = true;
-    sends_.push_back({seq, ch, now, phase_, static_cast<ShortWorker>(to), static_cast<ShortOp>(op_)});
+    sends_.push_back({seq, ch, now, phase_, static_cast<ShortWorker>(to), static_cast<std::uint16_t>(op_)});
   }
 
   void receive(Offset now, WorkerId from, std::uint32_t ch, std::uint64_t seq) {
@@ -268,7 +285,7 @@ class Builder {
   }
 
   OpUse use_of(OpId op) const {
-    const Runs &named = totals_[2 * std::size_t{op}], &woken = totals_[2 * std::size_t{op} + 1];
+    const RunTotals &named = totals_[2 * std::size_t{op}], &woken = totals_[2 * std::size_t{op} + 1];
     return {.worker = worker_,
             .op = op,
             .busy = named.time + named.unfinished + woken.time + woken.unfinished,
@@ -298,11 +315,29 @@ class Builder {
     summary_.sent = std::ssize(sends_.filled());
     for (OpId op = 0; op < line_.ops.size(); ++op) summary_.busy += line_.uses.emplace_back(use_of(op)).busy;
     if (summary_.partner == kNoPeer) summary_.partner = last_sender_;
-    const std::span<Run> runs = arena_.take<Run>(runs_.filled().size());
-    std::ranges::copy(runs_.filled(), runs.begin());
-    line_.runs = runs;
-    line_.waits = waits_.filled();
-    line_.sends = Sends(sends_.filled(), arena_);
+  }
+
+  void pack() {
+    const auto runs = [&](auto field) { return Packed(runs_.filled(), arena_, std::mem_fn(field)); };
+    const auto waits = [&](auto field) { return Packed(waits_.filled(), arena_, field); };
+    const auto sends = [&](auto field) { return Packed(sends_.filled(), arena_, field); };
+    line_.runs = {runs(&Run::begin), runs(&Run::op)};
+    line_.waits = {waits([](const Wait& wait) { return wait.begin; }),
+                   waits([](const Wait& wait) { return wait.end - wait.begin; }),
+                   waits([](const Wait& wait) { return wait.reason; }),
+                   waits([](const Wait& wait) { return wait.ending; }),
+                   waits([](const Wait& wait) { return wait.op; }),
+                   waits([](const Wait& wait) { return wait.peer; }),
+                   waits([](const Wait& wait) { return wait.ch; }),
+                   waits([](const Wait& wait) { return low_half(wait.seq); }),
+                   waits([](const Wait& wait) { return high_half(wait.seq); })};
+    line_.sends = {sends([](const Send& send) { return send.to; }),
+                   sends([](const Send& send) { return send.ch; }),
+                   sends([](const Send& send) { return low_half(send.seq); }),
+                   sends([](const Send& send) { return high_half(send.seq); }),
+                   sends([](const Send& send) { return send.offset; }),
+                   sends([](const Send& send) { return send.phase; }),
+                   sends([](const Send& send) { return send.op; })};
   }
 
   Timeline& line_;
@@ -316,7 +351,7 @@ class Builder {
   Filler<Send> sends_;
   Filler<Run> runs_;
   Filler<Receive*> unlabelled_;  // the receives that the next run will give its operator
-  std::span<Runs> totals_;       // two for each operator
+  std::span<RunTotals> totals_;  // two for each operator
   std::uint32_t sample_mask_;
   Phase phase_ = 0;
   bool prompted_ = false;  // a receive has come since the last run began
@@ -325,7 +360,7 @@ class Builder {
   WorkerId last_sender_ = kNoPeer;
   Nanos since_ = 0, period_since_ = 0, idle_since_ = 0;  // from the slice's start, so negative if before it
   std::uint64_t records_ = 0;
-  Runs* total_ = nullptr;  // that this run adds to
+  RunTotals* total_ = nullptr;  // that this run adds to
 };
 
 template <class T>
@@ -335,17 +370,27 @@ std::size_t bytes_of(const std::vector<T>& items) {
 
 }  // namespace
 
+Wait Waits::operator[](std::size_t wait) const {
+  return {begin[wait],
+          begin[wait] + length[wait],
+          static_cast<Reason>(reason[wait]),
+          static_cast<Ending>(ending[wait]),
+          op[wait],
+          peer[wait],
+          ch[wait],
+          from_halves(seq_low[wait], seq_high[wait])};
+}
+
 Phase Timeline::phase_before(Offset offset) const {
-  const auto next =
-      std::partition_point(waits.begin() + 1, waits.end(), [&](const Wait& wait) { return wait.begin < offset; });
-  const Wait& last = next[-1];
-  const bool busy = last.reason == Reason::none || (last.work_follows() && last.end < offset);
-  return static_cast<Phase>(2 * (next - waits.begin() - 1) + (busy ? 1 : 0));
+  const std::size_t last = std::max<std::size_t>(1, waits.begin.count_below(offset)) - 1;
+  const bool busy = static_cast<Reason>(waits.reason[last]) == Reason::none ||
+                    (waits.work_follows(last) && waits.begin[last] + waits.length[last] < offset);
+  return static_cast<Phase>(2 * last + (busy ? 1 : 0));
 }
 
 Nanos Timeline::idle_since(std::size_t wait) const {
-  while (wait > 0 && !waits[wait - 1].work_follows()) --wait;
-  return wait == 0 ? opening_since : start + waits[wait].begin;
+  while (wait > 0 && !waits.work_follows(wait - 1)) --wait;
+  return wait == 0 ? opening_since : start + waits.begin[wait];
 }
 
 std::size_t Timeline::memory_bytes() const {

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "analysis/sends.hpp"
 #include "analysis/transfers.hpp"
 #include "segment/segment.hpp"
 
@@ -39,10 +40,19 @@ struct Wait {
   bool work_follows() const { return ending >= Ending::run; }
 };
 
-// From `begin`, the worker's busy time is spent in `op`.
-struct Run {
-  Offset begin = 0;
-  OpId op = 0;
+struct Waits {
+  Packed begin, length, reason, ending, op, peer, ch, seq_low, seq_high;
+
+  std::size_t size() const { return begin.size(); }
+  Wait operator[](std::size_t wait) const;
+  bool work_follows(std::size_t wait) const { return static_cast<Wait::Ending>(ending[wait]) >= Wait::Ending::run; }
+};
+
+// From each `begin`, the worker's busy time is spent in that `op`.
+struct Runs {
+  Packed begin, op;
+
+  std::size_t size() const { return begin.size(); }
 };
 
 // The worker entered a collective.
@@ -59,9 +69,9 @@ struct Timeline {
   WorkerSummary summary;
   segment::Names names;
   std::vector<std::string> ops{""};
-  Nanos opening_since = 0;      // when the wait or busy period that opens the slice began, from the epoch
-  std::span<const Wait> waits;  // never empty
-  std::span<const Run> runs;
+  Nanos opening_since = 0;  // when the wait or busy period that opens the slice began, from the epoch
+  Waits waits;              // never empty
+  Runs runs;
   Sends sends;
   std::vector<Entry> entries;
   std::vector<Start> outputs;

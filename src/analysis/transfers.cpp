@@ -1,7 +1,5 @@
 #include "analysis/transfers.hpp"
 
-#include <bit>
-
 namespace holdup::analysis {
 namespace {
 
@@ -9,18 +7,6 @@ namespace {
 constexpr std::size_t kChunkStep = 34;
 
 }  // namespace
-
-Sends::Index::Index(std::span<const Send> sends, std::span<std::uint32_t> room)
-    : sends_(sends.data()), shift_(std::countl_zero(std::uint64_t{2 * sends.size() + 1})) {
-  const std::span<std::uint32_t> firsts = room.first((UINT64_MAX >> shift_) + 1);
-  std::ranges::fill(firsts, kNone);
-  firsts_ = firsts.data();
-  nexts_ = room.subspan(firsts.size()).data();
-  const Index self = *this;  // which the stores below cannot touch
-  for (std::size_t i = sends.size(); i-- > 0;) {
-    nexts_[i] = std::exchange(firsts[self.chain_of(sends[i].to, sends[i].ch, sends[i].seq)], i);
-  }
-}
 
 std::int64_t Traffic::count(const segment::EventColumns& events) {
   std::int64_t received = 0;

@@ -1,9 +1,7 @@
-// A slice's sends and receives, laid out for matching. There are millions, so the records are narrow, and each
+// A slice's receives, laid out for matching. There are millions, so the records are narrow, and each
 // sender's are brought together, to be matched while they are in the cache.
 #pragma once
 
-#include <bit>
-#include <optional>
 #include <span>
 #include <vector>
 
@@ -15,17 +13,7 @@
 namespace holdup::analysis {
 
 using ShortWorker = std::uint16_t;
-using ShortOp = std::uint16_t;  // as a timeline numbers it
-static_assert(kMaxWorkers <= UINT16_MAX && kMaxOperators <= UINT16_MAX);
-
-struct Send {
-  std::uint64_t seq = 0;
-  std::uint32_t ch = 0;
-  Offset offset = 0;
-  Phase phase = 0;
-  ShortWorker to = 0;
-  ShortOp op = 0;
-};
+static_assert(kMaxWorkers <= UINT16_MAX);
 
 struct Receive {
   std::uint64_t seq = 0;
@@ -36,51 +24,6 @@ struct Receive {
   OpId op = 0;      // that the receiver ran next
   ShortWorker to = 0;
   std::uint16_t waking = 0;
-};
-
-// A worker's sends, in time order and by identity.
-class Sends {
- public:
-  // Finds sends by their identity. It lasts as long as they and its room do.
-  class Index {
-   public:
-    static std::size_t room_for(std::size_t sends) { return std::bit_ceil(2 * sends + 2) + sends; }
-    Index(std::span<const Send> sends, std::span<std::uint32_t> room);
-
-    // The first one with this identity, or null.
-    const Send* find(WorkerId to, std::uint32_t ch, std::uint64_t seq) const {
-      for (std::uint32_t next = firsts_[chain_of(to, ch, seq)]; next != kNone; next = nexts_[next]) {
-        if (const Send& send = sends_[next]; send.seq == seq && send.to == to && send.ch == ch) return &send;
-      }
-      return nullptr;
-    }
-
-   private:
-    static constexpr std::uint32_t kNone = UINT32_MAX;
-
-    std::size_t chain_of(WorkerId to, std::uint32_t ch, std::uint64_t seq) const {
-      return (to * 0xC13FA9A902A6328FU + ch * 0x91E10DA5C79E7B1DU + seq * 0x9E3779B97F4A7C15U) >> shift_;
-    }
-
-    const Send* sends_;
-    unsigned shift_;
-    std::uint32_t *firsts_, *nexts_;
-  };
-
-  Sends() = default;
-  Sends(std::span<const Send> sends, Arena& arena) : sends_(sends), arena_(&arena) {}
-
-  std::span<const Send> all() const { return sends_; }
-  // The first call makes an index, so it is not thread-safe. Few workers need one that lasts.
-  const Send* find(WorkerId to, std::uint32_t ch, std::uint64_t seq) const {
-    if (!index_) index_.emplace(sends_, arena_->take<std::uint32_t>(Index::room_for(sends_.size())));
-    return index_->find(to, ch, seq);
-  }
-
- private:
-  std::span<const Send> sends_;
-  Arena* arena_ = nullptr;
-  mutable std::optional<Index> index_;
 };
 
 // What a survey gathers about each worker from the events of all.

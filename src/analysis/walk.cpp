@@ -44,6 +44,7 @@ class Graph {
     }
     for (const Ruling& ruling : order.rulings) rulings_[{ruling.worker, ruling.phase}] = ruling.kind;
     for (WorkerId worker = 0; worker < lines.size(); ++worker) {
+      finders_.emplace_back(lines[worker].sends);
       allowed_hops += std::ssize(lines[worker].waits) / kWaitsPerAllowedHop;
       for (const Entry& entry : lines[worker].entries) {
         const auto [last, fresh] = last_entries_.try_emplace({entry.group, entry.seq});
@@ -55,6 +56,13 @@ class Graph {
   const Timeline& line(WorkerId worker) const {
     if (worker >= lines.size()) throw Error("a walk names a worker outside the job");
     return lines[worker];
+  }
+
+  std::optional<Place> send_of(const MessageId& message) const {
+    const Sends& sends = line(message.from).sends;
+    const std::uint32_t send = finders_[message.from].find(send_id(message));
+    if (send == kNoSend) return std::nullopt;
+    return Place{message.from, sends.phase[send], sends.offset[send]};
   }
 
   Ruling::Kind ruling(WorkerId worker, Phase phase, WorkerId sender) const {
@@ -73,6 +81,7 @@ class Graph {
 
  private:
   const std::vector<WorkerId>& doubted_;
+  mutable std::vector<SendFinder> finders_;  // by worker
   std::map<std::pair<WorkerId, Phase>, Ruling::Kind> rulings_;
   std::map<std::pair<std::uint32_t, std::uint64_t>, Place> last_entries_;
 };
@@ -105,11 +114,11 @@ class Walker {
     const Timeline& line = graph_.line(start.worker);
     const Phase phase = start.phase == kByTime ? line.phase_before(start.offset) : start.phase;
     if (phase / 2 >= line.waits.size() || start.votes == 0) throw Error("a walk starts outside its slice");
-    if (Timeline::busy_in(phase) && (line.runs.empty() || !line.waits[phase / 2].work_follows())) {
+    if (Timeline::busy_in(phase) && (line.runs.size() == 0 || !line.waits.work_follows(phase / 2))) {
       throw Error("a walk starts outside its slice");
     }
     // An output at the very end of a wait comes of whatever ended it.
-    const Wait& wait = line.waits[phase / 2];
+    const Wait wait = line.waits[phase / 2];
     const Phase from = wait.work_follows() && wait.end == start.offset ? phase | 1U : phase;
     seek_work(to_work_of(start.worker, {Activity::buffered, start.worker}, start.votes), from, start.offset);
   }
@@ -170,7 +179,7 @@ class Walker {
   }
 
   void pursue(const Leg& leg, Offset now) {
-    if (leg.goal == Goal::send) return seek_send(leg, now);
+    if (leg.goal == Goal::send) return seek_send(leg, graph_.send_of(leg.message), now);
     if (leg.goal == Goal::entry) return seek_entry(leg, now);
     seek_work(leg, graph_.line(leg.message.from).phase_before(now), now);
   }
@@ -180,14 +189,14 @@ class Walker {
     const WorkerId worker = leg.message.from;
     const Timeline& line = graph_.line(worker);
     while (!Timeline::busy_in(phase)) {
-      const Wait& wait = line.waits[phase / 2];
+      const Wait wait = line.waits[phase / 2];
       if (wait.reason == Reason::unborn) return;
       if (wait.reason == Reason::gap) leg = into_gap(worker);
       if (phase == 0 || wait.begin < floor_) return carry(leg, now);
       now = charge(leg, now, wait.begin);
-      phase -= line.waits[phase / 2 - 1].work_follows() ? 1 : 2;
+      phase -= line.waits.work_follows(phase / 2 - 1) ? 1 : 2;
     }
-    const Wait& before = line.waits[phase / 2];
+    const Wait before = line.waits[phase / 2];
     if (leg.victim.on == worker) meter_work({leg.victim, leg.votes}, before, now);
     Seat& seat = seats_[{std::min(before.end, now), worker, phase}];
     seat.arrivals.emplace_back(now, leg.votes);
@@ -200,13 +209,11 @@ class Walker {
   // A path that runs into a gap keeps one vote, so that it counts only where no other path is alive.
   static Leg into_gap(WorkerId worker) { return to_work_of(worker, {Activity::unknown, worker}, 1); }
 
-  void seek_send(Leg leg, Offset now) {
-    const MessageId message = leg.message;
-    const Send* send = graph_.line(message.from).sends.find(message.to, message.ch, message.seq);
-    if (send == nullptr) return carry(leg, now);
+  void seek_send(const Leg& leg, const std::optional<Place>& send, Offset now) {
+    if (!send) return carry(leg, now);
     const Nanos delay = std::max<Nanos>(0, leg.received - start_ - send->offset);
-    const Charge slowest{{}, send->ch, message.seq, delay};
-    reach(leg, {message.from, send->phase, send->offset}, now, charge(leg, now, send->offset, slowest));
+    const Charge slowest{{}, send_id(leg.message).ch, leg.message.seq, delay};
+    reach(leg, *send, now, charge(leg, now, send->offset, slowest));
   }
 
   void seek_entry(Leg leg, Offset now) {
@@ -262,7 +269,7 @@ class Walker {
 
   void follow_cause(const Place& place, std::int64_t votes) {
     const Timeline& line = graph_.line(place.worker);
-    const Wait& wait = line.waits[place.phase / 2];
+    const Wait wait = line.waits[place.phase / 2];
     const Victim victim{line.idle_since(place.phase / 2), place.worker, wait.peer, graph_.ops[place.worker][wait.op]};
     if (wait.reason == Reason::none) {
       frontier_.legs.push_back(to_work_of(place.worker, {Activity::buffered, place.worker}, votes));
@@ -285,15 +292,15 @@ class Walker {
   void follow_message(const Place& place, const Wait& wait, std::int64_t votes, const Victim& victim) {
     const WorkerId sender = wait.peer;
     if (sender >= graph_.lines.size()) return;
-    const bool here = graph_.line(sender).sends.find(place.worker, wait.ch, wait.seq) != nullptr;
-    const Ruling::Kind ruling = here ? Ruling::Kind::earlier : graph_.ruling(place.worker, place.phase, sender);
+    const MessageId message{sender, place.worker, wait.seq, wait.ch};
+    const std::optional<Place> send = graph_.send_of(message);
+    const Ruling::Kind ruling = send ? Ruling::Kind::earlier : graph_.ruling(place.worker, place.phase, sender);
     if (ruling == Ruling::Kind::unmatched) return stay(place, {Activity::unknown, sender}, votes, victim);
     if (ruling == Ruling::Kind::later) {
       return pursue(to_work_of(sender, {Activity::buffered, sender}, votes, victim), place.offset);
     }
-    const MessageId message{sender, place.worker, wait.seq, wait.ch};
     const Account link{Activity::message, sender, place.worker};
-    seek_send({Goal::send, link, message, start_ + place.offset, votes, victim}, place.offset);
+    seek_send({Goal::send, link, message, start_ + place.offset, votes, victim}, send, place.offset);
   }
 
   // Whichever of the two worked last held the victim up, and the time since then is the link's. One that waits on a
@@ -302,7 +309,7 @@ class Walker {
     for (int hop = 0; hop < kMaxWaitChain && victim.on < graph_.lines.size(); ++hop) {
       const Timeline& line = graph_.line(victim.on);
       const Phase phase = line.phase_before(place.offset);
-      const Wait& wait = line.waits[phase / 2];
+      const Wait wait = line.waits[phase / 2];
       if (!Timeline::busy_in(phase) && (wait.reason == Reason::gap || wait.reason == Reason::unborn)) {
         return stay(place, {Activity::unknown, victim.on}, votes, victim);
       }

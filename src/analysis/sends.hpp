@@ -1,0 +1,90 @@
+// A worker's sends in one slice, and how they are found by their identity.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "analysis/messages.hpp"
+#include "analysis/packed.hpp"
+
+namespace holdup::analysis {
+
+// What tells a worker's sends apart. It may use one twice, and then the first counts.
+struct SendId {
+  WorkerId to = 0;
+  std::uint32_t ch = 0;
+  std::uint64_t seq = 0;
+
+  bool operator==(const SendId&) const = default;
+};
+
+constexpr SendId send_id(const MessageId& message) {
+  return {message.to, static_cast<std::uint32_t>(message.ch), message.seq};
+}
+
+constexpr std::uint32_t low_half(std::uint64_t seq) { return static_cast<std::uint32_t>(seq); }
+constexpr std::uint32_t high_half(std::uint64_t seq) { return static_cast<std::uint32_t>(seq >> 32U); }
+constexpr std::uint64_t from_halves(std::uint32_t low, std::uint32_t high) { return low | std::uint64_t{high} << 32U; }
+
+// In time order.
+struct Sends {
+  Packed to, ch, seq_low, seq_high, offset, phase, op;
+
+  std::size_t size() const { return to.size(); }
+  SendId id(std::size_t send) const { return {to[send], ch[send], from_halves(seq_low[send], seq_high[send])}; }
+};
+
+inline constexpr std::uint32_t kNoSend = UINT32_MAX;
+
+// One worker's sends at a time, unpacked for many questions. It keeps its memory for the next worker's.
+class OpenSends {
+ public:
+  void open(const Sends& sends);
+
+  std::size_t size() const { return size_; }
+  SendId id(std::size_t send) const { return {to_[send], ch_[send], from_halves(seq_low_[send], seq_high_[send])}; }
+  Offset offset(std::size_t send) const { return offset_[send]; }
+
+ private:
+  std::size_t size_ = 0;
+  std::vector<std::uint32_t> to_, ch_, seq_low_, seq_high_, offset_;
+};
+
+// A hash table of one worker's sends. It keeps its memory for the next worker's.
+class SendIndex {
+ public:
+  void fill(const OpenSends& sends);
+
+  // The number of the first with this identity, or kNoSend. `sends` are those that it was filled with, open or not.
+  std::uint32_t find(const auto& sends, const SendId& id) const {
+    std::uint32_t send = firsts_[chain_of(id, shift_)];
+    while (send != kNoSend && sends.id(send) != id) send = nexts_[send];
+    return send;
+  }
+
+ private:
+  static std::uint32_t chain_of(const SendId& id, unsigned shift) {
+    return (id.to * 0xC13FA9A9U + id.ch * 0x91E10DA5U + low_half(id.seq) * 0x9E3779B9U +
+            high_half(id.seq) * 0x85EBCA6BU) >>
+           shift;
+  }
+
+  unsigned shift_ = 0;
+  std::vector<std::uint32_t> firsts_, nexts_;
+};
+
+// Finds a few of one worker's sends by scanning them, and many by an index, which is worth making only then.
+class SendFinder {
+ public:
+  explicit SendFinder(const Sends& sends) : sends_(&sends) {}
+  // The number of the first with this identity, or kNoSend.
+  std::uint32_t find(const SendId& id);
+
+ private:
+  const Sends* sends_;
+  std::size_t effort_ = 0;  // of the scans so far, in sends passed
+  std::optional<SendIndex> index_;
+};
+
+}  // namespace holdup::analysis
