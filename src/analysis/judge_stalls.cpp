@@ -220,7 +220,8 @@ class StallJudge {
       const auto habit = now_.before.habits.find(op);
       if (habit == now_.before.habits.end() || crew_of(id).present < 2) continue;
       const Nanos usual = std::max(habit->second.longest_run, scale(habit->second.cost, worker.last().records, 1000));
-      const Nanos running = seen_.running_for(worker);
+      // The stamps of a clock that stepped back stand still, which leaves one long run.
+      const Nanos running = seen_.running_for(worker) - worker.last().clock_uncertainty;
       if (running < kPatience || running < 5 * usual) continue;
       Finding finding = stuck({Kind::slow_worker, static_cast<int>(id)}, 0);
       if (habit->second.instances < 2) finding.culprit = {.kind = Kind::slow_operator, .op = op};

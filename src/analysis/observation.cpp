@@ -5,6 +5,8 @@
 namespace holdup::analysis {
 namespace {
 
+constexpr Nanos kLeastClockStep = 5 * kMillisecond;
+
 void add_use(WorkerFacts& worker, const OpUse& use) {
   auto sum = std::ranges::lower_bound(worker.uses, use.op, {}, &OpUse::op);
   if (sum == worker.uses.end() || sum->op != use.op) sum = worker.uses.insert(sum, {use.worker, use.op});
@@ -74,7 +76,7 @@ bool WorkerFacts::ever(bool WorkerSummary::*flag) const { return std::ranges::an
 Nanos WorkerFacts::clock_jump() const {
   Nanos least = kMaxAmount, most = -kMaxAmount;
   for (const WorkerSummary& slice : slices) {
-    if (!slice.present) continue;
+    if (!slice.born) continue;
     least = std::min(least, std::max(slice.clock_offset, -kMaxAmount));
     most = std::max(most, std::min(slice.clock_offset, kMaxAmount));
   }
@@ -188,6 +190,11 @@ Observation observe(WindowSpec spec, std::span<const Survey> surveys) {
   std::ranges::sort(seen.ops);
   seen.ops.erase(std::unique(seen.ops.begin(), seen.ops.end()), seen.ops.end());
   for (int slice = 0; slice < kSlicesPerWindow; ++slice) add_survey(seen, surveys[slice], slice);
+  // A clock's step is only roughly placed, so it adds to the length of some run.
+  for (WorkerFacts& worker : seen.workers) {
+    if (worker.clock_jump() < kLeastClockStep) continue;
+    for (OpUse& use : worker.uses) use = {.worker = use.worker, .op = use.op, .busy = use.busy, .looping = use.looping};
+  }
   return seen;
 }
 

@@ -223,7 +223,7 @@ class Aligner {
     }
     if (step) {
       const Nanos doubt = clock.uncertainty + std::abs(move) + drift_;
-      const Stretch before{step->at - step->margin, {clock.offset - move, doubt}};
+      const Stretch before{step->at - step->margin - step->lead, {clock.offset - move, doubt}};
       while (!stretches.empty() && stretches.back().from >= before.from) stretches.pop_back();
       stretches.insert(stretches.end(), {before, {step->at, {clock.offset, doubt}}, {step->at + step->margin, clock}});
       return;

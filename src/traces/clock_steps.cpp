@@ -15,23 +15,25 @@ constexpr std::size_t kStretchesRemembered = 12;
 void StepFinder::begin_stretch(std::vector<ClockEvidence::Passage> lives, Nanos length, Nanos drift,
                                std::size_t unsettled) {
   recent_.push_front(std::move(lives));
-  if (recent_.size() > kStretchesRemembered) recent_.pop_back();
+  slow_.emplace_front();
+  recent_.resize(std::min(recent_.size(), kStretchesRemembered));
+  slow_.resize(recent_.size());
   length_ = length;
   drift_ = drift;
   unsettled_ = unsettled;
 }
 
 void StepFinder::learn_delays(const std::vector<Link>& links, const Offsets& offsets, Nanos tolerance) {
-  Delays slow;
   standing_.clear();
   for (const Link& link : links) {
     const Nanos delay = link.wakes > 0 ? link.waking + offsets[link.to] - offsets[link.from] : 0;
     if (delay <= tolerance) continue;
-    slow[{link.from, link.to}] = delay;
-    if (const auto before = slow_.find({link.from, link.to}); before != slow_.end())
-      standing_[before->first] = std::min(delay, before->second);
+    slow_.front()[{link.from, link.to}] = delay;
+    if (unsettled_ + 1 >= slow_.size()) continue;
+    const Delays& before = slow_[unsettled_ + 1];
+    if (const auto old = before.find({link.from, link.to}); old != before.end())
+      standing_[old->first] = std::min(delay, old->second);
   }
-  slow_ = std::move(slow);
 }
 
 std::optional<Step> StepFinder::find_scar(std::size_t life, Nanos move) const {
@@ -52,24 +54,49 @@ std::optional<Step> StepFinder::find_scar(std::size_t life, Nanos move) const {
   return Step{deepest.at, std::abs(move) + doubt};
 }
 
-// A short step hides among a life's ordinary holes. But it came no later than the first message that it made early.
+// How many stretches back the life's links were already as slow as this step makes them.
+std::size_t StepFinder::stretches_since_prompt(std::size_t life, Nanos move) const {
+  const auto is_made = [&](const Delays::value_type& slow) {
+    const auto& [from, to] = slow.first;
+    return (move < 0 ? to : from) == life && std::abs(slow.second - std::abs(move)) <= drift_;
+  };
+  std::size_t back = unsettled_;
+  while (back + 1 < slow_.size() && std::ranges::any_of(slow_[back + 1], is_made)) ++back;
+  return back;
+}
+
+// A short step hides among a life's ordinary holes. But it came no later than the first message that it made early,
+// or the first stretch in which it made a link slow.
 std::vector<std::optional<Step>> StepFinder::locate(const Offsets& before, const Offsets& after) const {
   std::vector<std::optional<Step>> steps(before.size());
   Nanos onset = kUnmeasured;
+  std::size_t back = unsettled_;
   for (std::size_t life = 0; life < steps.size(); ++life) {
     const Nanos move = after[life] - before[life];
     if (std::abs(move) <= drift_) continue;
     steps[life] = find_scar(life, move);
+    back = std::max(back, stretches_since_prompt(life, move));
     for (std::size_t i = 0; unsettled_ > 0 && i <= unsettled_ && i < recent_.size(); ++i) {
       const Nanos early = move < 0 ? recent_[i][life].early_send : recent_[i][life].early_recv;
       if (early != kUnmeasured) onset = std::min(onset, early + before[life]);
     }
   }
-  for (std::size_t life = 0; life < steps.size() && onset != kUnmeasured; ++life) {
+  if (onset == kUnmeasured) return steps;
+  const auto start_of = [&](std::size_t stretch) {
+    Nanos start = onset;
+    for (std::size_t life = 0; life < steps.size(); ++life) {
+      const Nanos from = recent_[std::min(stretch, recent_.size() - 1)][life].from;
+      if (from != kUnmeasured) start = std::min(start, from + before[life]);
+    }
+    return start;
+  };
+  if (back > unsettled_) onset = start_of(back);
+  const Nanos lead = onset - start_of(back + 1);
+  for (std::size_t life = 0; life < steps.size(); ++life) {
     const Nanos size = std::abs(after[life] - before[life]), at = onset - before[life];
     const std::optional<Step> scar = steps[life];
     const bool is_plain = scar && scar->margin <= size + kSliceLength && scar->at <= at + scar->margin;
-    if (size > drift_ && !is_plain) steps[life] = Step{at, size + std::min(length_, 2 * kSecond)};
+    if (size > drift_ && !is_plain) steps[life] = Step{at, size + kSliceLength, lead};
   }
   return steps;
 }

@@ -12,6 +12,7 @@ namespace holdup::traces {
 struct Step {
   Nanos at = 0;      // the first stamp after it
   Nanos margin = 0;  // stamps this near may have had the wrong correction
+  Nanos lead = 0;    // and so may those that are earlier by this much more
 };
 
 class StepFinder {
@@ -35,13 +36,15 @@ class StepFinder {
  private:
   using Delays = std::map<std::pair<std::uint32_t, std::uint32_t>, Nanos>;
 
+  std::size_t stretches_since_prompt(std::size_t life, Nanos move) const;
   bool is_scarred(const Clocks& clocks, std::size_t clock, Nanos move) const;
   void blame_the_scarred(const Clocks& clocks, const Offsets& prior, Offsets& offsets) const;
 
   std::deque<std::vector<ClockEvidence::Passage>> recent_;  // the latest first
   Nanos length_ = 0, drift_ = 0;
   std::size_t unsettled_ = 0;
-  Delays slow_, standing_;  // between lives: slow in the last known stretch, and in the last two
+  std::deque<Delays> slow_;  // between lives, for each of `recent_` whose offsets are known
+  Delays standing_;          // those that were slow in the last two such
 };
 
 }  // namespace holdup::traces

@@ -207,6 +207,20 @@ TEST(Stall, BackgroundWorkDoesNotHideAFrozenWorker) {
   EXPECT_EQ(named(reports(script, 7)[6]), "silent_worker");
 }
 
+TEST(Stall, ARunIsNotEndlessWithinItsClocksError) {
+  for (const Nanos doubt : {ms(0), ms(1500)}) {
+    Script script(3);
+    for (Nanos time = ms(50); time < ms(7000); time += ms(50)) {
+      for (WorkerId id = 0; id < 3; ++id) {
+        if (id != 0 || time < ms(4500) || time > ms(6000)) script.run(id, time, "map");
+        if (id != 0 && time < ms(4500)) script.message(id, time, 0, time);
+      }
+    }
+    script[0].clock.uncertainty = doubt;
+    EXPECT_EQ(named(reports(script, 6)[5]), doubt == 0 ? "slow_worker" : "none");
+  }
+}
+
 TEST(Stall, AWorkerWithoutTelemetryMayBeQuietBetweenItsTurns) {
   Script script(3);
   for (WorkerId id = 0; id < 3; ++id) script.wait(id, 0);
