@@ -45,9 +45,33 @@ true verdict, and no run accused anything wrongly. Several of the fixes above ca
 bound. The two misses are the slow way between two hosts under large offsets: only the round trip is known, and the
 engine then accused nobody. The accuracy suite's four clock conditions gave no false alarm in 1,802 healthy windows.
 
+## Steps
+
+Fresh seeds showed a slow network after a step in 7 of 280 healthy traces, all one-way pipelines, often to the end. We had held that a
+stretch with a step inside it is one that no offsets fit. That is so only where messages go both ways. In a pipeline some offsets
+always fit, and these were wrong, because each link keeps its least delay, from whichever side of the step. Later stretches could not
+undo them: the clocks that then had to move had no scar.
+
+Now a step is believed only once two stretches in a row agree on it, both solved from the offsets before it. It is fitted as one
+event, of one size, to the links less the delays that they already had. The scars decide which side moved. That took the 72 false
+windows to 2, and the rest took longer:
+
+| miss | root | now |
+|---|---|---|
+| A host's workers were corrected seconds apart. | A short step hides among ordinary holes, and a broadcast has equal stamps too. | Sends weigh less in a scar, and an unclear step is placed by the first message that it made early. |
+| The same, a minute late, in a recorded training job. | The early direction had a second of slack. | Also by the first stretch in which a link was slow by the step's size. |
+| A source's real 330 ms delay passed as a step back. | Any broadcast of 8 was a scar. | The equal stamps must be a quarter of what it would make in that time. |
+| A delay just above the stated doubt. | The doubt was the step's size exactly. | It has a margin. |
+| A step back was a run of 1.2 s. | Frozen stamps put all the time into one run. | Runs across a step are not measured. Spreading the stamps evenly would have made short operators look slow instead. |
+
+One wrong turn: placing every move by the links that it slowed. In a trace's last stretch a slow link may be the only one heard,
+and the harmless move that this causes was carried back to the fault's onset. Only a step with an early message is placed so.
+
+The second and the last came from stepping the real recordings at random, not from the simulator.
+
 ## What cannot be known
 
 A delay on the only links of a pure source or sink is its clock error, as far as messages can tell. We chose the miss
 over the false accusation. The exception is a trace whose workers all end on one nanosecond with no early arrival: a
 simulator or a single recorder wrote it, and it is left alone. A delay of under 3 ms that begins on such links passes as
-drift.
+drift. And a step of the same size as a link's real delay can turn that link's direction round.

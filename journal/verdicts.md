@@ -63,6 +63,7 @@ a hot key for 23 windows. Operators with one instance now count for neither.
 Matching goes from receives to sends, so it cannot see a message that was never received. We considered a bitmap of links
 heard from, and running totals of sends less receives in `state`. The first adds work for every event and fills up in an
 all-to-all job; the second is spoiled for good by one gap. Instead a few receivers that look starved are decoded a second time.
+[Stalls](stalls.md) goes on from there.
 
 ## The likely gain
 
@@ -111,9 +112,6 @@ right ones at 98.7%. So most of the fixes were of rare cases, and each new draw 
 
 - If a worker waits for a slow credit before any delayed input reaches it, its other links are never measured, and we name
   the credit link alone. That link is slow, and a wider guess could as well be wrong, so the advice says that others may be.
-- In one paced job of 48 workers with credits, a dead link was blamed on a link into its sender, for 12 windows. We did not
-  find out why.
 - Delays under 2 ms count for little, since a busy machine makes them too. That misses some links which cost a paced job 25%.
 - One held-out case got worse, from no wrong window to 8: the way between two hosts was named as one host's network. The likely
   cause is the new rule that a part of an accused network is no finding, which also keeps a first guess that was too wide.
-- A clock step in a one-way pipeline can still leave a slow network, with no round trip to disprove it.
