@@ -131,7 +131,7 @@ def more_connections_than_files(bed: Bed) -> None:
         closed = list(pool.map(holdup.Job.close, handles))
     acknowledged = sum(counters.acknowledged for counters in closed)
     assert acknowledged >= 150, f"only {acknowledged} handles were served"
-    wait_for(lambda: sum(each["events"] for each in bed.peers[0].reports("crowd")) >= acknowledged, "their events")
+    wait_for(lambda: sum(int(r["events"]) for r in bed.peers[0].reports("crowd")) >= acknowledged, "their events")
 
 
 def uneven_processes(bed: Bed) -> None:
