@@ -56,6 +56,17 @@ Ratio next_debt(Ratio debt, Pace pace) {
   return pace.load < percent(85) ? std::min(kMostDebt, debt + kOne - pace.load) : debt - debt / 8;
 }
 
+// Debts are relative, so they miss what all workers fell behind by when a whole stage slowed. The one with the largest
+// backlog takes longest to clear it. In a job that waits for input, that shows as having no time to spare.
+bool is_backlogged(const Case& now, const Workload& load, const History& next) {
+  const auto slowed_stage = [](const Track& track) {
+    return track.accused && track.count(5, Strength::weak) > 0 &&
+           track.finding.culprit.kind == Culprit::Kind::slow_operator && track.finding.evidence.front().past > 0;
+  };
+  if (std::ranges::any_of(next.tracks, slowed_stage)) return true;
+  return now.before.backlogged && now.before.paced && std::ranges::max(load.busy) >= percent(97);
+}
+
 }  // namespace
 
 void reckon_backlogs(const Case& now, const Workload& load, History& next) {
@@ -68,6 +79,7 @@ void reckon_backlogs(const Case& now, const Workload& load, History& next) {
     if (debt >= kLeastDebt) debts.emplace_back(debt, id);
   }
   keep_first(debts, kDebtsRemembered, std::greater());
+  next.backlogged = is_backlogged(now, load, next);
   next.debts.clear();
   for (const auto& [debt, id] : debts) next.debts[id] = debt;
 

@@ -116,6 +116,12 @@ Case::Case(const Observation& observation, const Precedent& precedent) : seen(ob
   active = ratio(time, kWindowLength);
 }
 
+bool Case::is_among(WorkerId worker, const Culprit& culprit) const {
+  if (culprit.worker != kNobody) return culprit.worker == static_cast<int>(worker);
+  const segment::Names& names = members.at(worker).names;
+  return culprit.host == names.host && (culprit.process.empty() || culprit.process == names.process);
+}
+
 Ratio Case::of_active(Ratio share) const { return std::min(kOne, ratio(share, std::max(active, kLeastActive))); }
 
 }  // namespace holdup::analysis

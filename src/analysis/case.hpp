@@ -35,6 +35,10 @@ struct Case {
   PathFacts path;
   Ratio active = 0;  // the part of the path that is on neither `input` nor a bystander
 
+  // Whether workers spent any time to speak of waiting for outside input.
+  bool awaits_input() const { return seen.total(&WorkerSummary::idle) >= kWindowLength / 50; }
+  // Whether `culprit` is this worker, its process or its host.
+  bool is_among(WorkerId worker, const Culprit& culprit) const;
   // A share of the path as a part of the time when anything was on it.
   Ratio of_active(Ratio share) const;
 };

@@ -5,6 +5,7 @@ namespace {
 
 constexpr std::array kTraits{Trait::cost, Trait::size};
 constexpr std::size_t kLeadsKept = 64, kScattersKept = 32;
+constexpr Nanos kLeastTime = kWindowLength / 1000;
 constexpr int kMostSamples = 200;
 // More runs than this make an instance's mean no steadier, because machines differ.
 constexpr std::int64_t kMostRunsAveraged = 16 * Instance::kParts;
@@ -60,12 +61,9 @@ void weigh(Lead& lead, Ratio seen, Ratio deviation, Ratio enough, bool overdue) 
 }
 
 bool is_suspected(const Case& now, const History& next, WorkerId worker) {
-  const segment::Names& names = now.members[worker].names;
   return std::ranges::any_of(next.tracks, [&](const Track& track) {
     const Culprit& culprit = track.finding.culprit;
-    if (culprit.kind > Culprit::Kind::skew || !track.accused) return false;
-    if (culprit.worker != kNobody) return track.finding.witness == worker;
-    return culprit.host == names.host && (culprit.process.empty() || culprit.process == names.process);
+    return track.accused && culprit.kind <= Culprit::Kind::skew && now.is_among(worker, culprit);
   });
 }
 
@@ -81,7 +79,7 @@ std::vector<Lead> weigh_runs(const History& before, const Workload& load, const 
     for (const Trait trait : kTraits) {
       const std::int64_t usual = usual_value(load, op, stage, trait);
       for (const Instance& instance : stage.instances) {
-        if (instance.overdue && !with_overdue) continue;
+        if ((instance.overdue && !with_overdue) || instance.time < kLeastTime) continue;
         auto old = earlier.extract({op, trait, instance.worker});
         Lead lead = old.empty() ? Lead{op, instance.worker, trait} : std::move(old.mapped());
         weigh(lead, gap(value_of(instance, trait), usual), deviation(before, op, trait, instance.runs), most,
@@ -132,7 +130,7 @@ Ratio certainty(const std::vector<Lead>& leads, const Contrast& c, const Group& 
   Ratio odds = 0;
   for (const Lead& lead : leads)
     odds += lead.op == c.op && lead.trait == trait && group.contains(lead.worker) ? lead.odds : 0;
-  return ratio(odds, enough(c.stage->instances.size()));
+  return ratio(odds, enough(c.stage->instances.size()) * std::min(c.instances, 2));
 }
 
 bool beyond_chance(const History& before, const Contrast& c, Trait trait) {

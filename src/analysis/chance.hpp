@@ -15,7 +15,8 @@ std::vector<Lead> weigh_runs(const History& before, const Workload& load, const 
 // Moves each operator's scatter toward this window's. Call it once `next.tracks` is settled.
 void learn_scatter(const Case& now, const Workload& load, const Workload& window, History& next);
 
-// The evidence that the group's runs cost more, or hold more, than chance allows: kOne is enough to accuse.
+// The evidence that the group's runs cost more, or hold more, than chance allows: kOne is enough to accuse. Several
+// workers need twice as much as one, so that one of them cannot convict the rest.
 Ratio certainty(const std::vector<Lead>& leads, const Contrast& c, const Group& group, Trait trait);
 
 // Whether the contrast is so wide that no history is needed.

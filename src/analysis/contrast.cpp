@@ -30,6 +30,22 @@ bool gets_more_mail(const Case& now, const Workload& load, const Group& group, c
   return mail >= kFewMessages + times(quantile(c.mail, percent(75)), percent(130));
 }
 
+// The stages in which the group's workers spend most time.
+std::set<const Stage*> roles_of(const Workload& load, const Group& group) {
+  std::set<const Stage*> roles;
+  for (const WorkerId worker : group) {
+    const Stage* role = nullptr;
+    for (const auto& [op, stage] : load.stages) {
+      const Instance* instance = stage.find(worker);
+      if (instance != nullptr && !load.fillers.contains(op) &&
+          (role == nullptr || instance->time > role->find(worker)->time))
+        role = &stage;
+    }
+    if (role != nullptr) roles.insert(role);
+  }
+  return roles;
+}
+
 }  // namespace
 
 Evidence Contrast::cost_evidence(const History& before) const {
@@ -49,14 +65,25 @@ Evidence Contrast::work_evidence() const {
 }
 
 std::vector<Contrast> contrast(const Case& now, const Workload& load, const Group& group) {
+  // Workers in other roles may give the same name to other work, such as a snapshot of far less state.
+  const std::set<const Stage*> roles = roles_of(load, group);
+  const auto is_like = [&](const Instance& other) {
+    return !group.contains(other.worker) &&
+           std::ranges::any_of(roles, [&](const Stage* role) { return role->find(other.worker) != nullptr; });
+  };
   std::vector<Contrast> contrasts;
   for (const auto& entry : load.stages) {
     const Stage& stage = entry.second;
     const auto members = std::ranges::count_if(group, [&](WorkerId worker) { return stage.find(worker) != nullptr; });
     if (members == 0 || members == std::ssize(stage.instances)) continue;
     Contrast c{.op = entry.first, .stage = &stage, .instances = static_cast<int>(members)};
+    const bool has_like = std::ranges::any_of(stage.instances, is_like);
     for (const Instance& instance : stage.instances) {
-      group.contains(instance.worker) ? c.ours.add(instance) : add_other(c, now, load, instance);
+      if (group.contains(instance.worker)) {
+        c.ours.add(instance);
+      } else if (!has_like || is_like(instance)) {
+        add_other(c, now, load, instance);
+      }
     }
     if (const auto habit = now.before.habits.find(c.op); habit != now.before.habits.end())
       drop_fellow_sufferers(c.costs, habit->second);

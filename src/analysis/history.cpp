@@ -20,9 +20,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Scatter, cost, size, samples)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Lead, op, worker, trait, odds, level, unseen)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PooledOp, time, records, runs)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Pool, ops, shares, busy, windows)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(History, lives, voices, quiet, usual_quiet, shared, crews, arrears, tracks,
-                                   recovering, debts, pauses, slow_links, usual_delays, habits, scatters, leads,
-                                   fillers, pool, step, outputs, busy)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(History, age, lives, voices, quiet, usual_quiet, shared, crews, arrears, tracks,
+                                   recovering, debts, backlogged, pauses, slow_links, usual_delays, habits, scatters,
+                                   leads, fillers, pool, step, outputs, paced, busy)
 // NOLINTEND(bugprone-macro-parentheses)
 
 namespace {

@@ -97,6 +97,7 @@ struct SlowLink {
 };
 
 struct History {
+  int age = 0;  // the windows that this rests on, up to a few
   std::string lives, voices;
   std::string quiet, usual_quiet;  // as in Member, a character for each worker from '0' up, less the trailing 0s
   std::map<WorkerId, std::uint32_t> shared;  // how many incarnations are alive, where that is more than one
@@ -105,7 +106,8 @@ struct History {
   std::vector<Track> tracks;
   std::map<WorkerId, std::string> recovering;  // accused lately, in this operator, and busy ever since
   std::map<WorkerId, Ratio> debts;             // how many windows of work it has fallen behind its like
-  std::map<WorkerId, Nanos> pauses;            // the longest lately, fading, for one worker of each of a few processes
+  bool backlogged = false;  // a whole stage slowed, and some workers have been clearing their backlogs ever since
+  std::map<WorkerId, Nanos> pauses;  // the longest lately, fading, for one worker of each of a few processes
   std::vector<SlowLink> slow_links;
   std::vector<Nanos> usual_delays;  // quantiles
   std::map<std::string, Habit> habits;
@@ -117,6 +119,7 @@ struct History {
   // In a usual window.
   std::int64_t outputs = 0;
   Nanos busy = 0;
+  bool paced = false;  // no worker was flat out
 
   Ratio debt_of(WorkerId worker) const { return debts.contains(worker) ? debts.at(worker) : 0; }
   // Or null.

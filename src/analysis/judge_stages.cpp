@@ -43,11 +43,11 @@ Strength as_bottleneck(const Pressure& pressure) {
   return inside >= percent(85) && lead >= percent(17) ? Strength::strong : Strength::fading;
 }
 
-// One worker runs it while the others wait, in a job that would go a fifth faster if it took half as long.
+// One worker runs it, in a job that never waits for input, and that would go a fifth faster if it took half as long.
 Strength as_serial(const Case& now, const Pressure& pressure, Ratio share) {
   if (pressure.inside.size() != 1 || pressure.outside.size() < 2 || now.active < percent(97)) return Strength::none;
-  if (pressure.inside.front() > times(share, percent(125))) return Strength::none;
-  return share >= percent(33) ? Strength::fair : share >= percent(25) ? Strength::fading : Strength::none;
+  if (now.awaits_input()) return Strength::none;
+  return share >= percent(33) ? Strength::fair : share >= percent(22) ? Strength::fading : Strength::none;
 }
 
 // Its cost over its usual cost, or 0 if that is not known.

@@ -84,6 +84,10 @@ class WorkerJudge {
   // A group is slow as a whole if at least two members do real work, and nearly all of those are slow beyond chance.
   Extent extent_of(const Group& group, bool accused) const {
     const std::vector<Contrast> contrasts = contrast(now_, load_, group);
+    const auto alone = [&](WorkerId worker) {
+      return now_.before.accuses({Kind::slow_worker, static_cast<int>(worker)});
+    };
+    const bool widens = std::ranges::any_of(group, alone);  // which takes more than one window's evidence
     std::vector<Ratio> slowness, certainties;
     for (const WorkerId worker : group) {
       Nanos time = 0, normal = 0;
@@ -94,7 +98,9 @@ class WorkerJudge {
         time += instance->time;
         normal += c.time_if_normal(instance->work);
         Contrast own = {.op = c.op, .stage = c.stage, .ours = *instance, .typical_cost = c.typical_cost};
-        certain += beyond_chance(now_.before, own, Trait::cost) ? kOne : certainty(leads_, c, {worker}, Trait::cost);
+        certain += !widens && beyond_chance(now_.before, own, Trait::cost)
+                       ? kOne
+                       : certainty(leads_, c, {worker}, Trait::cost);
       }
       if (time <= times(kWindowLength / 200, load_.windows)) continue;
       slowness.push_back(ratio(time, normal) - kOne);
@@ -105,21 +111,19 @@ class WorkerJudge {
     const Ratio certain = quantile(certainties, percent(12));
     if (accused && certain >= percent(30) && least > most / 8) return Extent::whole;
     if (least <= std::clamp(times(most, percent(40)), percent(10), percent(50))) return Extent::part;
-    const auto alone = [&](WorkerId worker) {
-      return now_.before.accuses({Kind::slow_worker, static_cast<int>(worker)});
-    };
-    if (certain >= percent(std::ranges::any_of(group, alone) ? 100 : 50)) return Extent::whole;
+    if (certain >= percent(widens ? 100 : 50)) return Extent::whole;
     return certain >= percent(15) || 2 * least > most ? Extent::unclear : Extent::part;
   }
 
   // A new process loads and compiles its code for a second or two, and a restart would only repeat that. Unlike a
   // fault, that gets better from one window to the next.
-  bool may_be_warming_up(const Finding& finding) const {
-    const auto habit = now_.before.habits.find(finding.op);
-    if (load_.pooled || (habit != now_.before.habits.end() && habit->second.windows >= kWarmUpWindows)) return false;
+  Strength allow_for_warming_up(const Finding& finding) const {
+    if (load_.pooled || now_.before.age >= kWarmUpWindows) return finding.strength;
+    const auto slowness = [](const Finding& f) { return ratio(f.evidence.front().value, f.evidence.front().typical); };
     const Track* track = now_.before.track_of(finding.culprit);
-    return track == nullptr || std::ssize(track->strengths) + 1 < kWarmUpWindows || track->finding.op != finding.op ||
-           ratio(finding.evidence.front().value, track->finding.evidence.front().value) < percent(85);
+    if (track == nullptr || ratio(slowness(finding), slowness(track->finding)) < percent(85))
+      return std::min(finding.strength, Strength::weak);
+    return now_.before.age + 1 < kWarmUpWindows ? std::min(finding.strength, Strength::fair) : finding.strength;
   }
 
   // The worker's host, or failing that its process, if all of it is slow; or else the worker. While it is unclear how
@@ -137,19 +141,19 @@ class WorkerJudge {
       const Extent extent = extent_of(*group, accused);
       if (const Track* track = now_.before.track_of(place);
           extent == Extent::unseen && track != nullptr && (accused || track->count(1, Strength::weak) > 0)) {
-        Finding finding{place};
+        Finding finding{.culprit = place, .witness = worker};
         for (const WorkerId member : *group) finding.share += now_.members[member].share;
         finding.stale = load_.pooled || (track->unseen < 2 && finding.share >= percent(50));
         explained.insert(group->begin(), group->end());
         return finding;
       }
-      if (accused || extent == Extent::unclear) most = Strength::fading;
+      if (extent == Extent::unclear) most = Strength::fading;
       if (extent != Extent::whole) continue;
       Finding finding = judge_group(*group, place);
       if ((finding.strength == Strength::none && !(accused && finding.stale)) || finding.culprit != place) continue;
       explained.insert(group->begin(), group->end());
       finding.witness = worker;
-      if (!finding.stale && may_be_warming_up(finding)) finding.strength = std::min(finding.strength, Strength::weak);
+      if (!finding.stale) finding.strength = allow_for_warming_up(finding);
       if (!accused) finding.strength = std::min(finding.strength, most);
       return finding;
     }
@@ -186,7 +190,9 @@ class WorkerJudge {
     const Contrast& worst = worst_of(contrasts, finding.culprit);
     if (!worst.filler) time -= filled;
     // A path has one start for each output, so a worker that holds up a few of many others gets little of it.
-    if (standing.share > 0 && standing.busy >= percent(95)) standing.share = std::max(standing.share, percent(30));
+    // Nor does a path find the sender of a message that ended no wait.
+    if ((standing.share > 0 && standing.busy >= percent(95)) || filled > 0)
+      standing.share = std::max(standing.share, percent(30));
 
     finding.op = worst.op;
     finding.like = static_cast<int>(worst.costs.size());
@@ -196,7 +202,8 @@ class WorkerJudge {
     finding.strength = skewed ? weigh_skew(now_, load_, worst, finding, standing)
                               : weigh_slowness(worst, finding.excess, standing.busy);
     if (!skewed && contradicted(worst, contrasts)) finding.strength = std::min(finding.strength, Strength::weak);
-    if (may_be_chance(worst, group, skewed)) finding.strength = std::min(finding.strength, Strength::fading);
+    if (may_be_chance(worst, group, skewed) || is_harmless(ratio(skewed ? load : slowness, time)))
+      finding.strength = std::min(finding.strength, Strength::fading);
     if (load_.pooled) {
       check_latest(group, worst, finding);
     } else if (group.size() == 1 && (!skewed || finding.strength < Strength::weak)) {
@@ -205,6 +212,10 @@ class WorkerJudge {
     if (group.size() == 1) finding.excess = ratio(finding.excess, now_.members[finding.witness].dilution);
     return finding;
   }
+
+  // Where no input queues up, a job loses no more than the part of its time that the worker does. Cores that share a
+  // machine often differ by a sixth for a few seconds.
+  bool is_harmless(Ratio part_lost) const { return !load_.pooled && !now_.awaits_input() && part_lost < percent(16); }
 
   bool may_be_chance(const Contrast& c, const Group& group, bool skewed) const {
     const Trait trait = skewed ? Trait::size : Trait::cost;
@@ -231,18 +242,23 @@ class WorkerJudge {
     const std::int64_t runs = pooled.stage->typical(&Instance::runs);
     const Ratio size = ratio(scale(latest.work, runs, latest.runs), pooled.typical_work);
     const Ratio load = pooled.ours.runs <= runs + Instance::kParts ? size : pooled.load();
-    const bool like_ended_too = stage->second.instances.size() >= group.size() + 3;
+    const bool like_ended_too = 4 * stage->second.instances.size() >= 3 * pooled.stage->instances.size() &&
+                                stage->second.instances.size() > 2 * group.size();
     const std::int64_t cost = std::max(pooled.typical_cost, like_ended_too ? stage->second.typical_cost() : 0);
     const bool sideline =
         median(pooled.times) < times(kWindowLength / 25, load_.windows) && pooled.slowness() < percent(1000);
-    if ((finding.culprit.kind == Kind::skew ? load : ratio(latest.cost(), cost)) < percent(112)) {
+    const bool skewed = finding.culprit.kind == Kind::skew;
+    const Ratio lead = (skewed ? pooled.load() : pooled.slowness()) - kOne;
+    if ((skewed ? load : ratio(latest.cost(), cost)) - kOne < std::clamp(lead / 3, percent(12), percent(50))) {
       finding.strength = Strength::none;
     } else if (sideline) {
       finding.strength = std::min(finding.strength, Strength::fading);
-    } else if (finding.strength >= Strength::weak && !(finding.culprit.kind == Kind::skew && pooled.by_number()) &&
+    } else if (finding.strength >= Strength::weak && !(skewed && pooled.by_number()) &&
                latest.longest_run >= kWindowLength) {
       // Its runs have already been weighed one by one, and each is a whole step.
-      finding.strength = latest.overdue || group.size() > 1 ? Strength::strong : Strength::overwhelming;
+      const Track* track = now_.before.track_of(finding.culprit);
+      const bool cleared = track != nullptr && track->accused && track->windows == 0;
+      finding.strength = latest.overdue || group.size() > 1 || cleared ? Strength::strong : Strength::overwhelming;
     }
   }
 
@@ -270,7 +286,9 @@ class WorkerJudge {
     if (slowness < percent(118) || excess < least || !apart) return Strength::fading;
     if (changes_work(c)) return Strength::fading;
     if (busy < percent(15) && slowness < percent(200)) return Strength::fading;
-    if (slowness < percent(135) || excess < percent(6)) return Strength::weak;
+    const bool telling =
+        slowness >= percent(135) || (excess >= percent(15) && (c.stage->counts_records || c.instances > 1));
+    if (!telling || excess < percent(6)) return Strength::weak;
     const Ratio steady = times(slowness, ratio(c.ours.time - c.ours.longest_run, c.ours.time));
     const bool one_long_run = c.ours.runs >= 4 * Instance::kParts && steady < percent(110);
     if (slowness < percent(170) || excess < percent(15) || one_long_run) return Strength::fair;

@@ -42,7 +42,10 @@ Strength strength_of_pause(Nanos pause, Ratio share) {
   return pause < 4 * kLeastPause || share < percent(10) ? Strength::fair : Strength::strong;
 }
 
-bool explains(Nanos pause, Nanos delay) { return pause > 0 && 4 * delay <= 5 * pause; }
+bool outlasts(Nanos pause, const LinkDelays& delays) { return pause > 0 && 4 * delays.woken_most <= 5 * pause; }
+
+// A stop holds each message until it ends, so their delays differ.
+bool is_fitful(const LinkDelays& delays) { return delays.woken_most >= 2 * delays.least; }
 
 }  // namespace
 
@@ -58,9 +61,9 @@ std::vector<Nanos> find_stops(const Case& now) {
     if (track.finding.run_pause > 0) known.at(track.finding.witness) = track.finding.run_pause;
   }
   for (const auto& [ends, delays] : now.seen.links) {
-    const Nanos wait = delays.waited_most;
-    if (explains(known[ends.second], wait) && 3 * wait >= known[ends.second] && wait >= 10 * delays.least)
-      stops[ends.second] = std::max(stops[ends.second], wait);
+    if (outlasts(known[ends.second], delays) && is_fitful(delays) && 3 * delays.woken_most >= known[ends.second] &&
+        delays.waited_most >= kLeastPause)
+      stops[ends.second] = std::max(stops[ends.second], delays.woken_most);
   }
   return stops;
 }
@@ -71,8 +74,9 @@ bool is_echo_of_pauses(const Case& now, const Finding& finding, const std::vecto
   const auto link = now.seen.links.find({finding.witness, finding.witness_to});
   if (link == now.seen.links.end()) return false;
   const auto echoes = [&](const Finding& other) {
-    return other.witness == finding.witness_to && explains(other.run_pause, link->second.waited_most) &&
-           10 * link->second.least <= other.run_pause;
+    const bool slow = other.culprit.kind == Culprit::Kind::slow_worker && other.strength >= Strength::weak;
+    return other.witness == finding.witness_to &&
+           (outlasts(other.run_pause, link->second) || (slow && link->second.woken_most >= 100 * link->second.least));
   };
   return culprit.worker != kNobody &&
          (culprit.to != kNobody || culprit.worker == static_cast<int>(finding.witness_to)) &&
@@ -87,7 +91,7 @@ void weigh_pauses(const Case& now, const std::vector<Nanos>& stops, const std::v
   const Nanos usual = std::max(longest_to_expect(worst), usual_stop);
   const Nanos in_run =
       overrun(worst) >= kLeastPause && worst.ours.longest_run >= 4 * usual ? worst.ours.longest_run : 0;
-  const Nanos pause = std::max(in_run, stop >= std::max(4 * usual_stop, 2 * usual) ? stop : 0);
+  const Nanos pause = std::max(in_run, stop >= 4 * usual_stop ? stop : 0);
   if (pause < kLeastPause || worst.longest_runs.empty()) return;
   if (now.seen.workers[finding.witness].most(&WorkerSummary::clock_uncertainty) >= pause / 2) return;
   if (pause < 2 * common_pause(now, finding.witness)) return;
@@ -110,9 +114,11 @@ void remember_pauses(const Case& now, const Workload& window, History& next) {
   for (const auto& [worker, pause] : now.before.pauses)
     longest.at(worker) = std::max(longest.at(worker), pause - pause / kFadingWindows);
   for (const auto& [op, stage] : window.stages) {
-    const Nanos usual = scale(stage.typical(&Instance::time), Instance::kParts, stage.typical(&Instance::runs));
+    // A long run that every instance has, such as a window's firing, is work.
+    const Nanos mean = scale(stage.typical(&Instance::time), Instance::kParts, stage.typical(&Instance::runs));
+    const Nanos least = std::max(4 * mean, 2 * stage.typical(&Instance::longest_run));
     for (const Instance& instance : stage.instances) {
-      if (instance.longest_run >= 4 * usual)
+      if (instance.longest_run >= least)
         longest[instance.worker] = std::max(longest[instance.worker], instance.longest_run);
     }
   }

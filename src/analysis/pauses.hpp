@@ -14,7 +14,7 @@ Nanos pause_in(const Finding& finding);
 // the worker has lately been seen to pause for as long.
 std::vector<Nanos> find_stops(const Case& now);
 
-// Whether a slow link or network is only the late waking of a receiver that pauses.
+// Whether a slow link or network is only the late waking of a receiver that pauses, or that is slow.
 bool is_echo_of_pauses(const Case& now, const Finding& finding, const std::vector<Finding>& findings);
 
 // A pause adds little to the time for a record, but all that passes through the worker waits for it. If one worker's

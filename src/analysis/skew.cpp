@@ -21,14 +21,8 @@ Ratio inflow(const Case& now, const Standing& standing) {
   return seen >= kOne ? seen : std::min(kOne, times(seen, unseen_mail(now)));
 }
 
-// A stage that has slowed leaves backlogs, and the worker with the largest takes longest to clear its own.
-bool is_slowed_stage(const Track& track) {
-  return track.accused && track.count(5, Strength::weak) > 0 &&
-         track.finding.culprit.kind == Culprit::Kind::slow_operator && track.finding.evidence.front().past > 0;
-}
-
 bool is_catching_up(const History& before, const Contrast& c, WorkerId worker) {
-  return 4 * before.debt_of(worker) > c.load() - kOne || std::ranges::any_of(before.tracks, is_slowed_stage);
+  return 4 * before.debt_of(worker) > c.load() - kOne || before.backlogged;
 }
 
 // More runs are a load only if something imposes them: more messages, or outside input that keeps it busy while its
@@ -49,19 +43,18 @@ bool fed_more(const Case& now, const Contrast& c, const Finding& finding, const 
 // it only adds to the latency, and counts if it is new or gross.
 bool limits_job(const Case& now, const Contrast& c, Ratio load, Ratio excess, Ratio busy) {
   if (busy >= percent(80) || (busy >= percent(70) && load >= percent(160))) return true;
-  if (busy >= percent(50) && load >= percent(200)) return true;
-  if (excess < percent(10)) return false;
+  if (excess < percent(busy >= percent(55) ? 5 : 10)) return false;
   const auto habit = now.before.habits.find(c.op);
   const bool is_new = habit != now.before.habits.end() && habit->second.windows >= 3 &&
                       ratio(load, habit->second.fullest) >= percent(120);
-  return now.active >= percent(97) || (busy >= percent(15) && (is_new || load >= percent(250)));
+  return now.active >= percent(97) || (busy >= percent(15) && (is_new || load >= percent(200)));
 }
 
 }  // namespace
 
 Strength weigh_skew(const Case& now, const Workload& load, const Contrast& c, const Finding& finding,
                     const Standing& standing) {
-  const Ratio fresh = inflow(now, standing);
+  const Ratio fresh = load.pooled && !c.by_number() ? kOne : inflow(now, standing);  // a step outlasts the window
   const Ratio factor = times(c.load(), fresh);
   const Ratio least_excess = percent(standing.busy < percent(50) ? 5 : 2);
   if (std::min(factor, c.load()) < percent(115) || finding.excess < least_excess) return Strength::none;

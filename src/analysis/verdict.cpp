@@ -33,10 +33,14 @@ bool comes_and_goes(const Track& track) {
 // An accusation that is `patient` outlives its evidence by a window. A `wary` one needs longer to begin.
 bool holds(const Track& track, bool patient, bool wary) {
   using enum Strength;
+  const bool in_work = track.finding.culprit.kind <= Culprit::Kind::skew;
+  // Some machine is always a little slower than the rest, and could stay accused for good.
+  const bool lingers = in_work && track.count(3, weak) == 0 && track.finding.excess < percent(15);
   if (track.windows > 0 && patient && comes_and_goes(track)) return track.count(3, weak) > 0;
   if (track.windows > 0)
-    return patient ? track.count(2, weak) > 0 || track.count(2, fading) == 2 : track.count(1, fading) == 1;
-  if (track.accused && track.count(4, weak) >= 2 && track.count(1, weak) == 1) return true;
+    return patient ? track.count(2, weak) > 0 || (track.count(2, fading) == 2 && !lingers)
+                   : track.count(1, fading) == 1;
+  if ((patient || !in_work) && track.accused && track.count(4, weak) >= 2 && track.count(1, weak) == 1) return true;
   if (track.count(1, overwhelming) == 1) return true;
   if (comes_and_goes(track) && track.count(1, weak) == 1 && track.count(kWindowsRemembered, weak) >= 3) return true;
   if (wary) return track.count(3, strong) == 3 || track.count(4, weak) == 4;
@@ -132,11 +136,12 @@ bool is_saturated(const Case& now, const Workload& load) {
   return now.active >= percent(25) && (!idles || now.of_active(flat_out) >= percent(50));
 }
 
-void learn_pace(const Case& now, History& next) {
+void learn_pace(const Case& now, const Workload& load, History& next) {
   const auto follow_value = [](std::int64_t& usual, std::int64_t value) {
     usual = usual == 0 ? value : usual + (value - usual) / kHabitWindows;
   };
 
+  if (!next.backlogged) next.paced = std::ranges::max(load.busy) < percent(97);
   follow_value(next.outputs, now.seen.total(&WorkerSummary::outputs));
   follow_value(next.busy, now.seen.total(&WorkerSummary::busy));
 }
@@ -160,6 +165,17 @@ Ratio likely_gain(const Case& now, const Workload& load, const Finding& finding)
   return gain;
 }
 
+// The workers of a slow process or host do not all show it in every window, least of all as it ends.
+bool is_part_of_accused(const Case& now, const Finding& finding) {
+  const Culprit& part = finding.culprit;
+  if (part.kind != Culprit::Kind::slow_worker || now.before.accuses(part)) return false;
+  return std::ranges::any_of(now.before.tracks, [&](const Track& track) {
+    const Culprit& whole = track.finding.culprit;
+    return track.windows > 0 && whole.kind == part.kind && whole.worker == kNobody &&
+           now.is_among(finding.witness, whole) && (part.worker != kNobody || whole.process.empty());
+  });
+}
+
 std::vector<Finding> gather_findings(const Case& now, const Workload& load, const Workload& window,
                                      const std::vector<Link>& links) {
   std::vector<Finding> findings = judge_stalls(now);
@@ -169,6 +185,7 @@ std::vector<Finding> gather_findings(const Case& now, const Workload& load, cons
       findings.push_back(std::move(finding));
     }
   }
+  std::erase_if(findings, [&](const Finding& f) { return is_part_of_accused(now, f); });
   const std::vector<Finding> all = findings;
   std::erase_if(findings,
                 [&](const Finding& f) { return f.strength != Strength::none && is_echo_of_pauses(now, f, all); });
@@ -203,6 +220,7 @@ void keep_roll(const Case& now, History& next) {
 Verdict reach_verdict(const Case& now) {
   Verdict verdict{.next = now.before};
   History& next = verdict.next;
+  next.age = std::min(next.age + 1, kHabitWindows);
   keep_roll(now, next);
   Workload window = measure_window(now);
   const Workload load = pool_window(now, window, next);
@@ -226,7 +244,7 @@ Verdict reach_verdict(const Case& now) {
   };
   if (std::ranges::none_of(next.tracks, unusual)) {
     learn_habits(load, next);
-    learn_pace(now, next);
+    learn_pace(now, load, next);
   }
   return verdict;
 }

@@ -186,12 +186,11 @@ class Writer {
   Words slow_operator() const {
     const Evidence& evidence = finding_.evidence.front();
     if (evidence.measure == "path_percent") {
-      return {
-          fmt::format(
-              "The {} stage, which only worker {} runs, is on {} of the critical path: the others wait while it runs.",
-              or_work(culprit_.op), finding_.witness, in_percent(finding_.share)),
-          fmt::format("Make {} cheaper, or share it among several workers. If it used to be quicker, check {}.",
-                      or_work(culprit_.op), runner(static_cast<int>(finding_.witness)))};
+      return {fmt::format(
+                  "The {} stage, which only worker {} runs, is on {} of the critical path: others wait while it runs.",
+                  or_work(culprit_.op), finding_.witness, in_percent(finding_.share)),
+              fmt::format("Make {} cheaper, or share it among several workers. If it used to be quicker, check {}.",
+                          or_work(culprit_.op), runner(static_cast<int>(finding_.witness)))};
     }
     const std::string why =
         evidence.measure == "busy_percent"

@@ -25,6 +25,7 @@ struct Piecework {
 // A hub gives each shard a task, and merges their results. Shards are two to a process.
 struct Scatterer {
   std::function<Piecework(WorkerId, Nanos now)> task = [](WorkerId, Nanos) { return Piecework(); };
+  std::function<Nanos(WorkerId, Nanos now)> oversleep = [](WorkerId, Nanos) { return 0; };
   Nanos merge = 50 * kMicrosecond;
   Nanos period = 0;                 // between requests; or 0 if there is always another
   std::set<WorkerId> compacting{};  // those that fill their waits with other work
@@ -47,7 +48,7 @@ struct Scatterer {
   }
 
   Nanos serve(Script& script, WorkerId id, Nanos asked, Nanos& free) const {
-    const Nanos begun = asked + kFlight;
+    const Nanos begun = asked + kFlight + oversleep(id, asked);
     const Piecework work = task(id, asked);
     if (!compacting.contains(id)) script.wait(id, free);
     for (; compacting.contains(id) && free < begun; free += ms(1)) script.run(id, free, "compact", 10);
@@ -171,6 +172,46 @@ TEST(SlowWorkers, AnAccusationThatTheLatestWindowDoesNotBearOutSaysSo) {
   const Json verdict = Scatterer{.task = task}.play(5).back()["verdict"];
   EXPECT_THAT(verdict["text"], testing::StartsWith("This may be over"));
   EXPECT_THAT(verdict["advice"], testing::StartsWith("Wait"));
+}
+
+TEST(SlowWorkers, OneThatCostsTheJobLessThanAFifthIsNotNamed) {
+  const auto with = [](Nanos time) {
+    return Scatterer{.task = [=](WorkerId id, Nanos) { return Piecework{id == 3 ? time : ms(100)}; }};
+  };
+  EXPECT_THAT(all_culprits(with(118'500 * kMicrosecond).play(12)), IsEmpty());
+  EXPECT_THAT(all_culprits(with(ms(130)).play(12)), ElementsAre("slow_worker 3"));
+}
+
+// Five sources and three joiners all take snapshots, but only the joiners have any state.
+TEST(SlowWorkers, TheirLikeAreThoseInTheSameRole) {
+  Script script(8);
+  for (WorkerId id = 0; id < 8; ++id) {
+    for (Nanos now = 0; now < ms(8000); now += ms(100)) {
+      const Nanos done = now + (id < 7 ? ms(31) : ms(50)) + (id < 5 ? 0 : ms(20));
+      script.run(id, now, id < 5 ? "read" : "join", id < 7 ? 300 : 490);
+      script.run(id, now + (id < 7 ? ms(30) : ms(49)), "snapshot", 1);
+      script.add(id, done, Kind::output);
+      script.wait(id, done);
+    }
+  }
+  EXPECT_THAT(all_culprits(reports(script, 8)), testing::Not(testing::Contains(testing::StartsWith("slow_worker"))));
+}
+
+// Worker 3 stops for 300 ms twice a second: at first inside its runs, and then while it waits for a task.
+TEST(SlowWorkers, LateWakingAfterPausesInRunsIsNotTheLink) {
+  const auto stop = [](WorkerId id, Nanos now) { return id == 3 && now % ms(500) < ms(5) ? ms(300) : 0; };
+  const Scatterer job{
+      .task = [&](WorkerId id, Nanos now) { return Piecework{ms(4) + (now < ms(3000) ? stop(id, now) : 0)}; },
+      .oversleep = [&](WorkerId id, Nanos now) { return now < ms(3000) ? 0 : stop(id, now); }};
+  const std::vector<std::string> culprits = culprits_in(job.play(14));
+  EXPECT_THAT(std::vector(culprits.begin() + 2, culprits.end()), testing::Each("slow_worker 3"));
+}
+
+TEST(SlowWorkers, TheLastOfAProcessToRecoverIsNotNamedAlone) {
+  const auto task = [](WorkerId id, Nanos now) {
+    return Piecework{(id == 2 && now < ms(6000)) || (id == 3 && now < ms(7000)) ? ms(40) : ms(4)};
+  };
+  EXPECT_THAT(all_culprits(Scatterer{.task = task}.play(10)), ElementsAre("slow_worker p1"));
 }
 
 TEST(Stages, ASerialStageIsAFindingOnceItHoldsAThirdOfThePath) {
