@@ -61,7 +61,8 @@ Strength weigh_skew(const Case& now, const Workload& load, const Contrast& c, co
   if (!now.before.accuses(finding.culprit) && is_catching_up(now.before, c, finding.witness)) return Strength::none;
   if (c.by_number() && !load.pooled && !fed_more(now, c, finding, standing)) return Strength::none;
   const bool apart = stands_out(times(c.ours.work, std::min(kOne, fresh)), c.works);
-  if (factor < percent(122) || finding.excess < percent(5) || !apart) return Strength::fading;
+  const bool draining = c.by_number() && fresh < percent(90);
+  if (factor < percent(122) || finding.excess < percent(5) || !apart || draining) return Strength::fading;
   if (!limits_job(now, c, factor, finding.excess, standing.busy)) return Strength::fading;
   // A few more runs may be chance.
   const std::int64_t more = c.ours.runs - c.typical_runs;

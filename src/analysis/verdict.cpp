@@ -165,15 +165,20 @@ Ratio likely_gain(const Case& now, const Workload& load, const Finding& finding)
   return gain;
 }
 
-// The workers of a slow process or host do not all show it in every window, least of all as it ends.
-bool is_part_of_accused(const Case& now, const Finding& finding) {
+// The workers of a slow process or host do not all show it in every window, least of all as it begins and ends.
+bool is_part_of_suspect(const Case& now, const Finding& finding, const std::vector<Finding>& findings) {
   const Culprit& part = finding.culprit;
   if (part.kind != Culprit::Kind::slow_worker || now.before.accuses(part)) return false;
-  return std::ranges::any_of(now.before.tracks, [&](const Track& track) {
-    const Culprit& whole = track.finding.culprit;
-    return track.windows > 0 && whole.kind == part.kind && whole.worker == kNobody &&
-           now.is_among(finding.witness, whole) && (part.worker != kNobody || whole.process.empty());
-  });
+  const auto contains = [&](const Finding& other) {
+    const Culprit& whole = other.culprit;
+    const bool wider = whole.worker == kNobody && (part.worker != kNobody || whole.process.empty()) && whole != part;
+    return whole.kind == part.kind && wider && now.is_among(finding.witness, whole);
+  };
+  const auto is_live = [&](const Track& t) {
+    return (t.windows > 0 || t.count(1, Strength::weak) > 0) && contains(t.finding);
+  };
+  const auto is_new = [&](const Finding& f) { return f.strength >= Strength::weak && contains(f); };
+  return std::ranges::any_of(now.before.tracks, is_live) || std::ranges::any_of(findings, is_new);
 }
 
 std::vector<Finding> gather_findings(const Case& now, const Workload& load, const Workload& window,
@@ -185,10 +190,10 @@ std::vector<Finding> gather_findings(const Case& now, const Workload& load, cons
       findings.push_back(std::move(finding));
     }
   }
-  std::erase_if(findings, [&](const Finding& f) { return is_part_of_accused(now, f); });
   const std::vector<Finding> all = findings;
-  std::erase_if(findings,
-                [&](const Finding& f) { return f.strength != Strength::none && is_echo_of_pauses(now, f, all); });
+  std::erase_if(findings, [&](const Finding& f) {
+    return is_part_of_suspect(now, f, all) || (f.strength != Strength::none && is_echo_of_pauses(now, f, all));
+  });
   // A message that is late in a job that still runs is more likely held up by something else that was found.
   const auto accuses = [](const Finding& f) {
     return f.culprit.kind < Culprit::Kind::slow_operator && f.strength >= Strength::weak;

@@ -91,7 +91,7 @@ TEST(Skew, TheWorkerWithMostTimeForBackgroundWorkHasNone) {
 }
 
 TEST(Skew, LongBatchesOfUnevenSizeAreChance) {
-  const auto task = [](WorkerId id, Nanos now) { return sized(6000 + mix(id, now) % 9000 + mix(now, id) % 9000); };
+  const auto task = [](WorkerId id, Nanos now) { return sized((70 + mix(id, now) % 90) * (70 + mix(now, id) % 90)); };
   EXPECT_THAT(all_culprits(Scatterer{.task = task}.play(400)), IsEmpty());
 }
 
@@ -144,7 +144,7 @@ TEST(SlowWorkers, AProcessThatWarmsUpIsNotNamed) {
 
 TEST(SlowWorkers, OneOfAProcessIsNotTheWholeOfItHoweverUnevenTheSteps) {
   const auto task = [](WorkerId id, Nanos now) {
-    return Piecework{(ms(700) + ms(mix(id, now) % 900)) * (id == 3 ? 2 : 1)};
+    return Piecework{(ms(700) + ms(mix(id, now) % 1500)) * (id == 3 ? 2 : 1)};
   };
   EXPECT_THAT(all_culprits(Scatterer{.task = task}.play(300)), ElementsAre("slow_worker 3"));
 }
