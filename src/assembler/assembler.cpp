@@ -9,7 +9,7 @@
 namespace holdup::assembler {
 namespace {
 
-constexpr Nanos kStandInAfter = 700 * kMillisecond, kLatestStandIn = 3 * kSecond;
+constexpr Nanos kStandInAfter = 700 * kMillisecond;
 // Past the third in line, peers step in only when something is badly wrong.
 constexpr Nanos kAnyoneAfter = 10 * kSecond;
 constexpr Nanos kCheckEvery = 100 * kMillisecond;
@@ -27,18 +27,8 @@ Awaited Assembler::awaited(const std::string& job) const {
 }
 
 Nanos Assembler::Stall::update(std::int64_t current, Nanos now) {
-  if (work != current && work != 0) {
-    std::shift_right(earlier.begin(), earlier.end(), 1);
-    earlier.front() = now - since;
-  }
   if (std::exchange(work, current) != current) since = now;
   return now - since;
-}
-
-Nanos Assembler::Stall::allowance() const {
-  auto sorted = earlier;
-  std::ranges::sort(sorted);
-  return std::clamp(sorted[sorted.size() / 2] * 3 / 2, kStandInAfter, kLatestStandIn);
 }
 
 wire::Task<> Assembler::schedule() {
@@ -58,8 +48,10 @@ wire::Task<> Assembler::schedule() {
   }
 }
 
-bool Assembler::my_turn(const cluster::Job& job, WindowId window, Nanos stalled_for, Nanos allowance) const {
+bool Assembler::my_turn(const cluster::Job& job, WindowId window, Nanos stalled_for) const {
   const auto rank = static_cast<Nanos>(context_.roll.rank(job.record->stream + window));
+  // While all peers are slow, a second one only adds to the load.
+  const Nanos allowance = std::max(kStandInAfter, context_.roll.overdue_after());
   return stalled_for >= (rank < 3 ? rank * allowance : kAnyoneAfter);
 }
 
@@ -69,8 +61,7 @@ void Assembler::start_work(const std::string& name, const cluster::Job& job) {
 
   const bool due = work.sealer.due();
   const Nanos unsealed_for = work.seal_stall.update(due ? job.record->revision : 0, now);
-  if (due && !work.sealing && my_turn(job, job.record->next, unsealed_for, work.seal_stall.allowance()))
-    scope_.spawn(seal(work));
+  if (due && !work.sealing && my_turn(job, job.record->next, unsealed_for)) scope_.spawn(seal(work));
 
   auto next = job.manifests.upper_bound(job.head);
   const Nanos unpublished_for = work.publish_stall.update(next == job.manifests.end() ? 0 : next->first, now);
@@ -78,8 +69,7 @@ void Assembler::start_work(const std::string& name, const cluster::Job& job) {
   for (int i = 0; i < kWindowsAtOnce && next != job.manifests.end(); ++i, ++next) {
     events += next->second->events;
     if (i >= kLeastWindowsAtOnce && events > kEventsAtOncePerPeer * context_.roll.responsive_peers().size()) break;
-    if (!work.publishing.contains(next->first) &&
-        my_turn(job, next->first, i == 0 ? unpublished_for : 0, work.publish_stall.allowance())) {
+    if (!work.publishing.contains(next->first) && my_turn(job, next->first, i == 0 ? unpublished_for : 0)) {
       scope_.spawn(publish(work, name, next->second));
     }
   }

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <map>
 
 #include "assembler/asker.hpp"
@@ -18,15 +17,11 @@ class Assembler {
   Awaited awaited(const std::string& job) const;
 
  private:
-  // For how long a piece of work has been waiting, and how long the last few did.
+  // For how long a piece of work has been waiting.
   struct Stall {
     std::int64_t work = 0;
     Nanos since = 0;
-    std::array<Nanos, 5> earlier{};
-
     Nanos update(std::int64_t current, Nanos now);
-    // How long each peer in line has before the next steps in. When all are slow, a second one only adds to the load.
-    Nanos allowance() const;
   };
   struct Work {
     Sealer sealer;
@@ -37,7 +32,7 @@ class Assembler {
 
   wire::Task<> schedule();
   void start_work(const std::string& name, const cluster::Job& job);
-  bool my_turn(const cluster::Job& job, WindowId window, Nanos stalled_for, Nanos allowance) const;
+  bool my_turn(const cluster::Job& job, WindowId window, Nanos stalled_for) const;
   wire::Task<> seal(Work& work);
   wire::Task<> publish(Work& work, std::string name, cluster::Ref<cluster::Manifest> manifest);
 
