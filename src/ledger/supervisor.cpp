@@ -132,6 +132,11 @@ wire::Task<> Supervisor::supervise() {
   }
 
   coordinator_.saw_quorum();
+  // Rejoining cannot mend a cut link, and etcd stands still for seconds when it removes a member that it cannot reach.
+  if (stage_ == Stage::voter && !sighting.absent.empty()) {
+    excused_at_ = loop_.now();
+    co_return report(fmt::format("cut off from {}", fmt::join(sighting.absent, " and ")));
+  }
   const Nanos patience = stage_ == Stage::learner ? kLearnerPatience : kPatience;
   if (stage_ == Stage::stopped || loop_.now() - excused_at_ > patience) {
     if (loop_.now() >= next_start_at_) co_await rejoin(*sighting.in_quorum);
