@@ -5,6 +5,9 @@
 namespace holdup::ledger {
 namespace {
 
+// A reader that is behind by many times the contents may as well read those.
+constexpr std::size_t kWritesPerKey = 32, kAlwaysKeptBytes = 2 * kMiB;
+
 std::size_t bytes_of(const Write& write) {
   return sizeof write + write.key.size() + (write.value ? write.value->size() : 0);
 }
@@ -31,7 +34,11 @@ void History::apply(Update update) {
   }
   revision_ = update.revision;
   overlay(contents_, std::move(update.writes));
-  for (; recent_bytes_ > limits_.recent_bytes; recent_.pop_front()) {
+  const auto too_long = [&] {
+    return recent_bytes_ > limits_.recent_bytes ||
+           (recent_bytes_ > kAlwaysKeptBytes && recent_.size() > kWritesPerKey * contents_.size());
+  };
+  for (; too_long(); recent_.pop_front()) {
     forgotten_ = recent_.front().revision;
     recent_bytes_ -= bytes_of(recent_.front());
   }
