@@ -123,6 +123,8 @@ Going through the manual for untested claims found three more faults. A peer ref
 reports followed by the other history's. And 128 idle jobs, half of the stated limit, took a core of each peer and fell behind without end, where 64 took a quarter.
 A job that the ledger had forgotten, after 1,024 others, lost its earlier reports when it ran again. A full ledger cost no event, and writes resumed 8 s after it was emptied.
 
+The export's message, the forgotten refusal and the cost of many jobs were fixed, and their tests then passed. With 256 jobs the worst report took 0.8 s.
+
 ## Our own mistakes
 
 - The first disks had 600 MB, and peers keep 512 MiB free, so every segment was refused. All reports were honestly
