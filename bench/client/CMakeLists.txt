@@ -2,3 +2,7 @@ add_executable(client_bench client_bench.cpp)
 target_include_directories(client_bench PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 # Recording goes through the shared library, as in a job; the rest is for the peers that stand in for a cluster.
 target_link_libraries(client_bench PRIVATE holdup_shared holdup_segment holdup_wire)
+
+add_executable(client_job client_job.cpp)
+target_include_directories(client_job PRIVATE ${PROJECT_SOURCE_DIR}/tests ${PROJECT_SOURCE_DIR}/src)
+target_link_libraries(client_job PRIVATE holdup_shared Threads::Threads)
