@@ -59,9 +59,9 @@ bool measure(const char* name, Health health, const std::vector<Timed>& load) {
   workers.clear();
   const Nanos closing = read_clock(CLOCK_MONOTONIC);
   const holdup_counters end = job.close(1000);
-  std::printf("%-9s %9.1f %8.1f %8.1f %7.0f %9.0f %13lu %8lu %9lu\n", name, recording.on_ns, recording.off_ns,
-              shipping, memory, 1.0 * (read_clock(CLOCK_MONOTONIC) - closing) / kMillisecond, end.acknowledged,
-              end.dropped, end.buffered);
+  std::printf("%-9s %9.1f %8.1f %8.1f %7.0f %9.0f %13lu %8lu %9lu\n", name, recording.on_ns, recording.off_ns, shipping,
+              memory, 1.0 * (read_clock(CLOCK_MONOTONIC) - closing) / kMillisecond, end.acknowledged, end.dropped,
+              end.buffered);
   return end.recorded == load.size() * kLocalWorkers && (health != Health::healthy || end.acknowledged == end.recorded);
 }
 

@@ -82,9 +82,10 @@ void sample(const char* name, std::uint32_t count, Nanos length, std::uint64_t s
   workers.clear();
   for (int tries = 0; tries < 5000 && job.counters().buffered > 0; ++tries) usleep(1000);
   const double shipping_ns = (shipper_cpu() - cpu_before) / events;
-  std::printf(R"({"events": %.0f, "acknowledged": %lu, "events_per_s": %.1f, "recording_ns": %.2f, "shipping_ns": %.2f})"
-              "\n",
-              events, job.close().acknowledged, events_per_s, recording_ns, shipping_ns);
+  std::printf(
+      R"({"events": %.0f, "acknowledged": %lu, "events_per_s": %.1f, "recording_ns": %.2f, "shipping_ns": %.2f})"
+      "\n",
+      events, job.close().acknowledged, events_per_s, recording_ns, shipping_ns);
 }
 
 }  // namespace
