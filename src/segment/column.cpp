@@ -161,7 +161,7 @@ void write_column(Writer& out, std::span<const Number> numbers) {
   const std::size_t choice_bytes = shape.varying() ? bytes_for(2 * numbers.size()) : 0;
   char* const choices = out.reserve(choice_bytes + bytes_for(numbers.size() * widest));
   BitWriter bits(choices + choice_bytes);
-  const std::size_t done = widest <= kWidestPacked && use_vectors() ? avx512::pack(numbers, shape, choices, bits) : 0;
+  const std::size_t done = widest <= avx2::kWidest && use_avx2() ? avx2::pack(numbers, shape, choices, bits) : 0;
   out.commit(pack(numbers, done, shape, choices, bits) - choices);
 }
 

@@ -1,5 +1,5 @@
-// What the plain loops that pack and unpack a column share with the AVX-512 ones. Those take eight numbers at a time,
-// and leave the rest to the plain ones.
+// What the plain loops that pack and unpack a column share with the vector ones. Those take eight or sixteen numbers
+// at a time, and leave the rest to the plain ones.
 #pragma once
 
 #include <array>
@@ -63,11 +63,19 @@ struct Progress {
   std::size_t numbers = 0, bits = 0;
 };
 
+namespace avx2 {
+
+inline constexpr unsigned kWidest = kWidestPacked / 2;
+
+// For widths up to kWidest. Returns how many numbers it has packed.
+template <class Number>
+[[HOLDUP_AVX2]] std::size_t pack(std::span<const Number> numbers, Shape shape, char* choices, BitWriter& bits);
+
+}  // namespace avx2
+
 namespace avx512 {
 
-// For widths up to kWidestPacked. Returns how many numbers it has packed.
-template <class Number>
-[[HOLDUP_AVX512]] std::size_t pack(std::span<const Number> numbers, Shape shape, char* choices, BitWriter& bits);
+// For widths up to kWidestPacked.
 template <class Number>
 [[HOLDUP_AVX512]] Progress unpack(const PackedColumn& column, std::span<Number> numbers);
 

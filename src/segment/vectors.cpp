@@ -13,6 +13,11 @@ bool avx512::usable() {
                           __builtin_cpu_supports("avx512dq") && __builtin_cpu_supports("bmi2");
   return has && vectors_allowed;
 }
+
+bool avx2::usable() {
+  static const bool has = __builtin_cpu_supports("avx2") && __builtin_cpu_supports("bmi2");
+  return has && vectors_allowed;
+}
 #endif
 
 void allow_vectors(bool allowed) { vectors_allowed = allowed; }

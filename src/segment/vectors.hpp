@@ -1,14 +1,16 @@
-// Chooses at run time whether to use AVX-512. Only the speed differs.
+// Chooses at run time whether to use AVX-512, AVX2 or neither. Only the speed differs.
 #pragma once
 
 namespace holdup::segment {
 
 #ifdef __x86_64__
 #define HOLDUP_AVX512 gnu::target("avx512f,avx512bw,avx512dq,avx512vl,avx512vbmi,bmi,bmi2,lzcnt,popcnt")
-inline constexpr bool kMayHaveAvx512 = true;
+#define HOLDUP_AVX2 gnu::target("avx2,bmi,bmi2,lzcnt,popcnt")
+inline constexpr bool kMayHaveVectors = true;
 #else
 #define HOLDUP_AVX512
-inline constexpr bool kMayHaveAvx512 = false;
+#define HOLDUP_AVX2
+inline constexpr bool kMayHaveVectors = false;
 #endif
 
 namespace avx512 {
@@ -23,16 +25,29 @@ template <class Work>
 
 }  // namespace avx512
 
+namespace avx2 {
+
+bool usable();
+
+template <class Work>
+[[HOLDUP_AVX2, gnu::flatten]] auto run(Work work) {
+  return work();
+}
+
+}  // namespace avx2
+
 // For this thread. The default is true.
 void allow_vectors(bool allowed);
 
-[[gnu::always_inline]] inline bool use_vectors() { return kMayHaveAvx512 && avx512::usable(); }
+[[gnu::always_inline]] inline bool use_vectors() { return kMayHaveVectors && avx512::usable(); }
+[[gnu::always_inline]] inline bool use_avx2() { return kMayHaveVectors && avx2::usable(); }
 
-// Calls `work`, which is compiled twice with all that it calls inlined: once for any processor, and once with AVX-512
-// and the bit instructions that come with it.
+// Calls `work`, which is compiled with all that it calls inlined: for any processor, and for each kind of vectors with
+// the bit instructions that come with it.
 template <class Work>
 [[gnu::flatten]] auto with_best_instructions(Work work) {
-  return use_vectors() ? avx512::run(work) : work();
+  if (use_vectors()) return avx512::run(work);
+  return use_avx2() ? avx2::run(work) : work();
 }
 
 }  // namespace holdup::segment
