@@ -74,8 +74,10 @@ class Ring {
       tail_.store(tail += count, std::memory_order_release);
     }
   }
-  const Record& front() const { return records_[tail_.load(std::memory_order_relaxed) & mask_]; }
-  std::size_t waiting() const { return head() - tail_.load(std::memory_order_relaxed); }
+  // How many records were ever drained. Those from there to a head may be looked at.
+  std::uint64_t tail() const { return tail_.load(std::memory_order_relaxed); }
+  const Record& operator[](std::uint64_t number) const { return records_[number & mask_]; }
+  std::size_t waiting() const { return head() - tail(); }
   std::size_t capacity() const { return records_.size(); }
 
  private:

@@ -51,7 +51,7 @@ void Shipper::begin_round() {
   const bool paced = options_.paced_from != 0;
   admit();
   finishing_ = on_finished_ != nullptr;
-  double fill = 0;  // of the fullest ring
+  double fill = 0;  // that the last round added to any one ring
   for (Timeline& timeline : timelines_) {
     Worker& worker = timeline.worker();
     if (finishing_ && worker.life == Worker::Life::open) {
@@ -114,8 +114,9 @@ void Shipper::restart() {
   for (const Blob& stale : std::exchange(outbox_, {})) roster_.count(Fate::dropped, segment::peek(stale.view()).events);
   clock_ = courier_.read_clock();
   stamping_.offset = clock_.offset;
+  const Nanos oldest_in_rings = stamping_(complete_to_ - kSliceLength);
   for (Timeline& timeline : timelines_) {
-    if (timeline.started()) timeline.start(static_cast<Incarnation>(loop_.random()), stamping_(complete_to_));
+    if (timeline.started()) timeline.start(static_cast<Incarnation>(loop_.random()), oldest_in_rings);
   }
 }
 

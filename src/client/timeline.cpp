@@ -1,10 +1,20 @@
 #include "client/timeline.hpp"
 
+#include <ranges>
+
 #include "base/limits.hpp"
 
 namespace holdup::client {
+namespace {
 
 using segment::Kind;
+
+// A slice at 150,000 events a second takes a quarter of the default ring.
+constexpr double kMostLeftFill = 1.0 / 3;
+// While the clock is being corrected, every round stamps its own records, so that the steps stay small.
+constexpr Nanos kMostLeftCorrection = 100 * kMicrosecond;
+
+}  // namespace
 
 Timeline::Timeline(Worker& worker, Roster& roster, std::vector<Blob>& outbox)
     : worker_(worker), roster_(roster), outbox_(outbox) {}
@@ -14,6 +24,7 @@ void Timeline::start(Incarnation incarnation, Nanos time) {
   const std::uint64_t lost = uncut_;
   count_dropped(lost);
   cutter_dropped_ = 0;
+  cut_to_ = 0;
   cutter_.emplace(
       segment::Key{worker_.id, incarnation}, worker_.names, slice_at(time),
       [this](segment::OpId op) { return roster_.operator_name(op); },
@@ -34,11 +45,11 @@ std::size_t Timeline::observe() {
   advanced_to_ = worker_.advanced_to.load(std::memory_order_acquire);
   head_ = worker_.ring.head();
   operators_ = roster_.operator_count();
-  return worker_.ring.waiting();
+  return head_ - head_at_drain_;
 }
 
 std::optional<Nanos> Timeline::first_time() const {
-  if (head_ > 0) return worker_.ring.front().time;
+  if (head_ > 0) return worker_.ring[0].time;
   if (!relayed_.empty()) return relayed_.front().time;
   return life_ == Worker::Life::ended ? std::optional(worker_.left_at) : std::nullopt;
 }
@@ -56,16 +67,46 @@ void Timeline::relay(const Record& record) {
 
 bool Timeline::drain(const Stamping& stamping, Nanos complete_to) {
   if (!started()) return !leaving();
-  if (!std::ranges::is_sorted(relayed_, {}, &Record::time)) std::ranges::stable_sort(relayed_, {}, &Record::time);
   if (overflowing_) report_overflow();
-  worker_.ring.drain(head_, [&](std::span<const Record> records) {
+  complete_to = std::max(complete_to, advanced_to_);
+  may_leave_open_slice(stamping) ? take_ended_slices(stamping, complete_to) : take_until(head_, stamping, complete_to);
+  head_at_drain_ = head_;
+  count_dropped(cutter_->dropped() - cutter_dropped_);
+  cutter_dropped_ = cutter_->dropped();
+  if (leaving()) count_dropped(uncut_);
+  return !leaving();
+}
+
+bool Timeline::may_leave_open_slice(const Stamping& stamping) const {
+  const auto waiting = static_cast<double>(head_ - worker_.ring.tail() + relayed_.size());
+  return !leaving() && waiting <= kMostLeftFill * static_cast<double>(worker_.ring.capacity()) &&
+         std::abs(stamping.offset - taken_offset_) <= kMostLeftCorrection;
+}
+
+void Timeline::take_ended_slices(const Stamping& stamping, Nanos complete_to) {
+  const Ring& ring = worker_.ring;
+  const auto waiting = std::views::iota(ring.tail(), head_);
+  const SliceId open = slice_at(stamping(waiting.empty() ? complete_to : std::max(complete_to, ring[head_ - 1].time)));
+  if (open <= cut_to_) return;
+  cut_to_ = open;
+  // Records that are out of order cannot mislead the search, as all that follow a later one are moved forward anyway.
+  const Nanos boundary = slice_start(open) - stamping.offset;
+  const auto first_left = std::ranges::partition_point(waiting, [&](std::uint64_t number) {
+    return ring[number].time < boundary || ring[number].time > stamping.limit;
+  });
+  take_until(ring.tail() + (first_left - waiting.begin()), stamping, boundary);
+}
+
+void Timeline::take_until(std::uint64_t head, const Stamping& stamping, Nanos complete_to) {
+  if (!std::ranges::is_sorted(relayed_, {}, &Record::time)) std::ranges::stable_sort(relayed_, {}, &Record::time);
+  taken_offset_ = stamping.offset;
+  worker_.ring.drain(head, [&](std::span<const Record> records) {
     for (; !records.empty(); records = records.subspan(1)) {
       if (next_relayed_ == relayed_.size()) records = take_ordinary(records, stamping);
       take_relayed(records.front().time, stamping);
       take(records.front(), stamping);
     }
   });
-  complete_to = std::max(complete_to, advanced_to_);
   take_relayed(leaving() ? RelayLoss::kNever : complete_to, stamping);
   relayed_.erase(relayed_.begin(), relayed_.begin() + static_cast<std::ptrdiff_t>(std::exchange(next_relayed_, 0)));
 
@@ -74,22 +115,18 @@ bool Timeline::drain(const Stamping& stamping, Nanos complete_to) {
   } else {
     cutter_->advance(stamping(complete_to));
   }
-  count_dropped(cutter_->dropped() - cutter_dropped_);
-  cutter_dropped_ = cutter_->dropped();
-  if (leaving()) count_dropped(uncut_);
-  return !leaving();
 }
 
 // This is the shipper's loop over every event. It stops at a record that needs more care, or else at the last one.
 std::span<const Record> Timeline::take_ordinary(std::span<const Record> records, const Stamping stamping) {
   constexpr std::size_t kReadAheadBytes = 2048;  // a record was last touched by another core
-  segment::Cutter::Room room = cutter_->lend_room();
+  segment::Cutter::Room room = cutter_->lend_room(records.size());
   const Record* record = records.data();
   std::uint64_t counted = 0;
   for (; record != &records.back(); ++record) {
     __builtin_prefetch(reinterpret_cast<const char*>(record) + kReadAheadBytes);
-    if (record->note != Record::Note::none ||
-        !room.try_add(stamping(record->time), record->kind, record->label, record->peer, record->value)) {
+    if (record->note != Record::Note::none || !stamping.in_bounds(record->time) ||
+        !room.try_add(stamping.shift(record->time), record->kind, record->label, record->peer, record->value)) {
       break;
     }
     counted += segment::is_counted(record->kind);

@@ -17,13 +17,18 @@ struct Stamping {
   Nanos limit = 0;  // later times are mistakes, and become this one
 
   Nanos bound(Nanos local) const { return std::clamp<Nanos>(local, 0, limit); }
-  Nanos operator()(Nanos local) const { return (bound(local) + offset) & -grain; }
+  bool in_bounds(Nanos local) const { return static_cast<std::uint64_t>(local) <= static_cast<std::uint64_t>(limit); }
+  Nanos shift(Nanos bounded) const { return (bounded + offset) & -grain; }
+  Nanos operator()(Nanos local) const { return shift(bound(local)); }
 };
 
 // The shipper's side of one worker: merges its ring with the sends that relays made for it, and cuts the segments.
 //
 // A round calls `observe` on every timeline, then drains the relays, and then calls `drain`. So whatever a relay
 // recorded before one of the observed events is at hand when that event is taken.
+//
+// Records stay in the ring until their slice has ended, if there is room. They then pass once through the cache, on
+// their way to the encoder, instead of being copied to memory that has left it by the time of the cut.
 class Timeline {
  public:
   Timeline(Worker& worker, Roster& roster, std::vector<Blob>& outbox);
@@ -34,20 +39,24 @@ class Timeline {
   bool started() const { return cutter_.has_value(); }
   void set_clock(segment::Clock clock) { cutter_->set_clock(clock); }
 
-  // Returns how many records wait in the ring.
+  // Returns how many records have arrived since the last `drain`.
   std::size_t observe();
   // The local time of the first thing observed, while nothing has been drained.
   std::optional<Nanos> first_time() const;
   // Takes a relay's send, or the `lost` that stands for some.
   void relay(const Record& record);
-  // Takes what was observed, and cuts the slices that end by the local time `complete_to`, or that a paced worker has
-  // advanced past. Returns false if the worker has left, and the timeline is done.
+  // Cuts the slices that end by the local time `complete_to`, that a paced worker has advanced past, or that an
+  // observed record has. Returns false if the worker has left, and the timeline is done.
   bool drain(const Stamping& stamping, Nanos complete_to);
 
   Worker& worker() const { return worker_; }
   bool leaving() const { return life_ != Worker::Life::open; }
 
  private:
+  bool may_leave_open_slice(const Stamping& stamping) const;
+  void take_ended_slices(const Stamping& stamping, Nanos complete_to);
+  // Takes the ring's records before `head` and the relayed ones before `complete_to`, and cuts up to there.
+  void take_until(std::uint64_t head, const Stamping& stamping, Nanos complete_to);
   // Returns the records that are left.
   std::span<const Record> take_ordinary(std::span<const Record> records, Stamping stamping);
   void take(const Record& record, const Stamping& stamping);
@@ -65,7 +74,9 @@ class Timeline {
 
   Worker::Life life_ = Worker::Life::open;
   Nanos advanced_to_ = 0;
-  std::uint64_t head_ = 0;
+  std::uint64_t head_ = 0, head_at_drain_ = 0;
+  SliceId cut_to_ = 0;      // `take_ended_slices` has nothing to do before this one ends
+  Nanos taken_offset_ = 0;  // that the last records were stamped with
   segment::OpId operators_ = 0;
   bool overflowing_ = false;  // the last record taken was the ring's note that it is full
 

@@ -10,7 +10,6 @@ namespace {
 
 // Leaves room for a `lost` and an `end`.
 constexpr std::size_t kRoomForEvents = kMaxSegmentEvents - 2;
-constexpr std::size_t kLentEvents = 128;
 
 // The events that decide the state after all of them: what precedes both the last run and the last wait cannot.
 std::span<const Event> deciding(std::span<const Event> events) {
@@ -22,6 +21,13 @@ std::span<const Event> deciding(std::span<const Event> events) {
     wait |= is_wait(kind);
   }
   return events.subspan(first);
+}
+
+// The room for events that this thread's last cut left behind. Cutters that are given a whole slice at a time all use
+// the same, which so stays in the cache.
+std::vector<Event>& spare_room() {
+  thread_local std::vector<Event> events;
+  return events;
 }
 
 }  // namespace
@@ -85,6 +91,7 @@ struct Cutter::Impl {
     job_ops.resize(1);
     open.ops.resize(1);
     applied = count = 0;
+    if (spare_room().size() < open.events.size()) spare_room().swap(open.events);
     state.op = localize(current);
     open.opening = state;
     latest = start = slice_start(++open.header.slice);
@@ -92,13 +99,13 @@ struct Cutter::Impl {
   }
 
   Room room(std::size_t events) {
+    if (count == 0 && spare_room().size() > open.events.size()) spare_room().swap(open.events);
     if (open.events.size() < count + events) open.events.resize(count + events);
     Room room;
     room.next_ = open.events.data() + count;
-    room.end_ = room.next_ + (count + events <= kRoomForEvents ? events : 0);
     room.start_ = start;
-    room.latest_ = latest;
-    room.local_ops_ = local_ops;
+    room.latest_ns_ = latest - start;
+    if (count + events <= kRoomForEvents) room.local_ops_ = local_ops;  // with none, it takes no event
     return room;
   }
 
@@ -111,7 +118,7 @@ struct Cutter::Impl {
                                        std::uint64_t value) {
     advance(time);
     latest = std::max(latest, time);
-    if (open.events.size() == count) open.events.emplace_back();
+    room(1);
     open.events[count++] = {static_cast<std::uint32_t>(latest - start), kind, names_op(kind) ? localize(label) : label,
                             peer, value};
     if (kind == Kind::end) return cut();
@@ -139,11 +146,11 @@ void Cutter::add(Nanos time, Kind kind, std::uint32_t label, std::uint32_t peer,
   room.try_add(time, kind, label, peer, value) ? take_back(room) : impl_->add_with_care(time, kind, label, peer, value);
 }
 
-Cutter::Room Cutter::lend_room() { return impl_->room(kLentEvents); }
+Cutter::Room Cutter::lend_room(std::size_t events) { return impl_->room(events); }
 
 void Cutter::take_back(Room room) {
   impl_->count = room.next_ - impl_->open.events.data();
-  impl_->latest = room.latest_;
+  impl_->latest = impl_->start + room.latest_ns_;
 }
 
 void Cutter::advance(Nanos time) { impl_->advance(time); }

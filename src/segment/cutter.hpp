@@ -27,23 +27,24 @@ class Cutter {
                                         std::uint64_t value) {
       // Kinds come in no order that a branch could learn.
       const OpId op = label & -std::uint32_t{names_op(kind)};
-      if (time >= start_ + kSliceLength || kind == Kind::end || op >= local_ops_.size() ||
-          local_ops_[op] == kUnlisted || next_ == end_) [[unlikely]] {
+      const std::uint64_t offset_ns = static_cast<std::uint64_t>(time) - start_;
+      if (offset_ns >= kSliceLength || kind == Kind::end || op >= local_ops_.size() || local_ops_[op] == kUnlisted)
+          [[unlikely]] {
         return false;
       }
-      latest_ = std::max(latest_, time);
-      *next_++ = {static_cast<std::uint32_t>(latest_ - start_), kind, label - op + local_ops_[op], peer, value};
+      latest_ns_ = std::max(latest_ns_, static_cast<std::uint32_t>(offset_ns));
+      *next_++ = {latest_ns_, kind, label - op + local_ops_[op], peer, value};
       __builtin_prefetch(reinterpret_cast<const char*>(next_) + kPrefetchBytes, 1);
       return true;
     }
 
    private:
     friend Cutter;
-    static constexpr std::size_t kPrefetchBytes =
-        1024;  // with many workers, a cutter's events are rarely still in cache
+    static constexpr std::size_t kPrefetchBytes = 1024;  // after a pause, the room has left the cache
 
-    Event *next_ = nullptr, *end_ = nullptr;
-    Nanos start_ = 0, latest_ = 0;
+    Event* next_ = nullptr;
+    Nanos start_ = 0;
+    std::uint32_t latest_ns_ = 0;
     std::span<const OpId> local_ops_;
   };
 
@@ -56,8 +57,8 @@ class Cutter {
   // First cuts the slices that end by `time`. A time before the last event's, or before the open slice, is moved
   // forward. `end` cuts the final segment, after which nothing may be added.
   void add(Nanos time, Kind kind, std::uint32_t label, std::uint32_t peer, std::uint64_t value);
-  // Nothing else may be called between these two.
-  Room lend_room();
+  // The room takes up to `events`. Nothing else may be called between these two.
+  Room lend_room(std::size_t events);
   void take_back(Room room);
   // Cuts the slices that end by `time`.
   void advance(Nanos time);

@@ -6,7 +6,15 @@
 namespace holdup::segment {
 namespace {
 
-constexpr std::size_t kReadAheadBytes = 2048;  // a shipper's events have left the cache by the time that they are cut
+// Events that came a few at a time have left the cache when they are cut, and so have the columns after a pause.
+constexpr std::size_t kReadAheadBytes = 2048, kWriteAheadBytes = 64;
+
+// The groups' columns are more streams than the processor follows by itself.
+template <class Number>
+void store_downward(Number& place, Number number) {
+  place = number;
+  __builtin_prefetch(reinterpret_cast<const char*>(&place) - kWriteAheadBytes, 1);
+}
 
 std::size_t slot_of(const Event& event) {
   return static_cast<std::size_t>(event.kind) * kGroupsPerKind + event.label % kGroupsPerKind;
@@ -58,14 +66,15 @@ EventColumns::EventColumns(std::span<const Event> events) : EventColumns(events.
     next[slot] = end += sizes[slot];
   }
   std::uint32_t following = events.back().offset_ns;
+  const Fields to = fields;
   for (std::size_t i = events.size(); i-- > 0;) {
     const Event& event = events[i];
     const std::size_t slot = order[i], place = --next[slot];
     order[i] = numbers[slot];
-    fields.gaps[place] = (std::exchange(following, event.offset_ns) - event.offset_ns) >> common_shift;
-    fields.labels[place] = event.label;
-    fields.peers[place] = event.peer;
-    fields.values[place] = event.value;
+    store_downward(to.gaps[place], (std::exchange(following, event.offset_ns) - event.offset_ns) >> common_shift);
+    store_downward(to.labels[place], event.label);
+    store_downward(to.peers[place], event.peer);
+    store_downward(to.values[place], event.value);
   }
 }
 
