@@ -42,7 +42,7 @@ class JsonlReader {
   }
 
   // Adds the chunks' lines to the trace, in the file's order.
-  void commit(const ParsedLines& parsed) {
+  void commit(ParsedLines& parsed) {
     std::uint32_t line = 0;
     try {
       std::vector<segment::OpId> ops;
@@ -50,13 +50,17 @@ class JsonlReader {
         line = op.line;
         ops.push_back(trace_.op(op.name));
       }
+      ops.push_back(0);  // so that there is a first
+      for (Event& event : parsed.events) {
+        const segment::OpId op = event.label & -std::uint32_t{segment::names_op(event.kind)};
+        const segment::OpId known = ops[op] & -std::uint32_t{segment::names_op(event.kind)};
+        event.label += known - op;  // kinds come in no order that a branch could learn
+      }
       std::size_t next = 0;
       const auto add_events = [&](std::size_t until) {
         for (; next < until; ++next) {
           line = parsed.event_lines[next];
-          Event event = parsed.events[next];
-          if (segment::names_op(event.kind)) event.label = ops[event.label];
-          trace_.add(event);
+          trace_.add(parsed.events[next]);
         }
       };
       for (const ParsedLines::Naming& naming : parsed.namings) {
@@ -109,7 +113,7 @@ Trace read_jsonl(Input& input, Pool& pool, const std::function<void()>& on_progr
   for (int draining = 0; draining < 3; draining += reader.at_end() ? 1 : 0) {
     pool.for_each(size + 2, [&](std::size_t turn) {
       if (turn == 0) {
-        for (const Chunk& chunk : to_commit) reader.commit(chunk.parsed);
+        for (Chunk& chunk : to_commit) reader.commit(chunk.parsed);
       } else if (turn == 1) {
         for (Chunk& chunk : to_read) reader.fill(chunk);
       } else {

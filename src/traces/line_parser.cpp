@@ -5,10 +5,11 @@
 
 #include <array>
 #include <map>
+#include <memory>
 
 #include "base/error.hpp"
 #include "base/hash.hpp"
-#include "traces/plain_line.hpp"
+#include "traces/line_shapes.hpp"
 
 namespace holdup::traces {
 namespace {
@@ -17,7 +18,7 @@ using namespace field;
 using segment::Kind;
 using simdjson::dom::element;
 
-static_assert(kParserPadding >= simdjson::SIMDJSON_PADDING);
+static_assert(kParserPadding >= simdjson::SIMDJSON_PADDING && kParserPadding >= LineShapes::kReadAheadBytes);
 
 std::string shown(element value) {
   constexpr std::size_t kShownBytes = 40;
@@ -50,9 +51,9 @@ class JsonLine {
  public:
   explicit JsonLine(simdjson::dom::object object) {
     for (const auto [key, value] : object) {
-      const auto field = std::ranges::find(kNames, key) - kNames.begin();
+      const Field field = named(key);
       if (field == kCount || value.is_null()) continue;
-      if (has(static_cast<Field>(field))) throw Error(fmt::format("\"{}\" appears twice", key));
+      if (has(field)) throw Error(fmt::format("\"{}\" appears twice", key));
       values_[field] = value;
       present_ |= 1U << field;
     }
@@ -95,14 +96,14 @@ class JsonLine {
 
 class Parser {
  public:
-  explicit Parser(ParsedLines& into) : into_(into) {}
+  Parser(ParsedLines& into, LineShapes& shapes) : into_(into), shapes_(shapes) {}
 
   // Returns where the next line starts.
   const char* parse(const char* start, const char* end) {
-    if (const char* next = plain_.scan(start); next != nullptr && !plain_.has(note)) {
-      const Event event = describe(plain_, padded_word_of(plain_.text(ev)));
-      if (plain_.fits()) {
-        add(event, plain_.has(op) ? plain_.text(op) : "");
+    if (const char* next = shapes_.match(start)) {
+      const Event event = describe(shapes_, shapes_.kind());
+      if (shapes_.fits()) {
+        add(event, segment::names_op(event.kind) && shapes_.has(op) ? shapes_.text(op) : "");
         return next;
       }
     }
@@ -115,7 +116,8 @@ class Parser {
   }
 
  private:
-  void parse_json(std::string_view text) {
+  // A newline follows the text.
+  [[gnu::noinline]] void parse_json(std::string_view text) {
     element root;
     const simdjson::error_code code = json_.parse(text.data(), text.size(), false).get(root);
     if (code == simdjson::EMPTY) return;
@@ -125,6 +127,7 @@ class Parser {
     if (kind == "name") return add_naming(line);
     const Event event = describe(line, kind.size() < 8 && !kind.ends_with('\0') ? word_of(kind) : 0);
     add(event, segment::names_op(event.kind) && line.has(op) ? line.text(op) : "");
+    shapes_.learn({text.data(), text.size() + 1}, root.get_object().value_unsafe());
   }
 
   void add_naming(const JsonLine& line) {
@@ -186,7 +189,7 @@ class Parser {
   }
 
   ParsedLines& into_;
-  PlainLine plain_;
+  LineShapes& shapes_;
   simdjson::dom::parser json_;
   std::map<std::string, segment::OpId> op_ids_;
   std::array<segment::OpId, 1024> recent_ops_{};  // by the hash of the name
@@ -201,7 +204,9 @@ void parse_lines(std::string_view text, ParsedLines& into) {
   into.namings.clear();
   into.lines = 0;
   into.fault.reset();
-  Parser parser(into);
+  thread_local const auto shapes = std::make_unique<LineShapes>();
+  shapes->make_room();
+  Parser parser(into, *shapes);
   try {
     for (const char* at = text.begin(); at != text.end(); ++into.lines) at = parser.parse(at, text.end());
   } catch (const Error& error) {

@@ -1,5 +1,6 @@
 #include "traces/spool.hpp"
 
+#include <array>
 #include <bit>
 #include <cstring>
 
@@ -45,19 +46,25 @@ Spool::Reader::Reader(const Spool& spool) : spool_(&spool), block_(kSlackBytes, 
   next();
 }
 
+// The spool's next block, if there is one.
+bool Spool::Reader::read_block() {
+  if (next_block_ < spool_->blocks_.size()) {
+    spool_->file_->read(spool_->blocks_[next_block_], block_);
+  } else if (next_block_ == spool_->blocks_.size() && spool_->tail_bytes_ != 0) {
+    block_.assign(spool_->tail_, 0, spool_->tail_bytes_);
+  } else {
+    return false;
+  }
+  block_.append(kSlackBytes, '\0');
+  ++next_block_;
+  position_ = 0;
+  return true;
+}
+
 void Spool::Reader::next() {
-  if (position_ + kSlackBytes == block_.size()) {
-    if (next_block_ < spool_->blocks_.size()) {
-      spool_->file_->read(spool_->blocks_[next_block_], block_);
-    } else if (next_block_ == spool_->blocks_.size() && spool_->tail_bytes_ != 0) {
-      block_.assign(spool_->tail_, 0, spool_->tail_bytes_);
-    } else {
-      done_ = true;
-      return;
-    }
-    block_.append(kSlackBytes, '\0');
-    ++next_block_;
-    position_ = 0;
+  if (position_ + kSlackBytes == block_.size() && !read_block()) {
+    done_ = true;
+    return;
   }
   const char* in = block_.data() + position_;
   std::uint16_t shape = 0;
@@ -65,13 +72,18 @@ void Spool::Reader::next() {
   in += sizeof shape;
   event_.kind = static_cast<segment::Kind>(shape % (1U << kKindBits));
   shape >>= kKindBits;
+  static constexpr auto kMasks = [] {
+    std::array<std::uint64_t, 1U << kWidthBits> masks{};
+    for (unsigned extra = 0; extra < masks.size(); ++extra) masks[extra] = UINT64_MAX >> (56 - 8 * extra);
+    return masks;
+  }();
   const auto take = [&] {
     const unsigned extra_bytes = shape % (1U << kWidthBits);
     shape >>= kWidthBits;
     std::uint64_t number = 0;
     std::memcpy(&number, in, sizeof number);
     in += extra_bytes + 1;
-    return number & (~std::uint64_t{0} >> (56 - 8 * extra_bytes));
+    return number & kMasks[extra_bytes];
   };
   event_.time += static_cast<Nanos>(take());
   event_.label = static_cast<std::uint32_t>(take());

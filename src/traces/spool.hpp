@@ -56,6 +56,8 @@ class Spool {
     void next();
 
    private:
+    [[gnu::noinline]] bool read_block();
+
     const Spool* spool_;
     std::size_t next_block_ = 0, position_ = 0;
     std::string block_;

@@ -45,8 +45,10 @@ void Trace::name(WorkerId worker, const segment::Names& names) {
 }
 
 void Trace::add(const Event& event) {
-  const bool names_worker = event.kind == Kind::send || event.kind == Kind::recv || event.kind == Kind::wait_on;
-  const WorkerId highest = std::max(event.worker, names_worker ? event.peer : 0);
+  // Nothing here branches on the kind, which no processor could predict.
+  constexpr auto bit = [](Kind kind) { return 1U << static_cast<unsigned>(kind); };
+  const std::uint32_t names_worker = (bit(event.kind) & (bit(Kind::send) | bit(Kind::recv) | bit(Kind::wait_on))) != 0;
+  const WorkerId highest = std::max(event.worker, event.peer & -names_worker);
   if (highest >= workers_.size()) count_worker(highest);
   Worker& worker = workers_[event.worker];
   if (worker.life != kNoLife && event.time < lives_[worker.life].events.last()) {
@@ -66,7 +68,7 @@ void Trace::add(const Event& event) {
     minutes_.try_emplace(event.time / kMinute, event);
     worker.noted_until = (event.time / kMinute + 1) * kMinute;
   }
-  if (names_worker) (event.kind == Kind::recv ? worker.senders : worker.receivers).set(event.peer % kPeerBits);
+  worker.peers[names_worker + (event.kind == Kind::recv)].set(event.peer % kPeerBits);
   Life& life = lives_[worker.life];
   life.events.append(event);
   life.ended = event.kind == Kind::end || event.kind == kCease;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <bitset>
 #include <map>
 #include <memory>
@@ -69,8 +70,8 @@ class Trace {
   std::size_t ops() const { return op_names_.size(); }
   std::uint64_t events() const { return events_; }
   // About how many workers this one sends to, or receives from.
-  std::size_t receivers(WorkerId worker) const { return workers_[worker].receivers.count(); }
-  std::size_t senders(WorkerId worker) const { return workers_[worker].senders.count(); }
+  std::size_t receivers(WorkerId worker) const { return workers_[worker].peers[kReceivers].count(); }
+  std::size_t senders(WorkerId worker) const { return workers_[worker].peers[kSenders].count(); }
   // From the first stamp to the last.
   Nanos length() const { return length_; }
   // In order of generation, worker and time.
@@ -79,13 +80,13 @@ class Trace {
 
  private:
   static constexpr std::size_t kNoLife = ~std::size_t{0};
-  static constexpr std::size_t kPeerBits = 1024;
+  static constexpr std::size_t kPeerBits = 1024, kReceivers = 1, kSenders = 2;
   struct Worker {
     std::size_t life = kNoLife;
     segment::Names names;
     Nanos noted_until = 0;    // its events before this time are in a minute that `minutes_` has
     bool is_renamed = false;  // since its life began
-    std::bitset<kPeerBits> receivers, senders;
+    std::array<std::bitset<kPeerBits>, kSenders + 1> peers;  // the first takes those that are no workers
   };
 
   void count_worker(WorkerId worker);

@@ -166,10 +166,12 @@ TEST(JsonlReader, NamesAHostAsItWasInEachWindow) {
 }
 
 // A leading space keeps a line from the short cut, so this compares the two parsers.
-TEST(JsonlReader, ReadsPlainLinesAsTheJsonParserDoes) {
+TEST(JsonlReader, ReadsLinesOfKnownShapesAsTheJsonParserDoes) {
   const std::string samples[] = {line(1, 12, R"("send","to":4294967295,"ch":10,"seq":12345678,"x":"y")"),
                                  line(1, 0, R"( "run", "op": "a-long-operator", "records": 9999999999999999999)"),
-                                 line(1, 7, R"("wait","op":"","group":1,"seq":100000000,"an-unknown":0)")};
+                                 line(1, 7, R"("wait","op":"","group":1,"seq":100000000,"an-unknown":0)"),
+                                 line(1, 3, R"("wait","op":null,"records":null,"to":null,"a:b" : true,"on":5,"":"on")"),
+                                 line(1, 3, R"("wait","op":"1","records":-0,"to":null,"from":null,"on":null)")};
   constexpr std::string_view kBytes = "0019{}\",:\\\r\t-.e  op\x7F\xC3/!#";
   const auto parsed = [](const std::string& text) {
     const std::string padded = text + std::string(kParserPadding, '"');
@@ -179,12 +181,17 @@ TEST(JsonlReader, ReadsPlainLinesAsTheJsonParserDoes) {
   };
   std::mt19937 random(1);
   for (int round = 0; round < 30'000; ++round) {
-    std::string text = samples[round % 3];
+    const std::string& sample = samples[round % std::size(samples)];
+    std::string text = sample;
     for (int edits = round % 4; edits > 0; --edits) {
       const std::size_t at = random() % (text.size() - 1), erased = random() % 2, inserted = random() % 2;
       text.replace(at, erased, inserted, kBytes[random() % kBytes.size()]);
     }
-    ASSERT_EQ(parsed(text), parsed(" " + text)) << text;
+    // The shape is the sample's, and then its own. No shape begins with a byte-order mark.
+    const auto expected = parsed("\xEF\xBB\xBF" + text);
+    parsed(sample);
+    ASSERT_EQ(parsed(text), expected) << text;
+    ASSERT_EQ(parsed(text), expected) << text;
   }
 }
 
