@@ -14,6 +14,13 @@ std::optional<cluster::PeerRecord> record_of(const LedgerServer& ledger, const M
   return unpack<cluster::PeerRecord>(*found->second.value);
 }
 
+void stutter(World& world, Machine& machine, const std::shared_ptr<bool>& lasting, bool stopping) {
+  if (!*lasting) return;
+  if (machine.boot() != nullptr) stopping ? machine.boot()->loop.pause() : machine.boot()->loop.resume();
+  world.after((stopping ? 90 : 10) * kMillisecond,
+              [&world, &machine, lasting, stopping] { stutter(world, machine, lasting, !stopping); });
+}
+
 }  // namespace
 
 Faults::Faults(Cluster& cluster, bool singly, int pace)
@@ -24,20 +31,11 @@ Faults::Faults(Cluster& cluster, bool singly, int pace)
       odds_(random_.between(3, 20) * pace),
       longest_(random_.between(1, 12) * kSecond * pace),
       wrong_clock_(&any_machine()) {
-  std::vector<Fault> all{&Faults::kill,
-                         &Faults::cut_power,
-                         &Faults::crash_in_disk_call,
-                         &Faults::pause,
-                         &Faults::lose_disk,
-                         &Faults::roll_back_disk,
-                         &Faults::corrupt_file,
-                         &Faults::slow_disk,
-                         &Faults::fail_sync,
-                         &Faults::fill_disk,
-                         &Faults::set_clock_wrong,
-                         &Faults::isolate,
-                         &Faults::slow_network,
-                         &Faults::join,
+  std::vector<Fault> all{&Faults::kill,           &Faults::cut_power,    &Faults::crash_in_disk_call,
+                         &Faults::pause,          &Faults::starve,       &Faults::lose_disk,
+                         &Faults::roll_back_disk, &Faults::corrupt_file, &Faults::slow_disk,
+                         &Faults::fail_sync,      &Faults::fill_disk,    &Faults::set_clock_wrong,
+                         &Faults::isolate,        &Faults::slow_network, &Faults::join,
                          &Faults::drain};
   if (!singly) {
     all.insert(all.end(),
@@ -156,6 +154,18 @@ Faults::Undo Faults::pause() {
   machine.boot()->loop.pause();
   return [this, &machine] {
     stage_.tell("{} resumes", machine.address);
+    if (machine.boot() != nullptr) machine.boot()->loop.resume();
+  };
+}
+
+Faults::Undo Faults::starve() {
+  Machine& machine = any_machine();
+  stage_.tell("{} runs for 10 ms in every 100", machine.address);
+  const auto lasting = std::make_shared<bool>(true);
+  stutter(stage_.world, machine, lasting, true);
+  return [this, &machine, lasting] {
+    stage_.tell("{} runs freely", machine.address);
+    *lasting = false;
     if (machine.boot() != nullptr) machine.boot()->loop.resume();
   };
 }

@@ -40,6 +40,7 @@ class Faults {
   Undo crash_in_disk_call();
   Undo cut_all_power();
   Undo pause();
+  Undo starve();
   Undo lose_disk();
   Undo roll_back_disk();
   Undo corrupt_file();

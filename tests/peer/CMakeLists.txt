@@ -1,0 +1,1 @@
+holdup_test(peer holdup_peer holdup_sim_parts)

@@ -1,0 +1,85 @@
+#include <gtest/gtest.h>
+
+#include <deque>
+
+#include "peer/membership.hpp"
+#include "sim/parts/ledger.hpp"
+
+namespace holdup::peer {
+namespace {
+
+class RollTest : public testing::Test {
+ protected:
+  struct Peer {
+    Peer(RollTest& test, const wire::Address& address)
+        : loop(test.world),
+          network(test.fabric, loop, address),
+          ledger(test.world, test.server, test.fabric, loop, address),
+          context(address, loop, network, router, ledger) {}
+    ~Peer() { loop.stop(); }
+
+    sim::Loop loop;
+    sim::Network network;
+    wire::Router router{network};
+    sim::Ledger ledger;
+    cluster::Context context;
+    Membership membership{context};
+  };
+
+  RollTest() {
+    for (const char* address : {"a", "b", "c"}) peers.emplace_back(*this, address);
+    world.run_for(3 * kSecond);
+  }
+
+  // The first `count` peers run for 10 ms in every 100.
+  void starve(std::size_t count, Nanos duration) {
+    for (const Nanos end = world.now() + duration; world.now() < end;) {
+      for (std::size_t i = 0; i < count; ++i) peers[i].loop.pause();
+      world.run_for(90 * kMillisecond);
+      for (std::size_t i = 0; i < count; ++i) peers[i].loop.resume();
+      world.run_for(10 * kMillisecond);
+    }
+  }
+  std::ptrdiff_t find_near(const wire::Address& address) const {
+    return std::ranges::count_if(peers, [&](const Peer& peer) { return peer.context.roll.near(address); });
+  }
+
+  sim::World world{1};
+  sim::Fabric fabric{world};
+  sim::LedgerServer server;
+  std::deque<Peer> peers;
+};
+
+TEST_F(RollTest, AllPassOverAStarvedPeerUntilItRecovers) {
+  starve(1, kSecond);
+  EXPECT_EQ(find_near("a"), 0);
+  EXPECT_EQ(find_near("b"), 3);
+  world.run_for(kSecond);
+  EXPECT_EQ(find_near("a"), 3);
+}
+
+TEST_F(RollTest, NobodyIsPassedOverWhenAllAreStarved) {
+  starve(3, 3 * kSecond);
+  for (const char* address : {"a", "b", "c"}) EXPECT_EQ(find_near(address), 3) << address;
+}
+
+TEST_F(RollTest, OnePauseIsNotStarvation) {
+  peers[0].loop.pause();
+  world.run_for(kSecond);
+  EXPECT_EQ(find_near("a"), 1);
+  peers[0].loop.resume();
+  world.run_for(50 * kMillisecond);
+  EXPECT_EQ(find_near("a"), 3);
+}
+
+TEST_F(RollTest, PingsMayTakeLongerOnlyIfAllDo) {
+  fabric.extra_delay["a"] = 150 * kMillisecond;
+  world.run_for(3 * kSecond);
+  EXPECT_EQ(peers[1].context.roll.overdue_after(), 250 * kMillisecond);
+  fabric.extra_delay["c"] = 150 * kMillisecond;
+  world.run_for(3 * kSecond);
+  EXPECT_GT(peers[1].context.roll.overdue_after(), 500 * kMillisecond);
+}
+
+}  // namespace
+}  // namespace holdup::peer
