@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/limits.hpp"
+#include "cluster/canvass.hpp"
 
 namespace holdup::assembler {
 namespace {
@@ -15,6 +16,7 @@ using wire::JoinStatus;
 
 constexpr WindowId kOldestStartWindows = 60;
 constexpr std::size_t kRetiredRuns = 8;
+constexpr Nanos kRecallLastTimeout = kSecond;
 
 wire::Join::Reply refuse(std::string reason) { return {.status = JoinStatus::refused, .reason = std::move(reason)}; }
 wire::Join::Reply defer(std::string reason) { return {.status = JoinStatus::retry, .reason = std::move(reason)}; }
@@ -40,6 +42,13 @@ std::vector<wire::Seat> vacant_seats(const cluster::LedgerState& ledger, WindowI
   return vacant;
 }
 
+JobRecord closed_after(const std::optional<store::Published>& last) {
+  if (!last) return {.phase = Phase::closed};
+  return {.generation = unpack<cluster::Manifest>(last->manifest).spec.generation,
+          .phase = Phase::closed,
+          .sealed = last->window};
+}
+
 JobRecord retire(JobRecord job, WindowId successor) {
   job.successor = successor;
   // An unnamed run cannot be told from its own restart.
@@ -63,15 +72,36 @@ Registrar::Registrar(cluster::Context& context) : context_(context) {
 
 wire::Task<wire::Join::Reply> Registrar::join(wire::Join request) {
   ledger::Transaction change;
-  wire::Join::Reply reply = decide(request, change);
+  wire::Join::Reply reply = decide(request, std::nullopt, change);
   // A thousand sources join at once, and one commit serves them all.
   if (change.writes.empty() || !changing_.insert(request.job).second) co_return reply;
-  co_await context_.mirror.commit(std::move(change));
+  if (context_.ledger().expired != 0 && !context_.ledger().job(request.job)) {
+    const std::optional<store::Published> last = co_await recall_last(request.job);
+    change = {};
+    decide(request, last, change);
+  }
+  if (!change.writes.empty()) co_await context_.mirror.commit(std::move(change));
   changing_.erase(request.job);
-  co_return decide(request, change);
+  co_return decide(request, std::nullopt, change);
 }
 
-wire::Join::Reply Registrar::decide(const wire::Join& request, ledger::Transaction& change) {
+wire::Task<std::optional<store::Published>> Registrar::recall_last(std::string job) {
+  const std::vector<wire::Address> responsive = context_.roll.responsive_peers();
+  const std::set<wire::Address> peers(responsive.begin(), responsive.end());
+  const cluster::Recall request{.job = std::move(job), .last = true};
+  const auto never = [](const cluster::Replies<cluster::Recall>&) { return false; };
+  const auto replies = co_await cluster::canvass<cluster::Recall>(context_, peers, request, kRecallLastTimeout, never);
+  std::optional<store::Published> last;
+  for (const auto& [peer, reply] : replies) {
+    for (const store::Published& report : reply.reports) {
+      if (report.window <= context_.ledger().expired && (!last || report.window > last->window)) last = report;
+    }
+  }
+  co_return last;
+}
+
+wire::Join::Reply Registrar::decide(const wire::Join& request, const std::optional<store::Published>& last,
+                                    ledger::Transaction& change) {
   if (request.job.empty() || std::max(request.job.size(), request.run.size()) > kMaxNameBytes) {
     return refuse(fmt::format("a job's name must have 1 to {} bytes, and its run no more", kMaxNameBytes));
   }
@@ -83,7 +113,7 @@ wire::Join::Reply Registrar::decide(const wire::Join& request, ledger::Transacti
   if (!context_.mirror.fresh() || now == 0 || ledger.spans_end() < now) return defer("the cluster is not ready");
 
   const cluster::Job* known = ledger.job(request.job);
-  const JobRecord old = known ? JobRecord(*known->record) : JobRecord{.phase = Phase::closed};
+  const JobRecord old = known ? JobRecord(*known->record) : closed_after(last);
   if (known && was_replaced(request, old)) return refuse("a later run of this job has begun");
   if (old.phase == Phase::open && same_run(request, old))
     return {JoinStatus::joined, old.stream, first_slice(old.next)};
@@ -112,6 +142,10 @@ wire::Join::Reply Registrar::decide(const wire::Join& request, ledger::Transacti
   // Touching `plan` fails any trimming of spans that was decided without this generation in view.
   change = {{{cluster::keys::job(request.job), known ? known->record->revision : 0}},
             {{cluster::keys::job(request.job), pack(fresh)}, {cluster::keys::kPlan, ""}}};
+  if (!known && last) {
+    change.writes.push_back({cluster::keys::head(request.job), pack(last->window)});
+    change.writes.push_back({cluster::keys::report(request.job, last->window), pack(*last)});
+  }
   return defer("the job's generation is being recorded");
 }
 

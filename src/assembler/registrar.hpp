@@ -15,8 +15,12 @@ class Registrar {
 
  private:
   wire::Task<wire::Join::Reply> join(wire::Join request);
-  // Returns the reply, or fills in a change that must be committed first.
-  wire::Join::Reply decide(const wire::Join& request, ledger::Transaction& change);
+  // Returns the reply, or fills in a change that must be committed first. A job that the ledger does not know goes on
+  // from `last`, if there is one.
+  wire::Join::Reply decide(const wire::Join& request, const std::optional<store::Published>& last,
+                           ledger::Transaction& change);
+  // The latest report of a job on any responsive peer's disk. Reports may outlast the ledger's memory of their job.
+  wire::Task<std::optional<store::Published>> recall_last(std::string job);
 
   cluster::Context& context_;
   std::set<std::string> changing_;  // jobs for which this peer has a commit under way

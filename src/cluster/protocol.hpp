@@ -127,7 +127,8 @@ struct Recall : PeerRequest<70> {
   std::string job;
   WindowId after = 0;
   std::uint32_t limit = 0;
-  MSGPACK_DEFINE(job, after, limit)
+  bool last = false;  // just its last one instead
+  MSGPACK_DEFINE(job, after, limit, last)
 
   struct Reply {
     ledger::Revision archived = 0;  // as in Health; 0 unless it is current

@@ -42,7 +42,9 @@ wire::Task<cluster::Recall::Reply> Archive::recall(cluster::Recall request) {
     // What it has dropped as damaged has not aged out.
     cluster::Recall::Reply reply{store.is_mending(request.job) ? 0 : archived};
     std::size_t bytes = 0;
-    for (auto& report : store.read(request.job, request.after + 1, std::min(request.limit, kRecallReports))) {
+    const auto held = store.range(request.job);
+    const WindowId from = request.last && held ? held->last : request.after + 1;
+    for (auto& report : store.read(request.job, from, request.last ? 1 : std::min(request.limit, kRecallReports))) {
       if (bytes > kRecallBytes) break;
       bytes += report.compressed_report.size() + report.manifest.size();
       reply.reports.push_back(std::move(report));

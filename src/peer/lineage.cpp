@@ -31,7 +31,7 @@ std::optional<WindowId> Lineage::contradicted(std::span<const store::Published> 
     const Tip tip = begun.insert(report.job).second ? held_tip(report.job) : tips_.at(report.job);
     const std::string text = report.report();
     Tip next{report.window, closing_field(text, "digest")};
-    const bool afresh = report.previous == 0 && tip.window <= expired;
+    const bool afresh = report.previous < tip.window && tip.window <= expired;
     const bool after_a_gap = report.previous > tip.window;  // the store then drops what it held
     const bool follows = report.previous == tip.window && closing_field(text, "previous") == tip.digest;
     if (report.window == tip.window ? next.digest != tip.digest : !(afresh || after_a_gap || follows))

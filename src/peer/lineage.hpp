@@ -13,7 +13,8 @@ class Lineage {
   explicit Lineage(store::ReportStore& store) : store_(store) {}
 
   // The window of a held report that these contradict, if any. They are in order within each job, and may begin with
-  // its last held report. A job may begin afresh after `expired`. Reads the disk, and throws Error if that fails.
+  // its last held report. A job forgotten by `expired` may go on from an earlier one. Reads the disk, and throws Error
+  // if that fails.
   std::optional<WindowId> contradicted(std::span<const store::Published> reports, WindowId expired);
   void forget(const std::string& job) { tips_.erase(job); }
 

@@ -95,7 +95,7 @@ def one_job_too_many(bed: Bed) -> None:
 
 @scenario(PROMPT, alone=True)
 def more_finished_jobs_than_are_remembered(bed: Bed) -> None:
-    """One that is forgotten begins at generation 1 again, and keeps its reports."""
+    """One that is forgotten goes on with its next generation, and keeps its reports."""
 
     def run(name: str) -> None:
         assert one_event(bed, name).close(flush_s=30).acknowledged == 1, f"{name} lost its event"
@@ -110,7 +110,7 @@ def more_finished_jobs_than_are_remembered(bed: Bed) -> None:
             time.sleep(0.6)
     run("remembered")
     bed.go_on(15)
-    for name, expected in (("remembered", [1, 2]), ("forgotten", [1, 1])):
+    for name, expected in (("remembered", [1, 2]), ("forgotten", [1, 2])):
         run(name)
         bed.go_on(3)
         assert generations(name) == expected, f"{name} has generations {generations(name)}"

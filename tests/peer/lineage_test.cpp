@@ -33,6 +33,7 @@ TEST_F(LineageTest, TakesItsOwnHistory) {
   EXPECT_EQ(contradicted({report(12, 11, "b", "c")}), std::nullopt) << "those were never saved";
   EXPECT_EQ(contradicted({report(20, 19, "y", "z")}), std::nullopt) << "those between have aged out";
   EXPECT_EQ(contradicted({report(20, 0, "", "z")}, 11), std::nullopt) << "the job was forgotten";
+  EXPECT_EQ(contradicted({report(20, 10, "a", "z")}, 11), std::nullopt) << "and revived while this peer was away";
 }
 
 TEST_F(LineageTest, NamesTheReportThatAnotherHistoryLacks) {
