@@ -5,7 +5,6 @@
 
 #include <array>
 #include <map>
-#include <memory>
 
 #include "base/error.hpp"
 #include "base/hash.hpp"
@@ -204,9 +203,9 @@ void parse_lines(std::string_view text, ParsedLines& into) {
   into.namings.clear();
   into.lines = 0;
   into.fault.reset();
-  thread_local const auto shapes = std::make_unique<LineShapes>();
-  shapes->make_room();
-  Parser parser(into, *shapes);
+  thread_local LineShapes shapes;
+  shapes.renew();
+  Parser parser(into, shapes);
   try {
     for (const char* at = text.begin(); at != text.end(); ++into.lines) at = parser.parse(at, text.end());
   } catch (const Error& error) {

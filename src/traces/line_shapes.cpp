@@ -2,13 +2,15 @@
 
 #include <cstring>
 #include <string>
+#include <utility>
 
 namespace holdup::traces {
 
-void LineShapes::make_room() {
-  if (lessons_ < kMostLessons && used_ < kMostSteps) return;
+void LineShapes::renew() {
+  lessons_ = 0;
+  if (!std::exchange(full_, false)) return;
   first_ = nullptr;
-  used_ = lessons_ = 0;
+  steps_.clear();
 }
 
 // With no escapes and nothing nested, each key and value stands in the line just as the parser gives it, in order.
@@ -65,10 +67,12 @@ LineShapes::Step* LineShapes::extend(Step** link, std::string_view fixed, Then t
       return known.size == step.size && known.then == step.then &&
              known.is_at(reinterpret_cast<const char*>(step.bytes.data()));
     };
-    while (*link != nullptr && !is_same(**link)) link = &(*link)->other;
+    int alternatives = 0;
+    for (; *link != nullptr && !is_same(**link); link = &(*link)->other) ++alternatives;
     if (*link == nullptr) {
-      if (used_ == kMostSteps) return nullptr;
-      *link = &(steps_[used_++] = step);
+      full_ |= steps_.size() == kMostSteps || alternatives == kMostAlternatives;
+      if (full_) return nullptr;
+      *link = &steps_.emplace_back(step);
     }
     if (fixed.empty()) return *link;
   }

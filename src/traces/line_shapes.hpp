@@ -9,6 +9,7 @@
 #include <array>
 #include <bit>
 #include <cstdint>
+#include <deque>
 #include <limits>
 #include <string_view>
 
@@ -62,8 +63,8 @@ class LineShapes {
 
   // Takes the shape of an event's line, which ends in its newline, unless its values are not plain or there is no room.
   void learn(std::string_view line, simdjson::dom::object parsed);
-  // Starts afresh if there is no room, as the shapes may be those of another part of the trace.
-  void make_room();
+  // Before each stretch of a trace: allows more lessons, and forgets the shapes if there is no room for more.
+  void renew();
 
   // Returns where the next line starts, or null if this one has no known shape. A newline must come somewhere after
   // `at`, and kReadAheadBytes after that.
@@ -109,8 +110,9 @@ class LineShapes {
  private:
   static constexpr std::uint64_t kOnes = 0x0101010101010101, kHighBits = 0x80 * kOnes;
 
-  static constexpr std::size_t kMostSteps = 512;
-  static constexpr int kMostLessons = 64;  // which also bounds the steps that are tried in one place
+  // Enough for six keys in any order. Text in which no shape repeats costs a few lessons, and then no more.
+  static constexpr std::size_t kMostSteps = 8192;
+  static constexpr int kMostAlternatives = 48, kMostLessons = 64;
 
   enum class Then : std::uint8_t { number, text, more, end };
   using Words = std::uint64_t __attribute__((vector_size(kReadAheadBytes / 2)));
@@ -181,10 +183,10 @@ class LineShapes {
   const Step* shape_ = nullptr;
   bool fits_ = true;
 
-  std::array<Step, kMostSteps> steps_;
-  std::size_t used_ = 0;
+  std::deque<Step> steps_;
   Step* first_ = nullptr;
   int lessons_ = 0;
+  bool full_ = false;
 };
 
 }  // namespace holdup::traces
