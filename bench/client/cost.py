@@ -68,7 +68,9 @@ class Bench:
             for workers, results in samples.items():
                 shipping, recording = (spread([r[name] for r in results]) for name in ("shipping_ns", "recording_ns"))
                 link = "TLS" if tls else "TCP"
-                print(f"{link}, {workers:2} workers: ns an event: shipper {shipping}, recording {recording}", flush=True)
+                print(
+                    f"{link}, {workers:2} workers: ns an event: shipper {shipping}, recording {recording}", flush=True
+                )
 
     def job(self) -> None:
         threads, steps = self.options.threads, 500
