@@ -92,6 +92,8 @@ struct WorkerSummary {
   std::uint32_t lives_in = 0, lives_out = 0;  // the incarnations that were alive at its start, and at its end
   WorkerId partner = kNoPeer;                 // a worker that it received from or waited on
   std::uint32_t group = kNoPeer;              // a collective that it entered
+  WorkerId awaited = kNoPeer;                 // whose message ended its longest loop of runs that touch no message
+  Offset awaited_for = 0;                     // how long that loop was
   std::int64_t events = 0, lost_events = 0, outputs = 0;
   std::int64_t sent = 0, received = 0;
   std::int64_t addressed = 0, heard = 0;  // what all workers sent to it, and received from it

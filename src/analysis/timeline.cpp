@@ -238,7 +238,17 @@ class Builder {
     sends_.push_back({seq, ch, now, phase_, static_cast<ShortWorker>(to), static_cast<std::uint16_t>(op_)});
   }
 
+  // A worker that loops until a message comes has taken it as soon as it could.
+  void end_loop(Offset now, WorkerId from) {
+    if (!busy() || from >= workers_ || Nanos{runs_.back().begin} >= since_) return;
+    if (now - runs_.back().begin <= summary_.awaited_for) return;
+    summary_.awaited = from;
+    summary_.awaited_for = now - runs_.back().begin;
+  }
+
   void receive(Offset now, WorkerId from, std::uint32_t ch, std::uint64_t seq) {
+    if (!in_touch_ && !prompted_) [[unlikely]]
+      end_loop(now, from);
     prompted_ = true;
     const bool waking = !busy() && waits_.back().reason != Reason::gap;
     if (waking) {
