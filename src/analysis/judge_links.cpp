@@ -2,6 +2,7 @@
 
 #include "analysis/judges.hpp"
 #include "analysis/link_extent.hpp"
+#include "analysis/receivers.hpp"
 
 namespace holdup::analysis {
 namespace {
@@ -11,8 +12,6 @@ using Kind = Culprit::Kind;
 constexpr std::size_t kSeeds = 8;
 // A thread on a busy machine can take this long to wake, or to poll, so shorter delays count for less.
 constexpr Nanos kSchedulingDelay = 2 * kMillisecond;
-// A delay this long, and a hundred times the usual, matters even on a small part of the path.
-constexpr Nanos kLeastGrossDelay = 10 * kMillisecond;
 constexpr std::int64_t kManyMessages = 8;
 // A link's delay is taken to add to the latency of this many results in a window at most.
 constexpr std::int64_t kResults = 10;
@@ -26,6 +25,7 @@ struct Symptoms {
   std::int64_t messages = 0;
   std::int64_t always_slow = 0;                         // the messages of links on which even the quickest was slow
   bool fresh = false, certain = false, needed = false;  // of any, as in Link
+  bool mended = false;                                  // one of the theory's links is quick
 };
 
 Culprit reversed(Culprit link) {
@@ -59,11 +59,11 @@ class LinkJudge {
   // The slow link that is most on the path. A slow link makes workers late, and messages then lie waiting for them, so
   // shorter delays that may be time in a queue need no theory of their own.
   std::optional<Link> next_seed() const {
-    const auto rank = [&](const Link& link) { return std::tuple(time_on(now_.path, link), link.fresh(), link.delay); };
+    const auto rank = [&](const Link& link) { return std::tuple(time_on(now_.path, link), link.basis, link.delay); };
     std::optional<Link> seed;
     for (const Link& link : open_) {
       if (!link.measured() || !slow(link) || !matters(link)) continue;
-      if (link.basis == Link::Basis::polled && link.delay < longest_explained_) continue;
+      if (link.basis == Link::Basis::polled && link.delay < 4 * longest_explained_) continue;
       if (!seed || rank(link) > rank(*seed)) seed = link;
     }
     return seed;
@@ -87,6 +87,9 @@ class LinkJudge {
   // Clock error adds to one direction what it takes from the other. A delay that it made negative reads as 0, and then
   // the sum proves nothing.
   bool slow_round_trip(const Link& link) const {
+    // The two ways may have been measured on either side of a clock's step.
+    if (now_.seen.workers[link.from].clock_jump() + now_.seen.workers[link.to].clock_jump() > link.delay / 2)
+      return false;
     const auto back_ways = [&](const Link& l) {
       const bool between_hosts =
           !link.local && link.to_host != kNobody && l.from_host == link.to_host && l.to_host == link.from_host;
@@ -134,7 +137,9 @@ class LinkJudge {
     Symptoms all{.on_path = time_covered(now_.path, theory)};
     std::vector<Nanos> delays;
     for (const Link& link : open_) {
-      if (!theory.covers(link) || !slow(link) || !link.measured()) continue;
+      if (!theory.covers(link) || !link.measured()) continue;
+      all.mended |= link.basis == Link::Basis::woken && !link.local && !slow(link);
+      if (!slow(link)) continue;
       delays.push_back(link.delay);
       all.messages += matters(link) ? link.messages : 0;
       all.always_slow += link.fresh() && is_slow(link.least, usual_.like(link)) ? link.messages : 0;
@@ -154,7 +159,8 @@ class LinkJudge {
     Finding finding{.culprit = theory.culprit, .share = ratio(seen.on_path, kWindowLength)};
     settle_direction(theory, seed, finding);
     // Messages that wake nobody tell nothing new, and to a receiver with no time to spare they may be an old backlog.
-    finding.stale = seen.messages == 0 || (!seen.fresh && (load_.pooled || load_.busy[seed.to] < percent(95)));
+    const bool backlog = seen.messages > 0 && !load_.pooled && load_.busy[seed.to] >= kNoTimeToSpare;
+    finding.stale = !seen.fresh && !seen.mended && !backlog;
     std::vector<Nanos> others = others_like(seed, theory);
     const Nanos typical = median(others);
     if (!seen.fresh || others.empty() || !is_slow(seen.delay, typical) || !(seen.certain || slow_round_trip(seed)))
@@ -170,11 +176,12 @@ class LinkJudge {
     if (seen.delay <= 2 * quantile(others, percent(80)) || only_remote(theory, seed, seen) || receiver_pauses(seed)) {
       finding.strength = Strength::fading;
     } else {
-      const Strength strength = seed.basis == Link::Basis::polled
-                                    ? polled_strength(theory, seed, seen, typical)
-                                    : woken_strength(theory, seed, seen, finding, typical);
+      const Strength strength = seed.basis != Link::Basis::woken ? polled_strength(theory, seed, seen, typical)
+                                                                 : woken_strength(theory, seed, seen, finding, typical);
       finding.strength = std::min(strength, ceiling(extent, seen));
     }
+    // What the clocks may have made keeps no accusation, unless it hurts.
+    if (finding.strength == Strength::fading && !seen.certain) finding.strength = Strength::none;
     for (Nanos& other : others) other /= kMicrosecond;
     finding.evidence = {compare("delay_us", seen.delay / kMicrosecond, others)};
     return finding;
@@ -206,12 +213,18 @@ class LinkJudge {
   // The least of a few queued delays is often long by chance, and a receiver that lags does so on many links.
   Strength polled_strength(const Theory& theory, const Link& seed, const Symptoms& seen, Nanos typical) const {
     const Nanos delay = seen.delay;
+    if (seed.basis == Link::Basis::awaited) {
+      if (delay < std::max({kSchedulingDelay, 10 * typical, now_.before.step / 20})) return Strength::fading;
+      // Outside the sample, the message that was awaited goes unreported if it was quick.
+      if (!seed.sampled) return Strength::weak;
+      return delay < 30 * typical ? Strength::fair : Strength::strong;
+    }
     std::vector<Nanos> beside;
     for (const Link& link : links_) {
       if (link.to == seed.to && !theory.covers(link)) beside.push_back(link.delay);
     }
     const Nanos rival = std::max(quantile(beside, percent(75)), quantile(others_like(seed, theory), percent(95)));
-    if (delay < std::max(kSchedulingDelay, 2 * rival) || seen.messages < 3 || load_.pooled) return Strength::fading;
+    if (delay < std::max(kSchedulingDelay, 2 * rival) || (seen.messages < 3 && !seen.needed)) return Strength::fading;
     if (beside.empty()) return Strength::fair;  // nothing shows that the receiver keeps up
     return delay < 10 * typical ? Strength::weak : delay < 100 * typical ? Strength::fair : Strength::strong;
   }

@@ -14,20 +14,21 @@ bool swapped_by_clocks(const Link& link, std::span<const Link> links, const Usua
 }
 
 Testimony testify(const Link& link, const Link& seed, std::span<const Link> links, const UsualDelays& usual) {
-  if (!usual.exceeded_by(link) || link.delay < seed.delay / 8) {
+  if (!is_slow(link.delay, usual.like(link)) || link.delay < seed.delay / 8) {
     const bool sometimes_slow = 2 * link.longest >= seed.delay && link.longest <= 2 * seed.longest;
     if (link.basis == Link::Basis::remembered || sometimes_slow || swapped_by_clocks(link, links, usual))
       return Testimony::none;
     // A fault in a worker's network may spare the links that never leave its host.
     return link.local && !seed.local ? Testimony::spared : Testimony::quick;
   }
-  if (link.basis == Link::Basis::woken || link.basis == Link::Basis::remembered) return Testimony::slow;
+  if (link.delay > 8 * seed.delay) return Testimony::none;  // that is another fault, or a long queue
+  if (link.measured() && link.basis != Link::Basis::polled && link.delay > link.blur) return Testimony::slow;
   // The rest give only an upper bound.
-  if (3 * link.delay < 2 * std::min(seed.least, seed.delay)) return Testimony::quicker;
+  if (link.quicker_than(2 * std::min(seed.least, seed.delay) / 3)) return Testimony::quicker;
   // A receiver that waits out one slow message leaves others unread for as long. It cannot do that to all of a stream.
   const bool stream = link.messages * link.delay > 3 * kWindowLength / 2;
   const bool close = link.delay >= seed.least - seed.least / 20 && link.delay <= seed.delay + seed.delay / 4;
-  return (stream && close) || link.basis == Link::Basis::polled ? Testimony::likely : Testimony::none;
+  return (stream && close) || link.measured() ? Testimony::likely : Testimony::none;
 }
 
 // From the smallest to the largest.
@@ -62,6 +63,7 @@ std::vector<Hearing> hear(const std::vector<Theory>& theories, std::span<const L
                           const UsualDelays& usual) {
   std::vector<Hearing> hearings(theories.size());
   for (const Link& link : links) {
+    if (std::ranges::none_of(theories, [&](const Theory& theory) { return theory.covers(link); })) continue;
     const Testimony testimony = testify(link, seed, links, usual);
     for (std::size_t i = 0; i < theories.size(); ++i) {
       if (!theories[i].covers(link)) continue;

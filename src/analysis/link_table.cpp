@@ -1,5 +1,7 @@
 #include "analysis/link_table.hpp"
 
+#include "analysis/receivers.hpp"
+
 namespace holdup::analysis {
 namespace {
 
@@ -11,54 +13,6 @@ constexpr std::size_t kFewLinks = 8;
 // Few paths pass through any one link of a wide job, so one that they did counts as needed for this many measurements.
 constexpr int kNeededFor = 4;
 constexpr int kUsualDelays = 9;
-constexpr Ratio kNeverIdle = percent(98);
-
-// Workers that fill every wait with other work. One that has less time for some operator than its like has no waits to
-// fill, and the delays of its messages are a backlog.
-std::vector<bool> find_pollers(const Case& now, const Workload& load) {
-  std::vector<bool> polls;
-  for (WorkerId id = 0; id < now.members.size(); ++id) {
-    polls.push_back(load.busy[id] >= kNeverIdle &&
-                    now.seen.workers[id].total(&WorkerSummary::aside) >= kWindowLength / 10);
-  }
-  const auto candidates = std::ranges::count(polls, true);
-  if (candidates == 0) return polls;
-  std::vector<bool> has_like(polls.size());
-  for (const auto& [op, stage] : load.stages) {
-    std::vector<Ratio> busy;
-    busy.reserve(stage.instances.size());
-    for (const Instance& instance : stage.instances) busy.push_back(load.busy[instance.worker]);
-    const Nanos typical = stage.typical(&Instance::time);
-    if (busy.size() < 3 || typical < times(kWindowLength / 100, load.windows) || median(busy) < kNeverIdle) continue;
-    // One that has no time at all for an operator that most of the others run is not among its instances.
-    const bool common = 2 * std::ssize(busy) > candidates;
-    for (WorkerId id = 0; id < polls.size(); ++id) {
-      const Instance* instance = stage.find(id);
-      if (instance != nullptr) has_like[id] = true;
-      if (instance != nullptr ? 2 * instance->time < typical : common) polls[id] = false;
-    }
-  }
-  for (WorkerId id = 0; id < polls.size(); ++id) polls[id] = polls[id] && has_like[id];
-  return polls;
-}
-
-// Workers that long waited `on` several others which had nothing to do. Only the network can have kept them waiting, so
-// their unread messages are not a backlog of their own making.
-std::vector<bool> find_cut_off(const Case& now) {
-  std::vector<Nanos> time(now.members.size());
-  std::vector<int> peers(time.size());
-  for (const auto& [account, charge] : now.path.charges) {
-    if (account.activity != Activity::message || charge.slowest_delay >= 0 || charge.time < kMillisecond) continue;
-    time.at(account.object) += charge.time;
-    ++peers[account.object];
-  }
-  std::vector<bool> cut_off;
-  for (WorkerId id = 0; id < time.size(); ++id) {
-    const bool blocked = now.seen.workers[id].total(&WorkerSummary::blocked) >= kWindowLength / 5;
-    cut_off.push_back(blocked && peers[id] >= 2 && now.of_active(ratio(time[id], kWindowLength)) >= percent(5));
-  }
-  return cut_off;
-}
 
 // Most of its messages are quick, but again and again one is held long enough to have been sent twice.
 bool is_lossy(const LinkDelays& delays) {
@@ -73,10 +27,18 @@ Nanos typical_delay(const LinkDelays& delays) {
   return mean <= times(geometric, percent(115)) ? mean : geometric;
 }
 
+// Up to half of the links may be slow, as between two hosts, so the usual delay is below the median. In long steps the
+// slow links' messages come in a window of their own.
+Nanos usual_among(const Case& now, std::vector<Nanos> delays) {
+  const Nanos usual = quantile(std::move(delays), percent(30));
+  const std::vector<Nanos>& past = now.before.usual_delays;
+  return now.before.step < kWindowLength || past.empty() ? usual : std::min(usual, past.back());
+}
+
 // Whether a link that was slow before, and has not been measured since, may be taken to be so still.
 bool still_slow(const Case& now, const SlowLink& old, const Link& link) {
   if (link.measured()) return false;
-  if (link.messages > 0) return 2 * link.delay >= old.delay;
+  if (link.messages > 0) return !link.quicker_than(old.delay / 2);
   // Of the links outside the sample only the slow ones are reported, so after a step without it, it is quick.
   if (!link.sampled)
     return old.unseen < now.before.step / kWindowLength ||
@@ -92,14 +54,8 @@ void mark_certain(const Case& now, const UsualDelays& usual, std::vector<Link>& 
   };
   std::vector<Clock> clocks;
   for (const WorkerFacts& worker : now.seen.workers) {
-    Nanos low = kMaxAmount, high = -kMaxAmount;
-    for (const WorkerSummary& slice : worker.slices) {
-      if (!slice.present) continue;
-      low = std::min(low, std::max(slice.clock_offset, -kMaxAmount));
-      high = std::max(high, std::min(slice.clock_offset, kMaxAmount));
-    }
-    clocks.push_back(
-        {(low + high) / 2, std::max<Nanos>(0, high - low), worker.most(&WorkerSummary::clock_uncertainty)});
+    const Nanos offset = std::clamp(worker.last().clock_offset, -kMaxAmount, kMaxAmount);
+    clocks.push_back({offset, worker.clock_jump(), worker.most(&WorkerSummary::clock_uncertainty)});
   }
   for (Link& link : links) {
     const Clock &from = clocks[link.from], &to = clocks[link.to];
@@ -138,13 +94,14 @@ std::vector<Nanos> like_delays(const Case& now, const Workload& load, std::span<
 }
 
 UsualDelays::UsualDelays(const Case& now, const Workload& load, std::span<const Link> links)
-    : local(quantile(like_delays(now, load, links, true), percent(30))),
-      remote(quantile(like_delays(now, load, links, false), percent(30))) {}
+    : local(usual_among(now, like_delays(now, load, links, true))),
+      remote(usual_among(now, like_delays(now, load, links, false))) {}
 
 std::vector<Link> tabulate_links(const Case& now, const Workload& load) {
   const std::vector<bool> polls = find_pollers(now, load);
   const std::vector<bool> cut_off = find_cut_off(now);
   const std::vector<Nanos> deaf = find_deaf_spells(now);
+  const auto awaited = find_awaited(now, load, polls);
   const LinkMaker blank_link(now);
   std::map<std::pair<WorkerId, WorkerId>, Link> table;
   for (const auto& [ends, delays] : now.seen.links) {
@@ -155,7 +112,12 @@ std::vector<Link> tabulate_links(const Case& now, const Workload& load) {
     link.longest = delays.woken_most;
     link.waited = delays.waited_sum;
     link.waited_most = delays.waited_most;
-    if (polls[link.to] || cut_off[link.to]) link.basis = Basis::polled;
+    // In long steps a link has one message in a window, which may have lain for most of a run.
+    if (!load.pooled && (polls[link.to] || cut_off[link.to])) link.basis = Basis::polled;
+    if (awaited.contains(ends) && delays.woken == 0) {
+      link.basis = Basis::awaited;
+      link.blur = awaited.at(ends);
+    }
     if (delays.woken > 0) link.basis = Basis::woken;
     // A late wake-up or two, among messages that arrive at once, are not the link's doing.
     if (delays.woken > 2 || delays.queued == 0) link.delay = typical_delay(delays);
@@ -168,8 +130,11 @@ std::vector<Link> tabulate_links(const Case& now, const Workload& load) {
     if (known != table.end()) known->second.needed = std::max(0, old.needed - (link.fresh() ? 1 : 0));
     if (!still_slow(now, old, link)) continue;
     link.needed = old.needed;
-    link.basis = Basis::remembered;
-    link.delay = link.least = old.delay;
+    // A receiver that keeps up would not leave every message lying for as long as the link last took.
+    const bool confirmed =
+        link.messages > 0 && old.steady && old.delay >= kLeastGrossDelay && !load.pooled && keeps_up(now, old.to);
+    link.basis = confirmed ? Basis::polled : Basis::remembered;
+    if (!confirmed) link.delay = link.least = old.delay;
     table[{old.from, old.to}] = link;
   }
   const bool marks =
@@ -197,15 +162,21 @@ void remember_links(const Case& now, const std::vector<Link>& links, History& ne
   for (const Link& link : links) {
     if (link.sampled && link.fresh()) delays.push_back(link.delay);
   }
-  const Nanos usual = quantile(delays, percent(30));
+  const Nanos usual = usual_among(now, delays);
   next.slow_links.clear();
   for (const Link& link : links) {
-    if (!link.measured() || link.basis == Basis::polled || !is_slow(link.delay, usual)) {
+    const auto same = [&](const SlowLink& old) { return old.from == link.from && old.to == link.to; };
+    const bool slow = link.measured() && link.slower_than(usual);
+    const auto old = slow ? std::ranges::find_if(now.before.slow_links, same) : now.before.slow_links.end();
+    // A bound keeps a memory, but makes none.
+    if (!slow || (link.basis == Basis::polled && old == now.before.slow_links.end())) {
       if (is_slow(link.longest / 10, usual)) next.slow_links.push_back({link.from, link.to, link.longest});
       continue;
     }
-    const auto same = [&](const SlowLink& old) { return old.from == link.from && old.to == link.to; };
-    const auto old = std::ranges::find_if(now.before.slow_links, same);
+    if (link.basis == Basis::polled) {
+      next.slow_links.push_back({link.from, link.to, old->delay, old->steady, 0, link.needed});
+      continue;
+    }
     const int unseen = link.messages > 0 ? 0 : old->unseen + 1;
     // In the window in which a fault begins, the mean is of messages from before it too.
     const bool begun =

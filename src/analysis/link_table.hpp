@@ -9,11 +9,15 @@
 
 namespace holdup::analysis {
 
+// A slow link's delay is several times the usual, and longer by more than a thread takes to wake.
+constexpr bool is_slow(Nanos delay, Nanos usual) { return delay >= 5 * usual && delay >= usual + 300 * kMicrosecond; }
+
 struct Link {
   enum class Basis {
     queued,      // `delay` is only an upper bound, as it may be time in the receiver's queue
     remembered,  // from an earlier window
     polled,      // the least delay to a receiver that never waits, but has time to spare
+    awaited,     // the same, where the receiver was seen to do background work until a message came on this link
     woken,       // the geometric mean of the waking receives
   };
 
@@ -29,22 +33,25 @@ struct Link {
   Nanos longest = 0;                  // of the waking receives
   Nanos waited = 0, waited_most = 0;  // for which the receiver waited while a message was on it
 
+  Nanos blur = 0;  // a delay up to this may be the receiver's own
   int needed = 0;  // as in SlowLink
 
   bool measured() const { return basis != Basis::queued; }
+  // The search for a queued message's send gives up after a window or so, so a longer delay is no upper bound.
+  bool quicker_than(Nanos limit) const { return delay < std::min(limit, kWindowLength); }
+  bool slower_than(Nanos usual) const { return is_slow(delay, usual) && delay > blur; }
   bool fresh() const { return basis > Basis::remembered; }
 };
 
-// A slow link's delay is several times the usual, and longer by more than a thread takes to wake.
-constexpr bool is_slow(Nanos delay, Nanos usual) { return delay >= 5 * usual && delay >= usual + 300 * kMicrosecond; }
+// No busy machine makes a delay this long, time after time.
+inline constexpr Nanos kLeastGrossDelay = 10 * kMillisecond;
 
-// The delays of healthy links. Up to half of the links may be slow, as between two hosts, so these are below the
-// median.
+// The delays of healthy links.
 struct UsualDelays {
   UsualDelays(const Case& now, const Workload& load, std::span<const Link> links);
 
   Nanos like(const Link& link) const { return link.local ? local : remote; }
-  bool exceeded_by(const Link& link) const { return is_slow(link.delay, like(link)); }
+  bool exceeded_by(const Link& link) const { return link.slower_than(like(link)); }
 
   Nanos local = 0, remote = 0;
 };

@@ -22,7 +22,7 @@ constexpr int kLargeJobDepth = 4;
 
 // A queued message is taken for a backlog only if a higher seq shows that its link was in use.
 void give_up(OpenReceive& receive) {
-  const bool plausible = receive.arrival.waking != 0 || receive.overtaken;
+  const bool plausible = receive.shows_delay() || receive.overtaken;
   receive.fate = plausible && !receive.sender_absent ? Fate::older : Fate::unmatched;
 }
 
@@ -38,6 +38,7 @@ Search::Search(const WindowSpec& spec, std::span<const Survey> surveys)
       const WorkerSummary& sender = survey.workers.at(arrival.message.from);
       receives_.push_back({slice, arrival, sender.opened_unborn ? Fate::unmatched : Fate::searching, !sender.present});
       receives_.back().arrival.delay = arrival.offset;
+      receives_.back().awaited = survey.workers.at(arrival.message.to).awaited == arrival.message.from;
     }
     ++slice;
   }
@@ -59,7 +60,7 @@ void Search::give_up_on_some(int depth) {
     const WorkerId sender = receive.arrival.message.from;
     const std::int64_t cost = senders.contains(sender) ? 0 : events_[sender] * (slices + kSlicesPerWindow);
     const bool wanted = large ? depth <= kLargeJobDepth || (waking && !receive.sender_absent)  //
-                              : depth <= kQueuedDepth || waking;
+                              : depth <= kQueuedDepth || receive.shows_delay();
     if (!wanted || look_ups >= kLookUpBudget || (!senders.empty() && events + cost > kEventBudget)) {
       give_up(receive);
       continue;

@@ -25,6 +25,9 @@ struct OpenReceive {
   Fate fate = Fate::searching;
   bool sender_absent = false;  // from the last slice asked
   bool overtaken = false;      // a higher seq left in a slice that was asked
+  bool awaited = false;        // its receiver did background work until a message came from this sender
+
+  bool shows_delay() const { return arrival.waking != 0 || awaited; }
 };
 
 class Search {

@@ -239,16 +239,17 @@ class Builder {
   }
 
   // A worker that loops until a message comes has taken it as soon as it could.
-  void end_loop(Offset now, WorkerId from) {
-    if (!busy() || from >= workers_ || Nanos{runs_.back().begin} >= since_) return;
-    if (now - runs_.back().begin <= summary_.awaited_for) return;
+  bool ends_longest_loop(Offset now, WorkerId from) {
+    if (!busy() || from >= workers_) return false;
+    const Offset begin = runs_.back().begin;
+    if (Nanos{begin} >= since_ || now - begin <= summary_.awaited_for) return false;
     summary_.awaited = from;
-    summary_.awaited_for = now - runs_.back().begin;
+    summary_.awaited_for = now - begin;
+    return true;
   }
 
   void receive(Offset now, WorkerId from, std::uint32_t ch, std::uint64_t seq) {
-    if (!in_touch_ && !prompted_) [[unlikely]]
-      end_loop(now, from);
+    const bool awaited = !in_touch_ && !prompted_ && ends_longest_loop(now, from);
     prompted_ = true;
     const bool waking = !busy() && waits_.back().reason != Reason::gap;
     if (waking) {
@@ -262,7 +263,7 @@ class Builder {
     }
     if (from >= workers_) [[unlikely]]
       return;
-    if (!waking && (mix(std::uint64_t{from + worker_} << 32U | ch, seq) & sample_mask_) != 0) return;
+    if (!waking && !awaited && (mix(std::uint64_t{from + worker_} << 32U | ch, seq) & sample_mask_) != 0) return;
     const auto wait = static_cast<Offset>(waking ? std::min(now - idle_since_, kSliceLength) : 0);
     Receive& kept = traffic_.add_receive(from);
     kept = {seq, ch, now, phase_, wait, op_, static_cast<ShortWorker>(worker_), waking};

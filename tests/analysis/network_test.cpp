@@ -175,6 +175,17 @@ TEST(Recovery, ABacklogKeepsNoLinkAccused) {
   EXPECT_EQ(verdicts[11], "");
 }
 
+TEST(Recovery, OneMendedLinkClearsANetworkWhoseOthersAreIdle) {
+  Wiring job("0123456789");
+  job.add_healthy(5);
+  job.link(0, 1, slowed_by(ms(60)));
+  for (const WorkerId to : {2, 3, 4})
+    job.link(0, to, [](Nanos now) { return now < kRecovery ? slowed_by(ms(60))(now) : Trip{-1}; });
+  const std::vector<std::string> verdicts = job.verdicts();
+  EXPECT_EQ(verdicts[8], "0");
+  EXPECT_EQ(verdicts[10], "");
+}
+
 TEST(Harm, AShortDelayOfEveryMessageCountsInAJobThatIsMostlyIdle) {
   Wiring job("0123456789");
   job.add_healthy(8);
@@ -195,6 +206,42 @@ TEST(Harm, ALinkIsJudgedWithinItsOwnPipeline) {
   for (WorkerId from = 2; from < 80; from += 2) job.link(from, from + 1);
   job.link(0, 1, slowed_by(1500 * kMicrosecond));
   EXPECT_EQ(job.verdicts()[7], "0>1");
+}
+
+// A ring of workers that compute for 20 ms, pass a message on, and run background work until the next comes. Each also
+// gets a message early in the step that it leaves for the end.
+Script never_idle_ring(const std::function<Nanos(WorkerId from, Nanos now)>& delay) {
+  constexpr WorkerId kRing = 6;
+  Script script(kRing);
+  std::vector<Nanos> now(kRing);
+  while (now[0] < kWiredWindows * kSecond) {
+    const std::vector<Nanos> began = now;
+    for (WorkerId id = 0; id < kRing; ++id) {
+      const WorkerId before = (id + kRing - 1) % kRing, across = (id + kRing / 2) % kRing;
+      const Nanos sent = began[before] + ms(20), arrives = sent + ms(2) + delay(before, sent);
+      script.run(id, began[id], "step", 100);
+      for (now[id] = began[id] + ms(20) + 1; now[id] < std::max(arrives, began[across] + ms(2)); now[id] += ms(1))
+        script.run(id, now[id], "compact");
+      script.message(before, sent, id, now[id]);
+      script.message(across, began[across] + ms(1), id, ++now[id]);
+      ++now[id];
+    }
+  }
+  return script;
+}
+
+TEST(NeverIdle, TheLinkThatEndsBackgroundWorkIsTheSlowOne) {
+  const auto delay = [](WorkerId from, Nanos now) { return from == 2 && now >= kOnset ? ms(80) : 0; };
+  const std::vector<Json> all = reports(never_idle_ring(delay), 8);
+  for (const int window : {5, 6, 7}) {
+    EXPECT_EQ(all[window]["verdict"].value("from", -1), 2) << all[window]["verdict"];
+    EXPECT_EQ(all[window]["verdict"].value("to", -1), 3);
+  }
+}
+
+TEST(NeverIdle, AMessageThatIsLeftForLaterIsNoSlowLink) {
+  for (const Json& report : reports(never_idle_ring([](WorkerId, Nanos) { return 0; }), kWiredWindows))
+    EXPECT_EQ(report["verdict"]["kind"], "none") << report["verdict"];
 }
 
 // The delay is 26 ms by the corrected clocks, of which the correction made 20, and replies arrive before they leave.
