@@ -22,9 +22,10 @@ std::vector<bool> find_pollers(const Case& now, const Workload& load) {
     busy.reserve(stage.instances.size());
     for (const Instance& instance : stage.instances) busy.push_back(load.busy[instance.worker]);
     const Nanos typical = stage.typical(&Instance::time);
-    if (busy.size() < 3 || typical < times(kWindowLength / 100, load.windows) || median(busy) < kNeverIdle) continue;
+    if (busy.size() < 3 || typical < times(kWindowLength / 100, load.windows)) continue;
+    if (median(std::move(busy)) < kNeverIdle) continue;
     // One that has no time at all for an operator that most of the others run is not among its instances.
-    const bool common = 2 * std::ssize(busy) > candidates;
+    const bool common = 2 * std::ssize(stage.instances) > candidates;
     for (WorkerId id = 0; id < polls.size(); ++id) {
       const Instance* instance = stage.find(id);
       if (instance != nullptr) has_like[id] = true;
@@ -48,6 +49,11 @@ std::map<std::pair<WorkerId, WorkerId>, Nanos> find_awaited(const Case& now, con
     }
   }
   return awaited;
+}
+
+bool left_for_later(const Case& now, WorkerId id, Nanos delay) {
+  const Nanos loop = std::ranges::max(now.seen.workers[id].slices, {}, &WorkerSummary::awaited_for).awaited_for;
+  return delay >= kQuickLink && 2 * loop >= std::min(delay, kSliceLength);
 }
 
 std::vector<bool> find_cut_off(const Case& now) {

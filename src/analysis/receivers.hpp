@@ -17,6 +17,9 @@ std::vector<bool> find_pollers(const Case& now, const Workload& load);
 std::map<std::pair<WorkerId, WorkerId>, Nanos> find_awaited(const Case& now, const Workload& load,
                                                             const std::vector<bool>& polls);
 
+// The worker looped for about this long until some other message came, so one that took this long may have lain unread.
+bool left_for_later(const Case& now, WorkerId id, Nanos delay);
+
 // Workers that long waited `on` several others which had nothing to do. Only the network can have kept them waiting, so
 // their unread messages are not a backlog of their own making.
 std::vector<bool> find_cut_off(const Case& now);

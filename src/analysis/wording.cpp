@@ -143,8 +143,11 @@ class Writer {
 
   std::string delays() const {
     const Evidence& evidence = finding_.evidence.front();
-    return fmt::format("take {}, against {} on other links, and are on {} of the critical path.{}",
-                       duration(evidence.value), duration(evidence.typical), in_percent(finding_.share),
+    // No path leads through a message whose receiver had other work until it came.
+    const std::string share =
+        finding_.share > 0 ? fmt::format(", and are on {} of the critical path", in_percent(finding_.share)) : "";
+    return fmt::format("take {}, against {} on other links{}.{}", duration(evidence.value), duration(evidence.typical),
+                       share,
                        finding_.direction_unsure ? " The clocks show only the round trip, so the direction is unsure."
                        : finding_.both_ways      ? " The way back is slow too."
                                                  : "");
