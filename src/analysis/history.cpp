@@ -21,8 +21,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Lead, op, worker, trait, odds, level, unseen)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PooledOp, time, records, runs)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Pool, ops, shares, busy, windows)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(History, age, lives, voices, quiet, usual_quiet, shared, crews, arrears, tracks,
-                                   recovering, debts, backlogged, pauses, slow_links, usual_delays, habits, scatters,
-                                   leads, fillers, pool, step, outputs, paced, busy)
+                                   recovering, debts, backlogged, pauses, slow_links, usual_delays, usual_remote,
+                                   habits, scatters, leads, fillers, pool, step, outputs, paced, busy)
 // NOLINTEND(bugprone-macro-parentheses)
 
 namespace {

@@ -110,6 +110,7 @@ struct History {
   std::map<WorkerId, Nanos> pauses;  // the longest lately, fading, for one worker of each of a few processes
   std::vector<SlowLink> slow_links;
   std::vector<Nanos> usual_delays;  // quantiles
+  Nanos usual_remote = 0;           // the median delay between hosts, from before they became slow
   std::map<std::string, Habit> habits;
   std::map<std::string, Scatter> scatters;
   std::vector<Lead> leads;

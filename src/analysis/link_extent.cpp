@@ -1,7 +1,5 @@
 #include "analysis/link_extent.hpp"
 
-#include "analysis/receivers.hpp"
-
 namespace holdup::analysis {
 namespace {
 
@@ -15,8 +13,7 @@ bool swapped_by_clocks(const Link& link, std::span<const Link> links, const Usua
   return back != nullptr && back->measured() && !back->certain && usual.exceeded_by(*back);
 }
 
-Testimony testify(const Case& now, const Link& link, const Link& seed, std::span<const Link> links,
-                  const UsualDelays& usual) {
+Testimony testify(const Link& link, const Link& seed, std::span<const Link> links, const UsualDelays& usual) {
   if (!is_slow(link.delay, usual.like(link)) || link.delay < seed.delay / 8) {
     const bool sometimes_slow = 2 * link.longest >= seed.delay && link.longest <= 2 * seed.longest;
     if (link.basis == Link::Basis::remembered || sometimes_slow || swapped_by_clocks(link, links, usual))
@@ -31,8 +28,7 @@ Testimony testify(const Case& now, const Link& link, const Link& seed, std::span
   // A receiver that waits out one slow message leaves others unread for as long. It cannot do that to all of a stream.
   const bool stream = link.messages * link.delay > 3 * kWindowLength / 2;
   const bool close = link.delay >= seed.least - seed.least / 20 && link.delay <= seed.delay + seed.delay / 4;
-  if (!link.measured() || left_for_later(now, link.to, link.delay))
-    return stream && close ? Testimony::likely : Testimony::none;
+  if (!link.measured() || link.left_for_later) return stream && close ? Testimony::likely : Testimony::none;
   return close || seed.basis == Link::Basis::polled ? Testimony::likely : Testimony::none;
 }
 
@@ -64,12 +60,12 @@ struct Hearing {
   int covered = 0, silent = 0;
 };
 
-std::vector<Hearing> hear(const Case& now, const std::vector<Theory>& theories, std::span<const Link> links,
-                          const Link& seed, const UsualDelays& usual) {
+std::vector<Hearing> hear(const std::vector<Theory>& theories, std::span<const Link> links, const Link& seed,
+                          const UsualDelays& usual) {
   std::vector<Hearing> hearings(theories.size());
   for (const Link& link : links) {
     if (std::ranges::none_of(theories, [&](const Theory& theory) { return theory.covers(link); })) continue;
-    const Testimony testimony = testify(now, link, seed, links, usual);
+    const Testimony testimony = testify(link, seed, links, usual);
     for (std::size_t i = 0; i < theories.size(); ++i) {
       if (!theories[i].covers(link)) continue;
       hearings[i].score += static_cast<int>(testimony);
@@ -106,7 +102,7 @@ bool Theory::covers(const Link& link) const {
 
 Extent find_extent(const Case& now, std::span<const Link> links, const Link& seed, const UsualDelays& usual) {
   const std::vector<Theory> all = theories_about(now, seed);
-  const std::vector<Hearing> hearings = hear(now, all, links, seed, usual);
+  const std::vector<Hearing> hearings = hear(all, links, seed, usual);
   // Not every link is measured in every window, so of equals the one that stands accused stays.
   const auto rank = [&](std::size_t i) {
     const auto accused = [&](const Track& track) {

@@ -35,6 +35,16 @@ Nanos usual_among(const Case& now, std::vector<Nanos> delays) {
   return now.before.step < kWindowLength || past.empty() ? usual : std::min(usual, past.back());
 }
 
+Nanos learn_remote(Nanos usual, const std::vector<Link>& links) {
+  std::vector<Nanos> delays;
+  for (const Link& link : links) {
+    if (link.sampled && link.basis == Basis::woken && !link.local && link.delay > 0) delays.push_back(link.delay);
+  }
+  const Nanos now = median(std::move(delays));
+  if (usual == 0) return now;
+  return now == 0 || is_slow(now, usual) ? usual : usual + (now - usual) / 8;
+}
+
 // Whether a link that was slow before, and has not been measured since, may be taken to be so still.
 bool still_slow(const Case& now, const SlowLink& old, const Link& link) {
   if (link.measured()) return false;
@@ -84,7 +94,8 @@ std::vector<Nanos> like_delays(const Case& now, const Workload& load, std::span<
                                const std::function<bool(const Link&)>& left_out) {
   std::vector<Nanos> same, other;
   for (const Link& link : links) {
-    if (link.sampled && link.fresh() && !(left_out && left_out(link)))
+    if (link.sampled && link.fresh() && !(link.left_for_later && link.basis == Basis::polled) &&
+        !(left_out && left_out(link)))
       (link.local == local ? same : other).push_back(link.delay);
   }
   if (same.empty()) same = std::move(other);
@@ -95,7 +106,10 @@ std::vector<Nanos> like_delays(const Case& now, const Workload& load, std::span<
 
 UsualDelays::UsualDelays(const Case& now, const Workload& load, std::span<const Link> links)
     : local(usual_among(now, like_delays(now, load, links, true))),
-      remote(usual_among(now, like_delays(now, load, links, false))) {}
+      remote(usual_among(now, like_delays(now, load, links, false))) {
+  // One host can be on most of the links between hosts.
+  if (now.before.usual_remote > 0 && is_slow(remote, now.before.usual_remote)) remote = now.before.usual_remote;
+}
 
 std::vector<Link> tabulate_links(const Case& now, const Workload& load) {
   const std::vector<bool> polls = find_pollers(now, load);
@@ -114,6 +128,7 @@ std::vector<Link> tabulate_links(const Case& now, const Workload& load) {
     link.waited_most = delays.waited_most;
     // In long steps a link has one message in a window, which may have lain for most of a run.
     if (!load.pooled && (polls[link.to] || cut_off[link.to])) link.basis = Basis::polled;
+    link.left_for_later = polls[link.to] && left_for_later(now, link.to, link.delay);
     if (awaited.contains(ends) && delays.woken == 0) {
       link.basis = Basis::awaited;
       link.blur = awaited.at(ends);
@@ -163,6 +178,7 @@ void remember_links(const Case& now, const std::vector<Link>& links, History& ne
     if (link.sampled && link.fresh()) delays.push_back(link.delay);
   }
   const Nanos usual = usual_among(now, delays);
+  next.usual_remote = learn_remote(now.before.usual_remote, links);
   next.slow_links.clear();
   for (const Link& link : links) {
     const auto same = [&](const SlowLink& old) { return old.from == link.from && old.to == link.to; };

@@ -25,7 +25,8 @@ struct Link {
   int from_host = kNobody, to_host = kNobody;  // the lowest worker on each, if it has a name
   bool local = false;                          // both ends are on one host
   bool sampled = false;
-  bool certain = false;  // the clocks cannot have made its delay
+  bool certain = false;         // the clocks cannot have made its delay
+  bool left_for_later = false;  // its receiver waited about as long for another link
   Basis basis = Basis::queued;
   std::int64_t messages = 0;
   Nanos delay = 0;

@@ -164,6 +164,24 @@ TEST(Extent, AVerySlowLinkIsNotNamedBeforeTheOthersHaveHadTheirTurn) {
   EXPECT_THAT(job.accused(), ElementsAre("2"));
 }
 
+// Two hosts of four workers, each of which also talks to one on the other host.
+Wiring two_hosts(const Course& between) {
+  Wiring job("00001111");
+  for (WorkerId id = 0; id < 8; ++id) {
+    job.link(id ^ 1U, id);
+    job.link(id ^ 4U, id, between);
+  }
+  return job;
+}
+
+TEST(Extent, TheOnlyWayBetweenHostsIsJudgedByItsPast) {
+  EXPECT_THAT(two_hosts(slowed_by(ms(40))).accused(), ElementsAre(testing::AnyOf("h0>h1", "h1>h0")));
+}
+
+TEST(Extent, HostsThatWereAlwaysFarApartAreNoFault) {
+  EXPECT_THAT(two_hosts([](Nanos) { return Trip{ms(40)}; }).accused(), IsEmpty());
+}
+
 TEST(Recovery, ABacklogKeepsNoLinkAccused) {
   Wiring job("0123456789");
   job.add_healthy(8);
