@@ -18,7 +18,7 @@ constexpr Nanos kProbeEvery = 250 * kMillisecond;
 constexpr Nanos kJoinAgainAfter = 100 * kMillisecond, kJoinElsewhereAfter = 500 * kMillisecond;
 // Peers back off, and lots do not, so that the oldest lot is the first to be offered when there is room again.
 constexpr Nanos kRetryAfter = 50 * kMillisecond;
-constexpr Nanos kHopelessAfter = kSecond;  // then even a slow third holder is worth trying
+constexpr Nanos kHopelessAfter = 800 * kMillisecond;  // past slow; then even a slow third holder is worth trying
 constexpr Nanos kSilentAfter = 750 * kMillisecond;
 constexpr Nanos kStuckAfter = 3 * kSecond;  // longer than a cluster takes to start, or to close a generation
 constexpr std::size_t kAdvisers = 3;
@@ -229,24 +229,24 @@ void Courier::make_introductions() {
 
 // Keeps two holders storing the lot or about to, preferring those that have been quick.
 void Courier::dispatch(Backlog::Lots::iterator lot, const wire::Span& span) {
-  const Nanos now = loop_.now();
+  const Nanos now = loop_.now(), slow_after = directory_.slow_after();
   if (lot->second.stream != 0) backlog_.address(lot, stream_);
   const std::array<wire::Seat, 3> holders = span.holders(stream_, lot->first.first);
   for (const bool slow : {false, true}) {
-    const Nanos patience = slow ? kHopelessAfter : PeerHealth::kSlowAfter;
+    const Nanos patience = slow_after + (slow ? kHopelessAfter : 0);
     int copies = 0;
     for (int holder = 0; holder < 3; ++holder) {
       const Lot::Attempt& attempt = lot->second.attempts[holder];
       const PeerHealth& peer = directory_.peer(holders[holder].peer);
       const bool queued =
-          slow && attempt.state == AttemptState::unsent && now >= attempt.at && !peer.down && !peer.slow(now);
+          slow && attempt.state == AttemptState::unsent && now >= attempt.at && !peer.down && !peer.slow(now, slow_after);
       copies += attempt.state == AttemptState::stored || queued ||
                 (attempt.state == AttemptState::in_flight && now - attempt.at <= patience);
     }
     for (int holder = 0; holder < 3 && copies < kCopies; ++holder) {
       const Lot::Attempt& attempt = lot->second.attempts[holder];
       const PeerHealth& peer = directory_.peer(holders[holder].peer);
-      if (attempt.state != AttemptState::unsent || now < attempt.at || peer.down || peer.slow(now) != slow) continue;
+      if (attempt.state != AttemptState::unsent || now < attempt.at || peer.down || peer.slow(now, slow_after) != slow) continue;
       const bool sending = peer.has_room(now);
       if (sending) put(lot, holder, holders[holder].peer);
       copies += sending || !slow;  // a quick holder will soon have room
@@ -273,7 +273,7 @@ void Courier::on_put(const Shipment& shipment, const std::optional<wire::Put::Re
   const bool answered = reply && reply->statuses.size() == shipment.parcels.size();
   const auto says = [&](PutStatus status) { return answered && std::ranges::count(reply->statuses, status) > 0; };
   const bool busy = !answered || says(PutStatus::retry);
-  directory_.peer(shipment.peer).put_returned(shipment.sent_at, loop_.now(), shipment.bytes, busy);
+  directory_.put_returned(shipment.peer, shipment.sent_at, loop_.now(), shipment.bytes, busy);
   if (says(PutStatus::retry)) problem_ = shipment.peer + " is busy or full";
   if (answered && shipment.stream == stream_) {
     open_from_ = std::max(open_from_, reply->open_from);

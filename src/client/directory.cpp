@@ -2,12 +2,15 @@
 
 #include <algorithm>
 
+#include "base/median.hpp"
+
 namespace holdup::client {
 namespace {
 
 constexpr std::size_t kMaxBytesInFlight = 6 * kMiB;
 constexpr std::size_t kMaxPutsInFlight = 64;
 constexpr Nanos kRememberSlow = kSecond;
+constexpr int kSlowFactor = 3;
 constexpr Nanos kLeastRest = 20 * kMillisecond, kLongestRest = 250 * kMillisecond;
 
 }  // namespace
@@ -23,12 +26,13 @@ void PeerHealth::put_sent(Nanos now, std::size_t bytes) {
   bytes_in_flight_ += bytes;
 }
 
-void PeerHealth::put_returned(Nanos sent, Nanos now, std::size_t bytes, bool busy) {
+void PeerHealth::put_returned(Nanos sent, Nanos now, std::size_t bytes, bool busy, Nanos slow_after) {
   puts_.erase(puts_.find(sent));
   bytes_in_flight_ -= bytes;
   rest_ = busy ? std::clamp(rest_ * 2, kLeastRest, kLongestRest) : 0;
   resting_until_ = now + rest_;
-  slow_until_ = std::max(slow_until_, now - sent > kSlowAfter ? now + kRememberSlow : resting_until_);
+  slow_until_ = std::max(slow_until_, now - sent > slow_after ? now + kRememberSlow : resting_until_);
+  if (!busy) longest_put_ = std::max(std::min(now - sent, Directory::kLatestSlow), longest_put_ * 7 / 8);
 }
 
 Directory::Directory(std::vector<wire::Address> seeds) : seeds_(std::move(seeds)) {
@@ -58,6 +62,15 @@ const wire::Span* Directory::span_of(WindowId window) const {
   const auto next = spans_.upper_bound(window);
   if (next == spans_.begin() || std::prev(next)->second.last < window) return nullptr;
   return &std::prev(next)->second;
+}
+
+void Directory::put_returned(const wire::Address& address, Nanos sent, Nanos now, std::size_t bytes, bool busy) {
+  peers_[address].put_returned(sent, now, bytes, busy, slow_after_);
+  std::vector<Nanos> times;
+  for (const auto& [other, health] : peers_) {
+    if (health.longest_put() > 0) times.push_back(health.longest_put());
+  }
+  if (times.size() >= 2) slow_after_ = std::clamp(kSlowFactor * lower_median(std::move(times)), kSoonestSlow, kLatestSlow);
 }
 
 bool Directory::all_down() const {

@@ -10,15 +10,16 @@ namespace holdup::client {
 // How one peer has been treating this source. Times are the loop's.
 class PeerHealth {
  public:
-  // A Put that is unanswered for this long is sent to the third holder too.
-  static constexpr Nanos kSlowAfter = 200 * kMillisecond;
-
-  bool slow(Nanos now) const { return now < slow_until_ || (!puts_.empty() && now - *puts_.begin() > kSlowAfter); }
+  bool slow(Nanos now, Nanos slow_after) const {
+    return now < slow_until_ || (!puts_.empty() && now - *puts_.begin() > slow_after);
+  }
   // Whether another Put may be sent now.
   bool has_room(Nanos now) const;
   void put_sent(Nanos now, std::size_t bytes);
   // `busy` if the peer asked for a retry, or failed.
-  void put_returned(Nanos sent, Nanos now, std::size_t bytes, bool busy);
+  void put_returned(Nanos sent, Nanos now, std::size_t bytes, bool busy, Nanos slow_after);
+  // Lately; 0 if none has returned.
+  Nanos longest_put() const { return longest_put_; }
   bool idle() const { return puts_.empty(); }
 
   bool down = false;   // its last call failed; only probes go to it
@@ -28,12 +29,14 @@ class PeerHealth {
  private:
   std::multiset<Nanos> puts_;  // when those in flight were sent
   std::size_t bytes_in_flight_ = 0;
-  Nanos slow_until_ = 0, resting_until_ = 0, rest_ = 0;
+  Nanos slow_until_ = 0, resting_until_ = 0, rest_ = 0, longest_put_ = 0;
 };
 
 // What a source knows of the cluster: the spans that it may still need, and the peers that they and its seeds name.
 class Directory {
  public:
+  static constexpr Nanos kSoonestSlow = 200 * kMillisecond, kLatestSlow = kSecond;
+
   explicit Directory(std::vector<wire::Address> seeds);
 
   void learn(const std::vector<wire::Span>& spans);
@@ -45,11 +48,16 @@ class Directory {
   PeerHealth& peer(const wire::Address& address) { return peers_[address]; }
   std::map<wire::Address, PeerHealth>& peers() { return peers_; }
   bool all_down() const;
+  void put_returned(const wire::Address& address, Nanos sent, Nanos now, std::size_t bytes, bool busy);
+  // A Put that is unanswered for this long is sent to the third holder too. It follows what most peers need, since
+  // each takes a whole job's slice in one burst, and a third copy of every slice would only slow them further.
+  Nanos slow_after() const { return slow_after_; }
 
  private:
   std::vector<wire::Address> seeds_;
   std::map<WindowId, wire::Span> spans_;  // by their first windows
   std::map<wire::Address, PeerHealth> peers_;
+  Nanos slow_after_ = kSoonestSlow;
 };
 
 }  // namespace holdup::client
