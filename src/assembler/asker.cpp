@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/median.hpp"
+
 namespace holdup::assembler {
 namespace {
 
@@ -47,8 +49,7 @@ Nanos Asker::patience() const {
     if (standing.slowest_answer + waited > 0) times.push_back(std::max(standing.slowest_answer, waited));
   }
   if (times.size() < 2) return kSecond;
-  std::ranges::sort(times);
-  return std::max(kLeastPatience, 4 * times[(times.size() - 1) / 2]);
+  return std::max(kLeastPatience, 4 * lower_median(times));
 }
 
 wire::Task<std::optional<std::string>> Asker::ask(cluster::Ask request) {

@@ -10,7 +10,7 @@ namespace holdup::assembler {
 namespace {
 
 constexpr Nanos kStandInAfter = 700 * kMillisecond;
-// Past the third in line, peers step in only when something is badly wrong.
+// Past the third in line, peers step in only when something is badly wrong, and still one at a time.
 constexpr Nanos kAnyoneAfter = 10 * kSecond;
 constexpr Nanos kCheckEvery = 100 * kMillisecond;
 // A job's windows are analysed side by side, as far as their decoded slices fit in the peers' memory.
@@ -50,9 +50,9 @@ wire::Task<> Assembler::schedule() {
 
 bool Assembler::my_turn(const cluster::Job& job, WindowId window, Nanos stalled_for) const {
   const auto rank = static_cast<Nanos>(context_.roll.rank(job.record->stream + window));
-  // While all peers are slow, a second one only adds to the load.
+  // While most peers are slow, a second one only adds to the load.
   const Nanos allowance = std::max(kStandInAfter, context_.roll.overdue_after());
-  return stalled_for >= (rank < 3 ? rank * allowance : kAnyoneAfter);
+  return stalled_for >= rank * allowance + (rank < 3 ? 0 : kAnyoneAfter);
 }
 
 void Assembler::start_work(const std::string& name, const cluster::Job& job) {

@@ -238,15 +238,16 @@ void Courier::dispatch(Backlog::Lots::iterator lot, const wire::Span& span) {
     for (int holder = 0; holder < 3; ++holder) {
       const Lot::Attempt& attempt = lot->second.attempts[holder];
       const PeerHealth& peer = directory_.peer(holders[holder].peer);
-      const bool queued =
-          slow && attempt.state == AttemptState::unsent && now >= attempt.at && !peer.down && !peer.slow(now, slow_after);
+      const bool queued = slow && attempt.state == AttemptState::unsent && now >= attempt.at && !peer.down &&
+                          !peer.slow(now, slow_after);
       copies += attempt.state == AttemptState::stored || queued ||
                 (attempt.state == AttemptState::in_flight && now - attempt.at <= patience);
     }
     for (int holder = 0; holder < 3 && copies < kCopies; ++holder) {
       const Lot::Attempt& attempt = lot->second.attempts[holder];
       const PeerHealth& peer = directory_.peer(holders[holder].peer);
-      if (attempt.state != AttemptState::unsent || now < attempt.at || peer.down || peer.slow(now, slow_after) != slow) continue;
+      if (attempt.state != AttemptState::unsent || now < attempt.at || peer.down || peer.slow(now, slow_after) != slow)
+        continue;
       const bool sending = peer.has_room(now);
       if (sending) put(lot, holder, holders[holder].peer);
       copies += sending || !slow;  // a quick holder will soon have room

@@ -70,7 +70,8 @@ void Directory::put_returned(const wire::Address& address, Nanos sent, Nanos now
   for (const auto& [other, health] : peers_) {
     if (health.longest_put() > 0) times.push_back(health.longest_put());
   }
-  if (times.size() >= 2) slow_after_ = std::clamp(kSlowFactor * lower_median(std::move(times)), kSoonestSlow, kLatestSlow);
+  if (times.size() >= 2)
+    slow_after_ = std::clamp(kSlowFactor * lower_median(std::move(times)), kSoonestSlow, kLatestSlow);
 }
 
 bool Directory::all_down() const {

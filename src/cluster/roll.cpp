@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/median.hpp"
+
 namespace holdup::cluster {
 namespace {
 
@@ -20,11 +22,6 @@ constexpr Nanos kIntervalPerPeer = 20 * kMillisecond;
 // Clocks that may well agree, such as those of one machine, are taken to.
 Nanos likeliest(const wire::OffsetEstimator::Estimate& estimate) {
   return std::abs(estimate.offset) <= estimate.uncertainty ? 0 : estimate.offset;
-}
-
-Nanos lower_median(std::vector<Nanos> values) {
-  std::ranges::sort(values);
-  return values[(values.size() - 1) / 2];
 }
 
 }  // namespace
@@ -125,9 +122,10 @@ std::optional<Health> Roll::health(const wire::Address& peer) const {
 }
 
 Nanos Roll::overdue_after() const {
-  Nanos quickest = kPingTimeout;
-  for (const auto& [peer, neighbour] : neighbours_) quickest = std::min(quickest, neighbour.longest_trip);
-  return std::clamp(kFarFactor * quickest, kOverdueAfter, kPingTimeout);
+  std::vector<Nanos> trips;
+  trips.reserve(neighbours_.size());
+  for (const auto& [peer, neighbour] : neighbours_) trips.push_back(neighbour.longest_trip);
+  return trips.empty() ? kOverdueAfter : std::clamp(kFarFactor * lower_median(trips), kOverdueAfter, kPingTimeout);
 }
 
 bool Roll::responsive(const wire::Address& peer) const {
@@ -140,16 +138,22 @@ bool Roll::responsive(const wire::Address& peer) const {
 
 bool Roll::far(const wire::Address& peer) const {
   const Nanos trip = peer == self_ ? 0 : neighbours_.at(peer).trip;
-  return trip > kNearTrip && std::ranges::any_of(neighbours_, [&](const auto& other) {
-           return responsive(other.first) && kFarFactor * other.second.longest_trip < trip;
-         });
+  if (trip <= kNearTrip) return false;
+  std::vector<Nanos> trips;
+  for (const auto& [other, neighbour] : neighbours_) {
+    if (neighbour.health) trips.push_back(neighbour.longest_trip);
+  }
+  return kFarFactor * lower_median(trips) < trip;
 }
 
 bool Roll::starved(const wire::Address& peer) const {
   const double stalled = health(peer)->stalled;
-  return stalled > kStarvedAbove && std::ranges::any_of(responsive_peers(), [&](const wire::Address& other) {
-           return health(other)->following && !far(other) && kStarvedFactor * health(other)->stalled < stalled;
-         });
+  if (stalled <= kStarvedAbove) return false;
+  std::vector<double> others;
+  for (const wire::Address& other : responsive_peers()) {
+    if (other != peer && health(other)->following && !far(other)) others.push_back(health(other)->stalled);
+  }
+  return !others.empty() && kStarvedFactor * lower_median(others) < stalled;
 }
 
 bool Roll::near(const wire::Address& peer) const { return responsive(peer) && !far(peer) && !starved(peer); }
@@ -162,11 +166,16 @@ std::vector<wire::Address> Roll::responsive_peers() const {
   return result;
 }
 
+// The line is of all peers, so that those who disagree about one of them still agree about whose turn it is.
 std::size_t Roll::rank(std::uint64_t turn) const {
-  std::vector<wire::Address> line = responsive_peers();
-  std::erase_if(line, [&](const wire::Address& peer) { return !health(peer)->following || !near(peer); });
-  const auto place = static_cast<std::size_t>(std::ranges::find(line, self_) - line.begin());
-  return place == line.size() ? place + 1 : (place + line.size() - turn % line.size()) % line.size();
+  std::vector<wire::Address> line;
+  for (const auto& [peer, record] : mirror_.state().peers) {
+    if (record->duty != Duty::removed) line.push_back(peer);
+  }
+  const auto able = [&](const wire::Address& peer) { return near(peer) && health(peer)->following; };
+  if (std::ranges::count(line, self_) == 0 || !able(self_)) return std::ranges::count_if(line, able) + 1;
+  std::ranges::rotate(line, line.begin() + static_cast<std::ptrdiff_t>(turn % line.size()));
+  return std::count_if(line.begin(), std::ranges::find(line, self_), able);
 }
 
 }  // namespace holdup::cluster

@@ -30,11 +30,11 @@ class Roll {
 
   // What a peer last said, unless it has failed a call or been silent for seconds.
   std::optional<Health> health(const wire::Address& peer) const;
-  // How long a ping may take. It is longer while all peers are slow, since turning from one to another only adds work.
+  // How long a ping may take. It is longer while most peers are slow, since turning from one to another only adds work.
   Nanos overdue_after() const;
   // Whether it is live and has no ping overdue, so that an answer is worth waiting for.
   bool responsive(const wire::Address& peer) const;
-  // Whether it is responsive, and neither much farther away nor much shorter of CPU than others, so that work can go to
+  // Whether it is responsive, and neither much farther away nor much shorter of CPU than most, so that work can go to
   // it. This peer may find that it is not.
   bool near(const wire::Address& peer) const;
   // Whether it is near, and its disk keeps up.
