@@ -17,15 +17,22 @@ namespace {
 
 constexpr Nanos kSettlingTime = 300 * kMillisecond;  // connecting and joining are paid once, and are left out
 
-// Counts keys in a table that fills half of a core's own cache, so that what the library evicts is felt.
+// Hashes keys, and counts them in a table that is as large as a core's own cache or half of it, so that what the
+// library evicts is felt.
 class Aggregation {
  public:
   void work(std::uint64_t steps) {
-    for (; steps > 0; --steps) key_ = key_ * 0x9E3779B97F4A7C15 + ++counts_[key_ >> (64 - kKeyBits)];
+    std::uint64_t key = key_;
+    for (; steps > 0; --steps) {
+      for (int round = 0; round < kHashRounds; ++round) key = (key ^ key >> 29U) * 0x9E3779B97F4A7C15;
+      key += ++counts_[key >> (64 - kKeyBits)];
+    }
+    key_ = key;
   }
 
  private:
   static constexpr unsigned kKeyBits = 16;
+  static constexpr int kHashRounds = 32;
   std::vector<std::uint64_t> counts_ = std::vector<std::uint64_t>(1U << kKeyBits);
   std::uint64_t key_ = 1;
 };

@@ -15,6 +15,7 @@ import sys
 import tempfile
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
+from dataclasses import dataclass
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tests" / "e2e"))
@@ -23,14 +24,22 @@ from local_cluster import BINARY, Cluster, Json, wait_for  # noqa: E402
 RATE = 150_000
 
 
+@dataclass
+class Cores:
+    """Those of one copy of the job."""
+
+    threads: list[int]
+    spare: list[int]
+
+
 class Bench:
-    """The last cores run the job's threads, the one before them is spare, and the others run the cluster."""
+    """The copies of the job take the last cores, and the cluster the others."""
 
     def __init__(self, options: argparse.Namespace) -> None:
         self.options = options
-        cores = sorted(os.sched_getaffinity(0))
-        self.job_cores, self.spare = cores[-options.threads :], [cores[-options.threads - 1]]
-        os.sched_setaffinity(0, cores[: -options.threads - 1])
+        free = sorted(os.sched_getaffinity(0))
+        self.copies = [Cores([free.pop() for _ in range(options.threads)], [free.pop()]) for _ in range(options.copies)]
+        os.sched_setaffinity(0, free)
         self.recorded: dict[str, int] = {}
 
     @contextmanager
@@ -44,19 +53,23 @@ class Bench:
                 self.recorded = {}
                 yield cluster
                 for job, events in self.recorded.items():
-                    wait_for(lambda: sum(r["events"] for r in cluster.reports(job)) == events, f"{job}'s events")
+                    wait_until_reported(cluster, job, events)
 
-    def sample(self, cluster: Cluster | None, threads: int, steps: int, shipper_cores: Sequence[int]) -> Json:
-        """With no cluster, the library is off."""
-        job = f"sample-{len(self.recorded)}"
-        arguments = [BINARY.parent / "client_job", job, threads, self.options.seconds, steps, *self.job_cores]
-        command = ["taskset", "-c", ",".join(map(str, shipper_cores)), *map(str, arguments)]
+    def sample(self, cluster: Cluster | None, threads: int, steps: int, own_core: bool) -> list[Json]:
+        """Runs every copy at once. With no cluster, the library is off."""
         environment = cluster.environment if cluster else {**os.environ, "HOLDUP_DISABLE": "1"}
-        result = dict(json.loads(subprocess.check_output(command, env=environment)))
+        running = {}
+        for number, cores in enumerate(self.copies):
+            job = f"sample-{len(self.recorded) + number}"
+            arguments = [BINARY.parent / "client_job", job, threads, self.options.seconds, steps, *cores.threads]
+            shipper_cores = ",".join(map(str, cores.spare if own_core else cores.threads))
+            command = ["taskset", "-c", shipper_cores, *map(str, arguments)]
+            running[job] = subprocess.Popen(command, env=environment, stdout=subprocess.PIPE)
+        results = {job: json.loads(process.communicate()[0]) for job, process in running.items()}
         if cluster:
-            assert result["acknowledged"] == result["events"], result
-            self.recorded[job] = result["events"]
-        return result
+            assert all(result["acknowledged"] == result["events"] for result in results.values()), results
+            self.recorded |= {job: result["events"] for job, result in results.items()}
+        return list(results.values())
 
     def shipper(self) -> None:
         for tls in (False, True):
@@ -64,7 +77,7 @@ class Bench:
             with self.cluster(tls) as cluster:
                 for _ in range(self.options.rounds or 3):
                     for workers, results in samples.items():
-                        results.append(self.sample(cluster, workers, 0, self.spare))
+                        results += self.sample(cluster, workers, 0, own_core=True)
             for workers, results in samples.items():
                 shipping, recording = (spread([r[name] for r in results]) for name in ("shipping_ns", "recording_ns"))
                 link = "TLS" if tls else "TCP"
@@ -73,26 +86,35 @@ class Bench:
                 )
 
     def job(self) -> None:
-        threads, steps = self.options.threads, 500
+        threads, steps = self.options.threads, 100
         for _ in range(2):
-            steps = round(steps * self.sample(None, threads, steps, self.job_cores)["events_per_s"] / RATE)
+            rate = statistics.median(result["events_per_s"] for result in self.sample(None, threads, steps, False))
+            steps = round(steps * rate / RATE)
         with self.cluster(tls=True) as cluster:
             kinds = [
-                ("off", None, self.job_cores),
-                ("off again", None, self.job_cores),
-                ("shipper on a core of its own", cluster, self.spare),
-                ("shipper on the job's cores", cluster, self.job_cores),
+                ("off", None, False),
+                ("off again", None, False),
+                ("shipper on a core of its own", cluster, True),
+                ("shipper on the job's cores", cluster, False),
             ]
             rates: dict[str, list[float]] = {name: [] for name, _, _ in kinds}
             for number in range(self.options.rounds or 20):
-                for name, target, cores in (kinds * 2)[number % len(kinds) :][: len(kinds)]:
-                    rates[name].append(self.sample(target, threads, steps, cores)["events_per_s"])
+                for name, target, own_core in (kinds * 2)[number % len(kinds) :][: len(kinds)]:
+                    results = self.sample(target, threads, steps, own_core)
+                    rates[name].append(statistics.mean(result["events_per_s"] for result in results))
         off = rates.pop("off")
         print(f"{threads} threads, off: {spread([rate / 1000 for rate in off])} thousand events/s each")
         for name, samples in rates.items():
             losses = [100 * (1 - rate / paired) for rate, paired in zip(samples, off)]
             error = statistics.stdev(losses) / len(losses) ** 0.5
             print(f"{name}: lost {statistics.mean(losses):.2f}% +- {error:.2f}; rounds {spread(losses, 2)}", flush=True)
+
+
+def wait_until_reported(cluster: Cluster, job: str, events: int) -> None:
+    def reported() -> int:
+        return sum(report["events"] for report in cluster.reports(job))
+
+    wait_for(lambda: reported() == events, f"the events of {job}")
 
 
 def spread(values: Sequence[float], digits: int = 1) -> str:
@@ -103,13 +125,14 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("what", choices=["shipper", "job"])
     parser.add_argument("--threads", type=int, default=4, help="the job's cores, and its threads in `job`")
+    parser.add_argument("--copies", type=int, default=1, help="of the job, side by side, which evens out noise")
     parser.add_argument("--workers", type=int, nargs="+", default=[1, 4, 32], help="in a process, for `shipper`")
     parser.add_argument("--rounds", type=int, help="samples of each kind: by default 3 for `shipper` and 20 for `job`")
     parser.add_argument("--seconds", type=int, default=3, help="of one sample")
     parser.add_argument("--port", type=int, help="the cluster's first; by default a free one")
     options = parser.parse_args()
-    if not 0 < options.threads <= len(os.sched_getaffinity(0)) - 2:
-        parser.error("it needs two cores more than --threads")
+    if options.copies * (options.threads + 1) >= len(os.sched_getaffinity(0)):
+        parser.error("each copy needs a core more than --threads, and the cluster needs one too")
     bench = Bench(options)
     bench.shipper() if options.what == "shipper" else bench.job()
 
