@@ -173,7 +173,7 @@ class LinkJudge {
     finding.like = static_cast<int>(others.size());
     finding.members = seen.links;
     finding.may_be_wider = extent.hidden;
-    if (seen.delay <= 2 * quantile(others, percent(80)) || only_remote(theory, seed, seen) || receiver_pauses(seed)) {
+    if (seen.delay <= 2 * quantile(others, percent(80)) || only_remote(theory, seed, seen)) {
       finding.strength = Strength::fading;
     } else {
       const Strength strength = seed.basis != Link::Basis::woken ? polled_strength(theory, seed, seen, typical)
@@ -200,14 +200,6 @@ class LinkJudge {
     // Another window may settle the extent. Behind a very slow link, the others may not have had their turn yet.
     const bool early = extent.unopposed && seen.links == 1 && seen.delay >= kWindowLength / 2;
     return extent.hidden || early ? Strength::fair : Strength::strong;
-  }
-
-  // A few long delays into a worker that is known to pause are probably its pauses.
-  bool receiver_pauses(const Link& link) const {
-    const auto pauses = [&](const Track& track) {
-      return track.finding.witness == link.to && track.finding.evidence.front().measure == "pause_us" && track.accused;
-    };
-    return link.waited_most >= 2 * link.delay && std::ranges::any_of(now_.before.tracks, pauses);
   }
 
   // The least of a few queued delays is often long by chance, and a receiver that lags does so on many links.

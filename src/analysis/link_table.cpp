@@ -20,6 +20,14 @@ bool is_lossy(const LinkDelays& delays) {
          delays.waited_sum >= kWindowLength / 5 && delays.waited_most >= delays.waited_sum / 20;
 }
 
+// The message that woke the receiver took longer than some that were queued behind it, so they were all held up to one
+// moment. A receiver that stops for a while does that; a slow link delays each message as much as the one before, or
+// more.
+bool came_in_a_burst(const LinkDelays& delays) {
+  return delays.woken <= 2 && delays.queued > 0 && delays.least >= kMillisecond && delays.least < kWindowLength &&
+         delays.woken_sum / delays.woken > delays.least + std::max(delays.least / 16, kMillisecond);
+}
+
 // The geometric mean, or the mean if that is close, since it is exact.
 Nanos typical_delay(const LinkDelays& delays) {
   const Nanos geometric = rough_exp(delays.woken_logs / delays.woken);
@@ -133,7 +141,7 @@ std::vector<Link> tabulate_links(const Case& now, const Workload& load) {
       link.basis = Basis::awaited;
       link.blur = awaited.at(ends);
     }
-    if (delays.woken > 0) link.basis = Basis::woken;
+    if (delays.woken > 0 && (!came_in_a_burst(delays) || is_lossy(delays))) link.basis = Basis::woken;
     // A late wake-up or two, among messages that arrive at once, are not the link's doing.
     if (delays.woken > 2 || delays.queued == 0) link.delay = typical_delay(delays);
     if (is_lossy(delays) && deaf[link.to] == 0) link.delay = delays.woken_sum / delays.woken;
@@ -197,7 +205,8 @@ void remember_links(const Case& now, const std::vector<Link>& links, History& ne
     // In the window in which a fault begins, the mean is of messages from before it too.
     const bool begun =
         link.least < link.delay / 8 && (old == now.before.slow_links.end() || old->delay < link.longest / 8);
-    next.slow_links.push_back({link.from, link.to, begun ? link.longest : link.delay, true, unseen, link.needed});
+    next.slow_links.push_back(
+        {link.from, link.to, begun ? link.longest : link.delay, link.fresh() || old->steady, unseen, link.needed});
   }
   keep_first(next.slow_links, kLinksRemembered, [](const SlowLink& a, const SlowLink& b) {
     return std::tie(b.steady, b.delay, a.from, a.to) < std::tie(a.steady, a.delay, b.from, b.to);

@@ -204,6 +204,22 @@ TEST(Recovery, OneMendedLinkClearsANetworkWhoseOthersAreIdle) {
   EXPECT_EQ(verdicts[10], "");
 }
 
+TEST(Harm, MessagesThatAreHeldUpToOneMomentMayBeAStopOfTheirReceiver) {
+  Wiring job("0123456789");
+  job.add_healthy(8);
+  for (Nanos resumed = ms(500); resumed < kWiredWindows * kSecond; resumed += kSecond) {
+    for (int i = 0; i < 10; ++i) {
+      const Nanos sent = resumed - ms(200) + ms(10) * i;
+      job.script.run(0, sent - kQuick, "make", 1);
+      job.script.message(0, sent, 1, resumed + i);
+      job.script.wait(0, sent);
+    }
+    job.script.add(1, resumed + kQuick, Kind::output);
+    job.script.wait(1, resumed + kQuick);
+  }
+  EXPECT_THAT(job.accused(), IsEmpty());
+}
+
 TEST(Harm, AShortDelayOfEveryMessageCountsInAJobThatIsMostlyIdle) {
   Wiring job("0123456789");
   job.add_healthy(8);
