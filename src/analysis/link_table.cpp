@@ -6,6 +6,7 @@ namespace holdup::analysis {
 namespace {
 
 using Basis = Link::Basis;
+using LinkMap = std::map<std::pair<WorkerId, WorkerId>, Link>;
 
 constexpr std::size_t kLinksRemembered = 64;
 // One worker can be on most of this many links, so they need the past beside them.
@@ -85,6 +86,61 @@ void mark_certain(const Case& now, const UsualDelays& usual, std::vector<Link>& 
   }
 }
 
+LinkMap measure_links(const Case& now, const Workload& load, const LinkMaker& blank_link) {
+  const std::vector<bool> polls = find_pollers(now, load);
+  const std::vector<bool> cut_off = find_cut_off(now);
+  const std::vector<Nanos> deaf = find_deaf_spells(now);
+  const auto awaited = find_awaited(now, load, polls);
+  LinkMap table;
+  for (const auto& [ends, delays] : now.seen.links) {
+    if (ends.first == ends.second) continue;
+    Link link = blank_link(ends.first, ends.second);
+    link.messages = delays.woken + delays.queued;
+    link.delay = link.least = delays.least;
+    link.longest = delays.woken_most;
+    link.waited = delays.waited_sum;
+    // In long steps a link has one message in a window, which may have lain for most of a run.
+    if (!load.pooled && (polls[link.to] || cut_off[link.to])) link.basis = Basis::polled;
+    link.left_for_later = polls[link.to] && left_for_later(now, link.to, link.delay);
+    if (awaited.contains(ends) && delays.woken == 0) {
+      link.basis = Basis::awaited;
+      link.blur = awaited.at(ends);
+    }
+    if (delays.woken > 0 && (!came_in_a_burst(delays) || is_lossy(delays))) link.basis = Basis::woken;
+    // A late wake-up or two, among messages that arrive at once, are not the link's doing.
+    if (delays.woken > 2 || delays.queued == 0) link.delay = typical_delay(delays);
+    if (is_lossy(delays) && deaf[link.to] == 0) link.delay = delays.woken_sum / delays.woken;
+    table.emplace_hint(table.end(), ends, link);
+  }
+  return table;
+}
+
+void recall_links(const Case& now, const Workload& load, const LinkMaker& blank_link, LinkMap& table) {
+  for (const SlowLink& old : now.before.slow_links) {
+    const auto known = table.find({old.from, old.to});
+    Link link = known == table.end() ? blank_link(old.from, old.to) : known->second;
+    if (known != table.end()) known->second.needed = std::max(0, old.needed - (link.fresh() ? 1 : 0));
+    if (!still_slow(now, old, link)) continue;
+    link.needed = old.needed;
+    // A receiver that keeps up would not leave every message lying for as long as the link last took.
+    const bool confirmed =
+        link.messages > 0 && old.steady && old.delay >= kLeastGrossDelay && !load.pooled && keeps_up(now, old.to);
+    link.basis = confirmed ? Basis::polled : Basis::remembered;
+    if (!confirmed) link.delay = link.least = old.delay;
+    table[{old.from, old.to}] = link;
+  }
+}
+
+void mark_needed(const Case& now, LinkMap& table) {
+  const bool marks =
+      std::ranges::any_of(now.members, [](const Member& member) { return member.life == Life::marking; });
+  for (const auto& [account, charge] : (marks ? now.seen.anchored : now.path).charges) {
+    const auto link =
+        account.activity == Activity::message ? table.find({account.subject, account.object}) : table.end();
+    if (link != table.end() && charge.time > 0) link->second.needed = kNeededFor;
+  }
+}
+
 }  // namespace
 
 LinkMaker::LinkMaker(const Case& now) : limit_(now.seen.link_limit) {
@@ -120,53 +176,10 @@ UsualDelays::UsualDelays(const Case& now, const Workload& load, std::span<const 
 }
 
 std::vector<Link> tabulate_links(const Case& now, const Workload& load) {
-  const std::vector<bool> polls = find_pollers(now, load);
-  const std::vector<bool> cut_off = find_cut_off(now);
-  const std::vector<Nanos> deaf = find_deaf_spells(now);
-  const auto awaited = find_awaited(now, load, polls);
   const LinkMaker blank_link(now);
-  std::map<std::pair<WorkerId, WorkerId>, Link> table;
-  for (const auto& [ends, delays] : now.seen.links) {
-    if (ends.first == ends.second) continue;
-    Link link = blank_link(ends.first, ends.second);
-    link.messages = delays.woken + delays.queued;
-    link.delay = link.least = delays.least;
-    link.longest = delays.woken_most;
-    link.waited = delays.waited_sum;
-    link.waited_most = delays.waited_most;
-    // In long steps a link has one message in a window, which may have lain for most of a run.
-    if (!load.pooled && (polls[link.to] || cut_off[link.to])) link.basis = Basis::polled;
-    link.left_for_later = polls[link.to] && left_for_later(now, link.to, link.delay);
-    if (awaited.contains(ends) && delays.woken == 0) {
-      link.basis = Basis::awaited;
-      link.blur = awaited.at(ends);
-    }
-    if (delays.woken > 0 && (!came_in_a_burst(delays) || is_lossy(delays))) link.basis = Basis::woken;
-    // A late wake-up or two, among messages that arrive at once, are not the link's doing.
-    if (delays.woken > 2 || delays.queued == 0) link.delay = typical_delay(delays);
-    if (is_lossy(delays) && deaf[link.to] == 0) link.delay = delays.woken_sum / delays.woken;
-    table.emplace_hint(table.end(), ends, link);
-  }
-  for (const SlowLink& old : now.before.slow_links) {
-    const auto known = table.find({old.from, old.to});
-    Link link = known == table.end() ? blank_link(old.from, old.to) : known->second;
-    if (known != table.end()) known->second.needed = std::max(0, old.needed - (link.fresh() ? 1 : 0));
-    if (!still_slow(now, old, link)) continue;
-    link.needed = old.needed;
-    // A receiver that keeps up would not leave every message lying for as long as the link last took.
-    const bool confirmed =
-        link.messages > 0 && old.steady && old.delay >= kLeastGrossDelay && !load.pooled && keeps_up(now, old.to);
-    link.basis = confirmed ? Basis::polled : Basis::remembered;
-    if (!confirmed) link.delay = link.least = old.delay;
-    table[{old.from, old.to}] = link;
-  }
-  const bool marks =
-      std::ranges::any_of(now.members, [](const Member& member) { return member.life == Life::marking; });
-  for (const auto& [account, charge] : (marks ? now.seen.anchored : now.path).charges) {
-    const auto link =
-        account.activity == Activity::message ? table.find({account.subject, account.object}) : table.end();
-    if (link != table.end() && charge.time > 0) link->second.needed = kNeededFor;
-  }
+  LinkMap table = measure_links(now, load, blank_link);
+  recall_links(now, load, blank_link, table);
+  mark_needed(now, table);
   std::vector<Link> links;
   links.reserve(table.size());
   for (const auto& [ends, link] : table) links.push_back(link);

@@ -30,9 +30,9 @@ struct Link {
   Basis basis = Basis::queued;
   std::int64_t messages = 0;
   Nanos delay = 0;
-  Nanos least = 0;                    // of all its messages
-  Nanos longest = 0;                  // of the waking receives
-  Nanos waited = 0, waited_most = 0;  // for which the receiver waited while a message was on it
+  Nanos least = 0;    // of all its messages
+  Nanos longest = 0;  // of the waking receives
+  Nanos waited = 0;   // for which the receiver waited while a message was on it
 
   Nanos blur = 0;  // a delay up to this may be the receiver's own
   int needed = 0;  // as in SlowLink
