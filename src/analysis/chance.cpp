@@ -102,7 +102,9 @@ void learn_scatter(const Case& now, const Workload& load, const Workload& window
   for (const auto& [op, stage] : window.stages) {
     const auto pooled = load.stages.find(op);
     const std::int64_t instances = std::ssize((pooled == load.stages.end() ? stage : pooled->second).instances);
-    if (instances < 2) continue;
+    const auto suspected = [&](const Instance& instance) { return is_suspected(now, next, instance.worker); };
+    // Where half are suspected, the usual value may be theirs.
+    if (instances < 2 || 2 * std::ranges::count_if(stage.instances, suspected) >= instances) continue;
     Scatter& scatter = next.scatters[op];
     int samples = 0;
     for (const Trait trait : kTraits) {
@@ -111,7 +113,7 @@ void learn_scatter(const Case& now, const Workload& load, const Workload& window
       Ratio sum = 0;
       samples = 0;
       for (const Instance& instance : stage.instances) {
-        if (instance.overdue || is_suspected(now, next, instance.worker)) continue;
+        if (instance.overdue || suspected(instance)) continue;
         const Ratio distance = times(std::abs(gap(value_of(instance, trait), usual)), steadiness(instance.runs));
         sum += std::min(distance, 3 * std::max(spread, kLeastScatter));
         ++samples;

@@ -75,13 +75,13 @@ std::vector<Contrast> contrast(const Case& now, const Workload& load, const Grou
   for (const auto& entry : load.stages) {
     const Stage& stage = entry.second;
     const auto members = std::ranges::count_if(group, [&](WorkerId worker) { return stage.find(worker) != nullptr; });
-    if (members == 0 || members == std::ssize(stage.instances)) continue;
+    if (members == 0 || std::ranges::none_of(stage.instances, is_like)) continue;
+    if (roles.size() > 1 && !roles.contains(&stage)) continue;  // the members' own are not alike
     Contrast c{.op = entry.first, .stage = &stage, .instances = static_cast<int>(members)};
-    const bool has_like = std::ranges::any_of(stage.instances, is_like);
     for (const Instance& instance : stage.instances) {
       if (group.contains(instance.worker)) {
         c.ours.add(instance);
-      } else if (!has_like || is_like(instance)) {
+      } else if (is_like(instance)) {
         add_other(c, now, load, instance);
       }
     }

@@ -31,7 +31,7 @@ struct Contrast {
   Evidence work_evidence() const;
 };
 
-// One for each of the group's operators that others run too.
+// One for each of the group's operators that others in the same role run too.
 std::vector<Contrast> contrast(const Case& now, const Workload& load, const Group& group);
 
 // What is known of a group apart from its operators.

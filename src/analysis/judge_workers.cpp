@@ -44,7 +44,8 @@ class WorkerJudge {
     return lost;
   }
 
-  // Those most on the path, the busiest, slowest and deafest, and any that are already suspected.
+  // Those most on the path, the busiest, slowest and deafest, those whose runs stand out, and any that are already
+  // suspected.
   std::vector<WorkerId> suspects() const {
     std::vector<WorkerId> chosen;
     const auto add_top = [&](const std::vector<std::int64_t>& scores, std::size_t count) {
@@ -59,6 +60,9 @@ class WorkerJudge {
     add_top(load_.busy, kBusiest);
     add_top(time_lost(), kBusiest);
     add_top(stops_, 2);
+    std::vector<Ratio> leading(now_.members.size());
+    for (const Lead& lead : leads_) leading.at(lead.worker) += lead.odds * lead.level;
+    add_top(leading, kBusiest);
     for (const Track& track : now_.before.tracks) {
       if (const Kind kind = track.finding.culprit.kind; kind == Kind::slow_worker || kind == Kind::skew)
         chosen.push_back(track.finding.witness);

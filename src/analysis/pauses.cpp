@@ -89,15 +89,17 @@ void weigh_pauses(const Case& now, const std::vector<Nanos>& stops, const std::v
   const Contrast& worst = *std::ranges::max_element(contrasts, {}, overrun);
   const Nanos usual_stop = quantile(stops, percent(75)), stop = stops[finding.witness];
   const Nanos usual = std::max(longest_to_expect(worst), usual_stop);
-  const Nanos in_run =
-      overrun(worst) >= kLeastPause && worst.ours.longest_run >= 4 * usual ? worst.ours.longest_run : 0;
+  const Track* track = now.before.track_of({Culprit::Kind::slow_worker, static_cast<int>(finding.witness)});
+  const Nanos longest = worst.ours.longest_run, known = track == nullptr ? 0 : track->finding.run_pause;
+  // Two pauses among a few runs make each look usual.
+  const bool recurs = known > 0 && 4 * std::abs(overrun(worst) - known) <= known;
+  const Nanos in_run = overrun(worst) >= kLeastPause && (longest >= 4 * usual || recurs) ? longest : 0;
   const Nanos pause = std::max(in_run, stop >= 4 * usual_stop ? stop : 0);
   if (pause < kLeastPause || worst.longest_runs.empty()) return;
   if (now.seen.workers[finding.witness].most(&WorkerSummary::clock_uncertainty) >= pause / 2) return;
   if (pause < 2 * common_pause(now, finding.witness)) return;
 
-  const Track* track = now.before.track_of({Culprit::Kind::slow_worker, static_cast<int>(finding.witness)});
-  finding.run_pause = in_run > 0 || track == nullptr ? in_run : track->finding.run_pause;
+  finding.run_pause = in_run > 0 ? in_run : known;
   const bool slow_anyway = finding.culprit.kind == Culprit::Kind::slow_worker && finding.strength >= Strength::weak;
   if (slow_anyway && times(finding.excess, kWindowLength) > 4 * times(standing.share, pause)) return;
   const Ratio part = now.of_active(ratio(pause, kWindowLength)), share = std::max(standing.share, part / 2);
@@ -106,7 +108,8 @@ void weigh_pauses(const Case& now, const std::vector<Nanos>& stops, const std::v
   if (!slow_anyway)
     finding.op = std::ranges::max_element(contrasts, {}, [](const Contrast& c) { return c.ours.time; })->op;
   finding.excess = std::max(finding.excess, std::min(share, part));
-  finding.evidence.insert(finding.evidence.begin(), {"pause_us", pause / kMicrosecond, usual / kMicrosecond});
+  finding.evidence.insert(finding.evidence.begin(), {"pause_us", pause / kMicrosecond,
+                                                     (recurs ? longest - overrun(worst) : usual) / kMicrosecond});
 }
 
 void remember_pauses(const Case& now, const Workload& window, History& next) {

@@ -186,6 +186,7 @@ TEST(SlowWorkers, OneThatCostsTheJobLessThanAFifthIsNotNamed) {
 TEST(SlowWorkers, TheirLikeAreThoseInTheSameRole) {
   Script script(8);
   for (WorkerId id = 0; id < 8; ++id) {
+    script[id].names.host = id % 5 < 2 ? "a" : "b";
     for (Nanos now = 0; now < ms(8000); now += ms(100)) {
       const Nanos done = now + (id < 7 ? ms(31) : ms(50)) + (id < 5 ? 0 : ms(20));
       script.run(id, now, id < 5 ? "read" : "join", id < 7 ? 300 : 490);
