@@ -7,7 +7,7 @@ more threshold on one window's numbers: four deviations from its like, then six 
 wait if suspicion wandered. The suite could not show the fault, since its steps vary by 5%.
 
 So we ran twelve throw-away shapes through the suite's faults and conditions: steps of 90 ms to 2 s with 12 to 40% jitter, batches
-of uneven size, garbage collection on every worker, and pipelines that are 12 and 25% busy. In 972 cases, 72 of 9,935 healthy windows
+of uneven size, garbage collection on every worker, and pipelines that are 12 and 25% busy. In 1,948 cases, 159 of 19,942 healthy windows
 accused a worker. Most were `skew`, in 700 ms batches of uneven size, for which there was no test of chance at all.
 
 The root was counting. A job with long runs is judged on sums that fade over two steps, so one lucky run was evidence in each of several
@@ -23,8 +23,8 @@ a false alarm. The test only ever withholds an accusation; share, harm and stand
 | choice | what else we tried |
 |---|---|
 | Odds of 7. | At 5, false windows in the uneven shapes rose from 18 to 30 and silent ones fell from 502 to 379. At 9 they were 17 and 648. (Those false windows include the network judge's.) |
-| One window adds at most 70% of what is needed. | Without a cap, one long snapshot renewed an accusation that had ended. |
-| A clearly normal run halves the odds at least. | Without that, 30 windows were accused after their fault had ended, and with it 6. Doing it for any run below the midpoint cost 66 more silent windows. |
+| One window adds at most 70% of what is needed. | One run may be a freak: a single long snapshot used to renew an accusation that had ended. |
+| A clearly normal run leaves at most half of what is needed. | Without that, 30 windows were accused after their fault had ended, and with it 6. Doing it for any run below the midpoint left 568 silent, against about 500. |
 | The change looked for is the size that has been seen. | Looking for 70% of it left 30 such windows where this left 15, and more silent ones. |
 | A window with a contrast of six deviations needs no history. | It keeps a gross fault in short runs as quick to name as it was. |
 | The scatter is not learned from the accused, nor while half a stage is. | With two of three instances slow, the median is theirs. The healthy one then looked like noise, and the accusation faded after seven windows. |
@@ -35,7 +35,7 @@ the odds of any group, and so never named a process whose two workers run differ
 
 ## Results
 
-On 1,948 cases of the uneven shapes, which we also tuned on:
+On those cases, which we also tuned on:
 
 | | before | after |
 |---|---|---|
