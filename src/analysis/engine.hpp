@@ -68,6 +68,9 @@ struct Question {
   std::string bytes;  // like an answer, at most half of kMaxFrameBytes
 };
 
+// What every inquiry first asks of each of its slices, which is most of the work.
+std::string first_question();
+
 // One window's analysis. Not thread-safe.
 class Inquiry {
  public:

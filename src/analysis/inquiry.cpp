@@ -110,10 +110,12 @@ struct Inquiry::Impl {
   }
 };
 
+std::string first_question() { return ask(Topic::survey, msgpack::type::nil_t()); }
+
 Inquiry::Inquiry(WindowSpec spec) : impl_(std::make_unique<Impl>()) {
   impl_->seen.spec = std::move(spec);
   for (int slice = 0; slice < kSlicesPerWindow; ++slice) {
-    impl_->questions.push_back({impl_->first() + slice, ask(Topic::survey, msgpack::type::nil_t())});
+    impl_->questions.push_back({impl_->first() + slice, first_question()});
   }
 }
 

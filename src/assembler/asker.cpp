@@ -56,7 +56,8 @@ wire::Task<std::optional<std::string>> Asker::ask(cluster::Ask request) {
   std::optional<std::string> answer;
   std::set<wire::Address> pending;
   wire::Promise<bool> news;
-  const auto put = [&](wire::Address peer) -> wire::Task<> {
+  const auto put = [&](wire::Address peer, bool only_if_held) -> wire::Task<> {
+    request.only_if_held = only_if_held;
     const Nanos asked_at = context_.loop.now();
     pending.insert(peer);
     const Unanswered entry(standings_[peer].unanswered, asked_at);
@@ -71,21 +72,29 @@ wire::Task<std::optional<std::string>> Asker::ask(cluster::Ask request) {
   };
   wire::Scope calls;
 
-  const std::vector<wire::Address> peers = candidates(request.slice);
+  const auto near = [&](const wire::Address& peer) { return context_.roll.near(peer); };
+  // Sources pass over a slow holder, so the first may lack what the second has whole. Those that are near get a chance
+  // to answer from their own disks, before anyone is made to fetch.
+  const std::vector<wire::Address> all = candidates(request.slice);
+  std::vector<wire::Address> peers;
+  std::ranges::copy_if(all, std::back_inserter(peers), near);
+  const std::size_t chances = peers.size();
+  peers.insert(peers.end(), all.begin(), all.end());
   std::size_t tried = 0;
   Nanos tried_at = 0;
   const auto responsive = [&](const wire::Address& peer) { return context_.roll.responsive(peer); };
   const auto live = [&](const wire::Address& peer) { return context_.roll.health(peer).has_value(); };
-  const auto near = [&](const wire::Address& peer) { return context_.roll.near(peer); };
   const auto worth_hedging = [&] {
     return context_.loop.now() - tried_at >= patience() || std::ranges::none_of(pending, responsive) ||
            (std::ranges::none_of(pending, near) && near(peers[tried]));
   };
   while (!answer) {
     const wire::Promise<bool> woken = news = {};
+    while (tried < peers.size() && pending.contains(peers[tried])) ++tried;
     if (tried < peers.size() && worth_hedging()) {
       if (!pending.empty()) ++context_.counters.questions_hedged;
-      calls.spawn(put(peers[tried++]));
+      calls.spawn(put(peers[tried], tried < chances));
+      ++tried;
       tried_at = context_.loop.now();
     } else if (std::ranges::none_of(pending, live)) {
       co_return std::nullopt;

@@ -114,7 +114,8 @@ struct Ask : PeerRequest<69> {
   SliceManifest slice;
   std::uint32_t workers = 0;
   std::string question;
-  MSGPACK_DEFINE(slice, workers, question)
+  bool only_if_held = false;  // a peer that would have to fetch much of the slice fails instead
+  MSGPACK_DEFINE(slice, workers, question, only_if_held)
 
   struct Reply {
     std::string answer;

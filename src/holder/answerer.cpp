@@ -12,6 +12,7 @@ namespace {
 // Long enough for the next window's look-ups.
 constexpr Nanos kKeepFor = 1500 * kMillisecond;
 constexpr Nanos kEvictEvery = 250 * kMillisecond;
+constexpr WindowId kWindowsAhead = 3;
 
 }  // namespace
 
@@ -48,6 +49,9 @@ Answerer::Answerer(cluster::Context& context, Exchange& exchange, std::size_t bu
 
 wire::Task<cluster::Ask::Reply> Answerer::answer(cluster::Ask request) {
   const Id id{request.slice.stream, request.slice.slice, request.slice.digest};
+  if (request.only_if_held && !entries_.contains(id) && !exchange_.holds_most(request.slice)) {
+    throw Error("this peer lacks much of the slice");
+  }
   const auto [entry, first] = entries_.try_emplace(id);
   entry->second.asked_at = context_.loop.now();
   Loaded slice = entry->second.slice;
@@ -64,6 +68,29 @@ wire::Task<cluster::Ask::Reply> Answerer::answer(cluster::Ask request) {
   bytes_ += slice->memory_bytes() - std::min(bytes_before, slice->memory_bytes());
   if (bytes_ > budget_bytes_) evict();
   co_return reply;
+}
+
+void Answerer::look_ahead(const std::string& name, SliceId slice) {
+  if (!context_.mirror.loaded()) return;
+  const cluster::Job& job = *context_.ledger().job(name);
+  const auto span = context_.ledger().span_of(window_of(slice));
+  // Behind a backlog, the memory and the time are better spent on earlier windows.
+  const WindowId unpublished = std::max(job.head + 1, job.record->first);
+  if (!span || window_of(slice) > unpublished + kWindowsAhead || bytes_ > budget_bytes_ / 2) return;
+  const auto holders = span->holders(job.record->stream, slice);
+  const auto* asked =
+      std::ranges::find_if(holders, [&](const wire::Seat& seat) { return context_.roll.near(seat.peer); });
+  if (asked != holders.end() && *asked == context_.self)
+    scope_.spawn(survey(exchange_.held(job.record->stream, slice), job.record->workers));
+}
+
+wire::Task<> Answerer::survey(cluster::SliceManifest manifest, std::uint32_t workers) {
+  cluster::Ask request{{}, std::move(manifest), workers, analysis::first_question()};
+  try {
+    co_await answer(std::move(request));
+  } catch (const std::exception& error) {
+    spdlog::debug("cannot survey a slice ahead: {}", error.what());
+  }
 }
 
 wire::Task<> Answerer::load(Id id, cluster::SliceManifest manifest, std::uint32_t workers) {

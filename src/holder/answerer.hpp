@@ -15,6 +15,10 @@ class Answerer {
  public:
   Answerer(cluster::Context& context, Exchange& exchange, std::size_t budget_bytes);
 
+  // Surveys a slice that seems whole, if this peer expects the question, so that it need not wait for the window's
+  // close. Should the slice be sealed with other segments, the work is wasted.
+  void look_ahead(const std::string& name, SliceId slice);
+
  private:
   class RememberingSlice;
   using Loaded = std::shared_ptr<RememberingSlice>;
@@ -26,6 +30,7 @@ class Answerer {
   };
 
   wire::Task<cluster::Ask::Reply> answer(cluster::Ask request);
+  wire::Task<> survey(cluster::SliceManifest manifest, std::uint32_t workers);
   wire::Task<> load(Id id, cluster::SliceManifest manifest, std::uint32_t workers);
   void evict();
   wire::Task<> evict_periodically();

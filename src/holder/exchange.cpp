@@ -69,6 +69,22 @@ wire::Task<> Exchange::fetch(cluster::Fetch wanted, Found& found) {
   }
 }
 
+cluster::SliceManifest Exchange::held(StreamId stream, SliceId slice) const {
+  cluster::SliceManifest manifest{stream, slice};
+  cluster::Checksums checksums;
+  for (const segment::Header& header : store_.list(stream, slice).headers) {
+    manifest.keys.push_back({header.key});
+    checksums[header.key] = header.checksum;
+  }
+  manifest.digest = cluster::digest_of(checksums);
+  return manifest;
+}
+
+bool Exchange::holds_most(const cluster::SliceManifest& manifest) const {
+  return store_.list(manifest.stream, manifest.slice).headers.size() >=
+         manifest.keys.size() - manifest.keys.size() / 16;
+}
+
 wire::Task<std::vector<Blob>> Exchange::load(cluster::SliceManifest manifest) {
   const auto read = [&store = store_, manifest] {
     const std::vector<segment::Key> keys(manifest.keys.begin(), manifest.keys.end());

@@ -14,6 +14,10 @@ class Exchange {
 
   // Exactly the manifest's segments, from this disk or from other peers'. Throws Error if any cannot be had.
   wire::Task<std::vector<Blob>> load(cluster::SliceManifest manifest);
+  // What this disk has of a slice.
+  cluster::SliceManifest held(StreamId stream, SliceId slice) const;
+  // Whether loading it would need little fetching.
+  bool holds_most(const cluster::SliceManifest& manifest) const;
 
  private:
   using Found = std::map<segment::Key, Blob>;

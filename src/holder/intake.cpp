@@ -19,8 +19,8 @@ constexpr WindowId kStreamNewsWindows = 3;
 
 }  // namespace
 
-Intake::Intake(cluster::Context& context, store::SegmentStore& store, Committer& committer)
-    : context_(context), store_(store), committer_(committer) {
+Intake::Intake(cluster::Context& context, store::SegmentStore& store, Committer& committer, OnWhole on_whole)
+    : context_(context), store_(store), committer_(committer), on_whole_(std::move(on_whole)) {
   context.router.on<wire::Put>([this](wire::Put request) { return put(std::move(request)); });
   context.router.on<cluster::Poll>([this](cluster::Poll request) { return poll(request); });
   context.router.on<cluster::Survey>([this](cluster::Survey request) { return survey(request); });
@@ -90,6 +90,7 @@ PutStatus Intake::admit(StreamId id, const segment::Header& header, const Blob& 
     ++admitted.segments;
     admitted.bytes += blob.size();
   }
+  ++slice.syncing;
   admitted.arrival_at = context_.loop.now();
   return PutStatus::stored;
 }
@@ -97,6 +98,7 @@ PutStatus Intake::admit(StreamId id, const segment::Header& header, const Blob& 
 wire::Task<wire::Put::Reply> Intake::put(wire::Put request) {
   wire::Put::Reply reply;
   std::vector<Committer::Item> items;
+  std::vector<SliceId> slices;  // of the items
   std::uint64_t events = 0;
   std::uint64_t bytes = 0;
   for (const Blob& blob : request.blobs) {
@@ -105,6 +107,7 @@ wire::Task<wire::Put::Reply> Intake::put(wire::Put request) {
       reply.statuses.push_back(admit(request.stream, header, blob, bytes));
       if (reply.statuses.back() != PutStatus::stored) continue;
       items.push_back({request.stream, header, blob});
+      slices.push_back(header.slice);
       events += header.events;
       bytes += blob.size();
     } catch (const Error& error) {
@@ -113,11 +116,11 @@ wire::Task<wire::Put::Reply> Intake::put(wire::Put request) {
     }
   }
   if (!items.empty()) {
-    const SliceId oldest = std::ranges::min(items, {}, [](const auto& item) { return item.header.slice; }).header.slice;
     const Committer::Appended result = co_await committer_.append(std::move(items), Committer::Origin::source);
     GraceClock& grace = streams_[request.stream].grace;
     if (result == Committer::Appended::synced) {
-      grace.took_segment(context_.loop.now(), window_of(oldest));
+      grace.took_segment(context_.loop.now(), window_of(std::ranges::min(slices)));
+      for (const SliceId slice : slices) note_synced(request.stream, slice);
       context_.counters.events_stored += events;
       context_.counters.bytes_stored += bytes;
     } else {
@@ -132,6 +135,15 @@ wire::Task<wire::Put::Reply> Intake::put(wire::Put request) {
     reply.open_from = first_slice(found->second.record->next);
   }
   co_return reply;
+}
+
+void Intake::note_synced(StreamId id, SliceId slice) {
+  Stream& stream = streams_[id];
+  const auto window = stream.windows.find(window_of(slice));
+  if (!stream.record || window == stream.windows.end()) return;
+  Admitted& admitted = window->second.slices[slice % kSlicesPerWindow];
+  const bool whole = --admitted.syncing == 0 && stream.senders > 0 && admitted.keys.size() >= stream.senders;
+  if (whole && !std::exchange(admitted.whole, true)) on_whole_(stream.name, slice);
 }
 
 void Intake::count(PutStatus status) {
@@ -198,6 +210,7 @@ void Intake::follow_ledger() {
     keep_from[job.record->stream] = first_slice(*needed);
     Stream& stream = streams_[job.record->stream];
     stream.record = job.record;
+    stream.name = name;
     stream.windows.erase(stream.windows.begin(), stream.windows.lower_bound(job.record->next));
   }
   store_.protect(std::move(keep_from));

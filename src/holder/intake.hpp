@@ -16,12 +16,17 @@ namespace holdup::holder {
 // acknowledge. Fences live in memory alone, because after a restart no old span names this boot.
 class Intake {
  public:
-  Intake(cluster::Context& context, store::SegmentStore& store, Committer& committer);
+  // Told once of each slice for which this peer has synced a segment from every worker that is still sending.
+  using OnWhole = std::function<void(const std::string& name, SliceId slice)>;
+
+  Intake(cluster::Context& context, store::SegmentStore& store, Committer& committer, OnWhole on_whole);
 
  private:
   struct Admitted {
     std::set<segment::Key> keys;
     std::uint64_t events = 0;
+    std::uint64_t syncing = 0;  // segments
+    bool whole = false;
   };
   struct Window {
     std::optional<Nanos> grace_from;  // on the grace clock
@@ -31,6 +36,7 @@ class Intake {
   };
   struct Stream {
     cluster::Ref<cluster::JobRecord> record;  // null until the mirror shows it, and once it has been replaced
+    std::string name;
     SliceId fenced_before = 0;
     ledger::Revision fenced_at = 0;
     GraceClock grace;
@@ -49,6 +55,7 @@ class Intake {
   wire::Task<cluster::Survey::Reply> survey(cluster::Survey request);
   // `stored` means that the segment may be stored. `bytes_before` were admitted before it in its Put.
   wire::PutStatus admit(StreamId id, const segment::Header& header, const Blob& blob, std::size_t bytes_before);
+  void note_synced(StreamId id, SliceId slice);
   void count(wire::PutStatus status);
   void follow_ledger();
   wire::Task<> count_grace();
@@ -56,6 +63,7 @@ class Intake {
   cluster::Context& context_;
   store::SegmentStore& store_;
   Committer& committer_;
+  OnWhole on_whole_;
   std::map<StreamId, Stream> streams_;
   wire::Scope scope_;
 };

@@ -100,9 +100,9 @@ struct Node::Impl {
   cluster::Context context;
 
   holder::Committer committer{context, segments};
-  holder::Intake intake{context, segments, committer};
   holder::Exchange exchange{context, segments, committer};
   holder::Answerer answerer;
+  holder::Intake intake{context, segments, committer, std::bind_front(&holder::Answerer::look_ahead, &answerer)};
 
   assembler::Planner planner{context};
   assembler::Registrar registrar{context};
