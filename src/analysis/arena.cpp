@@ -7,12 +7,10 @@
 #include <new>
 #include <utility>
 
-#include "base/units.hpp"
-
 namespace holdup::analysis {
 namespace {
 
-constexpr std::size_t kLineBytes = 64, kFirstBlockBytes = 16384, kHugePageBytes = 2 * kMiB;
+constexpr std::size_t kLineBytes = 64, kFirstBlockBytes = 4096, kHugePageBytes = Arena::kPageBytes;
 // Spare pages that nobody has needed while this many arenas ended go back to the system.
 constexpr std::size_t kArenasPerTrim = 256;
 

@@ -8,11 +8,18 @@
 #include <type_traits>
 #include <vector>
 
+#include "base/units.hpp"
+#include "segment/room.hpp"
+
 namespace holdup::analysis {
+
+using segment::Room;
 
 // Not thread-safe, but any number may be in use at once.
 class Arena {
  public:
+  static constexpr std::size_t kPageBytes = 2 * kMiB;
+
   Arena() = default;
   Arena(const Arena&) = delete;
   Arena& operator=(const Arena&) = delete;

@@ -1,6 +1,7 @@
 #include "analysis/packed.hpp"
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <cstring>
 
@@ -9,7 +10,11 @@
 namespace holdup::analysis {
 namespace {
 
-using Row = std::uint32_t __attribute__((vector_size(Packed::kLanes * sizeof(std::uint32_t))));
+constexpr std::size_t kLanes = PackedRows::kLanes;
+// Half of a row.
+using Half = std::uint32_t __attribute__((vector_size(kLanes / 2 * sizeof(std::uint32_t)), aligned(4), may_alias));
+
+std::size_t rows_for(std::size_t count) { return (count + kLanes - 1) / kLanes; }
 
 struct Spread {
   std::uint32_t least = 0, most = 0;
@@ -17,77 +22,129 @@ struct Spread {
 };
 
 Spread spread_of(std::span<const std::uint32_t> numbers) {
-  const std::uint32_t first = numbers.front();
-  std::uint32_t least = first, most = first, differing = 0;
-  for (const std::uint32_t number : numbers) {
-    least = number < least ? number : least;
-    most = number > most ? number : most;
-    differing |= number ^ first;
-  }
-  return {least, most, differing};
-}
-
-void pack_rows(std::span<const std::uint32_t> numbers, std::uint32_t least, unsigned shift, unsigned width,
-               std::uint32_t* words) {
-  Row pending{};
-  unsigned used = 0;
-  const auto put = [&](const std::uint32_t* from, std::size_t count) {
-    Row row = Row{} + least;
-    std::memcpy(&row, from, count * sizeof *from);
-    row = (row - least) >> shift;
-    pending |= row << used;
-    if ((used += width) < 32) return;
-    std::memcpy(words, &pending, sizeof pending);
-    words += Packed::kLanes;
-    used -= 32;
-    pending = row >> 1U >> (width - used - 1);
-  };
-  std::size_t done = 0;
-  for (; done + Packed::kLanes <= numbers.size(); done += Packed::kLanes) put(&numbers[done], Packed::kLanes);
-  if (done < numbers.size()) put(&numbers[done], numbers.size() - done);
-  if (used > 0) std::memcpy(words, &pending, sizeof pending);
+  return segment::with_best_instructions([numbers, first = numbers.front()] {
+    std::uint32_t least = first, most = first, differing = 0;
+#pragma GCC unroll 2
+    for (const std::uint32_t number : numbers) {
+      least = number < least ? number : least;
+      most = number > most ? number : most;
+      differing |= number ^ first;
+    }
+    return Spread{least, most, differing};
+  });
 }
 
 }  // namespace
 
-Packed::Packed(std::span<const std::uint32_t> numbers, Arena& arena) : size_(numbers.size()) {
-  if (numbers.empty()) return;
-  const Spread spread = segment::with_best_instructions([numbers] { return spread_of(numbers); });
-  least_ = spread.least;
-  if (spread.differing == 0) return;
-  shift_ = std::countr_zero(spread.differing);
-  width_ = std::bit_width((spread.most - least_) >> shift_);
-  std::uint32_t* words = arena.take<std::uint32_t>((room_for(size_) / kLanes * width_ + 31) / 32 * kLanes).data();
-  segment::with_best_instructions([&] { pack_rows(numbers, least_, shift_, width_, words); });
-  words_ = words;
-}
-
-void Packed::unpack(std::span<std::uint32_t> into) const {
-  segment::with_best_instructions([self = *this, into] {
-    if (self.width_ == 0) return void(std::ranges::fill(into.first(self.size_), self.least_));
-    for (std::size_t done = 0, bit = 0; done < self.size_; done += kLanes, bit += self.width_) {
-      Row low, high;
-      std::memcpy(&low, self.words_ + bit / 32 * kLanes, sizeof low);
-      std::memcpy(&high, self.words_ + (bit + self.width_ - 1) / 32 * kLanes, sizeof high);
-      const std::uint32_t skipped = bit % 32;
-      const Row row = self.least_ + (((low >> skipped | high << 1U << (31 - skipped)) & self.mask()) << self.shift_);
-      std::memcpy(&into[done], &row, sizeof row);
+void PackedRows::pack(std::span<const std::uint32_t> numbers, Arena& arena, auto row_at) {
+  const std::size_t rows = rows_for(numbers.size());
+  const Row last = row_at(rows - 1);
+  std::array<std::uint32_t, kLanes> last_numbers;
+  last_numbers.fill(last.base);
+  std::ranges::copy(numbers.subspan((rows - 1) * kLanes), last_numbers.begin());
+  // With a spare word in each lane, every row can be stored without a branch.
+  const std::span<std::uint32_t> words = arena.take<std::uint32_t>(((last.bit + last.width) / 32 + 1) * kLanes);
+  words_ = words.data();
+  segment::with_best_instructions([&, row_at, rows, shift = shift_, first = numbers.data(), out = words.data()] {
+    Half pending[2] = {};
+    for (std::size_t number = 0; number < rows; ++number) {
+      const Row row = row_at(number);
+      const std::uint32_t used = row.bit % 32;
+      const auto* from =
+          reinterpret_cast<const Half*>(number + 1 < rows ? first + number * kLanes : last_numbers.data());
+      auto* into = reinterpret_cast<Half*>(out + row.bit / 32 * kLanes);
+      const std::uint32_t keep = used + row.width < 32 ? UINT32_MAX : 0;
+      for (int half = 0; half < 2; ++half) {
+        const Half excess = (from[half] - row.base) >> shift;
+        into[half] = pending[half] |= excess << used;
+        pending[half] = (pending[half] & keep) | excess >> 1U >> (31 - used);
+      }
     }
+    std::memcpy(out + words.size() - kLanes, pending, sizeof pending);
   });
 }
 
-std::size_t Packed::count_below(std::uint32_t number) const {
-  std::size_t below = 0;
-  for (std::size_t step = std::bit_floor(size_); step > 0; step /= 2) {
-    if (below + step <= size_ && (*this)[below + step - 1] < number) below += step;
-  }
-  return below;
+std::span<const std::uint32_t> PackedRows::unpack(Room<>& room, auto row_at) const {
+  const std::size_t rows = rows_for(size_);
+  const std::span<std::uint32_t> into = room.take(size_);
+  segment::with_best_instructions([row_at, rows, shift = shift_, words = words_, out = into.data()] {
+    for (std::size_t number = 0; number < rows; ++number) {
+      const Row row = row_at(number);
+      auto* numbers = reinterpret_cast<Half*>(out + number * kLanes);
+      if (row.width == 0) {
+        numbers[0] = numbers[1] = Half{} + row.base;
+        continue;
+      }
+      const auto* low = reinterpret_cast<const Half*>(words + row.bit / 32 * kLanes);
+      const auto* high = reinterpret_cast<const Half*>(words + (row.bit + row.width - 1) / 32 * kLanes);
+      const std::uint32_t skipped = row.bit % 32, mask = UINT32_MAX >> (32 - row.width);
+      for (int half = 0; half < 2; ++half) {
+        numbers[half] = row.base + (((low[half] >> skipped | high[half] << 1U << (31 - skipped)) & mask) << shift);
+      }
+    }
+  });
+  return into;
 }
 
-std::span<std::uint32_t> Packed::scratch(std::size_t count) {
-  thread_local std::vector<std::uint32_t> room;
-  if (room.size() < count) room.resize(count);
-  return std::span(room).first(count);
+Packed::Packed(std::span<const std::uint32_t> numbers, Arena& arena) {
+  if (numbers.empty()) return;
+  size_ = numbers.size();
+  const auto [least, most, differing] = spread_of(numbers);
+  least_ = least;
+  if (differing == 0) return;
+  shift_ = std::countr_zero(differing);
+  width_ = std::bit_width((most - least) >> shift_);
+  pack(numbers, arena, [self = *this](std::size_t number) { return self.row(number); });
+}
+
+std::span<const std::uint32_t> Packed::unpack(Room<>& room) const {
+  return PackedRows::unpack(room, [self = *this](std::size_t number) { return self.row(number); });
+}
+
+PackedWide::PackedWide(std::span<const std::uint64_t> numbers, Arena& arena) {
+  thread_local Room<> low_room, high_room;
+  const std::span lows = low_room.take(numbers.size()), highs = high_room.take(numbers.size());
+  segment::with_best_instructions([=] {
+    for (std::size_t i = 0; i < numbers.size(); ++i) {
+      lows[i] = low_half(numbers[i]);
+      highs[i] = high_half(numbers[i]);
+    }
+  });
+  low = {lows, arena};
+  high = {highs, arena};
+}
+
+Rising::Rising(std::span<const std::uint32_t> numbers, Arena& arena) {
+  if (numbers.empty()) return;
+  size_ = numbers.size();
+  shift_ = std::countr_zero(spread_of(numbers).differing) % 32;
+  const std::span<Head> heads = arena.take<Head>(rows_for(size_) + 1);
+  std::uint32_t bit = 0;
+  for (std::size_t number = 0; number + 1 < heads.size(); ++number) {
+    const std::uint32_t first = numbers[number * kLanes];
+    heads[number] = {first, bit};
+    bit += std::bit_width((numbers[std::min(numbers.size(), (number + 1) * kLanes) - 1] - first) >> shift_);
+  }
+  heads.back() = {0, bit};
+  heads_ = heads.data();
+  pack(numbers, arena, [self = *this](std::size_t number) { return self.row(number); });
+}
+
+std::span<const std::uint32_t> Rising::unpack(Room<>& room) const {
+  return PackedRows::unpack(room, [self = *this](std::size_t number) { return self.row(number); });
+}
+
+std::size_t Rising::count_below(std::uint32_t number) const {
+  const std::size_t rows =
+      std::ranges::lower_bound(heads_, heads_ + rows_for(size_), number, {}, &Head::first) - heads_;
+  if (rows == 0) return 0;
+  const Row last = row(rows - 1);
+  const std::size_t before = (rows - 1) * kLanes;
+  std::size_t lane = 0;  // the last that is known to be below
+  for (std::size_t step = kLanes / 2; step > 0; step /= 2) {
+    lane += before + lane + step < size_ && read(last, lane + step) < number ? step : 0;
+  }
+  return before + lane + 1;
 }
 
 }  // namespace holdup::analysis

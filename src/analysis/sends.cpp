@@ -12,11 +12,6 @@ namespace {
 // Indexing a send costs about as much as passing this many in a scan, and so does a closer look at one.
 constexpr std::size_t kScansPerIndex = 24;
 
-void unpack_into(const Packed& numbers, std::vector<std::uint32_t>& room) {
-  room.resize(std::max(room.size(), Packed::room_for(numbers.size())));
-  numbers.unpack(room);
-}
-
 // Like std::find, but the C library's search uses vectors.
 std::size_t find_from(std::span<const std::uint32_t> numbers, std::size_t from, std::uint32_t wanted) {
   static_assert(sizeof(wchar_t) == sizeof wanted);
@@ -29,12 +24,11 @@ std::size_t find_from(std::span<const std::uint32_t> numbers, std::size_t from, 
 }  // namespace
 
 void OpenSends::open(const Sends& sends) {
-  size_ = sends.size();
-  unpack_into(sends.to, to_);
-  unpack_into(sends.ch, ch_);
-  unpack_into(sends.seq_low, seq_low_);
-  unpack_into(sends.seq_high, seq_high_);
-  unpack_into(sends.offset, offset_);
+  to_ = sends.to.unpack(rooms_[0]);
+  ch_ = sends.ch.unpack(rooms_[1]);
+  seq_low_ = sends.seq.low.unpack(rooms_[2]);
+  seq_high_ = sends.seq.high.unpack(rooms_[3]);
+  offset_ = sends.offset.unpack(rooms_[4]);
 }
 
 void SendIndex::fill(const OpenSends& sends) {
@@ -59,11 +53,10 @@ std::uint32_t SendFinder::find(const SendId& id) {
   }
   if (index_) return index_->find(sends, id);
   effort_ += sends.size();
-  thread_local std::vector<std::uint32_t> to;
-  unpack_into(sends.to, to);
-  for (std::size_t send = 0; (send = find_from(std::span(to).first(sends.size()), send, id.to)) < sends.size();
-       ++send) {
-    if (sends.seq_low[send] == low_half(id.seq) && sends.id(send) == id) return send;
+  thread_local Room<> room;
+  const std::span<const WorkerId> to = sends.to.unpack(room);
+  for (std::size_t send = 0; (send = find_from(to, send, id.to)) < sends.size(); ++send) {
+    if (sends.seq.low[send] == low_half(id.seq) && sends.id(send) == id) return send;
     effort_ += kScansPerIndex;
   }
   return kNoSend;

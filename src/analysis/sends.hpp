@@ -1,6 +1,7 @@
 // A worker's sends in one slice, and how they are found by their identity.
 #pragma once
 
+#include <array>
 #include <optional>
 #include <span>
 #include <vector>
@@ -23,16 +24,14 @@ constexpr SendId send_id(const MessageId& message) {
   return {message.to, static_cast<std::uint32_t>(message.ch), message.seq};
 }
 
-constexpr std::uint32_t low_half(std::uint64_t seq) { return static_cast<std::uint32_t>(seq); }
-constexpr std::uint32_t high_half(std::uint64_t seq) { return static_cast<std::uint32_t>(seq >> 32U); }
-constexpr std::uint64_t from_halves(std::uint32_t low, std::uint32_t high) { return low | std::uint64_t{high} << 32U; }
-
 // In time order.
 struct Sends {
-  Packed to, ch, seq_low, seq_high, offset, phase, op;
+  Packed to, ch;
+  PackedWide seq;
+  Rising offset, stretch;
 
   std::size_t size() const { return to.size(); }
-  SendId id(std::size_t send) const { return {to[send], ch[send], from_halves(seq_low[send], seq_high[send])}; }
+  SendId id(std::size_t send) const { return {to[send], ch[send], seq[send]}; }
 };
 
 inline constexpr std::uint32_t kNoSend = UINT32_MAX;
@@ -42,13 +41,13 @@ class OpenSends {
  public:
   void open(const Sends& sends);
 
-  std::size_t size() const { return size_; }
+  std::size_t size() const { return to_.size(); }
   SendId id(std::size_t send) const { return {to_[send], ch_[send], from_halves(seq_low_[send], seq_high_[send])}; }
   Offset offset(std::size_t send) const { return offset_[send]; }
 
  private:
-  std::size_t size_ = 0;
-  std::vector<std::uint32_t> to_, ch_, seq_low_, seq_high_, offset_;
+  std::array<Room<>, 5> rooms_;
+  std::span<const std::uint32_t> to_, ch_, seq_low_, seq_high_, offset_;
 };
 
 // A hash table of one worker's sends. It keeps its memory for the next worker's.
@@ -57,8 +56,10 @@ class SendIndex {
   void fill(const OpenSends& sends);
 
   // The number of the first with this identity, or kNoSend. `sends` are those that it was filled with, open or not.
-  std::uint32_t find(const auto& sends, const SendId& id) const {
-    std::uint32_t send = firsts_[chain_of(id, shift_)];
+  std::uint32_t find(const auto& sends, const SendId& id) const { return find_from(first_like(id), sends, id); }
+  // The same, in two steps.
+  std::uint32_t first_like(const SendId& id) const { return firsts_[chain_of(id, shift_)]; }
+  std::uint32_t find_from(std::uint32_t send, const auto& sends, const SendId& id) const {
     while (send != kNoSend && sends.id(send) != id) send = nexts_[send];
     return send;
   }

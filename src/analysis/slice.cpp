@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "analysis/audit.hpp"
+#include "analysis/builder.hpp"
 #include "analysis/walk.hpp"
 #include "segment/names.hpp"
 

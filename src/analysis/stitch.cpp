@@ -18,12 +18,13 @@ constexpr std::size_t kEdgeSample = 16384;
 // Keeps the arrivals whose hashes are lowest: a sample that favours no link and no order.
 class Sample {
  public:
+  bool wants(const MessageId& message) const { return hash(message) <= limit_; }
+  // One that it wants.
   void add(const Arrival& arrival, std::size_t size) {
-    if (hash(arrival) > limit_) return;
     kept_.push_back(arrival);
     if (kept_.size() < 2 * size) return;
     trim(size);
-    limit_ = hash(kept_.back());
+    limit_ = hash(kept_.back().message);
   }
   const std::vector<Arrival>& trim(std::size_t size) {
     keep_first(kept_, size, [](const Arrival& a, const Arrival& b) { return rank(a) < rank(b); });
@@ -31,11 +32,9 @@ class Sample {
   }
 
  private:
-  static std::uint32_t hash(const Arrival& arrival) {
-    return mix(link_hash(arrival.message.from, arrival.message.to), arrival.message.seq);
-  }
+  static std::uint32_t hash(const MessageId& message) { return mix(link_hash(message.from, message.to), message.seq); }
   static std::tuple<std::uint32_t, MessageId, Offset, Phase, OpId> rank(const Arrival& arrival) {
-    return {hash(arrival), arrival.message, arrival.offset, arrival.phase, arrival.op};
+    return {hash(arrival.message), arrival.message, arrival.offset, arrival.phase, arrival.op};
   }
 
   std::vector<Arrival> kept_;
@@ -63,57 +62,86 @@ class Stitcher {
       const std::vector<Arrival>& open = open_[i].trim(open_size(i % 2 == 1));
       survey.open.insert(survey.open.end(), open.begin(), open.end());
     }
-    for (const auto& [ops, messages] : edges_) {
-      survey.edges.push_back({static_cast<OpId>(ops >> 32U), static_cast<OpId>(ops), messages});
-    }
-    keep_first(survey.edges, kMaxEdges, [](const OpEdge& a, const OpEdge& b) {
-      return std::tie(b.messages, a.from, a.to) < std::tie(a.messages, b.from, b.to);
-    });
+    survey.edges = count_edges();
   }
 
  private:
+  // A sampled message. Its two ends are at first a send's number and a stretch's, and at last operators.
+  struct Edge {
+    WorkerId from = 0, to = 0;
+    std::uint32_t sent = 0, received = 0;
+  };
+
   static std::size_t open_size(bool waking) { return waking ? kOpenWakingPerBucket : kOpenQueuedPerBucket; }
 
   Arrival arrival(WorkerId from, const Receive& receive, Nanos delay) const {
     const Timeline& line = lines_[receive.to];
-    Nanos wait = receive.wait;
-    if (wait == kSliceLength) wait = line.start + receive.offset - line.idle_since(receive.phase / 2);
-    return {{from, receive.to, receive.seq, receive.ch},
-            delay,
-            wait,
-            receive.offset,
-            receive.phase,
-            ops_[receive.to][receive.op],
-            receive.waking};
+    const Phase phase = line.phase_of(receive.stretch);
+    Nanos wait = receive.note.wait();
+    if (wait == kSliceLength) wait = line.start + receive.offset - line.idle_since(phase / 2);
+    return {receive.message(from), delay, wait, receive.offset, phase, op_that_takes(receive.to, receive.stretch),
+            receive.note.waking()};
+  }
+
+  OpId op_that_takes(WorkerId to, std::size_t stretch) const { return ops_[to][lines_[to].op_that_takes(stretch)]; }
+
+  // Both ends have left the cache, so they are fetched in loops that can wait for many at once.
+  Records<OpEdge> count_edges() {
+    for (Edge& edge : edges_) edge.sent = lines_[edge.from].sends.stretch[edge.sent];
+    for (Edge& edge : edges_) edge.sent = ops_[edge.from][lines_[edge.from].stretches.op[edge.sent]];
+    for (Edge& edge : edges_) edge.received = op_that_takes(edge.to, edge.received);
+    std::unordered_map<std::uint64_t, std::int64_t> counts;
+    for (const Edge& edge : edges_) counts[from_halves(edge.received, edge.sent)] += edge_stride_;
+    Records<OpEdge> edges;
+    for (const auto& [ops, messages] : counts) edges.push_back({high_half(ops), low_half(ops), messages});
+    keep_first(edges, kMaxEdges, [](const OpEdge& a, const OpEdge& b) {
+      return std::tie(b.messages, a.from, a.to) < std::tie(a.messages, b.from, b.to);
+    });
+    return edges;
   }
 
   void match_all(WorkerId from) {
     sends_.open(lines_[from].sends);
     index_.fill(sends_);
+    const std::vector<std::span<const Receive>> pieces = traffic_.receives(from);
+    std::size_t matched = 0;
+    for (std::size_t i = 0; i < pieces.size(); ++i) {
+      if (matches_.size() < matched + pieces[i].size()) matches_.resize(2 * (matched + pieces[i].size()));
+      matched += match(from, pieces[i], pieces[std::min(i + 1, pieces.size() - 1)].data(), matches_.data() + matched);
+    }
+    links_.offer(from, std::span(matches_).first(matched));
+  }
+
+  // Returns how many it has matched. Meanwhile it brings as many that `follow` into the cache.
+  [[gnu::noinline]] std::size_t match(WorkerId from, std::span<const Receive> receives, const Receive* follow,
+                                      Match* matches) {
+    found_.resize(std::max(found_.size(), receives.size()));
+    std::uint32_t* const found = found_.data();
+    for (std::size_t i = 0; i < receives.size(); ++i) {
+      __builtin_prefetch(follow + i);
+      found[i] = index_.first_like({receives[i].to, receives[i].ch, receives[i].seq});
+    }
     std::size_t matched = 0, until_edge = until_edge_;
-    for (const std::span<const Receive> piece : traffic_.receives(from)) {
-      if (matches_.size() < matched + piece.size()) matches_.resize(2 * (matched + piece.size()));
-      Match* const matches = matches_.data();
-      for (const Receive& receive : piece) {
-        const std::size_t bucket = 2 * (receive.offset / kBucketLength) + receive.waking;
-        const std::uint32_t send = index_.find(sends_, {receive.to, receive.ch, receive.seq});
-        if (send == kNoSend) [[unlikely]] {
-          open_[bucket].add(arrival(from, receive, 0), open_size(receive.waking));
-          continue;
-        }
-        const Offset delay = receive.offset - std::min(receive.offset, sends_.offset(send));
-        if (delay > late_[bucket].delay) [[unlikely]]
-          late_[bucket] = arrival(from, receive, delay);
-        matches[matched++] = {delay, receive.wait, receive.to, receive.waking};
-        if (--until_edge > 0) [[likely]]
-          continue;
-        until_edge = edge_stride_;
-        edges_[std::uint64_t{ops_[from][lines_[from].sends.op[send]]} << 32U | ops_[receive.to][receive.op]] +=
-            edge_stride_;
+    for (std::size_t i = 0; i < receives.size(); ++i) {
+      const Receive& receive = receives[i];
+      const std::uint16_t waking = receive.note.waking();
+      const std::size_t bucket = 2 * (receive.offset / kBucketLength) + waking;
+      const std::uint32_t send = index_.find_from(found[i], sends_, {receive.to, receive.ch, receive.seq});
+      if (send == kNoSend) [[unlikely]] {
+        if (open_[bucket].wants(receive.message(from))) open_[bucket].add(arrival(from, receive, 0), open_size(waking));
+        continue;
       }
+      const Offset delay = receive.offset - std::min(Offset{receive.offset}, sends_.offset(send));
+      if (delay > late_[bucket].delay) [[unlikely]]
+        late_[bucket] = arrival(from, receive, delay);
+      matches[matched++] = {delay, receive.note.wait(), receive.to, waking};
+      if (--until_edge > 0) [[likely]]
+        continue;
+      until_edge = edge_stride_;
+      edges_.push_back({from, receive.to, send, receive.stretch});
     }
     until_edge_ = until_edge;
-    links_.offer(from, std::span(matches_).first(matched));
+    return matched;
   }
 
   std::span<const Timeline> lines_;
@@ -123,8 +151,9 @@ class Stitcher {
   OpenSends sends_;  // of one sender, as are the next two
   SendIndex index_;
   std::vector<Match> matches_;
+  std::vector<std::uint32_t> found_;
   LinkChoice links_;
-  std::unordered_map<std::uint64_t, std::int64_t> edges_;
+  std::vector<Edge> edges_;
   std::array<Arrival, 2 * kBucketsPerSlice> late_;
   std::array<Sample, 2 * kBucketsPerSlice> open_;
 };

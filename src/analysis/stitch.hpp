@@ -4,6 +4,7 @@
 #include <span>
 
 #include "analysis/timeline.hpp"
+#include "analysis/transfers.hpp"
 
 namespace holdup::analysis {
 

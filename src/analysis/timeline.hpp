@@ -1,17 +1,16 @@
-// One worker's slice in the form that the stitch and the walk use. Building it is the engine's loop over every event.
+// One worker's slice in the form that the stitch and the walk use: about four bytes for each event.
 #pragma once
 
-#include <span>
 #include <string>
 #include <vector>
 
 #include "analysis/sends.hpp"
-#include "analysis/transfers.hpp"
+#include "analysis/sequence.hpp"
 #include "segment/segment.hpp"
 
 namespace holdup::analysis {
 
-// A stretch in which the worker was not known to be busy.
+// A time in which the worker was not known to be busy.
 struct Wait {
   enum class Reason : std::uint8_t {
     none,  // stands first in a slice that opens busy
@@ -40,19 +39,29 @@ struct Wait {
   bool work_follows() const { return ending >= Ending::run; }
 };
 
-struct Waits {
-  Packed begin, length, reason, ending, op, peer, ch, seq_low, seq_high;
+// Of a wait with this tag.
+constexpr Wait::Reason reason_of(Tag tag) { return static_cast<Wait::Reason>(tag); }
+static_assert(reason_of(Tag::idle) == Wait::Reason::idle && reason_of(Tag::on) == Wait::Reason::on &&
+              reason_of(Tag::group) == Wait::Reason::group && reason_of(Tag::gap) == Wait::Reason::gap &&
+              reason_of(Tag::ended) == Wait::Reason::ended);
+
+// All of a worker's runs and waits, each of which lasts until the next. The first is a wait, if only of no length.
+struct Stretches {
+  Rising begin;
+  Packed tag, op;
 
   std::size_t size() const { return begin.size(); }
-  Wait operator[](std::size_t wait) const;
-  bool work_follows(std::size_t wait) const { return static_cast<Wait::Ending>(ending[wait]) >= Wait::Ending::run; }
+  Offset end(std::size_t stretch) const { return stretch + 1 < size() ? begin[stretch + 1] : kSliceEnd; }
+  Tag next_tag(std::size_t stretch) const { return stretch + 1 < size() ? Tag{tag[stretch + 1]} : Tag::nothing; }
 };
 
-// From each `begin`, the worker's busy time is spent in that `op`.
-struct Runs {
-  Packed begin, op;
+// What only the waits among them have.
+struct Waits {
+  Rising stretch;
+  Packed peer, ch;
+  PackedWide seq;
 
-  std::size_t size() const { return begin.size(); }
+  std::size_t size() const { return stretch.size(); }
 };
 
 // The worker entered a collective.
@@ -63,29 +72,31 @@ struct Entry {
   Phase phase = 0;
 };
 
-// Operators are numbered as in `ops`. The waits, runs and sends are in an arena.
+// Operators are numbered as in `ops`. The stretches, waits and sends are in an arena.
 struct Timeline {
   Nanos start = 0;  // of the slice
   WorkerSummary summary;
   segment::Names names;
   std::vector<std::string> ops{""};
   Nanos opening_since = 0;  // when the wait or busy period that opens the slice began, from the epoch
-  Waits waits;              // never empty
-  Runs runs;
+  Wait::Reason first_reason = Wait::Reason::none;
+  Stretches stretches;
+  Waits waits;  // never empty
   Sends sends;
   std::vector<Entry> entries;
   std::vector<Start> outputs;
   std::vector<OpUse> uses;  // by operator
 
   static bool busy_in(Phase phase) { return phase % 2 == 1; }
+  Wait wait(std::size_t number) const;
+  bool work_follows(std::size_t wait) const { return is_work(stretches.next_tag(waits.stretch[wait])); }
+  Phase phase_of(std::size_t stretch) const;
   Phase phase_before(Offset offset) const;
   // When the worker last worked before wait number `wait`, from the epoch.
   Nanos idle_since(std::size_t wait) const;
+  // The operator that takes a message which is received in this stretch.
+  OpId op_that_takes(std::size_t stretch) const;
   std::size_t memory_bytes() const;  // outside the arena
 };
-
-// `segments` are all of one worker's in the slice: none, one, or one for each incarnation. Their messages are added to
-// `traffic`. Messages to and from others than its workers are left out.
-Timeline build_timeline(SliceId slice, WorkerId worker, std::span<const Blob> segments, Arena& arena, Traffic& traffic);
 
 }  // namespace holdup::analysis

@@ -59,10 +59,10 @@ class Graph {
   }
 
   std::optional<Place> send_of(const MessageId& message) const {
-    const Sends& sends = line(message.from).sends;
+    const Timeline& sender = line(message.from);
     const std::uint32_t send = finders_[message.from].find(send_id(message));
     if (send == kNoSend) return std::nullopt;
-    return Place{message.from, sends.phase[send], sends.offset[send]};
+    return Place{message.from, sender.phase_of(sender.sends.stretch[send]), sender.sends.offset[send]};
   }
 
   Ruling::Kind ruling(WorkerId worker, Phase phase, WorkerId sender) const {
@@ -105,7 +105,7 @@ class Walker {
     for (const Meter& meter : frontier.meters) {
       const Timeline& line = graph_.line(meter.victim.on);
       if (const Phase phase = line.phase_before(kSliceEnd); Timeline::busy_in(phase)) {
-        meter_work(meter, line.waits[phase / 2], kSliceEnd);
+        meter_work(meter, line.wait(phase / 2), kSliceEnd);
       }
     }
   }
@@ -114,11 +114,11 @@ class Walker {
     const Timeline& line = graph_.line(start.worker);
     const Phase phase = start.phase == kByTime ? line.phase_before(start.offset) : start.phase;
     if (phase / 2 >= line.waits.size() || start.votes == 0) throw Error("a walk starts outside its slice");
-    if (Timeline::busy_in(phase) && (line.runs.size() == 0 || !line.waits.work_follows(phase / 2))) {
+    if (Timeline::busy_in(phase) && !line.work_follows(phase / 2)) {
       throw Error("a walk starts outside its slice");
     }
     // An output at the very end of a wait comes of whatever ended it.
-    const Wait wait = line.waits[phase / 2];
+    const Wait wait = line.wait(phase / 2);
     const Phase from = wait.work_follows() && wait.end == start.offset ? phase | 1U : phase;
     seek_work(to_work_of(start.worker, {Activity::buffered, start.worker}, start.votes), from, start.offset);
   }
@@ -189,14 +189,14 @@ class Walker {
     const WorkerId worker = leg.message.from;
     const Timeline& line = graph_.line(worker);
     while (!Timeline::busy_in(phase)) {
-      const Wait wait = line.waits[phase / 2];
+      const Wait wait = line.wait(phase / 2);
       if (wait.reason == Reason::unborn) return;
       if (wait.reason == Reason::gap) leg = into_gap(worker);
       if (phase == 0 || wait.begin < floor_) return carry(leg, now);
       now = charge(leg, now, wait.begin);
-      phase -= line.waits.work_follows(phase / 2 - 1) ? 1 : 2;
+      phase -= line.work_follows(phase / 2 - 1) ? 1 : 2;
     }
-    const Wait before = line.waits[phase / 2];
+    const Wait before = line.wait(phase / 2);
     if (leg.victim.on == worker) meter_work({leg.victim, leg.votes}, before, now);
     Seat& seat = seats_[{std::min(before.end, now), worker, phase}];
     seat.arrivals.emplace_back(now, leg.votes);
@@ -269,7 +269,7 @@ class Walker {
 
   void follow_cause(const Place& place, std::int64_t votes) {
     const Timeline& line = graph_.line(place.worker);
-    const Wait wait = line.waits[place.phase / 2];
+    const Wait wait = line.wait(place.phase / 2);
     const Victim victim{line.idle_since(place.phase / 2), place.worker, wait.peer, graph_.ops[place.worker][wait.op]};
     if (wait.reason == Reason::none) {
       frontier_.legs.push_back(to_work_of(place.worker, {Activity::buffered, place.worker}, votes));
@@ -309,7 +309,7 @@ class Walker {
     for (int hop = 0; hop < kMaxWaitChain && victim.on < graph_.lines.size(); ++hop) {
       const Timeline& line = graph_.line(victim.on);
       const Phase phase = line.phase_before(place.offset);
-      const Wait wait = line.waits[phase / 2];
+      const Wait wait = line.wait(phase / 2);
       if (!Timeline::busy_in(phase) && (wait.reason == Reason::gap || wait.reason == Reason::unborn)) {
         return stay(place, {Activity::unknown, victim.on}, votes, victim);
       }

@@ -84,14 +84,33 @@ void read_group(Reader& in, Kind kind, const Fields& group, std::size_t ops) {
           "an event names an operator that is not listed");
 }
 
+// With a byte for each event, a vector counts 64 of them at once.
+bool groups_add_up(const EventColumns& events) {
+  constexpr std::size_t kLanes = 64, kRows = 64;
+  std::array<std::uint32_t, kMaxGroups> sizes{};
+  alignas(kLanes) std::array<std::uint8_t, kRows * kLanes> numbers;
+  for (std::span<const std::uint32_t> rest = events.order; !rest.empty();) {
+    const std::size_t count = std::min(rest.size(), numbers.size()), rows = (count + kLanes - 1) / kLanes;
+    std::fill_n(&numbers[(rows - 1) * kLanes], kLanes, UINT8_MAX);
+    std::copy_n(rest.begin(), count, numbers.begin());
+    rest = rest.subspan(count);
+    for (std::size_t group = 0; group < events.groups.size(); ++group) {
+      std::array<std::uint8_t, kLanes> counts{};
+#pragma GCC unroll 4
+      for (std::size_t row = 0; row < rows; ++row) {
+        for (std::size_t lane = 0; lane < kLanes; ++lane)
+          counts[lane] += numbers[row * kLanes + lane] == static_cast<std::uint8_t>(group) ? 1 : 0;
+      }
+      sizes[group] += std::accumulate(counts.begin(), counts.end(), 0U);
+    }
+  }
+  return std::ranges::equal(events.groups, std::span(sizes).first(events.groups.size()), {},
+                            &EventColumns::Group::size);
+}
+
 void check_order(const EventColumns& events) {
   require(column_range<std::uint32_t>(events.order).second < events.groups.size(), "an event is in no group");
-  std::array<std::uint32_t, kMaxGroups> sizes{};
-#pragma GCC unroll 8
-  for (const std::uint32_t number : events.order) ++sizes[number];
-  require(
-      std::ranges::equal(events.groups, std::span(sizes).first(events.groups.size()), {}, &EventColumns::Group::size),
-      "its groups do not add up");
+  require(groups_add_up(events), "its groups do not add up");
   const std::uint64_t last_time =
       std::accumulate(events.fields.gaps.begin(), events.fields.gaps.end(), std::uint64_t{events.first_time});
   require(last_time <= static_cast<std::uint64_t>(kSliceLength - 1) >> events.shift, "an event lies outside the slice");

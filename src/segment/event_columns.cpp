@@ -1,7 +1,8 @@
 #include "segment/event_columns.hpp"
 
 #include <bit>
-#include <vector>
+
+#include "segment/room.hpp"
 
 namespace holdup::segment {
 namespace {
@@ -28,15 +29,10 @@ std::span<EventColumns::Group> room_for_groups(std::size_t count) {
 }  // namespace
 
 EventColumns::EventColumns(std::size_t events) : groups(room_for_groups(0)) {
-  thread_local std::vector<std::uint32_t> narrow;
-  thread_local std::vector<std::uint64_t> wide;
-  if (wide.size() < events) {
-    narrow.resize(4 * events);
-    wide.resize(events);
-  }
-  const auto column = [&](std::size_t number) { return std::span(narrow).subspan(number * events, events); };
-  fields = {column(0), column(1), column(2), std::span(wide).first(events)};
-  order = column(3);
+  thread_local std::array<Room<>, 4> narrow;
+  thread_local Room<std::uint64_t> wide;
+  fields = {narrow[0].take(events), narrow[1].take(events), narrow[2].take(events), wide.take(events)};
+  order = narrow[3].take(events);
 }
 
 EventColumns::EventColumns(std::span<const Event> events) : EventColumns(events.size()) {

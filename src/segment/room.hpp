@@ -1,0 +1,37 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <type_traits>
+
+namespace holdup::segment {
+
+// Scratch memory for loops over columns, which is kept from one use to the next. It starts on a cache line.
+template <class T = std::uint32_t>
+  requires std::is_trivially_copyable_v<T>
+class Room {
+ public:
+  // Loops that work on whole vectors may go this many items past the end.
+  static constexpr std::size_t kSlack = 64;
+
+  // What was taken before is lost.
+  std::span<T> take(std::size_t count) {
+    if ((count + kSlack) * sizeof(T) > lines_ * sizeof(Line)) {
+      lines_ = (count + count / 4 + kSlack) * sizeof(T) / sizeof(Line) + 1;
+      memory_ = std::make_unique<Line[]>(lines_);
+    }
+    return {reinterpret_cast<T*>(memory_.get()), count};
+  }
+
+ private:
+  struct alignas(64) Line {
+    std::byte bytes[64];
+  };
+
+  std::unique_ptr<Line[]> memory_;
+  std::size_t lines_ = 0;
+};
+
+}  // namespace holdup::segment
