@@ -12,7 +12,7 @@ namespace {
 constexpr std::uint64_t kMaxSealedEvents = 3 * kMaxSliceEvents;
 // Windows are gathered until there is one for each thread, or until their segments take this much.
 constexpr std::size_t kBatchBytes = 64 * kMiB;
-// Decoded slices of the horizon are kept up to this size. The older ones are decoded again if need be.
+// Decoded slices of the horizon are kept up to this size. The older ones are loaded and decoded again if need be.
 constexpr std::size_t kDecodedBytes = 64 * kMiB;
 
 }  // namespace
@@ -28,10 +28,10 @@ void check_window(const analysis::WindowSpec& spec, const analysis::WindowSpec* 
   }
 }
 
-Analyzer::Analyzer(Pool& pool, ReportSink sink, std::string previous, Horizon horizon)
+Analyzer::Analyzer(Pool& pool, ReportSink sink, std::string previous, Loader horizon)
     : pool_(pool), sink_(std::move(sink)), previous_(std::move(previous)), horizon_(std::move(horizon)) {}
 
-void Analyzer::add(analysis::SealedWindow window) {
+void Analyzer::add(analysis::SealedWindow window, const Loader& reload) {
   if (last_.workers != 0 && window.spec.generation != last_.generation) {
     flush();
     held_.clear();
@@ -41,7 +41,7 @@ void Analyzer::add(analysis::SealedWindow window) {
   SliceId id = first_slice(window.spec.window);
   for (std::vector<Blob>& segments : window.slices) {
     for (const Blob& segment : segments) pending_bytes_ += segment.size();
-    held_[id++] = {std::move(segments), nullptr};
+    held_[id++] = {std::move(segments), reload, nullptr};
   }
   inquiries_.push_back(std::make_unique<analysis::Inquiry>(window.spec));
   if (inquiries_.size() >= pool_.threads() || pending_bytes_ >= kBatchBytes) flush();
@@ -83,9 +83,10 @@ bool Analyzer::ask_round() {
 }
 
 analysis::Slice& Analyzer::slice(SliceId id) {
-  if (horizon_ && !held_.contains(id)) held_[id].segments = horizon_(id);
+  if (horizon_ && !held_.contains(id)) held_[id].load = horizon_;
   Held& held = held_[id];
   if (held.slice) return *held.slice;
+  if (held.load && held.segments.empty()) held.segments = held.load(id);
   std::uint64_t events = 0;
   for (const Blob& bytes : held.segments) events += segment::decoded_events(bytes.view());
   if (events > kMaxSealedEvents) {
@@ -101,6 +102,7 @@ void Analyzer::forget() {
   std::size_t bytes = 0;
   for (auto& [id, held] : held_ | std::views::reverse) {
     if (bytes > kDecodedBytes) held.slice.reset();
+    if (held.load) held.segments = {};
     if (held.slice) bytes += held.slice->memory_bytes();
   }
 }

@@ -17,23 +17,25 @@ using ReportSink = std::function<void(const std::string& report)>;
 void check_window(const analysis::WindowSpec& spec, const analysis::WindowSpec* previous);
 
 // Runs the engine in this process: windows in, reports out, in order. Several windows are analysed side by side, so a
-// report may come after later windows have been added. It holds those and the horizon behind them. Not thread-safe.
+// report may come after later windows have been added. It holds those, and as much of the horizon behind them as cannot
+// be loaded again. Not thread-safe.
 class Analyzer {
  public:
-  // The segments of a slice that lies before the first window. It is called at most once for each.
-  using Horizon = std::function<std::vector<Blob>(SliceId)>;
+  // Gives a slice's segments, as often as it is asked.
+  using Loader = std::function<std::vector<Blob>(SliceId)>;
 
   // `previous` is the report before the first. Without `horizon`, the slices before the first window are empty.
-  Analyzer(Pool& pool, ReportSink sink, std::string previous = {}, Horizon horizon = {});
+  Analyzer(Pool& pool, ReportSink sink, std::string previous = {}, Loader horizon = {});
 
-  // Windows come in the order of their reports.
-  void add(analysis::SealedWindow window);
+  // Windows come in the order of their reports. If `reload` can give this one's slices again, they are not held.
+  void add(analysis::SealedWindow window, const Loader& reload = {});
   // Gives the reports of all the windows added so far.
   void flush();
 
  private:
   struct Held {
-    std::vector<Blob> segments;
+    std::vector<Blob> segments;  // unless they have been left to `load`
+    Loader load;
     std::unique_ptr<analysis::Slice> slice;  // made when it is asked about
   };
 
@@ -44,7 +46,7 @@ class Analyzer {
   Pool& pool_;
   ReportSink sink_;
   std::string previous_;
-  Horizon horizon_;
+  Loader horizon_;
   analysis::WindowSpec last_;  // of the last window added
   std::map<SliceId, Held> held_;
   std::vector<std::unique_ptr<analysis::Inquiry>> inquiries_;

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <deque>
+#include <ranges>
 
 #include "base/hash.hpp"
 #include "base/limits.hpp"
@@ -75,15 +76,22 @@ BundleReader::BundleReader(Input& input, ByteSink copy) : input_(input), copy_(s
     throw Error(fmt::format("{} is a bundle of version {}, and this holdup reads version {}", input_.name(), version,
                             kBundleVersion));
   }
-  if (read(previous_) != BundleRecord::previous) damaged("its first record is of the wrong type");
+  const auto [type, payload] = read();
+  if (type != BundleRecord::previous) damaged("its first record is of the wrong type");
+  previous_ = payload.view();
 }
 
 std::optional<BundledWindow> BundleReader::next() {
   std::vector<Blob> segments;
+  const auto known = std::make_shared<KnownSlices>();
   for (;;) {
-    std::string payload;
-    const BundleRecord type = read(payload);
-    if (type == BundleRecord::window) return close_window(payload, segments);
+    const std::uint64_t seed = checksum_;
+    auto [type, payload] = read();
+    if (type == BundleRecord::window) {
+      BundledWindow window = close_window(payload.view(), segments);
+      if (input_.can_read_again()) window.reload = [this, known](SliceId slice) { return load(*known, slice); };
+      return window;
+    }
     if (type == BundleRecord::end) {
       if (char extra = 0; !segments.empty() || input_.read(&extra, 1) != 0) damaged("there is data after its end");
       return std::nullopt;
@@ -91,12 +99,51 @@ std::optional<BundledWindow> BundleReader::next() {
     if (type != BundleRecord::segment && type != BundleRecord::horizon) damaged("a record is of the wrong type");
     SliceId slice = 0;
     try {
-      slice = segment::verify(payload).slice;
+      slice = segment::verify(payload.view()).slice;
     } catch (const Error& error) {
       damaged(error.what());
     }
-    (type == BundleRecord::segment ? segments : horizon_[slice]).emplace_back(std::move(payload));
+    (type == BundleRecord::segment ? *known : horizon_)[slice].push_back({bytes_read_ - payload.size(), payload.size(),
+                                                                          seed, checksum_, type,
+                                                                          input_.can_read_again() ? Blob() : payload});
+    if (type == BundleRecord::segment) segments.push_back(std::move(payload));
   }
+}
+
+std::vector<SliceId> BundleReader::horizon() const {
+  const auto slices = std::views::keys(horizon_);
+  return {slices.begin(), slices.end()};
+}
+
+std::vector<Blob> BundleReader::load_horizon(SliceId slice) { return load(horizon_, slice); }
+
+std::vector<Blob> BundleReader::load(const KnownSlices& slices, SliceId slice) {
+  const auto found = slices.find(slice);
+  if (found == slices.end()) return {};
+  std::vector<Blob> segments;
+  for (const Known& known : found->second) {
+    segments.push_back(known.bytes.size() > 0 ? known.bytes : read_again(known));
+  }
+  return segments;
+}
+
+Blob BundleReader::read_again(const Known& known) {
+  const auto [bytes, into] = take_room(known.size);
+  if (input_.read_again(known.position, into, known.size) != known.size ||
+      chained(known.seed, known.type, bytes.view()) != known.checksum) {
+    throw Error(fmt::format("{} changed while it was being read", input_.name()));
+  }
+  return bytes;
+}
+
+// Fresh memory is slow to touch, so records go into an arena's pages, which come back as their last record is dropped.
+std::pair<Blob, char*> BundleReader::take_room(std::size_t size) {
+  if (size > room_.size()) {
+    page_ = std::make_shared<analysis::Arena>();
+    room_ = page_->take<char>(std::max(size, analysis::Arena::kPageBytes));
+  }
+  char* const first = std::exchange(room_, room_.subspan(size)).data();
+  return {Blob(page_, {first, size}), first};
 }
 
 BundledWindow BundleReader::close_window(std::string_view payload, const std::vector<Blob>& segments) {
@@ -119,15 +166,15 @@ BundledWindow BundleReader::close_window(std::string_view payload, const std::ve
   return window;
 }
 
-BundleRecord BundleReader::read(std::string& payload) {
+std::pair<BundleRecord, Blob> BundleReader::read() {
   RecordHead head{};
   read_exactly(&head, sizeof head);
   if (head.size > kMaxFrameBytes) damaged("a record is too large");
-  payload.resize(head.size);
-  read_exactly(payload.data(), payload.size());
-  checksum_ = chained(checksum_, head.type, payload);
+  const auto [payload, into] = take_room(head.size);
+  read_exactly(into, payload.size());
+  checksum_ = chained(checksum_, head.type, payload.view());
   if (checksum_ != head.checksum) damaged("a checksum does not match");
-  return head.type;
+  return {BundleRecord{head.type}, payload};
 }
 
 void BundleReader::read_exactly(void* into, std::size_t size) {
@@ -147,14 +194,10 @@ void replay(BundleReader& bundle, Pool& pool, const ReplaySink& sink) {
     sink(report, published.front());
     published.pop_front();
   };
-  const auto horizon = [&](SliceId slice) {
-    const auto found = bundle.horizon().find(slice);
-    return found == bundle.horizon().end() ? std::vector<Blob>() : found->second;
-  };
-  Analyzer analyzer(pool, compare, bundle.previous(), horizon);
+  Analyzer analyzer(pool, compare, bundle.previous(), [&](SliceId slice) { return bundle.load_horizon(slice); });
   while (std::optional<BundledWindow> window = bundle.next()) {
     published.push_back(std::move(window->report));
-    analyzer.add(std::move(window->sealed));
+    analyzer.add(std::move(window->sealed), window->reload);
   }
   analyzer.flush();
 }

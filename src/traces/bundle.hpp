@@ -1,7 +1,9 @@
 // A bundle: a run of published reports, with everything that is needed to compute them again, in one file.
 //
 // It is written and read in one pass, so it can be streamed, and neither side holds more than a window and its
-// horizon. After the eight bytes of kBundleMagic and a 32-bit version comes a sequence of records:
+// horizon. The reader of a plain file does not hold the horizon either, but reads again what is asked for.
+//
+// After the eight bytes of kBundleMagic and a 32-bit version comes a sequence of records:
 //
 //   type (8 bits) | size (32) | checksum (64) | payload                                  integers are little-endian
 //
@@ -19,6 +21,7 @@
 #include <map>
 #include <optional>
 
+#include "analysis/arena.hpp"
 #include "traces/analyzer.hpp"
 #include "traces/input.hpp"
 
@@ -55,7 +58,8 @@ class BundleWriter {
 
 struct BundledWindow {
   analysis::SealedWindow sealed;
-  std::string report;  // as it was published
+  std::string report;       // as it was published
+  Analyzer::Loader reload;  // reads a slice of it again, while the reader lives; empty unless the input is a plain file
 };
 
 // Throws Error, naming the file and the cause, if the input is not a whole and undamaged bundle. Not thread-safe.
@@ -71,10 +75,24 @@ class BundleReader {
   WindowId first_window() const { return first_window_; }
   const std::optional<analysis::WindowSpec>& last() const { return last_; }
   // The slices from before the first window that have been read so far.
-  const std::map<SliceId, std::vector<Blob>>& horizon() const { return horizon_; }
+  std::vector<SliceId> horizon() const;
+  // None, if it is not one of those.
+  std::vector<Blob> load_horizon(SliceId slice);
 
  private:
-  BundleRecord read(std::string& payload);
+  // A segment that has been read and verified.
+  struct Known {
+    std::uint64_t position = 0, size = 0;
+    std::uint64_t seed = 0, checksum = 0;  // of the record before its own, and of its own
+    BundleRecord type = BundleRecord::segment;
+    Blob bytes;  // only if it cannot be read again
+  };
+  using KnownSlices = std::map<SliceId, std::vector<Known>>;
+
+  std::pair<BundleRecord, Blob> read();
+  Blob read_again(const Known& known);
+  std::pair<Blob, char*> take_room(std::size_t size);
+  std::vector<Blob> load(const KnownSlices& slices, SliceId slice);
   void read_exactly(void* into, std::size_t size);
   BundledWindow close_window(std::string_view payload, const std::vector<Blob>& segments);
   [[noreturn]] void damaged(std::string_view cause) const;
@@ -84,7 +102,9 @@ class BundleReader {
   WindowId first_window_ = 0;
   std::uint64_t checksum_ = 0, bytes_read_ = 0;
   std::string previous_;
-  std::map<SliceId, std::vector<Blob>> horizon_;
+  KnownSlices horizon_;
+  std::shared_ptr<analysis::Arena> page_;  // that records are read into
+  std::span<char> room_;                   // what is left of it
   std::optional<analysis::WindowSpec> last_;
 };
 

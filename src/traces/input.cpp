@@ -24,11 +24,21 @@ int open_for_reading(const std::string& path) {
 
 Input::Input(const std::string& path) : Input(open_for_reading(path), path == "-" ? "standard input" : path) {}
 
-Input::Input(int descriptor, std::string name) : name_(std::move(name)), file_(gzdopen(descriptor, "rb"), gzclose) {
+Input::Input(int descriptor, std::string name)
+    : name_(std::move(name)), file_(gzdopen(descriptor, "rb"), gzclose), descriptor_(descriptor) {
   if (!file_) throw Error(fmt::format("cannot read {}", name_));
   gzbuffer(file_.get(), 64 * kKiB);
   struct stat status {};
   if (fstat(descriptor, &status) == 0 && S_ISREG(status.st_mode)) file_bytes_ = status.st_size;
+  first_byte_ = lseek(descriptor, 0, SEEK_CUR);
+}
+
+bool Input::can_read_again() const { return file_bytes_ > 0 && gzdirect(file_.get()) != 0; }
+
+std::size_t Input::read_again(std::uint64_t position, char* into, std::size_t size) const {
+  const ssize_t got = pread(descriptor_, into, size, first_byte_ + static_cast<off_t>(position));
+  if (got < 0) throw Error(fmt::format("cannot read {}: {}", name_, std::strerror(errno)));
+  return got;
 }
 
 std::size_t Input::read(char* into, std::size_t size) {

@@ -13,7 +13,7 @@ namespace holdup::traces {
 // Takes the next bytes of a file or a response. What it throws stops the writer.
 using ByteSink = std::function<void(std::string_view)>;
 
-// A file or standard input ("-"), read once from start to end, and unpacked if it is gzip. Failures are thrown as
+// A file or standard input ("-"), read from start to end, and unpacked if it is gzip. Failures are thrown as
 // Error, with the file's name.
 class Input {
  public:
@@ -26,6 +26,11 @@ class Input {
   // Whether the unread bytes begin with `prefix`. They stay unread.
   bool starts_with(std::string_view prefix);
 
+  // Whether it is a plain file, and so `read_again` works.
+  bool can_read_again() const;
+  // Like `read`, from `position` bytes after the first that was read. It does not move the place of the next `read`.
+  std::size_t read_again(std::uint64_t position, char* into, std::size_t size) const;
+
   const std::string& name() const { return name_; }
   // How much of the file has been read, from 0 to 1. Always 0 for a pipe.
   double fraction_read() const;
@@ -35,7 +40,8 @@ class Input {
 
   std::string name_;
   std::unique_ptr<gzFile_s, int (*)(gzFile_s*)> file_;
-  std::int64_t file_bytes_ = 0;
+  int descriptor_;  // which `file_` closes
+  std::int64_t file_bytes_ = 0, first_byte_ = 0;
   std::string peeked_;
 };
 

@@ -142,8 +142,8 @@ void write_jsonl(BundleReader& bundle, const ByteSink& sink) {
   for (std::uint32_t generation = 0; const std::optional<BundledWindow> window = bundle.next();) {
     if (std::exchange(generation, window->sealed.spec.generation) != window->sealed.spec.generation) writer.finish();
     sink(window_note(window->sealed.spec));
-    for (const auto& [slice, segments] : bundle.horizon()) {
-      if (horizon_written.insert(slice).second) writer.add(segments);
+    for (const SliceId slice : bundle.horizon()) {
+      if (horizon_written.insert(slice).second) writer.add(bundle.load_horizon(slice));
     }
     for (const std::vector<Blob>& segments : window->sealed.slices) writer.add(segments);
   }

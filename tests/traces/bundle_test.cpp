@@ -75,7 +75,7 @@ TEST(Bundle, KeepsTheHorizonOnlyAsFarBackAsAsked) {
     Pool pool(1);
     bool same = true;
     replay(reader, pool, [&](const auto& recomputed, const auto& published) { same &= recomputed == published; });
-    EXPECT_EQ(reader.horizon().begin()->first, reach);
+    EXPECT_EQ(reader.horizon().front(), reach);
     return same;
   };
   EXPECT_TRUE(replays(send));
