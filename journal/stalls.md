@@ -13,6 +13,7 @@ sound; twelve fresh ones had 101, in 7 of 250 dead links, and a stall's wrong an
 | A butterfly | A quick partner sends the next round's message before the slow one sends this round's. It is older, and not yet wanted. |
 | Credits | The job ran on for over a second after its link died. The audit looked one window behind the waits, so the lost message was out of sight, or tied with others at the edge. |
 | A rendezvous | Two workers wait on the same idle one, and the grants are not events. The one that waited longer was merely early. |
+| The same, with a lost message | A third worker's wait was older than the message by 0.4 ms. It now yields if the idle worker is due to hear from somebody else. |
 | A tree of 100 | No more than 32 receivers were audited, and at a standstill nothing singles out the right one. |
 
 ## The design

@@ -67,7 +67,8 @@ windows to 2, and the rest took longer:
 One wrong turn: placing every move by the links that it slowed. In a trace's last stretch a slow link may be the only one heard,
 and the harmless move that this causes was carried back to the fault's onset. Only a step with an early message is placed so.
 
-The second and the last came from stepping the real recordings at random, not from the simulator.
+The second and the last came from stepping the real recordings at random, not from the simulator. Of 209 such steps, two still
+give a wrong slow link: for 8 windows in a training job, which we have not traced, and for 5 where the step equals a real delay.
 
 ## What cannot be known
 

@@ -247,13 +247,15 @@ class StallJudge {
     return finding;
   }
 
-  // Whichever came first, unless the worker that is waited on lacks a message itself.
+  // Whichever came first, unless the worker that is waited on lacks a message itself, or has another's turn to see to.
   std::optional<Finding> dead_link() const {
     std::optional<Finding> message = undelivered();
     std::optional<Finding> wait = unanswered_wait();
     if (!message || !wait) return message ? message : wait;
     const bool older = message->evidence.front().value >= wait->evidence.front().value;
-    return older || message->culprit.to == wait->culprit.worker ? message : wait;
+    const auto due = now_.arrears.due.find(wait->witness);
+    const bool out_of_turn = due != now_.arrears.due.end() && due->second != wait->witness_to;
+    return older || out_of_turn || message->culprit.to == wait->culprit.worker ? message : wait;
   }
 
   // Each crew's likeliest message is judged, and no other: those behind it may have been left aside because of it.

@@ -132,6 +132,19 @@ TEST(Stall, TheIdleWorkerOfARendezvousShowsWhomItHasAnswered) {
   for (const int window : {4, 8}) EXPECT_EQ(named(all[window]), "stalled 0>1");
 }
 
+TEST(Stall, AWaitThatIsOutOfTurnYieldsToALostMessage) {
+  Script script(3);
+  for (WorkerId id = 0; id < 3; ++id) script.wait(id, 0);
+  for (Nanos step = ms(100); step < ms(3000); step += ms(100)) {
+    hand_over(script, 0, step, 1, step);
+    hand_over(script, 1, step + ms(10), 0, step + ms(10));
+    hand_over(script, 2, step + ms(20), 0, step + ms(20));
+  }
+  script.add(2, ms(2950), Kind::wait_on, 0);
+  hand_over(script, 0, ms(3000), 1, kLost);
+  EXPECT_EQ(named(reports(script, 7)[6]), "stalled 0>1");
+}
+
 TEST(Stall, AMessageHasTwoOfItsLinksOwnStepsToArrive) {
   Script script(4);
   // A step takes 2.8 s, of which its longest run is 2 s. In the fifth, one message takes 5.3 s.
