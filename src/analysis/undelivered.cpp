@@ -159,9 +159,15 @@ Arrears carry_arrears(const Observation& seen, const Arrears& before) {
   }
   keep_likeliest(arrears.messages);
 
+  // Only the turns of workers that others have waited on longest are kept.
+  std::vector<std::pair<Nanos, WorkerId>> waits;
   for (const WorkerFacts& worker : seen.workers) {
-    const WorkerId on = worker.last().peer;
-    if (worker.last().activity != segment::Activity::wait_on || arrears.due.size() == kMaxDue) continue;
+    const WorkerSummary& last = worker.last();
+    const bool is_known = before.due.contains(last.peer) || seen.arrears.due.contains(last.peer);
+    if (last.activity == segment::Activity::wait_on && is_known) waits.emplace_back(last.period_since, last.peer);
+  }
+  keep_first(waits, kMaxDue, std::less());
+  for (const auto& [since, on] : waits) {
     if (before.due.contains(on) && takes_nothing(seen.workers.at(on))) {
       arrears.due[on] = before.due.at(on);
     } else if (seen.arrears.due.contains(on)) {
