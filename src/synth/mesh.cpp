@@ -23,6 +23,7 @@ constexpr Nanos kPatience = 300 * kSecond;
 constexpr timeval kCallTimeout{.tv_sec = 1};
 constexpr Nanos kRetryGap = 100 * kMillisecond;
 constexpr std::size_t kSpareDescriptors = 64;
+constexpr int kClockProbes = 3;
 
 struct Hello {
   std::uint64_t settings = 0;  // a hash of those that all processes must share
@@ -30,6 +31,8 @@ struct Hello {
 };
 
 struct Stopped {};
+
+Error left_early(WorkerId worker) { return Error{fmt::format("worker {} left before the start", worker)}; }
 
 // Worker 0 starts the job, and so reaches everyone.
 bool are_connected(WorkerId a, WorkerId b) { return a == 0 || b == 0 || are_neighbours(a, b); }
@@ -110,6 +113,10 @@ class MeshBuilder {
     }
     for (Member& member : members) accept_all(member);
 
+    if (members.front().worker != 0) {
+      for (const Member& member : members) tell_time(member);
+    }
+
     Mesh mesh;
     for (Member& member : members) {
       mesh.terms = member.worker == 0 ? announce(member, record_ps) : await_terms(member);
@@ -178,17 +185,43 @@ class MeshBuilder {
     member.listener = Descriptor();
   }
 
-  Terms announce(const Member& member, std::uint64_t record_ps) const {
-    const Terms terms{unix_now() + 100 * kMillisecond + 2 * kMillisecond * settings_.workers, record_ps};
-    for (WorkerId to = 1; to < settings_.workers; ++to) {
-      if (!send_value(member.sockets[to], terms)) throw Error(fmt::format("worker {} left before the start", to));
+  // How far a worker's clock is ahead of worker 0's, by the quickest of a few round trips.
+  Nanos ask_time(const Member& member, WorkerId worker) const {
+    std::pair<Nanos, Nanos> quickest{kForever, 0};
+    for (int probe = 0; probe < kClockProbes; ++probe) {
+      const Nanos sent = unix_now();
+      Nanos told = 0;
+      if (!send_value(member.sockets[worker], sent) || !receive(member.sockets[worker], told, worker)) {
+        throw left_early(worker);
+      }
+      const Nanos trip = unix_now() - sent;
+      quickest = std::min(quickest, {trip, told - sent - trip / 2});
     }
-    return terms;
+    return quickest.second;
+  }
+
+  void tell_time(const Member& member) const {
+    for (int probe = 0; probe < kClockProbes; ++probe) {
+      Nanos asked = 0;
+      if (!receive(member.sockets[0], asked, 0) || !send_value(member.sockets[0], unix_now())) throw left_early(0);
+    }
+  }
+
+  Terms announce(const Member& member, std::uint64_t record_ps) const {
+    std::vector<Nanos> ahead(settings_.workers);
+    for (WorkerId to = 1; to < settings_.workers; ++to) {
+      if (!std::ranges::binary_search(settings_.own, to)) ahead[to] = ask_time(member, to);
+    }
+    const Nanos start = unix_now() + 100 * kMillisecond + 2 * kMillisecond * settings_.workers;
+    for (WorkerId to = 1; to < settings_.workers; ++to) {
+      if (!send_value(member.sockets[to], Terms{start, ahead[to], record_ps})) throw left_early(to);
+    }
+    return {start, 0, record_ps};
   }
 
   Terms await_terms(const Member& member) const {
     Terms terms;
-    if (!receive(member.sockets[0], terms, 0)) throw Error("worker 0 left before the start");
+    if (!receive(member.sockets[0], terms, 0)) throw left_early(0);
     return terms;
   }
 

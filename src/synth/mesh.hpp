@@ -19,7 +19,8 @@ struct Placement {
 
 // What worker 0 decides for all, so that machines of different sizes run the same job.
 struct Terms {
-  Nanos start = 0;              // Unix time; it also names the run
+  Nanos start = 0;              // Unix time, by worker 0's clock; it also names the run
+  Nanos clock_ahead = 0;        // the receiver's, of that one
   std::uint64_t record_ps = 0;  // the CPU time that a record takes, in picoseconds
 };
 

@@ -62,7 +62,7 @@ Worker::Worker(const Settings& settings, const Terms& terms, WorkerId id, Links&
   ends_[by_merchant].links = ends_[by_card].links;
 }
 
-Nanos Worker::now() const { return unix_now() - terms_.start; }
+Nanos Worker::now() const { return unix_now() - terms_.clock_ahead - terms_.start; }
 
 Outcome Worker::run() {
   while (!stop_ && now() < 0) sleep_for(std::min(-now(), kStopCheckGap));
