@@ -148,9 +148,9 @@ Balances audit(const Audit& question, std::span<const std::vector<Blob>> segment
       balance.last_received = std::max(balance.last_received, event.value);
     });
   }
-  OpenSends sends;
+  OpenSends::Rooms rooms;
   for (WorkerId from = 0; from < senders.size(); ++from) {
-    sends.open(senders[from].sends);
+    const OpenSends sends(senders[from].sends, rooms);
     for (std::size_t i = 0; i < sends.size(); ++i) {
       const SendId send = sends.id(i);
       if (!books.covers(send.to)) continue;

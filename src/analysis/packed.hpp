@@ -48,6 +48,7 @@ class Packed : public PackedRows {
 
   std::uint32_t operator[](std::size_t i) const { return read(row(i / kLanes), i % kLanes); }
   std::span<const std::uint32_t> unpack(Room<>& room) const;
+  std::uint32_t width() const { return width_; }
 
  private:
   Row row(std::uint32_t number) const { return {least_, number * width_, width_}; }

@@ -23,40 +23,43 @@ std::size_t find_from(std::span<const std::uint32_t> numbers, std::size_t from, 
 
 }  // namespace
 
-void OpenSends::open(const Sends& sends) {
-  to_ = sends.to.unpack(rooms_[0]);
-  ch_ = sends.ch.unpack(rooms_[1]);
-  seq_low_ = sends.seq.low.unpack(rooms_[2]);
-  seq_high_ = sends.seq.high.unpack(rooms_[3]);
-  offset_ = sends.offset.unpack(rooms_[4]);
-}
+OpenSends::OpenSends(const Sends& sends, Rooms& rooms)
+    : size_(sends.size()),
+      to_(sends.to.unpack(rooms[0]).data()),
+      ch_(sends.ch.unpack(rooms[1]).data()),
+      seq_low_(sends.seq.low.unpack(rooms[2]).data()),
+      seq_high_(sends.seq.high.unpack(rooms[3]).data()),
+      offset_(sends.offset.unpack(rooms[4]).data()) {}
 
-void SendIndex::fill(const OpenSends& sends) {
-  shift_ = std::countl_zero(static_cast<std::uint32_t>(2 * sends.size() + 1));
-  nexts_.resize(std::max(nexts_.size(), sends.size()));
-  segment::with_best_instructions([&, shift = shift_, nexts = nexts_.data(), size = sends.size()] {
-    firsts_.assign((UINT32_MAX >> shift) + 1, kNoSend);
-    std::uint32_t* const firsts = firsts_.data();
+SendIndex::SendIndex(const OpenSends& sends, std::size_t chains_per_send, Room<>& room)
+    : shift_(std::countl_zero(static_cast<std::uint32_t>(chains_per_send * sends.size() + 1))) {
+  const std::size_t chains = (UINT32_MAX >> shift_) + 1;
+  firsts_ = room.take(chains + sends.size()).data();
+  nexts_ = firsts_ + chains;
+  segment::with_best_instructions([sends, chains, shift = shift_, firsts = firsts_, nexts = nexts_] {
+    std::fill_n(firsts, chains, kNoSend);
 #pragma GCC ivdep
-    for (std::size_t send = 0; send < size; ++send) nexts[send] = chain_of(sends.id(send), shift);
+    for (std::size_t send = 0; send < sends.size(); ++send) nexts[send] = chain_of(sends.id(send), shift);
 #pragma GCC unroll 4
-    for (std::size_t send = size; send-- > 0;) nexts[send] = std::exchange(firsts[nexts[send]], send);
+    for (std::size_t send = sends.size(); send-- > 0;) nexts[send] = std::exchange(firsts[nexts[send]], send);
   });
 }
 
 std::uint32_t SendFinder::find(const SendId& id) {
   const Sends& sends = *sends_;
   if (!index_ && effort_ > kScansPerIndex * sends.size()) {
-    OpenSends open;
-    open.open(sends);
-    index_.emplace().fill(open);
+    thread_local OpenSends::Rooms rooms;
+    index_.emplace(OpenSends(sends, rooms), 1, index_room_);
   }
-  if (index_) return index_->find(sends, id);
+  if (index_) return index_->find_from(index_->first_like(id), sends, id);
   effort_ += sends.size();
   thread_local Room<> room;
-  const std::span<const WorkerId> to = sends.to.unpack(room);
-  for (std::size_t send = 0; (send = find_from(to, send, id.to)) < sends.size(); ++send) {
-    if (sends.seq.low[send] == low_half(id.seq) && sends.id(send) == id) return send;
+  // The wider column is likely to tell more of them apart.
+  const bool by_seq = sends.seq.low.width() > sends.to.width();
+  const std::span<const std::uint32_t> column = (by_seq ? sends.seq.low : sends.to).unpack(room);
+  const std::uint32_t wanted = by_seq ? low_half(id.seq) : id.to;
+  for (std::size_t send = 0; (send = find_from(column, send, wanted)) < sends.size(); ++send) {
+    if (sends.is(send, id)) return send;
     effort_ += kScansPerIndex;
   }
   return kNoSend;

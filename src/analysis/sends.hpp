@@ -16,8 +16,6 @@ struct SendId {
   WorkerId to = 0;
   std::uint32_t ch = 0;
   std::uint64_t seq = 0;
-
-  bool operator==(const SendId&) const = default;
 };
 
 constexpr SendId send_id(const MessageId& message) {
@@ -31,36 +29,46 @@ struct Sends {
   Rising offset, stretch;
 
   std::size_t size() const { return to.size(); }
-  SendId id(std::size_t send) const { return {to[send], ch[send], seq[send]}; }
+  bool is(std::size_t send, const SendId& id) const {
+    return to[send] == id.to && seq[send] == id.seq && ch[send] == id.ch;
+  }
 };
 
 inline constexpr std::uint32_t kNoSend = UINT32_MAX;
 
-// One worker's sends at a time, unpacked for many questions. It keeps its memory for the next worker's.
+// A worker's sends, unpacked for many questions.
 class OpenSends {
  public:
-  void open(const Sends& sends);
+  using Rooms = std::array<Room<>, 5>;
 
-  std::size_t size() const { return to_.size(); }
+  // It lasts until the rooms are next used.
+  OpenSends(const Sends& sends, Rooms& rooms);
+
+  std::size_t size() const { return size_; }
   SendId id(std::size_t send) const { return {to_[send], ch_[send], from_halves(seq_low_[send], seq_high_[send])}; }
+  bool is(std::size_t send, const SendId& id) const {
+    return ((to_[send] ^ id.to) | (ch_[send] ^ id.ch) | (seq_low_[send] ^ low_half(id.seq)) |
+            (seq_high_[send] ^ high_half(id.seq))) == 0;
+  }
   Offset offset(std::size_t send) const { return offset_[send]; }
 
  private:
-  std::array<Room<>, 5> rooms_;
-  std::span<const std::uint32_t> to_, ch_, seq_low_, seq_high_, offset_;
+  std::size_t size_;
+  const std::uint32_t *to_, *ch_, *seq_low_, *seq_high_, *offset_;
 };
 
-// A hash table of one worker's sends. It keeps its memory for the next worker's.
+// A hash table of a worker's sends.
 class SendIndex {
  public:
-  void fill(const OpenSends& sends);
+  // It lasts until the room is next used. More chains are shorter, but take four to eight bytes each.
+  SendIndex(const OpenSends& sends, std::size_t chains_per_send, Room<>& room);
 
-  // The number of the first with this identity, or kNoSend. `sends` are those that it was filled with, open or not.
-  std::uint32_t find(const auto& sends, const SendId& id) const { return find_from(first_like(id), sends, id); }
-  // The same, in two steps.
+  // A search is in two steps, so that the first steps of many can overlap.
   std::uint32_t first_like(const SendId& id) const { return firsts_[chain_of(id, shift_)]; }
+  // The number of the first send with this identity, or kNoSend. `sends` are the same ones, open or not.
   std::uint32_t find_from(std::uint32_t send, const auto& sends, const SendId& id) const {
-    while (send != kNoSend && sends.id(send) != id) send = nexts_[send];
+    while (send != kNoSend && !sends.is(send, id)) [[unlikely]]
+      send = nexts_[send];
     return send;
   }
 
@@ -71,8 +79,8 @@ class SendIndex {
            shift;
   }
 
-  unsigned shift_ = 0;
-  std::vector<std::uint32_t> firsts_, nexts_;
+  unsigned shift_;
+  std::uint32_t *firsts_, *nexts_;
 };
 
 // Finds a few of one worker's sends by scanning them, and many by an index, which is worth making only then.
@@ -85,6 +93,7 @@ class SendFinder {
  private:
   const Sends* sends_;
   std::size_t effort_ = 0;  // of the scans so far, in sends passed
+  Room<> index_room_;
   std::optional<SendIndex> index_;
 };
 

@@ -207,6 +207,7 @@ void Sequence::number_stretches(std::uint32_t number) {
 std::span<std::uint32_t> Sequence::pick(Set set, std::span<const std::uint32_t> column, Room<>& room,
                                         std::size_t before) const {
   const std::span<std::uint32_t> picked = room.take(before + sizes_[set]);
+  if (sizes_[set] == 0) return picked;
   (segment::use_vectors() ? pick_by_vectors : pick_plainly)(sets_[set], column.data(), picked.data() + before);
   return picked;
 }

@@ -14,6 +14,8 @@ constexpr std::size_t kOpenWakingPerBucket = 128, kOpenQueuedPerBucket = 32;
 constexpr std::size_t kMaxEdges = 256;
 // Edges between operators are counted from about this many receives.
 constexpr std::size_t kEdgeSample = 16384;
+// With fewer, most of the time goes to wrong guesses at where a chain ends.
+constexpr std::size_t kChainsPerSend = 4;
 
 // Keeps the arrivals whose hashes are lowest: a sample that favours no link and no order.
 class Sample {
@@ -41,24 +43,42 @@ class Sample {
   std::uint32_t limit_ = ~std::uint32_t{0};
 };
 
-std::size_t count_receives(const Traffic& traffic) {
+std::size_t total_size(std::span<const std::span<const Receive>> pieces) {
   std::size_t count = 0;
-  for (WorkerId from = 0; from < traffic.workers(); ++from) {
-    for (const std::span<const Receive> piece : traffic.receives(from)) count += piece.size();
-  }
+  for (const std::span<const Receive> piece : pieces) count += piece.size();
   return count;
 }
 
+std::size_t count_receives(const Traffic& traffic) {
+  std::size_t count = 0;
+  for (WorkerId from = 0; from < traffic.workers(); ++from) count += total_size(traffic.receives(from));
+  return count;
+}
+
+// Waking receives and the others have buckets of their own.
+std::size_t bucket_of(const Receive& receive) { return 2 * (receive.offset / kBucketLength) + receive.note.waking(); }
+
+// A thread's memory for one sender at a time.
+struct Rooms {
+  OpenSends::Rooms sends;
+  Room<> index, guesses;
+  Room<Match> matches;
+};
+
 class Stitcher {
  public:
-  Stitcher(std::span<const Timeline> lines, const OpNumbers& ops, const Traffic& traffic)
-      : lines_(lines), ops_(ops), traffic_(traffic), edge_stride_(1 + count_receives(traffic) / kEdgeSample) {}
+  Stitcher(std::span<const Timeline> lines, const OpNumbers& ops, const Traffic& traffic, Rooms& rooms)
+      : lines_(lines),
+        ops_(ops),
+        traffic_(traffic),
+        edge_stride_(1 + count_receives(traffic) / kEdgeSample),
+        rooms_(rooms) {}
 
   void run(Survey& survey) {
     for (WorkerId from = 0; from < lines_.size(); ++from) match_all(from);
     links_.finish(survey);
     for (std::size_t i = 0; i < late_.size(); ++i) {
-      if (late_[i].delay > 0) survey.late.push_back(late_[i]);
+      if (late_delays_[i] > 0) survey.late.push_back(arrival(late_[i].first, *late_[i].second, late_delays_[i]));
       const std::vector<Arrival>& open = open_[i].trim(open_size(i % 2 == 1));
       survey.open.insert(survey.open.end(), open.begin(), open.end());
     }
@@ -101,67 +121,81 @@ class Stitcher {
   }
 
   void match_all(WorkerId from) {
-    sends_.open(lines_[from].sends);
-    index_.fill(sends_);
+    const OpenSends sends(lines_[from].sends, rooms_.sends);
+    const SendIndex index(sends, kChainsPerSend, rooms_.index);
     const std::vector<std::span<const Receive>> pieces = traffic_.receives(from);
-    std::size_t matched = 0;
+    const std::span<Match> matches = rooms_.matches.take(total_size(pieces));
+    Match* end = matches.data();
     for (std::size_t i = 0; i < pieces.size(); ++i) {
-      if (matches_.size() < matched + pieces[i].size()) matches_.resize(2 * (matched + pieces[i].size()));
-      matched += match(from, pieces[i], pieces[std::min(i + 1, pieces.size() - 1)].data(), matches_.data() + matched);
+      const Receive* const following = pieces[std::min(i + 1, pieces.size() - 1)].data();
+      end = match(from, sends, index, pieces[i], guess_sends(index, pieces[i], following), end);
     }
-    links_.offer(from, std::span(matches_).first(matched));
+    links_.offer(from, {matches.data(), end});
   }
 
-  // Returns how many it has matched. Meanwhile it brings as many that `follow` into the cache.
-  [[gnu::noinline]] std::size_t match(WorkerId from, std::span<const Receive> receives, const Receive* follow,
-                                      Match* matches) {
-    found_.resize(std::max(found_.size(), receives.size()));
-    std::uint32_t* const found = found_.data();
+  // Meanwhile it brings as many of the `following` into the cache.
+  [[gnu::noinline]] std::uint32_t* guess_sends(const SendIndex index, std::span<const Receive> receives,
+                                               const Receive* following) {
+    std::uint32_t* const guesses = rooms_.guesses.take(receives.size()).data();
+#pragma GCC unroll 2
     for (std::size_t i = 0; i < receives.size(); ++i) {
-      __builtin_prefetch(follow + i);
-      found[i] = index_.first_like({receives[i].to, receives[i].ch, receives[i].seq});
+      __builtin_prefetch(following + i);
+      guesses[i] = index.first_like(receives[i].id());
     }
-    std::size_t matched = 0, until_edge = until_edge_;
-    for (std::size_t i = 0; i < receives.size(); ++i) {
-      const Receive& receive = receives[i];
-      const std::uint16_t waking = receive.note.waking();
-      const std::size_t bucket = 2 * (receive.offset / kBucketLength) + waking;
-      const std::uint32_t send = index_.find_from(found[i], sends_, {receive.to, receive.ch, receive.seq});
+    return guesses;
+  }
+
+  // Appends to the matches that have this `end`, and returns their new end.
+  [[gnu::noinline]] Match* match(WorkerId from, const OpenSends sends, const SendIndex& index,
+                                 std::span<const Receive> receives, const std::uint32_t* guesses, Match* end) {
+    std::size_t until_edge = until_edge_;
+    for (const Receive& receive : receives) {
+      const std::uint32_t send = index.find_from(*guesses++, sends, receive.id());
       if (send == kNoSend) [[unlikely]] {
-        if (open_[bucket].wants(receive.message(from))) open_[bucket].add(arrival(from, receive, 0), open_size(waking));
+        leave_open(from, receive);
         continue;
       }
-      const Offset delay = receive.offset - std::min(Offset{receive.offset}, sends_.offset(send));
-      if (delay > late_[bucket].delay) [[unlikely]]
-        late_[bucket] = arrival(from, receive, delay);
-      matches[matched++] = {delay, receive.note.wait(), receive.to, waking};
+      const Offset delay = receive.offset - std::min(Offset{receive.offset}, sends.offset(send));
+      if (delay > late_delays_[bucket_of(receive)]) [[unlikely]]
+        note_late(from, receive, delay);
+      *end++ = {delay, receive.note.wait(), receive.to, static_cast<std::uint16_t>(receive.note.waking())};
       if (--until_edge > 0) [[likely]]
         continue;
       until_edge = edge_stride_;
       edges_.push_back({from, receive.to, send, receive.stretch});
     }
     until_edge_ = until_edge;
-    return matched;
+    return end;
+  }
+
+  [[gnu::noinline]] void leave_open(WorkerId from, const Receive& receive) {
+    Sample& sample = open_[bucket_of(receive)];
+    if (sample.wants(receive.message(from)))
+      sample.add(arrival(from, receive, 0), open_size(receive.note.waking() != 0));
+  }
+
+  void note_late(WorkerId from, const Receive& receive, Offset delay) {
+    late_delays_[bucket_of(receive)] = delay;
+    late_[bucket_of(receive)] = {from, &receive};
   }
 
   std::span<const Timeline> lines_;
   const OpNumbers& ops_;
   const Traffic& traffic_;
   std::size_t edge_stride_, until_edge_ = 1;
-  OpenSends sends_;  // of one sender, as are the next two
-  SendIndex index_;
-  std::vector<Match> matches_;
-  std::vector<std::uint32_t> found_;
+  Rooms& rooms_;
   LinkChoice links_;
   std::vector<Edge> edges_;
-  std::array<Arrival, 2 * kBucketsPerSlice> late_;
+  std::array<Offset, 2 * kBucketsPerSlice> late_delays_{};
+  std::array<std::pair<WorkerId, const Receive*>, 2 * kBucketsPerSlice> late_;
   std::array<Sample, 2 * kBucketsPerSlice> open_;
 };
 
 }  // namespace
 
 void stitch(std::span<const Timeline> lines, const OpNumbers& ops, const Traffic& traffic, Survey& survey) {
-  Stitcher(lines, ops, traffic).run(survey);
+  thread_local Rooms rooms;
+  Stitcher(lines, ops, traffic, rooms).run(survey);
 }
 
 std::vector<Sighting> look_for(const Timeline& sender, std::span<const MessageId> messages) {
@@ -179,8 +213,8 @@ std::vector<Sighting> look_for(const Timeline& sender, std::span<const MessageId
   if (!any_quiet) return sightings;
   std::bitset<kMaxWorkers> asked;
   for (const MessageId& message : messages) asked[message.to % kMaxWorkers] = true;
-  thread_local OpenSends sends;
-  sends.open(sender.sends);
+  thread_local OpenSends::Rooms rooms;
+  const OpenSends sends(sender.sends, rooms);
   for (std::size_t i = 0; i < sends.size(); ++i) {
     const SendId send = sends.id(i);
     if (!asked[send.to]) continue;

@@ -7,6 +7,7 @@
 
 #include "analysis/arena.hpp"
 #include "analysis/messages.hpp"
+#include "analysis/sends.hpp"
 #include "analysis/sequence.hpp"
 #include "base/limits.hpp"
 
@@ -34,6 +35,7 @@ struct [[gnu::packed]] Receive {
   Note note;
   ShortWorker to = 0;
 
+  SendId id() const { return {to, ch, seq}; }
   MessageId message(WorkerId from) const { return {from, to, seq, ch}; }
 };
 

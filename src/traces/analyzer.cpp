@@ -13,7 +13,7 @@ constexpr std::uint64_t kMaxSealedEvents = 3 * kMaxSliceEvents;
 // Windows are gathered until there is one for each thread, or until their segments take this much.
 constexpr std::size_t kBatchBytes = 64 * kMiB;
 // Decoded slices of the horizon are kept up to this size. The older ones are loaded and decoded again if need be.
-constexpr std::size_t kDecodedBytes = 64 * kMiB;
+constexpr std::size_t kDecodedBytes = 16 * kMiB;
 
 }  // namespace
 
