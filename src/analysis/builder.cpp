@@ -1,6 +1,7 @@
 #include "analysis/builder.hpp"
 
 #include "analysis/lives.hpp"
+#include "analysis/run_totals.hpp"
 #include "segment/vectors.hpp"
 
 namespace holdup::analysis {
@@ -13,30 +14,11 @@ using Numbers = std::span<std::uint32_t>;
 constexpr std::size_t kMatchAllUpTo = 1024;
 constexpr std::uint32_t kSampleMask = 15;
 
-// Each operator has a total for each of these kinds of stretch. A run that a gap or the slice's end cuts short is not
-// done, and nor is one of no length and no records.
-enum Bank : std::uint32_t { kNamedDone, kWokenDone, kNotDone, kWaiting, kBanks };
-
-static_assert(Tag{kNamedDone} == Tag::run && Tag{kWokenDone} == Tag::receive);
-constexpr std::uint32_t kCutsRunShort =
-    1U << static_cast<unsigned>(Tag::gap) | 1U << static_cast<unsigned>(Tag::nothing);
-
-struct Total {
-  std::uint64_t count_and_time = 0;  // the time is the low half
-  Offset longest = 0;
-  unsigned __int128 records = 0;
-
-  Nanos time() const { return low_half(count_and_time); }
-  std::int64_t count() const { return high_half(count_and_time); }
-};
-
-// A thread's memory for building, which stays in its cache.
+// A thread's memory for building.
 struct Workshop {
-  Sequence sequence;
-  Room<> begins, tickets, ops, waits;
-  std::array<Room<>, 3> spare;  // for one pass at a time
-  Room<std::uint64_t> records;
-  Room<Total> totals;
+  Draft draft;
+  Room<> waits, peers, chs;
+  Room<std::uint64_t> seqs;
 };
 
 Reason opening_reason(segment::Activity activity) {
@@ -62,208 +44,33 @@ class Builder {
         events_(events),
         fields_(events.fields),
         shop_(shop),
-        sequence_(shop.sequence),
+        draft_(shop.draft),
         arena_(arena),
-        traffic_(traffic),
-        opens_busy_(opening.activity == segment::Activity::run),
-        first_own_(opens_busy_ ? 2 : 1) {}
+        traffic_(traffic) {}
 
   void build() {
-    find_stretches();
-    take_remarks();
-    total_runs();
-    total_asides();
-    keep_stretches();
+    draft_.fill(events_, opening_, traffic_.workers());
+    total_runs(draft_, worker_, before_start(opening_.since, line_.start), line_);
+    take_stretches();
     sample_receives();
-    find_awaited();
     take_waits();
+    take_outputs();
     take_receives();
     take_sends();
   }
 
  private:
-  Nanos before_start(Nanos time) const { return std::clamp<Nanos>(time - line_.start, -kMaxAmount / 16, 0); }
-  Numbers pick(Sequence::Set set, std::span<const std::uint32_t> column, std::size_t room) const {
-    return sequence_.pick(set, column, shop_.spare[room]);
-  }
-  Tag tag(std::size_t stretch) const { return tag_of(tickets_[stretch]); }
-
-  void find_stretches() {
-    const Tag opening = opens_busy_ ? Tag::run : opening_.activity == segment::Activity::lost ? Tag::gap : Tag::idle;
-    sequence_.fill(events_, opening, first_own_ - 1, traffic_.workers());
-    const Numbers begins = sequence_.pick(Sequence::stretches, sequence_.offsets, shop_.begins, first_own_);
-    const std::size_t size = size_ = begins.size();
-    begins_ = begins.data();
-    Ticket* const tickets = tickets_ =
-        sequence_.pick(Sequence::stretches, sequence_.tickets, shop_.tickets, first_own_).data();
-    OpId* const ops = ops_ = shop_.ops.take(size).data();
-    std::uint64_t* const records = records_ = shop_.records.take(size).data();
-    for (std::size_t stretch = 0; stretch < first_own_; ++stretch) {
-      begins[stretch] = 0;
-      tickets[stretch] = ticket_of(stretch == 0 ? Tag::idle : Tag::run);
-      ops[stretch] = opening_.op;
-      records[stretch] = opening_.value;
-    }
-    begins_[size] = kSliceEnd;
-    tickets[size] = ticket_of(Tag::nothing);
-    waits_ = sequence_.pick(Sequence::waits, sequence_.numbers, shop_.waits, 1);
-    waits_[0] = 0;
-
-    std::uint32_t* const labels = shop_.spare[0].take(size).data();
-    labels[first_own_ - 1] = opening_.op;
-    const segment::Fields fields = fields_;
-#pragma GCC unroll 4
-    for (std::size_t stretch = first_own_; stretch < size; ++stretch) {
-      labels[stretch] = fields.labels[place_of(tickets[stretch])];
-      records[stretch] = fields.values[place_of(tickets[stretch])];
-    }
-    // A run that a receive begins has the wait's operator.
-    segment::with_best_instructions([=, first = first_own_] {
-#pragma GCC ivdep
-      for (std::size_t stretch = first; stretch < size; ++stretch) {
-        const bool woken = tag_of(tickets[stretch]) == Tag::receive;
-        const OpId own = labels[stretch], earlier = labels[stretch - 1];
-        ops[stretch] = woken ? earlier : own;
-        records[stretch] = woken ? 0 : records[stretch];
-      }
-    });
-  }
-
-  void take_remarks() {
-    const Numbers tickets = pick(Sequence::remarks, sequence_.tickets, 0);
-    const Numbers offsets = pick(Sequence::remarks, sequence_.offsets, 1);
-    const Numbers stretches = pick(Sequence::remarks, sequence_.numbers, 2);
-    std::vector<Start>& outputs = line_.outputs;
-    for (std::size_t i = 0; i < tickets.size(); ++i) {
-      if (tag_of(tickets[i]) == Tag::records) {
-        records_[stretches[i]] = bounded(records_[stretches[i]]) + bounded(fields_.values[place_of(tickets[i])]);
-        continue;
-      }
-      ++summary_.outputs;
-      if (outputs.empty() || outputs.back().offset / kBucketLength != offsets[i] / kBucketLength)
-        outputs.emplace_back();
-      outputs.back() = {offsets[i], worker_, stretches[i], outputs.back().votes + 1};  // its phase is found last
-    }
-  }
-
-  void total_runs() {
-    std::uint32_t* const accounts = shop_.spare[0].take(size_).data();
-    Offset* const lengths = shop_.spare[1].take(size_).data();
-    const std::uint64_t* const records = records_;
-    const std::size_t size = size_;
-    segment::with_best_instructions([=, begins = begins_, tickets = tickets_, ops = ops_] {
-#pragma GCC ivdep
-      for (std::size_t stretch = 0; stretch < size; ++stretch) {
-        const auto own = static_cast<std::uint32_t>(tag_of(tickets[stretch]));
-        const Offset length = lengths[stretch] = begins[stretch + 1] - begins[stretch];
-        const std::uint32_t amount = length | low_half(records[stretch]) | high_half(records[stretch]);
-        const std::uint32_t cut = kCutsRunShort >> static_cast<std::uint32_t>(tag_of(tickets[stretch + 1])) & 1U;
-        const std::uint32_t not_done = (cut | (amount == 0 ? 1U : 0U)) * kNotDone;
-        const std::uint32_t bank = std::max(not_done, std::min<std::uint32_t>(own + own / 2, kWaiting));
-        accounts[stretch] = (ops[stretch] * kBanks + bank) * sizeof(Total);
-      }
-    });
-    if (opens_busy_) accounts[1] = (opening_.op * kBanks + kNotDone) * sizeof(Total);
-
-    const std::span<Total> totals = shop_.totals.take(kBanks * line_.ops.size());
-    std::ranges::fill(totals, Total{});
-#pragma GCC unroll 4
-    for (std::size_t stretch = 0; stretch < size; ++stretch) {
-      Total& total = *reinterpret_cast<Total*>(reinterpret_cast<std::byte*>(totals.data()) + accounts[stretch]);
-      const Offset length = lengths[stretch];
-      total.count_and_time += from_halves(length, 1);
-      total.records += records[stretch];
-      if (length > total.longest) [[unlikely]]
-        total.longest = length;
-    }
-    line_.uses.reserve(line_.ops.size());
-    for (OpId op = 0; op < line_.ops.size(); ++op) {
-      summary_.busy += line_.uses.emplace_back(use_of(op, totals.subspan(op * kBanks))).busy;
-    }
-    if (opens_busy_) finish_opening_run();
-  }
-
-  OpUse use_of(OpId op, std::span<const Total> totals) const {
-    const Total &named = totals[kNamedDone], &woken = totals[kWokenDone];
-    return {.worker = worker_,
-            .op = op,
-            .busy = named.time() + woken.time() + totals[kNotDone].time(),
-            .done_time = named.time() + woken.time(),
-            .done_longest = std::max(named.longest, woken.longest),
-            .done_records =
-                static_cast<std::int64_t>(std::min<unsigned __int128>(named.records + woken.records, kMaxAmount)),
-            .done_runs = named.count() + woken.count(),
-            .woken_time = woken.time(),
-            .woken_runs = woken.count()};
-  }
-
-  // It is the only one that may be longer than a slice.
-  void finish_opening_run() {
-    const Nanos length = begins_[2] - before_start(opening_.since);
-    if (tag(2) == Tag::gap || tag(2) == Tag::nothing || (length == 0 && records_[1] == 0)) return;
-    OpUse& use = line_.uses[opening_.op];
-    use.done_time += length;
-    use.done_longest = std::max(use.done_longest, length);
-    use.done_records = bounded(use.done_records + bounded(records_[1]));
-    ++use.done_runs;
-  }
-
-  // A loop is runs of one operator, with nothing but waits between them.
-  struct Loop {
-    std::size_t run = 0;  // its latest so far
-    Offset begin = 0;
-  };
-
-  // Moves on to the loop of a later run.
-  void advance(Loop& loop, std::size_t run) const {
-    Offset begin = begins_[run];
-    std::size_t before = run - 1;
-    for (; before > loop.run && (!is_work(tag(before)) || ops_[before] == ops_[run]); --before) {
-      if (is_work(tag(before))) begin = begins_[before];
-    }
-    const bool same = before == loop.run && before > 0 && ops_[before] == ops_[run];
-    loop = {run, same ? loop.begin : begin};
-  }
-
-  // A worker that loops until a message comes has taken it as soon as it could, so that message is matched.
-  void find_awaited() {
-    const Numbers tickets = pick(Sequence::interruptions, sequence_.tickets, 0);
-    const Numbers offsets = pick(Sequence::interruptions, sequence_.offsets, 1);
-    const Numbers stretches = pick(Sequence::interruptions, sequence_.numbers, 2);
-    Loop loop;
-    for (std::size_t i = 0; i < tickets.size(); ++i) {
-      const std::size_t place = place_of(tickets[i]);
-      advance(loop, stretches[i]);
-      if (fields_.peers[place] >= traffic_.workers() || loop.begin == begins_[loop.run]) continue;
-      if (offsets[i] - loop.begin <= summary_.awaited_for) continue;
-      summary_.awaited = fields_.peers[place];
-      summary_.awaited_for = offsets[i] - loop.begin;
-      fields_.gaps[place] = Note::sampled(true).bits;
-    }
-  }
-
-  void total_asides() {
-    Loop loop;
-    const auto add = [&](std::size_t run) {
-      advance(loop, run);
-      const Nanos length = begins_[run + 1] - begins_[run];
-      summary_.aside += length;
-      line_.uses[ops_[run]].looping += loop.begin < begins_[run] ? length : 0;
-    };
-    for (const std::uint32_t next : pick(Sequence::asides, sequence_.numbers, 0)) add(next - 1);
-    if (sequence_.ends_aside) add(size_ - 1);
-  }
-
-  void keep_stretches() {
-    const Numbers tags = shop_.spare[0].take(size_);
-    segment::with_best_instructions([tags, tickets = tickets_] {
+  void take_stretches() {
+    const Numbers tags = draft_.spare[0].take(draft_.size());
+    segment::with_best_instructions([tags, tickets = draft_.tickets.data()] {
       for (std::size_t i = 0; i < tags.size(); ++i) tags[i] = static_cast<std::uint32_t>(tag_of(tickets[i]));
     });
-    line_.stretches = {{{begins_, size_}, arena_}, {tags, arena_}, {{ops_, size_}, arena_}};
-    const std::size_t last = size_ - 1;
-    summary_.op = ops_[last];
-    summary_.records = is_work(tag(last)) ? bounded(records_[last]) : 0;
-    summary_.since = line_.start + (last < first_own_ ? before_start(opening_.since) : begins_[last]);
+    line_.stretches = {{draft_.begins.first(tags.size()), arena_}, {tags, arena_}, {draft_.ops, arena_}};
+    const std::size_t last = draft_.size() - 1;
+    const bool is_opening = draft_.sequence.size(Sequence::stretches) == 0;
+    summary_.op = draft_.ops[last];
+    summary_.records = is_work(draft_.tag(last)) ? bounded(draft_.records[last]) : 0;
+    summary_.since = line_.start + (is_opening ? before_start(opening_.since, line_.start) : draft_.begins[last]);
   }
 
   // The gaps have served, so each receive's makes room for its note.
@@ -279,36 +86,44 @@ class Builder {
         }
       });
     }
+    // A worker that loops until a message comes has taken it as soon as it could.
+    for (const std::uint32_t place : find_awaited(draft_, traffic_.workers(), summary_)) {
+      fields_.gaps[place] = Note::sampled(true).bits;
+    }
   }
 
-  // What the waits' packed columns are made from.
-  struct WaitColumns {
-    std::uint32_t *peers, *chs;
-    std::uint64_t* seqs;
+  // The messages of waits or of sends, before they are packed.
+  struct Columns {
+    Numbers peers, chs;
+    std::span<std::uint64_t> seqs;
 
-    void fill(std::size_t wait, const segment::Fields& fields, std::size_t place) const {
-      peers[wait] = fields.peers[place];
-      chs[wait] = fields.labels[place];
-      seqs[wait] = fields.values[place];
+    void fill(std::size_t i, const segment::Fields& fields, std::size_t place) const {
+      peers[i] = fields.peers[place];
+      chs[i] = fields.labels[place];
+      seqs[i] = fields.values[place];
     }
   };
 
-  void begin_wait(std::size_t number, Reason reason, const WaitColumns& columns) {
+  Columns take_columns(std::size_t count) {
+    return {shop_.peers.take(count), shop_.chs.take(count), shop_.seqs.take(count)};
+  }
+
+  void begin_wait(std::size_t number, Reason reason, const Columns& columns) {
     if (number == 0) {
-      columns.peers[0] = opens_busy_ ? 0 : opening_.peer;
+      columns.peers[0] = draft_.opens_busy ? 0 : opening_.peer;
       columns.chs[0] = 0;
-      columns.seqs[0] = opens_busy_ ? 0 : opening_.value;
+      columns.seqs[0] = draft_.opens_busy ? 0 : opening_.value;
       return;
     }
     const std::size_t stretch = waits_[number];
-    if (is_work(tag(stretch - 1))) period_since_ = idle_since_ = begins_[stretch];
-    columns.fill(number, fields_, place_of(tickets_[stretch]));
+    if (is_work(draft_.tag(stretch - 1))) period_since_ = idle_since_ = draft_.begins[stretch];
+    columns.fill(number, fields_, place_of(draft_.tickets[stretch]));
     const std::uint32_t peer = columns.peers[number];
     const std::uint64_t value = columns.seqs[number];
     if (reason == Reason::on) summary_.partner = peer;
     if (reason == Reason::group) {
       summary_.group = peer;
-      line_.entries.push_back({peer, value, begins_[stretch], static_cast<Phase>(2 * number)});
+      line_.entries.push_back({peer, value, draft_.begins[stretch], static_cast<Phase>(2 * number)});
     }
     if (reason == Reason::gap) {
       (value > 0 ? summary_.dropped : summary_.cut_off) = true;
@@ -316,15 +131,15 @@ class Builder {
     }
   }
 
-  void take_any_wait(std::size_t number, const WaitColumns& columns) {
+  void take_any_wait(std::size_t number, const Columns& columns) {
     const std::size_t stretch = waits_[number];
-    const Reason reason = number == 0 ? line_.first_reason : reason_of(tag(stretch));
+    const Reason reason = number == 0 ? line_.first_reason : reason_of(draft_.tag(stretch));
     begin_wait(number, reason, columns);
     if (reason == Reason::none) return;
-    const Nanos end = begins_[stretch + 1];
-    const Tag next = tag(stretch + 1);
+    const Nanos end = draft_.begins[stretch + 1];
+    const Tag next = draft_.tag(stretch + 1);
     if (reason == Reason::on || reason == Reason::group) {
-      summary_.blocked += end - begins_[stretch];
+      summary_.blocked += end - draft_.begins[stretch];
     } else if (reason != Reason::idle) {
       period_since_ = end;
     } else if (next == Tag::run) {
@@ -334,14 +149,16 @@ class Builder {
     summary_.longest_wait = std::max(summary_.longest_wait, end - period_since_);
     if (is_work(next)) period_since_ = end;
     if (next != Tag::receive) return;
-    columns.fill(number, fields_, place_of(tickets_[stretch + 1]));
-    fields_.gaps[place_of(tickets_[stretch + 1])] = Note::woke_after(std::min(end - idle_since_, kSliceLength)).bits;
+    columns.fill(number, fields_, place_of(draft_.tickets[stretch + 1]));
+    fields_.gaps[place_of(draft_.tickets[stretch + 1])] =
+        Note::woke_after(std::min(end - idle_since_, kSliceLength)).bits;
   }
 
   // Nearly all are idle waits between two runs. Takes those from `number` on, and returns the number of the next other
   // or of the last. If a run ended one, that run's fields serve as the message's, to no effect.
-  [[gnu::noinline]] std::size_t take_plain_waits(std::size_t number, const WaitColumns columns) {
-    const std::uint32_t *const waits = waits_.data(), *const begins = begins_, *const tickets = tickets_;
+  [[gnu::noinline]] std::size_t take_plain_waits(std::size_t number, const Columns columns) {
+    const std::uint32_t *const waits = waits_.data(), *const begins = draft_.begins.data(),
+                               *const tickets = draft_.tickets.data();
     const segment::Fields fields = fields_;
     Offset longest = 0, idle = 0;
     for (const std::size_t last = waits_.size() - 1; number < last; ++number) {
@@ -360,21 +177,21 @@ class Builder {
   }
 
   void take_waits() {
-    period_since_ = idle_since_ = before_start(opening_.period_since);
+    period_since_ = idle_since_ = before_start(opening_.period_since, line_.start);
     line_.opening_since = line_.start + period_since_;
     line_.first_reason = opening_reason(opening_.activity);
     // Sends alone make a worker that has recorded nothing else a waiting one, as they do in a segment's opening state.
-    if (line_.first_reason == Reason::unborn && size_ == 1 && summary_.born) line_.first_reason = Reason::idle;
+    if (line_.first_reason == Reason::unborn && draft_.size() == 1 && summary_.born) line_.first_reason = Reason::idle;
 
-    const std::size_t count = waits_.size();
-    const Numbers peers = shop_.spare[0].take(count), chs = shop_.spare[1].take(count);
-    const std::span<std::uint64_t> seqs = shop_.records.take(count);
-    const WaitColumns columns{peers.data(), chs.data(), seqs.data()};
+    const std::size_t count = 1 + draft_.sequence.size(Sequence::waits);
+    waits_ = shop_.waits.take(count);
+    waits_[0] = 0;
+    draft_.sequence.pick(Sequence::waits, draft_.sequence.numbers, waits_.subspan(1));
+    const Columns columns = take_columns(count);
     for (std::size_t number = 0; number < count; number = take_plain_waits(number + 1, columns)) {
       take_any_wait(number, columns);
     }
-    line_.waits = {{waits_, arena_}, {peers, arena_}, {chs, arena_}, {seqs, arena_}};
-    for (Start& output : line_.outputs) output.phase = line_.phase_of(output.phase);
+    line_.waits = {{waits_, arena_}, {columns.peers, arena_}, {columns.chs, arena_}, {columns.seqs, arena_}};
 
     const Wait last = line_.wait(count - 1);
     const bool busy = last.work_follows();
@@ -385,40 +202,37 @@ class Builder {
     summary_.worked_until = busy ? kSliceLength : std::max<Nanos>(0, idle_since_);
   }
 
+  void take_outputs() {
+    std::vector<Start>& outputs = line_.outputs;
+    const auto [tickets, offsets, stretches] = draft_.pick(Sequence::outputs);
+    summary_.outputs = std::ssize(offsets);
+    for (std::size_t first = 0, last = 0; last < offsets.size(); ++last) {
+      if (last + 1 < offsets.size() && offsets[last + 1] / kBucketLength == offsets[last] / kBucketLength) continue;
+      const auto votes = static_cast<std::uint32_t>(last + 1 - std::exchange(first, last + 1));
+      outputs.push_back({offsets[last], worker_, line_.phase_of(stretches[last]), votes});
+    }
+  }
+
   void take_receives() {
-    const Numbers tickets = pick(Sequence::receives, sequence_.tickets, 0);
-    const Numbers offsets = pick(Sequence::receives, sequence_.offsets, 1);
-    const Numbers stretches = pick(Sequence::receives, sequence_.numbers, 2);
-    const segment::Fields& fields = fields_;
-    const std::size_t workers = traffic_.workers();
-    summary_.received = traffic_.add_receives(worker_, fields, tickets, offsets.data(), stretches.data());
+    const auto [tickets, offsets, stretches] = draft_.pick(Sequence::receives);
+    summary_.received = traffic_.add_receives(worker_, fields_, tickets, offsets.data(), stretches.data());
     for (std::size_t i = tickets.size(); i-- > 0 && summary_.partner == kNoPeer;) {
       const std::size_t place = place_of(tickets[i]);
-      if (fields.peers[place] < workers && Note{fields.gaps[place]}.wanted() != 0)
-        summary_.partner = fields.peers[place];
+      const WorkerId from = fields_.peers[place];
+      if (from < traffic_.workers() && Note{fields_.gaps[place]}.wanted() != 0) summary_.partner = from;
     }
   }
 
   void take_sends() {
-    const Numbers tickets = pick(Sequence::sends, sequence_.tickets, 0);
-    const std::size_t count = tickets.size();
-    const Numbers to = shop_.spare[1].take(count), chs = shop_.spare[2].take(count);
-    const std::span<std::uint64_t> seqs = shop_.records.take(count);
+    const auto [tickets, offsets, stretches] = draft_.pick(Sequence::sends);
+    const Columns columns = take_columns(tickets.size());
     const segment::Fields fields = fields_;
 #pragma GCC unroll 4
-    for (std::size_t i = 0; i < count; ++i) {
-      const std::size_t place = place_of(tickets[i]);
-      to[i] = fields.peers[place];
-      chs[i] = fields.labels[place];
-      seqs[i] = fields.values[place];
-    }
-    traffic_.count_sends(to);
+    for (std::size_t i = 0; i < tickets.size(); ++i) columns.fill(i, fields, place_of(tickets[i]));
+    traffic_.count_sends(columns.peers);
     summary_.sent = std::ssize(tickets);
-    line_.sends = {{to, arena_},
-                   {chs, arena_},
-                   {seqs, arena_},
-                   {pick(Sequence::sends, sequence_.offsets, 0), arena_},
-                   {pick(Sequence::sends, sequence_.numbers, 0), arena_}};
+    line_.sends = {
+        {columns.peers, arena_}, {columns.chs, arena_}, {columns.seqs, arena_}, {offsets, arena_}, {stretches, arena_}};
   }
 
   Timeline& line_;
@@ -428,18 +242,9 @@ class Builder {
   const segment::EventColumns& events_;
   segment::Fields fields_;
   Workshop& shop_;
-  Sequence& sequence_;
+  Draft& draft_;
   Arena& arena_;
   Traffic& traffic_;
-  bool opens_busy_;
-  std::size_t first_own_;  // the first stretch that an event of this slice begins
-
-  // For each stretch. The first two also have the end of the slice.
-  std::size_t size_ = 0;
-  Offset* begins_ = nullptr;
-  Ticket* tickets_ = nullptr;
-  OpId* ops_ = nullptr;
-  std::uint64_t* records_ = nullptr;
   Numbers waits_;  // their stretches
   // When the worker last went from busy to waiting or back, and when it last worked. Negative if before the slice.
   Nanos period_since_ = 0, idle_since_ = 0;

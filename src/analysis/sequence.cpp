@@ -181,7 +181,8 @@ void Sequence::sort_into_sets(Tag opening) {
     add(waits, wait);
     add(sends, send);
     add(receives, receive);
-    add(remarks, tags.are(Tag::output) | tags.are(Tag::records));
+    add(outputs, tags.are(Tag::output));
+    add(counts, tags.are(Tag::records));
     add(asides, (run | wait) & was_busy & ~was_in_touch);
     add(interruptions, receive & was_busy & ~was_in_touch & ~was_prompted);
   }
@@ -196,20 +197,18 @@ void Sequence::number_stretches(std::uint32_t number) {
   Eight before = Eight{} + number;
   for (const Bits bits : sets_[stretches]) {
     for (std::size_t i = 0; i < kBlock; i += 8) {
-      const auto& counts = kRunningCounts[bits >> i & 255U];
-      *into++ = before + *reinterpret_cast<const Eight*>(counts.data());
-      before += counts.back();
+      const auto& running = kRunningCounts[bits >> i & 255U];
+      *into++ = before + *reinterpret_cast<const Eight*>(running.data());
+      before += running.back();
     }
   }
   numbers = all;
 }
 
-std::span<std::uint32_t> Sequence::pick(Set set, std::span<const std::uint32_t> column, Room<>& room,
-                                        std::size_t before) const {
-  const std::span<std::uint32_t> picked = room.take(before + sizes_[set]);
-  if (sizes_[set] == 0) return picked;
-  (segment::use_vectors() ? pick_by_vectors : pick_plainly)(sets_[set], column.data(), picked.data() + before);
-  return picked;
+std::span<std::uint32_t> Sequence::pick(Set set, std::span<const std::uint32_t> column,
+                                        std::span<std::uint32_t> into) const {
+  if (size(set) > 0) (segment::use_vectors() ? pick_by_vectors : pick_plainly)(sets_[set], column.data(), into.data());
+  return into.first(size(set));
 }
 
 }  // namespace holdup::analysis

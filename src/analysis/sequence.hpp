@@ -35,7 +35,8 @@ class Sequence {
     waits,      // likewise
     sends,      // to the job's workers
     receives,
-    remarks,        // outputs and records
+    outputs,
+    counts,         // of records
     asides,         // the events that end a run which followed no receive and made no send
     interruptions,  // the first receive in a run that is such until then
     kSets,
@@ -50,10 +51,9 @@ class Sequence {
   // Whether the end of the slice belongs with the asides.
   bool ends_aside = false;
 
-  // One of the three columns, for the events of a set. `before` numbers are left to the caller ahead of them, and it
-  // may write one more past the end.
-  std::span<std::uint32_t> pick(Set set, std::span<const std::uint32_t> column, Room<>& room,
-                                std::size_t before = 0) const;
+  std::size_t size(Set set) const { return sizes_[set]; }
+  // Copies one of the three columns for the events of a set, and returns the copy. `into` must end in a Room's slack.
+  std::span<std::uint32_t> pick(Set set, std::span<const std::uint32_t> column, std::span<std::uint32_t> into) const;
 
  private:
   std::span<Ticket> merge(const segment::EventColumns& events);

@@ -33,8 +33,8 @@ struct Wait {
   Ending ending = Ending::open;
   OpId op = 0;
   std::uint32_t peer = 0;  // the sender of the message that ended it, or else the worker or group waited on
-  std::uint32_t ch = 0;
-  std::uint64_t seq = 0;  // of that message or group
+  std::uint32_t ch = 0;    // of that message
+  std::uint64_t seq = 0;   // of that message or group; like `ch`, it means nothing if there is none
 
   bool work_follows() const { return ending >= Ending::run; }
 };

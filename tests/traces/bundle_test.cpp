@@ -1,6 +1,8 @@
 #include "traces/bundle.hpp"
 
 #include <gmock/gmock.h>
+#include <unistd.h>
+#include <zlib.h>
 
 #include <nlohmann/json.hpp>
 
@@ -80,6 +82,40 @@ TEST(Bundle, KeepsTheHorizonOnlyAsFarBackAsAsked) {
   };
   EXPECT_TRUE(replays(send));
   EXPECT_FALSE(replays(send + 1));
+}
+
+TEST(Bundle, ReplaysWhenItCannotBeReadTwice) {
+  const std::string bundle = bundle_from(windows_of(bundle_of(data_file("examples/long-flight.jsonl"))), 2);
+  const ScratchFile file;
+  gzFile packed = gzdopen(file.duplicate(), "wb");
+  ASSERT_EQ(gzwrite(packed, bundle.data(), bundle.size()), bundle.size());
+  ASSERT_EQ(gzclose(packed), Z_OK);
+  const int descriptor = file.duplicate();
+  lseek(descriptor, 0, SEEK_SET);
+  Input input(descriptor, "sample");
+  BundleReader reader(input);
+  Pool pool(1);
+  std::vector<bool> same;
+  replay(reader, pool, [&](const auto& recomputed, const auto& published) { same.push_back(recomputed == published); });
+  EXPECT_FALSE(input.can_read_again());
+  EXPECT_THAT(same, testing::ElementsAre(true, true));
+}
+
+TEST(Bundle, ReadsASliceAgainUnlessTheFileHasChanged) {
+  const std::string before = "skipped", bundle = bundle_of(data_file("examples/long-flight.jsonl"));
+  ScratchFile file;
+  file.append(before + bundle);
+  const int descriptor = file.duplicate();
+  lseek(descriptor, std::ssize(before), SEEK_SET);
+  Input input(descriptor, "sample");
+  BundleReader reader(input);
+  const BundledWindow window = reader.next().value();
+  const SliceId slice = first_slice(window.sealed.spec.window) + 4;
+  EXPECT_TRUE(std::ranges::equal(window.reload(slice), window.sealed.slices[4], {}, &Blob::view, &Blob::view));
+
+  const std::size_t place = before.size() + bundle.find(window.sealed.slices[4].at(0).view());
+  ASSERT_EQ(pwrite(descriptor, "?", 1, static_cast<off_t>(place)), 1);
+  EXPECT_THAT([&] { window.reload(slice); }, ThrowsMessage<Error>(HasSubstr("sample changed while")));
 }
 
 // Two generations in which segments go missing, a worker's number is used twice, and clocks are corrected.

@@ -1,0 +1,114 @@
+// The builder works on 64 events at once. These tests hold it to segment::apply, which takes them one at a time.
+#include "analysis/builder.hpp"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "analysis/script.hpp"
+#include "segment/vectors.hpp"
+
+namespace holdup::analysis {
+namespace {
+
+constexpr SliceId kBuiltSlice = first_slice(kFirstWindow);
+constexpr WorkerId kPeers = 3;
+constexpr OpId kBuiltOps = 3;
+
+// Any kind may follow any other, often at the same time. Some kinds are rare or absent, so that states last.
+segment::Segment wild_segment(std::mt19937& random) {
+  std::array<double, static_cast<std::size_t>(Kind::end)> weights{};
+  for (double& weight : weights) weight = std::array{0.0, 0.01, 1.0, 10.0}[random() % 4];
+  weights[random() % weights.size()] += 1;
+  std::discrete_distribution<int> kinds(weights.begin(), weights.end());
+  const Nanos start = slice_start(kBuiltSlice);
+  segment::Segment segment{.header = {kBuiltSlice}, .ops = {"", "a", "b"}};
+  segment.opening = {static_cast<segment::Activity>(1 + random() % 5), 1, 0, 0, start - 5, start - 9};
+  for (Offset now = 0, count = random() % 600; count > 0; --count, now += random() % 2 * (random() % 100'000)) {
+    segment::Event& event = segment.events.emplace_back(segment::Event{now, static_cast<Kind>(kinds(random))});
+    if (event.kind <= Kind::recv) event.label = random() % kBuiltOps;
+    if (event.kind >= Kind::wait_on && event.kind <= Kind::recv) event.peer = random() % kPeers;
+    if (segment::is_message(event.kind)) event.value = count;
+  }
+  return segment;
+}
+
+// What both can tell of a send: its time and seq, the operator, and whether the worker was busy.
+using SeenSend = std::tuple<Offset, std::uint64_t, OpId, bool>;
+
+struct Replayed {
+  segment::State last;
+  std::array<Nanos, kBuiltOps> busy{};
+  std::vector<SeenSend> sends;
+  std::vector<std::uint64_t> waking;  // the seqs of the receives that were
+};
+
+Replayed replay_plainly(const segment::Segment& segment) {
+  Replayed seen{segment.opening};
+  const auto is_busy = [&] { return seen.last.activity == segment::Activity::run; };
+  Offset now = 0;
+  for (const segment::Event& event : segment.events) {
+    const bool was_busy = is_busy();
+    if (was_busy) seen.busy.at(seen.last.op) += event.offset_ns - now;
+    now = event.offset_ns;
+    if (event.kind == Kind::lost) seen.last.op = 0;
+    apply(seen.last, slice_start(kBuiltSlice) + now, event);
+    if (event.kind == Kind::send) seen.sends.emplace_back(now, event.value, seen.last.op, was_busy);
+    if (event.kind == Kind::recv && is_busy() && !was_busy) seen.waking.push_back(event.value);
+  }
+  if (is_busy()) seen.busy.at(seen.last.op) += kSliceEnd - now;
+  return seen;
+}
+
+void expect_agreement(const Timeline& line, const Replayed& seen) {
+  EXPECT_EQ(line.summary.activity, seen.last.activity);
+  EXPECT_EQ(line.summary.op, seen.last.op);
+  for (OpId op = 0; op < kBuiltOps; ++op) EXPECT_EQ(line.uses.at(op).busy, seen.busy.at(op));
+  std::vector<SeenSend> sends;
+  for (std::size_t i = 0; i < line.sends.size(); ++i) {
+    const std::size_t stretch = line.sends.stretch[i];
+    sends.emplace_back(line.sends.offset[i], line.sends.seq[i], line.stretches.op[stretch],
+                       Timeline::busy_in(line.phase_of(stretch)));
+  }
+  EXPECT_EQ(sends, seen.sends);
+  std::vector<std::uint64_t> waking;
+  for (std::size_t i = 0; i < line.waits.size(); ++i) {
+    if (line.wait(i).ending == Wait::Ending::message) waking.push_back(line.wait(i).seq);
+  }
+  EXPECT_EQ(waking, seen.waking);
+}
+
+TEST(Builder, AgreesWithTheStateMachineOfSegments) {
+  for (const bool vectors : {false, true}) {
+    segment::allow_vectors(vectors);
+    for (unsigned seed = 0; seed < 1000 && !HasFailure(); ++seed) {
+      SCOPED_TRACE(seed);
+      std::mt19937 random(seed);
+      const segment::Segment segment = wild_segment(random);
+      Arena arena;
+      Traffic traffic(kPeers);
+      expect_agreement(build_timeline(kBuiltSlice, 0, std::array{encode(segment)}, arena, traffic),
+                       replay_plainly(segment));
+    }
+  }
+}
+
+TEST(Builder, KeepsABusyWorkerInAFewBytesAnEvent) {
+  std::mt19937 random(1);
+  segment::Segment segment{.header = {kBuiltSlice}, .ops = {"", "a", "b"}};
+  std::vector<std::uint64_t> seqs(1000, 1'000'000);
+  for (Offset now = 0; now < kSliceEnd - kMillisecond;) {
+    for (const Kind kind : {Kind::wait, Kind::recv, Kind::run, Kind::send}) {
+      segment::Event& event = segment.events.emplace_back(
+          segment::Event{now += random() % 32 * 64, kind, static_cast<OpId>(random() % kBuiltOps)});
+      if (segment::is_message(kind)) event.value = ++seqs[event.peer = random() % seqs.size()];
+    }
+  }
+  Arena arena;
+  Traffic traffic(seqs.size());
+  build_timeline(kBuiltSlice, 0, std::array{encode(segment)}, arena, traffic);
+  EXPECT_LT(arena.memory_bytes(), 8 * segment.events.size());  // an arena may be half empty
+}
+
+}  // namespace
+}  // namespace holdup::analysis
