@@ -100,7 +100,7 @@ Finding judge_stage(const Case& now, const Workload& load, const std::string& op
     finding.strength = std::max(finding.strength, strength);
   }
   if (finding.strength == Strength::none) {
-    finding.strength = as_serial(now, pressure, share);
+    finding.strength = finding.members == 1 ? as_serial(now, pressure, share) : Strength::none;
     finding.evidence.push_back({"path_percent", share / percent(1),
                                 ratio(now.active - share, kOne * std::ssize(pressure.outside)) / percent(1)});
   }
