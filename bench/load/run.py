@@ -7,6 +7,7 @@ Exits with 1 on a wrong or absent answer, an incomplete or late report, a lost e
 import argparse
 import contextlib
 import json
+import math
 import re
 import signal
 import subprocess
@@ -85,7 +86,7 @@ def upset_peer(how: str, cluster: Cluster) -> None:
 
 
 def synth_arguments(options: argparse.Namespace, at: int, faults: list[Fault]) -> list[object]:
-    first, end = (options.workers * part // options.parts for part in (options.part, options.part + 1))
+    first, end = (math.ceil(options.workers * part / options.parts) for part in (options.part, options.part + 1))
     return [
         *("--workers", options.workers, "--only", f"{first}-{end - 1}", "--rate", options.rate),
         *("--duration", options.duration, "--json"),
