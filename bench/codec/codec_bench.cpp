@@ -89,7 +89,7 @@ bool measure(std::uint32_t job_size, Nanos grain) {
 }  // namespace holdup::segment
 
 int main(int argc, char** argv) {
-  holdup::segment::allow_vectors(argc < 2 || std::string_view(argv[1]) != "--no-vectors");
+  if (argc > 1 && std::string_view(argv[1]) == "--no-vectors") allow_vectors(holdup::segment::Vectors::none);
   std::printf(
       "Each event's cost. Times are in ns: the best, median and worst of 21 runs.\n"
       "workers    grain  events/s  messages  bytes     cut + encode           verify           decode\n");

@@ -79,7 +79,7 @@ class Builder {
     for (const auto& [kind, first, size] : events_.groups) {
       if (kind != segment::Kind::recv) continue;
       segment::with_best_instructions([mask, to = worker_, group = fields_.part(first, size)] {
-#pragma GCC ivdep
+        HOLDUP_INDEPENDENT_TURNS
         for (std::size_t i = 0; i < group.gaps.size(); ++i) {
           const std::uint32_t lot = mix(from_halves(group.labels[i], group.peers[i] + to), group.values[i]);
           group.gaps[i] = Note::sampled((lot & mask) == 0).bits;

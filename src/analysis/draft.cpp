@@ -50,7 +50,7 @@ void Draft::fetch_fields(std::size_t first) {
   }
   // A run that a receive begins has the wait's operator, and no records yet.
   segment::with_best_instructions([=, operators = ops.data()] {
-#pragma GCC ivdep
+    HOLDUP_INDEPENDENT_TURNS
     for (std::size_t stretch = first; stretch < count; ++stretch) {
       const bool woken = tag_of(sources[stretch]) == Tag::receive;
       const OpId own = labels[stretch], earlier = labels[stretch - 1];

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <array>
 #include <bit>
-#include <cstring>
 
 #include "segment/vectors.hpp"
 
@@ -11,8 +10,6 @@ namespace holdup::analysis {
 namespace {
 
 constexpr std::size_t kLanes = PackedRows::kLanes;
-// Half of a row.
-using Half = std::uint32_t __attribute__((vector_size(kLanes / 2 * sizeof(std::uint32_t)), aligned(4), may_alias));
 
 std::size_t rows_for(std::size_t count) { return (count + kLanes - 1) / kLanes; }
 
@@ -46,21 +43,20 @@ void PackedRows::pack(std::span<const std::uint32_t> numbers, Arena& arena, auto
   const std::span<std::uint32_t> words = arena.take<std::uint32_t>(((last.bit + last.width) / 32 + 1) * kLanes);
   words_ = words.data();
   segment::with_best_instructions([&, row_at, rows, shift = shift_, first = numbers.data(), out = words.data()] {
-    Half pending[2] = {};
+    std::array<std::uint32_t, kLanes> pending{};
     for (std::size_t number = 0; number < rows; ++number) {
       const Row row = row_at(number);
-      const std::uint32_t used = row.bit % 32;
-      const auto* from =
-          reinterpret_cast<const Half*>(number + 1 < rows ? first + number * kLanes : last_numbers.data());
-      auto* into = reinterpret_cast<Half*>(out + row.bit / 32 * kLanes);
-      const std::uint32_t keep = used + row.width < 32 ? UINT32_MAX : 0;
-      for (int half = 0; half < 2; ++half) {
-        const Half excess = (from[half] - row.base) >> shift;
-        into[half] = pending[half] |= excess << used;
-        pending[half] = (pending[half] & keep) | excess >> 1U >> (31 - used);
+      const std::uint32_t used = row.bit % 32, keep = used + row.width < 32 ? UINT32_MAX : 0;
+      const std::uint32_t* const from = number + 1 < rows ? first + number * kLanes : last_numbers.data();
+      std::uint32_t* const into = out + row.bit / 32 * kLanes;
+      HOLDUP_INDEPENDENT_TURNS
+      for (std::size_t lane = 0; lane < kLanes; ++lane) {
+        const std::uint32_t excess = (from[lane] - row.base) >> shift;
+        const std::uint32_t word = into[lane] = pending[lane] | excess << used;
+        pending[lane] = (word & keep) | excess >> 1U >> (31 - used);
       }
     }
-    std::memcpy(out + words.size() - kLanes, pending, sizeof pending);
+    std::ranges::copy(pending, words.end() - kLanes);
   });
 }
 
@@ -70,16 +66,17 @@ std::span<const std::uint32_t> PackedRows::unpack(Room<>& room, auto row_at) con
   segment::with_best_instructions([row_at, rows, shift = shift_, words = words_, out = into.data()] {
     for (std::size_t number = 0; number < rows; ++number) {
       const Row row = row_at(number);
-      auto* numbers = reinterpret_cast<Half*>(out + number * kLanes);
+      std::uint32_t* const numbers = out + number * kLanes;
       if (row.width == 0) {
-        numbers[0] = numbers[1] = Half{} + row.base;
+        std::fill_n(numbers, kLanes, row.base);
         continue;
       }
-      const auto* low = reinterpret_cast<const Half*>(words + row.bit / 32 * kLanes);
-      const auto* high = reinterpret_cast<const Half*>(words + (row.bit + row.width - 1) / 32 * kLanes);
+      const std::uint32_t* const low = words + row.bit / 32 * kLanes;
+      const std::uint32_t* const high = words + (row.bit + row.width - 1) / 32 * kLanes;
       const std::uint32_t skipped = row.bit % 32, mask = UINT32_MAX >> (32 - row.width);
-      for (int half = 0; half < 2; ++half) {
-        numbers[half] = row.base + (((low[half] >> skipped | high[half] << 1U << (31 - skipped)) & mask) << shift);
+      HOLDUP_INDEPENDENT_TURNS
+      for (std::size_t lane = 0; lane < kLanes; ++lane) {
+        numbers[lane] = row.base + (((low[lane] >> skipped | high[lane] << 1U << (31 - skipped)) & mask) << shift);
       }
     }
   });

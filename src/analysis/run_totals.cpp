@@ -30,7 +30,7 @@ struct RunTotal {
 void classify(const Draft& draft, std::uint32_t* totals, Offset* lengths) {
   segment::with_best_instructions([=, size = draft.size(), begins = draft.begins.data(), tickets = draft.tickets.data(),
                                    ops = draft.ops.data(), records = draft.records.data()] {
-#pragma GCC ivdep
+    HOLDUP_INDEPENDENT_TURNS
     for (std::size_t stretch = 0; stretch < size; ++stretch) {
       const auto tag = static_cast<std::uint32_t>(tag_of(tickets[stretch]));
       const std::uint32_t if_done = std::min<std::uint32_t>(tag + tag / 2, kWaiting);

@@ -38,7 +38,7 @@ SendIndex::SendIndex(const OpenSends& sends, std::size_t chains_per_send, Room<>
   nexts_ = firsts_ + chains;
   segment::with_best_instructions([sends, chains, shift = shift_, firsts = firsts_, nexts = nexts_] {
     std::fill_n(firsts, chains, kNoSend);
-#pragma GCC ivdep
+    HOLDUP_INDEPENDENT_TURNS
     for (std::size_t send = 0; send < sends.size(); ++send) nexts[send] = chain_of(sends.id(send), shift);
 #pragma GCC unroll 4
     for (std::size_t send = sends.size(); send-- > 0;) nexts[send] = std::exchange(firsts[nexts[send]], send);

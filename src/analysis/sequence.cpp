@@ -43,6 +43,17 @@ Planes planes_of(const Ticket* block) {
   return planes;
 }
 
+using Eight = std::array<std::uint32_t, 8>;
+
+// For each pattern of eight bits, how many are set up to and including each.
+alignas(sizeof(Eight)) constexpr auto kRunningCounts = [] {
+  std::array<Eight, 256> counts{};
+  for (unsigned bits = 0; bits < counts.size(); ++bits) {
+    for (unsigned i = 0; i < 8; ++i) counts[bits][i] = std::popcount(bits & ((2U << i) - 1));
+  }
+  return counts;
+}();
+
 void pick_plainly(std::span<const Bits> set, const std::uint32_t* from, std::uint32_t* into) {
   for (Bits bits : set) {
     for (; bits != 0; bits &= bits - 1) *into++ = from[std::countr_zero(bits)];
@@ -53,7 +64,28 @@ void pick_plainly(std::span<const Bits> set, const std::uint32_t* from, std::uin
 #ifdef __x86_64__
 constexpr std::size_t kVector = 16;
 
-[[HOLDUP_AVX512]] Planes planes_by_vectors(const Ticket* block) {
+// For each pattern of eight bits, which are set.
+alignas(sizeof(Eight)) constexpr auto kSetBits = [] {
+  std::array<Eight, 256> places{};
+  for (unsigned bits = 0; bits < places.size(); ++bits) {
+    for (unsigned i = 0, rest = bits; rest != 0; ++i, rest &= rest - 1) places[bits][i] = std::countr_zero(rest);
+  }
+  return places;
+}();
+
+[[HOLDUP_AVX2]] void pick_by_avx2(std::span<const Bits> set, const std::uint32_t* from, std::uint32_t* into) {
+  const auto at = [](const std::uint32_t* eight) { return reinterpret_cast<const __m256i_u*>(eight); };
+  for (const Bits bits : set) {
+    for (std::size_t i = 0; i < kBlock && bits != 0; i += 8) {
+      const Bits wanted = bits >> i & 255U;
+      *reinterpret_cast<__m256i_u*>(into) = _mm256_permutevar8x32_epi32(*at(from + i), *at(kSetBits[wanted].data()));
+      into += std::popcount(wanted);
+    }
+    from += kBlock;
+  }
+}
+
+[[HOLDUP_AVX512]] Planes planes_by_avx512(const Ticket* block) {
   Planes planes;
   for (std::size_t i = 0; i < kBlock; i += kVector) {
     const __m512i tickets = _mm512_loadu_si512(block + i);
@@ -65,7 +97,7 @@ constexpr std::size_t kVector = 16;
   return planes;
 }
 
-[[HOLDUP_AVX512]] void pick_by_vectors(std::span<const Bits> set, const std::uint32_t* from, std::uint32_t* into) {
+[[HOLDUP_AVX512]] void pick_by_avx512(std::span<const Bits> set, const std::uint32_t* from, std::uint32_t* into) {
   for (const Bits bits : set) {
     for (std::size_t i = 0; i < kBlock && bits != 0; i += kVector) {
       const auto wanted = static_cast<__mmask16>(bits >> i);
@@ -77,8 +109,8 @@ constexpr std::size_t kVector = 16;
   }
 }
 #else
-constexpr auto planes_by_vectors = planes_of;
-constexpr auto pick_by_vectors = pick_plainly;
+constexpr auto planes_by_avx512 = planes_of;
+constexpr auto pick_by_avx512 = pick_plainly, pick_by_avx2 = pick_plainly;
 #endif
 
 // A condition that some events switch on and others off. It passes over the rest as a carry does through a sum.
@@ -97,15 +129,6 @@ class Latch {
  private:
   bool on_;
 };
-
-// For each pattern of eight bits, how many are set up to and including each.
-constexpr auto kRunningCounts = [] {
-  std::array<std::array<std::uint32_t, 8>, 256> counts{};
-  for (unsigned bits = 0; bits < counts.size(); ++bits) {
-    for (unsigned i = 0; i < 8; ++i) counts[bits][i] = std::popcount(bits & ((2U << i) - 1));
-  }
-  return counts;
-}();
 
 bool sends_to_strangers(const segment::EventColumns& events, std::size_t workers) {
   return std::ranges::any_of(events.groups, [&](const segment::EventColumns::Group& group) {
@@ -164,7 +187,7 @@ void Sequence::sort_into_sets(Tag opening) {
   const bool vectors = segment::use_vectors();
   std::array<std::size_t, kSets> sizes{};
   for (std::size_t block = 0; block * kBlock < tickets.size(); ++block) {
-    const Planes tags = vectors ? planes_by_vectors(&tickets[block * kBlock]) : planes_of(&tickets[block * kBlock]);
+    const Planes tags = vectors ? planes_by_avx512(&tickets[block * kBlock]) : planes_of(&tickets[block * kBlock]);
     const Bits run = tags.are(Tag::run), receive = tags.are(Tag::receive), send = tags.are(Tag::send);
     const Bits gap = tags.are(Tag::gap);
     const Bits wait = tags.are(Tag::idle) | tags.are(Tag::on) | tags.are(Tag::group) | tags.are(Tag::ended) | gap;
@@ -191,14 +214,14 @@ void Sequence::sort_into_sets(Tag opening) {
 }
 
 void Sequence::number_stretches(std::uint32_t number) {
-  using Eight = std::uint32_t __attribute__((vector_size(32), aligned(4), may_alias));
+  using Lanes = std::uint32_t __attribute__((vector_size(sizeof(Eight)), aligned(4), may_alias));
   const std::span<std::uint32_t> all = numbers_.take(tickets.size());
-  auto* into = reinterpret_cast<Eight*>(all.data());
-  Eight before = Eight{} + number;
+  auto* into = reinterpret_cast<Lanes*>(all.data());
+  Lanes before = Lanes{} + number;
   for (const Bits bits : sets_[stretches]) {
     for (std::size_t i = 0; i < kBlock; i += 8) {
       const auto& running = kRunningCounts[bits >> i & 255U];
-      *into++ = before + *reinterpret_cast<const Eight*>(running.data());
+      *into++ = before + *reinterpret_cast<const Lanes*>(running.data());
       before += running.back();
     }
   }
@@ -207,7 +230,8 @@ void Sequence::number_stretches(std::uint32_t number) {
 
 std::span<std::uint32_t> Sequence::pick(Set set, std::span<const std::uint32_t> column,
                                         std::span<std::uint32_t> into) const {
-  if (size(set) > 0) (segment::use_vectors() ? pick_by_vectors : pick_plainly)(sets_[set], column.data(), into.data());
+  const auto copy = segment::use_vectors() ? pick_by_avx512 : segment::use_avx2() ? pick_by_avx2 : pick_plainly;
+  if (size(set) > 0) copy(sets_[set], column.data(), into.data());
   return into.first(size(set));
 }
 

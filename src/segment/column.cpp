@@ -180,7 +180,13 @@ void read_column(Reader& in, std::span<Number> numbers) {
   }
   column.readable_bytes = in.left();
   column.bits = in.raw(bytes_for(bits)).data();
-  unpack(column, numbers, widest <= kWidestPacked && use_vectors() ? avx512::unpack(column, numbers) : Progress{});
+  Progress done;
+  if (widest <= kWidestPacked && use_vectors()) {
+    done = avx512::unpack(column, numbers);
+  } else if (widest <= avx2::kWidestUnpacked && use_avx2()) {
+    done = avx2::unpack(column, numbers);
+  }
+  unpack(column, numbers, done);
 }
 
 template std::pair<std::uint32_t, std::uint32_t> column_range(std::span<const std::uint32_t>);

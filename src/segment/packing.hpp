@@ -71,6 +71,12 @@ inline constexpr unsigned kWidest = kWidestPacked / 2;
 template <class Number>
 [[HOLDUP_AVX2]] std::size_t pack(std::span<const Number> numbers, Shape shape, char* choices, BitWriter& bits);
 
+// Four numbers of up to this width lie within one 16-byte load, and each within one 32-bit word.
+inline constexpr unsigned kWidestUnpacked = 25;
+
+template <class Number>
+[[HOLDUP_AVX2]] Progress unpack(const PackedColumn& column, std::span<Number> numbers);
+
 }  // namespace avx2
 
 namespace avx512 {

@@ -70,7 +70,58 @@ template <std::size_t Joined, class Number>
   return i;
 }
 
+using Unsigned = std::uint32_t __attribute__((vector_size(32)));
+
+// In each half, lane i is the sum of lanes 0 to i.
+[[HOLDUP_AVX2]] Unsigned running_sums(Unsigned lanes) {
+  lanes += Unsigned(_mm256_slli_si256(__m256i(lanes), 4));
+  return lanes + Unsigned(_mm256_slli_si256(__m256i(lanes), 8));
+}
+
+[[HOLDUP_AVX2]] void store(std::uint32_t* to, Unsigned excess, std::uint64_t least) {
+  _mm256_storeu_si256(reinterpret_cast<__m256i*>(to), __m256i(excess + static_cast<std::uint32_t>(least)));
+}
+[[HOLDUP_AVX2]] void store(std::uint64_t* to, Unsigned excess, std::uint64_t least) {
+  const Words low = Words(_mm256_cvtepu32_epi64(_mm256_castsi256_si128(__m256i(excess)))) + least;
+  const Words high = Words(_mm256_cvtepu32_epi64(_mm256_extracti128_si256(__m256i(excess), 1))) + least;
+  std::memcpy(to, &low, sizeof low);
+  std::memcpy(to + kLanes / 2, &high, sizeof high);
+}
+
+template <bool Varying, class Number>
+[[HOLDUP_AVX2]] Progress unpack_by_halves(const PackedColumn column, std::span<Number> numbers) {
+  const auto& width = column.shape.widths;
+  const Unsigned width_of{width[0], width[1], width[2], width[3], width[0], width[1], width[2], width[3]};
+  const Unsigned lane{0, 1, 2, 3, 4, 5, 6, 7};
+  const __m256i low_byte_everywhere = __m256i(lane % 4 * 0x04040404U);
+  Unsigned widths = width_of;
+  Progress done;
+  for (; done.numbers + kLanes <= numbers.size() && done.bits / 8 + sizeof(Unsigned) <= column.readable_bytes;
+       done.numbers += kLanes) {
+    if constexpr (Varying) {
+      const auto choices = static_cast<std::uint32_t>(bits_at(column.choices + done.numbers / 4, 0));
+      widths = Unsigned(_mm256_permutevar8x32_epi32(__m256i(width_of), __m256i(choices >> 2 * lane)));
+    }
+    const Unsigned ends = running_sums(widths);
+    const std::size_t low = done.bits, high = low + ends[kLanes / 2 - 1];
+    const __m256i bytes = _mm256_loadu2_m128i(reinterpret_cast<const __m128i*>(column.bits + high / 8),
+                                              reinterpret_cast<const __m128i*>(column.bits + low / 8));
+    const auto firsts = Unsigned(_mm256_setr_m128i(_mm_set1_epi32(low % 8), _mm_set1_epi32(high % 8)));
+    const Unsigned starts = ends - widths + firsts;
+    const Unsigned places = Unsigned(_mm256_shuffle_epi8(__m256i(starts >> 3U), low_byte_everywhere)) + 0x03020100U;
+    const auto words = Unsigned(_mm256_shuffle_epi8(bytes, __m256i(places)));
+    store(&numbers[done.numbers], words >> (starts & 7U) & ~(~Unsigned{} << widths), column.shape.least);
+    done.bits = high + ends[kLanes - 1];
+  }
+  return done;
+}
+
 }  // namespace
+
+template <class Number>
+[[HOLDUP_AVX2]] Progress unpack(const PackedColumn& column, std::span<Number> numbers) {
+  return column.shape.varying() ? unpack_by_halves<true>(column, numbers) : unpack_by_halves<false>(column, numbers);
+}
 
 template <class Number>
 [[HOLDUP_AVX2]] std::size_t pack(std::span<const Number> numbers, Shape shape, char* choices, BitWriter& bits) {
@@ -81,6 +132,8 @@ template <class Number>
 
 template std::size_t pack(std::span<const std::uint32_t>, Shape, char*, BitWriter&);
 template std::size_t pack(std::span<const std::uint64_t>, Shape, char*, BitWriter&);
+template Progress unpack(const PackedColumn&, std::span<std::uint32_t>);
+template Progress unpack(const PackedColumn&, std::span<std::uint64_t>);
 
 }  // namespace holdup::segment::avx2
 #endif

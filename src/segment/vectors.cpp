@@ -3,7 +3,7 @@
 namespace holdup::segment {
 namespace {
 
-thread_local bool vectors_allowed = true;
+thread_local Vectors most_allowed = Vectors::avx512;
 
 }  // namespace
 
@@ -11,15 +11,15 @@ thread_local bool vectors_allowed = true;
 bool avx512::usable() {
   static const bool has = __builtin_cpu_supports("avx512vbmi") && __builtin_cpu_supports("avx512vl") &&
                           __builtin_cpu_supports("avx512dq") && __builtin_cpu_supports("bmi2");
-  return has && vectors_allowed;
+  return has && most_allowed >= Vectors::avx512;
 }
 
 bool avx2::usable() {
   static const bool has = __builtin_cpu_supports("avx2") && __builtin_cpu_supports("bmi2");
-  return has && vectors_allowed;
+  return has && most_allowed >= Vectors::avx2;
 }
 #endif
 
-void allow_vectors(bool allowed) { vectors_allowed = allowed; }
+void allow_vectors(Vectors most) { most_allowed = most; }
 
 }  // namespace holdup::segment

@@ -1,6 +1,8 @@
 // Chooses at run time whether to use AVX-512, AVX2 or neither. Only the speed differs.
 #pragma once
 
+#include <array>
+
 namespace holdup::segment {
 
 #ifdef __x86_64__
@@ -11,6 +13,13 @@ inline constexpr bool kMayHaveVectors = true;
 #define HOLDUP_AVX512
 #define HOLDUP_AVX2
 inline constexpr bool kMayHaveVectors = false;
+#endif
+
+// Before a loop in which no turn reads what another writes.
+#ifdef __clang__
+#define HOLDUP_INDEPENDENT_TURNS
+#else
+#define HOLDUP_INDEPENDENT_TURNS _Pragma("GCC ivdep")
 #endif
 
 namespace avx512 {
@@ -36,8 +45,11 @@ template <class Work>
 
 }  // namespace avx2
 
-// For this thread. The default is true.
-void allow_vectors(bool allowed);
+enum class Vectors { none, avx2, avx512 };
+inline constexpr std::array kEveryVectors{Vectors::none, Vectors::avx2, Vectors::avx512};
+
+// The most that this thread may use. The default is the most that there is.
+void allow_vectors(Vectors most);
 
 [[gnu::always_inline]] inline bool use_vectors() { return kMayHaveVectors && avx512::usable(); }
 [[gnu::always_inline]] inline bool use_avx2() { return kMayHaveVectors && avx2::usable(); }

@@ -79,7 +79,7 @@ void expect_agreement(const Timeline& line, const Replayed& seen) {
 }
 
 TEST(Builder, AgreesWithTheStateMachineOfSegments) {
-  for (const bool vectors : {false, true}) {
+  for (const segment::Vectors vectors : segment::kEveryVectors) {
     segment::allow_vectors(vectors);
     for (unsigned seed = 0; seed < 1000 && !HasFailure(); ++seed) {
       SCOPED_TRACE(seed);

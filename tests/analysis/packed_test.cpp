@@ -37,7 +37,7 @@ void expect_holds(const Column& column, const Numbers& numbers) {
 }
 
 TEST(Packed, GivesBackItsNumbers) {
-  for (const bool vectors : {false, true}) {
+  for (const segment::Vectors vectors : segment::kEveryVectors) {
     segment::allow_vectors(vectors);
     Arena arena;
     for (Numbers& numbers : samples()) {

@@ -91,14 +91,15 @@ TEST(Segment, KeepsRandomEvents) {
     ASSERT_NO_FATAL_FAILURE(expect_round_trip(random_segment(seed))) << seed;
 }
 
-TEST(Segment, GivesTheSameBytesAndEventsWithoutVectorInstructions) {
+TEST(Segment, GivesTheSameBytesAndEventsWithAnyVectorInstructions) {
   for (std::uint64_t seed = 0; seed < 300; ++seed) {
     const Segment segment = random_segment(seed);
     const Blob usual = encode(segment);
-    allow_vectors(false);
-    EXPECT_TRUE(encode(segment).view() == usual.view()) << seed;
-    EXPECT_TRUE(decoded(usual.view()).events == segment.events) << seed;
-    allow_vectors(true);
+    for (const Vectors vectors : kEveryVectors) {
+      allow_vectors(vectors);
+      EXPECT_TRUE(encode(segment).view() == usual.view()) << seed;
+      EXPECT_TRUE(decoded(usual.view()).events == segment.events) << seed;
+    }
   }
 }
 
