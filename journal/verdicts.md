@@ -110,8 +110,4 @@ On held-out seeds that had never been run, these changes took 99 wrong windows t
 right ones at 98.7%. So most of the fixes were of rare cases, and each new draw brings others.
 [The accuracy page](../docs/accuracy.md) has the figures.
 
-- If a worker waits for a slow credit before any delayed input reaches it, its other links are never measured, and we name
-  the credit link alone. That link is slow, and a wider guess could as well be wrong, so the advice says that others may be.
-- Delays under 2 ms count for little, since a busy machine makes them too. That misses some links which cost a paced job 25%.
-- One held-out case got worse, from no wrong window to 8: the way between two hosts was named as one host's network. The likely
-  cause is the new rule that a part of an accused network is no finding, which also keeps a first guess that was too wide.
+- Networks have [a page of their own](network-verdicts.md).

@@ -57,7 +57,7 @@ Nanos learn_remote(Nanos usual, const std::vector<Link>& links) {
 // Whether a link that was slow before, and has not been measured since, may be taken to be so still.
 bool still_slow(const Case& now, const SlowLink& old, const Link& link) {
   if (link.measured()) return false;
-  if (link.messages > 0) return !link.quicker_than(old.delay / 2);
+  if (link.messages > 0) return !link.quicker_than(3 * old.delay / 4);
   // Of the links outside the sample only the slow ones are reported, so after a step without it, it is quick.
   if (!link.sampled)
     return old.unseen < now.before.step / kWindowLength ||

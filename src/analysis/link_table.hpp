@@ -38,8 +38,8 @@ struct Link {
   int needed = 0;  // as in SlowLink
 
   bool measured() const { return basis != Basis::queued; }
-  // The search for a queued message's send gives up after a window or so, so a longer delay is no upper bound.
-  bool quicker_than(Nanos limit) const { return delay < std::min(limit, kWindowLength); }
+  // The search for a queued message's send may give up after four slices, so a longer delay is no upper bound.
+  bool quicker_than(Nanos limit) const { return delay < std::min(limit, 4 * kSliceLength); }
   bool slower_than(Nanos usual) const { return is_slow(delay, usual) && delay > blur; }
   bool fresh() const { return basis > Basis::remembered; }
 };
