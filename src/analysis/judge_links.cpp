@@ -218,7 +218,8 @@ class LinkJudge {
     const Nanos rival = std::max(quantile(beside, percent(75)), quantile(others_like(seed, theory), percent(95)));
     if (delay < std::max(kSchedulingDelay, 2 * rival) || (seen.messages < 3 && !seen.needed)) return Strength::fading;
     if (beside.empty()) return Strength::fair;  // nothing shows that the receiver keeps up
-    return delay < 10 * typical ? Strength::weak : delay < 100 * typical ? Strength::fair : Strength::strong;
+    if (delay < 10 * typical) return Strength::weak;
+    return delay < std::max(100 * typical, 4 * std::ranges::max(beside)) ? Strength::fair : Strength::strong;
   }
 
   // How much the delay hurts, as a part of the job's time.
@@ -231,7 +232,7 @@ class LinkJudge {
     const Ratio excess = times(finding.excess, dilution), share = times(finding.share, dilution);
     const Ratio on_path =
         seen.delay < kSchedulingDelay ? std::min(excess, 2 * share) / 2 : std::max(excess, waited / 2);
-    if (seen.always_slow < kManyMessages) return on_path;
+    if (seen.always_slow < kManyMessages || now_.active >= percent(90)) return on_path;
     // A job that keeps up with its input pays in latency. No busy machine delays every one of many messages.
     return std::max(on_path, now_.of_active(of_window(std::min(seen.waited, kResults * (seen.delay - typical)))));
   }

@@ -91,12 +91,14 @@ LinkMap measure_links(const Case& now, const Workload& load, const LinkMaker& bl
   const std::vector<bool> cut_off = find_cut_off(now);
   const std::vector<Nanos> deaf = find_deaf_spells(now);
   const auto awaited = find_awaited(now, load, polls);
+  const Nanos reach = reach_for_queued(now.seen.total(&WorkerSummary::events) / kSlicesPerWindow);
   LinkMap table;
   for (const auto& [ends, delays] : now.seen.links) {
     if (ends.first == ends.second) continue;
     Link link = blank_link(ends.first, ends.second);
     link.messages = delays.woken + delays.queued;
     link.delay = link.least = delays.least;
+    link.bounded = delays.least < reach;
     link.longest = delays.woken_most;
     link.waited = delays.waited_sum;
     // In long steps a link has one message in a window, which may have lain for most of a run.

@@ -26,6 +26,7 @@ struct Link {
   bool local = false;                          // both ends are on one host
   bool sampled = false;
   bool certain = false;         // the clocks cannot have made its delay
+  bool bounded = true;          // if not, the search gave up on its sends, and `delay` is no upper bound
   bool left_for_later = false;  // its receiver waited about as long for another link
   Basis basis = Basis::queued;
   std::int64_t messages = 0;
@@ -38,8 +39,7 @@ struct Link {
   int needed = 0;  // as in SlowLink
 
   bool measured() const { return basis != Basis::queued; }
-  // The search for a queued message's send may give up after four slices, so a longer delay is no upper bound.
-  bool quicker_than(Nanos limit) const { return delay < std::min(limit, 4 * kSliceLength); }
+  bool quicker_than(Nanos limit) const { return bounded && delay < limit; }
   bool slower_than(Nanos usual) const { return is_slow(delay, usual) && delay > blur; }
   bool fresh() const { return basis > Basis::remembered; }
 };

@@ -28,6 +28,10 @@ void give_up(OpenReceive& receive) {
 
 }  // namespace
 
+Nanos reach_for_queued(std::int64_t events) {
+  return (events > kLargeSlice ? kLargeJobDepth : kQueuedDepth) * kSliceLength;
+}
+
 Search::Search(const WindowSpec& spec, std::span<const Survey> surveys)
     : first_(first_slice(spec.window)),
       oldest_(first_slice(std::min(spec.window, std::max(spec.earliest, spec.window - kHorizonWindows)))),

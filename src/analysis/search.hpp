@@ -30,6 +30,9 @@ struct OpenReceive {
   bool shows_delay() const { return arrival.waking != 0 || awaited; }
 };
 
+// How far back the send of a receive that woke nobody is looked for, in a job with this many events in a slice.
+Nanos reach_for_queued(std::int64_t events);
+
 class Search {
  public:
   // `surveys` are the window's, in order.
