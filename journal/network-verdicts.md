@@ -74,7 +74,7 @@ delay of a link is no proof, since a receiver that takes messages in a fixed ord
 
 The message that ends a loop of background runs was taken as soon as it came. Each slice now notes, for each worker, whose
 message ended its longest loop. That costs one branch for each receive, and such a link counts as measured to within two
-background runs. Those windows are now right in 97 to 99% on fresh seeds. We preferred this to a flag on every receive, which
+background runs. Those windows are now right in 94 to 99% of four fresh draws. We preferred this to a flag on every receive, which
 would have run through all of matching.
 
 ## Wrong turns
@@ -83,7 +83,7 @@ would have run through all of matching.
   leaves its others unread for just as long. That made 24 wrong windows in rendezvous. It cannot hold for a whole stream.
 - **An extra window whenever the extent is in doubt.** In long steps the extra window is a whole step, and those jobs had 89 more
   silent windows.
-- **A remembered link is confirmed by any long queue.** Receivers under back-pressure then drew slow networks, in 11 cases.
+- **A remembered link is confirmed by any long queue.** Receivers under back-pressure then drew slow networks, in 10 cases.
   The receiver must have time to spare, and mostly quick links.
 - **Workers that never wait are those with a known background operator.** Short gaps never show it looping, and paced jobs
   went silent. The older test stayed beside it.
@@ -105,7 +105,7 @@ None of the 12 has a wrong extent. Five are `stalled` before the first very late
 three name another worker's network under drifting clocks. The first held-out seeds went from 98.1% and 38 wrong to 99.1% and none.
 
 - With drifting clocks and steps of seconds, alignment can take a worker's 4 s delay for a step of its clock, and then nobody
-  is named. That is most of what `worker-net-out` still misses.
+  is named. That seems to be most of what `worker-net-out` still misses.
 - If the receiver on one of a worker's two links sends no events, only the other link is named.
 - In long steps, a mended link stays accused until it carries a message again.
 - A throttled link whose few messages never wake their receiver is missed, and so are some mild links in jobs of 100 workers,
