@@ -15,7 +15,7 @@
 namespace holdup::client {
 namespace {
 
-constexpr std::uint32_t kDefaultRingEvents = 1U << 16U, kLeastRingEvents = 16, kLargestRingEvents = 1U << 24U;
+constexpr std::uint32_t kLeastRingEvents = 16, kLargestRingEvents = 1U << 24U;
 constexpr Nanos kLatestPacedStart = 4'000'000'000 * kSecond;
 
 std::string text(const char* given) { return given == nullptr ? "" : given; }

@@ -11,6 +11,7 @@
 namespace holdup::client {
 
 inline constexpr std::size_t kCacheLineBytes = 64;
+inline constexpr std::uint32_t kDefaultRingEvents = 1U << 16U;
 
 // An event as the job's thread stores it, on the local clock.
 struct alignas(32) Record {

@@ -9,8 +9,6 @@ namespace {
 
 using segment::Kind;
 
-// A slice at 150,000 events a second takes a quarter of the default ring.
-constexpr double kMostLeftFill = 1.0 / 3;
 // While the clock is being corrected, every round stamps its own records, so that the steps stay small.
 constexpr Nanos kMostLeftCorrection = 100 * kMicrosecond;
 
@@ -78,8 +76,9 @@ bool Timeline::drain(const Stamping& stamping, Nanos complete_to) {
 }
 
 bool Timeline::may_leave_open_slice(const Stamping& stamping) const {
-  const auto waiting = static_cast<double>(head_ - worker_.ring.tail() + relayed_.size());
-  return !leaving() && waiting <= kMostLeftFill * static_cast<double>(worker_.ring.capacity()) &&
+  // A slice at 150,000 events a second takes a quarter of the default ring. A smaller ring needs all its room.
+  const std::size_t waiting = head_ - worker_.ring.tail() + relayed_.size(), capacity = worker_.ring.capacity();
+  return !leaving() && capacity >= kDefaultRingEvents && waiting <= capacity / 3 &&
          std::abs(stamping.offset - taken_offset_) <= kMostLeftCorrection;
 }
 

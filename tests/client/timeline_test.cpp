@@ -8,9 +8,10 @@ namespace {
 
 struct OpenSlice : testing::Test {
   static constexpr Nanos kStart = 1'800'000'000 * kSecond;
-  static constexpr std::size_t kRingEvents = 64;
 
-  OpenSlice() { timeline.start(1, kStart); }
+  explicit OpenSlice(std::size_t ring_events = kDefaultRingEvents) : roster(1, ring_events) {
+    timeline.start(1, kStart);
+  }
 
   void record(Nanos time) { worker.record({.time = time, .kind = segment::Kind::output}); }
   void drain(Nanos now, Nanos offset = 0) {
@@ -29,7 +30,7 @@ struct OpenSlice : testing::Test {
     return offsets;
   }
 
-  Roster roster{1, kRingEvents};
+  Roster roster;
   Worker& worker = *roster.open_worker(0, {});
   std::vector<Blob> outbox;
   Timeline timeline{worker, roster, outbox};
@@ -52,13 +53,23 @@ TEST_F(OpenSlice, StaysInTheRingUntilItEnds) {
 }
 
 TEST_F(OpenSlice, NeverKeepsMoreThanAThirdOfTheRing) {
-  for (Nanos time = kStart; time < kStart + 1000; ++time) {
+  for (Nanos time = kStart; time < kStart + kDefaultRingEvents; ++time) {
     record(time);
     drain(time);
-    ASSERT_LE(worker.ring.waiting(), kRingEvents / 3);
+    ASSERT_LE(worker.ring.waiting(), kDefaultRingEvents / 3);
   }
   drain(kStart + kSliceLength);
-  EXPECT_EQ(shipped().at(0).size(), 1000);
+  EXPECT_EQ(shipped().at(0).size(), kDefaultRingEvents);
+}
+
+struct SmallRing : OpenSlice {
+  SmallRing() : OpenSlice(kDefaultRingEvents / 2) {}
+};
+
+TEST_F(SmallRing, IsEmptiedInEveryRound) {
+  record(kStart + 1);
+  drain(kStart + 2);
+  EXPECT_EQ(worker.ring.waiting(), 0);
 }
 
 TEST_F(OpenSlice, TakesEachStepOfAClockCorrection) {
