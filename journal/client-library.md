@@ -60,8 +60,35 @@ machine. By the time that it reads a ring, the records are in another core's cac
 its cache too. Prefetching at those three places gave 36 to 39 in the next run and 23 to 27 in a later one; the machine's
 load changed meanwhile, so the gain is not well measured. It is still a miss.
 
-One idea is untried: leave a slice's events in the ring until it ends, then copy and encode them in one warm buffer. It
-would save two cold passes, but use up a quarter of the ring's slack and apply clock corrections in steps ten times larger.
+Measured against real peers, the figure turned out to depend most on the number of workers: 60, 36 and 26 ns for 1, 4 and 32.
+With 32, a quarter went on draining and a third on sorting into groups, both in cold memory; packing took a seventh, and the
+checksum 1%. With one, the profile is flat: some 70 wake-ups a second, each with cold caches.
+
+Records now stay in the ring until their slice ends, and every worker's pass through one warm buffer. I had feared two costs.
+Clock corrections would come in larger steps, so a round that moves the offset by over 0.1 ms drains at once. And it uses up slack:
+a default ring lasts 0.3 s without the shipper, where it lasted 0.4. My first rule left a third of any ring, which took room from
+Flink's small ones and, at high rates, gained them nothing; those are drained in every round, as before.
+
+| ns an event; three alternating runs on a quiet machine without AVX-512 | `baseline` tag | now | with TLS, `baseline` | now |
+|---|---|---|---|---|
+| 1 worker | 80 to 107 | 47 to 62 | 94 to 99 | 66 to 79 |
+| 4 | 43 to 49 | 25 to 28 | 53 to 59 | 35 to 38 |
+| 32 | 29 to 34 | 18 to 21 | 35 to 43 | 24 to 26 |
+
+That includes the common beat, below, and [packing with AVX2](segment-codec.md). Draining and cutting alone, for 24 workers on one
+thread, went from 11.8 ns to 10.7 with the ring and AVX2, and to 10.2 with fewer checks for each event. Sorting indexes and then
+gathering the fields took 10.7, and prefetching the groups' columns 10.4. Both were better than neither with one real worker (38 to
+51 and 38 to 42, against 46 to 61), so the prefetch stays.
+
+One worker cannot reach 20 ns while the shipper wakes 50 times a second. Waking once a slice would drop events of any worker that
+leaps past 650,000 a second, unless recording could make a system call to wake it. I kept the promise, and the miss. With TLS, each
+16 KiB record is a system call of its own, and gathering them is untried.
+
+## Showing 1%
+
+A job that only counted keys in a table varied by 20% between samples on a busy machine. Hashing between the counts, and five copies
+side by side on a quiet one, brought a round to about 2.5%. That is still too coarse: 24 rounds put the loss at 0.7% ± 0.4 on shared cores, and
+a control that loses nothing at 0.2% ± 0.5. The CPU times, which are far steadier, give at most 0.8%, but leave out what the job's caches lose.
 
 ## Waking on a common beat
 

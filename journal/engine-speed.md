@@ -102,4 +102,4 @@ It called the cutter once for each event. It now borrows a stretch of the open s
 the unchanged packing code in the same profile, draining and adding fell by 40%, but that is a tenth of the whole: side by
 side, `client_bench` gave 21.7 and 23.5 ns before and 19.4 and 21.0 after, and under heavier load 30 to 33 against 29 to
 35. So the goal of 20 ns is met only on a quiet machine. The rest is mostly the ring and the sort into groups, both of
-which touch memory that has left the cache.
+which touch memory that has left the cache. [The client library](client-library.md) tells what was done about that.

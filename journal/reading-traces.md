@@ -13,14 +13,36 @@ their events from one `Playback`, so they cut the same segments; the end-to-end 
 The goal was 5M events a second on a core. On 24M events of the synthetic job (1.76 GB), simdjson's DOM parser, called for
 each line, and the sorting of its fields took 60% of the time. Lines of 70 bytes are too short for its vector stage to pay.
 
-A scanner for plain lines now reads eight bytes at a time and finds a field by one multiplication. It never complains:
-whatever it is unsure of goes to simdjson, and one function turns either's fields into an event. A test compares the two
+A scanner for plain lines then read eight bytes at a time and found a field by one multiplication. It never complained:
+whatever it was unsure of went to simdjson, and one function turns either's fields into an event. A test compares the two
 on 30,000 damaged lines. Run one after the other on a heavily loaded machine, the CPU time fell from 11.1 s to 6.3 s. The
 version without the scanner is the parent of the commit "Scan plain trace lines eight bytes at a time".
 
-What is left is spread out: a third is parsing, a sixth is the kernel's copying, and the rest is parking, clocks, cutting
-and the engine. From a bundle, the engine is nearly all of the time. Neither huge pages nor keeping freed memory in the
-allocator made that faster.
+That gave 4.5M events a second, with 38% of the time still in the scanner. It had to find where each key ended before it
+could look at the value, so a line was one long chain of dependent steps, to learn what the line before had already shown.
+
+It is gone. simdjson parses the first line of each *shape*, and we keep the bytes between its values in a tree. A later line
+is compared with those, 32 bytes at a time, and only its numbers and texts are read. There is no grammar of our own left,
+and `null` fields and odd spacing, which the scanner refused, come free. Parsing fell to 22% of the time, and the reports of
+every recording are the same bytes. The scanner is in the parent of "Read trace lines by the shapes that simdjson has seen".
+
+| million events/s on one thread; three alternating runs on a quiet machine | `baseline` tag | shapes |
+|---|---|---|
+| synthetic job | 3.9 to 4.2 | 4.1, 5.6, 5.7 |
+| with `null` fields | 1.5 to 1.7 | 5.5 to 5.7 |
+| its export | 3.5 to 5.0 | 6.4 to 7.2 |
+| Flink, sped up | 3.5 to 4.8 | 6.2 to 6.5 |
+| LAMMPS, sped up | 3.7 to 4.0 | 4.6 to 4.9 |
+| keys shuffled on each line | 3.8 to 3.9 | 3.7 to 3.8 |
+| Flink and LAMMPS as recorded | 1.6 to 2.2 | 1.7 to 2.1 |
+
+My first tree held 64 shapes, which I thought ample. A writer that serialises a hash map has over a thousand, and fell from 4.6M
+to 2.6M; it now holds 8,192 steps. I also expected the recordings to gain. At their own pace they have so few events in a window
+that parsing is 6 to 8% of the time, and the rest is the walk, the report and their allocations, with no function above 5%.
+
+What is left on a dense trace is spread out: a quarter is parsing, an eighth the kernel's copying, a sixth clock alignment,
+and the rest parking, cutting and the engine. From a bundle, the engine is nearly all of the time. Neither huge pages nor
+keeping freed memory in the allocator made that faster.
 
 ## An export that reads back exactly
 

@@ -59,6 +59,9 @@ So the vector loops stay, mostly for the encoder. The cutter never runs the work
 branches no processor could predict: at the cut it replays only from the last run and the last wait. Moving its rare cases
 out of line took about 0.7 ns from `add`.
 
+Packing has since moved to AVX2. Columns are rarely wider than 28 bits, so eight 32-bit lanes do what eight 64-bit ones did, and
+one loop serves processors with and without AVX-512. The bytes are the same. Wider columns take the plain loop.
+
 **Decoding misses its goal**, at 5.7 ns at best. To go further the analysis must stop asking for events in time order.
 Operator totals are sums over a group's gap column, and sends are already grouped by channel; only the few workers that a
 path visits need the merge. The format allows that as it is. [The engine's speed](engine-speed.md) tells what came of this.

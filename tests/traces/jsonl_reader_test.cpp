@@ -165,7 +165,7 @@ TEST(JsonlReader, NamesAHostAsItWasInEachWindow) {
   EXPECT_THAT(hosts, ElementsAre("old", testing::_, "new"));
 }
 
-// A leading space keeps a line from the short cut, so this compares the two parsers.
+// A byte-order mark keeps a line from the short cut.
 TEST(JsonlReader, ReadsLinesOfKnownShapesAsTheJsonParserDoes) {
   const std::string samples[] = {line(1, 12, R"("send","to":4294967295,"ch":10,"seq":12345678,"x":"y")"),
                                  line(1, 0, R"( "run", "op": "a-long-operator", "records": 9999999999999999999)"),
@@ -187,7 +187,7 @@ TEST(JsonlReader, ReadsLinesOfKnownShapesAsTheJsonParserDoes) {
       const std::size_t at = random() % (text.size() - 1), erased = random() % 2, inserted = random() % 2;
       text.replace(at, erased, inserted, kBytes[random() % kBytes.size()]);
     }
-    // The shape is the sample's, and then its own. No shape begins with a byte-order mark.
+    // The shape is the sample's, and then its own.
     const auto expected = parsed("\xEF\xBB\xBF" + text);
     parsed(sample);
     ASSERT_EQ(parsed(text), expected) << text;
