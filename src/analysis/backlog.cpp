@@ -24,6 +24,7 @@ std::vector<Pace> measure_paces(const Case& now, const Workload& load) {
     if (load.fillers.contains(op)) continue;
     const std::int64_t cost = stage.typical_cost(), work = stage.typical(&Instance::work);
     std::vector<Nanos> idle;
+    idle.reserve(stage.instances.size());
     for (const Instance& instance : stage.instances)
       idle.push_back(now.seen.workers[instance.worker].total(&WorkerSummary::idle));
     const bool paced = median(idle) >= kSlack;

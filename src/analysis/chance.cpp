@@ -15,7 +15,7 @@ constexpr Ratio kLeastScatter = percent(3), kLeastChange = percent(20);
 Ratio gap(std::int64_t value, std::int64_t usual) { return ratio(2 * (value - usual), value + usual); }
 
 std::int64_t value_of(const Instance& instance, Trait trait) {
-  return trait == Trait::cost ? instance.cost() : scale(instance.work, 1000, instance.runs);
+  return trait == Trait::cost ? instance.cost() : instance.size();
 }
 
 // By what factor the mean of so many runs scatters less than one.

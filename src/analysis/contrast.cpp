@@ -18,6 +18,7 @@ void add_other(Contrast& c, const Case& now, const Workload& load, const Instanc
   c.costs.push_back(instance.cost());
   if (now.members[instance.worker].absence != Member::Absence::none) return;
   c.works.push_back(instance.work);
+  c.sizes.push_back(instance.size());
   c.times.push_back(instance.time);
   c.longest_runs.push_back(instance.longest_run);
   c.busy.push_back(load.busy[instance.worker]);

@@ -15,7 +15,7 @@ struct Contrast {
   Instance ours;      // the mean of the group's instances
   int instances = 0;  // how many those are
   // Of the others. One with gaps shows its speed, but not its load, so it is only in `costs`.
-  std::vector<std::int64_t> costs, works, times, longest_runs, busy, mail;
+  std::vector<std::int64_t> costs, works, sizes, times, longest_runs, busy, mail;
   std::int64_t typical_cost = 0, typical_work = 0, typical_runs = 0;
   bool filler = false;  // workers fill their waits with it
 

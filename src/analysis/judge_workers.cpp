@@ -88,10 +88,11 @@ class WorkerJudge {
   // A group is slow as a whole if at least two members do real work, and nearly all of those are slow beyond chance.
   Extent extent_of(const Group& group, bool accused) const {
     const std::vector<Contrast> contrasts = contrast(now_, load_, group);
-    const auto alone = [&](WorkerId worker) {
-      return now_.before.accuses({Kind::slow_worker, static_cast<int>(worker)});
-    };
-    const bool widens = std::ranges::any_of(group, alone);  // which takes more than one window's evidence
+    // Widening an accusation takes more than one window's evidence.
+    const bool widens = !accused && std::ranges::any_of(now_.before.tracks, [&](const Track& track) {
+      return track.windows > 0 && track.finding.culprit.kind == Kind::slow_worker &&
+             group.contains(track.finding.witness);
+    });
     std::vector<Ratio> slowness, certainties;
     for (const WorkerId worker : group) {
       Nanos time = 0, normal = 0;

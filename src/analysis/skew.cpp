@@ -60,7 +60,9 @@ Strength weigh_skew(const Case& now, const Workload& load, const Contrast& c, co
   if (std::min(factor, c.load()) < percent(115) || finding.excess < least_excess) return Strength::none;
   if (!now.before.accuses(finding.culprit) && is_catching_up(now.before, c, finding.witness)) return Strength::none;
   if (c.by_number() && !load.pooled && !fed_more(now, c, finding, standing)) return Strength::none;
-  const bool apart = stands_out(times(c.ours.work, std::min(kOne, fresh)), c.works);
+  // Those of its like that it does not yet hold back get more steps done, but none of them larger ones.
+  const bool apart = stands_out(times(c.ours.work, std::min(kOne, fresh)), c.works) ||
+                     (!c.by_number() && stands_out(c.ours.size(), c.sizes));
   const bool draining = c.by_number() && fresh < percent(90);
   if (factor < percent(122) || finding.excess < percent(5) || !apart || draining) return Strength::fading;
   if (!limits_job(now, c, factor, finding.excess, standing.busy)) return Strength::fading;

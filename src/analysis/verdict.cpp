@@ -181,14 +181,31 @@ bool is_part_of_suspect(const Case& now, const Finding& finding, const std::vect
   return std::ranges::any_of(now.before.tracks, is_live) || std::ranges::any_of(findings, is_new);
 }
 
+// One long run need not end to accuse its worker, but its neighbours' may only now be turning out as long.
+bool has_slow_neighbour(const Case& now, const std::vector<Lead>& leads, const Finding& finding) {
+  const int worker = finding.culprit.worker;
+  if (finding.culprit.kind != Culprit::Kind::slow_worker || worker == kNobody) return false;
+  const segment::Names& names = now.members.at(worker).names;
+  if (names.process.empty() && names.host.empty()) return false;
+  const Culprit place{.process = names.process, .host = names.host};
+  return std::ranges::any_of(leads, [&](const Lead& lead) {
+    return lead.trait == Trait::cost && lead.level >= percent(30) && lead.worker != finding.witness &&
+           now.is_among(lead.worker, place);
+  });
+}
+
 std::vector<Finding> gather_findings(const Case& now, const Workload& load, const Workload& window,
-                                     const std::vector<Link>& links) {
+                                     const std::vector<Lead>& leads, const std::vector<Link>& links) {
   std::vector<Finding> findings = judge_stalls(now);
   for (auto more : {judge_workers(now, load, window), judge_links(now, load, links), judge_stages(now, load)}) {
     for (Finding& finding : more) {
       finding.gain = likely_gain(now, load, finding);
       findings.push_back(std::move(finding));
     }
+  }
+  for (Finding& finding : findings) {
+    if (finding.strength == Strength::overwhelming && has_slow_neighbour(now, leads, finding))
+      finding.strength = Strength::strong;
   }
   const std::vector<Finding> all = findings;
   std::erase_if(findings, [&](const Finding& f) {
@@ -231,10 +248,10 @@ Verdict reach_verdict(const Case& now) {
   const Workload load = pool_window(now, window, next);
   const std::vector<Link> links = tabulate_links(now, load);
   remember_links(now, links, next);
-  next.tracks = follow(now, gather_findings(now, load, window, links));
+  next.leads = weigh_runs(now.before, load, window, false);
+  next.tracks = follow(now, gather_findings(now, load, window, next.leads, links));
   reckon_backlogs(now, load, next);
   remember_pauses(now, window, next);
-  next.leads = weigh_runs(now.before, load, window, false);
   learn_scatter(now, load, window, next);
 
   for (const Track& track : next.tracks) {

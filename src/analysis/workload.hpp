@@ -22,6 +22,8 @@ struct Instance {
   }
   // Picoseconds for a unit of work.
   std::int64_t cost() const { return scale(time, 1000 * kParts, work); }
+  // Thousandths of a unit of work in a run.
+  std::int64_t size() const { return scale(work, 1000, runs); }
   static constexpr std::int64_t kParts = 64;
 };
 

@@ -215,6 +215,13 @@ TEST(SlowWorkers, TheLastOfAProcessToRecoverIsNotNamedAlone) {
   EXPECT_THAT(all_culprits(Scatterer{.task = task}.play(10)), ElementsAre("slow_worker p1"));
 }
 
+TEST(SlowWorkers, OneWhoseRunIsStillGoingIsNotNamedAheadOfItsProcess) {
+  const auto task = [](WorkerId id, Nanos now) {
+    return Piecework{now < ms(4900) || id / 2 != 1 ? ms(100) : id == 2 ? ms(900) : ms(1100)};
+  };
+  EXPECT_THAT(all_culprits(Scatterer{.task = task}.play(12)), ElementsAre("slow_worker p1"));
+}
+
 TEST(Stages, ASerialStageIsAFindingOnceItHoldsAThirdOfThePath) {
   EXPECT_THAT(all_culprits(Scatterer{.merge = ms(1)}.play(6)), IsEmpty());
   const Json verdict = Scatterer{.merge = ms(3)}.play(6).back()["verdict"];
