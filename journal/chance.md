@@ -31,7 +31,8 @@ a false alarm. The test only ever withholds an accusation; share, harm and stand
 
 The same odds settle whether a worker or its whole process is slow. Every member must have some of its own, and while that is unclear
 nobody new is accused. Our first version added up the members' odds, so one real straggler convicted its neighbour. A second asked twice
-the odds of any group, and so never named a process whose two workers run different operators.
+the odds of any group, and so never named a process whose two workers run different operators. A third halved each
+member's own odds by mistake, so that an accusation could never widen; 12,000 cases did not show that, and a unit test did.
 
 ## Results
 
@@ -40,7 +41,7 @@ On those cases, which we also tuned on:
 | | before | after |
 |---|---|---|
 | right, of 9,338 windows owed for a fault in work | 91.3% | 94.7% |
-| wrong, or too long after the fault | 139 | 19 |
+| wrong, or too long after the fault | 139 | 14 |
 | false accusations of a worker, in 19,942 healthy windows | 159 | 0 |
 
 What is left is mostly a mild fault under 25 to 40% jitter. Three steps cannot show it, so it is named late. A mildly slow host is

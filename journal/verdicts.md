@@ -104,6 +104,45 @@ Two rules of the walk changed too. A wait on a worker that waits on a third now 
 so only if the second had not worked meanwhile. On 87 cases with such waits both rules gave 99.0% and the same 15 wrong, so
 we took the simpler one. And a window with no start at all is walked from its last work, where it used to be all `input`.
 
+## Workers, at the root
+
+Fixing one rare case at a time had not helped on the next draw, so we grouped the misses about workers by cause, over six new
+rounds of the held-out set, and checked each change on up to 12,500 cases. [Chance](chance.md) has the largest change.
+
+| miss | root | now |
+|---|---|---|
+| Background work was `skew`, beside a straggler. | The worker with most time to spare does most of it. | An operator is a *filler* if it runs again and again without a message, on workers that take messages and never wait. More runs of it are no load, and its time counts as waiting when the step is guessed. |
+| A source that caught up was `skew`. | A debt grew only while its worker was busy, and only in its main operator. | All operators count, and a source is behind whenever its like wait for input and it does not. After a whole stage has slowed in a paced job, no skew begins until nobody is flat out. |
+| A hot key at 40% busy was silent. | We asked that its worker be busy, since healthy partitions are uneven too. | That is not asked in a job that never waits for input, nor of a load that is new or twice the usual. |
+| A healthy joiner's snapshot was slow. | Sources take snapshots too, of far less. | A worker's like are those that run its main operator. |
+| One worker of a slow process was named, as the fault began or ended. | They do not all finish a run in every window. | A part of a suspected whole is no new finding, and nobody is named at first sight while a neighbour's runs are long too. |
+| A slow process was a window late if it was slow from the start. | That was the price of letting a JVM warm up. | Warming up gets better from window to window, and a fault does not. |
+| Pauses were silent, or read as a slow link. | They skip windows, and may fall in waits. | Evidence that comes and goes may have gaps of two windows. Once a pause has fallen in a run, late messages into that worker are its pauses. |
+| A hub that had always been slow was silent. | It has no like and no past. | A stage with one worker is a finding at a third of the path, where halving it would give a fifth. It accuses nobody. |
+| On 29 real machines, one stayed accused "on 4% of the path". | Fading evidence kept an accusation for good, and some machine is always a little slow. | It ends after three such windows unless the harm is 15%. A worker with time to spare needs twice the harm to begin. |
+
+Five more shapes arrived midway: ring all-reduce, supersteps, a task queue, a wavefront and a windowed join. At first contact, with the
+engine from before these changes, five rounds were right in 97.1% of 6,434 windows, and in 95.4% of those owed for a fault in work. We then
+tuned on them. These figures are for faults in work, and were taken before the last small fix, which lets an accusation widen:
+
+| cases | owed | right | wrong | late |
+|---|---|---|---|---|
+| held-out rounds 100 to 102, before | 10,496 | 99.1% | 26 | 40 of 1,104 |
+| the same after, having studied their misses | 10,496 | 99.8% | 0 | 9 of 1,104 |
+| the five shapes, rounds 300 to 304, before | 3,424 | 95.4% | 25 | 28 of 415 |
+| held-out rounds 800 to 802, never run before | 10,559 | 99.7% | 4 | 14 of 1,105 |
+| the five shapes, rounds 800 to 804, never run before | 3,373 | 99.1% | 2 | 9 of 402 |
+
+Wrong turns:
+
+- **Looping alone makes a filler.** In a real job with buffered output, a third of an operator's time touched no message, and its hot key
+  vanished. No simulated case showed it. Half is now needed, and a worker that is sent more messages is loaded whatever the operator.
+- **Any pause explains a late message.** The onset of a slow link looks like one pause, which then explained every later delay: over 200 more
+  silent windows. Only a pause inside a run counts.
+- **Twice the harm, for everybody.** It cleared the slightly slow real machine, and lost 60 windows of mild stragglers in paced jobs. The two
+  look alike on the path. The stragglers are busier, so queues build before them.
+- **A pause is 2.5 times the usual longest run, not 4.** It found one more window, and accused 40 healthy ones.
+
 ## Still wrong
 
 On held-out seeds that had never been run, these changes took 99 wrong windows to 64 and 16 false to 7, and left the share of
@@ -111,3 +150,9 @@ right ones at 98.7%. So most of the fixes were of rare cases, and each new draw 
 [The accuracy page](../docs/accuracy.md) has the figures.
 
 - Networks have [a page of their own](network-verdicts.md).
+- A worker that stops only while it waits, for messages from one sender, looks just like a slow link from that sender, and can be named as one.
+- A standing hot key of 1.5x in a paced job is not named, though it may add a third to the latency. Nor are pauses little longer than the
+  job's own longest runs, or a hub with less than a third of the path and no past.
+- With jitter between workers, a straggler's process or host is sometimes named in its place for a window or two.
+- Healthy LAMMPS was not recorded again, for want of quiet cores. A worker must now lose 16% of its time to be accused in such a job, which
+  rules out only the mildest of the bursts that were seen.

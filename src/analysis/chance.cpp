@@ -132,7 +132,7 @@ Ratio certainty(const std::vector<Lead>& leads, const Contrast& c, const Group& 
   Ratio odds = 0;
   for (const Lead& lead : leads)
     odds += lead.op == c.op && lead.trait == trait && group.contains(lead.worker) ? lead.odds : 0;
-  return ratio(odds, enough(c.stage->instances.size()) * std::min(c.instances, 2));
+  return ratio(odds, enough(c.stage->instances.size()) * (group.size() > 1 && c.instances > 1 ? 2 : 1));
 }
 
 bool beyond_chance(const History& before, const Contrast& c, Trait trait) {
