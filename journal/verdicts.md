@@ -116,6 +116,7 @@ rounds of the held-out set, and checked each change on up to 12,500 cases. [Chan
 | A hot key at 40% busy was silent. | We asked that its worker be busy, since healthy partitions are uneven too. | That is not asked in a job that never waits for input, nor of a load that is new or twice the usual. |
 | A healthy joiner's snapshot was slow. | Sources take snapshots too, of far less. | A worker's like are those that run its main operator. |
 | One worker of a slow process was named, as the fault began or ended. | They do not all finish a run in every window. | A part of a suspected whole is no new finding, and nobody is named at first sight while a neighbour's runs are long too. |
+| Long runs in both workers of one process were a slow stage. | Any two runs that had not ended were put down to their operator. | If they are all of a process's or host's workers, and not all of the stage's, it is named. |
 | A slow process was a window late if it was slow from the start. | That was the price of letting a JVM warm up. | Warming up gets better from window to window, and a fault does not. |
 | Pauses were silent, or read as a slow link. | They skip windows, and may fall in waits. | Evidence that comes and goes may have gaps of two windows. Once a pause has fallen in a run, late messages into that worker are its pauses. |
 | A hub that had always been slow was silent. | It has no like and no past. | A stage with one worker is a finding at a third of the path, where halving it would give a fifth. It accuses nobody. |
@@ -123,7 +124,7 @@ rounds of the held-out set, and checked each change on up to 12,500 cases. [Chan
 
 Five more shapes arrived midway: ring all-reduce, supersteps, a task queue, a wavefront and a windowed join. At first contact, with the
 engine from before these changes, five rounds were right in 97.1% of 6,434 windows, and in 95.4% of those owed for a fault in work. We then
-tuned on them. These figures are for faults in work, and were taken before the last small fix, which lets an accusation widen:
+tuned on them. These figures are for faults in work, and were taken before two last small fixes:
 
 | cases | owed | right | wrong | late |
 |---|---|---|---|---|

@@ -237,11 +237,27 @@ class StallJudge {
     return shared_hang(findings);
   }
 
-  // Many instances of one operator hang when something that they all call does.
-  static std::optional<Finding> shared_hang(const std::vector<Finding>& hangs) {
+  // Whether the workers that hang are just those of a process or host, and others run the same operator.
+  bool fill(const std::vector<Finding>& hangs, const Culprit& place) const {
+    if (place.process.empty() && place.host.empty()) return false;
+    std::vector<WorkerId> members;
+    for (WorkerId id = 0; id < now_.members.size(); ++id) {
+      if (now_.is_among(id, place)) members.push_back(id);
+    }
+    return std::ranges::equal(members, hangs, {}, {}, &Finding::witness) &&
+           std::ssize(hangs) < now_.before.habits.at(hangs.front().op).instances;
+  }
+
+  // Many instances of one operator hang when something that they all call does, or their process or host.
+  std::optional<Finding> shared_hang(const std::vector<Finding>& hangs) const {
     Finding finding = hangs.front();
     if (std::ranges::any_of(hangs, [&](const Finding& other) { return other.op != finding.op; })) return std::nullopt;
     finding.culprit = {.kind = Kind::slow_operator, .op = finding.op};
+    const segment::Names& names = now_.members[finding.witness].names;
+    for (const std::string& process : {std::string(), names.process}) {
+      const Culprit place{.kind = Kind::slow_worker, .process = process, .host = names.host};
+      if (fill(hangs, place)) finding.culprit = place;
+    }
     finding.members = static_cast<int>(hangs.size());
     for (const Finding& other : std::span(hangs).subspan(1)) finding.share += other.share;
     return finding;

@@ -116,7 +116,7 @@ class WorkerJudge {
     const Ratio certain = quantile(certainties, percent(12));
     if (accused && certain >= percent(30) && least > most / 8) return Extent::whole;
     if (least <= std::clamp(times(most, percent(40)), percent(10), percent(50))) return Extent::part;
-    if (certain >= percent(widens ? 120 : 50)) return Extent::whole;
+    if (certain >= percent(widens ? 100 : 50)) return Extent::whole;
     return certain >= percent(15) || 2 * least > most ? Extent::unclear : Extent::part;
   }
 

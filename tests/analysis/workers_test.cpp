@@ -219,7 +219,7 @@ TEST(SlowWorkers, OneWhoseRunIsStillGoingIsNotNamedAheadOfItsProcess) {
   const auto task = [](WorkerId id, Nanos now) {
     return Piecework{now < ms(4900) || id / 2 != 1 ? ms(100) : id == 2 ? ms(900) : ms(1100)};
   };
-  EXPECT_THAT(all_culprits(Scatterer{.task = task}.play(11)), ElementsAre("slow_worker p1"));
+  EXPECT_THAT(all_culprits(Scatterer{.task = task}.play(12)), ElementsAre("slow_worker p1"));
 }
 
 TEST(Stages, ASerialStageIsAFindingOnceItHoldsAThirdOfThePath) {
