@@ -9,6 +9,7 @@
 #include <array>
 #include <bit>
 #include <cstdint>
+#include <cstring>
 #include <deque>
 #include <limits>
 #include <string_view>
@@ -121,7 +122,9 @@ class LineShapes {
   struct Step {
     bool is_at(const char* at) const {
       const auto differing = [&](std::size_t half) {
-        return (from_raw<Words>({at + half * sizeof(Words), sizeof(Words)}) ^ bytes[half]) & mask[half];
+        Words found{};
+        std::memcpy(&found, at + half * sizeof found, sizeof found);
+        return (found ^ bytes[half]) & mask[half];
       };
       const Words differences = differing(0) | differing(1);
       return (differences[0] | differences[1]) == 0;
