@@ -85,8 +85,8 @@ delivery, sealing and analysis take turns, about a second a window, which never 
 may lead has to exceed the grace, and seven windows did not fit. What an earlier window lacks is estimated from the number of
 workers and the mean segment, and not from past windows, which a restarted peer does not have.
 
-On the quiet machine the fixed cluster cleared in 46 s. Two things stay open. A peer that is ten times slower made one report
-2.9 s late in one run and 3.7 s in the next, and we have not found why. And at a load average of 61 a backlog cleared so slowly
+On the quiet machine the fixed cluster cleared in 46 s. Two things stayed open, until [later](slow-peers.md). A peer that is ten times slower made one report
+2.9 s late in one run and 3.7 s in the next, and we had not found why. And at a load average of 61 a backlog cleared so slowly
 that 10 reports were partial where 2 are usual; we think that the quartered grace ran out on sources that were still delivering.
 
 Reading the guarantees against the scenarios also showed six stated limits that nothing tested on real processes. All six

@@ -22,9 +22,14 @@ about other slices. A large one gets the asked slices, and fewer windows, to sta
 
 Incidents follow from reports, so every peer sees the same ones. The two ready peers that rank highest by a hash of peer, job and
 onset pin it, with no message and no entry in the ledger. If peers disagree about who is ready there may be one copy or three.
-Any peer finds a pin by asking the others, and relays it. Pins are not repaired after a peer is lost.
+Any peer finds a pin by asking the others, and relays it.
+
+At first pins were not repaired. On separate machines a peer that came back empty logged that it could not pin incidents whose raw events had aged
+out, and those were left on one disk. A keeper now copies what it lacks from whoever has it, 10 s after the peers change and once a minute. It
+skips a bundle that its own quota would evict first, or two full peers would trade old pins for ever.
 
 Evicting the oldest would let one flapping job erase every other's evidence. The job with the most bytes loses its oldest instead.
+Room used to be made while a bundle was written, so one that proved larger than the quota evicted all others and then failed. It is now made afterwards.
 
 ## What it costs
 

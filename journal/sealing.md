@@ -54,3 +54,15 @@ still delivering the backlog of such an outage. Our first rule for "backlog" was
 over a second more than its grace age. On paper, one hiccup followed by a worker that is steadily 3 s late freezes that
 clock for ever, and a dead worker then blocks every report. Backlog is now a fixed set: the windows that had closed
 when the outage ended. Under overload the clock runs at a quarter speed and does not stop, for the same reason.
+
+## Two histories
+
+A ledger restored from backups publishes other reports for windows that a peer may already hold. We compared only the ledger's head with the
+peer's last window, once, at the start. So a peer that restarted after the new history had overtaken its own served one followed by the other.
+Each report names its predecessor's digest, and a peer now checks that link for every report that it saves. Remembering the refusal on disk would
+have been less work, but would miss a peer that was down all along, and would outlast putting the right ledger back.
+
+A job that the ledger has forgotten used to begin a new chain, and a store holds one chain for each job, so its earlier reports were dropped.
+The peer that registers it now asks the others for its last report, and puts that back in the ledger. Its own copy would not do: it may have been
+away for the job's last windows, and the new chain would then contradict every other peer's. If only a peer that does not answer has the latest,
+that peer drops its copy when it returns.
