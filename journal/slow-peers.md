@@ -23,7 +23,7 @@ keeps the slice until its window is published.
 | worst report, in s, of each run | leader slow | follower slow |
 |---|---|---|
 | before | 3.95 | 2.66 |
-| after | @LEADER@ | @FOLLOWER@ |
+| after | 1.55, 1.43, 1.64, 1.81, 1.67 | 1.21, 1.41 |
 
 The ledger's leader stays where it is. Its commits then take up to 0.1 s, which is not worth an election.
 
@@ -56,7 +56,7 @@ read. But a window's walk is ten steps in a row, 0.5 s in all, and only two wind
 | 400 workers, dead for a minute, 16 cores | 2, then 3 | 40.0 s, then 23.0 s |
 | 100 workers in lock step, paused for a minute, 8 cores | 4, then 8 | 13.2 s at a load average of 44, then 9.6 s at 20 |
 
-Each is one run. The third window cost about 0.2 GB on each peer. We did not reproduce the 118 s of a machine with a load average of 61; the waste
+Each is one run; later ones, with another engine and compilers on the same cores, took 44 and 32 s, and 12.5 s. The third window cost about 0.2 GB on each peer. We did not reproduce the 118 s of a machine with a load average of 61; the waste
 described above is its likely cause.
 
 ## A cut link froze the ledger
@@ -85,4 +85,12 @@ and each kept the peak of whichever large task it had once run. Four soaks from 
 
 We took the last, trimming every 10 s. It also about halved a peer during a catch-up at 400 workers, from 2.1–2.3 GB to 0.8–1.5, and cost no CPU
 that showed at 10,000 workers. What is in use then still rose, from 21 to 39 MB in 30 minutes. That is the pace at which the ledger's recent
-changes filled their 32 MiB, so they are now also limited in proportion to its contents. @SOAK@
+changes filled their 32 MiB, so they are now also limited in proportion to its contents.
+
+With its ledger member, the largest peer then peaked at 142, 147 and 163 MB in the thirds of a 30-minute soak, against 266, 297 and 324 before. We did
+not find out whether the last rise is the peer's or etcd's.
+
+The `overload` scenario now fails in two runs of three, though its peaks fell from 1.4–1.9 GB to 0.9–1.5. Once the last third's peak was 1.46 times
+the second's, where 1.25 is allowed. In two traced runs memory went up and down with the slices under analysis, 7 to 39 of them, and fell back
+afterwards. Analysing fewer windows at once while answers queue for the CPU should steady it, and has not been tried. In the other failure nothing was dropped,
+so the scenario had no overload to judge.
