@@ -29,9 +29,14 @@ struct Planes {
   }
 };
 
-Planes planes_of(const Ticket* block) {
+std::array<std::uint8_t, kBlock> tags_of(const Ticket* block) {
   std::array<std::uint8_t, kBlock> tags;
   for (std::size_t i = 0; i < kBlock; ++i) tags[i] = block[i] >> kPlaceBits;
+  return tags;
+}
+
+Planes planes_plainly(const Ticket* block) {
+  const std::array tags = tags_of(block);
   Planes planes;
   for (std::size_t i = 0; i < kBlock; i += 8) {
     std::uint64_t eight = 0;
@@ -73,6 +78,19 @@ alignas(sizeof(Eight)) constexpr auto kSetBits = [] {
   return places;
 }();
 
+[[HOLDUP_AVX2]] Planes planes_by_avx2(const Ticket* block) {
+  const std::array tags = tags_of(block);
+  Planes planes;
+  for (std::size_t i = 0; i < kBlock; i += sizeof(__m256i)) {
+    const __m256i half = _mm256_loadu_si256(reinterpret_cast<const __m256i_u*>(&tags[i]));
+    for (unsigned bit = 0; bit < planes.bits.size(); ++bit) {
+      const int tops = _mm256_movemask_epi8(_mm256_slli_epi16(half, static_cast<int>(7 - bit)));
+      planes.bits[bit] |= Bits{static_cast<std::uint32_t>(tops)} << i;
+    }
+  }
+  return planes;
+}
+
 [[HOLDUP_AVX2]] void pick_by_avx2(std::span<const Bits> set, const std::uint32_t* from, std::uint32_t* into) {
   const auto at = [](const std::uint32_t* eight) { return reinterpret_cast<const __m256i_u*>(eight); };
   for (const Bits bits : set) {
@@ -109,7 +127,7 @@ alignas(sizeof(Eight)) constexpr auto kSetBits = [] {
   }
 }
 #else
-constexpr auto planes_by_avx512 = planes_of;
+constexpr auto planes_by_avx512 = planes_plainly, planes_by_avx2 = planes_plainly;
 constexpr auto pick_by_avx512 = pick_plainly, pick_by_avx2 = pick_plainly;
 #endif
 
@@ -184,10 +202,11 @@ void Sequence::sort_into_sets(Tag opening) {
   Latch in_gap(opening == Tag::gap), busy(is_work(opening));
   Latch prompted(false);  // a receive has come since the last run began
   Latch in_touch(true);   // this run followed a receive, or has sent
-  const bool vectors = segment::use_vectors();
+  const bool avx512 = segment::use_vectors(), avx2 = segment::use_avx2();
   std::array<std::size_t, kSets> sizes{};
   for (std::size_t block = 0; block * kBlock < tickets.size(); ++block) {
-    const Planes tags = vectors ? planes_by_avx512(&tickets[block * kBlock]) : planes_of(&tickets[block * kBlock]);
+    const Ticket* const first = &tickets[block * kBlock];
+    const Planes tags = avx512 ? planes_by_avx512(first) : avx2 ? planes_by_avx2(first) : planes_plainly(first);
     const Bits run = tags.are(Tag::run), receive = tags.are(Tag::receive), send = tags.are(Tag::send);
     const Bits gap = tags.are(Tag::gap);
     const Bits wait = tags.are(Tag::idle) | tags.are(Tag::on) | tags.are(Tag::group) | tags.are(Tag::ended) | gap;

@@ -103,10 +103,13 @@ template <bool Varying, class Number>
       widths = Unsigned(_mm256_permutevar8x32_epi32(__m256i(width_of), __m256i(choices >> 2 * lane)));
     }
     const Unsigned ends = running_sums(widths);
-    const std::size_t low = done.bits, high = low + ends[kLanes / 2 - 1];
+    // Eight numbers of one width are whole bytes. Saying so moves most of the work out of the loop.
+    const std::size_t low = Varying ? done.bits : done.bits / 8 * 8, high = low + ends[kLanes / 2 - 1];
     const __m256i bytes = _mm256_loadu2_m128i(reinterpret_cast<const __m128i*>(column.bits + high / 8),
                                               reinterpret_cast<const __m128i*>(column.bits + low / 8));
-    const auto firsts = Unsigned(_mm256_setr_m128i(_mm_set1_epi32(low % 8), _mm_set1_epi32(high % 8)));
+    const std::size_t high_bit = Varying ? high % 8 : ends[kLanes / 2 - 1] % 8;
+    const auto firsts = Unsigned(
+        _mm256_setr_m128i(_mm_set1_epi32(static_cast<int>(low % 8)), _mm_set1_epi32(static_cast<int>(high_bit))));
     const Unsigned starts = ends - widths + firsts;
     const Unsigned places = Unsigned(_mm256_shuffle_epi8(__m256i(starts >> 3U), low_byte_everywhere)) + 0x03020100U;
     const auto words = Unsigned(_mm256_shuffle_epi8(bytes, __m256i(places)));
