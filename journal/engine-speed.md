@@ -56,13 +56,35 @@ malloc, since the arena takes nearly all the bytes.
   independent additions ran at only 7.5 instructions a nanosecond, and the engine at about 5. On a busy machine the
   number of instructions is the cost, and every later gain came from counting them.
 - **That a builder with no branches would win.** On paper it does every kind's work for every event: 50 to 67
-  instructions against about 45 for the tuned one. I did not build it.
+  instructions against about 45 for the tuned one. I built it only later.
 - Prefetching the scattered receives further ahead (16.6 against 16.1), and prefetching the encoder's scratch (21.8
   against 21.0, and worse in another pair), gained nothing.
 
-The builder is still half of the time. Going much further needs vector code over columns that are in time order, for
-which the format would have to group by kind alone. I guess that would save 5 ns, at the price of larger segments and of
-writing the worker's state machine twice.
+## A builder with no branches
+
+I built it after all, to pay for [packing the timelines](slice-memory.md), and with no change of format. One loop restores
+time order. The worker's state machine then runs on 64 events at once, a bit for each, with a carry through a sum standing
+for "still busy". Each set that it finds is picked out for a short loop of its own. The scalar builder is last in e59b725.
+
+Here old and new ran at once on one core, which gave both the same neighbours and repeated within 3%.
+
+| ns an event, in used memory | before packing | packed, old builder | packed, new builder |
+|---|---|---|---|
+| with AVX-512, against the first | 15.1 to 15.7 | | 14.6 to 15.9 |
+| with AVX-512, against the second | | 16.4 to 18.0 | 14.1 to 15.1 |
+| with AVX2 alone | 17.6 to 18.3 | | 13.9 to 14.6 |
+
+The rows are from different minutes, and cannot be compared with each other. In fresh memory the first two windows took 15 to
+28 ns an event, from 16 to 45. With seconds of backlog, or 2,500 small workers, it is about 5% slower than before packing.
+
+- **I expected to save 5 ns, and saved under 3.** The passes add up to about as many instructions as the old loop, and on
+  a shared core those are still the cost. The profile is now flat: no function is above 8%.
+- **The first version was no faster at all.** One loop that I took to be vectors was not, for 1.9 ns, and the loop over
+  waits still branched on how each ended.
+- **Without AVX-512 it was a third slower than the old one.** I had written the packing with 64-byte vector types, which GCC
+  handles badly on narrower registers. Plain loops over the lanes are as fast with AVX-512. The decoder got an AVX2
+  loop too, which is most of that row's gain, and the tests now run all three kinds of instructions.
+- Prefetching a sender's next receive 24 events ahead, and sharing scratch memory between passes, gained nothing.
 
 ## Paths that never merge
 
@@ -78,6 +100,8 @@ that the walk has not reached, so a path could be parked with none alive, and 1.
 counts quick paths alone.
 
 ## The worst cases
+
+These are from before the timelines were packed.
 
 | `engine_bench` | ns an event | bytes an event, with the segments |
 |---|---|---|
