@@ -66,7 +66,7 @@ I built it after all, to pay for [packing the timelines](slice-memory.md), and w
 time order. The worker's state machine then runs on 64 events at once, a bit for each, with a carry through a sum standing
 for "still busy". Each set that it finds is picked out for a short loop of its own. The scalar builder is last in e59b725.
 
-Here old and new ran at once on one core, which gave both the same neighbours and repeated within 3%.
+Here old and new ran at once on one core, which gave both the same neighbours.
 
 | ns an event, in used memory | before packing | packed, old builder | packed, new builder |
 |---|---|---|---|
@@ -77,13 +77,15 @@ Here old and new ran at once on one core, which gave both the same neighbours an
 The rows are from different minutes, and cannot be compared with each other. In fresh memory the first two windows took 15 to
 28 ns an event, from 16 to 45. With seconds of backlog, or 2,500 small workers, it is about 5% slower than before packing.
 
-- **I expected to save 5 ns, and saved under 3.** The passes add up to about as many instructions as the old loop, and on
+- **I expected to save 5 ns, and saved under 3.** On paper the passes add up to about as many instructions as the old loop, and on
   a shared core those are still the cost. The profile is now flat: no function is above 8%.
 - **The first version was no faster at all.** One loop that I took to be vectors was not, for 1.9 ns, and the loop over
   waits still branched on how each ended.
 - **Without AVX-512 it was a third slower than the old one.** I had written the packing with 64-byte vector types, which GCC
   handles badly on narrower registers. Plain loops over the lanes are as fast with AVX-512. The decoder got an AVX2
   loop too, which is most of that row's gain, and the tests now run all three kinds of instructions.
+- **In lock step it is slower.** With every worker woken every 25 to 40 µs the survey took 4 to 14% longer, and the walk, which
+  then rules, 6 to 25%: a hop now reads a dozen columns. With two workers at 500 ns the walk took 38% longer. Memory fell by over half.
 - Prefetching a sender's next receive 24 events ahead, and sharing scratch memory between passes, gained nothing.
 
 ## Paths that never merge
@@ -119,6 +121,8 @@ Memory for each event fell only from 23 bytes to 20. What a peer gains is that i
 
 `analyze --threads 1` on a bundle of 240M events took 4.2 s of user time, and 0.7 to 3.5 s in the kernel, at a load
 average of 76: 31M to 49M events a second, from 15M to 20M. That misses the goal of 60M. It was never timed on a quiet machine.
+With packed timelines and [no horizon in memory](slice-memory.md#the-horizon-of-a-bundle), a bundle of 364M events went from 39 to 49M events a
+second to 66 to 75M, in three pairs with AVX-512. Most of that is the kernel's time.
 
 ## The shipper
 

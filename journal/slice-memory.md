@@ -48,6 +48,9 @@ survey uses again. The timeline being built is in a megabyte of the thread's own
 
 Packing made the engine up to 20% slower, which the [new builder](engine-speed.md#a-builder-with-no-branches) won back.
 
+On a cluster of three, at 400 workers and with one peer killed, in three pairs of 12-second runs, the largest peer went from
+1,520 to 1,610 MB to 1,103 to 1,114, and the peers' CPU from 1.9 to 2.1 cores to 1.5. Other changes of that hour are in those figures too.
+
 ## The horizon of a bundle
 
 `analyze` held the segments of the last ten windows in case a look-up wanted them: 1.5 GB at 400 workers, nearly none of it
