@@ -126,8 +126,8 @@ def test_each_virtual_fault_earns_its_verdict_from_two_processes(shared_cluster:
 
 
 def test_a_slow_link_in_one_row_delays_the_outputs_of_another() -> None:
-    shared = ("--workers", 34, "--load", 0.002, "--rate", 500, "--duration", "1s", "--port", free_ports(34))
-    shared += ("--fault", "link:from=1,to=2,delay=300ms")
+    job = ("--workers", 34, "--load", 0.002, "--rate", 500, "--duration", "1s", "--port", free_ports(34))
+    shared = (*job, "--fault", "link:from=1,to=2,delay=300ms")
     first_row, second_row = start(*shared, "--only", "0-31"), start(*shared, "--only", "32-33")
     assert summary(second_row)["latency_ms"]["p50"] > 285
     assert summary(first_row)["records"] > 0
