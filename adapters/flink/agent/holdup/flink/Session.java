@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Session {
   private static final Logger LOG = LoggerFactory.getLogger(Session.class);
-  // Flink records a few events for each network buffer, and the library empties a ring every 10 ms.
+  // Flink records a few events for each network buffer, and the library empties a ring every 20 ms.
   private static final int RING_EVENTS = 16_384;
   private static final int FLUSH_MS = 2_000;
   private static final int CHECK_EVERY_S = 10;
