@@ -77,10 +77,9 @@ std::vector<Case> select_cases(const Selection& selection) {
                                        : round < selection.first_round + selection.rounds;
   };
   for (std::uint32_t round = selection.first_round; wants_more(round); ++round) {
-    for (const Shape& shape : selection.new_shapes ? new_shapes() : tuning_shapes())
+    for (const Shape& shape : selection.held_out ? held_out_shapes() : tuning_shapes()) {
       add_round(selection, round, shape, cases);
-    if (!selection.held_out) continue;
-    for (const Shape& shape : held_out_shapes()) add_round(selection, round, shape, cases);
+    }
   }
   return cases;
 }

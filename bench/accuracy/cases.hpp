@@ -39,7 +39,6 @@ struct Case {
 
 struct Selection {
   bool held_out = false;
-  bool new_shapes = false;   // those alone
   std::uint32_t rounds = 1;  // each has every shape with every fault and condition, drawn anew
   std::uint32_t first_round = 0;
   double healthy_hours = 0;  // if set, only healthy jobs, for about this much simulated time

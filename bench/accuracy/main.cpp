@@ -85,8 +85,7 @@ int run(int argc, char** argv) {
   CLI::App app("Runs simulated jobs with known faults through the analysis, and grades its verdicts.");
   app.footer("Exits with 0 if nobody was accused wrongly, 1 if somebody was, and 2 on an error.");
   app.add_option("filter", options.filter, "Only the cases whose name matches this regular expression");
-  app.add_flag("--held-out", options.selection.held_out, "Other seeds, sizes and shapes than those used for tuning");
-  app.add_flag("--new-shapes", options.selection.new_shapes, "Only the five newest shapes")->excludes("--held-out");
+  app.add_flag("--held-out", options.selection.held_out, "The shapes that are kept out of tuning, and no others");
   app.add_option("--rounds", options.selection.rounds, "Draw the whole set this many times")
       ->check(CLI::Range(1, 1000));
   app.add_option("--first-round", options.selection.first_round, "Each round has seeds of its own; begin with this one")

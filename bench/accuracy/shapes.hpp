@@ -14,15 +14,28 @@ struct Shape {
 };
 
 std::span<const Shape> tuning_shapes();
+// Whoever tunes the engine should neither read held_out/ nor look into its cases.
 std::span<const Shape> held_out_shapes();
-std::span<const Shape> new_shapes();
 
 // Each has a file in shapes/, which describes it.
+std::span<const Shape> exchange_shapes();
+std::span<const Shape> flow_shapes();
+Job pipeline_training(WorkerId size);
 Job ring_all_reduce(WorkerId size);
+Job scatter_gather(WorkerId size);
 Job supersteps(WorkerId size);
 Job task_queue(WorkerId size);
 Job wavefront(WorkerId size);
 Job windowed_join(WorkerId size);
+
+// Each has a file in held_out/.
+Job factorization(WorkerId size);
+Job micro_batches(WorkerId size);
+Job services(WorkerId size);
+Job stale_sync(WorkerId size);
+Job transcoder(WorkerId size);
+
+// ---- Where workers run ----
 
 // A job whose workers are packed into processes and hosts: neighbours together, or else dealt out like cards.
 Job placed(std::vector<Program> programs, bool dealt);

@@ -11,7 +11,6 @@ namespace {
 std::vector<Shape> all_shapes() {
   std::vector<Shape> shapes(tuning_shapes().begin(), tuning_shapes().end());
   shapes.insert(shapes.end(), held_out_shapes().begin(), held_out_shapes().end());
-  shapes.insert(shapes.end(), new_shapes().begin(), new_shapes().end());
   return shapes;
 }
 

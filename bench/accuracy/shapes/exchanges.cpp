@@ -1,6 +1,8 @@
+// Jobs in which every worker computes a step and then exchanges; they differ in the exchange.
 #include <algorithm>
+#include <bit>
 
-#include "shapes.hpp"
+#include "../shapes.hpp"
 
 namespace holdup::accuracy {
 namespace {
@@ -88,36 +90,37 @@ Job parameter_server(WorkerId size) {
   return job;
 }
 
-// Every worker runs every stage.
-std::vector<Stage> shared(WorkerId size) {
-  size = std::min<WorkerId>(size, 24);
-  return {{Op::source, 0.12, 0, size}, {Op::work, 0.28, 0, size}, {Op::sink, 0.12, 0, size}};
+// Reduces up a ternary tree, then broadcasts down it.
+Task<> tree_exchange(Worker& worker, std::uint32_t number, WorkerId size) {
+  const WorkerId first = std::min(size, 3 * worker.id() + 1);
+  const std::vector<WorkerId> children = numbers(first, std::min<WorkerId>(3, size - first));
+  co_await gather(worker, children.size(), number, 0);
+  if (worker.id() > 0) {
+    worker.send((worker.id() - 1) / 3, 0, number);
+    co_await gather(worker, 1, number, 1);
+  }
+  co_await swap(worker, children, 0, number, 1);
 }
 
-WorkerId width(WorkerId size, WorkerId stages) { return std::max<WorkerId>(3, size / stages); }
-
-std::vector<Stage> roles(WorkerId size, double source, double work, double sink) {
-  const WorkerId each = width(size, 3);
-  return in_a_row({{Op::source, source, 0, each}, {Op::work, work, 0, each}, {Op::sink, sink, 0, each}});
+Job tree(WorkerId size) {
+  return stepped(size, 35 * kMillisecond,
+                 [size](Worker& worker, std::uint32_t number) { return tree_exchange(worker, number, size); });
 }
 
-Job funnel(WorkerId size) {
-  const WorkerId each = width(size, 3);
-  const auto stages = in_a_row({{Op::source, 0.2, 0, each}, {Op::work, 0.5, 0, each}, {Op::merge, 0.6, 0, 1}});
-  return streaming({{stages, true, Pressure::credits}});
+Task<> butterfly_exchange(Worker& worker, std::uint32_t number, WorkerId size) {
+  for (std::uint32_t round = 0; (1U << round) < size; ++round) {
+    co_await swap(worker, numbers(worker.id() ^ (1U << round), 1), 1, number, round);
+    co_await worker.run(Op::audit, 200, 300.0 * kMicrosecond);
+  }
 }
 
-// The second branch is busier than the first, and healthy.
-Job branches(WorkerId size) {
-  const auto first = roles(size * 2 / 3, 0.2, 0.5, 0.3);
-  const WorkerId each = width(size, 6);
-  const auto second = in_a_row({{Op::parse, 0.3, 0, each}, {Op::update, 0.75, 0, each}}, 3 * first[0].width);
-  return streaming({{first, true, Pressure::credits}, {second, true, Pressure::waits}});
+Job butterfly(WorkerId size) {
+  size = std::bit_floor(size);
+  return stepped(size, 70 * kMillisecond,
+                 [size](Worker& worker, std::uint32_t number) { return butterfly_exchange(worker, number, size); });
 }
 
-constexpr Nanos kFlush = 20 * kMillisecond;
-
-constexpr Shape kTuningShapes[] = {
+constexpr Shape kExchangeShapes[] = {
     {"barrier", barrier},
     {"collective", collective},
     {"ring", ring},
@@ -125,50 +128,12 @@ constexpr Shape kTuningShapes[] = {
     {"rendezvous", rendezvous},
     {"long-steps", long_steps},
     {"parameter-server", parameter_server},
-    {"epochs",
-     [](WorkerId size) {
-       return streaming({{shared(size), false, Pressure::none, 2}});
-     }},
-    {"credits",
-     [](WorkerId size) {
-       return streaming({{shared(size), false, Pressure::credits}});
-     }},
-    {"credits-roles",
-     [](WorkerId size) {
-       return streaming({{roles(size, 0.7, 0.7, 0.7), false, Pressure::credits}});
-     }},
-    {"waits-roles",
-     [](WorkerId size) {
-       return streaming({{roles(size, 0.3, 0.8, 0.4), false, Pressure::waits}});
-     }},
-    {"paced-credits",
-     [](WorkerId size) {
-       return streaming({{shared(size), true, Pressure::credits}});
-     }},
-    {"paced-queues",
-     [](WorkerId size) {
-       return streaming({{shared(size), true}});
-     }},
-    {"paced-queues-roles",
-     [](WorkerId size) {
-       return streaming({{roles(size, 0.2, 0.55, 0.3), true}});
-     }},
-    {"paced-flushed",
-     [](WorkerId size) {
-       return streaming({{roles(size, 0.2, 0.5, 0.3), true, Pressure::waits, 0, kFlush}});
-     }},
-    {"funnel", funnel},
-    {"branches", branches},
-};
-
-constexpr Shape kNewShapes[] = {
-    {"ring-all-reduce", ring_all_reduce}, {"supersteps", supersteps},       {"task-queue", task_queue},
-    {"wavefront", wavefront, 3},          {"windowed-join", windowed_join},
+    {"tree", tree},
+    {"butterfly", butterfly},
 };
 
 }  // namespace
 
-std::span<const Shape> new_shapes() { return kNewShapes; }
-std::span<const Shape> tuning_shapes() { return kTuningShapes; }
+std::span<const Shape> exchange_shapes() { return kExchangeShapes; }
 
 }  // namespace holdup::accuracy
