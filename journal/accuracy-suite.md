@@ -67,6 +67,30 @@ One miss looked unfair and was not. In the widest wavefront, a worker's stops we
 is close to two periods of the stops, so we suspected that they always hit the same message. In both traces, messages
 that ended a wait came late on three or four links, so the events do tell the two apart.
 
+## The present held-out set
+
+Those ten shapes are now in the tuning set, and `--held-out` is five others, written at the same time and kept from
+those who tuned. Once a rule comes from one of them, move it to `shapes/` and write another.
+
+| shape | what is healthy in it, and might not look so |
+|---|---|
+| dense factorization, up to 289 workers | no barrier over the job; the critical path moves to another column with each panel |
+| micro-batches with a shuffle | idle for more than half of the time; the input swells by 35% |
+| three tiers of services | 20% load, heavy-tailed costs, and servers that block on stores |
+| training with bounded staleness | a worker that is a few percent slower stays on the critical path |
+| transcoder with ordered output | finished chunks queue behind a late one; scenes change every encoder's cost per record |
+
+They were checked in the same way, and for each network fault we also counted the faulty links on which a late message
+ended a wait. Apart from workers that never wait, that was every link in all but three cases of one round, and at least
+four in five in those. Three designs were dropped on paper:
+
+- Shuffle blocks pushed before the stage's barrier. The barrier waits as long as the blocks are late, so a worker's slow
+  network would show only on its link to the driver. Reducers fetch their blocks instead.
+- Latency measured at each server. One request in fifty being 30% slower is not a job that is 30% slower. It is measured
+  at the gateways, and there are at most eight servers.
+- A factorization whose only messages pass the panel along a row. With no barrier, a link's delay is paid about once for
+  each lap of the columns, so few link faults would be owed. Pivot rows also go up and down in every step.
+
 ## Left out
 
 Workers do not compete for cores or bandwidth, so a slow host is a factor and not a cause. Collectives do not cross
