@@ -79,6 +79,19 @@ traces::Input bundle_of_file(const Options& options) {
   return read_back(file);
 }
 
+// Counting is far quicker than writing, so it gets a pass of its own. Returns the same bundle, unread.
+traces::Input checked_for_perfetto(traces::Input input, const std::set<WorkerId>& workers) {
+  std::optional<traces::ScratchFile> copy;
+  if (!input.can_read_again()) copy.emplace();
+  traces::BundleReader bundle(input, [&](std::string_view bytes) {
+    if (copy) copy->append(bytes);
+  });
+  check_perfetto_limit(bundle, workers);
+  if (copy) return read_back(*copy);
+  input.rewind();
+  return input;
+}
+
 int run(const Options& options) {
   std::set<WorkerId> workers;
   if (!options.workers.empty()) {
@@ -90,6 +103,7 @@ int run(const Options& options) {
   traces::Output output(options.out);
   std::string warnings;
   traces::Input input = options.trace.empty() ? download(options, warnings) : bundle_of_file(options);
+  if (options.format == "perfetto") input = checked_for_perfetto(std::move(input), workers);
   Progress progress;
   const traces::ByteSink sink = [&](std::string_view bytes) {
     output.write(bytes);

@@ -35,6 +35,11 @@ Input::Input(int descriptor, std::string name)
 
 bool Input::can_read_again() const { return file_bytes_ > 0 && gzdirect(file_.get()) != 0; }
 
+void Input::rewind() {
+  if (gzrewind(file_.get()) != 0) throw Error(fmt::format("cannot read {}: {}", name_, std::strerror(errno)));
+  peeked_.clear();
+}
+
 std::size_t Input::read_again(std::uint64_t position, char* into, std::size_t size) const {
   const ssize_t got = pread(descriptor_, into, size, first_byte_ + static_cast<off_t>(position));
   if (got < 0) throw Error(fmt::format("cannot read {}: {}", name_, std::strerror(errno)));

@@ -26,8 +26,10 @@ class Input {
   // Whether the unread bytes begin with `prefix`. They stay unread.
   bool starts_with(std::string_view prefix);
 
-  // Whether it is a plain file, and so `read_again` works.
+  // Whether it is a plain file, and so `rewind` and `read_again` work.
   bool can_read_again() const;
+  // Makes all of it unread again.
+  void rewind();
   // Like `read`, from `position` bytes after the first that was read. It does not move the place of the next `read`.
   std::size_t read_again(std::uint64_t position, char* into, std::size_t size) const;
 

@@ -207,7 +207,29 @@ void draw_report(const BundledWindow& window, TraceEvents& events) try {
   throw Error(fmt::format("the report of window {} is malformed", window.sealed.spec.window));
 }
 
+std::vector<std::string_view> shown_segments(const BundledWindow& window, const std::set<WorkerId>& workers) {
+  std::vector<std::string_view> shown;
+  for (const std::vector<Blob>& slice : window.sealed.slices) {
+    for (const Blob& blob : slice) {
+      if (workers.empty() || workers.contains(segment::peek(blob.view()).key.worker)) shown.push_back(blob.view());
+    }
+  }
+  return shown;
+}
+
 }  // namespace
+
+void check_perfetto_limit(BundleReader& bundle, const std::set<WorkerId>& workers) {
+  std::uint64_t events = 0;
+  while (const std::optional<BundledWindow> window = bundle.next()) {
+    for (const std::string_view bytes : shown_segments(*window, workers)) events += segment::peek(bytes).events;
+    if (events > kMaxPerfettoEvents) {
+      throw Error(fmt::format(
+          "that is more than {} events, too many for Perfetto; choose fewer with --workers, or a shorter time",
+          kMaxPerfettoEvents));
+    }
+  }
+}
 
 void write_perfetto(BundleReader& bundle, const std::set<WorkerId>& workers, const ByteSink& sink) {
   std::optional<BundledWindow> window = bundle.next();
@@ -217,24 +239,12 @@ void write_perfetto(BundleReader& bundle, const std::set<WorkerId>& workers, con
   events.name_thread(kPathTrack, "critical path");
   Timelines timelines(events);
   segment::Segment segment;
-  std::size_t shown = 0;
   for (std::uint32_t generation = 0; window; window = bundle.next()) {
     if (std::exchange(generation, window->sealed.spec.generation) != window->sealed.spec.generation) timelines.finish();
     draw_report(*window, events);
-    for (const std::vector<Blob>& slice : window->sealed.slices) {
-      for (const Blob& blob : slice) {
-        const segment::Header header = segment::peek(blob.view());
-        if (!workers.empty() && !workers.contains(header.key.worker)) continue;
-        shown += header.events;
-        if (shown > kMaxPerfettoEvents) {
-          throw Error(
-              fmt::format("that is more than {} events, too many for Perfetto; choose fewer with --workers, or "
-                          "a shorter time",
-                          kMaxPerfettoEvents));
-        }
-        segment::decode(blob.view(), segment);
-        timelines.add(segment);
-      }
+    for (const std::string_view bytes : shown_segments(*window, workers)) {
+      segment::decode(bytes, segment);
+      timelines.add(segment);
     }
   }
   timelines.finish();

@@ -14,7 +14,9 @@ namespace holdup::traces {
 // More would make a file that a browser cannot open.
 inline constexpr std::uint64_t kMaxPerfettoEvents = 5'000'000;
 
-// Shows only `workers`, unless it is empty. Throws Error, also past the limit.
+// Throws Error if `write_perfetto` would show more than that. It uses up the reader, but decodes nothing.
+void check_perfetto_limit(BundleReader& bundle, const std::set<WorkerId>& workers);
+// Shows only `workers`, unless it is empty. Throws Error.
 void write_perfetto(BundleReader& bundle, const std::set<WorkerId>& workers, const ByteSink& sink);
 
 }  // namespace holdup::traces

@@ -114,7 +114,9 @@ class Dialer::Line final : public Connection {
   void on_progress() override { silent_since_ = calls_.empty() ? std::nullopt : std::optional(loop_.now()); }
 
   void on_closed(const std::string& reason) override {
-    const char* hint = dialer_.tls_ ? " (does it run with these credentials?)" : " (does it need credentials?)";
+    // A peer hangs up without a word in either case.
+    const std::string hint = std::string(" (either it has too many connections, or it ") +
+                             (dialer_.tls_ ? "does not run with these credentials)" : "needs credentials)");
     const bool turned_away = unanswered_ && loop_.now() - silent_since_.value_or(0) < kMaxSilence;
     for (auto& [id, call] : std::exchange(calls_, {}))
       fail(std::move(call.respond), reason + (turned_away ? hint : ""));

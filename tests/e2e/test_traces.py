@@ -138,6 +138,14 @@ def test_perfetto_export_shows_the_chosen_workers(shared_cluster: Cluster, fed_t
     assert leaving and leaving == arriving
 
 
+def test_perfetto_export_is_the_same_from_a_file_and_a_pipe() -> None:
+    bundle = ROOT / "tests" / "data" / "formats" / "version-1.bundle"
+    export = [str(BINARY), "export", "--format=perfetto", "--out=-", "--trace"]
+    from_file = subprocess.check_output([*export, str(bundle)], timeout=60)
+    assert any(event["name"] == "enrich" for event in json.loads(from_file)["traceEvents"])
+    assert subprocess.check_output([*export, "-"], input=bundle.read_bytes(), timeout=60) == from_file
+
+
 def test_a_failed_export_leaves_the_old_file(shared_cluster: Cluster, fed_twice: list[Json], tmp_path: Path) -> None:
     out = tmp_path / "kept.bundle"
     out.write_text("precious")

@@ -78,6 +78,8 @@ def test_a_perfetto_export_past_the_limit_says_what_to_do(cluster: Cluster, tmp_
     export = ("export", "--job=wide", "--format=perfetto", "--out", tmp_path / "wide.json")
     assert_refused(cluster.run(*export), "--workers")
     assert not list(tmp_path.iterdir())
+    piped = cluster.run(*export[:-1], "-")
+    assert piped.returncode == 2 and not piped.stdout
     assert cluster.run(*export, "--workers=3").returncode == 0
 
 
