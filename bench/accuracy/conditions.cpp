@@ -154,10 +154,9 @@ void odd_events(Trace& trace, const Scene& scene) {
   std::uint32_t own_seq = 0;
   for (Event event : trace) {
     event.time -= event.time % kTick;
-    const bool is_message = event.kind == Kind::send || event.kind == Kind::recv;
     if (event.kind == Kind::send && scene.random.chance(kChance)) continue;
     odd.push_back(event);
-    if (is_message && scene.random.chance(kChance)) odd.push_back(event);
+    if (segment::is_message(event.kind) && scene.random.chance(kChance)) odd.push_back(event);
     if (event.kind == Kind::run && scene.random.chance(kChance)) {
       odd.push_back({event.time, event.worker, Kind::send, kOwnChannel, event.worker, ++own_seq});
       odd.push_back({event.time, event.worker, Kind::recv, kOwnChannel, event.worker, own_seq});

@@ -105,7 +105,7 @@ void ClockWitness::follow(std::uint32_t life, Nanos until, ClockEvidence::Passag
 
 void ClockWitness::sample(std::uint32_t life, const Event& event) {
   Follower& follower = followers_[life];
-  if (event.kind == Kind::send || event.kind == Kind::recv) {
+  if (is_message(event.kind)) {
     const bool is_send = event.kind == Kind::send;
     const Key key{is_send ? event.worker : event.peer, is_send ? event.peer : event.worker, event.label, event.value};
     if (is_sampled(key) && key.from != key.to) {

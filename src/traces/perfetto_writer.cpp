@@ -122,7 +122,7 @@ class Timelines {
       }
       line.state.value = state.value;
       if (event.kind == Kind::output) events_.slice(line.track, "output", "output", time, time);
-      if (event.kind == Kind::send || event.kind == Kind::recv) {
+      if (is_message(event.kind)) {
         arrows_.add(line.track, time, segment.header.key.worker, event);
       }
     }
