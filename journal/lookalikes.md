@@ -32,7 +32,7 @@ and those are often close together by luck. Each operator now keeps its usual sc
 uncounted must be six of those above its like, and in a job of long steps so must its latest run.
 
 That left 7 windows, all with 700 ms steps and 40% jitter, which is still far above one an hour for such a job. The suite did
-not move, and `training-straggler` went from 1,039 right windows of 1,058 to 1,042. The price: pauses that cost a third of
+not move, and a recorded training job with a straggler went from 1,039 right windows of 1,058 to 1,042. The price: pauses that cost a third of
 the throughput, in 700 ms steps with 12% jitter, were named after four windows and now are not in seven.
 
 With all of these changes the held-out set stayed at 98.3% right and 3 false windows, and went from 83 wrong to 81. Hot keys

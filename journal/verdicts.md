@@ -50,7 +50,7 @@ a hot key for 23 windows. Operators with one instance now count for neither.
 ## Wrong turns
 
 - **A hundred times the usual delay is enough.** It rescued a few mild link faults, and accused 3 ms links in 113 windows of
-  `training-straggler`, whose other links take 1 µs. A delay now has to matter beside 10 ms and the job's step as well.
+  a recorded training job, whose other links take 1 µs. A delay now has to matter beside 10 ms and the job's step as well.
 - **Ranking by how long the receiver waited.** A leftover of clock alignment then outranked a real straggler. That measure can
   make a link a finding, but only its share ranks it.
 - **The oldest unread message is the lost one.** In a rendezvous it was merely next in line. Only receivers in a plain wait
