@@ -182,15 +182,17 @@ class WorkerJudge {
     Standing standing = standing_of(now_, load_, group);
 
     // Work that a loaded worker has no time left for is not a saving, so only surpluses count.
-    Nanos time = 0, slowness = 0, load = 0, filled = 0;
+    Nanos time = 0, slowness = 0, load = 0, filled = 0, both = 0;
     for (const Contrast& c : contrasts) {
       time += c.ours.time;
       filled += c.filler ? c.time_if_normal(c.ours.work) : 0;
       slowness += c.lost_to_slowness();
       load += std::max<Nanos>(0, c.lost_to_load());
+      both += times(std::max<Nanos>(0, c.lost_to_load()), std::max<Ratio>(0, c.slowness() - kOne));
     }
     if (group.size() == 1) time = std::max(time, times(times(kWindowLength, load_.windows), standing.busy));
-    const bool skewed = load > slowness;
+    // A flooded worker also slows down. Doing its surplus slowly is due to both causes, and speaks for neither.
+    const bool skewed = load > slowness - both;
     finding.culprit.kind = skewed ? Kind::skew : Kind::slow_worker;
     const Contrast& worst = worst_of(contrasts, finding.culprit);
     if (!worst.filler) time -= filled;
@@ -287,7 +289,11 @@ class WorkerJudge {
         c.stage->counts_records && ratio(c.load(), ratio(c.ours.runs, c.typical_runs)) >= percent(90);
     if (!whole_batches && c.ours.time < times(median(c.times), percent(90))) return Strength::none;
     if (slowness < percent(112) || excess < least / 2) return Strength::none;
-    const bool apart = deviations(c.ours.cost(), c.costs) >= 4 && stands_out(c.ours.cost(), c.costs);
+    // A large fleet has a long tail of slow machines, which must not hide the slowest of all while the job waits for
+    // it.
+    const bool dominant =
+        slowness >= percent(200) && excess >= percent(33) && c.ours.cost() > std::ranges::max(c.costs);
+    const bool apart = deviations(c.ours.cost(), c.costs) >= 4 && (dominant || stands_out(c.ours.cost(), c.costs));
     if (slowness < percent(118) || excess < least || !apart) return Strength::fading;
     if (changes_work(c)) return Strength::fading;
     if (busy < percent(15) && slowness < percent(200)) return Strength::fading;

@@ -100,6 +100,16 @@ TEST(Skew, ANewHotKeyIsNamedThoughItsWorkerHasTimeToSpare) {
   EXPECT_EQ(culprits_in(Scatterer{.task = task, .period = ms(16)}.play(9)).back(), "skew 2");
 }
 
+TEST(Skew, AFloodThatAlsoSlowsItsWorkerIsNoReasonToRestart) {
+  const auto task = [](WorkerId id, Nanos) { return id == 2 ? Piecework{ms(18), 250} : Piecework(); };
+  EXPECT_THAT(all_culprits(Scatterer{.task = task}.play(6)), ElementsAre("skew 2"));
+}
+
+TEST(SlowWorker, OtherSlowMachinesDoNotHideTheSlowest) {
+  const auto task = [](WorkerId id, Nanos) { return Piecework{ms(id == 2 ? 22 : id % 2 == 0 ? 16 : 4)}; };
+  EXPECT_THAT(all_culprits(Scatterer{.task = task}.play(6)), ElementsAre("slow_worker 2"));
+}
+
 TEST(Skew, AStandingOneMustBeGrossIfItsWorkerHasTimeToSpare) {
   const auto with = [](std::uint64_t records) {
     return Scatterer{.task = [=](WorkerId id, Nanos) { return sized(id == 2 ? records : 100); }, .period = ms(30)};
