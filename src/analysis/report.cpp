@@ -319,13 +319,10 @@ void charge_silence(Finding& finding, PathFacts& path) {
   finding.share = of_window(unknown.time);
 }
 
-}  // namespace
-
-std::string write_report(const Observation& seen, std::string_view previous) {
+std::string compose(const Observation& seen, const Precedent& precedent, Verdict (*judge)(const Case&)) {
   const WindowSpec& spec = seen.spec;
-  const Precedent precedent = read_precedent(previous, spec);
   Case now(seen, precedent);
-  Verdict verdict = reach_verdict(now);
+  Verdict verdict = judge(now);
   if (!verdict.findings.empty()) charge_silence(verdict.findings.front().finding, now.path);
 
   Json report{{"version", kReportVersion},
@@ -351,6 +348,19 @@ std::string write_report(const Observation& seen, std::string_view previous) {
   std::string bytes = report.dump(-1, ' ', false, Json::error_handler_t::replace);
   bytes.pop_back();
   return fmt::format(R"({},"digest":"{:016x}"}})", bytes, hash(bytes));
+}
+
+}  // namespace
+
+// A judge's bug would strike on every peer and at every try, and so hold up all of the job's later reports. Other
+// failures, such as a lack of memory, must not decide what a report says.
+std::string write_report(const Observation& seen, std::string_view previous) {
+  const Precedent precedent = read_precedent(previous, seen.spec);
+  try {
+    return compose(seen, precedent, reach_verdict);
+  } catch (const std::logic_error&) {
+    return compose(seen, precedent, abstain);
+  }
 }
 
 }  // namespace holdup::analysis

@@ -271,4 +271,13 @@ Verdict reach_verdict(const Case& now) {
   return verdict;
 }
 
+Verdict abstain(const Case& now) {
+  Verdict verdict{.unknown = true, .abstained = true};
+  History& next = verdict.next;
+  for (std::string* each : {&next.lives, &next.voices, &next.quiet, &next.usual_quiet})
+    each->resize(now.members.size());
+  keep_roll(now, next);
+  return verdict;
+}
+
 }  // namespace holdup::analysis

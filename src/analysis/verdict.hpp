@@ -10,9 +10,12 @@ struct Verdict {
   std::vector<Track> findings;  // the first is the verdict, and any other the second suspect
   bool unknown = false;         // with no finding: too much is missing to tell
   bool saturated = false;
+  bool abstained = false;
   History next;
 };
 
 Verdict reach_verdict(const Case& now);
+// For a window on which a judge has failed: no finding, and a history that starts afresh.
+Verdict abstain(const Case& now);
 
 }  // namespace holdup::analysis

@@ -283,6 +283,10 @@ Words describe(const Case& now, const Finding& finding) {
 }
 
 Words describe_calm(const Case& now, const Verdict& verdict) {
+  if (verdict.abstained) {
+    return {"holdup could not judge this window, through a fault of its own. The path is as measured.",
+            "Restart nothing on this evidence. Export the window, and send it with a bug report."};
+  }
   const auto missing =
       std::ranges::count_if(now.members, [](const Member& m) { return m.absence != Member::Absence::none; });
   const std::string lacking = fmt::format("{} of {} workers", missing, now.members.size());

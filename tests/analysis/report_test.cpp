@@ -27,6 +27,18 @@ TEST(Missing, ASilentWorkerIsListedAndKeepsItsNames) {
   EXPECT_EQ(all[3]["workers"][1]["process"], "pod");
 }
 
+TEST(Verdict, AJudgeThatFailsCostsOneVerdictAndNoReport) {
+  const std::vector<SealedWindow> windows = busy_workers(3).cut(3);
+  Json poisoned = Json::parse(report_bytes({windows[0]}).front());
+  poisoned["state"]["recovering"] = Json::array({Json::array({999, "op"})});
+  const std::vector<std::string> later = report_bytes({windows[1], windows[2]}, {}, poisoned.dump());
+  const Json failed = Json::parse(later[0]), next = Json::parse(later[1]);
+  EXPECT_EQ(failed["verdict"]["kind"], "unknown");
+  EXPECT_EQ(failed["previous"], poisoned["digest"]);
+  EXPECT_TRUE(failed["complete"]);
+  EXPECT_EQ(next["verdict"]["kind"], "none");
+}
+
 TEST(Missing, AWorkerThatEndedIsNot) {
   Script script = busy_workers(2);
   script.add(1, ms(250), Kind::end);

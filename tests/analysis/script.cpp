@@ -61,7 +61,8 @@ std::vector<SealedWindow> Script::cut(int count, WindowId first) const {
   return windows;
 }
 
-std::vector<std::string> report_bytes(const std::vector<SealedWindow>& windows, const Eavesdropper& eavesdropper) {
+std::vector<std::string> report_bytes(const std::vector<SealedWindow>& windows, const Eavesdropper& eavesdropper,
+                                      const std::string& previous) {
   std::map<SliceId, Slice> slices;
   std::vector<std::string> all;
   for (const auto& [spec, segments] : windows) {
@@ -77,7 +78,7 @@ std::vector<std::string> report_bytes(const std::vector<SealedWindow>& windows, 
       }
       inquiry.accept(answers);
     }
-    all.push_back(inquiry.report(all.empty() ? "" : all.back()));
+    all.push_back(inquiry.report(all.empty() ? previous : all.back()));
   }
   return all;
 }

@@ -64,7 +64,8 @@ class Script {
 // Sees each question, and the slice that is about to answer it.
 using Eavesdropper = std::function<void(const Question&, Slice&)>;
 
-std::vector<std::string> report_bytes(const std::vector<SealedWindow>& windows, const Eavesdropper& eavesdropper = {});
+std::vector<std::string> report_bytes(const std::vector<SealedWindow>& windows, const Eavesdropper& eavesdropper = {},
+                                      const std::string& previous = "");
 std::vector<Json> reports(const std::vector<SealedWindow>& windows);
 inline std::vector<Json> reports(const Script& script, int windows) { return reports(script.cut(windows)); }
 

@@ -1,6 +1,7 @@
 // Events on their way to a report. The engine may not even refuse them: they have been acknowledged by then, and a
 // window that cannot be analysed would hold up all of its job's later reports.
 #include <array>
+#include <cstdlib>
 
 #include "base/raw.hpp"
 #include "fuzz/targets.hpp"
@@ -17,11 +18,13 @@ constexpr std::uint32_t kWorkers = 6;
 constexpr WindowId kFirstWindow = window_of(slice_at(traces::kOrigin));
 constexpr WindowId kWindows = 5;
 
-void ignore(const std::string& /*report*/) {}
+void demand_judgement(const std::string& report) {
+  if (report.find("holdup could not judge this window") != std::string::npos) std::abort();
+}
 
 void analyse(const std::vector<Blob>& segments, WindowId first, WindowId count) {
   traces::Pool pool(1);
-  traces::Analyzer analyzer(pool, ignore);
+  traces::Analyzer analyzer(pool, demand_judgement);
   for (WindowId window = first; window < first + count; ++window) {
     analysis::SealedWindow sealed{{.job = "job", .workers = kWorkers, .window = window, .earliest = first}};
     for (const Blob& bytes : segments) {
@@ -142,7 +145,7 @@ void run_trace(std::string_view input) {
     // Every second gets a report, so a long trace takes long by design.
     if (trace->length() > 30 * kSecond) return;
     traces::Pool pool(1);
-    analyze(*trace, "job", pool, ignore);
+    analyze(*trace, "job", pool, demand_judgement);
   } catch (const Error&) {
     return;
   }
