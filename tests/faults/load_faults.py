@@ -15,7 +15,7 @@ from history import History, Json
 from local_cluster import BINARY, wait_for
 from scenario import PROMPT, SAFE, UNNOTICED, Load, scenario
 from soak import Samples
-from testbed import FOUNDERS, Bed, Setup
+from testbed import FOUNDERS, Bed, Setup, cpu_seconds
 
 PEAK_WORKERS = int(os.environ.get("PEAK_WORKERS", 400))  # what this machine can take with one peer down
 RATE, QUEUED_PERCENT = 150_000, 25
@@ -23,6 +23,7 @@ WORKERS_PER_PROCESS = 80
 BIG = Setup(options=["--segment-bytes=1900MB"])
 AGING = replace(SAFE, events_age_out=True)
 FAULT_S, AWAY_S = 10, 60
+OVERLOAD, OVERLOAD_WORKERS = 3, 240  # the load is so many times capacity
 
 
 def heavy_load(workers: int, buffer_bytes: int = 3 << 30, queued_percent: int = QUEUED_PERCENT) -> Load:
@@ -164,18 +165,35 @@ def confine_peers(bed: Bed, cores: set[int]) -> None:
                 os.sched_setaffinity(int(thread), cores)
 
 
-@scenario(AGING, BIG, heavy_load(240, buffer_bytes=128 << 20), alone=True)
+def cores_in_use(bed: Bed, over_s: float) -> float:
+    """By all peers and their ledger members."""
+
+    def used_s() -> float:
+        return sum(cpu_seconds(pid) for number in FOUNDERS for pid in bed.processes(number))
+
+    before_s = used_s()
+    time.sleep(over_s)
+    return (used_s() - before_s) / over_s
+
+
+@scenario(AGING, BIG, heavy_load(OVERLOAD_WORKERS, buffer_bytes=128 << 20), alone=True)
 def overload(bed: Bed) -> Json:
-    """All three peers share one core for a minute, where the load needs about three."""
-    cores = os.sched_getaffinity(0)
-    with Samples(bed) as samples:
-        confine_peers(bed, {max(cores)})
+    """For a minute the peers get a third of the CPU time that they were just seen to need, and one core at most."""
+    cores, needed = os.sched_getaffinity(0), cores_in_use(bed, 8)
+    given = min(1, needed / OVERLOAD)
+    confine_peers(bed, {max(cores)})
+    first = bed.newest_window()
+    with Samples(bed) as samples, bed.slowed(*FOUNDERS, share=given):
         time.sleep(AWAY_S)
-    behind_s = round(time.time() - bed.newest_window())
+    last = bed.newest_window()
+    figures = {"cores_needed": round(needed, 2), "cores_given": round(given, 2), "behind_s": round(time.time() - last)}
     confine_peers(bed, cores)
-    figures = {"behind_s": behind_s, "cleared_s": seconds_to_catch_up(bed)} | samples.peaks_mb("memory")
+    figures |= {"cleared_s": seconds_to_catch_up(bed)} | samples.peaks_mb("memory")
     bed.go_on(3)
     reports = sorted(History.load([bed.directory]).reports.values(), key=itemgetter("window"))
+    analysed = sum(report["events"] for report in reports if first < report["window"] <= last)
+    figures["analysed_share"] = round(analysed / (OVERLOAD_WORKERS * RATE * AWAY_S), 2)
+    assert figures["analysed_share"] <= 1 / OVERLOAD, f"the load was under {OVERLOAD} times capacity: {figures}"
     assert not all(report["complete"] for report in reports), f"the load was no overload: {figures}"
     assert reports[-1]["complete"], f"reports stay partial: {figures}"
     assert samples.is_flat("memory"), f"memory keeps growing: {figures}"

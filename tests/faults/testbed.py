@@ -125,18 +125,22 @@ class Bed:
             send(pids, signal.SIGCONT)
 
     @contextlib.contextmanager
-    def ten_times_slower(self, number: int) -> Iterator[None]:
-        """The peer and its ledger member run for 10 ms in every 100."""
+    def slowed(self, *numbers: int, share: float) -> Iterator[None]:
+        """The peers and their ledger members run for `share` of every 100 ms."""
 
         def stutter() -> None:
-            pids = self.processes(number)
+            pids = [pid for number in numbers for pid in self.processes(number)]
             send(pids, signal.SIGSTOP)
-            time.sleep(0.09)
+            time.sleep(0.1 * (1 - share))
             send(pids, signal.SIGCONT)
 
-        self.note("slow down", number)
-        with repeating(stutter, 0.01):
+        for number in numbers:
+            self.note("slow down", number)
+        with repeating(stutter, 0.1 * share):
             yield
+
+    def ten_times_slower(self, number: int) -> contextlib.AbstractContextManager[None]:
+        return self.slowed(number, share=0.1)
 
     def shim(
         self, number: int, sync_delay_ms: int = 0, sync_errno: int = 0, sync_skipped: int = 0, clock_offset_s: int = 0
@@ -256,6 +260,11 @@ def resident_bytes(pid: int) -> int:
         return int(Path(f"/proc/{pid}/statm").read_text().split()[1]) * os.sysconf("SC_PAGE_SIZE")
     except OSError:
         return 0
+
+
+def cpu_seconds(pid: int) -> float:
+    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
 
 
 @contextlib.contextmanager
