@@ -1,17 +1,11 @@
 """What a local cluster's processes use, from /proc and their own metrics."""
 
 import contextlib
-import os
 import re
 import time
 from pathlib import Path
 
-from local_cluster import Json, Peer
-
-
-def cpu_seconds(pid: int) -> float:
-    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
-    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+from local_cluster import Json, Peer, cpu_seconds
 
 
 def children(pid: int) -> list[int]:

@@ -48,6 +48,11 @@ def free_ports(count: int) -> int:
             return first
 
 
+def cpu_seconds(pid: int) -> float:
+    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+
 def job_path(job: str, resource: str) -> str:
     return f"/api/v1/jobs/{urllib.parse.quote(job, safe='')}/{resource}"
 
