@@ -23,8 +23,10 @@ Testimony testify(const Link& link, const Link& seed, std::span<const Link> link
   }
   if (link.delay > 8 * seed.delay) return Testimony::none;  // that is another fault, or a long queue
   if (link.measured() && link.basis != Link::Basis::polled && link.delay > link.blur) return Testimony::slow;
-  // The rest give only an upper bound.
-  if (link.quicker_than(2 * std::min(seed.least, seed.delay) / 3)) return Testimony::quicker;
+  // The rest give only an upper bound. The steadier the fault's delay, the less a link must beat it by.
+  const Nanos least = std::min(seed.least, seed.delay);
+  const bool steady = seed.messages >= 4 && seed.longest <= least + least / 50;
+  if (link.quicker_than(steady ? least - least / 8 : 2 * least / 3)) return Testimony::quicker;
   // A receiver that waits out one slow message leaves others unread for as long. It cannot do that to all of a stream.
   const bool stream = link.messages * link.delay > 3 * kWindowLength / 2;
   const bool close = link.delay >= seed.least - seed.least / 20 && link.delay <= seed.delay + seed.delay / 4;

@@ -126,6 +126,15 @@ TEST(Extent, LinksThatAreAlreadyExplainedLendNothingToASecondTheory) {
   EXPECT_THAT(job.accused(), ElementsAre("h0>h1"));
 }
 
+TEST(Extent, AQueueOnlyALittleShorterClearsItsLinkIfTheFaultIsSteady) {
+  Wiring job("001123456789");
+  job.add_healthy(6);
+  for (const WorkerId from : {0, 1}) job.link(from, 4, slowed_by(ms(60)));
+  for (const WorkerId from : {2, 3}) job.link(from, 4, queued_for(ms(48)));
+  job.link(2, 5);
+  EXPECT_THAT(job.accused(), ElementsAre("h0>h2"));
+}
+
 TEST(Extent, AQueueThatIsShorterThanTheFaultClearsItsLink) {
   Wiring job("0123456789");
   job.add_healthy(5);
