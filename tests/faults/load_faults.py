@@ -12,10 +12,10 @@ from dataclasses import replace
 from operator import itemgetter
 
 from history import History, Json
-from local_cluster import BINARY, wait_for
+from local_cluster import BINARY, cpu_seconds, wait_for
 from scenario import PROMPT, SAFE, UNNOTICED, Load, scenario
 from soak import Samples
-from testbed import FOUNDERS, Bed, Setup, cpu_seconds
+from testbed import FOUNDERS, Bed, Setup
 
 PEAK_WORKERS = int(os.environ.get("PEAK_WORKERS", 400))  # what this machine can take with one peer down
 RATE, QUEUED_PERCENT = 150_000, 25

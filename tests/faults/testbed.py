@@ -262,11 +262,6 @@ def resident_bytes(pid: int) -> int:
         return 0
 
 
-def cpu_seconds(pid: int) -> float:
-    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
-    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
-
-
 @contextlib.contextmanager
 def repeating(action: Callable[[], object], gap_s: float) -> Iterator[None]:
     """Calls `action` over and over on another thread."""
