@@ -24,7 +24,10 @@ struct Contrast {
   Nanos time_if_normal(std::int64_t work) const { return time_for(work, typical_cost); }
   Nanos lost_to_slowness() const { return ours.time - time_if_normal(ours.work); }
   // Whether most of its extra work is in more runs, not in larger ones.
-  bool by_number() const { return 2 * ratio(ours.runs - typical_runs, typical_runs) > load() - kOne; }
+  bool by_number() const {
+    const Ratio number = ratio(ours.runs, typical_runs);
+    return analysis::times(number, number) > load();
+  }
   Nanos lost_to_load() const { return filler && by_number() ? 0 : time_if_normal(ours.work - typical_work); }
 
   Evidence cost_evidence(const History& before) const;
