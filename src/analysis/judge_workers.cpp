@@ -188,10 +188,12 @@ class WorkerJudge {
       filled += c.filler ? c.time_if_normal(c.ours.work) : 0;
       slowness += c.lost_to_slowness();
       load += std::max<Nanos>(0, c.lost_to_load());
-      both += times(std::max<Nanos>(0, c.lost_to_load()), std::max<Ratio>(0, c.slowness() - kOne));
+      if (c.stage->counts_records)
+        both += times(std::max<Nanos>(0, c.lost_to_load()), std::max<Ratio>(0, c.slowness() - kOne));
     }
     if (group.size() == 1) time = std::max(time, times(times(kWindowLength, load_.windows), standing.busy));
     // A flooded worker also slows down. Doing its surplus slowly is due to both causes, and speaks for neither.
+    // Uncounted runs are no measure of a flood: in long steps, a straggler still has some when its like are done.
     const bool skewed = load > slowness - both;
     finding.culprit.kind = skewed ? Kind::skew : Kind::slow_worker;
     const Contrast& worst = worst_of(contrasts, finding.culprit);
