@@ -91,6 +91,12 @@ four in five in those. Three designs were dropped on paper:
 - A factorization whose only messages pass the panel along a row. With no barrier, a link's delay is paid about once for
   each lap of the columns, so few link faults would be owed. Pivot rows also go up and down in every step.
 
+**First contact**, rounds 900 to 905, after a day's tuning on the other 27 shapes: 98.9% of 7,902 windows right, 41 wrong, and no false accusation in 28,360
+healthy ones. The tuning shapes on fresh seeds gave 99.8% and 2 wrong in 7,626, so unseen shapes still cost about twenty times the wrong answers. Of the 41, 37 were one
+miss: the transcoder's merger was blamed for a sending host's network. Its other links' messages waited 160 to 220 ms behind the late ones, against a steady 240, and a
+link had to beat the fault by a third to be cleared. Against a steady delay an eighth is now enough. By the rule above the transcoder is no longer unseen; it has not
+been replaced yet.
+
 ## Left out
 
 Workers do not compete for cores or bandwidth, so a slow host is a factor and not a cause. Collectives do not cross

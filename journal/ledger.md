@@ -72,6 +72,13 @@ What had to be added to that plan:
 - A log does not show whether its member was removed or is still a learner, so a round can start a pair that has no
   quorum. The next round, 12 s later, tries another. One fault in 284 stopped writes for 15 s, probably this way.
 
+## A leader that loses packets
+
+With a fifth of the leader's packets lost, 3 of 19 runs had a report more than 3 s late. The leader handed over only once half of its last eight reads had been slow, but a read
+needs just one follower, so most stayed quick while commits stalled. With a quarter, none of our first 12 runs did, and we took it for fixed. Of the next 24, two
+took 3.2 s: the hand-over never fired in them, and the leader went only by pausing itself. So it helps a little, at the price of a needless hand-over now and then. The
+sign to use is probably the followers' slowness, which the leader does not yet hear of.
+
 ## A leader too slow to hand over
 
 With the leader's link throttled to 300 kbit/s behind a 0.5 s queue, reports came 12.3 s late. Its heartbeats still got

@@ -36,6 +36,14 @@ that gave it away. Copies go to the first peer by address that lacks the segment
 Calling the peer unresponsive would have been one line. Repair takes stock from responsive peers only, though, and a peer that is always
 far away would have been left out of it. So being near is a separate hint, and relative: over 40 ms, and four times another peer's.
 
+## The guide, and the thirty minutes again
+
+The deployment guide was followed as written on three machines, from the package, under systemd. Each port refused a missing credential and another cluster's.
+
+With recorders that measure their own clocks, 30 minutes of random faults at `51826f4` kept every promise, with 1.8 s at worst. Our first check of that recording listed
+7,810 violations, because we had set `--report-bytes 2MB` and not told the checker that reports age out. A later run was thrown away unchecked after eight minutes: we
+replaced its schedule between a power cut and the restart, so two peers were down at once.
+
 ## Left open
 
 - Late in three of those delays, all of the same peer, the harness's job was given `slow_link` for 9 windows in all. Its messages are scripted
