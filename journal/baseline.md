@@ -6,17 +6,21 @@ we had not yet built it the way a user would.
 
 `bench/load/run.py --duration 20` at 400 workers, three peers, on an idle 32-core machine, the two commits in turn:
 
-| | `baseline` | 62b2604 |
+| | `baseline` | fac9da4 |
 |---|---|---|
-| cores, peers and etcd | 7.38, 4.24, 4.22 | 2.02, 2.33, 2.10 |
-| largest peer's memory, GB | 7.60, 7.02, 7.28 | 1.28, 1.28, 1.24 |
-| close to report, median, s | 3.37, 0.63, 0.65 | 0.41, 0.45, 0.40 |
-| close to report, worst, s | 6.13, 0.72, 0.78 | 0.47, 0.57, 0.54 |
-| onset to lasting answer, s | 2.54, 2.30, 2.18 | 2.03, 1.80, 2.54 |
+| cores, peers and etcd | 5.03, 3.96, 4.15 | 1.93, 1.65, 1.94 |
+| largest peer's memory, GB | 6.96, 6.31, 6.83 | 0.72, 0.66, 0.68 |
+| close to report, median, s | 0.71, 0.58, 0.66 | 0.37, 0.31, 0.37 |
+| close to report, worst, s | 0.85, 0.76, 0.80 | 0.45, 0.40, 0.49 |
+| onset to lasting answer, s | 2.37, 1.95, 2.13 | 2.35, 2.26, 2.11 |
 
-The first run was also the machine's first, and is no fair measure of the gain. CPU halved and memory fell to a sixth.
-The time to an answer did not measurably change: it is set by the windows that the verdict needs, not by the analysis.
-An earlier set of three baseline runs, on another such machine, took 8.4, 7.1 and 5.0 cores, so machines differ widely.
+By the medians, CPU fell to 47%, memory to a tenth, and a report's delay to 56%. Every run passed its checks. The time to an
+answer did not measurably change: it is set by the windows that the verdict needs, not by the analysis. Memory is higher
+in a long run (1.0 GB over 450 s), which we did not try at the baseline.
+
+Halfway, at 62b2604, the same comparison gave 2.02, 2.33 and 2.10 cores and 1.3 GB against 7.38, 4.24 and 4.22 cores and 7.3 GB.
+That first run was also the machine's first, so this time we touched its memory beforehand. An earlier set of three baseline runs,
+on another such machine, took 8.4, 7.1 and 5.0 cores, so machines differ widely.
 
 Nearly all of the gain is the engine's ([engine-speed](engine-speed.md)). After its first round, a peer's profile was 81%
 analysis, 11% receiving and 9% writing. The rest of the peer changed in three ways.
@@ -33,5 +37,23 @@ machines, with other changes between them.
 
 **Pinning an incident no longer analyses it again** ([pinned-incidents](pinned-incidents.md)).
 
-Memory at 1,000 workers on three peers is still over its goal. The next thing to try is to keep only waits after a
-slice's survey, and to decode a sender again when a path needs its sends.
+## Short runs hid the disk
+
+Our runs at 1,000 workers had lasted 15 s, and passed. The first of 270 s fell 72 s behind, over half its reports were incomplete, and
+seven verdicts were graded wrong. We did not keep those seven, so we do not know what they named, or whether their reports were complete.
+
+Our first suspect was the memory for decoded slices, which had just been halved ([slice-memory](slice-memory.md)). That was wrong.
+One run of 90 s each, at fac9da4:
+
+| segments on | memory for slices | close to report: median, worst | complete | disk busy | read back |
+|---|---|---|---|---|---|
+| the disk | 1,280 MiB | 7.2 s, 16.8 s | 84 of 93 | 81 of 108 s | 25 GB |
+| the disk | 2,560 MiB | 11.0 s, 19.1 s | 84 of 96 | 89 of 113 s | 23 GB |
+| `/dev/shm` | 1,280 MiB | 0.8 s, 1.0 s | 91 of 91 | | |
+
+Both runs on the disk kept up for 12 s or more, and had fallen behind by 18 s. The three peers write 820 MB/s to the one virtual
+disk, which takes 2.3 GB/s from `dd` for two seconds; we did not measure what it sustains. Only the last two seconds' segments stay in
+memory, so a peer that is behind also reads from the disk that held it up, which probably keeps it behind. With a peer killed and no disk,
+the larger budget made little difference either (2.3 s against 2.6 s at worst), so the smaller one stays.
+
+At 1,000 workers a peer is now within its 2.5 GB while all is well, and takes 3.5 GB with a silent worker or a peer killed.
