@@ -96,3 +96,6 @@ pass, as do seeds 1 to 3,000. Each round has found something rarer than the last
 A second 100,000, at `a473d4f`, took five minutes on 30 cores, and seed 67625 failed. A peer that had just dropped damaged reports still
 told a catching-up peer that it had saved them all, so that one took them for aged out and never fetched them. A peer that is mending a
 job's reports now makes no such claim. That seed passes, as do seeds 1 to 10,000.
+
+A third 100,000 (seeds 300,000 on, at `cdc7504`) had one failure, of time and not of safety: seed 348605 gives a report after 3.6 s. One peer's cut is mended, and
+86 ms later another is cut off. It appears that the source's puts, lost in the first cut, are waited out for their 5 s, since no third holder is left to take them. It is not fixed.
