@@ -125,6 +125,33 @@ A job that the ledger had forgotten, after 1,024 others, lost its earlier report
 
 The export's message, the forgotten refusal and the cost of many jobs were fixed, and their tests then passed. With 256 jobs the worst report took 0.8 s.
 
+## Again, after the speed work
+
+**The overload had stopped being one.** It gave the peers one core for a load that once needed three. Then it failed two runs of three: once nothing
+was dropped, and once memory went 913, 1,016 and 1,485 MB. Measured, the load now needed 1.1 to 1.8 cores, depending on how busy the machine was.
+
+| option | why not, or why |
+|---|---|
+| Raise the load | It would take about 600 workers, and go stale with the next gain in speed. |
+| Judge by what gets through under overload | One core published 6 windows in 20 s, which looks like three times capacity. But taking segments in comes first, so that flatters the test. |
+| Measure the need, and give a third of it | Chosen. The peers share a core and are stopped for part of every 100 ms. That at most a third gets through is demanded as well. |
+
+Four runs of the new form all passed, and analysed 16 to 19% of the events. With
+half the memory for slices the last third peaked at 1,346 and 1,284 MB, and with all of it at 1,377, so that budget is not what bounds it here. As memory
+still crept, the overload was held for three minutes: it is flat from the second. A first try at that was void. The shell that had started it in the
+background ended, the stopped peers were sent SIGHUP, and all three died at once; a stopped `sleep` did the same.
+
+**A lossy leader misses the 3 s now and then.** `lossy_network` failed at 4.3 s on a busy machine, which was the obvious excuse. Twelve runs on free cores
+failed twice. Handing the lead over after a quarter of slow confirmations, not half, left 2 failures in 24, which those numbers cannot tell from no gain. In both
+the hand-over never began, and the leader stayed until it was stuck and paused itself. This is open. One pass of a scenario with random loss says little.
+With the earlier hand-over, overloaded peers also pass the lead back and forth every 5 or 6 s.
+
+**The peak scenarios ran twice**, and passed both times. At `715f596`, with half the memory for slices, single faults cost 1.3 to 2.2 s and a minute's backlog took 35 and 33 s.
+With the memory given back it was 1.0 to 1.5 s, and 21 s. The machine's other work differed too, so the budget's part in that is not cleanly measured.
+
+**The exact rule for drops has a waiver**, for workers with unacknowledged slices, and we suspected that it switched the rule off just where buffers overflow.
+It does not: with one drop taken out of real recordings of `rings_overflow` and `buffers_overflow`, the checker failed both.
+
 ## Our own mistakes
 
 - The first disks had 600 MB, and peers keep 512 MiB free, so every segment was refused. All reports were honestly
