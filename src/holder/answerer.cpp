@@ -76,7 +76,7 @@ void Answerer::look_ahead(const std::string& name, SliceId slice) {
   const auto span = context_.ledger().span_of(window_of(slice));
   // Behind a backlog, the memory and the time are better spent on earlier windows.
   const WindowId unpublished = std::max(job.head + 1, job.record->first);
-  if (!span || window_of(slice) > unpublished + kWindowsAhead || bytes_ > budget_bytes_ / 2) return;
+  if (!span || window_of(slice) > unpublished + kWindowsAhead) return;
   const auto holders = span->holders(job.record->stream, slice);
   const auto* asked =
       std::ranges::find_if(holders, [&](const wire::Seat& seat) { return context_.roll.near(seat.peer); });

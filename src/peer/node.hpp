@@ -18,7 +18,7 @@ class Node {
  public:
   struct Options {
     wire::Address address;
-    std::size_t slice_memory_bytes = 2560 * kMiB;  // for slices kept decoded between questions
+    std::size_t slice_memory_bytes = 1280 * kMiB;  // for slices kept decoded between questions
     // Whether this peer runs a ledger member that does not vote yet, and so is not ready.
     std::function<bool()> member_is_behind = [] { return false; };
   };
