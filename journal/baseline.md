@@ -41,6 +41,7 @@ machines, with other changes between them.
 
 Our runs at 1,000 workers had lasted 15 s, and passed. The first of 270 s fell 72 s behind, over half its reports were incomplete, and
 seven verdicts were graded wrong. We did not keep those seven, so we do not know what they named, or whether their reports were complete.
+Two tries to bring them back failed: 126 s on another disk, and 108 s with the peers on three cores, where 89 of 112 reports were incomplete and none was wrong.
 
 Our first suspect was the memory for decoded slices, which had just been halved ([slice-memory](slice-memory.md)). That was wrong.
 One run of 90 s each, at fac9da4:
