@@ -41,6 +41,7 @@ machines, with other changes between them.
 
 Our runs at 1,000 workers had lasted 15 s, and passed. The first of 270 s fell 72 s behind, over half its reports were incomplete, and
 seven verdicts were graded wrong. We did not keep those seven, so we do not know what they named, or whether their reports were complete.
+An 81 s run with a peer killed, meant to catch some, fell 29 s behind and had 16% of its events refused, but named nobody wrongly.
 Two tries to bring them back failed: 126 s on another disk, and 108 s with the peers on three cores, where 89 of 112 reports were incomplete and none was wrong.
 
 Our first suspect was the memory for decoded slices, which had just been halved ([slice-memory](slice-memory.md)). That was wrong.
@@ -57,4 +58,7 @@ disk, which takes 2.3 GB/s from `dd` for two seconds; we did not measure what it
 memory, so a peer that is behind also reads from the disk that held it up, which probably keeps it behind. With a peer killed and no disk,
 the larger budget made little difference either (2.3 s against 2.6 s at worst), so the smaller one stays.
 
-At 1,000 workers a peer is now within its 2.5 GB while all is well, and takes 3.5 GB with a silent worker or a peer killed.
+The disk is not the only way to fall behind: a later 180 s run in `/dev/shm`, on a machine whose host kept its cores waiting, was 10.9 s
+late at worst. We did not repeat it, so the host is the likely cause and not a proven one.
+
+At 1,000 workers a peer is now within its 2.5 GB while it keeps up, and takes 3.5 GB with a silent worker or a peer killed.
