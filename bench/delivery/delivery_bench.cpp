@@ -1,5 +1,5 @@
-// delivery_bench [DIRECTORY]: what a byte costs a peer on the wire and on the disk, and how quickly the stores open and
-// find things. It writes 3 GB under DIRECTORY, by default the present one, and removes them.
+// delivery_bench [DIRECTORY]: what a byte costs on the wire. Given a DIRECTORY, also what it costs on the disk, and how
+// quickly the stores open and find things: it writes 3 GB there, and removes them.
 #include <fmt/core.h>
 
 #include <chrono>
@@ -32,25 +32,32 @@ struct Stopwatch {
   }
 };
 
-void measure_wire(const char* name, const std::optional<wire::Credentials>& credentials, std::size_t segments_per_put) {
+struct WireLoad {
+  std::size_t sources, segments_per_put, puts_in_flight;
+};
+
+// The sources take turns, each on a connection of its own.
+void measure_wire(const char* name, const std::optional<wire::Credentials>& credentials, WireLoad load) {
   using namespace wire::test;
-  constexpr std::size_t kBytes = 2 * kGiB, kInFlight = 32;
+  constexpr std::size_t kBytes = 2 * kGiB;
   const Blob segment = store::test::item(1, 0, kSegmentEvents).bytes;
-  const wire::Frame put{kSourceRequest, "", std::vector(segments_per_put, segment)};
+  const wire::Frame put{kSourceRequest, "", std::vector(load.segments_per_put, segment)};
+  const std::size_t put_bytes = load.segments_per_put * segment.size();
   Process peer([](wire::Role, const wire::Frame& frame, const auto& respond) { respond({frame.type}); }, credentials);
-  Process source(nullptr, credentials);
+  std::deque<Process> sources;
+  while (sources.size() < load.sources) sources.emplace_back(nullptr, credentials).call(peer.address, put);
   const auto start = [](wire::Runtime&) { return Stopwatch(); };
-  const Stopwatch receiving = peer.on_loop(start), sending = source.on_loop(start);
+  const Stopwatch receiving = peer.on_loop(start), sending = sources.front().on_loop(start);
   std::deque<std::future<wire::Frame>> calls;
-  for (std::size_t sent = 0; sent < kBytes || !calls.empty();) {
-    for (; sent < kBytes && calls.size() < kInFlight; sent += segments_per_put * segment.size())
-      calls.push_back(source.start(peer.address, put));
+  for (std::size_t sent = 0; sent * put_bytes < kBytes || !calls.empty();) {
+    for (; sent * put_bytes < kBytes && calls.size() < load.puts_in_flight; ++sent)
+      calls.push_back(sources[sent % load.sources].start(peer.address, put));
     if (const wire::Frame reply = calls.front().get(); reply.type == wire::kFailureType) throw Error(reply.head);
     calls.pop_front();
   }
-  const std::string what = fmt::format("{}, {} kB puts", name, segments_per_put * segment.size() / 1000);
+  const std::string what = fmt::format("{}, {} x {} kB puts", name, load.sources, put_bytes / 1000);
   peer.on_loop([&](wire::Runtime&) { receiving.print(what + ", peer", kBytes); });
-  source.on_loop([&](wire::Runtime&) { sending.print(what + ", source", kBytes); });
+  if (load.sources == 1) sources.front().on_loop([&](wire::Runtime&) { sending.print(what + ", source", kBytes); });
 }
 
 void measure_segments(store::Disk& disk) {
@@ -103,12 +110,14 @@ void measure_reports(store::Disk& disk) {
 }  // namespace
 
 int main(int argc, char** argv) {
-  const wire::test::IssuedCredentials issued;
-  for (const std::size_t segments_per_put : {1, 16}) {
-    measure_wire("TCP", std::nullopt, segments_per_put);
-    measure_wire("TLS", issued.load(), segments_per_put);
+  if (argc > 1) {
+    const test::ScratchDirectory scratch(argv[1]);
+    measure_segments(*store::open_disk(scratch.path() / "segments"));
+    measure_reports(*store::open_disk(scratch.path() / "reports"));
   }
-  const test::ScratchDirectory scratch(argc > 1 ? argv[1] : ".");
-  measure_segments(*store::open_disk(scratch.path() / "segments"));
-  measure_reports(*store::open_disk(scratch.path() / "reports"));
+  const wire::test::IssuedCredentials issued;
+  for (const WireLoad load : {WireLoad{1, 1, 32}, {1, 16, 32}, {200, 1, 200}}) {
+    measure_wire("TCP", std::nullopt, load);
+    measure_wire("TLS", issued.load(), load);
+  }
 }

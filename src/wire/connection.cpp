@@ -14,21 +14,20 @@ constexpr std::size_t kSkipBytes = 64 * kKiB;
 constexpr std::size_t kQueueEntryBytes = 128;
 
 std::string describe(std::error_code error) {
-  const bool ended = error == asio::error::eof || error == asio::ssl::error::stream_truncated;
-  return ended ? "it closed the connection" : error.message();
+  return error == asio::error::eof ? "it closed the connection" : error.message();
 }
 
 }  // namespace
 
 void Connection::open(asio::ssl::context* tls, asio::ssl::stream_base::handshake_type side) {
-  const auto begin = [this, self = shared_from_this()](std::error_code error) {
+  const auto begin = [this, self = shared_from_this()](std::error_code error, std::size_t /*bytes*/) {
     if (error) close("the TLS handshake failed: " + describe(error));
     opened_ = true;
     flush();
     advance();
   };
-  if (tls == nullptr) return begin({});
-  tls_.emplace(socket_, *tls).async_handshake(side, begin);
+  if (tls == nullptr) return begin({}, 0);
+  tls_.emplace(socket_, *tls, side).handshake(begin);
 }
 
 void Connection::close(const std::string& reason) {
@@ -84,7 +83,7 @@ void Connection::read(char* into, std::size_t size, std::size_t& count) {
     on_progress();
     advance();
   };
-  if (tls_) return tls_->async_read_some(asio::buffer(into, size), std::move(done));
+  if (tls_) return tls_->read_some(asio::buffer(into, size), std::move(done));
   socket_.async_read_some(asio::buffer(into, size), std::move(done));
 }
 
@@ -134,7 +133,7 @@ void Connection::write() {
     written(size);
   };
   const auto left = std::span(buffers_).subspan(buffers_done_);
-  if (tls_) return tls_->async_write_some(left, std::move(done));
+  if (tls_) return tls_->write_some(left, std::move(done));
   socket_.async_write_some(left, std::move(done));
 }
 

@@ -1,12 +1,11 @@
 #pragma once
 
-#include <asio/ssl/stream.hpp>
 #include <map>
 #include <memory>
 #include <optional>
 
 #include "wire/frame.hpp"
-#include "wire/socket.hpp"
+#include "wire/tls_stream.hpp"
 
 namespace holdup::wire {
 
@@ -65,7 +64,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void written(std::size_t size);
 
   Tcp::socket socket_;
-  std::optional<asio::ssl::stream<Tcp::socket&>> tls_;
+  std::optional<TlsStream> tls_;
   bool opened_ = false, greeted_ = false, closed_ = false;
 
   // A small frame takes one read, into here. The rest of a large one goes straight to its own buffer.

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include <fstream>
+#include <random>
 
 #include "base/error.hpp"
 #include "wire/harness.hpp"
@@ -35,6 +36,53 @@ TEST_F(Tls, CarriesBulkData) {
   const Frame request{kSourceRequest, "", {Blob(std::string(3 * kMiB, 'a')), Blob(""), Blob("b")}};
   const Frame reply = Process(nullptr, ours.load()).call(server.address, request);
   EXPECT_TRUE(std::ranges::equal(reply.blobs, request.blobs, {}, &Blob::view, &Blob::view));
+}
+
+TEST_F(Tls, CarriesFramesThatEndAnywhereInARecord) {
+  constexpr std::size_t kRecordBytes = 16 * kKiB;
+  std::mt19937 random(1);
+  std::string noise(20 * kRecordBytes, 0);
+  std::ranges::generate(noise, random);
+  const Blob bytes(noise);
+  Process client(nullptr, ours.load());
+  for (const std::size_t at_once : {1, 200}) {
+    for (std::size_t sent = 0; sent < 400;) {
+      std::vector<std::pair<Frame, std::future<Frame>>> calls;
+      for (; calls.size() < at_once; ++sent) {
+        Frame request = kWhoAmI;
+        for (std::size_t blobs = sent % 4; blobs > 0; --blobs) {
+          const std::size_t size = random() % 9 * kRecordBytes + (random() % 2 == 0 ? 0 : random() % 64);
+          request.blobs.push_back(bytes.part(random() % kRecordBytes, size - std::min<std::size_t>(size, sent % 64)));
+        }
+        calls.emplace_back(request, client.start(server.address, request));
+      }
+      for (auto& [request, reply] : calls) {
+        const Frame got = reply.get();
+        ASSERT_EQ(got.head, "peer");
+        ASSERT_TRUE(std::ranges::equal(got.blobs, request.blobs, {}, &Blob::view, &Blob::view));
+      }
+    }
+  }
+}
+
+TEST_F(Tls, FailsAtOnceWhenThePeerHasGoneAndReconnectsAfter) {
+  const Address address = free_address();
+  Process client(nullptr, ours.load());
+  for (int life = 0; life < 2; ++life) {
+    std::optional<Process> peer;
+    std::vector<Network::Respond> held;
+    std::promise<void> asked;
+    const auto hold = [&](Role, const Frame&, Network::Respond respond) {
+      held.push_back(std::move(respond));
+      asked.set_value();
+    };
+    peer.emplace(hold, ours.load(), address);
+    auto reply = client.start(address, kWhoAmI);
+    asked.get_future().wait();
+    peer->on_loop([&](Runtime&) { held.clear(); });
+    peer.reset();
+    EXPECT_THAT(reply.get().head, HasSubstr("closed the connection"));
+  }
 }
 
 TEST_F(Tls, RefusesAWrongOrMissingToken) {
