@@ -139,7 +139,7 @@ Balances audit(const Audit& question, std::span<const std::vector<Blob>> segment
   for (const WorkerId to : question.receivers) {
     WorkerSummary summary;
     const segment::EventColumns events = join_lives(segments[to], segment, summary);
-    if (!summary.present || summary.dropped || senders[to].summary.dropped) answer.unsure.push_back(to);
+    if (!summary.is_whole() || senders[to].summary.dropped) answer.unsure.push_back(to);
     events.for_each([&](const segment::Event& event) {
       if (event.kind != segment::Kind::recv || event.peer >= senders.size()) return;
       Balance& balance = books.of(event.peer, to, event.label);

@@ -68,7 +68,7 @@ struct Inquiry::Impl {
     }
     for (WorkerId worker = 0; worker < seen.workers.size(); ++worker) {
       const auto has_gap = [](const WorkerSummary& slice) {
-        return !slice.present || slice.dropped || slice.cut_off || slice.opened_unborn;
+        return !slice.is_whole() || slice.cut_off || slice.opened_unborn;
       };
       if (std::ranges::any_of(seen.workers[worker].slices, has_gap)) order.doubted.push_back(worker);
     }

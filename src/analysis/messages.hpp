@@ -104,6 +104,8 @@ struct WorkerSummary {
   Nanos aside = 0;         // in runs that follow no receive and make no send
   Nanos longest_wait = 0;  // of those that ended here
   Nanos clock_offset = 0, clock_uncertainty = 0;
+
+  bool is_whole() const { return present && !dropped; }
 };
 
 // One worker's use of one operator. The `done` fields cover the whole of each run that ended here, wherever it began.
@@ -198,7 +200,7 @@ struct Sighting {
     never,   // it cannot be older: a lower seq left here, or the sender's life began
     higher,  // a higher seq left here, and no lower one
     quiet,   // nothing left here on its link
-    absent,  // the sender has no segment
+    gap,     // some of the sender's events are missing here, and no lower seq is among the rest
   };
   Kind kind = Kind::quiet;
   Offset offset = 0;

@@ -83,9 +83,7 @@ Nanos WorkerFacts::clock_jump() const {
   return std::max<Nanos>(0, most - least);
 }
 
-bool WorkerFacts::is_whole() const {
-  return std::ranges::all_of(slices, &WorkerSummary::present) && !ever(&WorkerSummary::dropped);
-}
+bool WorkerFacts::is_whole() const { return std::ranges::all_of(slices, &WorkerSummary::is_whole); }
 
 const OpUse* WorkerFacts::main_use() const {
   return uses.empty() ? nullptr : &*std::ranges::max_element(uses, {}, &OpUse::busy);

@@ -16,14 +16,14 @@ constexpr int kQueuedDepth = 12;
 // A deeper round may decode this many events, and carry this many look-ups.
 constexpr std::int64_t kEventBudget = 2'000'000, kLookUpBudget = 100'000;
 // In a job with more events than this in a slice, even loading old slices costs much, so it is done only for waking
-// receives whose sender is there.
+// receives whose sender has no gap.
 constexpr std::int64_t kLargeSlice = 200'000;
 constexpr int kLargeJobDepth = 4;
 
 // A queued message is taken for a backlog only if a higher seq shows that its link was in use.
 void give_up(OpenReceive& receive) {
   const bool plausible = receive.shows_delay() || receive.overtaken;
-  receive.fate = plausible && !receive.sender_absent ? Fate::older : Fate::unmatched;
+  receive.fate = plausible && !receive.maybe_lost ? Fate::older : Fate::unmatched;
 }
 
 }  // namespace
@@ -40,7 +40,8 @@ Search::Search(const WindowSpec& spec, std::span<const Survey> surveys)
     for (WorkerId worker = 0; worker < spec.workers; ++worker) events_[worker] += survey.workers[worker].events;
     for (const Arrival& arrival : survey.open) {
       const WorkerSummary& sender = survey.workers.at(arrival.message.from);
-      receives_.push_back({slice, arrival, sender.opened_unborn ? Fate::unmatched : Fate::searching, !sender.present});
+      const Fate fate = sender.opened_unborn ? Fate::unmatched : Fate::searching;
+      receives_.push_back({slice, arrival, fate, !sender.is_whole()});
       receives_.back().arrival.delay = arrival.offset;
       receives_.back().awaited = survey.workers.at(arrival.message.to).awaited == arrival.message.from;
     }
@@ -63,7 +64,7 @@ void Search::give_up_on_some(int depth) {
     const bool waking = receive.arrival.waking != 0;
     const WorkerId sender = receive.arrival.message.from;
     const std::int64_t cost = senders.contains(sender) ? 0 : events_[sender] * (slices + kSlicesPerWindow);
-    const bool wanted = large ? depth <= kLargeJobDepth || (waking && !receive.sender_absent)  //
+    const bool wanted = large ? depth <= kLargeJobDepth || (waking && !receive.maybe_lost)  //
                               : depth <= kQueuedDepth || receive.shows_delay();
     if (!wanted || look_ups >= kLookUpBudget || (!senders.empty() && events + cost > kEventBudget)) {
       give_up(receive);
@@ -106,16 +107,16 @@ void Search::note(OpenReceive& receive, SliceId slice, const Sighting& sighting)
   using enum Sighting::Kind;
   if (receive.fate != Fate::searching) return;
   receive.arrival.delay = slice_start(receive.slice - slice) + receive.arrival.offset - sighting.offset;
-  receive.sender_absent = sighting.kind == absent;
+  if (sighting.kind != quiet) receive.maybe_lost = sighting.kind == gap;
+  receive.overtaken |= sighting.kind == higher;
   if (sighting.kind == found) {
     receive.fate = Fate::found;
   } else if (sighting.kind == never) {
     receive.fate = Fate::unmatched;
   } else if (slice == oldest_) {
     // Only a higher seq on its link shows that the send is older than the horizon, and not just unrecorded.
-    receive.fate = receive.overtaken || sighting.kind == higher ? Fate::older : Fate::unmatched;
+    receive.fate = receive.overtaken && !receive.maybe_lost ? Fate::older : Fate::unmatched;
   }
-  receive.overtaken |= sighting.kind == higher;
 }
 
 void Search::accept(const std::vector<std::string>& answers) {

@@ -23,9 +23,9 @@ struct OpenReceive {
   SliceId slice = 0;
   Arrival arrival;  // its delay is exact once it is found, and a lower bound if it is older
   Fate fate = Fate::searching;
-  bool sender_absent = false;  // from the last slice asked
-  bool overtaken = false;      // a higher seq left in a slice that was asked
-  bool awaited = false;        // its receiver did background work until a message came from this sender
+  bool maybe_lost = false;  // its sender has a gap, and nothing shows that the send came before that
+  bool overtaken = false;   // a higher seq left in a slice that was asked
+  bool awaited = false;     // its receiver did background work until a message came from this sender
 
   bool shows_delay() const { return arrival.waking != 0 || awaited; }
 };

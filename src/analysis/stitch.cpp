@@ -203,14 +203,13 @@ std::vector<Sighting> look_for(const Timeline& sender, std::span<const MessageId
   const WorkerSummary& summary = sender.summary;
   std::vector<Sighting> sightings;
   SendFinder finder(sender.sends);
-  bool any_quiet = false;
   for (const MessageId& message : messages) {
     const std::uint32_t send = finder.find(send_id(message));
-    const Sighting missed{summary.opened_unborn ? never : summary.present ? quiet : absent};
+    const Sighting missed{summary.opened_unborn ? never : summary.is_whole() ? quiet : gap};
     sightings.push_back(send != kNoSend ? Sighting{found, sender.sends.offset[send]} : missed);
-    any_quiet |= sightings.back().kind == quiet;
   }
-  if (!any_quiet) return sightings;
+  const auto settled = [](const Sighting& sighting) { return sighting.kind == found || sighting.kind == never; };
+  if (std::ranges::all_of(sightings, settled)) return sightings;
   std::bitset<kMaxWorkers> asked;
   for (const MessageId& message : messages) asked[message.to % kMaxWorkers] = true;
   thread_local OpenSends::Rooms rooms;
@@ -221,8 +220,8 @@ std::vector<Sighting> look_for(const Timeline& sender, std::span<const MessageId
     auto message = std::ranges::lower_bound(messages, send.to, {}, &MessageId::to);
     for (; message != messages.end() && message->to == send.to; ++message) {
       Sighting& sighting = sightings[message - messages.begin()];
-      if (message->ch != send.ch || sighting.kind == found || sighting.kind == never) continue;
-      sighting.kind = send.seq < message->seq ? never : higher;
+      if (message->ch != send.ch || settled(sighting)) continue;
+      sighting.kind = send.seq < message->seq ? never : summary.is_whole() ? higher : gap;
     }
   }
   return sightings;

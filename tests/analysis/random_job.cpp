@@ -7,8 +7,6 @@
 namespace holdup::analysis {
 namespace {
 
-using segment::Activity;
-
 class RandomJob {
  public:
   explicit RandomJob(std::uint64_t seed)
@@ -86,13 +84,13 @@ class RandomJob {
   }
 
   void step(WorkerId worker) {
-    const Activity activity = states_[worker].activity;
-    if (activity == Activity::run) return step_busy(worker);
+    const segment::Activity activity = states_[worker].activity;
+    if (activity == segment::Activity::run) return step_busy(worker);
     const std::uint32_t choice = below(20);
-    if (choice < 2) return send(worker, activity != Activity::lost);
-    if (activity == Activity::wait && choice == 2) return receive_early(worker);
-    if (activity == Activity::wait && choice < 18) return receive(worker, true);
-    if (activity == Activity::wait_group) ++collective_;
+    if (choice < 2) return send(worker, activity != segment::Activity::lost);
+    if (activity == segment::Activity::wait && choice == 2) return receive_early(worker);
+    if (activity == segment::Activity::wait && choice < 18) return receive(worker, true);
+    if (activity == segment::Activity::wait_group) ++collective_;
     record(worker, Kind::run, 1 + below(2));
   }
 

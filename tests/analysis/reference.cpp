@@ -8,8 +8,6 @@
 namespace holdup::analysis {
 namespace {
 
-using segment::Activity;
-
 constexpr Nanos kBucket = ms(5);
 
 // A worker just after one of its lines, or, with `line` -1, before them all.
@@ -54,7 +52,7 @@ class Reference {
       const bool stopped = all_but_stopped(end);
       for (WorkerId worker = 0; worker < states_.size() && (stopped || end == high_); ++worker) {
         const Spot spot = before(worker, end);
-        if (state(spot).activity != Activity::run) continue;
+        if (state(spot).activity != segment::Activity::run) continue;
         const Nanos floor =
             all_but_stopped(high_) || end <= latest(late) ? last_output : std::max(last_output, latest(late));
         follow({end, spot, stopped ? votes_for(end - run_began(spot)) : 1}, floor);
@@ -69,7 +67,7 @@ class Reference {
   const Line& line(Spot spot) const { return lines(spot.worker)[spot.line]; }
   const segment::State& state(Spot spot) const { return states_[spot.worker][spot.line + 1]; }
   static Spot previous(Spot spot) { return {spot.worker, spot.line - 1}; }
-  bool busy(Spot spot) const { return state(spot).activity == Activity::run; }
+  bool busy(Spot spot) const { return state(spot).activity == segment::Activity::run; }
   Nanos run_began(Spot spot) const { return state(spot).since; }
   static double votes_for(Nanos time) {
     const Nanos micros = std::clamp(time, kMicrosecond, kSecond) / kMicrosecond;
@@ -183,7 +181,7 @@ class Reference {
   std::optional<Spot> to_work(Spot spot, Json entry) {
     for (bool in_gap = false; !busy(spot); spot = previous(spot)) {
       if (spot.line < 0) return std::nullopt;
-      if (state(spot).activity == Activity::lost && !std::exchange(in_gap, true)) {
+      if (state(spot).activity == segment::Activity::lost && !std::exchange(in_gap, true)) {
         // Paths that came here together have one vote between them.
         if (left_ && !entered_gaps_.emplace(left_->worker, left_->line, floor_).second) return std::nullopt;
         entry = {{"kind", "unknown"}, {"worker", spot.worker}};
@@ -208,8 +206,9 @@ class Reference {
       victim_["on"] = on;
       const Spot theirs = before(on, now_);
       const segment::State& other = state(theirs);
-      if (other.activity == Activity::lost || other.activity == Activity::unborn) return to_work(waiting, unknown(on));
-      if (other.activity == Activity::wait_on && other.peer != waiting.worker && hops < 16) {
+      if (other.activity == segment::Activity::lost || other.activity == segment::Activity::unborn)
+        return to_work(waiting, unknown(on));
+      if (other.activity == segment::Activity::wait_on && other.peer != waiting.worker && hops < 16) {
         on = other.peer;
         continue;
       }
@@ -242,9 +241,9 @@ class Reference {
       spend(link(send->worker, woken.worker), line(*send).time, true);
       return enter(*send);
     }
-    if (wait.activity == Activity::wait_on) return after_wait_on(waiting);
-    if (wait.activity == Activity::wait_group) return after_collective(wait);
-    return wait.activity == Activity::lost ? to_work(waiting, {}) : std::nullopt;
+    if (wait.activity == segment::Activity::wait_on) return after_wait_on(waiting);
+    if (wait.activity == segment::Activity::wait_group) return after_collective(wait);
+    return wait.activity == segment::Activity::lost ? to_work(waiting, {}) : std::nullopt;
   }
 
   void follow(const Origin& origin, Nanos floor) {
