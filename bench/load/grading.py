@@ -40,7 +40,7 @@ def grade(seen: list[Seen], truth: Truth) -> Json:
     delays = [one.at - one.report["end_ms"] / 1000 for one in whole]
     verdicts = Counter(truth.judge(one.report) for one in whole)
     wrong = [one.report for one in whole if truth.judge(one.report) == "wrong"]
-    incomplete = sum(not one.report["complete"] for one in seen)
+    incomplete = sum(not truth.is_whole(one.report) for one in seen)
     answers = {fault.spec: lasting_answer_s(whole, truth, fault) for fault in truth.faults}
 
     failures = [f"no lasting right answer to {spec}" for spec, answer in answers.items() if answer is None]

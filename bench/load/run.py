@@ -37,6 +37,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--link-ms", type=int, default=40, help="the delay of a slow link")
     parser.add_argument("--peers", type=int, default=3)
     parser.add_argument("--upset", choices=["kill", "pause"], help="the last peer, at half time; a pause lasts 5 s")
+    parser.add_argument("--silent-worker", action="store_true", help="the last worker's events never come")
     parser.add_argument("--cluster", help="use this cluster, whose costs are then not measured")
     parser.add_argument("--part", default="0/1", help="I/N plays the Ith of N shares of the workers; part 0 grades")
     parser.add_argument(
@@ -51,6 +52,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("synth", nargs="*", help="after --, more options for holdup synth, such as --backlog 3s")
     options = parser.parse_args()
     options.part, options.parts = map(int, options.part.split("/"))
+    options.heard = options.workers - options.silent_worker
     options.turn = options.turn or options.duration
     options.fault = [kind for kind in options.fault or ["straggler"] if kind != "none"]
     if options.cluster and options.upset:
@@ -86,7 +88,7 @@ def upset_peer(how: str, cluster: Cluster) -> None:
 
 
 def synth_arguments(options: argparse.Namespace, at: int, faults: list[Fault]) -> list[object]:
-    first, end = (math.ceil(options.workers * part / options.parts) for part in (options.part, options.part + 1))
+    first, end = (math.ceil(options.heard * part / options.parts) for part in (options.part, options.part + 1))
     return [
         *("--workers", options.workers, "--only", f"{first}-{end - 1}", "--rate", options.rate),
         *("--duration", options.duration, "--json"),
@@ -154,9 +156,9 @@ def measure_peers(options: argparse.Namespace, cluster: Cluster, start: float) -
 def measure(options: argparse.Namespace, cluster: Cluster | None) -> Json:
     at = options.at or int(time.time()) + 2
     job, address = f"load-{at}", cluster.address if cluster else options.cluster
-    faults = draw_faults(options.fault, options.workers, options.duration, options.turn, options.link_ms, at)
+    faults = draw_faults(options.fault, options.heard, options.duration, options.turn, options.link_ms, at)
     with holdup("synth", "--cluster", address, "--job", job, *synth_arguments(options, at, faults)) as synth:
-        truth = Truth(faults, await_start(synth), options.duration)
+        truth = Truth(faults, await_start(synth), options.duration, [*range(options.heard, options.workers)])
         if options.part != 0:
             return summarise(synth)
         with following(address.split(",")[0], job, truth.start) as seen:  # the first peer is never upset

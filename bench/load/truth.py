@@ -47,6 +47,7 @@ class Truth:
     faults: list[Fault]
     start: float  # in Unix seconds
     duration_s: int
+    silent: list[int]  # workers
 
     @property
     def windows(self) -> range:
@@ -55,6 +56,11 @@ class Truth:
 
     def windows_of(self, fault: Fault) -> range:
         return range(int(self.start + fault.onset_s), int(self.start + fault.end_s))
+
+    def is_whole(self, report: Json) -> bool:
+        """Whether it lacks the silent workers and nothing else."""
+        lacking = [entry["worker"] for entry in report["missing"]]
+        return lacking == self.silent and report["complete"] == (not self.silent)
 
     def judge(self, report: Json) -> str:
         named = {field: report["verdict"][field] for field in CULPRIT_FIELDS if field in report["verdict"]}
