@@ -218,8 +218,11 @@ void EtcdClient::remove(MemberId id) const {
   Gateway(*this).call("cluster/member/remove", fmt::format(R"({{"ID":"{}"}})", id));
 }
 
-void EtcdClient::move_leader(MemberId to) const {
-  Gateway(*this).call("maintenance/transfer-leadership", fmt::format(R"({{"targetID":"{}"}})", to));
+void EtcdClient::move_leader(const std::string& to_url) const {
+  const std::vector<Member> all = members();
+  const auto heir = std::ranges::find(all, to_url, &Member::url);
+  if (heir == all.end()) throw Error("etcd has no member at " + to_url);
+  Gateway(*this).call("maintenance/transfer-leadership", fmt::format(R"({{"targetID":"{}"}})", heir->id));
 }
 
 EtcdClient::Status EtcdClient::status() const {

@@ -45,7 +45,7 @@ class EtcdClient {
   MemberId add_learner(const std::string& url) const;
   void promote(MemberId id) const;
   void remove(MemberId id) const;
-  void move_leader(MemberId to) const;
+  void move_leader(const std::string& to_url) const;
 
   // The only call that a learner answers.
   Status status() const;

@@ -50,7 +50,7 @@ bool Frontend::confirmed_within(Nanos time) const { return confirmed_at_ && loop
 
 bool Frontend::in_quorum() const { return confirmed_within(kFresh); }
 
-bool Frontend::sluggish() const { return slow_confirmations_.count() >= slow_confirmations_.size() / 4; }
+bool Frontend::sluggish() const { return slow_confirmations_.count() >= slow_confirmations_.size() / 2; }
 
 void Frontend::require_current() const {
   if (!current_at_ || loop_.now() - *current_at_ >= kFresh) throw Error("this peer's ledger member is not current");

@@ -25,7 +25,7 @@ class Frontend {
   // Whether it has read the member's contents. It can tell only of the changes since then.
   bool has_loaded() const { return history_.revision() != 0; }
   Nanos promptly_confirmed_at() const { return promptly_confirmed_at_; }
-  // Whether a quarter of the latest confirmations were slow.
+  // Whether many of the latest confirmations were slow.
   bool sluggish() const;
 
   wire::Task<Commit::Reply> serve(Commit request);

@@ -151,6 +151,14 @@ struct GiveUp : PeerRequest<48> {
   using Reply = Done;
 };
 
+// Times the link between two voters. Fails if the peer's member may not vote.
+struct Pulse : PeerRequest<49> {
+  wire::Address from;
+  wire::Address laggard;  // a member whose answers to `from` lag far behind the third's, if there is one
+  MSGPACK_DEFINE(from, laggard)
+  using Reply = Pulse;
+};
+
 }  // namespace holdup::ledger
 
 MSGPACK_ADD_ENUM(holdup::ledger::Order)

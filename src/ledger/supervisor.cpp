@@ -17,6 +17,7 @@ constexpr Nanos kTendEvery = kSecond;
 constexpr Nanos kStillVoting = 2 * kSecond;
 constexpr Nanos kLearnerPatience = 60 * kSecond;
 constexpr Nanos kStuckAfter = 800 * kMillisecond;
+constexpr Nanos kHandOverTakes = 300 * kMillisecond;
 constexpr Nanos kElectionTakes = 1800 * kMillisecond;  // with its last heartbeats still in a queue
 constexpr int kStartsBeforeDamaged = 2;
 
@@ -66,12 +67,13 @@ Supervisor::Supervisor(const ServiceOptions& options, wire::Loop& loop, wire::Ne
       saved_roster_(member_->saved_roster()),
       coordinator_(options.self, loop, network, router),
       gossip_(options.self, options.founders, saved_roster_, std::bind_front(&Supervisor::standing, this), loop,
-              network, router) {
+              network, router),
+      links_(options.self, std::bind_front(&Supervisor::fellow_voters, this), loop, network, router) {
   if (roster().has(options_.self)) await_runnable(*member_);
   router.on<Halt>([this](Halt request) { return serve(std::move(request)); });
   router.on<Release>([this](Release request) { return serve(request); });
   scope_.spawn(keep_supervising());
-  scope_.spawn(step_aside_when_stuck());
+  scope_.spawn(step_aside_when_unfit());
 }
 
 ServiceStatus Supervisor::status() const {
@@ -86,6 +88,12 @@ ServiceStatus Supervisor::status() const {
 
 Standing Supervisor::standing() const {
   return {frontend_.in_quorum(), stage_ == Stage::voter, coordinator_.obstacle()};
+}
+
+std::vector<wire::Address> Supervisor::fellow_voters() const {
+  std::vector<wire::Address> members = roster().members;
+  if (stage_ != Stage::voter || std::erase(members, options_.self) == 0) return {};
+  return members;
 }
 
 void Supervisor::report(std::string state) {
@@ -171,42 +179,58 @@ wire::Task<> Supervisor::tend() {
     co_await office_.remove(stray->id);
   }
   gossip_.adopt(survey.roster);
-  if (leader_ && frontend_.sluggish() && loop_.now() >= next_handover_at_) co_await hand_over_leadership(survey);
+  co_await hand_over_if_sluggish();
 }
 
-// A leader on a slow disk or network holds up every commit, yet keeps its place as long as its heartbeats get out.
-wire::Task<> Supervisor::hand_over_leadership(Survey::Reply survey) {
-  const Gossip::Sighting sighting = co_await gossip_.probe(roster().members);
-  const auto heir = std::ranges::find(survey.seats, sighting.in_quorum.value_or(""), &Survey::Seat::peer);
-  if (heir == survey.seats.end()) co_return;
-  next_handover_at_ = loop_.now() + kPatience;
-  spdlog::info("ledger: this member is slow, and asks {} to lead", heir->peer);
-  auto move = [id = heir->id](const EtcdClient& client) { client.move_leader(id); };
-  co_await etcd_.run(kRequestTimeout, std::move(move));
+// A leader on a slow disk holds up every commit, yet keeps its place as long as its heartbeats get out.
+wire::Task<> Supervisor::hand_over_if_sluggish() {
+  if (!leader_ || !frontend_.sluggish() || loop_.now() < next_handover_at_) co_return;
+  std::vector<wire::Address> heirs = fellow_voters();
+  std::erase_if(heirs, [this](const wire::Address& member) { return links_.lags(member); });
+  const Gossip::Sighting sighting = co_await gossip_.probe(heirs);
+  if (sighting.in_quorum) co_await hand_over(*sighting.in_quorum, kRequestTimeout);
 }
 
-// A leader can be too slow even to hand over, which has to finish within one election time-out. Pausing it has the
-// others elect without its help. If they cannot, it goes on with its own memory and disk, so this is always safe.
-wire::Task<> Supervisor::step_aside_when_stuck() {
+// A leader that loses packets looks well to itself: a read needs only a heartbeat's answer from either follower, while
+// writes have connections of their own, on which TCP backs off for seconds. So it goes by what the followers say.
+//
+// It may be too slow even to hand over, and etcd drops all writes while it tries. Pausing it has the others elect
+// without its help. If they cannot, it goes on with its own memory and disk, so this is always safe.
+wire::Task<> Supervisor::step_aside_when_unfit() {
   Nanos watching_since = loop_.now();
   for (;;) {
     const Nanos slept_at = loop_.now();
     co_await wire::sleep(loop_, kStep);
     if (!leader_ || loop_.now() - slept_at > kStuckAfter / 2) watching_since = loop_.now();
-    if (loop_.now() - std::max(watching_since, frontend_.promptly_confirmed_at()) < kStuckAfter) continue;
+    const bool stuck = loop_.now() - std::max(watching_since, frontend_.promptly_confirmed_at()) >= kStuckAfter;
+    const std::optional<wire::Address> heir = links_.better_connected();
+    if (!stuck && (!heir || loop_.now() < next_handover_at_)) continue;
     try {
       const EtcdClient::Status status = co_await etcd_.run(kStatusTimeout, std::mem_fn(&EtcdClient::status));
       leader_ = status.leader && process_;
     } catch (const Error&) {
       leader_ = false;  // then its heartbeats have stopped too
     }
+    if (leader_ && !stuck) co_await hand_over(*heir, kHandOverTakes);
     if (!leader_) continue;
-    spdlog::info("ledger: this member leads too slowly to be read, and pauses for the others to elect");
+    spdlog::info("ledger: this member leads too slowly to hand over, and pauses for the others to elect");
     process_->send_signal(SIGSTOP);
     co_await wire::sleep(loop_, kElectionTakes);
     if (process_) process_->send_signal(SIGCONT);
     co_await wire::sleep(loop_, kPatience);
     watching_since = loop_.now();
+  }
+}
+
+wire::Task<> Supervisor::hand_over(wire::Address heir, Nanos timeout) {
+  next_handover_at_ = loop_.now() + kPatience;
+  spdlog::info("ledger: this member is slow, and asks {} to lead", heir);
+  auto move = [url = member_url(heir)](const EtcdClient& client) { client.move_leader(url); };
+  try {
+    co_await etcd_.run(timeout, std::move(move));
+    leader_ = false;
+  } catch (const Error& error) {
+    spdlog::info("ledger: handing over failed: {}", error.what());
   }
 }
 

@@ -8,6 +8,7 @@
 
 #include "ledger/coordinator.hpp"
 #include "ledger/frontend.hpp"
+#include "ledger/links.hpp"
 #include "ledger/member.hpp"
 #include "ledger/office.hpp"
 
@@ -32,11 +33,14 @@ class Supervisor {
   wire::Task<> supervise();
   wire::Task<> tend();
   wire::Task<> restart_learner();
-  wire::Task<> hand_over_leadership(Survey::Reply survey);
-  wire::Task<> step_aside_when_stuck();
+  wire::Task<> hand_over_if_sluggish();
+  wire::Task<> step_aside_when_unfit();
+  // Clears `leader_` if it succeeds in time.
+  wire::Task<> hand_over(wire::Address heir, Nanos timeout);
   wire::Task<> rejoin(wire::Address sponsor);
   wire::Task<> seek_promotion(wire::Address sponsor);
   Standing standing() const;
+  std::vector<wire::Address> fellow_voters() const;
   void report(std::string state);
 
   wire::Task<Halt::Reply> serve(Halt request);
@@ -59,6 +63,7 @@ class Supervisor {
   Roster saved_roster_;
   Coordinator coordinator_;
   Gossip gossip_;
+  Links links_;
 
   Stage stage_ = Stage::stopped;
   MemberId learner_id_ = 0;

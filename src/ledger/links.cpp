@@ -1,0 +1,81 @@
+#include "ledger/links.hpp"
+
+#include <algorithm>
+
+namespace holdup::ledger {
+namespace {
+
+constexpr Nanos kBeat = 50 * kMillisecond;
+constexpr Nanos kPulseTimeout = kSecond;
+constexpr Nanos kRestAfterFailure = 500 * kMillisecond;
+constexpr Nanos kAccusationLasts = 500 * kMillisecond;
+constexpr std::size_t kLaggingBeats = 6;  // more than one lost packet costs, which TCP sends again after 200 ms
+constexpr std::size_t kLaggardFactor = 4;
+
+}  // namespace
+
+Links::Links(wire::Address self, std::function<std::vector<wire::Address>()> others, wire::Loop& loop,
+             wire::Network& network, wire::Router& router)
+    : self_(std::move(self)), others_(std::move(others)), loop_(loop), network_(network) {
+  router.on<Pulse>([this](Pulse request) { return serve(std::move(request)); });
+  scope_.spawn(keep_beating());
+}
+
+bool Links::lags(const wire::Address& member) const {
+  const auto link = links_.find(member);
+  return link != links_.end() && link->second.overdue.count() >= kLaggingBeats;
+}
+
+std::optional<wire::Address> Links::better_connected() const {
+  if (loop_.now() >= accused_until_ || !links_.contains(accuser_)) return std::nullopt;
+  const auto bad = [this](const auto& link) { return link.first == accuser_ || lags(link.first); };
+  return std::ranges::all_of(links_, bad) ? std::optional(accuser_) : std::nullopt;
+}
+
+// Beats are counted rather than timed, so that a pause of this process is not held against a link.
+wire::Task<> Links::keep_beating() {
+  for (;;) {
+    co_await wire::sleep(loop_, kBeat);
+    const std::vector<wire::Address> others = others_();
+    std::erase_if(links_, [&](const auto& link) { return std::ranges::count(others, link.first) == 0; });
+    for (const wire::Address& member : others) {
+      Link& link = links_[member];
+      link.overdue <<= 1;
+      link.overdue[0] = link.awaited;
+      if (!std::exchange(link.awaited, true)) scope_.spawn(feel(member));
+    }
+  }
+}
+
+wire::Task<> Links::feel(wire::Address member) {
+  const auto reply = co_await wire::call(network_, member, own_pulse(), kPulseTimeout);
+  if (reply) {
+    hear(*reply);
+  } else {
+    co_await wire::sleep(loop_, kRestAfterFailure);
+  }
+  if (links_.contains(member)) links_[member].awaited = false;
+}
+
+// A member that cannot vote is no better than one that cannot be reached.
+wire::Task<Pulse> Links::serve(Pulse request) {
+  if (others_().empty()) throw Error("this peer has no vote in the ledger");
+  hear(request);
+  co_return own_pulse();
+}
+
+Pulse Links::own_pulse() const {
+  if (links_.empty()) return {{}, self_};
+  const auto beats = [](const auto& link) { return link.second.overdue.count(); };
+  const auto [best, worst] = std::ranges::minmax_element(links_, {}, beats);
+  const bool stands_out = lags(worst->first) && beats(*worst) >= kLaggardFactor * beats(*best);
+  return {{}, self_, stands_out ? worst->first : ""};
+}
+
+void Links::hear(const Pulse& pulse) {
+  if (pulse.laggard != self_) return;
+  accuser_ = pulse.from;
+  accused_until_ = loop_.now() + kAccusationLasts;
+}
+
+}  // namespace holdup::ledger
