@@ -2,26 +2,20 @@
 
 #include <algorithm>
 
+#include "cluster/call_while.hpp"
+
 namespace holdup::assembler {
 namespace {
 
 constexpr Nanos kSurveyTimeout = 2 * kSecond;
 constexpr Nanos kCopyTimeout = 10 * kSecond;
-constexpr Nanos kWatchEvery = 100 * kMillisecond;
 
 // Stops waiting for a target as soon as it stops answering pings or, unless `patient`, shows itself to be slow.
-wire::Task<std::optional<cluster::Copy::Reply>> copy_to(cluster::Context& context, wire::Address target,
+wire::Task<std::optional<cluster::Copy::Reply>> copy_to(cluster::Context& context, const wire::Address& target,
                                                         cluster::Copy request, bool patient) {
-  const auto reply = wire::call(context.network, target, std::move(request), kCopyTimeout);
-  const auto watch = [&]() -> wire::Task<> {
-    do {
-      co_await wire::sleep(context.loop, kWatchEvery);
-    } while (patient ? context.roll.responsive(target) : context.roll.quick(target));
-    context.loop.post([reply] { reply.set({}); });
-  };
-  wire::Scope scope;
-  scope.spawn(watch());
-  co_return co_await reply;
+  return cluster::call_while(
+      context, target, std::move(request), kCopyTimeout,
+      [&roll = context.roll, target, patient] { return patient ? roll.responsive(target) : roll.quick(target); });
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/limits.hpp"
+#include "cluster/call_while.hpp"
 
 namespace holdup::holder {
 namespace {
@@ -53,13 +54,23 @@ std::vector<wire::Address> Exchange::likely_sources(StreamId stream, SliceId sli
   return peers;
 }
 
+// A source that stops answering pings while others still do is left until they have been tried.
 wire::Task<> Exchange::fetch(cluster::Fetch wanted, Found& found) {
-  for (const wire::Address& peer : likely_sources(wanted.stream, wanted.slice)) {
+  std::vector<wire::Address> untried = likely_sources(wanted.stream, wanted.slice), postponed;
+  const auto responsive = [this](const wire::Address& peer) { return context_.roll.responsive(peer); };
+  while (!untried.empty() || !postponed.empty()) {
+    std::vector<wire::Address>& line = untried.empty() ? postponed : untried;
+    const wire::Address peer = line.front();
+    line.erase(line.begin());
+    const auto worth_awaiting = [&] { return responsive(peer) || std::ranges::none_of(untried, responsive); };
     for (bool more = true; more;) {
       std::erase_if(wanted.keys, [&](const segment::Key& key) { return found.contains(key); });
       if (wanted.keys.empty()) co_return;
-      const auto reply = co_await wire::call(context_.network, peer, wanted, kFetchTimeout);
-      if (!reply) break;
+      const auto reply = co_await cluster::call_while(context_, peer, wanted, kFetchTimeout, worth_awaiting);
+      if (!reply) {
+        if (!worth_awaiting() && context_.roll.health(peer)) postponed.push_back(peer);
+        break;
+      }
       more = reply->more;
       for (const Blob& blob : reply->blobs) {
         found.emplace(segment::verify(blob.view()).key, blob);

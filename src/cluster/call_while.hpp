@@ -1,0 +1,26 @@
+#pragma once
+
+#include <functional>
+
+#include "cluster/context.hpp"
+
+namespace holdup::cluster {
+
+// As wire::call, but it stops waiting soon after the reply has ceased to be `worth_awaiting`.
+template <class Request>
+wire::Task<std::optional<typename Request::Reply>> call_while(Context& context, wire::Address peer, Request request,
+                                                              Nanos timeout, std::function<bool()> worth_awaiting) {
+  static constexpr Nanos kWatchEvery = 100 * kMillisecond;
+  const auto reply = wire::call(context.network, peer, std::move(request), timeout);
+  const auto watch = [&]() -> wire::Task<> {
+    do {
+      co_await wire::sleep(context.loop, kWatchEvery);
+    } while (worth_awaiting());
+    context.loop.post([reply] { reply.set({}); });
+  };
+  wire::Scope scope;
+  scope.spawn(watch());
+  co_return co_await reply;
+}
+
+}  // namespace holdup::cluster
