@@ -1,4 +1,4 @@
-holdup_test(ledger holdup_ledger)
+holdup_test(ledger holdup_ledger holdup_sim_parts)
 
 # These tests mostly wait for elections and time-outs, so they run in shards, side by side.
 set_tests_properties(ledger PROPERTIES ENVIRONMENT "GTEST_TOTAL_SHARDS=4;GTEST_SHARD_INDEX=0")
