@@ -63,6 +63,8 @@ class Listener::Session final : public Connection {
       return true;
     }
     const bool from_source = role_ == Role::source || header.type <= kLastSourceType;
+    // Without credentials, a source shows itself only by what it asks.
+    if (!std::exchange(has_asked_, true) && from_source && role_ != Role::source) require_place_for_source();
     if (role_ == Role::source && header.head_bytes > kMaxSourceHeadBytes) {
       return refuse(header.id, "a source's request may have a head of at most 64 KiB");
     }
@@ -94,12 +96,14 @@ class Listener::Session final : public Connection {
         throw Error("the token is not this cluster's, for a job or a peer");
       role_ = Role::source;
     }
-    // Sources cannot take the last places, which are for peers and for saying this.
-    if (role_ == Role::source && listener_.sessions_.size() > listener_.max_sessions_ / 10 * 9) {
-      throw Error("the peer has too many connections");
-    }
+    if (role_ == Role::source) require_place_for_source();
     send(kGreetingId, {kGreetingType, {}, {}});
     set_greeted();
+  }
+
+  // Sources cannot take the last places, which are for peers and for saying this.
+  void require_place_for_source() const {
+    if (listener_.sessions_.size() > listener_.max_sessions_ / 10 * 9) throw Error("the peer has too many connections");
   }
 
   void answer(std::uint64_t id, Frame reply) {
@@ -143,6 +147,7 @@ class Listener::Session final : public Connection {
 
   Listener& listener_;
   Role role_ = Role::peer;  // has no effect until greeted
+  bool has_asked_ = false;
   Charge arriving_;
   std::size_t charged_bytes_ = 0;
   int stalled_sweeps_ = 0;

@@ -134,6 +134,11 @@ def more_connections_than_files(bed: Bed) -> None:
     wait_for(lambda: sum(int(r["events"]) for r in bed.peers[0].reports("crowd")) >= acknowledged, "their events")
 
 
+@scenario(PROMPT, alone=True)
+def more_connections_than_files_without_credentials(bed: Bed) -> None:
+    more_connections_than_files(bed)
+
+
 def uneven_processes(bed: Bed) -> None:
     start = int(time.time())
     for only in (range(1), range(1, 4), range(4, 16)):
