@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "base/limits.hpp"
-#include "cluster/canvass.hpp"
+#include "cluster/keepers.hpp"
 
 namespace holdup::assembler {
 namespace {
@@ -16,7 +16,6 @@ using wire::JoinStatus;
 
 constexpr WindowId kOldestStartWindows = 60;
 constexpr std::size_t kRetiredRuns = 8;
-constexpr Nanos kRecallLastTimeout = kSecond;
 
 wire::Join::Reply refuse(std::string reason) { return {.status = JoinStatus::refused, .reason = std::move(reason)}; }
 wire::Join::Reply defer(std::string reason) { return {.status = JoinStatus::retry, .reason = std::move(reason)}; }
@@ -40,6 +39,17 @@ std::vector<wire::Seat> vacant_seats(const cluster::LedgerState& ledger, WindowI
     }
   }
   return vacant;
+}
+
+// Reports may outlast the ledger's memory of their job.
+std::optional<store::Published> latest_report(const cluster::Replies<cluster::Recall>& replies, WindowId expired) {
+  std::optional<store::Published> last;
+  for (const auto& [peer, reply] : replies) {
+    for (const store::Published& report : reply.reports) {
+      if (report.window <= expired && (!last || report.window > last->window)) last = report;
+    }
+  }
+  return last;
 }
 
 JobRecord closed_after(const std::optional<store::Published>& last) {
@@ -76,28 +86,18 @@ wire::Task<wire::Join::Reply> Registrar::join(wire::Join request) {
   // A thousand sources join at once, and one commit serves them all.
   if (change.writes.empty() || !changing_.insert(request.job).second) co_return reply;
   if (context_.ledger().expired != 0 && !context_.ledger().job(request.job)) {
-    const std::optional<store::Published> last = co_await recall_last(request.job);
+    const cluster::Recall recall{.job = request.job, .last = true};
+    const auto replies = co_await cluster::recall_forgotten(context_, recall);
+    if (!replies) {
+      changing_.erase(request.job);
+      co_return defer("the peers that may have this job's earlier reports do not answer");
+    }
     change = {};
-    decide(request, last, change);
+    decide(request, latest_report(*replies, context_.ledger().expired), change);
   }
   if (!change.writes.empty()) co_await context_.mirror.commit(std::move(change));
   changing_.erase(request.job);
   co_return decide(request, std::nullopt, change);
-}
-
-wire::Task<std::optional<store::Published>> Registrar::recall_last(std::string job) {
-  const std::vector<wire::Address> responsive = context_.roll.responsive_peers();
-  const std::set<wire::Address> peers(responsive.begin(), responsive.end());
-  const cluster::Recall request{.job = std::move(job), .last = true};
-  const auto never = [](const cluster::Replies<cluster::Recall>&) { return false; };
-  const auto replies = co_await cluster::canvass<cluster::Recall>(context_, peers, request, kRecallLastTimeout, never);
-  std::optional<store::Published> last;
-  for (const auto& [peer, reply] : replies) {
-    for (const store::Published& report : reply.reports) {
-      if (report.window <= context_.ledger().expired && (!last || report.window > last->window)) last = report;
-    }
-  }
-  co_return last;
 }
 
 wire::Join::Reply Registrar::decide(const wire::Join& request, const std::optional<store::Published>& last,

@@ -19,8 +19,6 @@ class Registrar {
   // from `last`, if there is one.
   wire::Join::Reply decide(const wire::Join& request, const std::optional<store::Published>& last,
                            ledger::Transaction& change);
-  // The latest report of a job on any responsive peer's disk. Reports may outlast the ledger's memory of their job.
-  wire::Task<std::optional<store::Published>> recall_last(std::string job);
 
   cluster::Context& context_;
   std::set<std::string> changing_;  // jobs for which this peer has a commit under way

@@ -28,7 +28,7 @@ std::pair<std::string, std::string> split(const std::string& key) {
   return {key.substr(0, slash), slash == std::string::npos ? "" : key.substr(slash + 1)};
 }
 
-void apply_write(LedgerState& state, const ledger::Write& write) {
+void apply_write(LedgerState& state, Mirror::Change& change, const ledger::Write& write) {
   const auto [kind, rest] = split(write.key);
   if (kind == keys::kFormat) {
     state.format = unpack<int>(write.value.value());
@@ -37,6 +37,7 @@ void apply_write(LedgerState& state, const ledger::Write& write) {
     state.plan_revision = write.revision;
   } else if (kind == keys::kExpired) {
     state.expired = unpack<WindowId>(write.value.value());
+    state.expired_revision = write.revision;
   } else if (kind == "peer") {
     put(state.peers, rest, write);
   } else if (kind == "span") {
@@ -44,6 +45,7 @@ void apply_write(LedgerState& state, const ledger::Write& write) {
   } else if (kind == "job") {
     state.jobs[rest].record = read<JobRecord>(write);
   } else if (kind == "head") {
+    if (!write.value) change.forgotten[rest] = state.jobs[rest].head;
     state.jobs[rest].head = write.value ? unpack<WindowId>(*write.value) : 0;
     state.jobs[rest].head_revision = write.value ? write.revision : 0;
   } else if (kind == "manifest") {
@@ -134,9 +136,10 @@ wire::Task<> Mirror::follow() {
 }
 
 void Mirror::apply(const ledger::Update& update) {
+  last_change_ = {update.snapshot};
   try {
     if (update.snapshot) state_ = {};
-    for (const ledger::Write& write : update.writes) apply_write(state_, write);
+    for (const ledger::Write& write : update.writes) apply_write(state_, last_change_, write);
   } catch (const std::exception& error) {
     state_ = {};
     return refuse(error.what());

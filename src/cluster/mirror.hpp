@@ -37,6 +37,7 @@ struct LedgerState {
   ledger::Revision plan_revision = 0;
   int format = 0;
   WindowId expired = 0;
+  ledger::Revision expired_revision = 0;  // at which a job was last forgotten
   std::map<wire::Address, Ref<PeerRecord>> peers;
   std::map<WindowId, Ref<wire::Span>> spans;  // by first window
   std::map<std::string, Job> jobs;
@@ -55,6 +56,12 @@ struct LedgerState {
 // it is safe once committed with the revisions that it rested on.
 class Mirror {
  public:
+  // What a change did that the state after it does not show.
+  struct Change {
+    bool snapshot = false;                      // it may have passed over anything
+    std::map<std::string, WindowId> forgotten;  // jobs, with their last published windows
+  };
+
   Mirror(wire::Loop& loop, ledger::Ledger& ledger);
 
   const LedgerState& state() const { return state_; }
@@ -67,6 +74,7 @@ class Mirror {
 
   // `listener` runs after each change, before anything else can see it.
   void on_change(std::function<void()> listener);
+  const Change& last_change() const { return last_change_; }
   // Waits for the next change, or for `timeout`.
   wire::Task<> changed(Nanos timeout);
   // Whether the transaction is known to have been applied. Either way it waits a little for the mirror to show why.
@@ -79,6 +87,7 @@ class Mirror {
   wire::Loop& loop_;
   ledger::Ledger& ledger_;
   LedgerState state_;
+  Change last_change_;
   Nanos answered_at_ = 0;
   std::string refusal_;
   std::vector<std::function<void()>> listeners_;

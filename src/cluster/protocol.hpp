@@ -129,12 +129,14 @@ struct Recall : PeerRequest<70> {
   WindowId after = 0;
   std::uint32_t limit = 0;
   bool last = false;  // just its last one instead
-  MSGPACK_DEFINE(job, after, limit, last)
+  bool list = false;  // instead, the next `limit` jobs that it has reports of, by name after `job`
+  MSGPACK_DEFINE(job, after, limit, last, list)
 
   struct Reply {
     ledger::Revision archived = 0;  // as in Health; 0 unless it is current
     std::vector<store::Published> reports;
-    MSGPACK_DEFINE(archived, reports)
+    std::vector<std::pair<std::string, WindowId>> listed;  // each with its last report's window
+    MSGPACK_DEFINE(archived, reports, listed)
   };
 };
 

@@ -4,12 +4,13 @@
 
 #include <algorithm>
 
-#include "cluster/canvass.hpp"
+#include "cluster/keepers.hpp"
 
 namespace holdup::peer {
 namespace {
 
 constexpr std::uint32_t kRecallReports = 256;
+constexpr std::uint32_t kListedJobs = 512;
 constexpr std::size_t kRecallBytes = 4 * kMiB;
 constexpr Nanos kRecallTimeout = 3 * kSecond;
 constexpr Nanos kRetryPause = 250 * kMillisecond;
@@ -30,6 +31,7 @@ Archive::Archive(cluster::Context& context, store::ReportStore& store) : context
   context.router.on<cluster::Recall>([this](cluster::Recall request) { return recall(std::move(request)); });
   context.mirror.on_change([this, checked = false]() mutable {
     if (!std::exchange(checked, true)) check_ledger();
+    note_change();
   });
   scope_.spawn(keep_up());
 }
@@ -38,6 +40,7 @@ wire::Task<cluster::Recall::Reply> Archive::recall(cluster::Recall request) {
   if (!context_.mirror.refusal().empty()) throw Error("this peer's reports are of another history than the ledger's");
   const cluster::Health& health = context_.roll.own_health();
   const ledger::Revision archived = health.current ? health.archived : 0;
+  if (request.list) return list_jobs(std::move(request), archived);
   return wire::offload(context_.loop, wire::Lane::disk, [&store = store_, request = std::move(request), archived] {
     // What it has dropped as damaged has not aged out.
     cluster::Recall::Reply reply{store.is_mending(request.job) ? 0 : archived};
@@ -51,6 +54,22 @@ wire::Task<cluster::Recall::Reply> Archive::recall(cluster::Recall request) {
     }
     return reply;
   });
+}
+
+wire::Task<cluster::Recall::Reply> Archive::list_jobs(cluster::Recall request, ledger::Revision archived) {
+  cluster::Recall::Reply reply{archived};
+  for (store::ReportStore::Range& held : store_.jobs()) {
+    if (reply.listed.size() >= std::min(request.limit, kListedJobs)) break;
+    if (held.job > request.job) reply.listed.emplace_back(std::move(held.job), held.last);
+  }
+  co_return reply;
+}
+
+void Archive::note_change() {
+  const cluster::Mirror::Change& change = context_.mirror.last_change();
+  const auto missed = [this](const auto& job) { return last_held(job.first) < job.second; };
+  may_lack_forgotten_ |=
+      (change.snapshot && context_.ledger().expired != 0) || std::ranges::any_of(change.forgotten, missed);
 }
 
 void Archive::check_ledger() {
@@ -78,6 +97,12 @@ wire::Task<> Archive::keep_up() {
   ledger::Revision compared = 0;  // every job's last report as of this revision is known to be the one held
   for (;;) {
     while (!context_.mirror.loaded()) co_await context_.mirror.changed(kSecond);
+    if (std::exchange(may_lack_forgotten_, false)) {
+      health.current = false;
+      const bool recovered = co_await recover_forgotten();
+      may_lack_forgotten_ |= !recovered;
+    }
+    const bool lacking = may_lack_forgotten_;
     const ledger::Revision revision = context_.ledger().revision;
     std::vector<store::Published> batch;
     std::vector<std::string> behind;
@@ -97,9 +122,9 @@ wire::Task<> Archive::keep_up() {
       std::ranges::move(reports, std::back_inserter(batch));
     }
 
-    const bool stuck = batch.empty() && !behind.empty();
+    const bool stuck = batch.empty() && (lacking || !behind.empty());
     const bool saved = co_await save(std::move(batch));
-    health.current = saved && behind.empty();
+    health.current = saved && behind.empty() && !lacking;
     if (saved) compared = revision;
     if (health.current) health.archived = revision;
     if (stuck || !saved) {
@@ -113,11 +138,8 @@ wire::Task<> Archive::keep_up() {
 wire::Task<std::vector<store::Published>> Archive::recall_next(std::string job) {
   using Replies = cluster::Replies<cluster::Recall>;
   const WindowId last = last_held(job);
-  std::set<wire::Address> others;
-  for (const auto& [peer, record] : context_.ledger().peers) {
-    const bool written_off = record->given_up_through > last && !context_.roll.health(peer);
-    if (peer != context_.self.peer && record->duty != cluster::Duty::removed && !written_off) others.insert(peer);
-  }
+  std::set<wire::Address> others = cluster::keepers(context_, last);
+  others.erase(context_.self.peer);
   // What a peer lacks has aged out only if it has saved later reports: one that is cut off may feel current and have
   // seen none of them. Otherwise any peer might be the one that has it.
   const cluster::Job* asked = context_.ledger().job(job);
@@ -152,6 +174,42 @@ wire::Task<std::vector<store::Published>> Archive::recall_next(std::string job) 
   }
   std::erase_if(reports, [&](const store::Published& report) { return report.window > head; });
   co_return reports;
+}
+
+wire::Task<bool> Archive::recover_forgotten() {
+  cluster::Recall request{.limit = kListedJobs, .list = true};
+  for (;;) {
+    const auto replies = co_await cluster::recall_forgotten(context_, request);
+    if (!replies) co_return false;
+    std::optional<std::string> all_listed_through;
+    for (const auto& [peer, reply] : *replies) {
+      if (reply.listed.size() == kListedJobs) {
+        const std::string& end = reply.listed.back().first;
+        all_listed_through = std::min(all_listed_through.value_or(end), end);
+      }
+      for (const auto& [job, last] : reply.listed) {
+        const bool recovered = co_await recover(job, peer, last);
+        if (!recovered) co_return false;
+      }
+    }
+    if (!all_listed_through) co_return true;
+    request.job = *all_listed_through;
+  }
+}
+
+wire::Task<bool> Archive::recover(std::string job, wire::Address source, WindowId last) {
+  cluster::Recall request{{}, job, last_held(job), kRecallReports};
+  while (request.after < last && !context_.ledger().job(job)) {
+    auto reply = co_await wire::call(context_.network, source, request, kRecallTimeout);
+    if (!reply) co_return false;
+    // Later ones are of a generation that this peer's ledger does not show yet.
+    std::erase_if(reply->reports, [this](const auto& report) { return report.window > context_.ledger().expired; });
+    if (reply->reports.empty()) break;
+    request.after = reply->reports.back().window;
+    const bool saved = co_await save(std::move(reply->reports));
+    if (!saved) co_return false;
+  }
+  co_return true;
 }
 
 wire::Task<bool> Archive::save(std::vector<store::Published> reports) {
