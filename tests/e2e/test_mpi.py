@@ -26,7 +26,7 @@ def run_calls(scenario: str, directory: Path, environment: dict[str, str]) -> tu
     """What each rank saw, and what the job wrote to stderr."""
     directory.mkdir()
     cores = (spare_cores(RANKS) * RANKS)[:RANKS]
-    job = Job([ROOT / "build/mpi_calls", scenario, directory], cores, environment | YIELDING, stderr=subprocess.PIPE)
+    job = Job([ROOT / "build/mpi_calls", scenario, directory], cores, YIELDING | environment, stderr=subprocess.PIPE)
     _, errors = job.finish(120)
     return [(directory / str(rank)).read_text() for rank in range(RANKS)], errors
 
@@ -50,10 +50,14 @@ def messages(events: list[Json], kind: str) -> list[tuple[int, int, int, int]]:
     return [(e[ends[0]], e[ends[1]], e["ch"], e["seq"]) for e in events if e["ev"] == kind]
 
 
+def kinds(events: list[Json], worker: int) -> list[str]:
+    return [event["ev"] for event in events if event["worker"] == worker and event["ev"] != "name"]
+
+
 def test_every_call_keeps_its_results_and_every_message_matches(shared_cluster: Cluster, tmp_path: Path) -> None:
     _, events = record(shared_cluster, "everything", tmp_path)
     sends = messages(events, "send")
-    assert len(sends) == len(set(sends)) == 2 * (14 * RANKS - 1) + (6 + 4 + 8 + 5) * RANKS
+    assert len(sends) == len(set(sends)) == 2 * (14 * RANKS - 1) + (3 + 6 + 4 + 8 + 5) * RANKS
     assert sorted(messages(events, "recv")) == sorted(sends)
 
     members = defaultdict(set)
@@ -96,8 +100,15 @@ def test_polling_is_waiting_unless_there_is_work_between_polls(shared_cluster: C
 def test_late_receiver_is_not_woken_by_a_message_that_waited_for_it(shared_cluster: Cluster, tmp_path: Path) -> None:
     """Over TCP it must still wait for the transfer, which would pass for a slow link."""
     _, events = record(shared_cluster, "late_receiver", tmp_path, OMPI_MCA_btl="self,tcp")
-    own = [event["ev"] for event in events if event["worker"] == 1]
-    assert own[-4:] == ["wait", "run", "recv", "end"]
+    assert kinds(events, 1)[-4:] == ["wait", "run", "recv", "end"]
+
+
+@pytest.mark.parametrize("yields, ending", [("false", ["recv", "run"]), ("true", ["run", "recv"])])
+def test_large_irecv_is_probed_for_unless_that_would_yield_the_core(
+    cluster: Cluster, tmp_path: Path, yields: str, ending: list[str]
+) -> None:
+    _, events = record(cluster, "late_sender", tmp_path, OMPI_MCA_mpi_yield_when_idle=yields)
+    assert kinds(events, 1)[-4:] == ["wait", *ending, "end"]
 
 
 def test_job_runs_as_before_when_nothing_can_be_recorded(tmp_path: Path) -> None:

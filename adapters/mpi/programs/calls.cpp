@@ -68,6 +68,25 @@ void every_send_mode(MPI_Comm comm, int count) {
   show(code, status, sent.back());
 }
 
+// Open MPI gives a persistent request a new handle if it is started while its last message is still in the buffer.
+void restart_buffered_send() {
+  constexpr int kMessages = 3;
+  std::vector<int> data(kLarge, rank);
+  MPI_Request request;
+  MPI_Bsend_init(data.data(), kLarge, MPI_INT, next(), 10, MPI_COMM_WORLD, &request);
+  for (int i = 0; i < kMessages; ++i) {
+    i % 2 == 0 ? MPI_Start(&request) : MPI_Startall(1, &request);
+    MPI_Wait(&request, MPI_STATUS_IGNORE);
+  }
+  MPI_Request_free(&request);
+  MPI_Barrier(MPI_COMM_WORLD);
+  for (int i = 0; i < kMessages; ++i) {
+    MPI_Status status;
+    const int code = MPI_Recv(data.data(), kLarge, MPI_INT, previous(), 10, MPI_COMM_WORLD, &status);
+    show(code, status, data.back());
+  }
+}
+
 void every_completion() {
   std::array<MPI_Request, 2> r{};
   std::array<int, 2> indices{};
@@ -188,6 +207,7 @@ void everything() {
   std::vector<char> buffer(sizeof(int) * 8 * kLarge);
   MPI_Buffer_attach(buffer.data(), static_cast<int>(buffer.size()));
   for (const int count : {1, kLarge}) every_send_mode(MPI_COMM_WORLD, count);
+  restart_buffered_send();
   void* detached = nullptr;
   int size = 0;
   MPI_Buffer_detach(&detached, &size);
@@ -298,14 +318,23 @@ void late_receiver() {
   rendezvous();
 }
 
+void late_sender() {
+  std::vector<int> data(kLarge);
+  MPI_Request request = MPI_REQUEST_NULL;
+  if (rank == 1) MPI_Irecv(data.data(), kLarge, MPI_INT, 0, 0, MPI_COMM_WORLD, &request);
+  MPI_Barrier(MPI_COMM_WORLD);
+  if (rank == 1) MPI_Wait(&request, MPI_STATUS_IGNORE);
+  if (rank != 0) return;
+  std::this_thread::sleep_for(3 * kLate);
+  MPI_Send(data.data(), kLarge, MPI_INT, 1, 0, MPI_COMM_WORLD);
+}
+
 }  // namespace
 
 int main(int argc, char** argv) {
-  const std::map<std::string, void (*)()> scenarios = {{"everything", everything},
-                                                       {"any_order", any_order},
-                                                       {"threads", threads},
-                                                       {"waits", waits},
-                                                       {"late_receiver", late_receiver}};
+  const std::map<std::string, void (*)()> scenarios = {
+      {"everything", everything}, {"any_order", any_order},         {"threads", threads},
+      {"waits", waits},           {"late_receiver", late_receiver}, {"late_sender", late_sender}};
   if (argc != 3 || !scenarios.contains(argv[1])) return 2;
   const auto scenario = scenarios.at(argv[1]);
   int provided = 0;

@@ -1,5 +1,7 @@
 // Joining and leaving the job. Nothing runs before MPI_Init, so a process that never calls it is left alone, and
 // nothing is sent through MPI, so a rank without the library holds up no other.
+#include <dlfcn.h>
+
 #include <cerrno>
 #include <cinttypes>
 #include <cstdio>
@@ -55,6 +57,13 @@ bool is_open_mpi() {
   return std::string_view(version).starts_with("Open MPI");
 }
 
+// Open MPI settles this from the environment, its files and the number of slots. The standard way to ask, MPI_T, would
+// load every one of its components.
+bool yields_when_idle() {
+  const auto* yields = static_cast<const bool*>(dlsym(RTLD_DEFAULT, "opal_progress_yield_when_idle"));
+  return yields != nullptr && *yields;
+}
+
 void join(Site site) {
   if (!is_open_mpi()) throw std::runtime_error("this library is for Open MPI");
   int number = 0, size = 0, threads = 0;
@@ -74,8 +83,7 @@ void join(Site site) {
   }
   if (speaks) std::fprintf(stderr, "holdup: recording %d ranks as job %s\n", size, name.c_str());
   recording.concurrent = threads == MPI_THREAD_MULTIPLE;
-  const std::string yielding = environment("OMPI_MCA_mpi_yield_when_idle");
-  recording.yields = (yielding.empty() ? environment("OMPI_MCA_mpi_oversubscribe") : yielding) == "1";
+  recording.yields = yields_when_idle();
   recording.rank = new Rank(recording.job, recording.worker, recording.concurrent);
   record([&](Rank& rank) { rank.activity.run(now(), site); });
 }

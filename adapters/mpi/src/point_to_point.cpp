@@ -105,11 +105,25 @@ int immediate(Kind kind, MPI_Comm comm, int peer, int tag, bool persistent, MPI_
   return code;
 }
 
-int start_all(Nanos entered, int code, std::span<const MPI_Request> handles) {
+// Open MPI gives a request a new handle if its last message has yet to leave, as a buffered one may.
+template <class Begin>
+int start_all(int count, const MPI_Request* handles, Begin begin) {
+  const Nanos entered = now();
+  std::vector<std::pair<MPI_Request, std::shared_ptr<Request>>> before;
+  record([&](Rank& rank) {
+    if (handles == nullptr || count <= 0) return;
+    before.reserve(count);
+    for (MPI_Request handle : std::span(handles, count)) before.emplace_back(handle, rank.find(handle));
+  });
+  const int code = begin();
+  if (code != MPI_SUCCESS) return code;
   record([&](Rank& rank) {
     rank.activity.proceed(entered);
-    for (MPI_Request handle : handles) {
-      if (const std::shared_ptr<Request> request = rank.find(handle)) rank.start(entered, *request, handle);
+    for (std::size_t i = 0; i < before.size(); ++i) {
+      const auto& [old, request] = before[i];
+      if (!request) continue;
+      if (handles[i] != old) rank.forget(old, *request);
+      rank.start(entered, handles[i] == old ? *request : rank.keep(handles[i], *request), handles[i]);
     }
   });
   return code;
@@ -249,15 +263,11 @@ int MPI_Sendrecv_replace(void* buf, int count, MPI_Datatype type, int dest, int 
 }
 
 int MPI_Start(MPI_Request* request) {
-  const Nanos entered = now();
-  const int code = PMPI_Start(request);
-  return code == MPI_SUCCESS ? start_all(entered, code, {request, 1}) : code;
+  return start_all(1, request, [&] { return PMPI_Start(request); });
 }
 
 int MPI_Startall(int count, MPI_Request requests[]) {
-  const Nanos entered = now();
-  const int code = PMPI_Startall(count, requests);
-  return code == MPI_SUCCESS ? start_all(entered, code, {requests, requests + count}) : code;
+  return start_all(count, requests, [&] { return PMPI_Startall(count, requests); });
 }
 
 int MPI_Probe(int source, int tag, MPI_Comm comm, MPI_Status* status) {
