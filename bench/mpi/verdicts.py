@@ -108,9 +108,9 @@ def run(name: str, directory: Path, cores: list[int]) -> None:
         for grade in watch.grades():
             print(json.dumps({"scenario": name} | grade), flush=True)
         (directory / "reports.jsonl").write_text(cluster.run("reports", "--job", JOB, "--from", 0, "--json").stdout)
+        cluster.run("export", "--job", JOB, "--format", "bundle", "--out", directory / "events.bundle")
         if name == "healthy":
             return  # its events would take gigabytes as JSON
-        cluster.run("export", "--job", JOB, "--format", "bundle", "--out", directory / "events.bundle")
         matching = match(cluster, JOB, directory / "events.jsonl")
         (directory / "events.jsonl").unlink()
         print(json.dumps({"scenario": name, "waking_receives": matching.waking, "matched": matching.matched}))
