@@ -3,6 +3,9 @@
 #ifdef __x86_64__
 #include <immintrin.h>
 
+#include <algorithm>
+#include <bit>
+
 namespace holdup::segment::avx2 {
 namespace {
 
@@ -71,6 +74,7 @@ template <std::size_t Joined, class Number>
 }
 
 using Unsigned = std::uint32_t __attribute__((vector_size(32)));
+using Quad = std::uint32_t __attribute__((vector_size(16)));
 
 // In each half, lane i is the sum of lanes 0 to i.
 [[HOLDUP_AVX2]] Unsigned running_sums(Unsigned lanes) {
@@ -88,33 +92,101 @@ using Unsigned = std::uint32_t __attribute__((vector_size(32)));
   std::memcpy(to + kLanes / 2, &high, sizeof high);
 }
 
-template <bool Varying, class Number>
-[[HOLDUP_AVX2]] Progress unpack_by_halves(const PackedColumn column, std::span<Number> numbers) {
-  const auto& width = column.shape.widths;
-  const Unsigned width_of{width[0], width[1], width[2], width[3], width[0], width[1], width[2], width[3]};
+// Each half of a vector takes a *quad* of four numbers, from a load of its own.
+constexpr std::size_t kQuad = kLanes / 2, kQuadBytes = sizeof(__m128i);
+constexpr std::uint32_t kEachByte = 0x01010101U, kFourBytes = 0x03020100U;
+
+[[HOLDUP_AVX2]] Unsigned shuffle_bytes(Unsigned bytes, Unsigned places) {
+  return Unsigned(_mm256_shuffle_epi8(__m256i(bytes), __m256i(places)));
+}
+[[HOLDUP_AVX2]] Unsigned load_quads(const char* low, const char* high) {
+  return Unsigned(_mm256_loadu2_m128i(reinterpret_cast<const __m128i*>(high), reinterpret_cast<const __m128i*>(low)));
+}
+
+// Eight numbers of one width are whole bytes, so all eights are laid out alike.
+template <class Number>
+[[HOLDUP_AVX2]] Progress unpack_uniform(const PackedColumn column, std::span<Number> numbers) {
+  const std::uint32_t width = column.shape.widths[0], high_byte = kQuad * width / 8;
   const Unsigned lane{0, 1, 2, 3, 4, 5, 6, 7};
-  const __m256i low_byte_everywhere = __m256i(lane % 4 * 0x04040404U);
-  Unsigned widths = width_of;
-  Progress done;
-  for (; done.numbers + kLanes <= numbers.size() && done.bits / 8 + sizeof(Unsigned) <= column.readable_bytes;
-       done.numbers += kLanes) {
-    if constexpr (Varying) {
-      const auto choices = static_cast<std::uint32_t>(bits_at(column.choices + done.numbers / 4, 0));
-      widths = Unsigned(_mm256_permutevar8x32_epi32(__m256i(width_of), __m256i(choices >> 2 * lane)));
+  const Unsigned starts = lane * width - lane / std::uint32_t{kQuad} * high_byte * 8;
+  const Unsigned places = (starts >> 3U) * kEachByte + kFourBytes, shifts = starts & 7U;
+  const auto mask = static_cast<std::uint32_t>(mask_of(width));
+  const std::size_t readable = (std::max(column.readable_bytes, 2 * kQuadBytes) - 2 * kQuadBytes) / width;
+  const std::size_t eights = std::min(numbers.size() / kLanes, readable);
+#pragma GCC unroll 2
+  for (std::size_t i = 0; i < eights; ++i) {
+    const char* const bytes = column.bits + i * width;
+    store(&numbers[i * kLanes], shuffle_bytes(load_quads(bytes, bytes + high_byte), places) >> shifts & mask,
+          column.shape.least);
+  }
+  return {eights * kLanes, eights * kLanes * width};
+}
+
+// Where the next 32 numbers are, worked out with a byte for each. The low half of each vector has the even quads.
+class Layout {
+ public:
+  static constexpr std::size_t kNumbers = 32;
+
+  // `width_of` has each choice's width at the choice and at four times it. The first begins at `first_bit`.
+  [[HOLDUP_AVX2]] Layout(std::uint64_t choices, Unsigned width_of, std::uint32_t first_bit) {
+    const Unsigned pairs = shuffle_bytes(Unsigned(Words{} + choices), Unsigned{0, 2, 4, 6, 1, 3, 5, 7} * kEachByte);
+    const Unsigned own = pairs & 0xC0300C03U;
+    const Unsigned widths = shuffle_bytes(width_of, (own | own >> 4U) & 15 * kEachByte);
+    Unsigned ends = widths + (widths << 8U);
+    ends += ends << 16U;
+    const Unsigned sizes = ends >> 24U;
+    const Unsigned low_sizes = Unsigned(_mm256_permute2x128_si256(__m256i(sizes), __m256i(sizes), 0x08));
+    const Unsigned both = sizes + Unsigned(_mm256_permute2x128_si256(__m256i(sizes), __m256i(sizes), 0x01));
+    const Unsigned sums = running_sums(both), firsts = sums - both + low_sizes + first_bit;
+    bits = sums[kQuad - 1];
+    _mm256_storeu_si256(reinterpret_cast<__m256i*>(first_bytes_.data()), __m256i(firsts >> 3U));
+    const Unsigned starts = ends - widths + shuffle_bytes(firsts & 7U, Unsigned{0, 4, 8, 12, 0, 4, 8, 12} * kEachByte);
+    places_ = starts >> 3U & 31 * kEachByte;
+    down_ = 32 * kEachByte - widths;
+    up_ = down_ - (starts & 7 * kEachByte);
+  }
+
+  template <class Number>
+  [[HOLDUP_AVX2]] void unpack(const char* bytes, std::uint64_t least, Number* into) const {
+    // Loads are cheaper than taking the lanes out one by one.
+    const volatile std::uint32_t* const first_bytes = first_bytes_.data();
+#pragma GCC unroll 4
+    for (std::uint32_t eight = 0; eight < kNumbers / kLanes; ++eight) {
+      const Unsigned own = Unsigned{0, 1, 2, 3, 0, 1, 2, 3} + std::uint32_t{kQuad} * eight, alone = own | 0x80808000U;
+      const Unsigned words = shuffle_bytes(load_quads(bytes + first_bytes[eight], bytes + first_bytes[kQuad + eight]),
+                                           shuffle_bytes(places_, own * kEachByte) + kFourBytes);
+      const __m256i tops = _mm256_sllv_epi32(__m256i(words), __m256i(shuffle_bytes(up_, alone)));
+      store(into + eight * kLanes, Unsigned(_mm256_srlv_epi32(tops, __m256i(shuffle_bytes(down_, alone)))), least);
     }
-    const Unsigned ends = running_sums(widths);
-    // Eight numbers of one width are whole bytes. Saying so moves most of the work out of the loop.
-    const std::size_t low = Varying ? done.bits : done.bits / 8 * 8, high = low + ends[kLanes / 2 - 1];
-    const __m256i bytes = _mm256_loadu2_m128i(reinterpret_cast<const __m128i*>(column.bits + high / 8),
-                                              reinterpret_cast<const __m128i*>(column.bits + low / 8));
-    const std::size_t high_bit = Varying ? high % 8 : ends[kLanes / 2 - 1] % 8;
-    const auto firsts = Unsigned(
-        _mm256_setr_m128i(_mm_set1_epi32(static_cast<int>(low % 8)), _mm_set1_epi32(static_cast<int>(high_bit))));
-    const Unsigned starts = ends - widths + firsts;
-    const Unsigned places = Unsigned(_mm256_shuffle_epi8(__m256i(starts >> 3U), low_byte_everywhere)) + 0x03020100U;
-    const auto words = Unsigned(_mm256_shuffle_epi8(bytes, __m256i(places)));
-    store(&numbers[done.numbers], words >> (starts & 7U) & ~(~Unsigned{} << widths), column.shape.least);
-    done.bits = high + ends[kLanes - 1];
+  }
+
+  std::uint32_t bits;  // of all
+
+ private:
+  std::array<std::uint32_t, kLanes> first_bytes_;  // of each quad
+  Unsigned places_;                                // of each number's word in its quad
+  Unsigned up_, down_;                             // the shifts that leave only the number
+};
+
+// The last few go through a buffer, with whatever follows them.
+template <class Number>
+[[HOLDUP_AVX2, gnu::flatten]] Progress unpack_varying(const PackedColumn column, std::span<Number> numbers) {
+  const auto& width = column.shape.widths;
+  const auto width_of = Unsigned(_mm256_broadcastsi128_si256(__m128i(Quad{
+      std::bit_cast<std::uint32_t>(width), width[1], width[2], width[3]})));
+  std::array<Number, Layout::kNumbers> buffer;
+  Progress done;
+  while (done.numbers < numbers.size()) {
+    const Layout layout(bits_at(column.choices + done.numbers / 4, 0), width_of, done.bits % 8);
+    if ((done.bits + layout.bits) / 8 + kQuadBytes > column.readable_bytes) break;
+    const std::size_t left = numbers.size() - done.numbers;
+    layout.unpack(column.bits + done.bits / 8, column.shape.least,
+                  left < buffer.size() ? buffer.data() : &numbers[done.numbers]);
+    if (left < buffer.size()) {
+      std::copy_n(buffer.begin(), left, &numbers[done.numbers]);
+      return {numbers.size()};
+    }
+    done = {done.numbers + buffer.size(), done.bits + layout.bits};
   }
   return done;
 }
@@ -123,7 +195,7 @@ template <bool Varying, class Number>
 
 template <class Number>
 [[HOLDUP_AVX2]] Progress unpack(const PackedColumn& column, std::span<Number> numbers) {
-  return column.shape.varying() ? unpack_by_halves<true>(column, numbers) : unpack_by_halves<false>(column, numbers);
+  return column.shape.varying() ? unpack_varying(column, numbers) : unpack_uniform(column, numbers);
 }
 
 template <class Number>
