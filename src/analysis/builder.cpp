@@ -17,7 +17,7 @@ constexpr std::uint32_t kSampleMask = 15;
 // A thread's memory for building.
 struct Workshop {
   Draft draft;
-  Room<> waits, peers, chs;
+  Room<> peers, chs;
   Room<std::uint64_t> seqs;
 };
 
@@ -61,15 +61,12 @@ class Builder {
 
  private:
   void take_stretches() {
-    const Numbers tags = draft_.spare[0].take(draft_.size());
-    segment::with_best_instructions([tags, tickets = draft_.tickets.data()] {
-      for (std::size_t i = 0; i < tags.size(); ++i) tags[i] = static_cast<std::uint32_t>(tag_of(tickets[i]));
-    });
-    line_.stretches = {{draft_.begins.first(tags.size()), arena_}, {tags, arena_}, {draft_.ops, arena_}};
+    line_.stretches = {
+        {draft_.begins.first(draft_.size()), events_.shift, arena_}, {draft_.roles, arena_}, draft_.tag_bits};
     const std::size_t last = draft_.size() - 1;
-    const bool is_opening = draft_.sequence.size(Sequence::stretches) == 0;
-    summary_.op = draft_.ops[last];
-    summary_.records = is_work(draft_.tag(last)) ? bounded(draft_.records[last]) : 0;
+    const bool is_opening = last < draft_.first_own();
+    summary_.op = draft_.op(last);
+    summary_.records = is_work(draft_.tag(last)) ? draft_.records(last) : 0;
     summary_.since = line_.start + (is_opening ? before_start(opening_.since, line_.start) : draft_.begins[last]);
   }
 
@@ -154,25 +151,44 @@ class Builder {
         Note::woke_after(std::min(end - idle_since_, kSliceLength)).bits;
   }
 
-  // Nearly all are idle waits between two runs. Takes those from `number` on, and returns the number of the next other
-  // or of the last. If a run ended one, that run's fields serve as the message's, to no effect.
-  [[gnu::noinline]] std::size_t take_plain_waits(std::size_t number, const Columns columns) {
-    const std::uint32_t *const waits = waits_.data(), *const begins = draft_.begins.data(),
-                               *const tickets = draft_.tickets.data();
-    const segment::Fields fields = fields_;
-    Offset longest = 0, idle = 0;
-    for (const std::size_t last = waits_.size() - 1; number < last; ++number) {
-      const std::size_t stretch = waits[number];
-      const Ticket next = tickets[stretch + 1];
-      if (tag_of(tickets[stretch]) != Tag::idle || !is_work(tag_of(tickets[stretch - 1] | next))) break;
-      const Offset length = begins[stretch + 1] - begins[stretch];
-      longest = std::max(longest, length);
-      idle += length & (static_cast<Offset>(tag_of(next)) - 1);
-      columns.fill(number, fields, place_of(next));
-      fields.gaps[place_of(next)] = Note::woke_after(length).bits;
-    }
+  // Nearly all waits are *plain*: idle, and between two runs. Totals those, and returns a note for each stretch, which
+  // is empty for the others. The first and the last are never plain.
+  const std::uint32_t* note_plain_waits() {
+    const Numbers notes = draft_.spare.take(draft_.size());
+    const auto [longest, idle] = segment::with_best_instructions(
+        [notes, begins = draft_.begins.data(), tickets = draft_.tickets.data(), end = std::size_t{waits_.back()}] {
+          Offset most = 0, sum = 0;
+          HOLDUP_INDEPENDENT_TURNS
+          for (std::size_t stretch = 1; stretch < end; ++stretch) {
+            const Ticket next = tickets[stretch + 1];
+            const Ticket wrong =
+                (tickets[stretch] ^ ticket_of(Tag::idle)) | ((tickets[stretch - 1] | next) & ~ticket_of(Tag::receive));
+            const std::uint32_t plain = tag_of(wrong) == Tag{} ? UINT32_MAX : 0;
+            const Offset length = (begins[stretch + 1] - begins[stretch]) & plain;
+            most = std::max(most, length);
+            sum += length & (static_cast<Offset>(tag_of(next)) - 1);
+            notes[stretch] = Note::woke_after(length).bits & plain;
+          }
+          return std::pair(most, sum);
+        });
+    notes[0] = notes[waits_.back()] = 0;
     summary_.idle += idle;
-    summary_.longest_wait = std::max<Nanos>(summary_.longest_wait, longest);
+    summary_.longest_wait = longest;
+    return notes.data();
+  }
+
+  // Takes them from `number` on, and returns the number of the next other. If a run ended one, that run's fields serve
+  // as the message's, to no effect.
+  [[gnu::noinline]] std::size_t take_plain_waits(std::size_t number, const std::uint32_t* notes,
+                                                 const Columns columns) {
+    const std::uint32_t *const waits = waits_.data(), *const tickets = draft_.tickets.data();
+    const segment::Fields fields = fields_;
+#pragma GCC unroll 4
+    for (; notes[waits[number]] != 0; ++number) {
+      const std::size_t stretch = waits[number], place = place_of(tickets[stretch + 1]);
+      fields.gaps[place] = notes[stretch];
+      columns.fill(number, fields, place);
+    }
     return number;
   }
 
@@ -183,15 +199,15 @@ class Builder {
     // Sends alone make a worker that has recorded nothing else a waiting one, as they do in a segment's opening state.
     if (line_.first_reason == Reason::unborn && draft_.size() == 1 && summary_.born) line_.first_reason = Reason::idle;
 
-    const std::size_t count = 1 + draft_.sequence.size(Sequence::waits);
-    waits_ = shop_.waits.take(count);
-    waits_[0] = 0;
-    draft_.sequence.pick(Sequence::waits, draft_.sequence.numbers, waits_.subspan(1));
+    waits_ = draft_.sequence[Sequence::waits].numbers;
+    const std::size_t count = waits_.size();
     const Columns columns = take_columns(count);
-    for (std::size_t number = 0; number < count; number = take_plain_waits(number + 1, columns)) {
+    const std::uint32_t* const notes = note_plain_waits();
+    for (std::size_t number = 0; number < count; ++number) {
+      number = take_plain_waits(number, notes, columns);
       take_any_wait(number, columns);
     }
-    line_.waits = {{waits_, arena_}, {columns.peers, arena_}, {columns.chs, arena_}, {columns.seqs, arena_}};
+    line_.waits = {{waits_, 0, arena_}, {columns.peers, arena_}, {columns.chs, arena_}, {columns.seqs, arena_}};
 
     const Wait last = line_.wait(count - 1);
     const bool busy = last.work_follows();
@@ -204,7 +220,7 @@ class Builder {
 
   void take_outputs() {
     std::vector<Start>& outputs = line_.outputs;
-    const auto [tickets, offsets, stretches] = draft_.pick(Sequence::outputs);
+    const auto [tickets, offsets, stretches] = draft_.sequence[Sequence::outputs];
     summary_.outputs = std::ssize(offsets);
     for (std::size_t first = 0, last = 0; last < offsets.size(); ++last) {
       if (last + 1 < offsets.size() && offsets[last + 1] / kBucketLength == offsets[last] / kBucketLength) continue;
@@ -214,7 +230,7 @@ class Builder {
   }
 
   void take_receives() {
-    const auto [tickets, offsets, stretches] = draft_.pick(Sequence::receives);
+    const auto [tickets, offsets, stretches] = draft_.sequence[Sequence::receives];
     summary_.received = traffic_.add_receives(worker_, fields_, tickets, offsets.data(), stretches.data());
     for (std::size_t i = tickets.size(); i-- > 0 && summary_.partner == kNoPeer;) {
       const std::size_t place = place_of(tickets[i]);
@@ -224,15 +240,18 @@ class Builder {
   }
 
   void take_sends() {
-    const auto [tickets, offsets, stretches] = draft_.pick(Sequence::sends);
+    const auto [tickets, offsets, stretches] = draft_.sequence[Sequence::sends];
     const Columns columns = take_columns(tickets.size());
     const segment::Fields fields = fields_;
 #pragma GCC unroll 4
     for (std::size_t i = 0; i < tickets.size(); ++i) columns.fill(i, fields, place_of(tickets[i]));
     traffic_.count_sends(columns.peers);
     summary_.sent = std::ssize(tickets);
-    line_.sends = {
-        {columns.peers, arena_}, {columns.chs, arena_}, {columns.seqs, arena_}, {offsets, arena_}, {stretches, arena_}};
+    line_.sends = {{columns.peers, arena_},
+                   {columns.chs, arena_},
+                   {columns.seqs, arena_},
+                   {offsets, events_.shift, arena_},
+                   {stretches, 0, arena_}};
   }
 
   Timeline& line_;
@@ -245,7 +264,7 @@ class Builder {
   Draft& draft_;
   Arena& arena_;
   Traffic& traffic_;
-  Numbers waits_;  // their stretches
+  std::span<const std::uint32_t> waits_;  // their stretches
   // When the worker last went from busy to waiting or back, and when it last worked. Negative if before the slice.
   Nanos period_since_ = 0, idle_since_ = 0;
 };

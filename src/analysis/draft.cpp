@@ -6,65 +6,54 @@ namespace holdup::analysis {
 
 void Draft::fill(const segment::EventColumns& events, const segment::State& opening, std::size_t workers) {
   fields = events.fields;
+  groups = events.groups;
   opens_busy = opening.activity == segment::Activity::run;
-  const std::uint32_t first = opens_busy ? 2 : 1;  // that an event of this slice begins
+  opening_records_ = opening.value;
   const Tag opening_wait = opening.activity == segment::Activity::lost ? Tag::gap : Tag::idle;
-  sequence.fill(events, opens_busy ? Tag::run : opening_wait, first - 1, workers);
+  sequence.fill(events, opens_busy ? Tag::run : opening_wait, workers);
+  begins = sequence[Sequence::stretches].offsets;
+  tickets = sequence[Sequence::stretches].tickets;
 
-  const std::size_t count = first + sequence.size(Sequence::stretches);
-  begins = begins_.take(count + 1);
-  tickets = tickets_.take(count + 1);
-  ops = ops_.take(count);
-  records = records_.take(count);
-  for (std::size_t stretch = 0; stretch < first; ++stretch) {
-    begins[stretch] = 0;
-    tickets[stretch] = ticket_of(stretch == 0 ? Tag::idle : Tag::run);
-    ops[stretch] = opening.op;
-    records[stretch] = opening.value;
-  }
-  sequence.pick(Sequence::stretches, sequence.offsets, begins.subspan(first));
-  sequence.pick(Sequence::stretches, sequence.tickets, tickets.subspan(first));
-  begins.back() = kSliceEnd;
-  tickets.back() = ticket_of(Tag::nothing);
-  fetch_fields(first);
-
-  const Picked counts = pick(Sequence::counts);
-  for (std::size_t i = 0; i < counts.tickets.size(); ++i) {
-    std::uint64_t& sum = records[counts.stretches[i]];
-    sum = bounded(sum) + bounded(fields.values[place_of(counts.tickets[i])]);
-  }
+  static_assert(Tag::on < Tag{4} && Tag::ended < Tag{8});
+  using enum segment::Kind;
+  const auto needs_more = [](segment::Kind kind) { return kind == wait_group || kind == lost || kind == end; };
+  tag_bits = events.count(needs_more) > 0 ? 3 : 2;
+  roles = roles_.take(begins.size() - 1);
+  fetch_roles(opening.op);
 }
 
-void Draft::fetch_fields(std::size_t first) {
+void Draft::fetch_roles(OpId opening_op) {
   const std::size_t count = size();
-  const segment::Fields from = fields;
   const Ticket* const sources = tickets.data();
-  std::uint64_t* const values = records.data();
-  std::uint32_t* const labels = spare[0].take(count).data();
-  labels[first - 1] = ops[first - 1];
-#pragma GCC unroll 4
-  for (std::size_t stretch = first; stretch < count; ++stretch) {
-    const std::size_t place = place_of(sources[stretch]);
-    labels[stretch] = from.labels[place];
-    values[stretch] = from.values[place];
-  }
-  // A run that a receive begins has the wait's operator, and no records yet.
-  segment::with_best_instructions([=, operators = ops.data()] {
+  const std::uint32_t* const from = fields.labels.data();
+  std::uint32_t* const labels = spare.take(1 + count).data() + 1;
+  std::fill(labels - 1, labels + first_own(), opening_op);
+#pragma GCC unroll 8
+  for (std::size_t stretch = first_own(); stretch < count; ++stretch)
+    labels[stretch] = from[place_of(sources[stretch])];
+  // A run that a receive begins has the wait's operator.
+  segment::with_best_instructions([=, bits = tag_bits, into = roles.data(), earlier_labels = labels - 1] {
     HOLDUP_INDEPENDENT_TURNS
-    for (std::size_t stretch = first; stretch < count; ++stretch) {
-      const bool woken = tag_of(sources[stretch]) == Tag::receive;
-      const OpId own = labels[stretch], earlier = labels[stretch - 1];
-      operators[stretch] = woken ? earlier : own;
-      values[stretch] = woken ? 0 : values[stretch];
+    for (std::size_t stretch = 0; stretch < count; ++stretch) {
+      const Tag own_tag = tag_of(sources[stretch]);
+      const OpId own = labels[stretch], earlier = earlier_labels[stretch];
+      into[stretch] = (own_tag == Tag::receive ? earlier : own) << bits | static_cast<std::uint32_t>(own_tag);
     }
   });
 }
 
-Draft::Picked Draft::pick(Sequence::Set set) {
-  const auto of = [&](std::span<const std::uint32_t> column, Room<>& room) {
-    return sequence.pick(set, column, room.take(sequence.size(set)));
-  };
-  return {of(sequence.tickets, spare[0]), of(sequence.offsets, spare[1]), of(sequence.numbers, spare[2])};
+std::int64_t Draft::first_records(std::size_t run) const {
+  if (run < first_own()) return bounded(opening_records_);
+  return tag(run) == Tag::run ? bounded(fields.values[place_of(tickets[run])]) : 0;
+}
+
+std::int64_t Draft::records(std::size_t run) const {
+  const Sequence::Picked& counts = sequence[Sequence::counts];
+  std::int64_t sum = first_records(run);
+  for (const std::uint32_t& number : std::ranges::equal_range(counts.numbers, run)) {
+    sum = bounded(sum + bounded(fields.values[place_of(counts.tickets[&number - counts.numbers.data()])]));
+  }
+  return sum;
 }
 
 }  // namespace holdup::analysis

@@ -13,36 +13,35 @@ constexpr Nanos before_start(Nanos time, Nanos start) { return std::clamp<Nanos>
 // stretch 1.
 class Draft {
  public:
-  // The events of one set, in time order.
-  struct Picked {
-    std::span<const Ticket> tickets;
-    std::span<const Offset> offsets;
-    std::span<const std::uint32_t> stretches;  // that they begin or lie in
-  };
-
   void fill(const segment::EventColumns& events, const segment::State& opening, std::size_t workers);
 
-  std::size_t size() const { return ops.size(); }
+  std::size_t size() const { return roles.size(); }
+  // The first that an event of this slice begins.
+  std::size_t first_own() const { return opens_busy ? 2 : 1; }
   Tag tag(std::size_t stretch) const { return tag_of(tickets[stretch]); }
-  // It lasts until `spare` is next used.
-  Picked pick(Sequence::Set set);
+  OpId op(std::size_t stretch) const { return roles[stretch] >> tag_bits; }
+  Offset length(std::size_t stretch) const { return begins[stretch + 1] - begins[stretch]; }
+  // Of a run: those that it began with, and all. Both are bounded.
+  std::int64_t first_records(std::size_t run) const;
+  std::int64_t records(std::size_t run) const;
 
   Sequence sequence;
   segment::Fields fields;
+  std::span<const segment::EventColumns::Group> groups;
   bool opens_busy = false;
   // For each stretch. The first two have one more, for the end of the slice.
-  std::span<Offset> begins;
-  std::span<Ticket> tickets;
-  std::span<OpId> ops;
-  std::span<std::uint64_t> records;  // if it is a run
+  std::span<const Offset> begins;
+  std::span<const Ticket> tickets;
+  std::span<std::uint32_t> roles;  // its operator, and below that its tag
+  unsigned tag_bits = 0;
   // Memory for one pass at a time.
-  std::array<Room<>, 3> spare;
+  Room<> spare;
 
  private:
-  void fetch_fields(std::size_t first);
+  void fetch_roles(OpId opening_op);
 
-  Room<> begins_, tickets_, ops_;
-  Room<std::uint64_t> records_;
+  Room<> roles_;
+  std::uint64_t opening_records_ = 0;
 };
 
 }  // namespace holdup::analysis

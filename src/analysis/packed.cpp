@@ -99,22 +99,29 @@ std::span<const std::uint32_t> Packed::unpack(Room<>& room) const {
 }
 
 PackedWide::PackedWide(std::span<const std::uint64_t> numbers, Arena& arena) {
-  thread_local Room<> low_room, high_room;
-  const std::span lows = low_room.take(numbers.size()), highs = high_room.take(numbers.size());
-  segment::with_best_instructions([=] {
+  thread_local Room<> room;
+  const std::span halves = room.take(numbers.size());
+  const std::uint64_t any = segment::with_best_instructions([=] {
+    std::uint64_t bits = 0;
     for (std::size_t i = 0; i < numbers.size(); ++i) {
-      lows[i] = low_half(numbers[i]);
-      highs[i] = high_half(numbers[i]);
+      halves[i] = low_half(numbers[i]);
+      bits |= numbers[i];
     }
+    return bits;
   });
-  low = {lows, arena};
-  high = {highs, arena};
+  low = {halves, arena};
+  if (high_half(any) == 0) {
+    high = Packed(numbers.size());
+    return;
+  }
+  segment::with_best_instructions([=] { std::ranges::transform(numbers, halves.begin(), high_half); });
+  high = {halves, arena};
 }
 
-Rising::Rising(std::span<const std::uint32_t> numbers, Arena& arena) {
+Rising::Rising(std::span<const std::uint32_t> numbers, unsigned shift, Arena& arena) {
   if (numbers.empty()) return;
   size_ = numbers.size();
-  shift_ = std::countr_zero(spread_of(numbers).differing) % 32;
+  shift_ = shift;
   const std::span<Head> heads = arena.take<Head>(rows_for(size_) + 1);
   std::uint32_t bit = 0;
   for (std::size_t number = 0; number + 1 < heads.size(); ++number) {

@@ -44,6 +44,7 @@ class PackedRows {
 class Packed : public PackedRows {
  public:
   Packed() = default;
+  explicit Packed(std::size_t zeros) { size_ = zeros; }
   Packed(std::span<const std::uint32_t> numbers, Arena& arena);
 
   std::uint32_t operator[](std::size_t i) const { return read(row(i / kLanes), i % kLanes); }
@@ -74,7 +75,8 @@ struct PackedWide {
 class Rising : public PackedRows {
  public:
   Rising() = default;
-  Rising(std::span<const std::uint32_t> numbers, Arena& arena);
+  // They differ by multiples of 2^shift.
+  Rising(std::span<const std::uint32_t> numbers, unsigned shift, Arena& arena);
 
   std::uint32_t operator[](std::size_t i) const { return read(row(i / kLanes), i % kLanes); }
   std::span<const std::uint32_t> unpack(Room<>& room) const;

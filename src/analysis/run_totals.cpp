@@ -1,89 +1,146 @@
 #include "analysis/run_totals.hpp"
 
-#include "segment/vectors.hpp"
+#include "segment/column.hpp"
 
 namespace holdup::analysis {
 namespace {
 
-// Each operator has a total for each of these kinds of stretch. A run that a gap or the slice's end cuts short is not
-// done, and nor is one of no length and no records.
-enum Bank : std::uint32_t { kNamedDone, kWokenDone, kNotDone, kWaiting, kBanks };
-static_assert(Tag{kNamedDone} == Tag::run && Tag{kWokenDone} == Tag::receive);
-
-// 1 or 0, with no branch.
-constexpr std::uint32_t cuts_run_short(Tag next) {
-  constexpr std::uint32_t kTags = 1U << static_cast<unsigned>(Tag::gap) | 1U << static_cast<unsigned>(Tag::nothing);
-  return kTags >> static_cast<std::uint32_t>(next) & 1U;
+// A run that a gap or the slice's end cuts short is not done, and nor is one of no length and no records.
+bool is_cut_short(const Draft& draft, std::size_t run) {
+  return draft.tag(run + 1) == Tag::gap || draft.tag(run + 1) == Tag::nothing;
 }
 
-struct RunTotal {
-  std::uint64_t count_and_time = 0;  // the time is the low half
-  Offset longest = 0;
-  unsigned __int128 records = 0;
+// Calls `visit` for each run that began in this slice and was cut short.
+void for_each_cut_short(const Draft& draft, auto visit) {
+  const auto try_before = [&](std::size_t next) {
+    if (next > draft.first_own() && is_work(draft.tag(next - 1))) visit(next - 1);
+  };
+  std::ranges::for_each(draft.sequence[Sequence::gaps].numbers, try_before);
+  try_before(draft.size());
+}
 
-  Nanos time() const { return low_half(count_and_time); }
-  std::int64_t count() const { return high_half(count_and_time); }
+// A stretch's *weight* is its length, and above that a 1 if it has any. So one sum gives both time and count.
+constexpr unsigned kLengthBits = std::bit_width(kSliceEnd);
+constexpr std::uint32_t kLengthMask = (1U << kLengthBits) - 1;
+
+// Of the stretches in one role.
+struct RunTotal {
+  std::uint64_t weight = 0;
+  std::uint32_t heaviest = 0;
+
+  Nanos time() const { return static_cast<Nanos>(weight & kLengthMask); }
+  std::int64_t count() const { return static_cast<std::int64_t>(weight >> kLengthBits); }
+  Nanos longest() const { return heaviest & kLengthMask; }
 };
 
-// For each stretch: the number of its total, and its length. Written as arithmetic, which the compiler makes vectors
-// of.
-void classify(const Draft& draft, std::uint32_t* totals, Offset* lengths) {
-  segment::with_best_instructions([=, size = draft.size(), begins = draft.begins.data(), tickets = draft.tickets.data(),
-                                   ops = draft.ops.data(), records = draft.records.data()] {
+// Returns whether a `run` event began any of no length.
+bool weigh(const Draft& draft, std::span<std::uint32_t> weights) {
+  return segment::with_best_instructions([weights, begins = draft.begins.data(), tickets = draft.tickets.data()] {
+    std::uint32_t least = 1;
     HOLDUP_INDEPENDENT_TURNS
-    for (std::size_t stretch = 0; stretch < size; ++stretch) {
-      const auto tag = static_cast<std::uint32_t>(tag_of(tickets[stretch]));
-      const std::uint32_t if_done = std::min<std::uint32_t>(tag + tag / 2, kWaiting);
-      const Offset length = lengths[stretch] = begins[stretch + 1] - begins[stretch];
-      const std::uint32_t amount = length | low_half(records[stretch]) | high_half(records[stretch]);
-      const std::uint32_t not_done = cuts_run_short(tag_of(tickets[stretch + 1])) | (amount == 0 ? 1U : 0U);
-      totals[stretch] = ops[stretch] * kBanks + std::max(if_done, not_done * kNotDone);
+    for (std::size_t stretch = 0; stretch < weights.size(); ++stretch) {
+      const Offset length = begins[stretch + 1] - begins[stretch];
+      weights[stretch] = length | std::min<Offset>(length, 1) << kLengthBits;
+      least = std::min(least, length | static_cast<std::uint32_t>(tag_of(tickets[stretch])));
     }
+    return least == 0;
   });
-  if (draft.opens_busy) totals[1] = draft.ops[1] * kBanks + kNotDone;  // until finish_opening_run
 }
 
-std::span<const RunTotal> add_up(Draft& draft, std::size_t ops) {
+[[gnu::noinline]] std::span<const RunTotal> add_up(const std::uint32_t* roles, std::span<const std::uint32_t> weights,
+                                                   std::size_t role_count) {
   thread_local Room<RunTotal> room;
-  const std::span<RunTotal> totals = room.take(kBanks * ops);
+  const std::span<RunTotal> totals = room.take(role_count);
   std::ranges::fill(totals, RunTotal{});
-  const std::span<std::uint32_t> numbers = draft.spare[0].take(draft.size()),
-                                 lengths = draft.spare[1].take(draft.size());
-  classify(draft, numbers.data(), lengths.data());
-  const std::uint64_t* const records = draft.records.data();
-#pragma GCC unroll 4
-  for (std::size_t stretch = 0; stretch < numbers.size(); ++stretch) {
-    RunTotal& total = totals[numbers[stretch]];
-    const Offset length = lengths[stretch];
-    total.count_and_time += from_halves(length, 1);
-    total.records += records[stretch];
-    if (length > total.longest) [[unlikely]]
-      total.longest = length;
+#pragma GCC unroll 8
+  for (std::size_t stretch = 0; stretch < weights.size(); ++stretch) {
+    RunTotal& total = totals[roles[stretch]];
+    const std::uint32_t weight = weights[stretch];
+    total.weight += weight;
+    if (weight > total.heaviest) [[unlikely]]
+      total.heaviest = weight;
   }
   return totals;
 }
 
-OpUse use_of(WorkerId worker, OpId op, std::span<const RunTotal> banks) {
-  const RunTotal &named = banks[kNamedDone], &woken = banks[kWokenDone];
-  return {
-      .worker = worker,
-      .op = op,
-      .busy = named.time() + woken.time() + banks[kNotDone].time(),
-      .done_time = named.time() + woken.time(),
-      .done_longest = std::max(named.longest, woken.longest),
-      .done_records = static_cast<std::int64_t>(std::min<unsigned __int128>(named.records + woken.records, kMaxAmount)),
-      .done_runs = named.count() + woken.count(),
-      .woken_time = woken.time(),
-      .woken_runs = woken.count()};
+// All but the records, and the done part of the opening run.
+void total_times(Draft& draft, std::span<OpUse> uses) {
+  const std::span<std::uint32_t> weights = draft.spare.take(draft.size());
+  if (weigh(draft, weights)) {
+    for (std::size_t run = draft.first_own(); run < draft.size(); ++run) {
+      if (weights[run] == 0 && draft.first_records(run) > 0) weights[run] = 1U << kLengthBits;
+    }
+  }
+  const Sequence::Picked& counts = draft.sequence[Sequence::counts];
+  for (std::size_t i = 0; i < counts.tickets.size(); ++i) {
+    if (draft.fields.values[place_of(counts.tickets[i])] > 0) weights[counts.numbers[i]] |= 1U << kLengthBits;
+  }
+  const auto set_aside = [&](std::size_t run) {
+    uses[draft.op(run)].busy += std::exchange(weights[run], 0) & kLengthMask;
+  };
+  if (draft.opens_busy) set_aside(1);
+  for_each_cut_short(draft, set_aside);
+
+  const std::span<const RunTotal> totals = add_up(draft.roles.data(), weights, uses.size() << draft.tag_bits);
+  for (OpUse& use : uses) {
+    const auto total = [&](Tag tag) { return totals[use.op << draft.tag_bits | static_cast<std::uint32_t>(tag)]; };
+    const RunTotal named = total(Tag::run), woken = total(Tag::receive);
+    use.done_time = named.time() + woken.time();
+    use.busy += use.done_time;
+    use.done_longest = std::max(named.longest(), woken.longest());
+    use.done_runs = named.count() + woken.count();
+    use.woken_time = woken.time();
+    use.woken_runs = woken.count();
+  }
+}
+
+using WideSum = unsigned __int128;
+
+WideSum sum_of(std::span<const std::uint64_t> values) {
+  return segment::with_best_instructions([values] {
+    std::uint64_t lows = 0, highs = 0;
+    for (const std::uint64_t value : values) {
+      lows += value & UINT32_MAX;
+      highs += value >> 32U;
+    }
+    return lows + (WideSum{highs} << 32U);
+  });
+}
+
+// These need no time order, and a group of runs is nearly always of one operator. The opening run is left out.
+void total_records(const Draft& draft, std::span<OpUse> uses) {
+  thread_local std::vector<WideSum> sums;
+  sums.assign(uses.size(), 0);
+  for (const auto& [kind, first, size] : draft.groups) {
+    if (kind != segment::Kind::run) continue;
+    const segment::Fields runs = draft.fields.part(first, size);
+    if (const auto [least, most] = segment::column_range<OpId>(runs.labels); least == most) {
+      sums[least] += sum_of(runs.values);
+    } else {
+      for (std::size_t i = 0; i < size; ++i) sums[runs.labels[i]] += runs.values[i];
+    }
+  }
+  const auto value_of = [&](Ticket ticket) { return draft.fields.values[place_of(ticket)]; };
+  for_each_cut_short(draft, [&](std::size_t run) {
+    if (draft.tag(run) == Tag::run) sums[draft.op(run)] -= value_of(draft.tickets[run]);
+  });
+  const Sequence::Picked& counts = draft.sequence[Sequence::counts];
+  for (std::size_t i = 0; i < counts.tickets.size(); ++i) {
+    const std::size_t run = counts.numbers[i];
+    if (run >= draft.first_own() && is_work(draft.tag(run)) && !is_cut_short(draft, run))
+      sums[draft.op(run)] += value_of(counts.tickets[i]);
+  }
+  for (OpUse& use : uses) use.done_records = static_cast<std::int64_t>(std::min<WideSum>(sums[use.op], kMaxAmount));
 }
 
 // It is the only one that may be longer than a slice.
 void finish_opening_run(const Draft& draft, Nanos since, OpUse& use) {
   const Nanos length = draft.begins[2] - since;
-  if (cuts_run_short(draft.tag(2)) != 0 || (length == 0 && draft.records[1] == 0)) return;
+  const std::int64_t records = draft.records(1);
+  if (is_cut_short(draft, 1) || (length == 0 && records == 0)) return;
   use.done_time += length;
   use.done_longest = std::max(use.done_longest, length);
-  use.done_records = bounded(use.done_records + bounded(draft.records[1]));
+  use.done_records = bounded(use.done_records + records);
   ++use.done_runs;
 }
 
@@ -94,7 +151,7 @@ class Loops {
 
   // When the run's loop began. Each run that is asked about must be later than the last.
   Offset begin_of(std::size_t run) {
-    const auto alike = [&](std::size_t other) { return draft_.ops[other] == draft_.ops[run]; };
+    const auto alike = [&](std::size_t other) { return draft_.op(other) == draft_.op(run); };
     Offset begin = draft_.begins[run];
     std::size_t before = run - 1;
     for (; before > last_ && (!is_work(draft_.tag(before)) || alike(before)); --before) {
@@ -111,33 +168,33 @@ class Loops {
   Offset begin_ = 0;
 };
 
-void total_asides(Draft& draft, Timeline& line) {
+void total_asides(const Draft& draft, Timeline& line) {
   Loops loops(draft);
   const auto add = [&](std::size_t run) {
-    const Nanos length = draft.begins[run + 1] - draft.begins[run];
+    const Nanos length = draft.length(run);
     line.summary.aside += length;
-    if (loops.begin_of(run) < draft.begins[run]) line.uses[draft.ops[run]].looping += length;
+    if (loops.begin_of(run) < draft.begins[run]) line.uses[draft.op(run)].looping += length;
   };
-  for (const std::uint32_t next : draft.pick(Sequence::asides).stretches) add(next - 1);
+  for (const std::uint32_t next : draft.sequence[Sequence::asides].numbers) add(next - 1);
   if (draft.sequence.ends_aside) add(draft.size() - 1);
 }
 
 }  // namespace
 
 void total_runs(Draft& draft, WorkerId worker, Nanos since, Timeline& line) {
-  const std::span<const RunTotal> totals = add_up(draft, line.ops.size());
   line.uses.reserve(line.ops.size());
-  for (OpId op = 0; op < line.ops.size(); ++op) {
-    line.summary.busy += line.uses.emplace_back(use_of(worker, op, totals.subspan(std::size_t{op} * kBanks))).busy;
-  }
-  if (draft.opens_busy) finish_opening_run(draft, since, line.uses[draft.ops[1]]);
+  for (OpId op = 0; op < line.ops.size(); ++op) line.uses.push_back({worker, op});
+  total_times(draft, line.uses);
+  total_records(draft, line.uses);
+  for (const OpUse& use : line.uses) line.summary.busy += use.busy;
+  if (draft.opens_busy) finish_opening_run(draft, since, line.uses[draft.op(1)]);
   total_asides(draft, line);
 }
 
-std::vector<std::uint32_t> find_awaited(Draft& draft, std::size_t workers, WorkerSummary& summary) {
+std::vector<std::uint32_t> find_awaited(const Draft& draft, std::size_t workers, WorkerSummary& summary) {
   std::vector<std::uint32_t> places;
   Loops loops(draft);
-  const auto [tickets, offsets, stretches] = draft.pick(Sequence::interruptions);
+  const auto [tickets, offsets, stretches] = draft.sequence[Sequence::interruptions];
   for (std::size_t i = 0; i < tickets.size(); ++i) {
     const WorkerId from = draft.fields.peers[place_of(tickets[i])];
     const Offset begin = loops.begin_of(stretches[i]);

@@ -12,6 +12,6 @@ void total_runs(Draft& draft, WorkerId worker, Nanos since, Timeline& line);
 
 // Fills the summary's `awaited` and `awaited_for`. Returns the places of the receives that ended a longer loop than any
 // before them.
-std::vector<std::uint32_t> find_awaited(Draft& draft, std::size_t workers, WorkerSummary& summary);
+std::vector<std::uint32_t> find_awaited(const Draft& draft, std::size_t workers, WorkerSummary& summary);
 
 }  // namespace holdup::analysis

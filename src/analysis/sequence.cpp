@@ -3,6 +3,7 @@
 #include <bit>
 #include <cstring>
 
+#include "analysis/messages.hpp"
 #include "segment/column.hpp"
 
 #ifdef __x86_64__
@@ -13,7 +14,7 @@ namespace holdup::analysis {
 namespace {
 
 using Bits = std::uint64_t;  // one for each event of a block, with the earliest lowest
-constexpr std::size_t kBlock = 64;
+constexpr std::size_t kBlock = 64, kPieceBlocks = 16, kPiece = kPieceBlocks * kBlock;
 constexpr std::array<Tag, segment::kKinds> kTags{Tag::run,     Tag::idle,   Tag::on,      Tag::group, Tag::send,
                                                  Tag::receive, Tag::output, Tag::records, Tag::gap,   Tag::ended};
 
@@ -59,10 +60,22 @@ alignas(sizeof(Eight)) constexpr auto kRunningCounts = [] {
   return counts;
 }();
 
-void pick_plainly(std::span<const Bits> set, const std::uint32_t* from, std::uint32_t* into) {
-  for (Bits bits : set) {
-    for (; bits != 0; bits &= bits - 1) *into++ = from[std::countr_zero(bits)];
-    from += kBlock;
+// Some columns of a piece, and where to append the events of a set.
+template <std::size_t Columns>
+struct Picking {
+  std::span<const Bits> set;
+  std::array<const std::uint32_t*, Columns> from;
+  std::array<std::uint32_t*, Columns> into;
+};
+
+template <std::size_t Columns>
+void pick_plainly(const Picking<Columns> job) {
+  std::size_t count = 0;
+  for (std::size_t block = 0; block < job.set.size(); ++block) {
+    for (Bits bits = job.set[block]; bits != 0; bits &= bits - 1, ++count) {
+      const std::size_t event = block * kBlock + std::countr_zero(bits);
+      for (std::size_t column = 0; column < Columns; ++column) job.into[column][count] = job.from[column][event];
+    }
   }
 }
 
@@ -91,15 +104,22 @@ alignas(sizeof(Eight)) constexpr auto kSetBits = [] {
   return planes;
 }
 
-[[HOLDUP_AVX2]] void pick_by_avx2(std::span<const Bits> set, const std::uint32_t* from, std::uint32_t* into) {
+template <std::size_t Columns>
+[[HOLDUP_AVX2]] void pick_by_avx2(const Picking<Columns> job) {
   const auto at = [](const std::uint32_t* eight) { return reinterpret_cast<const __m256i_u*>(eight); };
-  for (const Bits bits : set) {
-    for (std::size_t i = 0; i < kBlock && bits != 0; i += 8) {
-      const Bits wanted = bits >> i & 255U;
-      *reinterpret_cast<__m256i_u*>(into) = _mm256_permutevar8x32_epi32(*at(from + i), *at(kSetBits[wanted].data()));
-      into += std::popcount(wanted);
+  const auto* const bytes = reinterpret_cast<const std::uint8_t*>(job.set.data());
+  std::size_t count = 0;
+  for (std::size_t first = 0; first < job.set.size() * kBlock; first += kBlock) {
+#pragma GCC unroll 8
+    for (std::size_t i = 0; i < kBlock; i += 8) {
+      const std::size_t wanted = bytes[first / 8 + i / 8];
+      const __m256i places = *at(kSetBits[wanted].data());
+      for (std::size_t column = 0; column < Columns; ++column) {
+        *reinterpret_cast<__m256i_u*>(job.into[column] + count) =
+            _mm256_permutevar8x32_epi32(*at(job.from[column] + first + i), places);
+      }
+      count += std::popcount(wanted);
     }
-    from += kBlock;
   }
 }
 
@@ -115,21 +135,36 @@ alignas(sizeof(Eight)) constexpr auto kSetBits = [] {
   return planes;
 }
 
-[[HOLDUP_AVX512]] void pick_by_avx512(std::span<const Bits> set, const std::uint32_t* from, std::uint32_t* into) {
-  for (const Bits bits : set) {
-    for (std::size_t i = 0; i < kBlock && bits != 0; i += kVector) {
+template <std::size_t Columns>
+[[HOLDUP_AVX512]] void pick_by_avx512(const Picking<Columns> job) {
+  std::size_t count = 0;
+  for (std::size_t block = 0; block < job.set.size(); ++block) {
+    const Bits bits = job.set[block];
+    for (std::size_t i = 0; i < kBlock; i += kVector) {
       const auto wanted = static_cast<__mmask16>(bits >> i);
-      const __m512i numbers = _mm512_loadu_si512(from + i);
-      _mm512_storeu_si512(into, _mm512_mask_compress_epi32(numbers, wanted, numbers));
-      into += std::popcount(Bits{wanted});
+      for (std::size_t column = 0; column < Columns; ++column) {
+        const __m512i numbers = _mm512_loadu_si512(job.from[column] + block * kBlock + i);
+        _mm512_storeu_si512(job.into[column] + count, _mm512_mask_compress_epi32(numbers, wanted, numbers));
+      }
+      count += std::popcount(Bits{wanted});
     }
-    from += kBlock;
   }
 }
 #else
 constexpr auto planes_by_avx512 = planes_plainly, planes_by_avx2 = planes_plainly;
-constexpr auto pick_by_avx512 = pick_plainly, pick_by_avx2 = pick_plainly;
+constexpr auto pick_by_avx512 = [](auto job) { return pick_plainly(job); };
+constexpr auto pick_by_avx2 = pick_by_avx512;
 #endif
+
+// Vectors pay only if a block has more than a few.
+template <std::size_t Columns>
+[[gnu::noinline]] void pick(const Picking<Columns>& job, std::size_t count) {
+  if (count < 2 * job.set.size() || !segment::use_avx2()) {
+    pick_plainly(job);
+  } else {
+    segment::use_vectors() ? pick_by_avx512(job) : pick_by_avx2(job);
+  }
+}
 
 // A condition that some events switch on and others off. It passes over the rest as a carry does through a sum.
 class Latch {
@@ -155,103 +190,188 @@ bool sends_to_strangers(const segment::EventColumns& events, std::size_t workers
   });
 }
 
-}  // namespace
+// Where a set's events go.
+struct Target {
+  std::uint32_t *tickets = nullptr, *offsets = nullptr, *numbers = nullptr;
+  std::size_t size = 0;
+};
+using Targets = std::array<Target, Sequence::kSets>;
 
-void Sequence::fill(const segment::EventColumns& events, Tag opening, std::uint32_t number, std::size_t workers) {
-  const std::span<Ticket> merged = merge(events);
-  if (sends_to_strangers(events, workers)) {
-    for (Ticket& ticket : merged) {
-      if (tag_of(ticket) == Tag::send && events.fields.peers[place_of(ticket)] >= workers)
+constexpr bool has_only_numbers(std::size_t set) {
+  return set == Sequence::waits || set == Sequence::gaps || set == Sequence::asides;
+}
+
+// The most that each set may take from these events.
+std::array<std::size_t, Sequence::kSets> most_in_sets(const segment::EventColumns& events) {
+  using enum segment::Kind;
+  std::array<std::size_t, segment::kKinds> sizes{};
+  for (const segment::EventColumns::Group& group : events.groups) sizes[static_cast<int>(group.kind)] += group.size;
+  const auto of = [&](auto... kinds) { return (sizes[static_cast<int>(kinds)] + ...); };
+  const std::size_t waits = of(wait, wait_on, wait_group, lost, end), woken = std::min(of(recv), waits + 1);
+  return {of(run) + waits + woken,    waits, of(lost), of(send), of(recv), of(output), of(records), of(run),
+          std::min(of(recv), of(run))};
+}
+
+// Takes a segment's events a piece at a time.
+class Sorter {
+ public:
+  Sorter(const segment::EventColumns& events, Tag opening, std::size_t workers)
+      : events_(events),
+        workers_(workers),
+        has_strangers_(sends_to_strangers(events, workers)),
+        time_(events.first_time),
+        states_{Latch(opening == Tag::gap), Latch(is_work(opening))} {
+    std::ranges::transform(events.groups, next_.begin(), [](const segment::EventColumns::Group& group) {
+      return ticket_of(kTags[static_cast<std::size_t>(group.kind)], group.first);
+    });
+  }
+
+  void take(std::span<const std::uint32_t> order, Targets& targets) {
+    const std::size_t blocks = (order.size() + kBlock - 1) / kBlock;
+    merge(order);
+    const std::array sizes = segment::with_best_instructions([&] {
+      const std::array found = sort_into_sets(blocks);
+      finish_columns(blocks, targets[Sequence::stretches].size - 1);
+      return found;
+    });
+    for (std::size_t set = 0; set < sizes.size(); ++set) {
+      if (sizes[set] > 0) pick_set(set, std::span(sets_[set]).first(blocks), sizes[set], targets[set]);
+    }
+  }
+
+  bool ends_aside() const { return states_.busy.on() && !states_.in_touch.on(); }
+
+ private:
+  struct States {
+    Latch in_gap, busy;
+    Latch prompted{false};  // a receive has come since the last run began
+    Latch in_touch{true};   // this run followed a receive, or has sent
+  };
+
+  [[gnu::noinline]] void merge(std::span<const std::uint32_t> order) {
+    const std::uint32_t* const gaps = events_.fields.gaps.data();
+    std::uint32_t time = time_;
+#pragma GCC unroll 8
+    for (std::size_t i = 0; i < order.size(); ++i) {
+      const Ticket ticket = tickets_[i] = next_[order[i]]++;
+      offsets_[i] = time;
+      time += gaps[place_of(ticket)];
+    }
+    time_ = time;
+    std::fill_n(tickets_.begin() + order.size(), -order.size() % kBlock, ticket_of(Tag::nothing));
+    std::fill_n(offsets_.begin() + order.size(), -order.size() % kBlock, 0);
+    if (!has_strangers_) return;
+    for (Ticket& ticket : std::span(tickets_).first(order.size())) {
+      if (tag_of(ticket) == Tag::send && events_.fields.peers[place_of(ticket)] >= workers_)
         ticket = ticket_of(Tag::nothing);
     }
   }
-  tickets = merged;
-  for (std::vector<Bits>& set : sets_) set.resize((tickets.size() + kBlock - 1) / kBlock);
-  segment::with_best_instructions([&] {
-    sort_into_sets(opening);
-    number_stretches(number);
-  });
-}
 
-std::span<Ticket> Sequence::merge(const segment::EventColumns& events) {
-  std::array<Ticket, segment::kMaxGroups> next;
-  std::ranges::transform(events.groups, next.begin(), [](const segment::EventColumns::Group& group) {
-    return ticket_of(kTags[static_cast<std::size_t>(group.kind)], group.first);
-  });
-  const std::size_t size = events.size();
-  Ticket* const merged = tickets_.take(size).data();
-  std::uint32_t* const times = offsets_.take(size).data();
-  const std::uint32_t *const order = events.order.data(), *const gaps = events.fields.gaps.data();
-  std::uint32_t time = events.first_time;
+  // This is segment::apply, for a block at a time. Returns the sets' sizes.
+  std::array<std::size_t, Sequence::kSets> sort_into_sets(std::size_t blocks) {
+    using enum Sequence::Set;
+    auto [in_gap, busy, prompted, in_touch] = states_;
+    const bool avx512 = segment::use_vectors(), avx2 = segment::use_avx2();
+    std::array<std::size_t, kSets> sizes{};
+    for (std::size_t block = 0; block < blocks; ++block) {
+      const Ticket* const first = &tickets_[block * kBlock];
+      const Planes tags = avx512 ? planes_by_avx512(first) : avx2 ? planes_by_avx2(first) : planes_plainly(first);
+      const Bits run = tags.are(Tag::run), receive = tags.are(Tag::receive), send = tags.are(Tag::send);
+      const Bits gap = tags.are(Tag::gap);
+      const Bits wait = tags.are(Tag::idle) | tags.are(Tag::on) | tags.are(Tag::group) | tags.are(Tag::ended) | gap;
+
+      const Bits heeded = receive & ~in_gap.before(gap, (run | wait) & ~gap);
+      const Bits was_busy = busy.before(run | heeded, wait);
+      const Bits waking = heeded & ~was_busy;
+      const Bits was_prompted = prompted.before(receive, run);
+      const Bits unprompted = run & ~was_prompted;
+      const Bits was_in_touch = in_touch.before((run & ~unprompted) | waking | send, unprompted);
+
+      const auto add = [&](Sequence::Set set, Bits bits) { sizes[set] += std::popcount(sets_[set][block] = bits); };
+      add(stretches, run | wait | waking);
+      add(waits, wait);
+      add(gaps, gap);
+      add(sends, send);
+      add(receives, receive);
+      add(outputs, tags.are(Tag::output));
+      add(counts, tags.are(Tag::records));
+      add(asides, (run | wait) & was_busy & ~was_in_touch);
+      add(interruptions, receive & was_busy & ~was_in_touch & ~was_prompted);
+    }
+    states_ = {in_gap, busy, prompted, in_touch};
+    return sizes;
+  }
+
+  // Puts the times in nanoseconds, and numbers the stretches. The piece opens in stretch `number`.
+  void finish_columns(std::size_t blocks, std::uint32_t number) {
+    using Lanes = std::uint32_t __attribute__((vector_size(sizeof(Eight)), may_alias));
+    const auto* const bytes = reinterpret_cast<const std::uint8_t*>(sets_[Sequence::stretches].data());
+    auto *const numbers = reinterpret_cast<Lanes*>(numbers_.data()), *const offsets =
+                                                                         reinterpret_cast<Lanes*>(offsets_.data());
+    const unsigned shift = events_.shift;
+    Lanes before = Lanes{} + number;
 #pragma GCC unroll 8
-  for (std::size_t i = 0; i < size; ++i) {
-    const Ticket ticket = merged[i] = next[order[i]]++;
-    times[i] = time;
-    time += gaps[place_of(ticket)];
-  }
-  std::fill_n(merged + size, kBlock, ticket_of(Tag::nothing));
-  segment::with_best_instructions([times, size, shift = events.shift] {
-    for (std::size_t i = 0; i < size; ++i) times[i] <<= shift;
-  });
-  offsets = {times, size};
-  return {merged, size};
-}
-
-// This is segment::apply, for a block at a time.
-void Sequence::sort_into_sets(Tag opening) {
-  Latch in_gap(opening == Tag::gap), busy(is_work(opening));
-  Latch prompted(false);  // a receive has come since the last run began
-  Latch in_touch(true);   // this run followed a receive, or has sent
-  const bool avx512 = segment::use_vectors(), avx2 = segment::use_avx2();
-  std::array<std::size_t, kSets> sizes{};
-  for (std::size_t block = 0; block * kBlock < tickets.size(); ++block) {
-    const Ticket* const first = &tickets[block * kBlock];
-    const Planes tags = avx512 ? planes_by_avx512(first) : avx2 ? planes_by_avx2(first) : planes_plainly(first);
-    const Bits run = tags.are(Tag::run), receive = tags.are(Tag::receive), send = tags.are(Tag::send);
-    const Bits gap = tags.are(Tag::gap);
-    const Bits wait = tags.are(Tag::idle) | tags.are(Tag::on) | tags.are(Tag::group) | tags.are(Tag::ended) | gap;
-
-    const Bits heeded = receive & ~in_gap.before(gap, (run | wait) & ~gap);
-    const Bits was_busy = busy.before(run | heeded, wait);
-    const Bits waking = heeded & ~was_busy;
-    const Bits was_prompted = prompted.before(receive, run);
-    const Bits unprompted = run & ~was_prompted;
-    const Bits was_in_touch = in_touch.before((run & ~unprompted) | waking | send, unprompted);
-
-    const auto add = [&](Set set, Bits bits) { sizes[set] += std::popcount(sets_[set][block] = bits); };
-    add(stretches, run | wait | waking);
-    add(waits, wait);
-    add(sends, send);
-    add(receives, receive);
-    add(outputs, tags.are(Tag::output));
-    add(counts, tags.are(Tag::records));
-    add(asides, (run | wait) & was_busy & ~was_in_touch);
-    add(interruptions, receive & was_busy & ~was_in_touch & ~was_prompted);
-  }
-  sizes_ = sizes;
-  ends_aside = busy.on() && !in_touch.on();
-}
-
-void Sequence::number_stretches(std::uint32_t number) {
-  using Lanes = std::uint32_t __attribute__((vector_size(sizeof(Eight)), aligned(4), may_alias));
-  const std::span<std::uint32_t> all = numbers_.take(tickets.size());
-  auto* into = reinterpret_cast<Lanes*>(all.data());
-  Lanes before = Lanes{} + number;
-  for (const Bits bits : sets_[stretches]) {
-    for (std::size_t i = 0; i < kBlock; i += 8) {
-      const auto& running = kRunningCounts[bits >> i & 255U];
-      *into++ = before + *reinterpret_cast<const Lanes*>(running.data());
+    for (std::size_t i = 0; i < blocks * kBlock / 8; ++i) {
+      const Eight& running = kRunningCounts[bytes[i]];
+      numbers[i] = before + *reinterpret_cast<const Lanes*>(running.data());
       before += running.back();
+      offsets[i] <<= shift;
     }
   }
-  numbers = all;
-}
 
-std::span<std::uint32_t> Sequence::pick(Set set, std::span<const std::uint32_t> column,
-                                        std::span<std::uint32_t> into) const {
-  const auto copy = segment::use_vectors() ? pick_by_avx512 : segment::use_avx2() ? pick_by_avx2 : pick_plainly;
-  if (size(set) > 0) copy(sets_[set], column.data(), into.data());
-  return into.first(size(set));
+  void pick_set(std::size_t set, std::span<const Bits> bits, std::size_t count, Target& to) const {
+    const std::size_t at = std::exchange(to.size, to.size + count);
+    if (has_only_numbers(set)) return pick<1>({bits, {numbers_.data()}, {to.numbers + at}}, count);
+    if (set == Sequence::stretches)
+      return pick<2>({bits, {tickets_.data(), offsets_.data()}, {to.tickets + at, to.offsets + at}}, count);
+    pick<3>({bits,
+             {tickets_.data(), offsets_.data(), numbers_.data()},
+             {to.tickets + at, to.offsets + at, to.numbers + at}},
+            count);
+  }
+
+  // For each event of the piece: its ticket, its time, and the stretch that it begins or lies in.
+  alignas(64) std::array<std::uint32_t, kPiece> tickets_, offsets_, numbers_;
+  std::array<std::array<Bits, kPieceBlocks>, Sequence::kSets> sets_;
+  std::array<Ticket, segment::kMaxGroups> next_;  // of each group
+  const segment::EventColumns& events_;
+  std::size_t workers_;
+  bool has_strangers_;
+  std::uint32_t time_;
+  States states_;
+};
+
+}  // namespace
+
+void Sequence::fill(const segment::EventColumns& events, Tag opening, std::size_t workers) {
+  const std::array most = most_in_sets(events);
+  Targets targets;
+  for (std::size_t set = 0; set < kSets; ++set) {
+    // With the opening stretches and the end.
+    const auto take = [&](std::size_t column, bool used) {
+      return rooms_[set][column].take(used ? most[set] + 3 : 0).data();
+    };
+    targets[set] = {take(0, !has_only_numbers(set)), take(1, !has_only_numbers(set)), take(2, set != stretches)};
+  }
+  const auto add_stretch = [&to = targets[stretches]](Tag tag, Offset begin) {
+    to.tickets[to.size] = ticket_of(tag);
+    to.offsets[to.size++] = begin;
+  };
+  add_stretch(Tag::idle, 0);
+  if (is_work(opening)) add_stretch(Tag::run, 0);
+  targets[waits].numbers[targets[waits].size++] = 0;
+
+  Sorter sorter(events, opening, workers);
+  for (std::size_t first = 0; first < events.size(); first += kPiece) {
+    sorter.take(events.order.subspan(first, std::min(kPiece, events.size() - first)), targets);
+  }
+  add_stretch(Tag::nothing, kSliceEnd);
+  ends_aside = sorter.ends_aside();
+  for (std::size_t set = 0; set < kSets; ++set) {
+    const auto [tickets, offsets, numbers, size] = targets[set];
+    const std::size_t events_size = has_only_numbers(set) ? 0 : size;
+    picked_[set] = {{tickets, events_size}, {offsets, events_size}, {numbers, set == stretches ? 0 : size}};
+  }
 }
 
 }  // namespace holdup::analysis

@@ -2,14 +2,14 @@
 //
 // Which kind of event comes next is close to a coin toss, so a loop that asks each event its kind spends much of its
 // time on wrong guesses. Here one short loop restores the order, the worker's state machine then runs on 64 events at
-// once, with a bit for each, and every set that it finds can be picked out for a loop of its own.
+// once, with a bit for each, and every set that it finds is picked out for a loop of its own. All three go a piece at
+// a time, so only what is picked ever leaves the first-level cache.
 //
 // A *stretch* is a run or a wait. One begins with each run, each wait of any kind and each waking receive.
 #pragma once
 
 #include <array>
 #include <span>
-#include <vector>
 
 #include "analysis/arena.hpp"
 #include "segment/event_columns.hpp"
@@ -33,6 +33,7 @@ class Sequence {
   enum Set {
     stretches,  // the events that begin one
     waits,      // likewise
+    gaps,       // likewise
     sends,      // to the job's workers
     receives,
     outputs,
@@ -42,27 +43,24 @@ class Sequence {
     kSets,
   };
 
-  // `opening` is the tag of the stretch that the slice opens in, and `number` is that stretch's number.
-  void fill(const segment::EventColumns& events, Tag opening, std::uint32_t number, std::size_t workers);
+  // The events of one set, in time order. The stretches have no numbers, and the waits, gaps and asides nothing else.
+  struct Picked {
+    std::span<const Ticket> tickets;
+    std::span<const std::uint32_t> offsets;
+    std::span<const std::uint32_t> numbers;  // of the stretches that they begin or lie in
+  };
 
-  // For each event: its ticket, its time, and the stretch that it begins or lies in.
-  std::span<const Ticket> tickets;
-  std::span<const std::uint32_t> offsets, numbers;
+  // `opening` is the tag of the stretch that the slice opens in. Stretch 0 is that wait, or else one of no length
+  // before that run. They stand first in their sets, and the end of the slice stands last among the stretches.
+  void fill(const segment::EventColumns& events, Tag opening, std::size_t workers);
+  const Picked& operator[](Set set) const { return picked_[set]; }
+
   // Whether the end of the slice belongs with the asides.
   bool ends_aside = false;
 
-  std::size_t size(Set set) const { return sizes_[set]; }
-  // Copies one of the three columns for the events of a set, and returns the copy. `into` must end in a Room's slack.
-  std::span<std::uint32_t> pick(Set set, std::span<const std::uint32_t> column, std::span<std::uint32_t> into) const;
-
  private:
-  std::span<Ticket> merge(const segment::EventColumns& events);
-  void sort_into_sets(Tag opening);
-  void number_stretches(std::uint32_t number);
-
-  Room<> tickets_, offsets_, numbers_;
-  std::array<std::vector<std::uint64_t>, kSets> sets_;  // a bit for each event
-  std::array<std::size_t, kSets> sizes_{};
+  std::array<std::array<Room<>, 3>, kSets> rooms_;
+  std::array<Picked, kSets> picked_;
 };
 
 }  // namespace holdup::analysis

@@ -108,7 +108,7 @@ class Stitcher {
   // Both ends have left the cache, so they are fetched in loops that can wait for many at once.
   Records<OpEdge> count_edges() {
     for (Edge& edge : edges_) edge.sent = lines_[edge.from].sends.stretch[edge.sent];
-    for (Edge& edge : edges_) edge.sent = ops_[edge.from][lines_[edge.from].stretches.op[edge.sent]];
+    for (Edge& edge : edges_) edge.sent = ops_[edge.from][lines_[edge.from].stretches.op(edge.sent)];
     for (Edge& edge : edges_) edge.received = op_that_takes(edge.to, edge.received);
     std::unordered_map<std::uint64_t, std::int64_t> counts;
     for (const Edge& edge : edges_) counts[from_halves(edge.received, edge.sent)] += edge_stride_;

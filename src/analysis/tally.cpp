@@ -63,7 +63,7 @@ void for_each_run(const Timeline& line, Offset begin, Offset end, Visit visit) {
   const Stretches& runs = line.stretches;
   for (std::size_t run = runs.begin.count_below(begin + 1) - 1; begin < end; ++run) {
     const Offset until = run + 1 == runs.size() ? end : std::min(end, runs.begin[run + 1]);
-    visit(runs.op[run], begin, until);
+    visit(runs.op(run), begin, until);
     begin = until;
   }
 }

@@ -19,9 +19,9 @@ Wait Timeline::wait(std::size_t number) const {
   const std::size_t stretch = waits.stretch[number];
   return {.begin = stretches.begin[stretch],
           .end = stretches.end(stretch),
-          .reason = number == 0 ? first_reason : reason_of(Tag{stretches.tag[stretch]}),
+          .reason = number == 0 ? first_reason : reason_of(stretches.tag(stretch)),
           .ending = ending_by(stretches.next_tag(stretch)),
-          .op = stretches.op[stretch],
+          .op = stretches.op(stretch),
           .peer = waits.peer[number],
           .ch = waits.ch[number],
           .seq = waits.seq[number]};
@@ -43,7 +43,7 @@ Nanos Timeline::idle_since(std::size_t wait) const {
 }
 
 OpId Timeline::op_that_takes(std::size_t stretch) const {
-  return stretches.op[stretches.next_tag(stretch) == Tag::run ? stretch + 1 : stretch];
+  return stretches.op(stretches.next_tag(stretch) == Tag::run ? stretch + 1 : stretch);
 }
 
 std::size_t Timeline::memory_bytes() const {

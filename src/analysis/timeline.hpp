@@ -48,11 +48,14 @@ static_assert(reason_of(Tag::idle) == Wait::Reason::idle && reason_of(Tag::on) =
 // All of a worker's runs and waits, each of which lasts until the next. The first is a wait, if only of no length.
 struct Stretches {
   Rising begin;
-  Packed tag, op;
+  Packed role;  // the operator, and below that the tag
+  unsigned tag_bits = 0;
 
   std::size_t size() const { return begin.size(); }
+  Tag tag(std::size_t stretch) const { return Tag{role[stretch] & ~(UINT32_MAX << tag_bits)}; }
+  OpId op(std::size_t stretch) const { return role[stretch] >> tag_bits; }
   Offset end(std::size_t stretch) const { return stretch + 1 < size() ? begin[stretch + 1] : kSliceEnd; }
-  Tag next_tag(std::size_t stretch) const { return stretch + 1 < size() ? Tag{tag[stretch + 1]} : Tag::nothing; }
+  Tag next_tag(std::size_t stretch) const { return stretch + 1 < size() ? tag(stretch + 1) : Tag::nothing; }
 };
 
 // What only the waits among them have.

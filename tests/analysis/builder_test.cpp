@@ -67,7 +67,7 @@ void expect_agreement(const Timeline& line, const Replayed& seen) {
   std::vector<SeenSend> sends;
   for (std::size_t i = 0; i < line.sends.size(); ++i) {
     const std::size_t stretch = line.sends.stretch[i];
-    sends.emplace_back(line.sends.offset[i], line.sends.seq[i], line.stretches.op[stretch],
+    sends.emplace_back(line.sends.offset[i], line.sends.seq[i], line.stretches.op(stretch),
                        Timeline::busy_in(line.phase_of(stretch)));
   }
   EXPECT_EQ(sends, seen.sends);

@@ -27,6 +27,12 @@ std::vector<Numbers> samples() {
   return all;
 }
 
+unsigned shared_shift(const Numbers& numbers) {
+  std::uint32_t differing = 0;
+  for (const std::uint32_t number : numbers) differing |= number - numbers.front();
+  return std::countr_zero(differing) % 32;
+}
+
 template <class Column>
 void expect_holds(const Column& column, const Numbers& numbers) {
   Numbers read;
@@ -43,7 +49,7 @@ TEST(Packed, GivesBackItsNumbers) {
     for (Numbers& numbers : samples()) {
       expect_holds(Packed(numbers, arena), numbers);
       std::ranges::sort(numbers);
-      expect_holds(Rising(numbers, arena), numbers);
+      expect_holds(Rising(numbers, shared_shift(numbers), arena), numbers);
     }
   }
 }
@@ -52,7 +58,7 @@ TEST(Packed, CountsRisingNumbersBelowAnyOther) {
   Arena arena;
   for (Numbers& numbers : samples()) {
     std::ranges::sort(numbers);
-    const Rising rising(numbers, arena);
+    const Rising rising(numbers, shared_shift(numbers), arena);
     EXPECT_EQ(rising.count_below(0), 0);
     for (const std::uint32_t number : numbers) {
       for (const std::uint32_t near : {number, number + 1}) {
@@ -79,7 +85,7 @@ TEST(SendFinder, FindsTheFirstOfAnIdentityBeforeAndAfterItMakesAnIndex) {
       values.push_back(id.seq);
     }
     Arena arena;
-    const Sends sends{{to, arena}, {chs, arena}, {values, arena}, {times, arena}, {times, arena}};
+    const Sends sends{{to, arena}, {chs, arena}, {values, arena}, {times, 0, arena}, {times, 0, arena}};
     SendFinder finder(sends);
     for (int turn = 0; turn < 300; ++turn) {
       const SendId wanted = draw();
