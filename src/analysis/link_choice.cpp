@@ -2,6 +2,8 @@
 
 #include <tuple>
 
+#include "segment/vectors.hpp"
+
 namespace holdup::analysis {
 namespace {
 
@@ -42,32 +44,36 @@ std::span<const LinkChoice::Outline> LinkChoice::outline(std::span<const Match> 
   Outline* link = outlines_.data();
   Outline sum;
   std::uint32_t to = kNoPeer;
+#pragma GCC unroll 4
   for (const Match& match : matches) {
-    const bool fresh = match.to != std::exchange(to, match.to);
-    const Nanos same = Nanos{fresh} - 1;  // all ones, or 0
-    link += fresh;
-    sum.waited_sum = (sum.waited_sum & same) + std::min(match.delay, match.wait);
-    sum.least = std::min(sum.least | ~static_cast<Offset>(same), match.delay);
+    link += match.to != std::exchange(to, match.to) ? 1 : 0;
+    sum.waited_sum += std::min(match.delay, match.wait);
+    ++sum.matches;
     *link = sum;
-    ++sum.last;
   }
   return {outlines_.data() + 1, link + 1};
 }
 
 void LinkChoice::offer(WorkerId from, std::span<const Match> matches) {
-  std::size_t first = 0;
+  Outline before;
   for (const Outline& link : outline(matches)) {
     ++offered_;
-    if (link.waited_sum > waited_floor_ || link.least > least_floor_ || link_hash(from, matches[first].to) <= limit_) {
-      keep(from, matches.subspan(first, link.last + 1 - first));
+    const std::span own = matches.subspan(before.matches, link.matches - before.matches);
+    const auto is_slow = [&](const Match& match) { return match.delay > least_floor_; };
+    if (link.waited_sum - before.waited_sum > waited_floor_ || link_hash(from, own.front().to) <= limit_ ||
+        (is_slow(own.front()) && std::ranges::all_of(own, is_slow))) {
+      keep(from, own);
     }
-    first = link.last + 1;
+    before = link;
   }
 }
 
 void LinkChoice::keep(WorkerId from, std::span<const Match> matches) {
-  LinkDelays& link = candidates_.emplace_back(LinkDelays{from, matches.front().to});
-  for (const Match& match : matches) link.add(match.delay, match.waking != 0, match.wait);
+  candidates_.push_back(segment::with_best_instructions([=] {
+    LinkDelays link{from, matches.front().to};
+    for (const Match& match : matches) link.add(match.delay, match.waking != 0, match.wait);
+    return link;
+  }));
   if (candidates_.size() < prune_at_) return;
   candidates_ = choose();
   prune_at_ = 2 * candidates_.size();

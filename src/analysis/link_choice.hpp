@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "analysis/messages.hpp"
+#include "base/limits.hpp"
 
 namespace holdup::analysis {
 
@@ -14,6 +15,7 @@ struct Match {
   Offset delay = 0, wait = 0;  // there is no wait unless it is waking
   std::uint16_t to = 0, waking = 0;
 };
+static_assert(kMaxWorkers <= UINT16_MAX);
 
 class LinkChoice {
  public:
@@ -23,11 +25,10 @@ class LinkChoice {
   void finish(Survey& survey);
 
  private:
-  // What the choice depends on, for the link whose last match is `last`.
+  // Of a link's matches and all of the sender's before them.
   struct Outline {
     Nanos waited_sum = 0;
-    Offset least = 0;
-    std::uint32_t last = 0;
+    std::size_t matches = 0;
   };
 
   std::span<const Outline> outline(std::span<const Match> matches);

@@ -132,12 +132,14 @@ struct LinkDelays {
 
   void add(Nanos delay, bool waking, Nanos wait) {
     least = std::min(least, delay);
-    ++(waking ? woken : queued);
-    (waking ? woken_logs : queued_logs) += rough_log(delay);
     if (!waking) {
+      ++queued;
+      queued_logs += rough_log(delay);
       queued_most = std::max(queued_most, delay);
       return;
     }
+    ++woken;
+    woken_logs += rough_log(delay);
     woken_sum += delay;
     woken_most = std::max(woken_most, delay);
     waited_sum += std::min(delay, wait);

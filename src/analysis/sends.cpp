@@ -23,25 +23,35 @@ std::size_t find_from(std::span<const std::uint32_t> numbers, std::size_t from, 
 
 }  // namespace
 
-OpenSends::OpenSends(const Sends& sends, Rooms& rooms)
-    : size_(sends.size()),
-      to_(sends.to.unpack(rooms[0]).data()),
-      ch_(sends.ch.unpack(rooms[1]).data()),
-      seq_low_(sends.seq.low.unpack(rooms[2]).data()),
-      seq_high_(sends.seq.high.unpack(rooms[3]).data()),
-      offset_(sends.offset.unpack(rooms[4]).data()) {}
+OpenSends::OpenSends(const Sends& sends, Rooms& rooms) : size_(sends.size()), ids_(rooms.ids.take(size_).data()) {
+  auto& columns = rooms.columns;
+  segment::with_best_instructions(
+      [size = size_, ids = ids_, to = sends.to.unpack(columns[0]).data(), ch = sends.ch.unpack(columns[1]).data(),
+       low = sends.seq.low.unpack(columns[2]).data(), high = sends.seq.high.unpack(columns[3]).data()] {
+        // As four equal words, which the compiler can interleave with vectors.
+        using Word = std::uint32_t __attribute__((may_alias));
+        auto* const words = reinterpret_cast<Word*>(ids);
+        HOLDUP_INDEPENDENT_TURNS
+        for (std::size_t send = 0; send < size; ++send) {
+          words[4 * send] = to[send];
+          words[4 * send + 1] = ch[send];
+          words[4 * send + 2] = low[send];
+          words[4 * send + 3] = high[send];
+        }
+      });
+  offsets_ = sends.offset.unpack(columns[0]).data();
+}
 
 SendIndex::SendIndex(const OpenSends& sends, std::size_t chains_per_send, Room<>& room)
-    : shift_(std::countl_zero(static_cast<std::uint32_t>(chains_per_send * sends.size() + 1))) {
-  const std::size_t chains = (UINT32_MAX >> shift_) + 1;
+    : shift_(std::countl_zero(std::uint64_t{chains_per_send * sends.size() + 1})) {
+  const std::size_t chains = (UINT64_MAX >> shift_) + 1;
   firsts_ = room.take(chains + sends.size()).data();
   nexts_ = firsts_ + chains;
   segment::with_best_instructions([sends, chains, shift = shift_, firsts = firsts_, nexts = nexts_] {
     std::fill_n(firsts, chains, kNoSend);
-    HOLDUP_INDEPENDENT_TURNS
-    for (std::size_t send = 0; send < sends.size(); ++send) nexts[send] = chain_of(sends.id(send), shift);
 #pragma GCC unroll 4
-    for (std::size_t send = sends.size(); send-- > 0;) nexts[send] = std::exchange(firsts[nexts[send]], send);
+    for (std::size_t send = sends.size(); send-- > 0;)
+      nexts[send] = std::exchange(firsts[chain_of(sends.id(send), shift)], send);
   });
 }
 

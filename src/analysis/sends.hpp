@@ -16,6 +16,9 @@ struct SendId {
   WorkerId to = 0;
   std::uint32_t ch = 0;
   std::uint64_t seq = 0;
+
+  std::uint64_t link() const { return from_halves(to, ch); }
+  bool operator==(const SendId& other) const { return seq == other.seq && link() == other.link(); }
 };
 
 constexpr SendId send_id(const MessageId& message) {
@@ -39,22 +42,23 @@ inline constexpr std::uint32_t kNoSend = UINT32_MAX;
 // A worker's sends, unpacked for many questions.
 class OpenSends {
  public:
-  using Rooms = std::array<Room<>, 5>;
+  struct Rooms {
+    std::array<Room<>, 4> columns;
+    Room<SendId> ids;
+  };
 
   // It lasts until the rooms are next used.
   OpenSends(const Sends& sends, Rooms& rooms);
 
   std::size_t size() const { return size_; }
-  SendId id(std::size_t send) const { return {to_[send], ch_[send], from_halves(seq_low_[send], seq_high_[send])}; }
-  bool is(std::size_t send, const SendId& id) const {
-    return ((to_[send] ^ id.to) | (ch_[send] ^ id.ch) | (seq_low_[send] ^ low_half(id.seq)) |
-            (seq_high_[send] ^ high_half(id.seq))) == 0;
-  }
-  Offset offset(std::size_t send) const { return offset_[send]; }
+  const SendId& id(std::size_t send) const { return ids_[send]; }
+  bool is(std::size_t send, const SendId& id) const { return ids_[send] == id; }
+  Offset offset(std::size_t send) const { return offsets_[send]; }
 
  private:
   std::size_t size_;
-  const std::uint32_t *to_, *ch_, *seq_low_, *seq_high_, *offset_;
+  SendId* ids_;
+  const Offset* offsets_;
 };
 
 // A hash table of a worker's sends.
@@ -74,9 +78,7 @@ class SendIndex {
 
  private:
   static std::uint32_t chain_of(const SendId& id, unsigned shift) {
-    return (id.to * 0xC13FA9A9U + id.ch * 0x91E10DA5U + low_half(id.seq) * 0x9E3779B9U +
-            high_half(id.seq) * 0x85EBCA6BU) >>
-           shift;
+    return (id.link() * 0xC13FA9A991E10DA5U + id.seq * 0x9E3779B97F4A7C15U) >> shift;
   }
 
   unsigned shift_;

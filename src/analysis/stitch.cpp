@@ -6,13 +6,14 @@
 #include <unordered_map>
 
 #include "analysis/link_choice.hpp"
+#include "segment/vectors.hpp"
 
 namespace holdup::analysis {
 namespace {
 
 constexpr std::size_t kOpenWakingPerBucket = 128, kOpenQueuedPerBucket = 32;
 constexpr std::size_t kMaxEdges = 256;
-// Edges between operators are counted from about this many receives.
+// Edges between operators are counted from at most this many receives.
 constexpr std::size_t kEdgeSample = 16384;
 // With fewer, most of the time goes to wrong guesses at where a chain ends.
 constexpr std::size_t kChainsPerSend = 4;
@@ -58,11 +59,18 @@ std::size_t count_receives(const Traffic& traffic) {
 // Waking receives and the others have buckets of their own.
 std::size_t bucket_of(const Receive& receive) { return 2 * (receive.offset / kBucketLength) + receive.note.waking(); }
 
-// A thread's memory for one sender at a time.
+// A sampled message. Its two ends are at first a send's number and a stretch's, and at last operators.
+struct Edge {
+  WorkerId from = 0, to = 0;
+  std::uint32_t sent = 0, received = 0;
+};
+
+// A thread's memory. All but the edges' is for one sender at a time.
 struct Rooms {
   OpenSends::Rooms sends;
   Room<> index, guesses;
   Room<Match> matches;
+  Room<Edge> edges;
 };
 
 class Stitcher {
@@ -72,7 +80,8 @@ class Stitcher {
         ops_(ops),
         traffic_(traffic),
         edge_stride_(1 + count_receives(traffic) / kEdgeSample),
-        rooms_(rooms) {}
+        rooms_(rooms),
+        edges_(rooms.edges.take(kEdgeSample)) {}
 
   void run(Survey& survey) {
     for (WorkerId from = 0; from < lines_.size(); ++from) match_all(from);
@@ -86,12 +95,6 @@ class Stitcher {
   }
 
  private:
-  // A sampled message. Its two ends are at first a send's number and a stretch's, and at last operators.
-  struct Edge {
-    WorkerId from = 0, to = 0;
-    std::uint32_t sent = 0, received = 0;
-  };
-
   static std::size_t open_size(bool waking) { return waking ? kOpenWakingPerBucket : kOpenQueuedPerBucket; }
 
   Arrival arrival(WorkerId from, const Receive& receive, Nanos delay) const {
@@ -107,11 +110,21 @@ class Stitcher {
 
   // Both ends have left the cache, so they are fetched in loops that can wait for many at once.
   Records<OpEdge> count_edges() {
-    for (Edge& edge : edges_) edge.sent = lines_[edge.from].sends.stretch[edge.sent];
-    for (Edge& edge : edges_) edge.sent = ops_[edge.from][lines_[edge.from].stretches.op(edge.sent)];
-    for (Edge& edge : edges_) edge.received = op_that_takes(edge.to, edge.received);
-    std::unordered_map<std::uint64_t, std::int64_t> counts;
-    for (const Edge& edge : edges_) counts[from_halves(edge.received, edge.sent)] += edge_stride_;
+    edges_ = edges_.first(edge_count_);
+    segment::with_best_instructions([&] {
+      for (Edge& edge : edges_) edge.sent = lines_[edge.from].sends.stretch[edge.sent];
+      for (Edge& edge : edges_) edge.sent = ops_[edge.from][lines_[edge.from].stretches.op(edge.sent)];
+      for (Edge& edge : edges_) edge.received = op_that_takes(edge.to, edge.received);
+    });
+    using Counts = std::unordered_map<std::uint64_t, std::int64_t>;
+    Counts counts;
+    std::array<Counts::value_type*, 256> recent{};  // saves the map's division
+    for (const Edge& edge : edges_) {
+      const std::uint64_t ops = from_halves(edge.received, edge.sent);
+      Counts::value_type*& count = recent[(edge.sent * 17 + edge.received) % recent.size()];
+      if (count == nullptr || count->first != ops) count = &*counts.try_emplace(ops).first;
+      count->second += edge_stride_;
+    }
     Records<OpEdge> edges;
     for (const auto& [ops, messages] : counts) edges.push_back({high_half(ops), low_half(ops), messages});
     keep_first(edges, kMaxEdges, [](const OpEdge& a, const OpEdge& b) {
@@ -137,11 +150,13 @@ class Stitcher {
   [[gnu::noinline]] std::uint32_t* guess_sends(const SendIndex index, std::span<const Receive> receives,
                                                const Receive* following) {
     std::uint32_t* const guesses = rooms_.guesses.take(receives.size()).data();
-#pragma GCC unroll 2
-    for (std::size_t i = 0; i < receives.size(); ++i) {
-      __builtin_prefetch(following + i);
-      guesses[i] = index.first_like(receives[i].id());
-    }
+    segment::with_best_instructions([=] {
+#pragma GCC unroll 4
+      for (std::size_t i = 0; i < receives.size(); ++i) {
+        __builtin_prefetch(following + i);
+        guesses[i] = index.first_like(receives[i].id());
+      }
+    });
     return guesses;
   }
 
@@ -158,11 +173,12 @@ class Stitcher {
       const Offset delay = receive.offset - std::min(Offset{receive.offset}, sends.offset(send));
       if (delay > late_delays_[bucket_of(receive)]) [[unlikely]]
         note_late(from, receive, delay);
-      *end++ = {delay, receive.note.wait(), receive.to, static_cast<std::uint16_t>(receive.note.waking())};
+      *end++ = {delay, receive.note.wait(), static_cast<std::uint16_t>(receive.to),
+                static_cast<std::uint16_t>(receive.note.waking())};
       if (--until_edge > 0) [[likely]]
         continue;
       until_edge = edge_stride_;
-      edges_.push_back({from, receive.to, send, receive.stretch});
+      edges_[edge_count_++] = {from, receive.to, send, receive.stretch};
     }
     until_edge_ = until_edge;
     return end;
@@ -184,8 +200,9 @@ class Stitcher {
   const Traffic& traffic_;
   std::size_t edge_stride_, until_edge_ = 1;
   Rooms& rooms_;
+  std::span<Edge> edges_;
+  std::size_t edge_count_ = 0;
   LinkChoice links_;
-  std::vector<Edge> edges_;
   std::array<Offset, 2 * kBucketsPerSlice> late_delays_{};
   std::array<std::pair<WorkerId, const Receive*>, 2 * kBucketsPerSlice> late_;
   std::array<Sample, 2 * kBucketsPerSlice> open_;

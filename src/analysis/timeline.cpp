@@ -42,10 +42,6 @@ Nanos Timeline::idle_since(std::size_t wait) const {
   return wait == 0 ? opening_since : start + stretches.begin[waits.stretch[wait]];
 }
 
-OpId Timeline::op_that_takes(std::size_t stretch) const {
-  return stretches.op(stretches.next_tag(stretch) == Tag::run ? stretch + 1 : stretch);
-}
-
 std::size_t Timeline::memory_bytes() const {
   return sizeof *this + bytes_of(ops) + bytes_of(entries) + bytes_of(outputs) + bytes_of(uses);
 }

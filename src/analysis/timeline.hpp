@@ -98,7 +98,9 @@ struct Timeline {
   // When the worker last worked before wait number `wait`, from the epoch.
   Nanos idle_since(std::size_t wait) const;
   // The operator that takes a message which is received in this stretch.
-  OpId op_that_takes(std::size_t stretch) const;
+  OpId op_that_takes(std::size_t stretch) const {
+    return stretches.op(stretches.next_tag(stretch) == Tag::run ? stretch + 1 : stretch);
+  }
   std::size_t memory_bytes() const;  // outside the arena
 };
 

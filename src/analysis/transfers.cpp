@@ -39,7 +39,7 @@ std::int64_t Traffic::add_receives(WorkerId to, const segment::Fields& columns, 
     next->offset = offsets[i];
     next->stretch = stretches[i];
     next->note = note;
-    next->to = static_cast<ShortWorker>(to);
+    next->to = to;
   }
   return count;
 }

@@ -9,12 +9,8 @@
 #include "analysis/messages.hpp"
 #include "analysis/sends.hpp"
 #include "analysis/sequence.hpp"
-#include "base/limits.hpp"
 
 namespace holdup::analysis {
-
-using ShortWorker = std::uint16_t;
-static_assert(kMaxWorkers <= UINT16_MAX);
 
 // Whether a receive is to be matched, and if it is waking, the wait that it ended, up to a slice's length.
 struct [[gnu::packed]] Note {
@@ -27,13 +23,13 @@ struct [[gnu::packed]] Note {
   Offset wait() const { return bits >> 2U; }
 };
 
-struct [[gnu::packed]] Receive {
-  std::uint64_t seq = 0;
+struct [[gnu::packed, gnu::aligned(4)]] Receive {
+  WorkerId to = 0;
   std::uint32_t ch = 0;
+  std::uint64_t seq = 0;
   Offset offset = 0;
   std::uint32_t stretch = 0;  // of the receiver's timeline
   Note note;
-  ShortWorker to = 0;
 
   SendId id() const { return {to, ch, seq}; }
   MessageId message(WorkerId from) const { return {from, to, seq, ch}; }
