@@ -73,7 +73,7 @@ class Builder {
   // The gaps have served, so each receive's makes room for its note.
   void sample_receives() {
     const std::uint32_t mask = events_.size() > kMatchAllUpTo ? kSampleMask : 0;
-    for (const auto& [kind, first, size] : events_.groups) {
+    for (const auto& [kind, first, size, one_label] : events_.groups) {
       if (kind != segment::Kind::recv) continue;
       segment::with_best_instructions([mask, to = worker_, group = fields_.part(first, size)] {
         HOLDUP_INDEPENDENT_TURNS

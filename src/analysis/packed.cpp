@@ -20,14 +20,18 @@ struct Spread {
 
 Spread spread_of(std::span<const std::uint32_t> numbers) {
   return segment::with_best_instructions([numbers, first = numbers.front()] {
-    std::uint32_t least = first, most = first, differing = 0;
-#pragma GCC unroll 2
-    for (const std::uint32_t number : numbers) {
-      least = number < least ? number : least;
-      most = number > most ? number : most;
-      differing |= number ^ first;
-    }
-    return Spread{least, most, differing};
+    Spread spread{first, first};
+    const std::size_t half = numbers.size() / 2;
+    // Two at a turn, so that the next turn has less to wait for.
+    const auto take = [&](std::uint32_t a, std::uint32_t b) {
+      const std::uint32_t least = a < b ? a : b, most = a > b ? a : b;
+      spread.least = least < spread.least ? least : spread.least;
+      spread.most = most > spread.most ? most : spread.most;
+      spread.differing |= (a ^ first) | (b ^ first);
+    };
+    for (std::size_t i = 0; i < half; ++i) take(numbers[i], numbers[half + i]);
+    take(first, numbers.back());
+    return spread;
   });
 }
 

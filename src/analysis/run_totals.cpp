@@ -1,6 +1,6 @@
 #include "analysis/run_totals.hpp"
 
-#include "segment/column.hpp"
+#include "segment/vectors.hpp"
 
 namespace holdup::analysis {
 namespace {
@@ -23,14 +23,14 @@ void for_each_cut_short(const Draft& draft, auto visit) {
 constexpr unsigned kLengthBits = std::bit_width(kSliceEnd);
 constexpr std::uint32_t kLengthMask = (1U << kLengthBits) - 1;
 
-// Of the stretches in one role.
-struct RunTotal {
-  std::uint64_t weight = 0;
-  std::uint32_t heaviest = 0;
+// Of the stretches in each role.
+struct Totals {
+  std::span<std::uint64_t> weights;
+  std::span<std::uint32_t> heaviest;
 
-  Nanos time() const { return static_cast<Nanos>(weight & kLengthMask); }
-  std::int64_t count() const { return static_cast<std::int64_t>(weight >> kLengthBits); }
-  Nanos longest() const { return heaviest & kLengthMask; }
+  Nanos time(std::size_t role) const { return static_cast<Nanos>(weights[role] & kLengthMask); }
+  std::int64_t count(std::size_t role) const { return static_cast<std::int64_t>(weights[role] >> kLengthBits); }
+  Nanos longest(std::size_t role) const { return heaviest[role] & kLengthMask; }
 };
 
 // Returns whether a `run` event began any of no length.
@@ -47,18 +47,19 @@ bool weigh(const Draft& draft, std::span<std::uint32_t> weights) {
   });
 }
 
-[[gnu::noinline]] std::span<const RunTotal> add_up(const std::uint32_t* roles, std::span<const std::uint32_t> weights,
-                                                   std::size_t role_count) {
-  thread_local Room<RunTotal> room;
-  const std::span<RunTotal> totals = room.take(role_count);
-  std::ranges::fill(totals, RunTotal{});
+[[gnu::noinline]] Totals add_up(const std::uint32_t* roles, std::span<const std::uint32_t> weights,
+                                std::size_t role_count) {
+  thread_local Room<std::uint64_t> sums;
+  thread_local Room<> maxima;
+  const Totals totals{sums.take(role_count), maxima.take(role_count)};
+  std::ranges::fill(totals.weights, 0);
+  std::ranges::fill(totals.heaviest, 0);
 #pragma GCC unroll 8
   for (std::size_t stretch = 0; stretch < weights.size(); ++stretch) {
-    RunTotal& total = totals[roles[stretch]];
-    const std::uint32_t weight = weights[stretch];
-    total.weight += weight;
-    if (weight > total.heaviest) [[unlikely]]
-      total.heaviest = weight;
+    const std::uint32_t role = roles[stretch], weight = weights[stretch];
+    totals.weights[role] += weight;
+    if (weight > totals.heaviest[role]) [[unlikely]]
+      totals.heaviest[role] = weight;
   }
   return totals;
 }
@@ -81,16 +82,16 @@ void total_times(Draft& draft, std::span<OpUse> uses) {
   if (draft.opens_busy) set_aside(1);
   for_each_cut_short(draft, set_aside);
 
-  const std::span<const RunTotal> totals = add_up(draft.roles.data(), weights, uses.size() << draft.tag_bits);
+  const Totals totals = add_up(draft.roles.data(), weights, uses.size() << draft.tag_bits);
   for (OpUse& use : uses) {
-    const auto total = [&](Tag tag) { return totals[use.op << draft.tag_bits | static_cast<std::uint32_t>(tag)]; };
-    const RunTotal named = total(Tag::run), woken = total(Tag::receive);
-    use.done_time = named.time() + woken.time();
+    static_assert(Tag::run == Tag{0} && Tag::receive == Tag{1});
+    const std::size_t named = std::size_t{use.op} << draft.tag_bits, woken = named + 1;
+    use.woken_time = totals.time(woken);
+    use.woken_runs = totals.count(woken);
+    use.done_time = totals.time(named) + use.woken_time;
+    use.done_runs = totals.count(named) + use.woken_runs;
+    use.done_longest = std::max(totals.longest(named), totals.longest(woken));
     use.busy += use.done_time;
-    use.done_longest = std::max(named.longest(), woken.longest());
-    use.done_runs = named.count() + woken.count();
-    use.woken_time = woken.time();
-    use.woken_runs = woken.count();
   }
 }
 
@@ -111,11 +112,11 @@ WideSum sum_of(std::span<const std::uint64_t> values) {
 void total_records(const Draft& draft, std::span<OpUse> uses) {
   thread_local std::vector<WideSum> sums;
   sums.assign(uses.size(), 0);
-  for (const auto& [kind, first, size] : draft.groups) {
+  for (const auto& [kind, first, size, one_label] : draft.groups) {
     if (kind != segment::Kind::run) continue;
     const segment::Fields runs = draft.fields.part(first, size);
-    if (const auto [least, most] = segment::column_range<OpId>(runs.labels); least == most) {
-      sums[least] += sum_of(runs.values);
+    if (one_label) {
+      sums[runs.labels.front()] += sum_of(runs.values);
     } else {
       for (std::size_t i = 0; i < size; ++i) sums[runs.labels[i]] += runs.values[i];
     }

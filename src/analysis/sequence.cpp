@@ -28,16 +28,13 @@ struct Planes {
       all &= (static_cast<unsigned>(tag) >> bit & 1U) != 0 ? bits[bit] : ~bits[bit];
     return all;
   }
+  // Those from 2 to 7.
+  Bits are_waits() const { return ~bits[3] & (bits[2] | bits[1]); }
 };
 
-std::array<std::uint8_t, kBlock> tags_of(const Ticket* block) {
+Planes planes_plainly(const Ticket* block) {
   std::array<std::uint8_t, kBlock> tags;
   for (std::size_t i = 0; i < kBlock; ++i) tags[i] = block[i] >> kPlaceBits;
-  return tags;
-}
-
-Planes planes_plainly(const Ticket* block) {
-  const std::array tags = tags_of(block);
   Planes planes;
   for (std::size_t i = 0; i < kBlock; i += 8) {
     std::uint64_t eight = 0;
@@ -91,11 +88,17 @@ alignas(sizeof(Eight)) constexpr auto kSetBits = [] {
   return places;
 }();
 
+[[HOLDUP_AVX2]] __m256i eight_tags(const Ticket* tickets) {
+  return _mm256_srli_epi32(_mm256_loadu_si256(reinterpret_cast<const __m256i_u*>(tickets)), kPlaceBits);
+}
+
 [[HOLDUP_AVX2]] Planes planes_by_avx2(const Ticket* block) {
-  const std::array tags = tags_of(block);
   Planes planes;
   for (std::size_t i = 0; i < kBlock; i += sizeof(__m256i)) {
-    const __m256i half = _mm256_loadu_si256(reinterpret_cast<const __m256i_u*>(&tags[i]));
+    const __m256i fours =
+        _mm256_packus_epi16(_mm256_packus_epi32(eight_tags(block + i), eight_tags(block + i + 8)),
+                            _mm256_packus_epi32(eight_tags(block + i + 16), eight_tags(block + i + 24)));
+    const __m256i half = _mm256_permutevar8x32_epi32(fours, _mm256_setr_epi32(0, 4, 1, 5, 2, 6, 3, 7));
     for (unsigned bit = 0; bit < planes.bits.size(); ++bit) {
       const int tops = _mm256_movemask_epi8(_mm256_slli_epi16(half, static_cast<int>(7 - bit)));
       planes.bits[bit] |= Bits{static_cast<std::uint32_t>(tops)} << i;
@@ -169,18 +172,18 @@ template <std::size_t Columns>
 // A condition that some events switch on and others off. It passes over the rest as a carry does through a sum.
 class Latch {
  public:
-  explicit Latch(bool on) : on_(on) {}
+  explicit Latch(bool on) : on_(on ? 1 : 0) {}
 
   // Whether it held just before each event of the next block. No event may do both.
   Bits before(Bits on, Bits off) {
-    const Bits held = (~off + on + (on_ ? 1 : 0)) ^ ~off ^ on;
-    on_ = ((on | (held & ~off)) >> (kBlock - 1)) != 0;
+    const Bits held = (~off + on + on_) ^ ~off ^ on;
+    on_ = (on | (held & ~off)) >> (kBlock - 1);
     return held;
   }
-  bool on() const { return on_; }
+  bool on() const { return on_ != 0; }
 
  private:
-  bool on_;
+  Bits on_;
 };
 
 bool sends_to_strangers(const segment::EventColumns& events, std::size_t workers) {
@@ -230,8 +233,12 @@ class Sorter {
     const std::size_t blocks = (order.size() + kBlock - 1) / kBlock;
     merge(order);
     const std::array sizes = segment::with_best_instructions([&] {
-      const std::array found = sort_into_sets(blocks);
+      sort_into_sets(blocks);
       finish_columns(blocks, targets[Sequence::stretches].size - 1);
+      std::array<std::size_t, Sequence::kSets> found{};
+      for (std::size_t set = 0; set < found.size(); ++set) {
+        for (const Bits bits : std::span(sets_[set]).first(blocks)) found[set] += std::popcount(bits);
+      }
       return found;
     });
     for (std::size_t set = 0; set < sizes.size(); ++set) {
@@ -267,39 +274,37 @@ class Sorter {
     }
   }
 
-  // This is segment::apply, for a block at a time. Returns the sets' sizes.
-  std::array<std::size_t, Sequence::kSets> sort_into_sets(std::size_t blocks) {
+  // This is segment::apply, for a block at a time.
+  void sort_into_sets(std::size_t blocks) {
     using enum Sequence::Set;
-    auto [in_gap, busy, prompted, in_touch] = states_;
     const bool avx512 = segment::use_vectors(), avx2 = segment::use_avx2();
-    std::array<std::size_t, kSets> sizes{};
+    std::array<Bits, kPieceBlocks> runs;
     for (std::size_t block = 0; block < blocks; ++block) {
       const Ticket* const first = &tickets_[block * kBlock];
       const Planes tags = avx512 ? planes_by_avx512(first) : avx2 ? planes_by_avx2(first) : planes_plainly(first);
-      const Bits run = tags.are(Tag::run), receive = tags.are(Tag::receive), send = tags.are(Tag::send);
-      const Bits gap = tags.are(Tag::gap);
-      const Bits wait = tags.are(Tag::idle) | tags.are(Tag::on) | tags.are(Tag::group) | tags.are(Tag::ended) | gap;
-
+      runs[block] = tags.are(Tag::run);
+      sets_[waits][block] = tags.are_waits();
+      sets_[gaps][block] = tags.are(Tag::gap);
+      sets_[sends][block] = tags.are(Tag::send);
+      sets_[receives][block] = tags.are(Tag::receive);
+      sets_[outputs][block] = tags.are(Tag::output);
+      sets_[counts][block] = tags.are(Tag::records);
+    }
+    auto [in_gap, busy, prompted, in_touch] = states_;
+    for (std::size_t block = 0; block < blocks; ++block) {
+      const Bits run = runs[block], wait = sets_[waits][block], gap = sets_[gaps][block];
+      const Bits receive = sets_[receives][block], send = sets_[sends][block];
       const Bits heeded = receive & ~in_gap.before(gap, (run | wait) & ~gap);
       const Bits was_busy = busy.before(run | heeded, wait);
       const Bits waking = heeded & ~was_busy;
       const Bits was_prompted = prompted.before(receive, run);
       const Bits unprompted = run & ~was_prompted;
-      const Bits was_in_touch = in_touch.before((run & ~unprompted) | waking | send, unprompted);
-
-      const auto add = [&](Sequence::Set set, Bits bits) { sizes[set] += std::popcount(sets_[set][block] = bits); };
-      add(stretches, run | wait | waking);
-      add(waits, wait);
-      add(gaps, gap);
-      add(sends, send);
-      add(receives, receive);
-      add(outputs, tags.are(Tag::output));
-      add(counts, tags.are(Tag::records));
-      add(asides, (run | wait) & was_busy & ~was_in_touch);
-      add(interruptions, receive & was_busy & ~was_in_touch & ~was_prompted);
+      const Bits was_aside = was_busy & ~in_touch.before((run & ~unprompted) | waking | send, unprompted);
+      sets_[stretches][block] = run | wait | waking;
+      sets_[asides][block] = (run | wait) & was_aside;
+      sets_[interruptions][block] = receive & was_aside & ~was_prompted;
     }
     states_ = {in_gap, busy, prompted, in_touch};
-    return sizes;
   }
 
   // Puts the times in nanoseconds, and numbers the stretches. The piece opens in stretch `number`.

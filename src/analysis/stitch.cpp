@@ -112,8 +112,15 @@ class Stitcher {
   Records<OpEdge> count_edges() {
     edges_ = edges_.first(edge_count_);
     segment::with_best_instructions([&] {
-      for (Edge& edge : edges_) edge.sent = lines_[edge.from].sends.stretch[edge.sent];
-      for (Edge& edge : edges_) edge.sent = ops_[edge.from][lines_[edge.from].stretches.op(edge.sent)];
+      for (auto edge = edges_.begin(); edge != edges_.end();) {
+        const WorkerId from = edge->from;
+        const Rising sent_in = lines_[from].sends.stretch;
+        const Stretches stretches = lines_[from].stretches;
+        const OpId* const ops = ops_[from].data();
+        const auto first = edge;
+        for (; edge != edges_.end() && edge->from == from; ++edge) edge->sent = sent_in[edge->sent];
+        for (Edge& own : std::span(first, edge)) own.sent = ops[stretches.op(own.sent)];
+      }
       for (Edge& edge : edges_) edge.received = op_that_takes(edge.to, edge.received);
     });
     using Counts = std::unordered_map<std::uint64_t, std::int64_t>;

@@ -52,7 +52,8 @@ struct Stretches {
   unsigned tag_bits = 0;
 
   std::size_t size() const { return begin.size(); }
-  Tag tag(std::size_t stretch) const { return Tag{role[stretch] & ~(UINT32_MAX << tag_bits)}; }
+  Tag tag_in(std::uint32_t a_role) const { return Tag{a_role & ~(UINT32_MAX << tag_bits)}; }
+  Tag tag(std::size_t stretch) const { return tag_in(role[stretch]); }
   OpId op(std::size_t stretch) const { return role[stretch] >> tag_bits; }
   Offset end(std::size_t stretch) const { return stretch + 1 < size() ? begin[stretch + 1] : kSliceEnd; }
   Tag next_tag(std::size_t stretch) const { return stretch + 1 < size() ? tag(stretch + 1) : Tag::nothing; }
@@ -99,7 +100,8 @@ struct Timeline {
   Nanos idle_since(std::size_t wait) const;
   // The operator that takes a message which is received in this stretch.
   OpId op_that_takes(std::size_t stretch) const {
-    return stretches.op(stretches.next_tag(stretch) == Tag::run ? stretch + 1 : stretch);
+    const std::uint32_t next = stretches.role[std::min(stretch + 1, stretches.size() - 1)];
+    return stretches.tag_in(next) == Tag::run ? next >> stretches.tag_bits : stretches.op(stretch);
   }
   std::size_t memory_bytes() const;  // outside the arena
 };

@@ -166,12 +166,13 @@ void write_column(Writer& out, std::span<const Number> numbers) {
 }
 
 template <class Number>
-void read_column(Reader& in, std::span<Number> numbers) {
+bool read_column(Reader& in, std::span<Number> numbers) {
   PackedColumn column{read_shape(in)};
   const unsigned widest = column.shape.widths[3];
   if (widest == 0) {
-    return with_best_instructions(
+    with_best_instructions(
         [numbers, least = static_cast<Number>(column.shape.least)] { std::ranges::fill(numbers, least); });
+    return true;
   }
   std::size_t bits = numbers.size() * widest;
   if (column.shape.varying()) {
@@ -187,13 +188,14 @@ void read_column(Reader& in, std::span<Number> numbers) {
     done = avx2::unpack(column, numbers);
   }
   unpack(column, numbers, done);
+  return false;
 }
 
 template std::pair<std::uint32_t, std::uint32_t> column_range(std::span<const std::uint32_t>);
 template std::pair<std::uint64_t, std::uint64_t> column_range(std::span<const std::uint64_t>);
 template void write_column(Writer&, std::span<const std::uint32_t>);
 template void write_column(Writer&, std::span<const std::uint64_t>);
-template void read_column(Reader&, std::span<std::uint32_t>);
-template void read_column(Reader&, std::span<std::uint64_t>);
+template bool read_column(Reader&, std::span<std::uint32_t>);
+template bool read_column(Reader&, std::span<std::uint64_t>);
 
 }  // namespace holdup::segment

@@ -18,8 +18,8 @@ template <class Number>
 std::pair<Number, Number> column_range(std::span<const Number> numbers);  // the least and the greatest
 template <class Number>
 void write_column(Writer& out, std::span<const Number> numbers);
-// Throws Error.
+// Returns whether it took no bits, so that all the numbers are the same. Throws Error.
 template <class Number>
-void read_column(Reader& in, std::span<Number> numbers);
+bool read_column(Reader& in, std::span<Number> numbers);
 
 }  // namespace holdup::segment

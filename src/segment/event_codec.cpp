@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "segment/column.hpp"
+#include "segment/packing.hpp"
 
 namespace holdup::segment {
 namespace {
@@ -72,50 +73,33 @@ void read_seqs(Reader& in, const Fields group) {
   for (std::size_t i = 0; i < group.values.size(); ++i) group.values[i] = links[group.peers[i]] += group.values[i];
 }
 
-void read_group(Reader& in, Kind kind, const Fields& group, std::size_t ops) {
+// Returns the sum of its gaps.
+std::uint64_t read_group(Reader& in, EventColumns::Group& group, const Fields& fields, std::size_t ops) {
   const auto read_if = [&](bool stored, auto numbers) {
-    stored ? read_column(in, numbers) : std::fill(numbers.begin(), numbers.end(), 0);
+    if (stored) return read_column(in, numbers);
+    std::fill(numbers.begin(), numbers.end(), 0);
+    return true;
   };
-  read_column(in, group.gaps);
-  read_if(has_label(kind), group.labels);
-  read_if(has_peer(kind), group.peers);
-  has_seq(kind) ? read_seqs(in, group) : read_if(has_value(kind), group.values);
-  require(!names_op(kind) || column_range<std::uint32_t>(group.labels).second < ops,
+  read_column(in, fields.gaps);
+  const std::uint64_t time = std::accumulate(fields.gaps.begin(), fields.gaps.end(), std::uint64_t{0});
+  group.one_label = read_if(has_label(group.kind), fields.labels);
+  read_if(has_peer(group.kind), fields.peers);
+  has_seq(group.kind) ? read_seqs(in, fields) : void(read_if(has_value(group.kind), fields.values));
+  require(!names_op(group.kind) ||
+              column_range<std::uint32_t>(fields.labels.first(group.one_label ? 1 : group.size)).second < ops,
           "an event names an operator that is not listed");
-}
-
-// With a byte for each event, a vector counts 64 of them at once.
-bool groups_add_up(const EventColumns& events) {
-  constexpr std::size_t kLanes = 64, kRows = 64;
-  std::array<std::uint32_t, kMaxGroups> sizes{};
-  alignas(kLanes) std::array<std::uint8_t, kRows * kLanes> numbers;
-  for (std::span<const std::uint32_t> rest = events.order; !rest.empty();) {
-    const std::size_t count = std::min(rest.size(), numbers.size()), rows = (count + kLanes - 1) / kLanes;
-    std::fill_n(&numbers[(rows - 1) * kLanes], kLanes, UINT8_MAX);
-    std::copy_n(rest.begin(), count, numbers.begin());
-    rest = rest.subspan(count);
-    for (std::size_t group = 0; group < events.groups.size(); ++group) {
-      std::array<std::uint8_t, kLanes> counts{};
-#pragma GCC unroll 4
-      for (std::size_t row = 0; row < rows; ++row) {
-        for (std::size_t lane = 0; lane < kLanes; ++lane)
-          counts[lane] += numbers[row * kLanes + lane] == static_cast<std::uint8_t>(group) ? 1 : 0;
-      }
-      sizes[group] += std::accumulate(counts.begin(), counts.end(), 0U);
-    }
-  }
-  return std::ranges::equal(events.groups, std::span(sizes).first(events.groups.size()), {},
-                            &EventColumns::Group::size);
+  return time;
 }
 
 void check_order(const EventColumns& events) {
-  require(column_range<std::uint32_t>(events.order).second < events.groups.size(), "an event is in no group");
-  require(groups_add_up(events), "its groups do not add up");
-  const std::uint64_t last_time =
-      std::accumulate(events.fields.gaps.begin(), events.fields.gaps.end(), std::uint64_t{events.first_time});
-  require(last_time <= static_cast<std::uint64_t>(kSliceLength - 1) >> events.shift, "an event lies outside the slice");
-  const bool ends = events.groups[events.order.back()].kind == Kind::end;
-  require(events.count(is_end) == ends, "there are events after the end");
+  std::array<std::uint32_t, kMaxGroups + 1> sizes{};  // the last takes the numbers that are too high
+  const std::size_t done =
+      use_avx2() ? avx2::count_each(events.order, std::span(sizes).first(events.groups.size())) : 0;
+  for (const std::uint32_t number : events.order.subspan(done)) ++sizes[std::min<std::size_t>(number, kMaxGroups)];
+  require(std::reduce(sizes.begin(), sizes.begin() + events.groups.size()) == events.size(), "an event is in no group");
+  require(
+      std::ranges::equal(events.groups, std::span(sizes).first(events.groups.size()), {}, &EventColumns::Group::size),
+      "its groups do not add up");
 }
 
 }  // namespace
@@ -124,7 +108,8 @@ void write_events(Writer& out, const EventColumns& events) {
   out.number(events.shift);
   out.number(events.first_time);
   out.number(events.groups.size());
-  for (const auto& [kind, first, size] : events.groups) write_group(out, kind, events.fields.part(first, size));
+  for (const EventColumns::Group& group : events.groups)
+    write_group(out, group.kind, events.fields.part(group.first, group.size));
   write_column<std::uint32_t>(out, events.order);
 }
 
@@ -134,15 +119,21 @@ EventColumns read_events(Reader& in, std::size_t count, std::size_t ops) {
   events.shift = static_cast<unsigned>(in.number(kMaxShift));
   events.first_time = static_cast<std::uint32_t>(in.number(kSliceLength));
   std::uint32_t placed = 0;
+  std::uint64_t last_time = events.first_time;
   for (std::size_t left = in.number(kMaxGroups); left > 0; --left) {
     const auto kind = static_cast<Kind>(in.number(kKinds - 1));
     const auto size = static_cast<std::uint32_t>(in.number(count - placed));
     require(size > 0, "a group is empty");
-    with_best_instructions([&] { read_group(in, kind, events.fields.part(placed, size), ops); });
-    events.add_group({kind, std::exchange(placed, placed + size), size});
+    EventColumns::Group group{kind, std::exchange(placed, placed + size), size};
+    last_time +=
+        with_best_instructions([&] { return read_group(in, group, events.fields.part(group.first, size), ops); });
+    events.add_group(group);
   }
   read_column(in, events.order);
-  with_best_instructions([&] { check_order(events); });
+  check_order(events);
+  require(last_time <= static_cast<std::uint64_t>(kSliceLength - 1) >> events.shift, "an event lies outside the slice");
+  const bool ends = events.groups[events.order.back()].kind == Kind::end;
+  require(events.count(is_end) == ends, "there are events after the end");
   return events;
 }
 

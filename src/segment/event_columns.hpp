@@ -31,6 +31,7 @@ struct EventColumns {
   struct Group {
     Kind kind = Kind::run;
     std::uint32_t first = 0, size = 0;  // its part of `fields`
+    bool one_label = false;             // is known to hold for all of its events
   };
 
   // Room for `events`, in no groups yet.

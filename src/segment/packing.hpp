@@ -77,6 +77,10 @@ inline constexpr unsigned kWidestUnpacked = 25;
 template <class Number>
 [[HOLDUP_AVX2]] Progress unpack(const PackedColumn& column, std::span<Number> numbers);
 
+// Adds to counts[n] how many of the numbers are n, for fewer than 255 counts. Returns how many numbers it has looked
+// at.
+[[HOLDUP_AVX2]] std::size_t count_each(std::span<const std::uint32_t> numbers, std::span<std::uint32_t> counts);
+
 }  // namespace avx2
 
 namespace avx512 {

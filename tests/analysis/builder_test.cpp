@@ -24,11 +24,12 @@ segment::Segment wild_segment(std::mt19937& random) {
   const Nanos start = slice_start(kBuiltSlice);
   segment::Segment segment{.header = {kBuiltSlice}, .ops = {"", "a", "b"}};
   segment.opening = {static_cast<segment::Activity>(1 + random() % 5), 1, 0, 0, start - 5, start - 9};
-  for (Offset now = 0, count = random() % 600; count > 0; --count, now += random() % 2 * (random() % 100'000)) {
+  for (Offset now = 0, count = random() % 2500; count > 0; --count, now += random() % 2 * (random() % 40'000)) {
     segment::Event& event = segment.events.emplace_back(segment::Event{now, static_cast<Kind>(kinds(random))});
     if (event.kind <= Kind::recv) event.label = random() % kBuiltOps;
     if (event.kind >= Kind::wait_on && event.kind <= Kind::recv) event.peer = random() % kPeers;
     if (segment::is_message(event.kind)) event.value = count;
+    if (event.kind == Kind::run || event.kind == Kind::records) event.value = random() % 3;
   }
   return segment;
 }
@@ -36,9 +37,18 @@ segment::Segment wild_segment(std::mt19937& random) {
 // What both can tell of a send: its time and seq, the operator, and whether the worker was busy.
 using SeenSend = std::tuple<Offset, std::uint64_t, OpId, bool>;
 
+// Of the runs that were done.
+struct Done {
+  std::int64_t runs = 0, records = 0;
+  Nanos time = 0, longest = 0;
+
+  bool operator==(const Done&) const = default;
+};
+
 struct Replayed {
   segment::State last;
   std::array<Nanos, kBuiltOps> busy{};
+  std::array<Done, kBuiltOps> done{};
   std::vector<SeenSend> sends;
   std::vector<std::uint64_t> waking;  // the seqs of the receives that were
 };
@@ -51,6 +61,12 @@ Replayed replay_plainly(const segment::Segment& segment) {
     const bool was_busy = is_busy();
     if (was_busy) seen.busy.at(seen.last.op) += event.offset_ns - now;
     now = event.offset_ns;
+    const Nanos length = slice_start(kBuiltSlice) + now - seen.last.since;
+    if (was_busy && segment::names_op(event.kind) && (length > 0 || seen.last.value > 0)) {
+      Done& done = seen.done.at(seen.last.op);
+      done = {done.runs + 1, done.records + bounded(seen.last.value), done.time + length,
+              std::max(done.longest, length)};
+    }
     if (event.kind == Kind::lost) seen.last.op = 0;
     apply(seen.last, slice_start(kBuiltSlice) + now, event);
     if (event.kind == Kind::send) seen.sends.emplace_back(now, event.value, seen.last.op, was_busy);
@@ -63,7 +79,12 @@ Replayed replay_plainly(const segment::Segment& segment) {
 void expect_agreement(const Timeline& line, const Replayed& seen) {
   EXPECT_EQ(line.summary.activity, seen.last.activity);
   EXPECT_EQ(line.summary.op, seen.last.op);
-  for (OpId op = 0; op < kBuiltOps; ++op) EXPECT_EQ(line.uses.at(op).busy, seen.busy.at(op));
+  EXPECT_EQ(line.summary.records, seen.last.activity == segment::Activity::run ? seen.last.value : 0);
+  for (OpId op = 0; op < kBuiltOps; ++op) {
+    const OpUse& use = line.uses.at(op);
+    EXPECT_EQ(use.busy, seen.busy.at(op));
+    EXPECT_EQ((Done{use.done_runs, use.done_records, use.done_time, use.done_longest}), seen.done.at(op));
+  }
   std::vector<SeenSend> sends;
   for (std::size_t i = 0; i < line.sends.size(); ++i) {
     const std::size_t stretch = line.sends.stretch[i];
@@ -81,7 +102,7 @@ void expect_agreement(const Timeline& line, const Replayed& seen) {
 TEST(Builder, AgreesWithTheStateMachineOfSegments) {
   for (const segment::Vectors vectors : segment::kEveryVectors) {
     segment::allow_vectors(vectors);
-    for (unsigned seed = 0; seed < 1000 && !HasFailure(); ++seed) {
+    for (unsigned seed = 0; seed < 400 && !HasFailure(); ++seed) {
       SCOPED_TRACE(seed);
       std::mt19937 random(seed);
       const segment::Segment segment = wild_segment(random);
@@ -107,7 +128,7 @@ TEST(Builder, KeepsABusyWorkerInAFewBytesAnEvent) {
   Arena arena;
   Traffic traffic(seqs.size());
   build_timeline(kBuiltSlice, 0, std::array{encode(segment)}, arena, traffic);
-  EXPECT_LT(arena.memory_bytes(), 8 * segment.events.size());  // an arena may be half empty
+  EXPECT_LT(arena.memory_bytes(), 8 * segment.events.size());  // an arena may be partly empty
 }
 
 }  // namespace
