@@ -6,3 +6,8 @@ target_link_libraries(client_bench PRIVATE holdup_shared holdup_segment holdup_w
 add_executable(client_job client_job.cpp)
 target_include_directories(client_job PRIVATE ${PROJECT_SOURCE_DIR}/tests ${PROJECT_SOURCE_DIR}/src)
 target_link_libraries(client_job PRIVATE holdup_shared Threads::Threads)
+
+find_package(OpenSSL REQUIRED)
+add_executable(bare_sender bare_sender.cpp)
+target_include_directories(bare_sender PRIVATE ${PROJECT_SOURCE_DIR}/tests ${PROJECT_SOURCE_DIR}/src)
+target_link_libraries(bare_sender PRIVATE holdup_shared OpenSSL::Crypto Threads::Threads)

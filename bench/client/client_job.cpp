@@ -5,7 +5,6 @@
 //
 // With STEPS, a thread computes for that many steps before each event and never sleeps; with 0 it sleeps between bursts
 // of events. The threads take the cores in turn, and the shipper stays on those that the process was started on.
-#include <pthread.h>
 #include <unistd.h>
 
 #include <cstdio>
@@ -54,12 +53,6 @@ struct Thread {
   double events_per_s = 0;
   alignas(64) std::thread thread;
 };
-
-void move_to(int core) {
-  cpu_set_t cores{};
-  CPU_SET(core, &cores);
-  pthread_setaffinity_np(pthread_self(), sizeof cores, &cores);
-}
 
 void sample(const char* name, std::uint32_t count, Nanos length, std::uint64_t steps, std::span<char*> cores) {
   std::vector<Thread> threads(count);

@@ -1,6 +1,8 @@
 // What the client library's benchmarks share.
 #pragma once
 
+#include <pthread.h>
+
 #include <ctime>
 #include <filesystem>
 #include <fstream>
@@ -23,6 +25,12 @@ inline Nanos read_clock(clockid_t clock) {
   timespec time{};
   clock_gettime(clock, &time);
   return time.tv_sec * kSecond + time.tv_nsec;
+}
+
+inline void move_to(int core) {
+  cpu_set_t cores{};
+  CPU_SET(core, &cores);
+  pthread_setaffinity_np(pthread_self(), sizeof cores, &cores);
 }
 
 // With its system calls and wake-ups.

@@ -31,7 +31,7 @@ typedef struct holdup_options {
   const char* cluster;     /* ADDR[,ADDR...]; by default $HOLDUP_CLUSTER, or else the one that `holdup up` starts */
   const char* credentials; /* a directory; by default $HOLDUP_CREDENTIALS */
   size_t buffer_bytes;     /* the budget for segments that await acknowledgement */
-  uint32_t ring_events;    /* the size of each ring */
+  uint32_t ring_events;    /* the size of each ring; if it is set, rings are visited at least every 20 ms */
   /* If set, the caller keeps time, from this instant on: it uses the _at calls, and holdup_advance cuts the slices. */
   int64_t paced_from_ns;
   /* Called on the library's thread when a segment is on two disks. */

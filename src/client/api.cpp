@@ -130,7 +130,7 @@ void holdup_abandon(holdup_worker* worker) {
 }
 
 holdup_relay* holdup_relay_open(holdup_job* job) {
-  return with_job(job, [](Job& open) { return reinterpret_cast<holdup_relay*>(open.roster().open_relay()); });
+  return with_job(job, [](Job& open) { return reinterpret_cast<holdup_relay*>(open.open_relay()); });
 }
 
 void holdup_relay_send(holdup_relay* relay, uint32_t sender, uint32_t to, uint32_t ch, uint64_t seq) {

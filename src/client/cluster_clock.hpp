@@ -22,6 +22,7 @@ class ClusterClock {
   bool observe(const wire::Address& peer, Nanos sent, Nanos received, Nanos time, Nanos uncertainty);
   bool known() const { return !peers_.empty(); }
   segment::Clock read(Nanos now);
+  bool correcting() const { return offset_ != aim_.offset; }
   Nanos aim() const { return aim_.offset; }
 
  private:

@@ -2,7 +2,6 @@
 
 #include <bit>
 
-#include "client/beat.hpp"
 #include "wire/rpc.hpp"
 
 namespace holdup::client {
@@ -117,13 +116,29 @@ void Courier::tick() {
     directory_.forget_before(std::min(oldest, current_window() - 1));
   }
   pump();
-  loop_.after(until_beat(loop_), [self = std::weak_ptr(self_), this] {
-    if (!self.expired()) tick();
-  });
 }
 
 void Courier::pump() {
   if (turned_away_) return backlog_.clear(Fate::refused);
+  dispatch_all();
+  const Nanos until_locate = std::max<Nanos>(locate_at_ + kLocateEvery - loop_.now(), 0);
+  const Nanos rest = calm() ? std::min(until_cut(options_.own_clock() + clock_.aim()), until_locate) : 0;
+  next_tick_.ring_within(until_beat(loop_, rest));
+}
+
+// Whether nothing can fall due before the next cut, but for the next `locate`.
+bool Courier::calm() {
+  const auto on_its_way = [sent_after =
+                               loop_.now() + kLongestSleep - Directory::kSoonestSlow](const Lot::Attempt& attempt) {
+    return attempt.state == AttemptState::stored ||
+           (attempt.state == AttemptState::in_flight && attempt.at > sent_after);
+  };
+  const auto fresh = [&](const auto& lot) { return std::ranges::count_if(lot.second.attempts, on_its_way) >= kCopies; };
+  return stream_ != 0 && std::ranges::all_of(backlog_.lots(), fresh) &&
+         std::ranges::none_of(directory_.peers(), [](const auto& peer) { return peer.second.down; });
+}
+
+void Courier::dispatch_all() {
   if (stream_ == 0) return join();
   for (auto lot = backlog_.lots().begin(); lot != backlog_.lots().end();) {
     const SliceId slice = lot->first.first;

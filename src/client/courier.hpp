@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "client/backlog.hpp"
+#include "client/beat.hpp"
 #include "client/cluster_clock.hpp"
 #include "client/directory.hpp"
 #include "wire/loop.hpp"
@@ -38,6 +39,7 @@ class Courier {
 
   segment::Clock read_clock() { return clock_.read(options_.own_clock()); }
   bool knows_clock() const { return clock_.known(); }
+  bool correcting_clock() const { return clock_.correcting(); }
   bool idle() const { return backlog_.empty(); }
   std::size_t buffered_bytes() const { return backlog_.bytes(); }
   // False once every known peer has failed, or none has answered for a while.
@@ -61,6 +63,8 @@ class Courier {
   void ask(const wire::Address& peer, Request request, Nanos timeout, Done done);
   void tick();
   void pump();
+  void dispatch_all();
+  bool calm();
 
   std::vector<wire::Address> advisers();
   WindowId current_window() const;
@@ -92,6 +96,7 @@ class Courier {
   std::uint64_t first_adviser_, joins_ = 0, locates_ = 0;
   std::optional<Nanos> unanswered_since_;
   std::string problem_;
+  Alarm next_tick_{loop_, [this] { tick(); }};
   std::shared_ptr<Courier*> self_ = std::make_shared<Courier*>(this);  // callbacks hold it weakly
 };
 

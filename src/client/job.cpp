@@ -75,8 +75,8 @@ class BlockedSignals {
 }  // namespace
 
 Job::Job(const holdup_options& options)
-    : roster_(checked(options).workers,
-              options.ring_events == 0 ? kDefaultRingEvents : std::max(options.ring_events, kLeastRingEvents)),
+    : roster_(checked(options).workers, options.ring_events == 0 ? 0 : std::max(options.ring_events, kLeastRingEvents),
+              options.paced_from_ns),
       process_(getpid()),
       paced_(options.paced_from_ns != 0),
       runtime_(credentials(options)),
@@ -115,8 +115,20 @@ Worker* Job::open_worker(WorkerId id, const char* name, const char* process, con
   const auto clean = [this](const char* given, const char* usual) {
     return segment::clean_name(text(given != nullptr || paced_ ? given : usual));
   };
-  return roster_.open_worker(id,
-                             {clean(name, ""), clean(process, this_process.c_str()), clean(host, machine.nodename)});
+  Worker* const worker =
+      roster_.open_worker(id, {clean(name, ""), clean(process, this_process.c_str()), clean(host, machine.nodename)});
+  announce_arrival();
+  return worker;
+}
+
+Relay* Job::open_relay() {
+  Relay* const relay = roster_.open_relay();
+  announce_arrival();
+  return relay;
+}
+
+void Job::announce_arrival() {
+  runtime_.loop().post([this] { shipper_.expect_arrival(); });
 }
 
 bool Job::forked() const { return getpid() != process_; }

@@ -21,10 +21,12 @@ class Job {
   bool forked() const;
   segment::OpId add_operator(const char* name);
   Worker* open_worker(WorkerId id, const char* name, const char* process, const char* host);
+  Relay* open_relay();
   Roster& roster() { return roster_; }
 
  private:
   void ship();
+  void announce_arrival();
 
   Roster roster_;
   const pid_t process_;

@@ -5,28 +5,31 @@
 #include <span>
 
 #include "client/local_clock.hpp"
+#include "client/record.hpp"
 #include "client/ring.hpp"
 #include "segment/segment.hpp"
 
 namespace holdup::client {
 
+// The default rings. Either takes a burst of 2M events a second: the usual one for a beat, and the roomy one for a
+// slice.
+inline constexpr std::uint32_t kUsualRingEvents = 1U << 16U, kRoomyRingEvents = 1U << 18U;
+
 // What workers and relays have in common. An event is counted as recorded before anything else can happen to it.
 struct Recorder {
-  Recorder(const LocalClock& local_clock, std::size_t ring_events) : clock(local_clock), ring(ring_events) {}
-
   const LocalClock& clock;
   Tally recorded, dropped;
-  Ring ring;
 };
 
 struct Worker : Recorder {
   enum class Life : std::uint8_t { open, ended, abandoned };
-  using Recorder::Recorder;
+  Worker(const LocalClock& local_clock, std::size_t ring_events, Nanos start)
+      : Recorder{local_clock}, origin(PackedRecord::origin_for(start)), ring(ring_events) {}
 
   // The ring's last place is kept for the note that it has filled up, which gives the gap its true start.
   [[gnu::always_inline]] void record(const Record& record) {
     if (segment::is_counted(record.kind)) recorded.add(1);
-    if (ring.push(record, 1)) [[likely]] {
+    if (ring.push({record, origin}, 1)) [[likely]] {
       return;
     }
     drop(record.time, record.kind, record.value);
@@ -38,6 +41,9 @@ struct Worker : Recorder {
     life.store(how, std::memory_order_release);
   }
 
+  const Nanos origin;  // of the ring's times
+  Ring<PackedRecord> ring;
+  bool roomy = false;  // the ring need not be visited before its slice ends
   WorkerId id = 0;
   segment::Names names;
   Nanos opened_at = 0;
@@ -60,7 +66,7 @@ struct RelayLoss {
 };
 
 struct Relay : Recorder {
-  using Recorder::Recorder;
+  Relay(const LocalClock& local_clock, std::size_t ring_events) : Recorder{local_clock}, ring(ring_events) {}
 
   [[gnu::always_inline]] void record(const Record& record) {
     recorded.add(1);
@@ -70,6 +76,7 @@ struct Relay : Recorder {
     drop(record.time, record.sender);
   }
 
+  Ring<Record> ring;
   std::span<RelayLoss> losses;  // by worker; shared by the job's relays
   std::atomic<bool> closed{false};
 

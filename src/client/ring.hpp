@@ -3,32 +3,13 @@
 #include <algorithm>
 #include <atomic>
 #include <bit>
+#include <cstdint>
 #include <span>
 #include <vector>
-
-#include "segment/event.hpp"
 
 namespace holdup::client {
 
 inline constexpr std::size_t kCacheLineBytes = 64;
-inline constexpr std::uint32_t kDefaultRingEvents = 1U << 16U;
-
-// An event as the job's thread stores it, on the local clock.
-struct alignas(32) Record {
-  enum class Note : std::uint8_t {
-    none,
-    overflow,  // the ring filled up here
-    clock,     // a `records` whose `value` is the offset, and whose `label` and `peer` are the uncertainty's halves
-  };
-
-  Nanos time = 0;
-  std::uint64_t value = 0;
-  std::uint32_t label = 0;
-  std::uint32_t peer = 0;
-  segment::Kind kind = segment::Kind::lost;
-  Note note = Note::none;
-  WorkerId sender = 0;  // in a relay's ring
-};
 
 // A count that one thread adds to and any may read.
 class Tally {
@@ -43,6 +24,7 @@ class Tally {
 };
 
 // A fixed queue from one producer to one consumer, neither of which ever waits. Its pages are touched at construction.
+template <class Item>
 class Ring {
  public:
   explicit Ring(std::size_t capacity) : records_(std::bit_ceil(capacity)), mask_(records_.size() - 1) {}
@@ -52,7 +34,7 @@ class Ring {
     full_at_ = tail_.load(std::memory_order_acquire) + records_.size();
     return full_at_ - head_.load(std::memory_order_relaxed);
   }
-  [[gnu::always_inline]] bool push(const Record& record, std::size_t spare = 0) {
+  [[gnu::always_inline]] bool push(const Item& record, std::size_t spare = 0) {
     const std::uint64_t head = head_.load(std::memory_order_relaxed);
     if (head + spare >= full_at_ && room() <= spare) [[unlikely]] {
       return false;
@@ -71,13 +53,13 @@ class Ring {
     for (std::uint64_t tail = tail_.load(std::memory_order_relaxed); tail < head;) {
       const std::size_t first = tail & mask_;
       const auto count = std::min<std::size_t>({head - tail, records_.size() - first, kBatchRecords});
-      take(std::span<const Record>(records_).subspan(first, count));
+      take(std::span<const Item>(records_).subspan(first, count));
       tail_.store(tail += count, std::memory_order_release);
     }
   }
   // How many records were ever drained. Those from there to a head may be looked at.
   std::uint64_t tail() const { return tail_.load(std::memory_order_relaxed); }
-  const Record& operator[](std::uint64_t number) const { return records_[number & mask_]; }
+  const Item& operator[](std::uint64_t number) const { return records_[number & mask_]; }
   std::size_t waiting() const { return head() - tail(); }
   std::size_t capacity() const { return records_.size(); }
 
@@ -85,7 +67,7 @@ class Ring {
   static constexpr std::size_t kBatchRecords = 2048;
   static constexpr std::size_t kWriteAhead = 16;  // a place was last touched by another core
 
-  std::vector<Record> records_;
+  std::vector<Item> records_;
   std::size_t mask_;
   alignas(kCacheLineBytes) std::atomic<std::uint64_t> head_{0};
   std::uint64_t full_at_ = 0;  // the producer's last sight of the tail, plus the capacity

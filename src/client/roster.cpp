@@ -4,9 +4,19 @@
 #include "base/limits.hpp"
 
 namespace holdup::client {
+namespace {
 
-Roster::Roster(std::uint32_t workers, std::size_t ring_events)
-    : ring_events_(ring_events), relay_losses_(workers), latest_(workers) {}
+// With more workers than this, waking for every beat costs little for each event, and is not worth more memory.
+constexpr int kRoomyRings = 4;
+
+}  // namespace
+
+Roster::Roster(std::uint32_t workers, std::size_t ring_events, Nanos paced_from)
+    : ring_events_(ring_events == 0 ? kUsualRingEvents : ring_events),
+      start_(paced_from == 0 ? clock_.now() : paced_from),
+      relay_losses_(workers),
+      roomy_left_(ring_events == 0 && paced_from == 0 ? kRoomyRings : 0),
+      latest_(workers) {}
 
 segment::OpId Roster::add_operator(std::string name) {
   const std::scoped_lock lock(mutex_);
@@ -27,7 +37,13 @@ Worker* Roster::open_worker(WorkerId id, segment::Names names) {
   if (id >= latest_.size()) {
     throw Error("worker " + std::to_string(id) + " is outside the job, which has " + std::to_string(latest_.size()));
   }
-  const auto worker = std::make_shared<Worker>(clock_, ring_events_);
+  const bool roomy = roomy_left_-- > 0;
+  const std::shared_ptr<Worker> worker(new Worker(clock_, roomy ? kRoomyRingEvents : ring_events_, start_),
+                                       [this](const Worker* gone) {
+                                         delete gone;
+                                         ++roomy_left_;
+                                       });
+  worker->roomy = roomy;
   worker->id = id;
   worker->names = std::move(names);
   worker->opened_at = clock_.now();

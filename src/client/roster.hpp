@@ -20,7 +20,8 @@ class Roster {
     std::vector<Relay*> relays;
   };
 
-  Roster(std::uint32_t workers, std::size_t ring_events);
+  // 0 chooses the default rings, and a job that is not paced.
+  Roster(std::uint32_t workers, std::size_t ring_events, Nanos paced_from = 0);
 
   // 0 for the empty name, and once there are kMaxOperators.
   segment::OpId add_operator(std::string name);
@@ -44,9 +45,11 @@ class Roster {
  private:
   alignas(kCacheLineBytes) LocalClock clock_;
   const std::size_t ring_events_;
+  const Nanos start_;
   std::vector<RelayLoss> relay_losses_;
   alignas(kCacheLineBytes) std::array<Tally, 3> fates_;
   std::atomic<segment::OpId> operator_count_{1};
+  std::atomic<int> roomy_left_;  // every worker takes one, so it may be negative
 
   mutable std::mutex mutex_;
   std::deque<std::string> operators_{""};

@@ -1,14 +1,11 @@
 #include "client/shipper.hpp"
 
-#include "client/beat.hpp"
-
 namespace holdup::client {
 namespace {
 
 constexpr Nanos kPressedRoundEvery = kMillisecond;
 constexpr double kPressedFill = 1.0 / 8;
-constexpr Nanos kLongestTurn = kMillisecond;            // then the network gets the thread
-constexpr Nanos kCutDelay = kBeatPhase - kMillisecond;  // for events stamped a little before they are stored
+constexpr Nanos kLongestTurn = kMillisecond;  // then the network gets the thread
 constexpr Nanos kFirstContactWait = 300 * kMillisecond;
 constexpr Nanos kMaxPacedLead = 3600 * kSecond;
 constexpr std::uint64_t kMaxRelayGaps = 600;
@@ -43,12 +40,19 @@ Courier::Options Shipper::courier_options() {
 void Shipper::finish(Nanos patience, std::function<void()> done) {
   on_finished_ = std::move(done);
   finish_by_ = loop_.now() + patience;
+  if (next_round_.is_set()) next_round_.ring_within(0);
+}
+
+void Shipper::expect_arrival() {
+  arriving_ = true;
+  if (next_round_.is_set()) next_round_.ring_within(until_beat(loop_));
 }
 
 void Shipper::begin_round() {
   roster_.clock().calibrate();
   const Nanos now = roster_.clock().now();
   const bool paced = options_.paced_from != 0;
+  arriving_ = false;
   admit();
   finishing_ = on_finished_ != nullptr;
   double fill = 0;  // that the last round added to any one ring
@@ -65,12 +69,12 @@ void Shipper::begin_round() {
   }
   const Nanos elapsed = now - std::exchange(round_at_, now);
   pressed_ = fill > kPressedFill;
-  safe_pause_ = fill > 0 ? static_cast<Nanos>(elapsed * kPressedFill / fill) : kBeat;
+  safe_pause_ = fill > 0 ? static_cast<Nanos>(elapsed * kPressedFill / fill) : kLongestSleep;
 
   // The first events wait in the rings for a moment, so that they too are stamped in cluster time.
   const bool expecting = !courier_.knows_clock() && courier_.answering() && now - opened_at_ < kFirstContactWait;
   stamping_begun_ |= paced || pressed_ || !expecting || (finishing_ && loop_.now() >= finish_by_);
-  if (!stamping_begun_) return loop_.after(kPressedRoundEvery, [this] { begin_round(); });
+  if (!stamping_begun_) return next_round_.ring_within(kPressedRoundEvery);
 
   if (paced) {
     stamping_ = {.limit = options_.paced_from + (now - opened_at_) + kMaxPacedLead};
@@ -179,8 +183,23 @@ void Shipper::end_round() {
       (courier_.idle() || !courier_.answering() || courier_.stuck() || loop_.now() >= finish_by_)) {
     return on_finished_();
   }
-  const Nanos pause = pressed_ || on_finished_ ? 0 : std::min(safe_pause_, until_beat(loop_));
-  loop_.after(std::max(pause, kPressedRoundEvery), [this] { begin_round(); });
+  next_round_.ring_within(std::max(pause(), kPressedRoundEvery));
+}
+
+bool Shipper::may_sleep_until_cut() const {
+  const auto roomy = [](const Timeline& timeline) { return timeline.worker().roomy; };
+  return options_.paced_from == 0 && !arriving_ && !courier_.correcting_clock() && relays_.empty() &&
+         std::ranges::all_of(timelines_, roomy);
+}
+
+Nanos Shipper::pause() const {
+  if (pressed_ || on_finished_) return 0;
+  if (may_sleep_until_cut()) {
+    const Nanos cut_due = round_at_ + until_cut(round_at_ + stamping_.offset);
+    const Nanos rest = until_beat(loop_, std::max<Nanos>(cut_due - roster_.clock().now(), 0));
+    if (rest <= safe_pause_) return rest;
+  }
+  return std::min(safe_pause_, until_beat(loop_));
 }
 
 }  // namespace holdup::client

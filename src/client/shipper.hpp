@@ -2,6 +2,7 @@
 
 #include <list>
 
+#include "client/beat.hpp"
 #include "client/courier.hpp"
 #include "client/timeline.hpp"
 
@@ -22,6 +23,8 @@ class Shipper {
   // Ends the open workers, or abandons paced ones. Calls `done` when nothing is left to deliver, `patience` has passed,
   // or the cluster does not answer. No thread may be recording.
   void finish(Nanos patience, std::function<void()> done);
+  // A worker or relay has been opened, whose ring may not last until the next cut.
+  void expect_arrival();
 
  private:
   Courier::Options courier_options();
@@ -33,12 +36,15 @@ class Shipper {
   void collect_relay_losses(Timeline& timeline);
   void drain_workers();
   void end_round();
+  bool may_sleep_until_cut() const;
+  Nanos pause() const;
 
   wire::Loop& loop_;
   Roster& roster_;
   Options options_;
   const Nanos opened_at_;
   Courier courier_;
+  Alarm next_round_{loop_, [this] { begin_round(); }};  // not set during a round
   std::vector<Blob> outbox_;
   std::list<Timeline> timelines_;
   std::vector<Timeline*> by_worker_;
@@ -51,8 +57,9 @@ class Shipper {
   segment::Clock clock_;
   Nanos complete_to_ = 0;
   Nanos round_at_ = 0;
-  Nanos safe_pause_ = 0;  // in which no ring gets pressed, at the last round's pace
-  bool pressed_ = false;  // some ring is filling quickly
+  Nanos safe_pause_ = 0;   // in which no ring gets pressed, at the last round's pace
+  bool pressed_ = false;   // some ring is filling quickly
+  bool arriving_ = false;  // since the round began
   bool finishing_ = false;
   bool stamping_begun_ = false;
 

@@ -47,7 +47,7 @@ std::size_t Timeline::observe() {
 }
 
 std::optional<Nanos> Timeline::first_time() const {
-  if (head_ > 0) return worker_.ring[0].time;
+  if (head_ > 0) return time_of(0);
   if (!relayed_.empty()) return relayed_.front().time;
   return life_ == Worker::Life::ended ? std::optional(worker_.left_at) : std::nullopt;
 }
@@ -76,34 +76,34 @@ bool Timeline::drain(const Stamping& stamping, Nanos complete_to) {
 }
 
 bool Timeline::may_leave_open_slice(const Stamping& stamping) const {
-  // A slice at 150,000 events a second takes a quarter of the default ring. A smaller ring needs all its room.
+  // A slice at 150,000 events a second takes a quarter of the usual ring. A smaller ring needs all its room.
   const std::size_t waiting = head_ - worker_.ring.tail() + relayed_.size(), capacity = worker_.ring.capacity();
-  return !leaving() && capacity >= kDefaultRingEvents && waiting <= capacity / 3 &&
+  return !leaving() && capacity >= kUsualRingEvents && waiting <= capacity / 3 &&
          std::abs(stamping.offset - taken_offset_) <= kMostLeftCorrection;
 }
 
 void Timeline::take_ended_slices(const Stamping& stamping, Nanos complete_to) {
-  const Ring& ring = worker_.ring;
+  const auto& ring = worker_.ring;
   const auto waiting = std::views::iota(ring.tail(), head_);
-  const SliceId open = slice_at(stamping(waiting.empty() ? complete_to : std::max(complete_to, ring[head_ - 1].time)));
+  const SliceId open = slice_at(stamping(waiting.empty() ? complete_to : std::max(complete_to, time_of(head_ - 1))));
   if (open <= cut_to_) return;
   cut_to_ = open;
   // Records that are out of order cannot mislead the search, as all that follow a later one are moved forward anyway.
   const Nanos boundary = slice_start(open) - stamping.offset;
-  const auto first_left = std::ranges::partition_point(waiting, [&](std::uint64_t number) {
-    return ring[number].time < boundary || ring[number].time > stamping.limit;
-  });
+  const auto first_left = std::ranges::partition_point(
+      waiting, [&](std::uint64_t number) { return time_of(number) < boundary || time_of(number) > stamping.limit; });
   take_until(ring.tail() + (first_left - waiting.begin()), stamping, boundary);
 }
 
 void Timeline::take_until(std::uint64_t head, const Stamping& stamping, Nanos complete_to) {
   if (!std::ranges::is_sorted(relayed_, {}, &Record::time)) std::ranges::stable_sort(relayed_, {}, &Record::time);
   taken_offset_ = stamping.offset;
-  worker_.ring.drain(head, [&](std::span<const Record> records) {
+  worker_.ring.drain(head, [&](std::span<const PackedRecord> records) {
     for (; !records.empty(); records = records.subspan(1)) {
       if (next_relayed_ == relayed_.size()) records = take_ordinary(records, stamping);
-      take_relayed(records.front().time, stamping);
-      take(records.front(), stamping);
+      const Record record = records.front().unpack(worker_.origin);
+      take_relayed(record.time, stamping);
+      take(record, stamping);
     }
   });
   take_relayed(leaving() ? RelayLoss::kNever : complete_to, stamping);
@@ -117,18 +117,20 @@ void Timeline::take_until(std::uint64_t head, const Stamping& stamping, Nanos co
 }
 
 // This is the shipper's loop over every event. It stops at a record that needs more care, or else at the last one.
-std::span<const Record> Timeline::take_ordinary(std::span<const Record> records, const Stamping stamping) {
+std::span<const PackedRecord> Timeline::take_ordinary(std::span<const PackedRecord> records, const Stamping stamping) {
   constexpr std::size_t kReadAheadBytes = 2048;  // a record was last touched by another core
   segment::Cutter::Room room = cutter_->lend_room(records.size());
-  const Record* record = records.data();
+  const Nanos origin = worker_.origin;
+  const PackedRecord* record = records.data();
   std::uint64_t counted = 0;
   for (; record != &records.back(); ++record) {
     __builtin_prefetch(reinterpret_cast<const char*>(record) + kReadAheadBytes);
-    if (record->note != Record::Note::none || !stamping.in_bounds(record->time) ||
-        !room.try_add(stamping.shift(record->time), record->kind, record->label, record->peer, record->value)) {
+    const Nanos time = record->time(origin);
+    if (record->is_note() || !stamping.in_bounds(time) ||
+        !room.try_add(stamping.shift(time), record->kind(), record->label, record->peer, record->value)) {
       break;
     }
-    counted += segment::is_counted(record->kind);
+    counted += segment::is_counted(record->kind());
   }
   cutter_->take_back(room);
   uncut_ += counted;

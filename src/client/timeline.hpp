@@ -53,12 +53,13 @@ class Timeline {
   bool leaving() const { return life_ != Worker::Life::open; }
 
  private:
+  Nanos time_of(std::uint64_t number) const { return worker_.ring[number].time(worker_.origin); }
   bool may_leave_open_slice(const Stamping& stamping) const;
   void take_ended_slices(const Stamping& stamping, Nanos complete_to);
   // Takes the ring's records before `head` and the relayed ones before `complete_to`, and cuts up to there.
   void take_until(std::uint64_t head, const Stamping& stamping, Nanos complete_to);
   // Returns the records that are left.
-  std::span<const Record> take_ordinary(std::span<const Record> records, Stamping stamping);
+  std::span<const PackedRecord> take_ordinary(std::span<const PackedRecord> records, Stamping stamping);
   void take(const Record& record, const Stamping& stamping);
   void take_note(const Record& record, const Stamping& stamping);
   void take_relayed(Nanos until, const Stamping& stamping);

@@ -124,6 +124,19 @@ TEST_F(CourierTest, GoesAroundAPausedPeerAndRemembersIt) {
   expect_all_acknowledged();
 }
 
+TEST_F(CourierTest, GoesAroundAPausedPeerInTimeThoughNoSliceFollows) {
+  start_source();
+  for (const char* peer : {"a", "b", "c"}) {
+    run(30);
+    peers.at(peer).loop.pause();
+    run(1);
+    world.run_for(kSecond);
+    EXPECT_TRUE(courier->idle());
+    peers.at(peer).loop.resume();
+  }
+  EXPECT_THAT(slowest, testing::AllOf(testing::Gt(Directory::kSoonestSlow), testing::Lt(250 * kMillisecond)));
+}
+
 TEST_F(CourierTest, UsesAPeerAgainWithinHalfASecondOfItsReturn) {
   start_source();
   run(10);

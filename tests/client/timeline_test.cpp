@@ -9,9 +9,7 @@ namespace {
 struct OpenSlice : testing::Test {
   static constexpr Nanos kStart = 1'800'000'000 * kSecond;
 
-  explicit OpenSlice(std::size_t ring_events = kDefaultRingEvents) : roster(1, ring_events) {
-    timeline.start(1, kStart);
-  }
+  explicit OpenSlice(std::size_t ring_events = kUsualRingEvents) : roster(1, ring_events) { timeline.start(1, kStart); }
 
   void record(Nanos time) { worker.record({.time = time, .kind = segment::Kind::output}); }
   void drain(Nanos now, Nanos offset = 0) {
@@ -53,17 +51,17 @@ TEST_F(OpenSlice, StaysInTheRingUntilItEnds) {
 }
 
 TEST_F(OpenSlice, NeverKeepsMoreThanAThirdOfTheRing) {
-  for (Nanos time = kStart; time < kStart + kDefaultRingEvents; ++time) {
+  for (Nanos time = kStart; time < kStart + kUsualRingEvents; ++time) {
     record(time);
     drain(time);
-    ASSERT_LE(worker.ring.waiting(), kDefaultRingEvents / 3);
+    ASSERT_LE(worker.ring.waiting(), kUsualRingEvents / 3);
   }
   drain(kStart + kSliceLength);
-  EXPECT_EQ(shipped().at(0).size(), kDefaultRingEvents);
+  EXPECT_EQ(shipped().at(0).size(), kUsualRingEvents);
 }
 
 struct SmallRing : OpenSlice {
-  SmallRing() : OpenSlice(kDefaultRingEvents / 2) {}
+  SmallRing() : OpenSlice(kUsualRingEvents / 2) {}
 };
 
 TEST_F(SmallRing, IsEmptiedInEveryRound) {
