@@ -5,6 +5,7 @@ import shutil
 import subprocess
 import time
 import zipfile
+from collections import Counter
 from pathlib import Path
 
 import pytest
@@ -50,6 +51,8 @@ def check_odd_shapes(cluster: Cluster, flink: Flink, trace: Path) -> None:
     cluster.wait_for_report("odd", all_ended)
     events = match(cluster, "odd", trace)
     assert events.unpaired == 0 and len(events.links) == 7 + 7 + 2 * 4 + 4 * 2 + 2 * 2
+    kinds = Counter(kind for _, kind in events.kinds.elements())
+    assert kinds["recv"] == kinds["send"]
     millions = {"Source: Sequence Source": 1, "Map": 1, "Map #2": 1, "Co-Map": 2, "Sink: Writer": 3}
     assert +events.records == {op: count * 10**6 for op, count in millions.items()}
 

@@ -8,6 +8,7 @@ public final class Link {
   final int channel;
   private final Subtask owner;
   private long latest;
+  private long latestOvertaker = NEVER;
   private boolean released;
   private volatile long offeredAtNs = NEVER;
 
@@ -42,6 +43,15 @@ public final class Link {
       released = true;
       owner.release();
     }
+  }
+
+  /** A barrier that may time out comes twice under one number: as an announcement that overtakes, then in its turn. */
+  boolean isFirstArrival(long seq, boolean overtakes) {
+    final boolean first = seq != latestOvertaker;
+    if (overtakes) {
+      latestOvertaker = seq;
+    }
+    return first;
   }
 
   /** Widens Flink's 32-bit sequence number, which wraps. It may step back a little: barriers overtake data. */

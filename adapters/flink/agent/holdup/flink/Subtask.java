@@ -132,15 +132,18 @@ public final class Subtask {
     }
   }
 
-  public void received(InputChannelInfo channel, int sequenceNumber) {
+  public void received(InputChannelInfo channel, int sequenceNumber, boolean overtakes) {
     final Link link = inputs[channel.getGateIdx()][channel.getInputChannelIdx()];
-    if (state == State.UNTRACED) {
-      worker.recv(link.peer, link.channel, link.widen(sequenceNumber));
-      return;
+    final long seq = link.widen(sequenceNumber);
+    if (isTraced()) {
+      finishRun(State.RUNNING);
     }
-    finishRun(State.RUNNING);
-    worker.recv(link.peer, link.channel, link.widen(sequenceNumber));
-    worker.run(op);
+    if (link.isFirstArrival(seq, overtakes)) {
+      worker.recv(link.peer, link.channel, seq);
+    }
+    if (isTraced()) {
+      worker.run(op);
+    }
   }
 
   /** Output is ready. */

@@ -160,7 +160,7 @@ final class Advices {
     static void exit(@This InputChannel channel, @Return Optional<BufferAndAvailability> next) {
       final Subtask subtask = Hooks.current();
       if (subtask != null && next.isPresent()) {
-        subtask.received(channel.getChannelInfo(), next.get().getSequenceNumber());
+        subtask.received(channel.getChannelInfo(), next.get().getSequenceNumber(), next.get().hasPriority());
       }
     }
   }
