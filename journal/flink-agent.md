@@ -40,6 +40,11 @@ graph who reads what, and the test demands that no send or receive is left over,
 **A finished subtask still sends.** Its last buffers leave after its thread has ended, and 4 of a short job's 22 waking
 receives had no send. Its worker now ends when its subpartitions are released.
 
+**A barrier came twice.** With unaligned checkpoints and an alignment timeout, `RemoteInputChannel` puts an announcement at the
+head of its queue, under the barrier's own sequence number. With a checkpoint every second, 630 of 31,704 messages were
+received twice. Comparing sets of sends and receives could not show it, so the test now counts them. The announcement is kept as
+the receive, since its delay is the link's and the barrier's is the queue's.
+
 **A backlog looked like a hot key.** A subtask that had taken 8 s to restore, or had been slow, then handled 2.5 times
 its like's records for six windows, and was accused of skew. Under credit-based flow control the backlog waits at the
 senders, where no event shows it. Stamping sends when a buffer fills would show it, but sequence numbers are given out
@@ -61,6 +66,19 @@ would also hide a window's firing, so the analysis now adds up waits on a worker
 
 **Flink itself** once ended the surviving TaskManager when the other was killed: `BufferManager.recycle` threw the
 connection's error during a task's clean-up, with no frame of the agent's in the trace. The test starts a spare.
+
+## Checked without a change
+
+- **Versions.** From 2.2.0 to 2.2.1 no hooked class changes. 2.3.0 changes the input channels, the subpartition and
+  `StreamTask`, so the version check stays.
+- **Flink's own start scripts**, with its default `config.yaml` and the documented option: a straggler was named, a stop with a
+  savepoint delivered all 77,473 events, and a batch job got its one line.
+- **Other shapes**, once each: a job that is one chain, paced and flat out, and one with asynchronous I/O. None drew an
+  accusation in 25 healthy seconds, and each one's straggler was named in 1.3 to 2.5 s.
+- **`skew` outlasts a hot key** because the load does. For five of the fraud job's six such windows the subtask had no idle time,
+  did 2.3 to 4.4 times its like's records, and the stage ran at up to 11,300 records a second against an input of 8,000. The
+  SQL join's sources catch up on all that they owe, so there it takes over 13 s. Ending the verdict sooner would call a job
+  healthy while one subtask still sets its latency.
 
 ## Smaller choices
 

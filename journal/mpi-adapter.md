@@ -65,6 +65,21 @@ a broadcast as messages would cost the root an event for every rank, and make a 
 link. Instead everybody enters the group, and a member that leaves within 20 µs replaces its wait by one of no length in a
 group of its own. Others can depend on it, and it depends on nobody. This was reasoned, not compared.
 
+## Read against Open MPI's source
+
+The calls that the library takes apart or looks into were read in 4.1.4. Two assumptions were wrong, and each now has a test.
+
+- **A persistent request keeps its handle.** `mca_pml_ob1_start` makes a new request if the last message has yet to leave, as
+  a buffered one may. The library then knew nothing of the handle, and lost 8 of the test's 12 sends. The old test started each
+  such request once. Handles are now looked up before the start, and followed.
+- **Yielding is `OMPI_MCA_mpi_yield_when_idle=1`.** It may be `true`, or come from a file. `MPI_T` is the standard way to ask,
+  but starting it registers every framework's components. The library reads the exported flag that the progress loop tests,
+  which 5.0 has too.
+
+These held: `MPI_Request_get_status` makes progress once and copies no error; `MPI_Sendrecv` posts its receive first;
+`MPI_Bsend` is an `Ibsend` and a wait; sends that finish at once share one handle; and 4,000 bytes is below the eager limits of
+shared memory (4,096 with the header) and TCP.
+
 ## What MPI cannot tell
 
 There are no records, so more work and a slower machine look alike. Counting CPU time as records would separate a crowded
