@@ -45,6 +45,15 @@ void keep_first(std::vector<T>& items, std::size_t count, Before before) {
   std::sort(items.begin(), items.end(), before);
 }
 
+// Like std::partition_point, as a count, but with no branch for the processor to guess at.
+template <class T, class Test>
+std::size_t count_leading(const T* items, std::size_t count, Test passes) {
+  if (count == 0) return 0;
+  std::size_t passed = 0;
+  for (; count > 1; count -= count / 2) passed += count / 2 & -std::size_t{passes(items[passed + count / 2 - 1])};
+  return passed + std::size_t{passes(items[passed])};
+}
+
 // Sixteen times the binary logarithm, within a tenth of a doubling, and its inverse. Means of it are geometric means,
 // which a few outliers do not move.
 constexpr std::int64_t rough_log(std::int64_t value) {

@@ -100,8 +100,9 @@ void PathFacts::add(const Tally& tally, int slice) {
     add_charge(charges[{Activity::other}], {.account{Activity::other}, .time = rest});
   for (const Blocking& entry : tally.blocked) blocked[{entry.worker, entry.on, entry.op}] += entry.time;
   const auto shift = static_cast<Offset>(slice * kSliceLength);
-  for (const Step& step : tally.steps) steps.push_back({step.account, step.begin + shift, step.end + shift});
-  std::ranges::sort(steps, {}, &Step::begin);
+  const auto first =
+      steps.insert(std::ranges::lower_bound(steps, shift, {}, &Step::begin), tally.steps.begin(), tally.steps.end());
+  for (Step& step : std::span(first, tally.steps.size())) step = {step.account, step.begin + shift, step.end + shift};
 }
 
 Nanos PathFacts::time_in(Activity activity) const {

@@ -4,6 +4,7 @@
 #include <array>
 #include <bit>
 
+#include "analysis/numbers.hpp"
 #include "segment/vectors.hpp"
 
 namespace holdup::analysis {
@@ -144,13 +145,13 @@ std::span<const std::uint32_t> Rising::unpack(Room<>& room) const {
 
 std::size_t Rising::count_below(std::uint32_t number) const {
   const std::size_t rows =
-      std::ranges::lower_bound(heads_, heads_ + rows_for(size_), number, {}, &Head::first) - heads_;
+      count_leading(heads_, rows_for(size_), [&](const Head& head) { return head.first < number; });
   if (rows == 0) return 0;
   const Row last = row(rows - 1);
   const std::size_t before = (rows - 1) * kLanes;
   std::size_t lane = 0;  // the last that is known to be below
   for (std::size_t step = kLanes / 2; step > 0; step /= 2) {
-    lane += before + lane + step < size_ && read(last, lane + step) < number ? step : 0;
+    lane += step & -std::size_t{before + lane + step < size_} & -std::size_t{read(last, lane + step) < number};
   }
   return before + lane + 1;
 }

@@ -3,29 +3,12 @@
 namespace holdup::analysis {
 namespace {
 
-Wait::Ending ending_by(Tag next) {
-  using enum Wait::Ending;
-  return next == Tag::run ? run : next == Tag::receive ? message : next == Tag::nothing ? open : replaced;
-}
-
 template <class T>
 std::size_t bytes_of(const std::vector<T>& items) {
   return items.capacity() * sizeof(T);
 }
 
 }  // namespace
-
-Wait Timeline::wait(std::size_t number) const {
-  const std::size_t stretch = waits.stretch[number];
-  return {.begin = stretches.begin[stretch],
-          .end = stretches.end(stretch),
-          .reason = number == 0 ? first_reason : reason_of(stretches.tag(stretch)),
-          .ending = ending_by(stretches.next_tag(stretch)),
-          .op = stretches.op(stretch),
-          .peer = waits.peer[number],
-          .ch = waits.ch[number],
-          .seq = waits.seq[number]};
-}
 
 Phase Timeline::phase_of(std::size_t stretch) const {
   const std::size_t wait = waits.stretch.count_below(stretch + 1) - 1;

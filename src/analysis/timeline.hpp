@@ -45,6 +45,12 @@ static_assert(reason_of(Tag::idle) == Wait::Reason::idle && reason_of(Tag::on) =
               reason_of(Tag::group) == Wait::Reason::group && reason_of(Tag::gap) == Wait::Reason::gap &&
               reason_of(Tag::ended) == Wait::Reason::ended);
 
+// Of a wait that is followed by this.
+constexpr Wait::Ending ending_by(Tag next) {
+  using enum Wait::Ending;
+  return next == Tag::run ? run : next == Tag::receive ? message : next == Tag::nothing ? open : replaced;
+}
+
 // All of a worker's runs and waits, each of which lasts until the next. The first is a wait, if only of no length.
 struct Stretches {
   Rising begin;
@@ -92,7 +98,18 @@ struct Timeline {
   std::vector<OpUse> uses;  // by operator
 
   static bool busy_in(Phase phase) { return phase % 2 == 1; }
-  Wait wait(std::size_t number) const;
+  // Inlined, it reads only the fields that its caller uses.
+  [[gnu::always_inline]] Wait wait(std::size_t number) const {
+    const std::size_t stretch = waits.stretch[number];
+    return {.begin = stretches.begin[stretch],
+            .end = stretches.end(stretch),
+            .reason = number == 0 ? first_reason : reason_of(stretches.tag(stretch)),
+            .ending = ending_by(stretches.next_tag(stretch)),
+            .op = stretches.op(stretch),
+            .peer = waits.peer[number],
+            .ch = waits.ch[number],
+            .seq = waits.seq[number]};
+  }
   bool work_follows(std::size_t wait) const { return is_work(stretches.next_tag(waits.stretch[wait])); }
   Phase phase_of(std::size_t stretch) const;
   Phase phase_before(Offset offset) const;

@@ -1,6 +1,7 @@
 #include "analysis/walk.hpp"
 
 #include <map>
+#include <memory_resource>
 #include <optional>
 #include <tuple>
 
@@ -43,6 +44,7 @@ class Graph {
       }
     }
     for (const Ruling& ruling : order.rulings) rulings_[{ruling.worker, ruling.phase}] = ruling.kind;
+    finders_.reserve(lines.size());
     for (WorkerId worker = 0; worker < lines.size(); ++worker) {
       finders_.emplace_back(lines[worker].sends);
       allowed_hops += std::ssize(lines[worker].waits) / kWaitsPerAllowedHop;
@@ -140,8 +142,10 @@ class Walker {
  private:
   // The paths in one busy period.
   struct Seat {
-    std::vector<std::pair<Offset, std::int64_t>> arrivals;  // when, and with what votes
-    int instant_hops = 0, hops = 0;                         // the most that any has made in no time, and in this slice
+    explicit Seat(std::pmr::memory_resource& memory) : arrivals(&memory) { arrivals.reserve(2); }
+
+    std::pmr::vector<std::pair<Offset, std::int64_t>> arrivals;  // when, and with what votes
+    int instant_hops = 0, hops = 0;  // the most that any has made in no time, and in this slice
   };
 
   // A path that is about to leave the start of a busy period.
@@ -198,7 +202,7 @@ class Walker {
     }
     const Wait before = line.wait(phase / 2);
     if (leg.victim.on == worker) meter_work({leg.victim, leg.votes}, before, now);
-    Seat& seat = seats_[{std::min(before.end, now), worker, phase}];
+    Seat& seat = seats_.try_emplace({std::min(before.end, now), worker, phase}, memory_).first->second;
     seat.arrivals.emplace_back(now, leg.votes);
     const bool was_quick = is_quick(seat);
     seat.hops = std::max(seat.hops, last_.hops + 1);
@@ -331,7 +335,8 @@ class Walker {
   Offset floor_;
   Paths& paths_;
   Frontier frontier_;
-  std::map<std::tuple<Offset, WorkerId, Phase>, Seat> seats_;  // by when their periods began
+  static inline thread_local std::pmr::unsynchronized_pool_resource memory_;
+  std::pmr::map<std::tuple<Offset, WorkerId, Phase>, Seat> seats_{&memory_};  // by when their periods began
   Hop last_;
   std::optional<Hop> parked_;  // until there is another to pair it with
   std::int64_t counted_hops_ = 0, quick_seats_ = 0;
@@ -340,7 +345,10 @@ class Walker {
 Tally walk_lane(const Graph& graph, const Lane& lane) {
   std::vector<Offset> floors = lane.cuts;
   floors.push_back(0);
+  constexpr std::size_t kUsualPieces = 256;
   Paths paths;
+  paths.pieces.reserve(kUsualPieces);
+  paths.blocked.reserve(kUsualPieces);
   Frontier frontier;
   Offset ceiling = kSliceEnd;
   for (std::size_t i = 0; i < floors.size(); ++i) {
