@@ -151,7 +151,7 @@ std::size_t Rising::count_below(std::uint32_t number) const {
   const std::size_t before = (rows - 1) * kLanes;
   std::size_t lane = 0;  // the last that is known to be below
   for (std::size_t step = kLanes / 2; step > 0; step /= 2) {
-    lane += step & -std::size_t{before + lane + step < size_} & -std::size_t{read(last, lane + step) < number};
+    lane += before + lane + step < size_ && read(last, lane + step) < number ? step : 0;
   }
   return before + lane + 1;
 }

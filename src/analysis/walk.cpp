@@ -345,10 +345,10 @@ class Walker {
 Tally walk_lane(const Graph& graph, const Lane& lane) {
   std::vector<Offset> floors = lane.cuts;
   floors.push_back(0);
-  constexpr std::size_t kUsualPieces = 256;
-  Paths paths;
-  paths.pieces.reserve(kUsualPieces);
-  paths.blocked.reserve(kUsualPieces);
+  constexpr std::size_t kKeptPieces = 65536;
+  thread_local Paths paths;  // the next walk need not touch fresh memory
+  paths.pieces.clear();
+  paths.blocked.clear();
   Frontier frontier;
   Offset ceiling = kSliceEnd;
   for (std::size_t i = 0; i < floors.size(); ++i) {
@@ -364,6 +364,7 @@ Tally walk_lane(const Graph& graph, const Lane& lane) {
   }
   Tally result = tally(paths, graph.lines, graph.ops);
   result.frontier = std::move(frontier);
+  if (paths.pieces.size() > kKeptPieces) paths = {};
   return result;
 }
 

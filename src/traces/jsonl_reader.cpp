@@ -108,7 +108,14 @@ class JsonlReader {
 // Three batches of chunks are under way at once: one is read, one is parsed by many threads, and one is committed.
 Trace read_jsonl(Input& input, Pool& pool, const std::function<void()>& on_progress) {
   JsonlReader reader(input);
-  const std::size_t size = pool.threads() == 1 ? 1 : 2 * std::min<std::size_t>(pool.threads(), 16);
+  // A lone thread does each step while the chunk is in its cache.
+  for (Chunk chunk; pool.threads() == 1 && !reader.at_end();) {
+    reader.fill(chunk);
+    parse_lines(chunk.text, chunk.parsed);
+    reader.commit(chunk.parsed);
+    if (on_progress) on_progress();
+  }
+  const std::size_t size = 2 * std::min<std::size_t>(pool.threads(), 16);
   std::vector<Chunk> to_read(size), to_parse(size), to_commit(size);
   for (int draining = 0; draining < 3; draining += reader.at_end() ? 1 : 0) {
     pool.for_each(size + 2, [&](std::size_t turn) {

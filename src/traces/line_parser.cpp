@@ -8,6 +8,7 @@
 
 #include "base/error.hpp"
 #include "base/hash.hpp"
+#include "traces/field_order.hpp"
 #include "traces/line_shapes.hpp"
 
 namespace holdup::traces {
@@ -93,6 +94,32 @@ class JsonLine {
   std::uint32_t present_ = 0;
 };
 
+// The first bytes of an operator's name, which tell most apart, without a call. kBytes must be readable at its start.
+struct NameStart {
+  static constexpr std::size_t kBytes = 16;
+
+  explicit NameStart(std::string_view name) : size(name.size()) {
+    static constexpr auto kMasks = [] {
+      std::array<char, 2 * kBytes> masks{};
+      std::fill_n(masks.begin(), kBytes, -1);
+      return masks;
+    }();
+    const char* const mask = &kMasks[kBytes - std::min(size, kBytes)];
+    for (std::size_t i = 0; i < words.size(); ++i) {
+      words[i] = from_raw<std::uint64_t>({name.data() + 8 * i, 8}) & from_raw<std::uint64_t>({mask + 8 * i, 8});
+    }
+  }
+  bool is_whole() const { return size <= kBytes; }
+  bool operator==(const NameStart& other) const {
+    return ((words[0] ^ other.words[0]) | (words[1] ^ other.words[1]) | (size ^ other.size)) == 0;
+  }
+
+  std::array<std::uint64_t, kBytes / 8> words{};
+  std::size_t size = 0;
+};
+constexpr std::array<char, NameStart::kBytes> kPadding{};
+constexpr std::string_view kNoName(kPadding.data(), 0);
+
 class Parser {
  public:
   Parser(ParsedLines& into, LineShapes& shapes) : into_(into), shapes_(shapes) {}
@@ -102,7 +129,7 @@ class Parser {
     if (const char* next = shapes_.match(start)) {
       const Event event = describe(shapes_, shapes_.kind());
       if (shapes_.fits()) {
-        add(event, segment::names_op(event.kind) && shapes_.has(op) ? shapes_.text(op) : "");
+        add(event, segment::names_op(event.kind) && shapes_.has(op) ? shapes_.text(op) : kNoName);
         return next;
       }
     }
@@ -125,7 +152,7 @@ class Parser {
     const std::string_view kind = line.text(ev);
     if (kind == "name") return add_naming(line);
     const Event event = describe(line, kind.size() < 8 && !kind.ends_with('\0') ? word_of(kind) : 0);
-    add(event, segment::names_op(event.kind) && line.has(op) ? line.text(op) : "");
+    add(event, segment::names_op(event.kind) && line.has(op) ? line.text(op) : kNoName);
     shapes_.learn({text.data(), text.size() + 1}, root.get_object().value_unsafe());
   }
 
@@ -180,37 +207,57 @@ class Parser {
   }
 
   segment::OpId intern(std::string_view op_name) {
-    segment::OpId& recent = recent_ops_[hash(op_name) % recent_ops_.size()];
-    if (recent < into_.ops.size() && into_.ops[recent].name == op_name) return recent;
-    const auto [found, is_new] = op_ids_.try_emplace(std::string(op_name), into_.ops.size());
-    if (is_new) into_.ops.push_back({found->first, into_.lines});
-    return recent = found->second;
+    const NameStart start(op_name);
+    const std::uint64_t key = start.is_whole() ? start.words[0] + 3 * start.words[1] : hash(op_name);
+    segment::OpId& recent = recent_ops_[key * 0x9E3779B97F4A7C15U >> (64 - kRecentBits)];
+    if (recent < starts_.size() && starts_[recent] == start && (start.is_whole() || into_.ops[recent].name == op_name))
+      return recent;
+    return recent = look_up(op_name);
   }
+
+  [[gnu::noinline]] segment::OpId look_up(std::string_view op_name) {
+    const auto [found, is_new] = op_ids_.try_emplace(std::string(op_name), into_.ops.size());
+    if (is_new) {
+      into_.ops.push_back({found->first, into_.lines});
+      starts_.emplace_back(op_name);
+    }
+    return found->second;
+  }
+
+  static constexpr unsigned kRecentBits = 10;
 
   ParsedLines& into_;
   LineShapes& shapes_;
   simdjson::dom::parser json_;
   std::map<std::string, segment::OpId> op_ids_;
-  std::array<segment::OpId, 1024> recent_ops_{};  // by the hash of the name
+  std::vector<NameStart> starts_;                              // of the operators
+  std::array<segment::OpId, 1U << kRecentBits> recent_ops_{};  // by the hash of the name
 };
 
-}  // namespace
-
-void parse_lines(std::string_view text, ParsedLines& into) {
+void parse_as_written(std::string_view text, LineShapes& shapes, ParsedLines& into) {
   into.events.clear();
   into.event_lines.clear();
   into.ops.clear();
   into.namings.clear();
   into.lines = 0;
   into.fault.reset();
-  thread_local LineShapes shapes;
-  shapes.renew();
   Parser parser(into, shapes);
   try {
     for (const char* at = text.begin(); at != text.end(); ++into.lines) at = parser.parse(at, text.end());
   } catch (const Error& error) {
     into.fault = error.what();
   }
+}
+
+}  // namespace
+
+void parse_lines(std::string_view text, ParsedLines& into) {
+  thread_local LineShapes shapes;
+  thread_local std::string room;
+  shapes.renew();
+  if (shapes.has_overflowed()) parse_as_written(order_fields(text, room), shapes, into);
+  // A complaint must be about the line that the user sees.
+  if (!shapes.has_overflowed() || into.fault) parse_as_written(text, shapes, into);
 }
 
 }  // namespace holdup::traces

@@ -11,6 +11,7 @@ void LineShapes::renew() {
   if (!std::exchange(full_, false)) return;
   first_ = nullptr;
   steps_.clear();
+  overflowed_ = true;
 }
 
 // With no escapes and nothing nested, each key and value stands in the line just as the parser gives it, in order.
@@ -70,7 +71,7 @@ LineShapes::Step* LineShapes::extend(Step** link, std::string_view fixed, Then t
     int alternatives = 0;
     for (; *link != nullptr && !is_same(**link); link = &(*link)->other) ++alternatives;
     if (*link == nullptr) {
-      full_ |= steps_.size() == kMostSteps || alternatives == kMostAlternatives;
+      full_ |= steps_.size() == (overflowed_ ? kMostSteps : kFirstSteps) || alternatives == kMostAlternatives;
       if (full_) return nullptr;
       *link = &steps_.emplace_back(step);
     }

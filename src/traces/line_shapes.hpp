@@ -66,6 +66,8 @@ class LineShapes {
   void learn(std::string_view line, simdjson::dom::object parsed);
   // Before each stretch of a trace: allows more lessons, and forgets the shapes if there is no room for more.
   void renew();
+  // Whether that has happened. From then on the lines should have their fields in one order, and there is more room.
+  bool has_overflowed() const { return overflowed_; }
 
   // Returns where the next line starts, or null if this one has no known shape. A newline must come somewhere after
   // `at`, and kReadAheadBytes after that.
@@ -111,8 +113,8 @@ class LineShapes {
  private:
   static constexpr std::uint64_t kOnes = 0x0101010101010101, kHighBits = 0x80 * kOnes;
 
-  // Enough for six keys in any order. Text in which no shape repeats costs a few lessons, and then no more.
-  static constexpr std::size_t kMostSteps = 8192;
+  // Text in which no shape repeats costs a few lessons, and then no more.
+  static constexpr std::size_t kFirstSteps = 1024, kMostSteps = 8192;
   static constexpr int kMostAlternatives = 48, kMostLessons = 64;
 
   enum class Then : std::uint8_t { number, text, more, end };
@@ -163,7 +165,6 @@ class LineShapes {
   static bool read_number(const char*& at, std::uint64_t& number) {
     static constexpr std::array<std::uint64_t, 9> kPowers{1,       10,        100,        1000,       10'000,
                                                           100'000, 1'000'000, 10'000'000, 100'000'000};
-    constexpr std::ptrdiff_t kMostDigits = 19;
     const char* const start = at;
     std::uint64_t sum = 0;
     for (int count = 8; count == 8; at += count) {
@@ -177,7 +178,9 @@ class LineShapes {
       sum = sum * kPowers[count] + (digits * (1 + (10'000ULL << 32)) >> 32U);
     }
     number = sum;
-    return at - start == 1 || (at > start && at - start <= kMostDigits && *start != '0');
+    // Only 0 itself may begin with a zero. Small numbers have one digit or two in no order that a branch could learn.
+    static constexpr std::array<std::size_t, 2> kMostDigits{19, 1};
+    return static_cast<std::size_t>(at - start - 1) < kMostDigits[*start == '0' ? 1 : 0];
   }
 
   // By field, with a last entry that takes the unknown ones.
@@ -189,7 +192,7 @@ class LineShapes {
   std::deque<Step> steps_;
   Step* first_ = nullptr;
   int lessons_ = 0;
-  bool full_ = false;
+  bool full_ = false, overflowed_ = false;
 };
 
 }  // namespace holdup::traces

@@ -36,6 +36,8 @@ class LifeCutter {
   bool done() const { return playback_.done(); }
   void cut(Nanos until) {
     for (; !done(); playback_.next()) {
+      while (add_ordinary(until)) {
+      }
       const Event& event = playback_.event();
       if (event.time >= until + (event.kind == kCease ? 1 : 0)) return cutter_.advance(until);
       if (event.kind <= Kind::end) {
@@ -54,6 +56,19 @@ class LifeCutter {
   }
 
  private:
+  // Returns whether more may follow. An ordinary event is never the last.
+  bool add_ordinary(Nanos until) {
+    constexpr std::size_t kEvents = 64;
+    segment::Cutter::Room room = cutter_.lend_room(kEvents);
+    std::size_t added = 0;
+    for (; added < kEvents; ++added, playback_.next()) {
+      const auto& [time, worker, kind, label, peer, value] = playback_.event();
+      if (time >= until || kind > Kind::end || !room.try_add(time, kind, label, peer, value)) break;
+    }
+    cutter_.take_back(room);
+    return added == kEvents;
+  }
+
   Playback playback_;
   segment::Cutter cutter_;
   std::vector<Blob> segments_;
@@ -139,14 +154,11 @@ Playback::Playback(const Trace& trace, const Life& life, WindowId first) : life_
   event_ = clock_change(beginning(trace, life, first), life.key.worker, clock_);
 }
 
-void Playback::next() {
+void Playback::next_with_care() {
   const Nanos floor = event_.time;
   if (!reader_.done()) {
-    const bool is_changed = take_stretches();
-    const Nanos time = std::max(floor, reader_.event().time + clock_.offset);
-    event_ = is_changed ? clock_change(time, event_.worker, clock_) : reader_.event();
-    event_.time = time;
-    if (!is_changed) reader_.next();
+    take_stretches();
+    event_ = clock_change(std::max(floor, reader_.event().time + clock_.offset), event_.worker, clock_);
   } else if (event_.kind == Kind::end || event_.kind == kCease) {
     done_ = true;
   } else if (event_.kind == Kind::lost) {
@@ -157,12 +169,12 @@ void Playback::next() {
   }
 }
 
-bool Playback::take_stretches() {
-  const std::size_t before = next_stretch_;
-  while (next_stretch_ < life_->stretches.size() && life_->stretches[next_stretch_].from <= reader_.event().time) {
-    clock_ = life_->stretches[next_stretch_++].clock;
+void Playback::take_stretches() {
+  const std::vector<Stretch>& stretches = life_->stretches;
+  while (next_stretch_ < stretches.size() && stretches[next_stretch_].from <= reader_.event().time) {
+    clock_ = stretches[next_stretch_++].clock;
   }
-  return next_stretch_ != before;
+  clock_until_ = next_stretch_ < stretches.size() ? stretches[next_stretch_].from : std::numeric_limits<Nanos>::max();
 }
 
 WindowId first_window(const Trace& trace) {

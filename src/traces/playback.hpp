@@ -16,15 +16,23 @@ class Playback {
 
   bool done() const { return done_; }
   const Event& event() const { return event_; }
-  void next();
+  void next() {
+    if (reader_.done() || reader_.event().time >= clock_until_) return next_with_care();
+    const Nanos time = std::max(event_.time, reader_.event().time + clock_.offset);
+    event_ = reader_.event();
+    event_.time = time;
+    reader_.next();
+  }
 
  private:
-  bool take_stretches();
+  void next_with_care();
+  void take_stretches();
 
   const Life* life_;
   Spool::Reader reader_;
   std::size_t next_stretch_ = 0;
   segment::Clock clock_;
+  Nanos clock_until_ = 0;  // when the next stretch begins
   Event event_;
   bool done_ = false;
 };

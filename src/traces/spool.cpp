@@ -4,6 +4,8 @@
 #include <bit>
 #include <cstring>
 
+#include "base/raw.hpp"
+
 namespace holdup::traces {
 namespace {
 
@@ -22,7 +24,8 @@ void Spool::append(const Event& event) {
   auto shape = static_cast<std::uint16_t>(event.kind);
   unsigned shift = kKindBits;
   const auto put = [&](std::uint64_t number) {
-    const auto extra_bytes = static_cast<unsigned>(std::bit_width(number | 1U) - 1) / 8;
+    // Counting leading zeros is slow on some processors.
+    const auto extra_bytes = static_cast<unsigned>(63 - std::countr_zero(__builtin_bswap64(number | 1U))) / 8;
     std::memcpy(out, &number, sizeof number);
     out += extra_bytes + 1;
     shape |= extra_bytes << shift;
@@ -67,9 +70,8 @@ void Spool::Reader::next() {
     return;
   }
   const char* in = block_.data() + position_;
-  std::uint16_t shape = 0;
-  std::memcpy(&shape, in, sizeof shape);
-  in += sizeof shape;
+  std::size_t shape = from_raw<std::uint16_t>({in, sizeof(std::uint16_t)});
+  in += sizeof(std::uint16_t);
   event_.kind = static_cast<segment::Kind>(shape % (1U << kKindBits));
   shape >>= kKindBits;
   static constexpr auto kMasks = [] {
@@ -78,7 +80,7 @@ void Spool::Reader::next() {
     return masks;
   }();
   const auto take = [&] {
-    const unsigned extra_bytes = shape % (1U << kWidthBits);
+    const std::size_t extra_bytes = shape % (1U << kWidthBits);
     shape >>= kWidthBits;
     std::uint64_t number = 0;
     std::memcpy(&number, in, sizeof number);

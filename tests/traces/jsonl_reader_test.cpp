@@ -1,13 +1,15 @@
 #include "traces/jsonl_reader.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include <fstream>
 #include <nlohmann/json.hpp>
 #include <random>
+#include <set>
 
 #include "base/parse.hpp"
+#include "traces/field_order.hpp"
 #include "traces/line_parser.hpp"
 #include "traces/samples.hpp"
 
@@ -193,6 +195,68 @@ TEST(JsonlReader, ReadsLinesOfKnownShapesAsTheJsonParserDoes) {
     ASSERT_EQ(parsed(text), expected) << text;
     ASSERT_EQ(parsed(text), expected) << text;
   }
+}
+
+std::string in_one_order(const std::string& text) {
+  const std::string padded = text + std::string(kParserPadding, ',');
+  std::string room;
+  return std::string(order_fields({padded.data(), text.size()}, room));
+}
+
+std::string shuffled_line(std::vector<std::string> fields, std::mt19937& random) {
+  std::ranges::shuffle(fields, random);
+  return fmt::format("{{{}}}\r\n", fmt::join(fields, random() % 2 == 0 ? "," : ", "));
+}
+
+TEST(JsonlReader, PutsFieldsInOneOrderWithoutChangingWhatALineMeans) {
+  const std::vector<std::string> fields{R"("t":1800000000000000000)", R"("worker":1)", R"("ev":"run")",
+                                        R"("records":null)",
+                                        R"("op":"a long name, with commas and {brackets}, that spans two blocks")"};
+  constexpr std::string_view kBytes = "{}[]\",:\\ 0";
+  const auto meaning = [](const std::string& text) { return json::parse(text, nullptr, false).dump(); };
+  std::mt19937 random(1);
+  std::set<std::string> spellings;
+  for (int round = 0; round < 30'000; ++round) {
+    std::string text = shuffled_line(fields, random);
+    spellings.insert(in_one_order(text));
+    for (int edits = round % 5; edits > 0; --edits) {
+      const std::size_t at = random() % (text.size() - 1), erased = random() % 2, inserted = random() % 2;
+      text.replace(at, erased, inserted, kBytes[random() % kBytes.size()]);
+    }
+    ASSERT_EQ(meaning(in_one_order(text)), meaning(text)) << text;
+  }
+  EXPECT_EQ(spellings.size(), 1);
+}
+
+TEST(JsonlReader, ReadsAndFaultsALongTraceWhoseFieldsAreShuffled) {
+  std::mt19937 random(1);
+  std::string plain, shuffled;
+  constexpr int kLines = 50'000;
+  for (int i = 0; i < kLines; ++i) {
+    const std::vector<std::string> fields{
+        fmt::format(R"("t":{})", kOrigin + i), R"("worker":0)", R"("ev":"send")", R"("to":0)", R"("ch":2)",
+        fmt::format(R"("seq":{})", i)};
+    plain += fmt::format("{{{}}}\n", fmt::join(fields, ","));
+    shuffled += shuffled_line(fields, random);
+  }
+  EXPECT_EQ(events_of(trace_of(shuffled).lives().at(0)), events_of(trace_of(plain).lives().at(0)));
+  for (const std::string first : {"ch", "to"}) {
+    const std::string twice = fmt::format(R"({{"{0}":1,"{0}":1,"ch":1,"ch":1,"to":1,"to":1}})", first);
+    EXPECT_THAT(complaint(shuffled + twice), HasSubstr(fmt::format(R"(:{}: "{}" appears twice)", kLines + 1, first)));
+  }
+}
+
+TEST(JsonlReader, TellsApartOperatorsWhoseNamesBeginAlike) {
+  const std::string longest = "abcdefghijklmnopqrstuvwxyz";
+  std::string text;
+  std::vector<std::string> names, read;
+  for (std::size_t turn = 0; turn < 3 * longest.size(); ++turn) {
+    names.push_back(longest.substr(0, turn % longest.size()) + (turn % 3 == 0 ? "!" : "?"));
+    text += line(1, 0, fmt::format(R"("run","op":"{}")", names.back()));
+  }
+  const Trace trace = trace_of(text);
+  for (const Event& event : events_of(trace.lives().at(0))) read.emplace_back(trace.op_name(event.label));
+  EXPECT_EQ(read, names);
 }
 
 TEST(JsonlReader, SurvivesDamagedText) {
