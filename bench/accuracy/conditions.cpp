@@ -129,6 +129,42 @@ void cut_gap(Trace& trace, const Scene& scene, Nanos length, Kind mark) {
 
 void lose_events(Trace& trace, const Scene& scene) { cut_gap(trace, scene, 2500 * kMillisecond, Kind::lost); }
 
+// For each slice, whether one process of an overloaded cluster gives it up. Most do, in irregular runs of up to 2 s.
+std::vector<bool> draw_losses(const Scene& scene) {
+  constexpr SliceId kOverload = 10 * kSlicesPerWindow;
+  constexpr std::uint32_t kLongestRun = 2 * kSlicesPerWindow;
+  std::vector<bool> losses(slice_at(scene.moment));
+  if (scene.random.chance(0.2)) return losses;
+  for (bool lost = scene.random.chance(0.5); std::ssize(losses) < slice_at(scene.moment) + kOverload; lost = !lost) {
+    losses.insert(losses.end(), 1 + scene.random.below(1 + scene.random.below(kLongestRun)), lost);
+  }
+  return losses;
+}
+
+void overload(Trace& trace, const Scene& scene) {
+  std::map<std::uint32_t, std::vector<bool>> losses;
+  for (const std::uint32_t process : scene.layout.process) {
+    if (!losses.contains(process)) losses[process] = draw_losses(scene);
+  }
+  Trace kept;
+  std::vector<std::optional<std::size_t>> marks(scene.layout.workers());
+  for (const Event& event : trace) {
+    const std::vector<bool>& lost = losses[scene.layout.process[event.worker]];
+    std::optional<std::size_t>& mark = marks[event.worker];
+    if (event.kind == Kind::end || slice_at(event.time) >= std::ssize(lost) || !lost[slice_at(event.time)]) {
+      mark.reset();
+      kept.push_back(event);
+      continue;
+    }
+    if (!mark) {
+      mark = kept.size();
+      kept.push_back({event.time, event.worker, Kind::lost});
+    }
+    ++kept[*mark].value;
+  }
+  trace = std::move(kept);
+}
+
 // The bystander ends, and comes back at once, numbering its messages from 1 again.
 void restart(Trace& trace, const Scene& scene) {
   cut_gap(trace, scene, 0, Kind::end);
@@ -178,6 +214,7 @@ constexpr Condition kConditions[] = {
     {"events-lost", nullptr, lose_events},
     {"restart", nullptr, restart},
     {"odd-events", nullptr, odd_events},
+    {.name = "overloaded", .distort = overload, .hides_faults = true},
 };
 
 }  // namespace

@@ -21,6 +21,7 @@ struct Condition {
   void (*distort)(Trace&, const Scene&) = nullptr;
   Nanos clock_error = 0;       // at most
   bool needs_outputs = false;  // without them the truth cannot be known
+  bool hides_faults = false;   // so much is lost that no answer is owed, though none may be wrong
 };
 
 // The first is the plain one, which changes nothing.

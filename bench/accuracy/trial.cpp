@@ -101,6 +101,7 @@ class Experiment {
       if (injection->mirrored) injection->right.push_back(*injection->mirrored);
       if (injection->needs_true_clocks) injection->evident = false;
     }
+    if (case_.condition->hides_faults) injection->evident = false;
     if (fault.effect == Effect::skew && !case_.records && job_.in_steps) {
       injection->right.push_back(injection->right.front());
       injection->right.back()["kind"] = "slow_worker";
