@@ -5,8 +5,8 @@
 namespace holdup::traces {
 namespace {
 
-// A clock that stepped back leaves at least this many equal stamps in a row, and this part of all that it would usually
-// have made meanwhile. A broadcast leaves a few as well.
+// A clock that stepped back leaves equal stamps in a row: this part of all that it would usually have made meanwhile,
+// at least. A broadcast leaves a few as well, so it takes this many unless the life is known to make none.
 constexpr Nanos kFrozenStamps = 8, kFrozenDivisor = 4;
 constexpr std::size_t kStretchesRemembered = 12;
 
@@ -36,11 +36,20 @@ void StepFinder::learn_delays(const std::vector<Link>& links, const Offsets& off
   }
 }
 
+// A life with few events has only a few in a short step, but those are more than it had in the stretches before.
+Nanos StepFinder::unusual_equals(std::size_t life, std::size_t since) const {
+  if (recent_.size() <= since) return kFrozenStamps;
+  Nanos usual = 1;
+  for (std::size_t i = since; i < recent_.size(); ++i) usual = std::max(usual, recent_[i][life].most_equal);
+  return std::min(kFrozenStamps, usual + 2);
+}
+
 std::optional<Step> StepFinder::find_scar(std::size_t life, Nanos move) const {
   const std::size_t stretches =
       std::min<std::size_t>(recent_.size(), std::max<std::size_t>(3, 2 + unsettled_) + std::abs(move) / kSecond);
   const Nanos usual_stamps = recent_.front()[life].stamps * (move / kMillisecond) / (length_ / kMillisecond);
-  const Nanos least = move < 0 ? -move - drift_ : std::max(kFrozenStamps, usual_stamps / kFrozenDivisor);
+  const Nanos least =
+      move < 0 ? -move - drift_ : std::max(unusual_equals(life, stretches), usual_stamps / kFrozenDivisor);
   std::vector<Scar> scars;
   for (std::size_t i = 0; i < stretches; ++i) {
     const ClockEvidence::Passage& passage = recent_[i][life];

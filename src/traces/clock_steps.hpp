@@ -36,6 +36,7 @@ class StepFinder {
  private:
   using Delays = std::map<std::pair<std::uint32_t, std::uint32_t>, Nanos>;
 
+  Nanos unusual_equals(std::size_t life, std::size_t since) const;
   std::size_t stretches_since_prompt(std::size_t life, Nanos move) const;
   bool is_scarred(const Clocks& clocks, std::size_t clock, Nanos move) const;
   void blame_the_scarred(const Clocks& clocks, const Offsets& prior, Offsets& offsets) const;

@@ -172,6 +172,13 @@ TEST(ClockAlignment, PlacesAStepThatIsShorterThanTheUsualHoles) {
   expect_aligned(traffic(one_way_ring()), stepping, kMillisecond / 2, {4, 7});
 }
 
+TEST(ClockAlignment, FindsAShortStepBackOfASourceWithFewEvents) {
+  const auto stepping = [](const Life& life, Nanos time) {
+    return life.key.worker == 0 && time >= kOnset ? -25 * kMillisecond : 0;
+  };
+  expect_aligned(traffic(pipeline()), stepping, kMillisecond, {10});
+}
+
 TEST(ClockAlignment, DoesNotTakeADelayThatBeginsWithAStepForAnother) {
   const auto slow_source = [](WorkerId from, WorkerId, Nanos time) {
     return from == 0 && time >= kOnset ? 40 * kMillisecond : 0;
