@@ -11,8 +11,14 @@ constexpr Ratio kMostDebt = 60 * kOne, kLeastDebt = percent(10);
 // How one worker keeps up with its like.
 struct Pace {
   Ratio load = kOne;    // its work over theirs
-  bool behind = false;  // it had no time to spare, so work that it did not do is waiting for it
+  bool behind = false;  // it had no time to spare or left messages unread, so work that it did not do is waiting for it
 };
+
+// A worker that waits for a slow link is idle, but what others send it piles up all the same.
+bool leaves_mail(const WorkerFacts& worker) {
+  constexpr std::int64_t kFewMessages = 10;
+  return worker.is_whole() && worker.deficit() >= kFewMessages + worker.total(&WorkerSummary::received) / 4;
+}
 
 // Its operators count by the time that they take its like. The load is 0 for a worker that is busy with something that
 // nobody else does, such as restoring its state.
@@ -22,15 +28,17 @@ std::vector<Pace> measure_paces(const Case& now, const Workload& load) {
   std::vector<bool> awaits_input(workers);  // its like do
   for (const auto& [op, stage] : load.stages) {
     if (load.fillers.contains(op)) continue;
-    const std::int64_t cost = stage.typical_cost(), work = stage.typical(&Instance::work);
-    std::vector<Nanos> idle;
-    idle.reserve(stage.instances.size());
-    for (const Instance& instance : stage.instances)
+    std::vector<std::int64_t> idle, works;
+    for (const Instance& instance : stage.instances) {
       idle.push_back(now.seen.workers[instance.worker].total(&WorkerSummary::idle));
+      works.push_back(instance.work);
+    }
+    // Of two instances, each is set against the other.
+    const std::int64_t cost = stage.typical_cost(), upper = median(works), lower = quantile(works, percent(49));
     const bool paced = median(idle) >= kSlack;
     for (const Instance& instance : stage.instances) {
       done[instance.worker] += time_for(instance.work, cost);
-      due[instance.worker] += time_for(work, cost);
+      due[instance.worker] += time_for(instance.work >= upper ? lower : upper, cost);
       if (paced) awaits_input[instance.worker] = true;
     }
   }
@@ -43,7 +51,7 @@ std::vector<Pace> measure_paces(const Case& now, const Workload& load) {
     const auto habit = now.before.habits.find(now.seen.ops[use->op]);
     const bool shared = instances[use->op] > 1 || (habit != now.before.habits.end() && habit->second.instances > 1);
     paces[id].load = !shared ? 0 : due[id] > 0 ? ratio(done[id], due[id]) : kOne;
-    paces[id].behind = of_window(worker.total(&WorkerSummary::busy)) >= kFlatOut ||
+    paces[id].behind = of_window(worker.total(&WorkerSummary::busy)) >= kFlatOut || leaves_mail(worker) ||
                        (awaits_input[id] && worker.total(&WorkerSummary::idle) == 0 &&
                         now.members[id].absence == Member::Absence::none);
   }

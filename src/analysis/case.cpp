@@ -116,12 +116,52 @@ Case::Case(const Observation& observation, const Precedent& precedent) : seen(ob
   active = ratio(time, kWindowLength);
 }
 
+bool Case::mostly_missing() const {
+  std::size_t missing = 0, expected = 0;
+  for (const Member& member : members) {
+    missing += member.absence != Member::Absence::none ? 1 : 0;
+    expected += member.absence != Member::Absence::none || member.life != Life::ended ? 1 : 0;
+  }
+  return 2 * missing > expected;
+}
+
 bool Case::is_among(WorkerId worker, const Culprit& culprit) const {
   if (culprit.worker != kNobody) return culprit.worker == static_cast<int>(worker);
   const segment::Names& names = members.at(worker).names;
   return culprit.host == names.host && (culprit.process.empty() || culprit.process == names.process);
 }
 
+bool Case::same_process(WorkerId a, WorkerId b) const {
+  const segment::Names& ours = members.at(a).names;
+  const segment::Names& theirs = members.at(b).names;
+  return a == b || (!ours.process.empty() && ours.process == theirs.process && ours.host == theirs.host);
+}
+
 Ratio Case::of_active(Ratio share) const { return std::min(kOne, ratio(share, std::max(active, kLeastActive))); }
+
+std::map<WorkerId, std::int64_t> worst_by_process(const Case& now, const std::vector<std::int64_t>& values,
+                                                  std::int64_t least) {
+  constexpr std::size_t kProcesses = 8;
+  std::vector<std::pair<std::int64_t, WorkerId>> ranked;
+  for (WorkerId worker = 0; worker < values.size(); ++worker) {
+    if (values[worker] >= least) ranked.emplace_back(values[worker], worker);
+  }
+  std::ranges::sort(ranked, std::greater());
+  std::map<WorkerId, std::int64_t> worst;
+  for (const auto& entry : ranked) {
+    const auto beside = [&](const auto& kept) { return now.same_process(entry.second, kept.first); };
+    if (worst.size() < kProcesses && std::ranges::none_of(worst, beside)) worst[entry.second] = entry.first;
+  }
+  return worst;
+}
+
+std::int64_t common_to_others(const Case& now, const std::map<WorkerId, std::int64_t>& values, WorkerId worker) {
+  std::vector<std::int64_t> others;
+  for (const auto& [other, value] : values) {
+    if (!now.same_process(worker, other)) others.push_back(value);
+  }
+  keep_first(others, 2, std::greater());
+  return others.size() < 2 ? 0 : others.back();
+}
 
 }  // namespace holdup::analysis

@@ -37,10 +37,20 @@ struct Case {
 
   // Whether workers spent any time to speak of waiting for outside input.
   bool awaits_input() const { return seen.total(&WorkerSummary::idle) >= kWindowLength / 50; }
+  // Whether events are lacking from more than half of the workers.
+  bool mostly_missing() const;
   // Whether `culprit` is this worker, its process or its host.
   bool is_among(WorkerId worker, const Culprit& culprit) const;
+  bool same_process(WorkerId a, WorkerId b) const;
   // A share of the path as a part of the time when anything was on it.
   Ratio of_active(Ratio share) const;
 };
+
+// The largest of the workers' `values` that reach `least`, for one worker of each of a few processes.
+std::map<WorkerId, std::int64_t> worst_by_process(const Case& now, const std::vector<std::int64_t>& values,
+                                                  std::int64_t least);
+
+// The value that two workers outside this one's process reach; or 0.
+std::int64_t common_to_others(const Case& now, const std::map<WorkerId, std::int64_t>& values, WorkerId worker);
 
 }  // namespace holdup::analysis

@@ -61,6 +61,7 @@ struct Finding {
   bool stale = false;   // it did nothing in this window by which to judge it afresh
   bool direction_unsure = false, both_ways = false;
   bool may_be_wider = false;  // queues hide the delay of the links that would tell
+  bool fitful = false;        // only a message or two were late, on one link
   std::vector<int> cycle;
   std::vector<std::uint64_t> message;  // the channel and seq of one that never arrived, or nothing
 };

@@ -8,12 +8,12 @@ namespace holdup::analysis {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Culprit, kind, worker, to, process, host, to_host, op)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Evidence, measure, value, typical, others, past)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Finding, culprit, strength, witness, witness_to, op, share, excess, gain, like,
-                                   members, evidence, run_pause, direction_unsure, both_ways, may_be_wider, cycle,
-                                   message)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Track, finding, strengths, windows, accused, unseen)
+                                   members, evidence, run_pause, direction_unsure, both_ways, may_be_wider, fitful,
+                                   cycle, message)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Track, finding, strengths, windows, accused, unseen, lasted)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SlowLink, from, to, delay, steady, unseen, needed)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Undelivered, from, to, ch, seq, age, interval, next_in_line, passed_over, overtaken,
-                                   alone)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Undelivered, from, to, ch, seq, age, interval, next_in_line, passed_over,
+                                   in_mid_channel, overtaken, alone)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Arrears, messages, due)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Habit, cost, longest_run, busy, work, fullest, counts_records, instances, windows)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Scatter, cost, size, samples)
@@ -21,8 +21,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Lead, op, worker, trait, odds, level, unseen)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PooledOp, time, records, runs)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Pool, ops, shares, busy, windows)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(History, age, lives, voices, quiet, usual_quiet, shared, crews, arrears, tracks,
-                                   recovering, debts, backlogged, pauses, slow_links, usual_delays, usual_remote,
-                                   habits, scatters, leads, fillers, pool, step, outputs, paced, busy)
+                                   recovering, debts, backlogged, pauses, spells, slow_links, usual_delays,
+                                   usual_remote, habits, scatters, leads, fillers, pool, step, outputs, paced, busy)
 // NOLINTEND(bugprone-macro-parentheses)
 
 namespace {

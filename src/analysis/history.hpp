@@ -34,6 +34,7 @@ struct Track {
   int windows = 0;        // for how many in a row it has been a finding
   bool accused = false;   // ever
   int unseen = 0;         // for how many its evidence has been stale
+  int lasted = 0;         // for how many there has been evidence, since it last vanished
 
   static char digit(Strength strength) { return static_cast<char>('0' + static_cast<int>(strength)); }
   // In how many of the last `span` windows the evidence was at least this strong.
@@ -108,6 +109,7 @@ struct History {
   std::map<WorkerId, Ratio> debts;             // how many windows of work it has fallen behind its like
   bool backlogged = false;  // a whole stage slowed, and some workers have been clearing their backlogs ever since
   std::map<WorkerId, Nanos> pauses;  // the longest lately, fading, for one worker of each of a few processes
+  std::map<WorkerId, Ratio> spells;  // the same, of how much slower than its like it was for a while
   std::vector<SlowLink> slow_links;
   std::vector<Nanos> usual_delays;  // quantiles
   Nanos usual_remote = 0;           // the median delay between hosts, from before they became slow

@@ -26,6 +26,7 @@ struct Symptoms {
   std::int64_t always_slow = 0;                         // the messages of links on which even the quickest was slow
   bool fresh = false, certain = false, needed = false;  // of any, as in Link
   bool mended = false;                                  // one of the theory's links is quick
+  bool fitful = false;                                  // as in Finding
 };
 
 Culprit reversed(Culprit link) {
@@ -63,7 +64,7 @@ class LinkJudge {
     std::optional<Link> seed;
     for (const Link& link : open_) {
       if (!link.measured() || !slow(link) || !matters(link)) continue;
-      if (link.basis == Link::Basis::polled && link.delay < 4 * longest_explained_) continue;
+      if (link.basis == Link::Basis::polled && (link.left_for_later || link.delay < 4 * longest_explained_)) continue;
       if (!seed || rank(link) > rank(*seed)) seed = link;
     }
     return seed;
@@ -146,6 +147,7 @@ class LinkJudge {
       all.waited = std::max(all.waited, link.waited);
       all.fresh |= link.fresh() && matters(link);
       all.certain |= link.fresh() && link.certain;
+      all.fitful = link.fitful && delays.size() == 1;
       all.needed |= link.needed > 0;
     }
     all.links = static_cast<int>(delays.size());
@@ -173,6 +175,7 @@ class LinkJudge {
     finding.like = static_cast<int>(others.size());
     finding.members = seen.links;
     finding.may_be_wider = extent.hidden;
+    finding.fitful = seen.fitful;
     if (seen.delay <= 2 * quantile(others, percent(80)) || only_remote(theory, seed, seen)) {
       finding.strength = Strength::fading;
     } else {
@@ -195,6 +198,10 @@ class LinkJudge {
   }
 
   Strength ceiling(const Extent& extent, const Symptoms& seen) const {
+    // The links that would show how far the fault reaches may be among those whose events are missing.
+    if (extent.unopposed && now_.mostly_missing()) return Strength::fading;
+    // A receiver that stops now and then looks the same, until one of its stops falls in a run.
+    if (seen.fitful) return Strength::weak;
     // Until a long step has ended, nothing shows which links it depends on.
     if (now_.before.step >= kWindowLength) return now_.before.pool.windows <= kOne ? Strength::weak : Strength::strong;
     // Another window may settle the extent. Behind a very slow link, the others may not have had their turn yet.

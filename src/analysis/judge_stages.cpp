@@ -9,6 +9,7 @@ constexpr int kLeastHabit = 2;
 struct Pressure {
   std::vector<Ratio> inside, in_all, outside;
   std::int64_t addressed = 0, received = 0;  // its workers' messages
+  bool pushes_back = false;                  // one of the others only sends, and is blocked most of the time
 };
 
 Pressure pressure_on(const Case& now, const Workload& load, const Stage& stage) {
@@ -25,15 +26,20 @@ Pressure pressure_on(const Case& now, const Workload& load, const Stage& stage) 
   }
   for (WorkerId worker = 0; worker < now.members.size(); ++worker) {
     const bool counts = crews[now.crews[worker]] && now.members[worker].absence == Member::Absence::none;
-    if (counts && stage.find(worker) == nullptr && load.busy[worker] > 0) pressure.outside.push_back(load.busy[worker]);
+    if (!counts || stage.find(worker) != nullptr || load.busy[worker] == 0) continue;
+    pressure.outside.push_back(load.busy[worker]);
+    const WorkerFacts& facts = now.seen.workers[worker];
+    pressure.pushes_back |= facts.total(&WorkerSummary::received) == 0 && facts.total(&WorkerSummary::sent) > 0 &&
+                            facts.total(&WorkerSummary::blocked) >= kWindowLength / 2;
   }
   return pressure;
 }
 
 // It has workers of its own, which are all at their limit while the rest of the job is not.
 Strength as_bottleneck(const Pressure& pressure) {
-  // A coordinator or two always have time to spare, so beside them it must also be falling behind.
-  const bool swamped = ratio(pressure.addressed, pressure.received) >= percent(115);
+  // A coordinator or two always have time to spare, so beside them it must also be falling behind, or holding a
+  // source back.
+  const bool swamped = pressure.pushes_back || ratio(pressure.addressed, pressure.received) >= percent(115);
   if (pressure.outside.empty() || (4 * pressure.outside.size() < pressure.inside.size() && !swamped))
     return Strength::none;
   const Ratio inside = median(pressure.inside);

@@ -86,7 +86,8 @@ class WorkerJudge {
   enum class Extent { unseen, part, unclear, whole };
 
   // A group is slow as a whole if at least two members do real work, and nearly all of those are slow beyond chance.
-  Extent extent_of(const Group& group, bool accused) const {
+  // It is unseen while the only ones that work are those of `part`, a smaller group that would explain as much.
+  Extent extent_of(const Group& group, const Group& part, bool accused) const {
     const std::vector<Contrast> contrasts = contrast(now_, load_, group);
     // Widening an accusation takes more than one window's evidence.
     const bool widens = !accused && std::ranges::any_of(now_.before.tracks, [&](const Track& track) {
@@ -94,6 +95,7 @@ class WorkerJudge {
              group.contains(track.finding.witness);
     });
     std::vector<Ratio> slowness, certainties;
+    bool beyond_part = false;
     for (const WorkerId worker : group) {
       Nanos time = 0, normal = 0;
       Ratio certain = 0;
@@ -110,8 +112,9 @@ class WorkerJudge {
       if (time <= times(kWindowLength / 200, load_.windows)) continue;
       slowness.push_back(ratio(time, normal) - kOne);
       certainties.push_back(certain);
+      beyond_part |= !part.contains(worker);
     }
-    if (slowness.size() < 2) return Extent::unseen;
+    if (slowness.size() < 2 || !beyond_part) return Extent::unseen;
     const Ratio least = quantile(slowness, percent(12)), most = std::ranges::max(slowness);
     const Ratio certain = quantile(certainties, percent(12));
     if (accused && certain >= percent(30) && least > most / 8) return Extent::whole;
@@ -143,7 +146,7 @@ class WorkerJudge {
       const bool whole_host = group == &host && host != process;
       const Culprit place{Kind::slow_worker, kNobody, kNobody, whole_host ? "" : names.process, names.host};
       const bool accused = now_.before.accuses(place);
-      const Extent extent = extent_of(*group, accused);
+      const Extent extent = extent_of(*group, whole_host ? process : Group(), accused);
       if (const Track* track = now_.before.track_of(place);
           extent == Extent::unseen && track != nullptr && (accused || track->count(1, Strength::weak) > 0)) {
         Finding finding{.culprit = place, .witness = worker};

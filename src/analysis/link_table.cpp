@@ -112,6 +112,7 @@ LinkMap measure_links(const Case& now, const Workload& load, const LinkMaker& bl
     // A late wake-up or two, among messages that arrive at once, are not the link's doing.
     if (delays.woken > 2 || delays.queued == 0) link.delay = typical_delay(delays);
     if (is_lossy(delays) && deaf[link.to] == 0) link.delay = delays.woken_sum / delays.woken;
+    link.fitful = link.basis == Basis::woken && held_a_few(delays);
     table.emplace_hint(table.end(), ends, link);
   }
   return table;
@@ -125,8 +126,8 @@ void recall_links(const Case& now, const Workload& load, const LinkMaker& blank_
     if (!still_slow(now, old, link)) continue;
     link.needed = old.needed;
     // A receiver that keeps up would not leave every message lying for as long as the link last took.
-    const bool confirmed =
-        link.messages > 0 && old.steady && old.delay >= kLeastGrossDelay && !load.pooled && keeps_up(now, old.to);
+    const bool confirmed = link.messages > 0 && old.steady && old.delay >= kLeastGrossDelay && !load.pooled &&
+                           link.least <= 4 * old.delay && keeps_up(now, old.to, link.least);
     link.basis = confirmed ? Basis::polled : Basis::remembered;
     if (!confirmed) link.delay = link.least = old.delay;
     table[{old.from, old.to}] = link;
@@ -144,6 +145,10 @@ void mark_needed(const Case& now, LinkMap& table) {
 }
 
 }  // namespace
+
+bool held_a_few(const LinkDelays& delays) {
+  return 100 * delays.least < delays.woken_most && 2 * delays.woken_sum < 5 * delays.woken_most;
+}
 
 LinkMaker::LinkMaker(const Case& now) : limit_(now.seen.link_limit) {
   std::map<std::string_view, int> firsts{{"", kNobody}};
@@ -205,7 +210,7 @@ void remember_links(const Case& now, const std::vector<Link>& links, History& ne
   next.slow_links.clear();
   for (const Link& link : links) {
     const auto same = [&](const SlowLink& old) { return old.from == link.from && old.to == link.to; };
-    const bool slow = link.measured() && link.slower_than(usual);
+    const bool slow = link.measured() && link.slower_than(usual) && !link.fitful;
     const auto old = slow ? std::ranges::find_if(now.before.slow_links, same) : now.before.slow_links.end();
     // A bound keeps a memory, but makes none.
     if (!slow || (link.basis == Basis::polled && old == now.before.slow_links.end())) {
@@ -217,11 +222,11 @@ void remember_links(const Case& now, const std::vector<Link>& links, History& ne
       continue;
     }
     const int unseen = link.messages > 0 ? 0 : old->unseen + 1;
-    // In the window in which a fault begins, the mean is of messages from before it too.
-    const bool begun =
-        link.least < link.delay / 8 && (old == now.before.slow_links.end() || old->delay < link.longest / 8);
+    // In the window in which a fault begins or ends, the mean is of quick messages too.
+    const bool is_new = old == now.before.slow_links.end() || old->delay < link.longest / 8;
+    const bool mixed = is_new ? link.least < link.delay / 8 : link.delay < std::min(old->delay, link.longest) / 8;
     next.slow_links.push_back(
-        {link.from, link.to, begun ? link.longest : link.delay, link.fresh() || old->steady, unseen, link.needed});
+        {link.from, link.to, mixed ? link.longest : link.delay, link.fresh() || old->steady, unseen, link.needed});
   }
   keep_first(next.slow_links, kLinksRemembered, [](const SlowLink& a, const SlowLink& b) {
     return std::tie(b.steady, b.delay, a.from, a.to) < std::tie(a.steady, a.delay, b.from, b.to);

@@ -12,6 +12,9 @@ namespace holdup::analysis {
 // A slow link's delay is several times the usual, and longer by more than a thread takes to wake.
 constexpr bool is_slow(Nanos delay, Nanos usual) { return delay >= 5 * usual && delay >= usual + 300 * kMicrosecond; }
 
+// One or two of its waking messages took very long, and others were quick.
+bool held_a_few(const LinkDelays& delays);
+
 struct Link {
   enum class Basis {
     queued,      // `delay` is only an upper bound, as it may be time in the receiver's queue
@@ -28,6 +31,7 @@ struct Link {
   bool certain = false;         // the clocks cannot have made its delay
   bool bounded = true;          // if not, the search gave up on its sends, and `delay` is no upper bound
   bool left_for_later = false;  // its receiver waited about as long for another link
+  bool fitful = false;          // as `held_a_few`
   Basis basis = Basis::queued;
   std::int64_t messages = 0;
   Nanos delay = 0;

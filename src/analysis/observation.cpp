@@ -85,6 +85,10 @@ Nanos WorkerFacts::clock_jump() const {
 
 bool WorkerFacts::is_whole() const { return std::ranges::all_of(slices, &WorkerSummary::is_whole); }
 
+Nanos WorkerFacts::longest_run() const {
+  return uses.empty() ? 0 : std::ranges::max(uses, {}, &OpUse::done_longest).done_longest;
+}
+
 const OpUse* WorkerFacts::main_use() const {
   return uses.empty() ? nullptr : &*std::ranges::max_element(uses, {}, &OpUse::busy);
 }

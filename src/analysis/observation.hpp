@@ -28,6 +28,8 @@ struct WorkerFacts {
   Nanos clock_jump() const;
   // None of its events are missing.
   bool is_whole() const;
+  // Of those that ended in the window.
+  Nanos longest_run() const;
   // The operator that it ran longest, or null.
   const OpUse* main_use() const;
 };
@@ -54,11 +56,12 @@ struct Undelivered {
   WorkerId from = 0, to = 0;
   std::uint64_t ch = 0, seq = 0;
   Nanos age = 0;
-  Nanos interval = 0;         // since the send before it on its channel, which was received; 0 if unknown
-  bool next_in_line = false;  // the receiver has gone longer without this sender than without any other
-  bool passed_over = false;   // the receiver took a message that was sent later on a channel of the same number
-  bool overtaken = false;     // a later message between the same two workers got through
-  bool alone = false;         // the receiver has long lacked no other sender's messages
+  Nanos interval = 0;           // since the send before it on its channel, which was received; 0 if unknown
+  bool next_in_line = false;    // the receiver has gone longer without this sender than without any other
+  bool passed_over = false;     // the receiver took a message that was sent later on a channel of the same number
+  bool overtaken = false;       // a later message between the same two workers got through
+  bool alone = false;           // the receiver has long lacked no other sender's messages
+  bool in_mid_channel = false;  // it is on the channel read last, and much older than the one next in line
 };
 
 // What receivers lack.

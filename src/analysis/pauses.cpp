@@ -5,26 +5,9 @@
 namespace holdup::analysis {
 namespace {
 
-constexpr std::size_t kPausesRemembered = 8;
 constexpr int kFadingWindows = 64;
 // A worker that has been accused for this long is at fault, and no example of what is common.
 constexpr int kConvicted = 3;
-
-bool same_process(const Case& now, WorkerId a, WorkerId b) {
-  const segment::Names& ours = now.members.at(a).names;
-  const segment::Names& theirs = now.members.at(b).names;
-  return a == b || (!ours.process.empty() && ours.process == theirs.process && ours.host == theirs.host);
-}
-
-// How long a pause two other processes than this worker's have had lately; or 0.
-Nanos common_pause(const Case& now, WorkerId worker) {
-  std::vector<Nanos> others;
-  for (const auto& [other, pause] : now.before.pauses) {
-    if (!same_process(now, worker, other)) others.push_back(pause);
-  }
-  keep_first(others, 2, std::greater());
-  return others.size() < 2 ? 0 : others.back();
-}
 
 // A run is no pause just for being as slow as the worker's others, or for holding more records, as they do when a
 // worker has a backlog.
@@ -40,6 +23,19 @@ Strength strength_of_pause(Nanos pause, Ratio share) {
   if (share < percent(3)) return Strength::fading;
   if (pause < 2 * kLeastPause) return Strength::weak;
   return pause < 4 * kLeastPause || share < percent(10) ? Strength::fair : Strength::strong;
+}
+
+// How late a message or two woke the worker, in this window or the last; or 0 if that is common.
+Nanos late_waking(const Case& now, WorkerId worker) {
+  std::map<WorkerId, Nanos> late;
+  for (const auto& [ends, delays] : now.seen.links) {
+    if (held_a_few(delays)) late[ends.second] = std::max(late[ends.second], delays.waited_most);
+  }
+  for (const SlowLink& link : now.before.slow_links) {
+    if (!link.steady) late[link.to] = std::max(late[link.to], link.delay);
+  }
+  const Nanos ours = late[worker];
+  return ours >= std::max(kLeastPause, 2 * common_to_others(now, late, worker)) ? ours : 0;
 }
 
 bool outlasts(Nanos pause, const LinkDelays& delays) { return pause > 0 && 4 * delays.woken_most <= 5 * pause; }
@@ -78,6 +74,10 @@ bool is_echo_of_pauses(const Case& now, const Finding& finding, const std::vecto
     return other.witness == finding.witness_to &&
            (outlasts(other.run_pause, link->second) || (slow && link->second.woken_most >= 100 * link->second.least));
   };
+  // In long steps a link has one message to show, and a worker that was accused lately may have been slow to wake.
+  const Track* receiver = now.before.track_of({Culprit::Kind::slow_worker, static_cast<int>(finding.witness_to)});
+  const bool lone_message = finding.members == 1 && link->second.woken + link->second.queued == 1;
+  if (lone_message && receiver != nullptr && receiver->accused && !now.before.accuses(culprit)) return true;
   return culprit.worker != kNobody &&
          (culprit.to != kNobody || culprit.worker == static_cast<int>(finding.witness_to)) &&
          (std::ranges::any_of(findings, echoes) || std::ranges::any_of(now.before.tracks, echoes, &Track::finding));
@@ -93,13 +93,17 @@ void weigh_pauses(const Case& now, const std::vector<Nanos>& stops, const std::v
   const Nanos longest = worst.ours.longest_run, known = track == nullptr ? 0 : track->finding.run_pause;
   // Two pauses among a few runs make each look usual.
   const bool recurs = known > 0 && 4 * std::abs(overrun(worst) - known) <= known;
-  const Nanos in_run = overrun(worst) >= kLeastPause && (longest >= 4 * usual || recurs) ? longest : 0;
+  const bool plain = longest >= 4 * usual;
+  // Among long runs a pause hardly shows. But no chance makes a worker overrun and oversleep by about as much.
+  const Nanos late = !plain && 3 * overrun(worst) >= longest ? late_waking(now, finding.witness) : 0;
+  const bool matched = late <= 2 * overrun(worst) && overrun(worst) <= 3 * late;
+  const Nanos in_run = overrun(worst) >= kLeastPause && (plain || recurs || matched) ? longest : 0;
   const Nanos pause = std::max(in_run, stop >= 4 * usual_stop ? stop : 0);
   if (pause < kLeastPause || worst.longest_runs.empty()) return;
   if (now.seen.workers[finding.witness].most(&WorkerSummary::clock_uncertainty) >= pause / 2) return;
-  if (pause < 2 * common_pause(now, finding.witness)) return;
+  if (pause < 2 * common_to_others(now, now.before.pauses, finding.witness)) return;
 
-  finding.run_pause = in_run > 0 ? in_run : known;
+  finding.run_pause = in_run == 0 ? known : plain ? longest : std::max(overrun(worst), matched ? late : 0);
   const bool slow_anyway = finding.culprit.kind == Culprit::Kind::slow_worker && finding.strength >= Strength::weak;
   if (slow_anyway && times(finding.excess, kWindowLength) > 4 * times(standing.share, pause)) return;
   const Ratio part = now.of_active(ratio(pause, kWindowLength)), share = std::max(standing.share, part / 2);
@@ -108,8 +112,9 @@ void weigh_pauses(const Case& now, const std::vector<Nanos>& stops, const std::v
   if (!slow_anyway)
     finding.op = std::ranges::max_element(contrasts, {}, [](const Contrast& c) { return c.ours.time; })->op;
   finding.excess = std::max(finding.excess, std::min(share, part));
-  finding.evidence.insert(finding.evidence.begin(), {"pause_us", pause / kMicrosecond,
-                                                     (recurs ? longest - overrun(worst) : usual) / kMicrosecond});
+  finding.evidence.insert(
+      finding.evidence.begin(),
+      {"pause_us", pause / kMicrosecond, (recurs || matched ? longest - overrun(worst) : usual) / kMicrosecond});
 }
 
 void remember_pauses(const Case& now, const Workload& window, History& next) {
@@ -125,22 +130,13 @@ void remember_pauses(const Case& now, const Workload& window, History& next) {
         longest[instance.worker] = std::max(longest[instance.worker], instance.longest_run);
     }
   }
-  std::vector<std::pair<Nanos, WorkerId>> ranked;
-  for (WorkerId worker = 0; worker < longest.size(); ++worker) {
-    const auto convicts = [&](const Track& track) {
-      return track.windows >= kConvicted && track.finding.culprit.kind == Culprit::Kind::slow_worker &&
-             same_process(now, worker, track.finding.witness);
-    };
-    if (2 * longest[worker] >= kLeastPause && std::ranges::none_of(next.tracks, convicts))
-      ranked.emplace_back(longest[worker], worker);
+  for (const Track& track : next.tracks) {
+    if (track.windows < kConvicted || track.finding.culprit.kind != Culprit::Kind::slow_worker) continue;
+    for (WorkerId worker = 0; worker < longest.size(); ++worker) {
+      if (now.same_process(worker, track.finding.witness)) longest[worker] = 0;
+    }
   }
-  std::ranges::sort(ranked, std::greater());
-  next.pauses.clear();
-  for (const auto& entry : ranked) {
-    const auto beside = [&](const auto& kept) { return same_process(now, entry.second, kept.first); };
-    if (next.pauses.size() < kPausesRemembered && std::ranges::none_of(next.pauses, beside))
-      next.pauses[entry.second] = entry.first;
-  }
+  next.pauses = worst_by_process(now, longest, kLeastPause / 2);
 }
 
 }  // namespace holdup::analysis

@@ -72,14 +72,14 @@ std::vector<bool> find_cut_off(const Case& now) {
   return cut_off;
 }
 
-bool keeps_up(const Case& now, WorkerId id) {
+bool keeps_up(const Case& now, WorkerId id, Nanos delay) {
   int balance = 0;
   for (WorkerId from = 0; from < now.members.size(); ++from) {
     const auto link = now.seen.links.find({from, id});
     if (link != now.seen.links.end()) balance += link->second.least < kQuickLink ? 1 : -2;
   }
   const WorkerFacts& worker = now.seen.workers[id];
-  return balance >= 0 &&
+  return balance >= 0 && 2 * worker.longest_run() < delay &&
          of_window(worker.total(&WorkerSummary::busy) + worker.total(&WorkerSummary::blocked)) < kNoTimeToSpare;
 }
 

@@ -24,7 +24,8 @@ bool left_for_later(const Case& now, WorkerId id, Nanos delay);
 // their unread messages are not a backlog of their own making.
 std::vector<bool> find_cut_off(const Case& now);
 
-// It is neither busy nor blocked all the time, and most of its links are quick.
-bool keeps_up(const Case& now, WorkerId id);
+// It would not leave a message lying for `delay`: it is neither busy nor blocked all the time, most of its links are
+// quick, and none of its runs is nearly that long.
+bool keeps_up(const Case& now, WorkerId id, Nanos delay);
 
 }  // namespace holdup::analysis

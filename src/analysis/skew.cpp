@@ -41,13 +41,14 @@ bool fed_more(const Case& now, const Contrast& c, const Finding& finding, const 
 
 // Partitions are seldom even, which is harmless while the job waits for input and the fullest has time to spare. Then
 // it only adds to the latency, and counts if it is new or gross.
-bool limits_job(const Case& now, const Contrast& c, Ratio load, Ratio excess, Ratio busy) {
+bool limits_job(const Case& now, const Contrast& c, Ratio load, const Finding& finding, Ratio busy) {
   if (busy >= percent(80) || (busy >= percent(70) && load >= percent(160))) return true;
-  if (excess < percent(busy >= percent(55) ? 5 : 10)) return false;
+  if (finding.excess < percent(busy >= percent(55) ? 5 : 10)) return false;
   const auto habit = now.before.habits.find(c.op);
   const bool is_new = habit != now.before.habits.end() && habit->second.windows >= 3 &&
                       ratio(load, habit->second.fullest) >= percent(120);
-  return now.active >= percent(97) || (busy >= percent(15) && (is_new || load >= percent(200)));
+  const bool gross = load >= percent(now.before.accuses(finding.culprit) ? 150 : 200);
+  return now.active >= percent(97) || (busy >= percent(15) && (is_new || gross));
 }
 
 }  // namespace
@@ -65,7 +66,9 @@ Strength weigh_skew(const Case& now, const Workload& load, const Contrast& c, co
                      (!c.by_number() && stands_out(c.ours.size(), c.sizes));
   const bool draining = c.by_number() && fresh < percent(90);
   if (factor < percent(122) || finding.excess < percent(5) || !apart || draining) return Strength::fading;
-  if (!limits_job(now, c, factor, finding.excess, standing.busy)) return Strength::fading;
+  // The few whose events are whole need not be typical.
+  if (now.mostly_missing()) return Strength::fading;
+  if (!limits_job(now, c, factor, finding, standing.busy)) return Strength::fading;
   // A few more runs may be chance.
   const std::int64_t more = c.ours.runs - c.typical_runs;
   if (c.by_number() && scale(more, more, Instance::kParts) < 12 * c.typical_runs)

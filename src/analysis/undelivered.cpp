@@ -11,7 +11,7 @@ constexpr Nanos kLongAgo = 0;
 
 void keep_likeliest(std::vector<Undelivered>& messages) {
   const auto rank = [](const Undelivered& m) {
-    const int signs = (m.next_in_line ? 1 : 0) + (m.passed_over ? 1 : 0);
+    const int signs = (m.next_in_line ? 1 : 0) + (m.passed_over || m.in_mid_channel ? 1 : 0);
     return std::tuple(m.age < kLongWait, m.overtaken, -signs, -m.age, m.from, m.to, m.ch);
   };
   keep_first(messages, kMaxUndelivered, [&](const Undelivered& a, const Undelivered& b) { return rank(a) < rank(b); });
@@ -82,6 +82,9 @@ void read_inbox(const Observation& seen, WorkerId to, const Inbox& inbox, Arrear
     if (link.slices > 1 || link.lacked_since > 0) quietest = std::min(quietest.value_or(turn), turn);
   }
   if (!quietest) return;
+  // Where it takes channels in turn, its quietest sender may be on another, and already a step ahead.
+  const std::uint64_t current =
+      std::ranges::max_element(numbers, {}, [](const auto& number) { return number.second.received_at; })->first;
   if (seen.waiting_for(seen.workers.at(to)) >= kLongWait) arrears.due[to] = quietest->second;
   const auto lacked_senders = std::ranges::count_if(senders, [&](const auto& sender) {
     return sender.second.lacked_since > 0 && seen.end() - sender.second.lacked_since >= kLongWait;
@@ -89,17 +92,20 @@ void read_inbox(const Observation& seen, WorkerId to, const Inbox& inbox, Arrear
   for (const auto& [key, channel] : inbox) {
     if (key.first == to || channel.lacked_since == 0) continue;
     const Traffic& link = senders[key.first];
+    const Nanos interval = channel.sent_at == kLongAgo ? 0 : std::max<Nanos>(0, channel.lacked_since - channel.sent_at);
     arrears.messages.push_back({
         .from = key.first,
         .to = to,
         .ch = key.second,
         .seq = channel.lacked_seq,
         .age = seen.end() - channel.lacked_since,
-        .interval = channel.sent_at == kLongAgo ? 0 : std::max<Nanos>(0, channel.lacked_since - channel.sent_at),
+        .interval = interval,
         .next_in_line = link.received_at <= quietest->first,
         .passed_over = numbers[key.second].sent_at > channel.lacked_since,
         .overtaken = link.sent_at > channel.lacked_since,
         .alone = lacked_senders <= 1,
+        .in_mid_channel = numbers.size() > 1 && key.second == current &&
+                          2 * (senders[quietest->second].lacked_since - channel.lacked_since) > interval,
     });
   }
 }

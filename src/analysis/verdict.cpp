@@ -4,6 +4,7 @@
 #include "analysis/chance.hpp"
 #include "analysis/judges.hpp"
 #include "analysis/pauses.hpp"
+#include "analysis/spells.hpp"
 
 namespace holdup::analysis {
 namespace {
@@ -45,11 +46,14 @@ bool holds(const Track& track, bool patient, bool wary) {
   if (comes_and_goes(track) && track.count(1, weak) == 1 && track.count(kWindowsRemembered, weak) >= 3) return true;
   if (wary) return track.count(3, strong) == 3 || track.count(4, weak) == 4;
   if (track.count(1, strong) == 1 && track.count(2, weak) == 2) return true;
+  // A fault near a threshold falls just short of it in some windows, but never vanishes.
+  if (track.count(1, weak) == 1 && track.count(5, fading) == 5 && track.count(5, weak) >= 3) return true;
   return track.count(1, weak) == 1 &&
          (track.count(5, weak) >= 4 || (track.count(4, weak) >= 3 && track.count(4, fair) >= 2));
 }
 
 void record(Track& track, const Finding& finding) {
+  if (finding.strength != Strength::none) track.lasted = track.count(1, Strength::fading) == 0 ? 1 : track.lasted + 1;
   track.strengths += Track::digit(finding.strength);
   if (track.strengths.size() > kWindowsRemembered) track.strengths.erase(0, 1);
   if (finding.strength >= Strength::weak || (finding.strength == Strength::fading && finding.op == track.finding.op))
@@ -94,7 +98,8 @@ std::vector<Track> follow(const Case& now, const std::vector<Finding>& findings)
       track.finding.share = finding == findings.end() ? share_left(now, track.finding) : finding->share;
     const bool wary = track.finding.culprit.kind == Culprit::Kind::slow_worker && suspicion_wanders(before);
     const bool patient = before.step < kWindowLength && track.finding.culprit.kind != Culprit::Kind::stalled;
-    track.windows = holds(track, patient, wary) ? track.windows + 1 : 0;
+    const bool premature = track.windows == 0 && may_pass(now, track);
+    track.windows = !premature && holds(track, patient, wary) ? track.windows + 1 : 0;
     track.accused |= track.windows > 0;
   }
   std::erase_if(tracks,
@@ -113,13 +118,8 @@ std::vector<Track> follow(const Case& now, const std::vector<Finding>& findings)
 }
 
 bool too_much_missing(const Case& now) {
-  std::size_t missing = 0, expected = 0;
-  for (const Member& member : now.members) {
-    missing += member.absence != Member::Absence::none ? 1 : 0;
-    expected += member.absence != Member::Absence::none || member.life != Life::ended ? 1 : 0;
-  }
   const Ratio hidden = now.of_active(ratio(now.path.time_in(Activity::unknown), kWindowLength));
-  return 2 * missing > expected || hidden >= percent(50);
+  return now.mostly_missing() || hidden >= percent(50);
 }
 
 // Either nobody waits for input, or the path lies on workers with no time to spare.
@@ -188,6 +188,14 @@ bool has_slow_neighbour(const Case& now, const std::vector<Lead>& leads, const F
   const segment::Names& names = now.members.at(worker).names;
   if (names.process.empty() && names.host.empty()) return false;
   const Culprit place{.process = names.process, .host = names.host};
+  for (WorkerId id = 0; id < now.members.size(); ++id) {
+    if (id == finding.witness || !now.is_among(id, place)) continue;
+    const WorkerFacts& neighbour = now.seen.workers[id];
+    const auto habit = now.before.habits.find(now.seen.ops[neighbour.last().op]);
+    if (habit != now.before.habits.end() &&
+        now.seen.running_for(neighbour) > std::max(kSliceLength, 2 * habit->second.longest_run))
+      return true;
+  }
   return std::ranges::any_of(leads, [&](const Lead& lead) {
     return lead.trait == Trait::cost && lead.level >= percent(30) && lead.worker != finding.witness &&
            now.is_among(lead.worker, place);
@@ -252,11 +260,15 @@ Verdict reach_verdict(const Case& now) {
   next.tracks = follow(now, gather_findings(now, load, window, next.leads, links));
   reckon_backlogs(now, load, next);
   remember_pauses(now, window, next);
+  remember_spells(now, next);
   learn_scatter(now, load, window, next);
 
   for (const Track& track : next.tracks) {
     if (track.windows == 0 || verdict.findings.size() == 2) break;
-    if (verdict.findings.empty() || track.finding.strength >= Strength::weak) verdict.findings.push_back(track);
+    const bool borne_out = track.finding.strength >= Strength::weak;
+    // An accusation gets no benefit of the doubt from a window that could hardly have cleared it.
+    if (now.mostly_missing() && (!borne_out || track.unseen > 0)) continue;
+    if (verdict.findings.empty() || borne_out) verdict.findings.push_back(track);
   }
   verdict.unknown = too_much_missing(now);
   verdict.saturated = is_saturated(now, load);

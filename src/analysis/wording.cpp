@@ -161,8 +161,10 @@ class Writer {
     return {fmt::format("Messages from {} to {} {}", end(culprit_.worker, culprit_.host),
                         end(culprit_.to, culprit_.to_host), delays()),
             fmt::format(
-                "Check the network from {} to {}. Neither end is slow, so a restart is unlikely to help.{}",
-                hosts ? culprit_.host : located(culprit_.worker), hosts ? culprit_.to_host : located(culprit_.to),
+                "Check the network from {} to {}. {}{}", hosts ? culprit_.host : located(culprit_.worker),
+                hosts ? culprit_.to_host : located(culprit_.to),
+                finding_.fitful ? "Only a few messages are late, so check too whether the receiver pauses."
+                                : "Neither end is slow, so a restart is unlikely to help.",
                 finding_.may_be_wider ? " Queues hide the delay of other links nearby, which may be slow too." : "")};
   }
 

@@ -213,6 +213,52 @@ TEST(Recovery, OneMendedLinkClearsANetworkWhoseOthersAreIdle) {
   EXPECT_EQ(verdicts[10], "");
 }
 
+TEST(Recovery, ALinkThatMendsInsideAWindowIsNotRememberedByItsQuickMessages) {
+  Wiring job("0123456789");
+  job.add_healthy(8);
+  job.link(0, 1, [](Nanos now) {
+    return now < kRecovery + ms(200) ? Trip{now < kOnset ? kQuick : ms(90)} : Trip{8 * kQuick, false};
+  });
+  const std::vector<std::string> verdicts = job.verdicts();
+  EXPECT_EQ(verdicts[8], "0>1");
+  EXPECT_EQ(verdicts[11], "");
+}
+
+// One late wake-up, and from then on the link's messages lie in a queue.
+TEST(Recovery, AQueueDoesNotConfirmADelayThatARunOrABacklogExplains) {
+  for (const auto& [queued, run] : {std::pair(ms(35), ms(40)), {ms(100), ms(1)}}) {
+    Wiring job("0123456789", ms(200));
+    job.add_healthy(8);
+    job.link(0, 1, [queued = queued](Nanos now) {
+      return now < kOnset ? Trip{-1} : now < ms(4000) ? Trip{now < ms(3800) ? -1 : ms(12)} : Trip{queued, false};
+    });
+    for (const WorkerId from : {2, 3}) job.link(from, 1);
+    for (Nanos now = ms(10); now < kWiredWindows * kSecond; now += ms(200)) {
+      job.script.run(1, now, "digest");
+      job.script.wait(1, now + run);
+    }
+    EXPECT_THAT(job.accused(), IsEmpty()) << queued;
+  }
+}
+
+TEST(Extent, IsNotGuessedWhileMostEventsAreMissing) {
+  Wiring job("0123456789");
+  job.add_healthy(3);
+  for (WorkerId to = 1; to < 7; ++to) job.link(0, to, slowed_by(ms(60)));
+  for (const WorkerId id : {2, 3, 4, 5, 6, 7}) job.script[id].silent_from = ms(2000);
+  EXPECT_THAT(job.accused(), IsEmpty());
+}
+
+TEST(Harm, ALateMessageOrTwoInEachWindowMustPersistAndMayBeTheReceiver) {
+  Wiring job("0123456789", ms(250));
+  job.add_healthy(8);
+  job.link(0, 1, [](Nanos now) { return Trip{now >= kOnset && now % ms(500) > ms(250) ? ms(200) : kQuick}; });
+  const std::vector<std::string> verdicts = job.verdicts();
+  EXPECT_EQ(verdicts[5], "");
+  EXPECT_EQ(verdicts[6], "0>1");
+  EXPECT_THAT(reports(job.script, 7)[6]["verdict"]["advice"], testing::HasSubstr("whether the receiver pauses"));
+}
+
 TEST(Harm, MessagesThatAreHeldUpToOneMomentMayBeAStopOfTheirReceiver) {
   Wiring job("0123456789");
   job.add_healthy(8);

@@ -43,6 +43,25 @@ TEST(Stall, AnOlderMessageThatIsNotYetWantedIsNotTheLostOne) {
   for (const int window : {4, 15}) EXPECT_EQ(named(all[window]), "stalled 0>2");
 }
 
+TEST(Stall, ASenderOnAnotherChannelIsNotNextInLineWhileOneChannelIsHalfRead) {
+  Script script(4);
+  script.wait(3, 0);
+  // Worker 3 takes 0's message, and then those of 1 and 2 on another channel. That of 2 is lost, and 0 goes on a step.
+  for (Nanos step = 0; step <= ms(3000); step += ms(100)) {
+    const bool dead = step == ms(3000);
+    hand_over(script, 2, step + ms(20), 3, dead ? kLost : step + ms(50));
+    hand_over(script, 1, step + ms(10), 3, step + ms(45));
+    if (!dead) hand_over(script, 0, step + ms(5), 3, step + ms(40));
+  }
+  hand_over(script, 0, ms(3105), 3, kLost);
+  for (WorkerId id = 1; id < 4; ++id) {
+    for (Line& line : script[id].lines) {
+      if (line.kind == Kind::send || (line.kind == Kind::recv && line.peer > 0)) line.label = 1;
+    }
+  }
+  EXPECT_EQ(named(reports(script, 8)[7]), "stalled 2>3");
+}
+
 TEST(Stall, AJobMayRunDownLongAfterItsLinkDied) {
   Script script(4);
   for (WorkerId id = 0; id < 4; ++id) script.wait(id, 0);

@@ -230,6 +230,14 @@ TEST(Verdict, ADeadlockNamesItsCycle) {
   expect_verdict(reports(script, 2)[1], {{"kind", "stalled"}, {"cycle", {1, 2, 3}}});
 }
 
+TEST(Verdict, AnAccusationIsNotKeptUpWhileMostAreMissing) {
+  Script script = Lockstep{.work = [](WorkerId id) { return id == 2 ? ms(30) : ms(10); }}.play(8);
+  for (WorkerId id = 0; id < 6; ++id) script[id].silent_from = ms(6000);
+  const std::vector<Json> all = reports(script, 8);
+  expect_verdict(all[5], {{"kind", "slow_worker"}});
+  expect_verdict(all[6], {{"kind", "unknown"}});
+}
+
 TEST(Verdict, UnknownWhenMostAreMissing) {
   Script script = Lockstep().play(4);
   for (WorkerId id = 0; id < 6; ++id) script[id].silent_from = ms(1500);

@@ -29,11 +29,15 @@ struct Scatterer {
   Nanos merge = 50 * kMicrosecond;
   Nanos period = 0;                 // between requests; or 0 if there is always another
   std::set<WorkerId> compacting{};  // those that fill their waits with other work
+  std::set<WorkerId> silenced{};    // those whose events never arrive
+  bool hosts = false;               // processes are two to a host
 
   std::vector<Json> play(int windows) const {
     Script script(kShards + 1);
     std::vector<Nanos> free(kShards);
     for (WorkerId id = 0; id < kShards; ++id) script[id].names.process = "p" + std::to_string(id / 2);
+    for (WorkerId id = 0; id < kShards && hosts; ++id) script[id].names.host = "h" + std::to_string(id / 4);
+    for (const WorkerId id : silenced) script[id].silent_from = 0;
     for (Nanos now = 0; now < windows * kSecond;) {
       const Nanos asked = now;
       script.run(kHub, asked, "plan");
@@ -140,6 +144,87 @@ TEST(Skew, ASourceThatCatchesUpHasNone) {
   EXPECT_THAT(all_culprits(reports(script, 14)), testing::Not(testing::Contains("skew 0")));
 }
 
+// Each of two servers asks a store before it answers a request. The first one's store is slow for a while.
+TEST(Skew, AServerThatCatchesUpAfterASlowLinkHasNone) {
+  constexpr WorkerId kServers = 2, kClient = 2 * kServers;
+  Script script(kClient + kServers);
+  for (WorkerId id = 0; id < kServers; ++id) {
+    const WorkerId store = kServers + id, client = kClient + id;
+    Nanos now = 0;
+    for (Nanos asked = ms(1); asked < ms(16'000); asked += ms(10)) {
+      script.run(client, asked - kFlight, "ask");
+      script.wait(client, asked);
+      if (now < asked) script.wait(id, std::exchange(now, asked + kFlight));
+      script.message(client, asked, id, now);
+      script.message(id, now, store, now + kFlight);
+      script.wait(id, now);
+      script.wait(store, now);
+      const Nanos flight = id == 0 && now > ms(3000) && now < ms(10'000) ? ms(100) : kFlight;
+      script.message(store, now + 2 * kFlight, id, now + 2 * kFlight + flight);
+      script.wait(store, now + 2 * kFlight);
+      script.run(id, now += 2 * kFlight + flight, "serve", 1);
+      script.add(id, now += ms(3), Kind::output);
+    }
+  }
+  EXPECT_THAT(all_culprits(reports(script, 16)), testing::Not(testing::Contains("skew 0")));
+}
+
+TEST(Skew, AStandingOneStaysNamedThoughItIsNotGrossInEveryWindow) {
+  const auto task = [](WorkerId id, Nanos now) { return sized(id != 2 ? 100 : now < ms(4000) ? 220 : 180); };
+  EXPECT_EQ(culprits_in(Scatterer{.task = task, .merge = ms(16), .period = ms(40)}.play(12)).back(), "skew 2");
+}
+
+TEST(Skew, IsNotJudgedByTheFewWhoseEventsAreWhole) {
+  const auto task = [](WorkerId id, Nanos) { return sized(id == 2 ? 300 : 100); };
+  EXPECT_THAT(all_culprits(Scatterer{.task = task, .silenced = {0, 1, 4, 5, 6}}.play(6)), ElementsAre("unknown "));
+}
+
+TEST(SlowWorkers, SpellsThatPassByThemselvesStopBeingNamed) {
+  // A different process every ten seconds, for five. The last does not pass, and the one before it is gross.
+  const auto task = [](WorkerId id, Nanos now) {
+    const bool in_spell = id == now / ms(10'000) * 2 % kShards && now % ms(10'000) >= ms(5000);
+    if (now >= ms(50'000)) return Piecework{id == 7 ? ms(14) : ms(10)};
+    return Piecework{!in_spell ? ms(10) : now < ms(40'000) ? ms(14) : ms(30)};
+  };
+  const std::vector<std::string> culprits = culprits_in(Scatterer{.task = task}.play(75));
+  EXPECT_EQ(culprits[9], "slow_worker 0");
+  EXPECT_THAT(std::vector(culprits.begin() + 22, culprits.begin() + 45), testing::Each(""));
+  EXPECT_EQ(culprits[46], "slow_worker 0");
+  EXPECT_EQ(culprits[74], "slow_worker 7");
+}
+
+TEST(SlowWorkers, ASlownessThatIsNeverGoneNeedNotBeClearInEveryWindow) {
+  const auto task = [](WorkerId id, Nanos now) {
+    return Piecework{id != 2 ? ms(20) : now / kSecond % 2 == 0 ? ms(26) : ms(23)};
+  };
+  EXPECT_EQ(culprits_in(Scatterer{.task = task}.play(9)).back(), "slow_worker 2");
+}
+
+TEST(SlowWorkers, AnOverrunAndALateWakingOfOneSizeAreAPause) {
+  const auto stop = [](WorkerId id, Nanos now, int turn) { return id == 3 && now / ms(250) % 8 == turn ? ms(90) : 0; };
+  const Scatterer job{.task = [&](WorkerId id, Nanos now) { return Piecework{ms(80) + stop(id, now, 1)}; },
+                      .oversleep = [&](WorkerId id, Nanos now) { return stop(id, now, 5); },
+                      .period = ms(250)};
+  const std::vector<Json> all = job.play(8);
+  EXPECT_EQ(culprits_in(all).back(), "slow_worker 3");
+  EXPECT_EQ(all.back()["verdict"]["evidence"][0]["measure"], "pause_us");
+}
+
+TEST(SlowWorkers, ARunThatHangsIsNotNamedAloneWhileItsNeighboursIsOverdue) {
+  const auto task = [](WorkerId id, Nanos now) {
+    return Piecework{now < ms(4000) || id / 2 != 1 ? ms(100) : ms(1000)};
+  };
+  const auto oversleep = [](WorkerId id, Nanos now) {
+    return id == 3 && now >= ms(4000) && now < ms(4200) ? ms(400) : 0;
+  };
+  EXPECT_THAT(all_culprits(Scatterer{.task = task, .oversleep = oversleep}.play(12)), ElementsAre("slow_worker p1"));
+}
+
+TEST(SlowWorkers, AHostIsNotNamedForTheOnlyProcessOnItThatWorks) {
+  const auto task = [](WorkerId id, Nanos) { return Piecework{id < 2 ? ms(12) : id < 4 ? kMicrosecond : ms(4)}; };
+  EXPECT_EQ(culprits_in(Scatterer{.task = task, .hosts = true}.play(6)).back(), "slow_worker p0");
+}
+
 TEST(SlowWorkers, AProcessThatIsSlowFromTheStartIsNamedInTheThirdWindow) {
   const Scatterer job{.task = [](WorkerId id, Nanos) { return Piecework{id / 2 == 1 ? ms(12) : ms(4)}; }};
   EXPECT_THAT(culprits_in(job.play(3)), ElementsAre("", "", "slow_worker p1"));
@@ -230,6 +315,20 @@ TEST(SlowWorkers, OneWhoseRunIsStillGoingIsNotNamedAheadOfItsProcess) {
     return Piecework{now < ms(4900) || id / 2 != 1 ? ms(100) : id == 2 ? ms(900) : ms(1100)};
   };
   EXPECT_THAT(all_culprits(Scatterer{.task = task}.play(12)), ElementsAre("slow_worker p1"));
+}
+
+TEST(Stages, OneThatHoldsItsSourceBackIsSlowThoughItHasNoQueue) {
+  constexpr WorkerId kSource = kShards;
+  Script script(kShards + 1);
+  for (Nanos now = 0, turn = 0; now < ms(5000); now += ms(5), ++turn) {
+    const auto id = static_cast<WorkerId>(turn % kShards);
+    script.run(kSource, now, "read", 1);
+    script.message(kSource, now + ms(1), id, now + ms(5));
+    script.add(kSource, now + ms(1), Kind::wait_on, (id + 1) % kShards);
+    script.add(id, now + ms(5), Kind::output);
+    script.run(id, now + ms(5), "encode", 1);
+  }
+  EXPECT_EQ(reports(script, 4).back()["verdict"]["op"], "encode");
 }
 
 TEST(Stages, ASerialStageIsAFindingOnceItHoldsAThirdOfThePath) {

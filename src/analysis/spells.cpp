@@ -1,0 +1,39 @@
+#include "analysis/spells.hpp"
+
+#include "analysis/pauses.hpp"
+
+namespace holdup::analysis {
+namespace {
+
+constexpr int kLongestSpell = 20, kSpellFading = 512;  // windows
+// By how much it is slower than its like.
+constexpr Ratio kMildestSpell = percent(10), kWorstSpell = kOne;
+
+// Or 0 if no spell could explain it.
+Ratio depth_of(const Track& track) {
+  const Finding& finding = track.finding;
+  if (finding.culprit.kind != Culprit::Kind::slow_worker || pause_in(finding) > 0 || track.lasted > kLongestSpell)
+    return 0;
+  const Ratio depth = ratio(finding.evidence.front().value, finding.evidence.front().typical) - kOne;
+  return depth > 0 && depth < kWorstSpell ? depth : 0;
+}
+
+}  // namespace
+
+bool may_pass(const Case& now, const Track& track) {
+  const Ratio depth = depth_of(track);
+  return depth > 0 && depth <= times(common_to_others(now, now.before.spells, track.finding.witness), percent(175));
+}
+
+void remember_spells(const Case& now, History& next) {
+  std::vector<Ratio> depths(now.members.size());
+  for (const auto& [worker, depth] : now.before.spells) depths.at(worker) = depth - depth / kSpellFading;
+  for (const Track& track : next.tracks) {
+    const bool passed = track.count(1, Strength::fading) == 0 && track.count(2, Strength::fading) == 1;
+    if (passed && track.count(track.strengths.size(), Strength::weak) >= 2 && depth_of(track) > 0)
+      depths.at(track.finding.witness) = std::max(depths.at(track.finding.witness), depth_of(track));
+  }
+  next.spells = worst_by_process(now, depths, kMildestSpell);
+}
+
+}  // namespace holdup::analysis
