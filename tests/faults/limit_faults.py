@@ -116,9 +116,8 @@ def more_finished_jobs_than_are_remembered(bed: Bed) -> None:
         assert generations(name) == expected, f"{name} has generations {generations(name)}"
 
 
-@scenario(PROMPT, Setup(hosts=True), alone=True)
-def more_connections_than_files(bed: Bed) -> None:
-    """With 256 files a peer takes 172 connections from jobs. The rest are told so, and the peers keep their own."""
+def crowd_out(bed: Bed) -> list[holdup.Job]:
+    """With 256 files a peer takes 172 connections from jobs. The rest are told so."""
     for number in FOUNDERS:
         bed.peers[number].argv[:0] = ["prlimit", "--nofile=256"]
         bed.start(number)
@@ -126,6 +125,13 @@ def more_connections_than_files(bed: Bed) -> None:
     bed.go_on(2)
     handles = [one_event(bed, "crowd", worker, 200) for worker in range(200)]
     wait_for(lambda: any("connections" in handle.problem() for handle in handles), "a job to be told of the limit")
+    return handles
+
+
+@scenario(PROMPT, Setup(hosts=True), alone=True)
+def more_connections_than_files(bed: Bed) -> None:
+    """The peers keep their own."""
+    handles = crowd_out(bed)
     bed.go_on(2)
     with ThreadPoolExecutor(len(handles)) as pool:
         closed = list(pool.map(holdup.Job.close, handles))
@@ -136,7 +142,17 @@ def more_connections_than_files(bed: Bed) -> None:
 
 @scenario(PROMPT, alone=True)
 def more_connections_than_files_without_credentials(bed: Bed) -> None:
-    more_connections_than_files(bed)
+    """Peers and jobs then greet alike. A peer that restarts must still find a place at the others."""
+    crowd = crowd_out(bed)
+    try:
+        bed.kill(0)
+        time.sleep(2)  # for the crowd to take the places that it left
+        bed.start(0)
+        bed.wait_ready()
+        bed.go_on(2)
+    finally:
+        with ThreadPoolExecutor(len(crowd)) as pool:
+            list(pool.map(holdup.Job.close, crowd))
 
 
 def uneven_processes(bed: Bed) -> None:
