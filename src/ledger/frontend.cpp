@@ -10,7 +10,6 @@ namespace {
 constexpr Nanos kConfirmEvery = 200 * kMillisecond;
 constexpr Nanos kRetryAfter = 20 * kMillisecond;
 constexpr Nanos kConfirmTimeout = 2 * kSecond;
-constexpr Nanos kSlow = 100 * kMillisecond;
 constexpr Nanos kFresh = 600 * kMillisecond;
 constexpr Nanos kWorthTrying = 3 * kSecond;
 constexpr Nanos kCallTimeout = 800 * kMillisecond;
@@ -50,8 +49,6 @@ bool Frontend::confirmed_within(Nanos time) const { return confirmed_at_ && loop
 
 bool Frontend::in_quorum() const { return confirmed_within(kFresh); }
 
-bool Frontend::sluggish() const { return slow_confirmations_.count() >= slow_confirmations_.size() / 2; }
-
 void Frontend::require_current() const {
   if (!current_at_ || loop_.now() - *current_at_ >= kFresh) throw Error("this peer's ledger member is not current");
 }
@@ -68,10 +65,9 @@ wire::Task<> Frontend::keep_confirming() {
       head_ = co_await etcd_.run(kConfirmTimeout, std::mem_fn(&EtcdClient::head));
       confirmed_at_ = loop_.now();
       if (loop_.now() - began < kFresh / 2) promptly_confirmed_at_ = loop_.now();
-      slow_confirmations_ <<= 1;
-      slow_confirmations_[0] = loop_.now() - began > kSlow;
+      pace_.add(loop_.now() - began);
       if (head_.term != term) {
-        slow_confirmations_.reset();
+        pace_.new_term();
         abandon_commits();
       }
       const bool current = co_await reach(head_.revision);

@@ -1,8 +1,7 @@
 #pragma once
 
-#include <bitset>
-
 #include "ledger/etcd_threads.hpp"
+#include "ledger/pace.hpp"
 #include "ledger/protocol.hpp"
 
 namespace holdup::ledger {
@@ -25,8 +24,7 @@ class Frontend {
   // Whether it has read the member's contents. It can tell only of the changes since then.
   bool has_loaded() const { return history_.revision() != 0; }
   Nanos promptly_confirmed_at() const { return promptly_confirmed_at_; }
-  // Whether many of the latest confirmations were slow.
-  bool sluggish() const;
+  const Pace& pace() const { return pace_; }
 
   wire::Task<Commit::Reply> serve(Commit request);
   wire::Task<ReadChanges::Reply> serve(ReadChanges request);
@@ -51,7 +49,7 @@ class Frontend {
   History history_{{}};
   EtcdClient::Head head_;
   std::optional<Nanos> confirmed_at_, current_at_;  // the second only if the history then reached the head
-  std::bitset<8> slow_confirmations_;
+  Pace pace_;
   std::string last_refusal_;
   std::vector<wire::Promise<bool>> readers_;
   std::map<std::uint64_t, wire::Promise<bool>> commits_;  // in progress

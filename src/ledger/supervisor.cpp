@@ -184,7 +184,8 @@ wire::Task<> Supervisor::tend() {
 
 // A leader on a slow disk holds up every commit, yet keeps its place as long as its heartbeats get out.
 wire::Task<> Supervisor::hand_over_if_sluggish() {
-  if (!leader_ || !frontend_.sluggish() || loop_.now() < next_handover_at_) co_return;
+  const Pace& pace = frontend_.pace();
+  if (!leader_ || !pace.sluggish() || pace.inherited() || loop_.now() < next_handover_at_) co_return;
   std::vector<wire::Address> heirs = fellow_voters();
   std::erase_if(heirs, [this](const wire::Address& member) { return links_.lags(member); });
   const Gossip::Sighting sighting = co_await gossip_.probe(heirs);
@@ -201,7 +202,8 @@ wire::Task<> Supervisor::step_aside_when_unfit() {
   for (;;) {
     const Nanos slept_at = loop_.now();
     co_await wire::sleep(loop_, kStep);
-    if (!leader_ || loop_.now() - slept_at > kStuckAfter / 2) watching_since = loop_.now();
+    const bool excused = frontend_.pace().inherited() || loop_.now() - slept_at > kStuckAfter / 2;
+    if (!leader_ || excused) watching_since = loop_.now();
     const bool stuck = loop_.now() - std::max(watching_since, frontend_.promptly_confirmed_at()) >= kStuckAfter;
     const std::optional<wire::Address> heir = links_.better_connected();
     if (!stuck && (!heir || loop_.now() < next_handover_at_)) continue;
