@@ -11,6 +11,7 @@ constexpr Nanos kPingTimeout = 2 * kSecond;
 constexpr Nanos kOverdueAfter = 250 * kMillisecond;
 constexpr Nanos kNearTrip = 40 * kMillisecond;
 constexpr int kFarFactor = 4;
+constexpr Nanos kHeldUpTrip = 100 * kMillisecond;
 // A CPU quota stops a process for most of every 100 ms. Pings can fall into step with that and miss it; a timer cannot.
 constexpr Nanos kStallProbe = 20 * kMillisecond;
 constexpr Nanos kStallMemory = 400 * kMillisecond;
@@ -72,6 +73,8 @@ wire::Task<> Roll::watch(wire::Address peer) {
       const Nanos trip = loop_.now() - sent;
       neighbour.trip = std::min(trip, std::exchange(neighbour.last_trip, trip));
       neighbour.longest_trip = std::max(std::min(trip, kPingTimeout / kFarFactor), neighbour.longest_trip * 7 / 8);
+      neighbour.held_up <<= 1;
+      neighbour.held_up[0] = trip > kHeldUpTrip;
       neighbour.clock.add(sent, loop_.now(), reply->wall);
     }
     co_await wire::sleep(loop_, std::max(kLeastInterval, kIntervalPerPeer * std::ssize(neighbours_)));
@@ -146,6 +149,16 @@ bool Roll::far(const wire::Address& peer) const {
   return kFarFactor * lower_median(trips) < trip;
 }
 
+// Most pings over a lossy link are quick, but a piece of work takes dozens of calls.
+bool Roll::lossy(const wire::Address& peer) const {
+  if (peer == self_ || neighbours_.at(peer).held_up.count() < 2) return false;
+  std::vector<std::size_t> counts;
+  for (const auto& [other, neighbour] : neighbours_) {
+    if (neighbour.health) counts.push_back(neighbour.held_up.count());
+  }
+  return lower_median(counts) == 0;
+}
+
 bool Roll::starved(const wire::Address& peer) const {
   const double stalled = health(peer)->stalled;
   if (stalled <= kStarvedAbove) return false;
@@ -156,7 +169,9 @@ bool Roll::starved(const wire::Address& peer) const {
   return !others.empty() && kStarvedFactor * lower_median(others) < stalled;
 }
 
-bool Roll::near(const wire::Address& peer) const { return responsive(peer) && !far(peer) && !starved(peer); }
+bool Roll::near(const wire::Address& peer) const {
+  return responsive(peer) && !far(peer) && !lossy(peer) && !starved(peer);
+}
 
 std::vector<wire::Address> Roll::responsive_peers() const {
   std::vector<wire::Address> result;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bitset>
 #include <map>
 #include <optional>
 #include <vector>
@@ -34,7 +35,7 @@ class Roll {
   Nanos overdue_after() const;
   // Whether it is live and has no ping overdue, so that an answer is worth waiting for.
   bool responsive(const wire::Address& peer) const;
-  // Whether it is responsive, and neither much farther away nor much shorter of CPU than most, so that work can go to
+  // Whether it is responsive, and not much farther away, shorter of CPU or lossier than most, so that work can go to
   // it. This peer may find that it is not.
   bool near(const wire::Address& peer) const;
   // Whether it is near, and its disk keeps up.
@@ -50,6 +51,7 @@ class Roll {
     std::optional<Nanos> ping_sent;  // while one is unanswered
     Nanos last_trip = 0, trip = 0;   // the latter is the shorter of the last two
     Nanos longest_trip = 0;          // lately
+    std::bitset<12> held_up;         // which of the latest pings took as long as a lost packet does
     wire::OffsetEstimator clock;
   };
 
@@ -58,6 +60,7 @@ class Roll {
   wire::Task<Ping::Reply> answer();
   wire::Task<> measure_stalls();
   bool far(const wire::Address& peer) const;
+  bool lossy(const wire::Address& peer) const;
   bool starved(const wire::Address& peer) const;
   std::optional<wire::OffsetEstimator::Estimate> offset_from_own_clock(const wire::Address& peer) const;
 

@@ -72,6 +72,25 @@ TEST_F(RollTest, OnePauseIsNotStarvation) {
   EXPECT_EQ(find_near("a"), 3);
 }
 
+TEST_F(RollTest, APeerWhosePingsAreOftenHeldUpIsPassedOverUnlessAllAre) {
+  const auto hold_up_twice = [&](std::initializer_list<const char*> others) {
+    for (int time = 0; time < 2; ++time) {
+      for (const char* other : others) fabric.cut("a", other);
+      world.run_for(350 * kMillisecond);
+      for (const char* other : others) fabric.mend("a", other);
+      world.run_for(450 * kMillisecond);  // quick pings follow
+    }
+  };
+  const cluster::Roll& roll = peers[0].context.roll;
+  hold_up_twice({"b"});
+  EXPECT_FALSE(roll.near("b"));
+  EXPECT_TRUE(roll.near("c"));
+  world.run_for(3 * kSecond);
+  EXPECT_TRUE(roll.near("b"));
+  hold_up_twice({"b", "c"});
+  EXPECT_TRUE(roll.near("b") && roll.near("c"));
+}
+
 TEST_F(RollTest, PingsMayTakeLongerOnlyIfAllDo) {
   fabric.extra_delay["a"] = 150 * kMillisecond;
   world.run_for(3 * kSecond);
