@@ -23,6 +23,36 @@ Nanos move_slowest(std::vector<LinkDelays>& from, std::vector<LinkDelays>& to, N
   return enough ? to.back().*measure : -1;
 }
 
+// This is rough_log, read off a float's exponent and first digits. A cleared bit below those stops any rounding.
+std::uint32_t rough_log_of(Offset delay) {
+  const Offset bits = delay < 16 ? 16 : delay;
+  const auto real = static_cast<float>(static_cast<std::int32_t>(bits & ~(bits >> 8U)));
+  return (std::bit_cast<std::uint32_t>(real) >> 19U) - 16 * (127 + 3);
+}
+
+// What LinkDelays::add would make of them, in a form that the compiler makes vectors of.
+LinkDelays sum_up(WorkerId from, std::span<const Match> matches) {
+  std::int64_t woken_sum = 0, woken_logs = 0, logs = 0;
+  std::uint32_t woken = 0;
+  Offset waited_sum = 0;  // the waits do not overlap
+  Offset least = UINT32_MAX, woken_most = 0, queued_most = 0, waited_most = 0;
+  for (const Match& match : matches) {
+    const Offset delay = match.delay, if_waking = -match.waking, waited = std::min(delay, Offset{match.wait});
+    woken += match.waking;
+    woken_sum += delay & if_waking;
+    waited_sum += waited;
+    logs += rough_log_of(delay);
+    woken_logs += rough_log_of(delay) & if_waking;
+    least = std::min(least, delay);
+    woken_most = std::max(woken_most, delay & if_waking);
+    queued_most = std::max(queued_most, delay & ~if_waking);
+    waited_most = std::max(waited_most, waited);
+  }
+  return {from,      matches.front().to, woken,      std::ssize(matches) - woken,
+          woken_sum, woken_most,         woken_logs, logs - woken_logs,
+          least,     queued_most,        waited_sum, waited_most};
+}
+
 }  // namespace
 
 std::vector<LinkDelays> LinkChoice::choose() {
@@ -69,11 +99,7 @@ void LinkChoice::offer(WorkerId from, std::span<const Match> matches) {
 }
 
 void LinkChoice::keep(WorkerId from, std::span<const Match> matches) {
-  candidates_.push_back(segment::with_best_instructions([=] {
-    LinkDelays link{from, matches.front().to};
-    for (const Match& match : matches) link.add(match.delay, match.waking != 0, match.wait);
-    return link;
-  }));
+  candidates_.push_back(segment::with_best_instructions([=] { return sum_up(from, matches); }));
   if (candidates_.size() < prune_at_) return;
   candidates_ = choose();
   prune_at_ = 2 * candidates_.size();

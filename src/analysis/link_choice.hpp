@@ -6,16 +6,15 @@
 #include <vector>
 
 #include "analysis/messages.hpp"
-#include "base/limits.hpp"
 
 namespace holdup::analysis {
 
 // A receive whose send is in the slice.
 struct Match {
   Offset delay = 0, wait = 0;  // there is no wait unless it is waking
-  std::uint16_t to = 0, waking = 0;
+  WorkerId to = 0;
+  std::uint32_t waking = 0;
 };
-static_assert(kMaxWorkers <= UINT16_MAX);
 
 class LinkChoice {
  public:

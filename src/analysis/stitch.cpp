@@ -6,6 +6,7 @@
 #include <unordered_map>
 
 #include "analysis/link_choice.hpp"
+#include "base/limits.hpp"
 #include "segment/vectors.hpp"
 
 namespace holdup::analysis {
@@ -16,7 +17,7 @@ constexpr std::size_t kMaxEdges = 256;
 // Edges between operators are counted from at most this many receives.
 constexpr std::size_t kEdgeSample = 16384;
 // With fewer, most of the time goes to wrong guesses at where a chain ends.
-constexpr std::size_t kChainsPerSend = 4;
+constexpr std::size_t kChainsPerSend = 8;
 
 // Keeps the arrivals whose hashes are lowest: a sample that favours no link and no order.
 class Sample {
@@ -180,8 +181,7 @@ class Stitcher {
       const Offset delay = receive.offset - std::min(Offset{receive.offset}, sends.offset(send));
       if (delay > late_delays_[bucket_of(receive)]) [[unlikely]]
         note_late(from, receive, delay);
-      *end++ = {delay, receive.note.wait(), static_cast<std::uint16_t>(receive.to),
-                static_cast<std::uint16_t>(receive.note.waking())};
+      *end++ = {delay, receive.note.wait(), receive.to, receive.note.waking()};
       if (--until_edge > 0) [[likely]]
         continue;
       until_edge = edge_stride_;
