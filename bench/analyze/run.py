@@ -2,6 +2,7 @@
 """Times `holdup analyze` on a recording of the virtual synthetic job, as JSON Lines and as a bundle."""
 
 import argparse
+import collections
 import json
 import os
 import subprocess
@@ -29,8 +30,8 @@ def record(directory: Path, workers: int, seconds: int) -> None:
         subprocess.run(["grep", "-vF", '"holdup":'], stdin=export.stdout, stdout=plain, check=True)
 
 
-def measure(path: Path, threads: int) -> bytes:
-    """Prints one run's figures, checks its verdict, and returns its reports."""
+def measure(path: Path, threads: int) -> tuple[bytes, float]:
+    """Prints one run's figures, checks its verdict, and returns its reports and its millions of events a second."""
     start = time.monotonic()
     command = [str(BINARY), "analyze", str(path), "--json", "--threads", str(threads)]
     with subprocess.Popen(command, stdout=subprocess.PIPE) as analyze:
@@ -40,12 +41,12 @@ def measure(path: Path, threads: int) -> bytes:
     seconds = time.monotonic() - start
     reports = [json.loads(line) for line in output.splitlines()]
     assert status == 0 and reports[-2]["verdict"].get("worker") == STRAGGLER, reports[-2]["verdict"]
-    events = sum(report["events"] for report in reports)
+    millions = sum(report["events"] for report in reports) / 1e6
     print(
-        f"{path.name:13} {threads:2} threads: {events / 1e6:.1f}M events in {seconds:.2f} s, "
-        f"{events / seconds / 1e6:6.1f}M events/s, {usage.ru_maxrss // 1024} MiB"
+        f"{path.name:13} {threads:2} threads: {millions:.1f}M events in {seconds:.3f} s "
+        f"({usage.ru_utime:.2f} user, {usage.ru_stime:.2f} kernel), {usage.ru_maxrss // 1024} MiB"
     )
-    return output
+    return output, millions / seconds
 
 
 def main() -> None:
@@ -59,9 +60,16 @@ def main() -> None:
         directory = options.keep or Path(scratch)
         if not (directory / "trace.jsonl").exists():
             record(directory, options.workers, options.seconds)
+        rates = collections.defaultdict(list)
         for name in ("trace.jsonl", "trace.bundle"):
-            outputs = {measure(directory / name, threads) for _ in range(3) for threads in (1, options.threads)}
+            outputs = set()
+            for threads in 3 * [1, options.threads]:
+                output, rate = measure(directory / name, threads)
+                outputs.add(output)
+                rates[name, threads].append(f"{rate:.1f}")
             assert len(outputs) == 1, "the reports depend on the number of threads"
+    for (name, threads), figures in rates.items():
+        print(f"{name:13} {threads:2} threads: {', '.join(figures)}M events/s")
 
 
 if __name__ == "__main__":

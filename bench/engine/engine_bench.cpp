@@ -122,6 +122,7 @@ int bench(int argc, char** argv) {
   }
   fmt::print("seed {}: {:.1f}M events a second\n", scenario.seed, events / kWindows / 1e6);
   bool right = true;
+  std::vector<double> costs;
   for (int repeat = 0; repeat < repeats; ++repeat) {
     const Run run = analyse(recording, settings.workers, window_at(scenario.start));
     fmt::print("{:5.1f} ns an event:", run.total_ns() / events);
@@ -130,8 +131,12 @@ int bench(int argc, char** argv) {
     fmt::print(" {:.1f} bytes; {} {}, digest {:08x}\n", static_cast<double>(run.peak_bytes) * kWindows / events,
                run.verdict.value("kind", ""), run.verdict.value("worker", -1),
                static_cast<std::uint32_t>(hash(run.reports)));
+    costs.push_back(run.total_ns() / events);
     right &= run.verdict.value("worker", -1) == kStraggler;
   }
+  std::ranges::sort(costs);
+  fmt::print("median {:.1f} ns an event, from {:.1f} to {:.1f}\n", costs[costs.size() / 2], costs.front(),
+             costs.back());
   return right ? 0 : 1;
 }
 

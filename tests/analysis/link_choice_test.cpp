@@ -4,6 +4,8 @@
 
 #include <random>
 
+#include "segment/vectors.hpp"
+
 namespace holdup::analysis {
 namespace {
 
@@ -45,6 +47,28 @@ TEST(LinkChoice, DroppingLinksEarlyDoesNotChangeIt) {
     expected.link_limit = scale(UINT32_MAX, 2048, std::ssize(all));
     std::ranges::copy(choose_from_all(all, expected.link_limit), std::back_inserter(expected.links));
     EXPECT_TRUE(pack(survey) == pack(expected)) << longest;
+  }
+}
+
+TEST(LinkChoice, SumsUpALongLinkAsAddingItsDelaysDoes) {
+  std::vector<Match> matches;
+  Survey expected{.link_limit = UINT32_MAX};
+  LinkDelays& link = expected.links.emplace_back();
+  for (Offset power = 1; power < kSliceEnd; power *= 2) {
+    for (const Offset delay : {power - 1, power, power + power / 16 - 1}) {
+      for (const bool waking : {false, true}) {
+        matches.push_back({delay, waking ? 1000U : 0U, 0, waking});
+        link.add(delay, waking, matches.back().wait);
+      }
+    }
+  }
+  for (const segment::Vectors vectors : segment::kEveryVectors) {
+    segment::allow_vectors(vectors);
+    LinkChoice choice;
+    choice.offer(0, matches);
+    Survey survey;
+    choice.finish(survey);
+    EXPECT_TRUE(pack(survey) == pack(expected));
   }
 }
 
