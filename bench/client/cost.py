@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
 """What the client library costs a process whose threads each record 150,000 events a second to a real cluster.
 
-`shipper` gives the CPU time of its thread for each event, with and without TLS. `job` gives the throughput that a
-CPU-bound job loses, against the same job with the library off. Every sample is a fresh process, the kinds alternate,
-and the cluster has cores of its own. Every event must be acknowledged and appear in a report.
+`shipper` gives the CPU time of its thread for each event, with and without TLS, beside that of a thread that only
+sends as many bytes. `job` gives the throughput that a CPU-bound job loses, against the same job with the library off.
+Every sample is a fresh process, the kinds alternate, and the cluster has cores of its own. Every event must be
+acknowledged and appear in a report.
 """
 
 import argparse
@@ -71,19 +72,25 @@ class Bench:
             self.recorded |= {job: result["events"] for job, result in results.items()}
         return list(results.values())
 
+    def floor(self, link: str, workers: int) -> float:
+        """What a bare sender costs on the shipper's core, with its receivers on the cluster's."""
+        arguments = [BINARY.parent / "bare_sender", link, workers, self.options.seconds, *os.sched_getaffinity(0)]
+        command = ["taskset", "-c", *map(str, [*self.copies[0].spare, *arguments])]
+        return float(json.loads(subprocess.check_output(command))["shipping_ns"])
+
     def shipper(self) -> None:
-        for tls in (False, True):
+        for link in ("tcp", "tls"):
             samples: dict[int, list[Json]] = {workers: [] for workers in self.options.workers}
-            with self.cluster(tls) as cluster:
+            floors: dict[int, list[float]] = {workers: [] for workers in self.options.workers}
+            with self.cluster(link == "tls") as cluster:
                 for _ in range(self.options.rounds or 3):
                     for workers, results in samples.items():
                         results += self.sample(cluster, workers, 0, own_core=True)
+                        floors[workers].append(self.floor(link, workers))
             for workers, results in samples.items():
                 shipping, recording = (spread([r[name] for r in results]) for name in ("shipping_ns", "recording_ns"))
-                link = "TLS" if tls else "TCP"
-                print(
-                    f"{link}, {workers:2} workers: ns an event: shipper {shipping}, recording {recording}", flush=True
-                )
+                costs = f"shipper {shipping}, a bare sender {spread(floors[workers])}, recording {recording}"
+                print(f"{link.upper()}, {workers:2} workers: ns an event: {costs}", flush=True)
 
     def job(self) -> None:
         threads, steps = self.options.threads, 100
@@ -98,16 +105,19 @@ class Bench:
                 ("shipper on the job's cores", cluster, False),
             ]
             rates: dict[str, list[float]] = {name: [] for name, _, _ in kinds}
+            shipping: dict[str, list[float]] = {name: [] for name in rates}
             for number in range(self.options.rounds or 20):
                 for name, target, own_core in (kinds * 2)[number % len(kinds) :][: len(kinds)]:
                     results = self.sample(target, threads, steps, own_core)
                     rates[name].append(statistics.mean(result["events_per_s"] for result in results))
+                    shipping[name] += [result["shipping_ns"] for result in results]
         off = rates.pop("off")
         print(f"{threads} threads, off: {spread([rate / 1000 for rate in off])} thousand events/s each")
         for name, samples in rates.items():
             losses = [100 * (1 - rate / paired) for rate, paired in zip(samples, off)]
             error = statistics.stdev(losses) / len(losses) ** 0.5
-            print(f"{name}: lost {statistics.mean(losses):.2f}% +- {error:.2f}; rounds {spread(losses, 2)}", flush=True)
+            lost = f"lost {statistics.mean(losses):.2f}% +- {error:.2f}; rounds {spread(losses, 2)}"
+            print(f"{name}: {lost}; shipper {spread(shipping[name])} ns an event", flush=True)
 
 
 def wait_until_reported(cluster: Cluster, job: str, events: int) -> None:
