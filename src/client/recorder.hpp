@@ -11,7 +11,7 @@
 
 namespace holdup::client {
 
-// The default rings. Either takes a burst of 2M events a second: the usual one for a beat, and the roomy one for a
+// The default rings. Either takes a burst of over 2M events a second: the usual one for a beat, and the roomy one for a
 // slice.
 inline constexpr std::uint32_t kUsualRingEvents = 1U << 16U, kRoomyRingEvents = 1U << 18U;
 

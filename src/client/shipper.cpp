@@ -5,6 +5,8 @@ namespace {
 
 constexpr Nanos kPressedRoundEvery = kMillisecond;
 constexpr double kPressedFill = 1.0 / 8;
+constexpr std::int64_t kBurstEventsPerSecond = 2'500'000;  // that may begin while the shipper sleeps through beats
+constexpr Nanos kWaryFor = 600 * kSecond;
 constexpr Nanos kLongestTurn = kMillisecond;  // then the network gets the thread
 constexpr Nanos kFirstContactWait = 300 * kMillisecond;
 constexpr Nanos kMaxPacedLead = 3600 * kSecond;
@@ -69,6 +71,7 @@ void Shipper::begin_round() {
   }
   const Nanos elapsed = now - std::exchange(round_at_, now);
   pressed_ = fill > kPressedFill;
+  if (pressed_) wary_until_ = now + kWaryFor;
   safe_pause_ = fill > 0 ? static_cast<Nanos>(elapsed * kPressedFill / fill) : kLongestSleep;
 
   // The first events wait in the rings for a moment, so that they too are stamped in cluster time.
@@ -186,18 +189,22 @@ void Shipper::end_round() {
   next_round_.ring_within(std::max(pause(), kPressedRoundEvery));
 }
 
-bool Shipper::may_sleep_until_cut() const {
-  const auto roomy = [](const Timeline& timeline) { return timeline.worker().roomy; };
-  return options_.paced_from == 0 && !arriving_ && !courier_.correcting_clock() && relays_.empty() &&
-         std::ranges::all_of(timelines_, roomy);
+bool Shipper::may_sleep(Nanos length) const {
+  const auto lasts =
+      [burst = static_cast<std::size_t>(length * kBurstEventsPerSecond / kSecond)](const Timeline& timeline) {
+        const Worker& worker = timeline.worker();
+        return worker.roomy && worker.ring.waiting() + burst <= worker.ring.capacity();
+      };
+  return length <= safe_pause_ && round_at_ >= wary_until_ && !arriving_ && !courier_.correcting_clock() &&
+         relays_.empty() && std::ranges::all_of(timelines_, lasts);
 }
 
 Nanos Shipper::pause() const {
   if (pressed_ || on_finished_) return 0;
-  if (may_sleep_until_cut()) {
+  if (options_.paced_from == 0) {
     const Nanos cut_due = round_at_ + until_cut(round_at_ + stamping_.offset);
     const Nanos rest = until_beat(loop_, std::max<Nanos>(cut_due - roster_.clock().now(), 0));
-    if (rest <= safe_pause_) return rest;
+    if (may_sleep(rest)) return rest;
   }
   return std::min(safe_pause_, until_beat(loop_));
 }

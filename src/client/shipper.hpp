@@ -36,7 +36,7 @@ class Shipper {
   void collect_relay_losses(Timeline& timeline);
   void drain_workers();
   void end_round();
-  bool may_sleep_until_cut() const;
+  bool may_sleep(Nanos length) const;
   Nanos pause() const;
 
   wire::Loop& loop_;
@@ -58,6 +58,7 @@ class Shipper {
   Nanos complete_to_ = 0;
   Nanos round_at_ = 0;
   Nanos safe_pause_ = 0;   // in which no ring gets pressed, at the last round's pace
+  Nanos wary_until_ = 0;   // a ring was pressed, and its next burst may be greater
   bool pressed_ = false;   // some ring is filling quickly
   bool arriving_ = false;  // since the round began
   bool finishing_ = false;

@@ -23,6 +23,7 @@ class WatchedLoop final : public wire::Loop {
   void post(Callback callback) override { real_.post(std::move(callback)); }
   void after(Nanos delay, Callback callback) override {
     timers.push_back({wall(), delay});
+    if (on_timer) on_timer(delay);
     real_.after(delay, std::move(callback));
   }
   void offload(wire::Lane lane, StreamId stream, Callback work, Callback done) override {
@@ -30,6 +31,7 @@ class WatchedLoop final : public wire::Loop {
   }
 
   std::vector<Timer> timers;
+  std::function<void(Nanos delay)> on_timer;
 
  private:
   wire::Loop& real_;
@@ -101,13 +103,17 @@ class Sleeping : public LocalPeers {
     runtime.loop().post(check);
     runtime.run();
   }
+  static void record(Worker& worker, Nanos time, std::size_t events) {
+    for (; events > 0; --events) worker.record({.time = time, .kind = segment::Kind::output});
+  }
   bool asleep() const {
     return std::ranges::any_of(loop.timers,
                                [&](const auto& timer) { return timer.set_at + timer.delay > loop.wall() + 2 * kBeat; });
   }
+  Nanos longest_timer() const { return std::ranges::max(loop.timers, {}, &WatchedLoop::Timer::delay).delay; }
   void expect_every_beat(Roster& roster) {
     run(roster, [&](Shipper&) { return loop.timers.size() > 100; });
-    EXPECT_LE(std::ranges::max(loop.timers, {}, &WatchedLoop::Timer::delay).delay, kBeat);
+    EXPECT_LE(longest_timer(), kBeat);
   }
 
   wire::Runtime runtime{std::nullopt};
@@ -144,6 +150,41 @@ TEST_F(Sleeping, EndsForClosing) {
     return true;
   });
   EXPECT_EQ(loop.timers.back().delay, 0);
+}
+
+TEST_F(Sleeping, IsNoLongerThanTheRoomLeftInARingLastsABurst) {
+  Roster roster(8, 0);
+  Worker& worker = *roster.open_worker(0, {});
+  int sleeps = 0;
+  loop.on_timer = [&](Nanos delay) {
+    if (delay <= kBeat) return;
+    ++sleeps;
+    EXPECT_GE(worker.ring.capacity() - worker.ring.waiting(), 2'500'000 * delay / kSecond);
+  };
+  // So many in a slice is a pace that allows sleep, but they all come at its start, and are still there after the cut.
+  SliceId filled = 0;
+  run(roster, [&](Shipper&) {
+    const Nanos now = roster.clock().now();
+    const SliceId slice = slice_at(now + kOffset);
+    if (sleeps > 0 && slice >= filled + 2) {
+      record(worker, now, kRoomyRingEvents / 10);
+      filled = slice;
+    }
+    return sleeps > 5;
+  });
+}
+
+TEST_F(Sleeping, IsNotForAWorkerThatHasBurst) {
+  Roster roster(8, 0);
+  Worker& worker = *roster.open_worker(0, {});
+  run(roster, [&](Shipper&) {
+    if (worker.ring.head() > 0) return loop.timers.size() > 100;
+    if (!asleep()) return false;
+    record(worker, roster.clock().now(), kRoomyRingEvents / 4);
+    loop.timers.clear();
+    return false;
+  });
+  EXPECT_LE(longest_timer(), kBeat);
 }
 
 TEST_F(Sleeping, IsNotForAWorkerWithTheUsualRing) {
