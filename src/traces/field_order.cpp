@@ -16,9 +16,9 @@ namespace holdup::traces {
 namespace {
 
 using Bits = std::uint64_t;  // one for each byte of a block
-constexpr std::size_t kBlockBytes = 64, kMostFields = 64, kUsualFieldBytes = 32;
+constexpr std::size_t kMarkedBytes = 64, kMostFields = 64, kUsualFieldBytes = 32;
 constexpr std::uint32_t kScatter = 0xC2B2AE35U;  // gives each key of an event its own place
-static_assert(kParserPadding >= kBlockBytes);
+static_assert(kParserPadding >= kMarkedBytes);
 
 struct Marks {
   Bits commas = 0, quotes = 0;
@@ -38,7 +38,7 @@ Marks marks_at(const char* at) {
 #endif
   };
   Marks marks;
-  for (std::size_t first = 0; first < kBlockBytes; first += sizeof(Bytes)) {
+  for (std::size_t first = 0; first < kMarkedBytes; first += sizeof(Bytes)) {
     Bytes bytes;
     std::memcpy(&bytes, at + first, sizeof bytes);
     marks.commas |= bits(bytes == ',') << first;
@@ -51,15 +51,15 @@ Marks marks_at(const char* at) {
 
 // Lists the opening brace at `at`, the commas that follow, and the closing brace. Returns the number of fields, or 0
 // unless the object is flat and has no escapes.
-std::size_t find_fields(const char* at, std::array<const char*, kMostFields + kBlockBytes>& bounds) {
+std::size_t find_fields(const char* at, std::array<const char*, kMostFields + kMarkedBytes>& bounds) {
   bounds[0] = at++;
   Bits in_string = 0;
-  for (std::size_t count = 1; count <= kMostFields; at += kBlockBytes) {
+  for (std::size_t count = 1; count <= kMostFields; at += kMarkedBytes) {
     const Marks marks = marks_at(at);
     Bits quoted = marks.quotes;
-    for (unsigned shift = 1; shift < kBlockBytes; shift *= 2) quoted ^= quoted << shift;
+    for (unsigned shift = 1; shift < kMarkedBytes; shift *= 2) quoted ^= quoted << shift;
     quoted ^= in_string;
-    in_string = -(quoted >> (kBlockBytes - 1));
+    in_string = -(quoted >> (kMarkedBytes - 1));
     const Bits stops = (marks.brackets & ~quoted) | marks.breaks;
     Bits commas = marks.commas & ~quoted & (stops ^ (stops - 1));
     const std::size_t end = count + std::popcount(commas);
@@ -76,7 +76,7 @@ std::size_t find_fields(const char* at, std::array<const char*, kMostFields + kB
 
 // Copies the object at `at` up to its closing brace, and moves both to there. Or it does nothing.
 void order_object(const char*& at, char*& out) {
-  std::array<const char*, kMostFields + kBlockBytes> bounds;
+  std::array<const char*, kMostFields + kMarkedBytes> bounds;
   const std::size_t count = find_fields(at, bounds);
   struct Field {
     const char *first, *end;
