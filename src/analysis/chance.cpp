@@ -135,6 +135,14 @@ Ratio certainty(const std::vector<Lead>& leads, const Contrast& c, const Group& 
   return ratio(odds, enough(c.stage->instances.size()) * (group.size() > 1 && c.instances > 1 ? 2 : 1));
 }
 
+bool leads_alone(const std::vector<Lead>& leads, const Contrast& c, const Group& group) {
+  const auto rivals = std::ranges::count_if(leads, [&](const Lead& lead) {
+    return lead.op == c.op && lead.trait == Trait::cost && !group.contains(lead.worker) &&
+           lead.odds >= enough(c.stage->instances.size());
+  });
+  return rivals == 0 && certainty(leads, c, group, Trait::cost) >= kOne;
+}
+
 bool beyond_chance(const History& before, const Contrast& c, Trait trait) {
   const Ratio lead = trait == Trait::cost ? c.slowness() : c.load();
   return c.ours.runs >= 3 * Instance::kParts / 2 && gap(lead, kOne) >= 6 * deviation(before, c.op, trait, c.ours.runs);

@@ -19,6 +19,9 @@ void learn_scatter(const Case& now, const Workload& load, const Workload& window
 // workers need twice as much as one, so that one of them cannot convict the rest.
 Ratio certainty(const std::vector<Lead>& leads, const Contrast& c, const Group& group, Trait trait);
 
+// Whether the group's runs cost more than chance allows, and no other instance's do.
+bool leads_alone(const std::vector<Lead>& leads, const Contrast& c, const Group& group);
+
 // Whether the contrast is so wide that no history is needed.
 bool beyond_chance(const History& before, const Contrast& c, Trait trait);
 

@@ -10,7 +10,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Evidence, measure, value, typical, others, pa
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Finding, culprit, strength, witness, witness_to, op, share, excess, gain, like,
                                    members, evidence, run_pause, direction_unsure, both_ways, may_be_wider, fitful,
                                    cycle, message)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Track, finding, strengths, windows, accused, unseen, lasted)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Track, finding, strengths, windows, accused, unseen, lasted, depth)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SlowLink, from, to, delay, steady, unseen, needed)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Undelivered, from, to, ch, seq, age, interval, next_in_line, passed_over,
                                    in_mid_channel, overtaken, alone)

@@ -35,6 +35,7 @@ struct Track {
   bool accused = false;   // ever
   int unseen = 0;         // for how many its evidence has been stale
   int lasted = 0;         // for how many there has been evidence, since it last vanished
+  Ratio depth = 0;        // the most by which it was slower than its like in those
 
   static char digit(Strength strength) { return static_cast<char>('0' + static_cast<int>(strength)); }
   // In how many of the last `span` windows the evidence was at least this strong.

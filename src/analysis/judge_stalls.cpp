@@ -233,8 +233,20 @@ class StallJudge {
       findings.push_back(std::move(finding));
     }
     if (findings.empty()) return std::nullopt;
-    if (findings.size() == 1) return findings.front();
-    return shared_hang(findings);
+    if (findings.size() > 1) return shared_hang(findings);
+    return begins_phase(findings.front().witness) ? std::nullopt : std::optional(findings.front());
+  }
+
+  // One name may cover other work from now on, if most of its like have had runs a good part as long.
+  bool begins_phase(WorkerId id) const {
+    const OpId op = seen_.workers[id].last().op;
+    const Nanos long_run = seen_.running_for(seen_.workers[id]) / 3;
+    const auto as_long = std::ranges::count_if(seen_.workers, [&](const WorkerFacts& worker) {
+      const auto use = std::ranges::find(worker.uses, op, &OpUse::op);
+      return use != worker.uses.end() &&
+             std::max(use->done_longest, worker.last().op == op ? seen_.running_for(worker) : 0) >= long_run;
+    });
+    return as_long > 1 && 2 * as_long > now_.before.habits.at(seen_.ops[op]).instances;
   }
 
   // Whether the workers that hang are just those of a process or host, and others run the same operator.
@@ -300,13 +312,16 @@ class StallJudge {
     const Nanos step = now_.before.step;
     // Messages that several receivers have lacked for as long are more likely on a slow network than on a dead link.
     const auto as_late = [&](const Undelivered& other) {
-      return other.to != message.to && ratio(other.age, message.age) >= percent(90);
+      return other.to != message.to && ratio(other.age, message.age) >= percent(other.from == message.from ? 75 : 90);
     };
-    Nanos time = step > 0 && std::ranges::any_of(now_.arrears.messages, as_late) ? 2 * in_flight_ : in_flight_;
+    const bool maybe_long = step > 0 || now_.before.age == 0;
+    Nanos time = maybe_long && std::ranges::any_of(now_.arrears.messages, as_late) ? 2 * in_flight_ : in_flight_;
     // The queue on a link that is known to be slow may still be growing.
     for (const SlowLink& link : now_.before.slow_links) {
       if (link.steady && link.from == message.from && link.to == message.to) time = std::max(time, 4 * link.delay);
     }
+    if (const auto link = seen_.links.find({message.from, message.to}); link != seen_.links.end())
+      time = std::max(time, 4 * link->second.woken_most);
     return std::max(time, times(std::min(message.interval, std::max(2 * step, kWindowLength)), percent(250)));
   }
 

@@ -8,7 +8,7 @@ namespace {
 
 using Kind = Culprit::Kind;
 
-constexpr std::size_t kSuspects = 8, kBusiest = 4;
+constexpr std::size_t kSuspects = 8, kBusiest = 4, kFleet = 24;
 constexpr int kWarmUpWindows = 3;
 constexpr std::int64_t kFewRuns = 4 * Instance::kParts, kManyRuns = 8 * Instance::kParts;
 
@@ -212,7 +212,7 @@ class WorkerJudge {
     finding.evidence = {worst.cost_evidence(now_.before), worst.work_evidence()};
     if (skewed) std::ranges::reverse(finding.evidence);
     finding.strength = skewed ? weigh_skew(now_, load_, worst, finding, standing)
-                              : weigh_slowness(worst, finding.excess, standing.busy);
+                              : weigh_slowness(worst, group, finding.excess, standing.busy);
     if (!skewed && contradicted(worst, contrasts)) finding.strength = std::min(finding.strength, Strength::weak);
     if (may_be_chance(worst, group, skewed) || is_harmless(ratio(skewed ? load : slowness, time)))
       finding.strength = std::min(finding.strength, Strength::fading);
@@ -282,7 +282,7 @@ class WorkerJudge {
            c.typical_cost > 3 * habit->second.cost;
   }
 
-  Strength weigh_slowness(const Contrast& c, Ratio excess, Ratio busy) const {
+  Strength weigh_slowness(const Contrast& c, const Group& group, Ratio excess, Ratio busy) const {
     // The path understates the harm where a queue builds before the worker, and where few paths start in a long step.
     // Elsewhere a machine that is a little slower than the rest, as one always is, holds nothing up.
     const Ratio least = percent(load_.pooled || busy >= percent(55) ? 3 : 6);
@@ -299,7 +299,10 @@ class WorkerJudge {
     const bool dominant =
         slowness >= percent(200) && excess >= percent(33) && c.ours.cost() > std::ranges::max(c.costs);
     const bool apart = deviations(c.ours.cost(), c.costs) >= 4 && (dominant || stands_out(c.ours.cost(), c.costs));
-    if (slowness < percent(118) || excess < least || !apart) return Strength::fading;
+    // Among many uneven runs some other is as long in most windows, but not the same one time after time.
+    const bool persists =
+        c.costs.size() >= kFleet && slowness >= percent(135) && excess >= percent(10) && leads_alone(leads_, c, group);
+    if (slowness < percent(118) || excess < least || !(apart || persists)) return Strength::fading;
     if (changes_work(c)) return Strength::fading;
     if (busy < percent(15) && slowness < percent(200)) return Strength::fading;
     const bool telling =

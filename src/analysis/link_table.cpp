@@ -214,7 +214,9 @@ void remember_links(const Case& now, const std::vector<Link>& links, History& ne
     const auto old = slow ? std::ranges::find_if(now.before.slow_links, same) : now.before.slow_links.end();
     // A bound keeps a memory, but makes none.
     if (!slow || (link.basis == Basis::polled && old == now.before.slow_links.end())) {
-      if (is_slow(link.longest / 10, usual)) next.slow_links.push_back({link.from, link.to, link.longest});
+      // A message that left before the window did so before the quick ones, so its fault is over.
+      const bool over = link.fitful && link.longest > kWindowLength;
+      if (!over && is_slow(link.longest / 10, usual)) next.slow_links.push_back({link.from, link.to, link.longest});
       continue;
     }
     if (link.basis == Basis::polled) {

@@ -11,18 +11,25 @@ constexpr Ratio kMildestSpell = percent(10), kWorstSpell = kOne;
 
 // Or 0 if no spell could explain it.
 Ratio depth_of(const Track& track) {
-  const Finding& finding = track.finding;
-  if (finding.culprit.kind != Culprit::Kind::slow_worker || pause_in(finding) > 0 || track.lasted > kLongestSpell)
-    return 0;
-  const Ratio depth = ratio(finding.evidence.front().value, finding.evidence.front().typical) - kOne;
-  return depth > 0 && depth < kWorstSpell ? depth : 0;
+  return track.lasted <= kLongestSpell && track.depth < kWorstSpell ? track.depth : 0;
 }
 
 }  // namespace
 
+void measure_spell(Track& track, const Finding& finding) {
+  if (finding.strength == Strength::none || finding.culprit.kind != Culprit::Kind::slow_worker) return;
+  if (track.count(1, Strength::fading) == 0) track.depth = track.lasted = 0;
+  ++track.lasted;
+  const Evidence& evidence = finding.evidence.front();
+  track.depth =
+      std::max(track.depth, pause_in(finding) > 0 ? kWorstSpell : ratio(evidence.value, evidence.typical) - kOne);
+}
+
 bool may_pass(const Case& now, const Track& track) {
   const Ratio depth = depth_of(track);
-  return depth > 0 && depth <= times(common_to_others(now, now.before.spells, track.finding.witness), percent(175));
+  if (depth <= 0 || common_to_others(now, now.before.spells, track.finding.witness) == 0) return false;
+  return std::ranges::any_of(now.before.spells,
+                             [&](const auto& spell) { return depth <= times(spell.second, percent(150)); });
 }
 
 void remember_spells(const Case& now, History& next) {

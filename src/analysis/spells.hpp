@@ -6,6 +6,9 @@
 
 namespace holdup::analysis {
 
+// Adds a window's finding to the track's `lasted` and `depth`. Call it before the finding is recorded.
+void measure_spell(Track& track, const Finding& finding);
+
 // Whether this may be only such a spell as other processes have had lately.
 bool may_pass(const Case& now, const Track& track);
 

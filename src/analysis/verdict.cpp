@@ -53,7 +53,7 @@ bool holds(const Track& track, bool patient, bool wary) {
 }
 
 void record(Track& track, const Finding& finding) {
-  if (finding.strength != Strength::none) track.lasted = track.count(1, Strength::fading) == 0 ? 1 : track.lasted + 1;
+  measure_spell(track, finding);
   track.strengths += Track::digit(finding.strength);
   if (track.strengths.size() > kWindowsRemembered) track.strengths.erase(0, 1);
   if (finding.strength >= Strength::weak || (finding.strength == Strength::fading && finding.op == track.finding.op))

@@ -224,6 +224,16 @@ TEST(Recovery, ALinkThatMendsInsideAWindowIsNotRememberedByItsQuickMessages) {
   EXPECT_EQ(verdicts[11], "");
 }
 
+TEST(Recovery, TheLastLateMessageOfAMendedLinkLeavesNoMemory) {
+  Wiring job("0123456789");
+  job.add_healthy(8);
+  job.link(0, 1, [](Nanos now) {
+    return Trip{now < kOnset || now > kRecovery + ms(100) ? kQuick : now < kRecovery ? -1 : ms(5000)};
+  });
+  job.verdicts();
+  EXPECT_THAT(reports(job.script, 10).back()["state"]["slow_links"], IsEmpty());
+}
+
 // One late wake-up, and from then on the link's messages lie in a queue.
 TEST(Recovery, AQueueDoesNotConfirmADelayThatARunOrABacklogExplains) {
   for (const auto& [queued, run] : {std::pair(ms(35), ms(40)), {ms(100), ms(1)}}) {
@@ -331,6 +341,21 @@ TEST(NeverIdle, TheLinkThatEndsBackgroundWorkIsTheSlowOne) {
 TEST(NeverIdle, AMessageThatIsLeftForLaterIsNoSlowLink) {
   for (const Json& report : reports(never_idle_ring([](WorkerId, Nanos) { return 0; }), kWiredWindows))
     EXPECT_EQ(report["verdict"]["kind"], "none") << report["verdict"];
+}
+
+TEST(NeverIdle, AMessageThatCameBeforeTheAwaitedOneIsNoSlowLink) {
+  constexpr WorkerId kTakers = 6, kEarly = kTakers, kAwaited = kTakers + 1;
+  Script script(kTakers + 2);
+  for (Nanos step = 0; step < ms(8000); step += ms(100)) {
+    for (const WorkerId sender : {kEarly, kAwaited}) script.run(sender, step, "make", 1);
+    for (WorkerId id = 0; id < kTakers; ++id) {
+      for (Nanos now = step; now < step + ms(70); now += ms(1)) script.run(id, now, "compact", 10);
+      script.run(id, step + ms(70), "take", 1);
+      script.message(kAwaited, step + ms(70) - kQuick, id, step + ms(70));
+      script.message(kEarly, id == 0 ? step + ms(10) : step + ms(70) - kQuick, id, step + ms(70));
+    }
+  }
+  for (const Json& report : reports(script, 8)) EXPECT_NE(report["verdict"]["kind"], "slow_link") << report["verdict"];
 }
 
 // The delay is 26 ms by the corrected clocks, of which the correction made 20, and replies arrive before they leave.

@@ -106,6 +106,22 @@ TEST(Stall, ASenderThatAllHoldBackHasNoDeadLink) {
                "stalled");
 }
 
+TEST(Stall, ALinkThatHasJustDeliveredLateIsNotDead) {
+  Script script(2);
+  script.wait(1, 0);
+  for (Nanos time = ms(20); time <= ms(3000); time += ms(20)) hand_over(script, 0, time, 1, time);
+  hand_over(script, 0, ms(3400), 1, ms(4100));
+  hand_over(script, 0, ms(3420), 1, ms(5300));
+  expect_never(reports(script, 6), "stalled");
+}
+
+TEST(Stall, MessagesThatSeveralReceiversLackInTheFirstWindowMayBeSlow) {
+  Script script(4);
+  for (WorkerId id = 0; id < 4; ++id) script.wait(id, 0);
+  for (const WorkerId from : {0, 2}) hand_over(script, from, ms(50), from + 1, ms(1500));
+  expect_never(reports(script, 2), "stalled");
+}
+
 TEST(Stall, AMessageMayWaitLongBehindSlowOnes) {
   Script script(4);
   for (WorkerId id = 0; id < 4; ++id) script.wait(id, 0);

@@ -220,6 +220,27 @@ TEST(SlowWorkers, ARunThatHangsIsNotNamedAloneWhileItsNeighboursIsOverdue) {
   EXPECT_THAT(all_culprits(Scatterer{.task = task, .oversleep = oversleep}.play(12)), ElementsAre("slow_worker p1"));
 }
 
+TEST(SlowWorkers, ALongRunIsNoHangIfItsLikeHaveBegunLongOnesToo) {
+  const auto task = [](WorkerId id, Nanos now) {
+    return Piecework{now < ms(4050) ? ms(4) : id == 2 ? ms(1000) : ms(700), 0};
+  };
+  EXPECT_EQ(culprits_in(Scatterer{.task = task}.play(6))[4], "");
+}
+
+TEST(SlowWorkers, OneThatAloneLeadsTimeAfterTimeIsNamedThoughOthersAreAsLongAtTimes) {
+  constexpr WorkerId kFleet = 60;
+  Script script(kFleet);
+  for (Nanos step = 0; step < ms(14'000); step += ms(250)) {
+    for (WorkerId id = 0; id < kFleet; ++id) {
+      const bool unlucky = (id + 7 * (step / kSecond)) % 12 == 0;
+      script.run(id, step, "train", 100);
+      script.add(id, step, Kind::output);
+      script.add(id, step + (id == 5 ? ms(240) : unlucky ? ms(225) : ms(150)), Kind::wait_group, 0, step / ms(250));
+    }
+  }
+  EXPECT_EQ(culprits_in(reports(script, 14)).back(), "slow_worker 5");
+}
+
 TEST(SlowWorkers, AHostIsNotNamedForTheOnlyProcessOnItThatWorks) {
   const auto task = [](WorkerId id, Nanos) { return Piecework{id < 2 ? ms(12) : id < 4 ? kMicrosecond : ms(4)}; };
   EXPECT_EQ(culprits_in(Scatterer{.task = task, .hosts = true}.play(6)).back(), "slow_worker p0");
