@@ -350,9 +350,9 @@ TEST(NeverIdle, AMessageThatCameBeforeTheAwaitedOneIsNoSlowLink) {
     for (const WorkerId sender : {kEarly, kAwaited}) script.run(sender, step, "make", 1);
     for (WorkerId id = 0; id < kTakers; ++id) {
       for (Nanos now = step; now < step + ms(70); now += ms(1)) script.run(id, now, "compact", 10);
-      script.run(id, step + ms(70), "take", 1);
       script.message(kAwaited, step + ms(70) - kQuick, id, step + ms(70));
       script.message(kEarly, id == 0 ? step + ms(10) : step + ms(70) - kQuick, id, step + ms(70));
+      script.run(id, step + ms(70), "take", 1);
     }
   }
   for (const Json& report : reports(script, 8)) EXPECT_NE(report["verdict"]["kind"], "slow_link") << report["verdict"];
