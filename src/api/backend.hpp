@@ -13,8 +13,9 @@ class Backend {
 
   virtual peer::Status status() = 0;
   virtual store::ReportStore& reports() = 0;
-  // Gathers a published window's segments from the cluster. Throws Error if they have aged out or cannot be reached.
-  virtual analysis::SealedWindow load(const store::Published& report) = 0;
+  virtual analysis::WindowSpec spec_of(const store::Published& report) = 0;
+  // Gathers one slice of a published window from the cluster. Throws Error if it has aged out or cannot be reached.
+  virtual std::vector<Blob> load(const store::Published& report, SliceId slice) = 0;
   // Returns what was done, in words. Throws Error if it was refused.
   virtual std::string administer(peer::Order order, const std::string& peer) = 0;
 };

@@ -15,9 +15,13 @@ store::Published first_from(Backend& backend, const std::string& job, WindowId w
 }
 
 // A window that went unreported was empty.
-analysis::SealedWindow load(Backend& backend, const std::string& job, WindowId window) {
-  const store::Published report = first_from(backend, job, window);
-  return report.window == window ? backend.load(report) : analysis::SealedWindow{};
+std::vector<Blob> load(Backend& backend, const std::string& job, SliceId slice) {
+  const store::Published report = first_from(backend, job, window_of(slice));
+  return report.window == window_of(slice) ? backend.load(report, slice) : std::vector<Blob>{};
+}
+
+void try_loading(Backend& backend, const std::string& job, WindowId window) {
+  for (SliceId slice = first_slice(window); slice < first_slice(window + 1); ++slice) load(backend, job, slice);
 }
 
 std::string report_before(Backend& backend, const store::Published& report) {
@@ -37,11 +41,11 @@ SliceId reach_of(Backend& backend, const std::string& job, Windows range) {
 void write_bundle(Backend& backend, const std::string& job, Windows range, Keep keep, traces::ByteSink sink) {
   store::Published report = first_from(backend, job, range.from);
   if (report.window > range.to) throw Error(fmt::format("job '{}' was not running then", job));
-  traces::BundleWriter writer(
-      std::move(sink), report_before(backend, report), [&](WindowId window) { return load(backend, job, window); },
-      keep == Keep::asked_slices ? reach_of(backend, job, range) : 0);
+  const auto slices = [&](SliceId slice) { return load(backend, job, slice); };
+  traces::BundleWriter writer(std::move(sink), report_before(backend, report), slices,
+                              keep == Keep::asked_slices ? reach_of(backend, job, range) : 0);
   while (report.window <= range.to) {
-    writer.add(backend.load(report), report.report());
+    writer.add(backend.spec_of(report), slices, report.report());
     if (report.window == range.to) break;
     report = first_from(backend, job, report.window + 1);
   }
@@ -53,8 +57,10 @@ bool can_replay_from(Backend& backend, const std::string& job, WindowId window) 
   try {
     const store::Published report = first_from(backend, job, window);
     report_before(backend, report);
-    const WindowId earliest = backend.load(report).spec.earliest;
-    if (earliest < report.window) load(backend, job, std::max(earliest, report.window - analysis::kHorizonWindows));
+    try_loading(backend, job, report.window);
+    const WindowId earliest = backend.spec_of(report).earliest;
+    if (earliest < report.window)
+      try_loading(backend, job, std::max(earliest, report.window - analysis::kHorizonWindows));
     return true;
   } catch (const Error&) {
     return false;

@@ -50,8 +50,13 @@ wire::Task<> PeerBackend::refresh_status() {
   }
 }
 
-analysis::SealedWindow PeerBackend::load(const store::Published& report) {
-  return wire::run_blocking(loop_, scope_, [this, report] { return node_.load(report); });
+analysis::WindowSpec PeerBackend::spec_of(const store::Published& report) {
+  return unpack<cluster::Manifest>(report.manifest).spec;
+}
+
+std::vector<Blob> PeerBackend::load(const store::Published& report, SliceId slice) {
+  const cluster::SliceManifest manifest = unpack<cluster::Manifest>(report.manifest).slice(slice);
+  return wire::run_blocking(loop_, scope_, [this, manifest] { return node_.load(manifest); });
 }
 
 std::string PeerBackend::administer(peer::Order order, const std::string& peer) {

@@ -18,7 +18,8 @@ class PeerBackend : public api::Backend {
 
   peer::Status status() override;
   store::ReportStore& reports() override { return reports_; }
-  analysis::SealedWindow load(const store::Published& report) override;
+  analysis::WindowSpec spec_of(const store::Published& report) override;
+  std::vector<Blob> load(const store::Published& report, SliceId slice) override;
   std::string administer(peer::Order order, const std::string& peer) override;
 
  private:

@@ -157,13 +157,8 @@ wire::Task<> Node::wait_for_ledger(Nanos timeout) {
   while (!context.mirror.fresh() && context.loop.now() < deadline) co_await context.mirror.changed(kReviewEvery);
 }
 
-wire::Task<analysis::SealedWindow> Node::load(store::Published report) {
-  const auto manifest = unpack<cluster::Manifest>(report.manifest);
-  analysis::SealedWindow window{manifest.spec};
-  for (int i = 0; i < kSlicesPerWindow; ++i) {
-    window.slices[i] = co_await impl_->exchange.load(manifest.slice(first_slice(report.window) + i));
-  }
-  co_return window;
+wire::Task<std::vector<Blob>> Node::load(cluster::SliceManifest slice) {
+  return impl_->exchange.load(std::move(slice));
 }
 
 void Node::check(Order order, const wire::Address& peer) const { impl_->membership.check(order, peer); }

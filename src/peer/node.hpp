@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "analysis/engine.hpp"
+#include "cluster/manifest.hpp"
 #include "ledger/ledger.hpp"
 #include "peer/status.hpp"
 #include "store/report_store.hpp"
@@ -32,7 +32,7 @@ class Node {
   // Returns once it hears from the ledger, or after `timeout`.
   wire::Task<> wait_for_ledger(Nanos timeout);
   // These throw Error; see api::Backend.
-  wire::Task<analysis::SealedWindow> load(store::Published report);
+  wire::Task<std::vector<Blob>> load(cluster::SliceManifest slice);
   void check(Order order, const wire::Address& peer) const;
   wire::Task<std::string> administer(Order order, wire::Address peer);
 

@@ -31,30 +31,32 @@ std::uint64_t chained(std::uint64_t checksum, BundleRecord type, std::string_vie
 
 }  // namespace
 
-BundleWriter::BundleWriter(ByteSink sink, std::string_view previous, Loader load, SliceId reach)
-    : sink_(std::move(sink)), load_(std::move(load)), reach_(reach) {
+BundleWriter::BundleWriter(ByteSink sink, std::string_view previous, Loader horizon, SliceId reach)
+    : sink_(std::move(sink)), horizon_(std::move(horizon)), reach_(reach) {
   sink_(kBundleMagic);
   sink_(raw_bytes(kBundleVersion));
   write(BundleRecord::previous, previous);
 }
 
-void BundleWriter::add(const analysis::SealedWindow& window, std::string_view report) {
-  if (!std::exchange(begun_, true)) add_horizon(window.spec);
-  for (const std::vector<Blob>& slice : window.slices) {
-    for (const Blob& segment : slice) write(BundleRecord::segment, segment.view());
+void BundleWriter::add(const analysis::WindowSpec& spec, const Loader& slices, std::string_view report) {
+  if (!std::exchange(begun_, true)) {
+    const SliceId oldest = first_slice(std::max(spec.earliest, spec.window - analysis::kHorizonWindows));
+    write_slices(BundleRecord::horizon, horizon_, std::max(oldest, reach_), first_slice(spec.window));
   }
-  write(BundleRecord::window, pack(WindowRecord{window.spec, std::string(report)}));
+  write_slices(BundleRecord::segment, slices, first_slice(spec.window), first_slice(spec.window + 1));
+  write(BundleRecord::window, pack(WindowRecord{spec, std::string(report)}));
+}
+
+void BundleWriter::add(const analysis::SealedWindow& window, std::string_view report) {
+  const auto slices = [&](SliceId slice) { return window.slices[slice % kSlicesPerWindow]; };
+  add(window.spec, slices, report);
 }
 
 void BundleWriter::finish() { write(BundleRecord::end, {}); }
 
-void BundleWriter::add_horizon(const analysis::WindowSpec& first) {
-  const WindowId oldest = std::max({first.earliest, first.window - analysis::kHorizonWindows, window_of(reach_)});
-  for (WindowId window = oldest; window < first.window; ++window) {
-    const analysis::SealedWindow loaded = load_(window);
-    for (SliceId slice = std::max(reach_, first_slice(window)); slice < first_slice(window + 1); ++slice) {
-      for (const Blob& segment : loaded.slices[slice % kSlicesPerWindow]) write(BundleRecord::horizon, segment.view());
-    }
+void BundleWriter::write_slices(BundleRecord type, const Loader& load, SliceId first, SliceId end) {
+  for (SliceId slice = first; slice < end; ++slice) {
+    for (const Blob& segment : load(slice)) write(type, segment.view());
   }
 }
 

@@ -1,7 +1,7 @@
 // A bundle: a run of published reports, with everything that is needed to compute them again, in one file.
 //
-// It is written and read in one pass, so it can be streamed, and neither side holds more than a window and its
-// horizon. The reader of a plain file does not hold the horizon either, but reads again what is asked for.
+// It is written and read in one pass, so it can be streamed. The writer needs one slice at a time, and the reader a
+// window and its horizon. The reader of a plain file does not hold the horizon, but reads again what is asked for.
 //
 // After the eight bytes of kBundleMagic and a 32-bit version comes a sequence of records:
 //
@@ -35,22 +35,22 @@ enum class BundleRecord : std::uint8_t { previous = 1, horizon, segment, window,
 // Not thread-safe. What the sink or the loader throws is passed on, and the bundle then has no end.
 class BundleWriter {
  public:
-  // Loads a window of the first window's generation that lies in its horizon. It is called at most once for each.
-  using Loader = std::function<analysis::SealedWindow(WindowId)>;
+  using Loader = Analyzer::Loader;
 
-  // `previous` is the report before the first, or empty. The horizon is kept from `reach` on. All of it lets a later
+  // `previous` is the report before the first, or empty. The `horizon` is kept from `reach` on. All of it lets a later
   // engine, which may ask about other slices, analyse the bundle too.
-  BundleWriter(ByteSink sink, std::string_view previous, Loader load, SliceId reach = 0);
+  BundleWriter(ByteSink sink, std::string_view previous, Loader horizon, SliceId reach = 0);
 
+  void add(const analysis::WindowSpec& spec, const Loader& slices, std::string_view report);
   void add(const analysis::SealedWindow& window, std::string_view report);
   void finish();
 
  private:
-  void add_horizon(const analysis::WindowSpec& first);
+  void write_slices(BundleRecord type, const Loader& load, SliceId first, SliceId end);
   void write(BundleRecord type, std::string_view payload);
 
   ByteSink sink_;
-  Loader load_;
+  Loader horizon_;
   SliceId reach_;
   std::uint64_t checksum_ = 0;
   bool begun_ = false;

@@ -119,11 +119,10 @@ class TraceWindows {
       sink(std::move(window));
     }
   }
-  const SealedWindow& horizon(WindowId window) { return horizon_[window]; }
-  Analyzer analyzer(ReportSink sink) {
-    return {pool_, std::move(sink), trace_.previous_report(),
-            [this](SliceId slice) { return horizon(window_of(slice)).slices[slice % kSlicesPerWindow]; }};
+  Analyzer::Loader horizon() {
+    return [this](SliceId slice) { return horizon_[window_of(slice)].slices[slice % kSlicesPerWindow]; };
   }
+  Analyzer analyzer(ReportSink sink) { return {pool_, std::move(sink), trace_.previous_report(), horizon()}; }
 
  private:
   void for_each_exported(const std::function<void(SealedWindow)>& sink) {
@@ -192,7 +191,7 @@ void analyze(Trace& trace, const std::string& job, Pool& pool, const ReportSink&
 
 void write_bundle(Trace& trace, const std::string& job, Pool& pool, const ByteSink& sink) {
   TraceWindows windows(trace, pool);
-  BundleWriter writer(sink, trace.previous_report(), [&](WindowId window) { return windows.horizon(window); });
+  BundleWriter writer(sink, trace.previous_report(), windows.horizon());
   std::deque<SealedWindow> unreported;
   Analyzer analyzer = windows.analyzer([&](const std::string& report) {
     writer.add(unreported.front(), report);

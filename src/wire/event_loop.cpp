@@ -13,13 +13,17 @@ namespace holdup::wire {
 namespace {
 
 constexpr int kDiskThreads = 4;
+// Each running survey holds 5 bytes for every event of its slice, and this many outrun any one peer's intake.
+constexpr int kMaxSurveyThreads = 4;
 // Only for streams with nothing running, so that a short task need not wait until another stream's long one ends.
 constexpr int kSpareThreads = 3;
 constexpr std::array kLaneNames{"holdup-commit", "holdup-disk", "holdup-survey", "holdup-analysis"};
 
 int threads_of(Lane lane) {
   if (lane == Lane::commit) return 1;
-  return lane == Lane::disk ? kDiskThreads : static_cast<int>(usable_cores());
+  if (lane == Lane::disk) return kDiskThreads;
+  const auto cores = static_cast<int>(usable_cores());
+  return lane == Lane::survey ? std::min(cores, kMaxSurveyThreads) : cores;
 }
 
 template <class Clock>

@@ -19,9 +19,12 @@ class StoredBackend : public api::Backend {
     return status_;
   }
   store::ReportStore& reports() override { return reports_; }
-  analysis::SealedWindow load(const store::Published& report) override {
+  analysis::WindowSpec spec_of(const store::Published& report) override {
+    return {.job = report.job, .workers = 1, .window = report.window, .earliest = reports_.range(report.job)->first};
+  }
+  std::vector<Blob> load(const store::Published& report, SliceId /*slice*/) override {
     if (report.window < oldest_events) throw Error("aged out");
-    return {{.job = report.job, .workers = 1, .window = report.window, .earliest = reports_.range(report.job)->first}};
+    return {};
   }
   std::string administer(peer::Order order, const std::string& peer) override {
     if (order != peer::Order::drain) throw Error(peer + " is still alive");

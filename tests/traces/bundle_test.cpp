@@ -35,7 +35,9 @@ Windows windows_of(std::string_view bundle) {
 
 std::string bundle_from(const Windows& windows, std::size_t first, SliceId reach = 0) {
   std::string bytes;
-  const auto load = [&](WindowId window) { return windows.at(window - windows[0].sealed.spec.window).sealed; };
+  const auto load = [&](SliceId slice) {
+    return windows.at(window_of(slice) - windows[0].sealed.spec.window).sealed.slices[slice % kSlicesPerWindow];
+  };
   BundleWriter writer(append_to(bytes), first == 0 ? "" : windows[first - 1].report, load, reach);
   for (const BundledWindow& window : std::span(windows).subspan(first)) writer.add(window.sealed, window.report);
   writer.finish();
