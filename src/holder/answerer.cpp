@@ -14,6 +14,23 @@ constexpr Nanos kKeepFor = 1500 * kMillisecond;
 constexpr Nanos kEvictEvery = 250 * kMillisecond;
 constexpr WindowId kWindowsAhead = 3;
 
+WindowId first_unpublished(const cluster::Job& job) { return std::max(job.head + 1, job.record->first); }
+
+// Each stream's first window without a report.
+using Heads = std::map<StreamId, WindowId>;
+
+Heads heads_of(const cluster::LedgerState& ledger) {
+  Heads heads;
+  for (const auto& [name, job] : ledger.jobs) heads[job.record->stream] = first_unpublished(job);
+  return heads;
+}
+
+// How many reports there are to come, up to and including the slice's own.
+WindowId windows_to_go(const Heads& heads, StreamId stream, SliceId slice) {
+  const auto head = heads.find(stream);
+  return head == heads.end() ? 0 : std::max<WindowId>(0, window_of(slice) + 1 - head->second);
+}
+
 }  // namespace
 
 // A peer that steps in for a slow assembler repeats its questions, and a slice that has been walked would have to be
@@ -75,8 +92,9 @@ void Answerer::look_ahead(const std::string& name, SliceId slice) {
   const cluster::Job& job = *context_.ledger().job(name);
   const auto span = context_.ledger().span_of(window_of(slice));
   // Behind a backlog, the memory and the time are better spent on earlier windows.
-  const WindowId unpublished = std::max(job.head + 1, job.record->first);
-  if (!span || window_of(slice) > unpublished + kWindowsAhead) return;
+  if (!span || window_of(slice) > first_unpublished(job) + kWindowsAhead) return;
+  const std::size_t limit = budget_bytes_ - budget_bytes_ / 4;  // leaves room for the surveys under way
+  if (bytes_ > limit && awaited_bytes() > limit) return;
   const auto holders = span->holders(job.record->stream, slice);
   const auto* asked =
       std::ranges::find_if(holders, [&](const wire::Seat& seat) { return context_.roll.near(seat.peer); });
@@ -109,26 +127,32 @@ wire::Task<> Answerer::load(Id id, cluster::SliceManifest manifest, std::uint32_
   for (const auto& waiter : waiters) waiter.set(slice);
 }
 
+// Slices of published windows go first, and then those whose turn is furthest off.
 void Answerer::evict() {
-  std::map<StreamId, WindowId> heads;
-  for (const auto& [name, job] : context_.ledger().jobs) heads[job.record->stream] = job.head;
-  const auto unpublished = [&](const Id& id) {
-    const auto head = heads.find(std::get<0>(id));
-    return head != heads.end() && window_of(std::get<1>(id)) > head->second;
-  };
-  std::vector<std::tuple<bool, Nanos, Id>> idle;
+  const Heads heads = heads_of(context_.ledger());
+  std::vector<std::tuple<bool, WindowId, Nanos, Id>> idle;
   bytes_ = 0;
   for (const auto& [id, entry] : entries_) {
     if (!entry.slice) continue;
     bytes_ += entry.slice->memory_bytes();
-    if (entry.slice.use_count() == 1) idle.emplace_back(unpublished(id), entry.asked_at, id);
+    const WindowId turn = windows_to_go(heads, std::get<0>(id), std::get<1>(id));
+    if (entry.slice.use_count() == 1) idle.emplace_back(turn > 0, -turn, entry.asked_at, id);
   }
   std::ranges::sort(idle);
-  for (const auto& [awaited, asked_at, id] : idle) {
+  for (const auto& [awaited, turn, asked_at, id] : idle) {
     if (bytes_ <= budget_bytes_ && (awaited || context_.loop.now() - asked_at < kKeepFor)) break;
     bytes_ -= std::min(bytes_, entries_.at(id).slice->memory_bytes());
     entries_.erase(id);
   }
+}
+
+std::size_t Answerer::awaited_bytes() const {
+  const Heads heads = heads_of(context_.ledger());
+  std::size_t bytes = 0;
+  for (const auto& [id, entry] : entries_) {
+    if (entry.slice && windows_to_go(heads, std::get<0>(id), std::get<1>(id)) > 0) bytes += entry.slice->memory_bytes();
+  }
+  return bytes;
 }
 
 wire::Task<> Answerer::evict_periodically() {

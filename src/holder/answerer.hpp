@@ -32,6 +32,8 @@ class Answerer {
   wire::Task<cluster::Ask::Reply> answer(cluster::Ask request);
   wire::Task<> survey(cluster::SliceManifest manifest, std::uint32_t workers);
   wire::Task<> load(Id id, cluster::SliceManifest manifest, std::uint32_t workers);
+  // Of the slices whose windows have no report yet.
+  std::size_t awaited_bytes() const;
   void evict();
   wire::Task<> evict_periodically();
 

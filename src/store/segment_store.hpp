@@ -40,8 +40,7 @@ class SegmentStore {
   };
   struct Memory {
     std::size_t max_segments = 2'000'000;  // the index takes about 100 bytes for each, so their number has a budget too
-    std::size_t recent_bytes =
-        512 * kMiB;  // of the last few seconds' segments, so that analysis need not read the disk
+    std::size_t recent_bytes = 320 * kMiB;  // of the latest segments, so that analysis need not read the disk
   };
 
   // Recovers, and syncs, whatever is readable. Throws Error if the files are of a newer version.
