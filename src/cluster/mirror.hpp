@@ -27,6 +27,7 @@ struct Job {
   std::map<WindowId, Ref<Manifest>> manifests;
   std::map<WindowId, Ref<store::Published>> reports;
 
+  WindowId first_unpublished() const { return std::max(head + 1, record->first); }
   // The first window whose segments and span a report to come may need; nothing if no report is to come.
   std::optional<WindowId> needed_from() const;
 };

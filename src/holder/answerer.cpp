@@ -12,23 +12,24 @@ namespace {
 // Long enough for the next window's look-ups.
 constexpr Nanos kKeepFor = 1500 * kMillisecond;
 constexpr Nanos kEvictEvery = 250 * kMillisecond;
-constexpr WindowId kWindowsAhead = 3;
+// A running survey takes about this many times the bytes of its segments, with them.
+constexpr std::size_t kSurveyFactor = 4;
 
-WindowId first_unpublished(const cluster::Job& job) { return std::max(job.head + 1, job.record->first); }
-
-// Each stream's first window without a report.
-using Heads = std::map<StreamId, WindowId>;
+// Each running stream's first slice that the next report is sure to ask about: the last one of the window before.
+using Heads = std::map<StreamId, SliceId>;
 
 Heads heads_of(const cluster::LedgerState& ledger) {
   Heads heads;
-  for (const auto& [name, job] : ledger.jobs) heads[job.record->stream] = first_unpublished(job);
+  for (const auto& [name, job] : ledger.jobs) {
+    if (job.needed_from()) heads[job.record->stream] = first_slice(job.first_unpublished()) - 1;
+  }
   return heads;
 }
 
-// How many reports there are to come, up to and including the slice's own.
-WindowId windows_to_go(const Heads& heads, StreamId stream, SliceId slice) {
+// Negative if no report is waiting for it.
+SliceId slices_to_go(const Heads& heads, StreamId stream, SliceId slice) {
   const auto head = heads.find(stream);
-  return head == heads.end() ? 0 : std::max<WindowId>(0, window_of(slice) + 1 - head->second);
+  return head == heads.end() ? std::numeric_limits<SliceId>::min() : slice - head->second;
 }
 
 }  // namespace
@@ -38,7 +39,7 @@ WindowId windows_to_go(const Heads& heads, StreamId stream, SliceId slice) {
 class Answerer::RememberingSlice {
  public:
   RememberingSlice(SliceId id, std::uint32_t workers, std::vector<Blob> segments)
-      : slice_(id, workers, std::move(segments)) {}
+      : slice_(id, workers, std::move(segments)), survey_bytes_(kSurveyFactor * slice_.memory_bytes()) {}
 
   std::string answer(const std::string& question) {
     const std::scoped_lock lock(mutex_);
@@ -50,9 +51,11 @@ class Answerer::RememberingSlice {
   // The first question is the one that decodes it.
   wire::Lane lane() const { return answer_bytes_ == 0 ? wire::Lane::survey : wire::Lane::analysis; }
   std::size_t memory_bytes() const { return slice_.memory_bytes() + answer_bytes_; }
+  std::size_t expected_bytes() const { return answer_bytes_ == 0 ? survey_bytes_ : memory_bytes(); }
 
  private:
   analysis::Slice slice_;
+  const std::size_t survey_bytes_;
   std::mutex mutex_;
   std::map<std::string, std::string> answers_;
   std::atomic<std::size_t> answer_bytes_ = 0;
@@ -66,7 +69,7 @@ Answerer::Answerer(cluster::Context& context, Exchange& exchange, std::size_t bu
 
 wire::Task<cluster::Ask::Reply> Answerer::answer(cluster::Ask request) {
   const Id id{request.slice.stream, request.slice.slice, request.slice.digest};
-  if (request.only_if_held && !entries_.contains(id) && !exchange_.holds_most(request.slice)) {
+  if (request.only_if_held && !knows(request.slice) && !exchange_.holds_most(request.slice)) {
     throw Error("this peer lacks much of the slice");
   }
   const auto [entry, first] = entries_.try_emplace(id);
@@ -83,32 +86,23 @@ wire::Task<cluster::Ask::Reply> Answerer::answer(cluster::Ask request) {
   cluster::Ask::Reply reply;
   reply.answer = co_await wire::offload(context_.loop, slice->lane(), work, std::get<0>(id));
   bytes_ += slice->memory_bytes() - std::min(bytes_before, slice->memory_bytes());
-  if (bytes_ > budget_bytes_) evict();
+  if (bytes_ > usual_bytes_) evict();
   co_return reply;
 }
 
-void Answerer::look_ahead(const std::string& name, SliceId slice) {
-  if (!context_.mirror.loaded()) return;
-  const cluster::Job& job = *context_.ledger().job(name);
-  const auto span = context_.ledger().span_of(window_of(slice));
-  // Behind a backlog, the memory and the time are better spent on earlier windows.
-  if (!span || window_of(slice) > first_unpublished(job) + kWindowsAhead) return;
-  const std::size_t limit = budget_bytes_ - budget_bytes_ / 4;  // leaves room for the surveys under way
-  if (bytes_ > limit && awaited_bytes() > limit) return;
-  const auto holders = span->holders(job.record->stream, slice);
-  const auto* asked =
-      std::ranges::find_if(holders, [&](const wire::Seat& seat) { return context_.roll.near(seat.peer); });
-  if (asked != holders.end() && *asked == context_.self)
-    scope_.spawn(survey(exchange_.held(job.record->stream, slice), job.record->workers));
+bool Answerer::knows(const cluster::SliceManifest& slice) const {
+  return entries_.contains({slice.stream, slice.slice, slice.digest});
 }
 
-wire::Task<> Answerer::survey(cluster::SliceManifest manifest, std::uint32_t workers) {
-  cluster::Ask request{{}, std::move(manifest), workers, analysis::first_question()};
-  try {
-    co_await answer(std::move(request));
-  } catch (const std::exception& error) {
-    spdlog::debug("cannot survey a slice ahead: {}", error.what());
+bool Answerer::has_room() const {
+  if (bytes_ * kSurveyFactor <= usual_bytes_) return true;
+  const Heads heads = heads_of(context_.ledger());
+  std::size_t awaited = 0;
+  for (const auto& [id, entry] : entries_) {
+    if (entry.slice && slices_to_go(heads, std::get<0>(id), std::get<1>(id)) >= 0)
+      awaited += entry.slice->expected_bytes();
   }
+  return awaited <= usual_bytes_;
 }
 
 wire::Task<> Answerer::load(Id id, cluster::SliceManifest manifest, std::uint32_t workers) {
@@ -124,35 +118,29 @@ wire::Task<> Answerer::load(Id id, cluster::SliceManifest manifest, std::uint32_
   entry.slice = slice;
   const auto waiters = std::exchange(entry.waiters, {});
   if (!slice) entries_.erase(id);
+  if (bytes_ > usual_bytes_) evict();
   for (const auto& waiter : waiters) waiter.set(slice);
 }
 
-// Slices of published windows go first, and then those whose turn is furthest off.
+// The oldest published slices go first, and then those whose turn is furthest off.
 void Answerer::evict() {
   const Heads heads = heads_of(context_.ledger());
-  std::vector<std::tuple<bool, WindowId, Nanos, Id>> idle;
+  std::vector<std::tuple<bool, SliceId, Id>> idle;
   bytes_ = 0;
   for (const auto& [id, entry] : entries_) {
     if (!entry.slice) continue;
     bytes_ += entry.slice->memory_bytes();
-    const WindowId turn = windows_to_go(heads, std::get<0>(id), std::get<1>(id));
-    if (entry.slice.use_count() == 1) idle.emplace_back(turn > 0, -turn, entry.asked_at, id);
+    const SliceId turn = slices_to_go(heads, std::get<0>(id), std::get<1>(id));
+    if (entry.slice.use_count() == 1) idle.emplace_back(turn >= 0, turn >= 0 ? -turn : turn, id);
   }
   std::ranges::sort(idle);
-  for (const auto& [awaited, turn, asked_at, id] : idle) {
-    if (bytes_ <= budget_bytes_ && (awaited || context_.loop.now() - asked_at < kKeepFor)) break;
-    bytes_ -= std::min(bytes_, entries_.at(id).slice->memory_bytes());
+  for (const auto& [awaited, turn, id] : idle) {
+    const Entry& entry = entries_.at(id);
+    const bool stale = !awaited && context_.loop.now() - entry.asked_at >= kKeepFor;
+    if (!stale && bytes_ <= (awaited ? budget_bytes_ : usual_bytes_)) continue;
+    bytes_ -= std::min(bytes_, entry.slice->memory_bytes());
     entries_.erase(id);
   }
-}
-
-std::size_t Answerer::awaited_bytes() const {
-  const Heads heads = heads_of(context_.ledger());
-  std::size_t bytes = 0;
-  for (const auto& [id, entry] : entries_) {
-    if (entry.slice && windows_to_go(heads, std::get<0>(id), std::get<1>(id)) > 0) bytes += entry.slice->memory_bytes();
-  }
-  return bytes;
 }
 
 wire::Task<> Answerer::evict_periodically() {

@@ -15,9 +15,11 @@ class Answerer {
  public:
   Answerer(cluster::Context& context, Exchange& exchange, std::size_t budget_bytes);
 
-  // Surveys a slice that seems whole, if this peer expects the question, so that it need not wait for the window's
-  // close. Should the slice be sealed with other segments, the work is wasted.
-  void look_ahead(const std::string& name, SliceId slice);
+  wire::Task<cluster::Ask::Reply> answer(cluster::Ask request);
+  // Whether the slice is in memory, or on its way there.
+  bool knows(const cluster::SliceManifest& slice) const;
+  // Whether another slice would fit without pushing out one that a report to come needs.
+  bool has_room() const;
 
  private:
   class RememberingSlice;
@@ -29,17 +31,14 @@ class Answerer {
     Nanos asked_at = 0;
   };
 
-  wire::Task<cluster::Ask::Reply> answer(cluster::Ask request);
-  wire::Task<> survey(cluster::SliceManifest manifest, std::uint32_t workers);
   wire::Task<> load(Id id, cluster::SliceManifest manifest, std::uint32_t workers);
-  // Of the slices whose windows have no report yet.
-  std::size_t awaited_bytes() const;
   void evict();
   wire::Task<> evict_periodically();
 
   cluster::Context& context_;
   Exchange& exchange_;
   std::size_t budget_bytes_;
+  std::size_t usual_bytes_ = budget_bytes_ / 4 * 3;  // only slices that are being asked about may take more
   std::size_t bytes_ = 0;  // at most: as of the last eviction, and what answers have added since
   std::map<Id, Entry> entries_;
   wire::Scope scope_;

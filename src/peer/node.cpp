@@ -6,8 +6,8 @@
 #include "assembler/janitor.hpp"
 #include "assembler/planner.hpp"
 #include "assembler/registrar.hpp"
-#include "holder/answerer.hpp"
 #include "holder/intake.hpp"
+#include "holder/scout.hpp"
 #include "peer/archive.hpp"
 #include "peer/membership.hpp"
 #include "peer/repair.hpp"
@@ -102,7 +102,8 @@ struct Node::Impl {
   holder::Committer committer{context, segments};
   holder::Exchange exchange{context, segments, committer};
   holder::Answerer answerer;
-  holder::Intake intake{context, segments, committer, std::bind_front(&holder::Answerer::look_ahead, &answerer)};
+  holder::Scout scout{context, exchange, answerer};
+  holder::Intake intake{context, segments, committer, std::bind_front(&holder::Scout::note_whole, &scout)};
 
   assembler::Planner planner{context};
   assembler::Registrar registrar{context};

@@ -1,0 +1,90 @@
+#include "holder/scout.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace holdup::holder {
+namespace {
+
+constexpr Nanos kAdvanceEvery = 100 * kMillisecond;
+constexpr WindowId kWindowsAhead = 3;
+constexpr int kSurveysAtOnce = 2;  // of one job; each one's memory is known only once it is loaded
+
+}  // namespace
+
+Scout::Scout(cluster::Context& context, Exchange& exchange, Answerer& answerer)
+    : context_(context), exchange_(exchange), answerer_(answerer) {
+  scope_.spawn(advance_periodically());
+}
+
+void Scout::note_whole(const std::string& name, SliceId slice) {
+  if (!context_.mirror.loaded()) return;
+  trail_of(name, *context_.ledger().job(name)).slices.try_emplace(slice);
+  advance(name);
+}
+
+Scout::Trail& Scout::trail_of(const std::string& name, const cluster::Job& job) {
+  Trail& trail = trails_[name];
+  if (std::exchange(trail.stream, job.record->stream) != job.record->stream) trail.slices.clear();
+  for (auto sealed = job.manifests.upper_bound(std::max(trail.sealed, job.head)); sealed != job.manifests.end();
+       ++sealed) {
+    trail.sealed = sealed->first;
+    for (int i = 0; i < kSlicesPerWindow; ++i) trail.slices.try_emplace(first_slice(trail.sealed) + i);
+  }
+  trail.slices.erase(trail.slices.begin(), trail.slices.lower_bound(first_slice(job.first_unpublished())));
+  return trail;
+}
+
+void Scout::advance(const std::string& name) {
+  const cluster::Job* job = context_.ledger().job(name);
+  if (job == nullptr || !context_.mirror.loaded()) return;
+  Trail& trail = trail_of(name, *job);
+  for (auto& [slice, taken_up] : trail.slices) {
+    if (window_of(slice) > job->first_unpublished() + kWindowsAhead || trail.surveys >= kSurveysAtOnce) return;
+    if (taken_up || !expects_question(trail.stream, slice)) continue;
+    if (!answerer_.has_room()) return;
+    taken_up = true;
+    const auto sealed = job->manifests.find(window_of(slice));
+    const bool is_sealed = sealed != job->manifests.end() && sealed->second->stream == trail.stream;
+    auto manifest = is_sealed ? sealed->second->slice(slice) : exchange_.held(trail.stream, slice);
+    if (answerer_.knows(manifest)) continue;
+    ++trail.surveys;
+    scope_.spawn(survey(name, {{}, std::move(manifest), job->record->workers, analysis::first_question(), true}));
+  }
+}
+
+bool Scout::expects_question(StreamId stream, SliceId slice) const {
+  const auto span = context_.ledger().span_of(window_of(slice));
+  if (!span) return false;
+  const auto holders = span->holders(stream, slice);
+  const auto* asked =
+      std::ranges::find_if(holders, [&](const wire::Seat& seat) { return context_.roll.near(seat.peer); });
+  return asked != holders.end() && *asked == context_.self;
+}
+
+wire::Task<> Scout::survey(std::string name, cluster::Ask request) {
+  try {
+    co_await answerer_.answer(std::move(request));
+  } catch (const std::exception& error) {
+    spdlog::debug("cannot survey a slice ahead: {}", error.what());
+  }
+  co_await wire::sleep(context_.loop, 0);  // a refusal comes back inside `advance`
+  --trails_.at(name).surveys;
+  advance(name);
+}
+
+wire::Task<> Scout::advance_periodically() {
+  for (;;) {
+    co_await wire::sleep(context_.loop, kAdvanceEvery);
+    for (const auto& [name, job] : context_.ledger().jobs) {
+      if (job.needed_from()) advance(name);
+    }
+    std::erase_if(trails_, [&](const auto& entry) {
+      const cluster::Job* job = context_.ledger().job(entry.first);
+      return (job == nullptr || !job->needed_from()) && entry.second.surveys == 0;
+    });
+  }
+}
+
+}  // namespace holdup::holder
