@@ -41,6 +41,17 @@ std::vector<wire::Address> copy_targets(const cluster::Context& context, const s
   return peers;
 }
 
+// Whether all that is left in the stock is on two disks.
+wire::Task<bool> secure(cluster::Context& context, StreamId stream, Stock& stock, std::array<wire::Seat, 3> holders,
+                        int votes) {
+  const Stock::Doubled doubled = co_await stock.double_up(context, stream, copy_targets(context, holders));
+  // With three votes, a lone copy is known never to have been acknowledged, so sealing need not wait for room.
+  // Otherwise its twin may be on the holder that is away, or may have been on a disk that was lost.
+  const bool needless = doubled == Stock::Doubled::no_room && votes == 3;
+  if (needless) stock.drop_singles();
+  co_return needless || doubled == Stock::Doubled::yes;
+}
+
 }  // namespace
 
 bool Fenced::empty() const {
@@ -80,18 +91,15 @@ wire::Task<std::optional<Fenced>> fence(cluster::Context& context, cluster::Ref<
   }
 
   Fenced fenced;
+  std::vector<wire::Task<bool>> copies;  // side by side: after a holder's death they are most of the window
   for (SliceId slice = first; slice < first + kSlicesPerWindow; ++slice) {
     const Ballot result = ballot_of(slice, replies);
     fenced.given_up = fenced.given_up || !result.carried();
     Stock& stock = fenced.slices[slice - first] = Stock(slice, replies);
-    const auto targets = copy_targets(context, span->holders(stream, slice));
-    const Stock::Doubled doubled = co_await stock.double_up(context, stream, targets);
-    if (doubled == Stock::Doubled::yes) continue;
-    // With three votes, a lone copy is known never to have been acknowledged, so sealing need not wait for room.
-    // Otherwise its twin may be on the holder that is away, or may have been on a disk that was lost.
-    if (doubled == Stock::Doubled::unfetchable || result.votes < 3) co_return std::nullopt;
-    stock.drop_singles();
+    copies.push_back(secure(context, stream, stock, span->holders(stream, slice), result.votes));
   }
+  const std::vector<bool> secured = co_await wire::gather(context.loop, std::move(copies));
+  if (std::ranges::count(secured, false) > 0) co_return std::nullopt;
   co_return fenced;
 }
 

@@ -1,6 +1,7 @@
 #include "holder/exchange.hpp"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 
@@ -20,7 +21,7 @@ static_assert(kFetchBytes + kMaxSegmentBytes < kMaxFrameBytes);
 Exchange::Exchange(cluster::Context& context, store::SegmentStore& store, Committer& committer)
     : context_(context), store_(store), committer_(committer) {
   context.router.on<cluster::Fetch>([this](cluster::Fetch request) { return serve(std::move(request)); });
-  context.router.on<cluster::Copy>([this](cluster::Copy request) { return copy(std::move(request)); });
+  context.router.on<cluster::Copy>([this](cluster::Copy request) { return copy_in_turn(std::move(request)); });
 }
 
 wire::Task<cluster::Fetch::Reply> Exchange::serve(cluster::Fetch request) {
@@ -122,7 +123,31 @@ wire::Task<std::vector<Blob>> Exchange::load(cluster::SliceManifest manifest) {
   co_return segments;
 }
 
+// A peer that steps in for a slow assembler asks for the same copies, so a request waits for the one before it.
+wire::Task<cluster::Copy::Reply> Exchange::copy_in_turn(cluster::Copy request) {
+  const std::pair id(request.stream, request.slice);
+  const wire::Promise<bool> turn = copies_[id].emplace_back();
+  if (copies_[id].size() > 1) co_await turn;
+  cluster::Copy::Reply reply;
+  try {
+    reply = co_await copy(std::move(request));
+  } catch (const Error& error) {
+    spdlog::warn("cannot copy slice {}: {}", id.second, error.what());
+  }
+  copies_[id].pop_front();
+  if (copies_[id].empty()) {
+    copies_.erase(id);
+  } else {
+    context_.loop.post([next = copies_[id].front()] { next.set(true); });
+  }
+  co_return reply;
+}
+
 wire::Task<cluster::Copy::Reply> Exchange::copy(cluster::Copy request) {
+  const std::vector<segment::Header> own = store_.list(request.stream, request.slice).headers;
+  std::erase_if(request.keys, [&](const segment::Key& key) {
+    return std::ranges::binary_search(own, key, {}, &segment::Header::key);
+  });
   const cluster::Fetch wanted{{}, request.stream, request.slice, request.keys};
   Found found;
   co_await fetch(wanted, found);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 
 #include "cluster/context.hpp"
@@ -23,6 +24,7 @@ class Exchange {
   using Found = std::map<segment::Key, Blob>;
 
   wire::Task<cluster::Fetch::Reply> serve(cluster::Fetch request);
+  wire::Task<cluster::Copy::Reply> copy_in_turn(cluster::Copy request);
   wire::Task<cluster::Copy::Reply> copy(cluster::Copy request);
   // Adds to `found` what other peers have of the wanted segments that it lacks.
   wire::Task<> fetch(cluster::Fetch wanted, Found& found);
@@ -31,6 +33,7 @@ class Exchange {
   cluster::Context& context_;
   store::SegmentStore& store_;
   Committer& committer_;
+  std::map<std::pair<StreamId, SliceId>, std::deque<wire::Promise<bool>>> copies_;  // the first is under way
 };
 
 }  // namespace holdup::holder

@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <type_traits>
+#include <vector>
 
 #include "base/units.hpp"
 #include "wire/task.hpp"
@@ -13,8 +14,8 @@ namespace holdup::wire {
 enum class Lane {
   commit,    // one thread: segment writes and their syncs
   disk,      // reads, and all other writes
-  survey,    // a thread a core: decoding whole slices
-  analysis,  // as many again, for a window's later steps, which are short and each wait for the last
+  survey,    // a thread a core, up to four: decoding whole slices
+  analysis,  // a thread a core, for a window's later steps, which are short and each wait for the last
 };
 
 // Callbacks run one at a time on the loop's thread, and never from inside the call that took them. Only `post` may
@@ -38,6 +39,23 @@ inline Task<> sleep(Loop& loop, Nanos delay) {
   const Promise<bool> woken;
   loop.after(delay, [woken] { woken.set(true); });
   co_await woken;
+}
+
+// Runs the tasks side by side, and returns their results in order. None may throw.
+template <class T>
+Task<std::vector<T>> gather(Loop& loop, std::vector<Task<T>> tasks) {
+  std::vector<T> results(tasks.size());
+  std::size_t running = tasks.size();
+  const Promise<bool> done;
+  const auto run = [&](std::size_t i, Task<T> task) -> Task<> {
+    T result = co_await task;
+    results[i] = std::move(result);
+    if (--running == 0) loop.post([done] { done.set(true); });
+  };
+  Scope scope;
+  for (std::size_t i = 0; i < tasks.size(); ++i) scope.spawn(run(i, std::move(tasks[i])));
+  if (running > 0) co_await done;
+  co_return results;
 }
 
 // Returns what `work` returns, or throws what it throws. It may outlive a cancelled caller, so it must not refer to

@@ -22,6 +22,28 @@ TEST(Loop, RunsCallbacksInTheOrderDueAndNoneAfterStop) {
   EXPECT_THAT(order, testing::ElementsAre(1, 2));
 }
 
+TEST(Loop, GatherRunsTasksSideBySideAndKeepsTheirOrder) {
+  Runtime runtime(std::nullopt);
+  const Promise<int> from_second;
+  const auto first = [&]() -> Task<int> { co_return co_await from_second; };
+  const auto second = [&]() -> Task<int> {
+    runtime.loop().post([&] { from_second.set(1); });
+    co_return 2;
+  };
+  std::vector<int> results;
+  const auto both = [&]() -> Task<> {
+    std::vector<Task<int>> tasks;
+    tasks.push_back(first());
+    tasks.push_back(second());
+    results = co_await gather(runtime.loop(), std::move(tasks));
+    runtime.stop();
+  };
+  Scope scope;
+  scope.spawn(both());
+  runtime.run();
+  EXPECT_THAT(results, testing::ElementsAre(1, 2));
+}
+
 TEST(Loop, ACommitDoesNotWaitForOtherLanes) {
   Runtime runtime(std::nullopt);
   std::latch committed(1);
