@@ -89,17 +89,37 @@ not built. The same blindness makes `hpcc`'s one-rank phases look like a slow wo
 Interposing `PMPI_*` as well would catch Fortran, but every operator would be named after Open MPI's binding, and the
 library's own inner calls would be seen. Fortran programs get one line that says why nothing was recorded.
 
-## What is still missed
+## Overhead
 
-**Overhead.** A `Sendrecv` to oneself went from 170 to 330 ns under the library, which suggested about 0.1% for LAMMPS.
-Alternating runs gave 3.3%. The estimate left out the shipper: it inherits the rank's binding, wakes 158 times a second, and
-takes 0.68% of the core. Four ranks in lock step each pay for all four shippers, which would make 2.7%. That fits, but was not
-tested by moving the shippers. Two things to try are waking all shippers at the same instant of cluster time, and waking them
-less often while their rings are nearly empty.
-Both were then done; [the result](client-library.md#waking-on-a-common-beat) is with the library.
+A `Sendrecv` to oneself went from 170 to 330 ns under the library, which suggested about 0.1% for LAMMPS.
+Alternating runs gave 3.3%. The estimate left out the shipper: it inherits the rank's binding, woke 158 times a second, and
+took 0.68% of the core. Four ranks in lock step each pay for all four shippers, which would make 2.7%. So all shippers now
+[wake at the same instants](client-library.md#waking-on-a-common-beat), and less often.
 
-**Healthy jobs.** 16 of 599 windows of healthy LAMMPS accuse a rank, in seven bursts. The accusations that were read are of
-1.1 to 1.3 times the others' time. The virtual cores probably do differ by that much for a second or two, but that is no
-reason to restart one: mild evidence from runs without records should have to last longer.
-After later changes to the engine, two healthy minutes at 449b2ef accused nobody in 124 windows. Seven bursts in ten minutes
-would leave about one such run in four clean by chance, so that does not show the fault to be gone.
+With the default ring a shipper wakes once a slice instead of five times. Both were timed alternately, on a busy machine:
+
+| job | rounds | lost with a sized ring | lost with the default | complete reports, sized and default |
+|---|---|---|---|---|
+| LAMMPS | 30 | 1.8% ± 2.3 | 3.1% ± 2.4 | all, and all |
+| a ring with 20 µs of work | 15 | 3.6% ± 0.3 | 3.2% ± 0.6 | all, and all |
+| a ring with no work | 6 | 47% ± 2 | 47% ± 2 | 34 of 34, and 1 of 36 |
+
+No gain shows, and the default drops events at 3 million a second, so the library keeps its own size.
+
+## Accusations in healthy jobs
+
+Ten healthy minutes of LAMMPS accused a rank in 16 of 599 windows. That the virtual cores really differ was a guess, so the
+runs were repeated beside two witnesses that owe nothing to holdup: each rank's time in the run queue, from
+`/proc/PID/schedstat`, and the CPU time of a fixed 0.1 ms loop, run ten times a second on each rank's core. Builds kept the
+machine's other cores busy.
+
+| ranks | accused windows | bursts | the rank's time over its like's | the loop's, on that core | after spells were learned |
+|---|---|---|---|---|---|
+| 8 | 109 of 599 | 32, on 7 ranks | 1.2 to 1.6 | 1.1 to 2.0 at each burst's start | 8 |
+| 4 | 104 of 599 | 20, on all 4 | 1.2 to 1.8 | 1.1 to 1.9 at each burst's start | 54 |
+
+On four ranks the run queue took under 2% of a second, and there was next to no stolen time: the core itself ran slower, as a
+hyperthread does when its sibling is busy. On eight the analyzer shared the ranks' cores, and took up to 10% of one. So the library
+and the measurement were right. The advice was wrong, since nobody should restart a host for a spell that passes in seconds and
+moves on. The analysis now learns how large a job's passing spells are. The rule was made on the first recording; the second was
+kept from it, and shows that it only halves the accusations where spells are larger and longer.

@@ -17,7 +17,8 @@ using namespace holdup::mpi;
 namespace {
 
 constexpr std::uint32_t kFlushMs = 2000;
-// The shipper empties a ring every few milliseconds, but shares the rank's core.
+// The shipper shares the rank's core. Given a size it visits the ring every 20 ms, which a rank that only passes
+// messages needs.
 constexpr std::uint32_t kRingEvents = 1U << 18U;
 
 bool saw_init = false;
