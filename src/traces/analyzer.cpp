@@ -12,8 +12,9 @@ namespace {
 constexpr std::uint64_t kMaxSealedEvents = 3 * kMaxSliceEvents;
 // Windows are gathered until there is one for each thread, or until their segments take this much.
 constexpr std::size_t kBatchBytes = 64 * kMiB;
-// Decoded slices of the horizon are kept up to this size. The older ones are loaded and decoded again if need be.
-constexpr std::size_t kDecodedBytes = 16 * kMiB;
+// Decoded slices of the horizon are kept up to the first size, and up to the second as far back as the last windows
+// asked. The older ones are loaded and decoded again if need be.
+constexpr std::size_t kDecodedBytes = 4 * kMiB, kWantedDecodedBytes = 16 * kMiB;
 
 }  // namespace
 
@@ -48,6 +49,8 @@ void Analyzer::add(analysis::SealedWindow window, const Loader& reload) {
 }
 
 void Analyzer::flush() {
+  const SliceId first = first_slice(last_.window + 1 - std::ssize(inquiries_));
+  oldest_asked_ = first;
   while (ask_round()) {
   }
   for (const auto& inquiry : inquiries_) {
@@ -56,7 +59,7 @@ void Analyzer::flush() {
   }
   inquiries_.clear();
   pending_bytes_ = 0;
-  forget();
+  forget(first - oldest_asked_);
 }
 
 // Answers the current questions of every inquiry. Returns false if there were none.
@@ -83,6 +86,7 @@ bool Analyzer::ask_round() {
 }
 
 analysis::Slice& Analyzer::slice(SliceId id) {
+  oldest_asked_ = std::min(oldest_asked_, id);
   if (horizon_ && !held_.contains(id)) held_[id].load = horizon_;
   Held& held = held_[id];
   if (held.slice) return *held.slice;
@@ -97,11 +101,12 @@ analysis::Slice& Analyzer::slice(SliceId id) {
   return *held.slice;
 }
 
-void Analyzer::forget() {
+void Analyzer::forget(SliceId reach) {
   held_.erase(held_.begin(), held_.lower_bound(first_slice(last_.window + 1 - analysis::kHorizonWindows)));
   std::size_t bytes = 0;
   for (auto& [id, held] : held_ | std::views::reverse) {
-    if (bytes > kDecodedBytes) held.slice.reset();
+    const bool wanted = id >= first_slice(last_.window + 1) - reach;
+    if (bytes > (wanted ? kWantedDecodedBytes : kDecodedBytes)) held.slice.reset();
     if (held.load) held.segments = {};
     if (held.slice) bytes += held.slice->memory_bytes();
   }

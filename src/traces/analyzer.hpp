@@ -41,7 +41,8 @@ class Analyzer {
 
   bool ask_round();
   analysis::Slice& slice(SliceId id);
-  void forget();
+  // `reach` is how many slices before the last windows they asked about.
+  void forget(SliceId reach);
 
   Pool& pool_;
   ReportSink sink_;
@@ -51,6 +52,7 @@ class Analyzer {
   std::map<SliceId, Held> held_;
   std::vector<std::unique_ptr<analysis::Inquiry>> inquiries_;
   std::size_t pending_bytes_ = 0;
+  SliceId oldest_asked_ = 0;  // by the windows that are being analysed
 };
 
 }  // namespace holdup::traces
