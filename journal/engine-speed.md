@@ -88,6 +88,44 @@ The rows are from different minutes, and cannot be compared with each other. In 
   then rules, 6 to 25%: a hop now reads a dozen columns. With two workers at 500 ns the walk took 38% longer. Memory fell by over half.
 - Prefetching a sender's next receive 24 events ahead, and sharing scratch memory between passes, gained nothing.
 
+## A fifth less again
+
+A bundle went at 46M events a second on a processor with only AVX2, and the goal needed 23% less time. The profile was flat, so I
+counted instructions with cachegrind (about 160 an event) and went through the passes one by one. For timing, the old engine and the new
+were linked into one program under two namespaces, and took turns at each question of each slice. That compared every answer's
+bytes, and gave ratios within about two points at 32 workers, at a load average of 30 to 120. All of this is with `HOLDUP_VECTORS=avx2` on
+a processor that has AVX-512.
+
+| step | survey at 32 workers, against the start |
+|---|---|
+| arenas share huge pages; the places of 32 numbers are worked out at once | 0.95 |
+| merge, sets and picks go 1,024 events at a time; records are summed by group; operator and tag share a column | 0.85 |
+| a send's identity is two words | 0.85 |
+| gaps are summed while they are in the cache; loops that waited on one accumulator have several | 0.79 |
+| a link's delays are summed with vectors; twice as many chains | 0.78 |
+
+| fresh seeds, at the end | AVX2 | AVX-512 | neither |
+|---|---|---|---|
+| 32 workers | 0.77 | 0.77 | 0.68 |
+| 1,000 workers | 0.81 | 0.88 | 0.70 |
+| 2,500 workers of 10,000 events a second | 0.89 | 0.91 | 0.79 |
+| 8 workers of 2,000 | 0.97 | 0.98 | 0.90 |
+
+The walk takes 15 to 40% less. `analyze` on a fresh bundle took 0.77 of the CPU time, with both versions running at once on one core.
+The bytes kept for each event did not change. 4,000 random jobs, some with damaged segments, gave the same answers on all three kinds of instructions.
+
+- **Fewer instructions were not always less time.** Matching went from 60 instructions to 45 for under 2%: a fifth of it was wrong
+  guesses at the end of a chain.
+- **GCC's vectors are fragile.** Writing `-= equal ? 255 : 0` for `+= equal ? 1 : 0` made the whole survey twice as slow, and
+  the sums of a link became vectors only at the third wording. Counting a segment's groups is now written out.
+- Searching a packed column in place took 5.6% against 3.4% for unpacking it and calling `wmemchr`, since a seq recurs on many links.
+- Prefetching packed rows, a segment's bytes, or a sender's next receive gained nothing. Without the prefetch that is already
+  there, gathering the receives takes over twice as long.
+- Huge pages are not free. After three idle seconds the host has taken them back, and the run then spent 0.10 s in the kernel against
+  0.07 s before. That is why `analyze` now keeps old slices decoded only as far back as windows ask: 64 MiB in all, from 80.
+
+The merge and the gathering of receives are now the largest parts, at about 8% and 7 to 11%.
+
 ## Paths that never merge
 
 A lock-step shuffle, in which every worker is woken every 40 µs by a different one, made a cluster fall behind at only

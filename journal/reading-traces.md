@@ -44,6 +44,40 @@ What is left on a dense trace is spread out: a quarter is parsing, an eighth the
 and the rest parking, cutting and the engine. From a bundle, the engine is nearly all of the time. Neither huge pages nor
 keeping freed memory in the allocator made that faster.
 
+## Shuffled keys, and sparse traces
+
+With each line's keys in a random order, parsing took 120 ns a line against 28. The tree held every order, but each step was a
+wrong guess and a cache miss. These are CPU times against the start, with both versions running at once on one core:
+
+| design | shuffled keys |
+|---|---|
+| Remember which alternative followed the same bytes last time | 0.92, little of it from this. Dropped. |
+| Put each line's fields in one order first, finding each field's end from its start | 0.87. Each field waits for the last. |
+| The same, from bit masks of 64 bytes at a time | 0.74. Chosen. |
+| A second parser for any order | Not built. It would be a grammar of our own again. |
+
+The ordering begins only when a thread's tree overflows, so other traces never pay for it. It moves the members of a flat object and nothing else,
+so a line is valid exactly if its copy is. A chunk with a fault is parsed again as it was written, for the message's sake.
+
+The other dense traces came to 0.88 to 0.93, from the [engine](engine-speed.md#a-fifth-less-again), from looking up operators and filling the
+cutter without a call for each event, and from keeping the walk's lists. Reading parked events 32 at a time, and
+sampling messages for the clocks without a branch, gained nothing.
+
+**Sparse traces still miss the goal by about half**, at 0.86 to 0.92 of their old time. The Flink recording has 6,100 events in a window, so 5M a
+second would leave 0.4 ms for all that a window costs beyond its events. It costs about 2 ms, and nothing in it stands out:
+
+| share of the LAMMPS recording's time | what |
+|---|---|
+| 25% | reading lines and aligning clocks |
+| 15% | the verdict and the report |
+| 14% | cutting and encoding segments of about 100 events |
+| 19% | decoding and surveying them |
+| 11% | the walk; on the Flink recording it was 23% |
+| 7% | parsing the previous report |
+
+`malloc` and `free` are a fifth of it all, yet mimalloc saved only 6%, which is not worth a dependency. Skipping the middle of the previous report
+would save about 3%, and would tie its reader to the order of the fields.
+
 ## An export that reads back exactly
 
 Events alone do not give the same reports. A range starts in the middle of runs and waits, its first verdict depends on

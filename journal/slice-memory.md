@@ -43,7 +43,7 @@ links, so I expect up to a byte more in a job that has run for days.
 | `--backlog-seconds 3` | 22.9 to 23.4 | 7.2 to 7.3 |
 | `--workers 2500 --rate 10000` | 22.3 to 22.4 | 11.5 to 11.7 |
 
-A running survey also holds the receives that it will match, at 26 bytes each or about 5 an event, in pages that the next
+A running survey also holds the receives that it will match, at 28 bytes each or about 5 an event, in pages that the next
 survey uses again. The timeline being built is in a megabyte of the thread's own.
 
 Packing made the engine up to 20% slower, which the [new builder](engine-speed.md#a-builder-with-no-branches) won back.
