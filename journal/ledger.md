@@ -74,10 +74,48 @@ What had to be added to that plan:
 
 ## A leader that loses packets
 
-With a fifth of the leader's packets lost, 3 of 19 runs had a report more than 3 s late. The leader handed over only once half of its last eight reads had been slow, but a read
-needs just one follower, so most stayed quick while commits stalled. With a quarter, none of our first 12 runs did, and we took it for fixed. Of the next 24, two
-took 3.2 s: the hand-over never fired in them, and the leader went only by pausing itself. So it helps a little, at the price of a needless hand-over now and then. The
-sign to use is probably the followers' slowness, which the leader does not yet hear of.
+With a fifth of the leader's packets lost, about one run in ten had a report more than 3 s late. We first lowered the share of slow reads at which a leader
+hands over, from a half to a quarter. Twelve runs passed and we took it for fixed, but two of the next 24 failed, and it has been undone.
+
+Logging each step on every peer showed three costs that add up in one window:
+
+1. **The lossy peer kept its turns**, for 0.7 s each at sealing and at publishing. It was passed over only after two slow pings in a row, and two pings in three are quick.
+2. **Writes stalled while the leader looked well to itself.** In etcd 3.4.23 a read needs a heartbeat's answer from either follower, and appends go on a TCP
+   connection of their own (`rafthttp/peer.go`). `ss` showed TCP backing off on etcd's connections, which we cannot tune.
+3. **The election came last**: 0.8 s for the leader to find itself stuck, and up to 1 s for the others to elect.
+
+| sign of a bad leader | why not, or why |
+|---|---|
+| Its own reads | Most stay quick, and all are slow under overload. |
+| The followers' reads | Slow under overload too. |
+| The kernel's retransmission counts | Blind to load, but the few packets of an idle link take seconds to tell. Not built. |
+| A shorter retransmission time-out on our own sockets | It needs Linux 6.15, and leaves etcd's as they are. Not built. |
+| The three links, compared | Chosen. Each voter times its two links every 50 ms. A leader goes when one follower finds it far slower than the third, and its own link to that third lags too. |
+
+Only a leader can hand over (`v3rpc/maintenance.go`), and it drops every write while it tries (`raft.go`). So it gets 0.3 s, and is then paused. In 32 traced runs the lead moved
+exactly once in each: 27 times by hand-over, 4 by the pause, and once by a plain election. A peer is also passed over once two of its last twelve pings took over 100 ms, if most had none.
+
+TABLE
+
+Nine runs at once saturate four cores, and analysis alone then takes up to a second. A stall at the very onset still costs the 1.9 s of step 3, so such a machine can still miss 3 s.
+
+## Passing the lead around
+
+Overloaded peers each found themselves slow and handed over, even with the threshold back at a half. A new leader whose reads were slow before it led now stays until they have been quick.
+Three peers and a small job shared one core with busy loops for a minute, twice each:
+
+| hand-overs and pauses | 25 loops | 60 loops |
+|---|---|---|
+| before | 5, 11 | 20, 20 |
+| after | 3, 2 | 3, 2 |
+
+## A forgotten job
+
+Once the ledger forgets a job, only the peers' disks have its reports, and a peer that came back empty did not fetch them. So two disks lost in turn, each repaired before the next, left one
+copy. If the job then started while that peer was away, it began a new chain and the last copy was dropped. A test shows this with one failure at a time.
+
+Waiting for every peer before registering a job would stop all new jobs while one peer is down. Keeping a key for each forgotten job would let the ledger grow without bound. Instead, a peer
+that may have missed such a job lists the others' jobs and fetches what it lacks before it is ready. A job is registered once one such peer has answered, or all peers but one.
 
 ## A leader too slow to hand over
 

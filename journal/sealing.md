@@ -64,5 +64,5 @@ have been less work, but would miss a peer that was down all along, and would ou
 
 A job that the ledger has forgotten used to begin a new chain, and a store holds one chain for each job, so its earlier reports were dropped.
 The peer that registers it now asks the others for its last report, and puts that back in the ledger. Its own copy would not do: it may have been
-away for the job's last windows, and the new chain would then contradict every other peer's. If only a peer that does not answer has the latest,
-that peer drops its copy when it returns.
+away for the job's last windows, and the new chain would then contradict every other peer's. [The ledger's notes](ledger.md#a-forgotten-job)
+say how those reports keep their copies.

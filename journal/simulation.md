@@ -98,4 +98,6 @@ told a catching-up peer that it had saved them all, so that one took them for ag
 job's reports now makes no such claim. That seed passes, as do seeds 1 to 10,000.
 
 A third 100,000 (seeds 300,000 on, at `cdc7504`) had one failure, of time and not of safety: seed 348605 gives a report after 3.6 s. One peer's cut is mended, and
-86 ms later another is cut off. It appears that the source's puts, lost in the first cut, are waited out for their 5 s, since no third holder is left to take them. It is not fixed.
+86 ms later another is cut off. We first guessed that the source's puts were waited out for their 5 s. Printing every call that timed out showed otherwise: the peer that
+had just come back was asked for a copy, chose the newly cut peer as its source, and waited the fetch's whole 3 s though the third had the segments. A fetch now
+moves on when its source stops answering pings, and comes back to it last. That report takes 0.8 s.
