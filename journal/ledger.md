@@ -95,9 +95,16 @@ Logging each step on every peer showed three costs that add up in one window:
 Only a leader can hand over (`v3rpc/maintenance.go`), and it drops every write while it tries (`raft.go`). So it gets 0.3 s, and is then paused. In 32 traced runs the lead moved
 exactly once in each: 27 times by hand-over, 4 by the pause, and once by a plain election. A peer is also passed over once two of its last twelve pings took over 100 ms, if most had none.
 
-TABLE
+| the worst report of each run, in s, over 40 runs on four cores | median | 90th percentile | worst | over 3 s |
+|---|---|---|---|---|
+| nine at once: before | 2.38 | 3.47 | 3.55 | 8 |
+| with the links compared | 1.87 | 2.57 | 3.38 | 1 |
+| and the lossy peer passed over | 1.70 | 2.20 | 2.79 | 0 |
+| four at once: before | 1.85 | 2.78 | 3.06 | 1 |
+| after | 1.03 | 1.61 | 1.83 | 0 |
 
-Nine runs at once saturate four cores, and analysis alone then takes up to a second. A stall at the very onset still costs the 1.9 s of step 3, so such a machine can still miss 3 s.
+Eight or nine runs at once saturate four cores, and analysis alone then takes up to a second. A stall at the very onset still costs the 1.9 s of step 3, so such a machine can still miss 3 s: one of 32 further runs,
+eight at once, took 3.8 s.
 
 ## Passing the lead around
 
