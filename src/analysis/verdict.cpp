@@ -43,7 +43,9 @@ bool holds(const Track& track, bool patient, bool wary) {
                    : track.count(1, fading) == 1;
   if ((patient || !in_work) && track.accused && track.count(4, weak) >= 2 && track.count(1, weak) == 1) return true;
   if (track.count(1, overwhelming) == 1) return true;
-  if (comes_and_goes(track) && track.count(1, weak) == 1 && track.count(kWindowsRemembered, weak) >= 3) return true;
+  // A slowness that chance often gives is no sign that the pauses are back.
+  const bool is_back = track.count(1, pause_in(track.finding) > 0 ? weak : fair) == 1;
+  if (comes_and_goes(track) && is_back && track.count(kWindowsRemembered, weak) >= 3) return true;
   if (wary) return track.count(3, strong) == 3 || track.count(4, weak) == 4;
   if (track.count(1, strong) == 1 && track.count(2, weak) == 2) return true;
   // A fault near a threshold falls just short of it in some windows, but never vanishes.
