@@ -7,7 +7,8 @@ std::span<const Shape> tuning_shapes() {
     std::vector<Shape> shapes = {
         {"training", pipeline_training},  {"ring-all-reduce", ring_all_reduce}, {"scatter-gather", scatter_gather},
         {"supersteps", supersteps},       {"task-queue", task_queue},           {"wavefront", wavefront, 3},
-        {"windowed-join", windowed_join},
+        {"windowed-join", windowed_join}, {"factorization", factorization, 3},  {"micro-batches", micro_batches},
+        {"services", services},           {"stale-sync", stale_sync},           {"transcoder", transcoder},
     };
     for (const std::span<const Shape> family : {exchange_shapes(), flow_shapes()}) {
       shapes.insert(shapes.end(), family.begin(), family.end());
@@ -19,8 +20,11 @@ std::span<const Shape> tuning_shapes() {
 
 std::span<const Shape> held_out_shapes() {
   static constexpr Shape kShapes[] = {
-      {"factorization", factorization, 3}, {"micro-batches", micro_batches}, {"services", services},
-      {"stale-sync", stale_sync},          {"transcoder", transcoder},
+      {"actors", actors},
+      {"experts", experts},
+      {"gossip", gossip},
+      {"merge-tree", merge_tree},
+      {"replicated-log", replicated_log},
   };
   return kShapes;
 }

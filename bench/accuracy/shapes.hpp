@@ -20,20 +20,25 @@ std::span<const Shape> held_out_shapes();
 // Each has a file in shapes/, which describes it.
 std::span<const Shape> exchange_shapes();
 std::span<const Shape> flow_shapes();
+Job factorization(WorkerId size);
+Job micro_batches(WorkerId size);
 Job pipeline_training(WorkerId size);
 Job ring_all_reduce(WorkerId size);
 Job scatter_gather(WorkerId size);
+Job services(WorkerId size);
+Job stale_sync(WorkerId size);
 Job supersteps(WorkerId size);
 Job task_queue(WorkerId size);
+Job transcoder(WorkerId size);
 Job wavefront(WorkerId size);
 Job windowed_join(WorkerId size);
 
 // Each has a file in held_out/.
-Job factorization(WorkerId size);
-Job micro_batches(WorkerId size);
-Job services(WorkerId size);
-Job stale_sync(WorkerId size);
-Job transcoder(WorkerId size);
+Job actors(WorkerId size);
+Job experts(WorkerId size);
+Job gossip(WorkerId size);
+Job merge_tree(WorkerId size);
+Job replicated_log(WorkerId size);
 
 // ---- Where workers run ----
 
