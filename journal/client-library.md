@@ -80,9 +80,55 @@ thread, went from 11.8 ns to 10.7 with the ring and AVX2, and to 10.2 with fewer
 gathering the fields took 10.7, and prefetching the groups' columns 10.4. Both were better than neither with one real worker (38 to
 51 and 38 to 42, against 46 to 61), so the prefetch stays.
 
-One worker cannot reach 20 ns while the shipper wakes 50 times a second. Waking once a slice would drop events of any worker that
-leaps past 650,000 a second, unless recording could make a system call to wake it. I kept the promise, and the miss. With TLS, each
-16 KiB record is a system call of its own, and gathering them is untried.
+## Sleeping through a slice
+
+With one worker the shipper still took 55 to 84 ns. A thread that only sleeps for 20 ms, over and over, is charged 30 to 70 µs each time
+on a virtual machine, or about 20 on a busy core. Fifty such wake-ups a second are 10 to 20 ns an event, before any work is done. They exist only
+because a ring of 65,536 must be visited that often to ride out a burst.
+
+| option | verdict |
+|---|---|
+| Recording wakes the shipper when its ring is half full | Not built. It is a system call in the job's thread, on a descriptor that the job may have closed. |
+| A ring of 131,072, visited twice a slice | Not built. It keeps ten needless wake-ups a second. |
+| 262,144 records of 32 bytes | 8 MiB is all that the fault harness allows the library beside its buffer. |
+| 262,144 records of 24 bytes | Chosen, for four workers a process; more can spread the cost of waking. The kind shares a word with the time. |
+
+The courier ticked on every beat too, and now ticks once a slice while each put is fresh and no peer is down. Opening a worker and closing
+the job end a sleep. A job that sets `ring_events` keeps the 20 ms, since it may have raised the size for its bursts.
+
+**A wrong guess.** I took 262,144 events in 100 ms for 2.6M a second, but a test of leaps from idle dropped at 2.5M, where the old code did not.
+A burst that starts just before a cut is still in the ring after it. The shipper now sleeps only if the room that is left would last.
+One loss remains: an idle worker's *first* leap, if it is to between 2.6M and 3.2M a second and lasts most of a slice, now drops some events. Any
+pressed ring brings back the 20 ms for ten minutes, and the larger ring then took leaps to 6M, of which the old one dropped 5%.
+The median time from a slice's end to its acknowledgement is 12.5 ms in both.
+
+| ns an event; four alternating runs on a busy machine | before | after | bare sender | with TLS, before | after | bare sender |
+|---|---|---|---|---|---|---|
+| 1 worker | 55 to 58 | 37 to 39 | 11 to 15 | 71 to 84 | 52 to 53 | 14 to 16 |
+| 4 | 24 to 27 | 21 to 25 | 4 to 5 | 28 to 31 | 22 to 26 | 5 to 6 |
+| 32 | 14 to 16 | 15 to 16 | 2 | 17 to 19 | 16 to 18 | 3 to 4 |
+
+The TLS columns include [gathering records](wire.md). Seven earlier runs with one worker and TLS gave 56 to 68, and 42 to 56.
+
+One worker still misses 20 ns, and on this machine must: the bare sender takes 14, and cutting and encoding take 7.3 in a hot loop. In a run at 45 ns, a
+slice's 680 µs went as follows. All of it runs in cold caches, which is why encrypting 72 kB takes four times the cipher's 18 µs.
+
+| | µs |
+|---|---|
+| draining, grouping and packing | 205 |
+| encrypting two copies | 75 |
+| two sends, with the receivers' side of loopback | 75 |
+| the courier and its timers | 50 |
+| reading two acknowledgements | 90 |
+| the rest: three wake-ups, and a fifth of a clock check | 185 |
+
+| also tried, with one worker | result |
+|---|---|
+| Reading acknowledgements only at the next cut, by a plain sleep after each round | 42 ns against 48. Not kept: a holder that declines would be gone around 100 ms later, and every put would seem that slow. |
+| Huge pages for the ring | 48 against 48. |
+| Fewer checks in the draining loop, and no column of labels when all are small | 7.0 against 7.3 in a hot loop, and nothing in a noisy one. Not kept. |
+| Bounding every time to the 60 bits of a packed record | About 0.5 ns more in recording, so only the `_at` calls do it. |
+| Prefetching the ring three times as far ahead | No change in recording. |
 
 ## Showing 1%
 

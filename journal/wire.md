@@ -38,9 +38,23 @@ unread data resets the connection, and the caller may lose the message that says
 | TLS, one | 1.93, 1.70 | 2.99, 2.25 |
 | TLS, sixteen | 1.41, 1.65 | 1.85, 2.09 |
 
-Half of the plain cost with small requests is for each request, not each byte. TLS costs more than its cipher: Asio's stream copies each
-16 KiB record through a pair of buffers, with a system call for each. Driving OpenSSL on the socket directly, or kernel TLS, is the next
-thing to try; neither was built.
+Half of the plain cost with small requests is for each request, not each byte. TLS cost more than its cipher: Asio's stream copies each
+16 KiB record through a pair of buffers, with a system call and a turn of the loop for each, and every connection keeps its own four.
+
+`TlsStream` drives OpenSSL itself. It gathers up to seven records into one write, and lets OpenSSL read four ahead into a buffer that
+is freed when empty, so that a peer's connections share a few warm ones. OpenSSL gets one `recv` for each turn of the loop. Otherwise
+a caller could hold the thread with records that carry no data. Kernel TLS was not tried: the test machines' kernel lacks it, as users' may.
+
+| TLS, ns a byte; three alternating runs on a busy machine | Asio's stream | `TlsStream` |
+|---|---|---|
+| source, 45 kB | 1.07 to 1.14 | 0.75 to 0.90 |
+| peer, 45 kB | 0.88 to 0.96 | 0.69 to 0.78 |
+| source, 721 kB | 0.73 to 0.90 | 0.67 to 0.68 |
+| peer, 721 kB | 0.70 to 0.85 | 0.63 to 0.76 |
+| peer, 45 kB from each of 200 sources | 1.60 to 2.04 | 0.89 to 1.20 |
+
+In a real peer with 20 sources, OpenSSL is now 18% of the loop's thread, the kernel 40% and the allocator 12%. Keeping a source's
+buffers, and not clearing OpenSSL's queue of errors before each call, changed nothing that could be measured.
 
 **Asio's allocator depends on the order of includes.** One file got memory from `aligned_alloc` and another freed it with `operator
 delete`. AddressSanitizer found it, and the choice is now fixed in the build.

@@ -71,7 +71,7 @@ bool measure(const char* name, Health health, const std::vector<Timed>& load) {
 int main() {
   using namespace holdup;
   const std::vector<Timed> load = HonestLoad(kJobWorkers, 0, 1, 1).until(kSeconds * kSecond);
-  std::printf("%u workers at 150,000 events a second for %d s, with a budget of %zu MiB and 2 MiB a ring.\n",
+  std::printf("%u workers at 150,000 events a second for %d s, with a budget of %zu MiB and the default rings.\n",
               kLocalWorkers, kSeconds, kBudgetBytes / kMiB);
   std::printf("cluster   record ns   off ns  ship ns     MiB  close ms  acknowledged  dropped  buffered\n");
   for (const auto& [name, health] : {std::pair("healthy", Health::healthy),

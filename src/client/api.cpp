@@ -66,7 +66,7 @@ holdup_options widen(const holdup_options* given) {
 
 [[gnu::always_inline]] inline void record(holdup_worker* worker, Kind kind, std::uint32_t label, std::uint32_t peer,
                                           std::uint64_t value) {
-  if (worker != nullptr) record_at(worker, from(worker)->clock.now(), kind, label, peer, value);
+  if (worker != nullptr) from(worker)->record_now({0, value, label, peer, kind});
 }
 
 }  // namespace

@@ -26,12 +26,13 @@ struct alignas(32) Record {
 // A worker's record in 24 bytes. Its time counts from an origin, which leaves four bits for its kind or note.
 class PackedRecord {
  public:
-  // Times more than 18 years from `start` are kept as if they were only that far.
   static constexpr Nanos origin_for(Nanos start) { return start - kLongest / 2; }
+  // The nearest time that can be packed, which is any within 18 years of the start.
+  static constexpr Nanos bound(Nanos time, Nanos origin) { return std::clamp(time, origin, origin + kLongest); }
 
   PackedRecord() = default;
-  [[gnu::always_inline]] PackedRecord(const Record& record, Nanos origin)
-      : stamp_(static_cast<std::uint64_t>(std::clamp(record.time, origin, origin + kLongest) - origin) << kTagBits |
+  [[gnu::always_inline]] PackedRecord(Nanos since_origin, const Record& record)
+      : stamp_(static_cast<std::uint64_t>(since_origin) << kTagBits |
                (record.note == Record::Note::none ? static_cast<unsigned>(record.kind) : tag_of(record.note))),
         value(record.value),
         label(record.label),

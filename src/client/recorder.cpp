@@ -12,7 +12,7 @@ void Worker::drop(Nanos time, segment::Kind kind, std::uint64_t value) {
     return;
   }
   // The note carries its own first loss, since an earlier gap may take all of `unreported`.
-  ring.push({{.time = time, .value = events, .note = Record::Note::overflow}, origin});
+  ring.push({time - origin, {.value = events, .note = Record::Note::overflow}});
   head_after_note_ = ring.head();
 }
 

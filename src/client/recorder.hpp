@@ -26,14 +26,8 @@ struct Worker : Recorder {
   Worker(const LocalClock& local_clock, std::size_t ring_events, Nanos start)
       : Recorder{local_clock}, origin(PackedRecord::origin_for(start)), ring(ring_events) {}
 
-  // The ring's last place is kept for the note that it has filled up, which gives the gap its true start.
-  [[gnu::always_inline]] void record(const Record& record) {
-    if (segment::is_counted(record.kind)) recorded.add(1);
-    if (ring.push({record, origin}, 1)) [[likely]] {
-      return;
-    }
-    drop(record.time, record.kind, record.value);
-  }
+  [[gnu::always_inline]] void record(const Record& record) { store(PackedRecord::bound(record.time, origin), record); }
+  [[gnu::always_inline]] void record_now(const Record& untimed) { store(clock.now(), untimed); }
   std::size_t room() { return std::max<std::size_t>(ring.room(), 1) - 1; }
   // The producer's last act.
   void leave(Life how, Nanos time) {
@@ -53,6 +47,14 @@ struct Worker : Recorder {
   std::atomic<std::uint64_t> unreported{0};  // events lost since the shipper last wrote a gap
 
  private:
+  // The ring's last place is kept for the note that it has filled up, which gives the gap its true start.
+  [[gnu::always_inline]] void store(Nanos time, const Record& record) {
+    if (segment::is_counted(record.kind)) recorded.add(1);
+    if (ring.push({time - origin, record}, 1)) [[likely]] {
+      return;
+    }
+    drop(time, record.kind, record.value);
+  }
   [[gnu::cold]] void drop(Nanos time, segment::Kind kind, std::uint64_t value);
 
   std::uint64_t head_after_note_ = 0;
