@@ -100,7 +100,8 @@ the job end a sleep. A job that sets `ring_events` keeps the 20 ms, since it may
 A burst that starts just before a cut is still in the ring after it. The shipper now sleeps only if the room that is left would last.
 One loss remains: an idle worker's *first* leap, if it is to between 2.6M and 3.2M a second and lasts most of a slice, now drops some events. Any
 pressed ring brings back the 20 ms for ten minutes, and the larger ring then took leaps to 6M, of which the old one dropped 5%.
-The median time from a slice's end to its acknowledgement is 12.5 ms in both.
+Without that rule, MPI ranks at 3M events a second dropped in 35 of 36 windows, probably because a round in which a rank had lost its core
+looked idle. With it, none of 18 did. The median time from a slice's end to its acknowledgement is 12.5 ms in both.
 
 | ns an event; four alternating runs on a busy machine | before | after | bare sender | with TLS, before | after | bare sender |
 |---|---|---|---|---|---|---|

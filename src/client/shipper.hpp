@@ -56,7 +56,7 @@ class Shipper {
   Stamping stamping_;
   segment::Clock clock_;
   Nanos complete_to_ = 0;
-  Nanos round_at_ = 0;
+  Nanos round_at_ = opened_at_;
   Nanos safe_pause_ = 0;   // in which no ring gets pressed, at the last round's pace
   Nanos wary_until_ = 0;   // a ring was pressed, and its next burst may be greater
   bool pressed_ = false;   // some ring is filling quickly
