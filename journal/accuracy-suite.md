@@ -67,9 +67,9 @@ One miss looked unfair and was not. In the widest wavefront, a worker's stops we
 is close to two periods of the stops, so we suspected that they always hit the same message. In both traces, messages
 that ended a wait came late on three or four links, so the events do tell the two apart.
 
-## The present held-out set
+## The second held-out set
 
-Those ten shapes are now in the tuning set, and `--held-out` is five others, written at the same time and kept from
+Those ten shapes are now in the tuning set, and `--held-out` became five others, written at the same time and kept from
 those who tuned. Once a rule comes from one of them, move it to `shapes/` and write another.
 
 | shape | what is healthy in it, and might not look so |
@@ -94,8 +94,25 @@ four in five in those. Three designs were dropped on paper:
 **First contact**, rounds 900 to 905, after a day's tuning on the other 27 shapes: 98.9% of 7,902 windows right, 41 wrong, and no false accusation in 28,360
 healthy ones. The tuning shapes on fresh seeds gave 99.8% and 2 wrong in 7,626, so unseen shapes still cost about twenty times the wrong answers. Of the 41, 37 were one
 miss: the transcoder's merger was blamed for a sending host's network. Its other links' messages waited 160 to 220 ms behind the late ones, against a steady 240, and a
-link had to beat the fault by a third to be cleared. Against a steady delay an eighth is now enough. By the rule above the transcoder is no longer unseen; it has not
-been replaced yet.
+link had to beat the fault by a third to be cleared. Against a steady delay an eighth is now enough.
+
+## The third held-out set
+
+Later rules came from all five ([rare verdicts](rare-verdicts.md)), so they moved too. Their last run as a held-out set, on rounds 1100 to 1113, was right in 99.4% of 18,612
+windows, with none wrong and none false in 25,912. Five more were then written from how real jobs work, though this time after reading the judges.
+
+| shape | what is healthy in it, and might not look so |
+|---|---|
+| actors with batched inference | servers hold requests on a timer; all wait while the learner trains |
+| mixture of experts | some expert always has a fifth more records, for a few steps |
+| training by gossip | a message is read a step after it came, and wakes nobody |
+| merge tree | chunks lie unread until their child's turn; waits `on` a parent span three levels |
+| replicated log | every broker leads and follows, so its delay shows in its neighbours' answers |
+
+**First contact**, rounds 3000 to 3005: 95.5% right, 301 wrong, and 12 false accusations an hour; [the accuracy page](../docs/accuracy.md) has the table. The engine from before those
+rules gave 95.5% and 306 wrong. So a round of fixes that took the second set from 99.0% to 99.4% did next to nothing for the third, and 99% on one held-out set promised little about the next.
+Nearly all the wrong answers blame the network for messages that lay unread, and nearly all the silences come from a path that ends at a timer. We read a few cases to say that much, and changed no
+rule for them. One change came after that run, from a tuning case, and moved none of its figures.
 
 ## Left out
 

@@ -62,6 +62,7 @@ windows to 2, and the rest took longer:
 | The same, a minute late, in a recorded training job. | The early direction had a second of slack. | Also by the first stretch in which a link was slow by the step's size. |
 | A source's real 330 ms delay passed as a step back. | Any broadcast of 8 was a scar. | The equal stamps must be a quarter of what it would make in that time. |
 | A delay just above the stated doubt. | The doubt was the step's size exactly. | It has a margin. |
+| A source's 21 ms step back was its slow network, for 9 windows. | It had five events in that time, and a scar needed eight equal stamps. | Two more than the life had in its earlier stretches are enough. |
 | A step back was a run of 1.2 s. | Frozen stamps put all the time into one run. | Runs across a step are not measured. Spreading the stamps evenly would have made short operators look slow instead. |
 
 One wrong turn: placing every move by the links that it slowed. In a trace's last stretch a slow link may be the only one heard,

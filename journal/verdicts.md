@@ -151,9 +151,7 @@ right ones at 98.7%. So most of the fixes were of rare cases, and each new draw 
 [The accuracy page](../docs/accuracy.md) has the figures.
 
 - Networks have [a page of their own](network-verdicts.md).
-- A worker that stops only while it waits, for messages from one sender, looks just like a slow link from that sender, and can be named as one.
+- Later misses, and healthy LAMMPS, are in [rare verdicts](rare-verdicts.md).
 - A standing hot key of 1.5x in a paced job is not named, though it may add a third to the latency. Nor are pauses little longer than the
   job's own longest runs, or a hub with less than a third of the path and no past.
 - With jitter between workers, a straggler's process or host is sometimes named in its place for a window or two.
-- Healthy LAMMPS was not recorded again, for want of quiet cores. A worker must now lose 16% of its time to be accused in such a job, which
-  rules out only the mildest of the bursts that were seen.

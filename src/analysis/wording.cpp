@@ -171,7 +171,7 @@ class Writer {
   Words slow_network() const {
     const bool host = culprit_.worker == kNobody;
     return {
-        fmt::format("Messages on {} links of {} {}", finding_.members,
+        fmt::format("Messages on {} link{} of {} {}", finding_.members, finding_.members == 1 ? "" : "s",
                     host ? culprit_.host : fmt::format("worker {}", culprit_.worker), delays()),
         fmt::format(
             "Check the network card and switch port of {}. A restart helps only if it moves the work to another host.",

@@ -162,6 +162,7 @@ TEST(Extent, AStreamThatIsNeverQuickerThanTheFaultSharesIt) {
   job.link(3, 1, queued_for(ms(75)));
   job.link(2, 4);
   EXPECT_THAT(job.accused(), ElementsAre("h0"));
+  EXPECT_THAT(reports(job.script, 8).back()["verdict"]["text"], testing::HasSubstr("on 1 link of h0"));
 }
 
 TEST(Extent, AVerySlowLinkIsNotNamedBeforeTheOthersHaveHadTheirTurn) {

@@ -1,0 +1,42 @@
+# Rare verdicts: the last wrong answers on known shapes
+
+## The problem
+
+Held-out rounds had 3 wrong and 9 false windows, stops were right in 91% and slow stages in 87%, a healthy Flink join drew a slow link, and healthy
+LAMMPS was accused in a sixth of its windows. We saved the observations of 13,500 cases and replayed only the judges, in 30 s, after each change.
+On those cases, which we tuned on, wrong windows went from 81 to 11 and silent ones from 500 to 311. It did not carry over to
+[new shapes](accuracy-suite.md).
+
+## Each miss and its root
+
+| miss | root | now |
+|---|---|---|
+| A receiver's stops were a slow link. | One or two late messages among quick ones fit both, and the link's evidence counted as strong. | It is weak, so a stop has four windows in which to fall in a run. |
+| Stops among 80 ms runs were silent. | A pause had to be four times the usual longest run. | An overrun and a late waking of about one size are a pause. That removed 86 silent windows. |
+| A healthy Flink join had a slow link for 10 windows. | One late wake-up was remembered, and every queued message then confirmed it. | A queue confirms nothing if the receiver's runs are nearly as long, or if it is four times the remembered delay. |
+| A mended link stayed accused. | It was remembered by the quick messages of its last window, which any queue exceeds. | By its slowest. |
+| A server that caught up was `skew`. | It was idle while it fell behind, so it had no debt; and of two instances it was its own median. | Unread messages make a debt, and each of two is set against the other. |
+| A stage that was slow from the start was silent. | Bounded queues never grow. | A source that is blocked most of the time shows as much. |
+| The wrong link of a stall, for good. | The receiver's quietest sender was a step ahead, on another channel. | A message on the channel read last, and older by half its interval, counts as much. |
+| `stalled` on a slow link. | The link had just delivered, or no step was known yet. | Both allow more time. |
+| A host was named for one process. | Its other workers only waited. | Some worker outside the process must be slow. |
+| A mild straggler among 100 uneven workers was silent. | Some other worker is as long in most windows. | In a fleet, it is enough to be the only one whose odds have added up. |
+| In an overload: skew, and one link for a network. | The few whole workers were taken for all. | While most lack events, neither begins, and no accusation outlives its evidence. |
+
+## Slow spells
+
+On a shared host a core really is 1.2 to 1.8 times slower for some seconds, as a fixed loop confirmed. The measurement is true, and the advice to restart is useless. Higher
+thresholds would lose every mild straggler, so the job's own past decides: once two other processes have had spells that passed, a like one must last 20 windows.
+
+| accused windows of 601, healthy LAMMPS | 8 ranks | 4 ranks |
+|---|---|---|
+| before | 109 | 106 |
+| remembering a spell's last depth, against the second deepest | 8 | 54 (not yet tuned on) |
+| remembering its peak, against the deepest | 2 | 8 |
+
+The last row was tuned on both recordings. The price: on such a host a real straggler of under 2x is named after 20 windows, not three, and the first spells are still named.
+
+## Wrong turns
+
+- **The channel read last is a sign of its own.** It fixed two stalls and broke two, where all the unread messages were of one step. Asking for a receive after the send broke a third.
+- **Leading alone, in any job.** It named the slow spells of four LAMMPS ranks sooner. It now needs 24 others.
