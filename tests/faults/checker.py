@@ -18,6 +18,7 @@ REACH_BACK_S = 300  # after a longer outage, older windows get no report
 SLICES_PER_WINDOW = 10
 SLEW_S = 0.05  # how far the library may move its clock in a window
 UNSETTLED_S = 1  # for how long after it opens the library is finding the time, and how far off it may be
+SHIPPED_S = 0.031  # after a slice's end, the library cuts it at 11 ms, and has one 20 ms beat to send it
 FATES = ("acknowledged", "dropped", "refused", "buffered")
 
 
@@ -60,7 +61,7 @@ class JobCheck:
         self.least: Counter[tuple[int, int]] = Counter()
         self.most: Counter[tuple[int, int]] = Counter()
         self.acknowledged: Counter[tuple[int, int]] = Counter()
-        self.segments: Counter[tuple[int, int]] = Counter()
+        self.segments: Counter[tuple[str, int, int]] = Counter()  # by source too
         self.sent_by: Counter[int] = Counter()
         self.first_window: dict[str, int] = {}  # by source
         self.forfeited: Counter[int] = Counter()
@@ -89,7 +90,7 @@ class JobCheck:
                 self.lag_s[key] = max(self.lag_s[key], record["lag_ns"] / 1e9)
         for record in of_kind(source.records, "acknowledged"):
             self.acknowledged[record["window"], record["worker"]] += record["events"]
-            self.segments[record["window"], record["worker"]] += 1
+            self.segments[source.name, record["window"], record["worker"]] += 1
 
     def answered_at(self, answer: Json) -> float:
         return self.history.clocks[answer["recorder"]].latest(answer["answered"])
@@ -105,7 +106,9 @@ class JobCheck:
         return present, [s for s, error in errors if s.since + error <= window and s.until - error >= window + 1]
 
     def unacknowledged_slices(self, window: int, worker: int) -> int:
-        return max(0, SLICES_PER_WINDOW * len(self.running(window, worker)[1]) - self.segments[window, worker])
+        """Of those that ran in all of the window. A later process introduces itself with empty segments in it."""
+        counts = (self.segments[source.name, window, worker] for source in self.running(window, worker)[1])
+        return sum(max(0, SLICES_PER_WINDOW - count) for count in counts)
 
     def windows_of(self, record: Json) -> list[int]:
         return [self.history.reports[served]["window"] for served in record["ids"]]
@@ -268,7 +271,7 @@ class JobCheck:
         where = f"window {window}, worker {worker}"
         sources = self.sources_of[worker]
         present, throughout = self.running(window, worker)
-        all_came = self.segments[window, worker] == SLICES_PER_WINDOW * len(throughout)
+        all_came = not self.unacknowledged_slices(window, worker)
         all_came &= self.acknowledged[window, worker] >= self.most[window, worker] or all(s.whole for s in sources)
         if not listed and (not sources or is_dead_in(window, sources)):
             yield Violation("unlisted", f"{where}: no process ran it, and the report does not list it")
@@ -276,10 +279,17 @@ class JobCheck:
             return
         if listed and all_came:
             yield Violation("wrongly-listed", f"{where} is listed, though all that it sent was acknowledged")
-        elif listed and self.expect.complete and all(source.opened["delay_s"] < GRACE_S for source in present):
+        elif listed and self.expect.complete and self.on_time(window, worker, present):
             yield Violation("incomplete", f"{where} is listed, though it was alive and on time")
         if len(throughout) > 1 and all_came and worker not in self.reports[window].get("conflicts", []):
             yield Violation("conflict", f"{where}: two processes used the number, and the report does not say so")
+
+    def on_time(self, window: int, worker: int, sources: list[Source]) -> bool:
+        """One that crashed just after the window's close may have taken the last slice with it, and no other."""
+        cut_short = sum(s.fate == "crashed" and s.until < window + 1 + SHIPPED_S for s in sources)
+        if 0 < self.unacknowledged_slices(window, worker) <= cut_short:
+            return False
+        return all(source.opened["delay_s"] < GRACE_S for source in sources)
 
     def totals(self) -> Violations:
         """What bounds on single windows leave open: over the run, nothing is counted twice or vanishes unlisted."""

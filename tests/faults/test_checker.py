@@ -155,6 +155,21 @@ def unsure(history: History) -> None:
     last(history, "closed").update(acknowledged=0, buffered=EVENTS * len(WINDOWS))
 
 
+def crash(history: History, after_ms: int, slices: int, listed: bool) -> None:
+    """Worker 1 crashes so long after the last window's close, with so many of its slices undelivered."""
+    replace_source(history, source(1, WINDOWS, "crashed"))
+    last(history, "crashed")["at_ns"] += after_ms * 10**6
+    for record in segments(history, WINDOWS[-1])[:slices]:
+        history.sources[1].records.remove(record)
+    recount(history, WINDOWS[-1], EVENTS - slices * EVENTS // 10, listed)
+
+
+def succeed(history: History) -> None:
+    """Another process opens worker 1 just after the last window, and introduces itself with empty segments in it."""
+    history.sources.append(successor := source(1, range(WINDOWS.stop + 1, WINDOWS.stop + 1)))
+    successor.records[1:1] = 10 * [dict(kind="acknowledged", worker=1, window=WINDOWS[-1], events=0)]
+
+
 RESTART = dict(kind="note", recorder=0, what="start", peer="c", at=110)
 Doctor = Callable[[History], object]
 
@@ -262,6 +277,24 @@ def test_a_broken_promise_is_found(name: str, offset_s: float) -> None:
 @pytest.mark.parametrize("name", ALLOWED)
 def test_what_the_documents_allow_passes(name: str) -> None:
     assert broken_rules(*ALLOWED[name]) == set()
+
+
+@pytest.mark.parametrize("succeeded", [False, True])
+@pytest.mark.parametrize(
+    "after_ms, slices, listed, rules",
+    [
+        (8, 1, True, set()),
+        (32, 1, True, {"incomplete"}),
+        (8, 2, True, {"incomplete"}),
+        (8, 0, True, {"wrongly-listed"}),
+        (8, 1, False, {"unlisted", "total"}),
+    ],
+)
+def test_a_crash_at_the_close_excuses_one_slice_if_it_is_listed(
+    after_ms: int, slices: int, listed: bool, rules: set[str], succeeded: bool
+) -> None:
+    steps: list[Doctor] = [lambda h: crash(h, after_ms, slices, listed)]
+    assert broken_rules(STRICT, [*steps, succeed] if succeeded else steps) == rules
 
 
 @pytest.mark.parametrize(
