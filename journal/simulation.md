@@ -101,3 +101,6 @@ A third 100,000 (seeds 300,000 on, at `cdc7504`) had one failure, of time and no
 86 ms later another is cut off. We first guessed that the source's puts were waited out for their 5 s. Printing every call that timed out showed otherwise: the peer that
 had just come back was asked for a copy, chose the newly cut peer as its source, and waited the fetch's whole 3 s though the third had the segments. A fetch now
 moves on when its source stops answering pings, and comes back to it last. That report takes 0.8 s.
+
+Of 35,000 more, seed 506464 failed in the same way, with a source whose disk was slow. A fetch now moves on from such a source too. All seven
+removed rules are still noticed, but the rule against writes after a restart now takes 2,634 seeds.

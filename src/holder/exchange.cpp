@@ -55,15 +55,17 @@ std::vector<wire::Address> Exchange::likely_sources(StreamId stream, SliceId sli
   return peers;
 }
 
-// A source that stops answering pings while others still do is left until they have been tried.
+// A source that stops answering pings, or whose disk falls behind, is left until the others have been tried.
 wire::Task<> Exchange::fetch(cluster::Fetch wanted, Found& found) {
   std::vector<wire::Address> untried = likely_sources(wanted.stream, wanted.slice), postponed;
-  const auto responsive = [this](const wire::Address& peer) { return context_.roll.responsive(peer); };
+  const auto prompt = [&roll = context_.roll](const wire::Address& peer) {
+    return roll.responsive(peer) && !roll.health(peer)->slow_disk;
+  };
   while (!untried.empty() || !postponed.empty()) {
     std::vector<wire::Address>& line = untried.empty() ? postponed : untried;
     const wire::Address peer = line.front();
     line.erase(line.begin());
-    const auto worth_awaiting = [&] { return responsive(peer) || std::ranges::none_of(untried, responsive); };
+    const auto worth_awaiting = [&] { return prompt(peer) || std::ranges::none_of(untried, prompt); };
     for (bool more = true; more;) {
       std::erase_if(wanted.keys, [&](const segment::Key& key) { return found.contains(key); });
       if (wanted.keys.empty()) co_return;

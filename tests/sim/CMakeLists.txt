@@ -14,5 +14,7 @@ if(HOLDUP_SANITIZE)
 else()
   add_test(NAME sim COMMAND simulate 1 200)
 endif()
-# It once made a report late: a fetch waited out a peer that had just been cut off.
-add_test(NAME sim_348605 COMMAND simulate 348605 1)
+# These once made a report late: a fetch waited out a peer that had just been cut off, or whose disk was slow.
+foreach(seed 348605 506464)
+  add_test(NAME sim_${seed} COMMAND simulate ${seed} 1)
+endforeach()
