@@ -32,14 +32,6 @@ constexpr std::uint64_t kBytesPerEvent = 4, kBytesPerWorkerWindow = 2 * kKiB;
 
 bool may_keep(const peer::PeerState& peer) { return peer.live && peer.ready && !peer.draining; }
 
-// For late reports to catch up: not for long, and not until its events or their horizon are about to age out.
-bool can_wait(const peer::Status& status, Windows windows) {
-  constexpr WindowId kLongestWait = 30, kTimeToWrite = 5;
-  const WindowId oldest = window_at(status.time - status.retained);
-  return windows.from - analysis::kHorizonWindows > oldest + kTimeToWrite &&
-         window_at(status.time) < windows.to + kLongestWait;
-}
-
 std::vector<std::string> possible_keepers(const peer::Status& status) {
   std::vector<std::string> addresses;
   for (const peer::PeerState& peer : status.peers) {
@@ -101,7 +93,6 @@ void Pinner::visit(const store::ReportStore::Range& job, Progress& progress, con
   const bool running =
       std::ranges::any_of(status.jobs, [&](const auto& state) { return state.job == job.job && state.running; });
   if (job.last < planned.windows.to && running && is_fresh(job.last, status.time)) return;
-  if (status.reports_are_late && can_wait(status, planned.windows)) return;
   planned.windows = {std::max(planned.windows.from, job.first), std::min(planned.windows.to, job.last)};
 
   const auto write = [&](const traces::ByteSink& sink) {

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <algorithm>
-
 #include "cluster/mirror.hpp"
 #include "cluster/roll.hpp"
 #include "wire/rpc.hpp"
@@ -31,13 +29,6 @@ struct Context {
   WindowId open_window() const {
     const auto time = roll.time();
     return time ? window_at(time->now) : 0;
-  }
-  // Whether some job's reports are over two seconds behind, so that work which can wait should.
-  bool reports_are_late() const {
-    const WindowId open = open_window();
-    return std::ranges::any_of(ledger().jobs, [&](const auto& job) {
-      return job.second.needed_from() && job.second.first_unpublished() + 2 < open;
-    });
   }
 
   const wire::Seat self;

@@ -131,7 +131,6 @@ Status Node::status() {
                 .time = time ? time->now : context.loop.wall(),
                 .current = context.roll.own_health().current && context.mirror.loaded(),
                 .why_not_ready = impl_->why_not_ready()};
-  status.reports_are_late = context.reports_are_late();
   status.repairing = impl_->repair.under_way();
   status.ready = status.why_not_ready.empty();
   for (const auto& [peer, record] : context.ledger().peers) {

@@ -17,7 +17,6 @@ constexpr Nanos kWatchEvery = kSecond;
 // A restart is usually over by then, with its disk intact.
 constexpr Nanos kSettleFor = 10 * kSecond;
 constexpr Nanos kRetryAfter = 3 * kSecond;
-constexpr int kMostRests = 10;
 
 }  // namespace
 
@@ -130,12 +129,7 @@ wire::Task<bool> Repair::double_retained(wire::Address leaving) {
       if (outcome == Outcome::failed) co_return false;
       if (outcome == Outcome::aged_out) break;
       window = found.front().previous;
-      // It rests as long as it works, and longer while it may be what holds reports up.
-      const Nanos worked = context_.loop.now() - began;
-      co_await wire::sleep(context_.loop, worked);
-      for (int rests = 1; rests < kMostRests && context_.reports_are_late(); ++rests) {
-        co_await wire::sleep(context_.loop, worked);
-      }
+      co_await wire::sleep(context_.loop, context_.loop.now() - began);  // it rests as long as it works
     }
   }
   co_return true;

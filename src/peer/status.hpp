@@ -42,7 +42,6 @@ struct Status {
   bool ready = false;    // current, and its restart no longer counts as a failure
   std::string why_not_ready;
   bool repairing = false;  // the raw events of some published windows may be on one disk only
-  bool reports_are_late = false;
   std::string ledger_state;
   std::vector<PeerState> peers;
   std::vector<JobState> jobs;

@@ -158,18 +158,6 @@ TEST_F(AgedOut, OtherTimesGetWhatIsLeftOrAMessage) {
   EXPECT_THAT([&] { download(other, query(26, 35)); }, refuses(Code::gone, "the cluster has them from"));
 }
 
-TEST(Pinner, WaitsForLateReportsUnlessTheEventsAreAboutToAgeOut) {
-  TestPeer peer(kGiB);
-  const auto pinned = [&](const std::string& job) { return !peer.json(job_path(job, "pins"))["pins"].empty(); };
-  peer.backend.change([](peer::Status& status) { status.reports_are_late = true; });
-  peer.publish("patient", std::string(25, '.') + "333..");
-  peer.publish("urgent", std::string(15, '.') + "333" + std::string(12, '.'));
-  ASSERT_TRUE(eventually([&] { return pinned("urgent"); }));
-  EXPECT_FALSE(pinned("patient"));
-  peer.backend.change([](peer::Status& status) { status.reports_are_late = false; });
-  EXPECT_TRUE(eventually([&] { return pinned("patient"); }));
-}
-
 TEST(Pinner, CountsAnOnsetThatItCouldNotKeep) {
   TestPeer peer(100);
   peer.publish("j", ".3..");
