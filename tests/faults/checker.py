@@ -221,7 +221,7 @@ class JobCheck:
                 yield Violation("replay", f"windows {differing or windows} replay differently: {attempt['error']}")
         last = max((window for (window, _), events in self.acknowledged.items() if events), default=0)
         due = {window for window in self.windows if window <= last} - replayed
-        if due and not (self.expect.events_age_out and replayed):
+        if due and not (self.expect.events_age_out and last in replayed):  # the oldest go first
             errors = {attempt["error"] for attempt in attempts if not attempt["ids"]}
             yield Violation("unreplayable", f"{len(due)} windows, {min(due)} to {max(due)}: {sorted(errors)[:3]}")
 
@@ -336,6 +336,7 @@ class JobCheck:
         return {
             **measured,
             "reports": len(self.reports),
+            "replayed": len({w for each in self.history.observed("replayed", self.job) for w in self.windows_of(each)}),
             "partial": sum(not report["complete"] for report in self.reports.values()),
             "median_delay_s": round(delays_s[len(delays_s) // 2], 2),
             "worst_delay_s": round(delays_s[-1], 2),
@@ -377,6 +378,8 @@ def check(history: History, expect: Expect) -> tuple[list[Violation], Json]:
     """Returns every broken promise, and figures by job."""
     checks = [JobCheck(history, job, expect) for job in history.jobs()]
     violations = [violation for job_check in checks for violation in job_check.violations()]
+    for note in history.notes("crashed"):
+        violations.append(Violation("crashed", f"{note['peer']} had died by itself before {note['at']:.2f}"))
     if not checks:
         violations.append(Violation("nothing-happened", "no source was recorded"))
     return violations, {job_check.job: job_check.figures() for job_check in checks}

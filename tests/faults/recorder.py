@@ -45,6 +45,7 @@ class Recorder:
         self.newest: dict[str, int] = {}  # the last window that each watched peer has served
         self._credentials = credentials
         self._windows: dict[str, int] = {}  # by report id
+        self._recomputed: set[int] = set()
         self._replayed = 0  # the last window that needs no more tries
         self._log = open(directory / OBSERVED, "w", buffering=1)
         self._lock = threading.RLock()
@@ -113,6 +114,8 @@ class Recorder:
         for task in self._tasks:
             task.result()
         self._replay_until(max(self.newest.values()), retry_later=False)
+        if last and last not in self._recomputed:  # an export of a range that has partly aged out may give only a pin
+            self.replay(last, last)
 
     def _observe(self, peer: Peer) -> None:
         """Asks from the last window that the peer served, so every answer shows if it went back. Also rereads."""
@@ -161,18 +164,20 @@ class Recorder:
             due = sorted({window for window in self._windows.values() if self._replayed < window <= last})
         for index in range(0, len(due), PAGE):
             page = due[index:][:PAGE]
-            if not self._replay(page[0], page[-1]) and retry_later and page[-1] > last - 3 * REPLAY_AFTER_S:
+            if not self.replay(page[0], page[-1]) and retry_later and page[-1] > last - 3 * REPLAY_AFTER_S:
                 return
             self._replayed = page[-1]
 
-    def _replay(self, first: int, last: int) -> bool:
+    def replay(self, first: int, last: int) -> bool:
         """Returns whether the windows could be exported."""
         command = [str(BINARY), "export", f"--job={self.job}", f"--from={first}", f"--to={last}", "--out=-"]
         with subprocess.Popen(command, env=self.environment, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as export:
             replay = subprocess.run([str(BINARY), "replay", "--json", "-"], stdin=export.stdout, capture_output=True)
             error = (export.communicate()[1] + replay.stderr).decode().strip()
         same = replay.returncode == 0 or (replay.returncode == 2 and export.returncode != 0)
-        self._write(kind="replayed", job=self.job, ids=self._keep(replay.stdout), same=same, error=error)
+        ids = self._keep(replay.stdout)
+        self._recomputed.update(self._windows[made] for made in ids)
+        self._write(kind="replayed", job=self.job, ids=ids, same=same, error=error)
         return export.returncode == 0
 
     def _keep(self, lines: bytes) -> list[str]:

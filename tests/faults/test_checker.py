@@ -226,6 +226,7 @@ DOCTORED: dict[str, tuple[str, list[Doctor]]] = {
     "counters off by one": ("counters", [lambda h: last(h, "closed").update(dropped=1)]),
     "counters miss events": ("counters", [lambda h: last(h, "closed").update(recorded=0, acknowledged=0)]),
     "close hangs": ("counters", [lambda h: h.sources[1].records.pop()]),
+    "a peer dies by itself": ("crashed", [lambda h: observe(h, RESTART | {"what": "crashed"})]),
     "nobody answers": ("nothing-happened", [lambda h: h.observations.clear()]),
     "no sources": ("nothing-happened", [lambda h: h.sources.clear()]),
 }
@@ -277,6 +278,12 @@ def test_a_broken_promise_is_found(name: str, offset_s: float) -> None:
 @pytest.mark.parametrize("name", ALLOWED)
 def test_what_the_documents_allow_passes(name: str) -> None:
     assert broken_rules(*ALLOWED[name]) == set()
+
+
+@pytest.mark.parametrize("gone, rules", [(0, set()), (-1, {"unreplayable"})], ids=["oldest", "newest"])
+def test_only_old_events_may_age_out(gone: int, rules: set[str]) -> None:
+    steps: list[Doctor] = [lambda h: last(h, "replayed")["ids"].pop(gone)]
+    assert broken_rules(replace(STRICT, events_age_out=True), steps) == rules
 
 
 @pytest.mark.parametrize("succeeded", [False, True])

@@ -80,7 +80,7 @@ class Bed:
 
     def start(self, *numbers: int) -> None:
         for number in numbers:
-            self.peers[number].kill()
+            self._reap(number)
             self.note("start", number)
             self.peers[number].restart()
 
@@ -90,8 +90,15 @@ class Bed:
         send(pids, signal.SIGKILL)
         for number in numbers:
             self.note("kill", number)
-            self.peers[number].kill()
+            self._reap(number)
         wait_for(lambda: not any(map(resident_bytes, pids)), "the ledger members to die")
+
+    def _reap(self, number: int) -> None:
+        """Notes a peer that died of a signal of its own, which the fault that follows would hide."""
+        process = self.peers[number].restarted if self.peers[number].pid else None
+        self.peers[number].kill()
+        if process and process.returncode < 0 and process.returncode != -signal.SIGKILL:
+            self.note("crashed", number)
 
     def cut_power(self, *numbers: int) -> None:
         send([pid for number in numbers for pid in self.processes(number)], signal.SIGSTOP)
