@@ -78,6 +78,10 @@ class Network:
         for direction in ("ingress", "egress"):
             self._drop(host, direction, f"numgen random mod 100 lt {percent}")
 
+    def reset(self, host: int, percent: int) -> None:
+        """Answers so many of the TCP packets that the host gets with a reset."""
+        self._drop(host, "ingress", f"meta l4proto tcp numgen random mod 100 lt {percent}", "reject with tcp reset")
+
     def throttle(self, host: int, kbit_s: int) -> None:
         """Both ways, behind a queue of up to half a second."""
         limit = f"root tbf rate {kbit_s}kbit burst 4kb latency 500ms"
@@ -89,9 +93,9 @@ class Network:
     def heal(self, host: int) -> None:
         self._inside(host, "nft flush ruleset")
 
-    def _drop(self, host: int, direction: str, match: str) -> None:
+    def _drop(self, host: int, direction: str, match: str, verdict: str = "drop") -> None:
         hook, device = {"ingress": ("input", "iifname"), "egress": ("postrouting", "oifname")}[direction]
-        chain = f"chain {direction} {{ type filter hook {hook} priority 0; {device} eth0 {match} drop; }}"
+        chain = f"chain {direction} {{ type filter hook {hook} priority 0; {device} eth0 {match} {verdict}; }}"
         subprocess.run([*self.enter(host), "nft", f"table ip faults {{ {chain}; }}"], check=True)
 
     def _inside(self, host: int, script: str) -> None:

@@ -93,27 +93,50 @@ def one_job_too_many(bed: Bed) -> None:
     wait_for(lambda: any(report["events"] for report in bed.peers[0].reports("extra")), "its report")
 
 
+def run_once(bed: Bed, name: str) -> None:
+    assert one_event(bed, name).close(flush_s=30).acknowledged == 1, f"{name} lost its event"
+
+
+def forget_a_job(bed: Bed) -> None:
+    """Runs `forgotten` first and `remembered` last."""
+    run_once(bed, "forgotten")
+    with ThreadPoolExecutor(8) as pool:
+        for first in range(0, REMEMBERED_JOBS, 8):
+            list(pool.map(lambda number: run_once(bed, f"job {number}"), range(first, first + 8)))
+            time.sleep(0.6)
+    run_once(bed, "remembered")
+    bed.go_on(15)
+
+
+def demand_second_generation(bed: Bed, name: str) -> None:
+    run_once(bed, name)
+    bed.go_on(3)
+    generations = [report["generation"] for report in bed.peers[0].reports(name) if report["events"]]
+    assert generations == [1, 2], f"{name} has generations {generations}"
+
+
 @scenario(PROMPT, alone=True)
 def more_finished_jobs_than_are_remembered(bed: Bed) -> None:
     """One that is forgotten goes on with its next generation, and keeps its reports."""
+    forget_a_job(bed)
+    for name in ("remembered", "forgotten"):
+        demand_second_generation(bed, name)
 
-    def run(name: str) -> None:
-        assert one_event(bed, name).close(flush_s=30).acknowledged == 1, f"{name} lost its event"
 
-    def generations(name: str) -> list[int]:
-        return [report["generation"] for report in bed.peers[0].reports(name) if report["events"]]
-
-    run("forgotten")
-    with ThreadPoolExecutor(8) as pool:
-        for first in range(0, REMEMBERED_JOBS, 8):
-            list(pool.map(run, [f"job {number}" for number in range(first, first + 8)]))
-            time.sleep(0.6)
-    run("remembered")
-    bed.go_on(15)
-    for name, expected in (("remembered", [1, 2]), ("forgotten", [1, 2])):
-        run(name)
-        bed.go_on(3)
-        assert generations(name) == expected, f"{name} has generations {generations(name)}"
+@scenario(replace(PROMPT, events_age_out=True), Setup(hosts=True), alone=True)
+def forgotten_job_outlives_every_disk(bed: Bed) -> None:
+    """Each peer must serve its reports as soon as it is ready. It then runs again while one is away."""
+    forget_a_job(bed)
+    served = bed.peers[0].report_lines("forgotten")
+    assert served, "the job has no reports"
+    for number in FOUNDERS:
+        bed.wipe(number)
+        bed.start(number)
+        bed.wait_ready()
+        assert bed.peers[number].report_lines("forgotten") == served, f"peer {number} is ready without its reports"
+    bed.kill(1)
+    demand_second_generation(bed, "forgotten")
+    bed.start(1)
 
 
 def crowd_out(bed: Bed) -> list[holdup.Job]:

@@ -6,7 +6,8 @@ from dataclasses import replace
 
 from history import Json
 from local_cluster import BINARY, job_path
-from scenario import UNNOTICED, scenario
+from scenario import PROMPT, UNNOTICED, scenario
+from source_faults import load_with
 from testbed import FOUNDERS, Bed, Setup, repeating
 
 INCIDENT_BYTES = 1536 << 10  # three pins
@@ -19,8 +20,7 @@ def holdup(bed: Bed, *arguments: object, given: bytes = b"") -> subprocess.Compl
     )
 
 
-def run_with_incidents(bed: Bed, job: str, count: int) -> list[int]:
-    """Returns the first window of each."""
+def play_incidents(bed: Bed, job: str, count: int) -> None:
     starts = [4 + EVERY_S * index for index in range(count)]
     faults = [f"--fault=straggler:worker={at % 8},factor=4,at={at}s,until={at + 4}s" for at in starts]
     holdup(
@@ -33,12 +33,21 @@ def run_with_incidents(bed: Bed, job: str, count: int) -> list[int]:
         f"--duration={starts[-1] + 8}s",
         *faults,
     )
-    bed.go_on()
+
+
+def onsets_of(bed: Bed, job: str, count: int) -> list[int]:
     onsets = sorted(
         json.loads(line)["from"] for line in holdup(bed, "incidents", f"--job={job}", "--json").stdout.splitlines()
     )
     assert len(onsets) == count, f"{job} had {len(onsets)} incidents"
     return onsets
+
+
+def run_with_incidents(bed: Bed, job: str, count: int) -> list[int]:
+    """Returns the first window of each."""
+    play_incidents(bed, job, count)
+    bed.go_on()
+    return onsets_of(bed, job, count)
 
 
 def is_kept(bed: Bed, job: str, window: int) -> bool:
@@ -83,3 +92,18 @@ def pins_keep_to_their_quota_and_outlive_any_peer(bed: Bed) -> Json:
     bed.wait_ready()
     assert is_kept(bed, "rare", rare), "a pin went with one disk"
     return {"pinned_bytes": max(used), "kept": kept}
+
+
+@scenario(
+    replace(PROMPT, events_age_out=True),
+    Setup(options=["--segment-bytes=400MB"], hosts=True),
+    load_with(paced={"delay_s": 4}),
+)
+def pin_outlives_a_large_job_while_reports_are_late(bed: Bed) -> None:
+    """Pins may wait for late reports. A large job then starts, and one eviction takes all of the quiet time before."""
+    bed.go_on(16)
+    play_incidents(bed, "rare", 1)
+    holdup(bed, "synth", "--job=large", "--virtual", "--workers=96", "--rate=150000", "--duration=30s")
+    (onset,) = onsets_of(bed, "rare", 1)
+    assert not is_kept(bed, "rare", onset + 5), "raw events have not aged out"
+    assert is_kept(bed, "rare", onset), "the incident was not pinned"
