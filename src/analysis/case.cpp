@@ -1,5 +1,6 @@
 #include "analysis/case.hpp"
 
+#include <functional>
 #include <numeric>
 
 #include "analysis/crews.hpp"
@@ -87,6 +88,31 @@ void measure_dilution(const std::vector<WorkerId>& crews, const PathFacts& path,
   }
 }
 
+// The path's time on anything but `input` and the workers that are `left_out`.
+Nanos time_at_work(const PathFacts& path, const std::vector<Member>& members, auto left_out) {
+  Nanos time = 0;
+  for (const auto& [account, charge] : path.charges) {
+    const bool on_worker = account.activity <= Activity::buffered || account.activity == Activity::unknown;
+    if (account.activity != Activity::input && !(on_worker && left_out(members.at(account.subject))))
+      time += charge.time;
+  }
+  return time;
+}
+
+// A timer ends a path as input does. Where no worker is plainly a source, and the paths from the outputs miss most of
+// what the job does, they have probably ended at one that holds messages back for a batch.
+bool timers_cut_paths(const Observation& seen, const std::vector<Member>& members) {
+  const auto is_source = [](const WorkerFacts& worker) {
+    const std::int64_t received = worker.total(&WorkerSummary::received);
+    return worker.total(&WorkerSummary::idle) > 0 &&
+           (received == 0 || 10 * received < 9 * worker.total(&WorkerSummary::sent));
+  };
+  if (seen.lanes.size() < 2 || std::ranges::any_of(seen.workers, is_source)) return false;
+  const auto apart = [](const Member& member) { return !member.feeds_outputs; };
+  return time_at_work(seen.lanes[1], members, apart) >=
+         std::max(kWindowLength / 2, 2 * time_at_work(seen.lanes[0], members, apart));
+}
+
 }  // namespace
 
 Case::Case(const Observation& observation, const Precedent& precedent) : seen(observation), before(precedent.history) {
@@ -100,20 +126,15 @@ Case::Case(const Observation& observation, const Precedent& precedent) : seen(ob
         worker.names == segment::Names() && !worker.ever(&WorkerSummary::born) ? precedent.names[id] : worker.names;
     member.voice = listen(worker, member, static_cast<Voice>(before.voices[id]));
     if (member.voice != Voice::none) time_quiet(worker, before.quiet[id], before.usual_quiet[id], member);
-    marker_stopped |= member.life == Life::marking && worker.total(&WorkerSummary::outputs) == 0;
+    outputs_say_little |= member.life == Life::marking && worker.total(&WorkerSummary::outputs) == 0;
   }
-  path = marker_stopped && seen.lanes.size() > 1 ? blend(seen.lanes[0], seen.lanes[1]) : seen.lanes[0];
+  rank_crews(crews, members);
+  outputs_say_little |= timers_cut_paths(seen, members);
+  path = outputs_say_little && seen.lanes.size() > 1 ? blend(seen.lanes[0], seen.lanes[1]) : seen.lanes[0];
   const std::vector<Ratio> shares = path.worker_shares(members.size());
   for (WorkerId id = 0; id < members.size(); ++id) members[id].share = shares[id];
-  rank_crews(crews, members);
   measure_dilution(crews, path, members);
-  Nanos time = 0;
-  for (const auto& [account, charge] : path.charges) {
-    const bool on_worker = account.activity <= Activity::buffered || account.activity == Activity::unknown;
-    if (account.activity != Activity::input && !(on_worker && members.at(account.subject).bystander))
-      time += charge.time;
-  }
-  active = ratio(time, kWindowLength);
+  active = ratio(time_at_work(path, members, std::mem_fn(&Member::bystander)), kWindowLength);
 }
 
 bool Case::mostly_missing() const {

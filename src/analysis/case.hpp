@@ -31,7 +31,8 @@ struct Case {
   std::vector<Member> members;
   std::vector<WorkerId> crews;  // as `join_crews` gives them
   Arrears arrears;
-  bool marker_stopped = false;  // a worker that used to mark outputs marked none
+  // A worker that used to mark outputs marked none, or timers cut their paths short.
+  bool outputs_say_little = false;
   PathFacts path;
   Ratio active = 0;  // the part of the path that is on neither `input` nor a bystander
 

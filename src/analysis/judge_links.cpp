@@ -105,7 +105,7 @@ class LinkJudge {
 
   // While outputs flow, a link that matters lies on the paths that lead to them, or its receiver does.
   bool holds_up_outputs(const Theory& theory, const Link& seed) const {
-    if (now_.marker_stopped || now_.seen.last_slice_with_output() < kSlicesPerWindow / 2) return true;
+    if (now_.outputs_say_little || now_.seen.last_slice_with_output() < kSlicesPerWindow / 2) return true;
     const PathFacts& path = now_.seen.anchored;
     return time_covered(path, theory) > 0 || path.worker_shares(now_.members.size())[seed.to] > 0;
   }
@@ -204,9 +204,11 @@ class LinkJudge {
     if (seen.fitful) return Strength::weak;
     // Until a long step has ended, nothing shows which links it depends on.
     if (now_.before.step >= kWindowLength) return now_.before.pool.windows <= kOne ? Strength::weak : Strength::strong;
-    // Another window may settle the extent. Behind a very slow link, the others may not have had their turn yet.
+    // A few more windows may settle the extent.
+    if (extent.hidden) return Strength::weak;
+    // Behind a very slow link, the others may not have had their turn yet.
     const bool early = extent.unopposed && seen.links == 1 && seen.delay >= kWindowLength / 2;
-    return extent.hidden || early ? Strength::fair : Strength::strong;
+    return early ? Strength::fair : Strength::strong;
   }
 
   // The least of a few queued delays is often long by chance, and a receiver that lags does so on many links.
@@ -218,6 +220,8 @@ class LinkJudge {
       if (!seed.sampled) return Strength::weak;
       return delay < 30 * typical ? Strength::fair : Strength::strong;
     }
+    // Time to spare does not show that the receiver wanted these messages any sooner. Only a wait for one does.
+    if (!seen.needed && seen.on_path == 0) return Strength::fading;
     std::vector<Nanos> beside;
     for (const Link& link : links_) {
       if (link.to == seed.to && !theory.covers(link)) beside.push_back(link.delay);
@@ -251,6 +255,8 @@ class LinkJudge {
                        seen.delay > std::max({100 * typical, kLeastGrossDelay, now_.before.step / 10});
     const Ratio hurt = harm(seen, finding, typical);
     if (hurt < percent(3) && !gross) return Strength::fading;
+    // So little harm is not worth the risk of naming a part of the fault for the whole.
+    if (hurt < percent(8) && finding.may_be_wider) return Strength::fading;
     if (hurt < percent(gross ? 2 : 8)) return Strength::weak;
     const bool few = seen.messages < 3 && now_.before.step < kWindowLength;
     return hurt < percent(gross ? 10 : 25) || few ? Strength::fair : Strength::strong;

@@ -195,10 +195,12 @@ class StallJudge {
           other == id || (!a.process.empty() && a.process == b.process) || (!a.host.empty() && a.host == b.host);
       if (indirect && other_alive_unseen == alive_unseen && !together) return std::nullopt;
     }
-    // A link that died between two others, before it fell quiet, would have stopped it too.
+    // A link that died between two others, before it fell quiet, would have stopped it too. But if its events ended
+    // with its voice, a message from a turn or two earlier may only have been waiting to be read.
     for (const Undelivered& message : now_.arrears.messages) {
       const int quiet = now_.members[id].quiet;
-      const bool came_first = quiet < Member::kLongestQuiet && message.age >= (quiet - 1) * kSliceLength;
+      const Nanos lead = alive_unseen ? 0 : 2 * message.interval;
+      const bool came_first = quiet < Member::kLongestQuiet && message.age >= (quiet - 1) * kSliceLength + lead;
       if (came_first && looks_lost(message) && now_.crews[message.to] == now_.crews[id]) return std::nullopt;
     }
     return stuck({Kind::silent_worker, static_cast<int>(id)}, waited);

@@ -13,6 +13,16 @@ bool swapped_by_clocks(const Link& link, std::span<const Link> links, const Usua
   return back != nullptr && back->measured() && !back->certain && usual.exceeded_by(*back);
 }
 
+// No message that the fault held would be quicker than this. The steadier its delay, the closer this is to it.
+Nanos floor_of(const Link& seed) {
+  const Nanos least = std::min(seed.least, seed.delay);
+  const bool steady = seed.messages >= 4 && seed.longest <= least + least / 50;
+  if (!steady) return 2 * least / 3;
+  // Messages that lie unread while the receiver waits for the slow ones take nearly as long, but not every time.
+  const Nanos margin = seed.basis == Link::Basis::woken ? std::max(least / 100, kMillisecond) : least;
+  return least - std::min(margin, least / 8);
+}
+
 Testimony testify(const Link& link, const Link& seed, std::span<const Link> links, const UsualDelays& usual) {
   if (!is_slow(link.delay, usual.like(link)) || link.delay < seed.delay / 8) {
     const bool sometimes_slow = 2 * link.longest >= seed.delay && link.longest <= 2 * seed.longest;
@@ -23,10 +33,8 @@ Testimony testify(const Link& link, const Link& seed, std::span<const Link> link
   }
   if (link.delay > 8 * seed.delay) return Testimony::none;  // that is another fault, or a long queue
   if (link.measured() && link.basis != Link::Basis::polled && link.delay > link.blur) return Testimony::slow;
-  // The rest give only an upper bound. The steadier the fault's delay, the less a link must beat it by.
-  const Nanos least = std::min(seed.least, seed.delay);
-  const bool steady = seed.messages >= 4 && seed.longest <= least + least / 50;
-  if (link.quicker_than(steady ? least - least / 8 : 2 * least / 3)) return Testimony::quicker;
+  // The rest give only an upper bound.
+  if (link.quicker_than(floor_of(seed))) return Testimony::quicker;
   // A receiver that waits out one slow message leaves others unread for as long. It cannot do that to all of a stream.
   const bool stream = link.messages * link.delay > 3 * kWindowLength / 2;
   const bool close = link.delay >= seed.least - seed.least / 20 && link.delay <= seed.delay + seed.delay / 4;
@@ -118,6 +126,10 @@ Extent find_extent(const Case& now, std::span<const Link> links, const Link& see
   }
   const auto doubtful = [&](const Link& link) { return all[best].covers(link) && link.measured() && !link.certain; };
   if (std::ranges::none_of(links, doubtful)) best = lone_end(all, hearings, best);
+
+  // A few late messages may as well be stops of their receiver. If it has no other sender, both lead to its machine.
+  constexpr std::size_t kOneLink = 0, kIntoReceiver = 3;
+  if (seed.fitful && best == kOneLink && hearings[kIntoReceiver].covered == 1) best = kIntoReceiver;
 
   Extent extent{all[best]};
   for (std::size_t i = best + 1; i < all.size(); ++i) {

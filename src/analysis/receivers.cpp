@@ -6,14 +6,18 @@ namespace {
 constexpr Ratio kNeverIdle = percent(98);
 constexpr Nanos kQuickLink = 5 * kMillisecond;
 
+// A part of every step may touch no message too, but only background work is run again and again.
+bool has_background_work(const Case& now, const Workload& load, const WorkerFacts& worker) {
+  const auto repeats = [&](const OpUse& use) { return use.looping > 0 || load.fillers.contains(now.seen.ops[use.op]); };
+  return worker.total(&WorkerSummary::aside) >= kWindowLength / 10 && std::ranges::any_of(worker.uses, repeats);
+}
+
 }  // namespace
 
 std::vector<bool> find_pollers(const Case& now, const Workload& load) {
   std::vector<bool> polls;
-  for (WorkerId id = 0; id < now.members.size(); ++id) {
-    polls.push_back(load.busy[id] >= kNeverIdle &&
-                    now.seen.workers[id].total(&WorkerSummary::aside) >= kWindowLength / 10);
-  }
+  for (WorkerId id = 0; id < now.members.size(); ++id)
+    polls.push_back(load.busy[id] >= kNeverIdle && has_background_work(now, load, now.seen.workers[id]));
   const auto candidates = std::ranges::count(polls, true);
   if (candidates == 0) return polls;
   std::vector<bool> has_like(polls.size());

@@ -5,6 +5,8 @@
 namespace holdup::analysis {
 namespace {
 
+constexpr const char* kMayBePauses = "Only a few messages are late, so check too whether the receiver pauses.";
+
 using Kind = Culprit::Kind;
 
 constexpr std::size_t kLongestChain = 6;
@@ -163,8 +165,7 @@ class Writer {
             fmt::format(
                 "Check the network from {} to {}. {}{}", hosts ? culprit_.host : located(culprit_.worker),
                 hosts ? culprit_.to_host : located(culprit_.to),
-                finding_.fitful ? "Only a few messages are late, so check too whether the receiver pauses."
-                                : "Neither end is slow, so a restart is unlikely to help.",
+                finding_.fitful ? kMayBePauses : "Neither end is slow, so a restart is unlikely to help.",
                 finding_.may_be_wider ? " Queues hide the delay of other links nearby, which may be slow too." : "")};
   }
 
@@ -173,9 +174,8 @@ class Writer {
     return {
         fmt::format("Messages on {} link{} of {} {}", finding_.members, finding_.members == 1 ? "" : "s",
                     host ? culprit_.host : fmt::format("worker {}", culprit_.worker), delays()),
-        fmt::format(
-            "Check the network card and switch port of {}. A restart helps only if it moves the work to another host.",
-            host ? culprit_.host : located(culprit_.worker))};
+        fmt::format("Check the network card and switch port of {}. {}", host ? culprit_.host : located(culprit_.worker),
+                    finding_.fitful ? kMayBePauses : "A restart helps only if it moves the work to another host.")};
   }
 
   std::string waited() const { return duration(finding_.evidence.front().value * 1000); }

@@ -149,5 +149,35 @@ TEST(SmallJobs, AWorkerOnEveryLinkIsJudgedByThePast) {
   EXPECT_THAT(findings_in(reports(script, 12)), testing::ElementsAre("slow_network 0"));
 }
 
+// A server holds its clients' requests for a millisecond before it answers them all, and seldom marks an output.
+TEST(Lookalikes, ABatchingTimerIsNotInputThatTheJobKeepsUpWith) {
+  constexpr WorkerId kServer = 6;
+  constexpr Nanos kHop = 100 * kMicrosecond;
+  Script script(kServer + 1);
+  script.wait(kServer, 0);
+  Nanos now = 0;
+  for (int step = 0; now < ms(9000); ++step) {
+    const int hot = now >= ms(4000) ? 2 : 1;
+    const Nanos batch = now + hot * ms(10) + ms(1);
+    for (WorkerId id = 0; id < kServer; ++id) {
+      const int load = id == 0 ? hot : 1;
+      const Nanos done = now + load * ms(10) - id * kHop;
+      script.run(id, now, "act", 100 * load);
+      script.message(id, done, kServer, done + kHop);
+      script.wait(id, done);
+      script.wait(kServer, done + kHop);
+    }
+    script.run(kServer, batch, "infer", kServer);
+    now = batch + ms(10);
+    for (WorkerId id = 0; id < kServer; ++id) script.message(kServer, now - kHop, id, now);
+    if (step % 3 == 0) script.add(kServer, now - kHop, Kind::output);
+    script.wait(kServer, now - kHop);
+  }
+  const Json verdict = reports(script, 9).back()["verdict"];
+  EXPECT_EQ(verdict["kind"], "skew") << verdict;
+  EXPECT_EQ(verdict.value("worker", -1), 0);
+  EXPECT_GT(verdict.value("share", 0.0), 0.2);
+}
+
 }  // namespace
 }  // namespace holdup::analysis

@@ -144,15 +144,34 @@ TEST(Extent, AQueueThatIsShorterThanTheFaultClearsItsLink) {
   EXPECT_EQ(job.verdicts()[4], "2>4");
 }
 
-TEST(Extent, AQueueThatHidesTheOtherLinksCostsOneWindow) {
+TEST(Extent, AQueueThatHidesTheOtherLinksCostsTwoWindows) {
   Wiring job("0123456789");
   job.add_healthy(5);
   job.link(2, 4, slowed_by(ms(60)));
   for (const WorkerId from : {0, 1}) job.link(from, 4, queued_for(ms(95)));
   job.link(2, 5);
   const std::vector<std::string> verdicts = job.verdicts();
-  EXPECT_EQ(verdicts[4], "");
-  EXPECT_EQ(verdicts[5], "2>4");
+  EXPECT_EQ(verdicts[5], "");
+  EXPECT_EQ(verdicts[6], "2>4");
+}
+
+TEST(Extent, ALinkThatHardlyHurtsIsNotNamedWhileAQueueHidesTheOthers) {
+  for (const Nanos queued : {ms(3), ms(30)}) {
+    Wiring job("0123456789", ms(200));
+    job.work = ms(90);
+    for (const WorkerId from : {1, 3, 5}) job.link(from, 7 + from / 2);
+    job.link(2, 4, slowed_by(ms(6)));
+    job.link(0, 4, queued_for(queued));
+    EXPECT_EQ(job.accused().size(), queued < ms(6) ? 1 : 0) << queued;
+  }
+}
+
+TEST(Extent, MessagesThatLieUnreadBehindASlowOneDoNotShareItsFault) {
+  Wiring job("0123456789", ms(50));
+  job.add_healthy(5);
+  job.link(2, 4, slowed_by(ms(150)));
+  for (const WorkerId from : {0, 1}) job.link(from, 4, queued_for(ms(146)));
+  EXPECT_THAT(job.accused(), ElementsAre("2>4"));
 }
 
 TEST(Extent, AStreamThatIsNeverQuickerThanTheFaultSharesIt) {
@@ -261,13 +280,16 @@ TEST(Extent, IsNotGuessedWhileMostEventsAreMissing) {
 }
 
 TEST(Harm, ALateMessageOrTwoInEachWindowMustPersistAndMayBeTheReceiver) {
-  Wiring job("0123456789", ms(250));
-  job.add_healthy(8);
-  job.link(0, 1, [](Nanos now) { return Trip{now >= kOnset && now % ms(500) > ms(250) ? ms(200) : kQuick}; });
-  const std::vector<std::string> verdicts = job.verdicts();
-  EXPECT_EQ(verdicts[5], "");
-  EXPECT_EQ(verdicts[6], "0>1");
-  EXPECT_THAT(reports(job.script, 7)[6]["verdict"]["advice"], testing::HasSubstr("whether the receiver pauses"));
+  for (const bool only_sender : {false, true}) {
+    Wiring job("0123456789", ms(250));
+    job.add_healthy(8);
+    job.link(0, 1, [](Nanos now) { return Trip{now >= kOnset && now % ms(500) > ms(250) ? ms(200) : kQuick}; });
+    if (!only_sender) job.link(2, 1, [](Nanos) { return Trip{kQuick, false}; });
+    const std::vector<std::string> verdicts = job.verdicts();
+    EXPECT_EQ(verdicts[5], "");
+    EXPECT_EQ(verdicts[6], only_sender ? "1" : "0>1");
+    EXPECT_THAT(reports(job.script, 7)[6]["verdict"]["advice"], testing::HasSubstr("whether the receiver pauses"));
+  }
 }
 
 TEST(Harm, MessagesThatAreHeldUpToOneMomentMayBeAStopOfTheirReceiver) {
@@ -357,6 +379,43 @@ TEST(NeverIdle, AMessageThatCameBeforeTheAwaitedOneIsNoSlowLink) {
     }
   }
   for (const Json& report : reports(script, 8)) EXPECT_NE(report["verdict"]["kind"], "slow_link") << report["verdict"];
+}
+
+TEST(NeverIdle, AMessageThatNobodyWaitedForIsNoSlowLinkHoweverLongItLay) {
+  constexpr WorkerId kTakers = 6, kAhead = kTakers, kAwaited = kTakers + 1;
+  Script script(kTakers + 2);
+  for (Nanos step = ms(300); step < ms(8000); step += ms(100)) {
+    for (const WorkerId sender : {kAhead, kAwaited}) script.run(sender, step - ms(300), "make", 1);
+    for (WorkerId id = 0; id < kTakers; ++id) {
+      for (Nanos now = step; now < step + ms(20); now += ms(1)) script.run(id, now, "compact", 10);
+      script.message(kAwaited, step + ms(20) - kQuick, id, step + ms(20));
+      script.message(kAhead, id == 0 ? step - ms(250) : step + ms(20) - kQuick, id, step + ms(20));
+      script.run(id, step + ms(20), "take", 1);
+    }
+  }
+  for (const Json& report : reports(script, 8)) EXPECT_NE(report["verdict"]["kind"], "slow_link") << report["verdict"];
+}
+
+TEST(NeverIdle, APartOfEveryStepIsNoBackgroundWork) {
+  constexpr WorkerId kTakers = 6;
+  Script script(2 * kTakers);
+  // The link to worker 0 is slow for a while. Once it is mended nobody waits, and its messages lie unread for as long.
+  for (Nanos step = ms(200); step < kWiredWindows * kSecond; step += ms(50)) {
+    for (WorkerId id = 0; id < kTakers; ++id) {
+      const Nanos taken = step + ms(35), sent = taken - (id == 0 && step >= kOnset ? ms(150) : kQuick);
+      script.run(kTakers + id, sent - kQuick, "make", 1);
+      script.message(kTakers + id, sent, id, taken);
+      script.wait(kTakers + id, sent);
+      script.run(id, step, "compute", 10);
+      if (step < kRecovery) script.wait(id, step + ms(10));
+      script.run(id, taken, "mix", 10);
+      script.run(id, taken + ms(5), "update", 10);
+      script.add(id, taken + ms(6), Kind::output);
+    }
+  }
+  const std::vector<Json> all = reports(script, kWiredWindows);
+  EXPECT_EQ(all[8]["verdict"]["kind"], "slow_link");
+  EXPECT_NE(all[12]["verdict"]["kind"], "slow_link") << all[12]["verdict"];
 }
 
 // The delay is 26 ms by the corrected clocks, of which the correction made 20, and replies arrive before they leave.

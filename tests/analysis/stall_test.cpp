@@ -247,6 +247,20 @@ TEST(Stall, AnotherWorkersLostEventsDoNotHideAFrozenOne) {
   EXPECT_EQ(named(reports(script, 7)[6]), "silent_worker");
 }
 
+TEST(Stall, AMessageThatAwaitedItsTurnDoesNotHideAFrozenWorker) {
+  Script script(3);
+  script.wait(2, 0);
+  // Worker 2 takes two messages from worker 0, and then one that worker 1 sent before either.
+  for (Nanos step = 0; step <= ms(3900); step += ms(150)) {
+    const bool frozen = step == ms(3900);
+    hand_over(script, 1, step + ms(10), 2, frozen ? kLost : step + ms(140));
+    hand_over(script, 0, step + ms(40), 2, step + ms(40));
+    if (!frozen) hand_over(script, 0, step + ms(90), 2, step + ms(90));
+  }
+  script[0].silent_from = ms(4000);
+  EXPECT_EQ(named(reports(script, 7)[6]), "silent_worker");
+}
+
 TEST(Stall, BackgroundWorkDoesNotHideAFrozenWorker) {
   Script script = ring_that_freezes();
   for (Nanos time = ms(20); time < ms(8000); time += time < ms(4000) ? ms(50) : ms(2)) {
