@@ -61,3 +61,28 @@ def grade(seen: list[Seen], truth: Truth) -> Json:
         "close_to_report_s": spread(delays),
         "failures": failures,
     }
+
+
+def combine(jobs: list[Json]) -> Json:
+    """Counts are summed over the jobs, and each time is that of the job where it was worst."""
+
+    def total(name: str) -> float:
+        return round(sum(job[name] for job in jobs), 2)
+
+    def worst(name: str) -> Json:
+        spreads = [job[name] for job in jobs if job[name]["of"]]
+        ranks = {rank: max(one[rank] for one in spreads) for rank in (spreads[0] if spreads else ())}
+        return ranks | {"of": sum(one["of"] for one in spreads)}
+
+    complete, reports = (sum(int(job["complete_reports"].split(" of ")[side]) for job in jobs) for side in (0, 1))
+    return (
+        jobs[0]
+        | {name: total(name) for name in ("events_recorded", "events_reported", "million_events_per_s")}
+        | {name: worst(name) for name in ("onset_to_lasting_answer_s", "close_to_report_s")}
+        | {
+            "load_worst_lag_s": max(job["load_worst_lag_s"] for job in jobs),
+            "complete_reports": f"{complete} of {reports}",
+            "verdicts": {result: sum(job["verdicts"][result] for job in jobs) for result in jobs[0]["verdicts"]},
+            "failures": [f"job {number}: {failure}" for number, job in enumerate(jobs) for failure in job["failures"]],
+        }
+    )

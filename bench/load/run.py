@@ -16,10 +16,11 @@ import tempfile
 import threading
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tests" / "e2e"))
-from grading import Seen, grade  # noqa: E402
+from grading import Seen, combine, grade  # noqa: E402
 from local_cluster import BINARY, Cluster, Json  # noqa: E402
 from truth import FAULTS, Fault, Truth, draw_faults  # noqa: E402
 from usage import Usage  # noqa: E402
@@ -30,6 +31,7 @@ SETTLE_S = 15  # for the last reports, after the job's end
 def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     parser.add_argument("--workers", type=int, default=400)
+    parser.add_argument("--jobs", type=int, default=1, help="at once, each with its own data and faults")
     parser.add_argument("--rate", type=int, default=150_000, help="events a second from each worker")
     parser.add_argument("--duration", type=int, default=30, help="in seconds")
     parser.add_argument("--fault", action="append", choices=[*FAULTS, "none"], help="repeat it for several in turn")
@@ -59,6 +61,8 @@ def parse_options() -> argparse.Namespace:
         parser.error("--upset needs the local cluster")
     if options.parts > 1 and not (options.cluster and options.at):
         parser.error("--part needs --cluster and --at")
+    if options.jobs < 1 or options.jobs > 1 and (options.hosts or options.keep or options.parts > 1):
+        parser.error("--jobs must be positive, and several cannot have --hosts, --keep or --part")
     if options.workers < 4 or not 9 <= options.turn <= options.duration:
         parser.error("a verdict needs at least 4 workers and 9 seconds")
     return options
@@ -87,12 +91,13 @@ def upset_peer(how: str, cluster: Cluster) -> None:
     cluster.peers[-1].resume()
 
 
-def synth_arguments(options: argparse.Namespace, at: int, faults: list[Fault]) -> list[object]:
+def synth_arguments(options: argparse.Namespace, at: int, seed: int, faults: list[Fault]) -> list[object]:
     first, end = (math.ceil(options.heard * part / options.parts) for part in (options.part, options.part + 1))
     return [
         *("--workers", options.workers, "--only", f"{first}-{end - 1}", "--rate", options.rate),
         *("--duration", options.duration, "--json"),
         *(("--hosts", options.hosts) if options.hosts else ("--virtual", "--at", at)),
+        *(("--seed", seed) if options.jobs > 1 else ()),
         *(f"--fault={fault.spec}" for fault in faults),
         *options.synth,
     ]
@@ -153,16 +158,17 @@ def measure_peers(options: argparse.Namespace, cluster: Cluster, start: float) -
     return usage
 
 
-def measure(options: argparse.Namespace, cluster: Cluster | None) -> Json:
-    at = options.at or int(time.time()) + 2
-    job, address = f"load-{at}", cluster.address if cluster else options.cluster
-    faults = draw_faults(options.fault, options.heard, options.duration, options.turn, options.link_ms, at)
-    with holdup("synth", "--cluster", address, "--job", job, *synth_arguments(options, at, faults)) as synth:
+def measure_job(options: argparse.Namespace, cluster: Cluster | None, at: int, number: int) -> Json:
+    """Job 0 also measures and upsets the peers."""
+    job, seed = f"load-{at}" + (f"-{number}" if number else ""), at + number
+    address = cluster.address if cluster else options.cluster
+    faults = draw_faults(options.fault, options.heard, options.duration, options.turn, options.link_ms, seed)
+    with holdup("synth", "--cluster", address, "--job", job, *synth_arguments(options, at, seed, faults)) as synth:
         truth = Truth(faults, await_start(synth), options.duration, [*range(options.heard, options.workers)])
         if options.part != 0:
             return summarise(synth)
         with following(address.split(",")[0], job, truth.start) as seen:  # the first peer is never upset
-            usage = measure_peers(options, cluster, truth.start) if cluster else None
+            usage = measure_peers(options, cluster, truth.start) if cluster and number == 0 else None
             load = summarise(synth)
             deadline, last_window = time.time() + SETTLE_S, int(truth.start + load["seconds"])
             while time.time() < deadline and not (seen and seen[-1].report["window"] >= last_window):
@@ -174,6 +180,14 @@ def measure(options: argparse.Namespace, cluster: Cluster | None) -> Json:
     if options.parts == 1 and figures["events_reported"] != load["events_recorded"]:
         figures["failures"].append("the reports do not hold exactly the events recorded")
     return {"start": truth.start} | (usage.figures() if usage else {}) | load | figures
+
+
+def measure(options: argparse.Namespace, cluster: Cluster | None) -> Json:
+    at = options.at or int(time.time()) + 2
+    with ThreadPoolExecutor(options.jobs) as pool:
+        others = [pool.submit(measure_job, options, cluster, at, number) for number in range(1, options.jobs)]
+        first = measure_job(options, cluster, at, 0)
+        return combine([first, *(other.result() for other in others)]) if others else first
 
 
 def main() -> int:
