@@ -1,0 +1,59 @@
+# A cluster that is behind
+
+**Problem.** At 1,000 workers on a disk that could not keep up, reports fell 72 s behind, peers grew to 4.4 GB, and seven verdicts were graded
+wrong ([baseline](baseline.md#short-runs-hid-the-disk)). With a silent worker, which holds every window for the 6 s grace, a peer took 3.5 GB against a goal of 2.5.
+
+## The wrong verdicts
+
+Two tries to bring them back had failed. We had starved the peers of CPU, and that loses whole slices. A slow disk makes each *source* drop at other moments.
+With every sync delayed by 330 ms, 200 workers gave 11 wrong windows of 85, all `slow_network`.
+
+A receive whose send is not found among a sender's recent events is taken to be older than they are, so it is at least that late. But the send had fallen in the
+sender's gap. A send that may lie in a gap now gives no bound. The same load then had no wrong window in 339. The accuracy suite had no case in which most processes lose
+events at once; it now has one, which found two more faults ([rare verdicts](rare-verdicts.md)).
+
+## Memory
+
+Heap profiles at the peak showed four owners, and none was the walk that we had suspected.
+
+| owner | cause | now |
+|---|---|---|
+| Pinning an incident, about 800 MB | A bundle was put together in memory, a window at a time. | It is written a slice at a time. |
+| Decoded slices | The cache dropped the least recently used. Behind a backlog that is the one whose walk comes next, so it was decoded twice. | The slice whose turn comes last goes first, and nothing is surveyed ahead beyond three quarters of the budget. |
+| Running surveys | Every core could run one, each with its receives in memory. | At most four. |
+| Copies for a window's seal | They were made one after another, and twice if two windows asked. | Side by side, and once. |
+
+On three 8-core machines with TLS and a disk each, at 1,000 workers, single runs:
+
+| | before | after |
+|---|---|---|
+| largest peer, with a silent worker | 3.3 GB | 2.39 GB |
+| the backlog behind its first window clears in | 18 to 27 s | about 11 s |
+| the first report after a peer is killed | 6 to 8.5 s | 4.1 s |
+
+After a kill the two peers that were left were bound by their network tunnels, and took 2.85 GB. A later 180 s run on such machines collapsed with no fault: the bare
+tunnels then carried 320 to 400 MB/s into a peer, and the host was taking much of the cores' time.
+
+On one machine whose disk sustains only 400 to 800 MB/s for half a minute at a time, three alternating 63 s runs of 4898607 and b3ac4cd gave 4.4 to 4.75 cores
+against 3.4 to 3.6, and 3.5 to 3.8 GB against 2.5 to 2.55. Both fell behind, by 13 to 19 s and 15 to 20 s. No change of ours makes a disk take 820 MB/s.
+
+## Allocators
+
+We guessed that much of the peak was glibc's free lists. Peak memory with one peer paused, on those three machines:
+
+| allocator | GB |
+|---|---|
+| glibc | 2.7 |
+| glibc with one heap | 2.6 |
+| glibc, trimmed every second | 2.7 |
+| glibc with a low threshold for `mmap` | the cluster collapsed |
+| jemalloc | 2.6 to 3.1 |
+| mimalloc | 3.2 |
+| tcmalloc | 2.4 |
+
+tcmalloc won only that case. It took 2.57 GB against 2.39 with a silent worker, the same after a kill, and 1.32 against 1.22 at 400 workers. So glibc stays, and holdup has no further dependency.
+
+## A change that we took back
+
+Pins and repair also use the disk, so b3ac4cd made them wait while reports were late. It showed no gain, and the independent checker then lost an incident whose events
+aged out during the wait ([fault harness](fault-harness.md)). It was reverted in 4f9a93e.
