@@ -5,7 +5,7 @@ wrong ([baseline](baseline.md#short-runs-hid-the-disk)). With a silent worker, w
 
 ## The wrong verdicts
 
-Two tries to bring them back had failed. We had starved the peers of CPU, and that loses whole slices. A slow disk makes each *source* drop at other moments.
+Two tries to bring them back had failed: one on a faster disk, and one with the peers starved of CPU. It took a slow disk.
 With every sync delayed by 330 ms, 200 workers gave 11 wrong windows of 85, all `slow_network`.
 
 A receive whose send is not found among a sender's recent events is taken to be older than they are, so it is at least that late. But the send had fallen in the
@@ -14,14 +14,15 @@ events at once; it now has one, which found two more faults ([rare verdicts](rar
 
 ## Memory
 
-Heap profiles at the peak showed four owners, and none was the walk that we had suspected.
+Five things held memory, or time, just when a peer had none to spare.
 
-| owner | cause | now |
+| what | cause | now |
 |---|---|---|
-| Pinning an incident, about 800 MB | A bundle was put together in memory, a window at a time. | It is written a slice at a time. |
-| Decoded slices | The cache dropped the least recently used. Behind a backlog that is the one whose walk comes next, so it was decoded twice. | The slice whose turn comes last goes first, and nothing is surveyed ahead beyond three quarters of the budget. |
+| Pinning an incident, about 800 MB | It held two whole windows, and read all of the earlier one for its last slice or two. | A bundle is written a slice at a time. |
+| Decoded slices | Over its budget a peer forgot those that it had surveyed earliest. Their walks come next, so they were decoded twice. | The slice whose turn comes last goes first, and nothing is surveyed ahead beyond three quarters of the budget. |
 | Running surveys | Every core could run one, each with its receives in memory. | At most four. |
-| Copies for a window's seal | They were made one after another, and twice if two windows asked. | Side by side, and once. |
+| Copies for a window's seal | They were made one after another, and again by the peer that stepped in. | Side by side, and once. |
+| Surveys that were not begun | A slice was surveyed ahead only at the moment it became whole. With a silent worker that never comes, and a backlog cleared at 1.3 times real time. | It is also done behind a backlog, and after a holder's death. |
 
 On three 8-core machines with TLS and a disk each, at 1,000 workers, single runs:
 
@@ -39,7 +40,7 @@ against 3.4 to 3.6, and 3.5 to 3.8 GB against 2.5 to 2.55. Both fell behind, by 
 
 ## Allocators
 
-We guessed that much of the peak was glibc's free lists. Peak memory with one peer paused, on those three machines:
+Some of a peak may be the allocator's free lists. Peak memory with one peer paused, on those three machines:
 
 | allocator | GB |
 |---|---|
