@@ -152,6 +152,36 @@ With the memory given back it was 1.0 to 1.5 s, and 21 s. The machine's other wo
 **The exact rule for drops has a waiver**, for workers with unacknowledged slices, and we suspected that it switched the rule off just where buffers overflow.
 It does not: with one drop taken out of real recordings of `rings_overflow` and `buffers_overflow`, the checker failed both.
 
+## Reading a day's changes for ways to break a promise
+
+The scenarios under load all used paced sources, which never let the library's thread sleep, and only one had TLS. None exported during a fault. Four were added.
+
+| aimed at | scenario | result |
+|---|---|---|
+| The new TLS stream, bundles written slice by slice | `busy_connections_reset` | Held. Of 47 exports 13 broke off, and each said so. |
+| Copies made side by side, repair that yields to late reports | `busy_disks_lost_while_reports_are_late` | Held, but the three repairs took 9, 30 and 61 s: about two windows a second. |
+| Reports of forgotten jobs | `forgotten_job_outlives_every_disk` | Held. |
+| Pins that wait for late reports | `pin_outlives_a_large_job_while_reports_are_late` | An incident was never pinned. |
+
+**A pin waited until its events were gone.** It stopped waiting 5 s before the oldest raw events would reach it, which assumes that they age out at a steady pace.
+They go a log at a time, and one log held the whole quiet minute before a large job began. One job whose telemetry was 4 s late kept every pin waiting. With 64
+workers in the large job the scenario passed, probably as the 30 s wait ended first; with 96 it failed, and with 96 and no late job it passed. The waiting was taken out,
+for repair too, and the scenario then passed unchanged.
+
+**One failure was the checker's.** In `workers_restart_within_a_second` a source crashed 8 ms after a window's close, and its last slice is cut at 11 ms. The report counted
+the nine acknowledged slices exactly and listed the workers, and the checker called them alive and on time.
+
+| option | why not, or why |
+|---|---|
+| Keep the scenario's crashes away from that moment | It is the moment at which a slice could go missing silently. |
+| Stop counting such a source as running in that window | That turns off the rules that demand the listing. |
+| Excuse one slice from `incomplete` alone, for 31 ms | Chosen: the cut, and one beat to send it. |
+
+The first form of that excuse did not pass the recording, which showed a hole. Slices were counted by worker, so the ten empty segments with which the next process
+introduces itself made 19, and the rule that finds one missing slice was off before every quick restart. They are now counted by process.
+
+Two more holes were closed. A peer that crashed was hidden if the scenario killed or restarted it next. And where events age out, any one replayed window was enough; it must now be the newest.
+
 ## Our own mistakes
 
 - The first disks had 600 MB, and peers keep 512 MiB free, so every segment was refused. All reports were honestly
