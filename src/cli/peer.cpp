@@ -5,6 +5,7 @@
 
 #include <condition_variable>
 #include <csignal>
+#include <limits>
 #include <thread>
 
 #include "api/server.hpp"
@@ -103,9 +104,19 @@ int run_peer(const Options& options) {
   return 0;
 }
 
+// A size whose unit was forgotten would evict all that the peer has, and a negative one would wrap.
+void add_budget(CLI::App& app, const char* name, std::uint64_t& bytes, const char* help, bool may_be_zero) {
+  constexpr std::uint64_t kLeast = 64 * kKiB, kMost = kGiB * kMiB;
+  const auto plausible = [may_be_zero](const std::string& number) -> std::string {
+    const std::uint64_t given = std::stoull(number);
+    if ((given >= kLeast && given <= kMost) || (may_be_zero && given == 0)) return "";
+    return "it must be from 64KB to 1PB; give a unit, as in 8GB";
+  };
+  app.add_option(name, bytes, help)->transform(CLI::AsSizeValue(false))->check(plausible);
+}
+
 Command::Action setup(CLI::App& app) {
   const auto options = std::make_shared<Options>();
-  const CLI::AsSizeValue size(false);
   add_config_option(app);
   app.add_option("--address", options->address, "HOST:PORT at which others reach it; it uses four ports from PORT")
       ->required();
@@ -115,12 +126,11 @@ Command::Action setup(CLI::App& app) {
   app.add_option("--dir", options->directory, "Where it keeps its data")->required();
   app.add_option("--listen", options->bind_host, "The interface to listen on, if not the address's host");
   app.add_option("--credentials", options->credentials, "The peers' directory from `holdup credentials`");
-  app.add_option("--segment-bytes", options->segment_bytes, "Disk for raw events [8GB]")->transform(size);
-  app.add_option("--report-bytes", options->reports.bytes, "Disk for reports [4GB]")->transform(size);
+  add_budget(app, "--segment-bytes", options->segment_bytes, "Disk for raw events [8GB]", false);
+  add_budget(app, "--report-bytes", options->reports.bytes, "Disk for reports [4GB]", false);
   app.add_option("--report-seconds", options->reports.windows, "How long reports are kept [86400]")
-      ->check(CLI::PositiveNumber);
-  app.add_option("--incident-bytes", options->incident_bytes, "Disk for incidents' pinned events [8GB]")
-      ->transform(size);
+      ->check(CLI::Range(1, std::numeric_limits<int>::max()));
+  add_budget(app, "--incident-bytes", options->incident_bytes, "Disk for incidents' pinned events, or 0 [8GB]", true);
   app.footer("Example:\n  holdup peer --address a:7420 --founders a:7420,b:7420,c:7420 --dir data --credentials peer");
   return [options] { return run_peer(*options); };
 }
