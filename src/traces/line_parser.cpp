@@ -151,6 +151,9 @@ class Parser {
     const JsonLine line(root.get_object().value_unsafe());
     const std::string_view kind = line.text(ev);
     if (kind == "name") return add_naming(line);
+    if (!line.has(t) && (line.has(name) || line.has(process) || line.has(host))) {
+      line.refuse(ev, "must be name in a line with names and no \"t\"");
+    }
     const Event event = describe(line, kind.size() < 8 && !kind.ends_with('\0') ? word_of(kind) : 0);
     add(event, segment::names_op(event.kind) && line.has(op) ? line.text(op) : kNoName);
     shapes_.learn({text.data(), text.size() + 1}, root.get_object().value_unsafe());

@@ -100,6 +100,7 @@ TEST(JsonlReader, NamesTheLineAndTheCause) {
       {"{}\r{}\r", "carriage return"},
       {line(1, 0, "\"run\",\"op\":\"caf\xE9\""), "not UTF-8"},
       {R"({"worker":0,"ev":"wait"})", "\"t\" is missing"},
+      {R"({"worker":0,"ev":"Name","host":"a"})", "\"ev\" is \"Name\", and must be name"},
       {R"({"t":1800000001.5,"worker":0,"ev":"wait"})", "looks like seconds"},
       {R"({"t":1800000001000,"worker":0,"ev":"wait"})", "looks like milliseconds"},
       {R"({"t":1800000001000000,"worker":0,"ev":"wait"})", "looks like microseconds"},
