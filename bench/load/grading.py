@@ -67,7 +67,8 @@ def combine(jobs: list[Json]) -> Json:
     """Counts are summed over the jobs, and each time is that of the job where it was worst."""
 
     def total(name: str) -> float:
-        return round(sum(job[name] for job in jobs), 2)
+        figures: list[float] = [job[name] for job in jobs]
+        return round(sum(figures), 2)
 
     def worst(name: str) -> Json:
         spreads = [job[name] for job in jobs if job[name]["of"]]

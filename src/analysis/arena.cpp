@@ -15,7 +15,7 @@ namespace {
 constexpr std::size_t kLineBytes = 64, kFirstBlockBytes = 4096, kHugePageBytes = Arena::kPageBytes;
 // Smaller blocks come from malloc. Larger ones are runs of such parts of a page, so that arenas can share it.
 constexpr std::size_t kPartBytes = kHugePageBytes / 32;
-// Blocks double up to this size, so that a small job's slices stay small, and then grow slowly, so that little is empty.
+// Blocks double up to this size, so that a small job's slices stay small. They then grow slowly, to waste little.
 constexpr std::size_t kDoubledBytes = 4 * kPartBytes;
 // Spare pages that nobody has needed while this many arenas ended go back to the system.
 constexpr std::size_t kArenasPerTrim = 256;
