@@ -15,6 +15,7 @@ constexpr std::size_t kMaxCalls = 16384;
 // A call that times out drops the connection only after this much silence, so that one impatient call does not fail
 // the patient ones beside it, nor cut short a handshake over a long way.
 constexpr Nanos kMaxSilence = 2 * kSecond;
+constexpr Nanos kShortestPause = 125 * kMillisecond, kLongestPause = 4 * kSecond;
 
 }  // namespace
 
@@ -26,7 +27,7 @@ class Dialer::Line final : public Connection {
   void call(Frame request, Nanos timeout, Network::Respond respond) {
     if (queued_bytes() > kMaxQueuedBytes + (is_urgent(request) ? kUrgentReserveBytes : 0) ||
         calls_.size() >= kMaxCalls) {
-      return fail(std::move(respond), "too many requests are waiting for it");
+      return dialer_.fail(address_, std::move(respond), "too many requests are waiting for it");
     }
     const std::uint64_t id = ++last_id_;
     asio::steady_timer timer(loop_.io(), std::chrono::nanoseconds(timeout));
@@ -89,14 +90,10 @@ class Dialer::Line final : public Connection {
     const auto call = calls_.extract(id);
     if (!call) return;
     withdraw(id);
-    fail(std::move(call.mapped().respond), "no answer in time");
+    dialer_.fail(address_, std::move(call.mapped().respond), "no answer in time");
     if (socket().is_open() && silent_since_ && loop_.now() - *silent_since_ >= kMaxSilence) {
       close("it has stopped answering");
     }
-  }
-
-  void fail(Network::Respond respond, const std::string& reason) {
-    loop_.post([respond = std::move(respond), frame = failure(address_ + ": " + reason)] { respond(frame); });
   }
 
   bool on_header(const FrameHeader& header) override {
@@ -105,7 +102,10 @@ class Dialer::Line final : public Connection {
   }
 
   void on_frame(std::uint64_t id, Frame frame) override {
-    if (id == kGreetingId) return frame.type == kFailureType ? close(frame.head) : set_greeted();
+    if (id == kGreetingId) {
+      refused_ = frame.type == kFailureType;
+      return refused_ ? close(frame.head) : set_greeted();
+    }
     const auto call = calls_.extract(id);
     if (calls_.empty()) silent_since_.reset();
     if (call) call.mapped().respond(std::move(frame));
@@ -118,8 +118,13 @@ class Dialer::Line final : public Connection {
     const std::string hint = std::string(" (either it has too many connections, or it ") +
                              (dialer_.tls_ ? "does not run with these credentials)" : "needs credentials)");
     const bool turned_away = unanswered_ && loop_.now() - silent_since_.value_or(0) < kMaxSilence;
-    for (auto& [id, call] : std::exchange(calls_, {}))
-      fail(std::move(call.respond), reason + (turned_away ? hint : ""));
+    const std::string why = reason + (turned_away ? hint : "");
+    for (auto& [id, call] : std::exchange(calls_, {})) dialer_.fail(address_, std::move(call.respond), why);
+    if (turned_away || refused_) {
+      dialer_.note_rebuff(address_, why);
+    } else {
+      dialer_.rebuffs_.erase(address_);
+    }
     dialer_.lines_.erase(address_);
   }
 
@@ -130,6 +135,7 @@ class Dialer::Line final : public Connection {
   std::uint64_t last_id_ = kGreetingId;
   std::optional<Nanos> silent_since_;  // while an answer is due
   bool unanswered_ = false;            // connected, but no frame has come yet
+  bool refused_ = false;               // the peer has said why it hangs up
 };
 
 Dialer::Dialer(EventLoop& loop, const std::optional<Credentials>& credentials) : loop_(loop) {
@@ -139,11 +145,26 @@ Dialer::Dialer(EventLoop& loop, const std::optional<Credentials>& credentials) :
 }
 
 void Dialer::call(const Address& to, Frame request, Nanos timeout, Network::Respond respond) {
+  if (const auto rebuff = rebuffs_.find(to); rebuff != rebuffs_.end() && loop_.now() < rebuff->second.until) {
+    return fail(to, std::move(respond), rebuff->second.reason);
+  }
   const auto [entry, is_new] = lines_.try_emplace(to);
   if (is_new) entry->second = std::make_shared<Line>(*this, to);
   const std::shared_ptr<Line> line = entry->second;
   line->call(std::move(request), timeout, std::move(respond));
   if (is_new) line->dial();
+}
+
+void Dialer::fail(const Address& to, Network::Respond respond, const std::string& reason) {
+  loop_.post([respond = std::move(respond), frame = failure(to + ": " + reason)] { respond(frame); });
+}
+
+// The first time costs no pause, since a peer that is just dying also hangs up.
+void Dialer::note_rebuff(const Address& from, std::string reason) {
+  Rebuff& rebuff = rebuffs_[from];
+  const auto early = static_cast<Nanos>(loop_.random() % static_cast<std::uint64_t>(rebuff.pause / 2 + 1));
+  rebuff = {std::move(reason), std::clamp(2 * rebuff.pause, kShortestPause, kLongestPause),
+            loop_.now() + rebuff.pause - early};
 }
 
 }  // namespace holdup::wire

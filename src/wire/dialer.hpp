@@ -17,11 +17,20 @@ class Dialer {
 
  private:
   class Line;
+  // A peer that has turned this caller away. Each try costs it a handshake, so the tries grow rarer.
+  struct Rebuff {
+    std::string reason;
+    Nanos pause = 0, until = 0;
+  };
+
+  void fail(const Address& to, Network::Respond respond, const std::string& reason);
+  void note_rebuff(const Address& from, std::string reason);
 
   EventLoop& loop_;
   std::optional<asio::ssl::context> tls_;
   std::string token_;
   std::map<Address, std::shared_ptr<Line>> lines_;
+  std::map<Address, Rebuff> rebuffs_;
 };
 
 }  // namespace holdup::wire

@@ -92,6 +92,25 @@ TEST_F(Tls, RefusesAWrongOrMissingToken) {
   }
 }
 
+TEST_F(Tls, ARefusedCallerSparesThePeerAndStillComesBack) {
+  Credentials strict = ours.load();
+  strict.source_token = theirs.load().source_token;
+  const Address address = free_address();
+  std::optional<Process> peer(std::in_place, tell_role, strict, address);
+  Process job(nullptr, Credentials{.authority = ours.load().authority, .source_token = ours.load().source_token});
+  for (int call = 0; call < 500; ++call) {
+    ASSERT_THAT(job.call(address, kWhoAmI).head, HasSubstr("token is not this cluster's"));
+  }
+  EXPECT_LT(peer->on_loop([](Runtime& runtime) { return runtime.refusals().connections; }), 50);
+
+  peer.emplace(tell_role, ours.load(), address);
+  const auto deadline = std::chrono::steady_clock::now() + std::chrono::nanoseconds(kPatient);
+  while (job.call(address, kWhoAmI).head != "source") {
+    ASSERT_LT(std::chrono::steady_clock::now(), deadline);
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  }
+}
+
 TEST_F(Tls, TrustsOnlyItsOwnAuthority) {
   EXPECT_THAT(Process(nullptr, theirs.load()).call(server.address, kWhoAmI).head, HasSubstr("verify failed"));
 }
