@@ -77,6 +77,27 @@ message ended its longest loop. That costs one branch for each receive, and such
 background runs. Those windows are now right in 94 to 99% of four fresh draws. We preferred this to a flag on every receive, which
 would have run through all of matching.
 
+## Messages that lie unread
+
+A merge tree and training by gossip drew 270 wrong windows and 26 false ones in their first run (rounds 3000 to 3005). The shapes were fair: each records
+a wait exactly while the message that it wants has not come. Four places took a bound for a measurement.
+
+| miss | root | now |
+|---|---|---|
+| A child's slow link was its parent's network. | Credits make every child's messages lie for as long as the slow one takes: at least 143 to 149 ms, against a steady 150.1. That was "a stream close to the fault". | Against a steady waking delay, a link that beats it by 1% and 1 ms is cleared. |
+| The slowest worker of a healthy job had a slow link. | It had some time to spare, so its least delay counted. But it reads each message a step later, whenever that came. | Such a bound accuses only if a path crossed the link. |
+| A mended link stayed accused. | A part of each step that touches no message passed for background work. | Background work must repeat. |
+| A frozen worker was a dead link. | Another sender's message, a little older than the silence, was waiting for its turn. | It must be older by two of its intervals, unless the worker was heard after its events stopped. |
+| One link was named for two, on the tuning set too. | A queue hid the second. | That takes four windows, and 8% of harm. |
+| A receiver's stops were its one link. | Nothing tells the two apart. | The receiver's network is named, which is the right machine either way. |
+
+Those two shapes then had 13 wrong windows and 12 false, all but 3 with wrong clocks. On 32 other shapes (rounds 3000 to 3003) wrong windows went from 10 to 3, and silent ones
+from 111 to 120. We tried each rule alone by replaying stored observations, and dropped these:
+
+- **No queued stream ever supports a theory.** It did as well on the merge tree, but doubled the wrong windows of the tuning set, where a backlog hides a host's other links.
+- **The 1% margin for every steady delay.** A bound has no longest waking delay, so it always looks steady. Two slow networks went unnamed for 25 more windows.
+- **A few late messages never accuse.** The suite has no link that loses packets, so that looked free. It would have missed every such link with one or two losses a second.
+
 ## Wrong turns
 
 - **A bound close to the fault's delay is hardly chance.** It is structure: a receiver that waits out one slow message

@@ -36,6 +36,14 @@ thresholds would lose every mild straggler, so the job's own past decides: once 
 
 The last row was tuned on both recordings. The price: on such a host a real straggler of under 2x is named after 20 windows, not three, and the first spells are still named.
 
+## Batching timers
+
+A server that holds requests for a millisecond ends every path as input would, so actors with a hot key "kept up with their input". Following the path through the
+timer is the real cure, but a source that takes a credit and then waits for input records the same events, and its idle time would become a cost.
+
+The paths from late receives start everywhere, and were already walked. They now count for half when they cover half of the window and twice what the outputs' paths do, and no worker is
+plainly a source. On rounds 3000 to 3005 the actors went from 261 silent windows to 81, and no case of another shape changed. Using those paths alone gained 2 more windows. A slow learner is still missed.
+
 ## Wrong turns
 
 - **The channel read last is a sign of its own.** It fixed two stalls and broke two, where all the unread messages were of one step. Asking for a receive after the send broke a third.

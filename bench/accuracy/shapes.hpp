@@ -20,7 +20,10 @@ std::span<const Shape> held_out_shapes();
 // Each has a file in shapes/, which describes it.
 std::span<const Shape> exchange_shapes();
 std::span<const Shape> flow_shapes();
+Job actors(WorkerId size);
 Job factorization(WorkerId size);
+Job gossip(WorkerId size);
+Job merge_tree(WorkerId size);
 Job micro_batches(WorkerId size);
 Job pipeline_training(WorkerId size);
 Job ring_all_reduce(WorkerId size);
@@ -34,11 +37,11 @@ Job wavefront(WorkerId size);
 Job windowed_join(WorkerId size);
 
 // Each has a file in held_out/.
-Job actors(WorkerId size);
+Job event_simulation(WorkerId size);
 Job experts(WorkerId size);
-Job gossip(WorkerId size);
-Job merge_tree(WorkerId size);
+Job multigrid(WorkerId size);
 Job replicated_log(WorkerId size);
+Job transactions(WorkerId size);
 
 // ---- Where workers run ----
 
