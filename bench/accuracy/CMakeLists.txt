@@ -11,8 +11,7 @@ target_link_libraries(accuracy PRIVATE accuracy_suite)
 target_compile_options(accuracy PRIVATE -Wno-maybe-uninitialized)
 
 if(NOT HOLDUP_SANITIZE)
-  # But for two cases with wrong clocks, whose blind spots docs/accuracy.md lists.
-  add_test(NAME accuracy_quick COMMAND accuracy --failures "/w4,(?!.*/(501aedae|b26f683c))")
+  add_test(NAME accuracy_quick COMMAND accuracy --failures /w4,)
   # In long steps: a stop that looks like one late message, and a slow network that looks like a dead link.
   add_test(NAME accuracy_long_steps COMMAND accuracy --first-round 1000 --rounds 104 "/(4e761e31|86f48950)")
 endif()

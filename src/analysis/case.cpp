@@ -11,6 +11,8 @@ namespace {
 
 // Less than this is too little to divide up.
 constexpr Ratio kLeastActive = percent(5);
+// Work begins with a window that has this many times the events of any before it.
+constexpr std::int64_t kOnsetOfWork = 4;
 
 // The empty segments that a new incarnation sends for the time before its birth stand for a worker that had not begun,
 // or had ended. They cannot stand for one that was alive.
@@ -135,6 +137,10 @@ Case::Case(const Observation& observation, const Precedent& precedent) : seen(ob
   for (WorkerId id = 0; id < members.size(); ++id) members[id].share = shares[id];
   measure_dilution(crews, path, members);
   active = ratio(time_at_work(path, members, std::mem_fn(&Member::bystander)), kWindowLength);
+}
+
+int Case::windows_at_work() const {
+  return seen.total(&WorkerSummary::events) > kOnsetOfWork * before.most_events ? 0 : before.at_work;
 }
 
 bool Case::mostly_missing() const {

@@ -36,6 +36,8 @@ struct Case {
   PathFacts path;
   Ratio active = 0;  // the part of the path that is on neither `input` nor a bystander
 
+  // How many windows of real work came before this one, up to a few. A job may idle for long before its input comes.
+  int windows_at_work() const;
   // Whether workers spent any time to speak of waiting for outside input.
   bool awaits_input() const { return seen.total(&WorkerSummary::idle) >= kWindowLength / 50; }
   // Whether events are lacking from more than half of the workers.

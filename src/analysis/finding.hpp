@@ -60,7 +60,7 @@ struct Finding {
   Nanos run_pause = 0;  // the latest pause that fell inside a run, where no network can have caused it
   bool stale = false;   // it did nothing in this window by which to judge it afresh
   bool direction_unsure = false, both_ways = false;
-  bool may_be_wider = false;  // queues hide the delay of the links that would tell
+  bool may_be_wider = false;  // the links that would tell are idle, or queues hide their delay
   bool fitful = false;        // only a message or two were late, on one link
   std::vector<int> cycle;
   std::vector<std::uint64_t> message;  // the channel and seq of one that never arrived, or nothing

@@ -11,7 +11,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Finding, culprit, strength, witness, witness_
                                    members, evidence, run_pause, direction_unsure, both_ways, may_be_wider, fitful,
                                    cycle, message)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Track, finding, strengths, windows, accused, unseen, lasted, depth)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SlowLink, from, to, delay, steady, unseen, needed)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SlowLink, from, to, delay, steady, unseen, needed, all_slow)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Undelivered, from, to, ch, seq, age, interval, next_in_line, passed_over,
                                    in_mid_channel, overtaken, alone)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Arrears, messages, due)
@@ -20,9 +20,10 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Scatter, cost, size, samples)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Lead, op, worker, trait, odds, level, unseen)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PooledOp, time, records, runs)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Pool, ops, shares, busy, windows)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(History, age, lives, voices, quiet, usual_quiet, shared, crews, arrears, tracks,
-                                   recovering, debts, backlogged, pauses, spells, slow_links, usual_delays,
-                                   usual_remote, habits, scatters, leads, fillers, pool, step, outputs, paced, busy)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(History, age, at_work, most_events, lives, voices, quiet, usual_quiet, fans, shared,
+                                   crews, arrears, tracks, recovering, debts, backlogged, pauses, spells, slow_links,
+                                   usual_delays, usual_remote, habits, scatters, leads, fillers, pool, step, outputs,
+                                   paced, busy)
 // NOLINTEND(bugprone-macro-parentheses)
 
 namespace {

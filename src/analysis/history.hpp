@@ -27,6 +27,9 @@ enum class Voice : char {
   unseen = 'U',   // while it was silent, so only its telemetry had stopped
 };
 
+// Bits: whether a worker has several sampled links out, and in.
+inline constexpr int kFansOut = 1, kFansIn = 2;
+
 // A culprit against which there was evidence lately.
 struct Track {
   Finding finding;        // the latest
@@ -93,15 +96,19 @@ struct Pool {
 struct SlowLink {
   WorkerId from = 0, to = 0;
   Nanos delay = 0;
-  bool steady = false;  // if not, only a message or two were late, as when a fault has just begun
-  int unseen = 0;       // windows since it last carried a message
-  int needed = 0;       // for how many more measurements it counts as on the way to an output
+  bool steady = false;    // if not, only a message or two were late, as when a fault has just begun
+  int unseen = 0;         // windows since it last carried a message
+  int needed = 0;         // for how many more measurements it counts as on the way to an output
+  bool all_slow = false;  // even its quickest message was
 };
 
 struct History {
-  int age = 0;  // the windows that this rests on, up to a few
+  int age = 0;                   // the windows that this rests on, up to a few
+  int at_work = 0;               // the same, since the job began its real work
+  std::int64_t most_events = 0;  // in any window
   std::string lives, voices;
   std::string quiet, usual_quiet;  // as in Member, a character for each worker from '0' up, less the trailing 0s
+  std::string fans;  // the same, of kFansOut and kFansIn, from the last window in which no link was a suspect
   std::map<WorkerId, std::uint32_t> shared;  // how many incarnations are alive, where that is more than one
   std::vector<WorkerId> crews;
   Arrears arrears;
@@ -126,6 +133,7 @@ struct History {
   bool paced = false;  // no worker was flat out
 
   Ratio debt_of(WorkerId worker) const { return debts.contains(worker) ? debts.at(worker) : 0; }
+  bool has_fan(WorkerId worker, int fan) const { return worker < fans.size() && ((fans[worker] - '0') & fan) != 0; }
   // Or null.
   const Track* track_of(const Culprit& culprit) const {
     const auto track = std::ranges::find(tracks, culprit, [](const Track& t) { return t.finding.culprit; });

@@ -89,8 +89,7 @@ class LinkJudge {
   // the sum proves nothing.
   bool slow_round_trip(const Link& link) const {
     // The two ways may have been measured on either side of a clock's step.
-    if (now_.seen.workers[link.from].clock_jump() + now_.seen.workers[link.to].clock_jump() > link.delay / 2)
-      return false;
+    if (spans_a_clock_step(now_, link)) return false;
     const auto back_ways = [&](const Link& l) {
       const bool between_hosts =
           !link.local && link.to_host != kNobody && l.from_host == link.to_host && l.to_host == link.from_host;
@@ -176,7 +175,8 @@ class LinkJudge {
     finding.members = seen.links;
     finding.may_be_wider = extent.hidden;
     finding.fitful = seen.fitful;
-    if (seen.delay <= 2 * quantile(others, percent(80)) || only_remote(theory, seed, seen)) {
+    if (seen.delay <= 2 * quantile(others, percent(80)) || only_remote(theory, seed, seen) ||
+        clocks_blur_extent(theory, seed)) {
       finding.strength = Strength::fading;
     } else {
       const Strength strength = seed.basis != Link::Basis::woken ? polled_strength(theory, seed, seen, typical)
@@ -195,6 +195,15 @@ class LinkJudge {
     const auto crosses = [&](const Link& link) { return link.fresh() && !link.local && !theory.covers(link); };
     return !seed.local && seed.to_host != kNobody && seen.delay < kLeastGrossDelay &&
            ratio(seen.on_path, kWindowLength) < percent(15) && std::ranges::none_of(links_, crosses);
+  }
+
+  // Only a round trip is known, and another link at either end is slow by an amount that the clocks leave open.
+  bool clocks_blur_extent(const Theory& theory, const Link& seed) const {
+    const auto is_end = [&](WorkerId id) { return id == seed.from || id == seed.to; };
+    return !seed.certain && std::ranges::any_of(open_, [&](const Link& link) {
+      return is_end(link.from) != is_end(link.to) && link.basis == Link::Basis::woken && slow(link) && !link.certain &&
+             !theory.covers(link);
+    });
   }
 
   Strength ceiling(const Extent& extent, const Symptoms& seen) const {

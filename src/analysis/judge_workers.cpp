@@ -126,12 +126,13 @@ class WorkerJudge {
   // A new process loads and compiles its code for a second or two, and a restart would only repeat that. Unlike a
   // fault, that gets better from one window to the next.
   Strength allow_for_warming_up(const Finding& finding) const {
-    if (load_.pooled || now_.before.age >= kWarmUpWindows) return finding.strength;
+    const int age = now_.windows_at_work();
+    if (load_.pooled || age >= kWarmUpWindows) return finding.strength;
     const auto slowness = [](const Finding& f) { return ratio(f.evidence.front().value, f.evidence.front().typical); };
     const Track* track = now_.before.track_of(finding.culprit);
     if (track == nullptr || ratio(slowness(finding), slowness(track->finding)) < percent(85))
       return std::min(finding.strength, Strength::weak);
-    return now_.before.age + 1 < kWarmUpWindows ? std::min(finding.strength, Strength::fair) : finding.strength;
+    return age + 1 < kWarmUpWindows ? std::min(finding.strength, Strength::fair) : finding.strength;
   }
 
   // The worker's host, or failing that its process, if all of it is slow; or else the worker. While it is unclear how

@@ -128,7 +128,7 @@ Extent find_extent(const Case& now, std::span<const Link> links, const Link& see
   if (std::ranges::none_of(links, doubtful)) best = lone_end(all, hearings, best);
 
   // A few late messages may as well be stops of their receiver. If it has no other sender, both lead to its machine.
-  constexpr std::size_t kOneLink = 0, kIntoReceiver = 3;
+  constexpr std::size_t kOneLink = 0, kOutOfSender = 2, kIntoReceiver = 3;
   if (seed.fitful && best == kOneLink && hearings[kIntoReceiver].covered == 1) best = kIntoReceiver;
 
   Extent extent{all[best]};
@@ -136,6 +136,11 @@ Extent find_extent(const Case& now, std::span<const Link> links, const Link& see
     if (all[i].culprit == all[best].culprit || hearings[i].score < hearings[best].score) continue;
     extent.unopposed = true;
     extent.hidden |= hearings[i].silent > hearings[best].silent;
+  }
+  // A job that waits for one link may not get round to using the others at either end.
+  if (best == kOneLink && now.before.step < kWindowLength) {
+    extent.hidden |= (hearings[kOutOfSender].covered == 1 && now.before.has_fan(seed.from, kFansOut)) ||
+                     (hearings[kIntoReceiver].covered == 1 && now.before.has_fan(seed.to, kFansIn));
   }
   return extent;
 }

@@ -25,7 +25,7 @@ struct Theory {
 
 struct Extent {
   Theory theory;
-  bool hidden = false;     // a wider theory fits as well, and differs only in links whose delay a backlog hides
+  bool hidden = false;     // a wider theory fits as well, and differs only in links that are idle, or behind a backlog
   bool unopposed = false;  // no link speaks against some wider theory, if only because none has carried a message
 };
 

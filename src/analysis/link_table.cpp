@@ -65,6 +65,14 @@ bool still_slow(const Case& now, const SlowLink& old, const Link& link) {
   return old.unseen <= now.before.patience();
 }
 
+// It held every message for as long as its slowest took now, so the quick ones came after those.
+bool has_mended(const Case& now, const Link& link) {
+  if (link.basis != Basis::woken || 100 * link.least >= link.longest) return false;
+  return std::ranges::any_of(now.before.slow_links, [&](const SlowLink& old) {
+    return old.from == link.from && old.to == link.to && old.all_slow && link.longest <= old.delay + old.delay / 4;
+  });
+}
+
 // Whether a delay is more than the error of the two clocks. An offset that moved in this window was wrong for a part of
 // it, and a delay that equals the correction between the clocks was probably made by it.
 void mark_certain(const Case& now, const UsualDelays& usual, std::vector<Link>& links) {
@@ -150,6 +158,10 @@ bool held_a_few(const LinkDelays& delays) {
   return 100 * delays.least < delays.woken_most && 2 * delays.woken_sum < 5 * delays.woken_most;
 }
 
+bool spans_a_clock_step(const Case& now, const Link& link) {
+  return now.seen.workers[link.from].clock_jump() + now.seen.workers[link.to].clock_jump() > link.delay / 2;
+}
+
 LinkMaker::LinkMaker(const Case& now) : limit_(now.seen.link_limit) {
   std::map<std::string_view, int> firsts{{"", kNobody}};
   for (const Member& member : now.members)
@@ -212,6 +224,7 @@ void remember_links(const Case& now, const std::vector<Link>& links, History& ne
     const auto same = [&](const SlowLink& old) { return old.from == link.from && old.to == link.to; };
     const bool slow = link.measured() && link.slower_than(usual) && !link.fitful;
     const auto old = slow ? std::ranges::find_if(now.before.slow_links, same) : now.before.slow_links.end();
+    if (has_mended(now, link) || (slow && spans_a_clock_step(now, link))) continue;
     // A bound keeps a memory, but makes none.
     if (!slow || (link.basis == Basis::polled && old == now.before.slow_links.end())) {
       // A message that left before the window did so before the quick ones, so its fault is over.
@@ -227,8 +240,8 @@ void remember_links(const Case& now, const std::vector<Link>& links, History& ne
     // In the window in which a fault begins or ends, the mean is of quick messages too.
     const bool is_new = old == now.before.slow_links.end() || old->delay < link.longest / 8;
     const bool mixed = is_new ? link.least < link.delay / 8 : link.delay < std::min(old->delay, link.longest) / 8;
-    next.slow_links.push_back(
-        {link.from, link.to, mixed ? link.longest : link.delay, link.fresh() || old->steady, unseen, link.needed});
+    next.slow_links.push_back({link.from, link.to, mixed ? link.longest : link.delay, link.fresh() || old->steady,
+                               unseen, link.needed, link.fresh() ? 2 * link.least > link.delay : old->all_slow});
   }
   keep_first(next.slow_links, kLinksRemembered, [](const SlowLink& a, const SlowLink& b) {
     return std::tie(b.steady, b.delay, a.from, a.to) < std::tie(a.steady, a.delay, b.from, b.to);
@@ -237,6 +250,21 @@ void remember_links(const Case& now, const std::vector<Link>& links, History& ne
   next.usual_delays.clear();
   for (int i = 1; i <= kUsualDelays && !delays.empty(); ++i)
     next.usual_delays.push_back(quantile(delays, i * kOne / (kUsualDelays + 1)));
+}
+
+void remember_fans(const Case& now, const std::vector<Link>& links, History& next) {
+  if (std::ranges::any_of(next.tracks, [](const Track& track) { return track.finding.witness_to != kNoWitness; }))
+    return;
+  std::vector<int> out(now.members.size()), in(out.size());
+  for (const Link& link : links) {
+    if (!link.sampled || link.messages == 0) continue;
+    ++out[link.from];
+    ++in[link.to];
+  }
+  next.fans.clear();
+  for (WorkerId id = 0; id < out.size(); ++id)
+    next.fans += static_cast<char>('0' + (out[id] > 1 ? kFansOut : 0) + (in[id] > 1 ? kFansIn : 0));
+  next.fans.erase(next.fans.find_last_not_of('0') + 1);
 }
 
 std::vector<Nanos> find_deaf_spells(const Case& now) {

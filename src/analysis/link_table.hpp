@@ -48,6 +48,9 @@ struct Link {
   bool fresh() const { return basis > Basis::remembered; }
 };
 
+// The correction of a clock at either end moved, within the window, by enough to have made most of its delay.
+bool spans_a_clock_step(const Case& now, const Link& link);
+
 // No busy machine makes a delay this long, time after time.
 inline constexpr Nanos kLeastGrossDelay = 10 * kMillisecond;
 
@@ -86,6 +89,9 @@ const Link* find_link(std::span<const Link> links, WorkerId from, WorkerId to);
 
 // Updates the usual delays and the slow links that the next window starts from.
 void remember_links(const Case& now, const std::vector<Link>& links, History& next);
+
+// Updates which workers have several links, given the next tracks.
+void remember_fans(const Case& now, const std::vector<Link>& links, History& next);
 
 // For each worker, the longest that it took to wake while messages from several senders lay waiting; or 0.
 std::vector<Nanos> find_deaf_spells(const Case& now);

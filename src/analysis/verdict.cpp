@@ -253,6 +253,8 @@ Verdict reach_verdict(const Case& now) {
   Verdict verdict{.next = now.before};
   History& next = verdict.next;
   next.age = std::min(next.age + 1, kHabitWindows);
+  next.at_work = std::min(now.windows_at_work() + 1, kHabitWindows);
+  next.most_events = std::max(next.most_events, now.seen.total(&WorkerSummary::events));
   keep_roll(now, next);
   Workload window = measure_window(now);
   const Workload load = pool_window(now, window, next);
@@ -260,6 +262,7 @@ Verdict reach_verdict(const Case& now) {
   remember_links(now, links, next);
   next.leads = weigh_runs(now.before, load, window, false);
   next.tracks = follow(now, gather_findings(now, load, window, next.leads, links));
+  remember_fans(now, links, next);
   reckon_backlogs(now, load, next);
   remember_pauses(now, window, next);
   remember_spells(now, next);

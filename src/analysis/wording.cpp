@@ -162,11 +162,10 @@ class Writer {
     };
     return {fmt::format("Messages from {} to {} {}", end(culprit_.worker, culprit_.host),
                         end(culprit_.to, culprit_.to_host), delays()),
-            fmt::format(
-                "Check the network from {} to {}. {}{}", hosts ? culprit_.host : located(culprit_.worker),
-                hosts ? culprit_.to_host : located(culprit_.to),
-                finding_.fitful ? kMayBePauses : "Neither end is slow, so a restart is unlikely to help.",
-                finding_.may_be_wider ? " Queues hide the delay of other links nearby, which may be slow too." : "")};
+            fmt::format("Check the network from {} to {}. {}{}", hosts ? culprit_.host : located(culprit_.worker),
+                        hosts ? culprit_.to_host : located(culprit_.to),
+                        finding_.fitful ? kMayBePauses : "Neither end is slow, so a restart is unlikely to help.",
+                        finding_.may_be_wider ? " Other links nearby could not be timed, and may be slow too." : "")};
   }
 
   Words slow_network() const {

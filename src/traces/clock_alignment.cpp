@@ -67,9 +67,11 @@ class Aligner {
       if (apart.allowance <= kLeastTolerance) solution = std::move(apart);
       if (solution.allowance > kLeastTolerance) places_ = named;
     }
+    if (solution.is_old_error) backdate(solution);
     const bool is_settled = settles(solution);
     apply(solution, is_settled);
     if (is_settled) steps_.learn_delays(evidence.links, offsets_, solution.tolerance);
+    if (is_settled) past_.add(evidence.links, offsets_);
     // The workers of one host do not all show a step at the same stamp, so only a settled stretch parts them.
     if (!is_settled) places_ = places;
     is_first_ = false;
@@ -80,8 +82,9 @@ class Aligner {
     Clocks clocks;
     Offsets prior, offsets;
     Nanos tolerance = 0, allowance = 0;
-    bool is_only_fit = true;  // no other offsets leave fewer slow links
-    bool is_step = false;     // one step of some clocks explains all that has changed
+    bool is_only_fit = true;    // no other offsets leave fewer slow links
+    bool is_step = false;       // one step of some clocks explains all that has changed
+    bool is_old_error = false;  // the clocks that move far were that far off all along
   };
 
   void share_nothing() { std::iota(places_.begin(), places_.end(), 0); }
@@ -122,8 +125,12 @@ class Aligner {
     const bool leaves_fewer = slow(fresh) < slow(held);
     if (!leaves_fewer && violation <= drift_) return solution;
     const bool is_better = total(fresh_delays) + tolerance < total(held_delays);
-    if (std::optional<Offsets> stepped = is_first_ ? std::nullopt : steps_.fit(places_, links, prior, tolerance);
-        stepped && (violation > drift_ || (is_better && could_happen(solution, *stepped)))) {
+    const bool may_be_old = !is_first_ && violation <= drift_ && fits_the_past(solution, fresh);
+    if (may_be_old && is_better) {
+      held = std::move(fresh);
+      solution.is_old_error = true;
+    } else if (std::optional<Offsets> stepped = is_first_ ? std::nullopt : steps_.fit(places_, links, prior, tolerance);
+               stepped && (violation > drift_ || (is_better && could_happen(solution, *stepped)))) {
       held = std::move(*stepped);
       solution.is_step = true;
     } else if (violation > drift_ ? is_better || leaves_fewer : is_better && could_happen(solution, fresh)) {
@@ -134,7 +141,7 @@ class Aligner {
       graph.center(held, prior);
       if (violation <= drift_ || slow(held) > slow(fresh)) held = std::move(fresh);
     } else {
-      solution.is_only_fit = is_better || !is_first_ || !leaves_fewer;
+      solution.is_only_fit = !may_be_old && (is_better || !is_first_ || !leaves_fewer);
     }
     return solution;
   }
@@ -145,6 +152,36 @@ class Aligner {
       if (is_known_[life]) prior[clocks.of_life[life]] = offsets[life];
     }
     return prior;
+  }
+
+  // Messages that wake nobody only bound a clock's error, so it may first show when a receiver begins to wait.
+  bool fits_the_past(const Solution& solution, const Offsets& fresh) const {
+    const Offsets moves = far_moves(solution, fresh);
+    return moves != Offsets(moves.size()) && past_.allow(moves, drift_ + solution.tolerance);
+  }
+
+  // By life, with 0 for any that drift could explain.
+  Offsets far_moves(const Solution& solution, const Offsets& to) const {
+    Offsets moves = by_life(to, solution.clocks);
+    for (std::size_t life = 0; life < moves.size(); ++life) {
+      moves[life] -= offsets_[life];
+      if (std::abs(moves[life]) <= drift_ + solution.tolerance) moves[life] = 0;
+    }
+    return moves;
+  }
+
+  // Corrects the earlier stretches too, or the move would leave a hole that reads as a pause.
+  void backdate(Solution& solution) {
+    const Offsets moves = far_moves(solution, solution.offsets);
+    past_.shift(moves);
+    for (std::size_t life = 0; life < moves.size(); ++life) {
+      if (moves[life] == 0) continue;
+      if (stretches_[life].empty()) stretches_[life].emplace_back();
+      for (Stretch& stretch : stretches_[life]) stretch.clock.offset += moves[life];
+      offsets_[life] += moves[life];
+      is_known_[life] = is_touched_ = true;
+    }
+    solution.prior = by_clock(offsets_, solution.clocks);
   }
 
   // Whether every clock that `fresh` moves has enough messages to say so, and could have moved that far.
@@ -239,6 +276,7 @@ class Aligner {
 
   std::vector<std::uint32_t> places_;
   Ties ties_;
+  PastLinks past_;
   Offsets offsets_;             // by life, as are the next two
   std::vector<bool> is_known_;  // messages have tied its clock to another
   std::vector<std::vector<Stretch>> stretches_;

@@ -4,6 +4,15 @@
 #include <numeric>
 
 namespace holdup::traces {
+namespace {
+
+void shift_link(Link& link, const Offsets& offsets) {
+  const Nanos change = offsets[link.to] - offsets[link.from];
+  link.least += change;
+  if (link.waking != kUnmeasured) link.waking += change;
+}
+
+}  // namespace
 
 Clocks group_lives(const std::vector<std::uint32_t>& places, const std::vector<Link>& links) {
   std::vector<std::uint32_t> of_life(places.size()), weights;
@@ -66,6 +75,26 @@ void Ties::add(const std::vector<Link>& links) {
 std::uint32_t Ties::leader(std::uint32_t life) {
   while (leaders_[life] != life) life = leaders_[life] = leaders_[leaders_[life]];
   return life;
+}
+
+void PastLinks::add(const std::vector<Link>& links, const Offsets& offsets) {
+  for (Link link : links) {
+    shift_link(link, offsets);
+    link.wakes = 0;
+    links_.try_emplace({link.from, link.to}, link).first->second.merge(link);
+  }
+}
+
+void PastLinks::shift(const Offsets& moves) {
+  for (auto& [ends, link] : links_) shift_link(link, moves);
+}
+
+bool PastLinks::allow(const Offsets& moves, Nanos tolerance) const {
+  return std::ranges::all_of(links_, [&](const auto& entry) {
+    const Link& link = entry.second;
+    const Nanos change = moves[link.to] - moves[link.from];
+    return change >= -std::max<Nanos>(link.least, 0) - tolerance && (link.waking > tolerance || change <= tolerance);
+  });
 }
 
 }  // namespace holdup::traces

@@ -36,4 +36,17 @@ class Ties {
   std::vector<bool> is_newly_tied_;
 };
 
+// The quickest passages between lives so far, by the offsets of their time.
+class PastLinks {
+ public:
+  void add(const std::vector<Link>& links, const Offsets& offsets);
+  // Whether the lives' clocks could have been off by `moves` all along: then no message would have arrived early, and
+  // no link that was quick would have been slow.
+  bool allow(const Offsets& moves, Nanos tolerance) const;
+  void shift(const Offsets& moves);
+
+ private:
+  std::map<std::pair<std::uint32_t, std::uint32_t>, Link> links_;
+};
+
 }  // namespace holdup::traces

@@ -193,6 +193,26 @@ TEST(Extent, AVerySlowLinkIsNotNamedBeforeTheOthersHaveHadTheirTurn) {
   EXPECT_THAT(job.accused(), ElementsAre("2"));
 }
 
+TEST(Extent, ALinkIsNotNamedAtOnceWhileItsSendersOtherLinksLieIdle) {
+  Wiring job("0123456789");
+  job.add_healthy(6);
+  job.link(0, 1, slowed_by(ms(80)));
+  job.link(0, 2,
+           [](Nanos now) { return now >= kOnset && now < kOnset + ms(3000) ? Trip{-1} : slowed_by(ms(80))(now); });
+  job.link(3, 1);
+  EXPECT_THAT(job.accused(), ElementsAre("0"));
+}
+
+TEST(Extent, ALinkThatMendedAndFellIdleDoesNotWidenTheNextFault) {
+  Wiring job("0123456789");
+  job.add_healthy(6);
+  job.link(0, 1, [](Nanos now) {
+    return Trip{now < kOnset ? kQuick : now < ms(6700) ? ms(80) : now < ms(7000) ? kQuick : -1};
+  });
+  job.link(0, 2, [](Nanos now) { return Trip{now < ms(7000) ? kQuick : ms(80)}; });
+  EXPECT_THAT(job.accused(), ElementsAre("0>1", "0>2"));
+}
+
 // Two hosts of four workers, each of which also talks to one on the other host.
 Wiring two_hosts(const Course& between) {
   Wiring job("00001111");

@@ -31,6 +31,7 @@ struct Scatterer {
   std::set<WorkerId> compacting{};  // those that fill their waits with other work
   std::set<WorkerId> silenced{};    // those whose events never arrive
   bool hosts = false;               // processes are two to a host
+  Nanos start = 0;                  // until then the hub only ticks
 
   std::vector<Json> play(int windows) const {
     Script script(kShards + 1);
@@ -38,7 +39,8 @@ struct Scatterer {
     for (WorkerId id = 0; id < kShards; ++id) script[id].names.process = "p" + std::to_string(id / 2);
     for (WorkerId id = 0; id < kShards && hosts; ++id) script[id].names.host = "h" + std::to_string(id / 4);
     for (const WorkerId id : silenced) script[id].silent_from = 0;
-    for (Nanos now = 0; now < windows * kSecond;) {
+    for (Nanos tick = 0; tick < start; tick += ms(200)) script.wait(kHub, tick);
+    for (Nanos now = start; now < windows * kSecond;) {
       const Nanos asked = now;
       script.run(kHub, asked, "plan");
       std::set<Nanos> results;
@@ -256,6 +258,16 @@ TEST(SlowWorkers, AProcessThatWarmsUpIsNotNamed) {
     return Piecework{ms(4) << (id / 2 == 1 ? std::max<Nanos>(0, 3 - now / kSecond) : 0)};
   };
   EXPECT_THAT(all_culprits(Scatterer{.task = task}.play(6)), IsEmpty());
+}
+
+TEST(SlowWorkers, WarmingUpCountsFromWhenWorkBegins) {
+  const Nanos start = ms(6000);
+  const auto warming = [=](WorkerId id, Nanos now) {
+    return Piecework{ms(4) << (id / 2 == 1 ? std::max<Nanos>(0, 3 - (now - start) / kSecond) : 0)};
+  };
+  EXPECT_THAT(all_culprits(Scatterer{.task = warming, .start = start}.play(12)), IsEmpty());
+  const auto slow = [](WorkerId id, Nanos) { return Piecework{id / 2 == 1 ? ms(16) : ms(4)}; };
+  EXPECT_EQ(culprits_in(Scatterer{.task = slow, .start = start}.play(9)).back(), "slow_worker p1");
 }
 
 TEST(SlowWorkers, OneOfAProcessIsNotTheWholeOfItHoweverUnevenTheSteps) {

@@ -26,8 +26,9 @@ Wiring pipeline() {
 
 Wiring one_way_ring() { return {{0, 1}, {1, 2}, {2, 3}, {3, 4}, {4, 0}}; }
 
-// Every link carries a waking message about every 20 ms, with a delay of 50 to 150 us. Workers end at different times.
-Trace traffic(const Wiring& links, const ExtraDelay& extra = {}) {
+// Every link carries a message about every 20 ms, with a delay of 50 to 150 us. It wakes its receiver, unless that is
+// `busy` and the onset has not come. Workers end at different times.
+Trace traffic(const Wiring& links, const ExtraDelay& extra = {}, std::optional<WorkerId> busy = {}) {
   std::mt19937_64 random(1);
   std::vector<Event> events;
   for (const auto& [from, to] : links) {
@@ -36,7 +37,7 @@ Trace traffic(const Wiring& links, const ExtraDelay& extra = {}) {
       const Nanos delay = 50 * kMicrosecond + random() % (100 * kMicrosecond) + (extra ? extra(from, to, sent) : 0);
       events.push_back({kOrigin + sent, from, Kind::send, 0, to, seq});
       events.push_back({kOrigin + sent + delay, to, Kind::recv, 0, from, seq});
-      events.push_back({kOrigin + sent + delay, to, Kind::wait});
+      events.push_back({kOrigin + sent + delay, to, to == busy && sent < kOnset ? Kind::run : Kind::wait});
     }
   }
   std::ranges::stable_sort(events, {}, &Event::time);
@@ -115,6 +116,13 @@ TEST(ClockAlignment, FindsAStageThatIsAheadThoughNothingArrivesEarly) {
     expect_aligned(traffic(pipeline()), [&](const Life& life, Nanos) { return life.key.worker >= 8 ? ahead : 0; },
                    kMillisecond / 2, {0, 10});
   }
+}
+
+TEST(ClockAlignment, BackdatesAnErrorThatFirstShowsWhenAReceiverBeginsToWait) {
+  Wiring links = pipeline();
+  links.emplace_back(8, 12);
+  const auto ahead = [](const Life& life, Nanos) { return life.key.worker == 12 ? 800 * kMillisecond : 0; };
+  expect_aligned(traffic(links, {}, 12), ahead, kMillisecond / 2, {0, 10});
 }
 
 TEST(ClockAlignment, FollowsDrift) {

@@ -9,7 +9,7 @@ namespace holdup::accuracy {
 namespace {
 
 constexpr double kPrepareCost = 2.0 * kMillisecond, kCommitCost = 0.3 * kMillisecond, kLogCost = 0.6 * kMillisecond;
-constexpr std::uint32_t kPrepare = 0, kVote = 1, kCommit = 2, kRows = 40;
+constexpr std::uint32_t kPrepare = 0, kShardVote = 1, kCommit = 2, kRowsTouched = 40;
 
 Task<> coordinate_commits(Worker& coordinator, Stage shards) {
   for (;;) {
@@ -18,7 +18,7 @@ Task<> coordinate_commits(Worker& coordinator, Stage shards) {
     std::vector<WorkerId> involved(1, route(coordinator, shards));
     if (const WorkerId second = route(coordinator, shards); second != involved.front()) involved.push_back(second);
     for (const WorkerId shard : involved) coordinator.send(shard, kPrepare);
-    co_await gather(coordinator, involved.size(), 0, kVote);
+    co_await gather(coordinator, involved.size(), 0, kShardVote);
     co_await coordinator.run(Op::sink, 1, kLogCost);
     for (const WorkerId shard : involved) coordinator.send(shard, kCommit);
     coordinator.output(began);
@@ -31,10 +31,10 @@ Task<> keep_shard(Worker& shard) {
   for (;;) {
     const Message request = *co_await shard.take(Op::work, any);
     if (request.channel == kPrepare) {
-      co_await shard.run(Op::work, kRows, kPrepareCost, 0.5);
-      shard.send(request.from, kVote);
+      co_await shard.run(Op::work, kRowsTouched, kPrepareCost, 0.5);
+      shard.send(request.from, kShardVote);
     } else {
-      co_await shard.run(Op::update, kRows, kCommitCost);
+      co_await shard.run(Op::update, kRowsTouched, kCommitCost);
     }
   }
 }
