@@ -3,7 +3,6 @@
 #include <cstdio>
 #include <cstdlib>
 
-#include "segment/column.hpp"
 #include "segment/cutter.hpp"
 #include "segment/honest_load.hpp"
 
@@ -88,8 +87,7 @@ bool measure(std::uint32_t job_size, Nanos grain) {
 }  // namespace
 }  // namespace holdup::segment
 
-int main(int argc, char** argv) {
-  if (argc > 1 && std::string_view(argv[1]) == "--no-vectors") allow_vectors(holdup::segment::Vectors::none);
+int main() {
   std::printf(
       "Each event's cost. Times are in ns: the best, median and worst of 21 runs.\n"
       "workers    grain  events/s  messages  bytes     cut + encode           verify           decode\n");
