@@ -199,7 +199,7 @@ class StallJudge {
     // with its voice, a message from a turn or two earlier may only have been waiting to be read.
     for (const Undelivered& message : now_.arrears.messages) {
       const int quiet = now_.members[id].quiet;
-      const Nanos lead = alive_unseen ? 0 : 2 * message.interval;
+      const Nanos lead = alive_unseen ? 0 : 2 * std::max(message.interval, kSliceLength);
       const bool came_first = quiet < Member::kLongestQuiet && message.age >= (quiet - 1) * kSliceLength + lead;
       if (came_first && looks_lost(message) && now_.crews[message.to] == now_.crews[id]) return std::nullopt;
     }

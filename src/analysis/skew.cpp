@@ -39,16 +39,29 @@ bool fed_more(const Case& now, const Contrast& c, const Finding& finding, const 
   return standing.busy >= percent(85) && median(c.busy) < percent(95) && !recovering;
 }
 
+bool is_new(const History& before, const Contrast& c, Ratio load) {
+  const auto habit = before.habits.find(c.op);
+  return habit != before.habits.end() && habit->second.windows >= 3 &&
+         ratio(load, habit->second.fullest) >= percent(120);
+}
+
+// A worker that has always run a lesser operator more often than its like has a role, as the root of a tree does.
+bool is_a_role(const Case& now, const Workload& load, const Contrast& c, WorkerId worker) {
+  const bool usual_size = ratio(c.ours.size(), median(c.sizes)) < percent(115);
+  const auto takes_longer = [&](const auto& stage) {
+    const Instance* other = stage.second.find(worker);
+    return other != nullptr && other->time > c.ours.time && !load.fillers.contains(stage.first);
+  };
+  return usual_size && !is_new(now.before, c, c.load()) && std::ranges::any_of(load.stages, takes_longer);
+}
+
 // Partitions are seldom even, which is harmless while the job waits for input and the fullest has time to spare. Then
 // it only adds to the latency, and counts if it is new or gross.
 bool limits_job(const Case& now, const Contrast& c, Ratio load, const Finding& finding, Ratio busy) {
   if (busy >= percent(80) || (busy >= percent(70) && load >= percent(160))) return true;
   if (finding.excess < percent(busy >= percent(55) ? 5 : 10)) return false;
-  const auto habit = now.before.habits.find(c.op);
-  const bool is_new = habit != now.before.habits.end() && habit->second.windows >= 3 &&
-                      ratio(load, habit->second.fullest) >= percent(120);
   const bool gross = load >= percent(now.before.accuses(finding.culprit) ? 150 : 200);
-  return now.active >= percent(97) || (busy >= percent(15) && (is_new || gross));
+  return now.active >= percent(97) || (busy >= percent(15) && (is_new(now.before, c, load) || gross));
 }
 
 }  // namespace
@@ -69,6 +82,7 @@ Strength weigh_skew(const Case& now, const Workload& load, const Contrast& c, co
   // The few whose events are whole need not be typical.
   if (now.mostly_missing()) return Strength::fading;
   if (!limits_job(now, c, factor, finding, standing.busy)) return Strength::fading;
+  if (is_a_role(now, load, c, finding.witness)) return Strength::fading;
   // A few more runs may be chance.
   const std::int64_t more = c.ours.runs - c.typical_runs;
   if (c.by_number() && scale(more, more, Instance::kParts) < 12 * c.typical_runs)

@@ -153,6 +153,17 @@ Workload from_pool(const Pool& pool) {
   return load;
 }
 
+// As a Contrast would have it, against the median of the others.
+Ratio fullest_of(const Stage& stage) {
+  std::vector<std::int64_t> works;
+  std::ranges::transform(stage.instances, std::back_inserter(works), &Instance::work);
+  if (works.size() < 2) return kOne;
+  const auto most = std::ranges::max_element(works);
+  const std::int64_t work = *most;
+  works.erase(most);
+  return ratio(work, median(std::move(works)));
+}
+
 }  // namespace
 
 const Instance* Stage::find(WorkerId worker) const {
@@ -246,9 +257,7 @@ void learn_habits(const Workload& load, History& next) {
     if (stage.counts_records && !habit.counts_records) habit = {.counts_records = true};
     habit.windows = std::min(habit.windows + 1, kWorkloadWindows);
     habit.cost += (stage.typical_cost() - habit.cost) / habit.windows;
-    const Ratio fullest =
-        ratio(std::ranges::max(stage.instances, {}, &Instance::work).work, stage.typical(&Instance::work));
-    habit.fullest += (fullest - habit.fullest) / habit.windows;
+    habit.fullest += (fullest_of(stage) - habit.fullest) / habit.windows;
     habit.busy +=
         (ratio(stage.typical(&Instance::time), times(kWindowLength, load.windows)) - habit.busy) / habit.windows;
     habit.work += (scale(stage.total(&Instance::work), kOne, load.windows) - habit.work) / std::min(habit.windows, 2);

@@ -261,6 +261,19 @@ TEST(Stall, AMessageThatAwaitedItsTurnDoesNotHideAFrozenWorker) {
   EXPECT_EQ(named(reports(script, 7)[6]), "silent_worker");
 }
 
+TEST(Stall, NorDoesOneFromTheLastOfManyShortTurns) {
+  Script script(3);
+  script.wait(2, 0);
+  for (Nanos step = ms(10); step <= ms(3910); step += ms(30)) {
+    const bool frozen = step == ms(3910);
+    hand_over(script, 1, step + ms(2), 2, frozen ? kLost : step + ms(28));
+    hand_over(script, 0, step + ms(8), 2, step + ms(8));
+    if (!frozen) hand_over(script, 0, step + ms(18), 2, step + ms(18));
+  }
+  script[0].silent_from = ms(4000);
+  EXPECT_EQ(named(reports(script, 7)[6]), "silent_worker");
+}
+
 TEST(Stall, BackgroundWorkDoesNotHideAFrozenWorker) {
   Script script = ring_that_freezes();
   for (Nanos time = ms(20); time < ms(8000); time += time < ms(4000) ? ms(50) : ms(2)) {

@@ -124,6 +124,28 @@ TEST(Skew, AStandingOneMustBeGrossIfItsWorkerHasTimeToSpare) {
   EXPECT_THAT(all_culprits(with(300).play(8)), ElementsAre("skew 2"));
 }
 
+// Workers compute, and then add up their results in a tree, whose root has four additions to the usual one.
+TEST(Skew, TheRootOfATreeHasNone) {
+  constexpr WorkerId kNodes = 16;
+  Script script(kNodes);
+  for (Nanos now = 0; now < ms(8000);) {
+    for (WorkerId id = 0; id < kNodes; ++id) script.run(id, now, "compute", 100);
+    now += ms(30);
+    for (WorkerId stride = 1; stride < kNodes; stride *= 2, now += ms(6)) {
+      for (WorkerId id = 0; id < kNodes; id += 2 * stride) {
+        script.message(id + stride, now, id, now + kFlight);
+        script.wait(id + stride, now);
+        script.wait(id, now);
+        script.run(id, now + kFlight, "add", 100);
+      }
+    }
+    script.add(0, now, Kind::output);
+    for (WorkerId id = 1; id < kNodes; ++id) script.message(0, now, id, now + kFlight);
+    now += kFlight;
+  }
+  EXPECT_THAT(all_culprits(reports(script, 8)), testing::Not(testing::Contains("skew 0")));
+}
+
 // Source 0 gets no credit for six seconds, and then reads what has piled up.
 TEST(Skew, ASourceThatCatchesUpHasNone) {
   constexpr WorkerId kSources = 6;
