@@ -98,6 +98,20 @@ from 111 to 120. We tried each rule alone by replaying stored observations, and 
 - **The 1% margin for every steady delay.** A bound has no longest waking delay, so it always looks steady. Two slow networks went unnamed for 25 more windows.
 - **A few late messages never accuse.** The suite has no link that loses packets, so that looked free. It would have missed every such link with one or two losses a second.
 
+## Links that lie idle
+
+An actor talks to its server twelve times for each message to the learner. With a slow network, the second link carried nothing for four seconds.
+
+| miss | root | now |
+|---|---|---|
+| One link was named for a worker's network. | An idle link is in no table, so nothing hinted at a wider fault. | A report remembers who usually has several links. While the others are idle, it takes four windows. |
+| A fault that moved to another actor was the server's. | The first link had mended in its last busy window, and was remembered by its slowest message. | Quick messages on a link that had held every one mean that it has mended. |
+| A worker's network was its host's. | Delays that a clock's step had made were remembered. | A delay that spans a step is not. |
+| A round trip named one link of two. | The clock's error made the other look nearly quick. | Nothing is accused while another link at either end is slow by an unknown amount. |
+
+The default run went from 35 wrong windows to none, with the same 33 silent ones. Fresh seeds gained less: on rounds 3000 to 3005 of the actors, gossip and
+the merge tree, false windows went from 6 to 2, and the 39 wrong ones stayed.
+
 ## Wrong turns
 
 - **A bound close to the fault's delay is hardly chance.** It is structure: a receiver that waits out one slow message

@@ -71,6 +71,16 @@ and the harmless move that this causes was carried back to the fault's onset. On
 The second and the last came from stepping the real recordings at random, not from the simulator. Of 209 such steps, two still
 give a wrong slow link: for 8 windows in a training job, which we have not traced, and for 5 where the step equals a real delay.
 
+## Errors that show late
+
+A merger's clock was 852 ms off, and for three seconds no message from one host woke it. When one did, the clock could neither have drifted
+nor stepped that far, so a slow link was accused for 19 windows. But every earlier message had been at least that old too.
+
+The aligner now keeps each link's quickest passage. A move that all of them allow, and that slows no link that was quick, is an error that was there all along.
+Our first version applied it from the current stretch on, and the hole that this left was a pause of a healthy worker. It is now applied to the earlier stretches as well.
+
+Two hosts with waking messages in one direction only are still wrong: their offset passes as the usual delay.
+
 ## What cannot be known
 
 A delay on the only links of a pure source or sink is its clock error, as far as messages can tell. We chose the miss
