@@ -20,7 +20,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tests" / "e2e"))
-from local_cluster import BINARY, Cluster, Json, wait_for  # noqa: E402
+from local_cluster import BINARY, Cluster, Json, make_credentials, wait_for  # noqa: E402
 
 RATE = 150_000
 
@@ -46,10 +46,7 @@ class Bench:
     @contextmanager
     def cluster(self, tls: bool) -> Iterator[Cluster]:
         with tempfile.TemporaryDirectory(prefix="holdup-") as scratch:
-            credentials = Path(scratch, "credentials") if tls else None
-            if credentials:
-                command = [str(BINARY), "credentials", "127.0.0.1", "--out", str(credentials)]
-                subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+            credentials = make_credentials(Path(scratch, "credentials")) if tls else None
             with Cluster(Path(scratch, "cluster"), port=self.options.port, credentials=credentials) as cluster:
                 self.recorded = {}
                 yield cluster

@@ -8,6 +8,7 @@ import argparse
 import contextlib
 import json
 import math
+import os
 import re
 import signal
 import subprocess
@@ -21,7 +22,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tests" / "e2e"))
 from grading import Seen, combine, grade  # noqa: E402
-from local_cluster import BINARY, Cluster, Json  # noqa: E402
+from local_cluster import BINARY, Cluster, Json, make_credentials  # noqa: E402
 from truth import FAULTS, Fault, Truth, draw_faults  # noqa: E402
 from usage import Usage  # noqa: E402
 
@@ -38,6 +39,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--turn", type=int, help="a new fault every so many seconds, and not one in the whole run")
     parser.add_argument("--link-ms", type=int, default=40, help="the delay of a slow link")
     parser.add_argument("--peers", type=int, default=3)
+    parser.add_argument("--tls", action="store_true", help="give the local cluster credentials")
     parser.add_argument("--upset", choices=["kill", "pause"], help="the last peer, at half time; a pause lasts 5 s")
     parser.add_argument("--silent-worker", action="store_true", help="the last worker's events never come")
     parser.add_argument("--cluster", help="use this cluster, whose costs are then not measured")
@@ -57,8 +59,8 @@ def parse_options() -> argparse.Namespace:
     options.heard = options.workers - options.silent_worker
     options.turn = options.turn or options.duration
     options.fault = [kind for kind in options.fault or ["straggler"] if kind != "none"]
-    if options.cluster and options.upset:
-        parser.error("--upset needs the local cluster")
+    if options.cluster and (options.upset or options.tls):
+        parser.error("--upset and --tls need the local cluster")
     if options.parts > 1 and not (options.cluster and options.at):
         parser.error("--part needs --cluster and --at")
     if options.jobs < 1 or options.jobs > 1 and (options.hosts or options.keep or options.parts > 1):
@@ -198,7 +200,11 @@ def main() -> int:
         if not options.cluster:
             directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="holdup-load-", dir=options.dir)))
             up_options = ["--segment-bytes", options.segment_bytes]
-            cluster = stack.enter_context(Cluster(directory, options.peers, up_options, options.port))
+            credentials = make_credentials(directory / "credentials") if options.tls else None
+            if credentials:
+                os.environ["HOLDUP_CREDENTIALS"] = str(credentials / "peer")
+            cluster = Cluster(directory / "cluster", options.peers, up_options, options.port, credentials)
+            stack.enter_context(cluster)
         figures = measure(options, cluster)
     if options.json:
         print(json.dumps(figures))

@@ -48,6 +48,12 @@ def free_ports(count: int) -> int:
             return first
 
 
+def make_credentials(directory: Path) -> Path:
+    """For a cluster on loopback."""
+    subprocess.run([BINARY, "credentials", "127.0.0.1", "--out", directory], check=True, stdout=subprocess.DEVNULL)
+    return directory
+
+
 def cpu_seconds(pid: int) -> float:
     fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
     return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")

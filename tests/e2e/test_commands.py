@@ -12,7 +12,7 @@ import time
 from pathlib import Path
 
 import pytest
-from local_cluster import BINARY, ROOT, Cluster, Json, free_ports, wait_for
+from local_cluster import BINARY, ROOT, Cluster, Json, free_ports, make_credentials, wait_for
 
 SMALL_JOB = ("--virtual", "--workers", 8, "--rate", 5000)
 ODD_NAME = 'a/b "c" \x1b[2J'
@@ -151,7 +151,7 @@ def test_without_a_command_it_lists_them(arguments: list[str]) -> None:
 def test_with_credentials_each_door_needs_its_token(tmp_path: Path) -> None:
     own, foreign = tmp_path / "own", tmp_path / "foreign"
     for directory in (own, foreign):
-        subprocess.run([BINARY, "credentials", "127.0.0.1", "--out", directory], check=True)
+        make_credentials(directory)
     token = {role: (own / "peer" / f"{role}.token").read_text().strip() for role in ("reader", "source")}
     with Cluster(tmp_path / "cluster", credentials=own) as cluster:
         peer = cluster.peers[0]

@@ -11,7 +11,7 @@ from pathlib import Path
 
 import pytest
 from browser import chromium, text_of
-from local_cluster import BINARY, ROOT, Cluster, job_path, wait_for
+from local_cluster import BINARY, ROOT, Cluster, job_path, make_credentials, wait_for
 from selenium import webdriver
 from selenium.webdriver.common.action_chains import ActionChains
 from selenium.webdriver.common.by import By
@@ -119,8 +119,7 @@ def test_an_incident_outlives_its_raw_events(tmp_path: Path, page: webdriver.Chr
 
 
 def test_with_credentials_the_reader_token_is_the_password(tmp_path: Path, page: webdriver.Chrome) -> None:
-    credentials = tmp_path / "credentials"
-    subprocess.run([BINARY, "credentials", "127.0.0.1", "--out", credentials], check=True)
+    credentials = make_credentials(tmp_path / "credentials")
     token = (credentials / "reader" / "reader.token").read_text().strip()
     page.execute_cdp_cmd("Security.setIgnoreCertificateErrors", {"ignore": True})  # it does not know the authority
     with Cluster(tmp_path / "cluster", credentials=credentials) as cluster:

@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
-from local_cluster import BINARY, Cluster, free_ports
+from local_cluster import BINARY, Cluster, free_ports, make_credentials
 
 pytestmark = pytest.mark.xdist_group("security")
 
@@ -18,7 +18,7 @@ def directory(tmp_path_factory: pytest.TempPathFactory) -> Path:
     """It has two sets of credentials, `own` and `foreign`."""
     made = tmp_path_factory.mktemp("security")
     for name in ("own", "foreign"):
-        subprocess.run([BINARY, "credentials", "127.0.0.1", "--out", made / name], check=True)
+        make_credentials(made / name)
     return made
 
 

@@ -9,7 +9,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from local_cluster import BINARY, PORTS_PER_PEER, Cluster, free_ports, wait_for
+from local_cluster import BINARY, PORTS_PER_PEER, Cluster, free_ports, make_credentials, wait_for
 
 LEDGER_PORT = 2
 
@@ -98,8 +98,7 @@ def test_a_browser_cannot_talk_to_etcd(cluster: Cluster) -> None:
 
 
 def test_with_credentials_only_peers_can(tmp_path: Path) -> None:
-    credentials = tmp_path / "credentials"
-    subprocess.run([BINARY, "credentials", "--out", credentials, "127.0.0.1"], check=True)
+    credentials = make_credentials(tmp_path / "credentials")
     with Cluster(tmp_path / "cluster", credentials=credentials) as cluster:
         context = ssl.create_default_context(cafile=credentials / "reader" / "ca.pem")
         assert list_members(cluster, context) == b""
