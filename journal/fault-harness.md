@@ -182,6 +182,22 @@ introduces itself made 19, and the rule that finds one missing slice was off bef
 
 Two more holes were closed. A peer that crashed was hidden if the scenario killed or restarted it next. And where events age out, any one replayed window was enough; it must now be the newest.
 
+## A second reading of the checker
+
+Both changes above were read again, from the promises alone. Only `incomplete` is looser, by the one slice; counting by process makes `unlisted` and
+`wrongly-listed` apply in more cases. Listing the promises afresh then found four things that nothing recorded. The product passed all four.
+
+| promise | what could have passed | now |
+|---|---|---|
+| The job never waits | A rare, long wait, as the slowdown is a median | The recording thread must never go to sleep, and opening must take under 0.2 s. |
+| Reports come in order | A gap or repeat in the stream, which had met only kills and pauses | One `reports --follow` runs through every scenario. |
+| A peer catches up before it answers | A stale `/latest` | It is asked too. |
+| A fault costs only time | A peer that exits with an error just before it is killed | Any end but the scenario's own is a crash. |
+
+**Two `more_connections_than_files` at once on four cores were over 20 s late.** We first blamed handles that are turned away: each dialled again four times a second, with
+a whole TLS handshake, and 28 of them cost the job and the peers about half a core each. That was real, and a back-off took the dials from 419 a second to 69, most of them the recorder's.
+But the pair failed just as before. The 400 shipper threads were starving the peers on the same cores; with two of the four cores for the peers, the worst report took 2.8 s.
+
 ## Our own mistakes
 
 - The first disks had 600 MB, and peers keep 512 MiB free, so every segment was refused. All reports were honestly

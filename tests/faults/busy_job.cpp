@@ -4,6 +4,7 @@
 // slows both alike. While recording it makes about 150,000 events a second. It prints its figures as JSON.
 #include <fmt/format.h>
 #include <holdup/holdup.h>
+#include <sys/resource.h>
 
 #include <algorithm>
 #include <ctime>
@@ -29,6 +30,13 @@ std::int64_t peak_bytes() {
   std::int64_t kib = 0;
   status >> kib;
   return kib * 1024;
+}
+
+// How often this thread has gone to sleep. A median would hide a rare, long wait.
+std::int64_t waits() {
+  rusage usage{};
+  getrusage(RUSAGE_THREAD, &usage);
+  return usage.ru_nvcsw;
 }
 
 [[gnu::noinline]] void compute(std::uint64_t steps) {
@@ -76,24 +84,28 @@ int main(int argc, char** argv) try {
   const std::int64_t bytes_before = peak_bytes();
   const holdup_options options{
       .size = sizeof(holdup_options), .job = "busy", .workers = 1, .buffer_bytes = std::stoul(argv[2])};
+  const double opening = seconds();
   holdup_job* job = holdup_open(&options);
   holdup_worker* worker = holdup_worker_open(job, 0, nullptr, nullptr, nullptr);
   const holdup_op op = holdup_operator(job, "compute");
 
   std::vector<double> slowdowns;
   const double began = seconds();
+  const std::int64_t waits_before = waits();
   while (seconds() < began + duration)
     slowdowns.push_back(stretch(worker, op, steps) / stretch(nullptr, op, steps) - 1);
+  const std::int64_t waited = waits() - waits_before;
   const double ended = seconds();
   const double shipper_cores = (seconds(CLOCK_PROCESS_CPUTIME_ID) - seconds(CLOCK_THREAD_CPUTIME_ID)) / duration;
   holdup_counters counters;
   holdup_close(job, 5000, &counters);
   fmt::print(R"({{"slowdown_percent":{:.2f},"shipper_percent_of_a_core":{:.2f},"close_s":{:.3f},"grew_bytes":{},)"
+             R"("open_s":{:.3f},"waits":{},)"
              R"("made":{},"recorded":{},"acknowledged":{},"dropped":{},"refused":{},"buffered":{}}})"
              "\n",
              100 * median(slowdowns), 100 * shipper_cores, seconds() - ended, peak_bytes() - bytes_before,
-             slowdowns.size() * kRoundsPerStretch * kEventsPerRound, counters.recorded, counters.acknowledged,
-             counters.dropped, counters.refused, counters.buffered);
+             began - opening, waited, slowdowns.size() * kRoundsPerStretch * kEventsPerRound, counters.recorded,
+             counters.acknowledged, counters.dropped, counters.refused, counters.buffered);
   return 0;
 } catch (const std::exception& error) {
   fmt::print(stderr, "{}\n", error.what());

@@ -118,7 +118,7 @@ class JobCheck:
             yield Violation("nothing-happened", "no report was served, or no event acknowledged")
         for rule in (self.acknowledged_reported, self.chain, self.caught_up, self.replays, self.totals, self.prompt):
             yield from rule()
-        for answer in self.answers:
+        for answer in self.answers + self.history.observed("followed", self.job):
             yield from self.answer_is_history(answer)
         for window, report in self.reports.items():
             yield from self.well_formed(window, report)
@@ -145,7 +145,7 @@ class JobCheck:
         windows = self.windows_of(answer)
         where = f"{answer['peer']} at {answer['answered']:.2f}, asked from {answer['first']},"
         for window, served in zip(windows, answer["ids"]):
-            if served != self.ids[window]:
+            if served != self.ids.get(window, served):
                 yield Violation("revised", f"{where} served window {window} as {served}, not {self.ids[window]}")
         if windows:
             start = max(answer["first"], windows[0]) if self.expect.reports_age_out else answer["first"]

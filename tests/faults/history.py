@@ -12,6 +12,7 @@ source-N.jsonl, one for each source process:
 observed.jsonl:
   report        id, line: each distinct report, once; its id is a hash of its bytes
   answer        peer, job, first, limit, asked, answered, status, ids: one request for reports; status 0 is no answer
+  followed      peer, job, first, answered, ids: all that `reports --follow` printed, as if it were one answer
   replayed      job, ids, same, error: reports recomputed from an export, and whether `replay` found them identical
   settled       peer, job, window, reached: whether the peer came to serve the last window that was acknowledged here
   clock         asked, answered, time: cluster time as a ready peer gave it; only from a machine with its own clock

@@ -214,6 +214,7 @@ def cost_to_the_job(bed: Bed) -> Json:
         accounted = job["acknowledged"] + job["dropped"] + job["refused"] + job["buffered"]
         assert job["made"] == job["recorded"] == accounted and job["dropped"], f"{name}: the counts are wrong: {job}"
         assert job["slowdown_percent"] <= 2, f"{name}: the job was slowed: {job}"
+        assert job["waits"] == 0 and job["open_s"] <= 0.2, f"{name}: the job waited: {job}"
         assert buffer_bytes <= job["grew_bytes"] <= buffer_bytes + other_bytes, f"{name}: over budget: {job}"
         assert job["close_s"] <= 1, f"{name}: slow to exit: {job}"
     return figures

@@ -38,6 +38,7 @@ def main() -> None:
     with Recorder(arguments.out, arguments.cluster.split(","), arguments.credentials, arguments.job) as recorder:
         for index in range(0, len(only), share):
             recorder.start_source(arguments.workers, only[index:][:share], rate=arguments.rate, queued_percent=25)
+        recorder.follow()
         recorder.measure_clock()
         recorder.replay_meanwhile()
         time.sleep(arguments.seconds)

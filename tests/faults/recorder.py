@@ -15,12 +15,15 @@ from collections.abc import Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 
+from follower import Follower
 from history import OBSERVED, SOURCES, Json, of_kind, read_records, report_id
 from local_cluster import BINARY, Peer, Reply, job_path
 
 POLL_S, MEASURE_S = 0.1, 1
+LATEST_SHARE = 0.3  # of polls, after which a peer is asked for its latest report too
 PAGE = 20  # reports in an answer, and windows in an export
 REPLAY_AFTER_S = 40
+FOLLOWER = "reports --follow"
 
 
 def peer_at(address: str, credentials: Path | None, directory: Path = Path(), argv: Sequence[str] = ()) -> Peer:
@@ -47,6 +50,7 @@ class Recorder:
         self._windows: dict[str, int] = {}  # by report id
         self._recomputed: set[int] = set()
         self._replayed = 0  # the last window that needs no more tries
+        self._follower: Follower | None = None
         self._log = open(directory / OBSERVED, "w", buffering=1)
         self._lock = threading.RLock()
         self._stopping = threading.Event()
@@ -62,6 +66,8 @@ class Recorder:
         for source in self.sources:
             source.kill()
             source.wait()
+        if self._follower:
+            self._follower.stop()
         self._stopping.set()
         self._pool.shutdown()
         self._log.close()
@@ -73,6 +79,10 @@ class Recorder:
         self.newest[address] = 0
         self.environment["HOLDUP_CLUSTER"] = ",".join(self.newest)
         self._tasks.append(self._pool.submit(self._observe, peer_at(address, self._credentials)))
+
+    def follow(self) -> None:
+        """Also reads the reports as a user does, with one command for the whole run. The cluster must be up."""
+        self._follower = Follower(self.job, self.environment, self._keep)
 
     def replay_meanwhile(self) -> None:
         """For a run so long that its events age out before its end."""
@@ -106,6 +116,8 @@ class Recorder:
         last = max((record["window"] for record in of_kind(records, "acknowledged") if record["events"]), default=0)
         peers = [peer_at(address, self._credentials) for address in self.newest if address not in gone]
         deadline = time.monotonic() + timeout_s
+        if self._follower:
+            self._finish_following(self._follower, last, gone, deadline)
         for peer in peers:
             while not (reached := self._read_all(peer) >= last) and time.monotonic() < deadline:
                 time.sleep(0.5)
@@ -117,6 +129,16 @@ class Recorder:
         if last and last not in self._recomputed:  # an export of a range that has partly aged out may give only a pin
             self.replay(last, last)
 
+    def _finish_following(self, follower: Follower, last: int, gone: Sequence[str], deadline: float) -> None:
+        if not set(follower.addresses) <= set(gone):
+            while not (reached := any(self._windows[each] >= last for each in follower.ids[-1:])):
+                if time.monotonic() > deadline or follower.has_ended():
+                    break
+                time.sleep(POLL_S)
+            self._write(kind="settled", peer=FOLLOWER, job=self.job, window=last, reached=reached)
+        follower.stop()
+        self._write(kind="followed", peer=FOLLOWER, job=self.job, first=0, answered=time.time(), ids=follower.ids)
+
     def _observe(self, peer: Peer) -> None:
         """Asks from the last window that the peer served, so every answer shows if it went back. Also rereads."""
         while not self._stopping.wait(POLL_S):
@@ -125,6 +147,8 @@ class Recorder:
                 with self._lock:
                     first = random.choice([0, random.choice([0, *self._windows.values()])])
                 self._ask(peer, first)
+            if random.random() < LATEST_SHARE:
+                self._ask(peer, None)
 
     def _read_all(self, peer: Peer) -> int:
         last = 0
@@ -134,18 +158,21 @@ class Recorder:
             last = windows[-1]
         return last
 
-    def _ask(self, peer: Peer, first: int) -> list[int]:
+    def _ask(self, peer: Peer, first: int | None) -> list[int]:
+        """With no `first` it asks for the latest, which is written down as all that the peer has from there on."""
+        resource = "latest" if first is None else f"reports?from={first}&limit={PAGE}"
         asked = time.time()
         try:
-            reply = peer.get(job_path(self.job, f"reports?from={first}&limit={PAGE}"), timeout_s=3)
+            reply = peer.get(job_path(self.job, resource), timeout_s=3)
         except (http.client.HTTPException, OSError):  # the answer broke off, as a client can tell
             reply = Reply(0, b"")
-        answer: Json = {"peer": peer.address, "job": self.job, "first": first, "limit": PAGE, "status": reply.status}
+        answer: Json = {"peer": peer.address, "job": self.job, "limit": PAGE, "status": reply.status}
         answer |= {"asked": asked, "answered": time.time()}
         ids = self._keep(reply.body if reply.status == 200 else b"")
-        self._write(kind="answer", ids=ids, **answer)
         windows = [self._windows[served] for served in ids]
-        self.newest[peer.address] = max([self.newest[peer.address], *windows])
+        self._write(kind="answer", first=max(windows, default=0) if first is None else first, ids=ids, **answer)
+        if first is not None:  # or the next poll would pass over reports
+            self.newest[peer.address] = max([self.newest[peer.address], *windows])
         return windows
 
     def _keep_measuring(self, peer: Peer) -> None:

@@ -52,6 +52,7 @@ class Scenario:
                 bed.add_peer()
             try:
                 bed.wait_ready()
+                bed.recorder.follow()
                 self.load(bed)
                 bed.go_on(2)
                 figures = self.script(bed) or {}

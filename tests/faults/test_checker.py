@@ -170,6 +170,10 @@ def succeed(history: History) -> None:
     successor.records[1:1] = 10 * [dict(kind="acknowledged", worker=1, window=WINDOWS[-1], events=0)]
 
 
+def follow(history: History, ids: list[str]) -> None:
+    observe(history, answer("follower", 110, 0, []) | dict(kind="followed", ids=ids))
+
+
 RESTART = dict(kind="note", recorder=0, what="start", peer="c", at=110)
 Doctor = Callable[[History], object]
 
@@ -184,6 +188,9 @@ DOCTORED: dict[str, tuple[str, list[Doctor]]] = {
     "served twice": ("order", [lambda h: observe(h, answer("a", 110, 104, [104, 104, 105]))]),
     "a hole": ("order", [lambda h: observe(h, answer("a", 110, 103, [103, 105]))]),
     "early history forgotten": ("order", [lambda h: observe(h, answer("a", 110, 0, [104, 105]))]),
+    "a follower skips": ("order", [lambda h: follow(h, ["100", "102"])]),
+    "a follower repeats": ("order", [lambda h: follow(h, ["100", "101", "101"])]),
+    "a follower is told otherwise": ("revised", [lambda h: follow(h, [other_bytes(h, 100)])]),
     "chain broken": ("chain", [lambda h: h.reports["103"].update(previous="d101")]),
     "generation falls": ("chain", [lambda h: h.reports["103"].update(generation=0)]),
     "window skipped": ("skipped", [lambda h: omit(h, 102), lambda h: h.reports["103"].update(previous="d101")]),
@@ -234,6 +241,7 @@ DOCTORED: dict[str, tuple[str, list[Doctor]]] = {
 # What the documents allow, and the expectation under which they do.
 ALLOWED: dict[str, tuple[Expect, list[Doctor]]] = {
     "honest": (STRICT, []),
+    "followed": (STRICT, [lambda h: follow(h, list(h.reports))]),
     "refused and listed": (Expect(), [lambda h: refuse(h, 102), lambda h: recount(h, 102, 0, listed=True)]),
     "reported though not acknowledged": (STRICT, [lambda h: refuse(h, 102)]),
     "dead and listed": (

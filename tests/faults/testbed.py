@@ -94,10 +94,10 @@ class Bed:
         wait_for(lambda: not any(map(resident_bytes, pids)), "the ledger members to die")
 
     def _reap(self, number: int) -> None:
-        """Notes a peer that died of a signal of its own, which the fault that follows would hide."""
+        """Notes a peer that had ended by itself, which the fault that follows would hide."""
         process = self.peers[number].restarted if self.peers[number].pid else None
         self.peers[number].kill()
-        if process and process.returncode < 0 and process.returncode != -signal.SIGKILL:
+        if process and process.returncode != -signal.SIGKILL:
             self.note("crashed", number)
 
     def cut_power(self, *numbers: int) -> None:
