@@ -109,7 +109,7 @@ windows, with none wrong and none false in 25,912. Five more were then written f
 | merge tree | chunks lie unread until their child's turn; waits `on` a parent span three levels |
 | replicated log | every broker leads and follows, so its delay shows in its neighbours' answers |
 
-**First contact**, rounds 3000 to 3005: 95.5% right, 301 wrong, and 12 false accusations an hour; [the accuracy page](../docs/accuracy.md) has the table. The engine from before those
+**First contact**, rounds 3000 to 3005: 95.5% right, 301 wrong, and 12 false accusations an hour. The engine from before those
 rules gave 95.5% and 306 wrong. So a round of fixes that took the second set from 99.0% to 99.4% did next to nothing for the third, and 99% on one held-out set promised little about the next.
 Nearly all the wrong answers blame the network for messages that lay unread, and nearly all the silences come from a path that ends at a timer. We read a few cases to say that much, and changed no
 rule for them. One change came after that run, from a tuning case, and moved none of its figures.
