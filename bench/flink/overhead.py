@@ -40,19 +40,15 @@ def records_per_s(job: str, work: str, agent: str | None, port: int) -> float:
 
 
 def run_lane(
-    lane: int, cores: list[int], rounds: int, agents: dict[str, str | None], port: int
+    lane: int, work: str, cores: list[int], rounds: int, agents: dict[str, str | None], port: int
 ) -> list[dict[str, float]]:
     os.sched_setaffinity(0, cores)  # this thread's, and so its children's
     results = []
     for number in range(rounds):
         shift = (lane // 2 + number) % len(agents)
         order = list(agents)[shift:] + list(agents)[:shift]
-        results.append({mode: records_per_s(f"lane-{lane}", work_of(lane), agents[mode], port) for mode in order})
+        results.append({mode: records_per_s(f"lane-{lane}", work, agents[mode], port) for mode in order})
     return results
-
-
-def work_of(lane: int) -> str:
-    return list(HASH_ROUNDS)[lane % len(HASH_ROUNDS)]
 
 
 def summarize(work: str, rounds: list[dict[str, float]]) -> None:
@@ -66,12 +62,17 @@ def summarize(work: str, rounds: list[dict[str, float]]) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--lanes", type=int, default=6, help="half run the trivial job; each takes four cores")
+    parser.add_argument("jobs", nargs="*", help=f"any of {', '.join(HASH_ROUNDS)}; by default all")
+    parser.add_argument("--lanes", type=int, default=6, help="the jobs are dealt out to them; each takes four cores")
     parser.add_argument("--rounds", type=int, default=6, help="samples of each kind in a lane, 100 s a round")
     parser.add_argument("--port", type=int, help="the first of 16 ports, and 32 more a lane; by default free ones")
     arguments = parser.parse_args()
+    jobs = arguments.jobs or list(HASH_ROUNDS)
+    if set(jobs) - set(HASH_ROUNDS) or arguments.lanes < len(jobs):
+        parser.error("name jobs from the list, and give each a lane")
+    works = [jobs[lane % len(jobs)] for lane in range(arguments.lanes)]
     cores = sorted(os.sched_getaffinity(0))
-    if not 0 < arguments.lanes * LANE_CORES < len(cores):
+    if arguments.lanes * LANE_CORES >= len(cores):
         parser.error(f"each lane needs {LANE_CORES} cores and the analyzer one more, and there are {len(cores)}")
     subprocess.run([ROOT / "adapters/flink/build"], check=True)
     port = arguments.port or free_ports(16 + arguments.lanes * PORTS)
@@ -83,16 +84,16 @@ def main() -> None:
         with Cluster(Path(directory), port=port) as cluster, ThreadPoolExecutor(arguments.lanes) as pool:
             agents = {"off": None, "on": cluster.address, "down": f"127.0.0.1:{port + 15}"}
             lanes = [
-                pool.submit(run_lane, lane, own, arguments.rounds, agents, port + 16 + lane * PORTS)
+                pool.submit(run_lane, lane, works[lane], own, arguments.rounds, agents, port + 16 + lane * PORTS)
                 for lane, own in enumerate(by_lane)
             ]
             results = [lane.result() for lane in lanes]
             reports = cluster.reports("lane-0")
     events = statistics.median(report["events"] for report in reports if report["complete"])
     dropping = sum(gap["reason"] == "dropped" for report in reports for gap in report["missing"])
-    print(f"the trivial job records {events:.0f} events/s; its reports list {dropping} drops")
-    for work in list(HASH_ROUNDS)[: arguments.lanes]:
-        summarize(work, [one for lane, rounds in enumerate(results) if work_of(lane) == work for one in rounds])
+    print(f"the {works[0]} job records {events:.0f} events/s; its reports list {dropping} drops")
+    for work in jobs:
+        summarize(work, [one for lane, rounds in enumerate(results) if works[lane] == work for one in rounds])
 
 
 if __name__ == "__main__":
