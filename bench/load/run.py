@@ -51,7 +51,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--keep", type=Path, help="write the reports here, each with the time of its arrival")
     parser.add_argument("--dir", type=Path, help="where the local cluster's temporary directory goes")
     parser.add_argument("--port", type=int, help="the local cluster's first port")
-    parser.add_argument("--segment-bytes", default="2GB", help="each peer's disk for raw events")
+    parser.add_argument("--segment-bytes", default="6GB", help="each peer's disk for raw events")
     parser.add_argument("--json", action="store_true")
     parser.add_argument("synth", nargs="*", help="after --, more options for holdup synth, such as --backlog 3s")
     options = parser.parse_args()
