@@ -93,6 +93,30 @@ def one_job_too_many(bed: Bed) -> None:
     wait_for(lambda: any(report["events"] for report in bed.peers[0].reports("extra")), "its report")
 
 
+@scenario(replace(SAFE, complete=True), alone=True)
+def many_jobs_make_up_for_a_pause(bed: Bed) -> Json:
+    """A cluster that can keep up with the most jobs clears the backlog of half as many as fast as it formed."""
+    pause_s = 15
+
+    def all_on_time() -> bool:
+        jobs = bed.peers[0].get("/api/v1/jobs").json()["jobs"]
+        return len(jobs) == MOST_JOBS // 2 and all(time.time() - ((job["last"] or 0) + 1) < 3 for job in jobs)
+
+    with contextlib.ExitStack() as stack:
+        others = [stack.enter_context(one_event(bed, f"job {number}")) for number in range(MOST_JOBS // 2 - 1)]
+        bed.go_on(10)
+        wait_for(all_on_time, "all jobs to be on time")
+        with all_paused(bed):
+            time.sleep(pause_s)
+        began = time.monotonic()
+        wait_for(all_on_time, "all jobs to catch up")
+        cleared_s = round(time.monotonic() - began, 1)
+        with ThreadPoolExecutor(len(others)) as pool:
+            list(pool.map(holdup.Job.close, others))
+    assert cleared_s <= pause_s, f"the backlog took {cleared_s} s to clear"
+    return {"cleared_s": cleared_s}
+
+
 def run_once(bed: Bed, name: str) -> None:
     assert one_event(bed, name).close(flush_s=30).acknowledged == 1, f"{name} lost its event"
 
