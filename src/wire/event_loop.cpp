@@ -73,11 +73,16 @@ void EventLoop::offload(Lane lane, StreamId stream, Callback work, Callback done
       pool.threads.emplace_back([this, lane](const std::stop_token& stop) { serve(lane, stop); });
     }
   }
-  {
-    const std::scoped_lock lock(pool.mutex);
-    pool.backlogs[stream].queue.emplace_back(std::move(work), std::move(done));
-  }
-  pool.wake.notify_one();
+  std::unique_lock lock(pool.mutex);
+  pool.backlogs[stream].queue.emplace_back(std::move(work), std::move(done));
+  ++pool.queued;
+  pool.summon(std::move(lock));
+}
+
+void EventLoop::Pool::summon(std::unique_lock<std::mutex> lock) {
+  if (queued == 0 || std::exchange(summoned, true)) return;
+  lock.unlock();
+  wake.notify_one();
 }
 
 std::map<StreamId, EventLoop::Pool::Backlog>::iterator EventLoop::Pool::next() {
@@ -92,18 +97,24 @@ void EventLoop::serve(Lane lane, const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), kLaneNames.at(static_cast<std::size_t>(lane)));
   Pool& pool = pools_.at(static_cast<std::size_t>(lane));
   std::unique_lock lock(pool.mutex);
-  while (pool.wake.wait(lock, stop, [&] { return pool.next() != pool.backlogs.end(); }) && !io_.stopped()) {
-    const auto chosen = pool.next();
+  auto chosen = pool.backlogs.end();
+  const auto choose = [&] {
+    pool.summoned = false;
+    chosen = pool.next();
+    return chosen != pool.backlogs.end();
+  };
+  while (pool.wake.wait(lock, stop, choose) && !io_.stopped()) {
     Pool::Backlog& backlog = chosen->second;
     auto [work, done] = std::move(backlog.queue.front());
     backlog.queue.pop_front();
     backlog.served_at = ++pool.starts;
     ++backlog.running;
     ++pool.running;
-    lock.unlock();
+    --pool.queued;
+    pool.summon(std::move(lock));
     std::exchange(work, nullptr)();
     post(std::move(done));
-    lock.lock();
+    lock = std::unique_lock(pool.mutex);
     --pool.running;
     if (--backlog.running == 0 && backlog.queue.empty()) pool.backlogs.erase(chosen);
   }

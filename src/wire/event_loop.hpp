@@ -45,10 +45,14 @@ class EventLoop final : public Loop {
     // The one whose work may start now, or the end.
     std::map<StreamId, Backlog>::iterator next();
 
+    // Wakes a thread unless one is on its way, which will then wake the next. A wake costs more than a small task.
+    void summon(std::unique_lock<std::mutex> lock);
+
     std::mutex mutex;
     std::condition_variable_any wake;
+    bool summoned = false;
     std::map<StreamId, Backlog> backlogs;
-    int width = 0, running = 0;
+    int width = 0, running = 0, queued = 0;
     std::uint64_t starts = 0;
     std::vector<std::jthread> threads;
   };
