@@ -10,6 +10,8 @@ namespace holdup::assembler {
 namespace {
 
 constexpr Nanos kStandInAfter = 700 * kMillisecond;
+// A job's turn waits behind the other jobs'. Standing in for a peer that is only working through them doubles the work.
+constexpr Nanos kStandInLaterPerJob = 20 * kMillisecond;
 // Past the third in line, peers step in only when something is badly wrong, and still one at a time.
 constexpr Nanos kAnyoneAfter = 10 * kSecond;
 constexpr Nanos kCheckEvery = 100 * kMillisecond;
@@ -19,7 +21,13 @@ constexpr std::uint64_t kEventsAtOncePerPeer = 64'000'000;
 
 }  // namespace
 
-Assembler::Assembler(cluster::Context& context) : context_(context), asker_(context) { scope_.spawn(schedule()); }
+Assembler::Assembler(cluster::Context& context) : context_(context), asker_(context), gate_(context.loop) {
+  context.mirror.on_change([this] {
+    const auto& changed = context_.mirror.last_change().jobs;
+    stirred_.insert(changed.begin(), changed.end());
+  });
+  scope_.spawn(schedule());
+}
 
 Awaited Assembler::awaited(const std::string& job) const {
   const auto found = work_.find(job);
@@ -32,26 +40,36 @@ Nanos Assembler::Stall::update(std::int64_t current, Nanos now) {
 }
 
 wire::Task<> Assembler::schedule() {
-  for (;;) {
+  for (Nanos check_all_at = 0;;) {
     // Wake just as a window closes.
     const auto time = context_.roll.time();
-    co_await context_.mirror.changed(kCheckEvery - (time ? time->now % kCheckEvery : 0));
+    const Nanos until_check = kCheckEvery - (time ? time->now % kCheckEvery : 0);
+    check_all_at = std::min(check_all_at, context_.loop.now() + until_check);
+    co_await context_.mirror.changed(until_check);
     co_await wire::sleep(context_.loop, 0);  // lets the work that this change ended finish first
     if (!context_.mirror.fresh()) continue;
-    for (const auto& [name, job] : context_.ledger().jobs) {
-      if (job.needed_from()) start_work(name, job);
+    if (context_.loop.now() >= check_all_at) {
+      check_all_at = context_.loop.now() + kCheckEvery;
+      for (const auto& [name, job] : context_.ledger().jobs) {
+        if (job.needed_from()) stirred_.insert(name);
+      }
+      for (const auto& [name, work] : work_) stirred_.insert(name);
     }
-    std::erase_if(work_, [&](const auto& entry) {
-      const cluster::Job* job = context_.ledger().job(entry.first);
-      return (!job || !job->needed_from()) && !entry.second.sealing && entry.second.publishing.empty();
-    });
+    for (const std::string& name : std::exchange(stirred_, {})) look_at(name);
   }
+}
+
+void Assembler::look_at(const std::string& name) {
+  if (const cluster::Job* job = context_.ledger().job(name); job && job->needed_from()) return start_work(name, *job);
+  const auto work = work_.find(name);
+  if (work != work_.end() && !work->second.sealing && work->second.publishing.empty()) work_.erase(work);
 }
 
 bool Assembler::my_turn(const cluster::Job& job, WindowId window, Nanos stalled_for) const {
   const auto rank = static_cast<Nanos>(context_.roll.rank(job.record->stream + window));
   // While most peers are slow, a second one only adds to the load.
-  const Nanos allowance = std::max(kStandInAfter, context_.roll.overdue_after());
+  const Nanos allowance =
+      std::max({kStandInAfter, context_.roll.overdue_after(), kStandInLaterPerJob * std::ssize(work_)});
   return stalled_for >= rank * allowance + (rank < 3 ? 0 : kAnyoneAfter);
 }
 
@@ -61,7 +79,7 @@ void Assembler::start_work(const std::string& name, const cluster::Job& job) {
 
   const bool due = work.sealer.due();
   const Nanos unsealed_for = work.seal_stall.update(due ? job.record->revision : 0, now);
-  if (due && !work.sealing && my_turn(job, job.record->next, unsealed_for)) scope_.spawn(seal(work));
+  if (due && !work.sealing && my_turn(job, job.record->next, unsealed_for)) scope_.spawn(seal(work, name));
 
   auto next = job.manifests.upper_bound(job.head);
   const Nanos unpublished_for = work.publish_stall.update(next == job.manifests.end() ? 0 : next->first, now);
@@ -75,10 +93,11 @@ void Assembler::start_work(const std::string& name, const cluster::Job& job) {
   }
 }
 
-wire::Task<> Assembler::seal(Work& work) {
+wire::Task<> Assembler::seal(Work& work, std::string name) {
   work.sealing = true;
   co_await work.sealer.step();
   work.sealing = false;
+  stirred_.insert(std::move(name));
 }
 
 wire::Task<> Assembler::publish(Work& work, std::string name, cluster::Ref<cluster::Manifest> manifest) {
@@ -86,14 +105,15 @@ wire::Task<> Assembler::publish(Work& work, std::string name, cluster::Ref<clust
   work.publishing.insert(window);
   bool failed = false;
   try {
-    Publisher publisher(context_, asker_, std::move(name), std::move(manifest));
-    co_await publisher.run();
+    Publisher publisher(context_, asker_, name, std::move(manifest));
+    co_await publisher.run(gate_);
   } catch (const std::exception& error) {
     spdlog::error("the analysis of window {} failed: {}", window, error.what());
     failed = true;
   }
   if (failed) co_await wire::sleep(context_.loop, kSecond);
   work.publishing.erase(window);
+  stirred_.insert(std::move(name));
 }
 
 }  // namespace holdup::assembler

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "assembler/asker.hpp"
+#include "assembler/gate.hpp"
 #include "assembler/sealer.hpp"
 
 namespace holdup::assembler {
@@ -31,14 +32,17 @@ class Assembler {
   };
 
   wire::Task<> schedule();
+  void look_at(const std::string& name);
   void start_work(const std::string& name, const cluster::Job& job);
   bool my_turn(const cluster::Job& job, WindowId window, Nanos stalled_for) const;
-  wire::Task<> seal(Work& work);
+  wire::Task<> seal(Work& work, std::string name);
   wire::Task<> publish(Work& work, std::string name, cluster::Ref<cluster::Manifest> manifest);
 
   cluster::Context& context_;
   Asker asker_;
+  Gate gate_;
   std::map<std::string, Work> work_;
+  std::set<std::string> stirred_;  // jobs that have changed, or ended a piece of work, since they were looked at
   wire::Scope scope_;
 };
 

@@ -31,16 +31,19 @@ const cluster::Job* Publisher::pending() const {
   return replaced ? nullptr : job;
 }
 
-wire::Task<> Publisher::run() {
+wire::Task<> Publisher::run(Gate& gate) {
+  const Gate::Pass pass = co_await gate.enter();
   while (pending() && !co_await analyse()) {
     co_await salvage();
     co_await wire::sleep(context_.loop, kRetryPause);
   }
+  pass.set(true);
+  const auto concerned = [&mirror = context_.mirror, name = name_] { return mirror.last_change().concerns(name); };
   while (const cluster::Job* job = pending()) {
     if (job->head == manifest_->previous && context_.mirror.fresh()) {
       co_await publish();
     } else {
-      co_await context_.mirror.changed(kSecond);
+      co_await context_.mirror.changed(kSecond, concerned);
     }
   }
 }

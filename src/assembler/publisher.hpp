@@ -1,6 +1,7 @@
 #pragma once
 
 #include "assembler/asker.hpp"
+#include "assembler/gate.hpp"
 
 namespace holdup::assembler {
 
@@ -11,7 +12,7 @@ class Publisher {
   Publisher(cluster::Context& context, Asker& asker, std::string job, cluster::Ref<cluster::Manifest> manifest);
 
   // Returns once the window is published, by this peer or another, or a manifest that it rests on is replaced.
-  wire::Task<> run();
+  wire::Task<> run(Gate& gate);
 
  private:
   // Null once there is nothing left to do.

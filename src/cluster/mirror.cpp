@@ -30,6 +30,8 @@ std::pair<std::string, std::string> split(const std::string& key) {
 
 void apply_write(LedgerState& state, Mirror::Change& change, const ledger::Write& write) {
   const auto [kind, rest] = split(write.key);
+  const auto job = [&](const std::string& name) -> Job& { return state.jobs[*change.jobs.insert(name).first]; };
+  change.beyond_jobs |= kind != "job" && kind != "head" && kind != "manifest" && kind != "report";
   if (kind == keys::kFormat) {
     state.format = unpack<int>(write.value.value());
     if (state.format > kFormat) throw Error(fmt::format("its format {} is newer than {}", state.format, kFormat));
@@ -43,17 +45,17 @@ void apply_write(LedgerState& state, Mirror::Change& change, const ledger::Write
   } else if (kind == "span") {
     put(state.spans, WindowId{std::stoll(rest)}, write);
   } else if (kind == "job") {
-    state.jobs[rest].record = read<JobRecord>(write);
+    job(rest).record = read<JobRecord>(write);
   } else if (kind == "head") {
-    if (!write.value) change.forgotten[rest] = state.jobs[rest].head;
-    state.jobs[rest].head = write.value ? unpack<WindowId>(*write.value) : 0;
-    state.jobs[rest].head_revision = write.value ? write.revision : 0;
+    if (!write.value) change.forgotten[rest] = job(rest).head;
+    job(rest).head = write.value ? unpack<WindowId>(*write.value) : 0;
+    job(rest).head_revision = write.value ? write.revision : 0;
   } else if (kind == "manifest") {
     const auto [window, name] = split(rest);
-    put(state.jobs[name].manifests, WindowId{std::stoll(window)}, write);
+    put(job(name).manifests, WindowId{std::stoll(window)}, write);
   } else if (kind == "report") {
     const auto [window, name] = split(rest);
-    put(state.jobs[name].reports, WindowId{std::stoll(window)}, write);
+    put(job(name).reports, WindowId{std::stoll(window)}, write);
   }
 }
 
@@ -103,9 +105,9 @@ void Mirror::refuse(const std::string& reason) {
 
 void Mirror::on_change(std::function<void()> listener) { listeners_.push_back(std::move(listener)); }
 
-wire::Task<> Mirror::changed(Nanos timeout) {
+wire::Task<> Mirror::changed(Nanos timeout, std::function<bool()> wanted) {
   const std::uint64_t id = next_waiter_++;
-  const wire::Promise<bool> woken = waiters_[id];
+  const wire::Promise<bool> woken = (waiters_[id] = {.wanted = std::move(wanted)}).woken;
   loop_.after(timeout, [woken] { woken.set(false); });
   co_await woken;
   waiters_.erase(id);
@@ -116,8 +118,8 @@ wire::Task<bool> Mirror::commit(ledger::Transaction transaction) {
   std::optional<ledger::Revision> applied;
   if (loaded()) applied = co_await ledger_.commit(std::move(transaction));
   const ledger::Revision awaited = applied.value_or(before + 1);
-  const Nanos deadline = loop_.now() + (applied ? kSecond : kRetryPause);
-  while (state_.revision < awaited && loop_.now() < deadline) co_await changed(deadline - loop_.now());
+  const auto shown = [this, awaited] { return state_.revision >= awaited; };
+  if (!shown()) co_await changed(applied ? kSecond : kRetryPause, shown);
   co_return applied.has_value();
 }
 
@@ -136,7 +138,7 @@ wire::Task<> Mirror::follow() {
 }
 
 void Mirror::apply(const ledger::Update& update) {
-  last_change_ = {update.snapshot};
+  last_change_ = {.snapshot = update.snapshot, .beyond_jobs = update.snapshot};
   try {
     if (update.snapshot) state_ = {};
     for (const ledger::Write& write : update.writes) apply_write(state_, last_change_, write);
@@ -144,10 +146,18 @@ void Mirror::apply(const ledger::Update& update) {
     state_ = {};
     return refuse(error.what());
   }
-  std::erase_if(state_.jobs, [](const auto& job) { return !job.second.record; });
+  for (const std::string& name : last_change_.jobs) {
+    if (!state_.jobs.at(name).record) state_.jobs.erase(name);
+  }
   state_.revision = update.revision;
   for (const auto& listener : listeners_) listener();
-  for (const auto& [id, waiter] : std::exchange(waiters_, {})) waiter.set(true);
+  std::vector<wire::Promise<bool>> woken;
+  std::erase_if(waiters_, [&](const auto& entry) {
+    const bool wake = !entry.second.wanted || entry.second.wanted();
+    if (wake) woken.push_back(entry.second.woken);
+    return wake;
+  });
+  for (const auto& promise : woken) promise.set(true);
 }
 
 }  // namespace holdup::cluster

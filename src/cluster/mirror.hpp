@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <set>
 
 #include "cluster/manifest.hpp"
 #include "cluster/records.hpp"
@@ -61,6 +62,10 @@ class Mirror {
   struct Change {
     bool snapshot = false;                      // it may have passed over anything
     std::map<std::string, WindowId> forgotten;  // jobs, with their last published windows
+    std::set<std::string> jobs;                 // all that it wrote a key of
+    bool beyond_jobs = false;                   // it is a snapshot, or wrote another key, such as a span
+
+    bool concerns(const std::string& job) const { return beyond_jobs || jobs.contains(job); }
   };
 
   Mirror(wire::Loop& loop, ledger::Ledger& ledger);
@@ -76,12 +81,18 @@ class Mirror {
   // `listener` runs after each change, before anything else can see it.
   void on_change(std::function<void()> listener);
   const Change& last_change() const { return last_change_; }
-  // Waits for the next change, or for `timeout`.
-  wire::Task<> changed(Nanos timeout);
+  // Waits for the next change after which `wanted` is true, or for `timeout`. Each job changes twice a second, so a
+  // waiter of which there is one for each job must be choosy.
+  wire::Task<> changed(Nanos timeout, std::function<bool()> wanted = nullptr);
   // Whether the transaction is known to have been applied. Either way it waits a little for the mirror to show why.
   wire::Task<bool> commit(ledger::Transaction transaction);
 
  private:
+  struct Waiter {
+    wire::Promise<bool> woken;
+    std::function<bool()> wanted;
+  };
+
   wire::Task<> follow();
   void apply(const ledger::Update& update);
 
@@ -92,7 +103,7 @@ class Mirror {
   Nanos answered_at_ = 0;
   std::string refusal_;
   std::vector<std::function<void()>> listeners_;
-  std::map<std::uint64_t, wire::Promise<bool>> waiters_;
+  std::map<std::uint64_t, Waiter> waiters_;
   std::uint64_t next_waiter_ = 0;
   wire::Scope scope_;
 };

@@ -24,8 +24,13 @@ Intake::Intake(cluster::Context& context, store::SegmentStore& store, Committer&
   context.router.on<wire::Put>([this](wire::Put request) { return put(std::move(request)); });
   context.router.on<cluster::Poll>([this](cluster::Poll request) { return poll(request); });
   context.router.on<cluster::Survey>([this](cluster::Survey request) { return survey(request); });
-  context.mirror.on_change([this] { follow_ledger(); });
+  context.mirror.on_change([this] { follow_change(); });
   scope_.spawn(count_grace());
+}
+
+void Intake::Stream::follow(cluster::Ref<cluster::JobRecord> latest) {
+  record = std::move(latest);
+  windows.erase(windows.begin(), windows.lower_bound(record->next));
 }
 
 void Intake::Stream::count_senders(Nanos now) {
@@ -196,6 +201,22 @@ wire::Task<cluster::Survey::Reply> Intake::survey(cluster::Survey request) {
   co_return reply;
 }
 
+// A job's progress only lets go of segments, which can wait for the next tick.
+void Intake::follow_change() {
+  const cluster::Mirror::Change& change = context_.mirror.last_change();
+  const auto progressed = [this](const std::string& name) { return follow_progress(name); };
+  if (change.beyond_jobs || !std::ranges::all_of(change.jobs, progressed)) follow_ledger();
+}
+
+bool Intake::follow_progress(const std::string& name) {
+  const cluster::Job* job = context_.ledger().job(name);
+  if (job == nullptr || !job->needed_from()) return false;
+  const auto stream = streams_.find(job->record->stream);
+  if (stream == streams_.end() || !stream->second.record) return false;
+  stream->second.follow(job->record);
+  return true;
+}
+
 void Intake::follow_ledger() {
   const cluster::LedgerState& ledger = context_.ledger();
   for (auto& [id, stream] : streams_) stream.record = nullptr;
@@ -209,9 +230,8 @@ void Intake::follow_ledger() {
     }
     keep_from[job.record->stream] = first_slice(*needed);
     Stream& stream = streams_[job.record->stream];
-    stream.record = job.record;
+    stream.follow(job.record);
     stream.name = name;
-    stream.windows.erase(stream.windows.begin(), stream.windows.lower_bound(job.record->next));
   }
   store_.protect(std::move(keep_from));
   // A fence on a stream that the mirror has yet to show must outlast the wait.
@@ -222,6 +242,7 @@ void Intake::follow_ledger() {
 wire::Task<> Intake::count_grace() {
   for (;;) {
     co_await wire::sleep(context_.loop, GraceClock::kTick);
+    if (context_.mirror.loaded()) follow_ledger();
     const WindowId open = context_.open_window();
     const cluster::LedgerState& ledger = context_.ledger();
     const bool slow_disk = context_.roll.own_health().slow_disk = committer_.delay() > kSlowCommit;

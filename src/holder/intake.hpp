@@ -45,6 +45,7 @@ class Intake {
     std::vector<Nanos> heard_until;      // by worker
     std::uint64_t senders = 0;           // workers that have neither left nor gone silent
 
+    void follow(cluster::Ref<cluster::JobRecord> latest);
     void count_senders(Nanos now);
     // About how much a holder, one of `seats`, has yet to take of the unsealed windows before `window`.
     std::uint64_t bytes_due_before(WindowId window, std::size_t seats) const;
@@ -57,6 +58,9 @@ class Intake {
   wire::PutStatus admit(StreamId id, const segment::Header& header, const Blob& blob, std::size_t bytes_before);
   void note_synced(StreamId id, SliceId slice);
   void count(wire::PutStatus status);
+  void follow_change();
+  // False if the job's stream is not one that was being followed, or has come to its end.
+  bool follow_progress(const std::string& name);
   void follow_ledger();
   wire::Task<> count_grace();
 

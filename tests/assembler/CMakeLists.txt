@@ -1,0 +1,1 @@
+holdup_test(assembler holdup_assembler)
