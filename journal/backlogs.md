@@ -58,3 +58,21 @@ tcmalloc won only that case. It took 2.57 GB against 2.39 with a silent worker, 
 
 Pins and repair also use the disk, so b3ac4cd made them wait while reports were late. It showed no gain, and the independent checker then lost an incident whose events
 aged out during the wait ([fault harness](fault-harness.md)). It was reverted in 4f9a93e.
+
+## Many small jobs
+
+The independent check failed `one_job_too_many` on six busy cores: 256 idle jobs fell behind by 0.8 s a second, and 128 never made up for a 15 s pause.
+The profile had no hot spot, only tree walks and wake-ups. Each row is one run on a machine with other work, and shows the lag at the start and 30 s later.
+
+| change | 128 jobs after a pause | 256 jobs, no fault |
+|---|---|---|
+| none | 20 s, 23 s (4 cores) | grows 0.8 s a second (6 cores) |
+| A ledger change stirs only the jobs that it names. Before, each woke every job's work, which is quadratic. | 16 s, 10 s (6 cores) | 2 s, 14 s (6 cores) |
+| Stand-ins wait longer with more jobs, and each job has only two windows in analysis | 18 s, 14 s (6 cores) | 9 s, 36 s (8 cores, shared by mistake with the last run) |
+| In place of that limit, 16 windows a peer in all; and pools wake one thread at a time | 17 s, 1 s (6 cores) | 0 s, 1 s (8 cores) |
+
+We first took the quadratic work for the whole cause. A call graph then showed peers putting four questions to themselves for each one from another peer, where it should be one for two.
+We read that as loops so full that pings were late, so that each peer took the others for dead and did their turns too. A limit for each job could not help, as the
+total still grew with the jobs. A window keeps its place for a second at most, or two stuck jobs would block all the others. The two changes in the last row were not measured apart.
+
+Answering small slices on the loop itself would save more wake-ups. We did not build it: it helps only jobs as idle as that scenario's.

@@ -31,7 +31,7 @@ Each job showed one fault of ours that no simulated shape had:
   product of the two now counts for neither.
 
 Neither change moved a score in a fresh round of the accuracy suite, so the suite does not model them; each has a unit test. The second was checked only
-there, since we had kept that job's reports and not its events. Its first version applied to uncounted runs too, and took `training-straggler` from 1,045 right
+there, since we had kept that job's reports and not its events. Its first version applied to uncounted runs too, and took `training-straggler` (converted from ByteDance-Seed/StragglerAnalysis, Apache-2.0) from 1,045 right
 windows of 1,058 to 799, which the suite did not notice either. It now needs counted records.
 
 ## Left
