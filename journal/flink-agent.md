@@ -60,6 +60,11 @@ since the cold subtasks held enough of it themselves. Now evidence against a pro
 first three windows. Five would have delayed a fault that a unit test starts at 3 s; two would not have covered the
 recordings. It makes 4 of the accuracy suite's 5,035 windows late, and 4 further restarts drew no accusation.
 
+**The three windows could pass before the work began.** Of 45 healthy starts, none of 28 plain ones accused anybody, and 2 of 17
+harder ones did, both with one core for each TaskManager: the fourth window was still the warm-up. The count now starts with
+the work, which clears both recordings. Of 18 fresh starts of those two kinds, one still accused a new JVM for two windows, on a
+source that took 52 times as long as the only other. So the fix is not shown to lower the rate.
+
 **Timers hid a frozen TaskManager.** The first run named it in 19 of 20 windows, the next two in 6 and 5. The rule wanted
 one wait of 800 ms on a silent worker, and a blocked source still wakes for its watermark timer. Hiding timers in the agent
 would also hide a window's firing, so the analysis now adds up waits on a worker to which nothing was sent.
@@ -99,3 +104,6 @@ On a shared machine, single runs said that the agent made Flink 80% faster. On a
 trivial job still ranged from 8.7 to 11.9 million records a second without the agent. So the benchmark starts a new
 cluster for each sample and runs lanes side by side. That resolves the job with real work to 0.2%, and the trivial one
 only to 2.5%.
+
+There, 18 samples lost 0.9% ± 0.2 with real work, and 24 lost -2.7% ± 2.5 without. The figures in the manual are of later code, from
+nine samples each on a busy machine: 2.6% ± 1.1 and 6.7% ± 6.6. They cannot tell a dearer agent from the noise.

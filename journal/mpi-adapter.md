@@ -2,7 +2,7 @@
 
 The aim was an `LD_PRELOAD` library that tells the truth about waiting, numbers messages so that both ends agree, and cannot
 change or hang a program. Figures are from four ranks on a 32-core virtual machine. Development ran at a load average of 45
-to 75, where other processes make real stragglers; [docs/mpi.md](../docs/mpi.md) has the figures from a quiet one.
+to 75, where other processes make real stragglers; [docs/mpi.md](../docs/mpi.md) has the current figures.
 
 ## Agreeing without messages
 
@@ -104,7 +104,11 @@ With the default ring a shipper wakes once a slice instead of five times. Both w
 | a ring with 20 µs of work | 15 | 3.6% ± 0.3 | 3.2% ± 0.6 | all, and all |
 | a ring with no work | 6 | 47% ± 2 | 47% ± 2 | 34 of 34, and 1 of 36 |
 
-No gain shows, and the default drops events at 3 million a second, so the library keeps its own size.
+No gain showed, and the default of that time dropped events at 3 million a second, so the library kept its own size. The default
+has grown since. In four runs at 3.4 million a second it left 20 of 21 reports complete, all but the very first; the sized ring
+left 71 of 71 at 4.5 million. The size stays.
+
+On a quiet machine, at commit 449b2ef, LAMMPS lost 1.8% ± 0.4 in 28 rounds. The later runs, on a busy one, agree but resolve far less.
 
 ## Accusations in healthy jobs
 
@@ -123,3 +127,10 @@ hyperthread does when its sibling is busy. On eight the analyzer shared the rank
 and the measurement were right. The advice was wrong, since nobody should restart a host for a spell that passes in seconds and
 moves on. The analysis now learns how large a job's passing spells are. The rule was made on the first recording; the second was
 kept from it, and shows that it only halves the accusations where spells are larger and longer.
+
+The rule was then [tuned on both](rare-verdicts.md#slow-spells), to 2 and 8 windows. **That did not carry over.** Two fresh runs at
+commit 99994be, at a load average of 35 to 50, accused a rank in 108 of 599 windows on four ranks and 198 of 598 on six. This time the
+spells did not move about: 91 and 192 of those windows named the rank on the machine's last core, and the rule wants spells on two
+other ranks first. Beside the six ranks the fixed loop's median was 243 µs on that core and 198 to 215 on the others, and 1.06 to 1.63
+times the others' on the named core at the start of each of the 16 bursts. A core that is slower for minutes is what `slow_worker` is
+for, so nothing was changed, and the manual says what to expect.
