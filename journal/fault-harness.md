@@ -198,6 +198,15 @@ Both changes above were read again, from the promises alone. Only `incomplete` i
 a whole TLS handshake, and 28 of them cost the job and the peers about half a core each. That was real, and a back-off took the dials from 419 a second to 69, most of them the recorder's.
 But the pair failed just as before. The 400 shipper threads were starving the peers on the same cores; with two of the four cores for the peers, the worst report took 2.8 s.
 
+## The last check
+
+| scenario | finding | outcome |
+|---|---|---|
+| `one_job_too_many` | It had just passed on twelve cores, and failed twice on six: 256 idle jobs fell behind by 0.8 s a second. 128 jobs were on time, but never made up for a 15 s pause; 64 did in 10 s. Nothing was lost. | Fixed, and the pause is now a scenario. Its limit was set before the fix. |
+| 17 minutes on separate machines, before that fix | 51 faults; all 1,041 reports complete, and 2.5 s at worst. But 31 windows were never replayed. | `export` waits 60 to 125 s on a peer that loses power under it, so the recorders fell behind three minutes of retention. Not fixed; the guarantees say so. |
+
+`--events-age-out` had passed the second, and would have hidden it. The repeat kept 4 GB of events, and was checked without that option.
+
 ## Our own mistakes
 
 - The first disks had 600 MB, and peers keep 512 MiB free, so every segment was refused. All reports were honestly

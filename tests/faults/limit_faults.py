@@ -117,6 +117,20 @@ def many_jobs_make_up_for_a_pause(bed: Bed) -> Json:
     return {"cleared_s": cleared_s}
 
 
+@scenario(PROMPT, alone=True)
+def many_jobs_and_one_peer_failing(bed: Bed) -> None:
+    """The more jobs there are, the longer peers wait before they take each other's turns."""
+    with contextlib.ExitStack() as stack:
+        others = [stack.enter_context(one_event(bed, f"job {number}")) for number in range(MOST_JOBS // 2 - 1)]
+        bed.go_on(8)
+        for fault in (bed.paused, bed.ten_times_slower):
+            with fault(bed.leader()):
+                bed.go_on(12)
+            bed.wait_ready()
+        with ThreadPoolExecutor(len(others)) as pool:
+            list(pool.map(holdup.Job.close, others))
+
+
 def run_once(bed: Bed, name: str) -> None:
     assert one_event(bed, name).close(flush_s=30).acknowledged == 1, f"{name} lost its event"
 
