@@ -37,6 +37,29 @@ machines, with other changes between them.
 
 **Pinning an incident no longer analyses it again** ([pinned-incidents](pinned-incidents.md)).
 
+## Release 0.3.0 against the baseline
+
+The two commits in turn on idle 32-core machines without AVX-512, after one run of each that is left out. The newer is 99994be, and each load ran for 30 s.
+
+| | `baseline` | 0.3.0 |
+|---|---|---|
+| 400 workers: cores, peers and etcd | 4.27, 4.19, 4.40 | 1.60, 1.67, 1.69 |
+| largest peer's memory, GB | 7.7, 7.5, 7.6 | 0.57, 0.57, 0.56 |
+| close to report, median and worst, s | 0.67, 0.77; 0.65, 0.88; 0.62, 0.81 | 0.32, 0.41; 0.33, 0.43; 0.33, 0.46 |
+| onset to lasting answer, s | 2.5, 2.3, 1.9 | 1.9, 1.6, 2.1 |
+| 1,000 workers: windows published whole, of 31 | 8, 9, 11 | 29, 29, 31 |
+| cores | 7.5, 7.0, 6.8 | 3.8, 4.2, 4.4 |
+| largest peer's memory, GB | 14.2, 14.3, 12.8 | 1.6, 1.5, 1.4 |
+| close to report, median and worst, s | 34, 42; 31, 38; 30, 39 | 0.9, 11; 1.0, 12; 0.9, 1.1 |
+| `analyze` on one thread, nine runs: a bundle, M events/s | 24.5 to 27.1 | 54.7 to 63.5 |
+| JSON Lines | 3.9 to 4.3 | 6.8 to 7.2 |
+
+The runs left out were worse for both: the baseline took 8 cores at 400 workers, and 0.3.0 had 25 whole reports of 36 at 1,000. Machines of that kind have a disk
+that cannot sustain 820 MB/s. A first try at 1,000 workers failed in both commits for a plainer reason: the benchmark gave each peer 2 GB, which is seven seconds' worth.
+
+A 900 s run at 1,000 workers on a faster disk collapsed too, while confined to 14 cores of a machine with a load average of 50. The load itself fell 28 s behind, so we suspect
+the cores, but we did not keep its reports. On all cores of the same machine, when quieter, 450 s were whole. We have not shown 900.
+
 ## Short runs hid the disk
 
 Our runs at 1,000 workers had lasted 15 s, and passed. The first of 270 s fell 72 s behind, over half its reports were incomplete, and
@@ -61,4 +84,4 @@ the larger budget made little difference either (2.3 s against 2.6 s at worst), 
 The disk is not the only way to fall behind: a later 180 s run in `/dev/shm`, on a machine whose host kept its cores waiting, was 10.9 s
 late at worst. We did not repeat it, so the host is the likely cause and not a proven one.
 
-At 1,000 workers a peer is now within its 2.5 GB while it keeps up, and takes 3.5 GB with a silent worker or a peer killed.
+[Backlogs](backlogs.md) has the cause of the wrong verdicts, and what was then done about memory.
