@@ -3,18 +3,20 @@
 import subprocess
 import threading
 from collections.abc import Callable, Mapping
+from pathlib import Path
 
 from local_cluster import BINARY
 
 
 class Follower:
-    """`keep` turns lines into the ids of their reports."""
+    """`keep` turns lines into the ids of their reports. What the command complains of goes to `log`."""
 
-    def __init__(self, job: str, environment: Mapping[str, str], keep: Callable[[bytes], list[str]]) -> None:
+    def __init__(self, job: str, environment: Mapping[str, str], keep: Callable[[bytes], list[str]], log: Path) -> None:
         self.addresses = environment["HOLDUP_CLUSTER"].split(",")
         self.ids: list[str] = []
         command = [str(BINARY), "reports", f"--job={job}", "--follow", "--json"]
-        self._process = subprocess.Popen(command, env=environment, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
+        with log.open("wb") as errors:
+            self._process = subprocess.Popen(command, env=environment, stdout=subprocess.PIPE, stderr=errors)
         self._reader = threading.Thread(target=self._read, args=[keep])
         self._reader.start()
 

@@ -82,7 +82,7 @@ class Recorder:
 
     def follow(self) -> None:
         """Also reads the reports as a user does, with one command for the whole run. The cluster must be up."""
-        self._follower = Follower(self.job, self.environment, self._keep)
+        self._follower = Follower(self.job, self.environment, self._keep, self.directory / "follower.log")
 
     def replay_meanwhile(self) -> None:
         """For a run so long that its events age out before its end."""
