@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <httplib.h>
 
+#include <csignal>
 #include <nlohmann/json.hpp>
 
 #include "wire/address.hpp"
@@ -40,6 +41,25 @@ Client::Receiver append_to(std::string& text) {
   };
 }
 
+// Keeps SIGPIPE from this thread. OpenSSL raises it when it writes to a connection that was reset.
+class NoPipeSignal {
+ public:
+  NoPipeSignal() {
+    sigemptyset(&pipe_);
+    sigaddset(&pipe_, SIGPIPE);
+    pthread_sigmask(SIG_BLOCK, &pipe_, &before_);
+  }
+  NoPipeSignal(const NoPipeSignal&) = delete;
+  ~NoPipeSignal() {
+    const timespec at_once{};
+    sigtimedwait(&pipe_, nullptr, &at_once);
+    pthread_sigmask(SIG_SETMASK, &before_, nullptr);
+  }
+
+ private:
+  sigset_t pipe_{}, before_{};
+};
+
 }  // namespace
 
 Client::Client(const std::string& peer, std::optional<wire::Credentials> credentials)
@@ -69,6 +89,7 @@ std::string Client::post(const std::string& path, const Json& body, Patience pat
 
 Client::Headers Client::call(const std::string& path, const std::string& body, Patience patience,
                              const Receiver& receiver) const {
+  std::optional<NoPipeSignal> shield(std::in_place);
   httplib::Client client(url_);
   client.set_url_encode(false);
   client.set_tcp_nodelay(true);
@@ -98,11 +119,13 @@ Client::Headers Client::call(const std::string& path, const std::string& body, P
     return true;
   };
   request.content_receiver = [&](const char* data, std::size_t size, std::uint64_t, std::uint64_t) {
+    shield.reset();  // a receiver that prints must still end when its reader has gone
     try {
       hung_up = status == static_cast<int>(Code::ok) ? !receiver({data, size}) : !append_to(complaint)({data, size});
     } catch (...) {
       failure = std::current_exception();
     }
+    shield.emplace();
     return !hung_up && !failure;
   };
   const httplib::Result result = client.send(request);
