@@ -39,3 +39,11 @@ smaller slices made affordable, and a wasted survey if the slice is sealed with 
 
 The first windows after a start are the slowest, while memory is first touched. At 1,000 workers the last slice takes 0.5 s to arrive, its survey
 0.3 to 0.9 s, and the walk's ten calls 0.5 s. More peers shorten none of those; only splitting a slice among peers would.
+
+## Is it the job or the cluster?
+
+Beyond twelve peers, one growing job got later and later, which could have been the number of peers. So we ran several jobs of 400 workers: one on 12 peers, two on 24 and four on 48.
+At ab8e186 the peers were 33%, 31% and 33% busy and the worst reports took 1.2, 1.5 and 1.4 s, against 4.6 s for one job of 1,400. So it is the job.
+
+At ee533c9, on other machines, every row was slower, and four jobs on 48 peers fell behind. Their hosts withheld 12% of the time in that run against 3%, and a run that falls behind draws more
+of that, so cause and effect are not clear. We did not alternate the two commits on those machines. On one large machine we did, at 1,000 workers, from 99994be: 3.75 to 4.16 cores against 3.78 to 4.19, and the same median delay.
