@@ -4,6 +4,7 @@ import contextlib
 import os
 import signal
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 
@@ -123,7 +124,8 @@ def many_jobs_and_one_peer_failing(bed: Bed) -> None:
     with contextlib.ExitStack() as stack:
         others = [stack.enter_context(one_event(bed, f"job {number}")) for number in range(MOST_JOBS // 2 - 1)]
         bed.go_on(8)
-        for fault in (bed.paused, bed.ten_times_slower):
+        faults: list[Callable[[int], contextlib.AbstractContextManager[None]]] = [bed.paused, bed.ten_times_slower]
+        for fault in faults:
             with fault(bed.leader()):
                 bed.go_on(12)
             bed.wait_ready()
