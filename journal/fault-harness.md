@@ -204,7 +204,7 @@ But the pair failed just as before. The 400 shipper threads were starving the pe
 |---|---|---|
 | `one_job_too_many` | It had just passed on twelve cores, and failed twice on six: 256 idle jobs fell behind by 0.8 s a second. 128 jobs were on time, but never made up for a 15 s pause; 64 did in 10 s. Nothing was lost. | Fixed, and the pause is now a scenario. Its limit was set before the fix. |
 | 17 minutes on separate machines, before that fix | 51 faults; all 1,041 reports complete, and 2.5 s at worst. But 31 windows were never replayed. | `export` waits 60 to 125 s on a peer that loses power under it, so the recorders fell behind three minutes of retention. Not fixed; the guarantees say so. |
-| `busy_connections_reset`, with the new follower | It died silently in 3 runs of 7: OpenSSL wrote to a reset socket, and the command does not ignore SIGPIPE. | Open. |
+| `busy_connections_reset`, with the new follower | It died silently in 3 runs of 7: OpenSSL wrote to a reset socket, and the command did not ignore SIGPIPE. | Fixed; 12 runs of 12 then passed. |
 
 `--events-age-out` had passed the second, and would have hidden it. The repeat kept 4 GB of events, and was checked without that option.
 
