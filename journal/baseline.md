@@ -60,6 +60,8 @@ that cannot sustain 820 MB/s. A first try at 1,000 workers failed in both commit
 A 900 s run at 1,000 workers on a faster disk collapsed too, while confined to 14 cores of a machine with a load average of 50. The load itself fell 28 s behind, so we suspect
 the cores, but we did not keep its reports. On all cores of the same machine, when quieter, 450 s were whole. We have not shown 900.
 
+At 400 workers, 900 s at 99994be were whole: 100 answers in 2.6 s at worst, and reports in 0.47 s at p99.
+
 ## Short runs hid the disk
 
 Our runs at 1,000 workers had lasted 15 s, and passed. The first of 270 s fell 72 s behind, over half its reports were incomplete, and
