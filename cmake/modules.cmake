@@ -34,9 +34,9 @@ foreach(header package IN ZIP_LISTS headers packages)
   include_directories(SYSTEM ${HOLDUP_INCLUDE_${package}})
 endforeach()
 
-# holdup_module(NAME LIBRARY...): the static library holdup_NAME, from every .cpp file in this directory.
+# holdup_module(NAME LIBRARY...): the static library holdup_NAME, from every .cpp file under this directory.
 function(holdup_module name)
-  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
   if(sources)
     add_library(holdup_${name} STATIC ${sources})
     set(scope PUBLIC)

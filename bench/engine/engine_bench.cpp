@@ -12,7 +12,7 @@
 #include "analysis/messages.hpp"
 #include "base/hash.hpp"
 #include "segment/cutter.hpp"
-#include "synth/timeline.hpp"
+#include "synth/event_generator.hpp"
 
 namespace holdup {
 namespace {
@@ -30,12 +30,13 @@ using Recording = std::map<SliceId, std::vector<Blob>>;
 
 void record_island(const synth::Settings& settings, const synth::Scenario& scenario, WorkerId first, Recording& into) {
   synth::Timetable timetable(settings, scenario, first, std::min(scenario.island_size, settings.workers - first));
-  std::vector<std::pair<synth::Timeline, segment::Cutter>> workers;
+  std::vector<std::pair<synth::EventGenerator, segment::Cutter>> workers;
   for (WorkerId worker = first; worker < first + timetable.size(); ++worker) {
     const auto keep = [&](Blob bytes) { into[segment::peek(bytes.view()).slice].push_back(std::move(bytes)); };
-    workers.emplace_back(synth::Timeline(timetable, worker), segment::Cutter(
-                                                                 {worker, 1}, {}, slice_at(scenario.start),
-                                                                 [](segment::OpId op) { return kOps.at(op); }, keep));
+    workers.emplace_back(
+        synth::EventGenerator(timetable, worker),
+        segment::Cutter(
+            {worker, 1}, {}, slice_at(scenario.start), [](segment::OpId op) { return kOps.at(op); }, keep));
   }
   std::vector<synth::Event> events;
   while (timetable.input_end() <= window_start(kFirst + kWindows) + kSliceLength) {

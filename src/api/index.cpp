@@ -57,7 +57,7 @@ Index::Index(store::ReportStore& reports, const std::filesystem::path& directory
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
 bool Index::read(const std::string& job, WindowId last, std::chrono::milliseconds patience,
-                 const std::function<void(const History&)>& reader) {
+                 const std::function<void(const IncidentLog&)>& reader) {
   std::unique_lock lock(mutex_);
   const auto reached = [&] { return jobs_.contains(job) && jobs_.at(job).history.latest().window >= last; };
   if (!reached()) {

@@ -1,4 +1,4 @@
-// Every job's History, kept up to date with the report store by a thread of its own.
+// Every job's IncidentLog, kept up to date with the report store by a thread of its own.
 //
 // A day of large reports takes many seconds to decompress and parse, so their summaries are also saved, 256 to a file:
 //   HASH-FIRST.summaries  =  XXH3 of the rest (8 bytes), then MessagePack [version, job, previous, [Summary...]]
@@ -14,7 +14,7 @@
 #include <mutex>
 #include <thread>
 
-#include "api/history.hpp"
+#include "api/incident_log.hpp"
 #include "store/report_store.hpp"
 
 namespace holdup::api {
@@ -28,11 +28,11 @@ class Index {
 
   // Calls `reader`, under a lock, once the job's history reaches `last`. False if that takes longer than `patience`.
   bool read(const std::string& job, WindowId last, std::chrono::milliseconds patience,
-            const std::function<void(const History&)>& reader);
+            const std::function<void(const IncidentLog&)>& reader);
 
  private:
   struct Job {
-    History history;  // only the index's thread changes it, under the lock
+    IncidentLog history;  // only the index's thread changes it, under the lock
     std::vector<Summary> unsaved;
     WindowId before_unsaved = 0;
     std::map<WindowId, std::string> files;  // by last window

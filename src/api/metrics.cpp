@@ -76,7 +76,7 @@ void add_peer(Exposition& out, const peer::Status& status, const Services& servi
   for (const peer::Counter& counter : status.counters) out.counter(counter);
 }
 
-void add_answer(Exposition& out, const std::string& job, const History& history) {
+void add_answer(Exposition& out, const std::string& job, const IncidentLog& history) {
   const Summary& latest = history.latest();
   const Labels labels{{"job_name", job}};
   out.gauge("workers", "Workers in the job's latest report.", latest.workers, labels);
@@ -119,7 +119,7 @@ Response get_metrics(const Call& call) {
   for (const store::ReportStore::Range& range : call.services.backend.reports().jobs()) {
     if (!status.current || !is_fresh(range.last, status.time)) continue;
     call.services.index.read(range.job, std::max(range.first, range.last - 1), kScrapePatience,
-                             [&](const History& history) { add_answer(out, range.job, history); });
+                             [&](const IncidentLog& history) { add_answer(out, range.job, history); });
   }
   return {.type = "text/plain; version=0.0.4; charset=utf-8", .body = out.text()};
 }

@@ -125,7 +125,8 @@ Pinner::Plan Pinner::plan(const Incident& incident, bool smallest) const {
 
 std::optional<Incident> Pinner::first_incident(const store::ReportStore::Range& job, WindowId from) {
   std::optional<Incident> incident;
-  index_.read(job.job, job.first, 0ms, [&](const History& history) { incident = history.first_incident_from(from); });
+  index_.read(job.job, job.first, 0ms,
+              [&](const IncidentLog& history) { incident = history.first_incident_from(from); });
   return incident;
 }
 

@@ -88,10 +88,10 @@ WindowId resumes_after(const Request& request) {
   return header.number("Last-Event-ID").value_or(request.number("after").value_or(0));
 }
 
-Response from_history(const Call& call, const std::function<Json(const History&)>& reader) {
+Response from_history(const Call& call, const std::function<Json(const IncidentLog&)>& reader) {
   Json body;
   if (!call.services.index.read(call.job, call.held().to, kIndexPatience,
-                                [&](const History& history) { body = reader(history); })) {
+                                [&](const IncidentLog& history) { body = reader(history); })) {
     throw Refusal(Code::unavailable, fmt::format("this peer is still indexing the reports of job '{}'", call.job));
   }
   return json_response(body);
@@ -108,7 +108,7 @@ Response get_jobs(const Call& call) {
   for (const store::ReportStore::Range& range : call.services.backend.reports().jobs()) {
     Json& job = entry(range.job);
     job.update({{"fresh", is_fresh(range.last, call.status.time)}, {"first", range.first}, {"last", range.last}});
-    call.services.index.read(range.job, std::max(range.first, range.last - 1), 0ms, [&](const History& history) {
+    call.services.index.read(range.job, std::max(range.first, range.last - 1), 0ms, [&](const IncidentLog& history) {
       const Summary& latest = history.latest();
       job.update({{"generation", latest.generation}, {"workers", latest.workers}, {"kind", latest.kind}});
     });
@@ -167,14 +167,15 @@ Response get_timeline(const Call& call) {
   const Windows range = call.asked_and_held();
   const auto buckets =
       std::clamp<std::int64_t>(call.request.number("buckets").value_or(kDefaultBuckets), 1, kMaxBuckets);
-  return from_history(call, [&](const History& history) { return history.timeline_json(range, buckets); });
+  return from_history(call, [&](const IncidentLog& history) { return history.timeline_json(range, buckets); });
 }
 
 Response get_incidents(const Call& call) {
   const Windows range = call.asked_and_held();
   const auto limit = std::min(call.request.number("limit").value_or(kDefaultIncidents), kMaxIncidents);
-  return from_history(
-      call, [&](const History& history) { return history.incidents_json(call.job, range, limit, call.status.time); });
+  return from_history(call, [&](const IncidentLog& history) {
+    return history.incidents_json(call.job, range, limit, call.status.time);
+  });
 }
 
 }  // namespace holdup::api

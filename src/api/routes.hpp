@@ -5,8 +5,8 @@
 #include <stop_token>
 
 #include "api/backend.hpp"
-#include "api/history.hpp"
 #include "api/http.hpp"
+#include "api/incident_log.hpp"
 
 namespace holdup::api {
 

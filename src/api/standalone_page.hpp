@@ -3,7 +3,7 @@
 #include <map>
 #include <string>
 
-#include "api/history.hpp"
+#include "api/incident_log.hpp"
 
 namespace holdup::api {
 
@@ -22,7 +22,7 @@ class StandalonePage {
   void thin();
 
   std::size_t max_report_bytes_, report_bytes_ = 0;
-  History history_;
+  IncidentLog history_;
   Windows range_;
   std::map<WindowId, std::string> reports_;
 };

@@ -16,7 +16,7 @@ class Asker {
   wire::Task<std::optional<std::vector<std::string>>> ask_all(std::vector<cluster::Ask> requests);
 
  private:
-  struct Standing {
+  struct Responsiveness {
     Nanos slowest_answer = 0;  // lately
     Nanos shunned_until = 0;
     std::multiset<Nanos> unanswered;  // when each question was put
@@ -28,7 +28,7 @@ class Asker {
   Nanos patience() const;
 
   cluster::Context& context_;
-  std::map<wire::Address, Standing> standings_;
+  std::map<wire::Address, Responsiveness> standings_;
 };
 
 }  // namespace holdup::assembler

@@ -5,7 +5,7 @@
 namespace holdup::assembler {
 namespace {
 
-using Replies = cluster::Replies<cluster::Survey>;
+using Replies = cluster::Replies<cluster::ListSegments>;
 
 constexpr Nanos kFenceTimeout = 3 * kSecond;
 
@@ -82,8 +82,9 @@ wire::Task<std::optional<Fenced>> fence(cluster::Context& context, cluster::Ref<
     return true;
   };
   std::set<wire::Address> holders = holders_of(*span, stream, window);
-  const cluster::Survey request{{}, stream, window, true, context.ledger().revision};
-  const Replies replies = co_await cluster::canvass<cluster::Survey>(context, holders, request, kFenceTimeout, decided);
+  const cluster::ListSegments request{{}, stream, window, true, context.ledger().revision};
+  const Replies replies =
+      co_await cluster::canvass<cluster::ListSegments>(context, holders, request, kFenceTimeout, decided);
   if (!decided(replies)) {
     std::erase_if(holders, [&](const wire::Address& peer) { return replies.contains(peer); });
     awaited = std::move(holders);

@@ -20,10 +20,10 @@ wire::Task<std::optional<cluster::Copy::Reply>> copy_to(cluster::Context& contex
 
 }  // namespace
 
-Stock::Stock(SliceId slice, const cluster::Replies<cluster::Survey>& replies) : slice_(slice) {
+Stock::Stock(SliceId slice, const cluster::Replies<cluster::ListSegments>& replies) : slice_(slice) {
   std::set<segment::Key> disputed;
   for (const auto& [peer, reply] : replies) {
-    for (const cluster::Survey::Item& item : reply.slices[slice % kSlicesPerWindow]) {
+    for (const cluster::ListSegments::Item& item : reply.slices[slice % kSlicesPerWindow]) {
       Entry& entry = entries_.try_emplace(item.key, Entry{item.checksum, item.final, item.events}).first->second;
       entry.peers.push_back(peer);
       if (entry.checksum != item.checksum) disputed.insert(item.key);
@@ -75,13 +75,13 @@ wire::Task<Stock::Doubled> Stock::double_up(cluster::Context& context, StreamId 
       : Doubled::yes;
 }
 
-wire::Task<std::optional<cluster::Replies<cluster::Survey>>> take_stock(cluster::Context& context, StreamId stream,
-                                                                        WindowId window) {
+wire::Task<std::optional<cluster::Replies<cluster::ListSegments>>> take_stock(cluster::Context& context,
+                                                                              StreamId stream, WindowId window) {
   const std::vector<wire::Address> responsive = context.roll.responsive_peers();
   const std::set<wire::Address> peers(responsive.begin(), responsive.end());
-  const cluster::Survey request{{}, stream, window};
-  const auto never = [](const cluster::Replies<cluster::Survey>&) { return false; };
-  auto replies = co_await cluster::canvass<cluster::Survey>(context, peers, request, kSurveyTimeout, never);
+  const cluster::ListSegments request{{}, stream, window};
+  const auto never = [](const cluster::Replies<cluster::ListSegments>&) { return false; };
+  auto replies = co_await cluster::canvass<cluster::ListSegments>(context, peers, request, kSurveyTimeout, never);
   if (replies.size() < peers.size()) co_return std::nullopt;
   co_return replies;
 }

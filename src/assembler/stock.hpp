@@ -16,7 +16,7 @@ class Stock {
   };
 
   Stock() = default;
-  Stock(SliceId slice, const cluster::Replies<cluster::Survey>& replies);
+  Stock(SliceId slice, const cluster::Replies<cluster::ListSegments>& replies);
 
   const std::map<segment::Key, Entry>& entries() const { return entries_; }
   cluster::Checksums checksums() const;
@@ -39,7 +39,7 @@ class Stock {
 };
 
 // Lists, without fencing, what each responsive peer has of a window. Nothing if one of them did not answer.
-wire::Task<std::optional<cluster::Replies<cluster::Survey>>> take_stock(cluster::Context& context, StreamId stream,
-                                                                        WindowId window);
+wire::Task<std::optional<cluster::Replies<cluster::ListSegments>>> take_stock(cluster::Context& context,
+                                                                              StreamId stream, WindowId window);
 
 }  // namespace holdup::assembler

@@ -1,6 +1,6 @@
 #include <fmt/core.h>
 
-#include "api/history.hpp"
+#include "api/incident_log.hpp"
 #include "api/standalone_page.hpp"
 #include "api/words.hpp"
 #include "cli/command.hpp"
@@ -60,7 +60,7 @@ class Account {
   using Weight = std::tuple<std::size_t, bool, std::uint64_t>;
 
   const Terminal terminal_ = Terminal::standard_output();
-  api::History history_;
+  api::IncidentLog history_;
   std::size_t reports_ = 0, findings_ = 0, partial_ = 0, streak_ = 0;
   WindowId first_ = 0;
   Weight heaviest_;

@@ -58,7 +58,7 @@ void Shipper::begin_round() {
   admit();
   finishing_ = on_finished_ != nullptr;
   double fill = 0;  // that the last round added to any one ring
-  for (Timeline& timeline : timelines_) {
+  for (RingReader& timeline : timelines_) {
     Worker& worker = timeline.worker();
     if (finishing_ && worker.life == Worker::Life::open) {
       worker.leave(paced ? Worker::Life::abandoned : Worker::Life::ended, now);
@@ -100,7 +100,7 @@ void Shipper::admit() {
   }
 }
 
-void Shipper::start(Timeline& timeline) {
+void Shipper::start(RingReader& timeline) {
   const Worker& worker = timeline.worker();
   const auto incarnation = static_cast<Incarnation>(loop_.random());
   const bool first_life = !has_lived_[worker.id];
@@ -122,7 +122,7 @@ void Shipper::restart() {
   clock_ = courier_.read_clock();
   stamping_.offset = clock_.offset;
   const Nanos oldest_in_rings = stamping_(complete_to_ - kSliceLength);
-  for (Timeline& timeline : timelines_) {
+  for (RingReader& timeline : timelines_) {
     if (timeline.started()) timeline.start(static_cast<Incarnation>(loop_.random()), oldest_in_rings);
   }
 }
@@ -136,17 +136,17 @@ void Shipper::drain_relays() {
     admit();  // the workers that those records name
     relay->ring.drain(head, [this](std::span<const Record> records) {
       for (const Record& record : records) {
-        Timeline* timeline = record.sender < by_worker_.size() ? by_worker_[record.sender] : nullptr;
+        RingReader* timeline = record.sender < by_worker_.size() ? by_worker_[record.sender] : nullptr;
         timeline != nullptr ? timeline->relay(record) : roster_.count(Fate::dropped, 1);
       }
     });
     if (closed) roster_.retire(relay);
   }
-  for (Timeline& timeline : timelines_) collect_relay_losses(timeline);
+  for (RingReader& timeline : timelines_) collect_relay_losses(timeline);
 }
 
 // Opens a gap in every slice in which relays may have dropped the worker's sends.
-void Shipper::collect_relay_losses(Timeline& timeline) {
+void Shipper::collect_relay_losses(RingReader& timeline) {
   RelayLoss& loss = roster_.relay_losses()[timeline.worker().id];
   if (loss.events.load(std::memory_order_relaxed) == 0) return;
   const std::uint64_t events = loss.events.exchange(0);
@@ -191,7 +191,7 @@ void Shipper::end_round() {
 
 bool Shipper::may_sleep(Nanos length) const {
   const auto lasts =
-      [burst = static_cast<std::size_t>(length * kBurstEventsPerSecond / kSecond)](const Timeline& timeline) {
+      [burst = static_cast<std::size_t>(length * kBurstEventsPerSecond / kSecond)](const RingReader& timeline) {
         const Worker& worker = timeline.worker();
         return worker.roomy && worker.ring.waiting() + burst <= worker.ring.capacity();
       };

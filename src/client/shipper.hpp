@@ -4,7 +4,7 @@
 
 #include "client/beat.hpp"
 #include "client/courier.hpp"
-#include "client/timeline.hpp"
+#include "client/ring_reader.hpp"
 
 namespace holdup::client {
 
@@ -30,10 +30,10 @@ class Shipper {
   Courier::Options courier_options();
   void begin_round();
   void admit();
-  void start(Timeline& timeline);
+  void start(RingReader& timeline);
   void restart();
   void drain_relays();
-  void collect_relay_losses(Timeline& timeline);
+  void collect_relay_losses(RingReader& timeline);
   void drain_workers();
   void end_round();
   bool may_sleep(Nanos length) const;
@@ -46,13 +46,13 @@ class Shipper {
   Courier courier_;
   Alarm next_round_{loop_, [this] { begin_round(); }};  // not set during a round
   std::vector<Blob> outbox_;
-  std::list<Timeline> timelines_;
-  std::vector<Timeline*> by_worker_;
+  std::list<RingReader> timelines_;
+  std::vector<RingReader*> by_worker_;
   std::vector<bool> has_lived_;
   std::vector<Relay*> relays_;
 
   // The round in progress.
-  std::list<Timeline>::iterator next_ = timelines_.end();
+  std::list<RingReader>::iterator next_ = timelines_.end();
   Stamping stamping_;
   segment::Clock clock_;
   Nanos complete_to_ = 0;

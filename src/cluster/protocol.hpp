@@ -58,7 +58,7 @@ struct Poll : PeerRequest<65> {
 };
 
 // Lists a window's synced segments. With `fence`, the holder first stops acknowledging anything up to that window.
-struct Survey : PeerRequest<66> {
+struct ListSegments : PeerRequest<66> {
   StreamId stream = 0;
   WindowId window = 0;
   bool fence = false;

@@ -23,7 +23,7 @@ Intake::Intake(cluster::Context& context, store::SegmentStore& store, Committer&
     : context_(context), store_(store), committer_(committer), on_whole_(std::move(on_whole)) {
   context.router.on<wire::Put>([this](wire::Put request) { return put(std::move(request)); });
   context.router.on<cluster::Poll>([this](cluster::Poll request) { return poll(request); });
-  context.router.on<cluster::Survey>([this](cluster::Survey request) { return survey(request); });
+  context.router.on<cluster::ListSegments>([this](cluster::ListSegments request) { return survey(request); });
   context.mirror.on_change([this] { follow_change(); });
   scope_.spawn(count_grace());
 }
@@ -182,7 +182,7 @@ wire::Task<cluster::Poll::Reply> Intake::poll(cluster::Poll request) {
   co_return reply;
 }
 
-wire::Task<cluster::Survey::Reply> Intake::survey(cluster::Survey request) {
+wire::Task<cluster::ListSegments::Reply> Intake::survey(cluster::ListSegments request) {
   if (request.fence) {
     Stream& stream = streams_[request.stream];
     const SliceId end = first_slice(request.window + 1);
@@ -190,7 +190,7 @@ wire::Task<cluster::Survey::Reply> Intake::survey(cluster::Survey request) {
     stream.fenced_at = std::max(stream.fenced_at, request.revision);
     co_await committer_.settle(request.stream, end);
   }
-  cluster::Survey::Reply reply{.boot = context_.self.boot, .evicted_through = store_.usage().evicted_through};
+  cluster::ListSegments::Reply reply{.boot = context_.self.boot, .evicted_through = store_.usage().evicted_through};
   for (int i = 0; i < kSlicesPerWindow; ++i) {
     const auto listing = store_.list(request.stream, first_slice(request.window) + i);
     reply.intact[i] = listing.intact;

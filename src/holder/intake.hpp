@@ -53,7 +53,7 @@ class Intake {
 
   wire::Task<wire::Put::Reply> put(wire::Put request);
   wire::Task<cluster::Poll::Reply> poll(cluster::Poll request);
-  wire::Task<cluster::Survey::Reply> survey(cluster::Survey request);
+  wire::Task<cluster::ListSegments::Reply> survey(cluster::ListSegments request);
   // `stored` means that the segment may be stored. `bytes_before` were admitted before it in its Put.
   wire::PutStatus admit(StreamId id, const segment::Header& header, const Blob& blob, std::size_t bytes_before);
   void note_synced(StreamId id, SliceId slice);

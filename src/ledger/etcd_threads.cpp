@@ -12,7 +12,7 @@ constexpr int kMaxPendingCalls = 512;
 
 }  // namespace
 
-struct EtcdThreads::Pool {
+struct EtcdThreads::Threads {
   std::atomic<int> pending = 0;
   httplib::ThreadPool threads{kThreads};
 };
@@ -25,7 +25,7 @@ EtcdThreads::~EtcdThreads() {
 
 void EtcdThreads::submit(Nanos timeout, const wire::Promise<bool>& done, std::function<void(const EtcdClient&)> job) {
   using Clock = std::chrono::steady_clock;
-  if (!pool_) pool_ = std::make_unique<Pool>();
+  if (!pool_) pool_ = std::make_unique<Threads>();
   if (pool_->pending >= kMaxPendingCalls) throw Error("too many calls are waiting for etcd");
   ++pool_->pending;
   const Clock::time_point deadline = Clock::now() + std::chrono::nanoseconds(timeout);

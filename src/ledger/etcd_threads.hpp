@@ -34,13 +34,13 @@ class EtcdThreads {
   }
 
  private:
-  struct Pool;
+  struct Threads;
   // The job is dropped if no thread is free within `timeout`.
   void submit(Nanos timeout, const wire::Promise<bool>& done, std::function<void(const EtcdClient&)> job);
 
   wire::Loop& loop_;
   std::string socket_;
-  std::unique_ptr<Pool> pool_;
+  std::unique_ptr<Threads> pool_;
 };
 
 }  // namespace holdup::ledger

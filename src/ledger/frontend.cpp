@@ -42,7 +42,7 @@ void Frontend::detach() {
   scope_.reset();
   confirmed_at_.reset();
   current_at_.reset();
-  history_ = History({});
+  history_ = ChangeLog({});
 }
 
 bool Frontend::confirmed_within(Nanos time) const { return confirmed_at_ && loop_.now() - *confirmed_at_ < time; }

@@ -46,7 +46,7 @@ class Frontend {
   wire::Loop& loop_;
   Nanos promptly_confirmed_at_ = 0;
   EtcdThreads& etcd_;
-  History history_{{}};
+  ChangeLog history_{{}};
   EtcdClient::Head head_;
   std::optional<Nanos> confirmed_at_, current_at_;  // the second only if the history then reached the head
   Pace pace_;

@@ -9,7 +9,7 @@ constexpr Nanos kTalkEvery = 500 * kMillisecond;
 }  // namespace
 
 Gossip::Gossip(wire::Address self, std::vector<wire::Address> founders, Roster roster,
-               std::function<Standing()> standing, wire::Loop& loop, wire::Network& network, wire::Router& router)
+               std::function<MemberStatus()> standing, wire::Loop& loop, wire::Network& network, wire::Router& router)
     : self_(std::move(self)),
       founders_(std::move(founders)),
       roster_(std::move(roster)),
@@ -45,7 +45,7 @@ wire::Task<Gossip::Sighting> Gossip::probe(std::vector<wire::Address> peers) {
       continue;
     }
     hear(*reply);
-    const Standing& standing = reply->standing;
+    const MemberStatus& standing = reply->standing;
     if (standing.in_quorum && (!sighting.in_quorum || loop_.random() % 2 == 0)) sighting.in_quorum = peers[i];
     if (standing.may_vote) ++sighting.voters;
     if (!standing.obstacle.empty()) sighting.obstacle = standing.obstacle;

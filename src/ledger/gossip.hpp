@@ -18,7 +18,7 @@ class Gossip {
     std::string obstacle;
   };
 
-  Gossip(wire::Address self, std::vector<wire::Address> founders, Roster roster, std::function<Standing()> standing,
+  Gossip(wire::Address self, std::vector<wire::Address> founders, Roster roster, std::function<MemberStatus()> standing,
          wire::Loop& loop, wire::Network& network, wire::Router& router);
 
   const Roster& roster() const { return roster_; }
@@ -34,7 +34,7 @@ class Gossip {
   const wire::Address self_;
   const std::vector<wire::Address> founders_;
   Roster roster_;
-  std::function<Standing()> standing_;
+  std::function<MemberStatus()> standing_;
   wire::Loop& loop_;
   wire::Network& network_;
   wire::Scope scope_;

@@ -12,7 +12,7 @@ constexpr Nanos kDefragmentTimeout = 30 * kSecond;
 
 Office::Office(std::vector<wire::Address> founders, EtcdThreads& etcd, wire::Router& router)
     : founders_(std::move(founders)), etcd_(etcd) {
-  router.on<Survey>([this](Survey) { return survey(); });
+  router.on<ListMembers>([this](ListMembers) { return survey(); });
   router.on<RemoveMember>([this](RemoveMember request) { return remove(request.id); });
   router.on<AddLearner>([this](AddLearner request) { return add(std::move(request)); });
   router.on<PromoteLearner>([this](PromoteLearner request) {
@@ -26,9 +26,9 @@ Office::Office(std::vector<wire::Address> founders, EtcdThreads& etcd, wire::Rou
 }
 
 // etcd lists members from its own memory, which the linearizable read before it has brought up to date.
-wire::Task<Survey::Reply> Office::survey() {
+wire::Task<ListMembers::Reply> Office::survey() {
   return etcd_.run(kTimeout, [founders = founders_](const EtcdClient& client) {
-    Survey::Reply reply{client.head().roster};
+    ListMembers::Reply reply{client.head().roster};
     if (reply.roster.members.empty()) reply.roster.members = founders;
     for (const EtcdClient::Member& member : client.members()) reply.seats.push_back({member.id, peer_at(member.url)});
     return reply;

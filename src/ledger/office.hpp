@@ -12,7 +12,7 @@ class Office {
  public:
   Office(std::vector<wire::Address> founders, EtcdThreads& etcd, wire::Router& router);
 
-  wire::Task<Survey::Reply> survey();
+  wire::Task<ListMembers::Reply> survey();
   wire::Task<Done> remove(MemberId id);
   // Gives back the space that a burst left unused, and lifts etcd's ban on writes once there is room again.
   wire::Task<> reclaim_space(EtcdClient::Status status);

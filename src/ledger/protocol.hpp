@@ -1,7 +1,7 @@
 // What peers say to each other about the ledger.
 #pragma once
 
-#include "ledger/history.hpp"
+#include "ledger/change_log.hpp"
 #include "ledger/wal.hpp"
 #include "wire/network.hpp"
 
@@ -53,7 +53,7 @@ struct ReadPage : PeerRequest<34> {
 
 // Keeping the members.
 
-struct Standing {
+struct MemberStatus {
   bool in_quorum = false;
   bool may_vote = false;  // the peer's member runs, and is not a learner
   std::string obstacle;   // why its last round of recovery failed
@@ -65,23 +65,23 @@ struct Probe {
   static constexpr std::uint8_t kType = 40;
   static constexpr wire::Role kRole = wire::Role::peer;
   Roster roster;
-  Standing standing;
+  MemberStatus standing;
   MSGPACK_DEFINE(roster, standing)
   using Reply = Probe;
 };
 
 // Linearizable: who is meant to be a member, and who is.
-struct Survey : PeerRequest<41> {
+struct ListMembers : PeerRequest<41> {
   MSGPACK_DEFINE()
 
-  struct Seat {
+  struct Member {
     MemberId id = 0;
     wire::Address peer;
     MSGPACK_DEFINE(id, peer)
   };
   struct Reply {
     Roster roster;
-    std::vector<Seat> seats;
+    std::vector<Member> seats;
     MSGPACK_DEFINE(roster, seats)
   };
 };

@@ -86,7 +86,7 @@ ServiceStatus Supervisor::status() const {
           .pid = process_ ? process_->pid() : 0};
 }
 
-Standing Supervisor::standing() const {
+MemberStatus Supervisor::standing() const {
   return {frontend_.in_quorum(), stage_ == Stage::voter, coordinator_.obstacle()};
 }
 
@@ -169,8 +169,8 @@ wire::Task<> Supervisor::tend() {
   co_await office_.reclaim_space(status);
 
   // A new roster takes effect once the member it drops is out of etcd: until then, a recovery needs that member's log.
-  const Survey::Reply survey = co_await office_.survey();
-  const auto is_stray = [&](const Survey::Seat& seat) { return !survey.roster.has(seat.peer); };
+  const ListMembers::Reply survey = co_await office_.survey();
+  const auto is_stray = [&](const ListMembers::Member& seat) { return !survey.roster.has(seat.peer); };
   const auto stray = std::ranges::find_if(survey.seats, is_stray);
   if (stray != survey.seats.end()) {
     if (stray->peer == options_.self) co_return;
@@ -240,12 +240,12 @@ wire::Task<> Supervisor::rejoin(wire::Address sponsor) {
   const Turn turn(*this);
   co_await stop();
   co_await on_disk(std::mem_fn(&Member::check_runnable));
-  const Survey question;
-  const Survey::Reply survey = co_await ask(network_, sponsor, question, kRequestTimeout);
+  const ListMembers question;
+  const ListMembers::Reply survey = co_await ask(network_, sponsor, question, kRequestTimeout);
   if (!survey.roster.has(options_.self)) co_return report("being replaced");
 
   std::vector<wire::Address> members = {options_.self};
-  for (const Survey::Seat& seat : survey.seats) {
+  for (const ListMembers::Member& seat : survey.seats) {
     const RemoveMember remove{{}, seat.id};
     if (seat.peer == options_.self) {
       co_await ask(network_, sponsor, remove, kRequestTimeout);

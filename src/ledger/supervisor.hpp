@@ -39,7 +39,7 @@ class Supervisor {
   wire::Task<> hand_over(wire::Address heir, Nanos timeout);
   wire::Task<> rejoin(wire::Address sponsor);
   wire::Task<> seek_promotion(wire::Address sponsor);
-  Standing standing() const;
+  MemberStatus standing() const;
   std::vector<wire::Address> fellow_voters() const;
   void report(std::string state);
 

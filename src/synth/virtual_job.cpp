@@ -10,7 +10,7 @@
 #include <utility>
 
 #include "base/cores.hpp"
-#include "synth/timeline.hpp"
+#include "synth/event_generator.hpp"
 
 namespace holdup::synth {
 namespace {
@@ -67,7 +67,7 @@ class Generator {
 
  private:
   struct Worker {
-    Timeline timeline;
+    EventGenerator timeline;
     holdup_worker* handle;
   };
   struct Remainder {

@@ -21,7 +21,7 @@
 #include <map>
 #include <optional>
 
-#include "analysis/arena.hpp"
+#include "analysis/slice/arena.hpp"
 #include "traces/analyzer.hpp"
 #include "traces/input.hpp"
 

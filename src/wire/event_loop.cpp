@@ -66,7 +66,7 @@ void EventLoop::after(Nanos delay, Callback callback) {
 }
 
 void EventLoop::offload(Lane lane, StreamId stream, Callback work, Callback done) {
-  Pool& pool = pools_.at(static_cast<std::size_t>(lane));
+  WorkQueue& pool = pools_.at(static_cast<std::size_t>(lane));
   if (pool.threads.empty()) {
     pool.width = threads_of(lane);
     for (int left = pool.width + (lane == Lane::commit ? 0 : kSpareThreads); left > 0; --left) {
@@ -79,13 +79,13 @@ void EventLoop::offload(Lane lane, StreamId stream, Callback work, Callback done
   pool.summon(std::move(lock));
 }
 
-void EventLoop::Pool::summon(std::unique_lock<std::mutex> lock) {
+void EventLoop::WorkQueue::summon(std::unique_lock<std::mutex> lock) {
   if (queued == 0 || std::exchange(summoned, true)) return;
   lock.unlock();
   wake.notify_one();
 }
 
-std::map<StreamId, EventLoop::Pool::Backlog>::iterator EventLoop::Pool::next() {
+std::map<StreamId, EventLoop::WorkQueue::Backlog>::iterator EventLoop::WorkQueue::next() {
   const auto first = std::ranges::min_element(backlogs, {}, [](const auto& each) {
     return std::tuple(each.second.queue.empty(), each.second.running, each.second.served_at);
   });
@@ -95,7 +95,7 @@ std::map<StreamId, EventLoop::Pool::Backlog>::iterator EventLoop::Pool::next() {
 
 void EventLoop::serve(Lane lane, const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), kLaneNames.at(static_cast<std::size_t>(lane)));
-  Pool& pool = pools_.at(static_cast<std::size_t>(lane));
+  WorkQueue& pool = pools_.at(static_cast<std::size_t>(lane));
   std::unique_lock lock(pool.mutex);
   auto chosen = pool.backlogs.end();
   const auto choose = [&] {
@@ -104,7 +104,7 @@ void EventLoop::serve(Lane lane, const std::stop_token& stop) {
     return chosen != pool.backlogs.end();
   };
   while (pool.wake.wait(lock, stop, choose) && !io_.stopped()) {
-    Pool::Backlog& backlog = chosen->second;
+    WorkQueue::Backlog& backlog = chosen->second;
     auto [work, done] = std::move(backlog.queue.front());
     backlog.queue.pop_front();
     backlog.served_at = ++pool.starts;
@@ -134,7 +134,7 @@ void EventLoop::detach(Callback work, Callback done) {
 void EventLoop::run() {
   const auto keep_running = asio::make_work_guard(io_);
   io_.run();
-  for (Pool& pool : pools_) pool.threads.clear();
+  for (WorkQueue& pool : pools_) pool.threads.clear();
 }
 
 }  // namespace holdup::wire

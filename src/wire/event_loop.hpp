@@ -36,7 +36,7 @@ class EventLoop final : public Loop {
 
  private:
   // The queue is as long as its callers let it be: each awaits its work.
-  struct Pool {
+  struct WorkQueue {
     struct Backlog {
       std::deque<std::pair<Callback, Callback>> queue;
       int running = 0;
@@ -63,7 +63,7 @@ class EventLoop final : public Loop {
   asio::io_context io_{1};
   std::mt19937_64 random_;
   std::shared_ptr<Mailbox> mailbox_;
-  std::array<Pool, 4> pools_;
+  std::array<WorkQueue, 4> pools_;
 };
 
 }  // namespace holdup::wire

@@ -1,4 +1,4 @@
-#include "analysis/arena.hpp"
+#include "analysis/slice/arena.hpp"
 
 #include <gtest/gtest.h>
 

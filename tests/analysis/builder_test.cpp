@@ -1,5 +1,5 @@
 // The builder works on 64 events at once. These tests hold it to segment::apply, which takes them one at a time.
-#include "analysis/builder.hpp"
+#include "analysis/slice/builder.hpp"
 
 #include <gtest/gtest.h>
 

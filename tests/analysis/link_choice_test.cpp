@@ -1,4 +1,4 @@
-#include "analysis/link_choice.hpp"
+#include "analysis/slice/link_choice.hpp"
 
 #include <gtest/gtest.h>
 

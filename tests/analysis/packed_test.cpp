@@ -1,10 +1,10 @@
-#include "analysis/packed.hpp"
+#include "analysis/slice/packed.hpp"
 
 #include <gtest/gtest.h>
 
 #include <random>
 
-#include "analysis/sends.hpp"
+#include "analysis/slice/sends.hpp"
 #include "segment/vectors.hpp"
 
 namespace holdup::analysis {

@@ -1,4 +1,4 @@
-#include "analysis/search.hpp"
+#include "analysis/window/search.hpp"
 
 #include <gtest/gtest.h>
 

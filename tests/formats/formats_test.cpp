@@ -139,9 +139,10 @@ TEST_F(Version1, TheIndexOfIncidents) {
   peer.publish(kSampleJob, std::string(api::Index::kReportsPerFile, '.'));
   api::Index index(peer.backend.reports(), path("index"));
   std::vector<api::Incident> incidents;
-  ASSERT_TRUE(index.read(kSampleJob, kSampleWindow + kSampleOnset, api::kPatience, [&](const api::History& history) {
-    incidents = history.incidents({0, api::kLastWindow}, 10);
-  }));
+  ASSERT_TRUE(
+      index.read(kSampleJob, kSampleWindow + kSampleOnset, api::kPatience, [&](const api::IncidentLog& history) {
+        incidents = history.incidents({0, api::kLastWindow}, 10);
+      }));
   ASSERT_EQ(incidents.size(), 1);
   EXPECT_EQ(incidents[0].windows.from, kSampleWindow + kSampleOnset);
   EXPECT_EQ(incidents[0].peak.culprit, "worker 1");

@@ -26,10 +26,11 @@ struct Messages {
   }
 };
 
-using All = Messages<wire::Join, wire::Locate, wire::Put, cluster::Ping, cluster::Poll, cluster::Survey, cluster::Fetch,
-                     cluster::Copy, cluster::Ask, cluster::Recall, ledger::Commit, ledger::ReadChanges,
-                     ledger::ReadPage, ledger::Survey, ledger::RemoveMember, ledger::AddLearner, ledger::PromoteLearner,
-                     ledger::WriteRoster, ledger::Halt, ledger::Release, ledger::GiveUp, ledger::Pulse>;
+using All =
+    Messages<wire::Join, wire::Locate, wire::Put, cluster::Ping, cluster::Poll, cluster::ListSegments, cluster::Fetch,
+             cluster::Copy, cluster::Ask, cluster::Recall, ledger::Commit, ledger::ReadChanges, ledger::ReadPage,
+             ledger::ListMembers, ledger::RemoveMember, ledger::AddLearner, ledger::PromoteLearner, ledger::WriteRoster,
+             ledger::Halt, ledger::Release, ledger::GiveUp, ledger::Pulse>;
 
 void run_frame(std::string_view input) try {
   if (input.size() < sizeof(wire::FrameHeader)) return;

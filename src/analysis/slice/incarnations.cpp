@@ -1,0 +1,125 @@
+#include "analysis/slice/incarnations.hpp"
+
+#include <algorithm>
+#include <optional>
+#include <tuple>
+#include <utility>
+
+namespace holdup::analysis {
+namespace {
+
+using segment::EventColumns;
+using segment::Segment;
+
+bool opens_unborn(const Segment& life) { return life.opening.activity == segment::Activity::unborn; }
+bool is_born(const Segment& life) { return !opens_unborn(life) || !life.events.empty(); }
+
+// The part of the slice in which a born life was alive.
+Nanos birth(const Segment& life) { return opens_unborn(life) ? Nanos{life.events.front().offset_ns} : -1; }
+Nanos death(const Segment& life) { return life.header.final ? life.events.back().offset_ns : kSliceLength; }
+
+// A total order on contents.
+std::string canonical(Segment life) {
+  life.header.key.incarnation = 0;
+  return std::string(segment::encode(life).view());
+}
+
+void make_gap(Segment& segment) {
+  segment.names = {};
+  segment.clock = {};
+  segment.opening = {.activity = segment::Activity::lost};
+  segment.ops.assign(1, "");
+  segment.events.clear();
+}
+
+std::optional<EventColumns> try_decode(const Blob& blob, Segment& into, WorkerSummary& summary) {
+  summary.events += segment::peek(blob.view()).events;
+  try {
+    return segment::decode_columns(blob.view(), into);
+  } catch (const Error&) {
+    summary.dropped = summary.born = true;
+    return std::nullopt;
+  }
+}
+
+void append(Segment& earlier, const Segment& later) {
+  std::vector<OpId> ops;
+  for (const std::string& name : later.ops) {
+    ops.push_back(std::ranges::find(earlier.ops, name) - earlier.ops.begin());
+    if (ops.back() == earlier.ops.size()) earlier.ops.push_back(name);
+  }
+  for (segment::Event event : later.events) {
+    if (segment::names_op(event.kind)) event.label = ops[event.label];
+    earlier.events.push_back(event);
+  }
+  earlier.header.final = later.header.final;
+  earlier.names = later.names;
+  earlier.clock = later.clock;
+}
+
+// A life that is not followed still counts for what is missing: for its own gaps, and for not having ended.
+void set_aside(const Segment& life, Segment& followed, WorkerSummary& summary) {
+  summary.dropped |= life.opening.activity == segment::Activity::lost;
+  for (const segment::Event& event : life.events) {
+    if (event.kind != segment::Kind::lost) continue;
+    summary.dropped = true;
+    summary.lost_events = bounded(summary.lost_events + bounded(event.value));
+  }
+  if (!life.header.final && std::exchange(followed.header.final, false)) followed.events.pop_back();
+}
+
+void count_life(const Segment& life, bool born, WorkerSummary& summary) {
+  summary.lives_in += opens_unborn(life) ? 0 : 1;
+  summary.lives_out += born && !life.header.final ? 1 : 0;
+}
+
+// Returns nothing if there is no life to follow.
+std::optional<EventColumns> join_several(std::span<const Blob> segments, Segment& into, WorkerSummary& summary) {
+  std::vector<std::pair<Segment, std::string>> lives;
+  for (const Blob& blob : segments) {
+    const std::optional<EventColumns> events = try_decode(blob, into, summary);
+    if (!events) continue;
+    events->for_each([&](const segment::Event& event) { into.events.push_back(event); });
+    lives.emplace_back(into, canonical(into));
+    count_life(into, is_born(into), summary);
+  }
+  if (lives.empty()) return std::nullopt;
+  const auto rank = [](const std::pair<Segment, std::string>& life) {
+    const bool born = is_born(life.first);
+    return std::tuple(!born, born ? birth(life.first) : 0, born ? death(life.first) : 0, std::string_view(life.second));
+  };
+  std::ranges::sort(lives, {}, rank);
+  into = std::move(lives.front().first);
+  for (auto& [life, contents] : std::span(lives).subspan(1)) {
+    if (!is_born(life)) break;
+    if (birth(life) >= death(into)) {
+      append(into, life);
+      continue;
+    }
+    summary.conflict = true;
+    if (life.events.size() > into.events.size()) std::swap(into, life);
+    set_aside(life, into, summary);
+  }
+  return EventColumns(into.events);
+}
+
+}  // namespace
+
+EventColumns join_lives(std::span<const Blob> segments, Segment& into, WorkerSummary& summary) {
+  summary.present = !segments.empty();
+  const std::optional<EventColumns> events =
+      segments.size() == 1 ? try_decode(segments.front(), into, summary) : join_several(segments, into, summary);
+  if (!events) {
+    make_gap(into);
+    return EventColumns();
+  }
+  summary.born |= !opens_unborn(into) || events->size() > 0;
+  if (segments.size() == 1) count_life(into, summary.born, summary);
+  summary.opened_unborn = opens_unborn(into);
+  summary.dropped |= into.opening.activity == segment::Activity::lost;
+  summary.clock_offset = into.clock.offset;
+  summary.clock_uncertainty = std::clamp<Nanos>(into.clock.uncertainty, 0, kMaxAmount);
+  return *events;
+}
+
+}  // namespace holdup::analysis

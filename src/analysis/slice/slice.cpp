@@ -1,0 +1,182 @@
+#include <fmt/format.h>
+
+#include <atomic>
+#include <map>
+#include <mutex>
+#include <optional>
+
+#include "analysis/slice/builder.hpp"
+#include "analysis/walk/walk.hpp"
+#include "analysis/window/audit.hpp"
+#include "segment/names.hpp"
+
+namespace holdup::analysis {
+namespace {
+
+// A survey holds at most this many uses of operators, shared out among the workers.
+constexpr std::size_t kMaxUses = 65536;
+// And this many bytes of their names.
+constexpr std::size_t kMaxNamesBytes = 3 * kMiB;
+// And this many of its outputs, which are the latest of each worker.
+constexpr std::size_t kMaxOutputs = 16384;
+// The walk is a window's last question, so what it needed is then freed, unless it is as small as this.
+constexpr std::size_t kKeptBytes = 4 * kMiB;
+
+// What has been decoded of a slice, and the answers that come from it.
+struct Decoded {
+  SliceId id;
+  std::span<const std::vector<Blob>> segments;  // by worker
+  Arena arena;
+  std::vector<Timeline> lines = std::vector<Timeline>(segments.size());
+  std::size_t line_bytes = 0;
+  OpNumbers ops;
+
+  std::size_t memory_bytes() const { return arena.memory_bytes() + line_bytes; }
+
+  const Timeline& line(WorkerId worker, Traffic& traffic) {
+    Timeline& built = lines[worker];
+    if (built.waits.size() == 0) {
+      built = build_timeline(id, worker, segments[worker], arena, traffic);
+      line_bytes += built.memory_bytes();
+    }
+    return built;
+  }
+
+  std::vector<std::string> number_ops() {
+    std::vector<std::string_view> names{""};
+    for (const Timeline& line : lines) names.insert(names.end(), line.ops.begin(), line.ops.end());
+    std::ranges::sort(names);
+    names.erase(std::unique(names.begin(), names.end()), names.end());
+    for (const Timeline& line : lines) {
+      std::vector<OpId>& numbers = ops.emplace_back();
+      for (const std::string& op : line.ops) numbers.push_back(std::ranges::lower_bound(names, op) - names.begin());
+    }
+    return {names.begin(), names.end()};
+  }
+
+  void summarize(WorkerId worker, const Traffic& traffic, Survey& into) const {
+    const Timeline& line = lines[worker];
+    WorkerSummary& summary = into.workers.emplace_back(line.summary);
+    summary.op = ops[worker][summary.op];
+    summary.addressed = traffic.addressed(worker);
+    summary.heard = traffic.heard(worker);
+    const std::size_t room = kMaxNamesBytes / 3 / lines.size();
+    for (const std::string* name : {&line.names.worker, &line.names.process, &line.names.host}) {
+      into.names.push_back(name->size() <= room ? *name : segment::clean_name(name->substr(0, room)));
+    }
+
+    std::vector<OpUse> uses = line.uses;
+    std::erase_if(uses, [](const OpUse& use) { return use.busy == 0 && use.done_runs == 0; });
+    for (OpUse& use : uses) use.op = ops[worker][use.op];
+    keep_first(uses, kMaxUses / lines.size(),
+               [](const OpUse& a, const OpUse& b) { return std::tie(b.busy, a.op) < std::tie(a.busy, b.op); });
+    into.uses.insert(into.uses.end(), uses.begin(), uses.end());
+
+    const std::size_t outputs = std::min(line.outputs.size(), std::max<std::size_t>(1, kMaxOutputs / lines.size()));
+    into.outputs.insert(into.outputs.end(), line.outputs.end() - outputs, line.outputs.end());
+  }
+
+  // Returns the traffic of the workers that had no timeline yet.
+  std::unique_ptr<Traffic> build_all() {
+    auto traffic = std::make_unique<Traffic>(lines.size());
+    for (WorkerId worker = 0; worker < segments.size(); ++worker) line(worker, *traffic);
+    return traffic;
+  }
+
+  // No timeline has been built yet.
+  Survey survey() {
+    const std::unique_ptr<const Traffic> traffic = build_all();
+    Survey result;
+    result.ops = number_ops();
+    for (WorkerId worker = 0; worker < segments.size(); ++worker) summarize(worker, *traffic, result);
+    stitch(lines, ops, *traffic, result);
+    return result;
+  }
+
+  const Timeline& sender_of(const MessageId& message, Traffic& traffic) {
+    if (message.from >= segments.size()) throw Error("a look-up names a worker outside the job");
+    return line(message.from, traffic);
+  }
+
+  Records<Sighting> look_up(const LookUp& question) {
+    if (!std::ranges::is_sorted(question.earlier)) throw Error("a look-up is not sorted");
+    Traffic unused(lines.size());
+    Records<Sighting> sightings;
+    for (auto first = question.earlier.begin(); first != question.earlier.end();) {
+      const auto last = std::ranges::upper_bound(first, question.earlier.end(), first->from, {}, &MessageId::from);
+      std::ranges::copy(look_for(sender_of(*first, unused), {first, last}), std::back_inserter(sightings));
+      first = last;
+    }
+    std::map<WorkerId, SendFinder> finders;
+    for (const MessageId& message : question.later) {
+      const Sends& sends = sender_of(message, unused).sends;
+      const std::uint32_t send = finders.try_emplace(message.from, sends).first->second.find(send_id(message));
+      sightings.push_back(send != kNoSend ? Sighting{Sighting::Kind::found, sends.offset[send]} : Sighting{});
+    }
+    return sightings;
+  }
+};
+
+}  // namespace
+
+struct Slice::Impl {
+  SliceId id;
+  std::vector<std::vector<Blob>> segments;  // by worker
+  std::size_t segment_bytes = 0;
+  std::atomic<std::size_t> derived_bytes = 0;
+
+  std::mutex mutex;  // guards the rest
+  std::optional<Decoded> decoded;
+  std::string survey;  // packed, or empty
+
+  Decoded& decode() { return decoded ? *decoded : decoded.emplace(id, segments); }
+
+  std::string answer(Topic topic, std::string_view body) {
+    switch (topic) {
+      case Topic::survey:
+        if (survey.empty()) survey = pack(decoded.emplace(id, segments).survey());
+        return survey;
+      case Topic::look_up:
+        return pack(decode().look_up(unpack<LookUp>(body)));
+      case Topic::audit:
+        decode().build_all();
+        return pack(audit(unpack<Audit>(body), segments, decoded->lines));
+      case Topic::walk: {
+        const auto order = unpack<WalkOrder>(body);
+        decode().build_all();
+        if (decoded->ops.empty()) decoded->number_ops();
+        std::string tallies = pack(walk(decoded->lines, decoded->ops, order));
+        if (decoded->memory_bytes() > kKeptBytes) decoded.reset();
+        return tallies;
+      }
+    }
+    throw Error("a question to a slice has an unknown topic");
+  }
+};
+
+Slice::Slice(SliceId id, std::uint32_t workers, std::vector<Blob> segments) : impl_(std::make_unique<Impl>(id)) {
+  impl_->segments.resize(workers);
+  for (Blob& blob : segments) {
+    const WorkerId worker = segment::peek(blob.view()).key.worker;
+    if (worker >= workers) continue;
+    impl_->segment_bytes += blob.size();
+    impl_->segments[worker].push_back(std::move(blob));
+  }
+}
+
+Slice::~Slice() = default;
+
+std::string Slice::answer(std::string_view question) {
+  if (question.size() < 2) throw Error("a question to a slice is too short");
+  if (question[0] != kEngine) {
+    throw Error(fmt::format("a question from engine {} came to engine {}", int{question[0]}, kEngine));
+  }
+  const std::lock_guard lock(impl_->mutex);
+  std::string reply = impl_->answer(static_cast<Topic>(question[1]), question.substr(2));
+  impl_->derived_bytes = impl_->survey.size() + (impl_->decoded ? impl_->decoded->memory_bytes() : 0);
+  return reply;
+}
+
+std::size_t Slice::memory_bytes() const { return impl_->segment_bytes + impl_->derived_bytes; }
+
+}  // namespace holdup::analysis

@@ -1,0 +1,125 @@
+#include "analysis/walk/starts.hpp"
+
+#include <optional>
+
+namespace holdup::analysis {
+namespace {
+
+// A start, with its slice's place in the window.
+struct Placed {
+  int slice = 0;
+  Start start;
+
+  Nanos time() const { return slice * kSliceLength + start.offset; }
+};
+
+constexpr std::uint32_t kVotesPerOutput = 1024;
+
+std::uint32_t votes_for(Nanos time) { return std::clamp<Nanos>(time, kMicrosecond, kWindowLength) / kMicrosecond; }
+
+std::vector<Placed> output_starts(std::span<const Survey> surveys) {
+  std::vector<Placed> starts;
+  for (int slice = 0; slice < kSlicesPerWindow; ++slice) {
+    for (Start start : surveys[slice].outputs) {
+      start.votes *= kVotesPerOutput;
+      starts.push_back({slice, start});
+    }
+  }
+  return starts;
+}
+
+std::vector<Placed> late_starts(SliceId first, std::span<const Survey> surveys, std::span<const OpenReceive> open) {
+  std::map<std::tuple<int, Offset, bool>, Arrival> latest;
+  const auto offer = [&](int slice, const Arrival& arrival) {
+    if (arrival.delay <= 0) return;
+    Arrival& best = latest[{slice, arrival.offset / kBucketLength, arrival.waking != 0}];
+    if (std::tie(arrival.delay, best.message) > std::tie(best.delay, arrival.message)) best = arrival;
+  };
+  for (int slice = 0; slice < kSlicesPerWindow; ++slice) {
+    for (const Arrival& arrival : surveys[slice].late) offer(slice, arrival);
+  }
+  for (const OpenReceive& receive : open) {
+    if (receive.fate != OpenReceive::Fate::unmatched) offer(static_cast<int>(receive.slice - first), receive.arrival);
+  }
+  std::vector<Placed> starts;
+  starts.reserve(latest.size());
+  for (const auto& [bucket, arrival] : latest) {
+    starts.push_back(
+        {std::get<0>(bucket), {arrival.offset, arrival.message.to, arrival.phase, votes_for(arrival.delay)}});
+  }
+  return starts;
+}
+
+// Whether at most a quarter of the workers did real work in the slice.
+bool all_but_stopped(const Observation& seen, int slice) {
+  std::size_t active = 0, there = 0;
+  for (const WorkerFacts& worker : seen.workers) {
+    active += worker.slices[slice].busy > kSliceLength / 20 ? 1 : 0;
+    there += worker.slices[slice].born ? 1 : 0;
+  }
+  return 4 * active <= there;
+}
+
+bool busy_at_end(const WorkerSummary& summary) { return summary.activity == segment::Activity::run; }
+
+Nanos latest(const std::vector<Placed>& starts) {
+  return starts.empty() ? -1 : std::ranges::max(starts, {}, &Placed::time).time();
+}
+
+void cut(Route& route, Nanos time) {
+  if (time >= 0) route[time / kSliceLength].cuts.push_back(time % kSliceLength);
+}
+
+// With nothing else to start from, the path starts where work last ended.
+void start_at_last_work(const Observation& seen, Route& route) {
+  const auto is_busy = [](const WorkerFacts& worker) { return busy_at_end(worker.last()); };
+  if (std::ranges::any_of(seen.workers, is_busy)) return;
+  std::optional<Placed> last;
+  for (WorkerId worker = 0; worker < seen.workers.size(); ++worker) {
+    for (int slice = 0; slice < kSlicesPerWindow; ++slice) {
+      const Nanos until = std::min(seen.workers[worker].slices[slice].worked_until, kSliceLength);
+      const Placed end{slice, {static_cast<Offset>(until), worker, kByTime, 1}};
+      if (until > 0 && (!last || end.time() > last->time())) last = end;
+    }
+  }
+  if (last) route[last->slice].starts.push_back(last->start);
+}
+
+Route plan_route(const Observation& seen, std::vector<Placed> starts, const std::vector<Placed>& late) {
+  const Nanos last_output = latest(starts);
+  std::ranges::copy_if(late, std::back_inserter(starts),
+                       [&](const Placed& start) { return start.time() > last_output; });
+  const Nanos last_start = latest(starts);
+  Route route;
+  for (const Placed& placed : starts) route[placed.slice].starts.push_back(placed.start);
+
+  const bool stopped_at_end = all_but_stopped(seen, kSlicesPerWindow - 1);
+  for (int slice = kSlicesPerWindow - 1; slice >= 0 && (slice + 1) * kSliceLength > last_output; --slice) {
+    const bool stopped = all_but_stopped(seen, slice);
+    if (!stopped && slice < kSlicesPerWindow - 1) continue;
+    const Nanos end = slice_start(first_slice(seen.spec.window) + slice + 1);
+    for (WorkerId worker = 0; worker < seen.workers.size(); ++worker) {
+      const WorkerSummary& summary = seen.workers[worker].slices[slice];
+      if (!busy_at_end(summary)) continue;
+      route[slice].starts.push_back({kSliceEnd, worker, kByTime, stopped ? votes_for(end - summary.since) : 1});
+    }
+  }
+  if (starts.empty()) start_at_last_work(seen, route);
+  if (!stopped_at_end && last_start > last_output) cut(route, last_start);
+  cut(route, last_output);
+  return route;
+}
+
+}  // namespace
+
+std::vector<Route> plan_routes(const Observation& seen, std::span<const Survey> surveys,
+                               std::span<const OpenReceive> open) {
+  const std::vector<Placed> outputs = output_starts(surveys);
+  const std::vector<Placed> late = late_starts(first_slice(seen.spec.window), surveys, open);
+  std::vector<Route> routes{plan_route(seen, outputs, late)};
+  const auto marks = [](const WorkerFacts& worker) { return worker.total(&WorkerSummary::outputs) > 0; };
+  if (!outputs.empty() && !std::ranges::all_of(seen.workers, marks)) routes.push_back(plan_route(seen, {}, late));
+  return routes;
+}
+
+}  // namespace holdup::analysis

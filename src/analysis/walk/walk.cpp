@@ -1,0 +1,382 @@
+#include "analysis/walk/walk.hpp"
+
+#include <map>
+#include <memory_resource>
+#include <optional>
+#include <tuple>
+
+#include "analysis/walk/tally.hpp"
+
+namespace holdup::analysis {
+namespace {
+
+using Reason = Wait::Reason;
+using Goal = Leg::Goal;
+
+// Equal times and bad clocks can make a loop that takes no time. A path ends after this many such hops.
+constexpr int kMaxInstantHops = 256;
+// How far a wait on a worker that waits on another is followed.
+constexpr int kMaxWaitChain = 16;
+
+// Paths that never merge would visit every wait of every worker. After this many hops in a slice a path is quick: its
+// further hops count against an allowance, which is a number for the slice and one more for so many of its waits.
+constexpr int kFreeHops = 8;
+constexpr std::int64_t kAllowedHops = 4096, kWaitsPerAllowedHop = 64;
+// Paths may end at any hop, and an instant with none left would go to `input`. So this many quick ones are never
+// thinned.
+constexpr int kLeastPaths = 8;
+
+struct Place {
+  WorkerId worker = 0;
+  Phase phase = 0;
+  Offset offset = 0;
+};
+
+// What every lane's walk looks up.
+class Graph {
+ public:
+  Graph(std::span<const Timeline> timelines, const OpNumbers& slice_ops, const WalkOrder& order)
+      : lines(timelines), ops(slice_ops), doubted_(order.doubted) {
+    for (std::vector<OpId>& numbers : ops) {
+      for (OpId& op : numbers) {
+        if (op >= order.ops.size()) throw Error("a walk's operators are not this slice's");
+        op = order.ops[op];
+      }
+    }
+    for (const Ruling& ruling : order.rulings) rulings_[{ruling.worker, ruling.phase}] = ruling.kind;
+    finders_.reserve(lines.size());
+    for (WorkerId worker = 0; worker < lines.size(); ++worker) {
+      finders_.emplace_back(lines[worker].sends);
+      allowed_hops += std::ssize(lines[worker].waits) / kWaitsPerAllowedHop;
+      for (const Entry& entry : lines[worker].entries) {
+        const auto [last, fresh] = last_entries_.try_emplace({entry.group, entry.seq});
+        if (fresh || entry.offset > last->second.offset) last->second = {worker, entry.phase, entry.offset};
+      }
+    }
+  }
+
+  const Timeline& line(WorkerId worker) const {
+    if (worker >= lines.size()) throw Error("a walk names a worker outside the job");
+    return lines[worker];
+  }
+
+  std::optional<Place> send_of(const MessageId& message) const {
+    const Timeline& sender = line(message.from);
+    const std::uint32_t send = finders_[message.from].find(send_id(message));
+    if (send == kNoSend) return std::nullopt;
+    return Place{message.from, sender.phase_of(sender.sends.stretch[send]), sender.sends.offset[send]};
+  }
+
+  Ruling::Kind ruling(WorkerId worker, Phase phase, WorkerId sender) const {
+    if (const auto ruled = rulings_.find({worker, phase}); ruled != rulings_.end()) return ruled->second;
+    return std::ranges::binary_search(doubted_, sender) ? Ruling::Kind::unmatched : Ruling::Kind::earlier;
+  }
+
+  std::optional<Place> last_entry(std::uint32_t group, std::uint64_t seq) const {
+    const auto entry = last_entries_.find({group, seq});
+    return entry == last_entries_.end() ? std::nullopt : std::optional(entry->second);
+  }
+
+  std::span<const Timeline> lines;
+  OpNumbers ops;  // the window's numbers
+  std::int64_t allowed_hops = kAllowedHops;
+
+ private:
+  const std::vector<WorkerId>& doubted_;
+  mutable std::vector<SendFinder> finders_;  // by worker
+  std::map<std::pair<WorkerId, Phase>, Ruling::Kind> rulings_;
+  std::map<std::pair<std::uint32_t, std::uint64_t>, Place> last_entries_;
+};
+
+Leg to_work_of(WorkerId worker, Account account, std::int64_t votes, Victim victim = {}) {
+  return {Goal::work, account, {.from = worker}, 0, votes, victim};
+}
+
+// Walks the stretch of a slice that lies between two cuts.
+class Walker {
+ public:
+  Walker(const Graph& graph, Offset floor, Paths& paths)
+      : graph_(graph), start_(graph.lines.front().start), floor_(floor), paths_(paths) {}
+
+  void resume(const Frontier& frontier) {
+    for (const Leg& leg : frontier.legs) {
+      const bool sound = leg.votes > 0 && leg.votes <= kMaxAmount && leg.received >= 0;
+      if (!sound || leg.account.activity == Activity::run) throw Error("a walk's frontier is malformed");
+      pursue(leg, kSliceEnd);
+    }
+    for (const Meter& meter : frontier.meters) {
+      const Timeline& line = graph_.line(meter.victim.on);
+      if (const Phase phase = line.phase_before(kSliceEnd); Timeline::busy_in(phase)) {
+        meter_work(meter, line.wait(phase / 2), kSliceEnd);
+      }
+    }
+  }
+
+  void begin(const Start& start) {
+    const Timeline& line = graph_.line(start.worker);
+    const Phase phase = start.phase == kByTime ? line.phase_before(start.offset) : start.phase;
+    if (phase / 2 >= line.waits.size() || start.votes == 0) throw Error("a walk starts outside its slice");
+    if (Timeline::busy_in(phase) && !line.work_follows(phase / 2)) {
+      throw Error("a walk starts outside its slice");
+    }
+    // An output at the very end of a wait comes of whatever ended it.
+    const Wait wait = line.wait(phase / 2);
+    const Phase from = wait.work_follows() && wait.end == start.offset ? phase | 1U : phase;
+    seek_work(to_work_of(start.worker, {Activity::buffered, start.worker}, start.votes), from, start.offset);
+  }
+
+  // Returns the paths that reach the floor.
+  Frontier finish() {
+    while (!seats_.empty() || parked_) {
+      if (seats_.empty()) {
+        go(*std::exchange(parked_, std::nullopt));
+        continue;
+      }
+      auto node = seats_.extract(std::prev(seats_.end()));
+      const auto [begin, worker, phase] = node.key();
+      leave({worker, phase, begin}, node.mapped());
+    }
+    return std::move(frontier_);
+  }
+
+ private:
+  // The paths in one busy period.
+  struct Period {
+    explicit Period(std::pmr::memory_resource& memory) : arrivals(&memory) { arrivals.reserve(2); }
+
+    std::pmr::vector<std::pair<Offset, std::int64_t>> arrivals;  // when, and with what votes
+    int instant_hops = 0, hops = 0;  // the most that any has made in no time, and in this slice
+  };
+
+  // A path that is about to leave the start of a busy period.
+  struct Hop {
+    Place place{.offset = kSliceEnd + 1};
+    std::int64_t votes = 0;
+    int instant_hops = 0, hops = 0;
+  };
+
+  static bool is_quick(const auto& path) { return path.hops > kFreeHops; }
+
+  // Charges a leg from `now` back to `until`, and returns where that ended.
+  Offset charge(const Leg& leg, Offset now, Offset until, Charge detail = {}) {
+    until = std::clamp(until, floor_, std::max(now, floor_));
+    detail.account = leg.account;
+    if (until < now || detail.slowest_delay > 0) paths_.pieces.push_back({detail, until, now, leg.votes});
+    if (leg.goal != Goal::entry) meter({leg.victim, leg.votes}, now, until);
+    return until;
+  }
+
+  void meter(const Meter& meter, Offset now, Offset until) {
+    if (meter.victim.since >= start_ + now) return;
+    const auto begin = static_cast<Offset>(std::max(start_ + std::max(until, floor_), meter.victim.since) - start_);
+    if (begin < now) paths_.blocked.push_back({meter.victim, begin, now, meter.votes});
+  }
+
+  void meter_work(const Meter& blocked, const Wait& before, Offset now) {
+    meter(blocked, now, before.end);
+    if (before.reason == Reason::none && blocked.victim.since < start_) frontier_.meters.push_back(blocked);
+  }
+
+  void carry(const Leg& leg, Offset now) {
+    charge(leg, now, floor_);
+    frontier_.legs.push_back(leg);
+  }
+
+  void pursue(const Leg& leg, Offset now) {
+    if (leg.goal == Goal::send) return seek_send(leg, graph_.send_of(leg.message), now);
+    if (leg.goal == Goal::entry) return seek_entry(leg, now);
+    seek_work(leg, graph_.line(leg.message.from).phase_before(now), now);
+  }
+
+  // Goes back through the worker's waits to its last work.
+  void seek_work(Leg leg, Phase phase, Offset now) {
+    const WorkerId worker = leg.message.from;
+    const Timeline& line = graph_.line(worker);
+    while (!Timeline::busy_in(phase)) {
+      const Wait wait = line.wait(phase / 2);
+      if (wait.reason == Reason::unborn) return;
+      if (wait.reason == Reason::gap) leg = into_gap(worker);
+      if (phase == 0 || wait.begin < floor_) return carry(leg, now);
+      now = charge(leg, now, wait.begin);
+      phase -= line.work_follows(phase / 2 - 1) ? 1 : 2;
+    }
+    const Wait before = line.wait(phase / 2);
+    if (leg.victim.on == worker) meter_work({leg.victim, leg.votes}, before, now);
+    Period& seat = seats_.try_emplace({std::min(before.end, now), worker, phase}, memory_).first->second;
+    seat.arrivals.emplace_back(now, leg.votes);
+    const bool was_quick = is_quick(seat);
+    seat.hops = std::max(seat.hops, last_.hops + 1);
+    quick_seats_ += is_quick(seat) && !was_quick ? 1 : 0;
+    if (before.end >= last_.place.offset) seat.instant_hops = std::max(seat.instant_hops, last_.instant_hops + 1);
+  }
+
+  // A path that runs into a gap keeps one vote, so that it counts only where no other path is alive.
+  static Leg into_gap(WorkerId worker) { return to_work_of(worker, {Activity::unknown, worker}, 1); }
+
+  void seek_send(const Leg& leg, const std::optional<Place>& send, Offset now) {
+    if (!send) return carry(leg, now);
+    const Nanos delay = std::max<Nanos>(0, leg.received - start_ - send->offset);
+    const Charge slowest{{}, send_id(leg.message).ch, leg.message.seq, delay};
+    reach(leg, *send, now, charge(leg, now, send->offset, slowest));
+  }
+
+  void seek_entry(Leg leg, Offset now) {
+    const std::optional<Place> last = graph_.last_entry(leg.account.subject, leg.message.seq);
+    if (!last) return carry(leg, now);
+    leg.victim.on = last->worker;
+    reach(leg, *last, now, charge(leg, now, last->offset));
+  }
+
+  // Enters a worker at a send or an entry. One that the clocks put after `from` is taken to be at `from`.
+  void reach(const Leg& leg, const Place& place, Offset from, Offset now) {
+    if (place.offset < floor_) return;
+    const Phase phase = place.offset > from ? graph_.line(place.worker).phase_before(from) : place.phase;
+    seek_work(to_work_of(place.worker, {Activity::buffered, place.worker}, leg.votes, leg.victim), phase, now);
+  }
+
+  // `place` is the start of a busy period.
+  void leave(const Place& place, Period& seat) {
+    quick_seats_ -= is_quick(seat) ? 1 : 0;
+    std::ranges::sort(seat.arrivals, std::greater());
+    seat.arrivals.emplace_back(std::max(place.offset, floor_), 0);
+    Leg leg = to_work_of(place.worker, {Activity::run, place.worker}, 0);
+    for (std::size_t i = 0; i + 1 < seat.arrivals.size(); ++i) {
+      leg.votes += seat.arrivals[i].second;
+      charge(leg, seat.arrivals[i].first, seat.arrivals[i + 1].first);
+    }
+    if (place.offset < floor_ || seat.instant_hops > kMaxInstantHops) return;
+    const Hop hop{place, leg.votes, seat.instant_hops, seat.hops};
+    // Half of the allowance is there at once, and the rest comes with the time walked.
+    const std::int64_t allowed = scale(graph_.allowed_hops, 2 * kSliceLength - place.offset, 2 * kSliceLength);
+    is_quick(hop) && counted_hops_ >= allowed&& quick_seats_ >= kLeastPaths ? pair_off(hop) : go(hop);
+  }
+
+  // Of two paths, one goes on with the votes of both. Its chance is its part of them, so that no share is favoured.
+  void pair_off(const Hop& hop) {
+    if (!parked_) {
+      parked_ = hop;
+      return;
+    }
+    const Hop other = *std::exchange(parked_, std::nullopt);
+    const std::int64_t votes = hop.votes + other.votes;
+    const std::uint32_t lot = mix(start_ + hop.place.offset, hop.place.worker);
+    Hop survivor = scale(votes, lot, std::int64_t{1} << 32U) < hop.votes ? hop : other;
+    survivor.votes = votes;
+    go(survivor);
+  }
+
+  void go(const Hop& hop) {
+    counted_hops_ += is_quick(hop) ? 1 : 0;
+    last_ = hop;
+    follow_cause(hop.place, hop.votes);
+  }
+
+  void follow_cause(const Place& place, std::int64_t votes) {
+    const Timeline& line = graph_.line(place.worker);
+    const Wait wait = line.wait(place.phase / 2);
+    const Victim victim{line.idle_since(place.phase / 2), place.worker, wait.peer, graph_.ops[place.worker][wait.op]};
+    if (wait.reason == Reason::none) {
+      frontier_.legs.push_back(to_work_of(place.worker, {Activity::buffered, place.worker}, votes));
+    } else if (wait.ending == Wait::Ending::message) {
+      follow_message(place, wait, votes, victim);
+    } else if (wait.reason == Reason::on) {
+      follow_wait(place, votes, victim);
+    } else if (wait.reason == Reason::group) {
+      seek_entry({Goal::entry, {Activity::collective, wait.peer}, {.seq = wait.seq}, 0, votes, victim}, place.offset);
+    } else if (wait.reason == Reason::gap) {
+      seek_work(into_gap(place.worker), place.phase - 1, place.offset);
+    }
+  }
+
+  // Charges the victim's wait to `account`, and goes on from where the wait began.
+  void stay(const Place& place, Account account, std::int64_t votes, const Victim& victim) {
+    seek_work(to_work_of(place.worker, account, votes, victim), place.phase - 1, place.offset);
+  }
+
+  void follow_message(const Place& place, const Wait& wait, std::int64_t votes, const Victim& victim) {
+    const WorkerId sender = wait.peer;
+    if (sender >= graph_.lines.size()) return;
+    const MessageId message{sender, place.worker, wait.seq, wait.ch};
+    const std::optional<Place> send = graph_.send_of(message);
+    const Ruling::Kind ruling = send ? Ruling::Kind::earlier : graph_.ruling(place.worker, place.phase, sender);
+    if (ruling == Ruling::Kind::unmatched) return stay(place, {Activity::unknown, sender}, votes, victim);
+    if (ruling == Ruling::Kind::later) {
+      return pursue(to_work_of(sender, {Activity::buffered, sender}, votes, victim), place.offset);
+    }
+    const Account link{Activity::message, sender, place.worker};
+    seek_send({Goal::send, link, message, start_ + place.offset, votes, victim}, send, place.offset);
+  }
+
+  // Whichever of the two worked last held the victim up, and the time since then is the link's. One that waits on a
+  // third only passes the blame on.
+  void follow_wait(const Place& place, std::int64_t votes, Victim victim) {
+    for (int hop = 0; hop < kMaxWaitChain && victim.on < graph_.lines.size(); ++hop) {
+      const Timeline& line = graph_.line(victim.on);
+      const Phase phase = line.phase_before(place.offset);
+      const Wait wait = line.wait(phase / 2);
+      if (!Timeline::busy_in(phase) && (wait.reason == Reason::gap || wait.reason == Reason::unborn)) {
+        return stay(place, {Activity::unknown, victim.on}, votes, victim);
+      }
+      const bool on_a_third = !Timeline::busy_in(phase) && wait.reason == Reason::on &&
+                              wait.ending != Wait::Ending::message && wait.peer != place.worker;
+      if (on_a_third && hop + 1 < kMaxWaitChain) {
+        victim.on = wait.peer;
+      } else if (Timeline::busy_in(phase) || line.idle_since(phase / 2) >= victim.since) {
+        const Account link{Activity::message, victim.on, place.worker};
+        return seek_work(to_work_of(victim.on, link, votes, victim), phase, place.offset);
+      } else {
+        return stay(place, {Activity::message, place.worker, victim.on}, votes, victim);
+      }
+    }
+  }
+
+  const Graph& graph_;
+  Nanos start_;
+  Offset floor_;
+  Paths& paths_;
+  Frontier frontier_;
+  static inline thread_local std::pmr::unsynchronized_pool_resource memory_;
+  std::pmr::map<std::tuple<Offset, WorkerId, Phase>, Period> seats_{&memory_};  // by when their periods began
+  Hop last_;
+  std::optional<Hop> parked_;  // until there is another to pair it with
+  std::int64_t counted_hops_ = 0, quick_seats_ = 0;
+};
+
+Tally walk_lane(const Graph& graph, const Lane& lane) {
+  std::vector<Offset> floors = lane.cuts;
+  floors.push_back(0);
+  constexpr std::size_t kKeptPieces = 65536;
+  thread_local Paths paths;  // the next walk need not touch fresh memory
+  paths.pieces.clear();
+  paths.blocked.clear();
+  Frontier frontier;
+  Offset ceiling = kSliceEnd;
+  for (std::size_t i = 0; i < floors.size(); ++i) {
+    const Offset floor = floors[i];
+    if (floor > ceiling) throw Error("a walk's cuts are out of order");
+    Walker walker(graph, floor, paths);
+    if (i == 0) walker.resume(lane.frontier);
+    for (const Start& start : lane.starts) {
+      if (start.offset <= ceiling && (start.offset > floor || i + 1 == floors.size())) walker.begin(start);
+    }
+    frontier = walker.finish();
+    ceiling = floor;
+  }
+  Tally result = tally(paths, graph.lines, graph.ops);
+  result.frontier = std::move(frontier);
+  if (paths.pieces.size() > kKeptPieces) paths = {};
+  return result;
+}
+
+}  // namespace
+
+std::vector<Tally> walk(std::span<const Timeline> lines, const OpNumbers& ops, const WalkOrder& order) {
+  if (lines.empty()) return std::vector<Tally>(order.lanes.size());
+  const Graph graph(lines, ops, order);
+  std::vector<Tally> tallies;
+  tallies.reserve(order.lanes.size());
+  for (const Lane& lane : order.lanes) tallies.push_back(walk_lane(graph, lane));
+  return tallies;
+}
+
+}  // namespace holdup::analysis

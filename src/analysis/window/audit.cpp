@@ -1,0 +1,170 @@
+#include "analysis/window/audit.hpp"
+
+#include <numeric>
+#include <unordered_map>
+
+#include "analysis/slice/incarnations.hpp"
+#include "analysis/window/undelivered.hpp"
+
+namespace holdup::analysis {
+namespace {
+
+constexpr std::size_t kReceivers = 32, kWiderReceivers = 256, kStalledReceivers = 2048, kMaxBalances = 16384;
+constexpr int kWiderWindows = 6;
+// Above this many events in a window, earlier windows are audited only if much of the job has stopped.
+constexpr std::int64_t kLargeWindow = 2'000'000;
+
+// It has time to spare, yet takes fewer messages than it is sent.
+bool short_of_messages(const Observation& seen, const WorkerFacts& worker) {
+  if (seen.waiting_for(worker) >= kLongWait) return worker.deficit() > 0;
+  const Nanos occupied = worker.total(&WorkerSummary::busy) + worker.total(&WorkerSummary::blocked);
+  return occupied < times(kWindowLength, percent(90)) &&
+         worker.deficit() >= 8 + worker.total(&WorkerSummary::addressed) / 50;
+}
+
+// True in just one window of each long wait.
+bool began_long_wait(const Observation& seen, const WorkerFacts& worker) {
+  const Nanos wait = seen.waiting_for(worker);
+  return worker.last().activity == segment::Activity::wait && wait >= kLongWait && wait < kLongWait + kWindowLength;
+}
+
+// Whether this part of the workers are in long waits.
+bool have_stopped(const Observation& seen, Ratio part) {
+  const auto waits = [&](const WorkerFacts& worker) { return seen.waiting_for(worker) >= kLongWait; };
+  return ratio(std::ranges::count_if(seen.workers, waits), std::ssize(seen.workers)) >= part;
+}
+
+bool can_look_back(const Observation& seen) {
+  return seen.total(&WorkerSummary::events) <= kLargeWindow || have_stopped(seen, percent(25));
+}
+
+// Where nobody works, nothing singles out the receiver that lacks a message, and there are few new events to read.
+bool is_at_a_standstill(const Observation& seen) {
+  const auto works = [](const WorkerFacts& worker) { return worker.last().busy > kSliceLength / 20; };
+  return have_stopped(seen, percent(25)) && std::ranges::none_of(seen.workers, works);
+}
+
+// About the `most` receivers that lack most, or all at a standstill, from `from` on.
+std::vector<Question> ask_about(const Observation& seen, std::vector<WorkerId> receivers, std::size_t most,
+                                Nanos from) {
+  std::erase_if(receivers, [&](WorkerId id) { return !seen.workers[id].is_whole(); });
+  if (receivers.empty()) return {};
+  std::vector<bool> is_awaited(seen.workers.size());
+  for (const WorkerFacts& worker : seen.workers) {
+    if (worker.last().activity == segment::Activity::wait_on && worker.last().peer < is_awaited.size())
+      is_awaited[worker.last().peer] = true;
+  }
+  const auto rank = [&](WorkerId id) {
+    return std::tuple(seen.workers[id].deficit() <= 0, !is_awaited[id], -seen.waiting_for(seen.workers[id]), id);
+  };
+  keep_first(receivers, is_at_a_standstill(seen) ? kStalledReceivers : most,
+             [&](WorkerId a, WorkerId b) { return rank(a) < rank(b); });
+  Audit audit;
+  audit.receivers.assign(receivers.begin(), receivers.end());
+  std::vector<Question> questions;
+  const SliceId first = std::max(slice_at(from), first_slice(std::min(seen.spec.earliest, seen.spec.window)));
+  for (SliceId slice = first; slice < slice_at(seen.end()); ++slice)
+    questions.push_back({slice, ask(Topic::audit, audit)});
+  return questions;
+}
+
+// The balances of the links to a few receivers.
+class Books {
+ public:
+  Books(std::span<const WorkerId> receivers, std::size_t workers) : places_(workers, kNoPeer) {
+    if (receivers.size() > kStalledReceivers) throw Error("an audit names too many workers");
+    for (std::uint32_t place = 0; place < receivers.size(); ++place) {
+      if (receivers[place] >= workers) throw Error("an audit names a worker outside the job");
+      places_[receivers[place]] = place;
+    }
+    links_.resize(receivers.size());
+  }
+
+  bool covers(WorkerId to) const { return places_[to] != kNoPeer; }
+  Balance& of(WorkerId from, WorkerId to, std::uint32_t ch) {
+    return links_[places_[to]].try_emplace(std::uint64_t{from} << 32U | ch, Balance{from, to, ch}).first->second;
+  }
+  // Adds as many receivers' balances as fit, in the order in which they were named. The rest are unsure.
+  void close(Balances& answer) const {
+    for (const auto& inbox : links_) {
+      if (answer.balances.size() + inbox.size() > kMaxBalances) {
+        answer.unsure.push_back(inbox.begin()->second.to);
+        continue;
+      }
+      for (const auto& [key, balance] : inbox) answer.balances.push_back(balance);
+      std::ranges::sort(answer.balances.end() - std::ssize(inbox), answer.balances.end(), {},
+                        [](const Balance& balance) { return std::pair(balance.from, balance.ch); });
+    }
+  }
+
+ private:
+  std::vector<std::uint32_t> places_;  // of the receivers, by worker
+  std::vector<std::unordered_map<std::uint64_t, Balance>> links_;
+};
+
+}  // namespace
+
+std::vector<Question> plan_audit(const Observation& seen) {
+  const bool looks_back = can_look_back(seen);
+  std::vector<WorkerId> receivers;
+  Nanos from = window_start(seen.spec.window);
+  for (WorkerId id = 0; id < seen.workers.size(); ++id) {
+    const WorkerFacts& worker = seen.workers[id];
+    const bool has_stopped = looks_back && worker.is_whole() && began_long_wait(seen, worker);
+    if (has_stopped) from = std::min(from, worker.last().period_since - kWindowLength);
+    if (has_stopped || short_of_messages(seen, worker)) receivers.push_back(id);
+  }
+  return ask_about(seen, std::move(receivers), kReceivers, from);
+}
+
+std::vector<Question> widen_audit(const Observation& seen) {
+  const auto is_news = [&](const Undelivered& message) {
+    const WorkerFacts& receiver = seen.workers.at(message.to);
+    if (began_long_wait(seen, receiver)) return message.age >= kLongWait;
+    // In long steps a wait may be old by the time that its message is sent.
+    const Nanos wait = seen.waiting_for(receiver);
+    return wait >= kLongWait && wait < (kWiderWindows - 2) * kWindowLength &&
+           seen.total(&WorkerSummary::events) <= kLargeWindow / 10;
+  };
+  if (!can_look_back(seen) || std::ranges::none_of(seen.arrears.messages, is_news)) return {};
+  std::vector<WorkerId> everyone(seen.workers.size());
+  std::iota(everyone.begin(), everyone.end(), 0);
+  return ask_about(seen, std::move(everyone), kWiderReceivers, seen.end() - kWiderWindows * kWindowLength);
+}
+
+Balances audit(const Audit& question, std::span<const std::vector<Blob>> segments, std::span<const Timeline> senders) {
+  Balances answer;
+  Books books(question.receivers, segments.size());
+  segment::Segment segment;
+  for (const WorkerId to : question.receivers) {
+    WorkerSummary summary;
+    const segment::EventColumns events = join_lives(segments[to], segment, summary);
+    if (!summary.is_whole() || senders[to].summary.dropped) answer.unsure.push_back(to);
+    events.for_each([&](const segment::Event& event) {
+      if (event.kind != segment::Kind::recv || event.peer >= senders.size()) return;
+      Balance& balance = books.of(event.peer, to, event.label);
+      balance.received = true;
+      balance.received_offset = event.offset_ns;
+      balance.last_received = std::max(balance.last_received, event.value);
+    });
+  }
+  OpenSends::Rooms rooms;
+  for (WorkerId from = 0; from < senders.size(); ++from) {
+    const OpenSends sends(senders[from].sends, rooms);
+    for (std::size_t i = 0; i < sends.size(); ++i) {
+      const SendId send = sends.id(i);
+      if (!books.covers(send.to)) continue;
+      Balance& balance = books.of(from, send.to, send.ch);
+      if (balance.received && send.seq <= balance.last_received) {
+        balance.answered_offset = sends.offset(i);
+        continue;
+      }
+      balance.last_open = {send.seq, sends.offset(i)};
+      if (!std::exchange(balance.open, 1)) balance.first_open = balance.last_open;
+    }
+  }
+  books.close(answer);
+  return answer;
+}
+
+}  // namespace holdup::analysis

@@ -1,0 +1,149 @@
+#include <optional>
+#include <utility>
+
+#include "analysis/report/report.hpp"
+#include "analysis/walk/starts.hpp"
+#include "analysis/walk/tally.hpp"
+#include "analysis/window/audit.hpp"
+#include "analysis/window/undelivered.hpp"
+
+namespace holdup::analysis {
+
+struct Inquiry::Impl {
+  enum class Stage { survey, search, audit, wider_audit, walk, done };
+
+  Observation seen;
+  Stage stage = Stage::survey;
+  std::vector<Question> questions;
+  std::vector<Survey> surveys;
+  std::optional<Search> search;
+  std::vector<Route> routes;
+  int walking = kSlicesPerWindow - 1;
+
+  SliceId first() const { return first_slice(seen.spec.window); }
+
+  void take_surveys(const std::vector<std::string>& answers) {
+    std::vector<Survey> taken;
+    taken.reserve(answers.size());
+    for (const std::string& answer : answers) taken.push_back(unpack<Survey>(answer));
+    seen = observe(seen.spec, taken);
+    surveys = std::move(taken);
+    search.emplace(seen.spec, surveys);
+    stage = Stage::search;
+    go_on_searching();
+  }
+
+  void go_on_searching() {
+    questions = search->questions();
+    if (!questions.empty()) return;
+    seen.add_found(search->receives());
+    stage = Stage::audit;
+    questions = plan_audit(seen);
+    if (questions.empty()) begin_walk();
+  }
+
+  void take_balances(const std::vector<std::string>& answers) {
+    seen.arrears = close_audit(seen, questions, answers);
+    questions.clear();
+    if (std::exchange(stage, Stage::wider_audit) == Stage::audit) questions = widen_audit(seen);
+    if (questions.empty()) begin_walk();
+  }
+
+  void begin_walk() {
+    routes = plan_routes(seen, surveys, search->receives());
+    seen.lanes.resize(routes.size());
+    stage = Stage::walk;
+    ask_to_walk();
+  }
+
+  void ask_to_walk() {
+    WalkOrder order{.ops = seen.number_ops(surveys[walking])};
+    for (const Route& route : routes) order.lanes.push_back(route[walking]);
+    for (const OpenReceive& receive : search->receives()) {
+      if (receive.slice != first() + walking || receive.arrival.waking == 0) continue;
+      const auto kind = receive.fate == OpenReceive::Fate::unmatched ? Ruling::Kind::unmatched
+                        : receive.fate == OpenReceive::Fate::later   ? Ruling::Kind::later
+                                                                     : Ruling::Kind::earlier;
+      order.rulings.push_back({receive.arrival.message.to, receive.arrival.phase, kind});
+    }
+    for (WorkerId worker = 0; worker < seen.workers.size(); ++worker) {
+      const auto has_gap = [](const WorkerSummary& slice) {
+        return !slice.is_whole() || slice.cut_off || slice.opened_unborn;
+      };
+      if (std::ranges::any_of(seen.workers[worker].slices, has_gap)) order.doubted.push_back(worker);
+    }
+    questions = {{first() + walking, ask(Topic::walk, order)}};
+  }
+
+  void take_tallies(std::string_view answer) {
+    auto tallies = unpack<std::vector<Tally>>(answer);
+    if (tallies.size() != routes.size()) throw Error("a walk's answer does not fit it");
+    for (std::size_t lane = 0; lane < routes.size(); ++lane) {
+      seen.lanes[lane].add(tallies[lane], walking);
+      if (lane == 0 && walking < seen.last_slice_with_output()) seen.anchored.add(tallies[lane], walking);
+      if (walking > 0) {
+        routes[lane][walking - 1].frontier = std::move(tallies[lane].frontier);
+      } else {
+        time_flights(tallies[lane].frontier, seen.lanes[lane]);
+      }
+    }
+    if (walking-- > 0) return ask_to_walk();
+    stage = Stage::done;
+    questions.clear();
+    surveys.clear();
+    search.reset();
+    routes.clear();
+  }
+
+  // The walk never reaches the sends of messages that left before the window, but the search has.
+  void time_flights(const Frontier& frontier, PathFacts& path) const {
+    std::map<MessageId, Nanos> delays;
+    for (const OpenReceive& receive : search->receives()) {
+      if (receive.fate == OpenReceive::Fate::found) delays[receive.arrival.message] = receive.arrival.delay;
+    }
+    for (const Leg& leg : frontier.legs) {
+      const auto delay = delays.find(leg.message);
+      if (leg.goal != Leg::Goal::send || delay == delays.end()) continue;
+      const Charge flight{leg.account, static_cast<std::uint32_t>(leg.message.ch), leg.message.seq, delay->second};
+      add_charge(path.charges[leg.account], flight);
+    }
+  }
+};
+
+std::string first_question() { return ask(Topic::survey, msgpack::type::nil_t()); }
+
+Inquiry::Inquiry(WindowSpec spec) : impl_(std::make_unique<Impl>()) {
+  impl_->seen.spec = std::move(spec);
+  for (int slice = 0; slice < kSlicesPerWindow; ++slice) {
+    impl_->questions.push_back({impl_->first() + slice, first_question()});
+  }
+}
+
+Inquiry::~Inquiry() = default;
+
+const std::vector<Question>& Inquiry::questions() const { return impl_->questions; }
+
+void Inquiry::accept(const std::vector<std::string>& answers) {
+  if (answers.size() != impl_->questions.size()) throw Error("an inquiry needs one answer to each question");
+  switch (impl_->stage) {
+    case Impl::Stage::survey:
+      return impl_->take_surveys(answers);
+    case Impl::Stage::search:
+      impl_->search->accept(answers);
+      return impl_->go_on_searching();
+    case Impl::Stage::audit:
+    case Impl::Stage::wider_audit:
+      return impl_->take_balances(answers);
+    case Impl::Stage::walk:
+      return impl_->take_tallies(answers.front());
+    case Impl::Stage::done:
+      return;
+  }
+}
+
+std::string Inquiry::report(std::string_view previous) const {
+  if (impl_->stage != Impl::Stage::done) throw Error("an inquiry still has questions");
+  return write_report(impl_->seen, previous);
+}
+
+}  // namespace holdup::analysis

@@ -1,0 +1,204 @@
+#include "analysis/window/observation.hpp"
+
+#include "analysis/walk/tally.hpp"
+
+namespace holdup::analysis {
+namespace {
+
+constexpr Nanos kLeastClockStep = 5 * kMillisecond;
+
+void add_use(WorkerFacts& worker, const OpUse& use) {
+  auto sum = std::ranges::lower_bound(worker.uses, use.op, {}, &OpUse::op);
+  if (sum == worker.uses.end() || sum->op != use.op) sum = worker.uses.insert(sum, {use.worker, use.op});
+  sum->busy += use.busy;
+  sum->looping += use.looping;
+  sum->done_time += use.done_time;
+  sum->done_longest = std::max(sum->done_longest, use.done_longest);
+  sum->done_records += use.done_records;
+  sum->done_runs += use.done_runs;
+  sum->woken_time += use.woken_time;
+  sum->woken_runs += use.woken_runs;
+}
+
+LinkDelays& link_of(Observation& seen, WorkerId from, WorkerId to) {
+  if (std::max(from, to) >= seen.spec.workers) throw Error("a survey names a worker outside the job");
+  return seen.links.try_emplace({from, to}, LinkDelays{from, to}).first->second;
+}
+
+void add_link(LinkDelays& sum, const LinkDelays& link) {
+  sum.woken += link.woken;
+  sum.queued += link.queued;
+  sum.woken_sum += link.woken_sum;
+  sum.woken_logs += link.woken_logs;
+  sum.queued_logs += link.queued_logs;
+  sum.least = std::min(sum.least, link.least);
+  sum.queued_most = std::max(sum.queued_most, link.queued_most);
+  sum.waited_sum += link.waited_sum;
+  sum.woken_most = std::max(sum.woken_most, link.woken_most);
+  sum.waited_most = std::max(sum.waited_most, link.waited_most);
+}
+
+void add_survey(Observation& seen, const Survey& survey, int slice) {
+  if (survey.workers.size() != seen.workers.size() || survey.names.size() != 3 * seen.workers.size()) {
+    throw Error("a survey has another number of workers than its job");
+  }
+  const Records<OpId> ops = seen.number_ops(survey);
+  for (WorkerId id = 0; id < seen.workers.size(); ++id) {
+    WorkerFacts& worker = seen.workers[id];
+    WorkerSummary& summary = worker.slices[slice] = survey.workers[id];
+    summary.op = ops.at(summary.op);
+    const segment::Names names{survey.names[3 * id], survey.names[3 * id + 1], survey.names[3 * id + 2]};
+    if (names != segment::Names()) worker.names = names;
+  }
+  for (OpUse use : survey.uses) {
+    use.op = ops.at(use.op);
+    add_use(seen.workers.at(use.worker), use);
+  }
+  for (const LinkDelays& link : survey.links) add_link(link_of(seen, link.from, link.to), link);
+  seen.link_limit = std::min(seen.link_limit, survey.link_limit);
+  for (const OpEdge& edge : survey.edges) seen.edges[{ops.at(edge.from), ops.at(edge.to)}] += edge.messages;
+}
+
+}  // namespace
+
+std::int64_t WorkerFacts::total(std::int64_t WorkerSummary::*field) const {
+  std::int64_t sum = 0;
+  for (const WorkerSummary& slice : slices) sum += slice.*field;
+  return sum;
+}
+
+std::int64_t WorkerFacts::most(std::int64_t WorkerSummary::*field) const {
+  return std::ranges::max(slices, {}, field).*field;
+}
+
+bool WorkerFacts::ever(bool WorkerSummary::*flag) const { return std::ranges::any_of(slices, flag); }
+
+Nanos WorkerFacts::clock_jump() const {
+  Nanos least = kMaxAmount, most = -kMaxAmount;
+  for (const WorkerSummary& slice : slices) {
+    if (!slice.born) continue;
+    least = std::min(least, std::max(slice.clock_offset, -kMaxAmount));
+    most = std::max(most, std::min(slice.clock_offset, kMaxAmount));
+  }
+  return std::max<Nanos>(0, most - least);
+}
+
+bool WorkerFacts::is_whole() const { return std::ranges::all_of(slices, &WorkerSummary::is_whole); }
+
+Nanos WorkerFacts::longest_run() const {
+  return uses.empty() ? 0 : std::ranges::max(uses, {}, &OpUse::done_longest).done_longest;
+}
+
+const OpUse* WorkerFacts::main_use() const {
+  return uses.empty() ? nullptr : &*std::ranges::max_element(uses, {}, &OpUse::busy);
+}
+
+void PathFacts::add(const Tally& tally, int slice) {
+  Nanos rest = kSliceLength;
+  for (const Charge& charge : tally.charges) {
+    add_charge(charges[charge.account], charge);
+    rest -= charge.time;
+  }
+  // Rounding leaves a few nanoseconds at most. More means that the slice had too many charges to list.
+  if (rest > std::ssize(tally.charges))
+    add_charge(charges[{Activity::other}], {.account{Activity::other}, .time = rest});
+  for (const Blocking& entry : tally.blocked) blocked[{entry.worker, entry.on, entry.op}] += entry.time;
+  const auto shift = static_cast<Offset>(slice * kSliceLength);
+  const auto first =
+      steps.insert(std::ranges::lower_bound(steps, shift, {}, &Step::begin), tally.steps.begin(), tally.steps.end());
+  for (Step& step : std::span(first, tally.steps.size())) step = {step.account, step.begin + shift, step.end + shift};
+}
+
+Nanos PathFacts::time_in(Activity activity) const {
+  Nanos time = 0;
+  for (const auto& [account, charge] : charges) time += account.activity == activity ? charge.time : 0;
+  return time;
+}
+
+std::vector<Nanos> PathFacts::op_times(std::size_t ops) const {
+  std::vector<Nanos> times(ops);
+  for (const auto& [account, charge] : charges) {
+    if (account.activity == Activity::run) times.at(account.object) += charge.time;
+  }
+  return times;
+}
+
+std::vector<Ratio> PathFacts::worker_shares(std::size_t workers) const {
+  std::vector<Ratio> shares(workers);
+  for (const auto& [account, charge] : charges) {
+    if (account.activity == Activity::run) shares.at(account.subject) += charge.time;
+  }
+  for (Ratio& share : shares) share = of_window(share);
+  return shares;
+}
+
+PathFacts blend(const PathFacts& a, const PathFacts& b) {
+  PathFacts mean = a;
+  for (const auto& [account, charge] : b.charges) add_charge(mean.charges[account], charge);
+  for (const auto& [key, time] : b.blocked) mean.blocked[key] += time;
+  for (auto& [account, charge] : mean.charges) charge.time /= 2;
+  for (auto& [key, time] : mean.blocked) time /= 2;
+  return mean;
+}
+
+std::int64_t Observation::total(std::int64_t WorkerSummary::*field) const {
+  std::int64_t sum = 0;
+  for (const WorkerFacts& worker : workers) sum += worker.total(field);
+  return sum;
+}
+
+std::vector<int> Observation::instances() const {
+  std::vector<int> counts(ops.size());
+  for (const WorkerFacts& worker : workers) {
+    for (const OpUse& use : worker.uses) ++counts[use.op];
+  }
+  return counts;
+}
+
+int Observation::last_slice_with_output() const {
+  int slice = kSlicesPerWindow - 1;
+  const auto marks = [&](const WorkerFacts& worker) { return worker.slices[slice].outputs > 0; };
+  while (slice >= 0 && std::ranges::none_of(workers, marks)) --slice;
+  return slice;
+}
+
+Nanos Observation::waiting_for(const WorkerFacts& worker) const {
+  const segment::Activity activity = worker.last().activity;
+  const bool waiting = activity >= segment::Activity::wait && activity <= segment::Activity::wait_group;
+  return waiting ? end() - worker.last().period_since : 0;
+}
+
+Nanos Observation::running_for(const WorkerFacts& worker) const {
+  return worker.last().activity == segment::Activity::run ? end() - worker.last().since : 0;
+}
+
+Records<OpId> Observation::number_ops(const Survey& survey) const {
+  Records<OpId> numbers;
+  for (const std::string& op : survey.ops) numbers.push_back(std::ranges::lower_bound(ops, op) - ops.begin());
+  return numbers;
+}
+
+void Observation::add_found(std::span<const OpenReceive> receives) {
+  for (const OpenReceive& receive : receives) {
+    if (receive.fate == OpenReceive::Fate::unmatched) continue;
+    const Arrival& arrival = receive.arrival;
+    link_of(*this, arrival.message.from, arrival.message.to).add(arrival.delay, arrival.waking != 0, arrival.wait);
+  }
+}
+
+Observation observe(WindowSpec spec, std::span<const Survey> surveys) {
+  Observation seen{std::move(spec)};
+  seen.workers.resize(seen.spec.workers);
+  for (const Survey& survey : surveys) seen.ops.insert(seen.ops.end(), survey.ops.begin(), survey.ops.end());
+  std::ranges::sort(seen.ops);
+  seen.ops.erase(std::unique(seen.ops.begin(), seen.ops.end()), seen.ops.end());
+  for (int slice = 0; slice < kSlicesPerWindow; ++slice) add_survey(seen, surveys[slice], slice);
+  // A clock's step is only roughly placed, so it adds to the length of some run.
+  for (WorkerFacts& worker : seen.workers) {
+    if (worker.clock_jump() < kLeastClockStep) continue;
+    for (OpUse& use : worker.uses) use = {.worker = use.worker, .op = use.op, .busy = use.busy, .looping = use.looping};
+  }
+  return seen;
+}
+
+}  // namespace holdup::analysis

@@ -1,0 +1,103 @@
+// What one window's events show, before any history is brought in.
+#pragma once
+
+#include <array>
+#include <map>
+#include <span>
+
+#include "analysis/window/search.hpp"
+#include "segment/segment.hpp"
+
+namespace holdup::analysis {
+
+// To the nearest.
+constexpr Ratio of_window(Nanos time) { return ratio(time + kWindowLength / kOne / 2, kWindowLength); }
+
+struct WorkerFacts {
+  segment::Names names;  // the latest
+  std::array<WorkerSummary, kSlicesPerWindow> slices;
+  std::vector<OpUse> uses;  // in order of operator
+
+  const WorkerSummary& last() const { return slices.back(); }
+  std::int64_t total(std::int64_t WorkerSummary::*field) const;
+  std::int64_t most(std::int64_t WorkerSummary::*field) const;
+  bool ever(bool WorkerSummary::*flag) const;
+  // How many more messages it was sent than it took.
+  std::int64_t deficit() const { return total(&WorkerSummary::addressed) - total(&WorkerSummary::received); }
+  // How far the correction of its clock moved within the window. Delays on either side of a jump cannot be added up.
+  Nanos clock_jump() const;
+  // None of its events are missing.
+  bool is_whole() const;
+  // Of those that ended in the window.
+  Nanos longest_run() const;
+  // The operator that it ran longest, or null.
+  const OpUse* main_use() const;
+};
+
+// Where the critical path lay.
+struct PathFacts {
+  std::map<Account, Charge> charges;
+  std::map<std::tuple<WorkerId, WorkerId, OpId>, Nanos> blocked;  // by victim, the worker it waits for, and operator
+  std::vector<Step> steps;                                        // from the window's start
+
+  void add(const Tally& tally, int slice);
+  Nanos time_in(Activity activity) const;
+  // Of each operator's runs.
+  std::vector<Nanos> op_times(std::size_t ops) const;
+  // Of each worker's runs.
+  std::vector<Ratio> worker_shares(std::size_t workers) const;
+};
+
+// The mean of two.
+PathFacts blend(const PathFacts& a, const PathFacts& b);
+
+// A message that its receiver had not taken by the window's end.
+struct Undelivered {
+  WorkerId from = 0, to = 0;
+  std::uint64_t ch = 0, seq = 0;
+  Nanos age = 0;
+  Nanos interval = 0;           // since the send before it on its channel, which was received; 0 if unknown
+  bool next_in_line = false;    // the receiver has gone longer without this sender than without any other
+  bool passed_over = false;     // the receiver took a message that was sent later on a channel of the same number
+  bool overtaken = false;       // a later message between the same two workers got through
+  bool alone = false;           // the receiver has long lacked no other sender's messages
+  bool in_mid_channel = false;  // it is on the channel read last, and much older than the one next in line
+};
+
+// What receivers lack.
+struct Arrears {
+  std::vector<Undelivered> messages;  // a bounded number, the likeliest to be lost first
+  std::map<WorkerId, WorkerId> due;   // for some workers in long waits, the sender that is next in line
+};
+
+// Operators are numbered as in `ops`.
+struct Observation {
+  WindowSpec spec;
+  std::vector<std::string> ops;  // sorted
+  std::vector<WorkerFacts> workers;
+  std::map<std::pair<WorkerId, WorkerId>, LinkDelays> links;
+  std::uint32_t link_limit = ~std::uint32_t{0};  // the links whose hash is at most this are a fair sample
+  std::map<std::pair<OpId, OpId>, std::int64_t> edges;
+  // The walk from the outputs, and, if there are any, a second that ignores them.
+  std::vector<PathFacts> lanes;
+  PathFacts anchored;  // the slices of the first lane in which every path leads to an output
+  Arrears arrears;
+
+  Nanos end() const { return window_start(spec.window + 1); }
+  std::int64_t total(std::int64_t WorkerSummary::*field) const;
+  // How many workers ran each operator.
+  std::vector<int> instances() const;
+  // Counted from 0, or -1.
+  int last_slice_with_output() const;
+  // How long its wait, or its run, had lasted at the window's end; or 0.
+  Nanos waiting_for(const WorkerFacts& worker) const;
+  Nanos running_for(const WorkerFacts& worker) const;
+  // The window's number for each of a survey's operators.
+  Records<OpId> number_ops(const Survey& survey) const;
+  void add_found(std::span<const OpenReceive> receives);
+};
+
+// Throws Error if a survey is not of this job.
+Observation observe(WindowSpec spec, std::span<const Survey> surveys);
+
+}  // namespace holdup::analysis

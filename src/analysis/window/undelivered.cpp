@@ -1,0 +1,186 @@
+#include "analysis/window/undelivered.hpp"
+
+#include <optional>
+#include <set>
+
+namespace holdup::analysis {
+namespace {
+
+constexpr std::size_t kMaxUndelivered = 8, kMaxDue = 32;
+constexpr Nanos kLongAgo = 0;
+
+void keep_likeliest(std::vector<Undelivered>& messages) {
+  const auto rank = [](const Undelivered& m) {
+    const int signs = (m.next_in_line ? 1 : 0) + (m.passed_over || m.in_mid_channel ? 1 : 0);
+    return std::tuple(m.age < kLongWait, m.overtaken, -signs, -m.age, m.from, m.to, m.ch);
+  };
+  keep_first(messages, kMaxUndelivered, [&](const Undelivered& a, const Undelivered& b) { return rank(a) < rank(b); });
+}
+
+// What got through, on one channel or on several. Times are from the epoch.
+struct Traffic {
+  Nanos received_at = kLongAgo;  // the last receive
+  Nanos sent_at = kLongAgo;      // the latest send that is known to have been received
+  int slices = 0;                // with receives
+  Nanos lacked_since = 0;        // the oldest send that was not received, or 0
+
+  void add(const Traffic& other) {
+    received_at = std::max(received_at, other.received_at);
+    sent_at = std::max(sent_at, other.sent_at);
+    slices += other.slices;
+    if (lacked_since == 0 || (other.lacked_since > 0 && other.lacked_since < lacked_since))
+      lacked_since = other.lacked_since;
+  }
+};
+
+struct Channel : Traffic {
+  std::optional<std::uint64_t> received_seq;
+  std::uint64_t lacked_seq = 0;
+};
+
+// One receiver's channels, by sender and number.
+using Inbox = std::map<std::pair<WorkerId, std::uint64_t>, Channel>;
+
+void note_receives(const Balances& slice, Nanos start, std::map<WorkerId, Inbox>& inboxes) {
+  for (const Balance& balance : slice.balances) {
+    if (balance.received == 0) continue;
+    Channel& channel = inboxes[balance.to][{balance.from, balance.ch}];
+    channel.received_seq = std::max(channel.received_seq.value_or(0), balance.last_received);
+    channel.add(
+        {start + balance.received_offset, balance.answered_offset < 0 ? kLongAgo : start + balance.answered_offset, 1});
+  }
+}
+
+void note_sends(const Balances& slice, Nanos start, const std::set<WorkerId>& unsure,
+                std::map<WorkerId, Inbox>& inboxes) {
+  for (const Balance& balance : slice.balances) {
+    if (balance.open == 0 || unsure.contains(balance.to)) continue;
+    Channel& channel = inboxes[balance.to][{balance.from, balance.ch}];
+    for (const Balance::Send& send : {balance.last_open, balance.first_open}) {
+      if (channel.received_seq >= send.seq) {
+        channel.sent_at = std::max(channel.sent_at, start + send.offset);
+      } else {
+        channel.lacked_since = start + send.offset;
+        channel.lacked_seq = send.seq;
+      }
+    }
+  }
+}
+
+void read_inbox(const Observation& seen, WorkerId to, const Inbox& inbox, Arrears& arrears) {
+  std::map<WorkerId, Traffic> senders;
+  std::map<std::uint64_t, Traffic> numbers;
+  for (const auto& [key, channel] : inbox) {
+    if (key.first == to) continue;
+    senders[key.first].add(channel);
+    numbers[key.second].add(channel);
+  }
+  // A sender that was heard just once has no turn.
+  std::optional<std::pair<Nanos, WorkerId>> quietest;
+  for (const auto& [from, link] : senders) {
+    const std::pair turn(link.received_at, from);
+    if (link.slices > 1 || link.lacked_since > 0) quietest = std::min(quietest.value_or(turn), turn);
+  }
+  if (!quietest) return;
+  // Where it takes channels in turn, its quietest sender may be on another, and already a step ahead.
+  const std::uint64_t current =
+      std::ranges::max_element(numbers, {}, [](const auto& number) { return number.second.received_at; })->first;
+  if (seen.waiting_for(seen.workers.at(to)) >= kLongWait) arrears.due[to] = quietest->second;
+  const auto lacked_senders = std::ranges::count_if(senders, [&](const auto& sender) {
+    return sender.second.lacked_since > 0 && seen.end() - sender.second.lacked_since >= kLongWait;
+  });
+  for (const auto& [key, channel] : inbox) {
+    if (key.first == to || channel.lacked_since == 0) continue;
+    const Traffic& link = senders[key.first];
+    const Nanos interval = channel.sent_at == kLongAgo ? 0 : std::max<Nanos>(0, channel.lacked_since - channel.sent_at);
+    arrears.messages.push_back({
+        .from = key.first,
+        .to = to,
+        .ch = key.second,
+        .seq = channel.lacked_seq,
+        .age = seen.end() - channel.lacked_since,
+        .interval = interval,
+        .next_in_line = link.received_at <= quietest->first,
+        .passed_over = numbers[key.second].sent_at > channel.lacked_since,
+        .overtaken = link.sent_at > channel.lacked_since,
+        .alone = lacked_senders <= 1,
+        .in_mid_channel = numbers.size() > 1 && key.second == current &&
+                          2 * (senders[quietest->second].lacked_since - channel.lacked_since) > interval,
+    });
+  }
+}
+
+bool takes_nothing(const WorkerFacts& worker) {
+  return worker.is_whole() && worker.total(&WorkerSummary::received) == 0;
+}
+
+// Not every receive reaches the table of links. A receiver that took more than it was sent may have taken this too.
+bool still_lacked(const Observation& seen, const Undelivered& message) {
+  const WorkerFacts& receiver = seen.workers.at(message.to);
+  const bool link_quiet = seen.link_limit == ~std::uint32_t{0} && !seen.links.contains({message.from, message.to});
+  const bool may_have_come =
+      message.age < kLongWait || (receiver.deficit() < 0 && !(message.passed_over && message.alone));
+  return takes_nothing(receiver) || (receiver.is_whole() && link_quiet && !may_have_come);
+}
+
+}  // namespace
+
+Arrears close_audit(const Observation& seen, const std::vector<Question>& questions,
+                    const std::vector<std::string>& answers) {
+  // All receives come first, since a clock that is off can put one before its send.
+  std::map<WorkerId, Inbox> inboxes;
+  std::vector<Balances> slices;
+  for (std::size_t i = 0; i < questions.size(); ++i)
+    note_receives(slices.emplace_back(unpack<Balances>(answers[i])), slice_start(questions[i].slice), inboxes);
+  // A message may have been taken in any gap that follows it.
+  std::set<WorkerId> unsure;
+  for (std::size_t i = slices.size(); i-- > 0;) {
+    unsure.insert(slices[i].unsure.begin(), slices[i].unsure.end());
+    note_sends(slices[i], slice_start(questions[i].slice), unsure, inboxes);
+  }
+
+  Arrears arrears;
+  for (const auto& [to, inbox] : inboxes) read_inbox(seen, to, inbox, arrears);
+  keep_likeliest(arrears.messages);
+  return arrears;
+}
+
+Arrears carry_arrears(const Observation& seen, const Arrears& before) {
+  Arrears arrears{seen.arrears.messages};
+  for (Undelivered old : before.messages) {
+    const auto found = std::ranges::find_if(arrears.messages, [&](const Undelivered& message) {
+      return message.from == old.from && message.to == old.to && message.ch == old.ch;
+    });
+    const bool is_found = found != arrears.messages.end();
+    if (!still_lacked(seen, old)) continue;
+    old.age += kWindowLength;
+    if (!is_found) {
+      arrears.messages.push_back(old);
+    } else if (found->age < old.age || (found->age == old.age && found->interval == 0 && old.interval > 0)) {
+      // The earlier audit saw further back.
+      old.passed_over |= found->passed_over;
+      old.alone = found->alone;
+      *found = old;
+    }
+  }
+  keep_likeliest(arrears.messages);
+
+  // Only the turns of workers that others have waited on longest are kept.
+  std::vector<std::pair<Nanos, WorkerId>> waits;
+  for (const WorkerFacts& worker : seen.workers) {
+    const WorkerSummary& last = worker.last();
+    const bool is_known = before.due.contains(last.peer) || seen.arrears.due.contains(last.peer);
+    if (last.activity == segment::Activity::wait_on && is_known) waits.emplace_back(last.period_since, last.peer);
+  }
+  keep_first(waits, kMaxDue, std::less());
+  for (const auto& [since, on] : waits) {
+    if (before.due.contains(on) && takes_nothing(seen.workers.at(on))) {
+      arrears.due[on] = before.due.at(on);
+    } else if (seen.arrears.due.contains(on)) {
+      arrears.due[on] = seen.arrears.due.at(on);
+    }
+  }
+  return arrears;
+}
+
+}  // namespace holdup::analysis
