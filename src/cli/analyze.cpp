@@ -74,7 +74,7 @@ int run(const Options& options) {
   Account account;
   api::StandalonePage page;
   std::optional<traces::Output> page_file;
-  if (!options.html.empty()) page_file.emplace(options.html);
+  if (!options.html.empty()) page_file.emplace(options.html, traces::FileKind::page, options.path);
   const auto take = [&](const std::string& report, double fraction) {
     if (const std::string text = options.json ? report + '\n' : account.add(report); !text.empty()) {
       progress.hide();

@@ -20,10 +20,15 @@ namespace {
 // A peer gathers a window from the whole cluster before it sends any of it.
 constexpr std::chrono::seconds kBundlePatience{60};
 
+using traces::FileKind;
+
+const std::map<std::string, FileKind> kFormats{
+    {"bundle", FileKind::bundle}, {"jsonl", FileKind::jsonl}, {"perfetto", FileKind::perfetto}};
+
 struct Options {
   ClusterOptions cluster;
   TimeRange range;
-  std::string job, format = "bundle", out, trace, workers;
+  std::string job, format, out, trace, workers;
 };
 
 traces::Input read_back(const traces::ScratchFile& file) { return {file.duplicate(), "the exported bundle"}; }
@@ -92,27 +97,34 @@ traces::Input checked_for_perfetto(traces::Input input, const std::set<WorkerId>
   return input;
 }
 
+FileKind format_of(const Options& options) {
+  if (!options.format.empty()) return kFormats.at(options.format);
+  const std::optional<FileKind> named = traces::kind_by_name(options.out);
+  return named && named != FileKind::page ? *named : FileKind::bundle;
+}
+
 int run(const Options& options) {
+  const FileKind format = format_of(options);
   std::set<WorkerId> workers;
   if (!options.workers.empty()) {
-    if (options.format != "perfetto") throw Error("--workers is for --format perfetto: an analysis needs every worker");
+    if (format != FileKind::perfetto) throw Error("--workers is for --format perfetto: an analysis needs every worker");
     for (const WorkerId worker : parse_workers(options.workers, kMaxWorkers)) workers.insert(worker);
   }
   if (!options.trace.empty() && options.range.given())
     throw Error("a time range needs a cluster; --trace converts a whole file");
-  traces::Output output(options.out);
+  traces::Output output(options.out, format, options.trace);
   std::string warnings;
   traces::Input input = options.trace.empty() ? download(options, warnings) : bundle_of_file(options);
-  if (options.format == "perfetto") input = checked_for_perfetto(std::move(input), workers);
+  if (format == FileKind::perfetto) input = checked_for_perfetto(std::move(input), workers);
   Progress progress;
   const traces::ByteSink sink = [&](std::string_view bytes) {
     output.write(bytes);
     progress.show("writing", input.fraction_read());
   };
-  traces::BundleReader bundle(input, options.format == "bundle" ? sink : nullptr);
-  if (options.format == "jsonl") {
+  traces::BundleReader bundle(input, format == FileKind::bundle ? sink : nullptr);
+  if (format == FileKind::jsonl) {
     write_jsonl(bundle, sink);
-  } else if (options.format == "perfetto") {
+  } else if (format == FileKind::perfetto) {
     write_perfetto(bundle, workers, sink);
   } else {
     while (bundle.next()) {
@@ -132,14 +144,15 @@ Command::Action setup(CLI::App& app) {
   const auto options = std::make_shared<Options>();
   add_job_option(app, options->job);
   app.add_option("--format", options->format, "bundle: to keep and replay; jsonl: a trace; perfetto: Chrome trace JSON")
-      ->check(CLI::IsMember({"bundle", "jsonl", "perfetto"}))
-      ->capture_default_str();
+      ->check(CLI::IsMember({"bundle", "jsonl", "perfetto"}));
   app.add_option("-o,--out", options->out, "The file to write, compressed if it ends in .gz; or -")->required();
   app.add_option("--workers", options->workers, "For perfetto: the workers to show, such as 0-3,37 (default: all)");
   app.add_option("--trace", options->trace, "Convert this trace file or bundle, instead of asking a cluster");
   options->range.add_to(app);
   options->cluster.add_to(app);
-  app.footer(R"(Without a time range it exports all that the cluster still has.
+  app.footer(
+      R"(Without a time range it exports all that the cluster still has. Without --format, a name that ends in .jsonl gets a
+trace, one in .json gets perfetto, and any other a bundle. It replaces only an earlier export of the same format.
 
 Examples:
   holdup export --job fraud-scoring --last 30s --out incident.bundle

@@ -16,6 +16,7 @@
 #include "cli/terminal.hpp"
 #include "traces/bundle.hpp"
 #include "traces/clock_alignment.hpp"
+#include "traces/output.hpp"
 #include "traces/playback.hpp"
 #include "wire/address.hpp"
 #include "wire/rpc.hpp"
@@ -261,6 +262,7 @@ WindowId choose_start(const std::string& at, Nanos now) {
 
 int run(const Options& options) {
   const Nanos delay = parse_duration(options.delay);
+  if (!options.acks.empty()) check_writable(options.acks, traces::FileKind::acknowledgements, options.path);
   traces::Input input(options.path);
   if (input.starts_with(traces::kBundleMagic)) {
     throw Error(input.name() + " is a bundle; `holdup export --trace FILE --format jsonl` makes a trace of it");

@@ -11,6 +11,7 @@
 #include "cli/command.hpp"
 #include "ledger/child_process.hpp"
 #include "ledger/system.hpp"
+#include "traces/output.hpp"
 #include "wire/address.hpp"
 #include "wire/credentials.hpp"
 #include "wire/source_protocol.hpp"
@@ -114,6 +115,7 @@ LocalCluster::LocalCluster(Options options)
   } catch (const Error& error) {
     throw Error(fmt::format("{}. Stop what is using it, or choose other ports with --port", error.what()));
   }
+  check_writable(options_.directory / "cluster.json", traces::FileKind::cluster_description);
   fs::remove(options_.directory / "cluster.json");
   for (int i = 0; i < options_.peers; ++i) peers_.push_back(describe(i));
 }

@@ -1,24 +1,104 @@
 #include "traces/output.hpp"
 
 #include <fmt/core.h>
+#include <sys/stat.h>
 #include <unistd.h>
 #include <zlib.h>
 
+#include <array>
 #include <cstring>
 
 #include "base/error.hpp"
 #include "base/units.hpp"
+#include "traces/bundle.hpp"
 
 namespace holdup::traces {
+namespace {
 
-Output::Output(std::string path) : path_(std::move(path)), file_(nullptr, gzclose) {
+namespace fs = std::filesystem;
+
+struct KindOfFile {
+  const char* noun;
+  std::string_view extension;
+  std::string_view start, mark;  // holdup's own output begins with `start`, and has `mark` in its first kHeadBytes
+};
+
+constexpr std::size_t kHeadBytes = 256;
+// In the order of FileKind. A recorded trace has no mark, so an export never replaces one.
+constexpr std::array<KindOfFile, 6> kKindsOfFile{{
+    {"a bundle", ".bundle", kBundleMagic, ""},
+    {"a JSON Lines export", ".jsonl", R"({"worker":0,"ev":"name","holdup":)", ""},
+    {"a Perfetto export", ".json", R"({"displayTimeUnit":"ns","otherData":{"start_unix_s")", ""},
+    {"a page", ".html", "<!doctype html>", "<title>holdup</title>"},
+    {"a list of acknowledgements", ".jsonl", R"({"worker":)", R"(,"window":)"},
+    {"a cluster's description", ".json", "{\n  \"cluster\": ", "\n  \"peers\": [\n    {\n      \"pid\": "},
+}};
+
+const KindOfFile& about(FileKind kind) { return kKindsOfFile.at(static_cast<std::size_t>(kind)); }
+
+// Nothing unless `path` leads to a regular file. "-" stands for `descriptor`.
+std::optional<struct stat> regular_file(const std::string& path, int descriptor) {
+  struct stat status {};
+  const int failed = path == "-" ? fstat(descriptor, &status) : stat(path.c_str(), &status);
+  return failed == 0 && S_ISREG(status.st_mode) ? std::optional(status) : std::nullopt;
+}
+
+bool is_earlier_output(const std::string& path, const KindOfFile& kind) {
+  std::string head(kHeadBytes, '\0');
+  head.resize(Input(path).read(head.data(), head.size()));
+  return head.starts_with(kind.start) && head.find(kind.mark) != head.npos;
+}
+
+// Any JSON may be called .json.
+bool fits_name(const std::string& path, const KindOfFile& kind) {
+  const std::optional<FileKind> named = kind_by_name(path);
+  return !named || kind.extension.starts_with(about(*named).extension);
+}
+
+}  // namespace
+
+std::optional<FileKind> kind_by_name(std::string_view path) {
+  if (path.ends_with(".gz")) path.remove_suffix(std::strlen(".gz"));
+  for (std::size_t kind = 0; kind < kKindsOfFile.size(); ++kind) {
+    if (path.ends_with(kKindsOfFile[kind].extension)) return static_cast<FileKind>(kind);
+  }
+  return std::nullopt;
+}
+
+void check_writable(const std::string& path, FileKind kind, const std::string& input) {
+  const KindOfFile& wanted = about(kind);
+  const auto refuse = [&](const std::string& cause) {
+    return Error(
+        fmt::format("will not write {} to {}: {}", wanted.noun, path == "-" ? "standard output" : path, cause));
+  };
+  const auto old = regular_file(path, STDOUT_FILENO), source = regular_file(input, STDIN_FILENO);
+  if (old && source && old->st_dev == source->st_dev && old->st_ino == source->st_ino) throw refuse("it is the input");
+  if (old && path != "-") {
+    if (access(path.c_str(), W_OK) != 0) throw refuse("it is read-only");
+    if (old->st_size > 0 && !is_earlier_output(path, wanted)) {
+      throw refuse(
+          fmt::format("it exists, and is not {} that holdup wrote. Move it, or use another name", wanted.noun));
+    }
+  }
+  if (!fits_name(path, wanted)) {
+    throw refuse(fmt::format("that name is for another kind of file. End it in {}", wanted.extension));
+  }
+}
+
+Output::Output(std::string path, FileKind kind, const std::string& input)
+    : path_(path == "/dev/stdout" ? "-" : std::move(path)), file_(nullptr, gzclose) {
+  check_writable(path_, kind, input);
   std::error_code ignored;
-  const std::filesystem::file_status status = std::filesystem::symlink_status(path_, ignored);
-  if (path_ != "-" && (!exists(status) || is_regular_file(status))) draft_ = fmt::format("{}.{}.part", path_, getpid());
+  const fs::file_status old = fs::status(path_, ignored);
+  if (path_ != "-" && (is_regular_file(old) || !exists(fs::symlink_status(path_, ignored)))) {
+    target_ = exists(old) ? fs::canonical(path_).string() : path_;  // a symbolic link stays one
+    draft_ = fmt::format("{}.{}.part", target_, getpid());
+  }
   const char* mode = path_.ends_with(".gz") ? "wb1" : "wbT";
   file_.reset(path_ == "-" ? gzdopen(dup(STDOUT_FILENO), mode)
                            : gzopen((draft_.empty() ? path_ : draft_).c_str(), mode));
   if (!file_) fail();
+  if (!draft_.empty() && exists(old)) fs::permissions(draft_, old.permissions(), ignored);
   gzbuffer(file_.get(), 256 * kKiB);
 }
 
@@ -32,7 +112,7 @@ void Output::write(std::string_view bytes) {
 
 void Output::commit() {
   if (gzclose(file_.release()) != Z_OK) fail();
-  if (!draft_.empty() && std::rename(draft_.c_str(), path_.c_str()) != 0) fail();
+  if (!draft_.empty() && std::rename(draft_.c_str(), target_.c_str()) != 0) fail();
   draft_.clear();
 }
 

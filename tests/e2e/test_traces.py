@@ -148,10 +148,11 @@ def test_perfetto_export_is_the_same_from_a_file_and_a_pipe() -> None:
 
 def test_a_failed_export_leaves_the_old_file(shared_cluster: Cluster, fed_twice: list[Json], tmp_path: Path) -> None:
     out = tmp_path / "kept.bundle"
-    out.write_text("precious")
+    precious = (ROOT / "tests/data/formats/version-1.bundle").read_bytes()
+    out.write_bytes(precious)
     result = shared_cluster.run("export", "--job", "other", "--out", out)
     assert result.returncode == 2 and "twice" in result.stderr
-    assert [path.read_text() for path in tmp_path.iterdir()] == ["precious"]
+    assert [path.read_bytes() for path in tmp_path.iterdir()] == [precious]
 
 
 def test_feeding_sealed_windows_says_so(shared_cluster: Cluster, fed_twice: list[Json]) -> None:
