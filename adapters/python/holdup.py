@@ -50,11 +50,13 @@ _SIGNATURES: dict[str, tuple[type | None, list[type]]] = {
     "run": (None, [c_void_p, c_uint32, c_uint64]),
     "add_records": (None, [c_void_p, c_uint64]),
     "wait": (None, [c_void_p, c_uint32]),
+    "wait_for": (None, [c_void_p, c_uint32, c_uint32]),
     "wait_on": (None, [c_void_p, c_uint32, c_uint32]),
     "wait_group": (None, [c_void_p, c_uint32, c_uint32, c_uint64]),
     "send": (None, [c_void_p, c_uint32, c_uint32, c_uint64]),
     "recv": (None, [c_void_p, c_uint32, c_uint32, c_uint64]),
     "output": (None, [c_void_p]),
+    "backlog": (None, [c_void_p, c_uint64]),
     "lost": (None, [c_void_p, c_uint64]),
     "end": (None, [c_void_p]),
 }
@@ -104,6 +106,10 @@ class Worker:
     def wait(self, op: Operator = NO_OP) -> None:
         self._c.holdup_wait(self._handle, op)
 
+    def wait_for(self, op: Operator, system: Operator) -> None:
+        """`system` comes from `Job.op`, as an operator does."""
+        self._c.holdup_wait_for(self._handle, op, system)
+
     def wait_on(self, op: Operator, worker: int) -> None:
         self._c.holdup_wait_on(self._handle, op, worker)
 
@@ -118,6 +124,9 @@ class Worker:
 
     def output(self) -> None:
         self._c.holdup_output(self._handle)
+
+    def backlog(self, records: int) -> None:
+        self._c.holdup_backlog(self._handle, records)
 
     def lost(self, events: int) -> None:
         self._c.holdup_lost(self._handle, events)

@@ -60,7 +60,7 @@ HOLDUP_API void holdup_read_counters(holdup_job* job, holdup_counters* counters)
 /* Why events are not being acknowledged, in words; empty when they are. Writes and returns as snprintf does. */
 HOLDUP_API size_t holdup_problem(holdup_job* job, char* text, size_t size);
 
-/* The handle for an operator's name. This takes a lock: call it once a name. */
+/* The handle for the name of an operator, or of an outside system. This takes a lock: call it once a name. */
 HOLDUP_API holdup_op holdup_operator(holdup_job* job, const char* name);
 /* Names may be null. `process` and `host` then default to this process and machine, unless the job is paced. */
 HOLDUP_API holdup_worker* holdup_worker_open(holdup_job* job, uint32_t worker, const char* name, const char* process,
@@ -72,6 +72,8 @@ HOLDUP_API void holdup_run(holdup_worker* worker, holdup_op op, uint64_t records
 HOLDUP_API void holdup_add_records(holdup_worker* worker, uint64_t records);
 /* From now it does nothing, until its next recv (that message woke it) or run (outside input or a timer did). */
 HOLDUP_API void holdup_wait(holdup_worker* worker, holdup_op op);
+/* The same, but for a system outside the job, such as a database. `system` comes from holdup_operator. */
+HOLDUP_API void holdup_wait_for(holdup_worker* worker, holdup_op op, holdup_op system);
 /* It is blocked by worker `on`, with no message to show for it: back-pressure, or a rendezvous. */
 HOLDUP_API void holdup_wait_on(holdup_worker* worker, holdup_op op, uint32_t on);
 /* It is blocked in round `seq` of a barrier or collective until the last member enters. */
@@ -82,12 +84,38 @@ HOLDUP_API void holdup_send(holdup_worker* worker, uint32_t to, uint32_t ch, uin
 HOLDUP_API void holdup_recv(holdup_worker* worker, uint32_t from, uint32_t ch, uint64_t seq);
 /* A result that users wait for was produced here: a watermark, an epoch, a step. */
 HOLDUP_API void holdup_output(holdup_worker* worker);
+/* This source has `records` of input yet to read. That holds until it next says. */
+HOLDUP_API void holdup_backlog(holdup_worker* worker, uint64_t records);
 /* The caller itself lost this many events, from now until the next run or wait. */
 HOLDUP_API void holdup_lost(holdup_worker* worker, uint64_t events);
 /* The worker has finished, and its handle must not be used again. */
 HOLDUP_API void holdup_end(holdup_worker* worker);
 /* Frees the handle without an end, so the worker is missing from its open slice on, as if it had died. */
 HOLDUP_API void holdup_abandon(holdup_worker* worker);
+
+/* Vital signs. The library samples the kernel's by itself, unless the job is paced; an adapter adds the others. */
+enum holdup_sign {
+  HOLDUP_SAMPLED_NS,
+  HOLDUP_CPU_NS,
+  HOLDUP_RUN_QUEUE_NS,
+  HOLDUP_MAJOR_FAULTS,
+  HOLDUP_THROTTLED_NS,
+  HOLDUP_STOPPED_NS,
+  HOLDUP_RUNTIME_PAUSE_NS,
+  HOLDUP_STEAL_NS,
+  HOLDUP_TCP_SEGMENTS,
+  HOLDUP_RETRANSMISSIONS,
+  HOLDUP_BACKLOG,
+  HOLDUP_RECORDS_OUT
+};
+/* Adds to a holdup_sign in the present slice of a worker that is open in this process; a backlog is replaced instead.
+ * Any thread may call this and holdup_frame. They take a lock, so call them a few times a slice at most. */
+HOLDUP_API void holdup_vital(holdup_job* job, uint32_t worker, uint32_t sign, uint64_t value);
+/* Where the worker's code is in the present slice, such as "JdbcSink.flush". */
+HOLDUP_API void holdup_frame(holdup_job* job, uint32_t worker, const char* frame);
+/* The runtime has paused all of this process's workers, as for a collection (1), or lets them run (0). Say 0 at the
+ * start, to show that pauses are watched for. Any thread may call it, and it takes no lock. */
+HOLDUP_API void holdup_runtime_paused(holdup_job* job, int paused);
 
 /* For a thread, such as a network thread, that sends messages of workers in this process. */
 HOLDUP_API holdup_relay* holdup_relay_open(holdup_job* job);
@@ -99,13 +127,17 @@ HOLDUP_API int64_t holdup_now(holdup_job* job);
 HOLDUP_API void holdup_run_at(holdup_worker* worker, int64_t t, holdup_op op, uint64_t records);
 HOLDUP_API void holdup_add_records_at(holdup_worker* worker, int64_t t, uint64_t records);
 HOLDUP_API void holdup_wait_at(holdup_worker* worker, int64_t t, holdup_op op);
+HOLDUP_API void holdup_wait_for_at(holdup_worker* worker, int64_t t, holdup_op op, holdup_op system);
 HOLDUP_API void holdup_wait_on_at(holdup_worker* worker, int64_t t, holdup_op op, uint32_t on);
 HOLDUP_API void holdup_wait_group_at(holdup_worker* worker, int64_t t, holdup_op op, uint32_t group, uint64_t seq);
 HOLDUP_API void holdup_send_at(holdup_worker* worker, int64_t t, uint32_t to, uint32_t ch, uint64_t seq);
 HOLDUP_API void holdup_recv_at(holdup_worker* worker, int64_t t, uint32_t from, uint32_t ch, uint64_t seq);
 HOLDUP_API void holdup_output_at(holdup_worker* worker, int64_t t);
+HOLDUP_API void holdup_backlog_at(holdup_worker* worker, int64_t t, uint64_t records);
 HOLDUP_API void holdup_lost_at(holdup_worker* worker, int64_t t, uint64_t events);
 HOLDUP_API void holdup_end_at(holdup_worker* worker, int64_t t);
+HOLDUP_API void holdup_vital_at(holdup_job* job, uint32_t worker, int64_t t, uint32_t sign, uint64_t value);
+HOLDUP_API void holdup_frame_at(holdup_job* job, uint32_t worker, int64_t t, const char* frame);
 HOLDUP_API void holdup_relay_send_at(holdup_relay* relay, int64_t t, uint32_t from, uint32_t to, uint32_t ch,
                                      uint64_t seq);
 

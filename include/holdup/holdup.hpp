@@ -22,11 +22,13 @@ class Worker {
   void run(Operator op, std::uint64_t records = 0) { holdup_run(get(), op, records); }
   void add_records(std::uint64_t records) { holdup_add_records(get(), records); }
   void wait(Operator op = HOLDUP_NO_OP) { holdup_wait(get(), op); }
+  void wait_for(Operator op, Operator system) { holdup_wait_for(get(), op, system); }
   void wait_on(Operator op, std::uint32_t on) { holdup_wait_on(get(), op, on); }
   void wait_group(Operator op, std::uint32_t group, std::uint64_t seq) { holdup_wait_group(get(), op, group, seq); }
   void send(std::uint32_t to, std::uint32_t ch, std::uint64_t seq) { holdup_send(get(), to, ch, seq); }
   void recv(std::uint32_t from, std::uint32_t ch, std::uint64_t seq) { holdup_recv(get(), from, ch, seq); }
   void output() { holdup_output(get()); }
+  void backlog(std::uint64_t records) { holdup_backlog(get(), records); }
   void lost(std::uint64_t events) { holdup_lost(get(), events); }
   void end() { handle_.reset(); }
 
@@ -75,6 +77,10 @@ class Job {
     return Worker(holdup_worker_open(get(), number, name, process, host));
   }
   Relay relay() { return Relay(holdup_relay_open(get())); }
+
+  void vital(std::uint32_t number, holdup_sign sign, std::uint64_t value) { holdup_vital(get(), number, sign, value); }
+  void frame(std::uint32_t number, const char* text) { holdup_frame(get(), number, text); }
+  void runtime_paused(bool paused) { holdup_runtime_paused(get(), paused ? 1 : 0); }
 
   holdup_counters counters() const {
     holdup_counters counters;

@@ -127,7 +127,7 @@ class Player {
       case Kind::run:
         return holdup_run_at(worker_, time, op, event.value);
       case Kind::wait:
-        return holdup_wait_at(worker_, time, op);
+        return holdup_wait_for_at(worker_, time, op, stage_.ops[event.peer]);
       case Kind::wait_on:
         return holdup_wait_on_at(worker_, time, op, event.peer);
       case Kind::wait_group:
@@ -144,6 +144,10 @@ class Player {
         return holdup_lost_at(worker_, time, event.value);
       case Kind::end:
         return holdup_end_at(worker_, time);
+    }
+    if (event.kind == traces::kSign) return holdup_vital_at(stage_.job, event.worker, time, event.label, event.value);
+    if (event.kind == traces::kFrame) {
+      return holdup_frame_at(stage_.job, event.worker, time, stage_.trace.frame_text(event.label).c_str());
     }
     if (event.kind == traces::kClockChange) {
       return holdup_set_clock(worker_, time, clock_of(event).offset, clock_of(event).uncertainty);

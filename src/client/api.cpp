@@ -6,6 +6,7 @@
 #include "base/error.hpp"
 #include "client/job.hpp"
 #include "holdup/holdup.h"
+#include "segment/names.hpp"
 
 namespace {
 
@@ -15,6 +16,9 @@ using holdup::client::Record;
 using holdup::client::Relay;
 using holdup::client::Worker;
 using holdup::segment::Kind;
+using holdup::segment::Vitals;
+
+static_assert(HOLDUP_RECORDS_OUT == holdup::segment::sign_number(&Vitals::records_out));
 
 constexpr std::size_t kErrorBytes = 512;
 thread_local char last_error[kErrorBytes];
@@ -108,6 +112,9 @@ holdup_worker* holdup_worker_open(holdup_job* job, uint32_t worker, const char* 
 void holdup_run(holdup_worker* worker, holdup_op op, uint64_t records) { record(worker, Kind::run, op, 0, records); }
 void holdup_add_records(holdup_worker* worker, uint64_t records) { record(worker, Kind::records, 0, 0, records); }
 void holdup_wait(holdup_worker* worker, holdup_op op) { record(worker, Kind::wait, op, 0, 0); }
+void holdup_wait_for(holdup_worker* worker, holdup_op op, holdup_op system) {
+  record(worker, Kind::wait, op, system, 0);
+}
 void holdup_wait_on(holdup_worker* worker, holdup_op op, uint32_t on) { record(worker, Kind::wait_on, op, on, 0); }
 void holdup_wait_group(holdup_worker* worker, holdup_op op, uint32_t group, uint64_t seq) {
   record(worker, Kind::wait_group, op, group, seq);
@@ -121,12 +128,28 @@ void holdup_recv(holdup_worker* worker, uint32_t from, uint32_t ch, uint64_t seq
 void holdup_output(holdup_worker* worker) { record(worker, Kind::output, 0, 0, 0); }
 void holdup_lost(holdup_worker* worker, uint64_t events) { record(worker, Kind::lost, 0, 0, events); }
 
+void holdup_backlog(holdup_worker* worker, uint64_t records) {
+  if (worker != nullptr) holdup_backlog_at(worker, from(worker)->clock.now(), records);
+}
+
 void holdup_end(holdup_worker* worker) {
   if (worker != nullptr) holdup_end_at(worker, from(worker)->clock.now());
 }
 
 void holdup_abandon(holdup_worker* worker) {
   if (worker != nullptr) from(worker)->leave(Worker::Life::abandoned, 0);
+}
+
+void holdup_vital(holdup_job* job, uint32_t worker, uint32_t sign, uint64_t value) {
+  holdup_vital_at(job, worker, holdup_now(job), sign, value);
+}
+
+void holdup_frame(holdup_job* job, uint32_t worker, const char* frame) {
+  holdup_frame_at(job, worker, holdup_now(job), frame);
+}
+
+void holdup_runtime_paused(holdup_job* job, int paused) {
+  if (job != nullptr) from(job)->roster().runtime_pauses().set(paused != 0, holdup_now(job));
 }
 
 holdup_relay* holdup_relay_open(holdup_job* job) {
@@ -150,6 +173,9 @@ void holdup_add_records_at(holdup_worker* worker, int64_t t, uint64_t records) {
   record_at(worker, t, Kind::records, 0, 0, records);
 }
 void holdup_wait_at(holdup_worker* worker, int64_t t, holdup_op op) { record_at(worker, t, Kind::wait, op, 0, 0); }
+void holdup_wait_for_at(holdup_worker* worker, int64_t t, holdup_op op, holdup_op system) {
+  record_at(worker, t, Kind::wait, op, system, 0);
+}
 void holdup_wait_on_at(holdup_worker* worker, int64_t t, holdup_op op, uint32_t on) {
   record_at(worker, t, Kind::wait_on, op, on, 0);
 }
@@ -165,6 +191,21 @@ void holdup_recv_at(holdup_worker* worker, int64_t t, uint32_t from, uint32_t ch
 void holdup_output_at(holdup_worker* worker, int64_t t) { record_at(worker, t, Kind::output, 0, 0, 0); }
 void holdup_lost_at(holdup_worker* worker, int64_t t, uint64_t events) {
   record_at(worker, t, Kind::lost, 0, 0, events);
+}
+
+void holdup_backlog_at(holdup_worker* worker, int64_t t, uint64_t records) {
+  if (worker != nullptr) from(worker)->record({t, records, 0, 0, Kind::records, Record::Note::backlog});
+}
+
+void holdup_vital_at(holdup_job* job, uint32_t worker, int64_t t, uint32_t sign, uint64_t value) {
+  with_job(job, [&](Job& open) { return open.roster().tell(worker, {t, holdup::segment::one_sign(sign, value)}); });
+}
+
+void holdup_frame_at(holdup_job* job, uint32_t worker, int64_t t, const char* frame) {
+  if (frame == nullptr) return;
+  with_job(job, [&](Job& open) {
+    return open.roster().tell(worker, {t, {.frame = holdup::segment::clean_name(frame)}});
+  });
 }
 
 void holdup_end_at(holdup_worker* worker, int64_t t) {

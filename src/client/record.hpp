@@ -12,6 +12,7 @@ struct alignas(32) Record {
     none,
     overflow,  // the ring filled up here
     clock,     // its `value` is the offset, and its `label` and `peer` are the uncertainty's halves
+    backlog,   // its `value` is the records
   };
 
   Nanos time = 0;
@@ -45,7 +46,7 @@ class PackedRecord {
 
   Record unpack(Nanos origin) const {
     if (!is_note()) return {time(origin), value, label, peer, kind()};
-    const Record::Note note = tag() == tag_of(Record::Note::clock) ? Record::Note::clock : Record::Note::overflow;
+    const auto note = static_cast<Record::Note>(tag() - tag_of(Record::Note::none));
     return {.time = time(origin), .value = value, .label = label, .peer = peer, .note = note};
   }
 

@@ -15,6 +15,12 @@ namespace holdup::client {
 // slice.
 inline constexpr std::uint32_t kUsualRingEvents = 1U << 16U, kRoomyRingEvents = 1U << 18U;
 
+// Vital signs that an adapter has given, on the local clock.
+struct Told {
+  Nanos time = 0;
+  segment::Vitals vitals;
+};
+
 // What workers and relays have in common. An event is counted as recorded before anything else can happen to it.
 struct Recorder {
   const LocalClock& clock;
@@ -45,6 +51,8 @@ struct Worker : Recorder {
   std::atomic<Life> life{Life::open};
   std::atomic<Nanos> advanced_to{0};
   std::atomic<std::uint64_t> unreported{0};  // events lost since the shipper last wrote a gap
+  std::vector<Told> told;                    // under the roster's lock
+  std::atomic<bool> was_told{false};
 
  private:
   // The ring's last place is kept for the note that it has filled up, which gives the gap its true start.

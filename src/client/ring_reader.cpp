@@ -66,6 +66,7 @@ void RingReader::relay(const Record& record) {
 bool RingReader::drain(const Stamping& stamping, Nanos complete_to) {
   if (!started()) return !leaving();
   if (overflowing_) report_overflow();
+  for (const Told& told : roster_.take_told(worker_)) add_vitals(stamping(told.time), told.vitals);
   complete_to = std::max(complete_to, advanced_to_);
   may_leave_open_slice(stamping) ? take_ended_slices(stamping, complete_to) : take_until(head_, stamping, complete_to);
   head_at_drain_ = head_;
@@ -143,15 +144,20 @@ inline void RingReader::take(const Record& record, const Stamping& stamping) {
     return take_note(record, stamping);
   }
   const bool unknown_op = segment::names_op(record.kind) & (record.label >= operators_);
+  const bool unknown_system = segment::names_system(record.kind) && record.peer >= operators_;
   overflowing_ = false;
   uncut_ += segment::is_counted(record.kind);
-  cutter_->add(stamping(record.time), record.kind, unknown_op ? 0 : record.label, record.peer, record.value);
+  cutter_->add(stamping(record.time), record.kind, unknown_op ? 0 : record.label, unknown_system ? 0 : record.peer,
+               record.value);
 }
 
 void RingReader::take_note(const Record& record, const Stamping& stamping) {
   overflowing_ = record.note == Record::Note::overflow;
   if (overflowing_) {
     return cutter_->add(stamping(record.time), Kind::lost, 0, 0, record.value + worker_.unreported.exchange(0));
+  }
+  if (record.note == Record::Note::backlog) {
+    return add_vitals(stamping(record.time), segment::one_sign(HOLDUP_BACKLOG, record.value));
   }
   cutter_->advance(stamping(record.time));
   const auto uncertainty = static_cast<Nanos>(std::uint64_t{record.label} << 32U | record.peer);

@@ -39,6 +39,8 @@ class RingReader {
   bool started() const { return cutter_.has_value(); }
   void set_clock(segment::Clock clock) { cutter_->set_clock(clock); }
 
+  void add_vitals(Nanos time, const segment::Vitals& vitals) { cutter_->add_vitals(time, vitals); }
+
   // Returns how many records have arrived since the last `drain`.
   std::size_t observe();
   // The local time of the first thing observed, while nothing has been drained.

@@ -8,6 +8,8 @@ namespace {
 
 // With more workers than this, waking for every beat costs little for each event, and is not worth more memory.
 constexpr int kRoomyRings = 4;
+// Past this, vital signs that await the shipper are added to the last, and so lose their own time.
+constexpr std::size_t kMostTold = 4096;
 
 }  // namespace
 
@@ -77,6 +79,27 @@ void Roster::retire(const Recorder* recorder) {
   retired_.recorded += recorder->recorded.read();
   retired_.dropped += recorder->dropped.read();
   freed_after_unlocking = std::move(recorders_.extract(recorder).mapped());
+}
+
+bool Roster::tell(WorkerId id, Told told) {
+  const std::scoped_lock lock(mutex_);
+  const auto worker = id < latest_.size() ? latest_[id].lock() : nullptr;
+  if (!worker || worker->life != Worker::Life::open) return false;
+  std::vector<Told>& all = worker->told;
+  if (!all.empty() && (all.back().time == told.time || all.size() == kMostTold)) {
+    all.back().vitals.add(told.vitals);
+  } else {
+    all.push_back(std::move(told));
+  }
+  worker->was_told = true;
+  return true;
+}
+
+std::vector<Told> Roster::take_told(Worker& worker) {
+  if (!worker.was_told) return {};
+  const std::scoped_lock lock(mutex_);
+  worker.was_told = false;
+  return std::exchange(worker.told, {});
 }
 
 // Each fate is read before `recorded`, so no event is seen to have met one without being seen to have been recorded.

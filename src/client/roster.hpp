@@ -7,6 +7,7 @@
 
 #include "client/backlog.hpp"
 #include "client/recorder.hpp"
+#include "client/stopwatch.hpp"
 #include "holdup/holdup.h"
 
 namespace holdup::client {
@@ -34,6 +35,11 @@ class Roster {
   Arrivals take_arrivals();
   void retire(const Recorder* recorder);
 
+  // Returns whether the worker is open, and so was told.
+  bool tell(WorkerId id, Told told);
+  std::vector<Told> take_told(Worker& worker);
+  Stopwatch& runtime_pauses() { return runtime_pauses_; }
+
   void count(Fate fate, std::uint64_t events) { fates_[static_cast<std::size_t>(fate)].add(events); }  // by the shipper
   holdup_counters counters() const;
   void set_problem(const std::string& problem);
@@ -49,6 +55,7 @@ class Roster {
   std::vector<RelayLoss> relay_losses_;
   alignas(kCacheLineBytes) std::array<Tally, 3> fates_;
   std::atomic<segment::OpId> operator_count_{1};
+  Stopwatch runtime_pauses_;
   std::atomic<int> roomy_left_;  // every worker takes one, so it may be negative
 
   mutable std::mutex mutex_;

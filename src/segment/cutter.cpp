@@ -1,6 +1,7 @@
 #include "segment/cutter.hpp"
 
 #include <algorithm>
+#include <map>
 #include <span>
 
 #include "base/limits.hpp"
@@ -43,6 +44,7 @@ struct Cutter::Impl {
   std::uint64_t dropped = 0;
   std::vector<OpId> local_ops{0};  // the open segment's, by the job's
   std::vector<OpId> job_ops{0};    // and the reverse
+  std::map<SliceId, Vitals> later_vitals;
 
   bool is_listed(OpId op) const { return op < local_ops.size() && local_ops[op] != kUnlisted; }
 
@@ -52,6 +54,12 @@ struct Cutter::Impl {
     open.ops.emplace_back(op_names(op));
     job_ops.push_back(op);
     return local_ops[op] = job_ops.size() - 1;
+  }
+
+  void open_in(State opening) {
+    opening.op = localize(opening.op);
+    if (names_system(opening.activity)) opening.peer = localize(opening.peer);
+    open.opening = state = opening;
   }
 
   void update_state() {
@@ -86,15 +94,18 @@ struct Cutter::Impl {
       truncate(count / 2);
       blob = encode(open);
     }
-    const OpId current = job_ops[state.op];
+    State next = state;
+    next.op = job_ops[state.op];
+    if (names_system(state.activity)) next.peer = job_ops[state.peer];
     for (const OpId op : std::span(job_ops).subspan(1)) local_ops[op] = kUnlisted;
     job_ops.resize(1);
     open.ops.resize(1);
     applied = count = 0;
     if (spare_room().size() < open.events.size()) spare_room().swap(open.events);
-    state.op = localize(current);
-    open.opening = state;
+    open_in(next);
     latest = start = slice_start(++open.header.slice);
+    open.vitals = {.backlog = open.vitals.backlog};
+    if (const auto early = later_vitals.extract(open.header.slice)) open.vitals.add(early.mapped());
     sink(std::move(blob));
   }
 
@@ -120,7 +131,7 @@ struct Cutter::Impl {
     latest = std::max(latest, time);
     room(1);
     open.events[count++] = {static_cast<std::uint32_t>(latest - start), kind, names_op(kind) ? localize(label) : label,
-                            peer, value};
+                            names_system(kind) ? localize(peer) : peer, value};
     if (kind == Kind::end) return cut();
     if (count > kRoomForEvents) truncate(kRoomForEvents);
   }
@@ -136,10 +147,7 @@ Cutter::Cutter(Key key, Names names, SliceId first, OpNames op_names, Sink sink)
 Cutter::Cutter(Cutter&&) noexcept = default;
 Cutter::~Cutter() = default;
 
-void Cutter::resume(State state) {
-  state.op = impl_->localize(state.op);
-  impl_->open.opening = impl_->state = state;
-}
+void Cutter::resume(State state) { impl_->open_in(state); }
 
 void Cutter::add(Nanos time, Kind kind, std::uint32_t label, std::uint32_t peer, std::uint64_t value) {
   Room room = impl_->room(1);
@@ -151,6 +159,10 @@ Cutter::Room Cutter::lend_room(std::size_t events) { return impl_->room(events);
 void Cutter::take_back(Room room) {
   impl_->count = room.next_ - impl_->open.events.data();
   impl_->latest = impl_->start + room.latest_ns_;
+}
+
+void Cutter::add_vitals(Nanos time, const Vitals& vitals) {
+  (time < impl_->start + kSliceLength ? impl_->open.vitals : impl_->later_vitals[slice_at(time)]).add(vitals);
 }
 
 void Cutter::advance(Nanos time) { impl_->advance(time); }

@@ -28,8 +28,8 @@ class Cutter {
       // Kinds come in no order that a branch could learn.
       const OpId op = label & -std::uint32_t{names_op(kind)};
       const std::uint64_t offset_ns = static_cast<std::uint64_t>(time) - start_;
-      if (offset_ns >= kSliceLength || kind == Kind::end || op >= local_ops_.size() || local_ops_[op] == kUnlisted)
-          [[unlikely]] {
+      if (offset_ns >= kSliceLength || kind == Kind::end || op >= local_ops_.size() || local_ops_[op] == kUnlisted ||
+          (peer & -std::uint32_t{names_system(kind)}) != 0) [[unlikely]] {
         return false;
       }
       latest_ns_ = std::max(latest_ns_, static_cast<std::uint32_t>(offset_ns));
@@ -52,7 +52,7 @@ class Cutter {
   Cutter(Cutter&&) noexcept;
   ~Cutter();
 
-  // Before the first event: the open slice starts in this state, whose op is the job's.
+  // Before the first event: the open slice starts in this state, whose names are the job's.
   void resume(State state);
   // First cuts the slices that end by `time`. A time before the last event's, or before the open slice, is moved
   // forward. `end` cuts the final segment, after which nothing may be added.
@@ -62,6 +62,9 @@ class Cutter {
   void take_back(Room room);
   // Cuts the slices that end by `time`.
   void advance(Nanos time);
+  // Adds to the vital signs of the slice that holds `time`, or of the open one if that is later. It cuts nothing. A
+  // backlog is repeated in every later segment, until there is another.
+  void add_vitals(Nanos time, const Vitals& vitals);
   // It applies from the open slice on.
   void set_clock(Clock clock);
   // How many events of the counted kinds did not fit in their segments, which show them as `lost`.

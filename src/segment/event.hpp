@@ -7,13 +7,13 @@
 
 namespace holdup::segment {
 
-// An index into a table of operator names. Entry 0 is always the empty name.
+// An index into a table of the names of operators and outside systems. Entry 0 is always the empty name.
 using OpId = std::uint32_t;
 
 enum class Kind : std::uint8_t {
   //            label   peer       value
   run,         // op               records, or 0
-  wait,        // op
+  wait,        // op    system, or 0
   wait_on,     // op    worker
   wait_group,  // op    group      seq
   send,        // ch    receiver   seq
@@ -29,6 +29,8 @@ constexpr bool is_counted(Kind kind) { return kind <= Kind::output; }
 constexpr bool is_wait(Kind kind) { return kind >= Kind::wait && kind <= Kind::wait_group; }
 // Whether the label is an operator.
 constexpr bool names_op(Kind kind) { return kind <= Kind::wait_group; }
+// Whether the peer is a name in the table: the outside system, such as a database, that is waited for.
+constexpr bool names_system(Kind kind) { return kind == Kind::wait; }
 constexpr bool is_end(Kind kind) { return kind == Kind::end; }
 constexpr bool is_message(Kind kind) { return kind == Kind::send || kind == Kind::recv; }
 
@@ -51,6 +53,8 @@ enum class Activity : std::uint8_t {
   wait_group,
   lost,  // inside a gap
 };
+
+constexpr bool names_system(Activity activity) { return activity == Activity::wait; }
 
 // What a worker is doing at an instant.
 struct State {

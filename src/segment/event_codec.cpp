@@ -12,6 +12,8 @@ namespace holdup::segment {
 namespace {
 
 constexpr unsigned kMaxLinkBits = 14;
+// In place of a group's kind: waits of which some name an outside system, and so have a column of peers.
+constexpr std::size_t kWaitsForSystems = kKinds;
 
 constexpr bool has_label(Kind kind) { return kind <= Kind::recv; }
 constexpr bool has_peer(Kind kind) { return kind >= Kind::wait_on && kind <= Kind::recv; }
@@ -55,11 +57,12 @@ void seqs_to_steps(Writer& out, const Fields group) {
 }
 
 void write_group(Writer& out, Kind kind, const Fields& group) {
-  out.number(static_cast<std::uint8_t>(kind));
+  const bool systems = names_system(kind) && column_range<std::uint32_t>(group.peers).second > 0;
+  out.number(systems ? kWaitsForSystems : static_cast<std::size_t>(kind));
   out.number(group.gaps.size());
   write_column<std::uint32_t>(out, group.gaps);
   if (has_label(kind)) write_column<std::uint32_t>(out, group.labels);
-  if (has_peer(kind)) write_column<std::uint32_t>(out, group.peers);
+  if (has_peer(kind) || systems) write_column<std::uint32_t>(out, group.peers);
   if (has_seq(kind)) with_best_instructions([&] { seqs_to_steps(out, group); });
   if (has_value(kind)) write_column<std::uint64_t>(out, group.values);
 }
@@ -74,7 +77,7 @@ void read_seqs(Reader& in, const Fields group) {
 }
 
 // Returns the sum of its gaps.
-std::uint64_t read_group(Reader& in, EventColumns::Group& group, const Fields& fields, std::size_t ops) {
+std::uint64_t read_group(Reader& in, EventColumns::Group& group, bool systems, const Fields& fields, std::size_t ops) {
   const auto read_if = [&](bool stored, auto numbers) {
     if (stored) return read_column(in, numbers);
     std::fill(numbers.begin(), numbers.end(), 0);
@@ -83,7 +86,9 @@ std::uint64_t read_group(Reader& in, EventColumns::Group& group, const Fields& f
   read_column(in, fields.gaps);
   const std::uint64_t time = std::accumulate(fields.gaps.begin(), fields.gaps.end(), std::uint64_t{0});
   group.one_label = read_if(has_label(group.kind), fields.labels);
-  read_if(has_peer(group.kind), fields.peers);
+  read_if(has_peer(group.kind) || systems, fields.peers);
+  require(!systems || column_range<std::uint32_t>(fields.peers).second < ops,
+          "a wait names a system that is not listed");
   has_seq(group.kind) ? read_seqs(in, fields) : void(read_if(has_value(group.kind), fields.values));
   require(!names_op(group.kind) ||
               column_range<std::uint32_t>(fields.labels.first(group.one_label ? 1 : group.size)).second < ops,
@@ -121,12 +126,14 @@ EventColumns read_events(Reader& in, std::size_t count, std::size_t ops) {
   std::uint32_t placed = 0;
   std::uint64_t last_time = events.first_time;
   for (std::size_t left = in.number(kMaxGroups); left > 0; --left) {
-    const auto kind = static_cast<Kind>(in.number(kKinds - 1));
+    const std::size_t code = in.number(kWaitsForSystems);
+    const bool systems = code == kWaitsForSystems;
+    const Kind kind = systems ? Kind::wait : static_cast<Kind>(code);
     const auto size = static_cast<std::uint32_t>(in.number(count - placed));
     require(size > 0, "a group is empty");
     EventColumns::Group group{kind, std::exchange(placed, placed + size), size};
-    last_time +=
-        with_best_instructions([&] { return read_group(in, group, events.fields.part(group.first, size), ops); });
+    last_time += with_best_instructions(
+        [&] { return read_group(in, group, systems, events.fields.part(group.first, size), ops); });
     events.add_group(group);
   }
   read_column(in, events.order);

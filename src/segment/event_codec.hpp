@@ -15,8 +15,8 @@ namespace holdup::segment {
 // There is at least one event. Their seqs are overwritten.
 void write_events(Writer& out, const EventColumns& events);
 
-// Throws Error unless there are `count`, all lie in the slice, their operators are below `ops`, and an `end` comes only
-// last.
+// Throws Error unless there are `count`, all lie in the slice, the names that they use are below `ops`, and an `end`
+// comes only last.
 EventColumns read_events(Reader& in, std::size_t count, std::size_t ops);
 
 }  // namespace holdup::segment

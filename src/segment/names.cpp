@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "base/limits.hpp"
+#include "segment/bytes.hpp"
 
 namespace holdup::segment {
 namespace {
@@ -44,6 +45,12 @@ bool is_clean_name(std::string_view text) {
     text.remove_prefix(bytes);
   }
   return true;
+}
+
+std::string_view read_name(Reader& in) {
+  const std::string_view name = in.text();
+  require(is_clean_name(name), "a name is too long, or is not UTF-8");
+  return name;
 }
 
 }  // namespace holdup::segment

@@ -5,8 +5,12 @@
 
 namespace holdup::segment {
 
+class Reader;
+
 // `text` as valid UTF-8 of at most kMaxNameBytes: each stray byte becomes U+FFFD, and the cut falls between characters.
 std::string clean_name(std::string_view text);
 bool is_clean_name(std::string_view text);
+// Throws Error unless the text that comes next is clean.
+std::string_view read_name(Reader& in);
 
 }  // namespace holdup::segment

@@ -8,12 +8,12 @@
 #include "base/raw.hpp"
 #include "segment/event_codec.hpp"
 #include "segment/names.hpp"
+#include "segment/sections.hpp"
 
 namespace holdup::segment {
 namespace {
 
 constexpr std::array<char, 3> kMagic{'H', 'S', 'G'};
-constexpr std::uint8_t kVersion = 1;
 constexpr std::uint32_t kFinalFlag = 1U << 31U;
 constexpr SliceId kLastSlice = std::numeric_limits<Nanos>::max() / kSliceLength - kSlicesPerWindow;
 
@@ -40,9 +40,9 @@ Preamble checked_preamble(std::string_view bytes) {
   require(bytes.size() >= sizeof(Preamble) + sizeof(Checksum), "it is too short");
   const auto preamble = from_raw<Preamble>(bytes);
   if (preamble.magic != kMagic) throw Error("these bytes are not a segment");
-  if (preamble.version != kVersion) {
+  if (preamble.version == 0 || preamble.version > kVersion) {
     throw Error("the segment is in format version " + std::to_string(preamble.version) +
-                ", and this build reads only version " + std::to_string(kVersion));
+                ", and this build reads versions 1 to " + std::to_string(kVersion));
   }
   require(preamble.bytes == bytes.size(), "it is not the size that it states");
   require(preamble.slice >= 0 && preamble.slice <= kLastSlice, "its time is out of range");
@@ -64,44 +64,74 @@ State read_opening(Reader& in, Nanos start, std::size_t ops) {
     const auto age = static_cast<Nanos>(in.number(start));
     return age == 0 ? 0 : start - age + 1;
   };
-  return {static_cast<Activity>(in.number(static_cast<std::uint8_t>(Activity::lost))),
+  const auto activity = static_cast<Activity>(in.number(static_cast<std::uint8_t>(Activity::lost)));
+  return {activity,
           static_cast<OpId>(in.number(ops - 1)),
-          static_cast<std::uint32_t>(in.number(UINT32_MAX)),
+          static_cast<std::uint32_t>(in.number(names_system(activity) ? ops - 1 : UINT32_MAX)),
           in.number(),
           time(),
           time()};
 }
 
-void read_name(Reader& in, std::string& name) {
-  name = in.text();
-  require(is_clean_name(name), "a name is too long, or is not UTF-8");
+Blob encode_as(std::uint8_t version, const Segment& segment, std::span<const Event> events) {
+  thread_local Writer out;
+  out.clear();
+  Preamble preamble{.version = version, .slice = segment.header.slice, .key = segment.header.key};
+  out.raw(raw_bytes(preamble));
+  const auto section = [&](Section tag, bool needed, auto write) {
+    if (!needed && (version > 1 || tag >= Section::events)) return;
+    const std::size_t start = out.view().size();
+    write();
+    close_section(out, tag, start, version);
+  };
+  section(Section::names, segment.names != Names(), [&] {
+    for (const auto* name : {&segment.names.worker, &segment.names.process, &segment.names.host}) out.text(*name);
+  });
+  section(Section::clock, segment.clock != Clock(), [&] {
+    out.number(zigzag(segment.clock.offset));
+    out.number(segment.clock.uncertainty);
+  });
+  section(Section::table, segment.ops.size() > 1, [&] {
+    out.number(segment.ops.size() - 1);
+    for (const std::string& op : std::span(segment.ops).subspan(1)) out.text(op);
+  });
+  section(Section::opening, segment.opening != State(),
+          [&] { write_opening(out, segment.opening, slice_start(preamble.slice)); });
+  section(Section::events, !events.empty(), [&] {
+    const EventColumns columns(events);
+    write_events(out, columns);
+    preamble.counted = columns.count(is_counted);
+    preamble.events_and_final = events.size() | (events.back().kind == Kind::end ? kFinalFlag : 0);
+  });
+  section(Section::vitals, !segment.vitals.empty(), [&] { write_vitals(out, segment.vitals); });
+  preamble.bytes = out.view().size() + sizeof(Checksum);
+  std::memcpy(out.data(), &preamble, sizeof preamble);
+  out.raw(raw_bytes(hash(out.view())));
+  return Blob(std::string(out.view()));
+}
+
+// Reads all of a section. One that is left out reads as the zeros that it would have held.
+template <class Read>
+void read_section(std::string_view part, Read read) {
+  static constexpr std::array<char, 16> kZeros{};
+  Reader in(part.empty() ? std::string_view(kZeros.data(), kZeros.size() / 2) : part);
+  read(in);
+  require(part.empty() || in.left() == 0, "a section is longer than its contents");
 }
 
 }  // namespace
 
 Blob encode(const Segment& segment) { return encode(segment, segment.events); }
 
-Blob encode(const Segment& segment, std::span<const Event> events) {
-  thread_local Writer out;
-  out.clear();
-  Preamble preamble{.slice = segment.header.slice, .key = segment.header.key};
-  out.raw(raw_bytes(preamble));
-  for (const std::string* name : {&segment.names.worker, &segment.names.process, &segment.names.host}) out.text(*name);
-  out.number(zigzag(segment.clock.offset));
-  out.number(segment.clock.uncertainty);
-  out.number(segment.ops.size() - 1);
-  for (const std::string& op : std::span(segment.ops).subspan(1)) out.text(op);
-  write_opening(out, segment.opening, slice_start(preamble.slice));
-  if (!events.empty()) {
-    const EventColumns columns(events);
-    write_events(out, columns);
-    preamble.counted = columns.count(is_counted);
-    preamble.events_and_final = events.size() | (events.back().kind == Kind::end ? kFinalFlag : 0);
-  }
-  preamble.bytes = out.view().size() + sizeof(Checksum);
-  std::memcpy(out.data(), &preamble, sizeof preamble);
-  out.raw(raw_bytes(hash(out.view())));
-  return Blob(std::string(out.view()));
+Blob encode(const Segment& segment, std::span<const Event> events) { return encode_as(kVersion, segment, events); }
+
+Blob to_version_1(std::string_view bytes) {
+  thread_local Segment segment;
+  decode(bytes, segment);
+  segment.vitals = {};
+  if (names_system(segment.opening.activity)) segment.opening.peer = 0;
+  for (Event& event : segment.events) event.peer &= -std::uint32_t{!names_system(event.kind)};
+  return encode_as(1, segment, segment.events);
 }
 
 Header verify(std::string_view bytes) {
@@ -122,14 +152,23 @@ std::uint32_t decoded_events(std::string_view bytes) { return from_raw<Preamble>
 EventColumns decode_columns(std::string_view bytes, Segment& into) {
   const Preamble preamble = checked_preamble(bytes);
   into.header = peek(bytes);
-  Reader in(without_checksum(bytes).substr(sizeof preamble));
-  for (std::string* name : {&into.names.worker, &into.names.process, &into.names.host}) read_name(in, *name);
-  into.clock = {static_cast<Nanos>(unzigzag(in.number())), static_cast<Nanos>(in.number())};
-  into.ops.resize(in.number(kMaxOperators) + 1);
-  into.ops.front().clear();
-  for (std::string& op : std::span(into.ops).subspan(1)) read_name(in, op);
-  into.opening = read_opening(in, slice_start(preamble.slice), into.ops.size());
+  const Sections sections(without_checksum(bytes).substr(sizeof preamble), preamble.version);
+  read_section(sections[Section::names], [&](Reader& in) {
+    for (std::string* name : {&into.names.worker, &into.names.process, &into.names.host}) *name = read_name(in);
+  });
+  read_section(sections[Section::clock], [&](Reader& in) {
+    into.clock = {static_cast<Nanos>(unzigzag(in.number())), static_cast<Nanos>(in.number())};
+  });
+  read_section(sections[Section::table], [&](Reader& in) {
+    into.ops.resize(in.number(kMaxOperators) + 1);
+    into.ops.front().clear();
+    for (std::string& op : std::span(into.ops).subspan(1)) op = read_name(in);
+  });
+  read_section(sections[Section::opening],
+               [&](Reader& in) { into.opening = read_opening(in, slice_start(preamble.slice), into.ops.size()); });
+  read_section(sections[Section::vitals], [&](Reader& in) { into.vitals = read_vitals(in); });
   into.events.clear();
+  Reader in(sections[Section::events]);
   const EventColumns events = read_events(in, preamble.events(), into.ops.size());
   require(in.left() == 0 && events.count(is_counted) == into.header.events && events.count(is_end) == into.header.final,
           "it disagrees with its header");

@@ -8,8 +8,12 @@
 
 #include "base/blob.hpp"
 #include "segment/event_columns.hpp"
+#include "segment/vitals.hpp"
 
 namespace holdup::segment {
+
+// The format that is written. Every earlier one is read.
+inline constexpr std::uint8_t kVersion = 2;
 
 // Tells apart the segments of one slice.
 struct Key {
@@ -49,8 +53,9 @@ struct Segment {
   Names names;
   Clock clock;
   State opening;                     // at the slice's start
-  std::vector<std::string> ops{""};  // the names that this segment uses
+  std::vector<std::string> ops{""};  // the operators and outside systems that it names
   std::vector<Event> events;         // in time order; equal times in the order recorded
+  Vitals vitals;
 
   bool operator==(const Segment&) const = default;
 };
@@ -60,6 +65,9 @@ struct Segment {
 Blob encode(const Segment& segment);
 // The same, with these events in place of its own.
 Blob encode(const Segment& segment, std::span<const Event> events);
+
+// For peers that read nothing later: the same segment, without its vital signs and the names of outside systems.
+Blob to_version_1(std::string_view bytes);
 
 // Checks the version, limits, sizes and checksum, at memory speed. Throws Error naming the cause.
 Header verify(std::string_view bytes);

@@ -32,8 +32,10 @@ Nanos time_in(const json& value, Nanos least = kEarliestTime) {
 void apply_begin(WorkerId worker, const segment::Names& names, const json& begin, Trace& trace) {
   const auto activity = begin.at("activity").get<segment::Activity>();
   if (activity > segment::Activity::lost) throw Error("the export's note has an unknown activity");
+  const std::uint32_t peer =
+      segment::names_system(activity) ? trace.op(begin.value("for", "")) : begin.at("peer").get<std::uint32_t>();
   trace.begin_life({worker, begin.at("incarnation")}, names, time_in(begin.at("t")),
-                   {activity, trace.op(begin.at("op").get<std::string>()), begin.at("peer"), begin.at("value"),
+                   {activity, trace.op(begin.at("op").get<std::string>()), peer, begin.at("value"),
                     time_in(begin.at("since"), 0), time_in(begin.at("period_since"), 0)});
 }
 
@@ -49,11 +51,12 @@ std::string window_note(const analysis::WindowSpec& spec) { return line(0, {{"wi
 
 std::string begin_note(const segment::Segment& segment, Incarnation incarnation) {
   const segment::State& state = segment.opening;
+  const bool outside = segment::names_system(state.activity);
   const json begin{{"t", slice_start(segment.header.slice)},
                    {"incarnation", incarnation},
                    {"activity", state.activity},
                    {"op", segment.ops[state.op]},
-                   {"peer", state.peer},
+                   {outside ? "for" : "peer", outside ? json(segment.ops[state.peer]) : json(state.peer)},
                    {"value", state.value},
                    {"since", state.since},
                    {"period_since", state.period_since}};
@@ -71,9 +74,9 @@ std::string cease_note(WorkerId worker, Nanos time) { return line(worker, {{"cea
 void apply_note(WorkerId worker, const segment::Names& names, std::string_view text, Trace& trace) try {
   const json note = json::parse(text);
   if (note.contains("version")) {
-    if (const int version = note["version"]; version != kExportVersion) {
-      throw Error(
-          fmt::format("it is an export of version {}, and this holdup reads version {}", version, kExportVersion));
+    if (const int version = note["version"]; version < 1 || version > kExportVersion) {
+      throw Error(fmt::format("it is an export of version {}, and this holdup reads versions 1 to {}", version,
+                              kExportVersion));
     }
     return trace.begin_export(note.at("previous"));
   }

@@ -46,12 +46,19 @@ class JsonlReader {
     std::uint32_t line = 0;
     try {
       std::vector<segment::OpId> ops;
-      for (const ParsedLines::Operator& op : parsed.ops) {
+      for (const ParsedLines::Text& op : parsed.ops) {
         line = op.line;
         ops.push_back(trace_.op(op.name));
       }
       ops.push_back(0);  // so that there is a first
+      std::vector<std::uint32_t> frames;
+      for (const ParsedLines::Text& frame : parsed.frames) {
+        line = frame.line;
+        frames.push_back(trace_.frame(frame.name));
+      }
       for (Event& event : parsed.events) {
+        if (event.kind == kFrame) event.label = frames[event.label];
+        if ((event.peer & -std::uint32_t{segment::names_system(event.kind)}) != 0) event.peer = ops[event.peer - 1];
         const segment::OpId op = event.label & -std::uint32_t{segment::names_op(event.kind)};
         const segment::OpId known = ops[op] & -std::uint32_t{segment::names_op(event.kind)};
         event.label += known - op;  // kinds come in no order that a branch could learn

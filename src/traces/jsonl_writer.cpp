@@ -42,8 +42,9 @@ class SegmentWriter {
     Incarnation number = 0;
     bool is_open = false;
     SliceId next = 0;
-    segment::State state;  // its operator is in `op`
-    std::string op;
+    segment::State state;  // its names are in `op` and `system`
+    std::string op, system;
+    bool has_backlog = false;  // which a reader would repeat
     segment::Names names;
     segment::Clock clock;
   };
@@ -57,8 +58,10 @@ class SegmentWriter {
     Run& run = runs_[segment_.header.key];
     if (run.number == 0) run.number = ++workers_[worker].numbered;
     run.state.op = segment_.opening.op;
+    if (names_system(run.state.activity)) run.state.peer = segment_.opening.peer;
     if (run.is_open && run.next == segment_.header.slice && run.state == segment_.opening &&
-        run.op == segment_.ops[run.state.op] && run.names == segment_.names) {
+        run.op == segment_.ops[run.state.op] && run.system == system_of(run.state) && run.names == segment_.names &&
+        (!run.has_backlog || segment_.vitals.backlog)) {
       select(worker, run);
     } else {
       cease(worker, run);
@@ -66,6 +69,7 @@ class SegmentWriter {
       run = {.number = run.number, .state = segment_.opening, .names = segment_.names};
     }
     if (run.clock != segment_.clock) text_ += clock_note(worker, start, run.clock = segment_.clock);
+    write_vitals(start, worker);
     ops_.clear();
     for (const std::string& op : segment_.ops) ops_.push_back(quoted_json(op));
     for (const segment::Event& event : segment_.events) {
@@ -73,8 +77,26 @@ class SegmentWriter {
       apply(run.state, start + event.offset_ns, event);
     }
     run.op = segment_.ops[run.state.op];
+    run.system = system_of(run.state);
+    run.has_backlog = segment_.vitals.backlog.has_value();
     run.next = segment_.header.slice + 1;
     run.is_open = !segment_.header.final;
+  }
+
+  const std::string& system_of(const segment::State& state) const {
+    return segment_.ops[names_system(state.activity) ? state.peer : 0];
+  }
+
+  void write_vitals(Nanos time, WorkerId worker) {
+    const segment::Vitals& vitals = segment_.vitals;
+    if (vitals.empty()) return;
+    const auto out = std::back_inserter(text_);
+    fmt::format_to(out, R"({{"t":{},"worker":{},"ev":"vitals")", time, worker);
+    for (const auto& [name, member] : segment::kSigns) {
+      if (const segment::Sign& sign = vitals.*member) fmt::format_to(out, R"(,"{}":{})", name, *sign);
+    }
+    if (!vitals.frame.empty()) fmt::format_to(out, R"(,"frame":{})", quoted_json(vitals.frame));
+    text_ += "}\n";
   }
 
   void select(WorkerId worker, const Run& run) {
@@ -102,6 +124,8 @@ class SegmentWriter {
       case Kind::wait_group:
         fmt::format_to(out, FMT_COMPILE(R"("wait")"));
         if (event.label != 0) fmt::format_to(out, FMT_COMPILE(R"(,"op":{})"), ops_[event.label]);
+        if (event.kind == Kind::wait && event.peer != 0)
+          fmt::format_to(out, FMT_COMPILE(R"(,"for":{})"), ops_[event.peer]);
         if (event.kind == Kind::wait_on) fmt::format_to(out, FMT_COMPILE(R"(,"on":{})"), event.peer);
         if (event.kind == Kind::wait_group) fmt::format_to(out, R"(,"group":{},"seq":{})", event.peer, event.value);
         break;

@@ -4,6 +4,7 @@
 #include <simdjson.h>
 
 #include <array>
+#include <cmath>
 #include <map>
 
 #include "base/error.hpp"
@@ -24,6 +25,25 @@ std::string shown(element value) {
   constexpr std::size_t kShownBytes = 40;
   const std::string text = simdjson::minify(value);
   return text.size() <= kShownBytes ? text : "a long value";
+}
+
+[[noreturn]] void refuse_value(std::string_view key, element value, std::string_view rule) {
+  throw Error(fmt::format("\"{}\" is {}, and {}", key, shown(value), rule));
+}
+
+std::uint64_t whole_number(std::string_view key, element value, std::uint64_t largest) {
+  if (std::uint64_t whole = 0; !value.get(whole) && whole <= largest) return whole;
+  // Tools that keep a column with gaps as floating point write 64 as 64.0.
+  if (double real = 0; !value.get(real) && real >= 0 && real == std::floor(real) &&
+                       real <= static_cast<double>(std::min<std::uint64_t>(largest, 1ULL << 53U))) {
+    return static_cast<std::uint64_t>(real);
+  }
+  refuse_value(key, value, fmt::format("must be a whole number from 0 to {}", largest));
+}
+
+std::string_view string_in(std::string_view key, element value) {
+  if (std::string_view text; !value.get(text)) return text;
+  refuse_value(key, value, "must be a string");
 }
 
 std::string_view unit_of(double time) {
@@ -66,21 +86,11 @@ class JsonLine {
   }
   template <class Number>
   Number number(Field field) const {
-    constexpr std::uint64_t kMax = std::numeric_limits<Number>::max();
-    if (std::uint64_t whole = 0; !value(field).get(whole) && whole <= kMax) return static_cast<Number>(whole);
-    // Tools that keep a column with gaps as floating point write 64 as 64.0.
-    if (double real = 0; !value(field).get(real) && real >= 0 &&
-                         real <= static_cast<double>(std::min<std::uint64_t>(kMax, 1ULL << 53U))) {
-      if (real == static_cast<double>(static_cast<Number>(real))) return static_cast<Number>(real);
-    }
-    refuse(field, fmt::format("must be a whole number from 0 to {}", kMax));
+    return static_cast<Number>(whole_number(kNames[field], value(field), std::numeric_limits<Number>::max()));
   }
-  std::string_view text(Field field) const {
-    if (std::string_view text; !value(field).get(text)) return text;
-    refuse(field, "must be a string");
-  }
+  std::string_view text(Field field) const { return string_in(kNames[field], value(field)); }
   [[noreturn]] void refuse(Field field, std::string_view rule) const {
-    throw Error(fmt::format("\"{}\" is {}, and {}", kNames[field], shown(value(field)), rule));
+    refuse_value(kNames[field], value(field), rule);
   }
   Nanos time() const {
     if (Nanos ns = 0; !value(t).get(ns) && ns >= kEarliestTime && ns < kLatestTime) return ns;
@@ -129,7 +139,7 @@ class Parser {
     if (const char* next = shapes_.match(start)) {
       const Event event = describe(shapes_, shapes_.kind());
       if (shapes_.fits()) {
-        add(event, segment::names_op(event.kind) && shapes_.has(op) ? shapes_.text(op) : kNoName);
+        add(event, shapes_);
         return next;
       }
     }
@@ -154,8 +164,9 @@ class Parser {
     if (!line.has(t) && (line.has(name) || line.has(process) || line.has(host))) {
       line.refuse(ev, "must be name in a line with names and no \"t\"");
     }
+    if (kind == "vitals") return add_vitals(line, root.get_object().value_unsafe());
     const Event event = describe(line, kind.size() < 8 && !kind.ends_with('\0') ? word_of(kind) : 0);
-    add(event, segment::names_op(event.kind) && line.has(op) ? line.text(op) : kNoName);
+    add(event, line);
     shapes_.learn({text.data(), text.size() + 1}, root.get_object().value_unsafe());
   }
 
@@ -168,7 +179,23 @@ class Parser {
                              line.has(note) ? simdjson::minify(line.value(note)) : ""});
   }
 
-  // The event, but for its operator. `kind` is the word of its "ev".
+  // Each sign becomes an event of its own.
+  void add_vitals(const JsonLine& line, simdjson::dom::object object) {
+    const Nanos time = line.time();
+    const auto id = line.number<WorkerId>(worker);
+    for (const auto [key, value] : object) {
+      if (value.is_null()) continue;
+      if (key == "frame") {
+        into_.frames.push_back({std::string(string_in(key, value)), into_.lines});
+        add({time, id, kFrame, static_cast<std::uint32_t>(into_.frames.size() - 1)});
+      }
+      const auto* const sign = std::ranges::find(segment::kSigns, key, &segment::SignField::name);
+      if (sign == segment::kSigns.end()) continue;
+      add({time, id, kSign, segment::sign_number(sign->member), 0, whole_number(key, value, segment::kMaxSign)});
+    }
+  }
+
+  // The event, but for its names. `kind` is the word of its "ev".
   template <class Line>
   static Event describe(Line& line, std::uint64_t kind) {
     const auto small = [&](Field field) { return line.template number<std::uint32_t>(field); };
@@ -186,6 +213,10 @@ class Parser {
       case word_of("wait"):
         if (line.has(op)) line.text(op);
         if (line.has(on) && line.has(group)) line.refuse(on, "a wait for a group is on no worker");
+        if (line.has(field::system) && (line.has(on) || line.has(group))) {
+          line.refuse(field::system, "a wait for an outside system is on no worker and in no group");
+        }
+        if (line.has(field::system)) line.text(field::system);
         if (line.has(on)) return {time, id, Kind::wait_on, 0, small(on)};
         if (line.has(group)) return {time, id, Kind::wait_group, 0, small(group), large(seq)};
         return {time, id, Kind::wait};
@@ -195,16 +226,24 @@ class Parser {
         return {time, id, Kind::records, 0, 0, large(records)};
       case word_of("lost"):
         return {time, id, Kind::lost, 0, 0, line.has(events) ? large(events) : 0};
+      case word_of("backlog"):
+        return {time, id, kSign, segment::sign_number(&segment::Vitals::backlog), 0, large(records)};
       case word_of("end"):
         return {time, id, Kind::end};
       default:
-        line.refuse(ev, "must be run, wait, send, recv, output, records, lost, end or name");
+        line.refuse(ev, "must be run, wait, send, recv, output, records, backlog, vitals, lost, end or name");
         return {};
     }
   }
 
-  void add(Event event, std::string_view op_name) {
-    if (segment::names_op(event.kind)) event.label = intern(op_name);
+  template <class Line>
+  void add(Event event, Line& line) {
+    if (segment::names_op(event.kind)) event.label = intern(line.has(op) ? line.text(op) : kNoName);
+    if (line.has(field::system) && segment::names_system(event.kind)) event.peer = intern(line.text(field::system)) + 1;
+    add(event);
+  }
+
+  void add(const Event& event) {
     into_.events.push_back(event);
     into_.event_lines.push_back(into_.lines);
   }
@@ -241,6 +280,7 @@ void parse_as_written(std::string_view text, LineShapes& shapes, ParsedLines& in
   into.events.clear();
   into.event_lines.clear();
   into.ops.clear();
+  into.frames.clear();
   into.namings.clear();
   into.lines = 0;
   into.fault.reset();

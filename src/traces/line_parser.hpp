@@ -22,14 +22,16 @@ struct ParsedLines {
     segment::Names names;
     std::string note;  // an export's, as JSON
   };
-  struct Operator {
+  struct Text {
     std::string name;
     std::uint32_t line = 0;  // the first that names it
   };
 
-  std::vector<Event> events;  // the label of a run or a wait is an index into `ops`
+  // The label of a run or a wait is an index into `ops`, and that of a frame into `frames`. The peer of a wait for an
+  // outside system is 1 more than an index into `ops`.
+  std::vector<Event> events;
   std::vector<std::uint32_t> event_lines;
-  std::vector<Operator> ops;
+  std::vector<Text> ops, frames;
   std::vector<Naming> namings;
   std::uint32_t lines = 0;           // those that were understood
   std::optional<std::string> fault;  // what is wrong with the line after them

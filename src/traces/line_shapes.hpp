@@ -32,6 +32,7 @@ enum Field : std::uint8_t {
   records,
   on,
   group,
+  system,
   events,
   name,
   process,
@@ -39,9 +40,9 @@ enum Field : std::uint8_t {
   note,
   kCount
 };
-inline constexpr std::array<std::string_view, kCount> kNames = {
-    "t",       "worker", "ev",    "op",     "seq",  "ch",      "to",   "from",
-    "records", "on",     "group", "events", "name", "process", "host", "holdup"};
+inline constexpr std::array<std::string_view, kCount> kNames = {"t",      "worker", "ev",      "op",   "seq",   "ch",
+                                                                "to",     "from",   "records", "on",   "group", "for",
+                                                                "events", "name",   "process", "host", "holdup"};
 
 // kCount for an unknown one.
 inline Field named(std::string_view key) { return static_cast<Field>(std::ranges::find(kNames, key) - kNames.begin()); }

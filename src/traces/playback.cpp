@@ -26,7 +26,8 @@ Nanos beginning(const Trace& trace, const Life& life, WindowId first) {
 class LifeCutter {
  public:
   LifeCutter(const Trace& trace, const Life& life, WindowId first)
-      : playback_(trace, life, first),
+      : trace_(trace),
+        playback_(trace, life, first),
         cutter_(
             life.key, life.names, slice_at(playback_.event().time), [&](segment::OpId op) { return trace.op_name(op); },
             [this](Blob segment) { segments_.push_back(std::move(segment)); }) {
@@ -45,6 +46,8 @@ class LifeCutter {
       } else {
         cutter_.advance(event.time);
         if (event.kind == kClockChange) cutter_.set_clock(clock_of(event));
+        if (event.kind == kSign) cutter_.add_vitals(event.time, segment::one_sign(event.label, event.value));
+        if (event.kind == kFrame) cutter_.add_vitals(event.time, {.frame = trace_.frame_text(event.label)});
       }
     }
   }
@@ -69,6 +72,7 @@ class LifeCutter {
     return added == kEvents;
   }
 
+  const Trace& trace_;
   Playback playback_;
   segment::Cutter cutter_;
   std::vector<Blob> segments_;

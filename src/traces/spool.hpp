@@ -20,6 +20,10 @@ struct Event {
   bool operator==(const Event&) const = default;
 };
 
+// Vital signs, each a `label` and a `value`.
+inline constexpr auto kSign = static_cast<segment::Kind>(12);   // its number, and its amount
+inline constexpr auto kFrame = static_cast<segment::Kind>(13);  // its number in the trace
+constexpr bool is_vital(segment::Kind kind) { return kind == kSign || kind == kFrame; }
 // Two more kinds, which say how to cut segments and are not stored in them.
 inline constexpr auto kClockChange = static_cast<segment::Kind>(14);  // see `clock_change`
 inline constexpr auto kCease = static_cast<segment::Kind>(15);  // the life has no segments from this slice's start on

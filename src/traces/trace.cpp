@@ -32,6 +32,13 @@ segment::OpId Trace::op(std::string_view name) {
   return op_ids_[op_names_.back()] = static_cast<segment::OpId>(op_names_.size() - 1);
 }
 
+std::uint32_t Trace::frame(std::string_view text) {
+  check_name(text);
+  const auto [found, is_new] = frame_labels_.try_emplace(std::string(text), frames_.size());
+  if (is_new) frames_.push_back(&found->first);
+  return found->second;
+}
+
 void Trace::name(WorkerId worker, const segment::Names& names) {
   count_worker(worker);
   Worker& known = workers_[worker];
@@ -55,12 +62,12 @@ void Trace::add(const Event& event) {
     throw Error(fmt::format("worker {} goes back in time by {} ns; each worker's lines must be in time order",
                             event.worker, lives_[worker.life].events.last() - event.time));
   }
-  if (worker.is_renamed && !lives_[worker.life].ended && !is_export_) {
+  if (worker.is_renamed && !lives_[worker.life].ended && !is_export_ && !is_vital(event.kind)) {
     lives_[worker.life].events.append({event.time, event.worker, Kind::end});
     lives_[worker.life].ended = true;
   }
   if (worker.life == kNoLife || lives_[worker.life].ended) {
-    if (worker.life != kNoLife && event.kind == Kind::end) return;
+    if (worker.life != kNoLife && (event.kind == Kind::end || is_vital(event.kind))) return;
     if (is_export_) throw Error(fmt::format("the export has no line that begins worker {}", event.worker));
     add_life({event.worker, worker.life == kNoLife ? 1 : lives_[worker.life].key.incarnation + 1}, event.time);
   }
@@ -72,7 +79,7 @@ void Trace::add(const Event& event) {
   Life& life = lives_[worker.life];
   life.events.append(event);
   life.ended = event.kind == Kind::end || event.kind == kCease;
-  ++events_;
+  events_ += is_vital(event.kind) ? 0 : 1;
 }
 
 void Trace::close() {

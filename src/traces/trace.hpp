@@ -44,12 +44,15 @@ struct Life {
 // of threads may read it. Failures are thrown as Error.
 class Trace {
  public:
-  // The label of the events that run or wait in this operator.
+  // The label of the events that run or wait in this operator, or the peer of a wait for this outside system.
   segment::OpId op(std::string_view name);
+  // The label of a kFrame.
+  std::uint32_t frame(std::string_view text);
   // Empty fields keep their values. After an `end`, or if one of them changes, the names are for the worker's next
   // life, which then begins with its next event.
   void name(WorkerId worker, const segment::Names& names);
-  // Each worker's events must come in time order. One that follows an `end` starts a new life.
+  // Each worker's events must come in time order. One that follows an `end` starts a new life, unless it
+  // is a vital sign, which is then ignored.
   void add(const Event& event);
   // Call it once, after the last event. It refuses a trace that is empty or has a gap.
   void close();
@@ -67,6 +70,7 @@ class Trace {
 
   std::uint32_t workers() const { return static_cast<std::uint32_t>(workers_.size()); }
   std::string_view op_name(segment::OpId op) const { return op_names_[op]; }
+  const std::string& frame_text(std::uint32_t label) const { return *frames_[label]; }
   std::size_t ops() const { return op_names_.size(); }
   std::uint64_t events() const { return events_; }
   // About how many workers this one sends to, or receives from.
@@ -96,6 +100,8 @@ class Trace {
   std::unique_ptr<ScratchFile> scratch_ = std::make_unique<ScratchFile>();
   std::vector<std::string> op_names_{""};
   std::map<std::string, segment::OpId, std::less<>> op_ids_{{"", 0}};
+  std::map<std::string, std::uint32_t, std::less<>> frame_labels_;
+  std::vector<const std::string*> frames_;
   std::vector<Worker> workers_;
   std::vector<Life> lives_;
   std::map<std::int64_t, Event> minutes_;  // an event of each minute that has any

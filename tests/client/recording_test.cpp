@@ -73,6 +73,30 @@ TEST_F(Recording, DeliversEveryKindOfEventInMachineTime) {
   EXPECT_THAT(segments.back().names.process, testing::StartsWith("client_test["));
 }
 
+TEST_F(Recording, DeliversOutsideWaitsBacklogsAndAnAdaptersSigns) {
+  v1::Job job(options);
+  v1::Worker worker = job.worker(5);
+  worker.wait_for(job.op("read"), 12345);
+  worker.wait_for(job.op("read"), job.op("kafka"));
+  worker.backlog(70);
+  std::thread([&] {
+    for (const std::uint32_t number : {5, 5, 6, 99999}) job.vital(number, HOLDUP_RECORDS_OUT, 4);
+    job.frame(5, "Fetcher.poll");
+  }).join();
+  pause(150);
+  worker.end();
+  finish(job);
+
+  EXPECT_EQ(events_of(5).at(0).peer, 0);
+  segment::Vitals sum;
+  for (const segment::Segment& segment : cluster.durable(5)) sum.add(segment.vitals);
+  EXPECT_EQ(sum.records_out, 8);
+  EXPECT_EQ(sum.frame, "Fetcher.poll");
+  const segment::Segment last = cluster.durable(5).back();
+  EXPECT_EQ(last.vitals.backlog, 70);
+  EXPECT_EQ(last.ops.at(last.opening.peer), "kafka");
+}
+
 TEST_F(Recording, CutsSlicesForAWorkerThatRecordsNothing) {
   v1::Job job(options);
   v1::Worker worker = job.worker(0);

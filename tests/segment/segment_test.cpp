@@ -61,6 +61,22 @@ Segment sample() {
   return segment;
 }
 
+// What tests/data/segment-v2.bin holds.
+Segment sample_with_vitals() {
+  Segment segment = sample();
+  segment.ops.emplace_back("postgres");
+  segment.opening = {Activity::wait, 1, 3, 0, segment.opening.since, segment.opening.period_since};
+  segment.events[600].peer = 3;
+  segment.vitals = {.sampled_ns = kSliceLength, .cpu_ns = 0, .steal_ns = 7, .backlog = kMaxSign, .frame = "Sink.flush"};
+  return segment;
+}
+
+std::string stored(const std::string& name) {
+  std::ostringstream file;
+  file << std::ifstream(HOLDUP_TEST_DATA "/" + name, std::ios::binary).rdbuf();
+  return file.str();
+}
+
 Segment random_segment(std::uint64_t seed) {
   std::mt19937_64 random(seed);
   const auto number = [&](unsigned bits) { return bits == 0 ? 0 : random() >> (64 - bits) >> random() % bits; };
@@ -76,6 +92,7 @@ Segment random_segment(std::uint64_t seed) {
   for (const std::uint32_t offset : offsets) {
     Event& event = segment.events.emplace_back(offset, static_cast<Kind>(random() % kinds));
     if (names_op(event.kind)) event.label = random() % segment.ops.size();
+    if (names_system(event.kind) && seed % 2 == 0) event.peer = random() % segment.ops.size();
     if (is_message(event.kind)) event.label = number(label_bits);
     if (event.kind >= Kind::wait_on && event.kind <= Kind::recv) event.peer = number(peer_bits);
     if (event.kind != Kind::wait && event.kind != Kind::wait_on && event.kind != Kind::output)
@@ -84,7 +101,10 @@ Segment random_segment(std::uint64_t seed) {
   return segment;
 }
 
-TEST(Segment, KeepsEveryField) { expect_round_trip(sample()); }
+TEST(Segment, KeepsEveryField) {
+  expect_round_trip(sample());
+  expect_round_trip(sample_with_vitals());
+}
 
 TEST(Segment, KeepsRandomEvents) {
   for (std::uint64_t seed = 0; seed < 600; ++seed)
@@ -104,13 +124,47 @@ TEST(Segment, GivesTheSameBytesAndEventsWithAnyVectorInstructions) {
 }
 
 TEST(Segment, OpensTheStoredSampleOfVersion1) {
-  std::ostringstream file;
-  file << std::ifstream(HOLDUP_TEST_DATA "/segment-v1.bin", std::ios::binary).rdbuf();
+  const std::string file = stored("segment-v1.bin");
   Segment expected = sample();
-  expected.header = verify(file.str());
+  expected.header = verify(file);
   EXPECT_EQ(expected.header.events, 604);
   EXPECT_EQ(expected.header.key, (Key{37, 0xC0FFEE}));
-  EXPECT_TRUE(decoded(file.str()) == expected);
+  EXPECT_TRUE(decoded(file) == expected);
+}
+
+TEST(Segment, OpensTheStoredSampleOfVersion2) {
+  const std::string file = stored("segment-v2.bin");
+  Segment expected = sample_with_vitals();
+  expected.header = verify(file);
+  EXPECT_TRUE(decoded(file) == expected);
+}
+
+TEST(Segment, GoesBackToVersion1WithAllItsEvents) {
+  Segment segment = sample();
+  segment.events[600].peer = 2;
+  segment.vitals = sample_with_vitals().vitals;
+  const Blob old = to_version_1(encode(segment).view());
+  EXPECT_EQ(old.view()[3], 1);
+  Segment expected = sample();
+  expected.header = verify(old.view());
+  EXPECT_TRUE(decoded(old.view()) == expected);
+  EXPECT_EQ(decoded(to_version_1(encode(sample_with_vitals()).view()).view()).opening.peer, 0);
+  EXPECT_EQ(decoded(to_version_1(encode({}).view()).view()).ops.size(), 1);
+}
+
+TEST(Segment, PassesOverSectionsAndSignsOfALaterRelease) {
+  const auto with = [](const std::string& sections) {
+    std::string bytes(encode(sample()).view());
+    bytes.insert(bytes.size() - 8, sections);
+    const std::uint32_t size = bytes.size();
+    std::memcpy(&bytes[4], &size, sizeof size);
+    return decoded(bytes);
+  };
+  // Signs 1 and 13, and then a section 9.
+  const Segment later = with({5, 5, 0, '\x82', 0x40, 11, 22, 9, 2, 'h', 'i'});
+  EXPECT_EQ(later.vitals, (Vitals{.cpu_ns = 11}));
+  EXPECT_TRUE(later.events == sample().events);
+  EXPECT_THAT([&] { with({1, 2, 0, 0}); }, ThrowsMessage<Error>(HasSubstr("out of order")));
 }
 
 TEST(Segment, IsSmallWhenEmptyOrTiny) {
@@ -145,8 +199,8 @@ TEST(Segment, VerifyRefusesEveryFlippedBitAndEveryTruncation) {
 
 TEST(Segment, NamesWhatItRefuses) {
   std::string newer(encode(sample()).view());
-  newer[3] = 2;
-  EXPECT_THAT([&] { verify(newer); }, ThrowsMessage<Error>(HasSubstr("format version 2")));
+  newer[3] = 3;
+  EXPECT_THAT([&] { verify(newer); }, ThrowsMessage<Error>(HasSubstr("format version 3")));
   EXPECT_THAT([] { verify(std::string(100, 'x')); }, ThrowsMessage<Error>(HasSubstr("not a segment")));
   EXPECT_THAT([] { verify(std::string(kMaxSegmentBytes + 1, 0)); }, ThrowsMessage<Error>(HasSubstr("over the limit")));
 }
@@ -162,6 +216,10 @@ TEST(Segment, DecodeRefusesWhatNoWorkerCouldHaveRecorded) {
   refusal([](Segment& s) { s.events.front().offset_ns = 1024; }, "outside the slice");
   refusal([](Segment& s) { s.events.front() = {0, Kind::end}; }, "after the end");
   refusal([](Segment& s) { s.names.host = "\xC0\xAF"; }, "not UTF-8");
+  refusal([](Segment& s) { s.events[600].peer = 3; }, "system that is not listed");
+  refusal([](Segment& s) { s.opening = {Activity::wait, 0, 3}; }, "out of range");
+  refusal([](Segment& s) { s.vitals.cpu_ns = -1; }, "out of range");
+  refusal([](Segment& s) { s.vitals.frame = "\x80"; }, "not UTF-8");
   refusal([](Segment& s) { s.opening.op = 3; }, "out of range");
 }
 
@@ -171,7 +229,7 @@ TEST(Segment, DecodeSurvivesDamage) {
   Segment segment;
   int accepted = 0, refused = 0;
   for (std::uint64_t seed = 0; seed < 200; ++seed) {
-    const Blob good = encode(seed % 2 == 0 ? sample() : random_segment(seed));
+    const Blob good = encode(seed % 2 == 0 ? sample_with_vitals() : random_segment(seed));
     for (int round = 0; round < 60; ++round) {
       std::vector<char> bad(good.view().begin(), good.view().end());  // exactly sized, for the address sanitizer
       for (int hits = 1 + round % 3; hits > 0; --hits) bad[random() % bad.size()] = static_cast<char>(random());
@@ -184,7 +242,9 @@ TEST(Segment, DecodeSurvivesDamage) {
       ++accepted;
       ASSERT_TRUE(std::ranges::is_sorted(segment.events, {}, &Event::offset_ns));
       ASSERT_TRUE(std::ranges::all_of(segment.events, [&](const Event& e) {
-        return e.offset_ns < kSliceLength && e.kind <= Kind::end && (!names_op(e.kind) || e.label < segment.ops.size());
+        return e.offset_ns < kSliceLength && e.kind <= Kind::end &&
+               (!names_op(e.kind) || e.label < segment.ops.size()) &&
+               (!names_system(e.kind) || e.peer < segment.ops.size());
       }));
     }
   }

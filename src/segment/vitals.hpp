@@ -1,0 +1,79 @@
+// A worker's vital signs in one slice: what the kernel and its runtime say of it, beside what its events do.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+namespace holdup::segment {
+
+class Reader;
+class Writer;
+
+// From 0 to kMaxSign, or nothing where it is unavailable.
+using Sign = std::optional<std::int64_t>;
+// Low enough that a window of the largest job can be summed.
+inline constexpr std::int64_t kMaxSign = (std::int64_t{1} << 45U) - 1;
+
+// All but `backlog` and `frame` are amounts, which add up over slices. Those of the machine are read once a window, in
+// its last slice, and are 0 in the others.
+struct Vitals {
+  // The time that the kernel's figures cover. It lags the slice by up to 30 ms.
+  Sign sampled_ns;
+  // Of the worker's thread, while it has one of its own.
+  Sign cpu_ns;
+  Sign run_queue_ns;  // runnable, but not running; the kernel counts throttled time in this too
+  Sign major_faults;
+  // Of its process.
+  Sign throttled_ns;      // its cgroup had used up its CPU quota
+  Sign stopped_ns;        // not even the shipper ran, as under SIGSTOP or in a frozen container
+  Sign runtime_pause_ns;  // its runtime had paused the job's threads, as a collector does
+  // Of its machine.
+  Sign steal_ns;         // the hypervisor withheld its cores, on average over those that it may use
+  Sign tcp_segments;     // sent from its network namespace
+  Sign retransmissions;  // likewise
+  // From the job, or its adapter.
+  Sign backlog;  // records that a source has yet to read, when it last said
+  Sign records_out;
+  std::string frame;  // where its code was, as `Class.method`; empty if unavailable
+
+  // Amounts are summed. The rest are replaced, if `later` has them.
+  void add(const Vitals& later);
+  bool empty() const { return *this == Vitals(); }
+  bool operator==(const Vitals&) const = default;
+};
+
+struct SignField {
+  std::string_view name;  // in JSON
+  Sign Vitals::*member;
+};
+// A sign's place here is its number in segments and in holdup.h, so new ones go at the end.
+inline constexpr auto kSigns = std::to_array<SignField>({{"sampled_ns", &Vitals::sampled_ns},
+                                                         {"cpu_ns", &Vitals::cpu_ns},
+                                                         {"run_queue_ns", &Vitals::run_queue_ns},
+                                                         {"major_faults", &Vitals::major_faults},
+                                                         {"throttled_ns", &Vitals::throttled_ns},
+                                                         {"stopped_ns", &Vitals::stopped_ns},
+                                                         {"runtime_pause_ns", &Vitals::runtime_pause_ns},
+                                                         {"steal_ns", &Vitals::steal_ns},
+                                                         {"tcp_segments", &Vitals::tcp_segments},
+                                                         {"retransmissions", &Vitals::retransmissions},
+                                                         {"backlog", &Vitals::backlog},
+                                                         {"records_out", &Vitals::records_out}});
+
+constexpr std::uint32_t sign_number(Sign Vitals::*member) {
+  std::uint32_t number = 0;
+  while (kSigns.at(number).member != member) ++number;
+  return number;
+}
+
+// Nothing but that sign, held to kMaxSign; nothing at all if the number is unknown.
+Vitals one_sign(std::uint32_t number, std::uint64_t value);
+
+void write_vitals(Writer& out, const Vitals& vitals);
+// Signs that a later release has added are passed over. Throws Error.
+Vitals read_vitals(Reader& in);
+
+}  // namespace holdup::segment

@@ -1,0 +1,74 @@
+// Vital signs, outside waits and backlogs in JSON Lines.
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+
+#include "base/error.hpp"
+#include "traces/jsonl_writer.hpp"
+#include "traces/samples.hpp"
+
+namespace holdup::traces {
+namespace {
+
+using segment::Vitals;
+
+std::string line_at(Nanos ms, std::string_view fields) {
+  return fmt::format("{{\"t\":{},\"worker\":0,{}}}\n", kOrigin + ms * kMillisecond, fields);
+}
+
+std::vector<segment::Segment> segments_of(std::string_view text) {
+  Input input = input_of(bundle_of(text));
+  BundleReader reader(input);
+  std::vector<segment::Segment> segments;
+  while (const auto window = reader.next()) {
+    for (const auto& slice : window->sealed.slices) {
+      for (const Blob& blob : slice) segment::decode(blob.view(), segments.emplace_back());
+    }
+  }
+  return segments;
+}
+
+std::string fetching_source() {
+  return line_at(0, R"("ev":"run","op":"read")") + line_at(10, R"("ev":"vitals","cpu_ns":5,"steal_ns":null,"x":1)") +
+         line_at(20, R"("ev":"vitals","cpu_ns":7,"run_queue_ns":0,"frame":"Fetcher.\"poll\"")") +
+         line_at(30, R"("ev":"wait","op":"read","for":"kafka")") + line_at(40, R"("ev":"run","op":"read")") +
+         line_at(50, R"("ev":"wait","op":"read","for":"postgres")") + line_at(110, R"("ev":"backlog","records":90)") +
+         line_at(120, R"("ev":"backlog","records":80)") + line_at(310, R"("ev":"wait")") +
+         line_at(320, R"("ev":"end")") + line_at(330, R"("ev":"backlog","records":0)");
+}
+
+TEST(TraceVitals, AddUpInTheirSliceAndABacklogLasts) {
+  const auto segments = segments_of(fetching_source());
+  ASSERT_EQ(segments.size(), 4);
+  EXPECT_EQ(segments[0].vitals, (Vitals{.cpu_ns = 12, .run_queue_ns = 0, .frame = "Fetcher.\"poll\""}));
+  for (const std::size_t i : {1, 2, 3}) EXPECT_EQ(segments[i].vitals, (Vitals{.backlog = 80}));
+}
+
+TEST(TraceVitals, AWaitNamesItsSystemInEverySliceThatItCrosses) {
+  const auto segments = segments_of(fetching_source());
+  EXPECT_EQ(segments[0].ops.at(segments[0].events.at(1).peer), "kafka");
+  EXPECT_EQ(segments[0].ops.at(segments[0].events.at(3).peer), "postgres");
+  for (const std::size_t i : {1, 2, 3}) EXPECT_EQ(segments[i].ops.at(segments[i].opening.peer), "postgres");
+  EXPECT_EQ(segments[3].events.at(0).peer, 0);
+}
+
+TEST(TraceVitals, SurviveAnExport) {
+  Input input = input_of(bundle_of(fetching_source()));
+  BundleReader reader(input);
+  std::string exported;
+  write_jsonl(reader, [&](std::string_view part) { exported += part; });
+  EXPECT_TRUE(segments_of(exported) == segments_of(fetching_source())) << exported;
+}
+
+TEST(TraceVitals, MistakesAreNamed) {
+  const auto refuses = [](std::string_view fields, const char* words) {
+    EXPECT_THAT([&] { trace_of(line_at(0, fields)); }, testing::ThrowsMessage<Error>(testing::HasSubstr(words)));
+  };
+  refuses(R"("ev":"vitals","cpu_ns":-1)", R"("cpu_ns" is -1, and must be a whole number)");
+  refuses(R"("ev":"vitals","frame":3)", "must be a string");
+  refuses(R"("ev":"backlog")", R"("records" is missing)");
+  refuses(R"("ev":"wait","for":3)", "must be a string");
+  refuses(R"("ev":"wait","for":"db","on":1)", "on no worker");
+}
+
+}  // namespace
+}  // namespace holdup::traces
