@@ -1,5 +1,7 @@
 #include "faults.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 namespace holdup::accuracy {
@@ -12,11 +14,6 @@ using Links = std::vector<std::pair<WorkerId, WorkerId>>;
 constexpr double kLeastFactor = 1.25, kMostFactor = 6;
 constexpr double kLeastDelay = 0.8 * kMillisecond, kMostDelay = 150.0 * kMillisecond;
 
-Answer on_worker(const char* kind, WorkerId worker) { return {{"kind", kind}, {"worker", to_string(worker)}}; }
-Answer on_link(const char* kind, WorkerId from, WorkerId to) {
-  return {{"kind", kind}, {"from", to_string(from)}, {"to", to_string(to)}};
-}
-Answer on_operator(Op op) { return {{"kind", "slow_operator"}, {"op", name_of(op)}}; }
 Answer in_work(const char* kind, WorkerId worker) {
   Answer answer = on_worker(kind, worker);
   answer["op"] = name_of(Op::work);
@@ -158,7 +155,7 @@ MaybeInjection dead_link(const Site& site) {
 
 MaybeInjection deadlock(const Site& site) {
   const std::vector<WorkerId>& all = site.job.suspects;
-  const WorkerId other = site.feeder.value_or(site.victim == all.front() ? all.back() : all.front());
+  const WorkerId other = site.feeder ? *site.feeder : site.victim == all.front() ? all.back() : all.front();
   const std::string cycle = to_string(std::min(other, site.victim)) + "," + to_string(std::max(other, site.victim));
   return Injection{
       {Effect::deadlock, only(site.victim) | only(other)}, 0, 0, {{{"kind", "stalled"}, {"cycle", cycle}}}};
@@ -187,6 +184,34 @@ constexpr FaultKind kKinds[] = {
 };
 
 }  // namespace
+
+Answer on_worker(const char* kind, WorkerId worker) { return {{"kind", kind}, {"worker", to_string(worker)}}; }
+Answer on_link(const char* kind, WorkerId from, WorkerId to) {
+  return {{"kind", kind}, {"from", to_string(from)}, {"to", to_string(to)}};
+}
+Answer on_operator(Op op) { return {{"kind", "slow_operator"}, {"op", name_of(op)}}; }
+
+bool matches_any(const std::vector<Answer>& patterns, const Answer& answer) {
+  const auto agrees = [&answer](const auto& field) {
+    const auto found = answer.find(field.first);
+    return (found != answer.end() ? found->second : "") == field.second;
+  };
+  return std::ranges::any_of(patterns, [&](const Answer& pattern) { return std::ranges::all_of(pattern, agrees); });
+}
+
+std::string describe(const Answer& answer) {
+  std::string text = answer.at("kind");
+  for (const auto& [field, value] : answer) {
+    if (field != "kind" && !value.empty()) text += fmt::format(" {}={}", field, value);
+  }
+  return text;
+}
+
+std::optional<WorkerId> feeder_of(WorkerId victim, const Layout& layout, const History& healthy, Random& random) {
+  WorkerSet feeders = healthy.feeders[victim] & ~only(victim);
+  if (const WorkerSet remote = feeders & ~layout.host_of(victim); remote.any()) feeders = remote;
+  return feeders.none() ? std::nullopt : std::optional(random.one_of(members(feeders)));
+}
 
 std::span<const FaultKind> fault_kinds() { return kKinds; }
 

@@ -36,6 +36,14 @@ struct FaultKind {
   bool for_good = false;                            // it has no size and no end
 };
 
+Answer on_worker(const char* kind, WorkerId worker);
+Answer on_link(const char* kind, WorkerId from, WorkerId to);
+Answer on_operator(Op op);
+bool matches_any(const std::vector<Answer>& patterns, const Answer& answer);
+std::string describe(const Answer& answer);
+// One that sends `victim` data, from another host if there is any.
+std::optional<WorkerId> feeder_of(WorkerId victim, const Layout& layout, const History& healthy, Random& random);
+
 std::span<const FaultKind> fault_kinds();
 const FaultKind& fault_kind(std::string_view name);
 

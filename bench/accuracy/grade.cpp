@@ -7,14 +7,6 @@
 namespace holdup::accuracy {
 namespace {
 
-bool matches_any(const std::vector<Answer>& patterns, const Answer& answer) {
-  const auto agrees = [&answer](const auto& field) {
-    const auto found = answer.find(field.first);
-    return (found != answer.end() ? found->second : "") == field.second;
-  };
-  return std::ranges::any_of(patterns, [&](const Answer& pattern) { return std::ranges::all_of(pattern, agrees); });
-}
-
 // A saturated job may fairly be said to have a slow stage; `stalled` is as alarming as an accusation.
 bool alarms(const Answer& answer) {
   const std::string& kind = answer.at("kind");

@@ -11,6 +11,8 @@ struct Verdict {
   bool complete = true;
   double gain = 1;  // throughput after a fix, over throughput now
   std::string text;
+  std::string health, incident, cause;  // empty if the report has none
+  bool standing = false, restart_helps = false;
 };
 
 enum class Outcome : std::uint8_t {

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "base/error.hpp"
+#include "grammar/command.hpp"
 #include "print.hpp"
 #include "product.hpp"
 #include "traces/pool.hpp"
@@ -15,6 +16,7 @@ namespace {
 
 struct Options {
   Selection selection;
+  grammar::Request random;
   std::string filter, directory;
   unsigned threads = std::clamp(std::thread::hardware_concurrency(), 1U, 8U);
   bool show = false, failures = false;
@@ -32,7 +34,7 @@ void write_case(const std::vector<Case>& cases, const std::string& directory) {
   if (cases.size() > 1) throw Error(fmt::format("--write takes one case, and the filter matches {}", cases.size()));
   const std::optional<Trial> trial = run_trial(cases[0]);
   if (!trial) throw Error("this job has no place for its fault");
-  write_trial(*trial, cases[0].name(), directory);
+  write_trial(*trial, cases[0].name(), intervals_of(*trial), directory);
 }
 
 void show_cases(const std::vector<Case>& cases) {
@@ -80,10 +82,27 @@ bool score_cases(const std::vector<Case>& cases, const Options& options) {
   return std::ranges::all_of(results, [](const Result& result) { return result.score.misaccusations() == 0; });
 }
 
+// Returns whether the bounds were kept.
+bool run_random(const Options& options) {
+  const std::regex filter(options.filter);
+  grammar::Request request = options.random;
+  request.wanted = [&filter](const std::string& name) { return std::regex_search(name, filter); };
+  if (!options.directory.empty()) {
+    grammar::write_job(request, options.directory);
+  } else if (options.show) {
+    grammar::show_jobs(request);
+  } else {
+    return grammar::score_jobs(request, options.threads, options.failures);
+  }
+  return true;
+}
+
 int run(int argc, char** argv) {
   Options options;
   CLI::App app("Runs simulated jobs with known faults through the analysis, and grades its verdicts.");
-  app.footer("Exits with 0 if nobody was accused wrongly, 1 if somebody was, and 2 on an error.");
+  app.footer(
+      "Exits with 0 if nobody was accused wrongly, 1 if somebody was (with --random: if a bound was broken), and 2 on "
+      "an error.");
   app.add_option("filter", options.filter, "Only the cases whose name matches this regular expression");
   app.add_flag("--held-out", options.selection.held_out, "The shapes that are kept out of tuning, and no others");
   app.add_option("--rounds", options.selection.rounds, "Draw the whole set this many times")
@@ -96,11 +115,25 @@ int run(int argc, char** argv) {
   app.add_flag("--failures", options.failures, "List each case with a miss, and what was said");
   app.add_flag("--show", options.show, "Print each case's truth, and its verdicts window by window");
   app.add_option("--write", options.directory, "Write one case to this directory, as trace.jsonl and truth.json");
+  grammar::Request& random = options.random;
+  CLI::Option* jobs = app.add_option("--random", random.jobs,
+                                     "Draw this many jobs from the grammar instead; the filter then picks faults")
+                          ->check(CLI::Range(1, 10'000'000));
+  app.add_option("--first-seed", random.first_seed, "The first random job's seed")->needs(jobs);
+  app.add_option("--min-right", random.bounds.right, "Fail if fewer percent of the owed windows are right")
+      ->needs(jobs);
+  app.add_option("--max-wrong-machine", random.bounds.wrong_machine, "Fail above this many windows for 1,000 owed")
+      ->needs(jobs);
+  app.add_option("--max-false-none", random.bounds.false_none, "Fail above this many windows of `none` at twofold harm")
+      ->needs(jobs);
+  app.add_option("--max-false-per-hour", random.bounds.false_per_hour, "Fail above this many false findings an hour")
+      ->needs(jobs);
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? 0 : 2;
   }
+  if (random.jobs > 0) return run_random(options) ? 0 : 1;
   const std::vector<Case> cases = filtered_cases(options);
   if (!options.directory.empty()) {
     write_case(cases, options.directory);

@@ -7,27 +7,6 @@
 namespace holdup::accuracy {
 namespace {
 
-std::string describe(const Answer& answer) {
-  std::string text = answer.at("kind");
-  for (const auto& [field, value] : answer) {
-    if (field != "kind" && !value.empty()) text += fmt::format(" {}={}", field, value);
-  }
-  return text;
-}
-
-double seconds(Nanos time) { return time < kNever ? static_cast<double>(time) / kSecond : HUGE_VAL; }
-
-std::string percent(std::size_t part, std::size_t whole) {
-  return whole > 0 ? fmt::format("{:.1f}", 100.0 * static_cast<double>(part) / static_cast<double>(whole)) : "-";
-}
-
-// The median and the 90th percentile.
-std::string spread(std::vector<double> values, double scale = 1) {
-  if (values.empty()) return "-";
-  std::ranges::sort(values);
-  return fmt::format("{:.0f}/{:.0f}", scale * values[values.size() / 2], scale * values[values.size() * 9 / 10]);
-}
-
 constexpr std::string_view kRow = "{:<24}{:>6}{:>6}{:>7}{:>7}{:>6}{:>9}{:>8}{:>6}{:>8}{:>8}{:>6}{:>8}{:>8}{:>8}{:>7}\n";
 
 void print_row(std::string_view label, const Score& score) {
@@ -55,6 +34,18 @@ void print_table(const std::vector<Result>& results, std::string_view title, std
 }
 
 }  // namespace
+
+double seconds(Nanos time) { return time < kNever ? static_cast<double>(time) / kSecond : HUGE_VAL; }
+
+std::string percent(std::size_t part, std::size_t whole) {
+  return whole > 0 ? fmt::format("{:.1f}", 100.0 * static_cast<double>(part) / static_cast<double>(whole)) : "-";
+}
+
+std::string spread(std::vector<double> values, double scale) {
+  if (values.empty()) return "-";
+  std::ranges::sort(values);
+  return fmt::format("{:.0f}/{:.0f}", scale * values[values.size() / 2], scale * values[values.size() * 9 / 10]);
+}
 
 std::string complain(const Trial& trial, const std::vector<Verdict>& verdicts, const Grade& grade) {
   if (grade.score.flawless()) return "";

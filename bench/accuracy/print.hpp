@@ -5,6 +5,11 @@
 
 namespace holdup::accuracy {
 
+double seconds(Nanos time);
+std::string percent(std::size_t part, std::size_t whole);
+// The median and the 90th percentile.
+std::string spread(std::vector<double> values, double scale = 1);
+
 struct Result {
   Case chosen;
   Score score;

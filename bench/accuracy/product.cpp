@@ -15,8 +15,8 @@ namespace {
 using Json = nlohmann::ordered_json;
 
 constexpr Nanos kEpoch = window_start(kFirstWindow);
-constexpr const char* kWorkerFields[] = {"worker", "from", "to"};
-constexpr const char* kTextFields[] = {"kind", "op", "process", "host", "from_host", "to_host"};
+constexpr const char* kWorkerFields[] = {"worker", "from", "to", "group"};
+constexpr const char* kTextFields[] = {"kind", "op", "process", "host", "from_host", "to_host", "dependency"};
 
 Verdict read_verdict(const Json& report) {
   const Json& given = report.at("verdict");
@@ -25,6 +25,11 @@ Verdict read_verdict(const Json& report) {
   for (const char* field : kWorkerFields) verdict.answer[field] = given.contains(field) ? given[field].dump() : "";
   verdict.answer["cycle"] = fmt::format("{}", fmt::join(given.value("cycle", std::set<WorkerId>()), ","));
   verdict.gain = given.value("gain", 1.0);
+  if (report.contains("health")) verdict.health = report["health"].at("state");
+  if (given.contains("incident")) verdict.incident = given["incident"].dump();
+  verdict.cause = given.value("cause", "");
+  verdict.standing = given.value("standing", false);
+  verdict.restart_helps = given.value("restart_helps", false);
   return verdict;
 }
 
@@ -45,32 +50,29 @@ Json event_line(const Event& event) {
   return line;
 }
 
-Json interval(WindowId first, WindowId end, const Answer& answer) {
-  Json fields{{"from_ns", kEpoch + window_start(first)}, {"to_ns", kEpoch + window_start(end)}};
+// A field that must be absent is null.
+Json pattern(const Answer& answer) {
+  Json fields = Json::object();
   for (const auto& [field, value] : answer) {
-    if (value.empty()) continue;
     const bool is_number = std::ranges::count(kWorkerFields, field) > 0;
-    fields[field] = field == "cycle" ? Json::parse("[" + value + "]") : is_number ? Json::parse(value) : Json(value);
+    fields[field] = value.empty()      ? Json()
+                    : field == "cycle" ? Json::parse("[[" + value + "]]")
+                    : is_number        ? Json::parse(value)
+                                       : Json(value);
   }
   return fields;
 }
 
-Json performance(const Performance& measured) {
-  return {{"throughput_per_s", measured.throughput}, {"latency_ms", measured.latency / kMillisecond}};
-}
-
-// The intervals are the windows before any fault, and those in which an answer is owed.
-Json truth_file(const Trial& trial, const std::string& about) {
-  Json file{{"about", about}, {"counterfactual", Json::array()}, {"intervals", Json::array()}};
-  WindowId healthy_end = trial.windows - trial.slack;
-  for (const Truth& truth : trial.truths) {
-    file["counterfactual"].push_back({{"with", performance(truth.with)}, {"without", performance(truth.without)}});
-    healthy_end = std::min(healthy_end, truth.allowed.first);
-    for (const Answer& answer : truth.injection.right) {
-      if (!truth.owed.empty()) file["intervals"].push_back(interval(truth.owed.first, truth.owed.end, answer));
-    }
+Json truth_file(const std::string& about, const std::vector<Interval>& intervals) {
+  Json file{{"about", about}, {"intervals", Json::array()}};
+  for (const Interval& interval : intervals) {
+    Json accept = Json::array();
+    for (const Answer& answer : interval.accept) accept.push_back(pattern(answer));
+    file["intervals"].push_back({{"from_ns", kEpoch + window_start(interval.windows.first)},
+                                 {"to_ns", kEpoch + window_start(interval.windows.end)},
+                                 {"healthy", interval.healthy},
+                                 {"accept", accept}});
   }
-  if (healthy_end > trial.slack) file["intervals"].push_back(interval(trial.slack, healthy_end, {{"kind", "none"}}));
   return file;
 }
 
@@ -96,7 +98,19 @@ std::vector<Verdict> analyze(const Trial& trial) {
   return verdicts;
 }
 
-void write_trial(const Trial& trial, const std::string& about, const std::filesystem::path& directory) {
+std::vector<Interval> intervals_of(const Trial& trial) {
+  std::vector<Interval> intervals;
+  WindowId healthy_end = trial.windows - trial.slack;
+  for (const Truth& truth : trial.truths) {
+    healthy_end = std::min(healthy_end, truth.allowed.first);
+    if (!truth.owed.empty()) intervals.push_back({truth.owed, false, truth.injection.right});
+  }
+  if (healthy_end > trial.slack) intervals.push_back({{trial.slack, healthy_end}, true, {{{"kind", "none"}}}});
+  return intervals;
+}
+
+void write_trial(const Trial& trial, const std::string& about, const std::vector<Interval>& intervals,
+                 const std::filesystem::path& directory) {
   std::filesystem::create_directories(directory);
   std::ofstream trace(directory / "trace.jsonl"), truth(directory / "truth.json");
   for (WorkerId worker = 0; trial.named && worker < trial.layout.workers(); ++worker) {
@@ -108,7 +122,7 @@ void write_trial(const Trial& trial, const std::string& about, const std::filesy
           << '\n';
   }
   for (const Event& event : trial.recorded) trace << event_line(event) << '\n';
-  truth << truth_file(trial, about).dump(1) << '\n';
+  truth << truth_file(about, intervals).dump(1) << '\n';
   if (!trace.flush() || !truth.flush()) throw Error(fmt::format("cannot write to {}", directory.string()));
 }
 

@@ -10,7 +10,18 @@ namespace holdup::accuracy {
 // Analyses the recorded trace as `holdup analyze` would, clock alignment included. One verdict for each window.
 std::vector<Verdict> analyze(const Trial& trial);
 
+// Windows in which a verdict must fit one of some patterns.
+struct Interval {
+  Windows windows;
+  bool healthy = false;
+  std::vector<Answer> accept;
+};
+
+// The windows before any fault, and those in which an answer is owed.
+std::vector<Interval> intervals_of(const Trial& trial);
+
 // Writes trace.jsonl and truth.json. Throws Error if it cannot.
-void write_trial(const Trial& trial, const std::string& about, const std::filesystem::path& directory);
+void write_trial(const Trial& trial, const std::string& about, const std::vector<Interval>& intervals,
+                 const std::filesystem::path& directory);
 
 }  // namespace holdup::accuracy

@@ -19,6 +19,8 @@ class Random {
   std::uint32_t below(std::size_t bound) { return engine_() % bound; }
   double unit() { return static_cast<double>(engine_() >> 11U) * 0x1p-53; }
   double between(double low, double high) { return low + (high - low) * unit(); }
+  // Each doubling is as likely as the next.
+  double scale(double low, double high) { return low * std::pow(high / low, unit()); }
   bool chance(double probability) { return unit() < probability; }
   double exponential() { return -std::log1p(-unit()); }
   // A nearly log-normal factor whose mean is 1.

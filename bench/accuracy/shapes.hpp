@@ -100,6 +100,8 @@ struct Flow {
 std::vector<Stage> in_a_row(std::vector<Stage> stages, WorkerId first = 0);
 // A worker of `stage` for one batch. Keys are never spread quite evenly, and hot ones pile up on Op::work.
 WorkerId route(Worker& sender, const Stage& stage);
+// When a message leaves, if the sender flushes on a timer of this period, or at once with 0.
+Nanos next_flush(const Worker& sender, Nanos period);
 void broadcast(Worker& sender, const Stage& stage, std::uint32_t channel, std::uint32_t tag);
 // The flows run side by side, on workers that follow one another.
 Job streaming(const std::vector<Flow>& flows);

@@ -129,9 +129,7 @@ class Streamer {
   }
 
   void send(WorkerId to, std::uint32_t channel, std::uint32_t tag) {
-    const Nanos phase = Nanos{worker_.id()} * 7919 * kMicrosecond;
-    const Nanos held = flow_.flush > 0 ? flow_.flush - (worker_.now() + phase) % flow_.flush : 0;
-    worker_.send(to, channel, tag, worker_.now() + held);
+    worker_.send(to, channel, tag, next_flush(worker_, flow_.flush));
   }
 
   using Counts = std::map<std::pair<std::uint32_t, std::uint32_t>, std::uint32_t>;
@@ -168,6 +166,11 @@ WorkerId route(Worker& sender, const Stage& stage) {
   WorkerId id = stage.first;
   while (id < last && (left -= weight(id)) >= 0) ++id;
   return id;
+}
+
+Nanos next_flush(const Worker& sender, Nanos period) {
+  const Nanos phase = Nanos{sender.id()} * 7919 * kMicrosecond;
+  return sender.now() + (period > 0 ? period - (sender.now() + phase) % period : 0);
 }
 
 void broadcast(Worker& sender, const Stage& stage, std::uint32_t channel, std::uint32_t tag) {

@@ -20,8 +20,15 @@ inline constexpr WindowId kFirstWindow = 1800000000;  // the window in which eve
 
 using WorkerSet = std::bitset<320>;
 inline WorkerSet only(WorkerId worker) { return WorkerSet().set(worker); }
+inline std::vector<WorkerId> members(const WorkerSet& set) {
+  std::vector<WorkerId> all;
+  for (WorkerId id = 0; id < set.size(); ++id) {
+    if (set[id]) all.push_back(id);
+  }
+  return all;
+}
 
-// Every shape has `work`, which is where faults in one operator go.
+// Every hand-written shape has `work`, which is where faults in one operator go.
 enum class Op : std::uint8_t {
   none,
   source,
@@ -34,10 +41,15 @@ enum class Op : std::uint8_t {
   control,
   compact,
   audit,
-  snapshot
+  snapshot,
+  join,
+  score,
+  save,
+  load
 };
-inline constexpr std::array<std::string_view, 12> kOpNames = {
-    "", "source", "parse", "work", "update", "sink", "merge", "exchange", "control", "compact", "audit", "snapshot"};
+inline constexpr std::array<std::string_view, 16> kOpNames = {
+    "",        "source",  "parse", "work",     "update", "sink",  "merge", "exchange",
+    "control", "compact", "audit", "snapshot", "join",   "score", "save",  "load"};
 inline std::string name_of(Op op) { return std::string(kOpNames[static_cast<std::size_t>(op)]); }
 
 // `label`, `peer` and `value` mean what they do in segment::Event.

@@ -70,14 +70,6 @@ class Experiment {
  private:
   Nanos span(WindowId windows, int steps) const { return std::max(windows * kWindowLength, steps * job_.step); }
 
-  std::optional<WorkerId> feeder_of(WorkerId victim) {
-    WorkerSet feeders = healthy_.feeders[victim] & ~only(victim);
-    if (const WorkerSet remote = feeders & ~job_.layout.host_of(victim); remote.any()) feeders = remote;
-    std::vector<WorkerId> all = numbers(0, job_.layout.workers());
-    std::erase_if(all, [&feeders](WorkerId id) { return !feeders[id]; });
-    return all.empty() ? std::nullopt : std::optional(random_.one_of(all));
-  }
-
   // On another host if possible, since two slow workers in one place are fairly blamed on the place.
   WorkerId second_victim() const {
     const WorkerSet taken = job_.layout.host_of(job_.suspects.front());
@@ -87,7 +79,8 @@ class Experiment {
 
   // Adds a fault, if it has a place at `victim` and shares no worker with an earlier one.
   bool add(const FaultKind& kind, WorkerId victim, Nanos from) {
-    std::optional<Injection> injection = kind.inject({job_, healthy_, case_.named, victim, feeder_of(victim)});
+    std::optional<Injection> injection =
+        kind.inject({job_, healthy_, case_.named, victim, feeder_of(victim, job_.layout, healthy_, random_)});
     if (!injection) return false;
     Fault& fault = injection->fault;
     for (const Truth& earlier : truths_) {

@@ -31,6 +31,15 @@ double Worker::key_share(WorkerId worker) const {
   return 1;
 }
 
+double Worker::factor(Effect effect, WorkerId worker, Op op, Nanos time) const {
+  double product = 1;
+  for (const std::size_t index : world_.faults_of_[worker]) {
+    const Fault& fault = world_.faults_[index];
+    if (fault.effect == effect && fault.active(time) && fault.concerns(worker, op, time)) product *= fault.size;
+  }
+  return product;
+}
+
 Worker::Sleep Worker::sleep_until(Nanos time) {
   if (time < kNever) world_.schedule(time, World::Action::alarm, {.to = id_}, sleeps_);
   return {{}, *this};
@@ -94,6 +103,12 @@ Task<> Worker::await_grant(Op op, WorkerId from) {
 }
 
 Task<> Worker::collective(Op op, std::uint32_t group, std::uint32_t members) {
+  for (const Fault& fault : world_.faults_) {
+    if (fault.effect != Effect::absent || !fault.workers[id_] || !fault.active(now())) continue;
+    frozen_ = fault.size > 0;
+    record(frozen_ ? Kind::end : Kind::wait, frozen_ ? Op::none : Op::load);
+    co_await sleep_until(fault.until);
+  }
   record(Kind::wait_group, op, group, ++collectives_entered_[group]);
   std::vector<Worker*>& entered = world_.groups_[group];
   entered.push_back(this);

@@ -8,6 +8,8 @@ namespace {
 constexpr std::uint32_t kHeartbeatChannel = 31;
 constexpr double kRetransmitChance = 0.0005;
 constexpr Nanos kRetransmitDelay = 2 * kMillisecond;
+constexpr Nanos kRetransmitTimeout = 200 * kMillisecond;  // Linux's least
+constexpr double kCoreTakenChance = 0.3;                  // at a wake-up, under Effect::queued
 
 // The mean delay of a healthy link. Some pairs of hosts are further apart than others.
 double latency(const Layout& layout, WorkerId from, WorkerId to) {
@@ -28,6 +30,13 @@ Nanos end_with_pauses(const Fault& fault, Nanos time, Nanos cost) {
 
 }  // namespace
 
+bool Fault::concerns(WorkerId worker, Op in, Nanos time) const {
+  if (!workers[worker] || receivers.any() || (op != Op::none && op != in)) return false;
+  if (turn == 0) return true;
+  const std::uint64_t scrambled = static_cast<std::uint64_t>(time / turn) * 0x9e3779b97f4a7c15U >> 32U;
+  return scrambled * workers.count() >> 32U == (workers >> (worker + 1)).count();
+}
+
 WorkerId Job::add_apart(Program program) {
   programs.push_back(std::move(program));
   layout.process.push_back(std::ranges::max(layout.process) + 1);
@@ -43,9 +52,13 @@ World::World(const Job& job, std::vector<Fault> faults, std::uint64_t seed, Nano
   history_.bins.assign(count, std::vector<History::Bin>(slice_at(length) + 1));
   history_.receivers.resize(count);
   history_.feeders.resize(count);
+  faults_of_.resize(count);
   for (std::size_t index = 0; index < faults_.size(); ++index) {
     const Fault& fault = faults_[index];
     history_.felt_until.push_back(fault.until);
+    for (WorkerId id = 0; id < count; ++id) {
+      if (fault.workers[id]) faults_of_[id].push_back(index);
+    }
     if (fault.effect == Effect::freeze || fault.effect == Effect::deadlock) {
       schedule(fault.from, Action::halt, {}, index);
     }
@@ -106,14 +119,22 @@ void World::perform(const Item& item) {
 }
 
 void World::wake(Worker& worker) {
-  if (worker.halted_) return;
-  for (const Fault& fault : faults_) {
-    if (fault.effect != Effect::stop || !fault.workers[worker.id()]) continue;
+  if (worker.halted_ || now_ < worker.queued_until_) return;
+  for (const std::size_t index : faults_of_[worker.id()]) {
+    const Fault& fault = faults_[index];
+    if (fault.effect == Effect::queued && fault.active(now_) && worker.waiting_ && worker.queued_until_ == 0) {
+      const auto delay = static_cast<Nanos>(fault.size * worker.network_noise_.exponential());
+      if (!worker.network_noise_.chance(kCoreTakenChance)) continue;
+      worker.sleep_until(worker.queued_until_ = now_ + delay + 1);
+      return;
+    }
+    if (fault.effect != Effect::stop) continue;
     if (const Nanos resumed = end_with_pauses(fault, now_, 0); resumed > now_) {
       worker.sleep_until(resumed);
       return;
     }
   }
+  worker.queued_until_ = 0;
   ++worker.sleeps_;
   worker.sleeper_.resume();
 }
@@ -143,13 +164,20 @@ void World::depart(Message message) {
 void World::transmit(Action action, const Message& message) {
   Link& state = link(message);
   Nanos released = now_;
-  for (const Fault& fault : faults_) {
-    if (!fault.workers[message.from] || !fault.receivers[message.to] || !fault.active(now_)) continue;
+  Random& noise = workers_[message.from].network_noise_;
+  for (const std::size_t index : faults_of_[message.from]) {
+    const Fault& fault = faults_[index];
+    if (!fault.receivers[message.to] || !fault.active(now_)) continue;
     if (fault.effect == Effect::drop) return;
+    if (fault.effect == Effect::lossy) {
+      for (Nanos timeout = kRetransmitTimeout; released < fault.until && noise.chance(fault.size); timeout *= 2) {
+        released += timeout;
+      }
+      continue;
+    }
     if (fault.effect == Effect::throttle) released = std::max(released, state.free_at);
     state.free_at = released = std::min(released + static_cast<Nanos>(fault.size), fault.until);
   }
-  Random& noise = workers_[message.from].network_noise_;
   Nanos flight = static_cast<Nanos>(latency(job_.layout, message.from, message.to) * noise.jitter(0.3));
   const bool remote = job_.layout.host[message.from] != job_.layout.host[message.to];
   if (noise.chance(kRetransmitChance) && remote) flight += kRetransmitDelay;
@@ -163,25 +191,24 @@ void World::record(const Event& event) {
 
 void World::note_taken(const Message& message) {
   record({now_, message.to, Kind::recv, message.channel, message.from, message.seq, message.send_index});
-  for (std::size_t index = 0; index < faults_.size(); ++index) {
+  for (const std::size_t index : faults_of_[message.to]) {
     const Fault& fault = faults_[index];
-    if (fault.effect == Effect::skew && fault.workers[message.to] && fault.active(message.sent)) {
+    if (fault.effect == Effect::skew && fault.active(message.sent)) {
       history_.felt_until[index] = std::max(history_.felt_until[index], now_);
     }
   }
 }
 
 Nanos World::end_of_run(WorkerId worker, Op op, double cost) {
-  const auto applies = [&](const Fault& fault) {
-    return fault.workers[worker] && fault.receivers.none() && (fault.op == Op::none || fault.op == op);
-  };
-  for (const Fault& fault : faults_) {
-    if (fault.effect == Effect::slow && applies(fault) && fault.active(now_)) cost *= fault.size;
-  }
+  cost *= workers_[worker].factor(Effect::slow, worker, op, now_);
   Nanos end = now_ + static_cast<Nanos>(cost) + 1;
-  for (std::size_t index = 0; index < faults_.size(); ++index) {
+  for (const std::size_t index : faults_of_[worker]) {
     const Fault& fault = faults_[index];
-    if (!applies(fault)) continue;
+    if (!fault.concerns(worker, op, now_)) continue;
+    if (fault.effect == Effect::hang && fault.active(now_)) {
+      end = std::max(end, fault.until);
+      history_.hung.set(worker);
+    }
     if (fault.effect == Effect::pause || fault.effect == Effect::stop) end = end_with_pauses(fault, now_, end - now_);
     if (fault.active(now_)) history_.felt_until[index] = std::max(history_.felt_until[index], end);
   }

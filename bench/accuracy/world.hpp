@@ -31,6 +31,14 @@ enum class Effect : std::uint8_t {
   drop,      // messages never arrive
   freeze,    // the worker does and records nothing more
   deadlock,  // two workers wait on each other for good
+  lossy,     // the chance that a message must be sent again, after a time-out
+  queued,    // mean nanoseconds that a thread waits for a core, when it must
+  hang,      // a run does not end while the fault lasts
+  absent,    // the worker does not enter its collective: it waits for input, or with size 1 it ends
+  // Programs apply these themselves.
+  input,     // times more input for a source
+  multiply,  // times more records out of an operator, for the same records in
+  serial,    // nanoseconds that the worker spends alone in Op::save, again and again
 };
 inline constexpr Nanos kPausePeriod = 500 * kMillisecond;
 
@@ -41,8 +49,10 @@ struct Fault {
   Op op = Op::none;     // the one operator slowed, if not all
   double size = 0;
   Nanos from = 0, until = kNever;
+  Nanos turn = 0;  // if set, it has one of its workers at a time, each for this long
 
   bool active(Nanos time) const { return time >= from && time < until; }
+  bool concerns(WorkerId worker, Op in, Nanos time) const;
 };
 
 // Channels below this one carry a job's data, and the rest its control messages.
@@ -81,6 +91,8 @@ class Worker {
   Random& random() { return choices_; }
   // How many times its fair share of the keys `worker` has now.
   double key_share(WorkerId worker) const;
+  // The product of the sizes of the faults with this effect that `worker` has in `op` at `time`.
+  double factor(Effect effect, WorkerId worker, Op op, Nanos time) const;
 
   // Takes about `cost`, with jitter of `sigma`.
   Task<> run(Op op, std::uint32_t records, double cost, double sigma = 0.25);
@@ -120,8 +132,9 @@ class Worker {
   std::coroutine_handle<> sleeper_;
   std::uint64_t sleeps_ = 0;  // tells a current alarm from a stale one
   bool waiting_ = false;
-  bool halted_ = false;  // it will never run again
-  bool frozen_ = false;  // nor will the threads that send for it
+  Nanos queued_until_ = 0;  // set while it has been woken and waits for a core
+  bool halted_ = false;     // it will never run again
+  bool frozen_ = false;     // nor will the threads that send for it
 };
 
 using Program = std::function<Task<>(Worker&)>;
@@ -157,6 +170,7 @@ struct History {
   std::vector<std::vector<Bin>> bins;         // by worker and slice
   std::vector<WorkerSet> receivers, feeders;  // by worker: whom it sent anything to, and who sent it data
   std::vector<Nanos> felt_until;              // by fault: when the last run or message that it touched was over
+  WorkerSet hung;                             // caught in a run by Effect::hang
   Nanos last_completion = 0;
 };
 
@@ -197,6 +211,7 @@ class World {
 
   const Job& job_;
   std::vector<Fault> faults_;
+  std::vector<std::vector<std::size_t>> faults_of_;  // by worker
   bool traced_;
   Nanos now_ = 0;
   std::uint64_t scheduled_ = 0;

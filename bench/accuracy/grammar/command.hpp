@@ -1,0 +1,31 @@
+// What `accuracy --random` does.
+#pragma once
+
+#include <cmath>
+#include <cstdint>
+#include <functional>
+#include <string>
+
+namespace holdup::accuracy::grammar {
+
+struct Bounds {
+  double right = 0;                 // percent of owed windows, at least
+  double wrong_machine = HUGE_VAL;  // windows for each 1,000 owed
+  double false_none = HUGE_VAL;     // windows
+  double false_per_hour = HUGE_VAL;
+};
+
+struct Request {
+  std::uint32_t jobs = 0;
+  std::uint64_t first_seed = 0;
+  std::function<bool(const std::string& name)> wanted;
+  Bounds bounds;
+};
+
+// Prints the tables, and returns whether the bounds were kept.
+bool score_jobs(const Request& request, unsigned threads, bool list_misses);
+void show_jobs(const Request& request);
+// Throws Error unless the request is for one job.
+void write_job(const Request& request, const std::string& directory);
+
+}  // namespace holdup::accuracy::grammar

@@ -1,0 +1,125 @@
+// What the reports owe in each window, from how the job did with and without its fault.
+#include <algorithm>
+
+#include "exam.hpp"
+
+namespace holdup::accuracy::grammar {
+namespace {
+
+constexpr WindowId kTwofoldWindows = 2, kFifthWindows = 4;  // of harm, until an answer is owed
+constexpr double kSteps = 3;                                // or this many, if that is later
+constexpr double kUnharmed = 1.1;
+
+class Dues {
+ public:
+  explicit Dues(Exam& exam)
+      : exam_(exam),
+        plan_(exam.plan),
+        due_(exam.due),
+        windows_(std::ssize(exam.without)),
+        whole_{window_at(exam.onset + kWindowLength - 1), std::min(windows_, window_at(exam.until))},
+        usual_(median(exam.without, {0, exam.onset > 0 ? window_at(exam.onset) : windows_})) {}
+
+  void work_out(Nanos felt_until) {
+    due_.resize(windows_);
+    for (WindowId window = 0; window < windows_; ++window) unrest_.push_back(against_usual(exam_.without[window]));
+    if (exam_.kind != nullptr) {
+      place_periods(felt_until);
+      place_debts();
+    }
+    for (WindowId window = 0; window < windows_; ++window) {
+      const WindowId before = std::max<WindowId>(0, window - 1), earlier = std::max<WindowId>(0, window - 2);
+      due_[window].troubled = std::min(unrest_[before], std::max(unrest_[earlier], unrest_[window])) >= kTwofold;
+      const bool calm = std::max(unrest_[before], unrest_[window]) < kFifth;
+      if (due_[window].period == Period::healthy && calm && window >= windows_for(plan_, 2))
+        due_[window].health = Health::fine;
+    }
+  }
+
+ private:
+  // Less input is not a slower job.
+  double against_usual(const Performance& seen) const {
+    return plan_.paced ? latency_harm(seen, usual_) : harm(seen, usual_);
+  }
+
+  // The job must do worse than it would have, and worse than it used to. Latency shows only through outputs.
+  double visible_harm(WindowId window) const {
+    const Performance &with = exam_.with[window], &without = exam_.without[window];
+    const double cut = std::min(throughput_harm(with, without), plan_.paced ? HUGE_VAL : throughput_harm(with, usual_));
+    return std::max(cut, plan_.outputs ? std::min(latency_harm(with, without), latency_harm(with, usual_)) : 1);
+  }
+
+  // The harm that stands out from the worst that the healthy job does for as many windows.
+  double bar(double level, WindowId count) const {
+    for (auto first = unrest_.begin(); first + count <= unrest_.end(); ++first) {
+      level = std::max(level, kAboutFifth * *std::min_element(first, first + count));
+    }
+    return level;
+  }
+
+  bool harmed_for(WindowId window, WindowId count, double level) const {
+    return window - count + 1 >= whole_.first && std::all_of(&due_[window - count + 1], &due_[window] + 1,
+                                                             [level](const Due& due) { return due.harm >= level; });
+  }
+
+  void place_periods(Nanos felt_until) {
+    WindowId well = std::min(windows_, window_at(felt_until + kWindowLength - 1));
+    const auto unwell = [&](WindowId window) {
+      const Performance &with = exam_.with[window], &without = exam_.without[window];
+      const bool catching_up = plan_.paced && with.throughput > kFifth * without.throughput;
+      return catching_up || harm(with, without) >= kUnharmed;
+    };
+    while (well < windows_ && unwell(well)) ++well;
+    const WindowId released = well + windows_for(plan_, 2);
+    if (released < windows_) exam_.recovered = well;
+    for (WindowId window = window_at(exam_.onset); window < std::min(released, windows_); ++window) {
+      due_[window].period = window < whole_.end ? Period::faulty : Period::draining;
+      due_[window].harm = visible_harm(window);
+    }
+  }
+
+  // Steps take longer under the fault, unless it stops them.
+  WindowId first_owed() const {
+    const bool slows = exam_.kind->course <= Course::begins && plan_.job.in_steps;
+    const double slowdown = slows ? throughput_harm(mean(exam_.with, whole_), mean(exam_.without, whole_)) : 1;
+    const double steps = (exam_.standing() ? 2 : 1) * kSteps * std::clamp(slowdown, 1.0, 100.0);
+    return whole_.first + std::max<WindowId>(exam_.standing() ? kFifthWindows : 0, windows_for(plan_, steps)) - 1;
+  }
+
+  void place_debts() {
+    const double twofold = bar(kTwofold, kTwofoldWindows), fifth = bar(kFifth, kFifthWindows);
+    for (exam_.harmed = whole_.first; exam_.harmed < whole_.end && due_[exam_.harmed].harm < kFifth;) ++exam_.harmed;
+    for (WindowId window = first_owed(); window < whole_.end && exam_.trouble.evident; ++window) {
+      Due& due = due_[window];
+      due.twofold = harmed_for(window, kTwofoldWindows, twofold);
+      const bool goes_on = window > 0 && due_[window - 1].owed && due.harm >= fifth;
+      due.owed = due.twofold || goes_on || harmed_for(window, kFifthWindows, fifth);
+      if (due.owed) due.health = health_at(window);
+    }
+  }
+
+  Health health_at(WindowId window) const {
+    const Performance& now = exam_.with[window];
+    const bool no_results = plan_.outputs && std::isinf(now.latency);
+    if (exam_.standing()) return Health::any;
+    if (exam_.trouble.faults[0].effect == Effect::input && !no_results) return Health::any;
+    if (exam_.kind->course <= Course::begins)
+      return no_results || due_[window].harm >= 4 ? Health::harmed : Health::slower;
+    const bool idle = mean(exam_.with, {window - 1, window + 1}).throughput == 0;
+    return idle ? Health::stopped : Health::harmed;
+  }
+
+  Exam& exam_;
+  const Plan& plan_;
+  std::vector<Due>& due_;
+  WindowId windows_;
+  Windows whole_;               // wholly inside the fault
+  Performance usual_;           // before it
+  std::vector<double> unrest_;  // by window: how much worse than usual the job does without it
+};
+
+}  // namespace
+
+void work_out_dues(Exam& exam, Nanos felt_until) { Dues(exam).work_out(felt_until); }
+
+}  // namespace holdup::accuracy::grammar

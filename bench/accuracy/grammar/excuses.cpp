@@ -1,0 +1,72 @@
+#include "excuses.hpp"
+
+#include <algorithm>
+
+namespace holdup::accuracy::grammar {
+
+bool Excuses::cover(const Verdict& verdict, WindowId window) {
+  const std::string& kind = verdict.answer.at("kind");
+  // A report without `health` is from an engine that cannot say what is standing.
+  const bool standing = verdict.standing || verdict.health.empty();
+  if (exam_.due[window].troubled && (kind == "unexplained" || kind == "slow_operator")) return true;
+  if (kind == "slow_operator") {
+    const auto op = std::ranges::find(kOpNames, verdict.answer.at("op")) - kOpNames.begin();
+    return op > 0 && op < std::ssize(kOpNames) && cover_operator(static_cast<Op>(op), standing);
+  }
+  const WorkerSet named = named_by(verdict.answer, exam_.plan.job.layout);
+  if (kind == "skew") return cover_quirks({Effect::skew}, named, standing, window);
+  if (kind != "slow_worker") return false;
+  std::vector<Effect> effects{Effect::slow, Effect::queued};
+  if (!exam_.plan.records) effects.push_back(Effect::skew);
+  return cover_quirks(effects, named, standing, window);
+}
+
+// Every stage adds to latency, so a stage costs something only if it limits throughput. A chore can cost either way.
+bool Excuses::cover_operator(Op op, bool standing) {
+  if (!standing) return false;
+  const Record& free = rerun(name_of(op), exam_.plan.job, {{Effect::slow, ~WorkerSet(), {}, op, 0.05}});
+  const Windows all{1, std::ssize(free)};
+  const bool is_stage = std::ranges::count(exam_.plan.roles, op, &Role::op) > 0;
+  return (is_stage ? throughput_harm : harm)(mean(exam_.without, all), mean(free, all)) >= kAboutFifth;
+}
+
+// Several machines may share the cost, so all are put right at once, and those with at least half the worst's excess
+// count.
+bool Excuses::cover_quirks(const std::vector<Effect>& effects, const WorkerSet& named, bool standing, WindowId window) {
+  const Windows recent{std::max<WindowId>(0, window - windows_for(exam_.plan, 2) - 1), window + 1};
+  const auto counts = [&](const Fault& quirk) { return std::ranges::count(effects, quirk.effect) > 0; };
+  const auto excess = [](const Fault& quirk) { return quirk.effect == Effect::queued ? quirk.size : quirk.size - 1; };
+  const std::vector<Fault>& quirks = exam_.plan.job.quirks;
+  bool has_spell = false, has_standing = false;
+  for (const Fault& quirk : quirks) {
+    if (!counts(quirk) || (quirk.workers & named).none()) continue;
+    const auto dwarfs = [&](const Fault& other) {
+      return other.effect == quirk.effect && other.until == kNever && excess(other) > 2 * excess(quirk);
+    };
+    if (quirk.until == kNever) {
+      has_standing |= standing && std::ranges::none_of(quirks, dwarfs);
+    } else {
+      has_spell |= quirk.from < window_start(recent.end) && quirk.until > window_start(recent.first);
+    }
+  }
+  if (!has_spell && !has_standing) return false;
+
+  Job tidy = exam_.plan.job;
+  std::erase_if(tidy.quirks, counts);
+  const Record& better = rerun(std::to_string(effects.size()), tidy, {});
+  const auto costs = [&](Windows span) { return harm(mean(exam_.without, span), mean(better, span)) >= kAboutFifth; };
+  if (has_standing && costs({1, std::ssize(better)})) return true;
+  for (WindowId first = recent.first; has_spell && first < window; ++first) {
+    if (costs({first, first + 2})) return true;
+  }
+  return false;
+}
+
+const Record& Excuses::rerun(const std::string& key, const Job& job, const std::vector<Fault>& faults) {
+  const auto [found, is_new] = reruns_.try_emplace(key);
+  if (is_new)
+    found->second = record_of(World::simulate(job, faults, exam_.seed, exam_.length, false), std::ssize(exam_.due));
+  return found->second;
+}
+
+}  // namespace holdup::accuracy::grammar

@@ -1,0 +1,114 @@
+#include "plan.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace holdup::accuracy::grammar {
+namespace {
+
+void place(Plan& plan, Random& random) {
+  const WorkerId count = plan.job.programs.size();
+  const WorkerId per_process = 1 + random.below(std::clamp(count / 3, 1U, 4U));
+  const WorkerId processes = (count + per_process - 1) / per_process;
+  const WorkerId per_host = 1 + random.below(std::clamp(processes / 3, 1U, 3U));
+  const bool dealt = random.chance(0.5), uneven = count >= 12 && random.chance(0.15);
+  Layout& layout = plan.job.layout;
+  for (WorkerId id = 0; id < count; ++id) {
+    layout.process.push_back(dealt ? id % processes : id / per_process);
+    layout.host.push_back(layout.process.back() / per_host);
+  }
+  if (uneven) layout = uneven_hosts(count);
+  plan.words.push_back(fmt::format("{} workers {} {} processes on {} hosts", count,
+                                   dealt && !uneven ? "dealt out to" : "packed into",
+                                   std::ranges::max(layout.process) + 1, std::ranges::max(layout.host) + 1));
+}
+
+std::vector<WorkerSet> hosts_of(const Layout& layout) {
+  std::vector<WorkerSet> hosts(std::ranges::max(layout.host) + 1);
+  for (WorkerId id = 0; id < layout.workers(); ++id) hosts[layout.host[id]].set(id);
+  return hosts;
+}
+
+void add_unequal_machines(Plan& plan, Random& random) {
+  const double most = random.scale(1.04, 1.22);
+  for (const WorkerSet& host : hosts_of(plan.job.layout)) {
+    plan.job.quirks.push_back({Effect::slow, host, {}, Op::none, random.between(1, most)});
+  }
+  plan.words.push_back(fmt::format("hosts differ by up to {:.2f}x", most));
+}
+
+void add_uneven_keys(Plan& plan, Random& random) {
+  const double most = random.scale(1.04, 1.2);
+  for (const Role& role : plan.roles) {
+    for (const WorkerId id : members(role.keyed ? role.workers() : WorkerSet())) {
+      plan.job.quirks.push_back({Effect::skew, only(id), {}, role.op, random.between(1, most)});
+    }
+  }
+  plan.words.push_back(fmt::format("keys differ by up to {:.2f}x", most));
+}
+
+// Most are long and slight, and some short and deep.
+void add_slow_spells(Plan& plan, Nanos length, Random& random) {
+  const Layout& layout = plan.job.layout;
+  for (Nanos from = random.below(5000) * kMillisecond; from < length;) {
+    const WorkerId victim = random.below(layout.workers());
+    const bool deep = random.chance(0.3);
+    const Nanos until = from + milliseconds(deep ? random.scale(100, 500) : random.scale(1000, 8000));
+    const double size = deep ? random.between(1.3, 1.8) : random.between(1.05, 1.2);
+    const WorkerSet workers = random.chance(0.5) ? only(victim) : layout.host_of(victim);
+    plan.job.quirks.push_back({Effect::slow, workers, {}, Op::none, size, from, until});
+    from = until + milliseconds(random.scale(1500, 8000));
+  }
+  plan.words.emplace_back("cores have slow spells");
+}
+
+void add_core_waits(Plan& plan, Random& random) {
+  const double most = std::min(3.0 * kMillisecond, 0.04 * static_cast<double>(plan.job.step));
+  const double part = random.between(0.2, 1);
+  for (const WorkerSet& host : hosts_of(plan.job.layout)) {
+    if (random.chance(part))
+      plan.job.quirks.push_back({Effect::queued, host, {}, Op::none, random.scale(0.1, 1) * most});
+  }
+  plan.words.push_back(fmt::format("threads wait up to {:.1f} ms for a core", most / kMillisecond));
+}
+
+void vary_input(Plan& plan, Nanos length, Random& random) {
+  WorkerSet sources;
+  for (const Role& role : plan.roles) sources |= role.source ? role.workers() : WorkerSet();
+  if (sources.none()) return;
+  const bool ebbs = random.chance(0.5);
+  const double period = random.between(15, 60) * kSecond, phase = random.between(0, 2 * M_PI);
+  for (Nanos from = 0; from < length;) {
+    const Nanos until = from + milliseconds(ebbs ? 1000 : random.between(4000, 12000));
+    const double wave = 0.85 + 0.35 * std::sin(phase + 2 * M_PI * static_cast<double>(from) / period);
+    plan.job.quirks.push_back(
+        {Effect::input, sources, {}, Op::none, ebbs ? wave : random.between(0.45, 1.2), from, until});
+    from = until;
+  }
+  plan.words.emplace_back(ebbs ? "input ebbs and flows" : "input changes in steps");
+}
+
+}  // namespace
+
+Plan draw_plan(Random& random) {
+  Plan plan;
+  plan.outputs = random.chance(0.8);
+  plan.records = random.chance(0.75);
+  plan.named = random.chance(0.85);
+  (random.chance(0.5) ? draw_rounds : draw_flow)(plan, random);
+  place(plan, random);
+  plan.words.push_back(fmt::format("{} outputs, {} records, {} names", plan.outputs ? "with" : "no",
+                                   plan.records ? "with" : "no", plan.named ? "with" : "no"));
+  return plan;
+}
+
+void make_untidy(Plan& plan, Nanos length, Random& random) {
+  if (random.chance(0.5)) add_unequal_machines(plan, random);
+  if (random.chance(0.4)) add_uneven_keys(plan, random);
+  if (random.chance(0.4)) add_slow_spells(plan, length, random);
+  if (random.chance(0.35)) add_core_waits(plan, random);
+  if (random.chance(0.6)) vary_input(plan, length, random);
+}
+
+}  // namespace holdup::accuracy::grammar

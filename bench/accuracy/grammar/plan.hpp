@@ -1,0 +1,44 @@
+// The grammar of jobs. Every seed draws a new structure, placement and instrumentation, and new ways of being untidy.
+#pragma once
+
+#include "../shapes.hpp"
+
+namespace holdup::accuracy::grammar {
+
+// An operator and its instances: a place for faults.
+struct Role {
+  Op op = Op::work;
+  WorkerId first = 0, width = 1;
+  bool keyed = false;         // one instance can be given more than its share
+  bool source = false;        // it reads input that comes at a pace of its own
+  std::vector<Op> feeds;      // the operators whose work grows with the records that it emits
+  std::vector<Role> in_line;  // those whose nth instance gets all that its nth emits
+
+  WorkerSet workers() const { return ~(~WorkerSet() << width) << first; }
+};
+
+struct Plan {
+  Job job;  // its quirks are what makes it untidy
+  std::vector<Role> roles;
+  bool paced = false;  // input or a timer sets its pace, so it has a latency
+  bool collectives = false;
+  bool outputs = true, records = true, named = true;  // what its trace holds
+  std::string family;
+  std::vector<std::string> words;  // a description, in phrases
+};
+
+// How often an event of each plan may be recorded, roughly. It keeps a job's trace short.
+inline constexpr double kEventsPerSecond = 4000;
+
+// Each fills in the programs, the step, the roles and the words.
+void draw_rounds(Plan& plan, Random& random);
+void draw_flow(Plan& plan, Random& random);
+
+// A job without its quirks.
+Plan draw_plan(Random& random);
+// Adds what a healthy job puts up with during `length`.
+void make_untidy(Plan& plan, Nanos length, Random& random);
+
+inline Nanos milliseconds(double count) { return static_cast<Nanos>(count * kMillisecond); }
+
+}  // namespace holdup::accuracy::grammar

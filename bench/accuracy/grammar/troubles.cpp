@@ -1,0 +1,337 @@
+#include "troubles.hpp"
+
+#include <algorithm>
+#include <sstream>
+
+namespace holdup::accuracy::grammar {
+namespace {
+
+using Maybe = std::optional<Trouble>;
+using Answers = std::vector<Answer>;
+
+constexpr double kLeastTimes = 1.2, kMostTimes = 10;
+
+void append(Answers& to, const Answers& more) { to.insert(to.end(), more.begin(), more.end()); }
+
+// Every worker, process and host that lies wholly inside `set`.
+Answers within(const char* kind, const WorkerSet& set, const Layout& layout) {
+  Answers answers;
+  const auto add = [&](const WorkerSet& place, const Answer& answer) {
+    if ((place & ~set).none() && std::ranges::count(answers, answer) == 0) answers.push_back(answer);
+  };
+  for (const WorkerId id : members(set)) {
+    add(layout.host_of(id), {{"kind", kind}, {"host", layout.host_name(id)}, {"process", ""}, {"worker", ""}});
+    add(layout.process_of(id), {{"kind", kind}, {"process", layout.process_name(id)}, {"worker", ""}});
+    add(only(id), on_worker(kind, id));
+  }
+  return answers;
+}
+
+Answer in_op(const char* kind, WorkerId worker, Op op) {
+  Answer answer = on_worker(kind, worker);
+  answer["op"] = name_of(op);
+  return answer;
+}
+
+const Layout& layout_of(const Target& at) { return at.plan.job.layout; }
+
+// A stage that lies wholly on slow machines has no like, and is as fairly called slow itself.
+Trouble on_machines(const Target& at, Effect effect, const WorkerSet& set, double least, double most) {
+  Trouble trouble{{{effect, set}}, least, most, set, within("slow_worker", set, layout_of(at))};
+  for (const Role& role : at.plan.roles) {
+    if ((role.workers() & set).none()) continue;
+    ((role.workers() & ~set).none() ? trouble.right : trouble.tolerated).push_back(on_operator(role.op));
+  }
+  return trouble;
+}
+
+Trouble slow_machines(const Target& at, const WorkerSet& set) {
+  return on_machines(at, Effect::slow, set, kLeastTimes, kMostTimes);
+}
+
+Maybe one_instance(const Target& at) {
+  Trouble trouble{{{Effect::slow, only(at.victim), {}, at.role.op}},
+                  kLeastTimes,
+                  kMostTimes,
+                  only(at.victim),
+                  {in_op("slow_worker", at.victim, at.role.op)}};
+  (at.role.width == 1 ? trouble.right : trouble.tolerated).push_back(on_operator(at.role.op));
+  return trouble;
+}
+
+Maybe straggling(const Target& at) { return at.role.width > 1 ? one_instance(at) : std::nullopt; }
+Maybe lone_instance(const Target& at) { return at.role.width == 1 ? one_instance(at) : std::nullopt; }
+Maybe whole_thread(const Target& at) { return slow_machines(at, only(at.victim)); }
+
+Maybe whole_process(const Target& at) {
+  const WorkerSet process = layout_of(at).process_of(at.victim);
+  return at.plan.named && process.count() > 1 ? Maybe(slow_machines(at, process)) : std::nullopt;
+}
+
+Maybe whole_host(const Target& at) {
+  const WorkerSet host = layout_of(at).host_of(at.victim);
+  return at.plan.named && host != layout_of(at).process_of(at.victim) ? Maybe(slow_machines(at, host)) : std::nullopt;
+}
+
+// Up to half of the hosts.
+Maybe several_hosts(const Target& at) {
+  const Layout& layout = layout_of(at);
+  const std::uint32_t hosts = std::ranges::max(layout.host) + 1;
+  if (hosts < 4) return std::nullopt;
+  WorkerSet set = layout.host_of(at.victim);
+  for (std::uint32_t more = 1 + at.random.below(hosts / 2 - 1); more > 0; --more) {
+    set |= layout.host_of(at.random.one_of(members(~set & ~(~WorkerSet() << layout.workers()))));
+  }
+  return 2 * (set & at.role.workers()).count() <= at.role.width ? Maybe(slow_machines(at, set)) : std::nullopt;
+}
+
+Maybe whole_stage(const Target& at) {
+  if (at.role.width == 1) return std::nullopt;
+  return Trouble{
+      {{Effect::slow, at.role.workers(), {}, at.role.op}}, kLeastTimes, kMostTimes, {}, {on_operator(at.role.op)}};
+}
+
+// Several turns fit in a window, so no worker is worth naming.
+Maybe rotating(const Target& at) {
+  if (at.role.width < 4 || (at.plan.job.in_steps && at.plan.job.step > 100 * kMillisecond)) return std::nullopt;
+  Maybe trouble = whole_stage(at);
+  trouble->faults[0].turn = std::min(at.plan.job.step, 100 * kMillisecond);
+  trouble->most = 6;
+  trouble->right.push_back({{"kind", "unexplained"}});
+  return trouble;
+}
+
+// Without records, a step's one longer run could be either more work or slower work.
+Maybe hot_key(const Target& at) {
+  if (!at.role.keyed || at.role.width < 2) return std::nullopt;
+  Trouble trouble{{{Effect::skew, only(at.victim), {}, at.role.op}},
+                  1.5,
+                  kMostTimes,
+                  only(at.victim),
+                  {in_op("skew", at.victim, at.role.op)},
+                  {on_operator(at.role.op)}};
+  if (at.plan.job.in_steps && !at.plan.records) trouble.right.push_back(in_op("slow_worker", at.victim, at.role.op));
+  for (const Role& next : at.role.in_line) {
+    trouble.right.push_back(in_op("skew", next.first + at.victim - at.role.first, next.op));
+    trouble.culprits.set(next.first + at.victim - at.role.first);
+  }
+  return trouble;
+}
+
+Maybe multiplying(const Target& at) {
+  if (at.role.feeds.empty()) return std::nullopt;
+  Trouble trouble{{{Effect::multiply, at.role.workers(), {}, at.role.op}}, 1.5, 20, {}, {on_operator(at.role.op)}};
+  for (const Op op : at.role.feeds) trouble.right.push_back(on_operator(op));
+  return trouble;
+}
+
+Maybe pausing(const Target& at) {
+  return on_machines(at, Effect::pause, only(at.victim), 0.04 * kPausePeriod, 0.7 * kPausePeriod);
+}
+
+// A stop that finds a worker waiting looks like a hitch in its network.
+Maybe stopping(const Target& at) {
+  const WorkerSet set = at.random.chance(0.5) ? only(at.victim) : layout_of(at).process_of(at.victim);
+  Trouble trouble = on_machines(at, Effect::stop, set, 0.04 * kPausePeriod, 0.7 * kPausePeriod);
+  append(trouble.tolerated, within("slow_network", set, layout_of(at)));
+  return trouble;
+}
+
+// A fault of the hand-written suite.
+Maybe borrowed(const Target& at, std::string_view name) {
+  const FaultKind& kind = fault_kind(name);
+  const std::optional<WorkerId> feeder = feeder_of(at.victim, layout_of(at), at.healthy, at.random);
+  if (!feeder) return std::nullopt;
+  const std::optional<Injection> made = kind.inject({at.plan.job, at.healthy, at.plan.named, at.victim, feeder});
+  if (!made || made->right.empty()) return std::nullopt;
+  return Trouble{{made->fault}, made->least,    made->most, made->fault.workers | made->fault.receivers,
+                 made->right,   made->tolerated};
+}
+
+// Any one of its links, or either end's network, is a fair first guess.
+Maybe on_links(const Target& at, std::string_view name) {
+  Maybe trouble = borrowed(at, name);
+  if (!trouble) return trouble;
+  const Fault& fault = trouble->faults[0];
+  for (const WorkerId from : members(fault.workers & ~(~WorkerSet() << layout_of(at).workers()))) {
+    for (const WorkerId to : members(fault.receivers & at.healthy.receivers[from])) {
+      trouble->tolerated.push_back(on_link("slow_link", from, to));
+    }
+  }
+  return trouble;
+}
+
+Maybe late_link(const Target& at) { return on_links(at, "link-latency"); }
+Maybe narrow_link(const Target& at) { return on_links(at, "link-bandwidth"); }
+Maybe host_to_host(const Target& at) { return on_links(at, "between-hosts"); }
+
+// The far end of a link is to blame only if that is a right answer too.
+Maybe on_card(const Target& at, const WorkerSet& inside, std::string_view name) {
+  Maybe trouble = on_links(at, name);
+  if (!trouble) return trouble;
+  trouble->culprits = inside;
+  append(trouble->right, within("slow_network", inside, layout_of(at)));
+  return trouble;
+}
+
+Maybe worker_card(const Target& at) {
+  return on_card(at, only(at.victim), at.random.chance(0.5) ? "worker-net-out" : "worker-net-in");
+}
+Maybe host_card(const Target& at) {
+  return on_card(at, layout_of(at).host_of(at.victim), at.random.chance(0.5) ? "host-net-out" : "host-net-in");
+}
+
+Maybe losing_packets(const Target& at) {
+  Maybe trouble = on_card(at, layout_of(at).host_of(at.victim), "host-net-out");
+  if (!trouble) return trouble;
+  trouble->faults[0].effect = Effect::lossy;
+  trouble->least = 0.01;
+  trouble->most = 0.15;
+  return trouble;
+}
+
+Maybe freezing(const Target& at) {
+  const WorkerSet set = at.random.chance(0.5) ? only(at.victim) : layout_of(at).process_of(at.victim);
+  return Trouble{{{Effect::freeze, set}},
+                 0,
+                 0,
+                 set,
+                 within("silent_worker", set, layout_of(at)),
+                 within("stalled", set, layout_of(at))};
+}
+
+// Its events stop with its messages, unless they travel by another network.
+Maybe cut_off(const Target& at) {
+  const Layout& layout = layout_of(at);
+  const WorkerSet host = layout.host_of(at.victim);
+  if (2 * host.count() >= layout.workers()) return std::nullopt;
+  Trouble trouble{{{Effect::freeze, host}}, 0, 0, host};
+  if (at.plan.collectives || at.random.chance(0.6)) {
+    trouble.right = within("silent_worker", host, layout);
+  } else {
+    trouble.faults = {{Effect::drop, host, ~host}, {Effect::drop, ~host, host}};
+    for (WorkerId from = 0; from < layout.workers(); ++from) {
+      for (const WorkerId to : members(at.healthy.receivers[from] & (host[from] ? ~host : host))) {
+        trouble.right.push_back(on_link("stalled", from, to));
+      }
+    }
+  }
+  append(trouble.right, within("slow_network", host, layout));
+  append(trouble.right, within("stalled", host, layout));
+  return trouble;
+}
+
+Maybe dead_way(const Target& at) { return borrowed(at, "dead-link"); }
+Maybe deadlocked(const Target& at) { return borrowed(at, "deadlock"); }
+
+Maybe endless_run(const Target& at) {
+  Maybe trouble = one_instance(at);
+  trouble->faults[0].effect = Effect::hang;
+  trouble->least = trouble->most = 0;
+  trouble->tolerated.push_back(on_worker("stalled", at.victim));
+  return trouble;
+}
+
+// Whoever is caught first may be named until the rest are.
+Maybe endless_stage(const Target& at) {
+  if (at.role.width == 1) return std::nullopt;
+  return Trouble{
+      {{Effect::hang, at.role.workers(), {}, at.role.op}},    0, 0, at.role.workers(), {on_operator(at.role.op)},
+      within("slow_worker", at.role.workers(), layout_of(at))};
+}
+
+Maybe absent_member(const Target& at) {
+  if (!at.plan.collectives || at.role.first != 0) return std::nullopt;
+  const double ends = at.random.below(2);
+  Trouble trouble{{{Effect::absent, only(at.victim)}}, ends, ends, only(at.victim), {on_worker("stalled", at.victim)}};
+  (ends > 0 ? trouble.right : trouble.tolerated)
+      .push_back(on_worker(ends > 0 ? "silent_worker" : "starved", at.victim));
+  return trouble;
+}
+
+// Only the outputs that stop tell it from less input.
+Maybe quiet_source(const Target& at) {
+  if (!at.role.source || at.role.width < 2 || !at.plan.outputs) return std::nullopt;
+  return Trouble{{{Effect::input, only(at.victim)}},
+                 0,
+                 0,
+                 only(at.victim),
+                 {on_worker("starved", at.victim), on_worker("stalled", at.victim)}};
+}
+
+// It stops, or falls to a thirtieth.
+Maybe no_input(const Target& at) {
+  if (!at.role.source) return std::nullopt;
+  WorkerSet sources;
+  for (const Role& role : at.plan.roles) sources |= role.source ? role.workers() : WorkerSet();
+  const double left = at.random.chance(0.7) ? 0 : 0.03;
+  Trouble trouble{{{Effect::input, sources}}, left, left, sources, {{{"kind", "starved"}}}};
+  if (sources.count() > 1) trouble.right[0]["worker"] = "";
+  trouble.tolerated = {{{"kind", "starved"}}};
+  return trouble;
+}
+
+Maybe serial_phase(const Target& at) {
+  if (!at.plan.job.in_steps || at.role.first != 0 || at.plan.job.step > 500 * kMillisecond) return std::nullopt;
+  const double length = at.random.between(3.5, 7) * kSecond;
+  return Trouble{{{Effect::serial, only(0)}},
+                 length,
+                 length,
+                 only(0),
+                 {on_operator(Op::save)},
+                 {on_worker("slow_worker", 0), on_worker("stalled", 0)}};
+}
+
+constexpr TroubleKind kTroubles[] = {
+    {"straggler", straggling, Course::any, 4},
+    {"slow-thread", whole_thread},
+    {"slow-process", whole_process},
+    {"slow-host", whole_host, Course::any, 3},
+    {"several-hosts", several_hosts, Course::any, 3},
+    {"slow-operator", whole_stage, Course::begins},
+    {"slow-hub", lone_instance, Course::begins, 4},
+    {"rotating", rotating, Course::begins, 4},
+    {"hot-keys", hot_key, Course::any, 3},
+    {"input-multiplies", multiplying, Course::begins, 4},
+    {"pauses", pausing},
+    {"stops", stopping},
+    {"link-latency", late_link},
+    {"link-bandwidth", narrow_link},
+    {"worker-network", worker_card},
+    {"host-network", host_card},
+    {"between-hosts", host_to_host},
+    {"packet-loss", losing_packets, Course::any, 3},
+    {"frozen", freezing, Course::for_good},
+    {"cut-off", cut_off, Course::for_good},
+    {"dead-link", dead_way, Course::for_good},
+    {"deadlock", deadlocked, Course::for_good, 1},
+    {"endless-run", endless_run, Course::stops},
+    {"endless-stage", endless_stage, Course::stops, 1},
+    {"absent-member", absent_member, Course::for_good, 5},
+    {"quiet-source", quiet_source, Course::stops, 6},
+    {"no-input", no_input, Course::stops, 5},
+    {"serial-phase", serial_phase, Course::stops, 3},
+};
+
+}  // namespace
+
+std::span<const TroubleKind> trouble_kinds() { return kTroubles; }
+
+WorkerSet named_by(const Answer& answer, const Layout& layout) {
+  const auto field = [&answer](const char* name) { return answer.contains(name) ? answer.at(name) : ""; };
+  WorkerSet named;
+  for (const char* name : {"worker", "from", "to", "cycle"}) {
+    std::istringstream list(field(name));
+    for (std::string number; std::getline(list, number, ',');) named.set(std::stoul(number));
+  }
+  if (named.any()) return named;
+  for (WorkerId id = 0; id < layout.workers(); ++id) {
+    const std::string host = layout.host_name(id);
+    named[id] = field("process").empty()
+                    ? host == field("host") || host == field("from_host") || host == field("to_host")
+                    : layout.process_name(id) == field("process");
+  }
+  return named;
+}
+
+}  // namespace holdup::accuracy::grammar
