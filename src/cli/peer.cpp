@@ -1,17 +1,17 @@
-#include <malloc.h>
 #include <semaphore.h>
 #include <spdlog/sinks/stdout_color_sinks.h>
 #include <spdlog/spdlog.h>
 
-#include <condition_variable>
 #include <csignal>
 #include <limits>
 #include <thread>
 
 #include "api/server.hpp"
+#include "base/cores.hpp"
 #include "cli/command.hpp"
 #include "cli/config_file.hpp"
 #include "cli/peer_backend.hpp"
+#include "cli/peer_memory.hpp"
 #include "wire/address.hpp"
 #include "wire/runtime.hpp"
 
@@ -25,6 +25,7 @@ struct Options {
   std::filesystem::path directory, credentials;
   std::uint64_t segment_bytes = 8 * kGiB;
   std::uint64_t incident_bytes = 8 * kGiB;
+  std::uint64_t memory_bytes = 0;  // 0 for what is available
   store::ReportStore::Retention reports;
 };
 
@@ -38,26 +39,6 @@ void catch_interrupts() {
   std::signal(SIGPIPE, SIG_IGN);
 }
 
-// Left alone, glibc gives nearly every thread a heap of its own and keeps each at its peak, so a peer whose threads
-// take turns at large tasks grows for hours. Make this before any other thread.
-class HeapTrimmer {
- public:
-  HeapTrimmer() {
-    mallopt(M_ARENA_MAX, kHeaps);
-    thread_ = std::jthread([](const std::stop_token& stop) {
-      std::mutex mutex;
-      std::unique_lock lock(mutex);
-      std::condition_variable_any stopped;
-      while (!stopped.wait_for(lock, stop, kTrimEvery, [&] { return stop.stop_requested(); })) malloc_trim(0);
-    });
-  }
-
- private:
-  static constexpr int kHeaps = 4;
-  static constexpr std::chrono::seconds kTrimEvery{10};
-  std::jthread thread_;
-};
-
 // Runs the loop on a thread of its own while it lives.
 class Running {
  public:
@@ -69,11 +50,20 @@ class Running {
   std::jthread thread_;
 };
 
+MemoryBudget choose_budget(std::uint64_t asked) {
+  const std::uint64_t limit = read_cgroup_limits().memory_bytes.value_or(UINT64_MAX);
+  if (asked > limit) spdlog::warn("--memory-bytes is more than the cgroup's limit, which is used instead");
+  const MemoryBudget budget{asked == 0 ? available_memory() : std::min(asked, limit)};
+  spdlog::info("it has {} MiB of memory, with its ledger member, and {} cores", budget.total / kMiB, usable_cores());
+  return budget;
+}
+
 int run_peer(const Options& options) {
   if (options.founders.size() < 3) throw Error("--founders must name at least three peers");
   spdlog::set_default_logger(spdlog::stderr_color_mt(options.address));
   catch_interrupts();
-  const HeapTrimmer trimmer;
+  const MemoryBudget memory = choose_budget(options.memory_bytes);
+  const HeapTrimmer trimmer(memory);
   const auto credentials = wire::Credentials::load(options.credentials);
   const wire::Endpoint http = wire::endpoint(options.address, wire::Port::http);
   const std::string bind_host = options.bind_host.empty() ? http.host : options.bind_host;
@@ -81,18 +71,20 @@ int run_peer(const Options& options) {
   const auto lock = store::open_disk(options.directory);
   const auto segment_disk = store::open_disk(options.directory / "segments");
   const auto report_disk = store::open_disk(options.directory / "reports");
-  store::SegmentStore segments(*segment_disk, options.segment_bytes);
+  store::SegmentStore segments(
+      *segment_disk, options.segment_bytes,
+      {memory.segment_index / store::SegmentStore::Memory::kBytesPerSegment, memory.recent_segments});
   store::ReportStore reports(*report_disk, options.reports);
 
   wire::Runtime runtime(credentials);
-  runtime.listen(options.address, bind_host);
+  runtime.listen(options.address, bind_host, memory);
   wire::Router router(runtime.network());
   const auto ledger =
       ledger::Service::start({options.address, bind_host, options.founders, options.directory / "ledger", credentials},
                              runtime.loop(), runtime.network(), router);
   const auto member_is_behind = [&ledger] { return ledger->status().is_member && !ledger->status().voting; };
-  peer::Node node({.address = options.address, .member_is_behind = member_is_behind}, runtime.loop(), runtime.network(),
-                  router, *ledger, segments, reports);
+  peer::Node node({.address = options.address, .memory = memory, .member_is_behind = member_is_behind}, runtime.loop(),
+                  runtime.network(), router, *ledger, segments, reports);
   PeerBackend backend(runtime, node, *ledger, reports);
 
   const Running running(runtime);
@@ -105,12 +97,14 @@ int run_peer(const Options& options) {
 }
 
 // A size whose unit was forgotten would evict all that the peer has, and a negative one would wrap.
-void add_budget(CLI::App& app, const char* name, std::uint64_t& bytes, const char* help, bool may_be_zero) {
-  constexpr std::uint64_t kLeast = 64 * kKiB, kMost = kGiB * kMiB;
-  const auto plausible = [may_be_zero](const std::string& number) -> std::string {
+void add_budget(CLI::App& app, const char* name, std::uint64_t& bytes, const char* help, bool may_be_zero,
+                std::uint64_t least = 64 * kKiB) {
+  constexpr std::uint64_t kMost = kGiB * kMiB;
+  const auto plausible = [may_be_zero, least](const std::string& number) -> std::string {
     const std::uint64_t given = std::stoull(number);
-    if ((given >= kLeast && given <= kMost) || (may_be_zero && given == 0)) return "";
-    return "it must be from 64KB to 1PB; give a unit, as in 8GB";
+    if ((given >= least && given <= kMost) || (may_be_zero && given == 0)) return "";
+    const std::string from = least < kMiB ? fmt::format("{}KB", least / kKiB) : fmt::format("{}MB", least / kMiB);
+    return "it must be from " + from + " to 1PB; give a unit, as in 8GB";
   };
   app.add_option(name, bytes, help)->transform(CLI::AsSizeValue(false))->check(plausible);
 }
@@ -126,6 +120,8 @@ Command::Action setup(CLI::App& app) {
   app.add_option("--dir", options->directory, "Where it keeps its data")->required();
   app.add_option("--listen", options->bind_host, "The interface to listen on, if not the address's host");
   app.add_option("--credentials", options->credentials, "The peers' directory from `holdup credentials`");
+  add_budget(app, "--memory-bytes", options->memory_bytes,
+             "Memory for it and its etcd [the cgroup's limit, or 3/4 of the machine's]", false, MemoryBudget::kLeast);
   add_budget(app, "--segment-bytes", options->segment_bytes, "Disk for raw events [8GB]", false);
   add_budget(app, "--report-bytes", options->reports.bytes, "Disk for reports [4GB]", false);
   app.add_option("--report-seconds", options->reports.windows, "How long reports are kept [86400]")

@@ -9,6 +9,7 @@
 #include "api/client.hpp"
 #include "base/error.hpp"
 #include "cli/command.hpp"
+#include "cli/peer_memory.hpp"
 #include "ledger/child_process.hpp"
 #include "ledger/system.hpp"
 #include "traces/output.hpp"
@@ -144,6 +145,9 @@ Peer LocalCluster::describe(int index) const {
   peer.log = options_.directory / (name + ".log");
   peer.argv = {fs::read_symlink("/proc/self/exe"), "peer"};
   std::map<std::string, std::string> options = options_.for_peers;
+  if (options["--memory-bytes"].empty()) {
+    options["--memory-bytes"] = std::to_string(std::max(available_memory() / options_.peers, MemoryBudget::kLeast));
+  }
   options["--address"] = peer.address;
   options["--founders"] = addresses(kFounders);
   options["--dir"] = peer.directory;
@@ -243,7 +247,8 @@ Command::Action setup(CLI::App& app) {
                  "[~/.local/state/holdup/cluster-PORT]");
   app.add_option("--port", options->port, "The first port; each peer takes four [7420]")->check(CLI::Range(1, 65535));
   app.add_option("--credentials", options->credentials, "The peers' directory from `holdup credentials`");
-  for (const char* option : {"--listen", "--segment-bytes", "--report-bytes", "--report-seconds", "--incident-bytes"}) {
+  for (const char* option :
+       {"--listen", "--memory-bytes", "--segment-bytes", "--report-bytes", "--report-seconds", "--incident-bytes"}) {
     app.add_option(option, options->for_peers[option], "For each peer: see `holdup peer --help`");
   }
   return [options] { return run_cluster(*options); };

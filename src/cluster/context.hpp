@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/memory_budget.hpp"
 #include "cluster/mirror.hpp"
 #include "cluster/roll.hpp"
 #include "wire/rpc.hpp"
@@ -15,8 +16,10 @@ struct Counters {
 
 // What every part of a peer works with. All of it belongs to the loop's thread.
 struct Context {
-  Context(wire::Address address, wire::Loop& loop, wire::Network& network, wire::Router& router, ledger::Ledger& ledger)
+  Context(wire::Address address, wire::Loop& loop, wire::Network& network, wire::Router& router, ledger::Ledger& ledger,
+          const MemoryBudget& memory = {})
       : self{std::move(address), loop.random() | 1U},
+        memory(memory),
         loop(loop),
         network(network),
         router(router),
@@ -32,6 +35,7 @@ struct Context {
   }
 
   const wire::Seat self;
+  const MemoryBudget memory;
   wire::Loop& loop;
   wire::Network& network;
   wire::Router& router;

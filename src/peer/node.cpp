@@ -43,8 +43,8 @@ struct Node::Impl {
       : segments(segments),
         reports(reports),
         member_is_behind(options.member_is_behind),
-        context(options.address, loop, network, router, ledger),
-        answerer(context, exchange, options.slice_memory_bytes) {
+        context(options.address, loop, network, router, ledger, options.memory),
+        answerer(context, exchange, std::min(options.memory.slices, 1280 * kMiB)) {
     scope.spawn(review());
   }
 

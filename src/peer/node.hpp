@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "base/memory_budget.hpp"
 #include "cluster/manifest.hpp"
 #include "ledger/ledger.hpp"
 #include "peer/status.hpp"
@@ -18,7 +19,7 @@ class Node {
  public:
   struct Options {
     wire::Address address;
-    std::size_t slice_memory_bytes = 1280 * kMiB;  // for slices kept decoded between questions
+    MemoryBudget memory;
     // Whether this peer runs a ledger member that does not vote yet, and so is not ready.
     std::function<bool()> member_is_behind = [] { return false; };
   };

@@ -39,7 +39,8 @@ class SegmentStore {
     bool failed = false;
   };
   struct Memory {
-    std::size_t max_segments = 2'000'000;  // the index takes about 100 bytes for each, so their number has a budget too
+    static constexpr std::size_t kBytesPerSegment = 100;  // in the index, so their number has a budget too
+    std::size_t max_segments = 2'000'000;
     std::size_t recent_bytes = 320 * kMiB;  // of the latest segments, so that analysis need not read the disk
   };
 

@@ -9,26 +9,26 @@
 namespace holdup::wire {
 namespace {
 
-constexpr std::size_t kPoolBytes = 256 * kMiB;
 constexpr std::size_t kSessionBytes = 3 * kMaxFrameBytes;  // of the pools, and again of unsent replies
 constexpr std::size_t kSmallRequestBytes = 16 * kKiB;
-constexpr std::size_t kReservedBytes = 16 * kMiB;  // of each bound, for small requests
+constexpr std::size_t kReservedPart = 16;  // one in this many of a pool's bytes is for small requests
 constexpr std::size_t kRequestOverheadBytes = 2 * kKiB;
 constexpr std::size_t kMaxGreetingBytes = kKiB;
 constexpr std::size_t kMaxSourceHeadBytes = 64 * kKiB;
 constexpr std::size_t kMaxSourceReplyBytes = 4 * kMiB;
 
 constexpr std::size_t kMaxSessions = 20000;
+constexpr std::size_t kIdleSessionBytes = 24 * kKiB;  // with TLS, and its socket in the kernel
 constexpr int kMaxStalledSweeps = 10;  // counted rather than timed, so that a pause of this process drops nobody
 constexpr Nanos kAcceptRetry = 100 * kMillisecond;
 
 // Raises the limit on open files, and leaves a quarter of it to the rest of the process.
-std::size_t session_limit() {
+std::size_t session_limit(std::size_t memory_bytes) {
   rlimit files{};
   getrlimit(RLIMIT_NOFILE, &files);
   files.rlim_cur = files.rlim_max;
   setrlimit(RLIMIT_NOFILE, &files);
-  return std::min<std::size_t>(kMaxSessions, files.rlim_cur / 4 * 3);
+  return std::min<std::size_t>({kMaxSessions, files.rlim_cur / 4 * 3, memory_bytes / kIdleSessionBytes});
 }
 
 }  // namespace
@@ -70,8 +70,10 @@ class Listener::Session final : public Connection {
     }
     const Charge charge{from_source ? &listener_.source_pool_bytes_ : &listener_.peer_pool_bytes_,
                         kRequestOverheadBytes + header.body_bytes() + sizeof(Blob) * header.blob_count};
-    const std::size_t needed = charge.bytes + (charge.bytes > kSmallRequestBytes ? kReservedBytes : 0);
-    if (*charge.pool + needed > kPoolBytes || charged_bytes_ + needed > kSessionBytes) {
+    const std::size_t capacity = from_source ? listener_.memory_.source_requests : listener_.memory_.peer_requests;
+    const std::size_t reserved = capacity / kReservedPart;
+    const std::size_t needed = charge.bytes + (charge.bytes > kSmallRequestBytes ? reserved : 0);
+    if ((*charge.pool + needed > capacity && *charge.pool > reserved) || charged_bytes_ + needed > kSessionBytes) {
       return refuse(header.id, "the peer is busy: too many requests are waiting for it");
     }
     *charge.pool += charge.bytes;
@@ -107,7 +109,8 @@ class Listener::Session final : public Connection {
   }
 
   void answer(std::uint64_t id, Frame reply) {
-    const std::size_t limit = role_ == Role::source ? kMaxSourceReplyBytes : kSessionBytes;
+    const std::size_t share = listener_.memory_.connections / std::max<std::size_t>(1, listener_.sessions_.size());
+    const std::size_t limit = role_ == Role::source ? std::min(share, kMaxSourceReplyBytes) : kSessionBytes;
     if (queued_bytes() > 2 * limit) return drop();  // it reads not even the failures
     if (queued_bytes() > limit) reply = failure("too many replies are waiting to be read");
     if (std::string why = oversize(reply); !why.empty()) reply = failure(std::move(why));
@@ -154,12 +157,13 @@ class Listener::Session final : public Connection {
 };
 
 Listener::Listener(EventLoop& loop, const Endpoint& local, std::optional<Credentials> credentials,
-                   const Network::Handler& handler)
+                   const Network::Handler& handler, const MemoryBudget& memory)
     : loop_(loop),
       credentials_(std::move(credentials)),
       handler_(handler),
       acceptor_(loop.io()),
-      max_sessions_(session_limit()) {
+      memory_(memory),
+      max_sessions_(session_limit(memory.connections)) {
   const Tcp::endpoint bound = resolve(local).front();
   if (credentials_) {
     tls_.emplace(serving_tls(*credentials_));

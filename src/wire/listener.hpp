@@ -13,12 +13,12 @@ namespace holdup::wire {
 // A request counts against a pool of memory from its header until it is answered. One that does not fit is skipped and
 // answered with a failure. Pausing the connection instead would hold up the small requests behind it, and hide from a
 // source that it should turn to another holder. Sources and peers have separate pools, and large requests cannot use
-// the last part of either.
+// the last part of either, unless one is alone.
 class Listener {
  public:
   // `handler` must outlive the listener. Throws as Runtime::listen does.
   Listener(EventLoop& loop, const Endpoint& local, std::optional<Credentials> credentials,
-           const Network::Handler& handler);
+           const Network::Handler& handler, const MemoryBudget& memory);
 
   Runtime::Refusals refusals() const { return refusals_; }
 
@@ -33,6 +33,7 @@ class Listener {
   const Network::Handler& handler_;
   std::optional<asio::ssl::context> tls_;
   Tcp::acceptor acceptor_;
+  MemoryBudget memory_;
   std::size_t max_sessions_;
   std::set<std::shared_ptr<Session>> sessions_;
   std::size_t source_pool_bytes_ = 0, peer_pool_bytes_ = 0;

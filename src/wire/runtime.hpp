@@ -3,6 +3,7 @@
 #include <memory>
 #include <optional>
 
+#include "base/memory_budget.hpp"
 #include "wire/credentials.hpp"
 #include "wire/loop.hpp"
 #include "wire/network.hpp"
@@ -27,7 +28,7 @@ class Runtime {
 
   // Throws Error if the port is taken, or if the address is beyond loopback and there are no credentials.
   // Binds to `bind_host` if one is given. Calls to `address` stay in the process.
-  void listen(const Address& address, const std::string& bind_host = "");
+  void listen(const Address& address, const std::string& bind_host = "", const MemoryBudget& memory = {});
   Refusals refusals() const;  // on the loop's thread
   // Runs the loop on this thread until `stop`, and then waits for the work that lanes have begun.
   void run();

@@ -1,0 +1,63 @@
+#include "analysis/cost.hpp"
+
+#include <algorithm>
+#include <map>
+
+#include "segment/segment.hpp"
+
+namespace holdup::analysis {
+namespace {
+
+// For a slice.
+constexpr std::size_t kSliceBytes = 512 * kKiB;
+constexpr std::size_t kPerWorker = 2 * kKiB;    // that the job has, whether or not it sent anything
+constexpr std::size_t kPerSegment = 4 * kKiB;   // its columns, each rounded up
+constexpr std::size_t kPerEvent = 20;           // its columns, and a receive that waits to be matched
+constexpr std::size_t kPerByte = 3;             // the segment, and names and wide numbers once decoded
+constexpr std::size_t kPerOperator = 160;       // one worker's totals
+constexpr std::size_t kPerScratchEvent = 128;   // of the worker being decoded
+constexpr std::size_t kPerRestartedEvent = 96;  // whose incarnations are first joined
+
+// For a window.
+constexpr std::size_t kWindowBytes = 256 * kKiB;
+constexpr std::size_t kPerReportedWorker = 3 * kKiB;  // its totals, and its row in this report and the last
+constexpr std::size_t kPerAnswerByte = 2;             // as it came, and unpacked
+constexpr std::size_t kAnswerBytes = 16 * kKiB, kAnswerPerWorker = 300;
+
+}  // namespace
+
+void Load::add(std::string_view segment, std::uint64_t earlier_segments, std::uint64_t earlier_events) {
+  const std::uint64_t own = segment::decoded_events(segment);
+  ++segments;
+  events += own;
+  bytes += segment.size();
+  most_events = std::max(most_events, earlier_events + own);
+  if (earlier_segments > 0) restarted_events = std::max(restarted_events, earlier_events + own);
+}
+
+Load load_of(std::span<const Blob> segments) {
+  Load load;
+  std::map<WorkerId, Load> by_worker;
+  for (const Blob& blob : segments) {
+    Load& own = by_worker[segment::peek(blob.view()).key.worker];
+    load.add(blob.view(), own.segments++, own.events);
+    own.events += segment::decoded_events(blob.view());
+  }
+  return load;
+}
+
+std::size_t slice_peak_bytes(std::uint32_t workers, const Load& load) {
+  return kSliceBytes + kPerWorker * workers + kPerSegment * load.segments + kPerEvent * load.events +
+         kPerByte * load.bytes + kPerOperator * load.operators + kPerScratchEvent * load.most_events +
+         kPerRestartedEvent * load.restarted_events;
+}
+
+std::size_t window_peak_bytes(std::uint32_t workers, std::size_t answer_bytes) {
+  return kWindowBytes + kPerReportedWorker * workers + kPerAnswerByte * answer_bytes;
+}
+
+std::size_t usual_answer_bytes(std::uint32_t workers) {
+  return kSlicesPerWindow * (kAnswerBytes + kAnswerPerWorker * workers);
+}
+
+}  // namespace holdup::analysis

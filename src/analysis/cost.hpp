@@ -1,0 +1,31 @@
+// Upper bounds on the memory that analysis takes, whatever the events are. A peer plans by them, and refuses what
+// would not fit. tests/analysis/cost_test.cpp holds them against the engine.
+#pragma once
+
+#include <span>
+
+#include "base/blob.hpp"
+#include "base/units.hpp"
+
+namespace holdup::analysis {
+
+// What a slice holds, as far as can be told without decoding events.
+struct Load {
+  std::uint64_t segments = 0, events = 0, bytes = 0;
+  std::uint64_t operators = 0;         // the sum of each segment's
+  std::uint64_t most_events = 0;       // of one worker
+  std::uint64_t restarted_events = 0;  // the same, of a worker with several segments
+
+  // One segment that has passed segment::verify, after `earlier_events` of its worker in `earlier_segments`.
+  void add(std::string_view segment, std::uint64_t earlier_segments, std::uint64_t earlier_events);
+};
+Load load_of(std::span<const Blob> segments);
+
+// At the height of any answer, with the segments.
+std::size_t slice_peak_bytes(std::uint32_t workers, const Load& load);
+// Of an inquiry and its report, if no round's answers come to more than `answer_bytes`.
+std::size_t window_peak_bytes(std::uint32_t workers, std::size_t answer_bytes);
+// About the size of a window's first answers, if names are short.
+std::size_t usual_answer_bytes(std::uint32_t workers);
+
+}  // namespace holdup::analysis

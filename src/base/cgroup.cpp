@@ -1,0 +1,85 @@
+#include "base/cgroup.hpp"
+
+#include <algorithm>
+#include <fstream>
+#include <string>
+#include <vector>
+
+#include "base/parse.hpp"
+
+namespace holdup {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Version 1 writes "no limit" as a number near 2^63.
+constexpr std::int64_t kUnlimitedFrom = std::int64_t{1} << 60;
+
+bool lists(std::string_view list, std::string_view item) { return std::ranges::count(split(list, ','), item) > 0; }
+
+// The process's group in the hierarchy of a version 1 controller, or in that of version 2 if `controller` is empty.
+std::optional<fs::path> own_group(const fs::path& root, std::string_view controller) {
+  std::ifstream file(root / "proc/self/cgroup");
+  for (std::string line; std::getline(file, line);) {  // ID:CONTROLLERS:PATH
+    const std::vector<std::string_view> fields = split(line, ':');
+    if (fields.size() >= 3 && lists(fields[1], controller)) return line.substr(fields[2].data() - line.data());
+  }
+  return std::nullopt;
+}
+
+// The directories of that group and of those above it. In a container, the mount begins at the container's own group.
+std::vector<fs::path> directories(const fs::path& root, std::string_view controller) {
+  const std::optional<fs::path> group = own_group(root, controller);
+  std::ifstream file(root / "proc/self/mountinfo");
+  for (std::string line; group && std::getline(file, line);) {  // ID PARENT DEVICE TOP PLACE ... TYPE SOURCE OPTIONS
+    const std::vector<std::string_view> fields = split(line, ' ');
+    if (fields.size() < 8) continue;
+    const std::string_view type = fields[fields.size() - 3];
+    if (controller.empty() ? type != "cgroup2" : type != "cgroup" || !lists(fields.back(), controller)) continue;
+    const fs::path below = group->lexically_relative(fields[3]);
+    if (below.empty() || *below.begin() == "..") continue;
+    std::vector<fs::path> found{root / fs::path(fields[4]).relative_path()};
+    for (const fs::path& name : below) found.push_back(found.back() / name);
+    return found;
+  }
+  return {};
+}
+
+// Nothing for "max", -1 and the like.
+std::optional<std::int64_t> next_limit(std::istream& in) {
+  std::int64_t value = 0;
+  return in >> value && value > 0 && value < kUnlimitedFrom ? std::optional(value) : std::nullopt;
+}
+
+template <class T>
+void lower(std::optional<T>& limit, T value) {
+  limit = std::min(limit.value_or(value), value);
+}
+
+}  // namespace
+
+CgroupLimits read_cgroup_limits(const fs::path& root) {
+  CgroupLimits limits;
+  const auto read_memory = [&](const fs::path& path) {
+    std::ifstream file(path);
+    if (const auto bytes = next_limit(file)) lower<std::uint64_t>(limits.memory_bytes, *bytes);
+  };
+  const auto read_quota = [&](std::istream& quota_file, std::istream& period_file) {
+    const auto quota = next_limit(quota_file), period = next_limit(period_file);
+    if (quota && period) lower(limits.cores, static_cast<double>(*quota) / static_cast<double>(*period));
+  };
+  for (const fs::path& group : directories(root, "")) {
+    read_memory(group / "memory.max");
+    read_memory(group / "memory.high");
+    std::ifstream both(group / "cpu.max");
+    read_quota(both, both);
+  }
+  for (const fs::path& group : directories(root, "memory")) read_memory(group / "memory.limit_in_bytes");
+  for (const fs::path& group : directories(root, "cpu")) {
+    std::ifstream quota(group / "cpu.cfs_quota_us"), period(group / "cpu.cfs_period_us");
+    read_quota(quota, period);
+  }
+  return limits;
+}
+
+}  // namespace holdup
