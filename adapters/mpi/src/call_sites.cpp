@@ -2,32 +2,45 @@
 
 #include <cxxabi.h>
 #include <dlfcn.h>
-#include <gelf.h>
 #include <link.h>
 #include <unwind.h>
 
-#include <cstdio>
 #include <cstring>
+#include <fstream>
 #include <memory>
 #include <sstream>
 #include <string>
+#include <vector>
 
 namespace holdup::mpi {
 namespace {
 
-// dladdr knows only exported symbols, which leaves out nearly all of a program's own functions.
+// Empty if the file is too short.
+template <class Entry>
+std::vector<Entry> read_table(std::ifstream& file, std::uint64_t offset, std::uint64_t count) {
+  const std::uint64_t size = file.seekg(0, std::ios::end).tellg();
+  if (!file || offset > size || count > (size - offset) / sizeof(Entry)) return {};
+  std::vector<Entry> table(count);
+  file.seekg(static_cast<std::streamoff>(offset));
+  file.read(reinterpret_cast<char*>(table.data()), static_cast<std::streamsize>(count * sizeof(Entry)));
+  return table;
+}
+
+// dladdr knows only exported symbols, which leaves out nearly all of a program's own functions. libelf is not used,
+// since it would bring the system's zlib into a program that may have its own.
 std::string local_symbol(const char* path, std::uintptr_t address) {
-  const std::unique_ptr<std::FILE, int (*)(std::FILE*)> file(std::fopen(path, "re"), std::fclose);
-  if (!file || elf_version(EV_CURRENT) == EV_NONE) return "";
-  const std::unique_ptr<Elf, int (*)(Elf*)> elf(elf_begin(fileno(file.get()), ELF_C_READ_MMAP, nullptr), elf_end);
-  for (Elf_Scn* section = nullptr; (section = elf_nextscn(elf.get(), section)) != nullptr;) {
-    GElf_Shdr header;
-    if (gelf_getshdr(section, &header) == nullptr || header.sh_type != SHT_SYMTAB) continue;
-    Elf_Data* table = elf_getdata(section, nullptr);
-    GElf_Sym symbol;
-    for (int i = 0; gelf_getsym(table, i, &symbol) != nullptr; ++i) {
-      if (GELF_ST_TYPE(symbol.st_info) != STT_FUNC || address - symbol.st_value >= symbol.st_size) continue;
-      if (const char* name = elf_strptr(elf.get(), header.sh_link, symbol.st_name)) return name;
+  std::ifstream file(path, std::ios::binary);
+  const auto header = read_table<Elf64_Ehdr>(file, 0, 1);
+  if (header.empty()) return "";
+  const auto sections = read_table<Elf64_Shdr>(file, header[0].e_shoff, header[0].e_shnum);
+  for (const Elf64_Shdr& section : sections) {
+    if (section.sh_type != SHT_SYMTAB || section.sh_link >= sections.size()) continue;
+    for (const auto& symbol : read_table<Elf64_Sym>(file, section.sh_offset, section.sh_size / sizeof(Elf64_Sym))) {
+      if (ELF64_ST_TYPE(symbol.st_info) != STT_FUNC || address - symbol.st_value >= symbol.st_size) continue;
+      std::string name;
+      file.seekg(static_cast<std::streamoff>(sections[section.sh_link].sh_offset + symbol.st_name));
+      std::getline(file, name, '\0');
+      return name;
     }
   }
   return "";

@@ -1,12 +1,10 @@
-// Joining and leaving the job. Nothing runs before MPI_Init, so a process that never calls it is left alone, and
-// nothing is sent through MPI, so a rank without the library holds up no other.
+// Joining and leaving the job. Nothing is sent through MPI, so a rank without the library holds up no other.
 #include <dlfcn.h>
 
 #include <cerrno>
 #include <cinttypes>
 #include <cstdio>
 #include <cstdlib>
-#include <stdexcept>
 #include <string>
 #include <utility>
 
@@ -21,7 +19,6 @@ constexpr std::uint32_t kFlushMs = 2000;
 // messages needs.
 constexpr std::uint32_t kRingEvents = 1U << 18U;
 
-bool saw_init = false;
 bool speaks = false;  // rank 0 does, for all
 
 std::string environment(const char* name) {
@@ -50,14 +47,6 @@ std::string job_name(const std::string& launch) {
   return (programs.empty() || programs == "1" ? program_invocation_short_name : "mpi") + ("-" + launch);
 }
 
-// Another MPI's handles and constants mean other things, so its calls can only be passed on.
-bool is_open_mpi() {
-  char version[8192] = "";  // as much as MPICH may write
-  int length = 0;
-  PMPI_Get_library_version(version, &length);
-  return std::string_view(version).starts_with("Open MPI");
-}
-
 // Open MPI settles this from the environment, its files and the number of slots. The standard way to ask, MPI_T, would
 // load every one of its components.
 bool yields_when_idle() {
@@ -66,7 +55,6 @@ bool yields_when_idle() {
 }
 
 void join(Site site) {
-  if (!is_open_mpi()) throw std::runtime_error("this library is for Open MPI");
   int number = 0, size = 0, threads = 0;
   PMPI_Comm_rank(MPI_COMM_WORLD, &number);
   PMPI_Comm_size(MPI_COMM_WORLD, &size);
@@ -90,7 +78,6 @@ void join(Site site) {
 }
 
 int initialized(int code, Site site) {
-  saw_init = true;
   try {
     if (code == MPI_SUCCESS) join(site);
   } catch (const std::exception& error) {
@@ -107,15 +94,6 @@ void leave() {
   if (speaks && events.acknowledged < events.recorded) {
     std::fprintf(stderr, "holdup: %" PRIu64 " of rank 0's %" PRIu64 " events were not delivered. %s\n",
                  events.recorded - events.acknowledged, events.recorded, problem);
-  }
-}
-
-// Open MPI's Fortran bindings go straight to PMPI, so all that can be done is to say so. Starting MPI leaves a mark
-// that is still there at exit.
-[[gnu::destructor]] void explain_silence() {
-  int used = 0;
-  if (!saw_init && environment("OMPI_COMM_WORLD_RANK") == "0" && PMPI_Initialized(&used) == MPI_SUCCESS && used != 0) {
-    std::fputs("holdup: nothing was recorded: MPI was not started from C or C++, and Fortran cannot be seen\n", stderr);
   }
 }
 

@@ -1,0 +1,4 @@
+int start(void);
+int solve(void);
+
+int main(void) { return start() || solve(); }

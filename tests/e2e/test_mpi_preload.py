@@ -1,0 +1,183 @@
+"""However a program comes by its MPI, the preloaded library uses that one or stands aside, and changes nothing."""
+
+import json
+import os
+import shutil
+import subprocess
+from collections.abc import Sequence
+from pathlib import Path
+
+import pytest
+from local_cluster import ROOT, Cluster, wait_for
+from local_mpi import LIBRARY, SETTINGS, build, recording
+
+pytestmark = pytest.mark.xdist_group("mpi")
+SOURCES = ROOT / "tests/data/mpi"
+PYTHON = "/usr/bin/python3"
+ON_THIS_MACHINE = {
+    "OMPI_MCA_mpi_yield_when_idle": "1",
+    "UCX_TLS": "self,sm",
+    "FI_PROVIDER": "tcp",
+    "FI_TCP_IFACE": "lo",
+}
+OPEN_MPI = ["mpirun.openmpi", "--oversubscribe", "--bind-to", "none"]
+MPICH = ["mpirun.mpich", "-hosts", "localhost"]
+LOAD_SOLVER = "import ctypes; solver = ctypes.CDLL('./libsolver.so'); solver.start(); solver.solve()"
+# Prints the MPI's version, and then every library in the process, with OpenSSL loaded after MPI.
+MPI4PY = """
+from mpi4py import MPI
+world = MPI.COMM_WORLD
+got = world.sendrecv(world.rank, 1 - world.rank)
+total = world.allreduce(got)
+import ssl
+if world.rank == 0:
+    print(MPI.Get_library_version().splitlines()[0], got, total)
+    paths = {line.split()[-1] for line in open("/proc/self/maps") if ".so" in line}
+    print(*(path for path in paths if not any(n in path for n in ("libholdup_", "libgcc_s"))), sep="\\n")
+"""
+
+
+@pytest.fixture(scope="module", autouse=True)
+def library() -> None:
+    build(packages=["mpi-others"])
+
+
+def conda(name: str, *packages: str) -> Path:
+    prefix = ROOT / "build/mpi" / name
+    if not (prefix / "installed").exists():
+        if not shutil.which("micromamba"):
+            pytest.skip("needs micromamba")
+        shutil.rmtree(prefix, ignore_errors=True)
+        create = ["micromamba", "create", "-qy", "--override-channels", "-c", "conda-forge", "-p", str(prefix)]
+        subprocess.run([*create, *packages], check=True)
+        (prefix / "installed").touch()
+    return prefix
+
+
+class Bench:
+    """Builds programs in one directory, and runs them on two ranks."""
+
+    def __init__(self, cluster: Cluster, directory: Path) -> None:
+        self.cluster, self.directory, self.job = cluster, directory, directory.name
+
+    def compile(self, compiler: str, source: str, *options: str) -> None:
+        output = ["-shared", "-fPIC", "-o", f"lib{Path(source).stem}.so"] if "-o" not in options else []
+        command = [compiler, "-O2", str(SOURCES / source), *output, "-L.", "-Wl,-rpath,$ORIGIN", *options]
+        subprocess.run(command, cwd=self.directory, check=True)
+
+    def run(self, launcher: Sequence[object], *command: object, library: Path = LIBRARY) -> tuple[str, str]:
+        """Checks that the library changes none of the output. Returns that, and what the library said."""
+        with_library = recording(self.job, self.cluster.address) | {"LD_PRELOAD": str(library)}
+        results = [
+            subprocess.run(
+                list(map(str, [*launcher, "-n", 2, *command])),
+                env=os.environ | SETTINGS | ON_THIS_MACHINE | environment,
+                cwd=self.directory,
+                capture_output=True,
+                text=True,
+                timeout=120,
+            )
+            for environment in [{}, with_library]
+        ]
+        plain, preloaded = results
+        assert plain.returncode == preloaded.returncode == 0, results
+        assert sorted(plain.stdout.splitlines()) == sorted(preloaded.stdout.splitlines())
+        return plain.stdout, "\n".join(line for line in preloaded.stderr.splitlines() if line.startswith("holdup:"))
+
+    def assert_recorded(self, said: str) -> None:
+        assert said == f"holdup: recording 2 ranks as job {self.job}"
+        trace = self.directory / "trace.jsonl"
+
+        def kinds() -> list[str] | None:
+            exported = (
+                self.cluster.run("export", "--job", self.job, "--format", "jsonl", "--out", trace).returncode == 0
+            )
+            found = [json.loads(line)["ev"] for line in trace.read_text().splitlines()] if exported else []
+            return found if found.count("end") == 2 else None
+
+        found = wait_for(kinds, "the job's events")
+        assert found.count("send") == found.count("recv") >= 2
+
+
+@pytest.fixture
+def bench(shared_cluster: Cluster, tmp_path: Path) -> Bench:
+    return Bench(shared_cluster, tmp_path)
+
+
+def solver_command(bench: Bench, compiler: str, how: str) -> list[str]:
+    bench.compile(compiler, "solver.c")
+    if how == "loaded":
+        return [PYTHON, "-c", LOAD_SOLVER]
+    bench.compile("gcc", "host.c", "-o", "host", "-lsolver")
+    return ["./host"]
+
+
+@pytest.mark.parametrize("how", ["linked", "loaded"])
+def test_mpich_behind_a_library_is_left_alone(bench: Bench, how: str) -> None:
+    output, said = bench.run(MPICH, *solver_command(bench, "mpicc.mpich", how))
+    assert output == "MPICH got 1 sum 4\n"
+    assert said.count("holdup:") == 1 and said.endswith("libmpich.so.12 is not Open MPI 3 to 5")
+
+
+@pytest.mark.parametrize("how", ["linked", "loaded"])
+def test_open_mpi_behind_a_library_is_recorded(bench: Bench, how: str) -> None:
+    output, said = bench.run(OPEN_MPI, *solver_command(bench, "mpicc.openmpi", how))
+    assert output == "Open  got 1 sum 4\n"
+    bench.assert_recorded(said)
+
+
+def test_mpi4py_on_the_systems_open_mpi_is_recorded(bench: Bench) -> None:
+    bench.assert_recorded(bench.run(OPEN_MPI, PYTHON, "-c", MPI4PY)[1])
+
+
+def test_mpi4py_on_open_mpi_5_is_recorded_and_keeps_its_own_libraries(bench: Bench) -> None:
+    prefix = conda("openmpi5", "mpi4py", "openmpi=5")
+    output, said = bench.run([prefix / "bin/mpirun", *OPEN_MPI[1:]], prefix / "bin/python", "-c", MPI4PY)
+    assert output.startswith("Open MPI v5")
+    bench.assert_recorded(said)
+
+
+def test_mpi4py_on_mpich_is_left_alone(bench: Bench) -> None:
+    prefix = conda("mpich", "mpi4py", "mpich")
+    output, said = bench.run([prefix / "bin/mpirun", *MPICH[1:]], prefix / "bin/python", "-c", MPI4PY)
+    assert output.startswith("MPICH") and said.endswith("is not Open MPI 3 to 5")
+
+
+def test_a_plugin_with_stand_ins_keeps_them_beside_a_real_mpi(bench: Bench) -> None:
+    bench.compile("gcc", "serial.c")
+    script = "import ctypes; plugin = ctypes.CDLL('./libserial.so'); from mpi4py import MPI\n"
+    script += "assert plugin.serial() == 42; MPI.COMM_WORLD.Barrier(); MPI.COMM_SELF.sendrecv(0, 0)"
+    bench.assert_recorded(bench.run(OPEN_MPI, PYTHON, "-c", script)[1])
+
+
+def test_another_profiler_keeps_its_calls(bench: Bench) -> None:
+    bench.compile("mpicc.openmpi", "solver.c")
+    bench.compile("mpicc.openmpi", "profiler.c")
+    bench.compile("gcc", "host.c", "-o", "host", "-lsolver", "-Wl,--no-as-needed", "-lprofiler")
+    output, said = bench.run(OPEN_MPI, "./host")
+    assert output.count("profile written") == 2 and said.endswith("libprofiler.so wraps MPI already")
+
+
+def test_fortran_is_told_that_it_is_not_recorded(bench: Bench) -> None:
+    bench.compile("mpif90.openmpi", "barrier.f90", "-o", "barrier")
+    output, said = bench.run(OPEN_MPI, "./barrier")
+    assert output == "done\n" * 2 and said.count("Fortran cannot be seen") == 1
+
+
+def test_job_runs_without_the_recorder(bench: Bench) -> None:
+    alone = Path(shutil.copy(LIBRARY, bench.directory))
+    _, said = bench.run(OPEN_MPI, *solver_command(bench, "mpicc.openmpi", "linked"), library=alone)
+    assert said.startswith("holdup: not recording:") and "libholdup_openmpi.so" in said
+
+
+def test_both_libraries_export_the_same_functions_and_need_none_that_a_program_may_bring() -> None:
+    def listed(*command: object) -> list[str]:
+        return subprocess.run(list(map(str, command)), capture_output=True, text=True, check=True).stdout.splitlines()
+
+    def needed(path: Path) -> set[str]:
+        names = {line.split()[1].split(".")[0] for line in listed("objdump", "-p", path) if "NEEDED" in line}
+        return {name for name in names if name not in ("libc", "libm") and not name.startswith("ld-linux")}
+
+    recorder = LIBRARY.with_name("libholdup_openmpi.so")
+    assert (needed(LIBRARY), needed(recorder)) == (set(), {"libmpi", "libgcc_s"})
+    assert listed("nm", "-Dj", "--defined-only", LIBRARY) == listed("nm", "-Dj", "--defined-only", recorder) != []
