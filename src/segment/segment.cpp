@@ -51,6 +51,10 @@ Preamble checked_preamble(std::string_view bytes) {
   return preamble;
 }
 
+Sections sections_of(std::string_view bytes) {
+  return {without_checksum(bytes).substr(sizeof(Preamble)), from_raw<Preamble>(bytes).version};
+}
+
 void write_opening(Writer& out, const State& opening, Nanos start) {
   out.number(static_cast<std::uint8_t>(opening.activity));
   out.number(opening.op);
@@ -149,10 +153,17 @@ Header peek(std::string_view bytes) {
 
 std::uint32_t decoded_events(std::string_view bytes) { return from_raw<Preamble>(bytes).events(); }
 
+std::uint32_t operator_count(std::string_view bytes) try {
+  const std::string_view table = sections_of(bytes)[Section::table];
+  return table.empty() ? 0 : Reader(table).number(kMaxOperators);
+} catch (const Error&) {
+  return 0;
+}
+
 EventColumns decode_columns(std::string_view bytes, Segment& into) {
   const Preamble preamble = checked_preamble(bytes);
   into.header = peek(bytes);
-  const Sections sections(without_checksum(bytes).substr(sizeof preamble), preamble.version);
+  const Sections sections = sections_of(bytes);
   read_section(sections[Section::names], [&](Reader& in) {
     for (std::string* name : {&into.names.worker, &into.names.process, &into.names.host}) *name = read_name(in);
   });

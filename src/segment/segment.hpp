@@ -78,6 +78,9 @@ Header peek(std::string_view bytes);
 // How many events of every kind such bytes decode to.
 std::uint32_t decoded_events(std::string_view bytes);
 
+// How many names their table has besides the empty one; 0 if it is malformed.
+std::uint32_t operator_count(std::string_view bytes);
+
 // Decodes bytes that `verify` has passed, reusing the storage of `into`. Safe on any bytes: throws Error if they are
 // malformed. Workers named by events are not checked against the job's size.
 void decode(std::string_view bytes, Segment& into);

@@ -167,6 +167,12 @@ TEST(Segment, PassesOverSectionsAndSignsOfALaterRelease) {
   EXPECT_THAT([&] { with({1, 2, 0, 0}); }, ThrowsMessage<Error>(HasSubstr("out of order")));
 }
 
+TEST(Segment, CountsItsOperatorsWithoutDecoding) {
+  EXPECT_EQ(operator_count(stored("segment-v1.bin")), 2);
+  EXPECT_EQ(operator_count(stored("segment-v2.bin")), 3);
+  EXPECT_EQ(operator_count(encode({}).view()), 0);
+}
+
 TEST(Segment, IsSmallWhenEmptyOrTiny) {
   Segment segment{{kSlice, {999, UINT32_MAX}}};
   expect_round_trip(segment);
