@@ -77,7 +77,7 @@ class Bench:
                 text=True,
                 timeout=120,
             )
-            for environment in [{}, with_library]
+            for environment in [dict[str, str](), with_library]
         ]
         plain, preloaded = results
         assert plain.returncode == preloaded.returncode == 0, results
