@@ -57,7 +57,10 @@ class Grader {
   Outcome judge(WindowId window) const {
     const Verdict& verdict = verdicts_[window];
     if (is_owed(window) && is_right(window)) return Outcome::right;
-    const auto named = [&](const Truth& fault) { return is_named(fault, verdict.answer); };
+    // `unexplained` blames nobody, and is true of any job that a fault harms.
+    const auto named = [&](const Truth& fault) {
+      return is_named(fault, verdict.answer) || verdict.answer.at("kind") == "unexplained";
+    };
     if (alarms(verdict.answer) && !any([&](const Truth& fault) { return fault.allowed.has(window) && named(fault); })) {
       if (is_healthy(window)) return Outcome::false_alarm;
       const bool stale = any([&](const Truth& fault) { return window >= fault.allowed.end && named(fault); });

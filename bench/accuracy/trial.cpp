@@ -148,6 +148,19 @@ class Experiment {
     // While some workers go on without a link or a pair, the job is not stalled, though its outputs may stop.
     if (injection.right.front().at("kind") == "stalled" && alone.last_completion > from) injection.evident = false;
     place_windows(truth);
+    if (truth.impact >= kOwedLatencyRatio) truth.allowed.end += windows_to_recover(truth, alone);
+  }
+
+  // A backlog harms the job after its fault is over.
+  WindowId windows_to_recover(const Truth& truth, const History& alone) const {
+    const auto harmed = [&](Nanos from) {
+      const Nanos until = from + span(1, 2);
+      return until <= length_ && impact_of(truth.injection, performance(alone, from, until),
+                                           performance(healthy_, from, until)) >= kOwedLatencyRatio;
+    };
+    WindowId window = truth.over;
+    while (window < window_at(length_) && harmed(window_start(window))) ++window;
+    return window - truth.over;
   }
 
   void place_windows(Truth& truth) const {

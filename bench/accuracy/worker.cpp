@@ -109,6 +109,7 @@ Task<> Worker::collective(Op op, std::uint32_t group, std::uint32_t members) {
     record(frozen_ ? Kind::end : Kind::wait, frozen_ ? Op::none : Op::load);
     co_await sleep_until(fault.until);
   }
+  world_.history_.in_collectives.set(id_);
   record(Kind::wait_group, op, group, ++collectives_entered_[group]);
   std::vector<Worker*>& entered = world_.groups_[group];
   entered.push_back(this);

@@ -65,6 +65,16 @@ TEST_F(Grading, TheCulpritNamedBeforeItsFaultIsAFalseAlarm) {
   EXPECT_EQ(score().count(Outcome::unsure), 1U);
 }
 
+TEST_F(Grading, UnexplainedIsAMissDuringAFaultAndAFalseAlarmBeforeIt) {
+  accuse(truth.whole.first, truth.whole.end);
+  for (const WindowId window : {WindowId{1}, truth.whole.first, truth.owed.first}) {
+    verdicts[window].answer = {{"kind", "unexplained"}};
+  }
+  EXPECT_EQ(score().count(Outcome::false_alarm), 1U);
+  EXPECT_EQ(score().count(Outcome::silent), 1U);
+  EXPECT_EQ(score().count(Outcome::wrong), 0U);
+}
+
 TEST_F(Grading, BothBaselinesFindAPlainStraggler) {
   EXPECT_GT(score().owed, 0U);
   EXPECT_EQ(score().busiest, score().owed);
