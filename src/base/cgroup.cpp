@@ -27,8 +27,21 @@ std::optional<fs::path> own_group(const fs::path& root, std::string_view control
   return std::nullopt;
 }
 
-// The directories of that group and of those above it. In a container, the mount begins at the container's own group.
-std::vector<fs::path> directories(const fs::path& root, std::string_view controller) {
+// Nothing for "max", -1 and the like.
+std::optional<std::int64_t> next_limit(std::istream& in) {
+  std::int64_t value = 0;
+  return in >> value && value > 0 && value < kUnlimitedFrom ? std::optional(value) : std::nullopt;
+}
+
+template <class T>
+void lower(std::optional<T>& limit, T value) {
+  limit = std::min(limit.value_or(value), value);
+}
+
+}  // namespace
+
+// In a container, the mount begins at the container's own group.
+std::vector<fs::path> cgroup_directories(const fs::path& root, std::string_view controller) {
   const std::optional<fs::path> group = own_group(root, controller);
   std::ifstream file(root / "proc/self/mountinfo");
   for (std::string line; group && std::getline(file, line);) {  // ID PARENT DEVICE TOP PLACE ... TYPE SOURCE OPTIONS
@@ -45,19 +58,6 @@ std::vector<fs::path> directories(const fs::path& root, std::string_view control
   return {};
 }
 
-// Nothing for "max", -1 and the like.
-std::optional<std::int64_t> next_limit(std::istream& in) {
-  std::int64_t value = 0;
-  return in >> value && value > 0 && value < kUnlimitedFrom ? std::optional(value) : std::nullopt;
-}
-
-template <class T>
-void lower(std::optional<T>& limit, T value) {
-  limit = std::min(limit.value_or(value), value);
-}
-
-}  // namespace
-
 CgroupLimits read_cgroup_limits(const fs::path& root) {
   CgroupLimits limits;
   const auto read_memory = [&](const fs::path& path) {
@@ -68,14 +68,14 @@ CgroupLimits read_cgroup_limits(const fs::path& root) {
     const auto quota = next_limit(quota_file), period = next_limit(period_file);
     if (quota && period) lower(limits.cores, static_cast<double>(*quota) / static_cast<double>(*period));
   };
-  for (const fs::path& group : directories(root, "")) {
+  for (const fs::path& group : cgroup_directories(root, "")) {
     read_memory(group / "memory.max");
     read_memory(group / "memory.high");
     std::ifstream both(group / "cpu.max");
     read_quota(both, both);
   }
-  for (const fs::path& group : directories(root, "memory")) read_memory(group / "memory.limit_in_bytes");
-  for (const fs::path& group : directories(root, "cpu")) {
+  for (const fs::path& group : cgroup_directories(root, "memory")) read_memory(group / "memory.limit_in_bytes");
+  for (const fs::path& group : cgroup_directories(root, "cpu")) {
     std::ifstream quota(group / "cpu.cfs_quota_us"), period(group / "cpu.cfs_period_us");
     read_quota(quota, period);
   }

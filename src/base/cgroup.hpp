@@ -4,6 +4,8 @@
 #include <cstdint>
 #include <filesystem>
 #include <optional>
+#include <string_view>
+#include <vector>
 
 namespace holdup {
 
@@ -15,5 +17,7 @@ struct CgroupLimits {
 
 // `root` is where /proc and the groups' mounts are found.
 CgroupLimits read_cgroup_limits(const std::filesystem::path& root = "/");
+// The process's own group and those above it, for a controller of version 1, or in version 2 if `controller` is empty.
+std::vector<std::filesystem::path> cgroup_directories(const std::filesystem::path& root, std::string_view controller);
 
 }  // namespace holdup

@@ -2,6 +2,8 @@
 
 namespace holdup::client {
 
+void Worker::note_thread() { thread.become_caller(); }
+
 void Worker::drop(Nanos time, segment::Kind kind, std::uint64_t value) {
   const bool counted = segment::is_counted(kind);
   if (counted) dropped.add(1);

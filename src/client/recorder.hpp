@@ -6,6 +6,7 @@
 
 #include "client/local_clock.hpp"
 #include "client/record.hpp"
+#include "client/recording_thread.hpp"
 #include "client/ring.hpp"
 #include "segment/segment.hpp"
 
@@ -41,6 +42,7 @@ struct Worker : Recorder {
     life.store(how, std::memory_order_release);
   }
 
+  RecordingThread thread;
   const Nanos origin;  // of the ring's times
   Ring<PackedRecord> ring;
   bool roomy = false;  // the ring need not be visited before its slice ends
@@ -58,11 +60,14 @@ struct Worker : Recorder {
   // The ring's last place is kept for the note that it has filled up, which gives the gap its true start.
   [[gnu::always_inline]] void store(Nanos time, const Record& record) {
     if (segment::is_counted(record.kind)) recorded.add(1);
-    if (ring.push({time - origin, record}, 1)) [[likely]] {
-      return;
+    if (!ring.push({time - origin, record}, 1)) [[unlikely]] {
+      return drop(time, record.kind, record.value);
     }
-    drop(time, record.kind, record.value);
+    if (!thread.is_caller()) [[unlikely]] {
+      note_thread();
+    }
   }
+  [[gnu::cold]] void note_thread();
   [[gnu::cold]] void drop(Nanos time, segment::Kind kind, std::uint64_t value);
 
   std::uint64_t head_after_note_ = 0;

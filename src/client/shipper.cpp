@@ -25,6 +25,7 @@ Shipper::Shipper(wire::Loop& loop, wire::Network& network, Roster& roster, Optio
       courier_(loop, network, courier_options()),
       by_worker_(options_.courier.workers),
       has_lived_(options_.courier.workers) {
+  if (options_.paced_from == 0) sampler_.emplace(roster.runtime_pauses());
   loop_.post([this] { begin_round(); });
 }
 
@@ -32,7 +33,11 @@ Courier::Options Shipper::courier_options() {
   Courier::Options options = options_.courier;
   options.own_clock = [this] { return roster_.clock().kernel_now(); };
   options.on_settled = [this](const segment::Header& header, Fate fate) {
-    if (fate == Fate::acknowledged && options_.on_acknowledged) options_.on_acknowledged(header);
+    if (fate == Fate::acknowledged && options_.on_acknowledged) {
+      const Nanos called_at = roster_.clock().now();
+      options_.on_acknowledged(header);
+      if (sampler_) sampler_->note_lateness(called_at - roster_.clock().now());
+    }
     roster_.count(fate, header.events);
   };
   if (options_.paced_from == 0) options.on_clock_jump = [this] { restart(); };
@@ -85,6 +90,8 @@ void Shipper::begin_round() {
     clock_ = courier_.read_clock();
     stamping_ = {clock_.offset, Stamping::kLiveGrain, roster_.clock().now()};
     complete_to_ = now - kCutDelay;
+    if (round_due_ != 0) sampler_->note_lateness(std::max<Nanos>(now - round_due_, 0));
+    sample();
   }
   drain_relays();
   next_ = timelines_.begin();
@@ -125,6 +132,22 @@ void Shipper::restart() {
   for (RingReader& timeline : timelines_) {
     if (timeline.started()) timeline.start(static_cast<Incarnation>(loop_.random()), oldest_in_rings);
   }
+}
+
+// This precedes every cut, as nothing that was observed is later than the round's limit.
+void Shipper::sample() {
+  const SliceId open = slice_at(stamping_(stamping_.limit));
+  if (!sampler_->due(open)) return;
+  std::vector<RingReader*> readers;
+  std::vector<Worker*> workers;
+  for (RingReader& reader : timelines_) {
+    readers.push_back(&reader);
+    workers.push_back(&reader.worker());
+  }
+  sampler_->sample(open, stamping_.limit, workers,
+                   [&](std::size_t place, SliceId slice, const segment::Vitals& vitals) {
+                     if (readers[place]->started()) readers[place]->add_vitals(slice_start(slice), vitals);
+                   });
 }
 
 void Shipper::drain_relays() {
@@ -170,6 +193,7 @@ void Shipper::drain_workers() {
       const Worker& worker = next_->worker();
       if (by_worker_[worker.id] == &*next_) by_worker_[worker.id] = nullptr;
       next_ = timelines_.erase(next_);
+      if (sampler_) sampler_->forget(worker);
       roster_.retire(&worker);
     }
     if (outbox_.size() >= kSubmitSegments) courier_.submit(std::exchange(outbox_, {}));
@@ -186,7 +210,9 @@ void Shipper::end_round() {
       (courier_.idle() || !courier_.answering() || courier_.stuck() || loop_.now() >= finish_by_)) {
     return on_finished_();
   }
-  next_round_.ring_within(std::max(pause(), kPressedRoundEvery));
+  const Nanos rest = std::max(pause(), kPressedRoundEvery);
+  round_due_ = round_at_ + rest;
+  next_round_.ring_within(rest);
 }
 
 bool Shipper::may_sleep(Nanos length) const {

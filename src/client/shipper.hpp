@@ -5,6 +5,7 @@
 #include "client/beat.hpp"
 #include "client/courier.hpp"
 #include "client/ring_reader.hpp"
+#include "client/sampler.hpp"
 
 namespace holdup::client {
 
@@ -32,6 +33,7 @@ class Shipper {
   void admit();
   void start(RingReader& timeline);
   void restart();
+  void sample();
   void drain_relays();
   void collect_relay_losses(RingReader& timeline);
   void drain_workers();
@@ -50,6 +52,7 @@ class Shipper {
   std::vector<RingReader*> by_worker_;
   std::vector<bool> has_lived_;
   std::vector<Relay*> relays_;
+  std::optional<Sampler> sampler_;  // unless the job is paced
 
   // The round in progress.
   std::list<RingReader>::iterator next_ = timelines_.end();
@@ -57,6 +60,7 @@ class Shipper {
   segment::Clock clock_;
   Nanos complete_to_ = 0;
   Nanos round_at_ = opened_at_;
+  Nanos round_due_ = 0;    // had the last round taken no time
   Nanos safe_pause_ = 0;   // in which no ring gets pressed, at the last round's pace
   Nanos wary_until_ = 0;   // a ring was pressed, and its next burst may be greater
   bool pressed_ = false;   // some ring is filling quickly
