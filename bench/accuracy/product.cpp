@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/error.hpp"
+#include "segment/vitals.hpp"
 #include "traces/playback.hpp"
 
 namespace holdup::accuracy {
@@ -40,6 +41,8 @@ Json event_line(const Event& event) {
     add({{"ev", event.kind == Kind::run ? "run" : "wait"}, {"op", kOpNames[event.label]}});
   }
   if (event.kind == Kind::run && event.value > 0) add({{"records", event.value}});
+  if (event.kind == Kind::wait && event.peer > 0) add({{"for", kOpNames[event.peer]}});
+  if (event.kind == traces::kSign) add({{"ev", "vitals"}, {segment::kSigns.at(event.label).name, event.value}});
   if (event.kind == Kind::wait_on) add({{"on", event.peer}});
   if (event.kind == Kind::wait_group) add({{"group", event.peer}, {"seq", event.value}});
   if (event.kind == Kind::send) add({{"ev", "send"}, {"to", event.peer}, {"ch", event.label}, {"seq", event.value}});

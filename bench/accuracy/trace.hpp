@@ -45,11 +45,12 @@ enum class Op : std::uint8_t {
   join,
   score,
   save,
-  load
+  load,
+  postgres  // no operator, but a system that some call
 };
-inline constexpr std::array<std::string_view, 16> kOpNames = {
-    "",        "source",  "parse", "work",     "update", "sink",  "merge", "exchange",
-    "control", "compact", "audit", "snapshot", "join",   "score", "save",  "load"};
+inline constexpr std::array<std::string_view, 17> kOpNames = {
+    "",        "source", "parse",    "work", "update", "sink", "merge", "exchange", "control",
+    "compact", "audit",  "snapshot", "join", "score",  "save", "load",  "postgres"};
 inline std::string name_of(Op op) { return std::string(kOpNames[static_cast<std::size_t>(op)]); }
 
 // `label`, `peer` and `value` mean what they do in segment::Event.

@@ -58,6 +58,19 @@ Task<> Worker::run(Op op, std::uint32_t records, double cost, double sigma) {
   co_await sleep_until(world_.end_of_run(id_, op, cost));
 }
 
+Task<> Worker::call(Op op, double cost) {
+  record(Kind::wait, op, static_cast<WorkerId>(Op::postgres));
+  co_await sleep_until(now() +
+                       static_cast<Nanos>(cost * factor(Effect::remote, id_, op, now()) * cpu_noise_.jitter(0.25)));
+  co_await run(op, 0, kReceiveCost);
+}
+
+void Worker::emitted(std::uint32_t records) { world_.usage(id_).records_out += records; }
+
+void Worker::note_backlog(double records) {
+  world_.usage(id_).backlog = static_cast<std::uint32_t>(std::max(0.0, records));
+}
+
 void Worker::send(WorkerId to, std::uint32_t channel, std::uint32_t tag, Nanos leaves) {
   const Message message{id_, to, channel, tag};
   if (leaves > now()) {

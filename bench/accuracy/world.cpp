@@ -21,8 +21,8 @@ double latency(const Layout& layout, WorkerId from, WorkerId to) {
 // When work that could start at `time` and needs `cost` is done, given the fault's pauses.
 Nanos end_with_pauses(const Fault& fault, Nanos time, Nanos cost) {
   Nanos end = time + cost;
-  const Nanos passed = std::max<Nanos>(0, time - fault.from) / kPausePeriod;
-  for (Nanos begin = fault.from + passed * kPausePeriod; begin <= end && begin < fault.until; begin += kPausePeriod) {
+  const Nanos passed = std::max<Nanos>(0, time - fault.from) / fault.period;
+  for (Nanos begin = fault.from + passed * fault.period; begin <= end && begin < fault.until; begin += fault.period) {
     end += std::max<Nanos>(0, begin + static_cast<Nanos>(fault.size) - std::max(begin, time));
   }
   return end;
@@ -50,6 +50,7 @@ World::World(const Job& job, std::vector<Fault> faults, std::uint64_t seed, Nano
   faults_.insert(faults_.end(), job.quirks.begin(), job.quirks.end());
   links_.resize(std::size_t{count} * count);
   history_.bins.assign(count, std::vector<History::Bin>(slice_at(length) + 1));
+  history_.usage.assign(count, std::vector<History::Usage>(slice_at(length) + 1));
   history_.receivers.resize(count);
   history_.feeders.resize(count);
   faults_of_.resize(count);
@@ -125,11 +126,16 @@ void World::wake(Worker& worker) {
     if (fault.effect == Effect::queued && fault.active(now_) && worker.waiting_ && worker.queued_until_ == 0) {
       const auto delay = static_cast<Nanos>(fault.size * worker.network_noise_.exponential());
       if (!worker.network_noise_.chance(kCoreTakenChance)) continue;
+      usage(worker.id()).queued += delay;
       worker.sleep_until(worker.queued_until_ = now_ + delay + 1);
       return;
     }
     if (fault.effect != Effect::stop) continue;
     if (const Nanos resumed = end_with_pauses(fault, now_, 0); resumed > now_) {
+      if (fault.why == Why::quota && worker.queued_until_ < resumed) {
+        usage(worker.id()).queued += resumed - now_;
+        worker.queued_until_ = resumed;
+      }
       worker.sleep_until(resumed);
       return;
     }
@@ -165,13 +171,20 @@ void World::transmit(Action action, const Message& message) {
   Link& state = link(message);
   Nanos released = now_;
   Random& noise = workers_[message.from].network_noise_;
+  const bool remote = job_.layout.host[message.from] != job_.layout.host[message.to];
+  History::Usage& sent = usage(message.from);
+  sent.segments += remote ? 1 : 0;
   for (const std::size_t index : faults_of_[message.from]) {
     const Fault& fault = faults_[index];
     if (!fault.receivers[message.to] || !fault.active(now_)) continue;
-    if (fault.effect == Effect::drop) return;
+    if (fault.effect == Effect::drop) {
+      sent.retransmissions += remote ? 1 : 0;
+      return;
+    }
     if (fault.effect == Effect::lossy) {
       for (Nanos timeout = kRetransmitTimeout; released < fault.until && noise.chance(fault.size); timeout *= 2) {
         released += timeout;
+        ++sent.retransmissions;
       }
       continue;
     }
@@ -179,8 +192,10 @@ void World::transmit(Action action, const Message& message) {
     state.free_at = released = std::min(released + static_cast<Nanos>(fault.size), fault.until);
   }
   Nanos flight = static_cast<Nanos>(latency(job_.layout, message.from, message.to) * noise.jitter(0.3));
-  const bool remote = job_.layout.host[message.from] != job_.layout.host[message.to];
-  if (noise.chance(kRetransmitChance) && remote) flight += kRetransmitDelay;
+  if (noise.chance(kRetransmitChance) && remote) {
+    flight += kRetransmitDelay;
+    ++sent.retransmissions;
+  }
   state.last_arrival = std::max(state.last_arrival + 1, released + flight);
   schedule(state.last_arrival, action, message);
 }

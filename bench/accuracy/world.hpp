@@ -24,7 +24,7 @@ enum class Effect : std::uint8_t {
   //           size
   slow,      // times longer for the same records
   skew,      // times more records
-  pause,     // nanoseconds in each kPausePeriod in which runs make no progress
+  pause,     // nanoseconds in each period in which runs make no progress
   stop,      // the same, but waits cannot end either
   delay,     // nanoseconds added to each message
   throttle,  // nanoseconds that each message occupies its link
@@ -35,12 +35,16 @@ enum class Effect : std::uint8_t {
   queued,    // mean nanoseconds that a thread waits for a core, when it must
   hang,      // a run does not end while the fault lasts
   absent,    // the worker does not enter its collective: it waits for input, or with size 1 it ends
+  remote,    // times longer for a call to an outside system
   // Programs apply these themselves.
   input,     // times more input for a source
   multiply,  // times more records out of an operator, for the same records in
   serial,    // nanoseconds that the worker spends alone in Op::save, again and again
 };
 inline constexpr Nanos kPausePeriod = 500 * kMillisecond;
+
+// Where the time that a fault takes from a thread goes. Only vital signs tell these apart.
+enum class Why : std::uint8_t { cpu, rival, steal, quota, blocked, memory, paused, collector };
 
 struct Fault {
   Effect effect = Effect::slow;
@@ -50,6 +54,8 @@ struct Fault {
   double size = 0;
   Nanos from = 0, until = kNever;
   Nanos turn = 0;  // if set, it has one of its workers at a time, each for this long
+  Nanos period = kPausePeriod;
+  Why why = Why::cpu;
 
   bool active(Nanos time) const { return time >= from && time < until; }
   bool concerns(WorkerId worker, Op in, Nanos time) const;
@@ -96,6 +102,8 @@ class Worker {
 
   // Takes about `cost`, with jitter of `sigma`.
   Task<> run(Op op, std::uint32_t records, double cost, double sigma = 0.25);
+  // Waits about `cost` for Op::postgres.
+  Task<> call(Op op, double cost);
   // A message that leaves later is recorded then, by another thread.
   void send(WorkerId to, std::uint32_t channel, std::uint32_t tag = 0, Nanos leaves = 0);
   // The oldest message that `filter` accepts, waiting in `op` if there is none; or nothing, once `deadline` has come.
@@ -104,6 +112,10 @@ class Worker {
   void grant(WorkerId to);
   Task<> await_grant(Op op, WorkerId from);
   Task<> collective(Op op, std::uint32_t group, std::uint32_t members);
+
+  // Tells the vital signs of records passed on, and of a source's unread input.
+  void emitted(std::uint32_t records);
+  void note_backlog(double records);
 
   // Marks a result that users have waited for since `since`, if latency means anything in this job.
   void output(std::optional<Nanos> since);
@@ -166,7 +178,15 @@ struct History {
     }
   };
 
+  // What vital signs need beyond the trace.
+  struct Usage {
+    Nanos queued = 0;  // woken, but without a core
+    std::uint32_t segments = 0, retransmissions = 0, records_out = 0;
+    std::optional<std::uint32_t> backlog;
+  };
+
   Trace trace;
+  std::vector<std::vector<Usage>> usage;      // by worker and slice
   std::vector<std::vector<Bin>> bins;         // by worker and slice
   std::vector<WorkerSet> receivers, feeders;  // by worker: whom it sent anything to, and who sent it data
   std::vector<Nanos> felt_until;              // by fault: when the last run or message that it touched was over
@@ -208,6 +228,7 @@ class World {
   void record(const Event& event);
   void note_taken(const Message& message);
   Nanos end_of_run(WorkerId worker, Op op, double cost);
+  History::Usage& usage(WorkerId worker) { return history_.usage[worker][slice_at(now_)]; }
   Link& link(const Message& message) { return links_[message.from * workers_.size() + message.to]; }
 
   const Job& job_;

@@ -19,7 +19,7 @@ constexpr std::string_view kColumns =
     "{:<18}{:>5}{:>7}{:>7}{:>8}{:>6}{:>6}{:>7}{:>6}{:>8}{:>6}{:>7}{:>8}{:>8}{:>7}{:>6}{:>7}{:>7}{:>7}{:>8}\n";
 
 struct Sheet {
-  std::array<std::string, 3> labels;  // its row in each table
+  std::array<std::string, 4> labels;  // its row in each table
   Tally tally;
   std::string misses;
 };
@@ -27,7 +27,7 @@ struct Sheet {
 std::string_view name_of(Mark mark) { return kMarkNames[static_cast<std::size_t>(mark)]; }
 
 std::string said(const Verdict& verdict) {
-  return describe(verdict.answer) + (verdict.standing ? " standing" : "") +
+  return describe(verdict.answer) + (verdict.standing ? " standing" : "") + (verdict.restart_helps ? " restart" : "") +
          (verdict.cause.empty() ? "" : " cause=" + verdict.cause);
 }
 
@@ -39,6 +39,13 @@ std::string misses_of(const Exam& exam, const std::vector<Verdict>& verdicts, co
     line += fmt::format("{} {} from window {} ({}); ", marked.tally.marks[miss], kMarkNames[miss], window,
                         said(verdicts[window]));
   }
+  for (const auto& [name, share] : {std::pair("health", marked.tally.health),
+                                    {"standing", marked.tally.standing},
+                                    {"cause", marked.tally.cause},
+                                    {"restart_helps", marked.tally.restart}}) {
+    if (share.passed < share.of) line += fmt::format("{} {}; ", share.of - share.passed, name);
+  }
+  if (marked.tally.incidents > std::vector{1.0}) line += fmt::format("{} incidents; ", marked.tally.incidents[0]);
   if (line.empty()) return line;
   const double worst = std::ranges::max(exam.due, {}, &Due::harm).harm;
   return fmt::format("seed {} {}{}: {}truth {} x{:.2f}\n", exam.seed, exam.name(), exam.standing() ? " (standing)" : "",
@@ -52,8 +59,9 @@ std::optional<Sheet> sit(std::uint64_t seed, const Wanted& wanted) try {
   const Marked marked = mark(*exam, verdicts);
   const Plan& plan = exam->plan;
   const std::string events = plan.outputs ? plan.records ? "both" : "outputs" : plan.records ? "records" : "neither";
-  return Sheet{
-      {std::string(exam->fault_name()), plan.family, events}, marked.tally, misses_of(*exam, verdicts, marked)};
+  return Sheet{{std::string(exam->fault_name()), plan.family, events, plan.vitals ? "with" : "without"},
+               marked.tally,
+               misses_of(*exam, verdicts, marked)};
 } catch (const Error& error) {
   throw Error(fmt::format("seed {}: {}", seed, error.what()));
 }
@@ -104,6 +112,10 @@ void show_truth(const Exam& exam) {
              exam.fault_name(), fault.size, seconds(exam.onset), seconds(exam.until),
              fmt::join(members(exam.trouble.culprits), " "), accuracy::name_of(fault.op), list(exam.trouble.right),
              list(exam.trouble.tolerated));
+  const Diagnosis due = diagnose(exam.plan, exam.trouble);
+  fmt::print("  cause: {}; restart_helps: {}\n",
+             due.causes.empty() ? "any" : fmt::format("{}", fmt::join(due.causes, " | ")),
+             due.restart_helps ? fmt::format("{}", *due.restart_helps) : "either");
 }
 
 void show(const Exam& exam) {
@@ -145,7 +157,7 @@ bool score_jobs(const Request& request, unsigned threads, bool list_misses) {
     if (list_misses) fmt::print("{}", sheet->misses);
   }
   std::size_t table = 0;
-  for (const char* title : {"FAULT", "FAMILY", "EVENTS"}) {
+  for (const char* title : {"FAULT", "FAMILY", "EVENTS", "VITAL SIGNS"}) {
     std::map<std::string, Tally> rows;
     for (const std::optional<Sheet>& sheet : sheets) rows[sheet->labels[table]] += sheet->tally;
     ++table;

@@ -1,11 +1,15 @@
 #include "exam.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
+
+#include "vitals.hpp"
 
 namespace holdup::accuracy::grammar {
 namespace {
 
-constexpr double kHealthyChance = 0.15, kStandingChance = 0.15;
+constexpr double kHealthyChance = 0.15, kStandingChance = 0.15, kDistortedChance = 0.2;
 constexpr int kSizings = 4, kPlacings = 4;
 // The harm that a fault is sized for. The last means as large as its kind gets.
 constexpr double kAims[] = {1.1, 1.4, 1.4, 1.6, 2.3, 2.3, 3, HUGE_VAL};
@@ -31,7 +35,11 @@ void choose_trouble(Exam& exam, const History& healthy, Random& random) {
 }
 
 std::vector<Fault> timed(std::vector<Fault> faults, double size, Nanos from, Nanos until) {
-  for (Fault& fault : faults) std::tie(fault.size, fault.from, fault.until) = std::tuple(size, from, until);
+  for (Fault& fault : faults) {
+    if (fault.size == 0) fault.size = size;
+    fault.from = from;
+    fault.until = until;
+  }
   return faults;
 }
 
@@ -64,6 +72,22 @@ bool has_its_like(const Exam& exam) {
   return fault.receivers.any() || std::ranges::all_of(exam.plan.roles, [&fault](const Role& role) {
            return 2 * (role.workers() & fault.workers).count() <= role.width;
          });
+}
+
+// Flaws in the telemetry, of kinds that leave the fault as plain as it was. The hand-written suite has the harder ones.
+void distort(Exam& exam, Random& random) {
+  std::vector<std::string_view> names{"odd-events"};
+  const bool slows = exam.kind == nullptr || exam.kind->course <= Course::begins;
+  const bool on_network = exam.kind != nullptr && exam.trouble.faults[0].receivers.any();
+  if (!on_network) names.insert(names.end(), {"clocks-off", "clocks-drift"});
+  const Role& role = random.one_of(exam.plan.roles);
+  const WorkerId bystander = role.first + role.width - 1;
+  const bool stands_by = role.width >= 4 && (exam.plan.job.layout.host_of(bystander) & exam.trouble.culprits).none();
+  if (slows && !on_network && stands_by) names.insert(names.end(), {"events-lost", "restart"});
+  const Condition& condition = *std::ranges::find(conditions(), random.one_of(names), &Condition::name);
+  const auto moment = static_cast<Nanos>(random.between(0.15, 0.8) * static_cast<double>(exam.length));
+  condition.distort(exam.trial.recorded, {exam.plan.job.layout, bystander, moment, random});
+  exam.plan.words.push_back(fmt::format("telemetry: {}", condition.name));
 }
 
 }  // namespace
@@ -100,10 +124,12 @@ std::optional<Exam> set_exam(std::uint64_t seed, const Wanted& wanted) {
   exam.with = record_of(history, graded);
   work_out_dues(exam, healthy ? 0 : history.felt_until[0]);
 
+  if (plan.vitals) add_vitals(history, plan, exam.trouble.faults, random);
   exam.trial = {
       .layout = plan.job.layout, .named = plan.named, .recorded = std::move(history.trace), .windows = windows};
   if (!plan.outputs) drop_outputs(exam.trial.recorded);
   if (!plan.records) drop_records(exam.trial.recorded);
+  if (random.chance(kDistortedChance)) distort(exam, random);
   return exam;
 }
 

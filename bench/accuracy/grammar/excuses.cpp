@@ -3,12 +3,21 @@
 #include <algorithm>
 
 namespace holdup::accuracy::grammar {
+namespace {
+
+constexpr double kNextToNothing = 0.05;  // of a cost
+
+}  // namespace
 
 bool Excuses::cover(const Verdict& verdict, WindowId window) {
   const std::string& kind = verdict.answer.at("kind");
   // A report without `health` is from an engine that cannot say what is standing.
   const bool standing = verdict.standing || verdict.health.empty();
   if (exam_.due[window].troubled && (kind == "unexplained" || kind == "slow_operator")) return true;
+  if (kind == "slow_dependency" && standing && verdict.answer.at("dependency") == name_of(Op::postgres)) {
+    return costs_a_fifth(rerun(kind, exam_.plan.job, {{Effect::remote, ~WorkerSet(), {}, Op::none, kNextToNothing}}),
+                         true);
+  }
   if (kind == "slow_operator") {
     const auto op = std::ranges::find(kOpNames, verdict.answer.at("op")) - kOpNames.begin();
     return op > 0 && op < std::ssize(kOpNames) && cover_operator(static_cast<Op>(op), standing);
@@ -16,7 +25,7 @@ bool Excuses::cover(const Verdict& verdict, WindowId window) {
   const WorkerSet named = named_by(verdict.answer, exam_.plan.job.layout);
   if (kind == "skew") return cover_quirks({Effect::skew}, named, standing, window);
   if (kind != "slow_worker") return false;
-  std::vector<Effect> effects{Effect::slow, Effect::queued};
+  std::vector<Effect> effects{Effect::slow, Effect::queued, Effect::stop};
   if (!exam_.plan.records) effects.push_back(Effect::skew);
   return cover_quirks(effects, named, standing, window);
 }
@@ -24,10 +33,13 @@ bool Excuses::cover(const Verdict& verdict, WindowId window) {
 // Every stage adds to latency, so a stage costs something only if it limits throughput. A chore can cost either way.
 bool Excuses::cover_operator(Op op, bool standing) {
   if (!standing) return false;
-  const Record& free = rerun(name_of(op), exam_.plan.job, {{Effect::slow, ~WorkerSet(), {}, op, 0.05}});
+  const Record& free = rerun(name_of(op), exam_.plan.job, {{Effect::slow, ~WorkerSet(), {}, op, kNextToNothing}});
+  return costs_a_fifth(free, std::ranges::count(exam_.plan.roles, op, &Role::op) > 0);
+}
+
+bool Excuses::costs_a_fifth(const Record& free, bool only_throughput) const {
   const Windows all{1, std::ssize(free)};
-  const bool is_stage = std::ranges::count(exam_.plan.roles, op, &Role::op) > 0;
-  return (is_stage ? throughput_harm : harm)(mean(exam_.without, all), mean(free, all)) >= kAboutFifth;
+  return (only_throughput ? throughput_harm : harm)(mean(exam_.without, all), mean(free, all)) >= kAboutFifth;
 }
 
 // Several machines may share the cost, so all are put right at once, and those with at least half the worst's excess
@@ -35,7 +47,7 @@ bool Excuses::cover_operator(Op op, bool standing) {
 bool Excuses::cover_quirks(const std::vector<Effect>& effects, const WorkerSet& named, bool standing, WindowId window) {
   const Windows recent{std::max<WindowId>(0, window - windows_for(exam_.plan, 2) - 1), window + 1};
   const auto counts = [&](const Fault& quirk) { return std::ranges::count(effects, quirk.effect) > 0; };
-  const auto excess = [](const Fault& quirk) { return quirk.effect == Effect::queued ? quirk.size : quirk.size - 1; };
+  const auto excess = [](const Fault& quirk) { return quirk.size - 1; };
   const std::vector<Fault>& quirks = exam_.plan.job.quirks;
   bool has_spell = false, has_standing = false;
   for (const Fault& quirk : quirks) {
@@ -55,7 +67,7 @@ bool Excuses::cover_quirks(const std::vector<Effect>& effects, const WorkerSet& 
   std::erase_if(tidy.quirks, counts);
   const Record& better = rerun(std::to_string(effects.size()), tidy, {});
   const auto costs = [&](Windows span) { return harm(mean(exam_.without, span), mean(better, span)) >= kAboutFifth; };
-  if (has_standing && costs({1, std::ssize(better)})) return true;
+  if (has_standing && costs_a_fifth(better, false)) return true;
   for (WindowId first = recent.first; has_spell && first < window; ++first) {
     if (costs({first, first + 2})) return true;
   }

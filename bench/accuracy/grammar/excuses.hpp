@@ -16,6 +16,7 @@ class Excuses {
  private:
   bool cover_operator(Op op, bool standing);
   bool cover_quirks(const std::vector<Effect>& effects, const WorkerSet& named, bool standing, WindowId window);
+  bool costs_a_fifth(const Record& free, bool only_throughput) const;
   const Record& rerun(const std::string& key, const Job& job, const std::vector<Fault>& faults);
 
   const Exam& exam_;

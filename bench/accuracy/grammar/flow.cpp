@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "plan.hpp"
+#include "traffic.hpp"
 
 namespace holdup::accuracy::grammar {
 namespace {
@@ -11,8 +12,7 @@ namespace {
 // A message's channel is its kind plus the stage that sent its batch or watermark. A batch's tag is its records.
 constexpr std::uint32_t kBatches = 0, kMarks = kDataChannels, kCredits = 2 * kDataChannels;
 constexpr std::uint32_t kMarkDone = 3 * kDataChannels, kCopies = kMarkDone + 1;
-constexpr double kUsualRecords = 64, kBookkeeping = 3.0 * kMicrosecond;
-constexpr double kMostInput = 1.5;  // times the nominal rate
+constexpr double kBookkeeping = 3.0 * kMicrosecond;
 
 enum class Routing : std::uint8_t { forward, in_turn, by_key };
 constexpr std::string_view kRoutingNames[] = {"forward", "in turn", "by key"};
@@ -22,10 +22,11 @@ struct Node {
   WorkerId first = 0, width = 1;
   std::uint32_t next = 0;  // 0 for the last
   Routing routing = Routing::by_key;
-  double kept = 1;   // the part of its batches that it passes on
-  double rate = 0;   // batches that it takes in a nanosecond, nominally
-  double busy = 0;   // the part of each instance's time that those take
-  double burst = 0;  // the cost of firing a window
+  double kept = 1;    // the part of its batches that it passes on
+  double rate = 0;    // batches that it takes in a nanosecond, nominally
+  double busy = 0;    // the part of each instance's time that those take
+  double burst = 0;   // the cost of firing a window
+  double remote = 0;  // the part of `busy` that is spent in calls to an outside system
   bool source = false;
 
   bool has(WorkerId worker) const { return worker - first < width; }
@@ -47,17 +48,14 @@ struct Graph {
 class Subtask {
  public:
   Subtask(Worker& worker, const Graph& graph)
-      : worker_(worker),
-        graph_(graph),
-        nodes_(graph.nodes),
-        held_(nodes_.size()),
-        turns_(nodes_.size()),
-        arrivals_(worker.random().below(1U << 30U), 0) {
+      : worker_(worker), graph_(graph), nodes_(graph.nodes), held_(nodes_.size()) {
     for (std::uint32_t index = 0; index < nodes_.size(); ++index) {
+      routers_.emplace_back(worker, graph.smooth);
       if (!nodes_[index].has(worker.id())) continue;
       if (own_op_ == Op::none) own_op_ = nodes_[index].op;
-      if (nodes_[index].source) source_ = index;
-      turns_[index] = worker.random().unit();
+      if (!nodes_[index].source) continue;
+      source_ = index;
+      input_.emplace(worker, nodes_[index].width / nodes_[index].rate, graph.smooth || !graph.paced);
     }
   }
 
@@ -85,7 +83,6 @@ class Subtask {
   };
 
   Nanos end_of(std::uint32_t epoch) const { return (epoch + 1) * graph_.epoch; }
-  double input_at(Nanos time) const { return worker_.factor(Effect::input, worker_.id(), nodes_[*source_].op, time); }
 
   // A stage that holds a batch for want of credit takes no more.
   Filter open_channels() const {
@@ -100,7 +97,7 @@ class Subtask {
     const bool too_far = graph_.marks_in_flight > 0 && marked_ >= marks_done_ + graph_.marks_in_flight;
     if (!source_ || held_[*source_] || too_far) return kNever;
     if (!graph_.paced) return 0;
-    const Nanos due = std::min(next_input_, end_of(epoch_));
+    const Nanos due = std::min(input_->next(), end_of(epoch_));
     return graph_.poll > 0 ? (due / graph_.poll + 1) * graph_.poll : due;
   }
 
@@ -109,25 +106,22 @@ class Subtask {
     const Node& node = nodes_[*source_];
     if (graph_.poll > 0 && std::exchange(polled_, next_read()) != next_read())
       co_await worker_.run(node.op, 0, kBookkeeping);
+    if (graph_.paced) input_->note_backlog();
     const bool by_input = graph_.paced || graph_.marks_in_flight > 0;
-    if ((by_input ? next_input_ : worker_.now()) >= end_of(epoch_)) {
-      if (input_at(end_of(epoch_++)) == 0) co_return;
+    if ((by_input ? input_->next() : worker_.now()) >= end_of(epoch_)) {
+      if (input_->level_at(end_of(epoch_++)) == 0) co_return;
       co_await worker_.run(Op::control, 0, kBookkeeping);
       while (marked_ < epoch_) co_await pass_mark(*source_, marked_++);
       co_return;
     }
-    // Batches could come at the highest rate, and only some do.
-    unread_ += input_at(next_input_) / kMostInput;
-    const double spacing = graph_.paced && !graph_.smooth ? arrivals_.exponential() : 1;
-    next_input_ += static_cast<Nanos>(spacing * node.width / node.rate / kMostInput);
-    if (unread_ < 1) co_return;
-    --unread_;
-    co_await process(*source_, static_cast<std::uint32_t>(kUsualRecords * arrivals_.between(0.75, 1.25)));
+    if (const std::optional<std::uint32_t> records = input_->take()) co_await process(*source_, *records);
   }
 
   Task<> process(std::uint32_t index, std::uint32_t records) {
     const Node& node = nodes_[index];
-    co_await worker_.run(node.op, records, records / kUsualRecords * node.busy * node.width / node.rate, graph_.jitter);
+    const double cost = records / kUsualRecords * node.busy * node.width / node.rate;
+    co_await worker_.run(node.op, records, cost * (1 - node.remote), graph_.jitter);
+    if (node.remote > 0) co_await worker_.call(node.op, cost * node.remote);
     if (node.next == 0) {
       if (graph_.auditor && worker_.random().chance(0.25)) worker_.send(*graph_.auditor, kCopies);
       co_return worker_.complete(worker_.now());
@@ -135,6 +129,7 @@ class Subtask {
     if (node.kept < 1 && !worker_.random().chance(node.kept)) co_return;
     records =
         static_cast<std::uint32_t>(records * worker_.factor(Effect::multiply, worker_.id(), node.op, worker_.now()));
+    worker_.emitted(records);
     const WorkerId to = receiver(index);
     std::uint32_t& in_flight = in_flight_[{index, to}];
     if (graph_.pressure == Pressure::none || in_flight < allowance(node)) {
@@ -157,16 +152,7 @@ class Subtask {
   WorkerId receiver(std::uint32_t index) {
     const Node &node = nodes_[index], &next = nodes_[node.next];
     if (node.routing == Routing::forward) return next.first + worker_.id() - node.first;
-    // Steps of the golden ratio spread batches as evenly as many small keys would.
-    const bool even = graph_.smooth || node.routing == Routing::in_turn;
-    turns_[index] = std::fmod(turns_[index] + (even ? 0.6180339887 : worker_.random().unit()), 1);
-    shares_.clear();
-    double total = 0;
-    for (WorkerId id = next.first; next.has(id); ++id) {
-      total += node.routing == Routing::by_key ? worker_.factor(Effect::skew, id, next.op, worker_.now()) : 1;
-      shares_.push_back(total);
-    }
-    return next.first + (std::ranges::lower_bound(shares_, total * turns_[index]) - shares_.begin());
+    return routers_[index].pick(next.op, next.first, next.width, node.routing == Routing::by_key);
   }
 
   Task<> control(Message message) {
@@ -222,15 +208,14 @@ class Subtask {
   const Graph& graph_;
   const std::vector<Node>& nodes_;
   std::vector<std::optional<Held>> held_;  // by stage
-  std::vector<double> turns_, shares_;
-  Random arrivals_;  // a stream of its own, so that a fault does not change the input
+  std::vector<Router> routers_;            // likewise
+  std::optional<Input> input_;
   Op own_op_ = Op::none;
   std::optional<std::uint32_t> source_;
   Counts in_flight_;  // by stage and receiver
   Counts marks_;      // by stage and epoch
   std::uint32_t epoch_ = 0, marked_ = 0, marks_done_ = 0;
-  Nanos next_input_ = 0, polled_ = 0;
-  double unread_ = 0;
+  Nanos polled_ = 0;
 };
 
 Task<> flow_through(Worker& worker, Graph graph) {
@@ -329,10 +314,13 @@ Role role_of(const Graph& graph, std::uint32_t index) {
   const Node& node = nodes[index];
   Role role{.op = node.op, .first = node.first, .width = node.width, .source = node.source && graph.paced};
   for (const Node& sender : nodes) role.keyed |= index > 0 && sender.next == index && sender.routing == Routing::by_key;
+  role.calls = node.remote > 0;
+  double busiest = 0;
+  for (const Node* at = &node; at->next != 0; at = &nodes[at->next]) busiest = std::max(busiest, nodes[at->next].busy);
   bool in_line = true;
   for (const Node* at = &node; at->next != 0; at = &nodes[at->next]) {
     const Node& next = nodes[at->next];
-    role.feeds.push_back(next.op);
+    if (2 * next.busy >= busiest) role.feeds.push_back(next.op);
     in_line &= at->routing == Routing::forward;
     if (in_line) role.in_line.push_back({next.op, next.first, next.width});
   }
@@ -346,11 +334,14 @@ void draw_flow(Plan& plan, Random& random) {
   const bool shared = random.chance(0.25);
   const WorkerId workers = draw_nodes(graph, shared, random);
   draw_control(plan, graph, shared, random);
+  if (plan.vitals && random.chance(0.4))
+    graph.nodes[graph.nodes.size() - 1 - random.below(2)].remote = random.between(0.3, 0.8);
   for (std::uint32_t index = 0; index < graph.nodes.size(); ++index) {
     const Node& node = graph.nodes[index];
     plan.roles.push_back(role_of(graph, index));
     plan.words.push_back(fmt::format("{} on workers {} to {}, {:.0f}% busy", name_of(node.op), node.first,
                                      node.first + node.width - 1, 100 * node.busy));
+    if (node.remote > 0) plan.words.back() += ", partly in calls to postgres";
     if (node.next == 0) break;
     plan.words.back() += fmt::format(", sends to {} {}", name_of(graph.nodes[node.next].op),
                                      kRoutingNames[static_cast<std::size_t>(node.routing)]);
@@ -358,6 +349,7 @@ void draw_flow(Plan& plan, Random& random) {
   draw_recurring(plan, graph, random);
   if (plan.outputs && random.chance(0.15)) graph.auditor = workers;
 
+  plan.watermarks = true;
   plan.family = graph.paced ? "paced stream" : "flat-out stream";
   plan.paced = graph.paced;
   plan.job.step = graph.epoch;

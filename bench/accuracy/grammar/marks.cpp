@@ -26,8 +26,10 @@ class Marker {
       ++tally_.marks[static_cast<std::size_t>(marks_.back())];
       tally_.owed += due.owed ? 1 : 0;
       tally_.healthy += due.period == Period::healthy ? 1 : 0;
+      if (marks_.back() == Mark::right) mark_diagnosis(verdict);
       if (verdict.health.empty()) continue;
-      if (due.health != Health::any) tally_.health.add(agrees(due.health, verdict.health));
+      if (due.health != Health::any && (verdict.complete || verdict.health != "unknown"))
+        tally_.health.add(agrees(due.health, verdict.health));
       if (marks_.back() == Mark::right) tally_.standing.add(verdict.standing == exam_.standing());
     }
     if (tally_.owed > 0) {
@@ -60,6 +62,13 @@ class Marker {
     if (!due.owed && (near || (due.period == Period::draining && kind == "slow_operator"))) return Mark::fine;
     if (!near && excuses_.cover(verdict, window)) return due.owed ? Mark::missed : Mark::excused;
     return !near && blames_another_machine(verdict) ? Mark::wrong_machine : Mark::other_wrong;
+  }
+
+  void mark_diagnosis(const Verdict& verdict) {
+    const Diagnosis due = diagnose(exam_.plan, trouble_);
+    if (!due.causes.empty() && !verdict.health.empty())
+      tally_.cause.add(std::ranges::count(due.causes, verdict.cause) > 0);
+    if (due.restart_helps) tally_.restart.add(verdict.restart_helps == *due.restart_helps);
   }
 
   bool blames_another_machine(const Verdict& verdict) const {

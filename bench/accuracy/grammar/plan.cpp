@@ -73,6 +73,25 @@ void add_core_waits(Plan& plan, Random& random) {
   plan.words.push_back(fmt::format("threads wait up to {:.1f} ms for a core", most / kMillisecond));
 }
 
+void add_collections(Plan& plan, Random& random) {
+  const Layout& layout = plan.job.layout;
+  const double length = random.scale(1, 12) * kMillisecond;
+  // The job as a whole stands still for no more than a twentieth of its time.
+  const double period = std::max(1.0 * kSecond, 20 * length * (std::ranges::max(layout.process) + 1));
+  WorkerSet done;
+  for (WorkerId id = 0; id < layout.workers(); ++id) {
+    if (done[id]) continue;
+    done |= layout.process_of(id);
+    plan.job.quirks.push_back({.effect = Effect::stop,
+                               .workers = layout.process_of(id),
+                               .size = length,
+                               .from = static_cast<Nanos>(period * random.unit()),
+                               .period = static_cast<Nanos>(period * random.between(1, 1.5)),
+                               .why = Why::collector});
+  }
+  plan.words.push_back(fmt::format("each process collects garbage for {:.0f} ms now and then", length / kMillisecond));
+}
+
 void vary_input(Plan& plan, Nanos length, Random& random) {
   WorkerSet sources;
   for (const Role& role : plan.roles) sources |= role.source ? role.workers() : WorkerSet();
@@ -96,7 +115,12 @@ Plan draw_plan(Random& random) {
   plan.outputs = random.chance(0.8);
   plan.records = random.chance(0.75);
   plan.named = random.chance(0.85);
-  (random.chance(0.5) ? draw_rounds : draw_flow)(plan, random);
+  plan.vitals = random.chance(0.5);
+  const double family = random.unit();
+  (family < 0.42 ? draw_rounds : family < 0.85 ? draw_flow : draw_requests)(plan, random);
+  plan.spins = plan.job.in_steps && random.chance(0.4);
+  plan.managed = !plan.spins && random.chance(0.5);
+  if (plan.vitals) plan.words.emplace_back(plan.spins ? "with vital signs, and threads that spin" : "with vital signs");
   place(plan, random);
   plan.words.push_back(fmt::format("{} outputs, {} records, {} names", plan.outputs ? "with" : "no",
                                    plan.records ? "with" : "no", plan.named ? "with" : "no"));
@@ -108,6 +132,7 @@ void make_untidy(Plan& plan, Nanos length, Random& random) {
   if (random.chance(0.4)) add_uneven_keys(plan, random);
   if (random.chance(0.4)) add_slow_spells(plan, length, random);
   if (random.chance(0.35)) add_core_waits(plan, random);
+  if (plan.managed) add_collections(plan, random);
   if (random.chance(0.6)) vary_input(plan, length, random);
 }
 

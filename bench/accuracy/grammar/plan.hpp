@@ -11,8 +11,10 @@ struct Role {
   WorkerId first = 0, width = 1;
   bool keyed = false;         // one instance can be given more than its share
   bool source = false;        // it reads input that comes at a pace of its own
-  std::vector<Op> feeds;      // the operators whose work grows with the records that it emits
+  std::vector<Op> feeds;      // the busier of the operators whose work grows with what it emits
   std::vector<Role> in_line;  // those whose nth instance gets all that its nth emits
+
+  bool calls = false;  // an outside system, after each run
 
   WorkerSet workers() const { return ~(~WorkerSet() << width) << first; }
 };
@@ -21,7 +23,10 @@ struct Plan {
   Job job;  // its quirks are what makes it untidy
   std::vector<Role> roles;
   bool paced = false;  // input or a timer sets its pace, so it has a latency
-  bool collectives = false;
+  bool collectives = false, watermarks = false;
+  bool vitals = false;                                // its trace holds vital signs, outside waits and backlogs
+  bool spins = false;                                 // its threads burn a core while they wait
+  bool managed = false;                               // its runtime has a collector
   bool outputs = true, records = true, named = true;  // what its trace holds
   std::string family;
   std::vector<std::string> words;  // a description, in phrases
@@ -33,6 +38,7 @@ inline constexpr double kEventsPerSecond = 4000;
 // Each fills in the programs, the step, the roles and the words.
 void draw_rounds(Plan& plan, Random& random);
 void draw_flow(Plan& plan, Random& random);
+void draw_requests(Plan& plan, Random& random);
 
 // A job without its quirks.
 Plan draw_plan(Random& random);

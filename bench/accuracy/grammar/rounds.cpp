@@ -20,6 +20,7 @@ struct Phase {
   Op op;
   double cost;
   Swap swap;
+  double remote = 0;  // the part of its cost that is a call to an outside system
 };
 
 struct Rounds {
@@ -52,7 +53,9 @@ class Rank {
         const Phase& phase = job_.phases[index];
         const double load =
             worker_.factor(Effect::skew, id_, phase.op, worker_.now()) * worker_.random().jitter(job_.load_jitter);
-        co_await worker_.run(phase.op, static_cast<std::uint32_t>(2000 * load), phase.cost * load, job_.jitter);
+        co_await worker_.run(phase.op, static_cast<std::uint32_t>(2000 * load), phase.cost * load * (1 - phase.remote),
+                             job_.jitter);
+        if (phase.remote > 0) co_await worker_.call(phase.op, phase.cost * phase.remote);
         co_await exchange(phase, index);
       }
       if (id_ == 0 || !job_.first_outputs) worker_.output(job_.timer > 0 ? std::optional(due) : std::nullopt);
@@ -220,6 +223,7 @@ void draw_rounds(Plan& plan, Random& random) {
   job.first_outputs = random.chance(0.3);
   job.load_cost = job.ranks <= 12 && random.chance(0.2) ? random.between(0.2, 0.7) : 0;
   draw_phases(job, random);
+  if (plan.vitals && random.chance(0.25)) job.phases[0].remote = random.between(0.1, 0.4);
   const double wanted = (random.chance(0.1) ? random.scale(400, 2500) : random.scale(8, 300)) * kMillisecond;
   const double step = std::max(wanted, events_per_step(job) / kEventsPerSecond * kSecond);
   job.load_cost *= step;
@@ -232,10 +236,11 @@ void draw_rounds(Plan& plan, Random& random) {
     phase.cost *= step / weights;
     merging += phase.swap == Swap::servers || phase.swap == Swap::tree ? job.merge_cost : 0;
     plan.collectives |= phase.swap == Swap::collective || phase.swap == Swap::teams;
-    plan.roles.push_back({.op = phase.op, .width = job.ranks, .keyed = true});
+    plan.roles.push_back({.op = phase.op, .width = job.ranks, .keyed = true, .calls = phase.remote > 0});
     plan.words.push_back(fmt::format("{} for {:.1f} ms, then {}", name_of(phase.op), phase.cost / kMillisecond,
                                      kSwapNames[static_cast<std::size_t>(phase.swap)]));
   }
+  if (job.phases[0].remote > 0) plan.words.emplace_back("work calls postgres");
   if (job.servers > 0) {
     plan.roles.push_back({Op::merge, job.ranks, job.servers});
     plan.words.push_back(fmt::format("{} servers merge for {:.1f} ms", job.servers, job.merge_cost / kMillisecond));

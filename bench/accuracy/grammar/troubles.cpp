@@ -59,6 +59,20 @@ Maybe one_instance(const Target& at) {
   return trouble;
 }
 
+// A thread that is off its core inside a run may as fairly be said to wait for something outside.
+Maybe because(Why why, const Target& at, Maybe trouble) {
+  if (!trouble) return trouble;
+  trouble->faults[0].why = why;
+  if (why != Why::blocked || !at.plan.vitals) return trouble;
+  for (Answer answer : Answers(trouble->right)) {
+    answer["kind"] = "slow_dependency";
+    trouble->right.push_back(answer);
+  }
+  return trouble;
+}
+
+Why on_or_off_cpu(const Target& at) { return at.random.chance(0.5) ? Why::cpu : Why::blocked; }
+
 Maybe straggling(const Target& at) { return at.role.width > 1 ? one_instance(at) : std::nullopt; }
 Maybe lone_instance(const Target& at) { return at.role.width == 1 ? one_instance(at) : std::nullopt; }
 Maybe whole_thread(const Target& at) { return slow_machines(at, only(at.victim)); }
@@ -126,14 +140,72 @@ Maybe multiplying(const Target& at) {
 }
 
 Maybe pausing(const Target& at) {
-  return on_machines(at, Effect::pause, only(at.victim), 0.04 * kPausePeriod, 0.7 * kPausePeriod);
+  return because(Why::blocked, at,
+                 on_machines(at, Effect::pause, only(at.victim), 0.04 * kPausePeriod, 0.7 * kPausePeriod));
 }
 
 // A stop that finds a worker waiting looks like a hitch in its network.
-Maybe stopping(const Target& at) {
-  const WorkerSet set = at.random.chance(0.5) ? only(at.victim) : layout_of(at).process_of(at.victim);
-  Trouble trouble = on_machines(at, Effect::stop, set, 0.04 * kPausePeriod, 0.7 * kPausePeriod);
-  append(trouble.tolerated, within("slow_network", set, layout_of(at)));
+Maybe process_stops(const Target& at, Why why, Nanos period) {
+  const WorkerSet set = layout_of(at).process_of(at.victim);
+  Trouble trouble =
+      on_machines(at, Effect::stop, set, 0.04 * static_cast<double>(period), 0.7 * static_cast<double>(period));
+  trouble.faults[0].period = period;
+  if (!at.plan.vitals) append(trouble.tolerated, within("slow_network", set, layout_of(at)));
+  return because(why, at, trouble);
+}
+
+Maybe stopping(const Target& at) { return process_stops(at, Why::paused, milliseconds(at.random.between(400, 900))); }
+Maybe over_quota(const Target& at) {
+  return at.plan.vitals ? process_stops(at, Why::quota, 100 * kMillisecond) : std::nullopt;
+}
+Maybe collecting(const Target& at) {
+  if (!at.plan.vitals || !at.plan.managed) return std::nullopt;
+  return process_stops(at, Why::collector, milliseconds(at.random.between(200, 900)));
+}
+
+// Without vital signs, these are the same as a slow thread, process or host.
+Maybe slowed_by(Why why, const Target& at, const WorkerSet& set) {
+  return at.plan.vitals ? because(why, at, slow_machines(at, set)) : std::nullopt;
+}
+Maybe stolen(const Target& at) { return slowed_by(Why::steal, at, layout_of(at).host_of(at.victim)); }
+Maybe swapping(const Target& at) { return slowed_by(Why::memory, at, layout_of(at).process_of(at.victim)); }
+Maybe blocking(const Target& at) { return at.plan.vitals ? because(Why::blocked, at, straggling(at)) : std::nullopt; }
+
+// Its threads also wake late.
+Maybe with_rival(const Target& at) {
+  const WorkerSet set = at.random.chance(0.5) ? only(at.victim) : layout_of(at).host_of(at.victim);
+  Maybe trouble = slowed_by(Why::rival, at, set);
+  if (trouble) trouble->faults.push_back({Effect::queued, set, {}, Op::none, at.random.between(1, 4) * kMillisecond});
+  return trouble;
+}
+
+Answer on_postgres(Answer answer, Op op) {
+  answer.insert({{"op", name_of(op)}, {"dependency", name_of(Op::postgres)}});
+  return answer;
+}
+
+Maybe dependency_of_one(const Target& at) {
+  const WorkerSet process = layout_of(at).process_of(at.victim);
+  if (!at.role.calls || (at.role.workers() & ~process).none()) return std::nullopt;
+  Trouble trouble{{{Effect::remote, process, {}, at.role.op}},
+                  1.5,
+                  3 * kMostTimes,
+                  process,
+                  {},
+                  {on_postgres({{"kind", "slow_dependency"}, {"worker", ""}, {"process", ""}}, at.role.op)}};
+  for (const Answer& place : within("slow_dependency", process, layout_of(at)))
+    trouble.right.push_back(on_postgres(place, at.role.op));
+  return trouble;
+}
+
+// With all callers in one process, that may be named too.
+Maybe dependency_of_all(const Target& at) {
+  if (!at.role.calls) return std::nullopt;
+  const Answer anywhere = on_postgres({{"kind", "slow_dependency"}}, at.role.op);
+  Trouble trouble{
+      {{Effect::remote, at.role.workers(), {}, at.role.op}}, 1.5, 3 * kMostTimes, {}, {anywhere}, {anywhere}};
+  if ((at.role.workers() & ~layout_of(at).process_of(at.victim)).any())
+    trouble.right[0].insert({{"worker", ""}, {"process", ""}});
   return trouble;
 }
 
@@ -192,12 +264,10 @@ Maybe losing_packets(const Target& at) {
 
 Maybe freezing(const Target& at) {
   const WorkerSet set = at.random.chance(0.5) ? only(at.victim) : layout_of(at).process_of(at.victim);
-  return Trouble{{{Effect::freeze, set}},
-                 0,
-                 0,
-                 set,
-                 within("silent_worker", set, layout_of(at)),
-                 within("stalled", set, layout_of(at))};
+  Trouble trouble{{{Effect::freeze, set}}, 0, 0, set, within("silent_worker", set, layout_of(at))};
+  append((at.healthy.in_collectives & set).any() ? trouble.right : trouble.tolerated,
+         within("stalled", set, layout_of(at)));
+  return trouble;
 }
 
 // Its events stop with its messages, unless they travel by another network.
@@ -229,15 +299,16 @@ Maybe endless_run(const Target& at) {
   trouble->faults[0].effect = Effect::hang;
   trouble->least = trouble->most = 0;
   trouble->tolerated.push_back(on_worker("stalled", at.victim));
-  return trouble;
+  return because(on_or_off_cpu(at), at, trouble);
 }
 
 // Whoever is caught first may be named until the rest are.
 Maybe endless_stage(const Target& at) {
   if (at.role.width == 1) return std::nullopt;
-  return Trouble{
+  const Trouble trouble{
       {{Effect::hang, at.role.workers(), {}, at.role.op}},    0, 0, at.role.workers(), {on_operator(at.role.op)},
       within("slow_worker", at.role.workers(), layout_of(at))};
+  return because(on_or_off_cpu(at), at, trouble);
 }
 
 Maybe absent_member(const Target& at) {
@@ -251,7 +322,7 @@ Maybe absent_member(const Target& at) {
 
 // Only the outputs that stop tell it from less input.
 Maybe quiet_source(const Target& at) {
-  if (!at.role.source || at.role.width < 2 || !at.plan.outputs) return std::nullopt;
+  if (!at.role.source || at.role.width < 2 || !at.plan.outputs || !at.plan.watermarks) return std::nullopt;
   return Trouble{{{Effect::input, only(at.victim)}},
                  0,
                  0,
@@ -294,7 +365,15 @@ constexpr TroubleKind kTroubles[] = {
     {"hot-keys", hot_key, Course::any, 3},
     {"input-multiplies", multiplying, Course::begins, 4},
     {"pauses", pausing},
-    {"stops", stopping},
+    {"paused", stopping, Course::any, 3},
+    {"rival", with_rival, Course::any, 4},
+    {"stolen-core", stolen, Course::any, 3},
+    {"quota", over_quota, Course::any, 4},
+    {"blocked", blocking, Course::any, 4},
+    {"short-of-memory", swapping, Course::any, 3},
+    {"collector", collecting, Course::any, 8},
+    {"dependency-of-one", dependency_of_one, Course::any, 10},
+    {"dependency-of-all", dependency_of_all, Course::begins, 10},
     {"link-latency", late_link},
     {"link-bandwidth", narrow_link},
     {"worker-network", worker_card},

@@ -16,13 +16,20 @@ struct Target {
 };
 
 struct Trouble {
-  std::vector<Fault> faults;      // without their times; all have one size
+  std::vector<Fault> faults;      // without their times; those without a size get the one that is drawn
   double least = 0, most = 0;     // the range of that size
   WorkerSet culprits;             // to name any of their machines is not to name the wrong one
   std::vector<Answer> right;      // each explains the events equally well
   std::vector<Answer> tolerated;  // not right, but no mistake while no answer is owed
   bool evident = true;            // the events can show it
 };
+
+// What a right verdict should say of the cause.
+struct Diagnosis {
+  std::vector<std::string> causes;    // any will do; none if it is not graded
+  std::optional<bool> restart_helps;  // nothing if either will do
+};
+Diagnosis diagnose(const Plan& plan, const Trouble& trouble);
 
 // When a fault can be there.
 enum class Course : std::uint8_t {
