@@ -63,6 +63,9 @@ class Flink:
     TaskManager N is `tm-N` on the host 127.0.0.1N. `cluster` is the agent's argument, or None to run without the agent.
     """
 
+    first_task_managers = 2
+    jobs = JOBS
+
     def __init__(
         self, directory: Path, cluster: str | None, settings: Mapping[str, object] = {}, port: int | None = None
     ) -> None:
@@ -93,9 +96,9 @@ class Flink:
             undo.push(self)
             self._start("jobmanager", "runtime.entrypoint.StandaloneSessionClusterEntrypoint", {})
             wait_for(lambda: self.rest("/overview"), "Flink's JobManager", 120)
-            for number in (1, 2):
+            for number in range(1, self.first_task_managers + 1):
                 self.start_task_manager(number)
-            wait_for(lambda: self.rest("/overview").get("taskmanagers") == 2, "Flink's TaskManagers", 120)
+            wait_for(lambda: self.rest("/overview").get("taskmanagers") == number, "Flink's TaskManagers", 120)
             undo.pop_all()
         return self
 
@@ -107,6 +110,10 @@ class Flink:
     def data_address(self, number: int) -> tuple[str, int]:
         """Where TaskManager `number`, from 1 to 7, serves its buffers. Three ports on is a free one."""
         return f"127.0.0.1{number}", self.port + 4 * number
+
+    def java_for(self, name: str) -> list[str]:
+        """The command that starts the JVM of "jobmanager" or "tm-N"."""
+        return self._java
 
     def start_task_manager(self, number: int) -> None:
         host, port = self.data_address(number)
@@ -124,7 +131,7 @@ class Flink:
     def submit(self, name: str, main: str, *arguments: object) -> str:
         """Starts one of adapters/flink/jobs, and returns its id once all its subtasks are running or done."""
         command = [*self._java, "-XX:TieredStopAtLevel=1", "org.apache.flink.client.cli.CliFrontend", "run", "-d"]
-        command += [f"-Dpipeline.name={name}", "-c", f"holdup.jobs.{main}", str(JOBS), *map(str, arguments)]
+        command += [f"-Dpipeline.name={name}", "-c", f"holdup.jobs.{main}", str(self.jobs), *map(str, arguments)]
         with open(self.directory / "client.log", "ab") as log:
             configuration = f"FLINK_CONF_DIR={self.directory / 'jobmanager'}"
             subprocess.run(["env", configuration, *command], stdout=log, stderr=log, check=True, timeout=180)
@@ -169,7 +176,7 @@ class Flink:
         configuration.mkdir(exist_ok=True)
         lines = [f"{key}: {value}\n" for key, value in {**self._settings, **settings}.items()]
         (configuration / "config.yaml").write_text("".join(lines))
-        command = [*self._java, *self._agent, f"org.apache.flink.{main}", "--configDir", str(configuration)]
+        command = [*self.java_for(name), *self._agent, f"org.apache.flink.{main}", "--configDir", str(configuration)]
         with open(self.directory / f"{name}.log", "ab") as log:
             self._processes.append(subprocess.Popen(command, stdout=log, stderr=log))
         return self._processes[-1]

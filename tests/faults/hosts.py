@@ -33,10 +33,11 @@ def why_unavailable() -> str:
 
 
 class Network:
-    """Host N is `peerN.holdup.test`, on a bridge."""
+    """Host N is `peerN.holdup.test`, unless there is another `prefix`, on a bridge."""
 
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, prefix: str = "peer") -> None:
         assert os.getpid() == 1, "this process is not isolated"
+        self.prefix = prefix
         self.ips: dict[int, str] = {}
         self._names = directory / "hosts"
         self._names.touch()
@@ -52,14 +53,14 @@ class Network:
             f"ip link set v{host} master br0 up; ip -n h{host} link set eth0 up; ip -n h{host} link set lo up"
         )
         self.renumber(host)
-        return f"peer{host}.{DOMAIN}"
+        return f"{self.prefix}{host}.{DOMAIN}"
 
     def renumber(self, host: int) -> None:
         """Gives the host a new address, and points its name there."""
         self.ips[host] = f"192.0.2.{self._next_ip}"
         self._next_ip += 1
         self._inside(host, f"ip addr flush dev eth0; ip addr add {self.ips[host]}/24 dev eth0")
-        names = "".join(f"{ip} peer{number}.{DOMAIN}\n" for number, ip in self.ips.items())
+        names = "".join(f"{ip} {self.prefix}{number}.{DOMAIN}\n" for number, ip in self.ips.items())
         self._names.write_text("127.0.0.1 localhost\n" + names)
 
     def enter(self, host: int) -> list[str]:
