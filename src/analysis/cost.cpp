@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "analysis/messages.hpp"
 #include "segment/segment.hpp"
 
 namespace holdup::analysis {
@@ -10,19 +11,20 @@ namespace {
 
 // For a slice.
 constexpr std::size_t kSliceBytes = 512 * kKiB;
-constexpr std::size_t kPerWorker = 2 * kKiB;    // that the job has, whether or not it sent anything
+constexpr std::size_t kPerWorker =
+    1536 + 6 * sizeof(WorkerSummary);           // that the job has, whether or not it sent anything
 constexpr std::size_t kPerSegment = 4 * kKiB;   // its columns, each rounded up
-constexpr std::size_t kPerEvent = 20;           // its columns, and a receive that waits to be matched
+constexpr std::size_t kPerEvent = 26;           // its columns, and a receive that waits to be matched
 constexpr std::size_t kPerByte = 3;             // the segment, and names and wide numbers once decoded
 constexpr std::size_t kPerOperator = 160;       // one worker's totals
-constexpr std::size_t kPerScratchEvent = 128;   // of the worker being decoded
-constexpr std::size_t kPerRestartedEvent = 96;  // whose incarnations are first joined
+constexpr std::size_t kPerScratchEvent = 192;   // of the worker being decoded
+constexpr std::size_t kPerRestartedEvent = 64;  // whose incarnations are first joined
 
 // For a window.
-constexpr std::size_t kWindowBytes = 256 * kKiB;
-constexpr std::size_t kPerReportedWorker = 3 * kKiB;  // its totals, and its row in this report and the last
-constexpr std::size_t kPerAnswerByte = 2;             // as it came, and unpacked
-constexpr std::size_t kAnswerBytes = 16 * kKiB, kAnswerPerWorker = 300;
+constexpr std::size_t kWindowBytes = 512 * kKiB;
+constexpr std::size_t kPerReportedWorker = 1536;  // its row in this report and the last
+constexpr std::size_t kPerAnswerByte = 3;         // as it came, unpacked, and added up
+constexpr std::size_t kAnswerBytes = 16 * kKiB, kAnswerPerWorker = sizeof(WorkerSummary) + 32;
 
 }  // namespace
 
@@ -31,6 +33,7 @@ void Load::add(std::string_view segment, std::uint64_t earlier_segments, std::ui
   ++segments;
   events += own;
   bytes += segment.size();
+  operators += segment::operator_count(segment);
   most_events = std::max(most_events, earlier_events + own);
   if (earlier_segments > 0) restarted_events = std::max(restarted_events, earlier_events + own);
 }
@@ -53,7 +56,7 @@ std::size_t slice_peak_bytes(std::uint32_t workers, const Load& load) {
 }
 
 std::size_t window_peak_bytes(std::uint32_t workers, std::size_t answer_bytes) {
-  return kWindowBytes + kPerReportedWorker * workers + kPerAnswerByte * answer_bytes;
+  return kWindowBytes + kPerReportedWorker * workers + kPerAnswerByte * (answer_bytes + answer_bytes / 16);
 }
 
 std::size_t usual_answer_bytes(std::uint32_t workers) {

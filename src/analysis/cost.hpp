@@ -1,5 +1,5 @@
 // Upper bounds on the memory that analysis takes, whatever the events are. A peer plans by them, and refuses what
-// would not fit. tests/analysis/cost_test.cpp holds them against the engine.
+// would not fit. tests/cost holds them against the engine.
 #pragma once
 
 #include <span>
@@ -27,5 +27,8 @@ std::size_t slice_peak_bytes(std::uint32_t workers, const Load& load);
 std::size_t window_peak_bytes(std::uint32_t workers, std::size_t answer_bytes);
 // About the size of a window's first answers, if names are short.
 std::size_t usual_answer_bytes(std::uint32_t workers);
+inline std::size_t least_window_bytes(std::uint32_t workers) {
+  return window_peak_bytes(workers, usual_answer_bytes(workers));
+}
 
 }  // namespace holdup::analysis

@@ -27,6 +27,13 @@ void check_report_version(std::int64_t version);
 // How many windows before its own an inquiry may ask about.
 inline constexpr int kHorizonWindows = 10;
 
+// Why a window's events are only counted.
+enum class Unanalysed : std::uint8_t {
+  no,
+  too_large,  // for a peer's memory, a frame or the ledger
+  fault,      // its analysis fails, or crashes peers
+};
+
 // All that a report depends on, beside the sealed segments and the previous report.
 struct WindowSpec {
   std::string job;
@@ -35,9 +42,10 @@ struct WindowSpec {
   WindowId window = 0;
   WindowId earliest = 0;  // no question goes to a window before this one; usually the generation's first
   bool given_up = false;  // an operator gave up holders, so acknowledged events may be absent
+  Unanalysed unanalysed = Unanalysed::no;
 
   bool operator==(const WindowSpec&) const = default;
-  MSGPACK_DEFINE(job, generation, workers, window, earliest, given_up)
+  MSGPACK_DEFINE(job, generation, workers, window, earliest, given_up, unanalysed)
 };
 
 // A window's input.
@@ -70,6 +78,8 @@ struct Question {
 
 // What every inquiry first asks of each of its slices, which is most of the work.
 std::string first_question();
+// What the inquiry of an unanalysed window asks instead. It needs memory for the segments, and for one worker's events.
+std::string census_question();
 
 // One window's analysis. Not thread-safe.
 class Inquiry {
@@ -91,3 +101,5 @@ class Inquiry {
 };
 
 }  // namespace holdup::analysis
+
+MSGPACK_ADD_ENUM(holdup::analysis::Unanalysed)

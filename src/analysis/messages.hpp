@@ -10,6 +10,8 @@
 //            a stall, it is asked again, of more workers and earlier slices.
 //   walk     The slices, last to first, carry the critical paths from their end to their start.
 //
+// A window that cannot be analysed has one round instead, the census, whose answer is a survey of the workers alone.
+//
 // Every list has a bound that depends on the number of workers at most, never on events or links. Lists of plain
 // records travel as raw bytes. Times are offsets from the start of the slice, unless a field says otherwise.
 #pragma once
@@ -51,7 +53,7 @@ struct Records : std::vector<T> {
   }
 };
 
-enum class Topic : std::uint8_t { survey, look_up, audit, walk };
+enum class Topic : std::uint8_t { survey, look_up, audit, walk, census };
 
 template <class Body>
 std::string ask(Topic topic, const Body& body) {

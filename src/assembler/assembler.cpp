@@ -21,7 +21,8 @@ constexpr std::uint64_t kEventsAtOncePerPeer = 64'000'000;
 
 }  // namespace
 
-Assembler::Assembler(cluster::Context& context) : context_(context), asker_(context), gate_(context.loop) {
+Assembler::Assembler(cluster::Context& context)
+    : context_(context), asker_(context), gate_(context.loop, context.memory) {
   context.mirror.on_change([this] {
     const auto& changed = context_.mirror.last_change().jobs;
     stirred_.insert(changed.begin(), changed.end());

@@ -4,12 +4,21 @@
 
 #include <algorithm>
 
+#include "analysis/cost.hpp"
 #include "assembler/stock.hpp"
+#include "cluster/inability.hpp"
 
 namespace holdup::assembler {
 namespace {
 
+using analysis::Unanalysed;
+
 constexpr Nanos kRetryPause = 100 * kMillisecond;
+constexpr Nanos kLongestIdleLease = kSecond;
+// Time for the next two in line to step in.
+constexpr Nanos kLeaveToLargerPeer = 3 * kSecond;
+// etcd takes 1.5 MiB in a request, with its keys.
+constexpr std::size_t kMaxRecordBytes = 1500 * kKiB;
 
 }  // namespace
 
@@ -20,7 +29,7 @@ Publisher::Publisher(cluster::Context& context, Asker& asker, std::string job, c
       manifest_(std::move(manifest)),
       window_(manifest_->spec.window),
       begun_at_(context.ledger().revision),
-      inquiry_(std::make_shared<analysis::Inquiry>(manifest_->spec)) {}
+      spec_(manifest_->spec) {}
 
 const cluster::Job* Publisher::pending() const {
   const cluster::Job* job = context_.ledger().job(name_);
@@ -31,39 +40,109 @@ const cluster::Job* Publisher::pending() const {
   return replaced ? nullptr : job;
 }
 
+bool Publisher::is_next() const { return pending()->head == manifest_->previous; }
+
+std::size_t Publisher::needed_bytes() const { return analysis::window_peak_bytes(spec_.workers, answer_bytes_); }
+
+wire::Task<> Publisher::await_change() {
+  const auto concerned = [&mirror = context_.mirror, name = name_] { return mirror.last_change().concerns(name); };
+  co_await context_.mirror.changed(kSecond, concerned);
+}
+
+// Only a job's next window queues for memory. Later ones use what is spare, as they must hold it until their turn.
 wire::Task<> Publisher::run(Gate& gate) {
+  wire::MemoryPool& memory = gate.memory();
+  if (analysis::least_window_bytes(spec_.workers) > memory.largest()) {
+    co_await wire::sleep(context_.loop, kLeaveToLargerPeer);
+  }
+  answer_bytes_ = gate.expected_answer_bytes(*manifest_);
+  while (pending()) {
+    if (!is_next() && !memory.has_room_for(2 * needed_bytes())) {
+      co_await await_change();
+      continue;
+    }
+    const wire::MemoryPool::Lease lease = co_await memory.take(needed_bytes());
+    inquiry_ = std::make_shared<analysis::Inquiry>(spec_);
+    reach_ = first_slice(window_);
+    try {
+      co_await work(gate, lease);
+    } catch (const cluster::Unable& unable) {
+      if (spec_.unanalysed != Unanalysed::no) throw Error("even its events cannot be counted");
+      spec_.unanalysed = unable.why;
+      spec_.earliest = window_;
+      answer_bytes_ = analysis::usual_answer_bytes(spec_.workers);
+    }
+    inquiry_.reset();
+  }
+}
+
+wire::Task<> Publisher::work(Gate& gate, const wire::MemoryPool::Lease& lease) {
   const Gate::Pass pass = co_await gate.enter();
-  while (pending() && !co_await analyse()) {
+  Outcome outcome = co_await analyse(gate, lease.bytes());
+  while (outcome == Outcome::unanswered && pending()) {
     co_await salvage();
     co_await wire::sleep(context_.loop, kRetryPause);
+    if (gate.memory().has_waiters()) break;
+    outcome = co_await analyse(gate, lease.bytes());
   }
   pass.set(true);
-  const auto concerned = [&mirror = context_.mirror, name = name_] { return mirror.last_change().concerns(name); };
-  while (const cluster::Job* job = pending()) {
-    if (job->head == manifest_->previous && context_.mirror.fresh()) {
+  // The window before this one may be among those that wait for this memory, here or by way of another peer.
+  for (const Nanos since = context_.loop.now(); outcome == Outcome::analysed && pending();) {
+    if (is_next() && context_.mirror.fresh()) {
       co_await publish();
+    } else if (context_.loop.now() - since >= kLongestIdleLease && gate.memory().has_waiters()) {
+      break;
     } else {
-      co_await context_.mirror.changed(kSecond, concerned);
+      co_await await_change();
     }
   }
 }
 
-wire::Task<bool> Publisher::analyse() {
+template <class Step>
+auto Publisher::compute(Step step) {
+  auto guarded = [&crashes = context_.crashes, manifest = manifest_, counting = spec_.unanalysed != Unanalysed::no,
+                  step = std::move(step)] {
+    return counting ? step() : cluster::attempt(crashes, manifest->stream, manifest->spec.window, step);
+  };
+  return wire::offload(context_.loop, wire::Lane::analysis, std::move(guarded), manifest_->stream);
+}
+
+wire::Task<Publisher::Outcome> Publisher::analyse(Gate& gate, std::size_t leased_bytes) {
   while (!inquiry_->questions().empty()) {
     const cluster::Job* job = pending();
-    if (!job) co_return false;
+    if (!job) co_return Outcome::unanswered;
     std::vector<cluster::Ask> requests;
     for (const analysis::Question& question : inquiry_->questions()) {
       reach_ = std::min(reach_, question.slice);
       const cluster::Manifest& manifest = *job->manifests.at(window_of(question.slice));
-      requests.push_back({{}, manifest.slice(question.slice), manifest_->spec.workers, question.bytes});
+      requests.push_back({{}, manifest.slice(question.slice), spec_.workers, question.bytes});
     }
     auto answers = co_await asker_.ask_all(std::move(requests));
-    if (!answers) co_return false;
+    if (!answers) co_return Outcome::unanswered;
+
+    std::size_t bytes = 0;
+    for (std::size_t i = 0; i < answers->size(); ++i) {
+      bytes += (*answers)[i].size();
+      const std::optional<cluster::Unable> unable = cluster::unable_in((*answers)[i]);
+      if (!unable) continue;
+      const WindowId asked = window_of(inquiry_->questions()[i].slice);
+      if (asked == window_) throw cluster::Unable{*unable};
+      spec_.earliest = asked + 1;  // this window does without that one
+      co_return Outcome::start_again;
+    }
+    if (spec_.unanalysed == Unanalysed::no) {
+      if (inquiry_->questions().front().bytes == analysis::first_question()) gate.note_answers(*manifest_, bytes);
+      const std::size_t needed = analysis::window_peak_bytes(spec_.workers, bytes);
+      if (needed > gate.memory().largest()) throw cluster::Unable{Unanalysed::too_large};
+      if (needed > leased_bytes) {
+        answer_bytes_ = bytes;
+        co_return Outcome::start_again;
+      }
+    }
     auto accept = [inquiry = inquiry_, answers = std::move(*answers)] { inquiry->accept(answers); };
-    co_await wire::offload(context_.loop, wire::Lane::analysis, std::move(accept), manifest_->stream);
+    co_await compute(std::move(accept));
   }
-  co_return true;
+  co_return Outcome::analysed;
 }
 
 wire::Task<> Publisher::publish() {
@@ -72,14 +151,22 @@ wire::Task<> Publisher::publish() {
   ledger::Transaction transaction{
       {{cluster::keys::head(name_), job.head_revision}, {cluster::keys::manifest(name_, window_), manifest_->revision}},
       {{cluster::keys::head(name_), pack(window_)}}};
-  const auto write = [inquiry = inquiry_, manifest = manifest_, previous, reach = reach_] {
+  cluster::Manifest manifest = *manifest_;
+  manifest.spec = spec_;
+  auto write = [inquiry = inquiry_, manifest = std::move(manifest), previous, reach = reach_] {
     const std::string report = inquiry->report(previous ? previous->report() : "");
-    return pack(store::Published{manifest->spec.job, manifest->spec.window, manifest->previous,
-                                 store::Published::compress(report), pack<cluster::Manifest>(*manifest), reach});
+    return pack(store::Published{manifest.spec.job, manifest.spec.window, manifest.previous,
+                                 store::Published::compress(report), pack(manifest), reach});
   };
-  std::string record = co_await wire::offload(context_.loop, wire::Lane::analysis, write, manifest_->stream);
+  std::string record = co_await compute(std::move(write));
+  if (record.size() > kMaxRecordBytes) throw cluster::Unable{Unanalysed::too_large};
   transaction.writes.push_back({cluster::keys::report(name_, window_), std::move(record)});
-  if (pending() && co_await context_.mirror.commit(std::move(transaction))) ++context_.counters.reports_published;
+  if (!pending() || !co_await context_.mirror.commit(std::move(transaction))) co_return;
+  ++context_.counters.reports_published;
+  if (spec_.unanalysed == Unanalysed::no) co_return;
+  ++context_.counters.windows_unanalysed;
+  spdlog::warn("window {} of job {:?} was not analysed: {}", window_, name_,
+               spec_.unanalysed == Unanalysed::too_large ? "it is too large" : "its analysis fails");
 }
 
 wire::Task<> Publisher::salvage() {

@@ -6,7 +6,10 @@
 namespace holdup::assembler {
 
 // Analyses one sealed window, and commits its report if the job's head is the window before: promise 2. Any number of
-// peers may do so at once, and would all commit the same bytes.
+// peers may do so at once, and the ledger takes one.
+//
+// If the window cannot be analysed, its events are only counted. That decision is in the description of the window
+// that is committed with the report, so every peer, export and replay follows it.
 class Publisher {
  public:
   Publisher(cluster::Context& context, Asker& asker, std::string job, cluster::Ref<cluster::Manifest> manifest);
@@ -17,7 +20,15 @@ class Publisher {
  private:
   // Null once there is nothing left to do.
   const cluster::Job* pending() const;
-  wire::Task<bool> analyse();
+  bool is_next() const;
+  std::size_t needed_bytes() const;
+  wire::Task<> await_change();
+  // Analyses and publishes, unless the lease proves too small or others need it more.
+  wire::Task<> work(Gate& gate, const wire::MemoryPool::Lease& lease);
+  enum class Outcome { analysed, unanswered, start_again };
+  wire::Task<Outcome> analyse(Gate& gate, std::size_t leased_bytes);
+  template <class Step>
+  auto compute(Step step);
   wire::Task<> publish();
   // After an operator has given up peers: replaces the manifest with one of the segments that can still be had.
   wire::Task<> salvage();
@@ -27,8 +38,10 @@ class Publisher {
   std::string name_;
   cluster::Ref<cluster::Manifest> manifest_;
   WindowId window_;
-  SliceId reach_ = first_slice(window_);
   ledger::Revision begun_at_;
+  analysis::WindowSpec spec_;     // the manifest's, less what has proved impossible
+  std::size_t answer_bytes_ = 0;  // that a round's answers are expected to come to
+  SliceId reach_ = 0;
   std::shared_ptr<analysis::Inquiry> inquiry_;
 };
 

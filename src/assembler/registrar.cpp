@@ -4,8 +4,10 @@
 
 #include <algorithm>
 
+#include "analysis/cost.hpp"
 #include "base/limits.hpp"
 #include "cluster/keepers.hpp"
+#include "wire/memory_pool.hpp"
 
 namespace holdup::assembler {
 namespace {
@@ -119,6 +121,10 @@ wire::Join::Reply Registrar::decide(const wire::Join& request, const std::option
     return {JoinStatus::joined, old.stream, first_slice(old.next)};
   // A run that died before it could join is not known as retired, and its Join may come late.
   if (old.phase == Phase::open && request.began < old.began) return defer("a later run of this job is running");
+  if (analysis::least_window_bytes(request.workers) > wire::MemoryPool::largest(context_.memory.windows)) {
+    return defer(fmt::format("a peer with {} MiB of memory cannot analyse a job of {} workers",
+                             context_.memory.total / kMiB, request.workers));
+  }
   if (request.first_window > now + 1) return defer("the job's first window is yet to come");
   const WindowId wanted = std::max(request.first_window, now - kOldestStartWindows);
   if (old.phase == Phase::open) change = begin_closing(ledger, request.job, retire(old, wanted));

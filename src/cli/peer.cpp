@@ -83,8 +83,11 @@ int run_peer(const Options& options) {
       ledger::Service::start({options.address, bind_host, options.founders, options.directory / "ledger", credentials},
                              runtime.loop(), runtime.network(), router);
   const auto member_is_behind = [&ledger] { return ledger->status().is_member && !ledger->status().voting; };
-  peer::Node node({.address = options.address, .memory = memory, .member_is_behind = member_is_behind}, runtime.loop(),
-                  runtime.network(), router, *ledger, segments, reports);
+  peer::Node node({.address = options.address,
+                   .memory = memory,
+                   .crash_file = lock->open("crashes-v1"),
+                   .member_is_behind = member_is_behind},
+                  runtime.loop(), runtime.network(), router, *ledger, segments, reports);
   PeerBackend backend(runtime, node, *ledger, reports);
 
   const Running running(runtime);

@@ -6,6 +6,7 @@
 #include <condition_variable>
 #include <fstream>
 
+#include "analysis/slice/arena.hpp"
 #include "base/cgroup.hpp"
 
 namespace holdup::cli {
@@ -38,7 +39,9 @@ HeapTrimmer::HeapTrimmer(const MemoryBudget& budget) {
     std::condition_variable_any stopped;
     for (std::size_t looks = 1; !stopped.wait_for(lock, stop, kLookAtHeapEvery, [&] { return stop.stop_requested(); });
          ++looks) {
-      if (looks % kLooksPerTrim == 0 || resident_bytes() > tight) malloc_trim(0);
+      const bool is_tight = resident_bytes() > tight;
+      if (is_tight) analysis::Arena::free_spare_pages();
+      if (is_tight || looks % kLooksPerTrim == 0) malloc_trim(0);
     }
   });
 }

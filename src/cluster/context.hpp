@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/memory_budget.hpp"
+#include "cluster/crash_record.hpp"
 #include "cluster/mirror.hpp"
 #include "cluster/roll.hpp"
 #include "wire/rpc.hpp"
@@ -12,14 +13,16 @@ struct Counters {
   std::uint64_t segments_late = 0, segments_invalid = 0, segments_deferred = 0;
   std::uint64_t segments_copied = 0, segments_fetched = 0;
   std::uint64_t windows_sealed = 0, reports_published = 0, questions_hedged = 0;
+  std::uint64_t windows_unanalysed = 0;
 };
 
 // What every part of a peer works with. All of it belongs to the loop's thread.
 struct Context {
   Context(wire::Address address, wire::Loop& loop, wire::Network& network, wire::Router& router, ledger::Ledger& ledger,
-          const MemoryBudget& memory = {})
+          const MemoryBudget& memory = {}, std::shared_ptr<store::File> crash_file = nullptr)
       : self{std::move(address), loop.random() | 1U},
         memory(memory),
+        crashes(std::move(crash_file)),
         loop(loop),
         network(network),
         router(router),
@@ -36,6 +39,7 @@ struct Context {
 
   const wire::Seat self;
   const MemoryBudget memory;
+  CrashRecord crashes;  // the one part that lanes' threads use
   wire::Loop& loop;
   wire::Network& network;
   wire::Router& router;

@@ -16,6 +16,10 @@ constexpr Nanos kHeardFor = 2 * kSecond;
 constexpr Nanos kSlowCommit = 500 * kMillisecond;
 // A stream this old that a fresh mirror lacks has been replaced. Calling one closed by mistake costs only a Join.
 constexpr WindowId kStreamNewsWindows = 3;
+// A slice is sealed with what any of its holders took, and when they refuse some, they do not refuse the same.
+constexpr std::size_t with_room_for_union(std::size_t slice_bytes) { return slice_bytes / 3 * 2; }
+// The largest job can restart within a window. The manifest lists them all, and three holders' must fit in the ledger.
+constexpr std::size_t kMaxWindowIncarnations = 2 * kMaxWorkers;
 
 }  // namespace
 
@@ -26,6 +30,33 @@ Intake::Intake(cluster::Context& context, store::SegmentStore& store, Committer&
   context.router.on<cluster::ListSegments>([this](cluster::ListSegments request) { return survey(request); });
   context.mirror.on_change([this] { follow_change(); });
   scope_.spawn(count_grace());
+}
+
+void Intake::Window::add(const segment::Header& header, std::string_view segment, std::uint32_t workers,
+                         std::size_t slice_bytes) {
+  const std::size_t place = header.slice % kSlicesPerWindow;
+  const auto known = keys.find(header.key);
+  if (known != keys.end() && known->second[place]) return;
+  if (known == keys.end() && keys.size() >= kMaxWindowIncarnations) {
+    throw Error(fmt::format("the job is over its limit of {} opened workers in a second", kMaxWindowIncarnations));
+  }
+  Admitted& slice = slices[place];
+  Admitted::Sent& sent = slice.workers[header.key.worker];
+  analysis::Load load = slice.load;
+  load.add(segment, sent.segments, sent.events);
+  if (load.events > kMaxSliceEvents) {
+    throw Error(fmt::format("the job is over its limit of {} events in 100 ms", kMaxSliceEvents));
+  }
+  if (analysis::slice_peak_bytes(workers, load) > slice_bytes) {
+    throw Error(fmt::format("100 ms of the job would take over {} MiB to analyse: give the peers more memory",
+                            slice_bytes / kMiB));
+  }
+  ++sent.segments;
+  sent.events += load.events - slice.load.events;
+  slice.load = load;
+  keys[header.key].set(place);
+  ++segments;
+  bytes += segment.size();
 }
 
 void Intake::Stream::follow(cluster::Ref<cluster::JobRecord> latest) {
@@ -54,7 +85,6 @@ std::uint64_t Intake::Stream::bytes_due_before(WindowId window, std::size_t seat
 }
 
 PutStatus Intake::admit(StreamId id, const segment::Header& header, const Blob& blob, std::size_t bytes_before) {
-  const std::uint32_t decoded_events = segment::decoded_events(blob.view());
   if (!context_.mirror.loaded()) return PutStatus::retry;
   const auto found = streams_.find(id);
   if (found == streams_.end() || !found->second.record) {
@@ -86,16 +116,8 @@ PutStatus Intake::admit(StreamId id, const segment::Header& header, const Blob& 
     return PutStatus::retry;
   }
   Window& admitted = stream.windows[window];
-  Admitted& slice = admitted.slices[header.slice % kSlicesPerWindow];
-  if (slice.events + decoded_events > kMaxSliceEvents && !slice.keys.contains(header.key)) {
-    throw Error(fmt::format("the job is over its limit of {} events in 100 ms", kMaxSliceEvents));
-  }
-  if (slice.keys.insert(header.key).second) {
-    slice.events += decoded_events;
-    ++admitted.segments;
-    admitted.bytes += blob.size();
-  }
-  ++slice.syncing;
+  admitted.add(header, blob.view(), job.workers, with_room_for_union(context_.memory.slices));
+  ++admitted.slices[header.slice % kSlicesPerWindow].syncing;
   admitted.arrival_at = context_.loop.now();
   return PutStatus::stored;
 }
@@ -147,7 +169,7 @@ void Intake::note_synced(StreamId id, SliceId slice) {
   const auto window = stream.windows.find(window_of(slice));
   if (!stream.record || window == stream.windows.end()) return;
   Admitted& admitted = window->second.slices[slice % kSlicesPerWindow];
-  const bool whole = --admitted.syncing == 0 && stream.senders > 0 && admitted.keys.size() >= stream.senders;
+  const bool whole = --admitted.syncing == 0 && stream.senders > 0 && admitted.load.segments >= stream.senders;
   if (whole && !std::exchange(admitted.whole, true)) on_whole_(stream.name, slice);
 }
 

@@ -1,8 +1,9 @@
 #pragma once
 
+#include <bitset>
 #include <map>
-#include <set>
 
+#include "analysis/cost.hpp"
 #include "cluster/context.hpp"
 #include "holder/committer.hpp"
 #include "holder/grace_clock.hpp"
@@ -23,16 +24,23 @@ class Intake {
 
  private:
   struct Admitted {
-    std::set<segment::Key> keys;
-    std::uint64_t events = 0;
+    struct Sent {
+      std::uint32_t segments = 0, events = 0;
+    };
+    std::map<WorkerId, Sent> workers;
+    analysis::Load load;
     std::uint64_t syncing = 0;  // segments
     bool whole = false;
   };
   struct Window {
     std::optional<Nanos> grace_from;  // on the grace clock
     Nanos arrival_at = 0;
-    std::uint64_t segments = 0, bytes = 0;  // admitted
+    std::uint64_t segments = 0, bytes = 0;                       // admitted
+    std::map<segment::Key, std::bitset<kSlicesPerWindow>> keys;  // and the slices that have each
     std::array<Admitted, kSlicesPerWindow> slices;
+
+    // Counts a segment once. Throws Error if the window could then not be sealed, or analysed within `slice_bytes`.
+    void add(const segment::Header& header, std::string_view segment, std::uint32_t workers, std::size_t slice_bytes);
   };
   struct Stream {
     cluster::Ref<cluster::JobRecord> record;  // null until the mirror shows it, and once it has been replaced

@@ -31,6 +31,7 @@ std::vector<Counter> name_counters(const cluster::Counters& counters, std::uint6
       {"segments_fetched", "Segments read from other peers.", counters.segments_fetched},
       {"windows_sealed", "Manifests that this peer committed.", counters.windows_sealed},
       {"reports_published", "Reports that this peer committed.", counters.reports_published},
+      {"windows_unanalysed", "Those of them whose events it could only count.", counters.windows_unanalysed},
       {"questions_hedged", "Questions put to a second holder as the first was slow.", counters.questions_hedged},
   };
 }
@@ -43,7 +44,7 @@ struct Node::Impl {
       : segments(segments),
         reports(reports),
         member_is_behind(options.member_is_behind),
-        context(options.address, loop, network, router, ledger, options.memory),
+        context(options.address, loop, network, router, ledger, options.memory, options.crash_file),
         answerer(context, exchange, std::min(options.memory.slices, 1280 * kMiB)) {
     scope.spawn(review());
   }

@@ -20,6 +20,7 @@ class Node {
   struct Options {
     wire::Address address;
     MemoryBudget memory;
+    std::shared_ptr<store::File> crash_file;  // see cluster::CrashRecord
     // Whether this peer runs a ledger member that does not vote yet, and so is not ready.
     std::function<bool()> member_is_behind = [] { return false; };
   };

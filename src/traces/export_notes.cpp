@@ -5,7 +5,8 @@
 #include <nlohmann/json.hpp>
 
 namespace holdup::analysis {
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WindowSpec, job, generation, workers, window, earliest, given_up)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(WindowSpec, job, generation, workers, window, earliest, given_up,
+                                                unanalysed)
 }
 
 namespace holdup::traces {

@@ -9,3 +9,5 @@ target_link_libraries(fault_busy_job PRIVATE holdup_shared fmt::fmt)
 
 add_library(fault_shim MODULE shim.cpp)
 target_link_libraries(fault_shim PRIVATE ${CMAKE_DL_LIBS})
+
+add_library(fault_poison MODULE poison.cpp)

@@ -243,6 +243,9 @@ void put_gaps(Json& report, const Case& now) {
   report["complete"] = missing.empty() && !now.seen.spec.given_up;
   report["missing"] = std::move(missing);
   put_unless_empty(report, "given_up", now.seen.spec.given_up);
+  if (const Unanalysed why = now.seen.spec.unanalysed; why != Unanalysed::no) {
+    report["unanalysed"] = why == Unanalysed::too_large ? "too_large" : "fault";
+  }
   put_unless_empty(report, "conflicts", conflicts);
 }
 
@@ -356,6 +359,7 @@ std::string compose(const Observation& seen, const Precedent& precedent, Verdict
 // failures, such as a lack of memory, must not decide what a report says.
 std::string write_report(const Observation& seen, std::string_view previous) {
   const Precedent precedent = read_precedent(previous, seen.spec);
+  if (seen.spec.unanalysed != Unanalysed::no) return compose(seen, precedent, abstain);
   try {
     return compose(seen, precedent, reach_verdict);
   } catch (const std::logic_error&) {

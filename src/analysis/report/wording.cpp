@@ -284,6 +284,14 @@ Words describe(const Case& now, const Finding& finding) {
 }
 
 Words describe_calm(const Case& now, const Verdict& verdict) {
+  if (now.seen.spec.unanalysed == Unanalysed::too_large) {
+    return {"This window was too large for holdup to analyse. Its events are only counted.",
+            "Restart nothing on this evidence. Give holdup's peers more memory, or record fewer events or names."};
+  }
+  if (now.seen.spec.unanalysed == Unanalysed::fault) {
+    return {"holdup could not analyse this window, through a fault of its own. Its events are only counted.",
+            "Restart nothing on this evidence. Export the window, and send it with a bug report."};
+  }
   if (verdict.abstained) {
     return {"holdup could not judge this window, through a fault of its own. The path is as measured.",
             "Restart nothing on this evidence. Export the window, and send it with a bug report."};

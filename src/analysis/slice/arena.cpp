@@ -72,6 +72,12 @@ class Blocks {
     unneeded_ = spare_.size();
   }
 
+  void free_all_spare() {
+    const std::lock_guard lock(mutex_);
+    free_spare(spare_.size());
+    unneeded_ = 0;
+  }
+
  private:
   void free_parts(std::span<std::byte> block) {
     const auto page = std::prev(in_use_.upper_bound(block.data()));
@@ -96,6 +102,8 @@ Blocks all_blocks;
 }  // namespace
 
 Arena::~Arena() { all_blocks.give_back(blocks_); }
+
+void Arena::free_spare_pages() { all_blocks.free_all_spare(); }
 
 std::span<std::byte> Arena::add_block(std::size_t bytes) {
   memory_bytes_ += blocks_.emplace_back(all_blocks.take(bytes)).size();

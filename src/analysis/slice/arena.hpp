@@ -25,6 +25,9 @@ class Arena {
   Arena& operator=(const Arena&) = delete;
   ~Arena();
 
+  // Frees the pages that are kept for the next arena.
+  static void free_spare_pages();
+
   // The items are not initialized, and last as long as the arena.
   template <class T>
     requires std::is_trivially_copyable_v<T>

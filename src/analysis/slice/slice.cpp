@@ -1,11 +1,14 @@
 #include <fmt/format.h>
 
 #include <atomic>
+#include <future>
 #include <map>
 #include <mutex>
 #include <optional>
 
+#include "analysis/cost.hpp"
 #include "analysis/slice/builder.hpp"
+#include "analysis/slice/census.hpp"
 #include "analysis/walk/walk.hpp"
 #include "analysis/window/audit.hpp"
 #include "segment/names.hpp"
@@ -21,6 +24,9 @@ constexpr std::size_t kMaxNamesBytes = 3 * kMiB;
 constexpr std::size_t kMaxOutputs = 16384;
 // The walk is a window's last question, so what it needed is then freed, unless it is as small as this.
 constexpr std::size_t kKeptBytes = 4 * kMiB;
+// A thread keeps scratch memory for the busiest worker that it has decoded. For one with more events than this, the
+// work is done on a thread that then ends.
+constexpr std::size_t kKeptScratchEvents = 40'000;
 
 // What has been decoded of a slice, and the answers that come from it.
 struct Decoded {
@@ -123,6 +129,7 @@ struct Slice::Impl {
   SliceId id;
   std::vector<std::vector<Blob>> segments;  // by worker
   std::size_t segment_bytes = 0;
+  std::uint64_t most_events = 0;  // of one worker
   std::atomic<std::size_t> derived_bytes = 0;
 
   std::mutex mutex;  // guards the rest
@@ -136,6 +143,8 @@ struct Slice::Impl {
       case Topic::survey:
         if (survey.empty()) survey = pack(decoded.emplace(id, segments).survey());
         return survey;
+      case Topic::census:
+        return pack(take_census(segments));
       case Topic::look_up:
         return pack(decode().look_up(unpack<LookUp>(body)));
       case Topic::audit:
@@ -156,6 +165,7 @@ struct Slice::Impl {
 
 Slice::Slice(SliceId id, std::uint32_t workers, std::vector<Blob> segments) : impl_(std::make_unique<Impl>(id)) {
   impl_->segments.resize(workers);
+  impl_->most_events = load_of(segments).most_events;
   for (Blob& blob : segments) {
     const WorkerId worker = segment::peek(blob.view()).key.worker;
     if (worker >= workers) continue;
@@ -172,7 +182,8 @@ std::string Slice::answer(std::string_view question) {
     throw Error(fmt::format("a question from engine {} came to engine {}", int{question[0]}, kEngine));
   }
   const std::lock_guard lock(impl_->mutex);
-  std::string reply = impl_->answer(static_cast<Topic>(question[1]), question.substr(2));
+  const auto work = [&] { return impl_->answer(static_cast<Topic>(question[1]), question.substr(2)); };
+  std::string reply = impl_->most_events > kKeptScratchEvents ? std::async(std::launch::async, work).get() : work();
   impl_->derived_bytes = impl_->survey.size() + (impl_->decoded ? impl_->decoded->memory_bytes() : 0);
   return reply;
 }

@@ -27,10 +27,18 @@ struct Inquiry::Impl {
     taken.reserve(answers.size());
     for (const std::string& answer : answers) taken.push_back(unpack<Survey>(answer));
     seen = observe(seen.spec, taken);
+    if (seen.spec.unanalysed != Unanalysed::no) return do_without_path();
     surveys = std::move(taken);
     search.emplace(seen.spec, surveys);
     stage = Stage::search;
     go_on_searching();
+  }
+
+  void do_without_path() {
+    add_charge(seen.lanes.emplace_back().charges[{Activity::other}],
+               {.account{Activity::other}, .time = kWindowLength});
+    stage = Stage::done;
+    questions.clear();
   }
 
   void go_on_searching() {
@@ -112,10 +120,13 @@ struct Inquiry::Impl {
 
 std::string first_question() { return ask(Topic::survey, msgpack::type::nil_t()); }
 
+std::string census_question() { return ask(Topic::census, msgpack::type::nil_t()); }
+
 Inquiry::Inquiry(WindowSpec spec) : impl_(std::make_unique<Impl>()) {
+  const std::string question = spec.unanalysed == Unanalysed::no ? first_question() : census_question();
   impl_->seen.spec = std::move(spec);
   for (int slice = 0; slice < kSlicesPerWindow; ++slice) {
-    impl_->questions.push_back({impl_->first() + slice, first_question()});
+    impl_->questions.push_back({impl_->first() + slice, question});
   }
 }
 

@@ -1,0 +1,37 @@
+#include "analysis/slice/census.hpp"
+
+#include "analysis/slice/incarnations.hpp"
+#include "segment/names.hpp"
+
+namespace holdup::analysis {
+namespace {
+
+// Of all the workers in a slice.
+constexpr std::size_t kCensusNamesBytes = 256 * kKiB;
+
+void count_event(const segment::Event& event, WorkerSummary& summary) {
+  summary.outputs += event.kind == segment::Kind::output ? 1 : 0;
+  summary.ended = event.kind == segment::Kind::end;
+  if (event.kind != segment::Kind::lost) return;
+  (event.value > 0 ? summary.dropped : summary.cut_off) = true;
+  summary.lost_events = bounded(summary.lost_events + bounded(event.value));
+}
+
+}  // namespace
+
+Survey take_census(std::span<const std::vector<Blob>> segments_by_worker) {
+  const std::size_t room = std::max<std::size_t>(32, kCensusNamesBytes / 3 / segments_by_worker.size());
+  Survey census{.ops = {""}};
+  census.workers.reserve(segments_by_worker.size());
+  segment::Segment joined;
+  for (const std::vector<Blob>& segments : segments_by_worker) {
+    WorkerSummary& summary = census.workers.emplace_back();
+    join_lives(segments, joined, summary).for_each([&](const segment::Event& event) { count_event(event, summary); });
+    for (const std::string* name : {&joined.names.worker, &joined.names.process, &joined.names.host}) {
+      census.names.push_back(segment::clean_name(name->substr(0, room)));
+    }
+  }
+  return census;
+}
+
+}  // namespace holdup::analysis

@@ -1,0 +1,1 @@
+holdup_test(cost holdup_analysis)

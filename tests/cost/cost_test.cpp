@@ -1,0 +1,163 @@
+// Holds the bounds of analysis/cost.hpp against the memory that the engine really takes, for input of awkward shapes.
+// Each shape has a process of its own, since the engine keeps pages for the next slice.
+#include "analysis/cost.hpp"
+
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+#include <malloc.h>
+
+#include <fstream>
+#include <random>
+#include <thread>
+
+#include "analysis/engine.hpp"
+#include "segment/segment.hpp"
+
+namespace holdup::analysis {
+namespace {
+
+using segment::Kind;
+
+constexpr WindowId kWindow = 1'800'000'000;
+
+struct Shape {
+  const char* name;
+  std::uint32_t declared, running, incarnations = 1;
+  std::uint32_t events = 0;  // in a segment
+  std::vector<Kind> kinds{Kind::run, Kind::send, Kind::wait, Kind::recv};
+  std::uint32_t operators = 1, name_bytes = 8;
+  int wide_every = 0;  // one event in so many has the widest numbers
+  bool whole_window = false;
+};
+
+void PrintTo(const Shape& shape, std::ostream* out) { *out << shape.name; }
+
+Blob make_segment(const Shape& shape, SliceId slice, segment::Key key) {
+  std::mt19937_64 random(key.worker);
+  const auto name = [&](std::uint32_t number) { return fmt::format("{:0{}}", number, shape.name_bytes); };
+  segment::Segment made{.header = {slice, key}, .names = {name(key.worker), name(key.worker), name(key.worker)}};
+  for (std::uint32_t op = 0; op < shape.operators; ++op) made.ops.push_back(name(op));
+  for (std::uint32_t i = 0; i < shape.events; ++i) {
+    const Kind kind = shape.kinds[i % shape.kinds.size()];
+    const std::uint32_t round = i / shape.kinds.size(), hop = 1 + round % shape.running;
+    segment::Event event{static_cast<std::uint32_t>(kSliceLength / shape.events * i), kind};
+    if (segment::names_op(kind)) event.label = 1 + round % shape.operators;
+    if (segment::is_message(kind) || kind == Kind::wait_group) {
+      event.peer = (key.worker + (kind == Kind::send ? hop : shape.running - hop)) % shape.running;
+      event.value = round;
+      if (shape.wide_every != 0 && round % shape.wide_every == 0) event.value = random();
+      if (shape.wide_every != 0 && round % shape.wide_every == 0 && kind != Kind::wait_group) event.label = random();
+    }
+    made.events.push_back(event);
+  }
+  return segment::encode(made);
+}
+
+std::vector<Blob> make_slice(const Shape& shape, SliceId slice) {
+  std::vector<Blob> segments;
+  for (WorkerId worker = 0; worker < shape.running; ++worker) {
+    for (Incarnation life = 0; life < shape.incarnations; ++life) {
+      segments.push_back(make_segment(shape, slice, {worker, life}));
+    }
+  }
+  return segments;
+}
+
+std::size_t status_bytes(const std::string& field) {
+  std::ifstream status("/proc/self/status");
+  std::size_t kib = 0;
+  for (std::string word; status >> word && word != field;) {
+  }
+  status >> kib;
+  return kib * kKiB;
+}
+
+// How far the process grows while a new thread does the work.
+std::size_t peak_of(const std::function<void()>& work) {
+  malloc_trim(0);
+  std::ofstream("/proc/self/clear_refs") << "5";
+  const std::size_t before = status_bytes("RssAnon:"), code = status_bytes("RssFile:");
+  std::thread(work).join();
+  return status_bytes("VmHWM:") - before - std::max(code, status_bytes("RssFile:"));
+}
+
+bool within(const char* what, std::size_t taken, std::size_t bound) {
+  fmt::print("{} took {} MiB of {}\n", what, taken / kMiB, bound / kMiB);
+  std::fflush(stdout);
+  return taken <= bound;
+}
+
+bool slice_fits(const Shape& shape) {
+  const std::vector<Blob> segments = make_slice(shape, first_slice(kWindow));
+  const Load load = load_of(segments);
+  const std::size_t taken =
+      peak_of([&] { Slice(first_slice(kWindow), shape.declared, segments).answer(first_question()); });
+  return within("a slice", load.bytes + taken, slice_peak_bytes(shape.declared, load));
+}
+
+// The answers are worked out first, so that only the inquiry is measured.
+bool window_fits(const Shape& shape) {
+  const WindowSpec spec{"job", 1, shape.declared, kWindow, kWindow};
+  std::map<SliceId, Slice> slices;
+  for (SliceId id = first_slice(kWindow); id < first_slice(kWindow + 1); ++id) {
+    slices.try_emplace(id, id, shape.declared, make_slice(shape, id));
+  }
+  std::vector<std::vector<std::string>> rounds;
+  std::string previous;
+  {
+    Inquiry inquiry(spec);
+    while (!inquiry.questions().empty()) {
+      std::vector<std::string>& answers = rounds.emplace_back();
+      for (const Question& question : inquiry.questions())
+        answers.push_back(slices.at(question.slice).answer(question.bytes));
+      inquiry.accept(answers);
+    }
+    previous = inquiry.report("");
+  }
+  std::size_t answer_bytes = 0;
+  for (const std::string& answer : rounds.front()) answer_bytes += answer.size();
+  const std::size_t taken = peak_of([&] {
+    Inquiry inquiry(spec);
+    for (const std::vector<std::string>& answers : rounds) inquiry.accept(std::vector(answers));
+    inquiry.report(previous);
+  });
+  return within("a window", taken, window_peak_bytes(shape.declared, answer_bytes));
+}
+
+const std::vector<Shape> kShapes{
+    {"usual", 100, 100, 1, 15'000},
+    {"mostly_absent", 16'384, 2, 1, 100},
+    {"many_small", 16'384, 16'384, 1, 8},
+    {"one_huge", 1, 1, 1, 1U << 20U},
+    {"one_huge_sender", 1, 1, 1, 1U << 20U, {Kind::send}},
+    {"only_waking", 100, 100, 1, 15'000, {Kind::wait, Kind::recv}},
+    {"only_waking_wide", 100, 100, 1, 15'000, {Kind::wait, Kind::recv}, 1, 8, 100},
+    {"only_sends_wide", 100, 100, 1, 15'000, {Kind::send}, 1, 8, 100},
+    {"only_receives", 2000, 2000, 1, 1000, {Kind::recv}},
+    {"only_collectives", 100, 100, 1, 15'000, {Kind::wait_group}, 1, 8, 100},
+    {"many_operators", 100, 100, 1, 4096, {Kind::run}, 4096},
+    {"long_operators", 16, 16, 1, 4096, {Kind::run}, 4096, 1024},
+    {"many_incarnations", 1, 1, 1000, 1000},
+    {"window_mostly_absent", 16'384, 2, 1, 100, {Kind::run, Kind::send, Kind::wait, Kind::recv}, 1, 8, 0, true},
+    {"window_many_small", 4000, 4000, 1, 32, {Kind::run, Kind::send, Kind::wait, Kind::recv}, 8, 20, 0, true},
+    {"window_long_names", 1000, 1000, 1, 4, {Kind::run}, 1, 1024, 0, true},
+    {"window_long_operators", 2, 2, 1, 4096, {Kind::run}, 4096, 1024, 0, true},
+    {"window_many_operators", 16, 16, 1, 4096, {Kind::run}, 4096, 8, 0, true},
+};
+
+class Costs : public testing::TestWithParam<Shape> {};
+
+TEST_P(Costs, AreUpperBounds) {
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+  GTEST_SKIP() << "a sanitizer's own memory would be measured";
+#endif
+  if (!std::ofstream("/proc/self/clear_refs")) GTEST_SKIP() << "this kernel cannot reset a process's peak";
+  const Shape& shape = GetParam();
+  EXPECT_EXIT(std::_Exit((shape.whole_window ? window_fits(shape) : slice_fits(shape)) ? 0 : 1),
+              testing::ExitedWithCode(0), "");
+}
+
+INSTANTIATE_TEST_SUITE_P(Shapes, Costs, testing::ValuesIn(kShapes), [](const auto& info) { return info.param.name; });
+
+}  // namespace
+}  // namespace holdup::analysis
