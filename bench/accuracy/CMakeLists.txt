@@ -14,4 +14,6 @@ if(NOT HOLDUP_SANITIZE)
   add_test(NAME accuracy_quick COMMAND accuracy --failures /w4,)
   # In long steps: a stop that looks like one late message, and a slow network that looks like a dead link.
   add_test(NAME accuracy_long_steps COMMAND accuracy --first-round 1000 --rounds 104 "/(4e761e31|86f48950)")
+  add_test(NAME accuracy_random COMMAND accuracy --random 200 --failures
+           --min-right 60 --max-wrong-machine 40 --max-false-none 500 --max-false-per-hour 200)
 endif()

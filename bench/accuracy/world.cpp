@@ -182,7 +182,8 @@ void World::transmit(Action action, const Message& message) {
       return;
     }
     if (fault.effect == Effect::lossy) {
-      for (Nanos timeout = kRetransmitTimeout; released < fault.until && noise.chance(fault.size); timeout *= 2) {
+      for (Nanos timeout = kRetransmitTimeout; timeout <= 2 * kRetransmitTimeout && noise.chance(fault.size);
+           timeout *= 2) {
         released += timeout;
         ++sent.retransmissions;
       }

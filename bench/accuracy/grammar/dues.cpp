@@ -22,7 +22,10 @@ class Dues {
 
   void work_out(Nanos felt_until) {
     due_.resize(windows_);
-    for (WindowId window = 0; window < windows_; ++window) unrest_.push_back(against_usual(exam_.without[window]));
+    for (const Performance& seen : exam_.without) {
+      unrest_.push_back(against(usual_, seen));
+      heeded_unrest_.push_back(against(heeded(plan_, usual_), heeded(plan_, seen)));
+    }
     if (exam_.kind != nullptr) {
       place_periods(felt_until);
       place_debts();
@@ -38,20 +41,21 @@ class Dues {
 
  private:
   // Less input is not a slower job.
-  double against_usual(const Performance& seen) const {
-    return plan_.paced ? latency_harm(seen, usual_) : harm(seen, usual_);
+  double against(const Performance& usual, const Performance& seen) const {
+    return plan_.paced ? latency_harm(seen, usual) : harm(seen, usual);
   }
 
-  // The job must do worse than it would have, and worse than it used to. Latency shows only through outputs.
+  // The job must do worse than it would have, and worse than it used to.
   double visible_harm(WindowId window) const {
-    const Performance &with = exam_.with[window], &without = exam_.without[window];
-    const double cut = std::min(throughput_harm(with, without), plan_.paced ? HUGE_VAL : throughput_harm(with, usual_));
-    return std::max(cut, plan_.outputs ? std::min(latency_harm(with, without), latency_harm(with, usual_)) : 1);
+    const Performance with = heeded(plan_, exam_.with[window]), without = heeded(plan_, exam_.without[window]);
+    const Performance usual = heeded(plan_, usual_);
+    const double cut = std::min(throughput_harm(with, without), plan_.paced ? HUGE_VAL : throughput_harm(with, usual));
+    return std::max(cut, std::min(latency_harm(with, without), latency_harm(with, usual)));
   }
 
   // The harm that stands out from the worst that the healthy job does for as many windows.
   double bar(double level, WindowId count) const {
-    for (auto first = unrest_.begin(); first + count <= unrest_.end(); ++first) {
+    for (auto first = heeded_unrest_.begin(); first + count <= heeded_unrest_.end(); ++first) {
       level = std::max(level, kAboutFifth * *std::min_element(first, first + count));
     }
     return level;
@@ -89,7 +93,7 @@ class Dues {
   void place_debts() {
     const double twofold = bar(kTwofold, kTwofoldWindows), fifth = bar(kFifth, kFifthWindows);
     for (exam_.harmed = whole_.first; exam_.harmed < whole_.end && due_[exam_.harmed].harm < kFifth;) ++exam_.harmed;
-    for (WindowId window = first_owed(); window < whole_.end && exam_.trouble.evident; ++window) {
+    for (WindowId window = first_owed(); window < whole_.end; ++window) {
       Due& due = due_[window];
       due.twofold = harmed_for(window, kTwofoldWindows, twofold);
       const bool goes_on = window > 0 && due_[window - 1].owed && due.harm >= fifth;
@@ -113,9 +117,9 @@ class Dues {
   const Plan& plan_;
   std::vector<Due>& due_;
   WindowId windows_;
-  Windows whole_;               // wholly inside the fault
-  Performance usual_;           // before it
-  std::vector<double> unrest_;  // by window: how much worse than usual the job does without it
+  Windows whole_;                               // wholly inside the fault
+  Performance usual_;                           // before it
+  std::vector<double> unrest_, heeded_unrest_;  // by window: how much worse than usual the job does without it
 };
 
 }  // namespace

@@ -10,6 +10,7 @@ namespace holdup::accuracy::grammar {
 namespace {
 
 constexpr double kHealthyChance = 0.15, kStandingChance = 0.15, kDistortedChance = 0.2;
+constexpr double kFewLosses = 4;  // a second
 constexpr int kSizings = 4, kPlacings = 4;
 // The harm that a fault is sized for. The last means as large as its kind gets.
 constexpr double kAims[] = {1.1, 1.4, 1.4, 1.6, 2.3, 2.3, 3, HUGE_VAL};
@@ -54,7 +55,7 @@ double size_for(const Exam& exam, double aim) {
         World::simulate(plan.job, timed(exam.trouble.faults, size, 0, kNever), exam.seed,
                         window_start(seen.end) + (plan.job.in_steps ? 3 * plan.job.step : 0), false);
     const Performance with = mean(record_of(history, seen.end), seen), without = mean(exam.without, seen);
-    ((plan.outputs ? harm : throughput_harm)(with, without) >= aim ? high : low) = size;
+    (harm(heeded(plan, with), heeded(plan, without)) >= aim ? high : low) = size;
   }
   return high;
 }
@@ -64,6 +65,19 @@ void note_hung(Exam& exam, const WorkerSet& hung) {
   Trouble& trouble = exam.trouble;
   if (trouble.faults[0].effect != Effect::hang || hung == trouble.faults[0].workers) return;
   for (const WorkerId id : members(hung)) trouble.right.push_back(on_worker("slow_worker", id));
+}
+
+// A few losses may all fall on one link, and cannot show that the others are lossy too.
+void note_losses(Exam& exam, const History& history) {
+  Trouble& trouble = exam.trouble;
+  if (trouble.faults[0].effect != Effect::lossy) return;
+  double losses = 0;
+  for (const WorkerId id : members(trouble.faults[0].workers)) {
+    for (const History::Usage& usage : history.usage[id]) losses += usage.retransmissions;
+  }
+  const auto lasted = static_cast<double>(std::min(exam.until, exam.length) - exam.onset) / kSecond;
+  if (losses < kFewLosses * lasted)
+    trouble.right.insert(trouble.right.end(), trouble.tolerated.begin(), trouble.tolerated.end());
 }
 
 // From the start, a culprit shows only beside others that are at least as many.
@@ -120,6 +134,7 @@ std::optional<Exam> set_exam(std::uint64_t seed, const Wanted& wanted) {
     exam.trouble.faults = timed(exam.trouble.faults, size_for(exam, random.one_of(kAims)), exam.onset, exam.until);
     history = World::simulate(plan.job, exam.trouble.faults, seed, exam.length, true);
     note_hung(exam, history.hung);
+    note_losses(exam, history);
   }
   exam.with = record_of(history, graded);
   work_out_dues(exam, healthy ? 0 : history.felt_until[0]);

@@ -185,7 +185,8 @@ class Subtask {
       co_await worker_.run(Op::snapshot, 0, graph_.checkpoint_cost);
     }
     if (node.next == 0) {
-      worker_.output(graph_.paced ? end_of(epoch) : worker_.now());
+      // Flat out with few watermarks in flight, the input's time is not the clock's.
+      worker_.output(graph_.paced || graph_.marks_in_flight == 0 ? end_of(epoch) : worker_.now());
       for (const Node& source : nodes_) {
         if (source.source && graph_.marks_in_flight > 0) send_to_all(source, kMarkDone, epoch);
       }

@@ -33,6 +33,11 @@ double harm(const Performance& with, const Performance& without) {
   return std::max(throughput_harm(with, without), latency_harm(with, without));
 }
 
+Performance heeded(const Plan& plan, Performance seen) {
+  if (!plan.outputs || (!plan.paced && std::isfinite(seen.latency))) seen.latency = 0;
+  return seen;
+}
+
 Performance mean(const Record& record, Windows windows) {
   Performance sum;
   const auto count = static_cast<double>(windows.end - windows.first);

@@ -18,6 +18,10 @@ double throughput_harm(const Performance& with, const Performance& without);
 double latency_harm(const Performance& with, const Performance& without);
 double harm(const Performance& with, const Performance& without);
 
+// What a judge must heed. Latency shows only through outputs, and in a job that runs flat out it says only where the
+// queues are, unless the outputs stop.
+Performance heeded(const Plan& plan, Performance seen);
+
 Performance mean(const Record& record, Windows windows);
 Performance median(const Record& record, Windows windows);
 

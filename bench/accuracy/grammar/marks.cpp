@@ -58,8 +58,8 @@ class Marker {
     }
     if (kind == "unexplained") return due.owed ? Mark::missed : Mark::fine;
     const bool near = is_right(window) || matches_any(trouble_.tolerated, verdict.answer);
-    // Any stage may be the limit while a backlog drains.
-    if (!due.owed && (near || (due.period == Period::draining && kind == "slow_operator"))) return Mark::fine;
+    // A backlog that drains can look like anything but trouble on another machine.
+    if (!due.owed && (near || (due.period == Period::draining && !blames_another_machine(verdict)))) return Mark::fine;
     if (!near && excuses_.cover(verdict, window)) return due.owed ? Mark::missed : Mark::excused;
     return !near && blames_another_machine(verdict) ? Mark::wrong_machine : Mark::other_wrong;
   }

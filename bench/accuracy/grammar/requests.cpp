@@ -47,7 +47,7 @@ class Server {
     const Filter any;
     for (;;) {
       const std::optional<Message> message = co_await worker_.take(service_.tiers[tier_].role.op, any, next_user());
-      Request request{.since = std::min(input_.next(), worker_.now())};
+      Request request{.since = service_.users > 0 ? worker_.now() : input_.next()};
       if (!message) {
         if (service_.users == 0) input_.note_backlog();
         if (service_.users > 0 || input_.take()) co_await handle(request);
@@ -102,7 +102,7 @@ class Server {
 
   void answer(const Request& request) {
     if (tier_ > 0) return worker_.send(request.caller, kReply, request.tag);
-    worker_.output(service_.users > 0 ? worker_.now() : request.since);
+    worker_.output(request.since);
     worker_.complete(worker_.now());
   }
 

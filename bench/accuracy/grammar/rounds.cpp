@@ -10,10 +10,22 @@ namespace holdup::accuracy::grammar {
 namespace {
 
 // Those before `teams` join every rank to every other, at least in the end.
-enum class Swap : std::uint8_t { collective, all_to_all, ring, halo, butterfly, tree, servers, gossip, teams, none };
+enum class Swap : std::uint8_t {
+  collective,
+  all_to_all,
+  ring,
+  halo,
+  butterfly,
+  tree,
+  servers,
+  gossip,
+  teams,
+  scan,
+  none
+};
 constexpr std::string_view kSwapNames[] = {
     "a collective", "all-to-all messages", "a ring", "a halo", "a butterfly", "a tree", "servers",
-    "gossip",       "team collectives",    "nothing"};
+    "gossip",       "team collectives",    "a scan", "nothing"};
 constexpr std::uint32_t kLoaded = 7, kWanted = kDataChannels;  // channels; a phase's is its number
 
 struct Phase {
@@ -90,6 +102,10 @@ class Rank {
         co_return co_await butterfly(channel);
       case Swap::tree:
         co_return co_await tree(channel);
+      case Swap::scan:
+        co_await gather(worker_, id_ > 0 ? 1 : 0, step_, channel);
+        if (id_ + 1 < ranks) worker_.send(id_ + 1, channel, step_);
+        co_return;
       case Swap::all_to_all:
         peers = numbers(0, ranks);
         std::erase(peers, id_);
@@ -211,6 +227,20 @@ void draw_chores(Plan& plan, Rounds& job, double step, Random& random) {
   }
 }
 
+void draw_background(Plan& plan, const Rounds& job, Random& random) {
+  if (random.chance(0.15)) {
+    plan.job.suspects = numbers(0, job.ranks);
+    plan.job.heartbeat = milliseconds(random.scale(100, 1000));
+    plan.job.programs.emplace_back(absorb);
+    plan.words.push_back(
+        fmt::format("each rank sends the last worker a heartbeat every {} ms", plan.job.heartbeat / kMillisecond));
+  }
+  if (job.ranks <= 8 && job.timer == 0 && random.chance(0.12)) {
+    plan.job.never_idle = plan.roles[0].workers();
+    plan.words.emplace_back("ranks compact in the background whenever they would wait for a message");
+  }
+}
+
 }  // namespace
 
 void draw_rounds(Plan& plan, Random& random) {
@@ -256,6 +286,7 @@ void draw_rounds(Plan& plan, Random& random) {
   plan.job.step = std::max(job.timer, static_cast<Nanos>(step + merging));
   plan.job.programs.assign(job.ranks * (job.load_cost > 0 ? 2 : 1) + job.servers,
                            [job](Worker& worker) { return take_part(worker, job); });
+  draw_background(plan, job, random);
 }
 
 }  // namespace holdup::accuracy::grammar

@@ -242,6 +242,9 @@ Maybe on_card(const Target& at, const WorkerSet& inside, std::string_view name) 
   Maybe trouble = on_links(at, name);
   if (!trouble) return trouble;
   trouble->culprits = inside;
+  for (const Answer& answer : trouble->right) {
+    if (answer.at("kind") == "slow_network") trouble->culprits |= named_by(answer, layout_of(at));
+  }
   append(trouble->right, within("slow_network", inside, layout_of(at)));
   return trouble;
 }
@@ -276,7 +279,7 @@ Maybe cut_off(const Target& at) {
   const WorkerSet host = layout.host_of(at.victim);
   if (2 * host.count() >= layout.workers()) return std::nullopt;
   Trouble trouble{{{Effect::freeze, host}}, 0, 0, host};
-  if (at.plan.collectives || at.random.chance(0.6)) {
+  if (at.plan.collectives || at.plan.job.never_idle.any() || at.random.chance(0.6)) {
     trouble.right = within("silent_worker", host, layout);
   } else {
     trouble.faults = {{Effect::drop, host, ~host}, {Effect::drop, ~host, host}};
@@ -291,7 +294,8 @@ Maybe cut_off(const Target& at) {
   return trouble;
 }
 
-Maybe dead_way(const Target& at) { return borrowed(at, "dead-link"); }
+// Workers that never wait do not show what they lack.
+Maybe dead_way(const Target& at) { return at.plan.job.never_idle.any() ? std::nullopt : borrowed(at, "dead-link"); }
 Maybe deadlocked(const Target& at) { return borrowed(at, "deadlock"); }
 
 Maybe endless_run(const Target& at) {
@@ -356,7 +360,7 @@ Maybe serial_phase(const Target& at) {
 constexpr TroubleKind kTroubles[] = {
     {"straggler", straggling, Course::any, 4},
     {"slow-thread", whole_thread},
-    {"slow-process", whole_process},
+    {"slow-process", whole_process, Course::any, 3},
     {"slow-host", whole_host, Course::any, 3},
     {"several-hosts", several_hosts, Course::any, 3},
     {"slow-operator", whole_stage, Course::begins},
@@ -386,7 +390,7 @@ constexpr TroubleKind kTroubles[] = {
     {"deadlock", deadlocked, Course::for_good, 1},
     {"endless-run", endless_run, Course::stops},
     {"endless-stage", endless_stage, Course::stops, 1},
-    {"absent-member", absent_member, Course::for_good, 5},
+    {"absent-member", absent_member, Course::for_good, 8},
     {"quiet-source", quiet_source, Course::stops, 6},
     {"no-input", no_input, Course::stops, 5},
     {"serial-phase", serial_phase, Course::stops, 3},

@@ -21,7 +21,6 @@ struct Trouble {
   WorkerSet culprits;             // to name any of their machines is not to name the wrong one
   std::vector<Answer> right;      // each explains the events equally well
   std::vector<Answer> tolerated;  // not right, but no mistake while no answer is owed
-  bool evident = true;            // the events can show it
 };
 
 // What a right verdict should say of the cause.
