@@ -82,12 +82,13 @@ class Dues {
     }
   }
 
-  // Steps take longer under the fault, unless it stops them.
+  // Steps are as long as they are measured to be: under the fault, unless it stops them.
   WindowId first_owed() const {
-    const bool slows = exam_.kind->course <= Course::begins && plan_.job.in_steps;
-    const double slowdown = slows ? throughput_harm(mean(exam_.with, whole_), mean(exam_.without, whole_)) : 1;
-    const double steps = (exam_.standing() ? 2 : 1) * kSteps * std::clamp(slowdown, 1.0, 100.0);
-    return whole_.first + std::max<WindowId>(exam_.standing() ? kFifthWindows : 0, windows_for(plan_, steps)) - 1;
+    const Record& record = exam_.kind->course <= Course::begins ? exam_.with : exam_.without;
+    const double nominal = plan_.roles[0].width * static_cast<double>(kSecond) / static_cast<double>(plan_.job.step);
+    const double stretch = plan_.job.in_steps ? std::clamp(nominal / mean(record, whole_).throughput, 1.0, 100.0) : 1;
+    const WindowId lag = windows_for(plan_, kSteps * stretch);
+    return whole_.first + (exam_.standing() ? std::max(kFifthWindows, 2 * lag) : lag) - 1;
   }
 
   void place_debts() {
