@@ -1,34 +1,31 @@
 #include "assembler/asker.hpp"
 
 #include <algorithm>
-
-#include "base/median.hpp"
+#include <set>
 
 namespace holdup::assembler {
 namespace {
 
-constexpr Nanos kAskTimeout = 30 * kSecond;
 constexpr Nanos kWakeEvery = 100 * kMillisecond;
-constexpr Nanos kLeastPatience = 400 * kMillisecond;
-constexpr Nanos kShunFor = 10 * kSecond;
-
-// A question's entry among a peer's unanswered ones. It goes when the call is cancelled, too.
-class Unanswered {
- public:
-  Unanswered(std::multiset<Nanos>& all, Nanos asked_at) : all_(all), own_(all.insert(asked_at)) {}
-  Unanswered(const Unanswered&) = delete;
-  ~Unanswered() { all_.erase(own_); }
-
- private:
-  std::multiset<Nanos>& all_;
-  std::multiset<Nanos>::iterator own_;
-};
+// Even a slow peer takes a short step on a slice that it has decoded sooner than another could decode it.
+constexpr Nanos kSlowPeerPatience = 400 * kMillisecond;
 
 }  // namespace
 
-Asker::Asker(cluster::Context& context) : context_(context) {}
+Asker::Asker(cluster::Context& context, cluster::Ref<cluster::Manifest> manifest)
+    : context_(context), manifest_(std::move(manifest)) {}
 
-std::vector<wire::Address> Asker::candidates(const cluster::SliceManifest& slice) {
+bool Asker::has_answered(const wire::Address& peer, SliceId slice) const {
+  const auto found = answered_by_.find(slice);
+  return found != answered_by_.end() && found->second == peer;
+}
+
+bool Asker::published() const {
+  const cluster::Job* job = context_.ledger().job(manifest_->spec.job);
+  return job != nullptr && job->head >= manifest_->spec.window;
+}
+
+std::vector<wire::Address> Asker::candidates(const cluster::SliceManifest& slice) const {
   std::vector<wire::Address> peers;
   if (const auto span = context_.ledger().span_of(window_of(slice.slice))) {
     for (const wire::Seat& seat : span->holders(slice.stream, slice.slice)) peers.push_back(seat.peer);
@@ -36,59 +33,50 @@ std::vector<wire::Address> Asker::candidates(const cluster::SliceManifest& slice
   if (std::ranges::count(peers, context_.self.peer) == 0) peers.push_back(context_.self.peer);
   std::erase_if(peers, [&](const wire::Address& peer) { return !context_.roll.health(peer); });
   std::ranges::stable_sort(peers, {}, [&](const wire::Address& peer) {
-    const bool shunned = standings_[peer].shunned_until > context_.loop.now();
-    return std::pair(!context_.roll.responsive(peer), shunned || !context_.roll.near(peer));
+    return std::tuple(!context_.roll.responsive(peer), !has_answered(peer, slice.slice), !context_.roll.near(peer));
   });
   return peers;
 }
 
-Nanos Asker::patience() const {
-  std::vector<Nanos> times;
-  for (const auto& [peer, standing] : standings_) {
-    const Nanos waited = standing.unanswered.empty() ? 0 : context_.loop.now() - *standing.unanswered.begin();
-    if (standing.slowest_answer + waited > 0) times.push_back(std::max(standing.slowest_answer, waited));
-  }
-  if (times.size() < 2) return kSecond;
-  return std::max(kLeastPatience, 4 * lower_median(times));
-}
-
 wire::Task<std::optional<std::string>> Asker::ask(cluster::Ask request) {
+  const SliceId slice = request.slice.slice;
+  request.window = manifest_->spec.window;
   std::optional<std::string> answer;
   std::set<wire::Address> pending;
   wire::Promise<bool> news;
   const auto put = [&](wire::Address peer, bool only_if_held) -> wire::Task<> {
     request.only_if_held = only_if_held;
-    const Nanos asked_at = context_.loop.now();
     pending.insert(peer);
-    const Unanswered entry(standings_[peer].unanswered, asked_at);
-    auto reply = co_await wire::call(context_.network, peer, request, kAskTimeout);
+    auto reply = co_await wire::call(context_.network, peer, request, cluster::Ask::kTimeout);
     pending.erase(peer);
     if (reply) {
-      Nanos& slowest = standings_[peer].slowest_answer;
-      slowest = std::max(context_.loop.now() - asked_at, slowest - slowest / 32);
       answer = std::move(reply->answer);
+      answered_by_[slice] = peer;
     }
     context_.loop.post([woken = news] { woken.set(true); });
   };
   wire::Scope calls;
 
   const auto near = [&](const wire::Address& peer) { return context_.roll.near(peer); };
+  const auto responsive = [&](const wire::Address& peer) { return context_.roll.responsive(peer); };
+  const auto live = [&](const wire::Address& peer) { return context_.roll.health(peer).has_value(); };
   // Sources pass over a slow holder, so the first may lack what the second has whole. Those that are near get a chance
   // to answer from their own disks, before anyone is made to fetch.
   const std::vector<wire::Address> all = candidates(request.slice);
   std::vector<wire::Address> peers;
-  std::ranges::copy_if(all, std::back_inserter(peers), near);
+  std::ranges::copy_if(all, std::back_inserter(peers), [&](const wire::Address& peer) {
+    return near(peer) || (responsive(peer) && has_answered(peer, slice));
+  });
   const std::size_t chances = peers.size();
   peers.insert(peers.end(), all.begin(), all.end());
   std::size_t tried = 0;
   Nanos tried_at = 0;
-  const auto responsive = [&](const wire::Address& peer) { return context_.roll.responsive(peer); };
-  const auto live = [&](const wire::Address& peer) { return context_.roll.health(peer).has_value(); };
   const auto worth_hedging = [&] {
-    return context_.loop.now() - tried_at >= patience() || std::ranges::none_of(pending, responsive) ||
-           (std::ranges::none_of(pending, near) && near(peers[tried]));
+    return std::ranges::none_of(pending, responsive) || (context_.loop.now() - tried_at >= kSlowPeerPatience &&
+                                                         std::ranges::none_of(pending, near) && near(peers[tried]));
   };
   while (!answer) {
+    if (published()) co_return std::nullopt;
     const wire::Promise<bool> woken = news = {};
     while (tried < peers.size() && pending.contains(peers[tried])) ++tried;
     if (tried < peers.size() && worth_hedging()) {
@@ -102,11 +90,11 @@ wire::Task<std::optional<std::string>> Asker::ask(cluster::Ask request) {
     context_.loop.after(kWakeEvery, [woken] { woken.set(false); });
     co_await woken;
   }
-  if (pending.contains(peers.front())) standings_[peers.front()].shunned_until = context_.loop.now() + kShunFor;
   co_return answer;
 }
 
 wire::Task<std::optional<std::vector<std::string>>> Asker::ask_all(std::vector<cluster::Ask> requests) {
+  const auto claim = context_.roll.claim({manifest_->stream, manifest_->spec.window});
   std::vector<std::string> answers(requests.size());
   std::size_t awaited = requests.size();
   const wire::Promise<bool> all_answered;

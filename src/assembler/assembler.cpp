@@ -14,6 +14,8 @@ constexpr Nanos kStandInAfter = 700 * kMillisecond;
 constexpr Nanos kStandInLaterPerJob = 20 * kMillisecond;
 // Past the third in line, peers step in only when something is badly wrong, and still one at a time.
 constexpr Nanos kAnyoneAfter = 10 * kSecond;
+// Another peer may reach a holder that this one cannot, or not lose its call.
+constexpr Nanos kClaimLapsesAfter = 10 * kSecond;
 constexpr Nanos kCheckEvery = 100 * kMillisecond;
 // A job's windows are analysed side by side, as far as their decoded slices fit in the peers' memory.
 constexpr int kLeastWindowsAtOnce = 2, kWindowsAtOnce = 8;
@@ -21,8 +23,7 @@ constexpr std::uint64_t kEventsAtOncePerPeer = 64'000'000;
 
 }  // namespace
 
-Assembler::Assembler(cluster::Context& context)
-    : context_(context), asker_(context), gate_(context.loop, context.memory) {
+Assembler::Assembler(cluster::Context& context) : context_(context), gate_(context.loop, context.memory) {
   context.mirror.on_change([this] {
     const auto& changed = context_.mirror.last_change().jobs;
     stirred_.insert(changed.begin(), changed.end());
@@ -84,13 +85,18 @@ void Assembler::start_work(const std::string& name, const cluster::Job& job) {
 
   auto next = job.manifests.upper_bound(job.head);
   const Nanos unpublished_for = work.publish_stall.update(next == job.manifests.end() ? 0 : next->first, now);
+  const auto claimed = [&] { return context_.roll.claimed({next->second->stream, next->first}); };
+  if (next != job.manifests.end() && claimed()) work.claimed_at = now;
+  // A peer that is waiting for the holders has not stalled: another would only join the same queues.
+  const Nanos stalled_for =
+      std::max(std::min(unpublished_for, now - work.claimed_at), unpublished_for - kClaimLapsesAfter);
   std::uint64_t events = 0;
   for (int i = 0; i < kWindowsAtOnce && next != job.manifests.end(); ++i, ++next) {
     events += next->second->events;
     if (i >= kLeastWindowsAtOnce && events > kEventsAtOncePerPeer * context_.roll.responsive_peers().size()) break;
-    if (!work.publishing.contains(next->first) && my_turn(job, next->first, i == 0 ? unpublished_for : 0)) {
-      scope_.spawn(publish(work, name, next->second));
-    }
+    const Nanos waited = i == 0 ? stalled_for : 0;
+    if (work.publishing.contains(next->first) || (waited == 0 && claimed())) continue;
+    if (my_turn(job, next->first, waited)) scope_.spawn(publish(work, name, next->second));
   }
 }
 
@@ -104,9 +110,11 @@ wire::Task<> Assembler::seal(Work& work, std::string name) {
 wire::Task<> Assembler::publish(Work& work, std::string name, cluster::Ref<cluster::Manifest> manifest) {
   const WindowId window = manifest->spec.window;
   work.publishing.insert(window);
+  ++context_.counters.windows_analysed;
   bool failed = false;
   try {
-    Publisher publisher(context_, asker_, name, std::move(manifest));
+    Asker asker(context_, manifest);
+    Publisher publisher(context_, asker, name, std::move(manifest));
     co_await publisher.run(gate_);
   } catch (const std::exception& error) {
     spdlog::error("the analysis of window {} failed: {}", window, error.what());

@@ -2,14 +2,13 @@
 
 #include <map>
 
-#include "assembler/asker.hpp"
 #include "assembler/gate.hpp"
 #include "assembler/sealer.hpp"
 
 namespace holdup::assembler {
 
 // Decides when this peer seals or publishes a window. Peers take turns by window, and the next in line steps in when
-// a job has stood still for a moment. Turns only save work: the ledger settles every race.
+// nobody has worked on a job for a moment. Turns only save work: the ledger settles every race.
 class Assembler {
  public:
   explicit Assembler(cluster::Context& context);
@@ -29,6 +28,7 @@ class Assembler {
     bool sealing = false;
     std::set<WindowId> publishing;
     Stall seal_stall, publish_stall;
+    Nanos claimed_at = 0;  // when another peer was last seen at work on the next report
   };
 
   wire::Task<> schedule();
@@ -39,7 +39,6 @@ class Assembler {
   wire::Task<> publish(Work& work, std::string name, cluster::Ref<cluster::Manifest> manifest);
 
   cluster::Context& context_;
-  Asker asker_;
   Gate gate_;
   std::map<std::string, Work> work_;
   std::set<std::string> stirred_;  // jobs that have changed, or ended a piece of work, since they were looked at

@@ -14,6 +14,7 @@ struct Counters {
   std::uint64_t segments_copied = 0, segments_fetched = 0;
   std::uint64_t windows_sealed = 0, reports_published = 0, questions_hedged = 0;
   std::uint64_t windows_unanalysed = 0;
+  std::uint64_t slices_loaded = 0, windows_analysed = 0;
 };
 
 // What every part of a peer works with. All of it belongs to the loop's thread.

@@ -1,6 +1,7 @@
 // What peers say to each other.
 #pragma once
 
+#include <set>
 #include <string>
 #include <vector>
 
@@ -26,15 +27,23 @@ struct Health {
   bool slow_disk = false;         // a write has been waiting for long
   std::uint64_t repaired = 0;     // the fingerprint of the peers for which it last restored two copies
   double stalled = 0;             // the part of the last moments in which its loop was behind time
-  MSGPACK_DEFINE(boot, following, accepting, current, ready, drained, archived, damaged, slow_disk, repaired, stalled)
+  double most_stalled = 0;        // the most that this has been in the last seconds
+  Nanos decoding_wait = 0;        // the longest that a slice has taken in those, once there was memory for it
+  MSGPACK_DEFINE(boot, following, accepting, current, ready, drained, archived, damaged, slow_disk, repaired, stalled,
+                 most_stalled, decoding_wait)
 };
+
+// One window's analysis.
+using Turn = std::pair<StreamId, WindowId>;
 
 struct Ping : PeerRequest<64> {
   MSGPACK_DEFINE()
   struct Reply {
     Nanos wall = 0;
     Health health;
-    MSGPACK_DEFINE(wall, health)
+    Nanos stalled_for = 0;   // all the time for which its loop has been behind
+    std::set<Turn> claimed;  // for which it is waiting for answers
+    MSGPACK_DEFINE(wall, health, stalled_for, claimed)
   };
 };
 
@@ -111,11 +120,14 @@ struct Copy : PeerRequest<68> {
 
 // Puts one of the engine's questions to a slice. Any peer can answer, by fetching what it lacks.
 struct Ask : PeerRequest<69> {
+  static constexpr Nanos kTimeout = 30 * kSecond;
+
   SliceManifest slice;
   std::uint32_t workers = 0;
   std::string question;
   bool only_if_held = false;  // a peer that would have to fetch much of the slice fails instead
-  MSGPACK_DEFINE(slice, workers, question, only_if_held)
+  WindowId window = 0;        // whose analysis asks; 0 counts as the next to be published
+  MSGPACK_DEFINE(slice, workers, question, only_if_held, window)
 
   struct Reply {
     std::string answer;

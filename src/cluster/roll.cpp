@@ -9,13 +9,20 @@ namespace {
 
 constexpr Nanos kPingTimeout = 2 * kSecond;
 constexpr Nanos kOverdueAfter = 250 * kMillisecond;
-constexpr Nanos kNearTrip = 40 * kMillisecond;
-constexpr int kFarFactor = 4;
-constexpr Nanos kHeldUpTrip = 100 * kMillisecond;
+constexpr int kOverdueFactor = 4;
+
+// A peer is slow if a measure of it is past its bound here, and this many times that of most others.
+constexpr double kSlowFactor = 3;
+constexpr Nanos kNearFlight = 40 * kMillisecond;
+// Most pings over a lossy link are quick, but a piece of work takes dozens of calls.
+constexpr Nanos kHeldUpFlight = 100 * kMillisecond;
+constexpr std::size_t kMostHeldUp = 1;
+constexpr double kMostStalled = 0.5;
+constexpr Nanos kLongestDecodingWait = 700 * kMillisecond;
+
 // A CPU quota stops a process for most of every 100 ms. Pings can fall into step with that and miss it; a timer cannot.
 constexpr Nanos kStallProbe = 20 * kMillisecond;
 constexpr Nanos kStallMemory = 400 * kMillisecond;
-constexpr double kStarvedAbove = 0.5, kStarvedFactor = 3;
 // A peer sends at most 50 pings a second, whatever the cluster's size.
 constexpr Nanos kLeastInterval = 200 * kMillisecond;
 constexpr Nanos kIntervalPerPeer = 20 * kMillisecond;
@@ -23,6 +30,11 @@ constexpr Nanos kIntervalPerPeer = 20 * kMillisecond;
 // Clocks that may well agree, such as those of one machine, are taken to.
 Nanos likeliest(const wire::OffsetEstimator::Estimate& estimate) {
   return std::abs(estimate.offset) <= estimate.uncertainty ? 0 : estimate.offset;
+}
+
+template <class T>
+bool stands_out(T measure, std::optional<double> usual) {
+  return usual && static_cast<double>(measure) > kSlowFactor * *usual;
 }
 
 }  // namespace
@@ -39,15 +51,23 @@ Health& Roll::own_health() {
   return own_;
 }
 
-wire::Task<Ping::Reply> Roll::answer() { co_return Ping::Reply{loop_.wall(), own_health()}; }
+wire::Task<Ping::Reply> Roll::answer() {
+  Ping::Reply reply{loop_.wall(), own_health(), stalled_for(), {claims_.begin(), claims_.end()}};
+  co_return reply;
+}
+
+Nanos Roll::stalled_for() const { return stalled_for_ + std::max<Nanos>(loop_.now() - probe_due_at_, 0); }
 
 wire::Task<> Roll::measure_stalls() {
   for (;;) {
     const Nanos slept_at = loop_.now();
+    probe_due_at_ = slept_at + kStallProbe;
     co_await wire::sleep(loop_, kStallProbe);
+    stalled_for_ = stalled_for();
     // One pause, however long, is not starvation.
     const auto slept = static_cast<double>(std::clamp(loop_.now() - slept_at, kStallProbe, kStallMemory / 3));
     own_.stalled += (slept - kStallProbe - own_.stalled * slept) / kStallMemory;
+    own_.most_stalled = std::max(own_.stalled, own_.most_stalled * (1 - slept / kSymptomMemory));
   }
 }
 
@@ -59,22 +79,36 @@ void Roll::watch_new_peers() {
   }
 }
 
+// A peer that is short of CPU is also slow to ping and to answer, which would make the links to it seem slow at random.
+void Roll::Neighbour::note_trip(Nanos trip, Nanos stalls) {
+  const auto lately = [](Nanos longest, Nanos latest) {
+    return std::max(std::min(latest, kPingTimeout / kOverdueFactor), longest * 7 / 8);
+  };
+  longest_trip = lately(longest_trip, trip);
+  const Nanos latest = std::max<Nanos>(trip - stalls, 0);
+  flight = std::min(latest, std::exchange(last_flight, latest));
+  longest_flight = lately(longest_flight, latest);
+  held_up <<= 1;
+  held_up[0] = latest > kHeldUpFlight;
+}
+
 wire::Task<> Roll::watch(wire::Address peer) {
   Neighbour& neighbour = neighbours_[peer];
   const auto& peers = mirror_.state().peers;
   while (peers.contains(peer) && peers.at(peer)->duty != Duty::removed) {
     const Nanos sent = loop_.now();
+    neighbour.stalled_at_ping = stalled_for();
     neighbour.ping_sent = sent;
     const auto reply = co_await wire::call(network_, peer, Ping{}, kPingTimeout);
     neighbour.ping_sent.reset();
+    const Nanos own_stall = stalled_for() - neighbour.stalled_at_ping;
+    if (!reply && own_stall > kPingTimeout / 2) continue;  // the reply may be waiting to be read
     neighbour.health.reset();
     if (reply) {
       neighbour.health = reply->health;
-      const Nanos trip = loop_.now() - sent;
-      neighbour.trip = std::min(trip, std::exchange(neighbour.last_trip, trip));
-      neighbour.longest_trip = std::max(std::min(trip, kPingTimeout / kFarFactor), neighbour.longest_trip * 7 / 8);
-      neighbour.held_up <<= 1;
-      neighbour.held_up[0] = trip > kHeldUpTrip;
+      neighbour.claimed = reply->claimed;
+      const Nanos theirs = reply->stalled_for - std::exchange(neighbour.stalled_for, reply->stalled_for);
+      neighbour.note_trip(loop_.now() - sent, own_stall + std::max<Nanos>(theirs, 0));
       neighbour.clock.add(sent, loop_.now(), reply->wall);
     }
     co_await wire::sleep(loop_, std::max(kLeastInterval, kIntervalPerPeer * std::ssize(neighbours_)));
@@ -124,54 +158,63 @@ std::optional<Health> Roll::health(const wire::Address& peer) const {
   return found == neighbours_.end() ? std::nullopt : found->second.health;
 }
 
+template <class Measure>
+std::optional<double> Roll::usual(const wire::Address& except, Measure measure) const {
+  std::vector<double> values;
+  for (const auto& [peer, record] : mirror_.state().peers) {
+    if (peer == except || !health(peer)) continue;
+    if (const auto value = measure(peer)) values.push_back(-static_cast<double>(*value));
+  }
+  return values.empty() ? std::nullopt : std::optional(-lower_median(values));
+}
+
 Nanos Roll::overdue_after() const {
   std::vector<Nanos> trips;
   trips.reserve(neighbours_.size());
   for (const auto& [peer, neighbour] : neighbours_) trips.push_back(neighbour.longest_trip);
-  return trips.empty() ? kOverdueAfter : std::clamp(kFarFactor * lower_median(trips), kOverdueAfter, kPingTimeout);
+  if (trips.empty()) return kOverdueAfter;
+  const auto wait = usual({}, [&](const wire::Address& peer) { return std::optional(health(peer)->decoding_wait); });
+  const Nanos patience = std::max(kOverdueFactor * lower_median(trips), static_cast<Nanos>(wait.value_or(0)));
+  return std::clamp(patience, kOverdueAfter, kPingTimeout);
 }
 
 bool Roll::responsive(const wire::Address& peer) const {
   const auto found = neighbours_.find(peer);
   if (found == neighbours_.end()) return peer == self_;
   const Neighbour& neighbour = found->second;
-  const Nanos waited = loop_.now() - neighbour.ping_sent.value_or(loop_.now());
+  if (!neighbour.ping_sent) return neighbour.health.has_value();
+  const Nanos waited = loop_.now() - *neighbour.ping_sent - (stalled_for() - neighbour.stalled_at_ping);
   return neighbour.health && (waited < kOverdueAfter || waited < overdue_after());
 }
 
-bool Roll::far(const wire::Address& peer) const {
-  const Nanos trip = peer == self_ ? 0 : neighbours_.at(peer).trip;
-  if (trip <= kNearTrip) return false;
-  std::vector<Nanos> trips;
-  for (const auto& [other, neighbour] : neighbours_) {
-    if (neighbour.health) trips.push_back(neighbour.longest_trip);
-  }
-  return kFarFactor * lower_median(trips) < trip;
+bool Roll::slow_link(const wire::Address& peer) const {
+  if (peer == self_) return false;
+  const auto of_others = [&](auto measure) {
+    return usual(peer, [&](const wire::Address& other) {
+      return other == self_ ? std::nullopt : std::optional(measure(neighbours_.at(other)));
+    });
+  };
+  const auto longest_flight = [](const Neighbour& other) { return other.longest_flight; };
+  const auto held_up = [](const Neighbour& other) { return other.held_up.count(); };
+  const Neighbour& link = neighbours_.at(peer);
+  return (link.flight > kNearFlight && stands_out(link.flight, of_others(longest_flight))) ||
+         (held_up(link) > kMostHeldUp && stands_out(held_up(link), of_others(held_up)));
 }
 
-// Most pings over a lossy link are quick, but a piece of work takes dozens of calls.
-bool Roll::lossy(const wire::Address& peer) const {
-  if (peer == self_ || neighbours_.at(peer).held_up.count() < 2) return false;
-  std::vector<std::size_t> counts;
-  for (const auto& [other, neighbour] : neighbours_) {
-    if (neighbour.health) counts.push_back(neighbour.held_up.count());
-  }
-  return lower_median(counts) == 0;
+// It is compared only with peers that could take its work.
+bool Roll::slow_machine(const wire::Address& peer) const {
+  const auto of_others = [&](auto Health::*measure) {
+    return usual(peer, [&](const wire::Address& other) {
+      const Health theirs = *health(other);
+      return responsive(other) && theirs.following && !slow_link(other) ? std::optional(theirs.*measure) : std::nullopt;
+    });
+  };
+  const Health its = *health(peer);
+  return (its.stalled > kMostStalled && stands_out(its.stalled, of_others(&Health::most_stalled))) ||
+         (its.decoding_wait > kLongestDecodingWait && stands_out(its.decoding_wait, of_others(&Health::decoding_wait)));
 }
 
-bool Roll::starved(const wire::Address& peer) const {
-  const double stalled = health(peer)->stalled;
-  if (stalled <= kStarvedAbove) return false;
-  std::vector<double> others;
-  for (const wire::Address& other : responsive_peers()) {
-    if (other != peer && health(other)->following && !far(other)) others.push_back(health(other)->stalled);
-  }
-  return !others.empty() && kStarvedFactor * lower_median(others) < stalled;
-}
-
-bool Roll::near(const wire::Address& peer) const {
-  return responsive(peer) && !far(peer) && !lossy(peer) && !starved(peer);
-}
+bool Roll::near(const wire::Address& peer) const { return responsive(peer) && !slow_link(peer) && !slow_machine(peer); }
 
 std::vector<wire::Address> Roll::responsive_peers() const {
   std::vector<wire::Address> result;
@@ -191,6 +234,15 @@ std::size_t Roll::rank(std::uint64_t turn) const {
   if (std::ranges::count(line, self_) == 0 || !able(self_)) return std::ranges::count_if(line, able) + 1;
   std::ranges::rotate(line, line.begin() + static_cast<std::ptrdiff_t>(turn % line.size()));
   return std::count_if(line.begin(), std::ranges::find(line, self_), able);
+}
+
+std::shared_ptr<void> Roll::claim(Turn turn) {
+  return {nullptr, [this, entry = claims_.insert(turn)](void* /*nothing*/) { claims_.erase(entry); }};
+}
+
+bool Roll::claimed(Turn turn) const {
+  return std::ranges::any_of(neighbours_,
+                             [&](const auto& each) { return each.second.claimed.contains(turn) && near(each.first); });
 }
 
 }  // namespace holdup::cluster

@@ -12,6 +12,10 @@
 
 namespace holdup::cluster {
 
+// Peers that are all short of time take turns at being the busiest, and one that is passed over soon looks well. So the
+// worst that a peer has lately been fades only over about this long.
+inline constexpr Nanos kSymptomMemory = 8 * kSecond;
+
 // Pings every peer that the ledger names, to know who is there and what time it is. All of it is hints: a wrong one
 // costs time, never safety.
 class Roll {
@@ -31,12 +35,14 @@ class Roll {
 
   // What a peer last said, unless it has failed a call or been silent for seconds.
   std::optional<Health> health(const wire::Address& peer) const;
-  // How long a ping may take. It is longer while most peers are slow, since turning from one to another only adds work.
+  // How long a ping may take. It is longer while most peers are slow or busy, since turning from one to another only
+  // adds work.
   Nanos overdue_after() const;
   // Whether it is live and has no ping overdue, so that an answer is worth waiting for.
   bool responsive(const wire::Address& peer) const;
-  // Whether it is responsive, and not much farther away, shorter of CPU or lossier than most, so that work can go to
-  // it. This peer may find that it is not.
+  // Whether it is responsive and not slow, so that work can go to it. This peer may find that it is not. This is the
+  // one judgement of a slow peer: some symptom of it is both bad in itself, and several times that of most others.
+  // It is compared with the worst that they have lately been, since work that is moved from a busy peer is done twice.
   bool near(const wire::Address& peer) const;
   // Whether it is near, and its disk keeps up.
   bool quick(const wire::Address& peer) const { return near(peer) && !health(peer)->slow_disk; }
@@ -45,13 +51,25 @@ class Roll {
   // How many peers come before this one in the line for a piece of shared work, which `turn` picks.
   std::size_t rank(std::uint64_t turn) const;
 
+  // Tells the others, while the result lives, that this peer is at work on a turn.
+  std::shared_ptr<void> claim(Turn turn);
+  // Whether another peer, a near one, has lately said so.
+  bool claimed(Turn turn) const;
+
  private:
   struct Neighbour {
     std::optional<Health> health;
     std::optional<Nanos> ping_sent;  // while one is unanswered
-    Nanos last_trip = 0, trip = 0;   // the latter is the shorter of the last two
+    Nanos stalled_at_ping = 0;       // this peer's own `stalled_for` then
     Nanos longest_trip = 0;          // lately
-    std::bitset<12> held_up;         // which of the latest pings took as long as a lost packet does
+    Nanos stalled_for = 0;           // as in its last reply
+    // A flight is what is left of a trip without both peers' stalls.
+    Nanos last_flight = 0, flight = 0;  // the latter is the shorter of the last two
+    Nanos longest_flight = 0;           // lately
+    std::bitset<12> held_up;            // which of the latest took as long as a lost packet does
+    std::set<Turn> claimed;
+
+    void note_trip(Nanos trip, Nanos stalls);
     wire::OffsetEstimator clock;
   };
 
@@ -59,9 +77,12 @@ class Roll {
   wire::Task<> watch(wire::Address peer);
   wire::Task<Ping::Reply> answer();
   wire::Task<> measure_stalls();
-  bool far(const wire::Address& peer) const;
-  bool lossy(const wire::Address& peer) const;
-  bool starved(const wire::Address& peer) const;
+  Nanos stalled_for() const;
+  // The upper median of a measure over the live peers but one; nothing if there are none. `measure` may pass one over.
+  template <class Measure>
+  std::optional<double> usual(const wire::Address& except, Measure measure) const;
+  bool slow_link(const wire::Address& peer) const;
+  bool slow_machine(const wire::Address& peer) const;
   std::optional<wire::OffsetEstimator::Estimate> offset_from_own_clock(const wire::Address& peer) const;
 
   wire::Address self_;
@@ -69,6 +90,8 @@ class Roll {
   wire::Network& network_;
   Mirror& mirror_;
   Health own_;
+  Nanos stalled_for_ = 0, probe_due_at_ = 0;
+  std::multiset<Turn> claims_;
   std::map<wire::Address, Neighbour> neighbours_;
   wire::Scope scope_;
 };

@@ -1,152 +1,185 @@
 #include "holder/answerer.hpp"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
-#include <atomic>
-#include <mutex>
+
+#include "analysis/cost.hpp"
+#include "base/limits.hpp"
+#include "cluster/inability.hpp"
 
 namespace holdup::holder {
 namespace {
 
-// Long enough for the next window's look-ups.
-constexpr Nanos kKeepFor = 1500 * kMillisecond;
-constexpr Nanos kEvictEvery = 250 * kMillisecond;
-// A running survey takes about this many times the bytes of its segments, with them.
-constexpr std::size_t kSurveyFactor = 4;
+constexpr Nanos kReviewEvery = 100 * kMillisecond;
+// Of one job: one for each of the lane's threads, and one that is being read. The lane keeps no order but that of
+// arrival.
+constexpr std::size_t kSurveysAtOnce = 5;
+// A longer wait is told as this, so that it is forgotten as soon.
+constexpr Nanos kLongestWait = 4 * kSecond;
+constexpr std::uint64_t kUsualEventBytes = 3;
 
-// Each running stream's first slice that the next report is sure to ask about: the last one of the window before.
-using Heads = std::map<StreamId, SliceId>;
+SliceCache::Id id_of(const cluster::SliceManifest& slice) { return {slice.stream, slice.slice, slice.digest}; }
 
-Heads heads_of(const cluster::LedgerState& ledger) {
-  Heads heads;
-  for (const auto& [name, job] : ledger.jobs) {
-    if (job.needed_from()) heads[job.record->stream] = first_slice(job.first_unpublished()) - 1;
-  }
-  return heads;
-}
-
-// Negative if no report is waiting for it.
-SliceId slices_to_go(const Heads& heads, StreamId stream, SliceId slice) {
-  const auto head = heads.find(stream);
-  return head == heads.end() ? std::numeric_limits<SliceId>::min() : slice - head->second;
+bool is_survey(const cluster::Ask& request, const SliceCache::Entry* entry) {
+  static const std::string kFirst = analysis::first_question();
+  return entry == nullptr || !entry->slice || request.question == kFirst;
 }
 
 }  // namespace
 
-// A peer that steps in for a slow assembler repeats its questions, and a slice that has been walked would have to be
-// decoded again. Thread-safe.
-class Answerer::RememberingSlice {
- public:
-  RememberingSlice(SliceId id, std::uint32_t workers, std::vector<Blob> segments)
-      : slice_(id, workers, std::move(segments)), survey_bytes_(kSurveyFactor * slice_.memory_bytes()) {}
-
-  std::string answer(const std::string& question) {
-    const std::scoped_lock lock(mutex_);
-    if (const auto known = answers_.find(question); known != answers_.end()) return known->second;
-    const std::string& answer = answers_.emplace(question, slice_.answer(question)).first->second;
-    answer_bytes_ += question.size() + answer.size();
-    return answer;
-  }
-  // The first question is the one that decodes it.
-  wire::Lane lane() const { return answer_bytes_ == 0 ? wire::Lane::survey : wire::Lane::analysis; }
-  std::size_t memory_bytes() const { return slice_.memory_bytes() + answer_bytes_; }
-  std::size_t expected_bytes() const { return answer_bytes_ == 0 ? survey_bytes_ : memory_bytes(); }
-
- private:
-  analysis::Slice slice_;
-  const std::size_t survey_bytes_;
-  std::mutex mutex_;
-  std::map<std::string, std::string> answers_;
-  std::atomic<std::size_t> answer_bytes_ = 0;
-};
-
-Answerer::Answerer(cluster::Context& context, Exchange& exchange, std::size_t budget_bytes)
-    : context_(context), exchange_(exchange), budget_bytes_(budget_bytes) {
+Answerer::Answerer(cluster::Context& context, Exchange& exchange)
+    : context_(context), exchange_(exchange), cache_(context) {
   context.router.on<cluster::Ask>([this](cluster::Ask request) { return answer(std::move(request)); });
-  scope_.spawn(evict_periodically());
+  scope_.spawn(review_periodically());
 }
 
 wire::Task<cluster::Ask::Reply> Answerer::answer(cluster::Ask request) {
-  const Id id{request.slice.stream, request.slice.slice, request.slice.digest};
   if (request.only_if_held && !knows(request.slice) && !exchange_.holds_most(request.slice)) {
     throw Error("this peer lacks much of the slice");
   }
-  const auto [entry, first] = entries_.try_emplace(id);
-  entry->second.asked_at = context_.loop.now();
-  Loaded slice = entry->second.slice;
-  if (!slice) {
-    const wire::Promise<Loaded> loaded = entry->second.waiters.emplace_back();
-    if (first) scope_.spawn(load(id, std::move(request.slice), request.workers));
-    slice = co_await loaded;
-    if (!slice) throw Error("the slice's segments cannot be reached");
+  const Id id = id_of(request.slice);
+  const SliceCache::Entry* entry = cache_.find(id);
+  std::size_t peak_bytes = entry != nullptr ? entry->peak_bytes : 0;
+  if (peak_bytes == 0) {
+    const std::uint64_t events = exchange_.likely_events(request.slice);
+    const analysis::Load load{
+        .segments = request.slice.keys.size(), .events = events, .bytes = events * kUsualEventBytes};
+    peak_bytes = analysis::slice_peak_bytes(request.workers, load);
   }
-  const auto work = [slice, question = std::move(request.question)] { return slice->answer(question); };
-  const std::size_t bytes_before = slice->memory_bytes();
-  cluster::Ask::Reply reply;
-  reply.answer = co_await wire::offload(context_.loop, slice->lane(), work, std::get<0>(id));
-  bytes_ += slice->memory_bytes() - std::min(bytes_before, slice->memory_bytes());
-  if (bytes_ > usual_bytes_) evict();
-  co_return reply;
+  queue_.push_back({std::move(request), id, peak_bytes, context_.loop.now()});
+  const wire::Promise<Outcome> settled = queue_.back().outcome;
+  dispatch(!cache_.is_small(peak_bytes));
+  Outcome outcome = co_await settled;
+  if (!outcome) throw Error(outcome.failure);
+  co_return std::move(*outcome);
 }
 
 bool Answerer::knows(const cluster::SliceManifest& slice) const {
-  return entries_.contains({slice.stream, slice.slice, slice.digest});
+  return cache_.find(id_of(slice)) != nullptr || std::ranges::count(queue_, id_of(slice), &Question::id) > 0;
 }
 
-bool Answerer::has_room() const {
-  if (bytes_ * kSurveyFactor <= usual_bytes_) return true;
-  const Heads heads = heads_of(context_.ledger());
-  std::size_t awaited = 0;
-  for (const auto& [id, entry] : entries_) {
-    if (entry.slice && slices_to_go(heads, std::get<0>(id), std::get<1>(id)) >= 0)
-      awaited += entry.slice->expected_bytes();
+void Answerer::dispatch(bool with_large) {
+  std::vector<Queue::iterator> waiting;
+  for (auto question = queue_.begin(); question != queue_.end(); ++question) {
+    const SliceCache::Entry* entry = cache_.find(question->id);
+    if (entry != nullptr && entry->slice) question->peak_bytes = entry->peak_bytes;
+    if (question->started || !(with_large || cache_.is_small(question->peak_bytes))) continue;
+    const cluster::Ask& request = question->request;
+    if (request.window != 0) question->turn = cache_.turn(request.slice.stream, request.window).value_or(0);
+    waiting.push_back(question);
   }
-  return awaited <= usual_bytes_;
+  std::ranges::stable_sort(waiting, {}, [](Queue::iterator question) { return question->turn; });
+
+  std::array<bool, 2> short_of_memory{};  // for large slices, and for small ones
+  for (const Queue::iterator question : waiting) {
+    if (settle_at_once(question)) continue;
+    const SliceCache::Entry* known = cache_.find(question->id);
+    const auto surveys = surveys_.find(question->request.slice.stream);
+    const bool crowded = surveys != surveys_.end() && surveys->second.size() >= kSurveysAtOnce;
+    if ((known != nullptr && known->busy) || (crowded && is_survey(question->request, known))) continue;
+    bool& earlier_waits = short_of_memory[cache_.is_small(question->peak_bytes) ? 1 : 0];
+    if (earlier_waits && (known == nullptr || !known->decoded)) continue;
+    const Nanos waited = context_.loop.now() - question->asked_at;
+    if (SliceCache::Entry* entry = cache_.begin({question->id, question->peak_bytes, question->turn, waited})) {
+      scope_.spawn(work_on(question, *entry));
+    } else {
+      earlier_waits = true;
+    }
+  }
 }
 
-wire::Task<> Answerer::load(Id id, cluster::SliceManifest manifest, std::uint32_t workers) {
-  Loaded slice;
+bool Answerer::settle_at_once(Queue::iterator question) {
+  Outcome outcome;
+  const SliceCache::Entry* entry = cache_.find(question->id);
+  if (entry != nullptr && entry->answers.contains(question->request.question)) {
+    outcome.emplace(entry->answers.at(question->request.question));
+  } else if (question->turn < 0) {
+    outcome.failure = "the window has been published";
+  } else if (context_.loop.now() - question->asked_at > cluster::Ask::kTimeout) {
+    outcome.failure = "its turn did not come in time";
+  } else {
+    return false;
+  }
+  settle(question, std::move(outcome));
+  return true;
+}
+
+void Answerer::settle(Queue::iterator question, Outcome outcome) {
+  context_.loop.post(
+      [promise = question->outcome, outcome = std::move(outcome)]() mutable { promise.set(std::move(outcome)); });
+  queue_.erase(question);
+}
+
+// Takes the question one step on. Only once its slice is loaded is it known how much memory the answer takes.
+wire::Task<> Answerer::work_on(Queue::iterator question, SliceCache::Entry& entry) {
+  const Id id = question->id;
+  const StreamId stream = question->request.slice.stream;
+  const bool survey = is_survey(question->request, &entry), loading = !entry.slice;
+  const Nanos begun_at = awake_for_;
+  question->started = true;
+  if (survey) surveys_[stream].insert(begun_at);
   try {
-    std::vector<Blob> segments = co_await exchange_.load(manifest);
-    slice = std::make_shared<RememberingSlice>(manifest.slice, workers, std::move(segments));
-    bytes_ += slice->memory_bytes();
-  } catch (const Error& error) {
-    spdlog::debug("cannot load slice {}: {}", manifest.slice, error.what());
+    if (loading) {
+      co_await load(question->request, entry);
+      question->started = false;
+    } else {
+      co_await put(question->request, entry);
+      settle_at_once(question);
+    }
+  } catch (const std::exception& error) {
+    settle(question, {std::nullopt, error.what()});
   }
-  Entry& entry = entries_.at(id);
-  entry.slice = slice;
-  const auto waiters = std::exchange(entry.waiters, {});
-  if (!slice) entries_.erase(id);
-  if (bytes_ > usual_bytes_) evict();
-  for (const auto& waiter : waiters) waiter.set(slice);
+  if (survey) {
+    std::multiset<Nanos>& begun = surveys_.at(stream);
+    begun.erase(begun.find(begun_at));
+    if (begun.empty()) surveys_.erase(stream);
+  }
+  const bool large = !entry.small || !cache_.is_small(entry.peak_bytes);
+  cache_.end(id);
+  dispatch(large);
 }
 
-// The oldest published slices go first, and then those whose turn is furthest off.
-void Answerer::evict() {
-  const Heads heads = heads_of(context_.ledger());
-  std::vector<std::tuple<bool, SliceId, Id>> idle;
-  bytes_ = 0;
-  for (const auto& [id, entry] : entries_) {
-    if (!entry.slice) continue;
-    bytes_ += entry.slice->memory_bytes();
-    const SliceId turn = slices_to_go(heads, std::get<0>(id), std::get<1>(id));
-    if (entry.slice.use_count() == 1) idle.emplace_back(turn >= 0, turn >= 0 ? -turn : turn, id);
-  }
-  std::ranges::sort(idle);
-  for (const auto& [awaited, turn, id] : idle) {
-    const Entry& entry = entries_.at(id);
-    const bool stale = !awaited && context_.loop.now() - entry.asked_at >= kKeepFor;
-    if (!stale && bytes_ <= (awaited ? budget_bytes_ : usual_bytes_)) continue;
-    bytes_ -= std::min(bytes_, entry.slice->memory_bytes());
-    entries_.erase(id);
-  }
+wire::Task<> Answerer::load(const cluster::Ask& request, SliceCache::Entry& entry) {
+  std::vector<Blob> segments = co_await exchange_.load(request.slice);
+  ++context_.counters.slices_loaded;
+  entry.peak_bytes = analysis::slice_peak_bytes(request.workers, analysis::load_of(segments));
+  entry.slice = std::make_shared<analysis::Slice>(request.slice.slice, request.workers, std::move(segments));
 }
 
-wire::Task<> Answerer::evict_periodically() {
+wire::Task<> Answerer::put(const cluster::Ask& request, SliceCache::Entry& entry) {
+  const bool survey = is_survey(request, &entry);
+  const std::size_t bytes_before = entry.slice->memory_bytes();
+  const bool counting = request.question == analysis::census_question();
+  const auto work = [&crashes = context_.crashes, slice = entry.slice, question = request.question, counting,
+                     stream = request.slice.stream, window = window_of(request.slice.slice)] {
+    const auto step = [&] { return slice->answer(question); };
+    return counting ? step() : cluster::attempt(crashes, stream, window, step);
+  };
+  std::string answer;
+  try {
+    if (!counting && entry.peak_bytes > context_.memory.slices) throw cluster::Unable{analysis::Unanalysed::too_large};
+    const wire::Lane lane = survey ? wire::Lane::survey : wire::Lane::analysis;
+    answer = co_await wire::offload(context_.loop, lane, work, request.slice.stream);
+    // The walk frees what was decoded.
+    entry.decoded = survey || (entry.decoded && entry.slice->memory_bytes() >= bytes_before);
+    if (answer.size() > kMaxFrameBytes / 2) throw cluster::Unable{analysis::Unanalysed::too_large};
+  } catch (const cluster::Unable& unable) {
+    answer = cluster::to_answer(unable);
+  }
+  entry.answers.emplace(request.question, std::move(answer));
+}
+
+wire::Task<> Answerer::review_periodically() {
   for (;;) {
-    co_await wire::sleep(context_.loop, kEvictEvery);
-    evict();
+    const Nanos slept_at = context_.loop.now();
+    co_await wire::sleep(context_.loop, kReviewEvery);
+    awake_for_ += std::min(context_.loop.now() - slept_at, 2 * kReviewEvery);
+    cache_.sweep();
+    dispatch(true);
+    Nanos& wait = context_.roll.own_health().decoding_wait;
+    wait -= wait * kReviewEvery / cluster::kSymptomMemory;
+    for (const auto& [stream, begun] : surveys_) {
+      wait = std::clamp(awake_for_ - *begun.begin(), wait, kLongestWait);
+    }
   }
 }
 

@@ -1,46 +1,53 @@
 #pragma once
 
-#include <map>
-#include <memory>
-#include <tuple>
+#include <list>
 
-#include "analysis/engine.hpp"
 #include "holder/exchange.hpp"
+#include "holder/slice_cache.hpp"
 
 namespace holdup::holder {
 
-// Answers the engine's questions about slices. A slice stays in memory, within a budget, until its window is published
-// and questions have stopped coming; forgetting one costs time only.
+// Answers the engine's questions about slices. Questions wait in one queue, those of the earliest window first, until
+// there is memory for them. So a backlog makes the queue longer, and changes nothing about what an answer costs.
 class Answerer {
  public:
-  Answerer(cluster::Context& context, Exchange& exchange, std::size_t budget_bytes);
+  Answerer(cluster::Context& context, Exchange& exchange);
 
   wire::Task<cluster::Ask::Reply> answer(cluster::Ask request);
-  // Whether the slice is in memory, or on its way there.
+  // Whether the slice is in memory, or has been asked about.
   bool knows(const cluster::SliceManifest& slice) const;
-  // Whether another slice would fit without pushing out one that a report to come needs.
-  bool has_room() const;
 
  private:
-  class RememberingSlice;
-  using Loaded = std::shared_ptr<RememberingSlice>;
-  using Id = std::tuple<StreamId, SliceId, std::uint64_t>;  // the last is the manifest's digest
-  struct Entry {
-    Loaded slice;  // null while it is loading
-    std::vector<wire::Promise<Loaded>> waiters;
+  using Id = SliceCache::Id;
+  using Outcome = wire::Outcome<cluster::Ask::Reply>;
+  struct Question {
+    cluster::Ask request;
+    Id id;
+    std::size_t peak_bytes = 0;  // as in SliceCache::Need
     Nanos asked_at = 0;
+    WindowId turn = 0;
+    bool started = false;
+    wire::Promise<Outcome> outcome;
   };
+  using Queue = std::list<Question>;
 
-  wire::Task<> load(Id id, cluster::SliceManifest manifest, std::uint32_t workers);
-  void evict();
-  wire::Task<> evict_periodically();
+  // Starts, or settles, every question that need not wait. Those of large slices are looked at only `with_large`.
+  void dispatch(bool with_large);
+  // Whether the question needed no work, and has left the queue.
+  bool settle_at_once(Queue::iterator question);
+  void settle(Queue::iterator question, Outcome outcome);
+  wire::Task<> work_on(Queue::iterator question, SliceCache::Entry& entry);
+  wire::Task<> load(const cluster::Ask& request, SliceCache::Entry& entry);
+  wire::Task<> put(const cluster::Ask& request, SliceCache::Entry& entry);
+  wire::Task<> review_periodically();
 
   cluster::Context& context_;
   Exchange& exchange_;
-  std::size_t budget_bytes_;
-  std::size_t usual_bytes_ = budget_bytes_ / 4 * 3;  // only slices that are being asked about may take more
-  std::size_t bytes_ = 0;  // at most: as of the last eviction, and what answers have added since
-  std::map<Id, Entry> entries_;
+  SliceCache cache_;
+  Queue queue_;
+  // When each slice was begun that is being loaded, or decoded for its first question.
+  std::map<StreamId, std::multiset<Nanos>> surveys_;
+  Nanos awake_for_ = 0;  // their clock, which leaves out pauses: one pause does not make a peer slow
   wire::Scope scope_;
 };
 

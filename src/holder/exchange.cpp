@@ -99,6 +99,19 @@ bool Exchange::holds_most(const cluster::SliceManifest& manifest) const {
          manifest.keys.size() - manifest.keys.size() / 16;
 }
 
+std::uint64_t Exchange::likely_events(const cluster::SliceManifest& manifest) const {
+  const std::vector<segment::Header> headers = store_.list(manifest.stream, manifest.slice).headers;
+  std::uint64_t events = 0;
+  for (const segment::Header& header : headers) events += header.events;
+  if (!headers.empty()) return events * manifest.keys.size() / headers.size();
+  for (const auto& [name, job] : context_.ledger().jobs) {
+    const auto sealed = job.manifests.find(window_of(manifest.slice));
+    if (sealed != job.manifests.end() && sealed->second->stream == manifest.stream)
+      return sealed->second->events / kSlicesPerWindow;
+  }
+  return 0;
+}
+
 wire::Task<std::vector<Blob>> Exchange::load(cluster::SliceManifest manifest) {
   const auto read = [&store = store_, manifest] {
     const std::vector<segment::Key> keys(manifest.keys.begin(), manifest.keys.end());

@@ -19,6 +19,8 @@ class Exchange {
   cluster::SliceManifest held(StreamId stream, SliceId slice) const;
   // Whether loading it would need little fetching.
   bool holds_most(const cluster::SliceManifest& manifest) const;
+  // About how many events it has, going by what this disk holds of it.
+  std::uint64_t likely_events(const cluster::SliceManifest& manifest) const;
 
  private:
   using Found = std::map<segment::Key, Blob>;

@@ -9,7 +9,7 @@ namespace {
 
 constexpr Nanos kAdvanceEvery = 100 * kMillisecond;
 constexpr WindowId kWindowsAhead = 3;
-constexpr int kSurveysAtOnce = 2;  // of one job; each one's memory is known only once it is loaded
+constexpr int kSurveysAtOnce = 2;  // of one job
 
 }  // namespace
 
@@ -43,14 +43,14 @@ void Scout::advance(const std::string& name) {
   for (auto& [slice, taken_up] : trail.slices) {
     if (window_of(slice) > job->first_unpublished() + kWindowsAhead || trail.surveys >= kSurveysAtOnce) return;
     if (taken_up || !expects_question(trail.stream, slice)) continue;
-    if (!answerer_.has_room()) return;
     taken_up = true;
     const auto sealed = job->manifests.find(window_of(slice));
     const bool is_sealed = sealed != job->manifests.end() && sealed->second->stream == trail.stream;
     auto manifest = is_sealed ? sealed->second->slice(slice) : exchange_.held(trail.stream, slice);
     if (answerer_.knows(manifest)) continue;
     ++trail.surveys;
-    scope_.spawn(survey(name, {{}, std::move(manifest), job->record->workers, analysis::first_question(), true}));
+    const WorkerId workers = job->record->workers;
+    scope_.spawn(survey(name, {{}, std::move(manifest), workers, analysis::first_question(), true, window_of(slice)}));
   }
 }
 

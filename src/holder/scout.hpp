@@ -7,7 +7,7 @@
 
 namespace holdup::holder {
 
-// Surveys slices before the question comes, in the order of their reports and as far as memory allows. A report then
+// Surveys slices before the question comes, in the order of their reports. A report then
 // waits for little more than its last slice, and behind a backlog the next window is ready when its turn comes.
 // The work is wasted if another holder is asked after all, or the slice is sealed with other segments.
 class Scout {

@@ -33,6 +33,8 @@ std::vector<Counter> name_counters(const cluster::Counters& counters, std::uint6
       {"reports_published", "Reports that this peer committed.", counters.reports_published},
       {"windows_unanalysed", "Those of them whose events it could only count.", counters.windows_unanalysed},
       {"questions_hedged", "Questions put to a second holder as the first was slow.", counters.questions_hedged},
+      {"slices_loaded", "Slices read for analysis. All peers together need ten a window.", counters.slices_loaded},
+      {"windows_analysed", "Windows whose analysis this peer began.", counters.windows_analysed},
   };
 }
 
@@ -44,8 +46,7 @@ struct Node::Impl {
       : segments(segments),
         reports(reports),
         member_is_behind(options.member_is_behind),
-        context(options.address, loop, network, router, ledger, options.memory, options.crash_file),
-        answerer(context, exchange, std::min(options.memory.slices, 1280 * kMiB)) {
+        context(options.address, loop, network, router, ledger, options.memory, options.crash_file) {
     scope.spawn(review());
   }
 
@@ -102,7 +103,7 @@ struct Node::Impl {
 
   holder::Committer committer{context, segments};
   holder::Exchange exchange{context, segments, committer};
-  holder::Answerer answerer;
+  holder::Answerer answerer{context, exchange};
   holder::Scout scout{context, exchange, answerer};
   holder::Intake intake{context, segments, committer, std::bind_front(&holder::Scout::note_whole, &scout)};
 

@@ -17,6 +17,8 @@ constexpr int kDiskThreads = 4;
 constexpr int kMaxSurveyThreads = 4;
 // Only for streams with nothing running, so that a short task need not wait until another stream's long one ends.
 constexpr int kSpareThreads = 3;
+// A CPU quota can change while a peer runs.
+constexpr Nanos kResizeEvery = 2 * kSecond;
 constexpr std::array kLaneNames{"holdup-commit", "holdup-disk", "holdup-survey", "holdup-analysis"};
 
 int threads_of(Lane lane) {
@@ -67,13 +69,16 @@ void EventLoop::after(Nanos delay, Callback callback) {
 
 void EventLoop::offload(Lane lane, StreamId stream, Callback work, Callback done) {
   WorkQueue& pool = pools_.at(static_cast<std::size_t>(lane));
-  if (pool.threads.empty()) {
-    pool.width = threads_of(lane);
-    for (int left = pool.width + (lane == Lane::commit ? 0 : kSpareThreads); left > 0; --left) {
+  int width = pool.width;  // only this thread changes it
+  if (pool.threads.empty() || now() - pool.sized_at >= kResizeEvery) {
+    pool.sized_at = now();
+    width = threads_of(lane);
+    while (std::ssize(pool.threads) < width + (lane == Lane::commit ? 0 : kSpareThreads)) {
       pool.threads.emplace_back([this, lane](const std::stop_token& stop) { serve(lane, stop); });
     }
   }
   std::unique_lock lock(pool.mutex);
+  pool.width = width;
   pool.backlogs[stream].queue.emplace_back(std::move(work), std::move(done));
   ++pool.queued;
   pool.summon(std::move(lock));

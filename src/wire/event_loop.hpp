@@ -54,6 +54,7 @@ class EventLoop final : public Loop {
     std::map<StreamId, Backlog> backlogs;
     int width = 0, running = 0, queued = 0;
     std::uint64_t starts = 0;
+    Nanos sized_at = 0;
     std::vector<std::jthread> threads;
   };
   struct Mailbox;

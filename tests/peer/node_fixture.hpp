@@ -28,7 +28,7 @@ class NodeFixture : public testing::Test {
     Peer(NodeFixture& test, const wire::Address& address)
         : Process(test, address),
           disk(test.world.random),
-          node({address}, loop, network, router, ledger, segments, reports) {}
+          node({address, test.memory}, loop, network, router, ledger, segments, reports) {}
     ~Peer() { loop.stop(); }
 
     sim::Disk disk;
@@ -59,6 +59,7 @@ class NodeFixture : public testing::Test {
     return reply;
   }
 
+  MemoryBudget memory;  // of the peers that are started from now on
   sim::World world{1};
   sim::Fabric fabric{world};
   sim::LedgerServer server;

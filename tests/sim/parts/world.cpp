@@ -41,9 +41,14 @@ Loop::Loop(World& world)
 
 void Loop::offload(wire::Lane lane, StreamId /*stream*/, Callback work, Callback done) {
   Nanos delay = world_.random.delay(lane >= wire::Lane::survey ? analysis_delay : disk_delay);
-  if (lane == wire::Lane::commit) {
-    commit_lane_free_at_ = std::max(commit_lane_free_at_, now()) + delay;
-    delay = commit_lane_free_at_ - now();
+  const auto queue_on = [&](Nanos& free_at, Nanos length) {
+    free_at = std::max(free_at, now()) + length;
+    delay = free_at - now();
+  };
+  if (lane == wire::Lane::commit) queue_on(commit_lane_free_at_, delay);
+  if (lane == wire::Lane::survey) {
+    ++surveys;
+    if (survey_time > 0) queue_on(survey_lane_free_at_, world_.random.between(survey_time / 2, survey_time * 3 / 2));
   }
   after(delay, [this, work = std::move(work), done = std::move(done)]() mutable {
     work();

@@ -93,12 +93,14 @@ class Loop final : public wire::Loop {
   Nanos clock_error = 0;
   Nanos disk_delay = kMillisecond;
   Nanos analysis_delay = kMillisecond;
+  Nanos survey_time = 0;  // if set, surveys take about this long each, one after another
+  std::uint64_t surveys = 0;
 
  private:
   World& world_;
   World::Gate* gate_;
   Nanos origin_;
-  Nanos commit_lane_free_at_ = 0;
+  Nanos commit_lane_free_at_ = 0, survey_lane_free_at_ = 0;
 };
 
 }  // namespace holdup::sim

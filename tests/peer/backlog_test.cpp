@@ -1,0 +1,150 @@
+// What a window costs behind a backlog, counted on a simulated cluster whose peers are busy for 70% of the time.
+#include "client/courier.hpp"
+#include "peer/node_fixture.hpp"
+#include "segment/cutter.hpp"
+
+namespace holdup::peer {
+namespace {
+
+class Backlog : public NodeFixture {
+ protected:
+  static constexpr Nanos kSurveyTime = 210 * kMillisecond;  // each peer has ten in three seconds
+  static constexpr std::uint32_t kWorkers = 4;
+
+  // Of all peers together.
+  struct Cost {
+    std::uint64_t windows = 0, surveys = 0, analyses = 0, hedges = 0, fetches = 0, copies = 0;
+  };
+
+  void start_job() {
+    for (auto& [address, peer] : peers) peer.loop.survey_time = kSurveyTime;
+    const auto op_names = [](segment::OpId) -> std::string_view { return ""; };
+    const auto sink = [this](Blob segment) { cut_.push_back(std::move(segment)); };
+    slice_ = slice_at(world.now());
+    for (WorkerId worker = 0; worker < kWorkers; ++worker) {
+      cutters_.try_emplace(worker, segment::Key{worker, 1}, segment::Names{}, slice_, op_names, sink);
+      courier_.introduce({worker, 1}, {}, slice_);
+    }
+    tick();
+    world.run_for(10 * kSecond);
+  }
+
+  std::uint64_t total(std::string_view name) {
+    std::uint64_t sum = 0;
+    for (auto& [address, peer] : peers) {
+      for (const Counter& counter : peer.node.status().counters) sum += counter.name == name ? counter.value : 0;
+    }
+    return sum;
+  }
+
+  Cost cost() {
+    Cost all{.windows = total("reports_published"),
+             .analyses = total("windows_analysed"),
+             .hedges = total("questions_hedged"),
+             .fetches = total("segments_fetched"),
+             .copies = total("segments_copied")};
+    for (auto& [address, peer] : peers) all.surveys += peer.loop.surveys;
+    return all;
+  }
+
+  // Ends the job, so that no window is left half done.
+  Cost final_cost() {
+    ending_ = true;
+    world.run_for(10 * kSecond);
+    return cost();
+  }
+
+  Nanos lag() { return world.now() - window_start(peers.at("c").node.status().jobs.at(0).published + 1); }
+
+  Nanos time_to_catch_up() {
+    const Nanos began = world.now();
+    while (lag() > 3 * kSecond && world.now() - began < 120 * kSecond) world.run_for(100 * kMillisecond);
+    return world.now() - began;
+  }
+
+  void pause_all(Nanos duration) {
+    for (auto& [address, peer] : peers) peer.loop.pause();
+    world.run_for(duration);
+    for (auto& [address, peer] : peers) peer.loop.resume();
+  }
+
+  // As under a CPU quota, each peer is stopped for part of every 100 ms.
+  void throttle(sim::Loop& loop) {
+    const Nanos stopped_for = world.random.between(30, world.random.one_in(8) ? 140 : 80) * kMillisecond;
+    loop.pause();
+    world.after(stopped_for, [&loop] { loop.resume(); });
+    world.after(stopped_for + 30 * kMillisecond, [this, &loop] { throttle(loop); });
+  }
+
+  // The most that a cluster may spend beyond what its windows need is a few windows' worth, for the upset itself.
+  void expect_no_dearer() {
+    const Cost spent = final_cost();
+    EXPECT_LE(spent.surveys, (spent.windows + 1) * kSlicesPerWindow);
+    EXPECT_LE(spent.analyses, spent.windows + 3);
+    EXPECT_LE(spent.hedges, kSlicesPerWindow);
+    EXPECT_LE(spent.fetches, kWorkers * kSlicesPerWindow);
+    EXPECT_LE(spent.copies, kWorkers * kSlicesPerWindow);
+  }
+
+ private:
+  void tick() {
+    for (; slice_ < slice_at(world.now()) && !cutters_.empty(); ++slice_) {
+      for (auto& [worker, cutter] : cutters_) {
+        cutter.add(slice_start(slice_) + kMillisecond, segment::Kind::recv, 0, (worker + 1) % kWorkers, slice_ - 1);
+        const Nanos sent = slice_start(slice_) + 2 * kMillisecond;
+        cutter.add(sent, segment::Kind::send, 0, (worker + kWorkers - 1) % kWorkers, slice_);
+        cutter.add(sent, ending_ ? segment::Kind::end : segment::Kind::wait, 0, 0, 0);
+        if (!ending_) cutter.advance(slice_start(slice_ + 1));
+      }
+      if (ending_) cutters_.clear();
+      courier_.submit(std::exchange(cut_, {}));
+    }
+    caller.loop.after(slice_start(slice_at(world.now()) + 1) - world.now(), [this] { tick(); });
+  }
+
+  client::Courier courier_{caller.loop, caller.network, {"job", "", kWorkers, {"a", "b", "c"}}};
+  std::map<WorkerId, segment::Cutter> cutters_;
+  std::vector<Blob> cut_;
+  SliceId slice_ = 0;
+  bool ending_ = false;
+};
+
+// With 30% to spare, and nothing that is cheaper in bulk, 20 s take 47 s to make up.
+TEST_F(Backlog, ALateWindowCostsNoMoreThanAFreshOne) {
+  start_job();
+  pause_all(20 * kSecond);
+  EXPECT_LT(time_to_catch_up(), 50 * kSecond);
+  expect_no_dearer();
+}
+
+TEST_F(Backlog, PeersThatAreAllThrottledDoNotTakeEachOthersWork) {
+  start_job();
+  for (auto& [address, peer] : peers) throttle(peer.loop);
+  pause_all(10 * kSecond);
+  world.run_for(40 * kSecond);
+  expect_no_dearer();
+}
+
+TEST_F(Backlog, LaterWindowsWaitForMemoryAndPushNothingOut) {
+  memory.slices = 3 * kMiB;  // four slices being decoded
+  for (const char* address : {"a", "b", "c"}) start(address);
+  world.run_for(5 * kSecond);
+  start_job();
+  pause_all(20 * kSecond);
+  EXPECT_LT(time_to_catch_up(), 55 * kSecond);
+  expect_no_dearer();
+}
+
+TEST_F(Backlog, APeerThatDecodesFarSlowerThanTheOthersIsPassedOver) {
+  start_job();
+  for (auto& [address, peer] : peers) peer.loop.survey_time = address == "a" ? 2 * kSecond : 50 * kMillisecond;
+  Nanos worst = 0;
+  for (int i = 0; i < 600; ++i) {
+    world.run_for(100 * kMillisecond);
+    worst = std::max(worst, lag());
+  }
+  EXPECT_LT(worst, kWindowLength + 3 * kSecond);
+}
+
+}  // namespace
+}  // namespace holdup::peer
