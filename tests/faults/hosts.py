@@ -79,6 +79,10 @@ class Network:
         for direction in ("ingress", "egress"):
             self._drop(host, direction, f"numgen random mod 100 lt {percent}")
 
+    def lose_from(self, host: int, percent: int, senders: Iterable[str]) -> None:
+        """Unlike a packet that is dropped on its way out, the sender does not know."""
+        self._drop(host, "ingress", f"ip saddr {{{','.join(senders)}}} numgen random mod 100 lt {percent}")
+
     def reset(self, host: int, percent: int) -> None:
         """Answers so many of the TCP packets that the host gets with a reset."""
         self._drop(host, "ingress", f"meta l4proto tcp numgen random mod 100 lt {percent}", "reject with tcp reset")

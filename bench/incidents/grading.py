@@ -1,0 +1,69 @@
+"""Grades a recording: a folder with a bundle and its truth.json."""
+
+import json
+import subprocess
+from collections import Counter
+from pathlib import Path
+
+from local_cluster import BINARY, Json
+from truth import SECOND_NS
+
+BUNDLE = "trace.bundle.gz"
+ACCUSATIONS = {"slow_worker", "skew", "slow_link", "slow_network", "silent_worker"}
+NO_FINDING = {"none", "unknown"}
+MISTAKES = ("wrong culprit", "needless restart", "network blamed", "false alarm", "split")
+LEAST_CULPRITS, LEAST_CAUSES = 0.99, 0.95
+
+
+def windows_of(interval: Json) -> range:
+    return range(interval["from_ns"] // SECOND_NS, interval["to_ns"] // SECOND_NS)
+
+
+def fits(verdict: Json, patterns: list[Json]) -> bool:
+    return any(
+        all(verdict.get(key) in (value if isinstance(value, list) else [value]) for key, value in pattern.items())
+        for pattern in patterns
+    )
+
+
+def verdicts_of(folder: Path) -> dict[int, Json]:
+    lines = subprocess.check_output([BINARY, "analyze", folder / BUNDLE, "--json"]).splitlines()
+    return {report["window"]: report["verdict"] for report in map(json.loads, lines)}
+
+
+def grade(verdicts: dict[int, Json], truth: Json) -> Counter[str]:
+    """Counts of windows, but for "incidents" and "split", which is whether the fault had more than one."""
+    counts: Counter[str] = Counter()
+    fault = truth["fault"]
+    for interval in truth["intervals"]:
+        for verdict in (verdicts.get(window, {"kind": "absent"}) for window in windows_of(interval)):
+            right = fits(verdict, interval["accept"])
+            if interval["healthy"]:
+                counts.update({"healthy": 1, "false alarm": not right})
+                continue
+            counts.update(owed=1, culprit=right)
+            counts["cause"] += right and (not fault["causes"] or verdict.get("cause") in fault["causes"])
+            counts["restart"] += right and fault["restart_helps"] in (None, verdict.get("restart_helps", False))
+    findings = [verdicts[w] for w in windows_of(fault) if w in verdicts and verdicts[w]["kind"] not in NO_FINDING]
+    for verdict in findings:
+        right = fits(verdict, fault["accept"])
+        counts["wrong culprit"] += verdict["kind"] in ACCUSATIONS and not right
+        counts["needless restart"] += verdict.get("restart_helps", False) and fault["restart_helps"] is False
+        counts["network blamed"] += (
+            verdict["kind"] in ("slow_link", "slow_network") and "packet_loss" not in fault["causes"]
+        )
+    counts["incidents"] = len({verdict.get("incident") for verdict in findings})
+    counts["split"] = counts["incidents"] > 1
+    return counts
+
+
+def summary(counts: Counter[str]) -> str:
+    right = ", ".join(f"{name} {counts[name]}" for name in ("culprit", "cause", "restart"))
+    mistakes = "".join(f"; {name} {counts[name]:d}" for name in MISTAKES if counts[name])
+    return f"owed {counts['owed']}: {right}; incidents {counts['incidents']}; healthy {counts['healthy']}{mistakes}"
+
+
+def passes(counts: Counter[str]) -> bool:
+    owed = counts["owed"]
+    enough = counts["culprit"] >= LEAST_CULPRITS * owed and counts["cause"] >= LEAST_CAUSES * owed
+    return enough and not any(counts[name] for name in ("needless restart", "network blamed", "split"))

@@ -1,0 +1,78 @@
+"""Machines on one host: each has a core, a network namespace, a name and cgroups of its own."""
+
+import contextlib
+import os
+import signal
+import subprocess
+from collections.abc import Iterator
+from pathlib import Path
+
+from hosts import Network
+
+SPIN = ["sh", "-c", "while :; do :; done"]
+CGROUPS = Path("/sys/fs/cgroup")
+UNIFIED = (CGROUPS / "cgroup.controllers").exists()
+PERIOD_US = 100_000
+
+
+def group_path(controller: str, name: str) -> Path:
+    """In version 1 it is inside this process's own group, whose limits so still hold."""
+    if UNIFIED:
+        return CGROUPS / name
+    groups = (line.split(":", 2) for line in Path("/proc/self/cgroup").read_text().splitlines())
+    own = next(path for _, controllers, path in groups if controller in controllers.split(","))
+    return CGROUPS / controller / own.lstrip("/") / name
+
+
+@contextlib.contextmanager
+def cgroups(prefix: str, machines: int) -> Iterator[None]:
+    """Their processes must have ended by the end of the block."""
+    paths = {group_path(kind, f"{prefix}-{number}") for kind in ("cpu", "memory") for number in range(1, machines + 1)}
+    with contextlib.ExitStack() as made:
+        for path in paths:
+            path.mkdir()
+            made.callback(path.rmdir)
+        yield
+
+
+class Machine:
+    """They are numbered from 1."""
+
+    def __init__(self, number: int, core: int, network: Network, cgroup_prefix: str) -> None:
+        self.number, self.core, self.network = number, core, network
+        self.name = network.add(number)
+        self.ip = network.ips[number]
+        self._cpu, self._memory = (group_path(kind, f"{cgroup_prefix}-{number}") for kind in ("cpu", "memory"))
+        # A virtual machine may take milliseconds to wake an idle core, which would be a fault of its own.
+        subprocess.Popen(["chrt", "--idle", "0", "taskset", "-c", str(core), *SPIN])
+
+    def launcher(self) -> list[str]:
+        """What to put before a command to run it here."""
+        join = "".join(f"echo 0 >{group}/cgroup.procs; " for group in {self._cpu, self._memory})
+        script = f'{join}hostname {self.name}; exec taskset -c {self.core} "$@"'
+        return [*self.network.enter(self.number), "unshare", "--uts", "sh", "-ec", script, "-"]
+
+    def signal(self, number: signal.Signals) -> None:
+        for pid in (self._cpu / "cgroup.procs").read_text().split():
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(int(pid), number)
+
+    def cpu_seconds(self) -> float:
+        ticks = 0
+        for pid in (self._cpu / "cgroup.procs").read_text().split():
+            ticks += sum(map(int, Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[11:13]))
+        return ticks / os.sysconf("SC_CLK_TCK")
+
+    def limit_cpu(self, cores: float | None) -> None:
+        quota = None if cores is None else int(cores * PERIOD_US)
+        if UNIFIED:
+            (self._cpu / "cpu.max").write_text(f"{quota or 'max'} {PERIOD_US}")
+        else:
+            (self._cpu / "cpu.cfs_quota_us").write_text(str(quota or -1))
+
+    def memory_bytes(self) -> int:
+        return int((self._memory / ("memory.current" if UNIFIED else "memory.usage_in_bytes")).read_text())
+
+    def limit_memory(self, limit: int | None) -> None:
+        name, unlimited = ("memory.max", "max") if UNIFIED else ("memory.limit_in_bytes", "-1")
+        (self._memory / name).write_text(str(limit or unlimited))
