@@ -100,6 +100,9 @@ struct Flow {
 std::vector<Stage> in_a_row(std::vector<Stage> stages, WorkerId first = 0);
 // A worker of `stage` for one batch. Keys are never spread quite evenly, and hot ones pile up on Op::work.
 WorkerId route(Worker& sender, const Stage& stage);
+// A credit comes back on its batch's channel plus this.
+inline constexpr std::uint32_t kCreditChannels = 2 * kDataChannels;
+void return_credit(Worker& taker, Pressure pressure, const Message& batch);
 // When a message leaves, if the sender flushes on a timer of this period, or at once with 0.
 Nanos next_flush(const Worker& sender, Nanos period);
 void broadcast(Worker& sender, const Stage& stage, std::uint32_t channel, std::uint32_t tag);

@@ -6,7 +6,7 @@ namespace holdup::accuracy {
 namespace {
 
 // A message's channel is its kind plus the stage that takes its batch or watermark.
-constexpr std::uint32_t kBatch = 0, kWatermark = kDataChannels, kCredit = 2 * kDataChannels;
+constexpr std::uint32_t kBatch = 0, kWatermark = kDataChannels, kCredit = kCreditChannels;
 constexpr std::uint32_t kEpochDone = 3 * kDataChannels;
 
 constexpr double kBatchRecords = 64;
@@ -39,8 +39,7 @@ class Streamer {
       if (!message) {
         co_await read();
       } else if (message->channel < kWatermark) {
-        if (flow_.pressure == Pressure::waits) worker_.grant(message->from);
-        if (flow_.pressure == Pressure::credits) worker_.send(message->from, kCredit + message->channel);
+        return_credit(worker_, flow_.pressure, *message);
         co_await process(message->channel);
       } else {
         co_await worker_.run(Op::control, 0, kControlCost);
@@ -166,6 +165,11 @@ WorkerId route(Worker& sender, const Stage& stage) {
   WorkerId id = stage.first;
   while (id < last && (left -= weight(id)) >= 0) ++id;
   return id;
+}
+
+void return_credit(Worker& taker, Pressure pressure, const Message& batch) {
+  if (pressure == Pressure::waits) taker.grant(batch.from);
+  if (pressure == Pressure::credits) taker.send(batch.from, kCreditChannels + batch.channel);
 }
 
 Nanos next_flush(const Worker& sender, Nanos period) {

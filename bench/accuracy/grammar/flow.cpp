@@ -10,7 +10,7 @@ namespace holdup::accuracy::grammar {
 namespace {
 
 // A message's channel is its kind plus the stage that sent its batch or watermark. A batch's tag is its records.
-constexpr std::uint32_t kBatches = 0, kMarks = kDataChannels, kCredits = 2 * kDataChannels;
+constexpr std::uint32_t kBatches = 0, kMarks = kDataChannels, kCredits = kCreditChannels;
 constexpr std::uint32_t kMarkDone = 3 * kDataChannels, kCopies = kMarkDone + 1;
 constexpr double kBookkeeping = 3.0 * kMicrosecond;
 
@@ -66,8 +66,7 @@ class Subtask {
       if (!message) {
         co_await read();
       } else if (message->channel < kMarks) {
-        if (graph_.pressure == Pressure::waits) worker_.grant(message->from);
-        if (graph_.pressure == Pressure::credits) worker_.send(message->from, kCredits + message->channel);
+        return_credit(worker_, graph_.pressure, *message);
         co_await process(nodes_[message->channel].next, message->tag);
       } else {
         co_await worker_.run(Op::control, 0, kBookkeeping);
@@ -111,7 +110,7 @@ class Subtask {
     if ((by_input ? input_->next() : worker_.now()) >= end_of(epoch_)) {
       if (input_->level_at(end_of(epoch_++)) == 0) co_return;
       co_await worker_.run(Op::control, 0, kBookkeeping);
-      while (marked_ < epoch_) co_await pass_mark(*source_, marked_++);
+      for (; marked_ < epoch_; ++marked_) co_await pass_mark(*source_, marked_);
       co_return;
     }
     if (const std::optional<std::uint32_t> records = input_->take()) co_await process(*source_, *records);
