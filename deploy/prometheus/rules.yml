@@ -3,13 +3,19 @@
 groups:
   - name: holdup
     rules:
+      # Its only label is the job, so a verdict that changes its wording does not page again. The look-back carries it
+      # over a short outage of holdup itself.
       - alert: HoldupPersistentCulprit
-        expr: max by (job_name, kind, culprit, host) (holdup_incident_seconds) >= 60
+        expr: max by (job_name) (last_over_time(holdup_harmed_seconds[2m])) >= 60
         labels:
           severity: critical
         annotations:
-          summary: "{{ $labels.job_name }} is held up by {{ $labels.culprit }}{{ with $labels.host }} on {{ . }}{{ end }}"
-          description: "The verdict has been {{ $labels.kind }} for {{ $value | humanizeDuration }}. Run holdup why."
+          summary: >-
+            {{ $labels.job_name }} is held up
+            {{- with printf "topk(1, holdup_incident_seconds{job_name=%q})" $labels.job_name | query }}
+            {{- with first . }}: {{ label "kind" . }}, {{ label "culprit" . }}
+            {{- with label "host" . }} on {{ . }}{{ end }}{{ end }}{{ end }}
+          description: "It has been slower or stopped for {{ $value | humanizeDuration }}. Run holdup why."
 
       - alert: HoldupMissingWorkers
         expr: max by (job_name) (holdup_missing_workers) > 0
@@ -28,6 +34,14 @@ groups:
         annotations:
           summary: "The last report of {{ $labels.job_name }} is {{ $value | humanizeDuration }} old"
           description: "No culprit can be found meanwhile. holdup status says what the next report waits for."
+
+      - alert: HoldupWindowsNotAnalysed
+        expr: sum(increase(holdup_windows_unanalysed_total[10m])) > 0
+        labels:
+          severity: warning
+        annotations:
+          summary: "holdup could not analyse some windows"
+          description: "Their reports have no verdict, and say why. If they were too large, give the peers more memory."
 
       - alert: HoldupPeerDown
         expr: max(holdup_peers) - max(holdup_peers_ready) > 0

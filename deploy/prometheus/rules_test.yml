@@ -3,23 +3,51 @@ rule_files: [rules.yml]
 evaluation_interval: 15s
 
 tests:
-  - name: a culprit alerts once, after a minute, whichever peers are left, until it clears
+  - name: harm alerts once, after a minute, whatever the verdict says and whichever peers are left, until it clears
     interval: 15s
     input_series:
-      - series: holdup_incident_seconds{instance="a",job_name="fraud",kind="slow_worker",culprit="worker 37",host="rack4-12"}
+      - series: holdup_harmed_seconds{instance="a",job_name="fraud"}
         values: 5+15x5 stale
+      - series: holdup_harmed_seconds{instance="b",job_name="fraud"}
+        values: 5+15x7 stale _ _ 170 185 0x4
       - series: holdup_incident_seconds{instance="b",job_name="fraud",kind="slow_worker",culprit="worker 37",host="rack4-12"}
-        values: 5+15x8 stale
+        values: 5+15x5 stale
+      - series: holdup_incident_seconds{instance="b",job_name="fraud",kind="starved",culprit="the input"}
+        values: _x6 95 110 stale
     alert_rule_test:
       - {eval_time: 45s, alertname: HoldupPersistentCulprit}
+      - eval_time: 60s
+        alertname: HoldupPersistentCulprit
+        exp_alerts:
+          - exp_labels: {severity: critical, job_name: fraud}
+            exp_annotations:
+              summary: "fraud is held up: slow_worker, worker 37 on rack4-12"
+              description: It has been slower or stopped for 1m 5s. Run holdup why.
       - eval_time: 105s
         alertname: HoldupPersistentCulprit
         exp_alerts:
-          - exp_labels: {severity: critical, job_name: fraud, kind: slow_worker, culprit: worker 37, host: rack4-12}
+          - exp_labels: {severity: critical, job_name: fraud}
             exp_annotations:
-              summary: fraud is held up by worker 37 on rack4-12
-              description: The verdict has been slow_worker for 1m 50s. Run holdup why.
-      - {eval_time: 150s, alertname: HoldupPersistentCulprit}
+              summary: "fraud is held up: starved, the input"
+              description: It has been slower or stopped for 1m 50s. Run holdup why.
+      - eval_time: 150s  # no peer answers
+        alertname: HoldupPersistentCulprit
+        exp_alerts:
+          - exp_labels: {severity: critical, job_name: fraud}
+            exp_annotations:
+              summary: fraud is held up
+              description: It has been slower or stopped for 1m 50s. Run holdup why.
+      - {eval_time: 210s, alertname: HoldupPersistentCulprit}
+
+  - name: a standing finding never alerts
+    interval: 1m
+    input_series:
+      - {series: 'holdup_harmed_seconds{instance="a",job_name="fraud"}', values: 0x60}
+      - {series: 'holdup_standing_finding{instance="a",job_name="fraud",kind="skew",culprit="worker 3"}', values: 1x60}
+      - {series: 'holdup_verdict{instance="a",job_name="fraud",kind="skew"}', values: 1x60}
+      - {series: 'holdup_ready{instance="a"}', values: 1x60}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS[1h])', eval_time: 1h, exp_samples: []}
 
   - name: missing workers alert only if they stay missing
     interval: 1m
@@ -52,6 +80,20 @@ tests:
             exp_annotations:
               summary: The last report of fraud is 1m 30s old
               description: No culprit can be found meanwhile. holdup status says what the next report waits for.
+
+  - name: a window that could not be analysed warns for ten minutes
+    interval: 1m
+    input_series:
+      - {series: 'holdup_windows_unanalysed_total{instance="a"}', values: 0 0 1x15}
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: HoldupWindowsNotAnalysed
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: holdup could not analyse some windows
+              description: Their reports have no verdict, and say why. If they were too large, give the peers more memory.
+      - {eval_time: 14m, alertname: HoldupWindowsNotAnalysed}
 
   - name: a lost peer warns, and losing all of them is no silence
     interval: 1m

@@ -1,5 +1,7 @@
 #include "api/incident_log.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <cmath>
 #include <map>
@@ -11,111 +13,166 @@ namespace {
 
 constexpr std::uint8_t kUnknown = 1;
 static_assert(kVerdictKinds[kUnknown] == "unknown");
+constexpr std::size_t kMaxDescriptions = 8;
+constexpr std::size_t kWindowsAtOnset = 10;
 
-WindowId onset_of(const Incident& incident) { return incident.windows.from; }
 double rounded(double share) { return std::round(share * 1000) / 1000; }
 std::int64_t start_ms(WindowId window) { return window_start(window) / kMillisecond; }
+
+// How bad a finding is: the part of the job's time that it costs, or before engine 4 its share of the path.
+float weight_of(const Json& finding) { return finding.value(finding.contains("incident") ? "excess" : "share", 0.0F); }
 
 }  // namespace
 
 void IncidentLog::add(const Summary& summary) {
   const auto* kind = std::ranges::find(kVerdictKinds, summary.kind);
-  Row row{.window = summary.window,
+  Row& row = rows_.emplace_back(
+      Row{.window = summary.window,
           .shares = summary.shares,
           .share = summary.share,
           .events = static_cast<float>(summary.events),
           .kind = kind == kVerdictKinds.end() ? kUnknown : static_cast<std::uint8_t>(kind - kVerdictKinds.begin()),
-          .complete = summary.complete};
+          .complete = summary.complete});
+  bool has_fault = false;
   if (is_finding(summary.kind)) {
-    Incident& incident = incident_for(summary);
-    incident.windows.to = summary.window;
-    ++incident.findings;
-    if (summary.share > incident.peak.share) incident.peak = summary;
-    row.incident = incident.windows.from;
+    const Json verdict = Json::parse(summary.verdict);
+    row.incident = add_finding(summary, verdict);
+    row.weight = weight_of(verdict);
+    has_fault = !verdict.value("standing", false);
+    const auto second = verdict.find("second");
+    if (second != verdict.end() && second->value("incident", "") != verdict.value("incident", "")) {
+      Summary as_second = summary;
+      as_second.verdict = second->dump();
+      add_finding(std::move(as_second), *second);
+      has_fault = has_fault || !second->value("standing", false);
+    }
   }
-  rows_.push_back(row);
+  row.harmed = harm_.add(summary, has_fault);
+  if (!summary.is_silent) last_heard_ = summary.window;
   latest_ = summary;
 }
 
-Incident& IncidentLog::incident_for(const Summary& finding) {
-  const auto find = [&](WindowId first) { return std::ranges::lower_bound(incidents_, first, {}, onset_of); };
-  std::erase_if(recent_, [&](WindowId first) {
-    const auto found = find(first);
-    return found == incidents_.end() || found->windows.from != first ||
-           finding.window - found->windows.to > Incident::kMaxGapWindows;
+IncidentLog::Serial IncidentLog::add_finding(Summary report, const Json& finding) {
+  report.kind = finding.at("kind");
+  report.culprit = culprit(finding);
+  report.share = finding.value("share", 0.0F);
+  auto& [serial, incident, descriptions] = entry_for(finding.value("incident", ""), report);
+  incident.windows.to = report.window;
+  ++incident.findings;
+  incident.standing = incident.standing && finding.value("standing", false);
+  incident.stopped = incident.stopped || report.health.state == "stopped";
+  if (finding.contains("lost_ms"))
+    incident.lost_ms = std::max(incident.lost_ms.value_or(0), finding["lost_ms"].get<std::int64_t>());
+
+  auto same = std::ranges::find_if(descriptions, [&](const Description& one) {
+    return one.peak.kind == report.kind && one.peak.culprit == report.culprit;
   });
-  for (const WindowId first : recent_) {
-    Incident& incident = *find(first);
-    const Summary& peak = incident.peak;
-    if (peak.generation == finding.generation && peak.kind == finding.kind && peak.culprit == finding.culprit) {
-      return incident;
-    }
+  if (same == descriptions.end()) {
+    if (descriptions.size() == kMaxDescriptions)
+      descriptions.erase(std::ranges::min_element(descriptions, {}, &Description::findings));
+    same = descriptions.emplace(descriptions.end());
   }
-  recent_.push_back(finding.window);
-  return incidents_.emplace_back(Incident{.windows = {finding.window, finding.window}, .peak = finding});
+  if (const float weight = weight_of(finding); same->findings++ == 0 || weight > same->weight) {
+    same->weight = weight;
+    same->peak = std::move(report);
+  }
+  incident.peak = std::ranges::max_element(descriptions | std::views::reverse, {}, &Description::findings)->peak;
+  return serial;
+}
+
+IncidentLog::Entry& IncidentLog::entry_for(const std::string& id, const Summary& report) {
+  Serial& serial = keys_[id.empty() ? fmt::format("\n{} {} {}", report.generation, report.kind, report.culprit) : id];
+  if (serial != 0) {
+    Entry& known = *std::ranges::lower_bound(entries_, serial, {}, &Entry::serial);
+    if (!id.empty() || report.window - known.incident.windows.to <= Incident::kMaxGapWindows) return known;
+  }
+  serial = ++last_serial_;
+  Incident incident{.id = id, .windows = {report.window, report.window}};
+  for (auto row = rows_.end() - std::min(rows_.size(), kWindowsAtOnset); row != rows_.end(); ++row) {
+    incident.window_events = std::max(incident.window_events, static_cast<std::uint64_t>(row->events));
+  }
+  return entries_.emplace_back(Entry{serial, std::move(incident)});
+}
+
+const IncidentLog::Entry& IncidentLog::entry(Serial serial) const {
+  return *std::ranges::lower_bound(entries_, serial, {}, &Entry::serial);
 }
 
 void IncidentLog::forget_before(WindowId window) {
   if (rows_.empty() || rows_.front().window >= window) return;
   rows_.erase(rows_.begin(), std::ranges::lower_bound(rows_, window, {}, &Row::window));
-  std::erase_if(incidents_, [&](const Incident& incident) { return incident.windows.to < window; });
+  if (std::erase_if(entries_, [&](const Entry& one) { return one.incident.windows.to < window; }) == 0) return;
+  std::erase_if(keys_,
+                [&](const auto& key) { return !std::ranges::binary_search(entries_, key.second, {}, &Entry::serial); });
 }
 
 std::vector<Incident> IncidentLog::incidents(Windows range, std::size_t limit) const {
   std::vector<Incident> found;
-  for (const Incident& incident : incidents_ | std::views::reverse) {
-    if (found.size() == limit) break;
-    if (incident.windows.overlaps(range)) found.push_back(incident);
+  for (auto one = entries_.rbegin(); one != entries_.rend() && found.size() < limit; ++one) {
+    if (one->incident.windows.overlaps(range)) found.push_back(one->incident);
   }
   return found;
 }
 
 std::optional<Incident> IncidentLog::first_incident_from(WindowId onset) const {
-  const auto found = std::ranges::lower_bound(incidents_, onset, {}, onset_of);
-  return found == incidents_.end() ? std::nullopt : std::optional(*found);
+  const auto found =
+      std::ranges::lower_bound(entries_, onset, {}, [](const Entry& one) { return one.incident.windows.from; });
+  return found == entries_.end() ? std::nullopt : std::optional(found->incident);
 }
 
-Json IncidentLog::incidents_json(const std::string& job, Windows range, std::size_t limit, Nanos now) const {
+Json IncidentLog::incidents_json(const std::string& job, Windows range, std::size_t limit, bool is_live) const {
   std::vector<Incident> found = incidents(range, limit + 1);
   const bool more = found.size() > limit;
   if (more) found.pop_back();
   Json list = Json::array();
-  for (const auto& [windows, findings, peak] : found) {
+  for (const Incident& incident : found) {
+    const Windows& windows = incident.windows;
+    const Summary& peak = incident.peak;
     list.push_back({{"job", job},
                     {"generation", peak.generation},
                     {"kind", peak.kind},
                     {"culprit", peak.culprit},
-                    {"ongoing", windows.to == latest_.window && is_fresh(windows.to, now)},
+                    {"ongoing", windows.to == latest_.window && is_live},
+                    {"standing", incident.standing},
+                    {"stopped", incident.stopped},
                     {"from", windows.from},
                     {"to", windows.to},
                     {"start_ms", start_ms(windows.from)},
                     {"end_ms", start_ms(windows.to + 1)},
-                    {"findings", findings},
+                    {"findings", incident.findings},
                     {"peak", peak.window},
                     {"verdict", Json::parse(peak.verdict)}});
+    if (!incident.id.empty()) list.back()["incident"] = incident.id;
+    if (incident.lost_ms) list.back()["lost_ms"] = *incident.lost_ms;
   }
   return {{"incidents", std::move(list)}, {"more", more}};
 }
 
-// The peak of the incident with most findings; or else a report that cannot vouch for the job; or the busiest.
-const IncidentLog::Row& IncidentLog::most_telling(Rows::const_iterator begin, Rows::const_iterator end) {
-  std::map<WindowId, int> findings;
+// The peak of the incident with most findings, a standing one last; or else a report that cannot vouch for the job; or
+// the busiest.
+const IncidentLog::Row& IncidentLog::most_telling(Rows::const_iterator begin, Rows::const_iterator end) const {
+  std::map<Serial, int> findings;
   for (auto row = begin; row != end; ++row) {
     if (row->incident != 0) ++findings[row->incident];
   }
-  const auto rank = [&](const Row& row) {
-    return std::tuple(row.incident == 0 ? 0 : findings[row.incident], row.incident, row.share, row.kind == kUnknown,
-                      !row.complete, row.events, row.window);
-  };
-  return *std::ranges::max_element(begin, end, {}, rank);
+  const auto worst = std::ranges::max_element(findings, {}, [&](const auto& one) {
+    return std::tuple(!entry(one.first).incident.standing, one.second, one.first);
+  });
+  const Serial serial = worst == findings.end() ? 0 : worst->first;
+  const WindowId peak = serial == 0 ? 0 : entry(serial).incident.peak.window;
+  return *std::ranges::max_element(begin, end, {}, [&](const Row& row) {
+    return std::tuple(row.incident == serial, row.window == peak, row.weight, row.kind == kUnknown, !row.complete,
+                      row.events, row.window);
+  });
 }
 
-Json IncidentLog::bucket_json(Rows::const_iterator begin, Rows::const_iterator end) {
+Json IncidentLog::bucket_json(Rows::const_iterator begin, Rows::const_iterator end) const {
   std::array<double, kPathKinds.size()> shares{};
-  int findings = 0, unknown = 0, partial = 0;
+  int findings = 0, harmed = 0, unknown = 0, partial = 0;
   for (auto row = begin; row != end; ++row) {
     std::ranges::transform(shares, row->shares, shares.begin(), std::plus());
     findings += row->incident != 0 ? 1 : 0;
+    harmed += row->harmed ? 1 : 0;
     unknown += row->kind == kUnknown ? 1 : 0;
     partial += row->complete ? 0 : 1;
   }
@@ -126,6 +183,7 @@ Json IncidentLog::bucket_json(Rows::const_iterator begin, Rows::const_iterator e
           {"to", (end - 1)->window},
           {"reports", reports},
           {"findings", findings},
+          {"harmed", harmed},
           {"unknown", unknown},
           {"partial", partial},
           {"window", telling.window},

@@ -2,21 +2,29 @@
 
 #include <deque>
 #include <string>
+#include <unordered_map>
 #include <vector>
 
-#include "api/summary.hpp"
+#include "api/harm.hpp"
 #include "api/windows.hpp"
 
 namespace holdup::api {
 
-// A run of findings of one kind with one culprit. It follows from the reports alone, so all peers agree on it.
+// The findings that share an `incident` identifier. Before engine 4 there was none, and it is a run of findings of one
+// kind with one culprit in one generation. It follows from the reports alone, so all peers agree on it.
 struct Incident {
-  // A finding that comes back within this many windows continues its incident.
+  // It counts as open for this many windows after a finding, and one without an identifier can then go on.
   static constexpr WindowId kMaxGapWindows = 5;
 
+  std::string id;
   Windows windows;             // of its first and last finding
   std::uint32_t findings = 0;  // reports
-  Summary peak;                // the report in which the culprit's share was highest
+  bool standing = true;        // in all of them
+  bool stopped = false;        // in any of them
+  std::optional<std::int64_t> lost_ms;
+  std::uint64_t window_events = 0;  // the most in any window of its onset, or just before
+  // The worst report among those with the kind and culprit that it had longest. Its verdict is this incident's finding.
+  Summary peak;
 };
 
 // One job's reports, in about 60 bytes each. Not thread-safe.
@@ -26,33 +34,55 @@ class IncidentLog {
   void forget_before(WindowId window);
 
   const Summary& latest() const { return latest_; }  // its window is 0 if nothing was added
+  // The last window in which any worker was heard from; 0 if none.
+  WindowId last_heard() const { return last_heard_; }
+  const HarmClock& harm() const { return harm_; }
   // The newest `limit` incidents that overlap `range`, newest first.
   std::vector<Incident> incidents(Windows range, std::size_t limit) const;
   std::optional<Incident> first_incident_from(WindowId onset) const;
 
-  // The bodies of the routes `timeline` and `incidents`. `now` is cluster time.
+  // The bodies of the routes `timeline` and `incidents`. No incident is ongoing unless the job `is_live`.
   Json timeline_json(Windows range, std::int64_t max_buckets) const;
-  Json incidents_json(const std::string& job, Windows range, std::size_t limit, Nanos now) const;
+  Json incidents_json(const std::string& job, Windows range, std::size_t limit, bool is_live) const;
 
  private:
+  using Serial = std::uint32_t;  // of an incident, from 1
+
   struct Row {
     WindowId window = 0;
-    WindowId incident = 0;  // its first window; 0 if this is no finding
+    Serial incident = 0;  // of its verdict; 0 if that is no finding
     std::array<float, kPathKinds.size()> shares{};
-    float share = 0, events = 0;
+    float share = 0, weight = 0, events = 0;
     std::uint8_t kind = 0;  // in kVerdictKinds
-    bool complete = false;
+    bool complete = false, harmed = false;
   };
   using Rows = std::deque<Row>;
 
-  Incident& incident_for(const Summary& finding);
-  static const Row& most_telling(Rows::const_iterator begin, Rows::const_iterator end);
-  static Json bucket_json(Rows::const_iterator begin, Rows::const_iterator end);
+  // One of the ways in which an incident was described.
+  struct Description {
+    std::uint32_t findings = 0;
+    float weight = 0;  // of the peak
+    Summary peak;
+  };
+  struct Entry {
+    Serial serial = 0;
+    Incident incident;
+    std::vector<Description> descriptions;
+  };
+
+  Serial add_finding(Summary report, const Json& finding);
+  Entry& entry_for(const std::string& id, const Summary& report);
+  const Entry& entry(Serial serial) const;
+  const Row& most_telling(Rows::const_iterator begin, Rows::const_iterator end) const;
+  Json bucket_json(Rows::const_iterator begin, Rows::const_iterator end) const;
 
   Rows rows_;
-  std::deque<Incident> incidents_;  // by first window
-  std::vector<WindowId> recent_;    // the first windows of those that a finding may yet continue
+  std::deque<Entry> entries_;                     // by serial, and so by first window
+  std::unordered_map<std::string, Serial> keys_;  // by identifier, or else by generation, kind and culprit
+  Serial last_serial_ = 0;
   Summary latest_;
+  WindowId last_heard_ = 0;
+  HarmClock harm_;
 };
 
 }  // namespace holdup::api

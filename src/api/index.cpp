@@ -69,6 +69,14 @@ bool Index::read(const std::string& job, WindowId last, std::chrono::millisecond
   return true;
 }
 
+bool Index::is_advancing(const store::ReportStore::Range& range) {
+  const auto now = std::chrono::steady_clock::now();
+  const std::scoped_lock lock(mutex_);
+  Arrival& last = arrivals_.try_emplace(range.job, Arrival{range.last}).first->second;
+  if (range.last > last.window) last = {range.last, now};
+  return now - last.time <= std::chrono::nanoseconds(kOverdueAfter);
+}
+
 void Index::run(const std::stop_token& stop) {
   auto next_sweep = std::chrono::steady_clock::now();
   while (!stop.stop_requested()) {
@@ -85,7 +93,10 @@ void Index::run(const std::stop_token& stop) {
 // Takes a few reports from each job, so that one with a day to read does not hold up the rest. True if more remain.
 bool Index::update_all() {
   bool behind = false;
-  for (const store::ReportStore::Range& range : reports_.jobs()) attempt([&] { behind = update(range) || behind; });
+  for (const store::ReportStore::Range& range : reports_.jobs()) {
+    is_advancing(range);  // notes the time of a new report
+    attempt([&] { behind = update(range) || behind; });
+  }
   return behind;
 }
 
@@ -95,7 +106,9 @@ void Index::sweep() {
   for (const store::ReportStore::Range& range : reports_.jobs()) prefixes.insert(file_prefix(range.job));
   {
     const std::scoped_lock lock(mutex_);
-    std::erase_if(jobs_, [&](const auto& job) { return !prefixes.contains(file_prefix(job.first)); });
+    const auto is_gone = [&](const auto& job) { return !prefixes.contains(file_prefix(job.first)); };
+    std::erase_if(jobs_, is_gone);
+    std::erase_if(arrivals_, is_gone);
   }
   for (const std::string& name : disk_->list()) {
     if (name.ends_with(kSuffix) && !prefixes.contains(name.substr(0, name.find('-') + 1))) disk_->remove(name);

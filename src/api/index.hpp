@@ -30,7 +30,14 @@ class Index {
   bool read(const std::string& job, WindowId last, std::chrono::milliseconds patience,
             const std::function<void(const IncidentLog&)>& reader);
 
+  // Whether the job's last report reached this peer within kOverdueAfter. False if it was here from the start.
+  bool is_advancing(const store::ReportStore::Range& range);
+
  private:
+  struct Arrival {
+    WindowId window = 0;
+    std::chrono::steady_clock::time_point time;
+  };
   struct Job {
     IncidentLog history;  // only the index's thread changes it, under the lock
     std::vector<Summary> unsaved;
@@ -52,6 +59,7 @@ class Index {
   std::condition_variable_any wanted_, advanced_;
   bool is_wanted_ = false;
   std::map<std::string, Job> jobs_;
+  std::map<std::string, Arrival> arrivals_;
   std::jthread thread_;
 };
 

@@ -2,11 +2,13 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 #include <nlohmann/json.hpp>
 
 #include "api/index.hpp"
 #include "api/pinner.hpp"
 #include "api/routes.hpp"
+#include "api/words.hpp"
 
 namespace holdup::api {
 namespace {
@@ -18,9 +20,9 @@ using Labels = std::vector<std::pair<std::string_view, std::string>>;
 
 std::string escaped(std::string_view text) {
   std::string result;
-  for (const char byte : text) {
-    if (byte == '\\' || byte == '"' || byte == '\n') result += '\\';
-    result += byte == '\n' ? 'n' : byte;
+  for (const char byte : printable(text)) {
+    if (byte == '\\' || byte == '"') result += '\\';
+    result += byte;
   }
   return result;
 }
@@ -76,8 +78,7 @@ void add_peer(Exposition& out, const peer::Status& status, const Services& servi
   for (const peer::Counter& counter : status.counters) out.counter(counter);
 }
 
-void add_answer(Exposition& out, const std::string& job, const IncidentLog& history) {
-  const Summary& latest = history.latest();
+void add_answer(Exposition& out, const std::string& job, const Summary& latest) {
   const Labels labels{{"job_name", job}};
   out.gauge("workers", "Workers in the job's latest report.", latest.workers, labels);
   out.gauge("missing_workers", "Workers whose events the latest report lacks.", latest.missing, labels);
@@ -90,18 +91,71 @@ void add_answer(Exposition& out, const std::string& job, const IncidentLog& hist
     out.gauge("path_share_ratio", "The critical path's share by kind of activity.", latest.shares[kind],
               {{"job_name", job}, {"kind", std::string(kPathKinds[kind])}});
   }
+}
 
-  const std::vector<Incident> open =
-      history.incidents({latest.window - Incident::kMaxGapWindows + 1, latest.window}, Incident::kMaxGapWindows);
-  if (open.empty()) return;
-  const Incident& longest = *std::ranges::max_element(open, {}, &Incident::findings);
-  const Json verdict = Json::parse(longest.peak.verdict);
+void add_health(Exposition& out, const std::string& job, const Health& health) {
+  for (const std::string_view state : kHealthStates) {
+    out.gauge("health", "1 for the job's state in the latest report.",
+              state == (health.state.empty() ? "unknown" : health.state),
+              {{"job_name", job}, {"state", std::string(state)}});
+  }
+  const auto if_known = [&](const char* name, const char* help, double value) {
+    if (value >= 0) out.gauge(name, help, std::round(value * 1e4) / 1e4, {{"job_name", job}});
+  };
+  if_known("throughput_ratio", "The job's throughput, over its usual.", health.throughput);
+  if_known("latency_ratio", "The job's latency, over its usual.", health.latency);
+  if_known("since_output_seconds", "Time since the job's last output.", health.since_output_ms / 1e3);
+}
+
+// Of the open incidents, the longest that is standing and the longest that is not.
+void add_incidents(Exposition& out, const std::string& job, const IncidentLog& history) {
+  const WindowId latest = history.latest().window;
+  std::vector<Incident> open =
+      history.incidents({latest - Incident::kMaxGapWindows + 1, latest}, 2 * Incident::kMaxGapWindows);
+  std::ranges::stable_sort(open, std::greater(), &Incident::findings);
+  const auto labels = [&](const Incident& incident) {
+    return Labels{{"job_name", job},
+                  {"kind", incident.peak.kind},
+                  {"culprit", incident.peak.culprit},
+                  {"host", Json::parse(incident.peak.verdict).value("host", "")}};
+  };
+  if (const auto standing = std::ranges::find(open, true, &Incident::standing); standing != open.end()) {
+    out.gauge("standing_finding", "1 for what has limited the job since it began.", 1, labels(*standing));
+  }
+  const auto fault = std::ranges::find(open, false, &Incident::standing);
+  if (fault == open.end()) return;
   out.gauge("incident_seconds", "How long the job's open incident has lasted.",
-            seconds((longest.windows.to + 1 - longest.windows.from) * kWindowLength),
-            {{"job_name", job},
-             {"kind", longest.peak.kind},
-             {"culprit", longest.peak.culprit},
-             {"host", verdict.value("host", "")}});
+            seconds((fault->windows.to + 1 - fault->windows.from) * kWindowLength), labels(*fault));
+  if (const std::string cause = Json::parse(fault->peak.verdict).value("cause", ""); !cause.empty()) {
+    out.gauge("incident_cause", "1 for the cause of the job's open incident.", 1,
+              {{"job_name", job}, {"cause", cause}});
+  }
+  if (fault->lost_ms) {
+    out.gauge("incident_lost_seconds", "The job time that its open incident has cost.",
+              seconds(*fault->lost_ms * kMillisecond), {{"job_name", job}});
+  }
+}
+
+void add_job(Exposition& out, const Call& call, const store::ReportStore::Range& range) {
+  const peer::Status& status = call.status;
+  const auto state = std::ranges::find(status.jobs, range.job, &peer::JobState::job);
+  const bool is_running = state != status.jobs.end() && state->running;
+  // The harm must be seen to end, so it is given for a while after the job has gone.
+  if (!is_running && window_at(status.time) - range.last > HarmClock::kDownWindows + HarmClock::kRecoveryWindows)
+    return;
+  call.services.index.read(
+      range.job, std::max(range.first, range.last - 1), kScrapePatience, [&](const IncidentLog& history) {
+        // A peer that is cut off would hold the alert for ever.
+        if (status.ready) {
+          out.gauge("harmed_seconds", "For how long the job has been harmed in its present spell of trouble, or 0.",
+                    history.harm().seconds(status.time, is_running), {{"job_name", range.job}});
+        }
+        // An old answer is left out, so that it cannot pass for a current one.
+        if (!is_fresh(range.last, status.time)) return;
+        add_answer(out, range.job, history.latest());
+        add_health(out, range.job, history.latest().health);
+        add_incidents(out, range.job, history);
+      });
 }
 
 }  // namespace
@@ -115,11 +169,8 @@ Response get_metrics(const Call& call) {
     out.gauge("report_age_seconds", "Time since the window of a running job's latest report closed.",
               seconds(report_age(job.published, status.time)), {{"job_name", job.job}});
   }
-  // An old answer is left out, so that it can neither hold an alert nor pass for good health.
   for (const store::ReportStore::Range& range : call.services.backend.reports().jobs()) {
-    if (!status.current || !is_fresh(range.last, status.time)) continue;
-    call.services.index.read(range.job, std::max(range.first, range.last - 1), kScrapePatience,
-                             [&](const IncidentLog& history) { add_answer(out, range.job, history); });
+    if (status.current) add_job(out, call, range);
   }
   return {.type = "text/plain; version=0.0.4; charset=utf-8", .body = out.text()};
 }

@@ -1,4 +1,4 @@
-// The routes that serve jobs and their reports. A report's bytes are never touched.
+// The routes that serve a job's reports. A report's bytes are never touched.
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -99,33 +99,6 @@ Response from_history(const Call& call, const std::function<Json(const IncidentL
 
 }  // namespace
 
-Response get_jobs(const Call& call) {
-  std::map<std::string, Json> jobs;
-  const auto entry = [&](const std::string& job) -> Json& {
-    const Json blank{{"job", job}, {"running", false}, {"fresh", false}, {"first", nullptr}, {"last", nullptr}};
-    return jobs.try_emplace(job, blank).first->second;
-  };
-  for (const store::ReportStore::Range& range : call.services.backend.reports().jobs()) {
-    Json& job = entry(range.job);
-    job.update({{"fresh", is_fresh(range.last, call.status.time)}, {"first", range.first}, {"last", range.last}});
-    call.services.index.read(range.job, std::max(range.first, range.last - 1), 0ms, [&](const IncidentLog& history) {
-      const Summary& latest = history.latest();
-      job.update({{"generation", latest.generation}, {"workers", latest.workers}, {"kind", latest.kind}});
-    });
-  }
-  for (const peer::JobState& state : call.status.jobs) {
-    entry(state.job).update({{"running", state.running},
-                             {"generation", state.generation},
-                             {"workers", state.workers},
-                             {"waiting_for_workers", state.waiting_for_workers},
-                             {"waiting_for_peers", state.waiting_for_peers}});
-  }
-  Json list = Json::array();
-  for (auto& [name, job] : jobs) list.push_back(std::move(job));
-  return json_response(
-      {{"jobs", std::move(list)}, {"time_ms", call.status.time / kMillisecond}, {"ready", call.status.ready}});
-}
-
 Response get_reports(const Call& call) {
   store::ReportStore& reports = call.services.backend.reports();
   Response response{.type = "application/x-ndjson"};
@@ -173,9 +146,9 @@ Response get_timeline(const Call& call) {
 Response get_incidents(const Call& call) {
   const Windows range = call.asked_and_held();
   const auto limit = std::min(call.request.number("limit").value_or(kDefaultIncidents), kMaxIncidents);
-  return from_history(call, [&](const IncidentLog& history) {
-    return history.incidents_json(call.job, range, limit, call.status.time);
-  });
+  const bool is_live = !call.has_ended(call.job) && is_fresh(call.held().to, call.status.time);
+  return from_history(
+      call, [&](const IncidentLog& history) { return history.incidents_json(call.job, range, limit, is_live); });
 }
 
 }  // namespace holdup::api

@@ -25,6 +25,11 @@ void Call::require_current() const {
   }
 }
 
+bool Call::has_ended(const std::string& name) const {
+  const auto state = std::ranges::find(status.jobs, name, &peer::JobState::job);
+  return state != status.jobs.end() && !state->running;
+}
+
 Windows Call::asked() const {
   const Windows asked{request.number("from").value_or(0), request.number("to").value_or(kLastWindow)};
   if (asked.from > asked.to) throw Refusal(Code::bad_request, "'from' is later than 'to'");

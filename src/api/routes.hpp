@@ -7,6 +7,7 @@
 #include "api/backend.hpp"
 #include "api/http.hpp"
 #include "api/incident_log.hpp"
+#include "api/lookout.hpp"
 
 namespace holdup::api {
 
@@ -37,6 +38,7 @@ struct Services {
   std::stop_token stopping;
   Slots streams{128, "long responses"};
   Slots bundles{2, "bundles of raw events"};  // each holds a whole window in memory
+  Lookout lookout{credentials};
 };
 
 struct Call {
@@ -47,6 +49,8 @@ struct Call {
 
   // Throws Refusal unless this peer has caught up on reports, and has lost none of them since.
   void require_current() const;
+  // Whether the ledger says that this job is over.
+  bool has_ended(const std::string& name) const;
   // The windows that the query's `from` and `to` ask for; by default all.
   Windows asked() const;
   // The job's reports on this peer. Throws Refusal, naming the jobs that exist, if it has none.

@@ -68,7 +68,7 @@ std::string StandalonePage::html() const {
   const std::string data =
       fmt::format(R"({{"job":{},"opens_at":{},"timeline":{},"incidents":{},"reports":[{}]}})", Json(job).dump(),
                   whole.at("window").dump(), history_.timeline_json(range_, kPageBuckets).dump(),
-                  history_.incidents_json(job, range_, kPageIncidents, window_start(kLastWindow)).dump(),
+                  history_.incidents_json(job, range_, kPageIncidents, false).dump(),
                   fmt::join(reports_ | std::views::values, ","));
   // In JSON a '<' can only be inside a string, where it has another spelling that cannot end the script.
   const std::string_view page = web_files().at("index.html");

@@ -9,11 +9,39 @@
 #include "analysis/engine.hpp"
 
 namespace holdup::api {
+namespace {
+
+Health health_of(simdjson::dom::element report) {
+  simdjson::dom::object health;
+  if (report["health"].get(health) != simdjson::SUCCESS) return {};
+  const auto number = [&](const char* name) {
+    double value = 0;
+    return health[name].get(value) == simdjson::SUCCESS ? static_cast<float>(value) : -1;
+  };
+  return {std::string(health["state"].get_string().value()), number("throughput"), number("latency"),
+          number("since_output_ms")};
+}
+
+bool all_are_silent(simdjson::dom::element report) {
+  std::size_t silent = 0, ended = 0;
+  for (const simdjson::dom::element worker : report["missing"].get_array()) {
+    std::string_view reason;
+    if (worker["reason"].get(reason) == simdjson::SUCCESS && reason == "silent") ++silent;
+  }
+  const simdjson::dom::array workers = report["workers"].get_array();
+  for (const simdjson::dom::element worker : workers) ended += worker["ended"].error() == simdjson::SUCCESS ? 1 : 0;
+  return silent > 0 && silent + ended >= workers.size();
+}
+
+}  // namespace
 
 std::string culprit(const Json& verdict) {
   const auto field = [&](const char* name) {
     return verdict[name].is_string() ? verdict[name].get<std::string>() : verdict[name].dump();
   };
+  const std::string kind = verdict.value("kind", "");
+  if (verdict.contains("dependency")) return "dependency " + field("dependency");
+  if (kind == "slow_operator" && verdict.contains("op")) return "operator " + field("op");
   if (verdict.contains("cycle")) return "a cycle of waits";
   if (verdict.contains("from") && verdict.contains("to"))
     return fmt::format("link {} -> {}", field("from"), field("to"));
@@ -21,6 +49,8 @@ std::string culprit(const Json& verdict) {
   for (const char* name : {"worker", "process", "host"}) {
     if (verdict.contains(name)) return fmt::format("{} {}", name, field(name));
   }
+  if (kind == "starved") return "the input";
+  if (verdict.contains("group")) return "collective " + field("group");
   return verdict.contains("op") ? "operator " + field("op") : "the job";
 }
 
@@ -37,7 +67,9 @@ Summary summarize(const std::string& report) {
       .events = root["events"].get_uint64(),
       .complete = root["complete"].get_bool(),
       .kind = std::string(verdict["kind"].get_string().value()),
+      .health = health_of(root),
   };
+  summary.is_silent = summary.events == 0 && all_are_silent(root);
   for (const simdjson::dom::element activity : root["path"].get_array()) {
     const auto* kind = std::find(kPathKinds.begin(), kPathKinds.end() - 1, activity["kind"].get_string().value());
     summary.shares[kind - kPathKinds.begin()] += static_cast<float>(activity["share"].get_double());

@@ -11,8 +11,11 @@
 
 namespace holdup::api {
 
-inline constexpr std::array<std::string_view, 9> kVerdictKinds{
-    "none", "unknown", "slow_worker", "skew", "slow_link", "slow_network", "silent_worker", "slow_operator", "stalled"};
+inline constexpr std::array<std::string_view, 13> kVerdictKinds{
+    "none",          "unknown",       "slow_worker", "skew",    "slow_link",       "slow_network",
+    "silent_worker", "slow_operator", "stalled",     "starved", "slow_dependency", "restarting",
+    "unexplained"};
+inline constexpr std::array<std::string_view, 4> kHealthStates{"fine", "slower", "stopped", "unknown"};
 inline constexpr std::array<std::string_view, 7> kPathKinds{"run",   "message", "buffered", "collective",
                                                             "input", "unknown", "other"};
 
@@ -21,6 +24,15 @@ constexpr bool is_finding(std::string_view kind) { return kind != "none" && kind
 // What a finding names, such as "worker 37" or "link 3 -> 4". It stays the same for as long as the culprit does.
 std::string culprit(const Json& verdict);
 
+struct Health {
+  std::string state;                                          // empty before engine 4
+  float throughput = -1, latency = -1, since_output_ms = -1;  // negative if the report has none
+
+  bool is_bad() const { return state == "slower" || state == "stopped"; }
+  MSGPACK_DEFINE(state, throughput, latency, since_output_ms)
+};
+
+// Saved summaries may lack the later fields, so add new ones at the end.
 struct Summary {
   WindowId window = 0;
   std::uint32_t generation = 0;
@@ -34,7 +46,11 @@ struct Summary {
   std::string culprit;
   std::string verdict;  // JSON
 
-  MSGPACK_DEFINE(window, generation, workers, missing, events, complete, shares, kind, share, culprit, verdict)
+  Health health;
+  bool is_silent = false;  // nothing came from any worker, and they have not all ended
+
+  MSGPACK_DEFINE(window, generation, workers, missing, events, complete, shares, kind, share, culprit, verdict, health,
+                 is_silent)
 };
 
 // Throws if `report` is not one.

@@ -20,5 +20,7 @@ struct Windows {
 inline constexpr Nanos kFreshFor = 10 * kSecond + kWindowLength;
 constexpr Nanos report_age(WindowId window, Nanos now) { return now - window_start(window + 1); }
 constexpr bool is_fresh(WindowId window, Nanos now) { return report_age(window, now) <= kFreshFor; }
+// A report is due every window, however long each takes to come. After this long without one, the next is overdue.
+inline constexpr Nanos kOverdueAfter = 2250 * kMillisecond;
 
 }  // namespace holdup::api

@@ -15,22 +15,27 @@ namespace {
 
 struct Options {
   std::string path, job = "trace", html;
-  bool json = false;
+  bool json = false, explain = false;
   unsigned threads = 0;
 };
 
 // The readable account: a line whenever the answer changes, and then the most telling window in full.
 class Account {
  public:
+  explicit Account(bool explains) : explains_(explains) {}
+
   std::string add(const std::string& report) {
     const api::Summary summary = api::summarize(report);
     const api::Summary& last = history_.latest();
     const bool is_same =
         summary.kind == last.kind && summary.culprit == last.culprit && summary.complete == last.complete;
     streak_ = is_same ? streak_ + 1 : 1;
-    // The busiest window of a lasting finding; without one, of those that cannot tell, or else of all.
+    // The busiest window of a lasting finding, a standing one last; without one, of those that cannot tell, or else of
+    // all.
     const bool is_finding = api::is_finding(summary.kind);
-    const Weight weight{is_finding ? std::min(streak_, kLasting) : 0, summary.kind == "unknown", summary.events};
+    const bool is_fault = is_finding && !Json::parse(summary.verdict).value("standing", false);
+    const Weight weight{is_fault, is_finding ? std::min(streak_, kLasting) : 0, summary.kind == "unknown",
+                        summary.events};
     if (weight >= heaviest_) {
       heaviest_ = weight;
       most_telling_ = report;
@@ -39,26 +44,30 @@ class Account {
     findings_ += is_finding ? 1 : 0;
     partial_ += summary.complete ? 0 : 1;
     history_.add(summary);
-    return is_same ? "" : render_line(terminal_, Json::parse(report));
+    if (is_same) return "";
+    const Json parsed = Json::parse(report);
+    return render_line(terminal_, parsed) +
+           (explains_ && is_finding ? render_explanation(terminal_, parsed) + '\n' : "");
   }
 
   std::string conclusion() const {
     if (reports_ == 0) return "It holds no windows.\n";
     constexpr std::size_t kMaxIncidents = 100;
     const Json report = Json::parse(most_telling_);
-    const Json incidents = history_.incidents_json(report.at("job"), {0, api::kLastWindow}, kMaxIncidents,
-                                                   window_start(api::kLastWindow))["incidents"];
+    const Json incidents =
+        history_.incidents_json(report.at("job"), {0, api::kLastWindow}, kMaxIncidents, false)["incidents"];
     const std::string totals = fmt::format("{} reports {}: {} with a finding, {} partial.", reports_,
                                            api::describe({first_, history_.latest().window}), findings_, partial_);
     return '\n' + render_verdict(terminal_, report, "the most telling window") + render_evidence(terminal_, report) +
-           '\n' + terminal_.paragraph(Style::plain, totals) +
+           (explains_ ? render_explanation(terminal_, report) : "") + '\n' + terminal_.paragraph(Style::plain, totals) +
            (incidents.empty() ? "" : render_incidents(terminal_, incidents));
   }
 
  private:
   static constexpr std::size_t kLasting = 3;
-  using Weight = std::tuple<std::size_t, bool, std::uint64_t>;
+  using Weight = std::tuple<bool, std::size_t, bool, std::uint64_t>;
 
+  const bool explains_;
   const Terminal terminal_ = Terminal::standard_output();
   api::IncidentLog history_;
   std::size_t reports_ = 0, findings_ = 0, partial_ = 0, streak_ = 0;
@@ -71,7 +80,7 @@ int run(const Options& options) {
   traces::Input input(options.path);
   traces::Pool pool(options.threads);
   Progress progress;
-  Account account;
+  Account account(options.explain);
   api::StandalonePage page;
   std::optional<traces::Output> page_file;
   if (!options.html.empty()) page_file.emplace(options.html, traces::FileKind::page, options.path);
@@ -107,6 +116,8 @@ Command::Action setup(CLI::App& app) {
   const auto options = std::make_shared<Options>();
   app.add_option("TRACE", options->path, "JSON Lines (plain, .gz, or - for standard input), or a bundle")->required();
   app.add_flag("--json", options->json, "Print each window's report itself, as a line of JSON");
+  app.add_flag("--explain", options->explain,
+               "Also show how each new finding, and the most telling verdict, was reached");
   app.add_option("--html", options->html, "Also write the reports as one self-contained web page")->type_name("FILE");
   app.add_option("--job", options->job, "The job's name, if the file has none")->capture_default_str();
   app.add_option("--threads", options->threads, "How many cores to use (default: all)")->check(CLI::Range(1, 1024));

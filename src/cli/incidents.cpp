@@ -39,15 +39,16 @@ int run(const Options& options) {
   std::string notes = jobs.empty() ? "The cluster has no jobs yet.\n" : "";
   for (const Json& job : jobs) {
     const std::string name = job.at("job");
-    if (job.at("running") && !job.at("fresh")) notes += render_stale(terminal, job, cluster_time(all));
+    if (job.at("running") && !is_current(job)) notes += render_stale(terminal, job, cluster_time(all));
     if (job.at("last").is_null()) continue;
     if (const api::Windows held{job.at("first"), job.at("last")}; !range.overlaps(held)) {
       if (!options.job.empty()) throw Error(printable(api::no_reports_then(name, held)));
       notes += terminal.paragraph(Style::dim, api::no_reports_then(name, held));
       continue;
     }
-    const Json found = cluster.get_json(
+    Json found = cluster.get_json(
         fmt::format("{}{}&limit={}", api::job_path(name, "incidents"), range_query(range), options.limit));
+    settle_incidents(found.at("incidents"), job);
     for (const Json& incident : found.at("incidents")) incidents.push_back(incident);
     if (found.at("more"))
       std::cerr << printable(fmt::format("holdup: job '{}' has earlier incidents: see --limit and --to", name)) << '\n';

@@ -8,58 +8,20 @@
 #include "analysis/engine.hpp"
 #include "api/summary.hpp"
 #include "api/words.hpp"
+#include "cli/phrases.hpp"
 
 namespace holdup::cli {
 namespace {
 
-constexpr std::size_t kMaxListed = 8;
+constexpr std::size_t kMaxCulprits = 8;
 constexpr int kBarCells = 20;
 constexpr double kLeastShare = 0.001;
 
-std::string text(const Json& value) { return value.is_string() ? value.get<std::string>() : value.dump(); }
+using api::some_of;
 
-std::vector<std::string> texts(const Json& list) {
-  std::vector<std::string> items;
-  for (const Json& item : list) items.push_back(text(item));
-  return items;
-}
-
-// A field as text; empty if it is absent.
-std::string text(const Json& object, const char* name) { return object.contains(name) ? text(object[name]) : ""; }
-
-std::string optional(std::string_view before, const std::string& text, std::string_view after = "") {
-  return text.empty() ? "" : fmt::format("{}{}{}", before, text, after);
-}
-
-std::string spaced(std::string kind) {
-  std::ranges::replace(kind, '_', ' ');
-  return kind;
-}
-
-std::string some_of(std::vector<std::string> items) {
-  const std::size_t more = items.size() - std::min(items.size(), kMaxListed);
-  items.resize(items.size() - more);
-  return fmt::format("{}{}", fmt::join(items, ", "), more > 0 ? fmt::format(" and {} more", more) : "");
-}
-
-std::string worker_at(const Json& entry) {
-  return "worker " + text(entry, "worker") + optional(" (", text(entry, "op"), ")");
-}
-
-// "worker 37 (enrich) in tm-6 on rack4-12"
-std::string culprit_and_place(const Json& verdict) {
-  const std::string host = optional(" on ", text(verdict, "host"));
-  if (verdict.contains("worker")) return worker_at(verdict) + optional(" in ", text(verdict, "process")) + host;
-  if (verdict.contains("cycle")) return fmt::format("workers {} wait for each other", some_of(texts(verdict["cycle"])));
-  if (verdict.contains("from")) return fmt::format("from worker {} to {}", text(verdict, "from"), text(verdict, "to"));
-  if (verdict.contains("from_host"))
-    return fmt::format("from {} to {}", text(verdict, "from_host"), text(verdict, "to_host"));
-  if (verdict.at("kind") == "slow_operator") return fmt::format("the whole {} stage", text(verdict, "op"));
-  return api::culprit(verdict) + (verdict.contains("process") ? host : "");
-}
-
-std::string restart_advice(const Json& verdict) {
-  return verdict.value("restart_helps", false) ? "a restart may help" : "a restart will not help";
+std::string capitalized(std::string words) {
+  words[0] = static_cast<char>(std::toupper(words[0]));
+  return words;
 }
 
 std::string completeness(const Json& report) {
@@ -81,10 +43,41 @@ struct Headline {
 Headline headline(const Json& report) {
   const Json& verdict = report.at("verdict");
   const Answer answer = answer_of(report);
-  if (answer == Answer::cannot_tell) return {Style::warning, "cannot tell", "events are missing"};
-  if (answer == Answer::finding) return {Style::alarm, spaced(verdict.at("kind")), culprit_and_place(verdict)};
+  if (answer == Answer::cannot_tell) {
+    const bool is_empty = report.at("events") == 0 && report.at("missing").size() == report.at("workers").size();
+    return {Style::warning, "cannot tell",
+            report.at("complete") ? "there is no verdict for this window"
+            : is_empty            ? "no events came from any worker"
+                                  : "events are missing"};
+  }
+  if (answer == Answer::finding) {
+    const std::size_t others = verdict.value("others", Json::array()).size();
+    return {verdict.value("standing", false) ? Style::warning : Style::alarm, spaced(verdict.at("kind")),
+            culprit_and_place(verdict) + (others > 0 ? fmt::format(", and {} more", others) : "")};
+  }
   return {Style::good, "no culprit",
-          verdict.value("saturated", false) ? "the job is evenly at its limit" : "the job keeps up with its input"};
+          verdict.value("saturated", false) ? "the job is at its limit" : "the job keeps up with its input"};
+}
+
+// Each of a verdict's `others` or `notes` on a line.
+std::vector<std::string> lesser_lines(const Json& verdict, const char* field) {
+  const Json list = verdict.value(field, Json::array());
+  std::vector<std::string> lines;
+  for (const Json& one : list) {
+    if (lines.size() == kMaxCulprits) {
+      lines.push_back(fmt::format("and {} more, which --json lists", list.size() - kMaxCulprits));
+      break;
+    }
+    lines.push_back(fmt::format("{}: {}{}{}", spaced(text(one, "kind")), culprit_and_place(one),
+                                optional("; ", cause_of(one)), optional("; ", loss_of(one))));
+  }
+  return lines;
+}
+
+std::string how_long(const Json& verdict, bool is_present) {
+  if (verdict.value("standing", false)) return "; it has been so since the job began";
+  const std::string age = format_duration(verdict.value("windows", 1) * kWindowLength);
+  return is_present ? "; going on for " + age : fmt::format("; {} into the incident", age);
 }
 
 std::string activity(const Json& verdict, const Json& entry) {
@@ -116,7 +109,7 @@ std::string comparison(const Json& evidence) {
     return format_duration(static_cast<Nanos>(evidence[field].get<double>() * static_cast<double>(known->second.unit)));
   };
   return fmt::format("{}: {}{}{}", known == kMeasures.end() ? spaced(name) : known->second.name, value("value"),
-                     optional(", against ", name == "waited_ms" ? "" : value("typical"), " for its like"),
+                     optional(", against ", name == "waited_ms" ? "" : value("typical"), " for comparable ones"),
                      optional(" and ", value("past"), " before"));
 }
 
@@ -139,6 +132,14 @@ std::string section(const Terminal& terminal, std::string_view title, const std:
   return result;
 }
 
+bool has_vanished(const Json& job) { return job.value("silent", false) && job.contains("last_heard"); }
+
+std::string silence(const Json& job, Nanos now) {
+  return fmt::format("Its workers went silent without ending at {}, {} ago: it crashed, hangs or is cut off.",
+                     api::utc(job.at("last_heard").get<WindowId>() + 1),
+                     format_duration(api::report_age(job.at("last_heard"), now)));
+}
+
 }  // namespace
 
 Answer answer_of(const Json& report) {
@@ -152,33 +153,68 @@ std::string render_line(const Terminal& terminal, const Json& report) {
   const auto [style, label, subject] = headline(report);
   const Json& verdict = report.at("verdict");
   const double share = verdict.value("share", 0.0);
+  const std::string cost =
+      report.contains("health")
+          ? printable(optional("; ", cause_of(verdict)) +
+                      (api::is_finding(text(verdict, "kind")) ? "; the job is " + text(report["health"], "state") : ""))
+          : optional(", ", share > 0 ? format_percent(share) : "", " of the path");
   return fmt::format("{}  {}  {}{}{}\n", terminal.paint(Style::dim, api::utc(report.at("window"))),
-                     terminal.paint(style, fmt::format("{:<13}", label)), printable(subject),
-                     share > 0 ? fmt::format(", {} of the path", format_percent(share)) : "",
+                     terminal.paint(style, fmt::format("{:<15}", label)), printable(subject), cost,
                      report.at("complete") ? "" : "  " + terminal.paint(Style::warning, completeness(report)));
 }
 
-std::string render_verdict(const Terminal& terminal, const Json& report, const std::string& when) {
+std::string render_verdict(const Terminal& terminal, const Json& report, const std::string& when, bool is_present) {
   const Json& verdict = report.at("verdict");
   auto [style, label, subject] = headline(report);
-  label[0] = static_cast<char>(std::toupper(label[0]));
   std::string lasted;
   if (answer_of(report) == Answer::finding) {
-    subject += "; " + restart_advice(verdict);
-    lasted = "; going on for " + format_duration(verdict.value("windows", 1) * kWindowLength);
+    subject += optional("; a restart ", restart_advice(verdict));
+    lasted = how_long(verdict, is_present);
   }
-  std::string result = terminal.paragraph(style, label + ": " + subject);
+  std::string result = terminal.paragraph(style, capitalized(label) + ": " + subject);
   result +=
       terminal.paragraph(Style::dim, fmt::format("{} at {}{}{}", text(report, "job"), api::utc(report.at("window")),
                                                  optional(" (", when, ")"), lasted));
   result += terminal.paragraph(report.at("complete") ? Style::dim : Style::warning, completeness(report));
-  result += '\n' + terminal.paragraph(Style::plain, text(verdict, "text"));
+  const std::string facts = optional("Health: ", printable(health_of(report)), "\n") +
+                            optional("Lost:   ", loss_of(verdict), "\n") +
+                            optional("Cause:  ", printable(cause_of(verdict)), "\n");
+  result += optional("\n", facts) + '\n' + terminal.paragraph(Style::plain, text(verdict, "text"));
   if (report.at("complete") || verdict.at("kind") != "none")
     result += terminal.paragraph(Style::bold, text(verdict, "advice"));
   if (verdict.contains("second")) {
     result += '\n' + terminal.paragraph(Style::warning, "Also: " + text(verdict["second"], "text"));
   }
-  return result;
+  return result + section(terminal, "Other culprits", lesser_lines(verdict, "others")) +
+         section(terminal, "Notes: these stand out, but do little harm", lesser_lines(verdict, "notes"));
+}
+
+std::string render_explanation(const Terminal& terminal, const Json& report) {
+  const std::string title = '\n' + terminal.paint(Style::dim, "How the verdict was reached") + '\n';
+  if (!report.contains("explanation")) {
+    return title + fmt::format("This report, of engine {}, does not record that.\n", report.value("engine", 0));
+  }
+  const Json& explanation = report["explanation"];
+  const double threshold = explanation.value("threshold", 0.0);
+  const auto step = static_cast<Nanos>(explanation.value("step_ms", 0.0) * kMillisecond);
+  const std::string symptom =
+      terminal.paragraph(Style::plain, "Symptom: " + text(explanation, "symptom")) +
+      fmt::format("Harm:    {} of the job's time is lost{}\n", format_percent(explanation.value("harm", 0.0)),
+                  step > 0 ? "; one step of the job takes " + format_duration(step) : "");
+  const Json suspects = explanation.value("suspects", Json::array());
+  if (suspects.empty()) return title + symptom + "Nothing on the critical path took longer than expected.\n";
+  Table table({"SUSPECT", "EXCESS", "TEST", ""});
+  for (const Json& suspect : suspects) {
+    table.add({suspect.value("label", culprit_and_place(suspect)),
+               format_percent(suspect.value("excess", 0.0)),
+               fmt::format("{:.2f}", suspect.value("test", 0.0)),
+               {suspect.value("accused", false) ? "accused" : "", Style::alarm}});
+  }
+  const std::string key = fmt::format(
+      "Excess is the part of the job's time that a suspect took beyond what was expected of it. The test adds that up "
+      "while it lasts (a CUSUM), and accuses from {:.2f}.",
+      threshold);
+  return title + symptom + '\n' + table.render(terminal) + terminal.paragraph(Style::dim, key);
 }
 
 std::string render_evidence(const Terminal& terminal, const Json& report, std::size_t path_entries) {
@@ -209,21 +245,33 @@ std::string render_incidents(const Terminal& terminal, const Json& incidents) {
   std::vector<const Json*> sorted;
   for (const Json& incident : incidents) sorted.push_back(&incident);
   std::ranges::stable_sort(sorted, {}, [](const Json* incident) { return incident->at("from").get<WindowId>(); });
-  Table table({"BEGAN", "LASTED", "JOB", "CAUSE", "CULPRIT", "PEAK", "RESTART"});
+  Table table({"BEGAN", "LASTED", "LOST", "JOB", "KIND", "CULPRIT", "CAUSE", "PEAK", "RESTART"});
   for (const Json* incident : sorted) {
     const Json& verdict = incident->at("verdict");
     const WindowId from = incident->at("from"), to = incident->at("to");
-    const bool ongoing = incident->at("ongoing");
+    const bool ongoing = incident->at("ongoing"), standing = incident->value("standing", false);
+    const Nanos lost = incident->value("lost_ms", Nanos{}) * kMillisecond;
+    const double peak = verdict.value(verdict.contains("incident") ? "excess" : "share", 0.0);
+    const std::size_t others = verdict.value("others", Json::array()).size();
     table.add({api::utc(from),
                {format_duration((to + 1 - from) * kWindowLength) + (ongoing ? ", ongoing" : ""),
-                ongoing ? Style::alarm : Style::plain},
+                ongoing && !standing ? Style::alarm : Style::plain},
+               lost > 0 ? format_duration(lost) : "",
                text(*incident, "job"),
-               spaced(verdict.at("kind")),
-               {culprit_and_place(verdict), Style::bold},
-               verdict.value("share", 0.0) > 0 ? format_percent(verdict.at("share")) : "",
-               verdict.value("restart_helps", false) ? "may help" : "will not help"});
+               spaced(verdict.at("kind")) + (standing ? ", standing" : ""),
+               {culprit_and_place(verdict) + (others > 0 ? fmt::format(", and {} more", others) : ""), Style::bold},
+               cause_of(verdict).empty() ? "" : spaced(verdict.at("cause")),
+               peak > 0 ? format_percent(peak) : "",
+               restart_advice(verdict)});
   }
   return table.render(terminal);
+}
+
+bool is_current(const Json& job) { return job.at("fresh") && !job.value("overdue", false); }
+
+void settle_incidents(Json& incidents, const Json& job) {
+  if (is_current(job)) return;
+  for (Json& incident : incidents) incident["ongoing"] = false;
 }
 
 std::string waiting_for(const Json& job) {
@@ -235,22 +283,29 @@ std::string waiting_for(const Json& job) {
   return fmt::format("{}", fmt::join(parts, "; "));
 }
 
-std::string render_age(const Json& job, WindowId window, Nanos now) {
-  const Nanos age = std::max(api::report_age(window, now), Nanos{0});
-  return fmt::format("{:.1f} s ago{}", static_cast<double>(age) / kSecond,
-                     job.at("running") ? "" : "; the job has ended");
+std::string render_latest(const Terminal& terminal, const Json& job, const Json& report, Nanos now) {
+  const Nanos age = std::max(api::report_age(report.at("window"), now), Nanos{0});
+  const bool vanished = has_vanished(job);
+  const std::string when = fmt::format("{:.1f} s ago{}", static_cast<double>(age) / kSecond,
+                                       job.at("running") || vanished ? "" : "; the job has ended");
+  return render_verdict(terminal, report, when, job.at("running")) +
+         (vanished ? terminal.paragraph(Style::warning, silence(job, now)) : "");
 }
 
 std::string render_stale(const Terminal& terminal, const Json& job, Nanos now) {
   const std::string name = text(job, "job");
-  const std::string age = job.at("last").is_null() ? fmt::format("job '{}' has no report yet", name)
-                                                   : fmt::format("the last report of job '{}' is {} old", name,
-                                                                 format_duration(api::report_age(job.at("last"), now)));
-  const std::string waiting = waiting_for(job);
-  const std::string cause = !waiting.empty()    ? fmt::format("The next report is waiting for {}.", waiting)
-                            : job.at("running") ? "The job has not ended; `holdup status` shows the analyzer's health."
-                                                : "The job has ended, or has stopped sending events.";
-  return terminal.paragraph(Style::warning, "Cannot tell: " + age) + terminal.paragraph(Style::plain, cause);
+  const std::string last = job.at("last").is_null()
+                               ? fmt::format("job '{}' has no report yet", name)
+                               : fmt::format("the last report of job '{}' is {} old", name,
+                                             format_duration(api::report_age(job.at("last"), now)));
+  if (!job.at("running")) {
+    return terminal.paragraph(Style::warning, "Cannot tell: " + last) +
+           terminal.paragraph(Style::plain, has_vanished(job) ? silence(job, now) : "The job has ended.");
+  }
+  const std::string waiting = job.value("waiting_for", waiting_for(job));
+  return terminal.paragraph(Style::warning, "Cannot tell: the next report is waiting for " +
+                                                (waiting.empty() ? "the peers; see `holdup status`" : waiting)) +
+         terminal.paragraph(Style::plain, capitalized(last) + ".");
 }
 
 }  // namespace holdup::cli

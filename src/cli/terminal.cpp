@@ -16,18 +16,7 @@ namespace holdup::cli {
 namespace {
 
 constexpr std::size_t kMaxParagraphColumns = 110;
-
-// How many bytes at the start of `text` are a character that must not be printed; 0 if it may be.
-std::size_t hazard_bytes(std::string_view text) {
-  const auto within = [&](std::string_view low, std::string_view high) {
-    const std::string_view start = text.substr(0, low.size());
-    return low <= start && start <= high;
-  };
-  if (text[0] == '\0' || within("\x01", "\x1f") || text[0] == '\x7f') return 1;
-  if (within("\xc2\x80", "\xc2\x9f")) return 2;  // C1 controls
-  // NOLINTNEXTLINE(misc-misleading-bidirectional): line separators, and overrides and isolates of direction
-  return within("\xe2\x80\xa8", "\xe2\x80\xae") || within("\xe2\x81\xa6", "\xe2\x81\xa9") ? 3 : 0;
-}
+constexpr std::size_t kMaxPaddedColumns = 64;  // a longer cell shifts only its own row
 
 std::size_t width(std::string_view text) {
   return std::ranges::count_if(text, [](unsigned char byte) { return (byte & 0xc0U) != 0x80; });
@@ -40,17 +29,6 @@ std::string brief(double value) {
 }
 
 }  // namespace
-
-std::string printable(std::string_view text) {
-  std::string result;
-  while (!text.empty()) {
-    const std::size_t hazard = hazard_bytes(text);
-    if (hazard == 0) result += text[0];
-    for (const unsigned char byte : text.substr(0, hazard)) result += fmt::format("\\x{:02x}", byte);
-    text.remove_prefix(std::max<std::size_t>(hazard, 1));
-  }
-  return result;
-}
 
 Terminal Terminal::standard_output() {
   if (isatty(STDOUT_FILENO) == 0) return {};
@@ -92,13 +70,15 @@ void Table::add(std::vector<Cell> row) {
 std::string Table::render(const Terminal& terminal) const {
   std::vector<std::size_t> widths(rows_[0].size());
   for (const std::vector<Cell>& row : rows_) {
-    for (std::size_t i = 0; i < row.size(); ++i) widths[i] = std::max(widths[i], width(row[i].text));
+    for (std::size_t i = 0; i < row.size(); ++i) {
+      if (width(row[i].text) <= kMaxPaddedColumns) widths[i] = std::max(widths[i], width(row[i].text));
+    }
   }
   std::string text;
   for (const std::vector<Cell>& row : rows_) {
     for (std::size_t i = 0; i < row.size(); ++i) {
       text += terminal.paint(row[i].style, row[i].text);
-      text.append(widths[i] - width(row[i].text) + 2, ' ');
+      text.append(widths[i] - std::min(widths[i], width(row[i].text)) + 2, ' ');
     }
     text.resize(text.find_last_not_of(' ') + 1);
     text += '\n';
@@ -113,6 +93,8 @@ void print(std::string_view text) {
 }
 
 std::string format_percent(double share) { return brief(share * 100) + '%'; }
+
+std::string format_times(double ratio) { return brief(ratio) + 'x'; }
 
 std::string format_duration(Nanos duration) {
   struct Unit {

@@ -6,14 +6,14 @@
 #include <string_view>
 #include <vector>
 
+#include "api/words.hpp"
 #include "base/units.hpp"
 
 namespace holdup::cli {
 
 enum class Style { plain, bold, dim, good, warning, alarm };
 
-// Spells out control characters, and those that reorder text, so that a name cannot drive the terminal or fake a line.
-std::string printable(std::string_view text);
+using api::printable;  // NOLINT(misc-unused-using-decls)
 
 struct Terminal {
   bool colour = false;
@@ -50,6 +50,7 @@ class Table {
 void print(std::string_view text);
 
 std::string format_percent(double share);       // "58%", "0.4%"
+std::string format_times(double ratio);         // "3.4x"
 std::string format_duration(Nanos duration);    // "310 us", "1.2 s", "5 min"
 std::string format_bytes(std::uint64_t bytes);  // "1.5 GiB"
 std::string format_bar(double share, int cells);

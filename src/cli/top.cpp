@@ -11,6 +11,7 @@
 #include "base/descriptor.hpp"
 #include "base/parse.hpp"
 #include "cli/cluster.hpp"
+#include "cli/phrases.hpp"
 #include "cli/render.hpp"
 #include "cli/time_range.hpp"
 
@@ -96,7 +97,8 @@ std::string recent_past(const Terminal& terminal, Cluster& cluster, const Json& 
     const auto height =
         std::min(static_cast<std::size_t>(bucket.value("share", 0.0) * kHeights.size()), kHeights.size() - 1);
     cells.at(bucket.at("from").get<WindowId>() - range.from) =
-        bucket.at("findings") > 0                              ? terminal.paint(Style::alarm, kHeights[height])
+        bucket.at("findings") > 0
+            ? terminal.paint(bucket.value("harmed", 1) > 0 ? Style::alarm : Style::warning, kHeights[height])
         : bucket.at("partial") > 0 || bucket.at("unknown") > 0 ? terminal.paint(Style::warning, "?")
                                                                : terminal.paint(Style::good, "·");
   }
@@ -104,17 +106,36 @@ std::string recent_past(const Terminal& terminal, Cluster& cluster, const Json& 
   return fmt::format("\n{}\n{}\n", terminal.paint(Style::dim, title), fmt::join(cells, ""));
 }
 
-std::string job_view(const Terminal& terminal, Cluster& cluster, const Json& job, Nanos now) {
-  if (job.at("last").is_null()) return render_stale(terminal, job, now);
+// What is wrong with a job, in a word or two; empty if nothing is.
+std::string trouble_of(const Json& job) {
+  if (!job.at("running") || job.at("last").is_null()) return "";
+  if (!is_current(job)) return "overdue";
+  if (const std::string kind = job.value("kind", "none"); api::is_finding(kind)) return spaced(kind);
+  return job.value("complete", true) ? "" : "partial";
+}
+
+std::string others_in_trouble(const Terminal& terminal, const Json& jobs, std::ptrdiff_t shown) {
+  std::vector<std::string> others;
+  for (const Json& job : jobs) {
+    if (&job != &jobs[shown] && !trouble_of(job).empty())
+      others.push_back(fmt::format("{} ({})", text(job, "job"), trouble_of(job)));
+  }
+  return others.empty() ? "" : terminal.paragraph(Style::warning, "Other jobs in trouble: " + api::some_of(others));
+}
+
+// What an overdue report waits for goes before even the `notices`.
+std::string job_view(const Terminal& terminal, Cluster& cluster, const Json& job, Nanos now,
+                     const std::string& notices) {
+  if (job.at("last").is_null()) return '\n' + render_stale(terminal, job, now) + notices;
   const std::string name = job.at("job");
-  const Json incidents =
+  Json incidents =
       cluster.get_json(fmt::format("{}limit={}", api::job_path(name, "incidents"), kRecentIncidents)).at("incidents");
+  settle_incidents(incidents, job);
   const std::string past = recent_past(terminal, cluster, job, now);
   const std::string list = incidents.empty() ? "" : '\n' + render_incidents(terminal, incidents);
-  if (!job.at("fresh")) return render_stale(terminal, job, now) + past + list;
+  if (!is_current(job)) return '\n' + render_stale(terminal, job, now) + notices + past + list;
   const Json report = cluster.get_json(api::job_path(name, "latest"));
-  return render_verdict(terminal, report, render_age(job, report.at("window"), now)) + past +
-         render_evidence(terminal, report) + list;
+  return notices + '\n' + render_latest(terminal, job, report, now) + past + render_evidence(terminal, report) + list;
 }
 
 class View {
@@ -136,11 +157,12 @@ class View {
                          fmt::format("holdup top   job {} of {}   {} peers   n: next job   p: previous   q: quit",
                                      index + 1, list.size(), status.at("peers").size())) +
           '\n';
+      std::string notices = others_in_trouble(terminal, list, index);
       for (const Json& problem : status.at("problems"))
-        text += terminal.paragraph(Style::warning, "Degraded: " + problem.get<std::string>());
+        notices += terminal.paragraph(Style::warning, "Degraded: " + problem.get<std::string>());
       if (list.empty())
-        return text + '\n' + terminal.paragraph(Style::warning, "Cannot tell: the cluster has no jobs yet");
-      return text + '\n' + job_view(terminal, cluster_, list.at(index), cluster_time(jobs));
+        return text + notices + '\n' + terminal.paragraph(Style::warning, "Cannot tell: the cluster has no jobs yet");
+      return text + job_view(terminal, cluster_, list.at(index), cluster_time(jobs), notices);
     } catch (const Error& error) {
       return terminal.paragraph(Style::warning, "Cannot tell") + error.what() + '\n';
     }
@@ -151,8 +173,9 @@ class View {
   std::ptrdiff_t choose(const Json& jobs, int step) {
     if (jobs.empty()) return -1;
     const auto rank = [&](const Json& job) {
-      return std::tuple(job.at("job") == job_, job.at("fresh") && api::is_finding(job.value("kind", "none")),
-                        job.value("running", false), job.at("last"));
+      return std::tuple(job.at("job") == job_,
+                        job.at("fresh") && api::is_finding(job.value("kind", "none")) && !job.value("standing", false),
+                        !trouble_of(job).empty(), job.value("running", false), job.at("last"));
     };
     const auto best =
         std::max_element(jobs.begin(), jobs.end(), [&](const Json& a, const Json& b) { return rank(a) < rank(b); });

@@ -14,7 +14,7 @@ struct Options {
   ClusterOptions cluster;
   TimeRange range;
   std::string job;
-  bool json = false;
+  bool json = false, explain = false;
 };
 
 std::string fetch_report(Cluster& cluster, const std::string& job, WindowId window) {
@@ -35,9 +35,13 @@ void warn(const Options& options, const std::function<std::string(const Terminal
   }
 }
 
+std::string details(const Options& options, const Terminal& terminal, const Json& report) {
+  return render_evidence(terminal, report) + (options.explain ? render_explanation(terminal, report) : "");
+}
+
 Answer answer_now(const Options& options, Cluster& cluster, const Json& job, Nanos now) {
-  const bool fresh = job.at("fresh");
-  if (!fresh) warn(options, [&](const Terminal& terminal) { return render_stale(terminal, job, now); });
+  const bool current = is_current(job);
+  if (!current) warn(options, [&](const Terminal& terminal) { return render_stale(terminal, job, now); });
   if (job.at("last").is_null()) return Answer::cannot_tell;
 
   const std::string line = fetch_report(cluster, job.at("job"), job.at("last"));
@@ -45,22 +49,24 @@ Answer answer_now(const Options& options, Cluster& cluster, const Json& job, Nan
   const Terminal terminal = Terminal::standard_output();
   if (options.json) {
     print(line);
-  } else if (fresh) {
-    print(render_verdict(terminal, report, render_age(job, job.at("last"), now)) + render_evidence(terminal, report));
+  } else if (current) {
+    print(render_latest(terminal, job, report, now) + details(options, terminal, report));
+  } else if (job.at("running")) {
+    print(fmt::format("For what was so until then, add --from {0} --to {0}\n", job.at("last").dump()));
   } else {
     print("\nThat old report said:\n" + render_line({}, report));
   }
-  return fresh ? answer_of(report) : Answer::cannot_tell;
+  return current ? answer_of(report) : Answer::cannot_tell;
 }
 
 // Shows the range's most telling report: the peak of its longest incident, or else one that is not complete.
 Answer answer_range(const Options& options, Cluster& cluster, const Json& job, Nanos now) {
   const std::string name = job.at("job");
   const api::Windows range = options.range.windows(now);
-  const bool unreported = !job.at("fresh") && (job.at("last").is_null() || job.at("last") < range.to);
+  const bool unreported = !is_current(job) && (job.at("last").is_null() || job.at("last") < range.to);
   const auto stale = [&](const Terminal& terminal) { return render_stale(terminal, job, now); };
   if (job.at("last").is_null() || (job.at("last") < range.from && range.from <= window_at(now))) {
-    if (job.at("fresh")) return answer_now(options, cluster, job, now);
+    if (is_current(job)) return answer_now(options, cluster, job, now);
     warn(options, stale);
     return Answer::cannot_tell;
   }
@@ -74,15 +80,17 @@ Answer answer_range(const Options& options, Cluster& cluster, const Json& job, N
   const std::string line = fetch_report(cluster, name, totals.at("window"));
   const Json report = Json::parse(line);
   // Reports that are overdue could hold anything, whereas a job that has ended has had its say.
-  const bool overdue = unreported && job.at("running") && answer_of(report) == Answer::all_clear;
+  const bool overdue = unreported && job.at("running");
   if (overdue) warn(options, stale);
 
   if (options.json) {
     print(line);
   } else {
     const Terminal terminal = overdue ? Terminal{} : Terminal::standard_output();
-    const Json listed = cluster.get_json(api::job_path(name, "incidents") + range_query(range) + "&limit=10");
-    print(render_verdict(terminal, report, "the most telling window") + render_evidence(terminal, report) + '\n');
+    Json listed = cluster.get_json(api::job_path(name, "incidents") + range_query(range) + "&limit=10");
+    settle_incidents(listed.at("incidents"), job);
+    if (overdue) print("\nUntil then:\n");
+    print(render_verdict(terminal, report, "the most telling window") + details(options, terminal, report) + '\n');
     print(terminal.paragraph(
         Style::plain,
         fmt::format("{} reports {}: {} with a finding, {} partial, {} unknown.", totals.value("reports", 0),
@@ -91,7 +99,7 @@ Answer answer_range(const Options& options, Cluster& cluster, const Json& job, N
     if (!listed.at("incidents").empty()) print(render_incidents(terminal, listed.at("incidents")));
     if (listed.at("more")) print("`holdup incidents` lists the earlier ones too.\n");
   }
-  return overdue ? Answer::cannot_tell : answer_of(report);
+  return overdue && answer_of(report) == Answer::all_clear ? Answer::cannot_tell : answer_of(report);
 }
 
 Answer run(const Options& options) {
@@ -109,17 +117,19 @@ Command::Action setup(CLI::App& app) {
   const auto options = std::make_shared<Options>();
   add_job_option(app, options->job);
   app.add_flag("--json", options->json, "Print the report itself");
+  app.add_flag("--explain", options->explain, "Also show how the verdict was reached");
   options->range.add_to(app);
   options->cluster.add_to(app);
   app.footer(R"(Exit codes:
   0  no culprit, from a complete report
   1  a finding
   2  an error
-  3  cannot tell: events are missing, or there is no fresh report
+  3  cannot tell: events are missing, or the next report is overdue
 
 Examples:
   holdup why
   holdup why --job fraud-scoring --last 10m
+  holdup why --explain
   holdup why --json | jq .verdict)");
   return [options] { return static_cast<int>(run(*options)); };
 }

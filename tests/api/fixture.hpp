@@ -34,6 +34,15 @@ inline std::string make_report(const std::string& job, WindowId window, char let
       .dump();
 }
 
+// A report of engine 4. `verdict` is JSON, and `more` is merged into the whole.
+inline std::string make_judged(WindowId window, const std::string& verdict, const std::string& state,
+                               const Json& more = Json::object()) {
+  Json report = Json::parse(make_report("j", window, '.'));
+  report.update({{"engine", 4}, {"verdict", Json::parse(verdict)}, {"health", {{"state", state}}}});
+  report.update(more, true);
+  return report.dump();
+}
+
 // A server over a StoredBackend, on a free port.
 class TestPeer {
  public:

@@ -40,13 +40,13 @@ TEST(IncidentLog, ANewGenerationBeginsANewIncident) {
   EXPECT_THAT(spans(history), ElementsAre(Windows{3, 3}, Windows{1, 2}));
 }
 
-TEST(IncidentLog, AnIncidentIsOngoingOnlyWhileItsLastReportIsFresh) {
-  const auto ongoing = [](std::string_view story, WindowId now) {
-    return history_of(story).incidents_json("j", {0, kLastWindow}, 1, window_start(now))["incidents"][0]["ongoing"];
+TEST(IncidentLog, AnIncidentIsOngoingOnlyInTheLastReportOfALiveJob) {
+  const auto ongoing = [](std::string_view story, bool is_live) {
+    return history_of(story).incidents_json("j", {0, kLastWindow}, 1, is_live)["incidents"][0]["ongoing"];
   };
-  EXPECT_EQ(ongoing(".33", 5), true);
-  EXPECT_EQ(ongoing(".33", 60), false);
-  EXPECT_EQ(ongoing("33.", 5), false);
+  EXPECT_EQ(ongoing(".33", true), true);
+  EXPECT_EQ(ongoing(".33", false), false);
+  EXPECT_EQ(ongoing("33.", true), false);
 }
 
 TEST(IncidentLog, ForgettingKeepsAnIncidentThatStillHasReports) {
@@ -72,6 +72,52 @@ TEST(IncidentLog, TheMostTellingReportIsThePeakOfTheLongestIncident) {
     history.add(summarize(make_report("j", ++window, letter, share)));
   }
   EXPECT_EQ(history.timeline_json({1, 4}, 1)["buckets"][0]["window"], 2);
+}
+
+Json all_incidents(const IncidentLog& log) { return log.incidents_json("j", {0, kLastWindow}, 100, true)["incidents"]; }
+
+TEST(IncidentLog, OneIdentifierIsOneIncidentThroughRewordingGapsAndRestarts) {
+  IncidentLog log;
+  const auto add = [&](WindowId window, const std::string& fields, const char* state, int generation = 1) {
+    log.add(summarize(make_judged(window, R"({"incident":"a",)" + fields + "}", state, {{"generation", generation}})));
+  };
+  add(1, R"("kind":"unexplained","excess":0.9,"lost_ms":900)", "slower");
+  add(2, R"("kind":"slow_worker","host":"h","excess":0.5,"lost_ms":1400)", "slower");
+  add(3, R"("kind":"slow_worker","host":"h","excess":0.4,"lost_ms":1800)", "slower");
+  add(60, R"("kind":"restarting","excess":1,"lost_ms":58000)", "stopped", 2);
+  const Json found = all_incidents(log);
+  ASSERT_EQ(found.size(), 1);
+  const Json expected{{"incident", "a"},     {"from", 1},        {"to", 60},
+                      {"findings", 4},       {"peak", 2},        {"kind", "slow_worker"},
+                      {"culprit", "host h"}, {"lost_ms", 58000}, {"standing", false},
+                      {"stopped", true},     {"ongoing", true}};
+  for (const auto& [field, value] : expected.items()) EXPECT_EQ(found[0][field], value) << field;
+  EXPECT_EQ(log.timeline_json({1, 60}, 1)["buckets"][0]["window"], 2);
+}
+
+TEST(IncidentLog, ASecondFindingIsAnIncidentOfItsOwnAndAStandingOneComesLast) {
+  const std::string standing = R"({"kind":"skew","worker":1,"incident":"s","standing":true,"excess":0.9)";
+  const std::string fault = R"({"kind":"slow_link","from":2,"to":3,"incident":"f","excess":0.3)";
+  IncidentLog log;
+  for (WindowId window = 1; window <= 4; ++window) log.add(summarize(make_judged(window, standing + "}", "fine")));
+  log.add(summarize(make_judged(5, standing + R"(,"second":)" + fault + "}}", "fine")));
+  log.add(summarize(make_judged(6, fault + R"(,"second":)" + standing + "}}", "fine")));
+  EXPECT_THAT(spans(log), ElementsAre(Windows{5, 6}, Windows{1, 6}));
+  EXPECT_EQ(all_incidents(log)[0]["culprit"], "link 2 -> 3");
+  EXPECT_EQ(all_incidents(log)[1]["standing"], true);
+  const Json whole = log.timeline_json({1, 6}, 1)["buckets"][0];
+  EXPECT_EQ(std::tuple(whole["window"], whole["findings"], whole["harmed"]), std::tuple(6, 6, 2));
+}
+
+TEST(IncidentLog, AForgottenIdentifierBeginsAgain) {
+  IncidentLog log;
+  const std::string verdict = R"({"kind":"starved","incident":"a"})";
+  log.add(summarize(make_judged(1, verdict, "stopped", {{"events", 500}})));
+  log.add(summarize(make_judged(2, R"({"kind":"none"})", "fine", {{"events", 70}})));
+  log.forget_before(2);
+  log.add(summarize(make_judged(3, verdict, "stopped", {{"events", 0}})));
+  EXPECT_THAT(spans(log), ElementsAre(Windows{3, 3}));
+  EXPECT_EQ(log.first_incident_from(0)->window_events, 70);
 }
 
 TEST(StandalonePage, KeepsTheFindingOfALongTraceWithinItsBudget) {

@@ -38,7 +38,7 @@ TEST(Routes, AJobsNameMayHoldAnything) {
     EXPECT_EQ(peer.json("/api/v1/jobs/-/latest?job=" + percent_encode(job))["job"], job);
   }
   EXPECT_EQ(peer.json("/api/v1/jobs/a/b/reports/latest")["job"], "a/b/reports");
-  EXPECT_THAT(peer.get("/metrics"), HasSubstr(R"(holdup_workers{job_name="\"<é>\\\n)"));
+  EXPECT_THAT(peer.get("/metrics"), HasSubstr(R"(holdup_workers{job_name="\"<é>\\\\x0a\\x1b[2J"} 1)"));
 }
 
 TEST(Routes, RefusalsSayWhatExists) {
@@ -101,6 +101,56 @@ TEST(Routes, MetricsNameTheCulpritUntilTheAnswerIsOld) {
   EXPECT_THAT(peer.get("/metrics"),
               AllOf(Not(HasSubstr("slow_worker")), HasSubstr("age_seconds{job_name=\"j\"} 30\n")));
   EXPECT_EQ(peer.json("/api/v1/jobs")["jobs"][0]["fresh"], false);
+}
+
+TEST(Routes, MetricsGiveHealthAndHarmButNoHarmForAStandingFinding) {
+  TestPeer peer;
+  const auto metrics_after = [&](WindowId window, const std::string& report) {
+    peer.backend.change([&](peer::Status& status) { status.time = window_start(window + 1); });
+    peer.backend.reports().append(std::vector<store::Published>{
+        {"j", window, window == kStart ? 0 : window - 1, store::Published::compress(report)}});
+    peer.get(job_path("j", "incidents"));  // waits for the index
+    return peer.get("/metrics");
+  };
+  EXPECT_THAT(metrics_after(
+                  kStart, make_judged(kStart, R"({"kind":"skew","worker":3,"incident":"s","standing":true})", "fine")),
+              AllOf(HasSubstr("harmed_seconds{job_name=\"j\"} 0\n"), Not(HasSubstr("incident_seconds")),
+                    HasSubstr(R"(standing_finding{job_name="j",kind="skew",culprit="worker 3",host=""} 1)")));
+  const std::string slow =
+      R"({"kind":"slow_dependency","dependency":"db","cause":"blocked","incident":"d","lost_ms":380})";
+  EXPECT_THAT(metrics_after(kStart + 1, make_judged(kStart + 1, slow, "slower", {{"health", {{"throughput", 0.62}}}})),
+              AllOf(HasSubstr("harmed_seconds{job_name=\"j\"} 1\n"), HasSubstr(R"(state="slower"} 1)"),
+                    HasSubstr("throughput_ratio{job_name=\"j\"} 0.62\n"), Not(HasSubstr("latency_ratio")),
+                    HasSubstr(R"(kind="slow_dependency",culprit="dependency db")"), HasSubstr(R"(cause="blocked"} 1)"),
+                    HasSubstr("lost_seconds{job_name=\"j\"} 0.38\n")));
+  peer.backend.change([](peer::Status& status) { status.ready = false; });
+  EXPECT_THAT(peer.get("/metrics"), Not(HasSubstr("harmed_seconds")));
+}
+
+TEST(Routes, AnOverdueJobSaysWhatItWaitsForEvenIfOnlyAnotherPeerKnows) {
+  TestPeer peer, assembler;
+  peer.publish("j", "3");
+  peer::JobState job{.job = "j", .generation = 1, .workers = 8, .running = true, .sealed = kStart, .published = kStart};
+  const auto entry = [&](Nanos later) {
+    peer.backend.change([&](peer::Status& status) {
+      status.time = window_start(kStart + 1) + later;
+      status.jobs = {job};
+      status.peers = {{.address = assembler.address(), .live = true}};
+    });
+    return peer.json("/api/v1/jobs")["jobs"][0];
+  };
+  EXPECT_EQ(entry(kSecond)["overdue"], false);
+  EXPECT_EQ(entry(4 * kSecond)["waiting_for"], "the peers to collect its events");
+  assembler.backend.change([&](peer::Status& status) {
+    status.jobs = {job};
+    status.jobs[0].waiting_for_workers = {5};
+  });
+  EXPECT_TRUE(eventually([&] { return entry(4 * kSecond)["waiting_for"] == "events from worker 5"; }));
+  job.sealed = kStart + 1;
+  EXPECT_EQ(entry(4 * kSecond)["waiting_for"], "the peers to analyse its events");
+  job.running = false;
+  EXPECT_EQ(entry(4 * kSecond)["overdue"], false);
+  EXPECT_EQ(peer.json(job_path("j", "incidents"))["incidents"][0]["ongoing"], false);
 }
 
 TEST(Routes, AStreamWaitsForItsJobAndEndsAfterItsRange) {

@@ -1,0 +1,113 @@
+// /api/v1/jobs: how every job is doing, and whether its latest report still stands for the present.
+#include <fmt/format.h>
+#include <simdjson.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+#include <set>
+
+#include "api/index.hpp"
+#include "api/routes.hpp"
+#include "api/words.hpp"
+
+namespace holdup::api {
+namespace {
+
+constexpr std::size_t kMaxPlaces = 3;
+
+// Where the workers ran, as "tm-1 on host-0", by the job's latest report.
+std::vector<std::string> places_of(store::ReportStore& reports, const peer::JobState& job) {
+  const std::vector<store::Published> latest = reports.read(job.job, job.published, 1);
+  if (latest.empty()) return {};
+  thread_local simdjson::dom::parser parser;
+  const simdjson::dom::element report = parser.parse(latest.front().report());
+  if (report["generation"].get_uint64() != job.generation) return {};
+  std::vector<std::string> places;
+  for (const simdjson::dom::element worker : report["workers"].get_array()) {
+    if (!std::ranges::binary_search(job.waiting_for_workers, worker["worker"].get_uint64().value())) continue;
+    std::vector<std::string_view> names;
+    for (const char* field : {"process", "host"}) {
+      if (std::string_view name; worker[field].get(name) == simdjson::SUCCESS) names.push_back(name);
+    }
+    std::string place = fmt::format("{}", fmt::join(names, " on "));
+    if (!place.empty() && std::ranges::count(places, place) == 0) places.push_back(std::move(place));
+  }
+  return places;
+}
+
+std::string awaited_workers(store::ReportStore& reports, const peer::JobState& job) {
+  const std::size_t count = job.waiting_for_workers.size();
+  if (count == job.workers && count > 1) return fmt::format("events from all {} workers", count);
+  std::vector<std::string> numbers;
+  for (const WorkerId worker : job.waiting_for_workers) numbers.push_back(std::to_string(worker));
+  const std::string places = some_of(places_of(reports, job), kMaxPlaces);
+  return fmt::format("events from worker{} {}{}", count > 1 ? "s" : "", some_of(numbers),
+                     places.empty() ? "" : fmt::format(" ({})", places));
+}
+
+// In words that follow "The next report is waiting for".
+std::string waiting_for(const Call& call, const peer::JobState& job) {
+  if (!call.status.ready) return "this peer, which is not ready: " + call.status.why_not_ready;
+  if (job.sealed > job.published) return "the peers to analyse its events";
+  std::vector<std::string> parts;
+  if (!job.waiting_for_workers.empty()) parts.push_back(awaited_workers(call.services.backend.reports(), job));
+  if (const auto& peers = job.waiting_for_peers; !peers.empty())
+    parts.push_back(fmt::format("peer{} {}", peers.size() > 1 ? "s" : "", some_of(peers)));
+  return parts.empty() ? "the peers to collect its events" : fmt::format("{}", fmt::join(parts, " and "));
+}
+
+void add_answer(Json& job, const IncidentLog& history) {
+  const Summary& latest = history.latest();
+  job.update({{"generation", latest.generation},
+              {"workers", latest.workers},
+              {"kind", latest.kind},
+              {"complete", latest.complete},
+              {"missing", latest.missing},
+              {"silent", latest.is_silent}});
+  if (history.last_heard() != 0) job["last_heard"] = history.last_heard();
+  if (!latest.health.state.empty()) job["health"] = latest.health.state;
+  if (!is_finding(latest.kind)) return;
+  const Json verdict = Json::parse(latest.verdict);
+  const bool standing =
+      verdict.value("standing", false) && verdict.value("second", Json::object()).value("standing", true);
+  job.update({{"culprit", latest.culprit}, {"standing", standing}});
+}
+
+}  // namespace
+
+Response get_jobs(const Call& call) {
+  const Nanos now = call.status.time;
+  std::map<std::string, Json> jobs;
+  std::set<std::string> on_time;
+  const auto entry = [&](const std::string& job) -> Json& {
+    const Json blank{{"job", job},       {"running", false}, {"fresh", false},
+                     {"overdue", false}, {"first", nullptr}, {"last", nullptr}};
+    return jobs.try_emplace(job, blank).first->second;
+  };
+  for (const store::ReportStore::Range& range : call.services.backend.reports().jobs()) {
+    Json& job = entry(range.job);
+    job.update({{"fresh", is_fresh(range.last, now)}, {"first", range.first}, {"last", range.last}});
+    const bool is_advancing = call.services.index.is_advancing(range) || report_age(range.last, now) <= kOverdueAfter;
+    if (is_advancing && is_fresh(range.last, now)) on_time.insert(range.job);
+    call.services.index.read(range.job, std::max(range.first, range.last - 1), std::chrono::milliseconds(0),
+                             [&](const IncidentLog& history) { add_answer(job, history); });
+  }
+  for (peer::JobState state : call.status.jobs) {
+    Json& job = entry(state.job);
+    if (state.running && !on_time.contains(state.job)) {
+      if (call.status.ready && state.sealed <= state.published && !job["last"].is_null())
+        state = call.services.lookout.complete(std::move(state), call.status);
+      job.update({{"overdue", true}, {"waiting_for", waiting_for(call, state)}});
+    }
+    job.update({{"running", state.running},
+                {"generation", state.generation},
+                {"workers", state.workers},
+                {"waiting_for_workers", state.waiting_for_workers},
+                {"waiting_for_peers", state.waiting_for_peers}});
+  }
+  Json list = Json::array();
+  for (auto& [name, job] : jobs) list.push_back(std::move(job));
+  return json_response({{"jobs", std::move(list)}, {"time_ms", now / kMillisecond}, {"ready", call.status.ready}});
+}
+
+}  // namespace holdup::api

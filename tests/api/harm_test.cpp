@@ -1,0 +1,69 @@
+#include "api/fixture.hpp"
+#include "api/incident_log.hpp"
+
+namespace holdup::api {
+namespace {
+
+// A letter a window: '.' fine, 'x' a fault whose wording and identifier change every time, 'h' slower with no finding,
+// 's' a standing finding, '?' unknown, '_' every worker silent, 'r' restarting, and ' ' none, between generations.
+IncidentLog log_of(const std::string& story) {
+  IncidentLog log;
+  int generation = 1;
+  WindowId window = kStart;
+  for (const char letter : story) {
+    Json verdict{{"kind", "none"}}, more{{"generation", generation += letter == ' ' ? 1 : 0}};
+    std::string state = letter == 'x' || letter == 'h' ? "slower" : "fine";
+    if (letter == 'x') verdict = {{"kind", kVerdictKinds[2 + window % 8]}, {"incident", std::to_string(window)}};
+    if (letter == 's') verdict = {{"kind", "skew"}, {"incident", "s"}, {"standing", true}};
+    if (letter == 'r') verdict = {{"kind", "restarting"}, {"incident", "r"}};
+    if (letter == '?' || letter == '_') verdict["kind"] = state = "unknown";
+    if (letter == '_') more.update({{"events", 0}, {"missing", {{{"worker", 0}, {"reason", "silent"}}}}});
+    if (letter != ' ') log.add(summarize(make_judged(window, verdict.dump(), state, more)));
+    ++window;
+  }
+  return log;
+}
+
+WindowId harmed(const std::string& story) { return log_of(story).harm().seconds(0, true); }
+
+WindowId harmed_after_end(const std::string& story, WindowId later) {
+  return log_of(story).harm().seconds(window_start(kStart + std::ssize(story) + later), false);
+}
+
+std::string run_of(std::size_t count, const std::string& part) {
+  std::string story;
+  while (count-- > 0) story += part;
+  return story;
+}
+
+TEST(HarmClock, CountsThroughRewordingAndLulls) {
+  EXPECT_EQ(harmed(run_of(20, "xxh..")), 60);
+  EXPECT_EQ(harmed(run_of(60, "x") + run_of(29, ".") + "x"), 61);
+  EXPECT_EQ(harmed(run_of(60, "x") + run_of(30, ".") + "x"), 1);
+}
+
+TEST(HarmClock, IgnoresAStandingFindingAndRareBlips) {
+  EXPECT_EQ(harmed(run_of(100, "s")), 0);
+  EXPECT_EQ(harmed(run_of(100, "x.....") + "x"), 1);
+}
+
+TEST(HarmClock, ReportsThatCannotTellNeitherCountNorClear) { EXPECT_EQ(harmed("xxx" + run_of(100, "?") + "x"), 4); }
+
+TEST(HarmClock, TheTimeBetweenTheLivesOfARestartingJobCounts) {
+  const std::string loop = "r" + run_of(2, run_of(40, " ") + "r");
+  EXPECT_EQ(harmed(loop), 83);
+  EXPECT_EQ(harmed_after_end(loop, 100), 83);
+  EXPECT_EQ(harmed(run_of(60, "x") + run_of(40, " ") + "."), 0);
+}
+
+TEST(HarmClock, AJobThatVanishedIsDownButOneThatEndedIsNot) {
+  const std::string crash = "..." + run_of(60, "_");
+  EXPECT_EQ(log_of(crash).last_heard(), kStart + 2);
+  EXPECT_EQ(harmed_after_end(crash, 100), 160);
+  EXPECT_EQ(harmed_after_end(crash, HarmClock::kDownWindows + 1), 0);
+  EXPECT_EQ(harmed_after_end("...", 100), 0);
+  EXPECT_EQ(harmed_after_end(run_of(70, "x"), HarmClock::kRecoveryWindows + 1), 0);
+}
+
+}  // namespace
+}  // namespace holdup::api
