@@ -1,4 +1,4 @@
-// A suspect beside its like, and beside its own past.
+// A suspect beside comparable workers, and beside its own past.
 
 import {aboutLinks} from "./culprit.js";
 import {bar, heading, html, svg} from "./dom.js";
@@ -25,10 +25,10 @@ const OF_WORKER = {
 
 // The same form as a verdict's evidence, worked out from the report's list of workers.
 function compare(report, worker, before) {
-  const like = report.workers.filter(other => other.op === worker.op && other !== worker && other.events > 0);
+  const peers = report.workers.filter(other => other.op === worker.op && other !== worker && other.events > 0);
   const then = before && before.generation === report.generation && before.workers[worker.worker];
   return Object.entries(OF_WORKER).filter(([, read]) => read(worker) !== undefined).map(([measure, read]) => {
-    const sorted = like.map(read).filter(value => value !== undefined).sort((a, b) => a - b);
+    const sorted = peers.map(read).filter(value => value !== undefined).sort((a, b) => a - b);
     const quartile = i => sorted[Math.round(i * (sorted.length - 1) / 4)];
     const others = sorted.length > 0 ? [0, 1, 2, 3, 4].map(quartile) : undefined;
     const past = then && then.op === worker.op ? read(then) : undefined;
@@ -48,10 +48,10 @@ function comparison({measure, value, typical, others, past}, name, blamed) {
     [html("span", {}, label), bar(amount / most, kind, marks), html("span", {class: "number"}, format(amount))];
   return html("div", {class: "comparison"},
     html("h3", {}, title,
-      typical > 0 && html("span", {class: blamed ? "bad" : "muted"}, ` ${times(value / typical)} its like`)),
+      typical > 0 && html("span", {class: blamed ? "bad" : "muted"}, ` ${times(value / typical)} the others`)),
     html("div", {class: "bars"},
       row(name, value, blamed ? "culprit" : "run"),
-      row("Its like", measure === "waited_ms" ? undefined : typical, "other", whiskers),
+      row("Others", measure === "waited_ms" ? undefined : typical, "other", whiskers),
       row("Before", past, "other")));
 }
 
@@ -59,7 +59,8 @@ function comparison({measure, value, typical, others, past}, name, blamed) {
 export function evidenceCard({report, before, here}) {
   const {verdict, workers} = report;
   const chosen = workers[here.worker];
-  const aboutVerdict = isFinding(verdict.kind) && (!chosen || chosen.worker === verdict.worker);
+  const hasSuspect = "worker" in verdict || "from" in verdict || (verdict.evidence || []).length > 0;
+  const aboutVerdict = isFinding(verdict.kind) && hasSuspect && (!chosen || chosen.worker === verdict.worker);
   const foremost = workers.reduce((a, b) => (b.share > a.share ? b : a), workers[0]);
   const worker = aboutVerdict ? workers["from" in verdict ? verdict.from : verdict.worker] : chosen || foremost;
 
@@ -73,11 +74,11 @@ export function evidenceCard({report, before, here}) {
   const label = row => (row.measure === "delay_us" ? "Slow link" : name || verdict.op || "Suspect");
   const note = [worker && worker.op, !aboutVerdict && !chosen && "most of the path"].filter(Boolean).join(" · ");
   const title = aboutVerdict && isStuck(verdict.kind) ? "What the job waits for"
-    : `${name && !(aboutVerdict && aboutLinks(verdict)) ? name : "The suspect"} beside its like`;
+    : `${name && !(aboutVerdict && aboutLinks(verdict)) ? name : "The suspect"} beside comparable ones`;
   return [
     heading(title, note, chosen && html("a", {class: "hint", href: link({worker: undefined})}, "Clear")),
     html("div", {}, rows.slice(0, 3).map((row, i) => comparison(row, label(row), aboutVerdict && i === 0))),
     html("p", {class: "muted"}, rows.length === 0 ? "There is nothing to compare in this window."
-      : rows.some(row => row.others) && "Its like: the others’ median, and their range."),
+      : rows.some(row => row.others) && "Others: the median and range of the workers that run the same operator."),
   ];
 }

@@ -1,27 +1,49 @@
 // The job's incidents, and the analyzer's own health.
 
 import {heading, html, table} from "./dom.js";
-import {link} from "./place.js";
+import {causeOf, headline} from "./findings.js";
+import {isCurrent} from "./jobs.js";
+import {link, only} from "./place.js";
 import {source} from "./source.js";
-import {sentence} from "./verdict.js";
-import {bytes, dated, duration, percent, waitingFor} from "./words.js";
+import {bytes, dated, duration, percent, span, zoned} from "./words.js";
 
-export function incidentsCard({incidents, incidentsError, pins, job, report}) {
-  const title = heading("Incidents", incidents && incidents.more ? "the newest only" : "newest first");
+// An incident is only known to go on while reports keep coming.
+function extent({from, to, ongoing}, {job, error}) {
+  const length = duration(to + 1 - from);
+  if (ongoing && !error && isCurrent(job)) {
+    return [`Since ${zoned(from)} · `, html("span", {class: "bad"}, `${length} so far`)];
+  }
+  return `${span(from, to)} · ${ongoing ? `${length} at the last report` : length}`;
+}
+
+function incidentItem(incident, view) {
+  const {from, to, peak, verdict, standing, lost_ms: lostMs} = incident;
+  const {pins, job, report, live} = view;
+  const pin = pins && pins.pins.find(pinned => pinned.from <= from && from <= pinned.to);
+  const shown = !live && report && from <= report.window && report.window <= to;
+  const href = link(only({job: job.job, at: source.nearest(Math.max(peak, job.first))}));
+  return html("li", {},
+    html("a", {href, "aria-current": shown && "true"}, headline(verdict)),
+    html("span", {class: "muted"}, extent(incident, view),
+      standing && " · standing",
+      verdict.cause && verdict.cause !== "unknown" && ` · ${causeOf(verdict)}`,
+      lostMs > 0 ? ` · ${duration(lostMs / 1000)} lost`
+        : verdict.share > 0 && ` · up to ${percent(verdict.share)} of the path`,
+      pin && [" · ", html("a", {href: source.bundleUrl(job.job, pin), title: "For holdup replay"}, "Bundle")]));
+}
+
+export function incidentsCard(view) {
+  const {incidents, incidentsError, job, here, fromFile} = view;
+  const list = incidents ? incidents.incidents : [];
+  const more = incidents && incidents.more;
+  const older = more && !fromFile && link({job: job.job, until: Math.max(list[list.length - 1].from, job.first)});
+  const title = heading("Incidents",
+    here.until ? `up to ${zoned(here.until)}` : more && fromFile ? "the newest only" : "newest first",
+    html("nav", {class: "choices", "aria-label": "Pages of incidents"},
+      here.until && html("a", {href: link({until: undefined})}, "Newest"), older && html("a", {href: older}, "Older")));
   if (!incidents) return [title, html("p", {class: "muted"}, incidentsError ? incidentsError.message : "Loading…")];
-  if (incidents.incidents.length === 0) return [title, html("p", {class: "muted"}, `None since ${dated(job.first)}.`)];
-  return [title, html("ol", {class: "incidents scroll"}, incidents.incidents.map(incident => {
-    const {from, to, peak, verdict, ongoing} = incident;
-    const pin = pins && pins.pins.find(pinned => pinned.from <= from && from <= pinned.to);
-    const shown = report && from <= report.window && report.window <= to;
-    const href = link({job: job.job, at: Math.max(peak, job.first), worker: undefined});
-    return html("li", {},
-      html("a", {href, "aria-current": shown && "true"}, sentence(verdict)),
-      html("span", {class: "muted"}, `${dated(from)} · `,
-        html("span", {class: ongoing && "bad"}, duration(to + 1 - from), ongoing && " so far"),
-        verdict.share > 0 && ` · up to ${percent(verdict.share)} of the path`,
-        pin && [" · ", html("a", {href: source.bundleUrl(job.job, pin), title: "For holdup replay"}, "Bundle")]));
-  }))];
+  if (list.length === 0) return [title, html("p", {class: "muted"}, `None since ${zoned(job.first)}.`)];
+  return [title, html("ol", {class: "incidents scroll"}, list.map(incident => incidentItem(incident, view)))];
 }
 
 function peerState({live, ready, accepting, draining, drained}) {
@@ -34,10 +56,10 @@ function peerState({live, ready, accepting, draining, drained}) {
 export function healthCard({status, job, error}) {
   if (!status) return [];
   const used = ({bytes: held, budget_bytes: budget}) => `${bytes(held)} of ${bytes(budget)}`;
-  const waiting = job && waitingFor(job);
+  const waiting = job && job.waiting_for;
   const facts = [
     job && ["Next report", waiting ? html("span", {class: "warn"}, `Waiting for ${waiting}`)
-      : job.running ? "Waiting for nobody" : "None: the job has stopped"],
+      : job.running ? "On time" : "None: the job has stopped"],
     ["Ledger", status.ledger],
     ["Raw events", `${used(status.segments)}: the last ${duration(status.retained_seconds)}`],
     ["Written a day", bytes(status.written_bytes_per_day)],

@@ -2,29 +2,39 @@
 
 import {html, printable, show} from "./dom.js";
 import {evidenceCard} from "./evidence.js";
+import {explanationCard} from "./explanation.js";
+import {chooseJob, jobsBanner, troubleOf, troubledJobs} from "./jobs.js";
 import {healthCard, incidentsCard} from "./lists.js";
+import {isLookingUp, lookupCard} from "./lookup.js";
+import {downloads, listenToTimeField} from "./moment.js";
 import {operatorsCard} from "./operators.js";
 import {pathCard, traceCard} from "./path.js";
-import {go, link, place, watchPlace} from "./place.js";
+import {go, link, linkToJob, only, place, watchPlace} from "./place.js";
 import {Answer, source} from "./source.js";
 import {listenToTimeline, timelineCard, timelineRange} from "./timeline.js";
-import {findTrouble, notices} from "./trouble.js";
+import {findTrouble, notices, silence} from "./trouble.js";
 import {noAnswerCard, summary, verdictCard} from "./verdict.js";
-import {KINDS, duration, isFinding, zoned} from "./words.js";
+import {duration, isFinding, someOf, zoned} from "./words.js";
 import {listenToWorkers, workersCard} from "./workers.js";
 
 const POLL_MS = 500;
-const MAX_INCIDENTS = 50, MAX_BUCKETS = 360;
+const INCIDENTS_A_PAGE = 50, MAX_BUCKETS = 360;
 const WINDOWS_BEFORE_ONSET = 6;  // a fault begins a few windows before its verdict
-const WINDOW_CARDS =
-  {evidence: evidenceCard, path: pathCard, operators: operatorsCard, trace: traceCard, workers: workersCard};
+const LIVE_LAG_WINDOWS = 4;  // that a live view may be behind the peer, as on a slow link
+const FRESH_SECONDS = 11;  // reports are promised within 10 s of their window's close, and the next closes 1 s later
+const WINDOW_CARDS = {
+  evidence: evidenceCard, path: pathCard, operators: operatorsCard, explanation: explanationCard, trace: traceCard,
+  workers: workersCard,
+};
 
 const byId = id => document.getElementById(id);
-const [jobs, status, report, before, timeline, incidents, pins] =
-  [source.jobs, source.status, source.report, source.report, source.timeline, source.incidents, source.pins]
-    .map(question => new Answer(question, update));
+const [jobs, status, report, before, timeline, incidents, nearby, pins] = [
+  source.jobs, source.status, source.report, source.report, source.timeline, source.incidents, source.incidents,
+  source.pins,
+].map(question => new Answer(question, update));
 const clock = {};  // the last answer about jobs, and when it came
 let round = 0;
+let hasAnswered = false;
 let view = {};
 let drawn = {};  // what the cards of one window were last drawn from
 
@@ -34,45 +44,64 @@ function now() {
   return jobs.value && (jobs.value.time_ms + Date.now() - clock.at) / 1000;
 }
 
-// Without a choice: the job that was shown running, or else one in trouble, or one that runs, or the latest.
-function chooseJob(all, name) {
-  if (name !== undefined) return all.find(({job}) => job === name);
-  const rank = ({job, running, fresh, kind}) =>
-    [view.shown === job, fresh && kind && isFinding(kind), running]
-      .reduce((sum, holds) => 2 * sum + (holds ? 1 : 0), 0);
-  return [...all].sort((a, b) => rank(b) - rank(a) || b.last - a.last)[0];
+// A window from before the fault that the report shows, and clear of the incidents that led up to it.
+function windowBefore({report: {verdict, window}, nearby: listed, job}) {
+  if (!isFinding(verdict.kind) || verdict.standing) return undefined;
+  let onset = window + 1 - verdict.windows;
+  for (const {from, to, standing} of listed) {  // newest first
+    if (!standing && from <= window && to >= onset - WINDOWS_BEFORE_ONSET) onset = Math.min(onset, from);
+  }
+  return onset - job.first > WINDOWS_BEFORE_ONSET / 2 ? Math.max(onset - WINDOWS_BEFORE_ONSET, job.first) : undefined;
 }
 
 // Arguments beyond a question's own make it be asked again when they change.
-function ask({job, here, range, onset, incidents: listed}) {
+function ask({job, here, range, beforeAt, incidents: listed}) {
+  const hasReports = job && job.last !== null;
+  const isHeld = hasReports && !(here.at < job.first || here.at > job.last);
+  if (isHeld) report.want(round, job.job, here.at || job.last);
+  // On a slow link the verdict goes first.
+  if (!jobs.error && (!jobs.value || (isHeld && report.answered.length === 0 && !report.error))) return;
   if (source.live) status.want(round, Math.floor(round / 2));
-  if (!job || job.last === null) return;
-  if (!(here.at < job.first || here.at > job.last)) report.want(round, job.job, here.at || job.last);
+  if (!hasReports) return;
   const step = Math.ceil((range.to - range.from + 1) / MAX_BUCKETS);
   const [from, to] = [Math.floor(range.from / step) * step, Math.floor(range.to / step + 1) * step - 1];
   timeline.want(round, job.job, Math.min(from, job.last), to, Math.round((to + 1 - from) / step),
     Math.floor(Math.min(job.last, to) / Math.min(step, 5)));
-  incidents.want(round, job.job, MAX_INCIDENTS, job.last, job.fresh);
+  incidents.want(round, job.job, here.until || "", INCIDENTS_A_PAGE, here.until || [job.last, job.fresh, job.running]);
+  if (here.at || here.until) nearby.want(round, job.job, Math.min(range.to, job.last), 4 * INCIDENTS_A_PAGE);
   if (source.live && listed && listed.incidents.length > 0) pins.want(round, job.job, Math.floor(round / 10));
-  if (onset > job.first) before.want(round, job.job, Math.max(onset - WINDOWS_BEFORE_ONSET, job.first));
+  if (beforeAt) before.want(round, job.job, beforeAt);
+}
+
+// The report that the view is of, and never one of another second that happens to be at hand.
+function reportFor({job, here, live, now: time}) {
+  const last = job && report.of(job.job);
+  if (!last) return undefined;
+  const isLatest = job.last - last.window <= LIVE_LAG_WINDOWS &&
+    (!job.running || time - last.window - 1 <= FRESH_SECONDS);
+  return (live ? isLatest : last.window === here.at) ? last : undefined;
 }
 
 function currentView() {
   const here = place();
   const all = jobs.value && jobs.value.jobs;
-  const job = all && chooseJob(all, here.job);
+  const job = all && chooseJob(all, here, view.shown, now());
   const name = job ? job.job : null;
   const next = {
     here, job, jobs: all, now: now(), error: jobs.error, status: status.value,
-    fromFile: !source.live, live: source.live && here.at === undefined,
-    report: report.of(name), reportError: report.error,
+    fromFile: !source.live, live: source.live && here.at === undefined, reportError: report.error,
     timeline: timeline.of(name), timelineError: timeline.error,
-    incidents: incidents.of(name), incidentsError: incidents.error, pins: pins.of(name),
+    incidents: incidents.of(name, here.until || ""), incidentsError: incidents.error, pins: pins.of(name),
   };
+  next.report = reportFor(next);
+  if (!next.report && here.at) next.after = report.of(name, here.at);  // the answer for a second that has no report
+  const marked = (here.at || here.until ? nearby.of(name) : undefined) || next.incidents;
+  next.nearby = marked ? marked.incidents : [];
   if (job && (job.running || view.shown === name)) next.shown = name;
   if (job && job.last !== null) next.range = timelineRange(next, view.range);
-  if (next.report && next.report.verdict.windows) next.onset = next.report.window + 1 - next.report.verdict.windows;
-  if (before.of(name) && before.of(name).window < next.onset) next.before = before.of(name);
+  next.beforeAt = next.report && marked && windowBefore(next);
+  const earlier = next.beforeAt && before.of(name, next.beforeAt);
+  if (earlier && (!isFinding(earlier.verdict.kind) || earlier.verdict.standing)) next.before = earlier;
   return next;
 }
 
@@ -86,26 +115,49 @@ function draw(id, card, visible) {
 }
 
 function drawHeader(trouble) {
-  const {jobs: all = [], job, live, fromFile} = view;
-  const label = one => one.job + (fromFile ? "" : !one.running ? " (stopped)"
-    : one !== job && one.fresh && one.kind && one.kind !== "none" ? ` (${KINDS[one.kind].toLowerCase()})` : "");
+  const {jobs: all = [], job, live, fromFile, error} = view;
+  const label = one => {
+    const {label: wrong} = (!error && troubleOf(one, view.now)) || {};
+    return one.job + (fromFile ? "" : wrong ? ` (${wrong.toLowerCase()})` : one.running ? "" : " (ended)");
+  };
   show(byId("job"), all.map(one => html("option", {value: one.job}, label(one))));
   byId("job").selectedIndex = all.indexOf(job);
   byId("job").hidden = all.length === 0;
+  if (byId("find").value.trim() !== (view.here.find || "")) byId("find").value = view.here.find || "";
+  show(byId("downloads"), !trouble && downloads(view));
   show(byId("clock"),
-    view.report && html("a", {href: link({job: job.job, at: view.report.window}), title: "Link to this second"},
+    !trouble && html("a", {href: link({job: job.job, at: view.report.window}), title: "Link to this second"},
       zoned(view.report.window)),
     !fromFile && (live ? html("span", {class: trouble ? "state warn" : "state"}, trouble ? "Not live" : "Live")
       : html("a", {class: "button", href: link({at: undefined})}, "Back to live")));
+
+  const troubled = troubledJobs(view);
+  show(byId("jobs"), jobsBanner(troubled));
   const {label: state} = trouble || summary(view.report);
-  document.title = [live || trouble ? state : `Past: ${state}`, job && printable(job.job), "holdup"]
-    .filter(Boolean).join(" · ");
+  document.title = printable([troubled.length > 0 && `Trouble in ${someOf(troubled.map(one => one.job), 3)}`,
+    live || trouble ? state : `Past: ${state}`, job && job.job, "holdup"].filter(Boolean).join(" · "));
 }
 
 function age({report: shown, live, fromFile}) {
   if (fromFile) return ["From a file", zoned(shown.window)];
   const ago = `${duration(Math.max(Math.round(view.now - shown.window - 1), 1))} ago`;
-  return live ? ["As of", view.job.running ? ago : `${ago}; the job has ended`] : ["Not live", ago, "warn"];
+  return live ? ["As of", ago] : ["Not live", ago, "warn"];
+}
+
+// While another second is being read, the last one's cards stay but fade, so that the page does not jump.
+function drawWindow(trouble) {
+  const isReading = trouble && trouble.reading && drawn.report;
+  byId("window").hidden = trouble && !isReading;
+  for (const id of ["window", "lookup"]) byId(id).classList.toggle("reading", Boolean(isReading));
+  if (isReading) return;
+  draw("lookup", lookupCard, !trouble && isLookingUp(view.here));
+  const key = JSON.stringify([view.here, innerWidth, (view.before || {}).window]);
+  if (!trouble && (drawn.report !== view.report || drawn.key !== key)) {
+    for (const [id, card] of Object.entries(WINDOW_CARDS)) {
+      draw(id, card, id !== "explanation" || view.report.explanation);
+    }
+  }
+  drawn = trouble ? {} : {report: view.report, key};
 }
 
 function update() {
@@ -114,16 +166,30 @@ function update() {
   const trouble = findTrouble(view);
   drawHeader(trouble);
   show(byId("notices"), notices(view));
-  show(byId("verdict"), trouble ? noAnswerCard(trouble) : verdictCard(view.report, age(view)));
-  draw("timeline", timelineCard, view.range);
-  byId("window").hidden = Boolean(trouble);
-  const key = JSON.stringify([view.here, innerWidth, (view.before || {}).window]);
-  if (!trouble && (drawn.report !== view.report || drawn.key !== key)) {
-    Object.entries(WINDOW_CARDS).forEach(([id, card]) => draw(id, card, true));
-    drawn = {report: view.report, key};
+  const verdict = byId("verdict");
+  verdict.style.minHeight = trouble && trouble.reading ? `${verdict.offsetHeight}px` : "";
+  show(verdict, trouble ? noAnswerCard(trouble) : verdictCard(view, age(view), view.live && silence(view)));
+  // The first verdict is painted before the cards, which take longer to draw.
+  if (!trouble && !hasAnswered) {
+    hasAnswered = true;
+    byId("window").hidden = true;
+    requestAnimationFrame(() => setTimeout(update));
+    return;
   }
+  draw("timeline", timelineCard, view.range);
+  drawWindow(trouble);
   draw("incidents", incidentsCard, view.range);
   draw("health", healthCard, view.status);
+}
+
+// What a link leads to comes into view.
+function follow() {
+  const was = view.here;
+  update();
+  const moved = fields => fields.some(field => view.here[field] !== was[field]);
+  if (moved(["job", "at"])) scrollTo(0, 0);
+  else if (moved(["worker", "process", "host"])) byId("lookup").scrollIntoView({block: "nearest"});
+  if (moved(["until"]) && document.querySelector(".incidents")) document.querySelector(".incidents").scrollTop = 0;
 }
 
 function poll() {
@@ -136,11 +202,17 @@ byId("theme").addEventListener("click", () => {
   root.dataset.theme = getComputedStyle(root).colorScheme === "dark" ? "light" : "dark";
 });
 byId("job").addEventListener("change", ({target}) => {
-  location.hash = link({job: target.value, at: undefined, worker: undefined});
+  location.hash = linkToJob(target.value);
 });
+byId("find").addEventListener("input", ({target}) => go(only({find: target.value.trim() || undefined})));
+byId("find").addEventListener("keydown", ({key}) => {
+  const best = key === "Enter" && view.here.find && document.querySelector("#lookup td a");
+  if (best) best.click();
+});
+listenToTimeField(byId("time"), () => view);
 listenToTimeline(byId("timeline"), () => view);
 listenToWorkers(byId("workers"), () => view);
-watchPlace(update);
+watchPlace(update, follow);
 addEventListener("resize", update);
 document.addEventListener("visibilitychange", poll);
 if (source.live) setInterval(poll, POLL_MS);

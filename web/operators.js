@@ -5,7 +5,7 @@ import {heading, html, svg} from "./dom.js";
 import {isFinding, percent, plural, shorten} from "./words.js";
 
 const MAX_OPERATORS = 16, MAX_IN_ROW = 3;
-const BOX = 34, GAP = 20, SIDE = 20;
+const BOX = 34, GAP = 20, SIDE = 20, CAPTION = 10;
 
 // Each operator's depth. Edges are taken heaviest first, and one that would close a loop does not count.
 function depths(operators, edges) {
@@ -22,8 +22,10 @@ function depths(operators, edges) {
   return depth;
 }
 
-function layOut(operators, edges, width) {
+// An operator with no messages could be anywhere in the flow, so those are `loose`, and set apart at the foot.
+function layOut(operators, edges, loose, width) {
   const depth = depths(operators, edges);
+  loose.forEach(op => depth.set(op, operators.length));
   const rows = [];
   for (const operator of [...operators].sort((a, b) => depth.get(a.op) - depth.get(b.op) || a.op.localeCompare(b.op))) {
     const row = rows[rows.length - 1];
@@ -33,7 +35,8 @@ function layOut(operators, edges, width) {
   return new Map(rows.flatMap((row, level) => row.map((operator, i) => {
     const cell = Math.min((width - 2 * SIDE) / row.length, 250);
     const middle = width / 2 + (i + 0.5 - row.length / 2) * cell;
-    return [operator.op, {...operator, level, middle, half: cell / 2 - 4, top: 2 + level * (BOX + GAP)}];
+    const top = 2 + level * (BOX + GAP) + (loose.includes(operator.op) ? CAPTION : 0);
+    return [operator.op, {...operator, level, middle, half: cell / 2 - 4, top}];
   })));
 }
 
@@ -76,10 +79,15 @@ export function operatorsCard({report}, width) {
   const between = allEdges.filter(edge => edge.from_op !== edge.to_op && drawn(edge.from_op) && drawn(edge.to_op));
   const matters = edge => between.every(other => other.to_op !== edge.to_op || other.traffic < 5 * edge.traffic);
   const edges = between.filter(matters);  // a trickle beside a main input would only hide the shape
-  const boxes = layOut(operators, edges, width);
+  const loose = allEdges.length === 0 ? [] : operators.map(({op}) => op)
+    .filter(op => !allEdges.some(edge => edge.from_op === op || edge.to_op === op));
+  const boxes = layOut(operators, edges, loose, width);
+  const looseTop = Math.min(...loose.map(op => boxes.get(op).top));
   const height = Math.max(...[...boxes.values()].map(({top}) => top)) + BOX + 2;
   const label = operators.map(({op, share}) => `${op} ${percent(share)}`).join(", ");
   return [title, svg("svg", {width, height, role: "img", "aria-label": label},
+    loose.length > 0 &&
+      svg("text", {class: "tick", x: width / 2, y: looseTop - 6}, "No messages seen to or from these in this second"),
     edges.map(edge => arrow(boxes.get(edge.from_op), boxes.get(edge.to_op), edge.traffic)),
     [...boxes.values()].map(operator => node(operator, isFinding(verdict.kind) && verdict.op === operator.op)))];
 }

@@ -7,18 +7,28 @@ let settling, onMove;
 export function place() {
   const fields = new URLSearchParams(fragment.slice(1));
   const number = name => (/^\d{1,10}$/.test(fields.get(name)) ? Number(fields.get(name)) : undefined);
+  const text = name => fields.get(name) || undefined;
   return {
     job: fields.has("job") ? fields.get("job") : undefined,
     at: number("at"),  // a window; the page is live without it
     span: number("span"),  // of the timeline, in seconds
     worker: number("worker"),
-    colour: fields.get("colour") || undefined,
+    process: text("process"),
+    host: text("host"),
+    find: text("find"),  // what is being searched for
+    until: number("until"),  // the list of incidents goes back from this window
+    colour: text("colour"),
   };
 }
 
 export function link(changes) {
   return `#${new URLSearchParams(Object.entries({...place(), ...changes}).filter(([, value]) => value !== undefined))}`;
 }
+
+// The changes that show one worker, process or host, or with `{}` none.
+export const only = part => ({worker: undefined, process: undefined, host: undefined, find: undefined, ...part});
+export const linkToPart = part => link(only(part));
+export const linkToJob = job => link(only({job, at: undefined, until: undefined}));
 
 // Moves at once, and changes the address once the moves settle: browsers ignore a flood of changes, as from scrubbing.
 export function go(changes) {
@@ -28,11 +38,12 @@ export function go(changes) {
   onMove();
 }
 
-export function watchPlace(listener) {
-  onMove = listener;
+// `onGo` follows `go`, and `onLink` any other change of the address.
+export function watchPlace(onGo, onLink) {
+  onMove = onGo;
   addEventListener("hashchange", () => {
     clearTimeout(settling);
     fragment = location.hash;
-    onMove();
+    onLink();
   });
 }

@@ -3,6 +3,7 @@
 import {aboutLinks} from "./culprit.js";
 import {choices, heading, html, legend, svg} from "./dom.js";
 import {go, link} from "./place.js";
+import {source} from "./source.js";
 import {KINDS, dated, isFinding, minute, second} from "./words.js";
 
 const SPANS = [["5 min", 300], ["1 hour", 3600], ["1 day", 86400]];
@@ -48,17 +49,19 @@ function incidentMarks(incidents, range, x, width) {
   let taken = width;  // incidents come newest first, and a label may run on until the next one
   return incidents.filter(({from, to}) => to >= range.from && from <= range.to).map(incident => {
     const left = Math.max(x(incident.from), 0);
-    const text = `${KINDS[incident.kind]}: ${incident.culprit.replace(/^(link|operator) /, "")}`;
+    const text = `${KINDS[incident.kind]}: ${incident.culprit.replace(/^(link|operator|dependency) /, "")}`
+      .replace(/: the (job|input)$/, "");
     const start = Math.max(Math.min(left, width - text.length * 6.5), 0);
     const fits = start + text.length * 6.5 <= taken + 1;
     if (fits) taken = start - 8;
     return svg("g", {},
-      svg("rect", {class: "culprit", x: left, y: TOP - 5, width: Math.max(x(incident.to + 1) - left, 2), height: 3}),
+      svg("rect", {class: incident.standing ? "partial" : "culprit", x: left, y: TOP - 5,
+        width: Math.max(x(incident.to + 1) - left, 2), height: 3}),
       fits && svg("text", {class: "incident", x: start, y: TOP - 9}, text));
   });
 }
 
-function chart({timeline, incidents, range, report, job}, width) {
+function chart({timeline, nearby, range, report, job, here}, width) {
   const x = window => Math.round((window - range.from) / (range.to + 1 - range.from) * width);
   const {buckets = [], kinds = []} = timeline || {};
   const share = (bucket, kind) => bucket.shares[kinds.indexOf(kind)];
@@ -70,7 +73,7 @@ function chart({timeline, incidents, range, report, job}, width) {
     return [TOP + PLOT * (1 - below), PLOT * share(bucket, kind)];
   }));
   const blamed = bucket => (isFinding(bucket.kind) ? Math.max(bucket.share, 0.03) : 0);
-  const at = report ? report.window : job.last;
+  const at = here.at || (report ? report.window : job.last);
   const cursor = Math.min((x(at) + x(at + 1)) / 2, width - 1);
   return svg("svg", {
     class: "chart", width, height: HEIGHT, tabindex: 0, role: "slider", "aria-label": "The window shown",
@@ -81,7 +84,7 @@ function chart({timeline, incidents, range, report, job}, width) {
   layers,
   blocks("culprit", buckets, x, bucket => [TOP + PLOT * (1 - blamed(bucket)), PLOT * blamed(bucket)]),
   blocks("partial", buckets, x, bucket => [TOP + PLOT + 2, bucket.partial + bucket.unknown > 0 ? STRIP : 0]),
-  svg("g", {}, incidentMarks(incidents ? incidents.incidents : [], range, x, width)),
+  svg("g", {}, incidentMarks(nearby, range, x, width)),
   svg("g", {}, ticks(range, x, width)),
   svg("path", {class: "cursor", d: `M${cursor} ${TOP - 2}v${PLOT + STRIP + 4}`}));
 }
@@ -102,9 +105,9 @@ export function timelineCard(view, width) {
 
 // `currentView` gives the view that was last drawn.
 export function listenToTimeline(section, currentView) {
-  const choose = window => {
+  const choose = (window, direction) => {
     const {job} = currentView();
-    go({job: job.job, at: Math.max(Math.min(window, job.last), job.first)});
+    go({job: job.job, at: source.nearest(Math.max(Math.min(window, job.last), job.first), direction)});
   };
   const point = event => {
     const {range, timeline} = currentView();
@@ -127,7 +130,7 @@ export function listenToTimeline(section, currentView) {
     const step = event.shiftKey ? 10 : 1;
     const target = {ArrowLeft: at - step, ArrowRight: at + step, PageDown: at - 60, PageUp: at + 60, Home: job.first};
     if (event.key === "End") go({at: undefined});
-    else if (event.key in target) choose(target[event.key]);
+    else if (event.key in target) choose(target[event.key], target[event.key] - at);
     else return;
     event.preventDefault();
   });

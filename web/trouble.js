@@ -1,12 +1,10 @@
 // The reasons why the page has no answer to give, or why its answer needs a warning.
 
 import {html} from "./dom.js";
-import {link} from "./place.js";
+import {isCurrent, troubleOf} from "./jobs.js";
+import {link, linkToJob} from "./place.js";
 import {summary} from "./verdict.js";
-import {dated, duration, waitingFor} from "./words.js";
-
-// Reports are promised within 10 s of their window's close, and the next closes a second later.
-const FRESH_SECONDS = 11;
+import {dated, duration, zoned} from "./words.js";
 
 const trouble = (label, title, ...details) => ({tone: "warn", label, title, details});
 const commas = items => items.map((item, i) => [i > 0 && ", ", item]);
@@ -20,16 +18,24 @@ function otherPeers(status) {
   return links.length > 0 && ["Any other peer shows the same page: ", commas(links), "."];
 }
 
-function lastSaid(report) {
-  if (!report) return null;
-  const {label, title} = summary(report);
-  return [html("a", {href: link({at: report.window})}, `The last report, of ${dated(report.window)},`),
-    ` said: ${label}. ${title}. That may no longer be so.`];
+// What it said is left behind the link, so that it cannot be taken for the present.
+const lastLink = window => window &&
+  ["For what was so until then, see ", html("a", {href: link({at: window})}, `the report of ${dated(window)}`), "."];
+
+const loading = title => ({...trouble("Loading", title), tone: "plain", reading: true});
+
+// The list of jobs already names the culprit, which on a slow link is well before a large report comes.
+function readingTrouble({job, live, now}) {
+  const {tone, label, detail} = (live && troubleOf(job, now)) || {};
+  const reading = loading("Reading the report…");
+  return tone === "bad" && detail ? {...reading, tone, label, title: `${label}: ${detail}`, details: [reading.title]}
+    : reading;
 }
 
-function peerTrouble({error, status, report}) {
+function peerTrouble({error, status, live, job}) {
   const title = error.refused ? "This peer cannot answer yet" : "This peer is not answering";
-  return trouble("No fresh answer", title, error.refused && error.message, otherPeers(status), lastSaid(report));
+  return trouble("No fresh answer", title, error.refused && error.message, otherPeers(status),
+    live && job && job.last && `Its last report was of ${zoned(job.last)}.`);
 }
 
 function jobTrouble({jobs, here}) {
@@ -37,39 +43,61 @@ function jobTrouble({jobs, here}) {
     return trouble("Nothing to show", "No job has sent events yet",
       ["To see one, run ", html("code", {}, "holdup synth --job demo --workers 8"), "."]);
   }
-  const links = jobs.map(({job}) => html("a", {href: link({job, at: undefined, worker: undefined})}, job));
+  const links = jobs.map(({job}) => html("a", {href: linkToJob(job)}, job));
   return trouble("Nothing to show", `There is no job “${here.job}”`,
     links.length > 0 ? ["The cluster has ", commas(links), "."] : "The cluster has no jobs yet.");
 }
 
-function staleTrouble({job, report, now}) {
-  const waiting = waitingFor(job);
-  const age = duration(Math.round(now - report.window - 1));
-  return trouble("No fresh answer", job.running ? `Reports stopped ${age} ago` : `The job stopped ${age} ago`,
-    waiting ? `The next report is waiting for ${waiting}.`
-      : job.running ? "The job has not ended. The analyzer’s health is below."
-        : "It has ended, or sends no more events.",
-    lastSaid(report));
+const ago = (window, now) => `${duration(Math.max(Math.round(now - window - 1), 1))} ago`;
+
+// Since when the workers of a job that did not end have been silent, if they are.
+export const silence = ({job, now}) => job.silent && job.last_heard &&
+  `Its workers went silent without ending at ${zoned(job.last_heard + 1)}, ${ago(job.last_heard, now)}. ` +
+  "It crashed, hangs or is cut off.";
+
+function overdueTrouble({job, now}) {
+  return trouble("Report overdue", `The next report is waiting for ${job.waiting_for || "the peers"}`,
+    job.last === null ? "The job has no report yet." : `Reports stopped ${ago(job.last, now)}.`, lastLink(job.last));
+}
+
+function endedTrouble(view) {
+  const {job, report, now} = view;
+  if (silence(view)) {
+    const title = `The job went silent ${ago(job.last_heard, now)}`;
+    return {...trouble("Gone", title, silence(view), lastLink(job.last_heard)), tone: "bad"};
+  }
+  const said = report && report.window === job.last && summary(report);
+  return {...trouble("Ended", `The job ended ${ago(job.last, now)}`,
+    [html("a", {href: link({job: job.job, at: job.last})}, `Its last report, of ${zoned(job.last)},`),
+      said ? ` said: ${said.title}.` : " is kept."]), tone: "plain"};
+}
+
+function gapTrouble({here, after, timeline, fromFile}) {
+  const earlier = (timeline ? timeline.buckets : []).filter(({to}) => to < here.at).pop();
+  return trouble("Nothing to show", `There is no report of ${zoned(here.at)}`,
+    fromFile ? "The job was not running then, or this file leaves that second out."
+      : "The job was not running then, or the analyzer was down.",
+    earlier && ["Reports stop at ", html("a", {href: link({at: earlier.to})}, dated(earlier.to)), "."],
+    after && ["They go on at ", html("a", {href: link({at: after.window})}, dated(after.window)), "."]);
 }
 
 // What takes the verdict's place, if anything.
 export function findTrouble(view) {
-  const {error, jobs, job, here, report, reportError, live, now} = view;
+  const {error, jobs, job, here, report, reportError, live, after} = view;
   if (error && (live || !report)) return peerTrouble(view);
-  if (!jobs) return {...trouble("Loading", "Asking the peer…"), tone: "plain"};
+  if (!jobs) return loading("Asking the peer…");
   if (!job) return jobTrouble(view);
-  if (job.last === null) {
-    const waiting = waitingFor(job);
-    return trouble("No answer yet", "The job has no report yet", waiting && `The first is waiting for ${waiting}.`);
-  }
+  if (job.last === null) return job.running ? overdueTrouble(view) : trouble("Ended", "The job ended with no report");
   if (here.at < job.first || here.at > job.last) {
-    return trouble("Nothing to show", `There is no report of ${dated(here.at)}`,
+    return trouble("Nothing to show", `There is no report of ${zoned(here.at)}`,
       ["This job’s reports run from ", html("a", {href: link({at: job.first})}, dated(job.first)), " to ",
-        html("a", {href: link({at: undefined})}, dated(job.last)), "."]);
+        html("a", {href: link({at: job.last})}, dated(job.last)), "."]);
   }
-  if (!report && reportError) return trouble("No answer", "The report could not be read", reportError.message);
-  if (!report) return {...trouble("Loading", "Reading the report…"), tone: "plain"};
-  return live && now - report.window - 1 > FRESH_SECONDS ? staleTrouble(view) : null;
+  if (live && !isCurrent(job)) return job.running ? overdueTrouble(view) : endedTrouble(view);
+  if (report) return null;
+  if (after !== undefined) return gapTrouble(view);
+  return reportError ? trouble("No answer", "The report could not be read", reportError.message)
+    : readingTrouble(view);
 }
 
 export function notices({error, status, live, report}) {

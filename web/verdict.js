@@ -1,73 +1,82 @@
-// The answer: who, where, why, whether to restart, and how far it can be trusted.
+// The answer: how the job is doing, who holds it up, where and why, whether to restart, and how far it can be trusted.
 
-import {aboutLinks, blamesStep} from "./culprit.js";
-import {html} from "./dom.js";
-import {link} from "./place.js";
-import {KINDS, count, duration, isFinding, percent, plural, someOf, times} from "./words.js";
+import {aboutLinks, blamesStep, culprits} from "./culprit.js";
+import {html, table} from "./dom.js";
+import {causeOf, ends, headline, restartAdvice, sentence, subject} from "./findings.js";
+import {partLink} from "./lookup.js";
+import {linkToPart} from "./place.js";
+import {KINDS, capital, count, duration, isFinding, percent, plural, someOf, times, workerName} from "./words.js";
 
 const MAX_CHAIN = 4;
-
-function subject(verdict) {
-  const host = verdict.host ? ` on ${verdict.host}` : "";
-  if ("worker" in verdict) return `worker ${verdict.worker}${host}`;
-  return verdict.process ? `process ${verdict.process}${host}` : `host ${verdict.host}`;
-}
-
-const ends = verdict => ("from" in verdict
-  ? `worker ${verdict.from} to worker ${verdict.to}` : `${verdict.from_host} to ${verdict.to_host}`);
-
-const SENTENCES = {
-  slow_worker: verdict => `${subject(verdict)} is slow`,
-  skew: verdict => `${subject(verdict)} has too much of the work`,
-  slow_link: verdict => `the link from ${ends(verdict)} is slow`,
-  slow_network: verdict => `the network of ${subject(verdict)} is slow`,
-  silent_worker: verdict => `${subject(verdict)} has gone silent`,
-  slow_operator: verdict => `the whole “${verdict.op}” stage is the limit`,
-  stalled: verdict => (verdict.cycle ? `workers ${someOf(verdict.cycle, 6)} are waiting for each other`
-    : "from" in verdict ? `a message from ${ends(verdict)} never arrived` : "every worker is waiting"),
-};
-
-export function sentence(verdict) {
-  const text = verdict.kind in SENTENCES ? SENTENCES[verdict.kind](verdict) : verdict.kind;
-  return text[0].toUpperCase() + text.slice(1);
-}
+const HEALTH_TONES = {slower: "bad", stopped: "bad", unknown: "warn"};
 
 // Only a complete report may look like good news.
-export function summary({verdict, complete, missing, workers}) {
-  if (isFinding(verdict.kind)) return {tone: "bad", label: KINDS[verdict.kind], title: sentence(verdict)};
+export function summary({verdict, complete, missing, workers, events}) {
+  if (isFinding(verdict.kind)) {
+    const label = `${KINDS[verdict.kind] || verdict.kind}${verdict.standing ? ", standing" : ""}`;
+    return {tone: verdict.standing ? "warn" : "bad", label, title: headline(verdict)};
+  }
   if (verdict.kind === "none" && complete) {
-    const title = verdict.saturated ? "The job is evenly at its limit" : "Nothing is holding the job up";
+    const title = verdict.saturated ? "The job is at its limit" : "Nothing is holding the job up";
     return {tone: "good", label: KINDS.none, title};
   }
-  const title = missing.length === 0 ? "Events are missing"
-    : `Events are missing from ${count(missing.length)} of ${plural(workers.length, "worker")}`;
+  const title = complete ? "There is no verdict for this second"
+    : missing.length === 0 ? "Events are missing"
+      : events === 0 && missing.length === workers.length ? "No events came from any worker"
+        : `Events are missing from ${count(missing.length)} of ${plural(workers.length, "worker")}`;
   return {tone: "warn", label: KINDS.unknown, title};
 }
 
-function facts(report, when) {
-  const {verdict, complete, missing, workers} = report;
+function healthFacts({health, verdict}) {
+  if (!health) return [];
+  const {state, throughput, latency, since_output_ms: sinceOutput} = health;
+  const moving = state !== "stopped";
+  return [
+    ["Health", capital(state), HEALTH_TONES[state]],
+    moving && throughput !== undefined && ["Throughput", `${percent(throughput)} of usual`],
+    moving && latency !== undefined && ["Latency", `${times(latency)} usual`],
+    sinceOutput >= 1000 && ["No output for", duration(sinceOutput / 1000)],
+    verdict.excess > 0 && ["Losing", `${percent(verdict.excess)} of its time`],
+    verdict.lost_ms > 0 && ["Lost in all", duration(verdict.lost_ms / 1000)],
+    verdict.cause && ["Cause", causeOf(verdict)],
+  ];
+}
+
+const factList = list => list.some(Boolean) && html("dl", {class: "facts"},
+  list.filter(Boolean).map(([name, value, tone]) =>
+    html("div", {class: tone}, html("dt", {}, name), html("dd", {}, value))));
+
+function facts(report, when, live) {
+  const {verdict, complete, missing, workers, health} = report;
   const finding = isFinding(verdict.kind);
   const lacking = missing.length > 0 ? `${count(missing.length)} of ${count(workers.length)} missing` : "Storage lost";
-  return html("dl", {class: "facts"}, [
-    finding && ["Restart", verdict.restart_helps ? "May help" : "Will not help"],
-    verdict.process && ["Process", verdict.process],
-    verdict.share > 0 && ["Critical path", percent(verdict.share)],
+  return [
+    finding && restartAdvice(verdict) && ["Restart", restartAdvice(verdict)],
+    verdict.process && ["Process", partLink("process", verdict.process)],
+    verdict.host && ["Host", partLink("host", verdict.host)],
+    !health && verdict.share > 0 && ["Critical path", percent(verdict.share)],
     verdict.gain > 1.05 && ["If fixed", `${times(verdict.gain)} faster`],
-    finding && ["Going on for", duration(verdict.windows)],
+    finding && (verdict.standing ? ["Since", "The job began"]
+      : [live ? "Going on for" : "Had lasted", duration(verdict.windows)]),
     complete ? ["Complete", `All ${plural(workers.length, "worker")}`] : ["Partial", lacking, "warn"],
     when,
-  ].filter(Boolean).map(([name, value, tone]) =>
-    html("div", {class: tone}, html("dt", {}, name), html("dd", {}, value))));
+  ];
+}
+
+// A link is no worker's fault, so it takes the cause's place itself.
+function linkSteps(report) {
+  const {path, verdict} = report;
+  const message = path.find(entry => blamesStep(report, entry));
+  const title = verdict.kind === "slow_link" ? `The link from ${ends(verdict)}` : `The network of ${subject(verdict)}`;
+  const part = "worker" in verdict ? {worker: verdict.worker} : {host: verdict.host};
+  return message ? [{worker: message.to}, {title, part, share: verdict.share}] : [];
 }
 
 // The report's chain follows the heaviest waits, which need not lead to the culprit. Only one that does is shown.
 function chainSteps(report) {
-  const {chain: steps = [], path, verdict} = report;
+  const {chain: steps = [], verdict} = report;
   if (verdict.cycle) return verdict.cycle.slice(0, MAX_CHAIN).map(worker => ({worker}));
-  if (aboutLinks(verdict)) {
-    const message = path.find(entry => blamesStep(report, entry));
-    return message ? [{worker: message.to}, {worker: message.from}] : [];
-  }
+  if (aboutLinks(verdict)) return linkSteps(report);
   const leads = steps.length > 1 && blamesStep(report, {kind: "run", ...steps[steps.length - 1]});
   return leads ? steps.slice(-MAX_CHAIN) : [];
 }
@@ -75,20 +84,26 @@ function chainSteps(report) {
 function chain(report) {
   const {verdict, workers} = report;
   const steps = chainSteps(report);
-  const byLink = aboutLinks(verdict);
   return steps.length > 0 && html("ol", {class: "chain", "aria-label": "From victim to cause"}, steps.map((step, i) => {
-    const {worker, op, share} = step;
-    const cause = i === steps.length - 1 && share !== undefined;
-    const role = share === undefined ? (byLink && i > 0 ? "the sender" : "blocked")
-      : `${cause ? "the cause" : "blocked"}, ${percent(share)} of the path`;
+    const {worker, op, share, title, part = {worker}} = step;
+    const cause = i === steps.length - 1 && !verdict.cycle;
+    const role = (cause ? "the cause" : "blocked") + (share > 0 ? `, ${percent(share)} of the path` : "");
+    const row = workers[worker] || {worker};
     return html("li", {},
-      i > 0 && html("span", {class: byLink ? "arrow bad" : "arrow"},
-        byLink ? "waits on the link from" : "waits for"),
-      html("a", {href: link({worker}), class: cause && "bad"},
-        html("b", {}, `Worker ${worker}`, op && ` · ${op}`),
-        html("span", {}, [(workers[worker] || {}).host, role].filter(Boolean).join(" · "))));
+      i > 0 && html("span", {class: "arrow"}, title ? "waits for messages on" : "waits for"),
+      html("a", {href: linkToPart(part), class: cause && "bad"},
+        html("b", {}, title || [workerName(row), op && !row.name && ` · ${op}`]),
+        html("span", {}, [row.host, role].filter(Boolean).join(" · "))));
   }), verdict.cycle && html("li", {}, html("span", {class: "arrow bad"}, `round to worker ${verdict.cycle[0]} again`)));
 }
+
+const findingsTable = (title, findings) => html("div", {class: "findings"},
+  table([title, "Process", "Host", "Cause", "Job time lost"], findings.map(finding => [
+    "worker" in finding ? html("a", {href: linkToPart({worker: finding.worker})}, sentence(finding))
+      : sentence(finding),
+    partLink("process", finding.process), partLink("host", finding.host), causeOf(finding),
+    finding.excess > 0 && percent(finding.excess),
+  ])));
 
 function caveats({missing, given_up: givenUp, conflicts, verdict}) {
   const listed = (reason, text) => {
@@ -101,20 +116,26 @@ function caveats({missing, given_up: givenUp, conflicts, verdict}) {
     givenUp && "An operator gave up storage for this window, so events may be absent.",
     conflicts && `Two processes used the same worker number: ${someOf(conflicts)}.`,
     verdict.second && `Also: ${verdict.second.text}`,
-  ].filter(Boolean).map(text => html("p", {class: "caveat"}, text));
+  ];
 }
 
 const card = ({tone, label, title}, body, aside) =>
   html("div", {class: `card verdict ${tone}`},
     html("div", {}, html("p", {class: "label"}, label), html("h1", {"aria-live": "polite"}, title), body), aside);
 
-// `when` is a fact about the report's age.
-export const verdictCard = (report, when) =>
-  card(summary(report), [
-    html("p", {class: "text"}, report.verdict.text),
-    (report.complete || report.verdict.kind !== "none") && html("p", {class: "text advice"}, report.verdict.advice),
-    caveats(report), facts(report, when),
+// `when` is a fact about the report's age, and `warning` one more caveat, if any.
+export function verdictCard({report, live}, when, warning) {
+  const {verdict, complete} = report;
+  const all = culprits(verdict);
+  return card(summary(report), [
+    html("p", {class: "text"}, verdict.text),
+    (complete || verdict.kind !== "none") && html("p", {class: "text advice"}, verdict.advice),
+    [warning, ...caveats(report)].filter(Boolean).map(text => html("p", {class: "caveat"}, text)),
+    all.length > 1 && findingsTable("Culprits", all),
+    factList(healthFacts(report)), factList(facts(report, when, live)),
+    verdict.notes && verdict.notes.length > 0 && findingsTable("Notes: these do little harm", verdict.notes),
   ], chain(report));
+}
 
 // Takes the verdict's place when there is no answer to be trusted.
 export const noAnswerCard = trouble =>

@@ -9,6 +9,14 @@ export const plural = (number, noun) => `${count(number)} ${noun}${number === 1 
 export const shorten = (text, length) =>
   ([...text].length > length ? `${[...text].slice(0, length - 1).join("")}…` : text);
 
+export const capital = text => text[0].toUpperCase() + text.slice(1);
+export const byName = new Intl.Collator("en", {numeric: true}).compare;
+export const median = values => [...values].sort((a, b) => a - b)[Math.floor(values.length / 2)];
+
+// The engine's own name comes before the number.
+export const workerName = ({worker, name}, noun = "Worker") =>
+  (name ? `${name} (worker ${worker})` : `${noun} ${worker}`);
+
 export function duration(seconds) {
   const units = [["d", 86400, 2], ["h", 3600, 2], ["min", 60, 2], ["s", 1, 1], ["ms", 1e-3, 1], ["µs", 1e-6, 1]];
   const [name, length] = units.find(([, unit, least]) => Math.abs(seconds) >= unit * least) || ["ns", 1e-9];
@@ -23,6 +31,7 @@ export function bytes(number) {
 const timeFormat = options => new Intl.DateTimeFormat("en-GB", {hour: "2-digit", minute: "2-digit", ...options});
 const toMinutes = timeFormat({});
 const toSeconds = timeFormat({second: "2-digit"});
+const secondsWithZone = timeFormat({second: "2-digit", timeZoneName: "short"});
 const withDate = timeFormat({second: "2-digit", day: "numeric", month: "short"});
 const withZone = timeFormat({second: "2-digit", day: "numeric", month: "short", timeZoneName: "short"});
 
@@ -30,6 +39,12 @@ export const minute = window => toMinutes.format(window * 1000);
 export const second = window => toSeconds.format(window * 1000);
 export const dated = window => withDate.format(window * 1000);
 export const zoned = window => withZone.format(window * 1000);
+
+// "15 Jan, 08:00:03 to 08:00:09 UTC". The end is that of window `to`.
+export function span(from, to) {
+  const sameDay = new Date(from * 1000).toDateString() === new Date((to + 1) * 1000).toDateString();
+  return `${dated(from)} to ${(sameDay ? secondsWithZone : withZone).format((to + 1) * 1000)}`;
+}
 
 export function someOf(items, most = 8) {
   return items.slice(0, most).join(", ") + (items.length > most ? ` and ${count(items.length - most)} more` : "");
@@ -47,14 +62,10 @@ export const KINDS = {
   silent_worker: "Silent worker",
   slow_operator: "Slow operator",
   stalled: "Stalled",
+  starved: "Starved",
+  slow_dependency: "Slow dependency",
+  restarting: "Restarting",
+  unexplained: "Unexplained",
   none: "No culprit",
   unknown: "Cannot tell",
 };
-
-// Why a job's next report is late; empty if it is not.
-export function waitingFor(job) {
-  return [["worker", job.waiting_for_workers], ["peer", job.waiting_for_peers]]
-    .filter(([, names]) => names && names.length > 0)
-    .map(([noun, names]) => `${noun}${names.length > 1 ? "s" : ""} ${someOf(names)}`)
-    .join(" and ");
-}

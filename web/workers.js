@@ -2,12 +2,12 @@
 
 import {SHARE_STEPS, aboutLinks, blamesWorker, heat} from "./culprit.js";
 import {choices, heading, html, legend, svg} from "./dom.js";
-import {go, link} from "./place.js";
-import {count, percent, plural} from "./words.js";
+import {go, link, linkToPart, only} from "./place.js";
+import {byName, count, percent, plural} from "./words.js";
 
 const BUSY_STEPS = [0.1, 0.3, 0.5, 0.7, 0.9];
 const MAX_LABELLED_HOSTS = 260;
-const byName = new Intl.Collator("en", {numeric: true}).compare;
+const MAX_FULL_LABELS = 40, SHORT_LABEL = 9;
 
 function byHost(workers) {
   const hosts = new Map();
@@ -16,6 +16,21 @@ function byHost(workers) {
     (hosts.get(host) || hosts.set(host, []).get(host)).push(worker);
   }
   return [...hosts].sort(([a], [b]) => byName(a, b));
+}
+
+// Many hosts leave little room, so each is called by the end of its name, without the start and domain that all share.
+function shortLabels(names) {
+  if (names.length <= MAX_FULL_LABELS) return names;
+  const shared = pattern => {
+    const part = (names[0].match(pattern) || [""])[0];
+    return names.every(name => (name.match(pattern) || [""])[0] === part) ? part.length : 0;
+  };
+  const [start, domain] = [shared(/^\D*[-_.]/), shared(/\.[a-z].*$/i)];
+  return names.map(name => {
+    const own = [...name.slice(0, name.length - domain)];
+    if (own.length <= SHORT_LABEL) return own.join("");
+    return `…${own.slice(Math.max(start, own.length - SHORT_LABEL + 1)).join("")}`;
+  });
 }
 
 function describe(report, worker) {
@@ -45,14 +60,17 @@ export function workersCard({report, here}, width) {
   const busy = here.colour === "busy";
   const missing = new Set(report.missing.map(({worker}) => worker));
   const byLink = aboutLinks(report.verdict);
+  const isChosen = worker =>
+    ["worker", "process", "host"].some(field => field in worker && worker[field] === here[field]);
   const classOf = worker => [
     !byLink && blamesWorker(report, worker) ? "culprit" : missing.has(worker.worker) ? "partial"
       : busy ? heat(worker.busy, BUSY_STEPS) : heat(worker.share),
     byLink && blamesWorker(report, worker) ? " link-end" : "",
-    worker.worker === here.worker ? " chosen" : "",
+    isChosen(worker) ? " chosen" : "",
   ].join("");
   const hosts = byHost(workers);
   const groups = hosts.length > MAX_LABELLED_HOSTS ? [["", hosts.flatMap(([, members]) => members)]] : hosts;
+  const labels = shortLabels(groups.map(([host]) => host));
   const size = workers.length <= 64 ? 24 : workers.length <= 256 ? 16 : width < 640 ? 9 : 11;
   const steps = (busy ? BUSY_STEPS : SHARE_STEPS).map((step, i) => [`heat-${i + 1}`, `≥ ${percent(step)}`]);
   const chosen = workers[here.worker];
@@ -60,20 +78,23 @@ export function workersCard({report, here}, width) {
     heading("Workers by host",
       plural(workers.length, "worker") + (hosts.length > 1 ? ` on ${count(hosts.length)} hosts` : ""),
       choices("Colour by", [["Path share", link({colour: undefined}), !busy], ["Busy", link({colour: "busy"}), busy]])),
-    html("div", {class: "hosts", tabindex: 0, role: "group", "aria-label": "Workers; the arrow keys choose one"},
-      groups.map(([host, members]) => html("figure", {},
-        host && html("figcaption", {title: host, class: members.some(one => blamesWorker(report, one)) && "bad"}, host),
-        grid(members, size, width, classOf)))),
+    html("div", {class: groups.length <= MAX_FULL_LABELS ? "hosts few" : "hosts", tabindex: 0, role: "group",
+      "aria-label": "Workers; the arrow keys choose one"},
+    groups.map(([host, members], i) => html("figure", {},
+      host && html("figcaption", {title: host, class: members.some(one => blamesWorker(report, one)) && "bad"},
+        html("a", {href: linkToPart({[members[0].host ? "host" : "process"]: host}), tabindex: -1}, labels[i])),
+      grid(members, size, width, classOf)))),
     legend([["heat-0", "less"], ...steps, byLink ? ["link-end", "at a slow link"] : ["culprit", "the culprit"],
       ["partial", "events missing"]]),
     html("p", {class: chosen ? "detail" : "detail muted", role: "status"},
-      chosen ? describe(report, chosen) : "Choose a worker to see it beside its like."),
+      chosen ? describe(report, chosen)
+        : "Choose a worker to see it beside comparable ones, or a host’s name for its figures."),
   ];
 }
 
 export function listenToWorkers(section, currentView) {
   const workerOf = ({target}) => currentView().report.workers[target.dataset.worker];
-  section.addEventListener("click", event => workerOf(event) && go({worker: workerOf(event).worker}));
+  section.addEventListener("click", event => workerOf(event) && go(only({worker: workerOf(event).worker})));
   section.addEventListener("pointerover", event => {
     section.title = workerOf(event) ? describe(currentView().report, workerOf(event)) : "";
   });
@@ -91,7 +112,7 @@ export function listenToWorkers(section, currentView) {
       Escape: undefined,
     };
     if (!(event.key in targets)) return;
-    go({worker: targets[event.key]});
+    go(only({worker: targets[event.key]}));
     event.preventDefault();
   });
 }

@@ -7,6 +7,7 @@ import os
 import shutil
 from collections.abc import Iterator
 
+from local_cluster import wait_for
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 
@@ -26,3 +27,7 @@ def text_of(driver: webdriver.Chrome, selector: str) -> str:
     """What a user sees of the first element that matches; empty if it is hidden or absent."""
     script = "const e = document.querySelector(arguments[0]); return e && e.checkVisibility() ? e.innerText : ''"
     return str(driver.execute_script(script, selector))
+
+
+def sees(page: webdriver.Chrome, selector: str, words: str) -> None:
+    wait_for(lambda: words.lower() in text_of(page, selector).lower(), f"{words!r} in {selector}")

@@ -1,8 +1,13 @@
+# Selenium has few annotations.
+# mypy: allow-untyped-calls
+
 from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
+from browser import chromium
 from local_cluster import Cluster
+from selenium import webdriver
 
 
 @pytest.fixture
@@ -17,3 +22,11 @@ def shared_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster
     """Three peers for all of a file's tests, which must leave them running."""
     with Cluster(tmp_path_factory.mktemp("cluster")) as started:
         yield started
+
+
+@pytest.fixture
+def page() -> Iterator[webdriver.Chrome]:
+    with chromium() as driver:
+        yield driver
+        # Requests to a peer that was killed fail, which the browser logs too.
+        assert [entry for entry in driver.get_log("browser") if entry["source"] != "network"] == []

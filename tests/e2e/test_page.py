@@ -6,11 +6,9 @@ import json
 import subprocess
 import time
 import urllib.parse
-from collections.abc import Iterator
 from pathlib import Path
 
-import pytest
-from browser import chromium, text_of
+from browser import sees, text_of
 from local_cluster import BINARY, ROOT, Cluster, job_path, make_credentials, wait_for
 from selenium import webdriver
 from selenium.webdriver.common.action_chains import ActionChains
@@ -19,18 +17,6 @@ from selenium.webdriver.common.keys import Keys
 
 MARKUP = '</script><img src=x onerror="document.title=1">/é'
 SMALL_JOB = ("--virtual", "--workers", 8, "--rate", 5000)
-
-
-@pytest.fixture
-def page() -> Iterator[webdriver.Chrome]:
-    with chromium() as driver:
-        yield driver
-        # Requests to a peer that was killed fail, which the browser logs too.
-        assert [entry for entry in driver.get_log("browser") if entry["source"] != "network"] == []
-
-
-def sees(page: webdriver.Chrome, selector: str, words: str) -> None:
-    wait_for(lambda: words.lower() in text_of(page, selector).lower(), f"{words!r} in {selector}")
 
 
 def test_it_names_a_fault_without_a_reload_and_says_when_answers_stop(cluster: Cluster, page: webdriver.Chrome) -> None:
@@ -49,7 +35,7 @@ def test_it_names_a_fault_without_a_reload_and_says_when_answers_stop(cluster: C
     for peer in others:
         peer.kill()
     sees(page, "#notices", f"peer {others[0].address} does not answer")
-    sees(page, "h1", "Reports stopped")
+    sees(page, "h1", "The next report is waiting for")
     assert text_of(page, "#evidence") == ""
 
     for peer in others:
@@ -105,7 +91,7 @@ def test_an_incident_outlives_its_raw_events(tmp_path: Path, page: webdriver.Chr
         wait_for(lambda: page.current_url.endswith(f"at={first + 2}"), "the address to follow the keys")
         sees(page, "h1", "Nothing is holding the job up")
         page.find_element(By.CSS_SELECTOR, ".hosts").send_keys(*[Keys.ARROW_RIGHT] * 3)
-        sees(page, "#evidence", "Worker 2 beside its like")
+        sees(page, "#evidence", "Worker 2 beside comparable ones")
 
         chart = page.find_element(By.CSS_SELECTOR, ".chart")
         ActionChains(page).click_and_hold(chart).move_by_offset(chart.size["width"] // 2 - 2, 0).release().perform()

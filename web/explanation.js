@@ -1,0 +1,21 @@
+// How the verdict was reached: the symptom, and each suspect's excess and test.
+
+import {bar, heading, html, table} from "./dom.js";
+import {duration, percent} from "./words.js";
+
+export function explanationCard({report}) {
+  const {symptom, harm = 0, step_ms: stepMs, threshold, suspects = []} = report.explanation;
+  const row = ({label, excess = 0, test = 0, accused}) => [
+    html("span", {class: accused && "bad"}, label), percent(excess),
+    bar(Math.min(test / threshold, 1), accused ? "culprit" : "other"), accused ? "Accused" : "Not accused",
+  ];
+  return [
+    heading("How the verdict was reached", stepMs > 0 && `one step of the job takes ${duration(stepMs / 1000)}`),
+    html("p", {}, symptom, harm > 0 && ` It loses ${percent(harm)} of its time.`),
+    suspects.length > 0 && [
+      table(["Suspect", "Excess", "Evidence so far", ""], suspects.map(row)),
+      html("p", {class: "muted"}, "Excess is the part of the job’s time that a suspect took beyond what was expected. ",
+        "It adds up while it lasts, and a full bar accuses."),
+    ],
+  ];
+}
