@@ -16,6 +16,8 @@ class Backend {
   virtual analysis::WindowSpec spec_of(const store::Published& report) = 0;
   // Gathers one slice of a published window from the cluster. Throws Error if it has aged out or cannot be reached.
   virtual std::vector<Blob> load(const store::Published& report, SliceId slice) = 0;
+  // Every pinned incident had two copies on peers that stay, as of that `Status::lineup`; or may not have, if it is 0.
+  virtual void note_pins_doubled(std::uint64_t lineup) = 0;
   // Returns what was done, in words. Throws Error if it was refused.
   virtual std::string administer(peer::Order order, const std::string& peer) = 0;
 };

@@ -56,19 +56,20 @@ Response bundle_response(Windows windows, Response::Stream stream) {
                       {"Holdup-Windows", fmt::format("{}-{}", windows.from, windows.to)}}};
 }
 
-Response serve_own_pin(const Call& call, Windows windows) {
-  const std::shared_ptr<store::File> file = call.services.pins.open(call.job, windows);
+Response serve_own_pin(const Call& call, const PinId& id) {
+  const std::shared_ptr<store::File> file = call.services.pins.open(id);
   if (!file) throw Refusal(Code::not_found, "this peer has no such pinned bundle");
-  return bundle_response(windows, [file, offset = std::uint64_t{0}, slot = call.services.streams.take()]() mutable {
-    const Blob part = file->read(offset, kMiB);
-    offset += part.size();
-    return part.size() == 0 ? std::nullopt : std::optional(part);
-  });
+  return bundle_response(id.windows(),
+                         [file, offset = std::uint64_t{0}, slot = call.services.streams.take()]() mutable {
+                           const Blob part = file->read(offset, kMiB);
+                           offset += part.size();
+                           return part.size() == 0 ? std::nullopt : std::optional(part);
+                         });
 }
 
 // Another peer's is relayed, as the client may not be able to reach that peer.
 Response serve_pin(const Call& call, const Pinned& pin) {
-  if (pin.peer == call.status.self) return serve_own_pin(call, pin.windows);
+  if (pin.peer == call.status.self) return serve_own_pin(call, PinId::of(call.job, pin.windows));
   return bundle_response(pin.windows,
                          pushed_stream([peer = Client(pin.peer, call.services.credentials), job = call.job,
                                         windows = pin.windows, slot = call.services.streams.take()](
@@ -106,9 +107,19 @@ Response get_pins(const Call& call) {
   return json_response({{"pins", std::move(pins)}});
 }
 
+Response get_own_pins(const Call& call) {
+  if (const auto name = call.request.query.find("name"); name != call.request.query.end()) {
+    return serve_own_pin(call, PinId::parse(name->second).value_or(PinId{}));
+  }
+  const PinShelf shelf = call.services.pins.shelf();
+  Json pins = Json::array();
+  for (const auto& [id, bytes] : shelf.pins()) pins.push_back({{"name", id.file_name()}, {"bytes", bytes}});
+  return json_response({{"budget_bytes", shelf.budget_bytes()}, {"pins", std::move(pins)}});
+}
+
 Response get_bundle(const Call& call) {
   const Windows asked = call.asked();
-  if (is_local(call)) return serve_own_pin(call, asked);
+  if (is_local(call)) return serve_own_pin(call, PinId::of(call.job, asked));
   call.require_current();
 
   std::shared_ptr<void> slot = call.services.bundles.take();

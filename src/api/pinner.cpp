@@ -18,12 +18,13 @@ namespace {
 using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
 
-constexpr int kCopies = 2;
 constexpr int kMaxTries = 4;
 constexpr int kLowestPriority = 19;
 constexpr auto kPinPeriod = 500ms;
-// A restart is usually over before the first of these, with its disk intact.
-constexpr auto kCopyAfterChange = 10s, kCopyPeriod = 60s;
+// A restart is usually over by then, with its disk intact.
+constexpr auto kCopyAfterLoss = 10s;
+constexpr auto kListPeriod = 60s;
+constexpr auto kCopyTurn = 2s;  // after which new onsets come first again
 constexpr std::uint64_t kBytesPerSecond = 100 * kMiB;
 // A fault begins a few windows before its verdict.
 constexpr WindowId kWindowsBefore = 5, kWindowsAfter = 2;
@@ -32,19 +33,11 @@ constexpr std::uint64_t kBytesPerEvent = 4, kBytesPerWorkerWindow = 2 * kKiB;
 
 bool may_keep(const peer::PeerState& peer) { return peer.live && peer.ready && !peer.draining; }
 
-std::vector<std::string> possible_keepers(const peer::Status& status) {
-  std::vector<std::string> addresses;
-  for (const peer::PeerState& peer : status.peers) {
-    if (may_keep(peer)) addresses.push_back(peer.address);
-  }
-  return addresses;
-}
-
 }  // namespace
 
 bool is_keeper(const peer::Status& status, const std::string& job, WindowId onset) {
   const auto rank = [&](const std::string& address) { return hash(address, hash(job, onset)); };
-  return kCopies > std::ranges::count_if(status.peers, [&](const peer::PeerState& peer) {
+  return kPinCopies > std::ranges::count_if(status.peers, [&](const peer::PeerState& peer) {
            return may_keep(peer) && rank(peer.address) > rank(status.self);
          });
 }
@@ -59,21 +52,24 @@ Pinner::Pinner(Backend& backend, Index& index, PinStore& store, std::optional<wi
 void Pinner::run(const std::stop_token& stop) {
   setpriority(PRIO_PROCESS, gettid(), kLowestPriority);
   std::map<std::string, Progress> progress;
-  std::vector<std::string> keepers;
-  Clock::time_point copy_at = Clock::now() + kCopyAfterChange;
-  while (!stop.stop_requested() && store_.usage().budget_bytes > 0) {
-    if (auto now = possible_keepers(backend_.status()); now != keepers) {
-      keepers = std::move(now);
-      copy_at = std::min(copy_at, Clock::now() + kCopyAfterChange);
-    }
-    const bool copying = Clock::now() >= copy_at;
-    if (copying) copy_at = Clock::now() + kCopyPeriod;
+  std::uint64_t lineup = 0;
+  Clock::time_point list_at = Clock::now(), all_there_at = Clock::now();
+  while (!stop.stop_requested()) {
     std::map<std::string, Progress> still_held;
     for (const store::ReportStore::Range& job : backend_.reports().jobs()) {
-      visit(job, still_held[job.job] = progress[job.job], stop);
-      if (copying && !copy_missing(job, stop)) copy_at = Clock::now() + kCopyAfterChange;
+      if (store_.usage().budget_bytes > 0) visit(job, still_held[job.job] = progress[job.job], stop);
     }
     progress = std::move(still_held);
+
+    const peer::Status status = backend_.status();
+    const bool all_there = std::ranges::all_of(status.peers, &peer::PeerState::live);
+    if (all_there) all_there_at = Clock::now();
+    if (std::exchange(lineup, status.lineup) != status.lineup || Clock::now() >= list_at) {
+      const bool may_copy = all_there || Clock::now() >= all_there_at + kCopyAfterLoss;
+      const bool doubled = copy_missing(status, may_copy, stop);
+      backend_.note_pins_doubled(doubled ? lineup : 0);
+      list_at = Clock::now() + (doubled ? kListPeriod : 0s);
+    }
     sleep_until(Clock::now() + kPinPeriod, stop);
   }
 }
@@ -100,9 +96,9 @@ void Pinner::visit(const store::ReportStore::Range& job, Progress& progress, con
   };
   try {
     if (!holds(job.job, {onset, onset}) && is_keeper(status, job.job, onset))
-      pin(job.job, planned.windows, write, stop);
+      spdlog::info("pinned job {:?} {}", job.job, pin(PinId::of(job.job, planned.windows), write, stop));
   } catch (const std::exception& error) {
-    copy_missing(job, stop);
+    copy_missing(status, true, stop);
     if (++progress.tries < kMaxTries || holds(job.job, {onset, onset}) || stop.stop_requested()) return;
     ++failures_;
     spdlog::warn("cannot pin the incident of job {:?} at {}: {}", job.job, utc(onset), error.what());
@@ -131,49 +127,40 @@ std::optional<Incident> Pinner::first_incident(const store::ReportStore::Range& 
 }
 
 bool Pinner::holds(const std::string& job, Windows windows) const {
-  return std::ranges::any_of(store_.list(job),
-                             [&](const PinStore::Bundle& held) { return held.windows.covers(windows); });
+  return store_.shelf().covers(PinId::of(job, windows));
 }
 
-bool Pinner::copy_missing(const store::ReportStore::Range& job, const std::stop_token& stop) {
-  const peer::Status status = backend_.status();
-  if (!status.current) return false;
-  if (!first_incident(job, 0)) return true;
-  bool all_read = true;
+bool Pinner::copy_missing(const peer::Status& status, bool may_copy, const std::stop_token& stop) try {
+  std::vector<PeerShelf> shelves{{status.self, store_.shelf()}};
   for (const peer::PeerState& peer : status.peers) {
-    if (!peer.live || peer.address == status.self || stop.stop_requested()) continue;
-    try {
-      copy_from(peer.address, job, stop);
-    } catch (const std::exception& error) {
-      spdlog::debug("cannot copy the pins of job {:?} from {}: {}", job.job, peer.address, error.what());
-      all_read = false;
+    if (peer.address == status.self) {
+      shelves.front().staying = !peer.draining;
+    } else if (peer.live && !stop.stop_requested()) {
+      if (auto shelf = list_shelf({peer.address, credentials_}))
+        shelves.push_back({peer.address, std::move(*shelf), !peer.draining});
     }
   }
-  return all_read;
-}
-
-// Newest first, since older ones may then not fit.
-void Pinner::copy_from(const std::string& address, const store::ReportStore::Range& job, const std::stop_token& stop) {
-  const Client peer(address, credentials_);
-  const std::vector<PinStore::Bundle> theirs = list_pins(peer, job.job);
-  for (auto bundle = theirs.rbegin(); bundle != theirs.rend(); ++bundle) {
-    const Windows windows = bundle->windows;
-    const std::optional<Incident> incident = first_incident(job, windows.from);
-    const WindowId onset = incident && incident->windows.from <= windows.to ? incident->windows.from : windows.from;
-    if (holds(job.job, windows) || !is_keeper(backend_.status(), job.job, onset) ||
-        !store_.would_keep(job.job, *bundle))
+  const std::vector<PinCopy> plan = plan_pin_copies(shelves);
+  const Clock::time_point deadline = Clock::now() + kCopyTurn;
+  for (const PinCopy& copy : plan) {
+    if (!may_copy || copy.target != status.self || Clock::now() > deadline || !store_.shelf().would_keep(copy.pin))
       continue;
-    pin(
-        job.job, windows, [&](const traces::ByteSink& sink) { read_pin(peer, job.job, windows, sink); }, stop);
+    const auto read = [&](const traces::ByteSink& sink) { read_pin({copy.source, credentials_}, copy.pin.id, sink); };
+    spdlog::info("copied from {} a pin {}", copy.source, pin(copy.pin.id, read, stop));
   }
+  return plan.empty() && !stop.stop_requested();
+} catch (const std::exception& error) {
+  if (std::exchange(last_copy_failure_, error.what()) != error.what())
+    spdlog::warn("cannot copy pins: {}", error.what());
+  return false;
 }
 
-void Pinner::pin(const std::string& job, Windows windows, const std::function<void(const traces::ByteSink&)>& write,
-                 const std::stop_token& stop) {
+std::string Pinner::pin(PinId id, const std::function<void(const traces::ByteSink&)>& write,
+                        const std::stop_token& stop) {
   const Clock::time_point start = Clock::now();
   std::uint64_t written_bytes = 0;
   Clock::time_point due = start;
-  store_.add(job, windows, [&](const traces::ByteSink& sink) {
+  store_.add(id, [&](const traces::ByteSink& sink) {
     write([&](std::string_view bytes) {
       if (stop.stop_requested()) throw Error("the peer is stopping");
       due = std::max(due, Clock::now() - 100ms) + std::chrono::nanoseconds(bytes.size() * kSecond / kBytesPerSecond);
@@ -182,8 +169,7 @@ void Pinner::pin(const std::string& job, Windows windows, const std::function<vo
       written_bytes += bytes.size();
     });
   });
-  spdlog::info("pinned job {:?} {}: {} bytes in {} ms", job, describe(windows), written_bytes,
-               (Clock::now() - start) / 1ms);
+  return fmt::format("{}: {} bytes in {} ms", describe(id.windows()), written_bytes, (Clock::now() - start) / 1ms);
 }
 
 void Pinner::sleep_until(Clock::time_point time, const std::stop_token& stop) {

@@ -16,8 +16,8 @@ namespace holdup::api {
 // Pins a bundle of each incident's onset before its raw events age out, on a thread of the lowest priority.
 //
 // Peers do not confer. Each sees the same incidents, and pins those for which it is one of the two peers that rank
-// highest by a hash of the peer, the job and the onset. Such a keeper that lacks a pin, as it was away, lost its disk
-// or has taken another's place, copies it from any peer that has it.
+// highest by a hash of the peer, the job and the onset. Each also lists the others' pins now and then, and
+// whenever the peers change, and takes its share of the copies that are missing (plan_pin_copies).
 class Pinner {
  public:
   Pinner(Backend& backend, Index& index, PinStore& store, std::optional<wire::Credentials> credentials);
@@ -39,12 +39,11 @@ class Pinner {
   void visit(const store::ReportStore::Range& job, Progress& progress, const std::stop_token& stop);
   Plan plan(const Incident& incident, bool smallest) const;
   bool holds(const std::string& job, Windows windows) const;
-  // Copies the pins that this peer should keep and lacks. Returns whether every live peer could be read.
-  bool copy_missing(const store::ReportStore::Range& job, const std::stop_token& stop);
-  void copy_from(const std::string& address, const store::ReportStore::Range& job, const std::stop_token& stop);
+  // Makes some of this peer's share of the missing copies, if it `may_copy`. Returns whether none was missing anywhere.
+  bool copy_missing(const peer::Status& status, bool may_copy, const std::stop_token& stop);
   std::optional<Incident> first_incident(const store::ReportStore::Range& job, WindowId from);
-  void pin(const std::string& job, Windows windows, const std::function<void(const traces::ByteSink&)>& write,
-           const std::stop_token& stop);
+  // Returns what was kept, and how long that took, in words.
+  std::string pin(PinId id, const std::function<void(const traces::ByteSink&)>& write, const std::stop_token& stop);
   void sleep_until(std::chrono::steady_clock::time_point time, const std::stop_token& stop);
 
   Backend& backend_;
@@ -52,6 +51,7 @@ class Pinner {
   PinStore& store_;
   const std::optional<wire::Credentials> credentials_;
   std::atomic<std::uint64_t> failures_ = 0;
+  std::string last_copy_failure_;
   std::mutex mutex_;
   std::condition_variable_any stopped_;
   std::jthread thread_;

@@ -67,6 +67,7 @@ Response get_timeline(const Call& call);
 Response get_incidents(const Call& call);
 Response get_bundle(const Call& call);
 Response get_pins(const Call& call);
+Response get_own_pins(const Call& call);
 Response get_status(const Call& call);
 Response get_metrics(const Call& call);
 Response post_order(const Call& call);

@@ -10,15 +10,28 @@
 namespace holdup::api {
 namespace {
 
-// What an operator should know of, in words; nothing if all is well.
+std::string trouble(const peer::PeerState& peer) {
+  if (!peer.live) return "does not answer";
+  if (!peer.ready) return peer.why_not_ready.empty() ? "is catching up" : "is not ready: " + peer.why_not_ready;
+  if (!peer.accepting && !peer.draining) return "takes no events";
+  // With another peer down, the two clocks that are left could not be told apart.
+  if (std::abs(peer.clock_offset) > kSecond)
+    return fmt::format("has a clock that is {} s off", peer.clock_offset / kSecond);
+  return "";
+}
+
+// What an operator should know of, in words; nothing if all is well, and any one peer may fail.
 std::vector<std::string> problems(const peer::Status& status) {
   std::vector<std::string> found;
   if (!status.ready) found.push_back(fmt::format("this peer is not ready: {}", status.why_not_ready));
   for (const peer::PeerState& peer : status.peers) {
     if (peer.address == status.self && !status.ready) continue;
-    if (peer.live && peer.ready && (peer.accepting || peer.draining)) continue;
-    const char* state = !peer.live ? "does not answer" : !peer.ready ? "is catching up" : "takes no events";
-    found.push_back(fmt::format("peer {} {}", peer.address, state));
+    if (const std::string state = trouble(peer); !state.empty()) {
+      found.push_back(fmt::format("peer {} {}", peer.address, state));
+    }
+  }
+  if (found.empty() && status.repairing) {
+    found.emplace_back("second copies are being restored, so another failure is not safe yet");
   }
   for (const peer::JobState& job : status.jobs) {
     if (job.running && job.published != 0 && !is_fresh(job.published, status.time)) {
@@ -36,6 +49,7 @@ Json peer_json(const peer::PeerState& peer) {
           {"accepting", peer.accepting},
           {"draining", peer.draining},
           {"drained", peer.drained},
+          {"drain_awaits", peer.drain_awaits},
           {"ledger_member", peer.ledger_member},
           {"clock_offset_us", peer.clock_offset / kMicrosecond}};
 }

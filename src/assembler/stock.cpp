@@ -49,9 +49,9 @@ void Stock::drop_singles() {
 }
 
 wire::Task<Stock::Doubled> Stock::double_up(cluster::Context& context, StreamId stream,
-                                            std::vector<wire::Address> targets, wire::Address leaving) {
+                                            std::vector<wire::Address> targets, std::set<wire::Address> leaving) {
   const auto short_of_copies = [&](const Entry& entry) {
-    return std::ssize(entry.peers) - std::ranges::count(entry.peers, leaving) < 2;
+    return std::ranges::count_if(entry.peers, [&](const wire::Address& peer) { return !leaving.contains(peer); }) < 2;
   };
   Doubled failure = Doubled::no_room;
   for (const bool patient : {false, true}) {
@@ -61,7 +61,7 @@ wire::Task<Stock::Doubled> Stock::double_up(cluster::Context& context, StreamId 
       for (const auto& [key, entry] : entries_) {
         if (short_of_copies(entry) && std::ranges::count(entry.peers, target) == 0) request.keys.push_back({key});
       }
-      if (request.keys.empty() || target == leaving || (!patient && !context.roll.quick(target))) continue;
+      if (request.keys.empty() || (!patient && !context.roll.quick(target))) continue;
       const auto reply = co_await copy_to(context, target, request, patient);
       if (!reply || !reply->fetched) {
         failure = Doubled::unfetchable;

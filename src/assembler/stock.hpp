@@ -29,9 +29,9 @@ class Stock {
     no_room,      // no target could store them
     unfetchable,  // a peer that listed one no longer gives it
   };
-  // Has `targets`, in their order, take copies until every segment is on two disks, not counting `leaving`'s.
+  // Has `targets`, in their order, take copies until every segment is on two disks, not counting those `leaving`.
   wire::Task<Doubled> double_up(cluster::Context& context, StreamId stream, std::vector<wire::Address> targets,
-                                wire::Address leaving = {});
+                                std::set<wire::Address> leaving = {});
 
  private:
   SliceId slice_ = 0;

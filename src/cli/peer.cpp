@@ -82,11 +82,14 @@ int run_peer(const Options& options) {
   const auto ledger =
       ledger::Service::start({options.address, bind_host, options.founders, options.directory / "ledger", credentials},
                              runtime.loop(), runtime.network(), router);
-  const auto member_is_behind = [&ledger] { return ledger->status().is_member && !ledger->status().voting; };
+  const auto member_trouble = [&ledger] {
+    const ledger::ServiceStatus status = ledger->status();
+    return status.is_member && !status.voting ? status.state : "";
+  };
   peer::Node node({.address = options.address,
                    .memory = memory,
                    .crash_file = lock->open("crashes-v1"),
-                   .member_is_behind = member_is_behind},
+                   .member_trouble = member_trouble},
                   runtime.loop(), runtime.network(), router, *ledger, segments, reports);
   PeerBackend backend(runtime, node, *ledger, reports);
 

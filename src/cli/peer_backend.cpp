@@ -32,6 +32,7 @@ peer::Status PeerBackend::status() {
 
 wire::Task<> PeerBackend::refresh_status() {
   for (;;) {
+    node_.note_pins_doubled(pins_doubled_);
     peer::Status status = node_.status();
     const ledger::ServiceStatus ledger = ledger_.status();
     status.ledger_state = ledger.state;
@@ -63,11 +64,11 @@ std::string PeerBackend::administer(peer::Order order, const std::string& peer) 
   return wire::run_blocking(loop_, scope_, [this, order, peer] { return carry_out(order, peer); });
 }
 
-// News that a peer has become ready takes a moment to get here.
+// News that a peer has joined takes a moment to get here.
 wire::Task<wire::Address> PeerBackend::find_heir(wire::Address member) {
   for (const Nanos deadline = loop_.now() + kNewsArrivesWithin; loop_.now() < deadline;) {
     for (const peer::PeerState& peer : status().peers) {
-      if (peer.ready && !peer.draining && !peer.ledger_member) co_return peer.address;
+      if (peer.accepting && !peer.draining && !peer.ledger_member) co_return peer.address;
     }
     co_await wire::sleep(loop_, kRefreshEvery);
   }

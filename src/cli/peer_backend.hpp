@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <chrono>
 #include <mutex>
 
@@ -20,6 +21,7 @@ class PeerBackend : public api::Backend {
   store::ReportStore& reports() override { return reports_; }
   analysis::WindowSpec spec_of(const store::Published& report) override;
   std::vector<Blob> load(const store::Published& report, SliceId slice) override;
+  void note_pins_doubled(std::uint64_t lineup) override { pins_doubled_ = lineup; }
   std::string administer(peer::Order order, const std::string& peer) override;
 
  private:
@@ -32,6 +34,7 @@ class PeerBackend : public api::Backend {
   peer::Node& node_;
   ledger::Service& ledger_;
   store::ReportStore& reports_;
+  std::atomic<std::uint64_t> pins_doubled_ = 0;
   std::mutex mutex_;
   peer::Status status_;  // a copy, so that a busy page costs the loop nothing
   std::chrono::steady_clock::time_point refreshed_at_;

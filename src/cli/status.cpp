@@ -15,7 +15,9 @@ struct Options {
 Table::Cell peer_state(const Json& peer) {
   if (!peer.at("live")) return {"down", Style::alarm};
   if (peer.at("drained")) return {"drained", Style::warning};
-  if (peer.at("draining")) return {"draining", Style::warning};
+  if (const std::string awaited = peer.value("drain_awaits", ""); peer.at("draining")) {
+    return {awaited.empty() ? "draining" : "draining: " + awaited, Style::warning};
+  }
   if (!peer.at("ready")) return {"catching up", Style::warning};
   return peer.at("accepting") ? Table::Cell("ready", Style::good) : Table::Cell("takes no events", Style::alarm);
 }

@@ -29,8 +29,9 @@ struct Health {
   double stalled = 0;             // the part of the last moments in which its loop was behind time
   double most_stalled = 0;        // the most that this has been in the last seconds
   Nanos decoding_wait = 0;        // the longest that a slice has taken in those, once there was memory for it
+  std::string why_not_ready, drain_awaits;
   MSGPACK_DEFINE(boot, following, accepting, current, ready, drained, archived, damaged, slow_disk, repaired, stalled,
-                 most_stalled, decoding_wait)
+                 most_stalled, decoding_wait, why_not_ready, drain_awaits)
 };
 
 // One window's analysis.

@@ -45,7 +45,7 @@ struct Node::Impl {
        store::SegmentStore& segments, store::ReportStore& reports)
       : segments(segments),
         reports(reports),
-        member_is_behind(options.member_is_behind),
+        member_trouble(options.member_trouble),
         context(options.address, loop, network, router, ledger, options.memory, options.crash_file) {
     scope.spawn(review());
   }
@@ -53,13 +53,12 @@ struct Node::Impl {
   std::string why_not_ready() {
     if (!context.mirror.refusal().empty()) return context.mirror.refusal();
     if (!context.mirror.fresh()) return "it cannot reach the ledger";
-    if (member_is_behind()) return "its ledger member is catching up";
+    if (const std::string state = member_trouble(); !state.empty()) return "its ledger member does not vote: " + state;
     if (context.open_window() == 0) return "it cannot reach enough peers to know the time";
     if (!context.roll.own_health().accepting) return "its disk has failed";
     if (!context.roll.own_health().current) return "it is catching up on reports";
     if (context.ledger().spans_end() < context.open_window()) return "too few peers can take segments";
-    if (!repair.recovered()) return "the windows that it held before it started are being sealed and copied";
-    return "";
+    return repair.recovering();
   }
 
   wire::Task<> review() {
@@ -67,7 +66,9 @@ struct Node::Impl {
       written_bytes.push_back(segments.usage().written_bytes);
       if (written_bytes.size() > kPaceSamples) written_bytes.pop_front();
       co_await wire::sleep(context.loop, kReviewEvery);
-      context.roll.own_health().ready = why_not_ready().empty();
+      cluster::Health& health = context.roll.own_health();
+      health.why_not_ready = why_not_ready();
+      health.ready = health.why_not_ready.empty();
     }
   }
 
@@ -80,7 +81,9 @@ struct Node::Impl {
             .accepting = health.accepting,
             .draining = record.duty == cluster::Duty::draining,
             .drained = health.drained,
-            .clock_offset = context.roll.clock_offset(peer)};
+            .clock_offset = context.roll.clock_offset(peer),
+            .why_not_ready = health.why_not_ready,
+            .drain_awaits = health.drain_awaits};
   }
 
   JobState describe(const std::string& name, const cluster::Job& job) const {
@@ -98,7 +101,7 @@ struct Node::Impl {
 
   store::SegmentStore& segments;
   store::ReportStore& reports;
-  std::function<bool()> member_is_behind;
+  std::function<std::string()> member_trouble;
   cluster::Context context;
 
   holder::Committer committer{context, segments};
@@ -134,6 +137,7 @@ Status Node::status() {
                 .current = context.roll.own_health().current && context.mirror.loaded(),
                 .why_not_ready = impl_->why_not_ready()};
   status.repairing = impl_->repair.under_way();
+  status.lineup = impl_->repair.lineup();
   status.ready = status.why_not_ready.empty();
   for (const auto& [peer, record] : context.ledger().peers) {
     if (record->duty != cluster::Duty::removed) status.peers.push_back(impl_->describe(peer, *record));
@@ -163,6 +167,8 @@ wire::Task<> Node::wait_for_ledger(Nanos timeout) {
 wire::Task<std::vector<Blob>> Node::load(cluster::SliceManifest slice) {
   return impl_->exchange.load(std::move(slice));
 }
+
+void Node::note_pins_doubled(std::uint64_t lineup) { impl_->repair.note_pins_doubled(lineup); }
 
 void Node::check(Order order, const wire::Address& peer) const { impl_->membership.check(order, peer); }
 

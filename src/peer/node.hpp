@@ -21,8 +21,8 @@ class Node {
     wire::Address address;
     MemoryBudget memory;
     std::shared_ptr<store::File> crash_file;  // see cluster::CrashRecord
-    // Whether this peer runs a ledger member that does not vote yet, and so is not ready.
-    std::function<bool()> member_is_behind = [] { return false; };
+    // The state of this peer's ledger member, if it has one that does not vote. The peer is then not ready.
+    std::function<std::string()> member_trouble = [] { return ""; };
   };
 
   Node(Options options, wire::Loop& loop, wire::Network& network, wire::Router& router, ledger::Ledger& ledger,
@@ -33,6 +33,9 @@ class Node {
   Status status();
   // Returns once it hears from the ledger, or after `timeout`.
   wire::Task<> wait_for_ledger(Nanos timeout);
+  // Every pinned incident had two copies on peers that stay, as of that `Status::lineup`. A node that is never told
+  // takes there to be no pins.
+  void note_pins_doubled(std::uint64_t lineup);
   // These throw Error; see api::Backend.
   wire::Task<std::vector<Blob>> load(cluster::SliceManifest slice);
   void check(Order order, const wire::Address& peer) const;

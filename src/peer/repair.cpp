@@ -12,17 +12,21 @@ namespace {
 
 using assembler::Stock;
 
-constexpr Nanos kRecoverEvery = 200 * kMillisecond;
-constexpr Nanos kWatchEvery = kSecond;
+constexpr Nanos kReviewEvery = 200 * kMillisecond;
 // A restart is usually over by then, with its disk intact.
 constexpr Nanos kSettleFor = 10 * kSecond;
 constexpr Nanos kRetryAfter = 3 * kSecond;
+// Copying a window up to this size is mostly waiting for syncs, which its slices share if they go side by side.
+constexpr std::uint64_t kSmallWindowEvents = 1'000'000;
 
 }  // namespace
 
-Repair::Repair(cluster::Context& context, store::ReportStore& reports) : context_(context), reports_(reports) {
+Repair::Repair(cluster::Context& context, store::ReportStore& reports)
+    : context_(context), reports_(reports), lost_at_(context.loop.now()) {
   scope_.spawn(recover());
-  scope_.spawn(watch());
+  scope_.spawn(keep_reviewing());
+  scope_.spawn(keep_repairing());
+  scope_.spawn(keep_draining());
 }
 
 bool unsealed_seat(const cluster::Context& context, const std::function<bool(const wire::Seat&)>& matches) {
@@ -36,32 +40,27 @@ bool unsealed_seat(const cluster::Context& context, const std::function<bool(con
          });
 }
 
-wire::Task<> Repair::recover() {
-  const auto earlier_boot = [&](const wire::Seat& seat) {
-    return seat.peer == context_.self.peer && seat.boot != context_.self.boot;
-  };
-  while (!recovered_) {
-    co_await wire::sleep(context_.loop, kRecoverEvery);
-    if (!context_.mirror.fresh() || context_.open_window() == 0 || !context_.ledger().occupied(context_.self)) continue;
-    if (unsealed_seat(context_, earlier_boot)) continue;
-    recovered_ = co_await double_needed({});
+void Repair::Pass::review(Disks now) {
+  disks = disks && std::ranges::includes(now, *disks) ? std::optional(std::move(now)) : std::nullopt;
+}
+
+Repair::Disks Repair::disks(bool staying_only) const {
+  Disks found;
+  for (const auto& [peer, record] : context_.ledger().peers) {
+    if (staying_only && record->duty != cluster::Duty::active) continue;
+    if (const auto health = context_.roll.health(peer)) found.emplace(peer, health->boot, health->damaged);
   }
+  return found;
 }
 
 std::uint64_t Repair::fingerprint() const {
   std::string text;
-  for (const auto& [peer, record] : context_.ledger().peers) {
-    if (const auto health = context_.roll.health(peer)) text += fmt::format("{} {},", health->boot, health->damaged);
-  }
+  for (const auto& [peer, boot, damaged] : disks(false)) text += fmt::format("{} {},", boot, damaged);
   return hash(text);
 }
 
-bool Repair::under_way() const {
-  const std::uint64_t current = fingerprint();
-  return std::ranges::none_of(context_.ledger().peers, [&](const auto& peer) {
-    const auto health = context_.roll.health(peer.first);
-    return health && health->repaired == current;
-  });
+bool Repair::never_had_a_job() const {
+  return context_.mirror.fresh() && context_.ledger().jobs.empty() && context_.ledger().expired == 0;
 }
 
 bool Repair::peer_away() const {
@@ -70,35 +69,111 @@ bool Repair::peer_away() const {
   });
 }
 
-wire::Task<> Repair::watch() {
-  const wire::Address& self = context_.self.peer;
-  const auto own_seat = [&](const wire::Seat& seat) { return seat.peer == self; };
-  std::uint64_t seen = 0;
-  Nanos start_at = 0;
-  for (;;) {
-    co_await wire::sleep(context_.loop, kWatchEvery);
-    if (!context_.mirror.fresh() || !context_.roll.own_health().current) continue;
-    const auto own = context_.ledger().peers.find(self);
-    const bool draining = own != context_.ledger().peers.end() && own->second->duty == cluster::Duty::draining;
-    bool& drained = context_.roll.own_health().drained;
-    const bool unseated = draining && !unsealed_seat(context_, own_seat);
-    drained = drained && unseated;
-    if (unseated && !drained) {
-      const bool needed = co_await double_needed(self);
-      if (needed) drained = co_await double_retained(self);
-    }
+// Such a window has had its one failure. With fewer than three peers that is so of every window, and does not pass.
+bool Repair::lost_seats() const {
+  const bool enough = disks(true).size() >= 3;
+  return unsealed_seat(context_, [&](const wire::Seat& seat) {
+    const auto health = context_.roll.health(seat.peer);
+    return health ? health->boot != seat.boot || !context_.ledger().occupied(seat) : enough;
+  });
+}
 
-    const std::uint64_t current = fingerprint();
-    if (std::exchange(seen, current) != current) start_at = context_.loop.now() + (peer_away() ? kSettleFor : 0);
-    if (!under_way() || context_.loop.now() < start_at || context_.roll.rank(0) != 0) continue;
-    const bool needed = co_await double_needed({});
-    const bool retained = co_await double_retained({});
-    if (needed && retained) context_.roll.own_health().repaired = current;
-    start_at = context_.loop.now() + kRetryAfter;
+bool Repair::under_way() const {
+  if (never_had_a_job()) return false;
+  const auto has_repaired = [&, current = fingerprint()](const auto& peer) {
+    const auto health = context_.roll.health(peer.first);
+    return health && health->repaired == current;
+  };
+  return std::ranges::none_of(context_.ledger().peers, has_repaired) || lost_seats() || !pins_doubled();
+}
+
+bool Repair::draining() const {
+  const auto own = context_.ledger().peers.find(context_.self.peer);
+  return own != context_.ledger().peers.end() && own->second->duty == cluster::Duty::draining;
+}
+
+bool Repair::still_seated() const {
+  return unsealed_seat(context_, [&](const wire::Seat& seat) { return seat.peer == context_.self.peer; });
+}
+
+std::string Repair::drain_awaits() const {
+  if (!draining()) return "";
+  if (still_seated()) return "its last windows are being sealed";
+  if (!drain_.holds()) return "its raw events are being copied";
+  const auto has_the_reports = [&](const auto& peer) {
+    const auto health = context_.roll.health(peer.first);
+    return peer.second->duty == cluster::Duty::active && health && health->current && health->archived >= drain_began_;
+  };
+  if (std::ranges::count_if(context_.ledger().peers, has_the_reports) < 2) return "its reports are being copied";
+  return pins_doubled() ? "" : "its pinned incidents are being copied";
+}
+
+// A peer with an empty disk stands in for a lost one, so it waits for all that may have been lost with that.
+wire::Task<> Repair::recover() {
+  const bool empty = reports_.jobs().empty();
+  recovering_ = "the windows of a peer that restarted or was lost are being sealed and copied";
+  for (bool doubled = false; !doubled;) {
+    co_await wire::sleep(context_.loop, kReviewEvery);
+    if (!context_.mirror.fresh() || context_.open_window() == 0 || !context_.ledger().occupied(context_.self)) continue;
+    if (!never_had_a_job() && lost_seats()) continue;
+    doubled = co_await double_needed(false);
+  }
+  recovering_ = "it began with an empty disk, and second copies are being restored";
+  while (empty && under_way()) co_await wire::sleep(context_.loop, kReviewEvery);
+  recovering_.clear();
+}
+
+wire::Task<> Repair::keep_reviewing() {
+  for (Disks all, staying;;) {
+    co_await wire::sleep(context_.loop, kReviewEvery);
+    const Disks had = std::exchange(all, disks(false)), stayed = std::exchange(staying, disks(true));
+    if (all != had || staying != stayed) ++lineup_;
+    if (!std::ranges::includes(all, had)) lost_at_ = context_.loop.now();
+    if (never_had_a_job()) repair_ = {all, true};
+    repair_.review(all);
+    drain_.review(staying);
+    if (!draining() || still_seated()) drain_.disks.reset();
+
+    cluster::Health& health = context_.roll.own_health();
+    health.repaired = repair_.holds() ? fingerprint() : 0;
+    health.drain_awaits = drain_awaits();
+    health.drained = draining() && health.drain_awaits.empty();
   }
 }
 
-wire::Task<bool> Repair::double_needed(wire::Address leaving) {
+// A pass counts only if the lost peer's windows were sealed before it began: one being sealed may rely on that disk.
+wire::Task<> Repair::keep_repairing() {
+  for (bool early_pass_done = false;;) {
+    co_await wire::sleep(context_.loop, kReviewEvery);
+    if (!context_.mirror.fresh() || !context_.roll.own_health().current) continue;
+    if (repair_.holds() || context_.roll.rank(0) != 0) continue;
+    const bool early = lost_seats();
+    if ((early || peer_away()) && context_.loop.now() < lost_at_ + kSettleFor) continue;
+    if (early && early_pass_done && repair_.disks) continue;
+
+    repair_ = {disks(false)};
+    const bool needed = co_await double_needed(false);
+    const bool retained = co_await double_retained(false);
+    early_pass_done = needed && retained && early;
+    repair_.succeeded = needed && retained && !early;
+    if (!needed || !retained) co_await wire::sleep(context_.loop, kRetryAfter);
+  }
+}
+
+wire::Task<> Repair::keep_draining() {
+  for (;;) {
+    co_await wire::sleep(context_.loop, kReviewEvery);
+    if (!context_.mirror.fresh() || !context_.roll.own_health().current) continue;
+    if (!draining() || still_seated() || drain_.holds()) continue;
+    drain_ = {disks(true)};
+    drain_began_ = context_.ledger().revision;
+    const bool needed = co_await double_needed(true);
+    if (needed) drain_.succeeded = co_await double_retained(true);
+    if (!drain_.succeeded) co_await wire::sleep(context_.loop, kSecond);
+  }
+}
+
+wire::Task<bool> Repair::double_needed(bool staying_only) {
   std::vector<cluster::Ref<cluster::Manifest>> manifests;
   for (const auto& [name, job] : context_.ledger().jobs) {
     for (const auto& [window, manifest] : job.manifests) {
@@ -107,13 +182,13 @@ wire::Task<bool> Repair::double_needed(wire::Address leaving) {
   }
   bool all = true;
   for (const auto& manifest : manifests) {
-    const Outcome outcome = co_await double_window(*manifest, leaving, true);
+    const Outcome outcome = co_await double_window(*manifest, staying_only, true);
     all = all && outcome != Outcome::failed;
   }
   co_return all;
 }
 
-wire::Task<bool> Repair::double_retained(wire::Address leaving) {
+wire::Task<bool> Repair::double_retained(bool staying_only) {
   for (const store::ReportStore::Range& range : reports_.jobs()) {
     for (WindowId window = range.last; window >= range.first;) {
       const Nanos began = context_.loop.now();
@@ -125,7 +200,8 @@ wire::Task<bool> Repair::double_retained(wire::Address leaving) {
         co_return false;
       }
       if (found.empty() || found.front().window != window) break;
-      const Outcome outcome = co_await double_window(unpack<cluster::Manifest>(found.front().manifest), leaving, false);
+      const Outcome outcome =
+          co_await double_window(unpack<cluster::Manifest>(found.front().manifest), staying_only, false);
       if (outcome == Outcome::failed) co_return false;
       if (outcome == Outcome::aged_out) break;
       window = found.front().previous;
@@ -135,7 +211,7 @@ wire::Task<bool> Repair::double_retained(wire::Address leaving) {
   co_return true;
 }
 
-wire::Task<Repair::Outcome> Repair::double_window(cluster::Manifest manifest, wire::Address leaving, bool needed) {
+wire::Task<Repair::Outcome> Repair::double_window(cluster::Manifest manifest, bool staying_only, bool needed) {
   const WindowId window = manifest.spec.window;
   const auto listings = co_await assembler::take_stock(context_, manifest.stream, window);
   if (!listings) co_return Outcome::failed;
@@ -144,19 +220,32 @@ wire::Task<Repair::Outcome> Repair::double_window(cluster::Manifest manifest, wi
   if (!needed && std::ranges::any_of(*listings, evicted)) co_return Outcome::aged_out;
 
   std::vector<wire::Address> targets;
+  std::set<wire::Address> leaving;
   for (const auto& [peer, listing] : *listings) {
-    if (context_.ledger().peers.at(peer)->duty == cluster::Duty::active) targets.push_back(peer);
+    if (context_.ledger().peers.at(peer)->duty == cluster::Duty::active) {
+      targets.push_back(peer);
+    } else if (staying_only) {
+      leaving.insert(peer);
+    }
   }
   if (targets.size() < 2) co_return Outcome::failed;
-  for (SliceId slice = first_slice(window); slice < first_slice(window + 1); ++slice) {
+  const auto double_slice = [&](SliceId slice, std::vector<wire::Address> order) -> wire::Task<bool> {
     const cluster::SliceManifest wanted = manifest.slice(slice);
     Stock stock(slice, *listings);
     stock.keep_only(wanted.keys);
-    std::ranges::rotate(targets, targets.begin() + 1);
-    const Stock::Doubled doubled = co_await stock.double_up(context_, manifest.stream, targets, leaving);
-    if (doubled != Stock::Doubled::yes) co_return Outcome::failed;
+    const Stock::Doubled doubled = co_await stock.double_up(context_, manifest.stream, std::move(order), leaving);
     // A segment that nobody listed may have its only copy on a peer that is away.
-    if (needed && stock.entries().size() < wanted.keys.size()) co_return Outcome::failed;
+    co_return doubled == Stock::Doubled::yes && (!needed || stock.entries().size() == wanted.keys.size());
+  };
+  const SliceId at_once = manifest.events <= kSmallWindowEvents ? kSlicesPerWindow : 1;
+  for (SliceId first = first_slice(window); first < first_slice(window + 1); first += at_once) {
+    std::vector<wire::Task<bool>> copies;
+    for (SliceId slice = first; slice < first + at_once; ++slice) {
+      std::ranges::rotate(targets, targets.begin() + 1);
+      copies.push_back(double_slice(slice, targets));
+    }
+    const std::vector<bool> doubled = co_await wire::gather(context_.loop, std::move(copies));
+    if (std::ranges::count(doubled, false) > 0) co_return Outcome::failed;
   }
   co_return Outcome::doubled;
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "cluster/context.hpp"
 
 namespace holdup::peer {
@@ -7,32 +9,66 @@ namespace holdup::peer {
 // Whether a window that is not sealed yet has a holder that `matches`.
 bool unsealed_seat(const cluster::Context& context, const std::function<bool(const wire::Seat&)>& matches);
 
-// Restores two copies of sealed segments after a peer has died, restarted, found damage or begun to drain.
+// Restores two copies of sealed segments after a peer has died, restarted, found damage or begun to drain, and knows
+// when another failure would be safe.
 class Repair {
  public:
   Repair(cluster::Context& context, store::ReportStore& reports);
 
-  // Whether this peer's earlier boots have stopped counting as a failure: the windows that they held are sealed, and
-  // those that a report to come may need are on two disks.
-  bool recovered() const { return recovered_; }
-  // Whether some retained segments may be on one disk only.
+  // What is left of the failure that this peer came back from, or joined after, in words. Once nothing is, it stays so.
+  const std::string& recovering() const { return recovering_; }
+  // Whether a lost peer's windows are still unsealed, or some retained segments or pins may be on one disk only.
   bool under_way() const;
+
+  // Rises whenever a peer comes, goes, restarts or changes its duty.
+  std::uint64_t lineup() const { return lineup_; }
+  // Every pinned incident had two copies on peers that stay, as of that lineup. Until told, it takes there to be none.
+  void note_pins_doubled(std::uint64_t lineup) { pins_doubled_ = lineup; }
 
  private:
   enum class Outcome { doubled, aged_out, failed };
+  // Each live peer, with its boot and its count of damaged segments.
+  using Disks = std::set<std::tuple<wire::Address, std::uint64_t, std::uint64_t>>;
+
+  // One pass over all retained windows. What it shows stays true while disks are only added.
+  struct Pass {
+    std::optional<Disks> disks;  // nothing once one of them has been lost
+    bool succeeded = false;
+
+    void review(Disks now);
+    bool holds() const { return succeeded && disks; }
+  };
 
   wire::Task<> recover();
-  wire::Task<> watch();
-  // Changes whenever a copy may have been lost.
+  wire::Task<> keep_reviewing();
+  wire::Task<> keep_repairing();
+  wire::Task<> keep_draining();
+
+  Disks disks(bool staying_only) const;
+  // Of all the disks, for peers to compare.
   std::uint64_t fingerprint() const;
+  bool never_had_a_job() const;
   bool peer_away() const;
-  wire::Task<bool> double_needed(wire::Address leaving);
-  wire::Task<bool> double_retained(wire::Address leaving);
-  wire::Task<Outcome> double_window(cluster::Manifest manifest, wire::Address leaving, bool needed);
+  bool lost_seats() const;
+  bool pins_doubled() const { return pins_doubled_.value_or(lineup_) == lineup_; }
+  bool draining() const;
+  bool still_seated() const;
+  // What still keeps this peer from being drained, in words; nothing if it is drained or not draining.
+  std::string drain_awaits() const;
+
+  // With `staying_only`, a draining peer's copy does not count.
+  wire::Task<bool> double_needed(bool staying_only);
+  wire::Task<bool> double_retained(bool staying_only);
+  wire::Task<Outcome> double_window(cluster::Manifest manifest, bool staying_only, bool needed);
 
   cluster::Context& context_;
   store::ReportStore& reports_;
-  bool recovered_ = false;
+  std::string recovering_;
+  Pass repair_, drain_;
+  ledger::Revision drain_began_ = 0;
+  Nanos lost_at_;  // when a disk last was
+  std::uint64_t lineup_ = 1;
+  std::optional<std::uint64_t> pins_doubled_;
   wire::Scope scope_;
 };
 

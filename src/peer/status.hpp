@@ -14,9 +14,10 @@ struct PeerState {
   bool ready = false;      // it has caught up
   bool accepting = false;  // it takes segments
   bool draining = false;
-  bool drained = false;  // all that it holds is on two other disks
+  bool drained = false;  // its events, reports and pins are all on two peers that stay
   bool ledger_member = false;
   Nanos clock_offset = 0;  // its clock minus cluster time
+  std::string why_not_ready, drain_awaits;
 };
 
 struct JobState {
@@ -41,7 +42,8 @@ struct Status {
   bool current = false;  // its reports are up to date with the ledger, so it may answer for them
   bool ready = false;    // current, and its restart no longer counts as a failure
   std::string why_not_ready;
-  bool repairing = false;  // the raw events of some published windows may be on one disk only
+  bool repairing = false;    // another failure could stop reports, or lose raw events or pins
+  std::uint64_t lineup = 0;  // rises whenever a peer comes, goes, restarts or changes its duty
   std::string ledger_state;
   std::vector<PeerState> peers;
   std::vector<JobState> jobs;

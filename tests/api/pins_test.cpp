@@ -10,7 +10,7 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 
 void add(PinStore& store, const std::string& job, WindowId window, std::size_t bytes) {
-  store.add(job, {window, window}, [&](const traces::ByteSink& sink) { sink(std::string(bytes, 'x')); });
+  store.add(PinId::of(job, {window, window}), [&](const traces::ByteSink& sink) { sink(std::string(bytes, 'x')); });
 }
 
 std::vector<WindowId> held(const PinStore& store, const std::string& job) {
@@ -37,7 +37,7 @@ TEST(PinStore, KeepsNothingOfABundleThatFails) {
   PinStore store(directory.path(), 100);
   add(store, "j", 1, 100);
   EXPECT_THROW(add(store, "j", 2, 101), Error);
-  EXPECT_THROW(store.add("j", {3, 3}, [](const traces::ByteSink&) { throw Error("aged out"); }), Error);
+  EXPECT_THROW(store.add(PinId::of("j", {3, 3}), [](const traces::ByteSink&) { throw Error("aged out"); }), Error);
   EXPECT_THAT(held(store, "j"), ElementsAre(1));
   EXPECT_FALSE(exists(directory.path() / "unfinished"));
 }
@@ -50,7 +50,7 @@ TEST(PinStore, ABundleThatProvesTooLargeEvictsNothing) {
   const auto write_in_parts = [](const traces::ByteSink& sink) {
     for (int part = 0; part < 11; ++part) sink(std::string(kMiB, 'x'));
   };
-  EXPECT_THROW(store.add("j", {3, 3}, write_in_parts), Error);
+  EXPECT_THROW(store.add(PinId::of("j", {3, 3}), write_in_parts), Error);
   EXPECT_THAT(held(store, "j"), ElementsAre(1, 2));
 }
 
@@ -59,9 +59,9 @@ TEST(PinStore, AnOldBundleNeverEvictsALaterOneOfItsJob) {
   PinStore store(directory.path(), 250);
   add(store, "j", 5, 100);
   add(store, "j", 3, 100);
-  EXPECT_FALSE(store.would_keep("j", {{2, 2}, 100}));
+  EXPECT_FALSE(store.shelf().would_keep({PinId::of("j", {2, 2}), 100}));
   EXPECT_THROW(add(store, "j", 2, 100), Error);
-  EXPECT_TRUE(store.would_keep("j", {{2, 2}, 50}));
+  EXPECT_TRUE(store.shelf().would_keep({PinId::of("j", {2, 2}), 50}));
   add(store, "j", 4, 100);
   EXPECT_THAT(held(store, "j"), ElementsAre(4, 5));
 }
@@ -92,6 +92,38 @@ TEST(Pinner, ExactlyTwoLivePeersKeepEachOnset) {
     ASSERT_EQ(keepers, 2);
   }
   for (const auto& [address, count] : kept) EXPECT_NEAR(count, 200, 50) << address;
+}
+
+PeerShelf shelf_of(const std::string& peer, const std::vector<Windows>& pins, bool staying,
+                   std::uint64_t budget = kGiB) {
+  PeerShelf shelf{peer, PinShelf(budget), staying};
+  for (const Windows windows : pins) shelf.shelf.put({PinId::of("j", windows), 100});
+  return shelf;
+}
+
+std::vector<std::string> planned(const std::vector<PeerShelf>& peers) {
+  std::vector<std::string> copies;
+  for (const PinCopy& copy : plan_pin_copies(peers))
+    copies.push_back(fmt::format("{} to {}", copy.pin.id.from, copy.target));
+  return copies;
+}
+
+TEST(PinCopies, ADrainingPeersCopyDoesNotCount) {
+  EXPECT_THAT(planned({shelf_of("a", {{1, 8}}, true), shelf_of("b", {{1, 8}}, true), shelf_of("c", {}, true)}),
+              IsEmpty());
+  EXPECT_THAT(planned({shelf_of("a", {{1, 8}}, false), shelf_of("b", {{1, 8}}, false), shelf_of("c", {}, true),
+                       shelf_of("d", {}, true)}),
+              testing::UnorderedElementsAre("1 to c", "1 to d"));
+}
+
+TEST(PinCopies, AWiderPinCountsForANarrowerOne) {
+  EXPECT_THAT(planned({shelf_of("a", {{1, 8}}, true), shelf_of("b", {{6, 6}}, true)}), ElementsAre("1 to b"));
+}
+
+TEST(PinCopies, NothingIsCopiedOnlyToBeEvicted) {
+  EXPECT_THAT(planned({shelf_of("a", {{1, 1}, {2, 2}, {3, 3}}, true), shelf_of("b", {{2, 2}}, true, 100),
+                       shelf_of("c", {}, true, 0)}),
+              ElementsAre("3 to b"));
 }
 
 struct Download {
@@ -148,6 +180,29 @@ TEST_F(AgedOut, AKeeperThatCannotGetTheEventsCopiesThePin) {
   ASSERT_TRUE(eventually([&] { return !late.json(job_path("j", "pins") + "local=1")["pins"].empty(); }));
   EXPECT_TRUE(download(late, query(15, 22) + "&local=1").bytes == while_held);
   EXPECT_THAT(late.get("/metrics"), testing::HasSubstr("unpinned_incidents_total 0"));
+}
+
+TEST_F(AgedOut, ADrainingPeerWaitsForTwoCopiesOfAPinWhoseReportsHaveGone) {
+  TestPeer first{kGiB}, second{kGiB};
+  const auto introduce = [&](TestPeer& peer) {
+    peer.backend.change([&](peer::Status& status) {
+      status.self = peer.address();
+      status.peers = {{.address = keeper.address(), .live = true, .draining = true},
+                      {first.address(), true},
+                      {second.address(), true}};
+      status.lineup = 7;
+    });
+  };
+  const auto has_it = [](const TestPeer& peer) { return !peer.json("/api/v1/pins")["pins"].empty(); };
+  introduce(keeper);
+  introduce(first);
+  ASSERT_TRUE(eventually([&] { return has_it(first); }));
+  EXPECT_NE(keeper.backend.pins_doubled, 7);
+  introduce(second);
+  ASSERT_TRUE(eventually([&] { return keeper.backend.pins_doubled == 7; }));
+  for (const TestPeer* peer : {&first, &second})
+    EXPECT_TRUE(download(*peer, query(15, 22) + "&local=1").bytes == while_held);
+  EXPECT_THAT([&] { first.get("/api/v1/pins?name=unfinished"); }, refuses(Code::not_found));
 }
 
 TEST_F(AgedOut, OtherTimesGetWhatIsLeftOrAMessage) {

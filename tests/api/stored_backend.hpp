@@ -26,6 +26,7 @@ class StoredBackend : public api::Backend {
     if (report.window < oldest_events) throw Error("aged out");
     return {};
   }
+  void note_pins_doubled(std::uint64_t lineup) override { pins_doubled = lineup; }
   std::string administer(peer::Order order, const std::string& peer) override {
     if (order != peer::Order::drain) throw Error(peer + " is still alive");
     return "draining " + peer;
@@ -37,6 +38,7 @@ class StoredBackend : public api::Backend {
   }
 
   std::atomic<WindowId> oldest_events = 0;
+  std::atomic<std::uint64_t> pins_doubled = 0;
 
  private:
   std::unique_ptr<store::Disk> disk_;

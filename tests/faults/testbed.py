@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import itertools
 import json
 import os
 import random
@@ -228,6 +229,12 @@ class Bed:
         self.wait_ready()
         peers = [self.peers[number] for number in self.present()]
         wait_for(lambda: not any(p.get("/api/v1/status").json()["repairing"] for p in peers), "repair", PATIENCE_S)
+
+    def wait_healthy(self) -> None:
+        """Until any one peer says so."""
+        peers = [self.peers[number] for number in self.present()]
+        replies = (peer.get("/api/v1/status") for peer in itertools.cycle(peers))
+        wait_for(lambda: (r := next(replies)).status == 200 and not r.json()["problems"], "Healthy", PATIENCE_S)
 
     def newest_window(self) -> int:
         return max(self.recorder.newest.values())

@@ -42,4 +42,12 @@ std::vector<Machine*> Cluster::members() {
 
 bool Cluster::all_ready() { return std::ranges::all_of(members(), &Machine::ready); }
 
+bool Cluster::healthy() {
+  const auto says_so = [](const Machine* machine) {
+    const peer::Status status = *machine->status();
+    return !status.repairing && std::ranges::all_of(status.peers, &peer::PeerState::ready);
+  };
+  return all_ready() && std::ranges::any_of(members(), says_so);
+}
+
 }  // namespace holdup::sim

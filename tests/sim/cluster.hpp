@@ -15,6 +15,8 @@ struct Cluster {
   // Those that are not retired.
   std::vector<Machine*> members();
   bool all_ready();
+  // As `holdup status` would say at some peer.
+  bool healthy();
 
   Stage& stage;
   Oracle oracle{stage};

@@ -76,6 +76,12 @@ void Faults::heal() {
 
 bool Faults::operate() {
   if (harmed_ != nullptr && !beyond_repair_ && harmed_->ready()) harmed_ = nullptr;
+  if (replaced_ && leaving_ == nullptr && cluster_.healthy()) {
+    stage_.tell("{} has been made good", harmed_->address);
+    to_give_up_.clear();
+    harmed_ = nullptr;
+    replaced_ = beyond_repair_ = false;
+  }
   if (healed_) give_up_lost_peers();
   if (leaving_ == nullptr) return to_give_up_.empty();
   const auto record = record_of(stage_.ledger, *leaving_);
@@ -257,7 +263,7 @@ Faults::Undo Faults::replace() {
   leaving_ = expendable_machine();
   stage_.tell("{} is gone for good", leaving_->address);
   leaving_->cut_power();
-  leaving_->retired = beyond_repair_ = true;
+  leaving_->retired = beyond_repair_ = replaced_ = true;
   cluster_.add_machine();
   // Should another holder of its windows restart before they are sealed, only the operator can decide.
   const auto restarts = [](Fault kind) {
@@ -265,6 +271,7 @@ Faults::Undo Faults::replace() {
            kind == &Faults::cut_all_power || kind == &Faults::fail_sync;
   };
   if (std::ranges::any_of(kinds_, restarts)) to_give_up_.push_back(leaving_);
+  kinds_.push_back(&Faults::lose_disk);  // as soon as the cluster says that it may
   return nullptr;
 }
 

@@ -81,6 +81,7 @@ class Faults {
   std::map<wire::Address, Disk::Image> backups_;
   Machine* harmed_ = nullptr;   // whose disk is the one failure
   bool beyond_repair_ = false;  // no signal tells when that is made good, so it lasts for the run
+  bool replaced_ = false;       // unless it is this: a dead peer, which is made good once `status` is healthy
   Machine* wrong_clock_;
   Machine* leaving_ = nullptr;
   std::vector<Machine*> to_give_up_;

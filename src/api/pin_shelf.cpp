@@ -1,0 +1,109 @@
+#include "api/pin_shelf.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cinttypes>
+#include <set>
+
+#include "base/hash.hpp"
+
+namespace holdup::api {
+namespace {
+
+std::vector<Pin> oldest_first(const std::map<PinId, std::uint64_t>& pins) {
+  std::vector<Pin> sorted;
+  sorted.reserve(pins.size());
+  for (const auto& [id, bytes] : pins) sorted.push_back({id, bytes});
+  std::ranges::sort(sorted, {}, [](const Pin& pin) { return std::tie(pin.id.from, pin.id.to, pin.id.job_hash); });
+  return sorted;
+}
+
+}  // namespace
+
+PinId PinId::of(const std::string& job, Windows windows) { return {hash(job), windows.from, windows.to}; }
+
+std::optional<PinId> PinId::parse(const std::string& file_name) {
+  PinId id;
+  std::sscanf(file_name.c_str(), "%" SCNx64 "-%" SCNd64 "-%" SCNd64, &id.job_hash, &id.from, &id.to);
+  return id.file_name() == file_name ? std::optional(id) : std::nullopt;
+}
+
+std::string PinId::file_name() const { return fmt::format("{:016x}-{}-{}.bundle", job_hash, from, to); }
+
+void PinShelf::put(const Pin& pin) {
+  remove(pin.id);
+  bytes_ += pins_[pin.id] = pin.bytes;
+}
+
+void PinShelf::remove(const PinId& id) {
+  if (const auto removed = pins_.extract(id)) bytes_ -= removed.mapped();
+}
+
+bool PinShelf::covers(const PinId& id) const {
+  for (auto held = std::reverse_iterator(pins_.lower_bound({id.job_hash, id.from + 1}));
+       held != pins_.rend() && held->first.job_hash == id.job_hash && held->first.to >= id.from; ++held) {
+    if (held->first.to >= id.to) return true;
+  }
+  return false;
+}
+
+std::vector<PinId> PinShelf::surplus(const std::optional<Pin>& added) const {
+  if (bytes_ + (added ? added->bytes : 0) <= budget_bytes_) return {};
+  PinShelf after = *this;
+  if (added) after.put(*added);
+  std::vector<Pin> pins = oldest_first(after.pins_);
+  std::map<std::uint64_t, std::uint64_t> job_bytes;
+  for (const Pin& pin : pins) job_bytes[pin.id.job_hash] += pin.bytes;
+  std::vector<PinId> victims;
+  for (std::uint64_t bytes = after.bytes_; bytes > budget_bytes_;) {
+    const auto end = pins.end() - (pins.back().bytes <= budget_bytes_ ? 1 : 0);
+    const auto victim =
+        std::ranges::max_element(pins.begin(), end, {}, [&](const Pin& pin) { return job_bytes[pin.id.job_hash]; });
+    bytes -= victim->bytes;
+    job_bytes[victim->id.job_hash] -= victim->bytes;
+    victims.push_back(victim->id);
+    pins.erase(victim);
+  }
+  return victims;
+}
+
+bool PinShelf::would_keep(const Pin& pin) const {
+  return pin.bytes <= budget_bytes_ && std::ranges::count(surplus(pin), pin.id) == 0;
+}
+
+std::vector<PinCopy> plan_pin_copies(const std::vector<PeerShelf>& peers) {
+  std::map<PinId, std::uint64_t> all;
+  for (const PeerShelf& peer : peers) all.insert(peer.shelf.pins().begin(), peer.shelf.pins().end());
+  std::vector<Pin> pins = oldest_first(all);
+  std::ranges::reverse(pins);
+
+  std::vector<PinCopy> plan;
+  std::set<std::pair<const PeerShelf*, std::uint64_t>> full;  // peers with no room for a job's older pins
+  for (const Pin& pin : pins) {
+    std::vector<const PeerShelf*> sources, targets;
+    int copies = 0;
+    for (const PeerShelf& peer : peers) {
+      if (peer.shelf.pins().contains(pin.id)) sources.push_back(&peer);
+      if (!peer.staying) continue;
+      if (peer.shelf.covers(pin.id)) {
+        ++copies;
+      } else if (pin.bytes <= peer.shelf.budget_bytes()) {
+        targets.push_back(&peer);
+      }
+    }
+    std::ranges::sort(targets, {},
+                      [&](const PeerShelf* peer) { return hash(peer->peer, pin.id.job_hash + pin.id.from); });
+    for (const PeerShelf* target : targets) {
+      if (copies >= kPinCopies) break;
+      if (full.contains({target, pin.id.job_hash}) || !target->shelf.would_keep(pin)) {
+        full.emplace(target, pin.id.job_hash);
+      } else {
+        plan.push_back({pin, sources[copies++ % sources.size()]->peer, target->peer});
+      }
+    }
+  }
+  return plan;
+}
+
+}  // namespace holdup::api

@@ -1,0 +1,70 @@
+// Which pinned bundles a peer has, which it would evict, and which must be copied between peers. No I/O.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "api/windows.hpp"
+
+namespace holdup::api {
+
+// A pin may outlive its job's reports, and so all knowledge of the job's name.
+struct PinId {
+  std::uint64_t job_hash = 0;
+  WindowId from = 0, to = 0;
+
+  static PinId of(const std::string& job, Windows windows);
+  static std::optional<PinId> parse(const std::string& file_name);
+  std::string file_name() const;  // HASH-FROM-TO.bundle
+  Windows windows() const { return {from, to}; }
+  auto operator<=>(const PinId&) const = default;
+};
+
+struct Pin {
+  PinId id;
+  std::uint64_t bytes = 0;
+};
+
+class PinShelf {
+ public:
+  explicit PinShelf(std::uint64_t budget_bytes) : budget_bytes_(budget_bytes) {}
+
+  void put(const Pin& pin);
+  void remove(const PinId& id);
+  const std::map<PinId, std::uint64_t>& pins() const { return pins_; }  // with their bytes
+  std::uint64_t bytes() const { return bytes_; }
+  std::uint64_t budget_bytes() const { return budget_bytes_; }
+
+  // Whether one of its pins has all of that one's windows.
+  bool covers(const PinId& id) const;
+  // What must go for the rest to fit, were `added` among them: the oldest of the job that has the most, so a job that
+  // flaps cannot push out another's evidence. The newest of all stays.
+  std::vector<PinId> surplus(const std::optional<Pin>& added) const;
+  // Whether the pin would not be evicted as soon as it was added.
+  bool would_keep(const Pin& pin) const;
+
+ private:
+  std::uint64_t budget_bytes_, bytes_ = 0;
+  std::map<PinId, std::uint64_t> pins_;
+};
+
+inline constexpr int kPinCopies = 2;
+
+struct PeerShelf {
+  std::string peer;
+  PinShelf shelf;
+  bool staying = true;  // not draining
+};
+
+struct PinCopy {
+  Pin pin;
+  std::string source, target;
+};
+
+// The copies that would put every pin on two peers that stay, newest first, as far as those peers' quotas would keep
+// it. Peers that see the same shelves make the same plan.
+std::vector<PinCopy> plan_pin_copies(const std::vector<PeerShelf>& peers);
+
+}  // namespace holdup::api
