@@ -36,8 +36,12 @@ wire::Task<> PeerBackend::refresh_status() {
     peer::Status status = node_.status();
     const ledger::ServiceStatus ledger = ledger_.status();
     status.ledger_state = ledger.state;
-    for (peer::PeerState& peer : status.peers)
+    std::vector<wire::Address> addresses;
+    for (peer::PeerState& peer : status.peers) {
       peer.ledger_member = std::ranges::count(ledger.members, peer.address) > 0;
+      addresses.push_back(peer.address);
+    }
+    ledger_.set_peers(std::move(addresses));
     const wire::Runtime::Refusals refused = runtime_.refusals();
     status.counters.push_back(
         {"connections_refused", "Connections turned away or dropped as faulty.", refused.connections});
@@ -66,13 +70,22 @@ std::string PeerBackend::administer(peer::Order order, const std::string& peer) 
 
 // News that a peer has joined takes a moment to get here.
 wire::Task<wire::Address> PeerBackend::find_heir(wire::Address member) {
+  std::string obstacle;
   for (const Nanos deadline = loop_.now() + kNewsArrivesWithin; loop_.now() < deadline;) {
-    for (const peer::PeerState& peer : status().peers) {
-      if (peer.accepting && !peer.draining && !peer.ledger_member) co_return peer.address;
+    std::vector<peer::PeerState> peers = status().peers;
+    std::ranges::stable_partition(peers, &peer::PeerState::ready);
+    for (const peer::PeerState& peer : peers) {
+      if (!peer.accepting || peer.draining || peer.ledger_member) continue;
+      try {
+        co_await ledger_.check_heir(peer.address);
+        co_return peer.address;
+      } catch (const Error& error) {
+        obstacle = std::string(": ") + error.what();
+      }
     }
     co_await wire::sleep(loop_, kRefreshEvery);
   }
-  throw Error(member + " runs a ledger member, and no other peer is ready to take it on");
+  throw Error(member + " runs a ledger member, and no other peer is ready to take it on" + obstacle);
 }
 
 wire::Task<std::string> PeerBackend::carry_out(peer::Order order, wire::Address address) {

@@ -62,8 +62,11 @@ std::string ChildProcess::Exit::describe() const {
 ChildProcess::ChildProcess(Options options) {
   spdlog::file_event_handlers make_private;
   make_private.after_open = [](const std::string& /*name*/, FILE* file) { fchmod(fileno(file), S_IRUSR | S_IWUSR); };
-  const auto log = std::make_shared<spdlog::logger>(
-      "child", std::make_shared<spdlog::sinks::rotating_file_sink_st>(options.log, kLogBytes, 1, false, make_private));
+  const auto log = std::make_shared<spdlog::logger>("child");
+  if (!options.log.empty()) {
+    log->sinks().push_back(
+        std::make_shared<spdlog::sinks::rotating_file_sink_st>(options.log, kLogBytes, 1, false, make_private));
+  }
   log->set_pattern("%v");
   log->flush_on(spdlog::level::info);
   std::array<int, 2> output{};
@@ -109,6 +112,7 @@ void ChildProcess::attend(int output, const std::function<void(std::string_view)
   std::array<char, 4 * kKiB> line{};
   while (stream && fgets(line.data(), line.size(), stream.get()) != nullptr) {
     exit.last_line = line.data();
+    if (exit.first_lines.size() < line.size()) exit.first_lines += exit.last_line;
     if (exit.last_line.ends_with('\n')) exit.last_line.pop_back();
     log(exit.last_line);
   }

@@ -18,13 +18,13 @@ class ChildProcess {
     std::vector<std::string> argv;                        // the first is the program's path
     std::optional<std::vector<std::string>> environment;  // by default, this process's
     std::filesystem::path directory = ".";
-    std::filesystem::path log;  // takes its output, with the 4 MiB before it in a second file
+    std::filesystem::path log;  // takes its output, with the 4 MiB before it in a second file; may be empty
   };
 
   struct Exit {
     int code = 0;
     int signal = 0;
-    std::string last_line;  // of its output
+    std::string first_lines, last_line;  // of its output
 
     std::string describe() const;
   };

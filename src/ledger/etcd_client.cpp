@@ -16,6 +16,7 @@ constexpr const char* kDataEnd = "e";
 constexpr const char* kRosterKey = "r";
 constexpr const char* kRosterEnd = "s";
 constexpr int kPageKeys = 64;
+constexpr int kHttpOk = 200;
 
 std::string encode(std::string_view bytes) {
   std::string text((bytes.size() + 2) / 3 * 4, '\0');
@@ -55,7 +56,10 @@ std::vector<Json> list_of(Json object, const char* field) {
   return list;
 }
 
-Revision revision_of(Json reply) { return number_of(reply["header"], "revision"); }
+Revision revision_of(Json reply) {
+  if (reply["header"]["revision"].error() != simdjson::SUCCESS) throw Error("etcd's reply has no revision");
+  return number_of(reply["header"], "revision");
+}
 
 Write write_of(Json pair) {
   return {bytes_of(pair, "key").substr(1), bytes_of(pair, "value"), Revision(number_of(pair, "mod_revision"))};
@@ -96,29 +100,46 @@ struct EtcdClient::Gateway {
     client.set_write_timeout(owner.timeout_);
   }
 
-  // A refusal ends with HTTP trailers, which httplib takes for a broken connection. So the body alone is judged.
-  void post(const std::string& method, std::string body, const std::function<bool(std::string_view)>& receive) {
+  // Passes on the body of a success, and throws a refusal. A refusal ends with HTTP trailers, which httplib takes for a
+  // broken connection, so whether a body is whole is left to its parser.
+  void send(const char* verb, std::string path, std::string body,
+            const std::function<bool(std::string_view)>& receive) {
     httplib::Request request;
-    request.method = "POST";
-    request.path = "/v3/" + method;
+    request.method = verb;
+    request.path = std::move(path);
     request.headers = {{"Host", "localhost"}, {"Content-Type", "application/json"}};
     request.body = std::move(body);
+    int status = kHttpOk;
+    std::string refusal;
+    request.response_handler = [&status](const httplib::Response& response) {
+      status = response.status;
+      return true;
+    };
     request.content_receiver = [&](const char* data, std::size_t size, std::uint64_t, std::uint64_t) {
-      return receive({data, size});
+      if (status == kHttpOk) return receive({data, size});
+      refusal.append(data, size);
+      return true;
     };
     client.send(request);
+    if (status == kHttpOk) return;
+    std::string_view reason;
+    if (parser.parse(refusal)["message"].get(reason) != simdjson::SUCCESS) reason = refusal;
+    throw Error(fmt::format("etcd refused with status {}: {}", status, reason));
   }
 
-  Json call(const std::string& method, std::string body = "{}") {
+  Json ask(const char* verb, std::string path, std::string body) {
     std::string text;
-    post(method, std::move(body), [&text](std::string_view part) {
+    send(verb, std::move(path), std::move(body), [&text](std::string_view part) {
       text += part;
       return true;
     });
     Json reply;
     if (parser.parse(text).get(reply) != simdjson::SUCCESS) throw Error("etcd does not answer");
-    if (const auto error = field_of<std::string_view>(reply, "error"); !error.empty()) throw Error(std::string(error));
     return reply;
+  }
+
+  Json call(const std::string& method, std::string body = "{}") {
+    return ask("POST", "/v3/" + method, std::move(body));
   }
 
   std::optional<Revision> transact(const std::vector<std::string>& conditions,
@@ -163,13 +184,18 @@ bool EtcdClient::write_roster(const Roster& roster) const {
 Update EtcdClient::snapshot() const {
   Gateway gateway(*this);
   Update update{.snapshot = true};
+  std::optional<std::uint64_t> keys;  // each page counts those from its own first on
   for (std::string from(1, kDataPrefix);; from = kDataPrefix + update.writes.back().key + '\0') {
     const Json reply =
         gateway.call("kv/range", fmt::format(R"({{"key":"{}","range_end":"{}","limit":{},"revision":"{}"}})",
                                              encode(from), encode(kDataEnd), kPageKeys, update.revision));
     if (update.revision == 0) update.revision = revision_of(reply);
-    for (const Json pair : list_of(reply, "kvs")) update.writes.push_back(write_of(pair));
-    if (!field_of<bool>(reply, "more")) return update;
+    if (!keys) keys = number_of(reply, "count");
+    const std::vector<Json> page = list_of(reply, "kvs");
+    for (const Json pair : page) update.writes.push_back(write_of(pair));
+    if (field_of<bool>(reply, "more") && !page.empty()) continue;
+    if (update.writes.size() == *keys) return update;
+    throw Error(fmt::format("etcd sent {} of its {} keys", update.writes.size(), *keys));
   }
 }
 
@@ -180,7 +206,7 @@ void EtcdClient::watch(Revision revision, const std::function<bool(Update)>& del
   Gateway gateway(*this);
   std::string line;
   bool cancelled = false;
-  gateway.post("watch", request, [&](std::string_view rest) {
+  gateway.send("POST", "/v3/watch", request, [&](std::string_view rest) {
     for (std::size_t end = 0; (end = rest.find('\n')) != std::string_view::npos; rest.remove_prefix(end + 1)) {
       line += rest.substr(0, end);
       Json result;
@@ -236,6 +262,11 @@ EtcdClient::Status EtcdClient::status() const {
           .alarmed = std::ranges::any_of(list_of(reply, "errors"), is_full),
           .file_bytes = number_of(reply, "dbSize"),
           .used_bytes = number_of(reply, "dbSizeInUse")};
+}
+
+EtcdVersion EtcdClient::ledger_version() const {
+  Gateway gateway(*this);
+  return EtcdVersion::parse(field_of<std::string_view>(gateway.ask("GET", "/version", ""), "etcdcluster"));
 }
 
 void EtcdClient::defragment() const { Gateway(*this).call("maintenance/defragment"); }

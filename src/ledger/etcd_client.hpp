@@ -3,6 +3,7 @@
 #include <chrono>
 #include <functional>
 
+#include "ledger/etcd_version.hpp"
 #include "ledger/roster.hpp"
 
 namespace holdup::ledger {
@@ -36,11 +37,13 @@ class EtcdClient {
   void write_nothing() const;
   // False if the roster is no longer at the version that `roster` states.
   bool write_roster(const Roster& roster) const;
-  // Linearizable.
+  // Linearizable, and whole.
   Update snapshot() const;
   // Delivers what follows `revision`, until `deliver` returns false or there is silence. Throws if that is compacted.
   void watch(Revision revision, const std::function<bool(Update)>& deliver) const;
 
+  // The version that the members have agreed on, if they have yet.
+  EtcdVersion ledger_version() const;
   std::vector<Member> members() const;
   MemberId add_learner(const std::string& url) const;
   void promote(MemberId id) const;

@@ -23,7 +23,9 @@ Gossip::Gossip(wire::Address self, std::vector<wire::Address> founders, Roster r
 wire::Task<> Gossip::keep_talking() {
   co_await wire::sleep(loop_, 0);
   for (std::size_t turn = 0;; ++turn) {
-    const std::vector<wire::Address> peers = {roster_.members[turn % kMembers], founders_[turn % kMembers]};
+    std::vector<wire::Address> peers = {roster_.members[turn % kMembers], founders_[turn % kMembers]};
+    if (roster_.members[turn % kMembers] == self_) std::ranges::copy(peers_, std::back_inserter(peers));
+    std::ranges::sort(peers);
     co_await probe(peers);
     co_await wire::sleep(loop_, kTalkEvery);
   }
@@ -48,6 +50,7 @@ wire::Task<Gossip::Sighting> Gossip::probe(std::vector<wire::Address> peers) {
     const MemberStatus& standing = reply->standing;
     if (standing.in_quorum && (!sighting.in_quorum || loop_.random() % 2 == 0)) sighting.in_quorum = peers[i];
     if (standing.may_vote) ++sighting.voters;
+    if (standing.in_quorum) ++sighting.voters_in_quorum;
     if (!standing.obstacle.empty()) sighting.obstacle = standing.obstacle;
   }
   co_return sighting;

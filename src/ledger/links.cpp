@@ -9,14 +9,15 @@ constexpr Nanos kBeat = 50 * kMillisecond;
 constexpr Nanos kPulseTimeout = kSecond;
 constexpr Nanos kRestAfterFailure = 500 * kMillisecond;
 constexpr Nanos kAccusationLasts = 500 * kMillisecond;
+constexpr Nanos kWordLasts = kSecond;     // as long as a pulse may take over a bad link
 constexpr std::size_t kLaggingBeats = 6;  // more than one lost packet costs, which TCP sends again after 200 ms
 constexpr std::size_t kLaggardFactor = 4;
 
 }  // namespace
 
-Links::Links(wire::Address self, std::function<std::vector<wire::Address>()> others, wire::Loop& loop,
-             wire::Network& network, wire::Router& router)
-    : self_(std::move(self)), others_(std::move(others)), loop_(loop), network_(network) {
+Links::Links(wire::Address self, std::function<std::vector<wire::Address>()> others, std::function<bool()> able,
+             wire::Loop& loop, wire::Network& network, wire::Router& router)
+    : self_(std::move(self)), others_(std::move(others)), able_(std::move(able)), loop_(loop), network_(network) {
   router.on<Pulse>([this](Pulse request) { return serve(std::move(request)); });
   scope_.spawn(keep_beating());
 }
@@ -30,6 +31,17 @@ std::optional<wire::Address> Links::better_connected() const {
   if (loop_.now() >= accused_until_ || !links_.contains(accuser_)) return std::nullopt;
   const auto bad = [this](const auto& link) { return link.first == accuser_ || lags(link.first); };
   return std::ranges::all_of(links_, bad) ? std::optional(accuser_) : std::nullopt;
+}
+
+bool Links::just_heard(const Link& link) const { return link.heard_at && loop_.now() - *link.heard_at < kWordLasts; }
+
+bool Links::needed() const {
+  return std::ranges::any_of(
+      links_, [this](const auto& link) { return just_heard(link.second) && !link.second.word.can_spare; });
+}
+
+bool Links::spare() const {
+  return !needed() && std::ranges::any_of(links_, [this](const auto& link) { return just_heard(link.second); });
 }
 
 // Beats are counted rather than timed, so that a pause of this process is not held against a link.
@@ -48,7 +60,7 @@ wire::Task<> Links::keep_beating() {
 }
 
 wire::Task<> Links::feel(wire::Address member) {
-  const auto reply = co_await wire::call(network_, member, own_pulse(), kPulseTimeout);
+  const auto reply = co_await wire::call(network_, member, own_pulse(member), kPulseTimeout);
   if (reply) {
     hear(*reply);
   } else {
@@ -61,18 +73,26 @@ wire::Task<> Links::feel(wire::Address member) {
 wire::Task<Pulse> Links::serve(Pulse request) {
   if (others_().empty()) throw Error("this peer has no vote in the ledger");
   hear(request);
-  co_return own_pulse();
+  co_return own_pulse(request.from);
 }
 
-Pulse Links::own_pulse() const {
+Pulse Links::own_pulse(const wire::Address& to) const {
   if (links_.empty()) return {{}, self_};
   const auto beats = [](const auto& link) { return link.second.overdue.count(); };
   const auto [best, worst] = std::ranges::minmax_element(links_, {}, beats);
   const bool stands_out = lags(worst->first) && beats(*worst) >= kLaggardFactor * beats(*best);
-  return {{}, self_, stands_out ? worst->first : ""};
+  const auto is_partner = [&](const auto& link) {
+    return link.first != to && just_heard(link.second) && link.second.word.able && !lags(link.first);
+  };
+  const bool able = able_();
+  return {{}, self_, stands_out ? worst->first : "", able, able && std::ranges::any_of(links_, is_partner)};
 }
 
 void Links::hear(const Pulse& pulse) {
+  if (const auto link = links_.find(pulse.from); link != links_.end()) {
+    link->second.word = pulse;
+    link->second.heard_at = loop_.now();
+  }
   if (pulse.laggard != self_) return;
   accuser_ = pulse.from;
   accused_until_ = loop_.now() + kAccusationLasts;

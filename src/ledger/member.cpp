@@ -21,6 +21,7 @@ constexpr const char* kLearnerMark = "learner";
 constexpr const char* kRosterFile = "roster";
 constexpr std::string_view kScheme = "https://";
 constexpr int kRosterFormat = 1;
+constexpr std::chrono::seconds kVersionPatience{30};
 
 struct RosterFile {
   int format = kRosterFormat;
@@ -35,9 +36,9 @@ const fs::path& make_private(const fs::path& directory) {
   return directory;
 }
 
-std::string find_etcd() {
+std::string find_etcd(const ServiceOptions& options) {
   const char* path = std::getenv("PATH");
-  std::istringstream directories(path != nullptr ? path : "/usr/bin");
+  std::istringstream directories(options.search_path.value_or(path != nullptr ? path : "/usr/bin"));
   for (std::string directory; std::getline(directories, directory, ':');) {
     const fs::path program = fs::path(directory) / "etcd";
     if (access(program.c_str(), X_OK) == 0) return fs::absolute(program);
@@ -45,18 +46,21 @@ std::string find_etcd() {
   throw Error("the ledger needs etcd, which is not on the PATH: install the package etcd-server");
 }
 
+// Nothing is inherited: not ETCD_* settings, nor a proxy. The last is needed where etcd doubts the architecture.
+std::vector<std::string> etcd_environment() { return {"GOMAXPROCS=2", "GOGC=50", "ETCD_UNSUPPORTED_ARCH=arm64"}; }
+
 wire::Address move_port(const wire::Address& address, int by) {
   return fmt::format("{}:{}", address.substr(0, address.rfind(':')), wire::endpoint(address).port + by);
 }
 
 // Without credentials etcd is on loopback, where a certificate that nobody trusts keeps browsers out.
-std::vector<std::string> tls_flags(const std::optional<wire::Credentials>& credentials) {
+std::vector<std::string> tls_flags(const std::optional<wire::Credentials>& credentials, const EtcdVersion& version) {
   if (!credentials) return {"--peer-auto-tls"};
   return {"--peer-client-cert-auth", "--peer-trusted-ca-file=" + fs::absolute(credentials->authority).string(),
           "--peer-cert-file=" + fs::absolute(credentials->certificate).string(),
           "--peer-key-file=" + fs::absolute(credentials->key).string(),
           // It would match the caller's IP address against the certificate, which names hosts that may move.
-          "--experimental-peer-skip-client-san-verification"};
+          fmt::format("--{}peer-skip-client-san-verification", version < EtcdVersion{3, 6, 0} ? "experimental-" : "")};
 }
 
 }  // namespace
@@ -96,13 +100,29 @@ void Member::save(const Roster& roster) const {
 }
 
 std::string Member::check_runnable() const {
-  find_etcd();
+  find_etcd(options_);
   const wire::Endpoint own = wire::endpoint(options_.self, wire::Port::ledger_peers);
   const std::string& host = options_.bind_host.empty() ? own.host : options_.bind_host;
   if (!options_.credentials && !wire::is_loopback(host)) {
     throw Error("the ledger needs credentials to listen on " + host);
   }
   return check_listenable(host, own.port);
+}
+
+EtcdVersion Member::check_program(const EtcdVersion& ledger) const {
+  constexpr std::string_view kLabel = "etcd Version: ";
+  const std::string program = find_etcd(options_);
+  const ChildProcess asked({{program, "--version"}, etcd_environment()});
+  const auto deadline = std::chrono::steady_clock::now() + kVersionPatience;
+  while (!asked.exit() && std::chrono::steady_clock::now() < deadline)
+    std::this_thread::sleep_for(std::chrono::milliseconds(2));
+  const std::string said = asked.exit().value_or(ChildProcess::Exit{}).first_lines;
+  const std::size_t label = said.find(kLabel);
+  if (label == std::string::npos)
+    throw Error(fmt::format("`{} --version` does not give a version: {:?}", program, said));
+  const EtcdVersion version = EtcdVersion::parse(said.substr(label + kLabel.size()));
+  check_version(version, ledger);
+  return version;
 }
 
 LogEnd Member::log_end() const {
@@ -132,7 +152,7 @@ std::unique_ptr<ChildProcess> Member::launch(const std::vector<wire::Address>& m
   for (const wire::Address& member : members) cluster.push_back(member + "=" + member_url(member));
   const int port = wire::endpoint(options_.self, wire::Port::ledger_peers).port;
   std::vector<std::string> argv = {
-      find_etcd(), "--name=" + options_.self, fmt::format("--data-dir={}", kData),
+      find_etcd(options_), "--name=" + options_.self, fmt::format("--data-dir={}", kData),
       fmt::format("--listen-client-urls=unix://{}", kSocket), fmt::format("--advertise-client-urls=unix://{}", kSocket),
       fmt::format("--listen-peer-urls={}{}:{}", kScheme, check_runnable(), port),
       "--initial-advertise-peer-urls=" + member_url(options_.self),
@@ -143,16 +163,16 @@ std::unique_ptr<ChildProcess> Member::launch(const std::vector<wire::Address>& m
       // It refuses any change for 5 s after a member connects. A stopped member's removal proves a quorum by
       // committing.
       "--strict-reconfig-check=false", "--auto-compaction-mode=periodic", "--auto-compaction-retention=5s",
-      "--snapshot-count=500", "--max-snapshots=2", "--max-wals=1", fmt::format("--quota-backend-bytes={}", kQuotaBytes),
-      "--logger=zap", "--log-level=warn"};
-  std::ranges::copy(tls_flags(options_.credentials), std::back_inserter(argv));
-  // Nothing is inherited: not ETCD_* settings, nor a proxy. The last is needed where etcd doubts the architecture.
-  const std::vector<std::string> environment = {"GOMAXPROCS=2", "GOGC=50", "ETCD_UNSUPPORTED_ARCH=arm64"};
+      "--snapshot-count=500", "--max-wals=1", fmt::format("--quota-backend-bytes={}", kQuotaBytes), "--logger=zap",
+      "--log-level=warn"};
+  const EtcdVersion version = check_program();  // it may have been replaced since the peer started
+  std::ranges::copy(tls_flags(options_.credentials, version), std::back_inserter(argv));
+  if (version < EtcdVersion{3, 8, 0}) argv.emplace_back("--max-snapshots=2");  // 3.8 drops the flag
 
   fs::remove(options_.directory / kSocket);
   fs::remove_all(options_.directory / kData / "fixtures");  // a self-signed certificate, which lasts only a year
   auto process = std::make_unique<ChildProcess>(
-      ChildProcess::Options{std::move(argv), environment, options_.directory, log_path()});
+      ChildProcess::Options{std::move(argv), etcd_environment(), options_.directory, log_path()});
   // A founder first asks the others about itself, and loses a second on each that is at the same step.
   for (int waits = 0; founding && waits < 200 && !fs::exists(options_.directory / kData / "member/wal"); ++waits) {
     std::this_thread::sleep_for(std::chrono::milliseconds(5));

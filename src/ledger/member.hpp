@@ -1,6 +1,7 @@
 #pragma once
 
 #include "ledger/child_process.hpp"
+#include "ledger/etcd_version.hpp"
 #include "ledger/service.hpp"
 #include "ledger/system.hpp"
 #include "ledger/wal.hpp"
@@ -29,6 +30,8 @@ class Member {
 
   // Throws if etcd is not installed or its port is taken. Returns the IP address to listen on.
   std::string check_runnable() const;
+  // The installed etcd's version. Throws if it cannot run a member of a ledger at that one.
+  EtcdVersion check_program(const EtcdVersion& ledger = {}) const;
   // A learner's log is reported as missing, because no quorum has relied on it and it cannot form one.
   LogEnd log_end() const;
   bool has_snapshot() const;

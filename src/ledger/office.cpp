@@ -12,7 +12,7 @@ constexpr Nanos kDefragmentTimeout = 30 * kSecond;
 
 Office::Office(std::vector<wire::Address> founders, EtcdThreads& etcd, wire::Router& router)
     : founders_(std::move(founders)), etcd_(etcd) {
-  router.on<ListMembers>([this](ListMembers) { return survey(); });
+  router.on<ListMembers>([this](ListMembers) { return survey_with_version(); });
   router.on<RemoveMember>([this](RemoveMember request) { return remove(request.id); });
   router.on<AddLearner>([this](AddLearner request) { return add(std::move(request)); });
   router.on<PromoteLearner>([this](PromoteLearner request) {
@@ -35,6 +35,12 @@ wire::Task<ListMembers::Reply> Office::survey() {
   });
 }
 
+wire::Task<ListMembers::Reply> Office::survey_with_version() {
+  ListMembers::Reply reply = co_await survey();
+  reply.version = co_await etcd_.run(kTimeout, std::mem_fn(&EtcdClient::ledger_version));
+  co_return reply;
+}
+
 wire::Task<Done> Office::remove(MemberId id) {
   return change([id](const EtcdClient& client) { client.remove(id); });
 }
@@ -50,12 +56,15 @@ wire::Task<Done> Office::change(std::function<void(const EtcdClient&)> work) {
   co_return Done{};
 }
 
-// The quota counts the file, which compaction never shrinks. Defragmenting does, but holds up the member meanwhile.
-wire::Task<> Office::reclaim_space(EtcdClient::Status status) {
-  const bool large = status.file_bytes > kQuotaBytes / 2;
-  if (large && status.used_bytes < status.file_bytes / 2) {
-    co_await etcd_.run(kDefragmentTimeout, std::mem_fn(&EtcdClient::defragment));
-  } else if (status.alarmed && status.file_bytes < kQuotaBytes / 4 * 3) {
+// The quota counts the file, which compaction never shrinks.
+bool Office::needs_defragmenting(const EtcdClient::Status& status) {
+  return status.file_bytes > kQuotaBytes / 2 && status.used_bytes < status.file_bytes / 2;
+}
+
+wire::Task<> Office::defragment() { return etcd_.run(kDefragmentTimeout, std::mem_fn(&EtcdClient::defragment)); }
+
+wire::Task<> Office::lift_alarm(EtcdClient::Status status) {
+  if (status.alarmed && status.file_bytes < kQuotaBytes / 4 * 3) {
     co_await etcd_.run(kTimeout, std::mem_fn(&EtcdClient::clear_alarms));
   }
 }

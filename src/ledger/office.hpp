@@ -14,10 +14,14 @@ class Office {
 
   wire::Task<ListMembers::Reply> survey();
   wire::Task<Done> remove(MemberId id);
-  // Gives back the space that a burst left unused, and lifts etcd's ban on writes once there is room again.
-  wire::Task<> reclaim_space(EtcdClient::Status status);
+  static bool needs_defragmenting(const EtcdClient::Status& status);
+  // Gives back the space that a burst left unused. The member serves nothing meanwhile.
+  wire::Task<> defragment();
+  // Ends etcd's ban on writes, if there is room again.
+  wire::Task<> lift_alarm(EtcdClient::Status status);
 
  private:
+  wire::Task<ListMembers::Reply> survey_with_version();
   wire::Task<AddLearner::Reply> add(AddLearner request);
   wire::Task<Done> change(std::function<void(const EtcdClient&)> work);
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "ledger/change_log.hpp"
+#include "ledger/etcd_version.hpp"
 #include "ledger/wal.hpp"
 #include "wire/network.hpp"
 
@@ -82,7 +83,8 @@ struct ListMembers : PeerRequest<41> {
   struct Reply {
     Roster roster;
     std::vector<Member> seats;
-    MSGPACK_DEFINE(roster, seats)
+    EtcdVersion version;  // the ledger's
+    MSGPACK_DEFINE(roster, seats, version)
   };
 };
 
@@ -154,9 +156,18 @@ struct GiveUp : PeerRequest<48> {
 // Times the link between two voters. Fails if the peer's member may not vote.
 struct Pulse : PeerRequest<49> {
   wire::Address from;
-  wire::Address laggard;  // a member whose answers to `from` lag far behind the third's, if there is one
-  MSGPACK_DEFINE(from, laggard)
+  wire::Address laggard;   // a member whose answers to `from` lag far behind the third's, if there is one
+  bool able = false;       // the etcd of `from` answers, and so could vote
+  bool can_spare = false;  // so does the third's, over a good link: those two are a quorum without the receiver
+  MSGPACK_DEFINE(from, laggard, able, can_spare)
   using Reply = Pulse;
+};
+
+// Fails unless the peer could run a member of a ledger at that version.
+struct CheckRunnable : PeerRequest<50> {
+  EtcdVersion version;
+  MSGPACK_DEFINE(version)
+  using Reply = Done;
 };
 
 }  // namespace holdup::ledger

@@ -68,12 +68,24 @@ class RoutingService final : public Service {
     co_return std::nullopt;
   }
 
+  void set_peers(std::vector<wire::Address> peers) override { supervisor_.gossip().set_peers(std::move(peers)); }
+
+  wire::Task<> check_heir(wire::Address peer) override {
+    const std::vector<wire::Address> members = supervisor_.roster().members;
+    const Gossip::Sighting sighting = co_await supervisor_.gossip().probe(members);
+    const ListMembers question;
+    const wire::Address sponsor = sighting.in_quorum.value_or(self_);
+    const ListMembers::Reply listed = co_await ask(network_, sponsor, question, kAdminTimeout);
+    const CheckRunnable check{{}, listed.version};
+    co_await ask(network_, peer, check, kAdminTimeout);
+  }
+
   wire::Task<> replace_member(wire::Address leaving, wire::Address joining) override {
     const Roster known = supervisor_.roster();
     if (!known.has(leaving)) throw Error(leaving + " is not a member of the ledger");
     if (known.has(joining)) throw Error(joining + " is already a member of the ledger");
     const Probe probe{known};
-    co_await ask(network_, joining, probe, kAdminTimeout);
+    co_await check_heir(joining);
 
     WriteRoster change{{}, known};
     std::erase(change.roster.members, leaving);

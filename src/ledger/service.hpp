@@ -18,6 +18,7 @@ struct ServiceOptions {
   std::vector<wire::Address> founders;
   std::filesystem::path directory;
   std::optional<wire::Credentials> credentials;
+  std::optional<std::string> search_path;  // for the etcd program; by default, PATH
 };
 
 struct ServiceStatus {
@@ -33,11 +34,15 @@ struct ServiceStatus {
 // those three. Belongs to one Loop's thread, which must have stopped before it is destroyed.
 class Service : public Ledger {
  public:
-  // Throws Error if etcd is needed and not installed.
+  // Throws Error if etcd is needed, and is not installed or is too old.
   static std::unique_ptr<Service> start(ServiceOptions options, wire::Loop& loop, wire::Network& network,
                                         wire::Router& router);
 
   virtual ServiceStatus status() const = 0;
+  // Names the cluster's peers. The members tell them the roster, so that one that lost its disk needs no founder.
+  virtual void set_peers(std::vector<wire::Address> peers) = 0;
+  // Throws Error, saying why, unless that peer could run a member now.
+  virtual wire::Task<> check_heir(wire::Address peer) = 0;
   // Moves the membership of `leaving`, which may be dead, to the running peer `joining`. Throws Error if it cannot.
   virtual wire::Task<> replace_member(wire::Address leaving, wire::Address joining) = 0;
   // An operator's word that a ledger with no quorum may start again without the log of `lost`, and so without any write

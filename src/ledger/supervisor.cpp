@@ -19,6 +19,10 @@ constexpr Nanos kLearnerPatience = 60 * kSecond;
 constexpr Nanos kStuckAfter = 800 * kMillisecond;
 constexpr Nanos kHandOverTakes = 300 * kMillisecond;
 constexpr Nanos kElectionTakes = 1800 * kMillisecond;  // with its last heartbeats still in a queue
+// Within the time that it takes a leader to find itself stuck, it must have heard that a follower hangs.
+constexpr Nanos kAskAliveAfter = 250 * kMillisecond, kAliveFor = 500 * kMillisecond;
+constexpr Nanos kNewsTakes = 300 * kMillisecond;  // to go round the three members
+constexpr Nanos kLongestRest = 30 * kSecond;
 constexpr int kStartsBeforeDamaged = 2;
 
 // A peer that was just killed may have left a member which is still dying.
@@ -68,11 +72,17 @@ Supervisor::Supervisor(const ServiceOptions& options, wire::Loop& loop, wire::Ne
       coordinator_(options.self, loop, network, router),
       gossip_(options.self, options.founders, saved_roster_, std::bind_front(&Supervisor::standing, this), loop,
               network, router),
-      links_(options.self, std::bind_front(&Supervisor::fellow_voters, this), loop, network, router) {
-  if (roster().has(options_.self)) await_runnable(*member_);
+      links_(options.self, std::bind_front(&Supervisor::fellow_voters, this),
+             std::bind_front(&Supervisor::able_to_vote, this), loop, network, router) {
+  if (roster().has(options_.self)) {
+    member_->check_program();
+    await_runnable(*member_);
+  }
   router.on<Halt>([this](Halt request) { return serve(std::move(request)); });
   router.on<Release>([this](Release request) { return serve(request); });
+  router.on<CheckRunnable>([this](CheckRunnable request) { return serve(request); });
   scope_.spawn(keep_supervising());
+  scope_.spawn(keep_checking_alive());
   scope_.spawn(step_aside_when_unfit());
 }
 
@@ -94,6 +104,26 @@ std::vector<wire::Address> Supervisor::fellow_voters() const {
   std::vector<wire::Address> members = roster().members;
   if (stage_ != Stage::voter || std::erase(members, options_.self) == 0) return {};
   return members;
+}
+
+bool Supervisor::able_to_vote() const {
+  return loop_.now() >= resting_until_ &&
+         loop_.now() - std::max(answered_at_, frontend_.promptly_confirmed_at()) < kAliveFor;
+}
+
+wire::Task<> Supervisor::keep_checking_alive() {
+  for (;;) {
+    co_await wire::sleep(loop_, kStep);
+    if (stage_ != Stage::voter ||
+        loop_.now() - std::max(answered_at_, frontend_.promptly_confirmed_at()) < kAskAliveAfter)
+      continue;
+    try {
+      co_await etcd_.run(kAliveFor, std::mem_fn(&EtcdClient::status));
+      answered_at_ = loop_.now();
+    } catch (const Error& error) {
+      spdlog::debug("ledger: the member does not answer: {}", error.what());
+    }
+  }
 }
 
 void Supervisor::report(std::string state) {
@@ -145,6 +175,9 @@ wire::Task<> Supervisor::supervise() {
     excused_at_ = loop_.now();
     co_return report(fmt::format("cut off from {}", fmt::join(sighting.absent, " and ")));
   }
+  if (stage_ == Stage::voter && sighting.voters_in_quorum < kMembers - 1) {
+    co_return report("catching up with the others, who need its vote");
+  }
   const Nanos patience = stage_ == Stage::learner ? kLearnerPatience : kPatience;
   if (stage_ == Stage::stopped || loop_.now() - excused_at_ > patience) {
     if (loop_.now() >= next_start_at_) co_await rejoin(*sighting.in_quorum);
@@ -166,7 +199,11 @@ wire::Task<> Supervisor::tend() {
   const EtcdClient::Status status = co_await etcd_.run(kStatusTimeout, std::mem_fn(&EtcdClient::status));
   leader_ = status.leader;
   report(status.alarmed ? "voting, but the ledger is full and takes only deletions" : "voting");
-  co_await office_.reclaim_space(status);
+  if (Office::needs_defragmenting(status)) {
+    co_await defragment(status.alarmed);
+  } else {
+    co_await office_.lift_alarm(status);
+  }
 
   // A new roster takes effect once the member it drops is out of etcd: until then, a recovery needs that member's log.
   const ListMembers::Reply survey = co_await office_.survey();
@@ -182,10 +219,20 @@ wire::Task<> Supervisor::tend() {
   co_await hand_over_if_sluggish();
 }
 
+// All three need it at about the same time. So each first says that it will rest, and gives way if another does too.
+// A full ledger takes no writes anyway.
+wire::Task<> Supervisor::defragment(bool urgent) {
+  if (!urgent && !links_.spare()) co_return;
+  resting_until_ = loop_.now() + kLongestRest;
+  if (!urgent) co_await wire::sleep(loop_, kNewsTakes + static_cast<Nanos>(loop_.random() % kNewsTakes));
+  if (urgent || links_.spare()) co_await office_.defragment();
+  resting_until_ = 0;
+}
+
 // A leader on a slow disk holds up every commit, yet keeps its place as long as its heartbeats get out.
 wire::Task<> Supervisor::hand_over_if_sluggish() {
   const Pace& pace = frontend_.pace();
-  if (!leader_ || !pace.sluggish() || pace.inherited() || loop_.now() < next_handover_at_) co_return;
+  if (!leader_ || !links_.spare() || !pace.sluggish() || pace.inherited() || loop_.now() < next_handover_at_) co_return;
   std::vector<wire::Address> heirs = fellow_voters();
   std::erase_if(heirs, [this](const wire::Address& member) { return links_.lags(member); });
   const Gossip::Sighting sighting = co_await gossip_.probe(heirs);
@@ -196,7 +243,7 @@ wire::Task<> Supervisor::hand_over_if_sluggish() {
 // writes have connections of their own, on which TCP backs off for seconds. So it goes by what the followers say.
 //
 // It may be too slow even to hand over, and etcd drops all writes while it tries. Pausing it has the others elect
-// without its help. If they cannot, it goes on with its own memory and disk, so this is always safe.
+// without its help, and it then goes on with its own memory and disk.
 wire::Task<> Supervisor::step_aside_when_unfit() {
   Nanos watching_since = loop_.now();
   for (;;) {
@@ -204,6 +251,7 @@ wire::Task<> Supervisor::step_aside_when_unfit() {
     co_await wire::sleep(loop_, kStep);
     const bool excused = frontend_.pace().inherited() || loop_.now() - slept_at > kStuckAfter / 2;
     if (!leader_ || excused) watching_since = loop_.now();
+    if (!links_.spare()) continue;
     const bool stuck = loop_.now() - std::max(watching_since, frontend_.promptly_confirmed_at()) >= kStuckAfter;
     const std::optional<wire::Address> heir = links_.better_connected();
     if (!stuck && (!heir || loop_.now() < next_handover_at_)) continue;
@@ -214,14 +262,19 @@ wire::Task<> Supervisor::step_aside_when_unfit() {
       leader_ = false;  // then its heartbeats have stopped too
     }
     if (leader_ && !stuck) co_await hand_over(*heir, kHandOverTakes);
-    if (!leader_) continue;
-    spdlog::info("ledger: this member leads too slowly to hand over, and pauses for the others to elect");
-    process_->send_signal(SIGSTOP);
-    co_await wire::sleep(loop_, kElectionTakes);
-    if (process_) process_->send_signal(SIGCONT);
+    if (!leader_ || !links_.spare()) continue;
+    co_await pause_for_election();
     co_await wire::sleep(loop_, kPatience);
     watching_since = loop_.now();
   }
+}
+
+wire::Task<> Supervisor::pause_for_election() {
+  spdlog::info("ledger: this member leads too slowly to hand over, and pauses for the others to elect");
+  process_->send_signal(SIGSTOP);
+  for (const Nanos end = loop_.now() + kElectionTakes; loop_.now() < end && !links_.needed();)
+    co_await wire::sleep(loop_, kStep);
+  if (process_) process_->send_signal(SIGCONT);
 }
 
 wire::Task<> Supervisor::hand_over(wire::Address heir, Nanos timeout) {
@@ -243,6 +296,13 @@ wire::Task<> Supervisor::rejoin(wire::Address sponsor) {
   const ListMembers question;
   const ListMembers::Reply survey = co_await ask(network_, sponsor, question, kRequestTimeout);
   if (!survey.roster.has(options_.self)) co_return report("being replaced");
+  try {
+    auto check = [ledger = survey.version](const Member& member) { member.check_program(ledger); };
+    co_await on_disk(std::move(check));
+  } catch (const Error& error) {
+    next_start_at_ = loop_.now() + kTendEvery;
+    co_return report(fmt::format("cannot rejoin: {}", error.what()));
+  }
 
   std::vector<wire::Address> members = {options_.self};
   for (const ListMembers::Member& seat : survey.seats) {
@@ -323,6 +383,15 @@ wire::Task<Done> Supervisor::serve(Release request) {
   if (request.order == Order::found) founding = request.round;
   co_await launch(Stage::voter, request.members, founding);
   frontend_.attach();
+  co_return Done{};
+}
+
+wire::Task<Done> Supervisor::serve(CheckRunnable request) {
+  auto check = [request](const Member& member) {
+    member.check_runnable();
+    member.check_program(request.version);
+  };
+  co_await on_disk(std::move(check));
   co_return Done{};
 }
 

@@ -4,6 +4,8 @@
 // - The others have a quorum. They remove the member, and add it again as a learner with a new id and an empty
 //   directory; once it has caught up they promote it. A crash at any step leads back to the first.
 // - They have none. The first peer on the roster runs a round of recovery (recovery.hpp) when all three answer.
+//
+// It pauses, deposes, defragments or stops a voter only on the word of the other two that they are a quorum without it.
 #pragma once
 
 #include "ledger/coordinator.hpp"
@@ -32,19 +34,24 @@ class Supervisor {
   wire::Task<> keep_supervising();
   wire::Task<> supervise();
   wire::Task<> tend();
+  wire::Task<> defragment(bool urgent);
+  wire::Task<> keep_checking_alive();
   wire::Task<> restart_learner();
   wire::Task<> hand_over_if_sluggish();
   wire::Task<> step_aside_when_unfit();
+  wire::Task<> pause_for_election();
   // Clears `leader_` if it succeeds in time.
   wire::Task<> hand_over(wire::Address heir, Nanos timeout);
   wire::Task<> rejoin(wire::Address sponsor);
   wire::Task<> seek_promotion(wire::Address sponsor);
   MemberStatus standing() const;
   std::vector<wire::Address> fellow_voters() const;
+  bool able_to_vote() const;
   void report(std::string state);
 
   wire::Task<Halt::Reply> serve(Halt request);
   wire::Task<Done> serve(Release request);
+  wire::Task<Done> serve(CheckRunnable request);
 
   wire::Task<> launch(Stage stage, std::vector<wire::Address> members, std::optional<std::uint64_t> founding);
   wire::Task<> stop();
@@ -75,7 +82,9 @@ class Supervisor {
   int failed_starts_ = 0;               // since the member was last in a quorum
   int rejoins_ = 0;                     // likewise
   int halts_since_start_ = 0;
-  Nanos excused_at_ = 0;  // when the member last started, was in a quorum, or had none to be in
+  Nanos excused_at_ = 0;     // when the member last started, was in a quorum, or had none to be in
+  Nanos answered_at_ = 0;    // when etcd last gave its status, which needs no quorum
+  Nanos resting_until_ = 0;  // the others must not count on this member before
   Nanos next_start_at_ = 0, next_tending_at_ = 0, next_handover_at_ = 0;
   std::string state_ = "starting", last_exit_;
   wire::Scope scope_;

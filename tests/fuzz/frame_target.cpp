@@ -30,7 +30,7 @@ using All =
     Messages<wire::Join, wire::Locate, wire::Put, cluster::Ping, cluster::Poll, cluster::ListSegments, cluster::Fetch,
              cluster::Copy, cluster::Ask, cluster::Recall, ledger::Commit, ledger::ReadChanges, ledger::ReadPage,
              ledger::ListMembers, ledger::RemoveMember, ledger::AddLearner, ledger::PromoteLearner, ledger::WriteRoster,
-             ledger::Halt, ledger::Release, ledger::GiveUp, ledger::Pulse>;
+             ledger::Halt, ledger::Release, ledger::GiveUp, ledger::Pulse, ledger::CheckRunnable>;
 
 void run_frame(std::string_view input) try {
   if (input.size() < sizeof(wire::FrameHeader)) return;

@@ -116,7 +116,7 @@ ServiceOptions Cluster::options(int peer) const {
 }
 
 void Cluster::start(std::initializer_list<int> peers) {
-  for (const int peer : peers) peers_[peer] = std::make_unique<Peer>(options(peer));
+  for (const int peer : peers) start(peer, options(peer));
 }
 
 void Cluster::kill(std::initializer_list<int> peers) {

@@ -57,6 +57,7 @@ class Cluster {
   ServiceOptions options(int peer) const;
 
   void start(std::initializer_list<int> peers);
+  void start(int peer, const ServiceOptions& options) { peers_[peer] = std::make_unique<Peer>(options); }
   void kill(std::initializer_list<int> peers);
   // Throws Error unless they all come to vote.
   void await_voting(std::initializer_list<int> peers);

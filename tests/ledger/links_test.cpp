@@ -14,12 +14,13 @@ class LinksTest : public testing::Test {
         : loop(test.world),
           network(test.fabric, loop, self),
           links(
-              self, [this] { return others; }, loop, network, router) {
+              self, [this] { return others; }, [this] { return able; }, loop, network, router) {
       std::erase(others, self);
     }
     ~Voter() { loop.stop(); }
 
     std::vector<wire::Address> others{"a", "b", "c"};
+    bool able = true;
     sim::Loop loop;
     sim::Network network;
     wire::Router router{network};
@@ -83,6 +84,31 @@ TEST_F(LinksTest, NobodyIsUnfitWhileTheOthersAreNoQuorum) {
   world.run_for(kSecond);
   fabric.extra_delay["a"] = 100 * kMillisecond;
   EXPECT_EQ(unfit_within(5 * kSecond), "");
+}
+
+TEST_F(LinksTest, AMemberIsSpareOnlyWhileTheOtherTwoCouldElect) {
+  const Links& a = voters.at("a").links;
+  const auto spare_after = [&](const std::function<void()>& change) {
+    change();
+    world.run_for(450 * kMillisecond);
+    return a.spare();
+  };
+  const auto mend = [&](const std::function<void()>& change) {
+    change();
+    world.run_for(3 * kSecond);
+    EXPECT_TRUE(a.spare());
+  };
+  EXPECT_TRUE(spare_after([&] { fabric.extra_delay["a"] = 200 * kMillisecond; })) << "its own links do not matter";
+  mend([&] { fabric.extra_delay.clear(); });
+  EXPECT_FALSE(spare_after([&] { voters.at("c").able = false; }));
+  mend([&] { voters.at("c").able = true; });
+  EXPECT_FALSE(spare_after([&] { fabric.cut("b", "c"); }));
+  mend([&] { fabric.mend("b", "c"); });
+  EXPECT_FALSE(spare_after([&] { voters.at("c").loop.pause(); }));
+  EXPECT_TRUE(a.needed());
+  voters.at("b").loop.pause();
+  world.run_for(2 * kSecond);
+  EXPECT_FALSE(a.spare() || a.needed());
 }
 
 }  // namespace

@@ -159,6 +159,41 @@ TEST_F(Supervision, ASlowLeaderStepsDown) {
   expect_nothing_lost({0, 1, 2});
 }
 
+bool is_stopped(int pid) {
+  const std::string status(
+      (std::istreambuf_iterator<char>(std::ifstream("/proc/" + std::to_string(pid) + "/status").rdbuf())), {});
+  return status.find("State:\tT") != std::string::npos;
+}
+
+// The parameter is whether the third's peer lives on, beside an etcd that hangs.
+class ThirdMemberDown : public Supervision, public testing::WithParamInterface<bool> {};
+
+TEST_P(ThirdMemberDown, ASlowLeaderIsNotPaused) {
+  const int leader = cluster.leader();
+  const int third = (leader + 2) % 3;
+  const int leader_pid = cluster[leader].status().pid;
+  const int follower_pid = cluster[(leader + 1) % 3].status().pid;
+  const int third_pid = cluster[third].status().pid;
+  if (GetParam()) {
+    kill(third_pid, SIGSTOP);
+  } else {
+    cluster.kill({third});
+  }
+  std::this_thread::sleep_for(std::chrono::seconds(1));
+  bool paused = false;
+  for (int tick = 0; tick < 600 && !paused; ++tick) {
+    kill(follower_pid, tick % 70 < 2 ? SIGCONT : SIGSTOP);  // so the leader's reads are slow, and it still leads
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+    paused = is_stopped(leader_pid);
+  }
+  EXPECT_FALSE(paused);
+  kill(follower_pid, SIGCONT);
+  if (GetParam()) kill(third_pid, SIGCONT);
+  expect_nothing_lost({leader, (leader + 1) % 3});
+}
+
+INSTANTIATE_TEST_SUITE_P(DeadOrHung, ThirdMemberDown, testing::Bool());
+
 TEST_F(Supervision, NeverFoundsAgainBesideASurvivingLog) {
   cluster.kill({0, 1});
   cluster.keep_disk(1);

@@ -1,0 +1,83 @@
+#include "ledger/etcd_client.hpp"
+
+#include <gmock/gmock.h>
+#include <httplib.h>
+
+#include <deque>
+
+#include "base/scratch_directory.hpp"
+#include "ledger/harness.hpp"
+#include "ledger/member.hpp"
+
+namespace holdup::ledger::test {
+namespace {
+
+auto fails_with(const std::string& words) { return testing::ThrowsMessage<Error>(testing::HasSubstr(words)); }
+
+// A gateway that gives the replies that it is told to, and then repeats the last.
+class ScriptedEtcd : public testing::Test {
+ protected:
+  using Reply = std::pair<int, std::string>;
+
+  ScriptedEtcd() {
+    server_.set_address_family(AF_UNIX).Post(".*", [this](const httplib::Request&, httplib::Response& response) {
+      const std::scoped_lock lock(mutex_);
+      std::tie(response.status, response.body) = replies_.front();
+      if (replies_.size() > 1) replies_.pop_front();
+    });
+    EXPECT_TRUE(server_.bind_to_port(socket_, 80));
+    thread_ = std::jthread([this] { server_.listen_after_bind(); });
+    EXPECT_TRUE(eventually([this] { return server_.is_running(); }));
+  }
+  ~ScriptedEtcd() override { server_.stop(); }
+
+  EtcdClient replying(std::deque<Reply> replies) {
+    const std::scoped_lock lock(mutex_);
+    replies_ = std::move(replies);
+    return {socket_, std::chrono::seconds(20)};
+  }
+
+ private:
+  holdup::test::ScratchDirectory directory_;
+  std::string socket_ = directory_.path() / "s";
+  std::mutex mutex_;
+  std::deque<Reply> replies_;
+  httplib::Server server_;
+  std::jthread thread_;
+};
+
+constexpr const char* kOldRefusal = R"({"error":"etcdserver: no leader","message":"etcdserver: no leader","code":14})";
+constexpr const char* kNewRefusal = R"({"code":14,"message":"etcdserver: no leader"})";
+constexpr const char* kFirstPage = R"({"header":{"revision":"9"},"kvs":[{"key":"ZGE="}],"more":true,"count":"2"})";
+constexpr const char* kLastPage = R"({"header":{"revision":"9"},"kvs":[{"key":"ZGI="}],"count":"1"})";
+
+TEST_F(ScriptedEtcd, NoRefusalPassesForSuccess) {
+  for (const char* refusal : {kOldRefusal, kNewRefusal, "etcdserver: no leader"}) {
+    const EtcdClient client = replying({{503, refusal}});
+    EXPECT_THAT([&] { client.head(); }, fails_with("no leader"));
+    EXPECT_THAT([&] { client.commit({}); }, fails_with("no leader"));
+    EXPECT_THAT([&] { client.promote(1); }, fails_with("no leader"));
+    EXPECT_THAT([&] { client.watch(1, [](const Update&) { return true; }); }, fails_with("no leader"));
+  }
+  EXPECT_THROW(replying({{200, "{}"}}).head(), Error);
+}
+
+TEST_F(ScriptedEtcd, ASnapshotIsWholeOrFails) {
+  EXPECT_EQ(replying({{200, kFirstPage}, {200, kLastPage}}).snapshot().writes.size(), 2);
+  for (const Reply& second : {Reply{503, kNewRefusal}, Reply{200, std::string(kLastPage, 30)},
+                              Reply{200, R"({"header":{"revision":"9"}})"}}) {
+    EXPECT_THROW(replying({{200, kFirstPage}, second}).snapshot(), Error) << second.second;
+  }
+}
+
+TEST(RealEtcd, ItsRefusalsAreErrors) {
+  Cluster cluster;
+  cluster.start_voting({0, 1, 2});
+  const Member member(cluster.options(0));
+  const EtcdClient client(member.socket(), std::chrono::seconds(20));
+  EXPECT_THAT([&] { client.remove(1); }, fails_with("member not found"));
+  EXPECT_THAT([&] { client.commit({{}, {{"twice", "a"}, {"twice", "b"}}}); }, fails_with("duplicate key"));
+}
+
+}  // namespace
+}  // namespace holdup::ledger::test
