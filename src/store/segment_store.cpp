@@ -58,6 +58,13 @@ struct Held {
   std::map<StreamId, Part> parts;
 };
 
+// A log that is being written.
+struct Writer {
+  std::shared_ptr<SegmentLog> log;
+  std::uint64_t bytes = 0;  // that it may grow to
+  bool overdrawn = false;   // it is for copies alone
+};
+
 }  // namespace
 
 struct SegmentStore::Impl {
@@ -119,7 +126,7 @@ struct SegmentStore::Impl {
   }
 
   bool evictable(const Held& held) const {
-    return held.log != active &&
+    return held.log != fresh.log && held.log != old.log &&
            std::ranges::none_of(held.parts, [&](const auto& each) { return is_needed(each.first, each.second); });
   }
 
@@ -179,42 +186,51 @@ struct SegmentStore::Impl {
     return true;
   }
 
-  // Sees that the active log can take the batch. Room is made for a whole log at once, in a file that was evicted.
-  bool prepare(const Need& batch, Origin origin) {
-    const bool fits =
-        active && active->end() + batch.bytes <= active_bytes && active->appended() + batch.segments <= log_segments;
-    if (fits && (!overdrawn || origin == Origin::copy)) return true;
-    if (!fits) finish_log();
+  // Sees that the writer's log can take the batch. Room is made for a whole log at once, in a file that was evicted.
+  bool prepare(Writer& writer, const Need& batch, Origin origin) {
+    const bool fits = writer.log && writer.log->end() + batch.bytes <= writer.bytes &&
+                      writer.log->appended() + batch.segments <= log_segments;
+    if (fits && (!writer.overdrawn || origin == Origin::copy)) return true;
+    if (!fits) finish_log(writer);
+    finish_log(old);  // or it would stay open, and unevictable, for ever
 
     const Need need{std::max(batch.bytes, log_bytes), std::max(batch.segments, log_segments)};
     std::shared_ptr<SegmentLog> spare;
     const bool within_budget = need.bytes <= budget_bytes && make_room(need, spare);
     if (!within_budget && !has_room(need, nullptr, origin)) return false;
-    finish_log();
+    finish_log(writer);
     const std::uint64_t number = next_number++;
     if (spare) spare->hand_over(number, need.bytes);
-    active = std::make_shared<SegmentLog>(disk, number);
-    active_bytes = need.bytes;
-    overdrawn = !within_budget;
+    writer = {std::make_shared<SegmentLog>(disk, number), need.bytes, !within_budget};
     const std::scoped_lock lock(mutex);
-    logs[number].log = active;
+    logs[number].log = writer.log;
     return true;
   }
 
-  void finish_log() {
-    if (active) std::exchange(active, nullptr)->finish();
+  void finish_log(Writer& writer) {
+    if (writer.log) std::exchange(writer.log, nullptr)->finish();
     recount();
+  }
+
+  // One needed segment keeps its whole log. Repair writes far faster than sources do, so in shared logs it would soon
+  // leave nothing to evict, and the peer would turn fresh segments away.
+  Writer& writer_for(std::span<const LogEntry> entries, Origin origin) {
+    const std::scoped_lock lock(mutex);
+    const auto needed = [this](const LogEntry& entry) { return is_needed(entry.stream, {entry.slice}); };
+    return origin == Origin::copy && std::ranges::none_of(entries, needed) ? old : fresh;
   }
 
   Appended append(std::span<LogEntry> entries, std::span<const Blob> bytes, Origin origin) {
     const std::uint64_t size = SegmentLog::batch_bytes(entries);
+    Writer& writer = writer_for(entries, origin);
     try {
-      if (!prepare({size, entries.size()}, origin)) return Appended::full;
-      active->write(entries, bytes);
+      if (!prepare(writer, {size, entries.size()}, origin)) return Appended::full;
+      writer.log->write(entries, bytes);
     } catch (const DiskFull&) {
-      finish_log();
+      finish_log(writer);
       return Appended::full;
     }
+    const std::shared_ptr<SegmentLog>& active = writer.log;
     active->sync();
     index(active->number(), entries);
     const std::scoped_lock lock(mutex);
@@ -243,9 +259,7 @@ struct SegmentStore::Impl {
   const std::size_t max_segments, log_segments;
 
   // The appending thread's.
-  std::shared_ptr<SegmentLog> active;
-  std::uint64_t active_bytes = 0;
-  bool overdrawn = false;  // the active log is for copies alone
+  Writer fresh, old;  // the second takes copies that no report to come needs
   std::uint64_t next_number = 1;
   Appended last_result = Appended::synced;
 

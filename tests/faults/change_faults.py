@@ -94,7 +94,7 @@ def disk_lost_after_giving_up_two_peers(bed: Bed) -> None:
 @scenario(replace(PROMPT, events_age_out=True), Setup(options=["--segment-bytes=32MB"]), LATE)
 def disk_lost_after_draining_all_founders_together(bed: Bed) -> None:
     (onset,) = run_with_incidents(bed, "rare", 1)
-    holdup(bed, "synth", "--job=filler", "--virtual", "--workers=8", "--rate=60000", "--duration=35s")
+    holdup(bed, "synth", "--job=filler", "--virtual", "--workers=8", "--rate=60000", "--duration=45s")
     assert not is_kept(bed, "rare", onset + 5), "raw events have not aged out"
     joiners = [bed.add_peer() for _ in FOUNDERS]
     bed.wait_ready()

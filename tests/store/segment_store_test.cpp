@@ -83,6 +83,20 @@ TEST_F(Segments, ABatchLargerThanALogCountsAgainstTheShareAtOnce) {
   EXPECT_LT(store->room_for(kStream), kBudget / 2);
 }
 
+TEST_F(Segments, RepairOfOldWindowsLeavesRoomForFreshSegments) {
+  store.emplace(disk, 4 * kBudget);
+  store->protect({{kStream, 10'000}});
+  for (SliceId round = 0; round < 64; ++round) {
+    ASSERT_GT(store->room_for(kStream), 0);
+    ASSERT_EQ(append(10'000 + round), Appended::synced);
+    for (WorkerId worker = 0; worker < 12; ++worker) {
+      ASSERT_EQ(store->append(std::array{item(1000 - round, worker)}, SegmentStore::Origin::copy), Appended::synced);
+    }
+  }
+  store.emplace(disk, 4 * kBudget);
+  EXPECT_TRUE(holds(*store, item(10'000, 0)) && holds(*store, item(10'063, 0)) && holds(*store, item(937, 11)));
+}
+
 TEST_F(Segments, OnlyCopiesMayOverdrawAndNotWithoutEnd) {
   SliceId slice = fill(1);
   for (; store->append(std::array{item(slice, 0)}, SegmentStore::Origin::copy) == Appended::synced; ++slice) {
