@@ -68,6 +68,16 @@ std::string PeerBackend::administer(peer::Order order, const std::string& peer) 
   return wire::run_blocking(loop_, scope_, [this, order, peer] { return carry_out(order, peer); });
 }
 
+// The operator may have seen it drained at another peer, which heard sooner.
+wire::Task<> PeerBackend::await_drained(wire::Address address) {
+  const auto nearly = [&](const peer::PeerState& peer) {
+    return peer.address == address && peer.live && peer.draining && !peer.drained;
+  };
+  const Nanos deadline = loop_.now() + kNewsArrivesWithin;
+  while (loop_.now() < deadline && std::ranges::any_of(status().peers, nearly))
+    co_await wire::sleep(loop_, kRefreshEvery);
+}
+
 // News that a peer has joined takes a moment to get here.
 wire::Task<wire::Address> PeerBackend::find_heir(wire::Address member) {
   std::string obstacle;
@@ -94,6 +104,7 @@ wire::Task<std::string> PeerBackend::carry_out(peer::Order order, wire::Address 
     co_await ledger_.give_up_member(address);
     co_await node_.wait_for_ledger(kNewsArrivesWithin);
   }
+  if (order == peer::Order::remove) co_await await_drained(address);
   node_.check(order, address);
   if (order == peer::Order::remove && std::ranges::count(ledger_.status().members, address) > 0) {
     const wire::Address heir = co_await find_heir(address);

@@ -26,6 +26,7 @@ class PeerBackend : public api::Backend {
 
  private:
   wire::Task<> refresh_status();
+  wire::Task<> await_drained(wire::Address address);
   wire::Task<wire::Address> find_heir(wire::Address member);
   wire::Task<std::string> carry_out(peer::Order order, wire::Address address);
 

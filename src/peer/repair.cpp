@@ -19,6 +19,17 @@ constexpr Nanos kRetryAfter = 3 * kSecond;
 // Copying a window up to this size is mostly waiting for syncs, which its slices share if they go side by side.
 constexpr std::uint64_t kSmallWindowEvents = 1'000'000;
 
+bool in_unsealed_span(const cluster::Context& context, const std::function<bool(const wire::Seat&)>& matches) {
+  const cluster::LedgerState& ledger = context.ledger();
+  WindowId from = context.open_window();
+  for (const auto& [name, job] : ledger.jobs) {
+    if (job.record->phase != cluster::Phase::closed) from = std::min(from, job.record->next);
+  }
+  return std::ranges::any_of(ledger.spans, [&](const auto& span) {
+    return span.second->last >= from && std::ranges::any_of(span.second->seats, matches);
+  });
+}
+
 }  // namespace
 
 Repair::Repair(cluster::Context& context, store::ReportStore& reports)
@@ -30,14 +41,7 @@ Repair::Repair(cluster::Context& context, store::ReportStore& reports)
 }
 
 bool unsealed_seat(const cluster::Context& context, const std::function<bool(const wire::Seat&)>& matches) {
-  const cluster::LedgerState& ledger = context.ledger();
-  WindowId from = context.open_window();
-  for (const auto& [name, job] : ledger.jobs) {
-    if (job.record->phase != cluster::Phase::closed) from = std::min(from, job.record->next);
-  }
-  return ledger.spans_end() < context.open_window() || std::ranges::any_of(ledger.spans, [&](const auto& span) {
-           return span.second->last >= from && std::ranges::any_of(span.second->seats, matches);
-         });
+  return context.ledger().spans_end() < context.open_window() || in_unsealed_span(context, matches);
 }
 
 void Repair::Pass::review(Disks now) {
@@ -93,7 +97,7 @@ bool Repair::draining() const {
 }
 
 bool Repair::still_seated() const {
-  return unsealed_seat(context_, [&](const wire::Seat& seat) { return seat.peer == context_.self.peer; });
+  return in_unsealed_span(context_, [&](const wire::Seat& seat) { return seat.peer == context_.self.peer; });
 }
 
 std::string Repair::drain_awaits() const {
@@ -136,6 +140,7 @@ wire::Task<> Repair::keep_reviewing() {
 
     cluster::Health& health = context_.roll.own_health();
     health.repaired = repair_.holds() ? fingerprint() : 0;
+    if (health.drained && drain_.holds()) continue;  // only losing a peer that stays can undo it
     health.drain_awaits = drain_awaits();
     health.drained = draining() && health.drain_awaits.empty();
   }
