@@ -3,14 +3,13 @@
 import contextlib
 import random
 import signal
-import subprocess
 import threading
 import time
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
 from lab import Lab
-from machines import SPIN, Machine
+from machines import Machine
 
 # It lasts for a `with` block, and gives its strength in words.
 Injection = Callable[[Lab, Machine, random.Random], contextlib.AbstractContextManager[str]]
@@ -37,15 +36,13 @@ def quota(lab: Lab, victim: Machine, draw: random.Random) -> Iterator[str]:
     victim.limit_cpu(None)
 
 
-def rivals(fewest: int, most: int, niceness: int) -> Injection:
+def rival(least: float, most: float) -> Injection:
     @contextlib.contextmanager
     def inject(lab: Lab, victim: Machine, draw: random.Random) -> Iterator[str]:
-        count = draw.randint(fewest, most)
-        spin = ["nice", f"-n{niceness}", "taskset", "-c", str(victim.core), *SPIN]
-        with contextlib.ExitStack() as stack:
-            for _ in range(count):
-                stack.callback(stack.enter_context(subprocess.Popen(spin)).kill)
-            yield f"{count} rivals on its core, at niceness {niceness}"
+        weight = draw.uniform(least, most)
+        with victim.start_rival(weight) as process:
+            yield f"a rival on its core, with {weight:.1f} times its weight"
+            process.kill()
 
     return inject
 
@@ -135,8 +132,8 @@ FAULTS = {
     "healthy": Fault(input_with(), ()),
     "less-input": Fault(input_with(less_percent=(40, 70)), (), needs="headroom"),
     "quota": Fault(quota, SLOW, ("cpu_quota",)),
-    "rivals": Fault(rivals(2, 4, 0), SLOW, ("cpu_contention",), True),
-    "niced-rival": Fault(rivals(1, 1, 2), SLOW, ("cpu_contention",), True),
+    "rival": Fault(rival(2, 4), SLOW, ("cpu_contention",), True),
+    "weak-rival": Fault(rival(0.5, 1), SLOW, ("cpu_contention",), True),
     "pauses": Fault(pauses, SLOW, ("paused",), True),
     "memory-limit": Fault(memory_limit, SLOW, ("memory",), needs="mapped file"),
     "lost-packets": Fault(lost_packets, ("slow_network", "slow_link"), ("packet_loss",)),

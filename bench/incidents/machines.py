@@ -8,8 +8,8 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from hosts import Network
+from local_cluster import wait_for
 
-SPIN = ["sh", "-c", "while :; do :; done"]
 CGROUPS = Path("/sys/fs/cgroup")
 UNIFIED = (CGROUPS / "cgroup.controllers").exists()
 PERIOD_US = 100_000
@@ -24,14 +24,19 @@ def group_path(controller: str, name: str) -> Path:
     return CGROUPS / controller / own.lstrip("/") / name
 
 
+def remove_group(group: Path) -> None:
+    wait_for(lambda: not (group / "cgroup.procs").read_text(), f"{group} to be empty")
+    group.rmdir()
+
+
 @contextlib.contextmanager
 def cgroups(prefix: str, machines: int) -> Iterator[None]:
-    """Their processes must have ended by the end of the block."""
     paths = {group_path(kind, f"{prefix}-{number}") for kind in ("cpu", "memory") for number in range(1, machines + 1)}
+    paths |= {group_path("cpu", f"{prefix}-{name}") for name in ("idle", "rival")}
     with contextlib.ExitStack() as made:
         for path in paths:
             path.mkdir()
-            made.callback(path.rmdir)
+            made.callback(remove_group, path)
         yield
 
 
@@ -44,7 +49,20 @@ class Machine:
         self.ip = network.ips[number]
         self._cpu, self._memory = (group_path(kind, f"{cgroup_prefix}-{number}") for kind in ("cpu", "memory"))
         # A virtual machine may take milliseconds to wake an idle core, which would be a fault of its own.
-        subprocess.Popen(["chrt", "--idle", "0", "taskset", "-c", str(core), *SPIN])
+        idle = group_path("cpu", f"{cgroup_prefix}-idle")
+        (idle / "cpu.idle").write_text("1")
+        self._spin_in(idle)
+        self._rival = group_path("cpu", f"{cgroup_prefix}-rival")
+
+    def _spin_in(self, group: Path) -> subprocess.Popen[bytes]:
+        script = f"echo 0 >{group}/cgroup.procs; while :; do :; done"
+        return subprocess.Popen(["taskset", "-c", str(self.core), "sh", "-ec", script])
+
+    def start_rival(self, weight: float) -> subprocess.Popen[bytes]:
+        """It competes for the core, with `weight` times the machine's own claim to it."""
+        name, usual = ("cpu.weight", 100) if UNIFIED else ("cpu.shares", 1024)
+        (self._rival / name).write_text(str(round(weight * usual)))
+        return self._spin_in(self._rival)
 
     def launcher(self) -> list[str]:
         """What to put before a command to run it here."""
