@@ -53,6 +53,11 @@ These came from reading the old judge's misses, and asking of each whether a per
 - Steps were counted at their nominal length. With waits for cores and collections, one job's 97 ms were really 140.
 - Any stage after one that multiplies its rows was right, however idle.
 
+Two more came from the new judge's misses:
+
+- A rank that slept on its timer ended that wait by taking a batch from its loader, which had lain there for 100 ms. Those events say "a slow link". It now runs first.
+- Sinks that send nothing and fall silent are no different from lost telemetry. A worker is now frozen or cut off only where the others would miss it.
+
 ## Left out
 
 A job that keeps restarting: in a trace, a process that is lost and comes back under the same name has no mark of a new life, and a live cluster sees a new generation. Two unlike faults at

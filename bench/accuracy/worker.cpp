@@ -102,7 +102,10 @@ Task<std::optional<Message>> Worker::take(Op op, Filter filter, Nanos deadline) 
   co_return message;
 }
 
-void Worker::grant(WorkerId to) { world_.transmit(World::Action::grant, {id_, to}); }
+void Worker::grant(WorkerId to) {
+  world_.history_.granters.set(id_);
+  world_.transmit(World::Action::grant, {id_, to});
+}
 
 Task<> Worker::await_grant(Op op, WorkerId from) {
   if (grants_[from] == 0) {

@@ -191,7 +191,7 @@ struct History {
   std::vector<WorkerSet> receivers, feeders;  // by worker: whom it sent anything to, and who sent it data
   std::vector<Nanos> felt_until;              // by fault: when the last run or message that it touched was over
   WorkerSet hung;                             // caught in a run by Effect::hang
-  WorkerSet in_collectives;
+  WorkerSet in_collectives, granters;
   Nanos last_completion = 0;
 };
 

@@ -143,6 +143,23 @@ TEST(RandomJobs, EverySeedIsANewJobThatKeepsGoing) {
   }
 }
 
+// Otherwise the events would say that its link is slow.
+TEST(RandomJobs, NoWaitEndsWithAMessageThatWasAlreadyThere) {
+  for (std::uint64_t seed = 0; seed < 1000; ++seed) {
+    Random random(seed, 0);
+    const Plan plan = draw_plan(random);
+    if (seed >= 40 && !(plan.paced && plan.job.in_steps)) continue;  // few have a timer
+    const Trace trace = World::simulate(plan.job, {}, seed, 3 * plan.job.step, true).trace;
+    std::vector<Event> doing(plan.job.layout.workers());
+    for (const Event& event : trace) {
+      if (event.kind == Kind::send || event.kind == Kind::output) continue;
+      const Event before = std::exchange(doing[event.worker], event);
+      if (event.kind != Kind::recv || before.kind != Kind::wait) continue;
+      ASSERT_LT(event.time - trace[event.send_index].time, 5 * kMillisecond) << seed;
+    }
+  }
+}
+
 TEST(RandomJobs, ABrokenBoundFailsTheRun) {
   Request request{.jobs = 1, .wanted = [](const std::string&) { return true; }};
   EXPECT_TRUE(score_jobs(request, 1, false));

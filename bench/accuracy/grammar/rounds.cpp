@@ -55,7 +55,10 @@ class Rank {
   Task<> serve() {
     for (;; ++step_) {
       const Nanos began = worker_.now(), due = job_.timer * step_;
-      if (began < due) co_await idle_until(worker_, Op::source, due);
+      if (began < due) {
+        co_await idle_until(worker_, Op::source, due);
+        co_await worker_.run(Op::control, 0, kMicrosecond);  // a timer's wait ends with a run, and not with a receive
+      }
       if (job_.load_cost > 0) {
         co_await gather(worker_, 1, step_, kLoaded);
         worker_.send(job_.ranks + job_.servers + id_, kWanted);

@@ -265,8 +265,18 @@ Maybe losing_packets(const Target& at) {
   return trouble;
 }
 
+// Unless the rest of the job misses something of theirs, workers that stop are like workers whose events are lost.
+bool would_be_missed(const Target& at, const WorkerSet& set) {
+  WorkerSet rest;
+  for (const Role& role : at.plan.roles) rest |= role.workers() & ~set;
+  const auto feeds_rest = [&](WorkerId id) { return (at.healthy.receivers[id] & rest).any(); };
+  return (set & (at.healthy.in_collectives | at.healthy.granters)).any() ||
+         std::ranges::any_of(members(set), feeds_rest);
+}
+
 Maybe freezing(const Target& at) {
   const WorkerSet set = at.random.chance(0.5) ? only(at.victim) : layout_of(at).process_of(at.victim);
+  if (!would_be_missed(at, set)) return std::nullopt;
   Trouble trouble{{{Effect::freeze, set}}, 0, 0, set, within("silent_worker", set, layout_of(at))};
   append((at.healthy.in_collectives & set).any() ? trouble.right : trouble.tolerated,
          within("stalled", set, layout_of(at)));
@@ -277,7 +287,7 @@ Maybe freezing(const Target& at) {
 Maybe cut_off(const Target& at) {
   const Layout& layout = layout_of(at);
   const WorkerSet host = layout.host_of(at.victim);
-  if (2 * host.count() >= layout.workers()) return std::nullopt;
+  if (2 * host.count() >= layout.workers() || !would_be_missed(at, host)) return std::nullopt;
   Trouble trouble{{{Effect::freeze, host}}, 0, 0, host};
   if (at.plan.collectives || at.plan.job.never_idle.any() || at.random.chance(0.6)) {
     trouble.right = within("silent_worker", host, layout);
