@@ -110,7 +110,7 @@ void Pinner::visit(const store::ReportStore::Range& job, Progress& progress, con
 Pinner::Plan Pinner::plan(const Incident& incident, bool smallest) const {
   const WindowId onset = incident.windows.from;
   const std::uint64_t window_bytes =
-      incident.peak.events * kBytesPerEvent + incident.peak.workers * kBytesPerWorkerWindow;
+      incident.window_events * kBytesPerEvent + incident.peak.workers * kBytesPerWorkerWindow;
   const auto affordable = static_cast<WindowId>(store_.usage().budget_bytes / kBundlesPerQuota / (window_bytes + 1));
   if (!smallest && affordable > analysis::kHorizonWindows + kWindowsBefore + kWindowsAfter) {
     return {{onset - kWindowsBefore, onset + kWindowsAfter}, Keep::whole_horizon};
