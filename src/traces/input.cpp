@@ -52,12 +52,12 @@ std::size_t Input::read(char* into, std::size_t size) {
   return early + read_file(into + early, size - early);
 }
 
-bool Input::starts_with(std::string_view prefix) {
-  if (const std::size_t held = peeked_.size(); held < prefix.size()) {
-    peeked_.resize(prefix.size());
-    peeked_.resize(held + read_file(peeked_.data() + held, prefix.size() - held));
+std::string_view Input::peek(std::size_t size) {
+  if (const std::size_t held = peeked_.size(); held < size) {
+    peeked_.resize(size);
+    peeked_.resize(held + read_file(peeked_.data() + held, size - held));
   }
-  return peeked_.starts_with(prefix);
+  return std::string_view(peeked_).substr(0, size);
 }
 
 double Input::fraction_read() const {

@@ -23,8 +23,9 @@ class Input {
 
   // Fills `into`, and returns how much it read: less than `size` only at the end.
   std::size_t read(char* into, std::size_t size);
-  // Whether the unread bytes begin with `prefix`. They stay unread.
-  bool starts_with(std::string_view prefix);
+  // The next `size` bytes, or all that are left. They stay unread.
+  std::string_view peek(std::size_t size);
+  bool starts_with(std::string_view prefix) { return peek(prefix.size()) == prefix; }
 
   // Whether it is a plain file, and so `rewind` and `read_again` work.
   bool can_read_again() const;

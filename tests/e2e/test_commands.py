@@ -64,6 +64,14 @@ def test_incidents_and_status(shared_cluster: Cluster, onset: Json) -> None:
     assert text.startswith("Healthy") and "minutes retained" in text and "written a day" in text and "\x1b" not in text
 
 
+def test_a_long_name_pads_no_other_row(cluster: Cluster) -> None:
+    for name in ("n" * 200, "short"):
+        cluster.start("synth", "--job", name, *SMALL_JOB)
+        cluster.wait_for_report(name)
+    (row,) = (line for line in cluster.run("status").stdout.splitlines() if line.startswith("short"))
+    assert len(row) < 100
+
+
 def test_top_fills_a_terminal_and_gives_it_back(shared_cluster: Cluster, onset: Json) -> None:
     keyboard, terminal = pty.openpty()
     modes, screen = termios.tcgetattr(terminal), b""

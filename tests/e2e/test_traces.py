@@ -200,3 +200,20 @@ def test_replay_says_what_differs(tmp_path: Path, old: bytes, new: bytes, said: 
     bundle.write_bytes(doctored(bundle.read_bytes(), old, new))
     result = holdup("replay", bundle)
     assert result.returncode == 1 and said in result.stdout, result
+
+
+@pytest.mark.parametrize(
+    "head, name",
+    [
+        ('{\n  "data": [\n    {"traceID": "1", "spans": []}\n  ]\n}', "a Jaeger trace"),
+        ('[\n{"name": "a", "ph": "X", "ts": 1},\n', "a Chrome trace"),
+        ('{"traceEvents": []}', "a Chrome trace"),
+        ('{\n  "schemaVersion": 1,\n  "deviceProperties": [],\n  "traceEvents": []\n}', "a Kineto"),
+        ("\x03BOTF2\x00\x03\x02", "an OTF2 archive"),
+        ('{"t":1,"worker":0,"ev":"run","op":"traceEvents"', "cut short"),
+    ],
+)
+def test_another_tools_trace_is_refused_by_name(tmp_path: Path, head: str, name: str) -> None:
+    (tmp_path / "trace").write_text(head)
+    result = holdup("analyze", tmp_path / "trace")
+    assert result.returncode == 2 and name in result.stderr
