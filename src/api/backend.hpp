@@ -1,6 +1,7 @@
 #pragma once
 
 #include "analysis/engine.hpp"
+#include "peer/retrieval_types.hpp"
 #include "peer/status.hpp"
 #include "store/report_store.hpp"
 
@@ -15,7 +16,12 @@ class Backend {
   virtual store::ReportStore& reports() = 0;
   virtual analysis::WindowSpec spec_of(const store::Published& report) = 0;
   // Gathers one slice of a published window from the cluster. Throws Error if it has aged out or cannot be reached.
-  virtual std::vector<Blob> load(const store::Published& report, SliceId slice) = 0;
+  // It takes longer while the analysis is catching up.
+  virtual std::vector<Blob> load(const store::Published& report, SliceId slice, peer::Purpose purpose) = 0;
+  // Of the window's slices from that one on. It goes by the peers' lists, and reads no events.
+  virtual peer::Coverage coverage(const store::Published& report, SliceId from) = 0;
+  // For the next half minute, peers evict these slices last. It replaces the last hold with that id.
+  virtual void hold(std::uint64_t id, SliceId first, SliceId end) = 0;
   // Every pinned incident had two copies on peers that stay, as of that `Status::lineup`; or may not have, if it is 0.
   virtual void note_pins_doubled(std::uint64_t lineup) = 0;
   // Returns what was done, in words. Throws Error if it was refused.

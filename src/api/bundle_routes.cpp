@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <future>
 #include <nlohmann/json.hpp>
+#include <sstream>
 
 #include "api/bundles.hpp"
 #include "api/pushed_stream.hpp"
@@ -76,14 +77,56 @@ Response serve_pin(const Call& call, const Pinned& pin) {
                                            const traces::ByteSink& sink) { read_pin(peer, job, windows, sink); }));
 }
 
-Response serve_live(const Call& call, Windows windows, std::shared_ptr<void> slot) {
+// It is written as the client reads it.
+Response serve_live(const Call& call, Windows windows, std::shared_ptr<void> slot, traces::BundleMark from = {}) {
   if (call.services.backend.reports().read(call.job, windows.from, 1).at(0).window > windows.to) {
     throw Refusal(Code::not_found, fmt::format("job '{}' was not running then", call.job));
   }
-  return bundle_response(windows, pushed_stream([&backend = call.services.backend, job = call.job, windows,
-                                                 slot = std::move(slot)](const traces::ByteSink& sink) {
-                           write_bundle(backend, job, windows, Keep::whole_horizon, sink);
-                         }));
+  return bundle_response(
+      windows, pushed_stream([&backend = call.services.backend, job = call.job, windows, from, slot = std::move(slot)](
+                                 const traces::ByteSink& sink) { export_bundle(backend, job, windows, from, sink); }));
+}
+
+traces::BundleMark parse_mark(const std::string& text) {
+  traces::BundleMark mark;
+  std::array<char, 2> dashes{};
+  std::istringstream parts(text);
+  parts >> mark.offset >> dashes[0] >> mark.slice >> dashes[1] >> mark.checksum;
+  if (parts.fail() || !parts.eof() || dashes != std::array{'-', '-'} || mark.offset == 0 || mark.slice <= 0) {
+    throw Refusal(Code::bad_request, "'resume' must be OFFSET-SLICE-CHECKSUM");
+  }
+  return mark;
+}
+
+Response::Stream without_first(std::uint64_t bytes, Response::Stream stream) {
+  return [bytes, stream = std::move(stream)]() mutable {
+    std::optional<Blob> part = stream();
+    if (!part) return part;
+    const std::uint64_t skipped = std::min<std::uint64_t>(bytes, part->size());
+    bytes -= skipped;
+    return std::optional(part->part(skipped, std::string_view::npos));
+  };
+}
+
+// The rest of a bundle that broke off. The client finds out by the checksums if a pin's is not the same bundle.
+Response serve_rest(const Call& call, traces::BundleMark from, std::shared_ptr<void> slot) {
+  const Windows windows = call.asked();
+  if (const auto held = call.services.backend.reports().range(call.job); held && held->last < windows.to) {
+    throw Refusal(Code::unavailable, "this peer does not have the last of those reports yet");
+  }
+  if (window_of(from.slice) > windows.to) throw Refusal(Code::bad_request, "'resume' is later than 'to'");
+  Response response;
+  if (can_export(call.services.backend, call.job, windows, from.slice)) {
+    response = serve_live(call, windows, std::move(slot), from);
+  } else {
+    const std::vector<Pinned> pins = pinned(call);
+    const auto pin = std::ranges::find(pins, windows, &Pinned::windows);
+    if (pin == pins.end()) throw Refusal(Code::gone, "the rest of the bundle has aged out, or is out of reach");
+    response = serve_pin(call, *pin);
+    response.stream = without_first(from.offset, std::move(response.stream));
+  }
+  response.headers["Holdup-Resumed"] = std::to_string(from.offset);
+  return response;
 }
 
 Refusal aged_out(const Call& call, Windows held, const std::vector<Pinned>& pins) {
@@ -123,6 +166,9 @@ Response get_bundle(const Call& call) {
   call.require_current();
 
   std::shared_ptr<void> slot = call.services.bundles.take();
+  if (const auto resume = call.request.query.find("resume"); resume != call.request.query.end()) {
+    return serve_rest(call, parse_mark(resume->second), std::move(slot));
+  }
   std::optional<Windows> live;
   if (const auto held = call.services.backend.reports().range(call.job);
       held && asked.overlaps({held->first, held->last})) {

@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <chrono>
+#include <random>
+
 #include "api/words.hpp"
 
 namespace holdup::api {
@@ -14,15 +17,34 @@ store::Published first_from(Backend& backend, const std::string& job, WindowId w
   return std::move(found.front());
 }
 
-// A window that went unreported was empty.
-std::vector<Blob> load(Backend& backend, const std::string& job, SliceId slice) {
-  const store::Published report = first_from(backend, job, window_of(slice));
-  return report.window == window_of(slice) ? backend.load(report, slice) : std::vector<Blob>{};
-}
+// Loads a bundle's slices in order, and holds those that are still to come. If the bundle breaks off, the hold is left
+// to run out, so that it can be continued.
+class HeldSlices {
+ public:
+  HeldSlices(Backend& backend, const std::string& job, WindowId last, peer::Purpose purpose)
+      : backend_(backend), job_(job), end_(first_slice(last + 1)), purpose_(purpose) {}
 
-void try_loading(Backend& backend, const std::string& job, WindowId window) {
-  for (SliceId slice = first_slice(window); slice < first_slice(window + 1); ++slice) load(backend, job, slice);
-}
+  // A window that went unreported was empty.
+  std::vector<Blob> load(SliceId slice) {
+    if (const auto now = std::chrono::steady_clock::now(); now >= renew_at_) {
+      renew_at_ = now + kRenewEvery;
+      backend_.hold(id_, slice, end_);
+    }
+    const store::Published report = first_from(backend_, job_, window_of(slice));
+    return report.window == window_of(slice) ? backend_.load(report, slice, purpose_) : std::vector<Blob>{};
+  }
+  void release() { backend_.hold(id_, 0, 0); }
+
+ private:
+  static constexpr std::chrono::milliseconds kRenewEvery{250};
+
+  Backend& backend_;
+  const std::string& job_;
+  const SliceId end_;
+  const peer::Purpose purpose_;
+  const std::uint64_t id_ = std::uint64_t{std::random_device()()} << 32U | std::random_device()();
+  std::chrono::steady_clock::time_point renew_at_;
+};
 
 std::string report_before(Backend& backend, const store::Published& report) {
   return report.previous == 0 ? "" : first_from(backend, report.job, report.previous).report();
@@ -36,47 +58,68 @@ SliceId reach_of(Backend& backend, const std::string& job, Windows range) {
   return reach;
 }
 
-}  // namespace
-
-void write_bundle(Backend& backend, const std::string& job, Windows range, Keep keep, traces::ByteSink sink) {
-  store::Published report = first_from(backend, job, range.from);
+void write_from(Backend& backend, const std::string& job, Windows range, Keep keep, peer::Purpose purpose,
+                traces::BundleMark from, traces::ByteSink sink) {
+  store::Published report = first_from(backend, job, std::max(range.from, window_of(from.slice)));
   if (report.window > range.to) throw Error(fmt::format("job '{}' was not running then", job));
-  const auto slices = [&](SliceId slice) { return load(backend, job, slice); };
-  traces::BundleWriter writer(std::move(sink), report_before(backend, report), slices,
-                              keep == Keep::asked_slices ? reach_of(backend, job, range) : 0);
+  HeldSlices held(backend, job, range.to, purpose);
+  const auto slices = [&](SliceId slice) { return held.load(slice); };
+  traces::BundleWriter writer =
+      from.offset > 0 ? traces::BundleWriter(std::move(sink), from, slices)
+                      : traces::BundleWriter(std::move(sink), report_before(backend, report), slices,
+                                             keep == Keep::asked_slices ? reach_of(backend, job, range) : 0);
   while (report.window <= range.to) {
     writer.add(backend.spec_of(report), slices, report.report());
     if (report.window == range.to) break;
     report = first_from(backend, job, report.window + 1);
   }
+  held.release();
   writer.finish();
 }
 
-// Raw events age out oldest first, so it is enough to try the two ends of the horizon.
-bool can_replay_from(Backend& backend, const std::string& job, WindowId window) {
+}  // namespace
+
+void write_bundle(Backend& backend, const std::string& job, Windows range, Keep keep, traces::ByteSink sink) {
+  write_from(backend, job, range, keep, peer::Purpose::pin, {}, std::move(sink));
+}
+
+void export_bundle(Backend& backend, const std::string& job, Windows range, traces::BundleMark from,
+                   traces::ByteSink sink) {
+  write_from(backend, job, range, Keep::whole_horizon, peer::Purpose::user, from, std::move(sink));
+}
+
+// Raw events age out oldest first, but for those that are held. So it is enough to try the two ends of the horizon, and
+// the windows that the peers evicted last.
+bool can_export(Backend& backend, const std::string& job, Windows range, SliceId slice) {
   try {
-    const store::Published report = first_from(backend, job, window);
-    report_before(backend, report);
-    try_loading(backend, job, report.window);
-    const WindowId earliest = backend.spec_of(report).earliest;
-    if (earliest < report.window)
-      try_loading(backend, job, std::max(earliest, report.window - analysis::kHorizonWindows));
-    return true;
+    const store::Published first = first_from(backend, job, std::max(range.from, window_of(slice)));
+    if (slice == 0) report_before(backend, first);
+    const WindowId oldest =
+        std::max({backend.spec_of(first).earliest, first.window - analysis::kHorizonWindows, window_of(slice)});
+    const auto coverage = [&](WindowId window, SliceId from) {
+      return backend.coverage(first_from(backend, job, window), from);
+    };
+    const peer::Coverage of_oldest = coverage(oldest, slice);
+    std::set<WindowId> others = of_oldest.evicted_through;
+    others.insert(first.window);
+    return of_oldest.whole && std::ranges::all_of(others, [&](WindowId window) {
+             return window <= oldest || window > range.to || coverage(window, 0).whole;
+           });
   } catch (const Error&) {
     return false;
   }
 }
 
-// Each try that succeeds loads two windows, so this starts from this peer's own oldest events, and does not bisect.
+// This starts from this peer's own oldest events.
 std::optional<WindowId> first_replayable(Backend& backend, const std::string& job, Windows range) {
   // Events go on aging out while a bundle is being sent.
   constexpr WindowId kMarginWindows = 2;
-  if (can_replay_from(backend, job, range.from)) return range.from;
+  if (can_export(backend, job, range)) return range.from;
   const peer::Status status = backend.status();
   const WindowId oldest = std::max(range.from, window_at(status.time - status.retained));
   for (WindowId step = 1;; step += (step + 1) / 2) {
     const WindowId window = std::min(oldest + step, range.to);
-    if (can_replay_from(backend, job, window)) return std::min(window + kMarginWindows, range.to);
+    if (can_export(backend, job, {window, range.to})) return std::min(window + kMarginWindows, range.to);
     if (window == range.to) return std::nullopt;
   }
 }

@@ -14,13 +14,15 @@ enum class Keep {
   asked_slices,  // only as far back as the reports' own analysis reached
 };
 
-// Holds about one window at a time. Throws Error if there is no report in `range`, or something that they depend on
-// has aged out.
+// These hold a slice at a time, and have the peers keep the rest until it has been written. They throw Error if there
+// is no report in `range`, or something that they depend on has aged out. The first is for a pin.
 void write_bundle(Backend& backend, const std::string& job, Windows range, Keep keep, traces::ByteSink sink);
+void export_bundle(Backend& backend, const std::string& job, Windows range, traces::BundleMark from,
+                   traces::ByteSink sink);
 
-// Whether a bundle with its whole horizon could begin at the job's first report from `window` on.
-bool can_replay_from(Backend& backend, const std::string& job, WindowId window);
-// Nearly the earliest window in `range` for which that is so.
+// Whether the cluster has the raw events of a bundle of that range, with its whole horizon or from `slice` on.
+bool can_export(Backend& backend, const std::string& job, Windows range, SliceId slice = 0);
+// Nearly the earliest window in `range` from which the rest of it can be exported.
 std::optional<WindowId> first_replayable(Backend& backend, const std::string& job, Windows range);
 
 }  // namespace holdup::api

@@ -77,8 +77,9 @@ std::string Client::get(const std::string& path, Patience patience) const {
   return answer;
 }
 
-Client::Headers Client::stream(const std::string& path, Patience patience, const Receiver& receiver) const {
-  return call(path, "", patience, receiver);
+Client::Headers Client::stream(const std::string& path, Patience patience, const Receiver& receiver,
+                               const Beginning& beginning) const {
+  return call(path, "", patience, receiver, beginning);
 }
 
 std::string Client::post(const std::string& path, const Json& body, Patience patience) const {
@@ -88,7 +89,7 @@ std::string Client::post(const std::string& path, const Json& body, Patience pat
 }
 
 Client::Headers Client::call(const std::string& path, const std::string& body, Patience patience,
-                             const Receiver& receiver) const {
+                             const Receiver& receiver, Beginning beginning) const {
   std::optional<NoPipeSignal> shield(std::in_place);
   httplib::Client client(url_);
   client.set_url_encode(false);
@@ -121,6 +122,7 @@ Client::Headers Client::call(const std::string& path, const std::string& body, P
   request.content_receiver = [&](const char* data, std::size_t size, std::uint64_t, std::uint64_t) {
     shield.reset();  // a receiver that prints must still end when its reader has gone
     try {
+      if (beginning && status == static_cast<int>(Code::ok)) std::exchange(beginning, {})(headers);
       hung_up = status == static_cast<int>(Code::ok) ? !receiver({data, size}) : !append_to(complaint)({data, size});
     } catch (...) {
       failure = std::current_exception();

@@ -25,17 +25,21 @@ class Client {
   using Headers = std::map<std::string, std::string>;  // by lower-case name
   // Takes the next part of a body. Returns false to hang up.
   using Receiver = std::function<bool(std::string_view)>;
+  // Takes the headers of a good answer, before any of its body.
+  using Beginning = std::function<void(const Headers&)>;
 
   // `peer` is its address or its URL. Throws Error if it is neither.
   Client(const std::string& peer, std::optional<wire::Credentials> credentials);
 
   const std::string& url() const { return url_; }
   std::string get(const std::string& path, Patience patience) const;
-  Headers stream(const std::string& path, Patience patience, const Receiver& receiver) const;
+  Headers stream(const std::string& path, Patience patience, const Receiver& receiver,
+                 const Beginning& beginning = {}) const;
   std::string post(const std::string& path, const Json& body, Patience patience) const;
 
  private:
-  Headers call(const std::string& path, const std::string& body, Patience patience, const Receiver& receiver) const;
+  Headers call(const std::string& path, const std::string& body, Patience patience, const Receiver& receiver,
+               Beginning beginning = {}) const;
 
   std::string url_;
   std::optional<wire::Credentials> credentials_;

@@ -5,7 +5,7 @@
 #include "api/words.hpp"
 #include "base/limits.hpp"
 #include "base/parse.hpp"
-#include "cli/cluster.hpp"
+#include "cli/download.hpp"
 #include "cli/progress.hpp"
 #include "cli/terminal.hpp"
 #include "cli/time_range.hpp"
@@ -16,9 +16,6 @@
 
 namespace holdup::cli::export_command {
 namespace {
-
-// A peer gathers a window from the whole cluster before it sends any of it.
-constexpr std::chrono::seconds kBundlePatience{60};
 
 using traces::FileKind;
 
@@ -33,12 +30,11 @@ struct Options {
 
 traces::Input read_back(const traces::ScratchFile& file) { return {file.duplicate(), "the exported bundle"}; }
 
-// What the peer's header, FROM-TO, lacks of the windows that were asked for and have reports; as lines for stderr.
-std::string left_out(api::Windows asked, const Json& job, const std::string& header) {
+// What was served lacks of the windows that were asked for and have reports; as lines for stderr.
+std::string left_out(api::Windows asked, const Json& job, api::Windows served) {
   if (job.at("first").is_null()) return "";
   const api::Windows wanted{std::max<WindowId>(asked.from, job.at("first")),
                             std::min<WindowId>(asked.to, job.at("last"))};
-  const api::Windows served{std::stoll(header), std::stoll(header.substr(header.find('-') + 1))};
   std::string lines;
   if (wanted.from < served.from) {
     lines += fmt::format("holdup: the events {} have aged out, and are not in it\n",
@@ -58,19 +54,10 @@ traces::Input download(const Options& options, std::string& warnings) {
   const Json jobs = cluster.jobs();
   const Json job = Cluster::choose_job(jobs, options.job);
   const api::Windows asked = options.range.windows(cluster_time(jobs));
-  const std::string path = api::job_path(job.at("job"), "bundle") + range_query(asked);
-  std::optional<traces::ScratchFile> file;
-  Progress progress;
-  cluster.with_peer([&](const api::Client& peer) {
-    file.emplace();
-    const api::Client::Headers headers = peer.stream(path, kBundlePatience, [&](std::string_view bytes) {
-      const traces::ScratchFile::Extent part = file->append(bytes);
-      progress.show("fetched " + format_bytes(part.offset + part.size), 0);
-      return true;
-    });
-    if (options.range.given()) warnings = left_out(asked, job, headers.at("holdup-windows"));
-  });
-  return read_back(*file);
+  traces::ScratchFile file;
+  const api::Windows served = download_bundle(cluster, job.at("job"), asked, file);
+  if (options.range.given()) warnings = left_out(asked, job, served);
+  return read_back(file);
 }
 
 traces::Input bundle_of_file(const Options& options) {

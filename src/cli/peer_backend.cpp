@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "peer/retrieval.hpp"
 #include "wire/blocking.hpp"
 
 namespace holdup::cli {
@@ -59,9 +60,20 @@ analysis::WindowSpec PeerBackend::spec_of(const store::Published& report) {
   return unpack<cluster::Manifest>(report.manifest).spec;
 }
 
-std::vector<Blob> PeerBackend::load(const store::Published& report, SliceId slice) {
+std::vector<Blob> PeerBackend::load(const store::Published& report, SliceId slice, peer::Purpose purpose) {
   const cluster::SliceManifest manifest = unpack<cluster::Manifest>(report.manifest).slice(slice);
-  return wire::run_blocking(loop_, scope_, [this, manifest] { return node_.load(manifest); });
+  return wire::run_blocking(loop_, scope_,
+                            [this, manifest, purpose] { return node_.retrieval().load(manifest, purpose); });
+}
+
+peer::Coverage PeerBackend::coverage(const store::Published& report, SliceId from) {
+  const auto manifest = unpack<cluster::Manifest>(report.manifest);
+  return wire::run_blocking(loop_, scope_,
+                            [this, manifest, from] { return node_.retrieval().coverage(manifest, from); });
+}
+
+void PeerBackend::hold(std::uint64_t id, SliceId first, SliceId end) {
+  loop_.post([this, id, first, end] { node_.retrieval().hold(id, first, end); });
 }
 
 std::string PeerBackend::administer(peer::Order order, const std::string& peer) {

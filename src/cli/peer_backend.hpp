@@ -20,8 +20,10 @@ class PeerBackend : public api::Backend {
   peer::Status status() override;
   store::ReportStore& reports() override { return reports_; }
   analysis::WindowSpec spec_of(const store::Published& report) override;
-  std::vector<Blob> load(const store::Published& report, SliceId slice) override;
   void note_pins_doubled(std::uint64_t lineup) override { pins_doubled_ = lineup; }
+  std::vector<Blob> load(const store::Published& report, SliceId slice, peer::Purpose purpose) override;
+  peer::Coverage coverage(const store::Published& report, SliceId from) override;
+  void hold(std::uint64_t id, SliceId first, SliceId end) override;
   std::string administer(peer::Order order, const std::string& peer) override;
 
  private:

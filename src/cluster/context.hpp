@@ -37,6 +37,9 @@ struct Context {
     const auto time = roll.time();
     return time ? window_at(time->now) : 0;
   }
+  // How long work that can wait must rest after so long a step. It gets a tenth of the time while sealed windows queue
+  // for analysis, and not none, since they may be waiting for that very work.
+  Nanos rest_after(Nanos worked) const;
 
   const wire::Seat self;
   const MemoryBudget memory;

@@ -153,4 +153,15 @@ struct Recall : PeerRequest<70> {
   };
 };
 
+// Has the peer evict these slices last, for a while. With none, it ends the hold that has that id.
+struct Hold : PeerRequest<71> {
+  std::uint64_t id = 0;
+  SliceId first = 0, end = 0;
+  MSGPACK_DEFINE(id, first, end)
+
+  struct Reply {
+    MSGPACK_DEFINE()
+  };
+};
+
 }  // namespace holdup::cluster

@@ -11,6 +11,7 @@
 #include "peer/archive.hpp"
 #include "peer/membership.hpp"
 #include "peer/repair.hpp"
+#include "peer/retrieval.hpp"
 
 namespace holdup::peer {
 namespace {
@@ -118,6 +119,7 @@ struct Node::Impl {
   Archive archive{context, reports};
   Repair repair{context, reports};
   Membership membership{context};
+  Retrieval retrieval{context, segments, exchange};
 
   std::deque<std::uint64_t> written_bytes;  // as of each review in the last minute
   wire::Scope scope;
@@ -164,9 +166,7 @@ wire::Task<> Node::wait_for_ledger(Nanos timeout) {
   while (!context.mirror.fresh() && context.loop.now() < deadline) co_await context.mirror.changed(kReviewEvery);
 }
 
-wire::Task<std::vector<Blob>> Node::load(cluster::SliceManifest slice) {
-  return impl_->exchange.load(std::move(slice));
-}
+Retrieval& Node::retrieval() { return impl_->retrieval; }
 
 void Node::note_pins_doubled(std::uint64_t lineup) { impl_->repair.note_pins_doubled(lineup); }
 

@@ -13,6 +13,8 @@
 
 namespace holdup::peer {
 
+class Retrieval;
+
 // One boot of a peer: all of its protocol logic, on whatever loop, network, ledger and disks it is given. It belongs
 // to the loop's thread. Stop the loop before destroying it, and destroy the router straight after.
 class Node {
@@ -36,8 +38,8 @@ class Node {
   // Every pinned incident had two copies on peers that stay, as of that `Status::lineup`. A node that is never told
   // takes there to be no pins.
   void note_pins_doubled(std::uint64_t lineup);
+  Retrieval& retrieval();
   // These throw Error; see api::Backend.
-  wire::Task<std::vector<Blob>> load(cluster::SliceManifest slice);
   void check(Order order, const wire::Address& peer) const;
   wire::Task<std::string> administer(Order order, wire::Address peer);
 

@@ -210,7 +210,8 @@ wire::Task<bool> Repair::double_retained(bool staying_only) {
       if (outcome == Outcome::failed) co_return false;
       if (outcome == Outcome::aged_out) break;
       window = found.front().previous;
-      co_await wire::sleep(context_.loop, context_.loop.now() - began);  // it rests as long as it works
+      const Nanos worked = context_.loop.now() - began;
+      co_await wire::sleep(context_.loop, std::max(worked, context_.rest_after(worked)));  // half of the time at most
     }
   }
   co_return true;

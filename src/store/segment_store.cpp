@@ -130,6 +130,13 @@ struct SegmentStore::Impl {
            std::ranges::none_of(held.parts, [&](const auto& each) { return is_needed(each.first, each.second); });
   }
 
+  bool spared(const Held& held) const {
+    return std::ranges::any_of(spared_ranges, [&](const auto& range) {
+      const auto first = std::ranges::lower_bound(held.slices, range.first, {}, &SliceKey::first);
+      return first != held.slices.end() && first->first < range.second;
+    });
+  }
+
   // A whole log is charged to the streams that need it, by their parts. Under the mutex.
   void count_needed() {
     needed_by.clear();
@@ -153,7 +160,10 @@ struct SegmentStore::Impl {
   // Forgets the oldest log that may go, and returns it with its files untouched.
   std::shared_ptr<SegmentLog> evict() {
     const std::scoped_lock lock(mutex);
-    const auto victim = std::ranges::find_if(logs, [&](const auto& each) { return evictable(each.second); });
+    auto victim =
+        std::ranges::find_if(logs, [&](const auto& each) { return evictable(each.second) && !spared(each.second); });
+    if (victim == logs.end())
+      victim = std::ranges::find_if(logs, [&](const auto& each) { return evictable(each.second); });
     if (victim == logs.end()) return nullptr;
     for (const SliceKey& key : victim->second.slices) {
       usage.evicted_through = std::max(usage.evicted_through, key.first);
@@ -268,6 +278,7 @@ struct SegmentStore::Impl {
   std::map<SliceKey, SliceIndex> slices;
   std::size_t segments = 0;
   std::optional<std::map<StreamId, SliceId>> keep_from;
+  std::vector<std::pair<SliceId, SliceId>> spared_ranges;
   // What may not be evicted. Counted once a new log is written to, and at each `protect` if it is enough to matter.
   std::map<StreamId, std::uint64_t> needed_by;
   std::uint64_t needed_bytes = 0;
@@ -352,6 +363,11 @@ void SegmentStore::protect(std::map<StreamId, SliceId> keep_from) {
   if (impl_->keep_from == keep_from) return;
   impl_->keep_from = std::move(keep_from);
   if (impl_->needed_bytes > impl_->budget_bytes / 2) impl_->count_needed();
+}
+
+void SegmentStore::spare(std::vector<std::pair<SliceId, SliceId>> ranges) {
+  const std::scoped_lock lock(impl_->mutex);
+  impl_->spared_ranges = std::move(ranges);
 }
 
 std::uint64_t SegmentStore::room_for(StreamId stream) const {

@@ -59,6 +59,8 @@ class SegmentStore {
   // From now each of these streams' slices from the one given on is kept, and the rest may be evicted, oldest first.
   // Nothing is evicted before the first call.
   void protect(std::map<StreamId, SliceId> keep_from);
+  // From now the slices in these ranges, each without its end, are evicted only when nothing else may be.
+  void spare(std::vector<std::pair<SliceId, SliceId>> ranges);
   // About how many more bytes the stream may add within its share of the budget. `append` does not enforce it.
   std::uint64_t room_for(StreamId stream) const;
   Usage usage() const;

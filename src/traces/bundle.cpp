@@ -31,6 +31,35 @@ std::uint64_t chained(std::uint64_t checksum, BundleRecord type, std::string_vie
 
 }  // namespace
 
+bool BundleScanner::scan(std::string_view bytes) {
+  unscanned_ += bytes;
+  std::string_view rest = unscanned_;
+  const auto pass = [&](std::size_t size) {
+    rest.remove_prefix(size);
+    offset_ += size;
+  };
+  constexpr std::size_t kOpeningBytes = kBundleMagic.size() + sizeof kBundleVersion;
+  if (offset_ == 0 && rest.size() >= kOpeningBytes) pass(kOpeningBytes);
+  while (offset_ > 0 && rest.size() >= sizeof(RecordHead)) {
+    const auto head = from_raw<RecordHead>(rest);
+    if (head.size > kMaxFrameBytes) return false;
+    if (rest.size() < sizeof head + head.size) break;
+    const std::string_view payload = rest.substr(sizeof head, head.size);
+    if (chained(checksum_, head.type, payload) != head.checksum) return false;
+    if (head.type == BundleRecord::horizon || head.type == BundleRecord::segment) {
+      const SliceId slice = segment::verify(payload).slice;
+      if (slice > mark_.slice) mark_ = {offset_, slice, checksum_};
+    }
+    checksum_ = head.checksum;
+    pass(sizeof head + head.size);
+  }
+  unscanned_.erase(0, unscanned_.size() - rest.size());
+  return true;
+}
+
+BundleWriter::BundleWriter(ByteSink sink, BundleMark from, Loader horizon)
+    : sink_(std::move(sink)), horizon_(std::move(horizon)), reach_(from.slice), checksum_(from.checksum) {}
+
 BundleWriter::BundleWriter(ByteSink sink, std::string_view previous, Loader horizon, SliceId reach)
     : sink_(std::move(sink)), horizon_(std::move(horizon)), reach_(reach) {
   sink_(kBundleMagic);
@@ -41,7 +70,7 @@ BundleWriter::BundleWriter(ByteSink sink, std::string_view previous, Loader hori
 void BundleWriter::add(const analysis::WindowSpec& spec, const Loader& slices, std::string_view report) {
   if (!std::exchange(begun_, true)) {
     const SliceId oldest = first_slice(std::max(spec.earliest, spec.window - analysis::kHorizonWindows));
-    write_slices(BundleRecord::horizon, horizon_, std::max(oldest, reach_), first_slice(spec.window));
+    write_slices(BundleRecord::horizon, horizon_, oldest, first_slice(spec.window));
   }
   write_slices(BundleRecord::segment, slices, first_slice(spec.window), first_slice(spec.window + 1));
   write(BundleRecord::window, pack(WindowRecord{spec, std::string(report)}));
@@ -55,7 +84,7 @@ void BundleWriter::add(const analysis::SealedWindow& window, std::string_view re
 void BundleWriter::finish() { write(BundleRecord::end, {}); }
 
 void BundleWriter::write_slices(BundleRecord type, const Loader& load, SliceId first, SliceId end) {
-  for (SliceId slice = first; slice < end; ++slice) {
+  for (SliceId slice = std::max(first, reach_); slice < end; ++slice) {
     for (const Blob& segment : load(slice)) write(type, segment.view());
   }
 }

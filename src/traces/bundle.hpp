@@ -32,6 +32,31 @@ inline constexpr std::uint32_t kBundleVersion = 1;
 
 enum class BundleRecord : std::uint8_t { previous = 1, horizon, segment, window, end };
 
+// Where a slice's first segment is in a bundle. One that was cut short can be continued from there.
+struct BundleMark {
+  std::uint64_t offset = 0;  // 0 for the start of the bundle
+  SliceId slice = 0;
+  std::uint64_t checksum = 0;  // of the record before
+};
+
+// Follows a bundle's records as its bytes arrive.
+class BundleScanner {
+ public:
+  BundleScanner() = default;
+  // The bytes will begin at the mark.
+  explicit BundleScanner(BundleMark from) : mark_(from), offset_(from.offset), checksum_(from.checksum) {}
+
+  // False if a record is damaged, or does not follow from the one before.
+  bool scan(std::string_view bytes);
+  // The latest so far.
+  const BundleMark& mark() const { return mark_; }
+
+ private:
+  BundleMark mark_;
+  std::uint64_t offset_ = 0, checksum_ = 0;  // as of the first byte of `unscanned_`
+  std::string unscanned_;
+};
+
 // Not thread-safe. What the sink or the loader throws is passed on, and the bundle then has no end.
 class BundleWriter {
  public:
@@ -40,6 +65,8 @@ class BundleWriter {
   // `previous` is the report before the first, or empty. The `horizon` is kept from `reach` on. All of it lets a later
   // engine, which may ask about other slices, analyse the bundle too.
   BundleWriter(ByteSink sink, std::string_view previous, Loader horizon, SliceId reach = 0);
+  // Writes only what follows the mark, of the windows that are added.
+  BundleWriter(ByteSink sink, BundleMark from, Loader horizon);
 
   void add(const analysis::WindowSpec& spec, const Loader& slices, std::string_view report);
   void add(const analysis::SealedWindow& window, std::string_view report);
@@ -51,7 +78,7 @@ class BundleWriter {
 
   ByteSink sink_;
   Loader horizon_;
-  SliceId reach_;
+  SliceId reach_;  // nothing is written of the slices before it
   std::uint64_t checksum_ = 0;
   bool begun_ = false;
 };

@@ -32,6 +32,11 @@ ScratchFile::Extent ScratchFile::append(std::string_view bytes) {
   return extent;
 }
 
+void ScratchFile::truncate(std::uint64_t size) {
+  if (ftruncate(descriptor_, static_cast<off_t>(size)) != 0) fail();
+  size_ = size;
+}
+
 void ScratchFile::read(Extent extent, std::string& into) const {
   into.resize(extent.size);
   if (pread(descriptor_, into.data(), extent.size, static_cast<off_t>(extent.offset)) != std::ssize(into)) fail();

@@ -21,6 +21,7 @@ class ScratchFile {
   ~ScratchFile();
 
   Extent append(std::string_view bytes);
+  void truncate(std::uint64_t size);
   void read(Extent extent, std::string& into) const;
   // Another descriptor for it, which the caller must close.
   int duplicate() const;

@@ -8,7 +8,8 @@
 
 namespace holdup::test {
 
-// A peer with a real report store and no cluster. Its windows hold no events, and can be made to age out.
+// A peer with a real report store and no cluster. Its windows hold no events unless a test gives some, and can be made
+// to age out.
 class StoredBackend : public api::Backend {
  public:
   explicit StoredBackend(const std::filesystem::path& directory, store::ReportStore::Retention retention = {})
@@ -22,9 +23,16 @@ class StoredBackend : public api::Backend {
   analysis::WindowSpec spec_of(const store::Published& report) override {
     return {.job = report.job, .workers = 1, .window = report.window, .earliest = reports_.range(report.job)->first};
   }
-  std::vector<Blob> load(const store::Published& report, SliceId /*slice*/) override {
+  std::vector<Blob> load(const store::Published& report, SliceId slice, peer::Purpose /*purpose*/) override {
     if (report.window < oldest_events) throw Error("aged out");
-    return {};
+    return segments_of(slice);
+  }
+  peer::Coverage coverage(const store::Published& report, SliceId /*from*/) override {
+    return {report.window >= oldest_events && report.window != evicted, {oldest_events - 1, evicted}};
+  }
+  void hold(std::uint64_t /*id*/, SliceId first, SliceId end) override {
+    const std::scoped_lock lock(mutex_);
+    holds_.emplace_back(first, end);
   }
   void note_pins_doubled(std::uint64_t lineup) override { pins_doubled = lineup; }
   std::string administer(peer::Order order, const std::string& peer) override {
@@ -32,6 +40,10 @@ class StoredBackend : public api::Backend {
     return "draining " + peer;
   }
 
+  std::vector<std::pair<SliceId, SliceId>> holds() {
+    const std::scoped_lock lock(mutex_);
+    return holds_;
+  }
   void change(const std::function<void(peer::Status&)>& change) {
     const std::scoped_lock lock(mutex_);
     change(status_);
@@ -39,11 +51,14 @@ class StoredBackend : public api::Backend {
 
   std::atomic<WindowId> oldest_events = 0;
   std::atomic<std::uint64_t> pins_doubled = 0;
+  std::atomic<WindowId> evicted = 0;  // out of turn, as older ones were held
+  std::function<std::vector<Blob>(SliceId)> segments_of = [](SliceId) { return std::vector<Blob>(); };
 
  private:
   std::unique_ptr<store::Disk> disk_;
   store::ReportStore reports_;
   std::mutex mutex_;
+  std::vector<std::pair<SliceId, SliceId>> holds_;
   peer::Status status_{.self = "127.0.0.1:1", .current = true, .ready = true};
 };
 

@@ -28,11 +28,12 @@ class NodeFixture : public testing::Test {
     Peer(NodeFixture& test, const wire::Address& address)
         : Process(test, address),
           disk(test.world.random),
+          segments(disk, test.segment_bytes),
           node({address, test.memory}, loop, network, router, ledger, segments, reports) {}
     ~Peer() { loop.stop(); }
 
     sim::Disk disk;
-    store::SegmentStore segments{disk, kGiB};
+    store::SegmentStore segments;
     store::ReportStore reports{disk, {}};
     wire::Router router{network};
     Node node;
@@ -59,7 +60,8 @@ class NodeFixture : public testing::Test {
     return reply;
   }
 
-  MemoryBudget memory;  // of the peers that are started from now on
+  MemoryBudget memory;                 // of the peers that are started from now on
+  std::uint64_t segment_bytes = kGiB;  // likewise
   sim::World world{1};
   sim::Fabric fabric{world};
   sim::LedgerServer server;

@@ -1,0 +1,95 @@
+#include "cli/download.hpp"
+
+#include <fmt/core.h>
+
+#include <thread>
+
+#include "api/words.hpp"
+#include "cli/progress.hpp"
+#include "cli/terminal.hpp"
+#include "cli/time_range.hpp"
+#include "traces/bundle.hpp"
+
+namespace holdup::cli {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Patience doubles each time that no peer gets any further, in case all of them are only slow.
+constexpr api::Client::Patience kFirstSilence = 2s;
+constexpr std::chrono::milliseconds kGiveUpAfter = 30s, kPauseBetweenRounds = 500ms;
+constexpr int kMostRestarts = 2;
+
+class Download {
+ public:
+  Download(const std::string& job, api::Windows asked, traces::ScratchFile& file)
+      : path_(api::job_path(job, "bundle")), asked_(asked), file_(file) {}
+
+  api::Windows run(Cluster& cluster) {
+    auto moved_at = std::chrono::steady_clock::now();
+    for (api::Client::Patience patience = kFirstSilence;;) {
+      const std::uint64_t reached = scanner_.mark().offset;
+      try {
+        cluster.with_peer([&](const api::Client& peer) { fetch(peer, patience); });
+        return served_;
+      } catch (const api::Refusal& refusal) {
+        if (refusal.code != api::Code::gone || scanner_.mark().offset == 0) throw;
+        if (++restarts_ > kMostRestarts) throw Error("the events aged out faster than they could be fetched");
+        start_again();
+      } catch (const api::Unreachable&) {
+        const bool moved = scanner_.mark().offset > reached;
+        if (moved) moved_at = std::chrono::steady_clock::now();
+        if (std::chrono::steady_clock::now() - moved_at > kGiveUpAfter) throw;
+        patience = moved ? kFirstSilence : std::min(2 * patience, kGiveUpAfter);
+        std::this_thread::sleep_for(kPauseBetweenRounds);
+      }
+    }
+  }
+
+ private:
+  // What is left of the range may be in a pin. Of all that the cluster has, the oldest is given up for a head start.
+  void start_again() {
+    if (asked_.from == 0 || restarts_ > 1) {
+      asked_.from = std::max(asked_.from, std::min(served_.from + analysis::kHorizonWindows, served_.to));
+    }
+    scanner_ = {};
+  }
+
+  void fetch(const api::Client& peer, api::Client::Patience patience) {
+    const traces::BundleMark mark = scanner_.mark();
+    const std::string query = mark.offset == 0 ? range_query(asked_)
+                                               : fmt::format("{}&resume={}-{}-{}", range_query(served_), mark.offset,
+                                                             mark.slice, mark.checksum);
+    const auto begin = [&](const api::Client::Headers& headers) {
+      const std::string& windows = headers.at("holdup-windows");
+      served_ = {std::stoll(windows), std::stoll(windows.substr(windows.find('-') + 1))};
+      scanner_ = traces::BundleScanner(headers.contains("holdup-resumed") ? mark : traces::BundleMark{});
+      file_.truncate(scanner_.mark().offset);
+    };
+    const auto take = [&](std::string_view bytes) {
+      if (!scanner_.scan(bytes)) {
+        scanner_ = {};
+        throw api::Unreachable("its bundle does not follow from what had been fetched");
+      }
+      const traces::ScratchFile::Extent part = file_.append(bytes);
+      progress_.show("fetched " + format_bytes(part.offset + part.size), 0);
+      return true;
+    };
+    peer.stream(path_ + query, patience, take, begin);
+  }
+
+  const std::string path_;
+  api::Windows asked_, served_;
+  traces::ScratchFile& file_;
+  traces::BundleScanner scanner_;
+  Progress progress_;
+  int restarts_ = 0;
+};
+
+}  // namespace
+
+api::Windows download_bundle(Cluster& cluster, const std::string& job, api::Windows asked, traces::ScratchFile& file) {
+  return Download(job, asked, file).run(cluster);
+}
+
+}  // namespace holdup::cli

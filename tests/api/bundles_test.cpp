@@ -1,0 +1,80 @@
+#include <fmt/format.h>
+
+#include "api/fixture.hpp"
+#include "store/samples.hpp"
+#include "traces/bundle.hpp"
+
+namespace holdup::api {
+namespace {
+
+class Export : public testing::Test {
+ protected:
+  Export() {
+    peer.backend.segments_of = [](SliceId slice) {
+      return std::vector{store::test::item(slice, 0).bytes, store::test::item(slice, 1).bytes};
+    };
+    peer.publish("j", std::string(20, '.') + "33333 " + std::string(14, '.'));
+  }
+
+  std::string get(WindowId from, WindowId to, const std::string& more = "") const {
+    return peer.get(fmt::format("{}from={}&to={}{}", job_path("j", "bundle"), kStart + from, kStart + to, more));
+  }
+
+  // Cuts the bundle short at many places, and asks for the rest.
+  void expect_it_can_be_continued(const std::string& whole, WindowId from, WindowId to) const {
+    for (std::size_t cut = whole.size() / 50; cut < whole.size(); cut += whole.size() / 50) {
+      traces::BundleScanner scanner;
+      ASSERT_TRUE(scanner.scan(std::string_view(whole).substr(0, cut)));
+      const auto [offset, slice, checksum] = scanner.mark();
+      EXPECT_LT(cut - offset, whole.size() / 50);
+      EXPECT_TRUE(get(from, to, fmt::format("&resume={}-{}-{}", offset, slice, checksum)) == whole.substr(offset))
+          << cut;
+    }
+  }
+
+  TestPeer peer{kGiB};
+};
+
+TEST_F(Export, GoesOnFromAnySlice) { expect_it_can_be_continued(get(22, 30), 22, 30); }
+
+TEST_F(Export, GoesOnFromAPinOnceItsEventsHaveAgedOut) {
+  const std::string whole = get(15, 22);
+  ASSERT_TRUE(eventually([&] { return !peer.json(job_path("j", "pins"))["pins"].empty(); }));
+  peer.backend.oldest_events = kStart + 30;
+  expect_it_can_be_continued(whole, 15, 22);
+}
+
+TEST_F(Export, SaysWhyItCannotGoOn) {
+  const auto resume = [](WindowId window) { return fmt::format("&resume=100-{}-7", first_slice(kStart + window)); };
+  peer.backend.oldest_events = kStart + 30;
+  EXPECT_THAT([&] { get(28, 35, resume(29)); }, refuses(Code::gone, "aged out"));
+  EXPECT_THAT([&] { get(35, 45, resume(36)); }, refuses(Code::unavailable));
+  EXPECT_THAT([&] { get(35, 36, resume(38)); }, refuses(Code::bad_request));
+  for (const char* mark : {"", "1", "0-1-2", "1-2-3-4", "1-x-2"}) {
+    EXPECT_THAT([&] { get(35, 36, fmt::format("&resume={}", mark)); }, refuses(Code::bad_request)) << mark;
+  }
+}
+
+TEST_F(Export, DoesNotBeginBeforeEventsThatWereEvictedOutOfTurn) {
+  peer.backend.evicted = kStart + 14;
+  const auto ignore = [](std::string_view) { return true; };
+  const std::string served = peer.client().stream(job_path("j", "bundle"), kPatience, ignore).at("holdup-windows");
+  EXPECT_GT(std::stoll(served), kStart + 14 + analysis::kHorizonWindows);
+}
+
+TEST_F(Export, HoldsItsEventsUntilItIsDone) {
+  get(30, 32);
+  const auto holds = peer.backend.holds();
+  EXPECT_THAT(holds, testing::Contains(std::pair(first_slice(kStart + 20), first_slice(kStart + 33))));
+  EXPECT_THAT(holds, testing::Contains(std::pair<SliceId, SliceId>(0, 0)));
+}
+
+TEST(BundleScanner, NoticesBytesThatDoNotFollow) {
+  std::string bytes;
+  traces::BundleWriter([&](std::string_view part) { bytes += part; }, traces::BundleMark{100, 1, 7}, {}).finish();
+  EXPECT_TRUE(traces::BundleScanner({100, 1, 7}).scan(bytes));
+  EXPECT_FALSE(traces::BundleScanner({100, 1, 8}).scan(bytes));
+}
+
+}  // namespace
+}  // namespace holdup::api
