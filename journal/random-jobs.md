@@ -15,7 +15,7 @@ cases with four workers gave the same table, to the byte, after its first new ef
 The judge of 0.3.0, on seeds 10,000 to 11,999: 72.2% of 15,111 owed windows right, the wrong machine in 141, `none` at twofold harm in 3,122, and 131 false findings an hour.
 The run took 6.8 CPU-minutes. On seeds 0 to 999 it had 88 to 100% for stragglers, slow hosts and slow links, and under 8% for absent members, quiet or
 stopped input, dependencies, packet loss, serial phases and a rotating straggler. Of the 53 jobs with false findings there, 29 named a busy consumer that nobody
-waits for, and 16 another stage that did not limit the job by a fifth. Only 8 accused a machine or a link. The hand-written suite never counts `slow_operator` as false, which is why it shows
+waits for, and 16 another stage that did not limit the job by a fifth. Only 8 accused a machine or a link. The hand-written suite never counts `slow_operator` as false, and shows
 0.4 an hour.
 
 ## Decisions
@@ -57,6 +57,8 @@ Two more came from the new judge's misses:
 
 - A rank that slept on its timer ended that wait by taking a batch from its loader, which had lain there for 100 ms. Those events say "a slow link". It now runs first.
 - Sinks that send nothing and fall silent are no different from lost telemetry. A worker is now frozen or cut off only where the others would miss it.
+
+With both mended, the old judge had 72.3% of 15,124, the wrong machine in 126, `none` at twofold harm in 3,128, and 123 false findings an hour.
 
 ## Left out
 
