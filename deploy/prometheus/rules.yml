@@ -6,7 +6,9 @@ groups:
       # Its only label is the job, so a verdict that changes its wording does not page again. The look-back carries it
       # over a short outage of holdup itself.
       - alert: HoldupPersistentCulprit
-        expr: max by (job_name) (last_over_time(holdup_harmed_seconds[2m])) >= 60
+        expr: >-
+          (max by (job_name) (holdup_harmed_seconds) or max by (job_name) (last_over_time(holdup_harmed_seconds[2m])))
+          >= 60
         labels:
           severity: critical
         annotations:
@@ -14,7 +16,9 @@ groups:
             {{ $labels.job_name }} is held up
             {{- with printf "topk(1, holdup_incident_seconds{job_name=%q})" $labels.job_name | query }}
             {{- with first . }}: {{ label "kind" . }}, {{ label "culprit" . }}
-            {{- with label "host" . }} on {{ . }}{{ end }}{{ end }}{{ end }}
+            {{- with label "host" . }} on {{ . }}{{ end }}{{ end }}
+            {{- else }}{{ if printf "holdup_silent{job_name=%q} == 1" $labels.job_name | query -}}
+            : no worker is sending events{{ end }}{{ end }}
           description: "It has been slower or stopped for {{ $value | humanizeDuration }}. Run holdup why."
 
       - alert: HoldupMissingWorkers

@@ -7,7 +7,7 @@ tests:
     interval: 15s
     input_series:
       - series: holdup_harmed_seconds{instance="a",job_name="fraud"}
-        values: 5+15x5 stale
+        values: 5+15x7 stale
       - series: holdup_harmed_seconds{instance="b",job_name="fraud"}
         values: 5+15x7 stale _ _ 170 185 0x4
       - series: holdup_incident_seconds{instance="b",job_name="fraud",kind="slow_worker",culprit="worker 37",host="rack4-12"}
@@ -37,7 +37,21 @@ tests:
             exp_annotations:
               summary: fraud is held up
               description: It has been slower or stopped for 1m 50s. Run holdup why.
-      - {eval_time: 210s, alertname: HoldupPersistentCulprit}
+      - {eval_time: 195s, alertname: HoldupPersistentCulprit}
+
+  - name: a job that vanished alerts, and says so
+    interval: 1m
+    input_series:
+      - {series: 'holdup_harmed_seconds{instance="a",job_name="a \"b\""}', values: 0 60}
+      - {series: 'holdup_silent{instance="a",job_name="a \"b\""}', values: 0 1}
+    alert_rule_test:
+      - eval_time: 1m
+        alertname: HoldupPersistentCulprit
+        exp_alerts:
+          - exp_labels: {severity: critical, job_name: a "b"}
+            exp_annotations:
+              summary: 'a "b" is held up: no worker is sending events'
+              description: It has been slower or stopped for 1m 0s. Run holdup why.
 
   - name: a standing finding never alerts
     interval: 1m

@@ -149,6 +149,8 @@ void add_job(Exposition& out, const Call& call, const store::ReportStore::Range&
         if (status.ready) {
           out.gauge("harmed_seconds", "For how long the job has been harmed in its present spell of trouble, or 0.",
                     history.harm().seconds(status.time, is_running), {{"job_name", range.job}});
+          out.gauge("silent", "1 if every worker has gone silent without ending.", history.latest().is_silent,
+                    {{"job_name", range.job}});
         }
         // An old answer is left out, so that it cannot pass for a current one.
         if (!is_fresh(range.last, status.time)) return;
