@@ -59,7 +59,9 @@ wire::Task<Stock::Doubled> Stock::double_up(cluster::Context& context, StreamId 
     for (const wire::Address& target : targets) {
       cluster::Copy request{{}, stream, slice_};
       for (const auto& [key, entry] : entries_) {
-        if (short_of_copies(entry) && std::ranges::count(entry.peers, target) == 0) request.keys.push_back({key});
+        if (!short_of_copies(entry) || std::ranges::count(entry.peers, target) > 0) continue;
+        request.keys.push_back({key});
+        request.bytes += kKiB + entry.events * cluster::kUsualEventBytes;
       }
       if (request.keys.empty() || (!patient && !context.roll.quick(target))) continue;
       const auto reply = co_await copy_to(context, target, request, patient);

@@ -12,6 +12,9 @@
 
 namespace holdup::cluster {
 
+// For guessing the size of segments from their events.
+inline constexpr std::uint64_t kUsualEventBytes = 3;
+
 struct SegmentKey : segment::Key {
   MSGPACK_DEFINE(worker, incarnation)
 };

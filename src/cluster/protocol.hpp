@@ -110,7 +110,8 @@ struct Copy : PeerRequest<68> {
   StreamId stream = 0;
   SliceId slice = 0;
   std::vector<SegmentKey> keys;
-  MSGPACK_DEFINE(stream, slice, keys)
+  std::uint64_t bytes = 0;  // about; 0 if that is not known
+  MSGPACK_DEFINE(stream, slice, keys, bytes)
 
   struct Reply {
     bool fetched = false;  // all of them

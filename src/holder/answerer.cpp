@@ -15,7 +15,6 @@ constexpr Nanos kReviewEvery = 100 * kMillisecond;
 constexpr std::size_t kSurveysAtOnce = 5;
 // A longer wait is told as this, so that it is forgotten as soon.
 constexpr Nanos kLongestWait = 4 * kSecond;
-constexpr std::uint64_t kUsualEventBytes = 3;
 
 SliceCache::Id id_of(const cluster::SliceManifest& slice) { return {slice.stream, slice.slice, slice.digest}; }
 
@@ -42,7 +41,7 @@ wire::Task<cluster::Ask::Reply> Answerer::answer(cluster::Ask request) {
   if (peak_bytes == 0) {
     const std::uint64_t events = exchange_.likely_events(request.slice);
     const analysis::Load load{
-        .segments = request.slice.keys.size(), .events = events, .bytes = events * kUsualEventBytes};
+        .segments = request.slice.keys.size(), .events = events, .bytes = events * cluster::kUsualEventBytes};
     peak_bytes = analysis::slice_peak_bytes(request.workers, load);
   }
   queue_.push_back({std::move(request), id, peak_bytes, context_.loop.now()});

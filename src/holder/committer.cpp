@@ -21,10 +21,13 @@ Committer::Committer(cluster::Context& context, store::SegmentStore& store) : co
 
 wire::Promise<Committer::Appended> Committer::append(std::vector<Item> items, Origin origin) {
   const bool idle = batches_.empty();
-  if (batches_.size() < 2 || batches_.back()->bytes >= kBatchBytes || batches_.back()->origin != origin) {
+  const auto same_origin = [&](const std::shared_ptr<Batch>& each) { return each->origin == origin; };
+  auto last = std::find_if(batches_.rbegin(), batches_.rend(), same_origin);
+  if (last == batches_.rend() || *last == batches_.front() || (*last)->bytes >= kBatchBytes) {
     batches_.push_back(std::make_shared<Batch>(Batch{.opened_at = context_.loop.now(), .origin = origin}));
+    last = batches_.rbegin();
   }
-  Batch& batch = *batches_.back();
+  Batch& batch = **last;
   for (Item& item : items) {
     batch.bytes += item.bytes.size();
     batch.bytes_of[item.stream] += item.bytes.size();
@@ -37,11 +40,11 @@ wire::Promise<Committer::Appended> Committer::append(std::vector<Item> items, Or
 
 wire::Task<> Committer::settle(StreamId stream, SliceId end) {
   const auto affected = [&](const Item& item) { return item.stream == stream && item.header.slice < end; };
-  const auto last = std::find_if(batches_.rbegin(), batches_.rend(),
-                                 [&](const auto& batch) { return std::ranges::any_of(batch->items, affected); });
-  if (last == batches_.rend()) co_return;
-  const wire::Promise<Appended> done = (*last)->waiters.emplace_back();
-  co_await done;
+  std::vector<wire::Promise<Appended>> awaited;
+  for (const std::shared_ptr<Batch>& batch : batches_) {
+    if (std::ranges::any_of(batch->items, affected)) awaited.push_back(batch->waiters.emplace_back());
+  }
+  for (const wire::Promise<Appended>& done : awaited) co_await done;
 }
 
 bool Committer::has_room_for(StreamId stream, std::size_t bytes) const {
@@ -53,17 +56,25 @@ bool Committer::has_room_for(StreamId stream, std::size_t bytes) const {
   return room_in_share(own, all, kMaxQueuedBytes) > 0 && own + bytes <= store_.room_for(stream);
 }
 
-Nanos Committer::delay() const { return batches_.empty() ? 0 : context_.loop.now() - batches_.front()->opened_at; }
+Nanos Committer::delay() const {
+  if (batches_.empty()) return 0;
+  const auto sources = std::ranges::find(batches_, Origin::source, [](const auto& each) { return each->origin; });
+  const Nanos since = sources == batches_.end() ? written_since_ : std::min(written_since_, (*sources)->opened_at);
+  return context_.loop.now() - since;
+}
 
 wire::Task<> Committer::drain() {
   for (bool more = true; more;) {
     const std::shared_ptr<Batch> batch = batches_.front();
+    written_since_ = context_.loop.now();
     const auto write = [&store = store_, batch] { return store.append(batch->items, batch->origin); };
     const Appended result = co_await wire::offload(context_.loop, wire::Lane::commit, write);
     if (result == Appended::failed && std::exchange(context_.roll.own_health().accepting, false)) {
       spdlog::error("a write to the disk failed: this peer takes no more segments until it is restarted");
     }
     batches_.pop_front();
+    const auto other = std::ranges::find_if(batches_, [&](const auto& each) { return each->origin != batch->origin; });
+    if (other != batches_.end()) std::rotate(batches_.begin(), other, other + 1);
     more = !batches_.empty();
     for (const auto& waiter : batch->waiters) waiter.set(result);
   }

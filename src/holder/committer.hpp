@@ -9,7 +9,8 @@
 
 namespace holdup::holder {
 
-// Group commit: while one batch of segments is being synced, the next gathers.
+// Group commit: while one batch of segments is being synced, the next gathers. Sources' batches take turns with those
+// of copies, so an acknowledgement waits for one of those at most, however many are queued.
 class Committer {
  public:
   using Item = store::SegmentStore::Item;
@@ -24,7 +25,7 @@ class Committer {
   wire::Task<> settle(StreamId stream, SliceId end);
   // Whether the stream's sources may add so much and stay within its share of the store, and it has some of the queue.
   bool has_room_for(StreamId stream, std::size_t bytes) const;
-  // How long the oldest queued item has waited.
+  // How long the write under way has taken, or a source's oldest item has waited.
   Nanos delay() const;
 
  private:
@@ -41,6 +42,7 @@ class Committer {
   cluster::Context& context_;
   store::SegmentStore& store_;
   std::deque<std::shared_ptr<Batch>> batches_;  // the first is being written
+  Nanos written_since_ = 0;
   wire::Scope scope_;
 };
 

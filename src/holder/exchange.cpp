@@ -12,8 +12,10 @@ namespace holdup::holder {
 namespace {
 
 constexpr Nanos kFetchTimeout = 3 * kSecond;
-// Pings share the connection, so a reply must not hold it for long.
+// Other fetches share the connection, so a reply must not hold it for long.
 constexpr std::size_t kFetchBytes = 4 * kMiB;
+// A large copy is fetched and synced in parts, each with its own share of the memory for copies.
+constexpr std::size_t kCopyPartBytes = 2 * kFetchBytes;
 static_assert(kFetchBytes + kMaxSegmentBytes < kMaxFrameBytes);
 
 }  // namespace
@@ -56,7 +58,8 @@ std::vector<wire::Address> Exchange::likely_sources(StreamId stream, SliceId sli
 }
 
 // A source that stops answering pings, or whose disk falls behind, is left until the others have been tried.
-wire::Task<> Exchange::fetch(cluster::Fetch wanted, Found& found) {
+wire::Task<bool> Exchange::fetch(cluster::Fetch wanted, Found& found, std::size_t enough_bytes) {
+  std::size_t bytes = 0;
   std::vector<wire::Address> untried = likely_sources(wanted.stream, wanted.slice), postponed;
   const auto prompt = [&roll = context_.roll](const wire::Address& peer) {
     return roll.responsive(peer) && !roll.health(peer)->slow_disk;
@@ -68,7 +71,8 @@ wire::Task<> Exchange::fetch(cluster::Fetch wanted, Found& found) {
     const auto worth_awaiting = [&] { return prompt(peer) || std::ranges::none_of(untried, prompt); };
     for (bool more = true; more;) {
       std::erase_if(wanted.keys, [&](const segment::Key& key) { return found.contains(key); });
-      if (wanted.keys.empty()) co_return;
+      if (wanted.keys.empty()) co_return false;
+      if (bytes >= enough_bytes) co_return true;
       const auto reply = co_await cluster::call_while(context_, peer, wanted, kFetchTimeout, worth_awaiting);
       if (!reply) {
         if (!worth_awaiting() && context_.roll.health(peer)) postponed.push_back(peer);
@@ -77,10 +81,12 @@ wire::Task<> Exchange::fetch(cluster::Fetch wanted, Found& found) {
       more = reply->more;
       for (const Blob& blob : reply->blobs) {
         found.emplace(segment::verify(blob.view()).key, blob);
+        bytes += blob.size();
         ++context_.counters.segments_fetched;
       }
     }
   }
+  co_return false;
 }
 
 cluster::SliceManifest Exchange::held(StreamId stream, SliceId slice) const {
@@ -163,15 +169,21 @@ wire::Task<cluster::Copy::Reply> Exchange::copy(cluster::Copy request) {
   std::erase_if(request.keys, [&](const segment::Key& key) {
     return std::ranges::binary_search(own, key, {}, &segment::Header::key);
   });
-  const cluster::Fetch wanted{{}, request.stream, request.slice, request.keys};
-  Found found;
-  co_await fetch(wanted, found);
-  std::vector<Committer::Item> items;
-  for (const auto& [key, blob] : found) items.push_back({request.stream, segment::peek(blob.view()), blob});
-  const Committer::Appended result = co_await committer_.append(std::move(items), Committer::Origin::copy);
-  const bool synced = result == Committer::Appended::synced;
-  if (synced) context_.counters.segments_copied += found.size();
-  co_return cluster::Copy::Reply{found.size() == request.keys.size(), synced};
+  const std::size_t part_bytes = request.bytes == 0 ? kCopyPartBytes : std::min(request.bytes, kCopyPartBytes);
+  const std::shared_ptr<wire::MemoryPool> memory = memory_;
+  for (bool more = true; more;) {
+    const wire::MemoryPool::Lease lease = co_await memory->take(part_bytes);
+    const cluster::Fetch wanted{{}, request.stream, request.slice, request.keys};
+    Found found;
+    more = co_await fetch(wanted, found, std::max(part_bytes, kFetchBytes) - kFetchBytes + 1);
+    std::erase_if(request.keys, [&](const segment::Key& key) { return found.contains(key); });
+    std::vector<Committer::Item> items;
+    for (const auto& [key, blob] : found) items.push_back({request.stream, segment::peek(blob.view()), blob});
+    const Committer::Appended result = co_await committer_.append(std::move(items), Committer::Origin::copy);
+    if (result != Committer::Appended::synced) co_return cluster::Copy::Reply{more || request.keys.empty(), false};
+    context_.counters.segments_copied += found.size();
+  }
+  co_return cluster::Copy::Reply{request.keys.empty(), true};
 }
 
 }  // namespace holdup::holder

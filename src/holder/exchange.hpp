@@ -5,6 +5,7 @@
 
 #include "cluster/context.hpp"
 #include "holder/committer.hpp"
+#include "wire/memory_pool.hpp"
 
 namespace holdup::holder {
 
@@ -28,13 +29,16 @@ class Exchange {
   wire::Task<cluster::Fetch::Reply> serve(cluster::Fetch request);
   wire::Task<cluster::Copy::Reply> copy_in_turn(cluster::Copy request);
   wire::Task<cluster::Copy::Reply> copy(cluster::Copy request);
-  // Adds to `found` what other peers have of the wanted segments that it lacks.
-  wire::Task<> fetch(cluster::Fetch wanted, Found& found);
+  // Adds to `found` what other peers have of the wanted segments that it lacks. Returns whether it stopped early,
+  // having added `enough_bytes`.
+  wire::Task<bool> fetch(cluster::Fetch wanted, Found& found, std::size_t enough_bytes = SIZE_MAX);
   std::vector<wire::Address> likely_sources(StreamId stream, SliceId slice) const;
 
   cluster::Context& context_;
   store::SegmentStore& store_;
   Committer& committer_;
+  // Shared with the copies under way, which the router cancels after this is gone.
+  std::shared_ptr<wire::MemoryPool> memory_ = std::make_shared<wire::MemoryPool>(context_.loop, context_.memory.copies);
   std::map<std::pair<StreamId, SliceId>, std::deque<wire::Promise<bool>>> copies_;  // the first is under way
 };
 

@@ -1,1 +1,1 @@
-holdup_test(holder holdup_holder)
+holdup_test(holder holdup_holder holdup_sim_parts)

@@ -27,5 +27,31 @@ TEST_F(CopyTest, ComesBackToASlowSourceIfNoOtherHasTheSegment) {
   EXPECT_TRUE(copies_from("b", 2 * kSecond));
 }
 
+TEST_F(CopyTest, ALargeSliceIsCopiedInPartsThatFitInMemory) {
+  memory.copies = 8 * kMiB;
+  start("a");
+  world.run_for(3 * kSecond);
+  cluster::Copy request{{}, store::test::kStream, 7};
+  std::vector<store::SegmentStore::Item> items;
+  for (std::size_t bytes = 0; bytes < 3 * memory.copies; bytes += items.back().bytes.size()) {
+    items.push_back(store::test::item(7, items.size(), 100'000));
+    request.keys.push_back({items.back().header.key});
+  }
+  peers.at("b").segments.append(items, store::SegmentStore::Origin::copy);
+
+  store::SegmentStore& copies = peers.at("a").segments;
+  std::uint64_t written = 0, most_at_once = 0;
+  for (Nanos at = 0; at < kSecond; at += 50 * kMicrosecond) {
+    world.after(at, [&] {
+      const std::uint64_t before = std::exchange(written, copies.usage().written_bytes);
+      most_at_once = std::max(most_at_once, written - before);
+    });
+  }
+  const auto reply = ask("a", request, kSecond);
+  EXPECT_TRUE(reply && reply->fetched && reply->synced);
+  EXPECT_EQ(copies.list(request.stream, 7).headers.size(), items.size());
+  EXPECT_LE(most_at_once, memory.copies);
+}
+
 }  // namespace
 }  // namespace holdup::peer

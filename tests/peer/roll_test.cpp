@@ -63,6 +63,24 @@ TEST_F(RollTest, NobodyIsPassedOverWhenAllAreStarved) {
   for (const char* address : {"a", "b", "c"}) EXPECT_EQ(find_near(address), 3) << address;
 }
 
+TEST_F(RollTest, NobodyIsPassedOverWhenPeersTakeTurnsAtBeingTheBusiest) {
+  starve(3, kSecond);
+  starve(1, 3 * kSecond);
+  EXPECT_EQ(find_near("a"), 3);
+  starve(1, 10 * kSecond);
+  EXPECT_EQ(find_near("a"), 0);
+}
+
+TEST_F(RollTest, StallsDoNotMakeALinkSeemLossy) {
+  for (int time = 0; time < 10; ++time) {
+    peers[0].loop.pause();
+    world.run_for(200 * kMillisecond);
+    peers[0].loop.resume();
+    world.run_for(330 * kMillisecond);
+    EXPECT_EQ(find_near("a"), 3) << time;
+  }
+}
+
 TEST_F(RollTest, OnePauseIsNotStarvation) {
   peers[0].loop.pause();
   world.run_for(kSecond);
