@@ -98,6 +98,7 @@ struct StreamedBody {
     StreamedBody& body = *static_cast<StreamedBody*>(context);
     try {
       while (body.unsent.size() == 0) {
+        body.unsent = {};  // the next part may need its memory
         std::optional<Blob> part = body.stream();
         if (!part) return MHD_CONTENT_READER_END_OF_STREAM;
         body.unsent = std::move(*part);

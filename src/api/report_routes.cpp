@@ -14,7 +14,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::size_t kReportsPerRead = 8;
+constexpr std::size_t kReportsPerRead = 8, kBytesPerRead = 512 * kKiB;
+// The server copies a body that is given whole, and the copy is not counted.
+constexpr std::size_t kLargestCopiedBytes = 32 * kKiB;
 constexpr auto kPollPeriod = 10ms;
 constexpr auto kHeartbeatPeriod = 250ms;
 constexpr auto kIndexPatience = 2s;
@@ -28,27 +30,36 @@ class Cursor {
   Cursor(store::ReportStore& reports, std::string job, Windows range, WindowId after)
       : reports_(&reports), job_(std::move(job)), left_{std::max(range.from, after + 1), range.to}, after_(after) {}
 
-  // Empty if there is none yet, or `done`.
-  std::vector<store::Published> next(std::size_t limit) {
-    if (done()) return {};
-    std::vector<store::Published> batch = reports_->read(job_, left_.from, limit);
-    if (batch.empty()) return batch;
-    if (after_ != 0 && batch.front().previous > after_) {
+  // Whether there is a report to take. If not, there is none yet, or it is `done`.
+  bool fill() {
+    if (!batch_.empty() || done()) return !batch_.empty();
+    std::vector<store::Published> read = reports_->read(job_, left_.from, batch_size_);
+    if (read.empty()) return false;
+    if (after_ != 0 && read.front().previous > after_) {
       throw Refusal(Code::gone, fmt::format("the reports of job '{}' between {} and {} have aged out", job_,
-                                            utc(after_), utc(batch.front().window)));
+                                            utc(after_), utc(read.front().window)));
     }
-    after_ = batch.back().window;
+    after_ = read.back().window;
     left_.from = after_ + 1;
-    std::erase_if(batch, [&](const store::Published& report) { return report.window > left_.to; });
-    return batch;
+    batch_size_ = std::clamp<std::size_t>(kBytesPerRead / read.back().report_bytes(), 1, kReportsPerRead);
+    std::erase_if(read, [&](const store::Published& report) { return report.window > left_.to; });
+    batch_.assign(std::move_iterator(read.rbegin()), std::move_iterator(read.rend()));
+    return !batch_.empty();
   }
-  bool done() const { return left_.from > left_.to; }
+  store::Published take() {
+    store::Published report = std::move(batch_.back());
+    batch_.pop_back();
+    return report;
+  }
+  bool done() const { return batch_.empty() && left_.from > left_.to; }
 
  private:
   store::ReportStore* reports_;
   std::string job_;
   Windows left_;
   WindowId after_;
+  std::size_t batch_size_ = 1;
+  std::vector<store::Published> batch_;  // the next is last
 };
 
 // Server-sent events: each report as it is published, a comment when there is none, and `end` after the last.
@@ -56,13 +67,12 @@ struct EventStream {
   Services& services;
   Cursor cursor;
   std::shared_ptr<void> slot;
-  std::vector<store::Published> batch;
   bool ended = false;
 
   std::optional<Blob> operator()() {
     if (ended) return std::nullopt;
     const auto deadline = std::chrono::steady_clock::now() + kHeartbeatPeriod;
-    while (batch.empty()) {
+    while (!cursor.fill()) {
       if (cursor.done()) {
         ended = true;
         return Blob("event: end\ndata:\n\n");
@@ -72,14 +82,10 @@ struct EventStream {
         // A peer that may be cut off hangs up, so that its reader does not mistake that for a quiet job.
         return services.backend.status().ready ? std::optional(Blob(":\n\n")) : std::nullopt;
       }
-      batch = cursor.next(kReportsPerRead);
-      if (batch.empty()) std::this_thread::sleep_for(kPollPeriod);
+      std::this_thread::sleep_for(kPollPeriod);
     }
-    std::string events;
-    for (const store::Published& report : std::exchange(batch, {})) {
-      events += fmt::format("id: {}\ndata: {}\n\n", report.window, report.report());
-    }
-    return Blob(std::move(events));
+    const store::Published report = cursor.take();
+    return services.memory.text_of(report, fmt::format("id: {}\ndata: ", report.window), "\n\n");
   }
 };
 
@@ -110,14 +116,15 @@ Response get_reports(const Call& call) {
   const Windows held = call.held();
   if (asked.to < held.from) throw Refusal(Code::gone, no_reports_then(call.job, held));
   response.stream = [cursor = Cursor(reports, call.job, {asked.from, std::min(asked.to, held.to)}, 0), left,
+                     &memory = call.services.memory,
                      slot = call.services.streams.take()]() mutable -> std::optional<Blob> {
     if (left == 0 || cursor.done()) return std::nullopt;
-    const std::vector<store::Published> batch = cursor.next(std::min(left, kReportsPerRead));
-    if (batch.empty() && !cursor.done()) throw Error("reports were dropped while they were being served");
-    left -= batch.size();
-    std::string lines;
-    for (const store::Published& report : batch) lines += report.report() + '\n';
-    return Blob(std::move(lines));
+    if (!cursor.fill()) {
+      if (cursor.done()) return std::nullopt;
+      throw Error("reports were dropped while they were being served");
+    }
+    --left;
+    return memory.text_of(cursor.take(), "", "\n");
   };
   return response;
 }
@@ -125,14 +132,16 @@ Response get_reports(const Call& call) {
 Response get_latest(const Call& call) {
   const std::vector<store::Published> latest = call.services.backend.reports().read(call.job, call.held().to, 1);
   if (latest.empty()) throw Refusal(Code::unavailable, "this peer is fetching the job's reports again");
-  return {.type = "application/json", .body = latest.front().report() + '\n'};
+  std::optional<Blob> text = call.services.memory.text_of(latest.front(), "", "\n");
+  if (text->size() <= kLargestCopiedBytes) return {.type = "application/json", .body = std::string(text->view())};
+  return {.type = "application/json", .stream = [text]() mutable { return std::exchange(text, std::nullopt); }};
 }
 
 Response get_stream(const Call& call) {
   EventStream stream{call.services,
                      Cursor(call.services.backend.reports(), call.job, call.asked(), resumes_after(call.request)),
                      call.services.streams.take()};
-  stream.batch = stream.cursor.next(kReportsPerRead);  // so that a gap is refused with a message
+  stream.cursor.fill();  // so that a gap is refused with a message
   return {.type = "text/event-stream", .stream = std::move(stream)};
 }
 

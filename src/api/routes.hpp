@@ -8,6 +8,7 @@
 #include "api/http.hpp"
 #include "api/incident_log.hpp"
 #include "api/lookout.hpp"
+#include "api/reader_memory.hpp"
 
 namespace holdup::api {
 
@@ -36,6 +37,7 @@ struct Services {
   const Pinner& pinner;
   std::optional<wire::Credentials> credentials;
   std::stop_token stopping;
+  ReaderMemory& memory;
   Slots streams{128, "long responses"};
   Slots bundles{2, "bundles of raw events"};  // each holds a whole window in memory
   Lookout lookout{credentials};

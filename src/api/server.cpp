@@ -93,10 +93,11 @@ ServerOptions checked(ServerOptions options) {
 struct Server::Impl {
   Impl(const ServerOptions& options, Backend& backend)
       : guard(options.credentials, options.advertised_host),
+        reader_memory(options.memory.readers / 2),  // each text is copied once as it is made
         index(backend.reports(), options.incident_directory / "summaries"),
         pins(options.incident_directory / "bundles", options.incident_bytes),
         pinner(backend, index, pins, options.credentials),
-        services{backend, index, pins, pinner, options.credentials, stopping.get_token()},
+        services{backend, index, pins, pinner, options.credentials, stopping.get_token(), reader_memory},
         listener(options.bind_host, options.port, options.credentials,
                  [this](const Request& request) { return answer(request); }) {}
   ~Impl() { stopping.request_stop(); }
@@ -126,6 +127,7 @@ struct Server::Impl {
 
   std::stop_source stopping;
   Guard guard;
+  ReaderMemory reader_memory;
   Index index;
   PinStore pins;
   Pinner pinner;

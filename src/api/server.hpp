@@ -7,6 +7,7 @@
 #include <string>
 
 #include "api/backend.hpp"
+#include "base/memory_budget.hpp"
 #include "wire/credentials.hpp"
 
 namespace holdup::api {
@@ -18,6 +19,7 @@ struct ServerOptions {
   std::optional<wire::Credentials> credentials;  // without them it serves plain HTTP, and only on loopback
   std::filesystem::path incident_directory;      // created if need be; the server owns all that is in it
   std::uint64_t incident_bytes = 0;              // the quota of pinned bundles
+  MemoryBudget memory;
 };
 
 // A peer's page, HTTP API and metrics, served on threads of its own. The backend must outlive it.

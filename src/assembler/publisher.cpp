@@ -61,7 +61,9 @@ wire::Task<> Publisher::run(Gate& gate) {
       co_await await_change();
       continue;
     }
+    std::shared_ptr<void> claim = context_.roll.claim({manifest_->stream, window_});
     const wire::MemoryPool::Lease lease = co_await memory.take(needed_bytes());
+    claim.reset();
     inquiry_ = std::make_shared<analysis::Inquiry>(spec_);
     reach_ = first_slice(window_);
     try {

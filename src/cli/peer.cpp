@@ -95,7 +95,8 @@ int run_peer(const Options& options) {
 
   const Running running(runtime);
   const api::Server server(
-      {bind_host, http.port, http.host, credentials, options.directory / "incidents", options.incident_bytes}, backend);
+      {bind_host, http.port, http.host, credentials, options.directory / "incidents", options.incident_bytes, memory},
+      backend);
   spdlog::info("serving on port {}, and HTTP on port {}", wire::endpoint(options.address).port, http.port);
   while (sem_wait(&interrupted) != 0) {
   }

@@ -22,9 +22,14 @@ std::string Published::compress(std::string_view report) {
   return bytes;
 }
 
-std::string Published::report() const {
+std::size_t Published::report_bytes() const {
   const auto size = ZSTD_getFrameContentSize(compressed_report.data(), compressed_report.size());
   if (size > kMaxReportBytes) throw Error("a report is damaged: its size is unknown or absurd");
+  return size;
+}
+
+std::string Published::report() const {
+  const std::size_t size = report_bytes();
   std::string text(size, '\0');
   text.resize(checked(ZSTD_decompress(text.data(), size, compressed_report.data(), compressed_report.size())));
   return text;

@@ -22,7 +22,9 @@ struct Published {
   SliceId reach = 0;     // the earliest slice that the analysis asked about
 
   static std::string compress(std::string_view report);
-  std::string report() const;  // throws Error
+  // These throw Error.
+  std::string report() const;
+  std::size_t report_bytes() const;
   MSGPACK_DEFINE(job, window, previous, compressed_report, manifest, reach)
 };
 
