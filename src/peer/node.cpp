@@ -4,6 +4,7 @@
 
 #include "assembler/assembler.hpp"
 #include "assembler/janitor.hpp"
+#include "assembler/log_padder.hpp"
 #include "assembler/planner.hpp"
 #include "assembler/registrar.hpp"
 #include "holder/intake.hpp"
@@ -47,7 +48,8 @@ struct Node::Impl {
       : segments(segments),
         reports(reports),
         member_trouble(options.member_trouble),
-        context(options.address, loop, network, router, ledger, options.memory, options.crash_file) {
+        context(options.address, loop, network, router, ledger, options.memory, options.crash_file),
+        padder(context, ledger) {
     scope.spawn(review());
   }
 
@@ -115,6 +117,7 @@ struct Node::Impl {
   assembler::Registrar registrar{context};
   assembler::Assembler assembler{context};
   assembler::Janitor janitor{context};
+  assembler::LogPadder padder;
 
   Archive archive{context, reports};
   Repair repair{context, reports};
