@@ -13,6 +13,8 @@ constexpr WindowId kKeepSpansWindows = 90;
 // too many.
 constexpr WindowId kKeepJobsWindows = 7 * 24 * 60 * 60;
 constexpr std::size_t kMaxJobs = 1024;
+// Of the ledger's memory. Their last reports are in etcd, and twice in each peer.
+constexpr std::size_t kFinishedJobsPart = 8;
 
 void erase(ledger::Transaction& transaction, std::string key) {
   if (transaction.writes.size() < kMaxDeletes) transaction.writes.push_back({std::move(key), std::nullopt});
@@ -78,15 +80,20 @@ ledger::Transaction Janitor::expire_job() const {
   const cluster::LedgerState& ledger = context_.ledger();
   const ledger::Revision safe = archived();
   const std::pair<const std::string, cluster::Job>* oldest = nullptr;
+  std::size_t bytes = 0;  // of finished jobs' last reports
   for (const auto& entry : ledger.jobs) {
     const cluster::Job& job = entry.second;
     const bool finished =
         !job.needed_from() && job.manifests.empty() && job.reports.size() <= 1 && job.head_revision <= safe;
-    if (finished && (!oldest || job.head < oldest->second.head)) oldest = &entry;
+    if (!finished) continue;
+    for (const auto& [window, report] : job.reports)
+      bytes += report->compressed_report.size() + report->manifest.size();
+    if (!oldest || job.head < oldest->second.head) oldest = &entry;
   }
   if (!oldest) return {};
   const auto& [name, job] = *oldest;
-  if (ledger.jobs.size() <= kMaxJobs && job.head + kKeepJobsWindows > context_.open_window()) return {};
+  const bool has_room = ledger.jobs.size() <= kMaxJobs && bytes <= context_.memory.ledger / kFinishedJobsPart;
+  if (has_room && job.head + kKeepJobsWindows > context_.open_window()) return {};
   return {{{cluster::keys::job(name), job.record->revision}},
           {{cluster::keys::job(name), std::nullopt},
            {cluster::keys::head(name), std::nullopt},

@@ -18,8 +18,12 @@ constexpr Nanos kSlowCommit = 500 * kMillisecond;
 constexpr WindowId kStreamNewsWindows = 3;
 // A slice is sealed with what any of its holders took, and when they refuse some, they do not refuse the same.
 constexpr std::size_t with_room_for_union(std::size_t slice_bytes) { return slice_bytes / 3 * 2; }
-// The largest job can restart within a window. The manifest lists them all, and three holders' must fit in the ledger.
-constexpr std::size_t kMaxWindowIncarnations = 2 * kMaxWorkers;
+// A window's manifest lists the incarnations that any holder took, and must fit in one ledger transaction with the
+// report. But every job may restart within a window.
+constexpr std::size_t most_incarnations(std::size_t workers, std::size_t seats) {
+  constexpr std::size_t kManifestKeys = 72'000;
+  return std::max(2 * workers, kManifestKeys / seats);
+}
 
 }  // namespace
 
@@ -33,12 +37,12 @@ Intake::Intake(cluster::Context& context, store::SegmentStore& store, Committer&
 }
 
 void Intake::Window::add(const segment::Header& header, std::string_view segment, std::uint32_t workers,
-                         std::size_t slice_bytes) {
+                         std::size_t slice_bytes, std::size_t incarnations) {
   const std::size_t place = header.slice % kSlicesPerWindow;
   const auto known = keys.find(header.key);
   if (known != keys.end() && known->second[place]) return;
-  if (known == keys.end() && keys.size() >= kMaxWindowIncarnations) {
-    throw Error(fmt::format("the job is over its limit of {} opened workers in a second", kMaxWindowIncarnations));
+  if (known == keys.end() && keys.size() >= incarnations) {
+    throw Error(fmt::format("the job is over its limit of {} opened workers in a second", incarnations));
   }
   Admitted& slice = slices[place];
   Admitted::Sent& sent = slice.workers[header.key.worker];
@@ -116,7 +120,8 @@ PutStatus Intake::admit(StreamId id, const segment::Header& header, const Blob& 
     return PutStatus::retry;
   }
   Window& admitted = stream.windows[window];
-  admitted.add(header, blob.view(), job.workers, with_room_for_union(context_.memory.slices));
+  admitted.add(header, blob.view(), job.workers, with_room_for_union(context_.memory.slices),
+               most_incarnations(job.workers, span->seats.size()));
   ++admitted.slices[header.slice % kSlicesPerWindow].syncing;
   admitted.arrival_at = context_.loop.now();
   return PutStatus::stored;

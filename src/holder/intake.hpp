@@ -39,8 +39,9 @@ class Intake {
     std::map<segment::Key, std::bitset<kSlicesPerWindow>> keys;  // and the slices that have each
     std::array<Admitted, kSlicesPerWindow> slices;
 
-    // Counts a segment once. Throws Error if the window could then not be sealed, or analysed within `slice_bytes`.
-    void add(const segment::Header& header, std::string_view segment, std::uint32_t workers, std::size_t slice_bytes);
+    // Counts a segment once. Throws Error if its slice's analysis, or the window's keys, would pass these limits.
+    void add(const segment::Header& header, std::string_view segment, std::uint32_t workers, std::size_t slice_bytes,
+             std::size_t incarnations);
   };
   struct Stream {
     cluster::Ref<cluster::JobRecord> record;  // null until the mirror shows it, and once it has been replaced
