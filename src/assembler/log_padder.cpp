@@ -12,7 +12,7 @@ constexpr std::int64_t kLogPart = 4;
 constexpr std::int64_t kLeastEntryBytes = 4 * kKiB;
 constexpr std::int64_t kMostSpareEntries = kKeptEntries / 8;
 constexpr std::int64_t kManifestKeyBytes = 11;
-constexpr int kPaddersAtOnce = 4;
+constexpr int kPaddersAtOnce = 8;  // a third of the calls that a peer makes to etcd at once
 constexpr Nanos kPadEvery = 250 * kMillisecond;
 
 }  // namespace
@@ -51,8 +51,8 @@ wire::Task<> LogPadder::pad() {
   for (;;) {
     co_await wire::sleep(context_.loop, kPadEvery);
     while (excess_bytes_ >= entry_bytes_ && context_.mirror.fresh()) {
-      excess_bytes_ -= entry_bytes_;
-      if (context_.roll.rank(0) == 0) co_await ledger_.commit(nothing);
+      excess_bytes_ -= entry_bytes_ * std::max<std::int64_t>(1, std::ssize(context_.roll.responsive_peers()));
+      co_await ledger_.commit(nothing);
     }
   }
 }

@@ -5,7 +5,7 @@
 namespace holdup::assembler {
 
 // Keeps etcd within its part of the memory. It holds its last 5,500 log entries, whatever their size, and 3.4 has no
-// setting for that. So when reports are large, one peer adds entries that change nothing, which push them out sooner.
+// setting for that. So when reports are large, the peers add entries that change nothing, which push them out sooner.
 class LogPadder {
  public:
   LogPadder(cluster::Context& context, ledger::Ledger& ledger);
