@@ -53,10 +53,18 @@ def open_job(bed: Bed, name: str, workers: int, ring_events: int = 1 << 16) -> h
     return holdup.Job(name, workers, cluster=bed.recorder.environment["HOLDUP_CLUSTER"], ring_events=ring_events)
 
 
+def keep_marking(workers: list[holdup.Worker]) -> contextlib.AbstractContextManager[None]:
+    def mark() -> None:
+        for worker in workers:
+            worker.output()
+
+    return repeating(mark, 0.1)
+
+
 def close(*jobs: holdup.Job) -> int:
     """Returns how many events were acknowledged."""
     with ThreadPoolExecutor(len(jobs)) as pool:
-        return sum(counters.acknowledged for counters in pool.map(lambda job: job.close(30), jobs))
+        return sum(closing.result().acknowledged for closing in [pool.submit(job.close, 30) for job in jobs])
 
 
 def synth(bed: Bed, name: str, *options: str) -> subprocess.Popen[bytes]:
@@ -129,7 +137,7 @@ def too_much_is_refused_or_only_counted(bed: Bed) -> None:
 def jobs_declare_the_most_workers_and_run_two(bed: Bed) -> None:
     jobs = [open_job(bed, f"wide {number}", MOST_WORKERS) for number in range(3)]
     workers = [job.worker(number) for job in jobs for number in range(2)]
-    with repeating(lambda: [worker.output() for worker in workers], 0.05):
+    with keep_marking(workers):
         bed.go_on(10)
     for number, job in enumerate(jobs):
         for report in reported(bed, f"wide {number}", close(job)):
@@ -142,7 +150,7 @@ def workers_have_long_names_and_the_most_operators(bed: Bed) -> None:
     crowd = open_job(bed, "names", 1000, ring_events=64)
     names = long_names(3000, seed=9)
     workers = [crowd.worker(number, *names[number::1000]) for number in range(1000)]
-    with repeating(lambda: [worker.output() for worker in workers], 0.1):
+    with keep_marking(workers):
         run_every_operator(jobs, [long_names(MOST_OPERATORS, seed=1)] * len(jobs), seconds=8)
     reported(bed, "operators", close(*jobs))
     reported(bed, "names", close(crowd))
@@ -164,7 +172,10 @@ def one_worker_sends_the_most_events(bed: Bed) -> None:
     job = open_job(bed, "one", 1, ring_events=1 << 22)
     worker, op = job.worker(0), job.op("op")
     for number in range(5_000_000):
-        worker.send(0, number % 65536, number) if number % 2 else worker.run(op)
+        if number % 2:
+            worker.send(0, number % 65536, number)
+        else:
+            worker.run(op)
     reported(bed, "one", close(job))
     reported(bed, "few", events_of(synth(bed, "few", "--workers=2", "--rate=2000000", "--duration=8s"))["acknowledged"])
 
