@@ -106,6 +106,17 @@ void IncidentLog::forget_before(WindowId window) {
                 [&](const auto& key) { return !std::ranges::binary_search(entries_, key.second, {}, &Entry::serial); });
 }
 
+bool IncidentLog::shorten() {
+  const std::size_t count = rows_.size() / 8;
+  if (count > 0) forget_before(rows_[count].window);
+  return count > 0;
+}
+
+std::size_t IncidentLog::memory_bytes() const {
+  constexpr std::size_t kIncidentBytes = 4 * kKiB;  // with two verdicts
+  return rows_.size() * sizeof(Row) + entries_.size() * kIncidentBytes;
+}
+
 std::vector<Incident> IncidentLog::incidents(Windows range, std::size_t limit) const {
   std::vector<Incident> found;
   for (auto one = entries_.rbegin(); one != entries_.rend() && found.size() < limit; ++one) {

@@ -32,6 +32,9 @@ class IncidentLog {
  public:
   void add(const Summary& summary);  // in window order
   void forget_before(WindowId window);
+  // Forgets the oldest eighth. False if it has too few reports for that.
+  bool shorten();
+  std::size_t memory_bytes() const;  // roughly
 
   const Summary& latest() const { return latest_; }  // its window is 0 if nothing was added
   // The last window in which any worker was heard from; 0 if none.

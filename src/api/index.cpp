@@ -51,9 +51,10 @@ void attempt(const std::function<void()>& step) {
 
 }  // namespace
 
-Index::Index(store::ReportStore& reports, const std::filesystem::path& directory)
+Index::Index(store::ReportStore& reports, const std::filesystem::path& directory, std::size_t memory_bytes)
     : reports_(reports),
       disk_(store::open_disk(directory)),
+      memory_bytes_(memory_bytes),
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
 bool Index::read(const std::string& job, WindowId last, std::chrono::milliseconds patience,
@@ -97,7 +98,19 @@ bool Index::update_all() {
     is_advancing(range);  // notes the time of a new report
     attempt([&] { behind = update(range) || behind; });
   }
+  keep_within_memory();
   return behind;
+}
+
+// The job with the most loses its oldest. Their files stay, for a boot with more memory.
+void Index::keep_within_memory() {
+  const auto bytes_of = [](const auto& job) { return job.second.history.memory_bytes(); };
+  const std::scoped_lock lock(mutex_);
+  for (;;) {
+    std::size_t bytes = 0;
+    for (const auto& job : jobs_) bytes += bytes_of(job);
+    if (bytes <= memory_bytes_ || !std::ranges::max_element(jobs_, {}, bytes_of)->second.history.shorten()) return;
+  }
 }
 
 // Forgets the jobs whose reports have all aged out, also those that did so while this peer was away.
@@ -117,6 +130,7 @@ void Index::sweep() {
 
 bool Index::update(const store::ReportStore::Range& range) {
   if (!jobs_.contains(range.job)) {
+    keep_within_memory();
     Job loaded = load(range);
     const std::scoped_lock lock(mutex_);
     jobs_.emplace(range.job, std::move(loaded));

@@ -24,7 +24,7 @@ class Index {
  public:
   static constexpr std::size_t kReportsPerFile = 256;
 
-  Index(store::ReportStore& reports, const std::filesystem::path& directory);
+  Index(store::ReportStore& reports, const std::filesystem::path& directory, std::size_t memory_bytes);
 
   // Calls `reader`, under a lock, once the job's history reaches `last`. False if that takes longer than `patience`.
   bool read(const std::string& job, WindowId last, std::chrono::milliseconds patience,
@@ -52,9 +52,11 @@ class Index {
   Job load(const store::ReportStore::Range& range);
   void save(const std::string& name, Job& job);
   void forget_before(Job& job, WindowId window);
+  void keep_within_memory();
 
   store::ReportStore& reports_;
   const std::unique_ptr<store::Disk> disk_;
+  const std::size_t memory_bytes_;
   std::mutex mutex_;
   std::condition_variable_any wanted_, advanced_;
   bool is_wanted_ = false;

@@ -94,7 +94,7 @@ struct Server::Impl {
   Impl(const ServerOptions& options, Backend& backend)
       : guard(options.credentials, options.advertised_host),
         reader_memory(options.memory.readers / 2),  // each text is copied once as it is made
-        index(backend.reports(), options.incident_directory / "summaries"),
+        index(backend.reports(), options.incident_directory / "summaries", options.memory.timelines),
         pins(options.incident_directory / "bundles", options.incident_bytes),
         pinner(backend, index, pins, options.credentials),
         services{backend, index, pins, pinner, options.credentials, stopping.get_token(), reader_memory},

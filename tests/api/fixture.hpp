@@ -46,8 +46,8 @@ inline std::string make_judged(WindowId window, const std::string& verdict, cons
 // A server over a StoredBackend, on a free port.
 class TestPeer {
  public:
-  explicit TestPeer(std::uint64_t incident_bytes = 0)
-      : options_{.bind_host = "127.0.0.1", .incident_bytes = incident_bytes} {
+  explicit TestPeer(std::uint64_t incident_bytes = 0, const MemoryBudget& memory = {})
+      : options_{.bind_host = "127.0.0.1", .incident_bytes = incident_bytes, .memory = memory} {
     options_.incident_directory = directory.path() / "incidents";
     restart();
   }

@@ -219,6 +219,16 @@ TEST(Routes, EveryDescribedPathExists) {
   }
 }
 
+TEST(IndexMemory, IsTakenFromTheJobWithTheMost) {
+  TestPeer peer(0, {.timelines = 32 * kKiB});
+  const std::string incident = "3333" + std::string(20, '.');
+  peer.publish("long", incident + std::string(1000, '.') + incident);
+  peer.publish("short", incident);
+  const auto count = [&](const char* job) { return peer.json(job_path(job, "incidents"))["incidents"].size(); };
+  EXPECT_TRUE(eventually([&] { return count("long") == 1; }));
+  EXPECT_EQ(count("short"), 1);
+}
+
 class SavedIndex : public testing::Test {
  protected:
   SavedIndex() {
