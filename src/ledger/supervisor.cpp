@@ -274,6 +274,7 @@ wire::Task<> Supervisor::pause_for_election() {
   process_->send_signal(SIGSTOP);
   for (const Nanos end = loop_.now() + kElectionTakes; loop_.now() < end && !links_.needed();)
     co_await wire::sleep(loop_, kStep);
+  if (links_.needed()) spdlog::info("ledger: the others need this member after all");
   if (process_) process_->send_signal(SIGCONT);
 }
 
