@@ -64,11 +64,16 @@ void Pinner::run(const std::stop_token& stop) {
     const peer::Status status = backend_.status();
     const bool all_there = std::ranges::all_of(status.peers, &peer::PeerState::live);
     if (all_there) all_there_at = Clock::now();
-    if (std::exchange(lineup, status.lineup) != status.lineup || Clock::now() >= list_at) {
+    if (std::exchange(lineup, status.lineup) != status.lineup) list_at = Clock::now();
+    if (Clock::now() >= list_at) {
       const bool may_copy = all_there || Clock::now() >= all_there_at + kCopyAfterLoss;
       const bool doubled = copy_missing(status, may_copy, stop);
-      backend_.note_pins_doubled(doubled ? lineup : 0);
-      list_at = Clock::now() + (doubled ? kListPeriod : 0s);
+      if (doubled) {
+        backend_.note_pins_doubled(lineup);
+        list_at = Clock::now() + kListPeriod;
+      } else if (Clock::now() > list_at + kCopyAfterLoss) {  // before that, a keeper may just be writing its copy
+        backend_.note_pins_doubled(0);
+      }
     }
     sleep_until(Clock::now() + kPinPeriod, stop);
   }
