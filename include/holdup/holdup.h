@@ -106,10 +106,14 @@ enum holdup_sign {
   HOLDUP_TCP_SEGMENTS,
   HOLDUP_RETRANSMISSIONS,
   HOLDUP_BACKLOG,
-  HOLDUP_RECORDS_OUT
+  HOLDUP_RECORDS_OUT,
+  HOLDUP_WATERMARK_MS,
+  HOLDUP_UPLOAD_NS,
+  HOLDUP_FAILURES
 };
-/* Adds to a holdup_sign in the present slice of a worker that is open in this process; a backlog is replaced instead.
- * Any thread may call this and holdup_frame. They take a lock, so call them a few times a slice at most. */
+/* Adds to a holdup_sign in the present slice of a worker that is open in this process. A backlog, a watermark and an
+ * upload's age are replaced instead. Any thread may call this and holdup_frame. They take a lock, so call them a few
+ * times a slice at most. */
 HOLDUP_API void holdup_vital(holdup_job* job, uint32_t worker, uint32_t sign, uint64_t value);
 /* Where the worker's code is in the present slice, such as "JdbcSink.flush". */
 HOLDUP_API void holdup_frame(holdup_job* job, uint32_t worker, const char* frame);

@@ -18,7 +18,7 @@ using holdup::client::Worker;
 using holdup::segment::Kind;
 using holdup::segment::Vitals;
 
-static_assert(HOLDUP_RECORDS_OUT == holdup::segment::sign_number(&Vitals::records_out));
+static_assert(HOLDUP_FAILURES == holdup::segment::sign_number(&Vitals::failures));
 
 constexpr std::size_t kErrorBytes = 512;
 thread_local char last_error[kErrorBytes];

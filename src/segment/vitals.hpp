@@ -17,8 +17,8 @@ using Sign = std::optional<std::int64_t>;
 // Low enough that a window of the largest job can be summed.
 inline constexpr std::int64_t kMaxSign = (std::int64_t{1} << 45U) - 1;
 
-// All but `backlog` and `frame` are amounts, which add up over slices. Those of the machine are read once a window, in
-// its last slice, and are 0 in the others.
+// All but `backlog`, `watermark_ms`, `upload_ns` and `frame` are amounts, which add up over slices. Those of the
+// machine are read once a window, in its last slice, and are 0 in the others.
 struct Vitals {
   // The time that the kernel's figures cover. It lags the slice by up to 30 ms.
   Sign sampled_ns;
@@ -37,6 +37,10 @@ struct Vitals {
   // From the job, or its adapter.
   Sign backlog;  // records that a source has yet to read, when it last said
   Sign records_out;
+  Sign
+      watermark_ms;  // the last that it sent, or 0 before the first; nothing while others do not wait for its watermark
+  Sign upload_ns;    // how long its part of a checkpoint has been on its way to storage; nothing if none is
+  Sign failures;     // it failed by its own fault, at `frame`
   std::string frame;  // where its code was, as `Class.method`; empty if unavailable
 
   // Amounts are summed. The rest are replaced, if `later` has them.
@@ -61,7 +65,10 @@ inline constexpr auto kSigns = std::to_array<SignField>({{"sampled_ns", &Vitals:
                                                          {"tcp_segments", &Vitals::tcp_segments},
                                                          {"retransmissions", &Vitals::retransmissions},
                                                          {"backlog", &Vitals::backlog},
-                                                         {"records_out", &Vitals::records_out}});
+                                                         {"records_out", &Vitals::records_out},
+                                                         {"watermark_ms", &Vitals::watermark_ms},
+                                                         {"upload_ns", &Vitals::upload_ns},
+                                                         {"failures", &Vitals::failures}});
 
 constexpr std::uint32_t sign_number(Sign Vitals::*member) {
   std::uint32_t number = 0;

@@ -81,6 +81,7 @@ TEST_F(Recording, DeliversOutsideWaitsBacklogsAndAnAdaptersSigns) {
   worker.backlog(70);
   std::thread([&] {
     for (const std::uint32_t number : {5, 5, 6, 99999}) job.vital(number, HOLDUP_RECORDS_OUT, 4);
+    for (const std::uint64_t ms : {900, 1000}) job.vital(5, HOLDUP_WATERMARK_MS, ms);
     job.frame(5, "Fetcher.poll");
   }).join();
   pause(150);
@@ -91,6 +92,7 @@ TEST_F(Recording, DeliversOutsideWaitsBacklogsAndAnAdaptersSigns) {
   segment::Vitals sum;
   for (const segment::Segment& segment : cluster.durable(5)) sum.add(segment.vitals);
   EXPECT_EQ(sum.records_out, 8);
+  EXPECT_EQ(sum.watermark_ms, 1000);
   EXPECT_EQ(sum.frame, "Fetcher.poll");
   const segment::Segment last = cluster.durable(5).back();
   EXPECT_EQ(last.vitals.backlog, 70);

@@ -160,8 +160,8 @@ TEST(Segment, PassesOverSectionsAndSignsOfALaterRelease) {
     std::memcpy(&bytes[4], &size, sizeof size);
     return decoded(bytes);
   };
-  // Signs 1 and 13, and then a section 9.
-  const Segment later = with({5, 5, 0, '\x82', 0x40, 11, 22, 9, 2, 'h', 'i'});
+  // Signs 1 and 34, and then a section 9.
+  const Segment later = with({5, 8, 0, '\x82', '\x80', '\x80', '\x80', 0x40, 11, 22, 9, 2, 'h', 'i'});
   EXPECT_EQ(later.vitals, (Vitals{.cpu_ns = 11}));
   EXPECT_TRUE(later.events == sample().events);
   EXPECT_THAT([&] { with({1, 2, 0, 0}); }, ThrowsMessage<Error>(HasSubstr("out of order")));
