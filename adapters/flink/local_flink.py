@@ -53,8 +53,9 @@ appender.out.layout.pattern = %d %p %c{1} %m%n
 """
 
 
-def find_flink() -> Path:
-    return Path(subprocess.check_output([ROOT / "adapters/flink/find-flink"], text=True).strip())
+def find_flink(version: str | None = None) -> Path:
+    command = [str(ROOT / "adapters/flink/find-flink"), *([version] if version else [])]
+    return Path(subprocess.check_output(command, text=True).strip())
 
 
 class Flink:
@@ -67,13 +68,18 @@ class Flink:
     jobs = JOBS
 
     def __init__(
-        self, directory: Path, cluster: str | None, settings: Mapping[str, object] = {}, port: int | None = None
+        self,
+        directory: Path,
+        cluster: str | None,
+        settings: Mapping[str, object] = {},
+        port: int | None = None,
+        version: str | None = None,
     ) -> None:
         self.directory = directory
         self.port = port or free_ports(PORTS)
         self.task_managers: dict[int, subprocess.Popen[bytes]] = {}
         self._processes: list[subprocess.Popen[bytes]] = []
-        self._java = ["java", *JVM_OPTIONS, "-cp", f"{find_flink()}/lib/*", f"-Djava.io.tmpdir={directory}"]
+        self._java = ["java", *JVM_OPTIONS, "-cp", f"{find_flink(version)}/lib/*", f"-Djava.io.tmpdir={directory}"]
         self._java.append(f"-Dlog4j.configurationFile={directory / 'log4j2.properties'}")
         self._agent = [] if cluster is None else [f"-javaagent:{AGENT}={cluster}"]
         self._opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))

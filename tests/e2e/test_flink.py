@@ -20,7 +20,7 @@ JOB = "Betrugsprüfung 💳"
 @pytest.fixture(scope="module", autouse=True)
 def agent() -> None:
     if not (os.environ.get("FLINK_HOME") or shutil.which("micromamba")):
-        pytest.skip("set FLINK_HOME to a Flink 2.2 release, or install micromamba")
+        pytest.skip("set FLINK_HOME to a release of Flink, or install micromamba")
     subprocess.run([ROOT / "adapters/flink/build"], check=True)
 
 
@@ -95,7 +95,9 @@ def test_channels_match_a_straggler_is_named_and_a_restart_is_a_new_generation(
         wait_for(lambda: flink.log("tm-1").count(" acknowledged, ") >= 2, "the earlier runs' handles to be closed")
 
 
-@pytest.mark.parametrize("version, reason", [("1.20.1", "this is 1.20.1"), ("2.2.9", "Cannot resolve type")])
+@pytest.mark.parametrize(
+    "version, reason", [("1.19.1", "this is 1.19.1"), ("2.3.0", "this is 2.3.0"), ("2.2.9", "Cannot resolve type")]
+)
 def test_unknown_flink_gets_one_line_and_runs(tmp_path: Path, version: str, reason: str) -> None:
     with zipfile.ZipFile(tmp_path / "flink.jar", "w") as jar:
         jar.writestr(".flink-runtime.version.properties", f"project.version={version}\n")

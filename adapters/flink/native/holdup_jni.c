@@ -1,11 +1,14 @@
-/* holdup.flink.Native, call for call. */
-#include <holdup/holdup.h>
+/* The client library's part of holdup.flink.Native, call for call. */
 #include <string.h>
 
-#include "holdup_flink_Native.h"
+#include "native.h"
 
-#define NATIVE(type, name, ...) \
-  JNIEXPORT type JNICALL Java_holdup_flink_Native_##name(JNIEnv* env, jclass owner, ##__VA_ARGS__)
+#define SAME_SIGN(name) _Static_assert(HOLDUP_##name == holdup_flink_Native_##name, #name)
+SAME_SIGN(BACKLOG);
+SAME_SIGN(RECORDS_OUT);
+SAME_SIGN(WATERMARK_MS);
+SAME_SIGN(UPLOAD_NS);
+SAME_SIGN(FAILURES);
 
 /* Longer than any name that the library keeps whole, so it is the library that cuts or refuses one. */
 enum { kTextBytes = 2048 };
@@ -35,7 +38,9 @@ NATIVE(jlong, open, jbyteArray job, jint workers, jbyteArray run, jbyteArray clu
                                   .run = run_text.bytes,
                                   .cluster = cluster_text.bytes,
                                   .ring_events = ring_events};
-  return (jlong)holdup_open(&options);
+  holdup_job* opened = holdup_open(&options);
+  if (opened != NULL) watch_pauses(opened);
+  return (jlong)opened;
 }
 
 NATIVE(jbyteArray, error) { return to_java(env, holdup_error()); }
@@ -48,6 +53,7 @@ NATIVE(jbyteArray, problem, jlong job) {
 
 NATIVE(jlongArray, close, jlong job, jint flush_ms) {
   holdup_counters last;
+  forget_pauses((holdup_job*)job);
   holdup_close((holdup_job*)job, flush_ms, &last);
   const jlong counts[] = {last.recorded, last.acknowledged, last.dropped, last.refused, last.buffered};
   const jsize size = sizeof counts / sizeof *counts;
@@ -69,9 +75,17 @@ NATIVE(void, run, jlong worker, jint op) { holdup_run((holdup_worker*)worker, op
 NATIVE(void, addRecords, jlong worker, jlong records) { holdup_add_records((holdup_worker*)worker, records); }
 NATIVE(void, idle, jlong worker, jint op) { holdup_wait((holdup_worker*)worker, op); }
 NATIVE(void, waitOn, jlong worker, jint op, jint on) { holdup_wait_on((holdup_worker*)worker, op, on); }
+NATIVE(void, waitFor, jlong worker, jint op, jint system) { holdup_wait_for((holdup_worker*)worker, op, system); }
 NATIVE(void, recv, jlong worker, jint from, jint ch, jlong seq) { holdup_recv((holdup_worker*)worker, from, ch, seq); }
 NATIVE(void, output, jlong worker) { holdup_output((holdup_worker*)worker); }
 NATIVE(void, end, jlong worker) { holdup_end((holdup_worker*)worker); }
+
+NATIVE(void, vital, jlong job, jint worker, jint sign, jlong value) {
+  holdup_vital((holdup_job*)job, worker, sign, value);
+}
+NATIVE(void, frame, jlong job, jint worker, jbyteArray text) {
+  holdup_frame((holdup_job*)job, worker, from_java(env, text).bytes);
+}
 
 NATIVE(jlong, openRelay, jlong job) { return (jlong)holdup_relay_open((holdup_job*)job); }
 NATIVE(void, relaySend, jlong job, jlong relay, jlong ago_ns, jint from, jint to, jint ch, jlong seq) {

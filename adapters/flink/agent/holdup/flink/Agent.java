@@ -8,9 +8,12 @@ import java.net.URL;
 import java.net.URLClassLoader;
 import java.util.Properties;
 
-/** The entry point of {@code -javaagent:holdup-flink.jar[=ADDR,...]}. It touches no class of Flink's. */
+/**
+ * The entry point of {@code -javaagent:holdup-flink.jar[=ADDR,...]}. It touches no class of Flink's, and is
+ * compiled for Java 8, on which Flink 1.20 may run and the rest of the agent does not.
+ */
 public final class Agent {
-  private static final String SUPPORTED_VERSION = "2.2";
+  private static final String SUPPORTED_VERSIONS = "(1\\.20|2\\.[012])[.-].*";
   private static volatile String cluster = "";
 
   private Agent() {}
@@ -20,10 +23,12 @@ public final class Agent {
     try {
       cluster = argument == null ? "" : argument;
       final String version = flinkVersion();
-      if (version.startsWith(SUPPORTED_VERSION + ".")) {
-        weave(instrumentation);
+      if (!version.matches(SUPPORTED_VERSIONS)) {
+        stayOff("it supports Flink 1.20 and 2.0 to 2.2, and this is " + version);
+      } else if (System.getProperty("java.specification.version").startsWith("1.")) {
+        stayOff("it needs Java 11 or later");
       } else {
-        stayOff("it supports Flink " + SUPPORTED_VERSION + ", and this is " + version);
+        weave(instrumentation);
       }
     } catch (InvocationTargetException failure) {
       stayOff(failure.getCause().toString());
@@ -51,7 +56,7 @@ public final class Agent {
   private static void weave(Instrumentation instrumentation) throws IOException, ReflectiveOperationException {
     final URL jar = Agent.class.getProtectionDomain().getCodeSource().getLocation();
     final URL[] hidden = {new URL("jar:" + jar + "!/weaver/")};
-    new URLClassLoader(hidden, ClassLoader.getPlatformClassLoader())
+    new URLClassLoader(hidden, (ClassLoader) ClassLoader.class.getMethod("getPlatformClassLoader").invoke(null))
         .loadClass("holdup.flink.weaver.Weaver")
         .getMethod("install", Instrumentation.class)
         .invoke(null, instrumentation);

@@ -5,6 +5,10 @@ import org.apache.flink.runtime.deployment.TaskDeploymentDescriptor;
 import org.apache.flink.runtime.execution.Environment;
 import org.apache.flink.runtime.executiongraph.Execution;
 import org.apache.flink.runtime.executiongraph.ExecutionGraph;
+import org.apache.flink.streaming.api.operators.StreamOperator;
+import org.apache.flink.streaming.runtime.tasks.OperatorChain;
+import org.apache.flink.streaming.runtime.tasks.StreamTask;
+import org.apache.flink.streaming.runtime.tasks.mailbox.MailboxProcessor;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -81,7 +85,19 @@ public final class Hooks {
       }
     } catch (RuntimeException | LinkageError failure) {
       complain("its shuffle is not Flink's usual one: " + failure);
-      stopping();
+      stopping(null);
+    }
+  }
+
+  public static void beginning(
+      StreamTask<?, ?> task, MailboxProcessor loop, OperatorChain<?, ?> operators, StreamOperator<?> head) {
+    try {
+      if (current() != null) {
+        current().begin(task, loop, operators, head);
+      }
+    } catch (RuntimeException | LinkageError failure) {
+      complain("its operators could not be read: " + failure);
+      stopping(null);
     }
   }
 
@@ -90,11 +106,12 @@ public final class Hooks {
     return CURRENT.get();
   }
 
-  public static void stopping() {
+  /** `failure` is null unless the task has failed. */
+  public static void stopping(Throwable failure) {
     final Subtask subtask = current();
     CURRENT.remove();
     if (subtask != null) {
-      subtask.stop();
+      subtask.stop(failure);
     }
   }
 

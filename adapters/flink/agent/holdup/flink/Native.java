@@ -6,8 +6,17 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
-/** The calls of holdup/holdup.h. Handles are pointers, of which 0 does nothing, and text is UTF-8 with a final NUL. */
+/**
+ * The calls of holdup/holdup.h, and a few of JVMTI. Handles are pointers, of which 0 does nothing, and text is UTF-8
+ * with a final NUL.
+ */
 final class Native {
+  static final int BACKLOG = 10;
+  static final int RECORDS_OUT = 11;
+  static final int WATERMARK_MS = 12;
+  static final int UPLOAD_NS = 13;
+  static final int FAILURES = 14;
+
   private static boolean loaded;
 
   private Native() {}
@@ -66,15 +75,28 @@ final class Native {
 
   static native void waitOn(long worker, int op, int on);
 
+  static native void waitFor(long worker, int op, int system);
+
   static native void recv(long worker, int from, int ch, long seq);
 
   static native void output(long worker);
 
   static native void end(long worker);
 
+  static native void vital(long job, int worker, int sign, long value);
+
+  static native void frame(long job, int worker, byte[] text);
+
   static native long openRelay(long job);
 
   static native void relaySend(long job, long relay, long agoNs, int from, int to, int ch, long seq);
 
   static native void closeRelay(long relay);
+
+  /** Fills `methods` with the outermost of a thread's frames, innermost first, and returns how many there are. */
+  static native int stack(Thread thread, long[] methods);
+
+  static native Class<?> methodOwner(long method);
+
+  static native String methodName(long method);
 }

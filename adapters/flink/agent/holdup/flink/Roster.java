@@ -4,15 +4,19 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.apache.flink.runtime.deployment.TaskDeploymentDescriptor;
 import org.apache.flink.runtime.executiongraph.Execution;
 import org.apache.flink.runtime.executiongraph.ExecutionGraph;
 import org.apache.flink.runtime.executiongraph.ExecutionJobVertex;
 import org.apache.flink.runtime.executiongraph.ExecutionVertex;
+import org.apache.flink.runtime.executiongraph.ExecutionVertexInputInfo;
+import org.apache.flink.runtime.executiongraph.IndexRange;
 import org.apache.flink.runtime.executiongraph.IntermediateResult;
 import org.apache.flink.runtime.executiongraph.IntermediateResultPartition;
 import org.apache.flink.runtime.jobgraph.JobVertexID;
 import org.apache.flink.runtime.scheduler.strategy.ExecutionVertexID;
+import org.apache.flink.runtime.util.EnvironmentInformation;
 
 /** On the JobManager: numbers one execution graph's subtasks, vertex by vertex from the sources, and names its runs. */
 final class Roster {
@@ -82,12 +86,24 @@ final class Roster {
   private int[] receivers(IntermediateResultPartition partition) {
     final int[] receivers = new int[partition.getNumberOfSubpartitions()];
     for (ExecutionVertexID reader : partition.getConsumerVertexGroups().get(0)) {
-      graph.getJobVertex(reader.getJobVertexId()).getTaskVertices()[reader.getSubtaskIndex()]
-          .getExecutionVertexInputInfo(partition.getIntermediateResult().getId())
-          .getConsumedSubpartitionGroups().values()
-          .forEach(subpartitions -> receivers[subpartitions.getStartIndex()] = number(reader));
+      final ExecutionVertexInputInfo input = graph.getJobVertex(reader.getJobVertexId())
+          .getTaskVertices()[reader.getSubtaskIndex()]
+          .getExecutionVertexInputInfo(partition.getIntermediateResult().getId());
+      subpartitionsOf(input).forEach(range -> receivers[range.getStartIndex()] = number(reader));
     }
     return receivers;
+  }
+
+  // The one call that differs between the releases.
+  private static Stream<IndexRange> subpartitionsOf(ExecutionVertexInputInfo input) {
+    final boolean old = EnvironmentInformation.getVersion().startsWith("1.");
+    try {
+      final Object read = ExecutionVertexInputInfo.class
+          .getMethod(old ? "getSubpartitionIndexRange" : "getConsumedSubpartitionGroups").invoke(input);
+      return (old ? Stream.of(read) : ((Map<?, ?>) read).values().stream()).map(IndexRange.class::cast);
+    } catch (ReflectiveOperationException failure) {
+      throw new IllegalStateException(failure);
+    }
   }
 
   // A run lasts until Flink has replaced all of its executions. When only one region fails over, the rest go on
@@ -105,7 +121,7 @@ final class Roster {
     return firstWorkers.get(subtask.getJobVertexId()) + subtask.getSubtaskIndex();
   }
 
-  private static String shorten(String name) {
+  static String shorten(String name) {
     return name.codePointCount(0, name.length()) <= MAX_NAME_CODE_POINTS
         ? name
         : name.substring(0, name.offsetByCodePoints(0, MAX_NAME_CODE_POINTS)) + "...";

@@ -21,6 +21,7 @@ final class Session {
   private static final int CHECK_EVERY_S = 10;
   private static final Map<String, Session> BY_RUN = new HashMap<>();
 
+  final Sampler sampler = new Sampler();
   private final Assignment first;
   private final long job;
   private final Map<Thread, Handle> relays = new ConcurrentHashMap<>();
@@ -73,6 +74,16 @@ final class Session {
         Native.openWorker(job, who.worker, Native.text(who.name), Native.text(who.process), Native.text(who.host))));
   }
 
+  /** Only a member may call this. */
+  void vital(int worker, int sign, long value) {
+    Native.vital(job, worker, sign, value);
+  }
+
+  /** Only a member may call this. */
+  void frame(int worker, String text) {
+    Native.frame(job, worker, Native.text(text));
+  }
+
   /** From any thread, at any time. */
   void send(long agoNs, int from, int to, int ch, long seq) {
     Handle relay = relays.get(Thread.currentThread());
@@ -108,6 +119,7 @@ final class Session {
     exitHook.setContextClassLoader(null);
     keeper.setDaemon(true);
     keeper.start();
+    sampler.start();
     Runtime.getRuntime().addShutdownHook(exitHook);
     LOG.info("holdup: recording job '{}', of {} workers", first.job, first.workers);
   }
@@ -122,6 +134,7 @@ final class Session {
         known = problem;
       }
     }
+    sampler.close();
     synchronized (this) {
       closing = true;
     }

@@ -1,7 +1,11 @@
 package holdup.flink;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.flink.metrics.Counter;
 import org.apache.flink.metrics.SimpleCounter;
@@ -13,6 +17,9 @@ import org.apache.flink.runtime.io.network.partition.consumer.IndexedInputGate;
 import org.apache.flink.runtime.metrics.TimerGauge;
 import org.apache.flink.runtime.metrics.groups.TaskIOMetricGroup;
 import org.apache.flink.streaming.api.operators.StreamOperator;
+import org.apache.flink.streaming.runtime.tasks.OperatorChain;
+import org.apache.flink.streaming.runtime.tasks.SourceStreamTask;
+import org.apache.flink.streaming.runtime.tasks.StreamTask;
 import org.apache.flink.streaming.runtime.tasks.mailbox.MailboxProcessor;
 
 /**
@@ -26,13 +33,19 @@ public final class Subtask {
   // A subtask is untraced while it restores its state, and after it has stopped.
   private enum State { UNTRACED, RUNNING, IDLE, BLOCKED }
 
+  private final Session session;
   private final Assignment assignment;
+  private final Vitals vitals;
   private final Worker worker;
   private final int mainOp;
   private final int checkpointOp;
+  private final int alignmentOp;
   private final AtomicInteger users = new AtomicInteger(1);  // the task, and each subpartition until it is released
   private Link[][] inputs = {};
   private BufferWritingResultPartition[] outputs = {};
+  private Barriers barriers;
+  private Sources sources;
+  private int asyncSystem = Sources.NOBODY;
   private MailboxProcessor mailbox;
   private TaskIOMetricGroup gauges;
   private Counter records = new SimpleCounter();
@@ -48,20 +61,34 @@ public final class Subtask {
   private boolean runHasOutput;
 
   Subtask(Session session, Assignment assignment) throws IOException {
+    this.session = session;
     this.assignment = assignment;
+    vitals = new Vitals(session, assignment.worker);
     mainOp = session.operator(assignment.op);
     checkpointOp = session.operator("checkpoint of " + assignment.op);
+    alignmentOp = session.operator("watermark alignment of " + assignment.op);
     op = mainOp;
     // Restoring takes as long as the state is large. Under a name of its own it is compared with nobody's.
     final int restoreOp = session.operator("restore of " + assignment.name);
     worker = new Worker(session, assignment);
     worker.run(restoreOp);
+    session.sampler.watch(vitals);
+  }
+
+  public Vitals vitals() {
+    return vitals;
+  }
+
+  public int number() {
+    return assignment.worker;
   }
 
   /** Finds the other end of every channel, before the first buffer moves. */
   public void connect(Environment environment) {
     gauges = environment.getMetricGroup().getIOMetricGroup();
     inputs = Arrays.stream(environment.getAllInputGates()).map(this::connect).toArray(Link[][]::new);
+    barriers = new Barriers(inputs, Arrays.stream(environment.getAllInputGates())
+        .flatMap(gate -> gate.getChannelInfos().stream()).toArray(InputChannelInfo[]::new));
     outputs = Arrays.stream(environment.getAllWriters())
         .map(BufferWritingResultPartition.class::cast)
         .toArray(BufferWritingResultPartition[]::new);
@@ -85,10 +112,12 @@ public final class Subtask {
   }
 
   /** State is restored, and processing begins. `head` is null in a subtask that had finished before the restart. */
-  public void begin(MailboxProcessor loop, StreamOperator<?> head, boolean hasChainedSources, boolean isLegacySource) {
+  @SuppressWarnings("deprecation")
+  void begin(StreamTask<?, ?> task, MailboxProcessor loop, OperatorChain<?, ?> operators, StreamOperator<?> head) {
     mailbox = loop;
-    readsOutside = inputs.length == 0 || hasChainedSources;
-    legacySource = isLegacySource;
+    readsOutside = inputs.length == 0 || !operators.getSourceTaskInputs().isEmpty();
+    legacySource = task instanceof SourceStreamTask;
+    learnChain(task, operators);
     if (inputs.length > 0) {
       records = gauges.getNumRecordsInCounter();
     } else if (head != null) {
@@ -96,6 +125,7 @@ public final class Subtask {
     }
     countedRecords = records.getCount();
     state = State.RUNNING;
+    vitals.running(!legacySource);
     if (legacySource) {
       worker.idle(mainOp);
     } else {
@@ -103,25 +133,74 @@ public final class Subtask {
     }
   }
 
+  private void learnChain(StreamTask<?, ?> task, OperatorChain<?, ?> operators) {
+    final List<StreamOperator<?>> all = new ArrayList<>();
+    operators.getAllOperators().forEach(wrapper -> all.add(wrapper.getStreamOperator()));
+    final Chain chain = new Chain(task, all);
+    sources = new Sources(session, all);
+    if (!chain.asynchronous().isEmpty()) {
+      asyncSystem = session.operator(chain.asynchronous());
+    }
+    vitals.begin(chain, sources, outputs.length == 0 ? null : gauges.getNumRecordsOutCounter());
+  }
+
   /** The task cannot go on for now. Which of its gauges Flink is about to start says why. */
   public void suspended(TimerGauge reason) {
     suspendedFor = reason;
   }
 
-  /**
-   * The thread will block on its empty mailbox. As in Flink's UI, it counts as busy while an operator yields for its
-   * asynchronous calls, and while its state changelog catches up.
-   */
+  /** The thread will block on its empty mailbox. As in Flink's UI, it is busy while its state changelog catches up. */
   public void awaitMail() {
-    if (!isTraced() || mailbox.isDefaultActionAvailable()) {
+    if (!isTraced()) {
       return;
     }
-    if (suspendedFor == gauges.getSoftBackPressuredTimePerSecond()) {
+    if (mailbox.isDefaultActionAvailable()) {
+      yielded();
+    } else if (suspendedFor == gauges.getSoftBackPressuredTimePerSecond()) {
       block();
     } else if (state != State.IDLE && suspendedFor != gauges.getChangelogBusyTimeMsPerSecond()) {
       finishRun(State.IDLE);
+      awaitInput();
+    }
+  }
+
+  // An operator waits in the middle of its work. Only asynchronous I/O is known to be waiting for an outside system.
+  private void yielded() {
+    if (asyncSystem != Sources.NOBODY) {
+      finishRun(State.BLOCKED);
+      worker.waitFor(op, asyncSystem);
+    }
+  }
+
+  private void awaitInput() {
+    final int withholder = barriers.missing();
+    final int system = sources.owingSystem();
+    final boolean ahead = sources.awaitsAlignment();
+    if (withholder != Sources.NOBODY) {
+      worker.waitOn(checkpointOp, withholder);
+    } else if (ahead && sources.laggard() != Sources.NOBODY && sources.laggard() != number()) {
+      worker.waitOn(alignmentOp, sources.laggard());
+    } else if (!ahead && system != Sources.NOBODY) {
+      worker.waitFor(op, system);
+    } else {
       worker.idle(op);
     }
+  }
+
+  public void barrierArrived(Set<InputChannelInfo> arrivedOn, boolean blocks) {
+    barriers.arrived(arrivedOn, blocks);
+  }
+
+  public void inputEnded(InputChannelInfo channel) {
+    barriers.ended(channel);
+  }
+
+  public void alignedWhen(CompletableFuture<?> future) {
+    sources.alignedWhen(future);
+  }
+
+  public void lagging(int other) {
+    sources.lagging(other);
   }
 
   /** A mail is about to run. If it says that input has arrived, the wait is left for the receive to end. */
@@ -203,10 +282,15 @@ public final class Subtask {
   }
 
   /** The task is over, though its last buffers may be yet to leave. */
-  void stop() {
+  void stop(Throwable failure) {
     finishRun(State.UNTRACED);
     worker.idle(mainOp);
-    release();
+    session.sampler.forget(vitals);
+    try {
+      vitals.stop(failure);
+    } finally {
+      release();
+    }
   }
 
   void release() {
@@ -245,6 +329,7 @@ public final class Subtask {
       countedRecords += uncounted;
     }
     state = next;
+    vitals.running(next == State.RUNNING);
     runHasOutput = false;
   }
 

@@ -4,7 +4,7 @@ import java.io.IOException;
 
 /** A subtask's timeline. An event is dropped if it comes after the end, or while another thread is recording one. */
 final class Worker {
-  private enum Call { RUN, RECORDS, IDLE, WAIT_ON, RECV, OUTPUT }
+  private enum Call { RUN, RECORDS, IDLE, WAIT_ON, WAIT_FOR, RECV, OUTPUT }
 
   private final Session session;
   private final int number;
@@ -31,6 +31,10 @@ final class Worker {
 
   void waitOn(int op, int other) {
     record(Call.WAIT_ON, op, other, 0);
+  }
+
+  void waitFor(int op, int system) {
+    record(Call.WAIT_FOR, op, system, 0);
   }
 
   void recv(int from, int ch, long seq) {
@@ -62,6 +66,8 @@ final class Worker {
         Native.idle(worker, label);
       } else if (call == Call.WAIT_ON) {
         Native.waitOn(worker, label, peer);
+      } else if (call == Call.WAIT_FOR) {
+        Native.waitFor(worker, label, peer);
       } else if (call == Call.RECV) {
         Native.recv(worker, peer, label, value);
       } else {

@@ -6,19 +6,19 @@ import java.io.Serializable;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.Properties;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
 
 /** The trouble that a running job is told to have, by a properties file. Each subtask has its own copy. */
 final class Faults implements Serializable {
   private static final long serialVersionUID = 1;
   private static final long MILLISECOND = 1_000_000;
 
-  private final String file;
-  private long readAtMs;
-  private int slowSubtask;
-  private int hotPercent;
-  private int restoreMs;
+  final String file;
+  private transient long readAtMs;
+  private transient Map<String, Integer> values;
   private long owedNs;
 
   Faults(String file) {
@@ -27,14 +27,18 @@ final class Faults implements Serializable {
 
   /** How many of a hundred records have the same key. */
   int hotPercent() {
+    return Math.max(get("hot_percent"), 0);
+  }
+
+  /** A setting, or -1 if there is none. */
+  int get(String name) {
     refresh();
-    return hotPercent;
+    return values.getOrDefault(name, -1);
   }
 
   /** Stands for state that takes one subtask far longer to restore than the others. */
   void restore(int subtask) throws InterruptedException {
-    refresh();
-    Thread.sleep(subtask == 0 ? restoreMs : 0);
+    Thread.sleep(subtask == 0 ? Math.max(get("restore_ms"), 0) : 0);
   }
 
   /**
@@ -42,8 +46,7 @@ final class Faults implements Serializable {
    * at a time, so that the job behaves alike on two cores and on many.
    */
   void lookUp(int subtask, long usualNs) {
-    refresh();
-    owedNs += subtask == slowSubtask ? 4 * usualNs : usualNs;
+    owedNs += subtask == get("slow_subtask") ? Math.max(get("slow_factor"), 4) * usualNs : usualNs;
     if (owedNs >= MILLISECOND) {
       final long began = System.nanoTime();
       LockSupport.parkNanos(owedNs);
@@ -62,8 +65,7 @@ final class Faults implements Serializable {
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
-    slowSubtask = Integer.parseInt(settings.getProperty("slow_subtask", "-1"));
-    hotPercent = Integer.parseInt(settings.getProperty("hot_percent", "0"));
-    restoreMs = Integer.parseInt(settings.getProperty("restore_ms", "0"));
+    values = settings.stringPropertyNames().stream()
+        .collect(Collectors.toMap(name -> name, name -> Integer.valueOf(settings.getProperty(name))));
   }
 }

@@ -27,7 +27,7 @@ public final class FlatOut {
     env.execute();
   }
 
-  private static long hash(long value, int rounds) {
+  static long hash(long value, int rounds) {
     long mixed = value;
     for (int i = 0; i < rounds; i++) {
       mixed = (mixed ^ mixed >>> 31) * 0x9E3779B97F4A7C15L;

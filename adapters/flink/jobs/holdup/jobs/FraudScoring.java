@@ -59,7 +59,7 @@ public final class FraudScoring {
   private static DataStream<Event> source(
       StreamExecutionEnvironment env, String name, int subtasks, double rate, GeneratorFunction<Long, Event> make) {
     final DataGeneratorSource<Event> generator =
-        new DataGeneratorSource<>(make, Long.MAX_VALUE, count -> new Pace<>(rate / count), Types.POJO(Event.class));
+        new DataGeneratorSource<>(make, Long.MAX_VALUE, count -> new Pace(rate / count), Types.POJO(Event.class));
     final WatermarkStrategy<Event> arrival = WatermarkStrategy.<Event>forMonotonousTimestamps()
         .withTimestampAssigner((event, previous) -> System.currentTimeMillis());
     return env.fromSource(generator, arrival, name).setParallelism(subtasks);

@@ -3,11 +3,11 @@ package holdup.jobs;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.TimeUnit;
-import org.apache.flink.api.connector.source.SourceSplit;
 import org.apache.flink.api.connector.source.util.ratelimit.RateLimiter;
 
 /** Lets records in as a queue's consumer sees them: in small batches, with a backlog of a second at most. */
-final class Pace<S extends SourceSplit> implements RateLimiter<S> {
+@SuppressWarnings("rawtypes")  // the interface has a type parameter, and counts records, only from Flink 2.2 on
+final class Pace implements RateLimiter {
   private static final long SECOND = 1_000_000_000;
   private static final long BATCH_NS = SECOND / 100;
 
@@ -19,6 +19,10 @@ final class Pace<S extends SourceSplit> implements RateLimiter<S> {
   }
 
   @Override
+  public CompletionStage<Void> acquire() {
+    return acquire(1);
+  }
+
   public CompletionStage<Void> acquire(int records) {
     final long now = System.nanoTime();
     dueNs = Math.max(dueNs, now - SECOND) + records * gapNs;

@@ -58,7 +58,7 @@ public final class SqlJoin {
 
     @Override
     public void open(FunctionContext context) {
-      subtask = context.getTaskInfo().getIndexOfThisSubtask();
+      subtask = Integer.parseInt(context.getMetricGroup().getAllVariables().get("<subtask_index>"));
     }
 
     public Integer eval(Integer amount, Integer region) {

@@ -1,28 +1,39 @@
 package holdup.flink.weaver;
 
+import holdup.flink.Alignment;
 import holdup.flink.Hooks;
 import holdup.flink.Link;
 import holdup.flink.Subtask;
 import holdup.flink.Tagged;
+import holdup.flink.Vitals;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import net.bytebuddy.asm.Advice.Argument;
 import net.bytebuddy.asm.Advice.FieldValue;
 import net.bytebuddy.asm.Advice.OnMethodEnter;
 import net.bytebuddy.asm.Advice.OnMethodExit;
 import net.bytebuddy.asm.Advice.Return;
 import net.bytebuddy.asm.Advice.This;
+import org.apache.flink.api.common.eventtime.WatermarkAlignmentParams;
+import org.apache.flink.runtime.checkpoint.channel.InputChannelInfo;
 import org.apache.flink.runtime.deployment.TaskDeploymentDescriptor;
+import org.apache.flink.runtime.execution.ExecutionState;
 import org.apache.flink.runtime.executiongraph.Execution;
+import org.apache.flink.runtime.io.network.api.CheckpointBarrier;
 import org.apache.flink.runtime.io.network.partition.ResultSubpartition.BufferAndBacklog;
 import org.apache.flink.runtime.io.network.partition.consumer.InputChannel;
 import org.apache.flink.runtime.io.network.partition.consumer.InputChannel.BufferAndAvailability;
 import org.apache.flink.runtime.metrics.TimerGauge;
+import org.apache.flink.runtime.operators.coordination.CoordinatorStore;
+import org.apache.flink.runtime.source.event.WatermarkAlignmentEvent;
+import org.apache.flink.runtime.taskmanager.Task;
 import org.apache.flink.streaming.api.operators.StreamOperator;
 import org.apache.flink.streaming.api.watermark.Watermark;
 import org.apache.flink.streaming.runtime.tasks.OperatorChain;
-import org.apache.flink.streaming.runtime.tasks.SourceStreamTask;
 import org.apache.flink.streaming.runtime.tasks.StreamTask;
 import org.apache.flink.streaming.runtime.tasks.mailbox.MailboxProcessor;
+import org.apache.flink.streaming.runtime.watermarkstatus.WatermarkStatus;
 
 /**
  * The code that is copied into Flink's methods; {@link Weaver} says which. These classes are never loaded. Each piece
@@ -61,14 +72,14 @@ final class Advices {
     // A task that is cancelled before it starts has no resources to release.
     @OnMethodExit(suppress = Throwable.class, onThrowable = Throwable.class)
     static void exit() {
-      Hooks.stopping();
+      Hooks.stopping(null);
     }
   }
 
   interface Release {
     @OnMethodEnter(suppress = Throwable.class)
-    static void enter() {
-      Hooks.stopping();
+    static void enter(@This Task task) {
+      Hooks.stopping(task.getExecutionState() == ExecutionState.FAILED ? task.getFailureCause() : null);
     }
   }
 
@@ -81,16 +92,12 @@ final class Advices {
 
   interface Begin {
     @OnMethodEnter(suppress = Throwable.class)
-    @SuppressWarnings("deprecation")
     static void enter(
-        @This Object task,
+        @This StreamTask<?, ?> task,
         @FieldValue("mailboxProcessor") MailboxProcessor loop,
         @FieldValue("mainOperator") StreamOperator<?> head,
         @FieldValue("operatorChain") OperatorChain<?, ?> chain) {
-      final Subtask subtask = Hooks.current();
-      if (subtask != null) {
-        subtask.begin(loop, head, !chain.getSourceTaskInputs().isEmpty(), task instanceof SourceStreamTask);
-      }
+      Hooks.beginning(task, loop, chain, head);
     }
   }
 
@@ -217,6 +224,137 @@ final class Advices {
       final Subtask subtask = Hooks.current();
       if (subtask != null) {
         subtask.passedWatermark(watermark.getTimestamp());
+      }
+    }
+  }
+
+  interface SendWatermark {
+    @OnMethodEnter(suppress = Throwable.class)
+    static void enter(@Argument(0) Watermark watermark) {
+      final Subtask subtask = Hooks.current();
+      if (subtask != null) {
+        subtask.vitals().sentWatermark(watermark.getTimestamp());
+      }
+    }
+  }
+
+  interface SendIdleness {
+    @OnMethodEnter(suppress = Throwable.class)
+    static void enter(@Argument(0) WatermarkStatus status) {
+      final Subtask subtask = Hooks.current();
+      if (subtask != null) {
+        subtask.vitals().sentIdleness(status.isIdle());
+      }
+    }
+  }
+
+  interface TakeBarrier {
+    @OnMethodExit(suppress = Throwable.class)
+    static void exit(@Argument(0) CheckpointBarrier barrier, @FieldValue("alignedChannels") Set<InputChannelInfo> on) {
+      final Subtask subtask = Hooks.current();
+      if (subtask != null) {
+        subtask.barrierArrived(on, !barrier.getCheckpointOptions().isUnalignedCheckpoint());
+      }
+    }
+  }
+
+  interface EndInput {
+    @OnMethodEnter(suppress = Throwable.class)
+    static void enter(@Argument(0) InputChannelInfo channel) {
+      final Subtask subtask = Hooks.current();
+      if (subtask != null) {
+        subtask.inputEnded(channel);
+      }
+    }
+  }
+
+  interface PrepareUpload {
+    @OnMethodExit(suppress = Throwable.class)
+    static void exit(@This Object upload) {
+      final Subtask subtask = Hooks.current();
+      if (subtask != null) {
+        ((Tagged) upload).holdupTag(subtask.vitals());
+      }
+    }
+  }
+
+  interface Upload {
+    @OnMethodEnter(suppress = Throwable.class)
+    static void enter(@This Object upload) {
+      final Vitals vitals = (Vitals) ((Tagged) upload).holdupTag();
+      if (vitals != null) {
+        vitals.uploading(upload, true);
+      }
+    }
+
+    @OnMethodExit(suppress = Throwable.class, onThrowable = Throwable.class)
+    static void exit(@This Object upload) {
+      final Vitals vitals = (Vitals) ((Tagged) upload).holdupTag();
+      if (vitals != null) {
+        vitals.uploading(upload, false);
+      }
+    }
+  }
+
+  interface SetBacklogGauge {
+    @OnMethodEnter(suppress = Throwable.class)
+    static void enter(@This Object metrics, @Argument(0) Object gauge) {
+      ((Tagged) metrics).holdupTag(gauge);
+    }
+  }
+
+  interface AwaitSource {
+    @OnMethodEnter(suppress = Throwable.class)
+    static void enter(@FieldValue("waitingForAlignmentFuture") CompletableFuture<?> aligned) {
+      final Subtask subtask = Hooks.current();
+      if (subtask != null) {
+        subtask.alignedWhen(aligned);
+      }
+    }
+  }
+
+  interface ReportWatermark {
+    @OnMethodExit(suppress = Throwable.class)
+    static void exit(@This Object event) {
+      final Subtask subtask = Hooks.current();
+      if (subtask != null) {
+        ((Tagged) event).holdupTag(subtask.number());
+      }
+    }
+  }
+
+  interface TakeReport {
+    @OnMethodEnter(suppress = Throwable.class)
+    static void enter(
+        @FieldValue("coordinatorStore") CoordinatorStore store,
+        @FieldValue("watermarkAlignmentParams") WatermarkAlignmentParams group,
+        @Argument(2) Object event) {
+      Alignment.reported(store, group, event);
+    }
+  }
+
+  interface Announce {
+    @OnMethodEnter(suppress = Throwable.class)
+    static void enter(
+        @FieldValue("coordinatorStore") CoordinatorStore store,
+        @FieldValue("watermarkAlignmentParams") WatermarkAlignmentParams group) {
+      Alignment.announcing(store, group);
+    }
+  }
+
+  interface Answer {
+    @OnMethodExit(suppress = Throwable.class)
+    static void exit(@This Object event) {
+      Alignment.answered((Tagged) event);
+    }
+  }
+
+  interface TakeAnswer {
+    @OnMethodEnter(suppress = Throwable.class)
+    static void enter(@Argument(0) Object event) {
+      final Subtask subtask = Hooks.current();
+      if (subtask != null && event instanceof WatermarkAlignmentEvent && ((Tagged) event).holdupTag() != null) {
+        subtask.lagging((Integer) ((Tagged) event).holdupTag());
       }
     }
   }

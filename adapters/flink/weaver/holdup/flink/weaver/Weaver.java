@@ -2,6 +2,7 @@ package holdup.flink.weaver;
 
 import static net.bytebuddy.matcher.ElementMatchers.isConstructor;
 import static net.bytebuddy.matcher.ElementMatchers.named;
+import static net.bytebuddy.matcher.ElementMatchers.takesArgument;
 import static net.bytebuddy.matcher.ElementMatchers.takesArguments;
 
 import java.lang.instrument.ClassFileTransformer;
@@ -32,12 +33,14 @@ import net.bytebuddy.pool.TypePool;
 public final class Weaver {
   private static final String RUNTIME = "org.apache.flink.runtime.";
   private static final String NETWORK = RUNTIME + "io.network.";
-  private static final String TASKS = "org.apache.flink.streaming.runtime.tasks.";
+  private static final String STREAMING = "org.apache.flink.streaming.";
+  private static final String TASKS = STREAMING + "runtime.tasks.";
   private static final String FACTORY = RUNTIME + "deployment.TaskDeploymentDescriptorFactory";
   private static final String DESCRIPTOR = RUNTIME + "deployment.TaskDeploymentDescriptor";
   private static final String TASK = RUNTIME + "taskmanager.Task";
   private static final String SUBPARTITION = NETWORK + "partition.PipelinedSubpartition";
   private static final String POOL = NETWORK + "buffer.LocalBufferPool";
+  private static final String SOURCE_METRICS = RUNTIME + "metrics.groups.InternalSourceReaderMetricGroup";
 
   private final ClassFileLocator files = new ClassFileLocator.Compound(
       ClassFileLocator.ForClassLoader.of(Weaver.class.getClassLoader()),
@@ -53,6 +56,8 @@ public final class Weaver {
   public static void install(Instrumentation instrumentation) {
     final Weaver weaver = new Weaver();
     weaver.plan();
+    weaver.planCheckpoints();
+    weaver.planWatermarks();
     final Map<String, byte[]> rewritten = new ConcurrentHashMap<>();
     weaver.edits.forEach((name, edit) -> rewritten.put(name.replace('.', '/'), edit.make(weaver.types).getBytes()));
     instrumentation.addTransformer(new ClassFileTransformer() {
@@ -72,7 +77,6 @@ public final class Weaver {
     hook(TASK, named("releaseResources"), "Release");
     hook(TASKS + "StreamTask", named("restore"), "Restore");
     hook(TASKS + "StreamTask", named("invoke"), "Begin");
-    hook(TASKS + "StreamTask", named("performCheckpoint"), "Checkpoint");
     hook(TASKS + "mailbox.GaugePeriodTimer", isConstructor(), "Suspend");
     hook(TASKS + "mailbox.TaskMailboxImpl", named("take"), "TakeMail");
     hook(TASKS + "mailbox.Mail", named("run"), "RunMail");
@@ -83,8 +87,40 @@ public final class Weaver {
     hook(NETWORK + "partition.consumer.RemoteInputChannel", named("getNextBuffer"), "Receive");
     hook(NETWORK + "partition.BufferWritingResultPartition", named("requestNewBufferBuilderFromPool"), "BeginBuffer");
     hook(POOL, named("requestBufferBuilderBlocking"), "AwaitBuffer");
-    hook("org.apache.flink.streaming.api.operators.AbstractStreamOperator",
-        named("emitWatermarkDirectly").and(takesArguments(1)), "PassWatermark");
+    tag(SOURCE_METRICS);
+    hook(SOURCE_METRICS, named("setPendingRecordsGauge"), "SetBacklogGauge");
+  }
+
+  private void planCheckpoints() {
+    final String barriers = STREAMING + "runtime.io.checkpointing.SingleCheckpointBarrierHandler";
+    final String upload = TASKS + "AsyncCheckpointRunnable";
+    hook(barriers, named("processBarrier"), "TakeBarrier");
+    hook(barriers, named("processEndOfPartition"), "EndInput");
+    hook(TASKS + "StreamTask", named("performCheckpoint"), "Checkpoint");
+    tag(upload);
+    hook(upload, isConstructor(), "PrepareUpload");
+    hook(upload, named("run"), "Upload");
+  }
+
+  private void planWatermarks() {
+    final String output = STREAMING + "runtime.io.RecordWriterOutput";
+    hook(STREAMING + "api.operators.AbstractStreamOperator", named("emitWatermarkDirectly").and(takesArguments(1)),
+        "PassWatermark");
+    hook(output, named("emitWatermark").and(takesArgument(0, named(STREAMING + "api.watermark.Watermark"))),
+        "SendWatermark");
+    hook(output, named("emitWatermarkStatus"), "SendIdleness");
+
+    final String source = STREAMING + "api.operators.SourceOperator";
+    final String coordinator = RUNTIME + "source.coordinator.SourceCoordinator";
+    final String report = RUNTIME + "source.event.ReportedWatermarkEvent";
+    final String answer = RUNTIME + "source.event.WatermarkAlignmentEvent";
+    List.of(report, answer).forEach(this::tag);
+    hook(report, isConstructor(), "ReportWatermark");
+    hook(coordinator, named("handleEventFromOperator"), "TakeReport");
+    hook(coordinator, named("announceCombinedWatermark"), "Announce");
+    hook(answer, isConstructor(), "Answer");
+    hook(source, named("handleOperatorEvent"), "TakeAnswer");
+    hook(source, named("getAvailableFuture"), "AwaitSource");
   }
 
   private void tag(String name) {

@@ -1,0 +1,170 @@
+"""What the agent's events show of a real Flink job's troubles, on the oldest release and the newest."""
+
+import contextlib
+import json
+import shutil
+import subprocess
+import time
+from collections import Counter
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+import pytest
+from local_cluster import ROOT, Cluster, Json, wait_for
+from local_flink import Flink
+from matching import match
+
+JOB = "orders"
+GAP_MS = 8  # 250 records a second from each source
+SOURCES, CHAIN, STOCK, TOTALS = (range(first, first + 4) for first in (0, 4, 8, 12))
+SETTINGS = {"execution.checkpointing.interval": "1s", "restart-strategy.fixed-delay.delay": "0s"}
+VERSIONS = [pytest.param(version, marks=pytest.mark.xdist_group(f"flink-{version}")) for version in ("1.20.1", "2.2.0")]
+Events = list[Json]
+
+
+class Orders:
+    """A run of Orders.java, with its sources aligned."""
+
+    def __init__(self, cluster: Cluster, flink: Flink, directory: Path) -> None:
+        self.cluster, self.flink, self.trace = cluster, flink, directory / "trace.jsonl"
+        self.since = time.time()
+        flink.submit(JOB, "Orders", flink.faults, GAP_MS, "aligned")
+
+    def wait_until(self, what: str, holds: Callable[[Events], object]) -> Events:
+        """Returns the events from `since` on, once they show it."""
+
+        def probe() -> Events | None:
+            first = int(self.since)
+            if self.cluster.run("export", "--job", JOB, "--from", first, "--out", self.trace).returncode != 0:
+                return None
+            events = [
+                e for e in map(json.loads, self.trace.read_text().splitlines()) if e.get("t", 0) > self.since * 1e9
+            ]
+            return events if holds(events) else None
+
+        return wait_for(probe, what, 90)
+
+    @contextlib.contextmanager
+    def faults(self, **faults: int) -> Iterator[None]:
+        self.flink.set_faults(**faults)
+        self.since = time.time() + 0.2  # the job reads its faults every 0.1 s
+        try:
+            yield
+        finally:
+            self.flink.set_faults()
+
+
+@pytest.fixture(scope="module", params=VERSIONS)
+def orders(request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPathFactory) -> Iterator[Orders]:
+    if not shutil.which("micromamba"):
+        pytest.skip("needs micromamba")
+    subprocess.run([ROOT / "adapters/flink/build"], check=True)
+    directory = tmp_path_factory.mktemp("flink")
+    with Cluster(directory / "cluster") as cluster:
+        with Flink(directory / "flink", cluster.address, SETTINGS, version=request.param) as flink:
+            yield Orders(cluster, flink, directory)
+
+
+def signs(events: Events, worker: int, name: str) -> list[int]:
+    return [e[name] for e in events if e["worker"] == worker and e["ev"] == "vitals" and name in e]
+
+
+def frames(events: Events, worker: int) -> Counter[str]:
+    return Counter(e["frame"] for e in events if e["worker"] == worker and "frame" in e)
+
+
+def records_in(events: Events, worker: int) -> int:
+    return sum(e.get("records", 0) for e in events if e["worker"] == worker and e["ev"] in ("run", "records"))
+
+
+def waiters(events: Events, wait: Json) -> set[int]:
+    return {e["worker"] for e in events if e["ev"] == "wait" and wait.items() <= e.items()}
+
+
+def test_messages_match_and_every_sink_has_outputs(orders: Orders) -> None:
+    orders.wait_until("outputs", lambda events: {e["worker"] for e in events if e["ev"] == "output"} == set(TOTALS))
+    events = match(orders.cluster, JOB, orders.trace)
+    assert events.matched == events.waking > 10 and len(events.links) == 3 * 4 * 4
+
+
+def test_a_slow_fetcher_waits_for_its_system_and_the_other_sources_wait_on_it(orders: Orders) -> None:
+    alignment = {"op": "watermark alignment of Source: orders", "on": SOURCES[1]}
+    with orders.faults(slow_fetcher=1):
+        events = orders.wait_until("alignment", lambda events: waiters(events, alignment) == {0, 2, 3})
+    assert SOURCES[1] in waiters(events, {"for": "orders"})
+    assert signs(events, SOURCES[1], "backlog")[-1] > 250
+
+
+def test_a_source_with_no_input_waits_for_no_system(orders: Orders) -> None:
+    def only_lacks_input(events: Events, source: int) -> bool:
+        waits = [e for e in events if e["worker"] == source and e["ev"] == "wait"][-5:]
+        plain = [e for e in waits if "for" not in e and "on" not in e]
+        return len(plain) == 5 and signs(events, source, "backlog")[-1:] == [0]
+
+    with orders.faults(quiet_topic=1):
+        orders.wait_until("plain waits", lambda events: any(only_lacks_input(events, source) for source in SOURCES))
+
+
+def test_the_source_with_a_quiet_partition_has_the_lowest_watermark(orders: Orders) -> None:
+    def holds_back(events: Events) -> bool:
+        marks = [signs(events, source, "watermark_ms") for source in SOURCES]
+        held = marks.pop(2)[-10:]
+        return len(held) == 10 and len(set(held)) == 1 and all(other and other[-1] > held[0] + 1000 for other in marks)
+
+    with orders.faults(quiet_partition=5):
+        orders.wait_until("the others' watermarks to pass", holds_back)
+
+
+def test_an_upload_that_does_not_end_shows_where(orders: Orders) -> None:
+    def uploading(events: Events) -> set[int]:
+        return {e["worker"] for e in events if e.get("upload_ns", 0) > 2e9}
+
+    with orders.faults(stuck_upload=2):
+        assert TOTALS[2] in uploading(orders.wait_until("an old upload", lambda events: TOTALS[2] in uploading(events)))
+    orders.since = time.time() + 0.5
+    orders.wait_until("its end", lambda events: signs(events, TOTALS[2], "cpu_ns") and not uploading(events[-200:]))
+
+
+def test_a_stuck_run_shows_its_frame_and_is_waited_on_for_its_barrier(orders: Orders) -> None:
+    frame = "holdup.jobs.Orders$Validate.map in validate"
+    barrier = {"op": "checkpoint of stock", "on": CHAIN[1]}
+    with orders.faults(poisoned_subtask=1):
+        events = orders.wait_until(
+            "frames and waits",
+            lambda events: frames(events, CHAIN[1])[frame] >= 3 and waiters(events, barrier) == set(STOCK),
+        )
+    assert frames(events, CHAIN[1]).most_common(1)[0][0] == frame
+
+
+@pytest.mark.parametrize("fault, ending", [("slow_database", ".Faults.lookUp in look up"), ("dear_score", " in score")])
+def test_most_frames_name_the_operator_of_a_chain_that_takes_the_time(orders: Orders, fault: str, ending: str) -> None:
+    def is_named(events: Events) -> bool:
+        seen = list(frames(events, CHAIN[0]).elements())
+        return sum(frame.endswith(ending) for frame in seen) > max(len(seen) / 2, 5)
+
+    with orders.faults(**{fault: 1}):
+        orders.wait_until(ending, is_named)
+
+
+def test_records_out_show_a_fan_out(orders: Orders) -> None:
+    with orders.faults(items=3):
+        events = orders.wait_until("records", lambda events: len(signs(events, CHAIN[0], "records_out")) >= 20)
+    ratio = sum(sum(signs(events, w, "records_out")) for w in CHAIN) / sum(records_in(events, w) for w in CHAIN)
+    assert 2 < ratio < 4
+
+
+def test_asynchronous_calls_are_an_outside_wait(orders: Orders) -> None:
+    with orders.faults(stock_ms=1000):
+        orders.wait_until("waits", lambda events: waiters(events, {"for": "stock"}) == set(STOCK))
+
+
+def test_collections_are_pauses_of_the_process(orders: Orders) -> None:
+    with orders.faults(leaking_subtask=1, leak_percent=50):
+        orders.wait_until("pauses", lambda events: sum(signs(events, CHAIN[1], "runtime_pause_ns")) > 100e6)
+
+
+def test_a_failure_shows_who_threw_what(orders: Orders) -> None:
+    with orders.faults(failing_subtask=3):
+        events = orders.wait_until("a failure", lambda events: any("failures" in e for e in events))
+    failed = {(e["worker"], e["frame"]) for e in events if "failures" in e}
+    assert failed == {(CHAIN[3], "java.lang.IllegalArgumentException at holdup.jobs.Orders$Validate.map")}
