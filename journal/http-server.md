@@ -36,3 +36,15 @@ When a read meets a damaged file, the store drops the job's reports from there o
 noticed, it still called itself caught up, and answered 200 with no reports for a window that it had already served. The store now
 remembers how far each damaged job had reached. Routes check that before answering and again after, because another thread may
 find the damage in between.
+
+## A slow link
+
+At 700 kbit/s with a 100 ms round trip, the page of a 1,000-worker job took 4.1 and 6.6 s in two tries and never loaded in two more. A report is 164 KB, or 1.9 s
+of that link, and the page gave a request 2.5 s in all while it asked for four other things.
+
+| change | until the verdict |
+|---|---|
+| gzip at level 3 (25 KB a report), modules preloaded, the report asked for before the rest, and patience that covers only the headers | 1.9 to 2.9 s |
+| the culprit named from the list of jobs while the report comes, and the verdict painted before the cards | 1.3 s, and 1.8 s for all of it |
+
+A route for a report without its workers would save about 0.3 s more. It was not built: the page would need two requests a second, and reports are served byte for byte.

@@ -19,7 +19,7 @@ from local_cluster import ROOT, Cluster, free_ports  # noqa: E402
 SMALL_JOB = ("--virtual", "--workers", 8, "--rate", 5000)
 SECONDS, ONSET, PEER_LOST, LIFE = 230, 30, 120, 6
 STRAGGLER = "straggler:worker={},factor=4,at={}s,until={}s"
-FAULTS = {
+FAULTS: dict[str, list[str]] = {
     "healthy": [],
     "standing": ["skew:worker=3,factor=4"],
     "straggler": [STRAGGLER.format(5, ONSET, ONSET + 130)],

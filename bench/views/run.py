@@ -3,12 +3,16 @@
 
 day    `why` and the page, over a day of 1,000-worker reports, also just after a restart (needs 3 GB of disk)
 pages  the delay of a live 1,000-worker job's reports, with no page open and with fifty
+slow   how soon the page shows a live 1,000-worker job's verdict at 700 kbit/s with a 100 ms round trip
 pins   the delay of reports at full rate while an incident is being pinned, and with pinning off
 """
+# Selenium has few annotations.
+# mypy: allow-untyped-calls
 
 import argparse
 import contextlib
 import functools
+import gzip
 import http.client
 import json
 import statistics
@@ -21,7 +25,7 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tests" / "e2e"))
-from browser import chromium  # noqa: E402
+from browser import chromium, text_of  # noqa: E402
 from local_cluster import BINARY, Cluster, free_ports, job_path, wait_for  # noqa: E402
 
 LARGE_JOB = ("--virtual", "--workers", 1000, "--rate", 10_000)
@@ -31,6 +35,10 @@ DRAWN = """const done = arguments[0];
   const parts = ["#workers rect", "#incidents a", ".chart .run[d^=M]"];
   const drawn = () => parts.every(part => document.querySelector(part));
   (function check() { drawn() ? requestAnimationFrame(() => done(performance.now())) : setTimeout(check, 2); })();"""
+NOTE_TIMES = """new MutationObserver(() => {
+    if (document.querySelector("#verdict .bad")) window.named ??= performance.now();
+    if (document.querySelector("#verdict .advice")) window.whole ??= performance.now();
+  }).observe(document, {subtree: true, childList: true});"""
 
 
 def show(name: str, milliseconds: list[float]) -> None:
@@ -82,10 +90,10 @@ def act_as_page(url: str, closed: threading.Event, requests: list[int]) -> None:
     connection = http.client.HTTPConnection(url.removeprefix("http://"))
 
     def get(path: str) -> bytes:
-        connection.request("GET", path)
+        connection.request("GET", path, headers={"Accept-Encoding": "gzip"})
         response = connection.getresponse()
         requests.append(response.status)
-        return response.read()
+        return gzip.decompress(response.read()) if response.getheader("Content-Encoding") else response.read()
 
     shown = None
     while not closed.wait(0.5):
@@ -133,6 +141,24 @@ def pages(directory: Path, port: int) -> None:
                 show(f"{count} pages on one peer", report_delays_ms(cluster, int(time.time()) + 1, 15))
 
 
+def slow(directory: Path, port: int) -> None:
+    link = {"offline": False, "latency": 100, "downloadThroughput": 700_000 // 8, "uploadThroughput": 700_000 // 8}
+    with Cluster(directory / "cluster", options=["--segment-bytes", "500MB"], port=port) as cluster:
+        cluster.start("synth", "--job", "job", *LARGE_JOB, "--fault", "straggler:worker=637,factor=4,at=6s")
+        cluster.wait_for_report("job", lambda report: report["verdict"].get("windows", 0) > 3)
+        times: list[list[float]] = []
+        for _ in range(8):
+            with chromium() as page:
+                page.execute_cdp_cmd("Network.enable", {})
+                page.execute_cdp_cmd("Network.emulateNetworkConditions", link)
+                page.execute_cdp_cmd("Page.addScriptToEvaluateOnNewDocument", {"source": NOTE_TIMES})
+                page.get(cluster.peers[0].url)
+                wait_for(lambda: text_of(page, "#verdict .advice"), "a verdict")
+                times.append(page.execute_script("return [named, whole]"))
+        show("until the culprit is named", [named for named, _ in times])
+        show("until the whole verdict is there", [whole for _, whole in times])
+
+
 def pins(directory: Path, port: int, workers: int) -> None:
     for quota in ["0", "8GB"] * ROUNDS:
         options = ["--segment-bytes", "1700MB", "--incident-bytes", quota]
@@ -149,13 +175,13 @@ def pins(directory: Path, port: int, workers: int) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("part", choices=["day", "pages", "pins"])
+    parser.add_argument("part", choices=["day", "pages", "slow", "pins"])
     parser.add_argument("--workers", type=int, default=400, help="for pins; each sends 150,000 events a second")
     parser.add_argument("--dir", type=Path, help="where the temporary directory goes")
     parser.add_argument("--port", type=int, help="the first port")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory(prefix="holdup-views-", dir=options.dir) as directory:
-        parts: dict[str, Callable[[Path, int], None]] = {"day": day, "pages": pages}
+        parts: dict[str, Callable[[Path, int], None]] = {"day": day, "pages": pages, "slow": slow}
         parts["pins"] = functools.partial(pins, workers=options.workers)
         parts[options.part](Path(directory), options.port or free_ports(12))
 

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "api/compression.hpp"
 #include "api/guard.hpp"
 #include "api/index.hpp"
 #include "api/pinner.hpp"
@@ -99,7 +100,7 @@ struct Server::Impl {
         pinner(backend, index, pins, options.credentials),
         services{backend, index, pins, pinner, options.credentials, stopping.get_token(), reader_memory},
         listener(options.bind_host, options.port, options.credentials,
-                 [this](const Request& request) { return answer(request); }) {}
+                 [this](const Request& request) { return compressed(request, answer(request)); }) {}
   ~Impl() { stopping.request_stop(); }
 
   Response answer(const Request& request) {
