@@ -4,6 +4,7 @@
 #include <string_view>
 
 #include "cli/command.hpp"
+#include "cli/options.hpp"
 #include "cli/terminal.hpp"
 
 namespace holdup::cli {
@@ -30,6 +31,7 @@ int main(int argc, char** argv) {
   for (const Command* command : Command::all()) {
     CLI::App* subcommand = app.add_subcommand(command->name, command->summary);
     actions[subcommand] = command->setup(*subcommand);
+    holdup::cli::expand_home_in_paths(*subcommand);
   }
 
   try {

@@ -1,5 +1,4 @@
 #include <semaphore.h>
-#include <spdlog/sinks/stdout_color_sinks.h>
 #include <spdlog/spdlog.h>
 
 #include <csignal>
@@ -10,6 +9,7 @@
 #include "base/cores.hpp"
 #include "cli/command.hpp"
 #include "cli/config_file.hpp"
+#include "cli/options.hpp"
 #include "cli/peer_backend.hpp"
 #include "cli/peer_memory.hpp"
 #include "wire/address.hpp"
@@ -60,7 +60,7 @@ MemoryBudget choose_budget(std::uint64_t asked) {
 
 int run_peer(const Options& options) {
   if (options.founders.size() < 3) throw Error("--founders must name at least three peers");
-  spdlog::set_default_logger(spdlog::stderr_color_mt(options.address));
+  start_logging(options.address);
   catch_interrupts();
   const MemoryBudget memory = choose_budget(options.memory_bytes);
   const HeapTrimmer trimmer(memory);
@@ -113,7 +113,7 @@ void add_budget(CLI::App& app, const char* name, std::uint64_t& bytes, const cha
     const std::string from = least < kMiB ? fmt::format("{}KB", least / kKiB) : fmt::format("{}MB", least / kMiB);
     return "it must be from " + from + " to 1PB; give a unit, as in 8GB";
   };
-  app.add_option(name, bytes, help)->transform(CLI::AsSizeValue(false))->check(plausible);
+  app.add_option(name, bytes, help)->transform(as_bytes())->check(plausible);
 }
 
 Command::Action setup(CLI::App& app) {
@@ -131,9 +131,12 @@ Command::Action setup(CLI::App& app) {
              "Memory for it and its etcd [the cgroup's limit, or 3/4 of the machine's]", false, MemoryBudget::kLeast);
   add_budget(app, "--segment-bytes", options->segment_bytes, "Disk for raw events [8GB]", false);
   add_budget(app, "--report-bytes", options->reports.bytes, "Disk for reports [4GB]", false);
-  app.add_option("--report-seconds", options->reports.windows, "How long reports are kept [86400]")
+  app.add_option("--report-seconds", options->reports.windows, "How long reports are kept, in seconds or as 7d [1d]")
+      ->transform(as_seconds())
       ->check(CLI::Range(1, std::numeric_limits<int>::max()));
   add_budget(app, "--incident-bytes", options->incident_bytes, "Disk for incidents' pinned events, or 0 [8GB]", true);
+  add_log_level_option(app);
+  read_options_from_environment(app);
   app.footer("Example:\n  holdup peer --address a:7420 --founders a:7420,b:7420,c:7420 --dir data --credentials peer");
   return [options] { return run_peer(*options); };
 }

@@ -247,8 +247,8 @@ Command::Action setup(CLI::App& app) {
                  "[~/.local/state/holdup/cluster-PORT]");
   app.add_option("--port", options->port, "The first port; each peer takes four [7420]")->check(CLI::Range(1, 65535));
   app.add_option("--credentials", options->credentials, "The peers' directory from `holdup credentials`");
-  for (const char* option :
-       {"--listen", "--memory-bytes", "--segment-bytes", "--report-bytes", "--report-seconds", "--incident-bytes"}) {
+  for (const char* option : {"--listen", "--memory-bytes", "--segment-bytes", "--report-bytes", "--report-seconds",
+                             "--incident-bytes", "--log-level"}) {
     app.add_option(option, options->for_peers[option], "For each peer: see `holdup peer --help`");
   }
   return [options] { return run_cluster(*options); };

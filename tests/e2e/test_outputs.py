@@ -86,3 +86,10 @@ def test_a_link_leads_to_a_whole_file_or_the_old_one(files: Path) -> None:
     assert (files / "i.bundle").read_bytes() == before
     assert holdup(files, "export --trace a.jsonl --out soft.bundle").returncode == 0
     assert (files / "soft.bundle").is_symlink() and (files / "i.bundle").read_bytes() != before
+
+
+def test_a_tilde_is_the_home_directory(files: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("HOME", str(files))
+    assert holdup(files, "export --trace=~/a.jsonl --out=~/e.bundle").returncode == 0 and (files / "e.bundle").exists()
+    assert "the whole path in place of" in holdup(files, "credentials h --out=~nobody/keys").stderr
+    assert not list(files.glob("~*"))
