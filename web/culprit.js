@@ -21,6 +21,7 @@ function names(culprit, worker) {
 export const blamesWorker = ({verdict}, worker) => culprits(verdict).some(culprit => names(culprit, worker));
 
 function takes(culprit, step, workers) {
+  if (culprit.dependency && step.dependency !== culprit.dependency) return false;
   const isStage = culprit.op !== undefined && !("worker" in culprit || "process" in culprit || "host" in culprit);
   if (isStage) return step.kind !== "message" && step.op === culprit.op;
   if (!aboutLinks(culprit)) return names(culprit, workers[step.worker]);

@@ -83,7 +83,9 @@ function partView(report, field, name) {
   const paces = members.map(pace).filter(Boolean);
   const row = worker => [
     workerLink(worker), worker.op, partLink("process", worker.process), partLink("host", worker.host),
-    percent(worker.share), percent(worker.busy), worker.records && count(worker.records),
+    percent(worker.share),
+    [percent(worker.busy), worker.outside && `, and ${percent(worker.outside)} waiting outside`],
+    [worker.records && count(worker.records), worker.backlog && ` (${count(worker.backlog)} unread)`],
     worker.ns_per_record && [duration(worker.ns_per_record / 1e9), pace(worker) && ` (${times(pace(worker))})`],
     stateOf(report, [worker]),
   ];

@@ -10,7 +10,8 @@ const LANE = 22, AXIS = 20;
 
 function activity(report, step) {
   return {
-    run: `Worker ${step.worker}${step.op ? ` · ${step.op}` : ""}`,
+    run: [`Worker ${step.worker}`, step.op, step.dependency && `waiting for ${step.dependency}`]
+      .filter(Boolean).join(" · "),
     message: `Messages ${step.from} → ${step.to}`,
     buffered: `Buffered at worker ${step.worker}`,
     collective: `Collective ${step.group || 0}`,

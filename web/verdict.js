@@ -38,7 +38,8 @@ function healthFacts({health, verdict}) {
     sinceOutput >= 1000 && ["No output for", duration(sinceOutput / 1000)],
     verdict.excess > 0 && ["Losing", `${percent(verdict.excess)} of its time`],
     verdict.lost_ms > 0 && ["Lost in all", duration(verdict.lost_ms / 1000)],
-    verdict.cause && ["Cause", causeOf(verdict)],
+    verdict.cause && (verdict.cause !== "unknown" || verdict.kind.startsWith("slow_")) && ["Cause", causeOf(verdict)],
+    verdict.frame && ["Where", html("code", {}, verdict.frame)],
   ];
 }
 
@@ -77,7 +78,8 @@ function chainSteps(report) {
   const {chain: steps = [], verdict} = report;
   if (verdict.cycle) return verdict.cycle.slice(0, MAX_CHAIN).map(worker => ({worker}));
   if (aboutLinks(verdict)) return linkSteps(report);
-  const leads = steps.length > 1 && blamesStep(report, {kind: "run", ...steps[steps.length - 1]});
+  const {dependency} = verdict;
+  const leads = steps.length > 1 && blamesStep(report, {kind: "run", dependency, ...steps[steps.length - 1]});
   return leads ? steps.slice(-MAX_CHAIN) : [];
 }
 

@@ -38,6 +38,8 @@ function describe(report, worker) {
   return [
     `Worker ${worker.worker}`, worker.name, worker.op, worker.process, worker.host,
     `${percent(worker.share)} of the path`, `${percent(worker.busy)} busy`, plural(worker.events, "event"),
+    worker.outside && `${percent(worker.outside)} waiting for outside systems`,
+    worker.backlog && `${plural(worker.backlog, "record")} yet to read`,
     missing && `events missing (${missing.reason})`, worker.ended && "ended",
     worker.clock_offset_us && `clock moved by ${count(worker.clock_offset_us / 1000)} ms`,
   ].filter(Boolean).join(" · ");

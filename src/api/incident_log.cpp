@@ -38,13 +38,12 @@ void IncidentLog::add(const Summary& summary) {
     const Json verdict = Json::parse(summary.verdict);
     row.incident = add_finding(summary, verdict);
     row.weight = weight_of(verdict);
-    has_fault = !verdict.value("standing", false);
+    has_fault = !is_only_standing(verdict);
     const auto second = verdict.find("second");
     if (second != verdict.end() && second->value("incident", "") != verdict.value("incident", "")) {
       Summary as_second = summary;
       as_second.verdict = second->dump();
       add_finding(std::move(as_second), *second);
-      has_fault = has_fault || !second->value("standing", false);
     }
   }
   row.harmed = harm_.add(summary, has_fault);

@@ -39,6 +39,7 @@ std::string awaited_workers(store::ReportStore& reports, const peer::JobState& j
   const std::size_t count = job.waiting_for_workers.size();
   if (count == job.workers && count > 1) return fmt::format("events from all {} workers", count);
   std::vector<std::string> numbers;
+  numbers.reserve(count);
   for (const WorkerId worker : job.waiting_for_workers) numbers.push_back(std::to_string(worker));
   const std::string places = some_of(places_of(reports, job), kMaxPlaces);
   return fmt::format("events from worker{} {}{}", count > 1 ? "s" : "", some_of(numbers),
@@ -67,10 +68,7 @@ void add_answer(Json& job, const IncidentLog& history) {
   if (history.last_heard() != 0) job["last_heard"] = history.last_heard();
   if (!latest.health.state.empty()) job["health"] = latest.health.state;
   if (!is_finding(latest.kind)) return;
-  const Json verdict = Json::parse(latest.verdict);
-  const bool standing =
-      verdict.value("standing", false) && verdict.value("second", Json::object()).value("standing", true);
-  job.update({{"culprit", latest.culprit}, {"standing", standing}});
+  job.update({{"culprit", latest.culprit}, {"standing", is_only_standing(Json::parse(latest.verdict))}});
 }
 
 }  // namespace

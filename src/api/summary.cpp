@@ -54,6 +54,11 @@ std::string culprit(const Json& verdict) {
   return verdict.contains("op") ? "operator " + field("op") : "the job";
 }
 
+bool is_only_standing(const Json& verdict) {
+  return verdict.value("standing", false) &&
+         (!verdict.contains("second") || verdict["second"].value("standing", false));
+}
+
 Summary summarize(const std::string& report) {
   thread_local simdjson::dom::parser parser;
   const simdjson::dom::element root = parser.parse(report);

@@ -24,6 +24,9 @@ constexpr bool is_finding(std::string_view kind) { return kind != "none" && kind
 // What a finding names, such as "worker 37" or "link 3 -> 4". It stays the same for as long as the culprit does.
 std::string culprit(const Json& verdict);
 
+// Whether a finding, and any second one, has been so since the job began.
+bool is_only_standing(const Json& verdict);
+
 struct Health {
   std::string state;                                          // empty before engine 4
   float throughput = -1, latency = -1, since_output_ms = -1;  // negative if the report has none

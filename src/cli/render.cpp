@@ -82,7 +82,7 @@ std::string how_long(const Json& verdict, bool is_present) {
 
 std::string activity(const Json& verdict, const Json& entry) {
   const std::string kind = entry.at("kind");
-  if (kind == "run") return worker_at(entry);
+  if (kind == "run") return worker_at(entry) + optional(" waiting for ", text(entry, "dependency"));
   if (kind == "message") return fmt::format("messages from worker {} to {}", text(entry, "from"), text(entry, "to"));
   if (kind == "buffered") return "messages held at worker " + text(entry, "worker");
   if (kind == "collective") return "collective" + optional(" of group ", text(entry, "group"));
@@ -178,7 +178,8 @@ std::string render_verdict(const Terminal& terminal, const Json& report, const s
   result += terminal.paragraph(report.at("complete") ? Style::dim : Style::warning, completeness(report));
   const std::string facts = optional("Health: ", printable(health_of(report)), "\n") +
                             optional("Lost:   ", loss_of(verdict), "\n") +
-                            optional("Cause:  ", printable(cause_of(verdict)), "\n");
+                            optional("Cause:  ", printable(cause_of(verdict)), "\n") +
+                            optional("Where:  ", printable(text(verdict, "frame")), "\n");
   result += optional("\n", facts) + '\n' + terminal.paragraph(Style::plain, text(verdict, "text"));
   if (report.at("complete") || verdict.at("kind") != "none")
     result += terminal.paragraph(Style::bold, text(verdict, "advice"));

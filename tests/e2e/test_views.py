@@ -2,13 +2,14 @@
 # Selenium has few annotations.
 # mypy: allow-untyped-calls
 
+import gzip
 import subprocess
 import time
 from collections.abc import Iterator
 
 import pytest
-from browser import sees
-from local_cluster import BINARY, Cluster, Json, wait_for
+from browser import chromium, sees, text_of
+from local_cluster import BINARY, Cluster, Json, job_path, wait_for
 from scripted_peer import JOB, NOW, ScriptedPeer, finding, named, report
 from selenium import webdriver
 from selenium.webdriver.common.by import By
@@ -67,7 +68,9 @@ def test_every_new_kind_is_a_finding(peer: ScriptedPeer, page: webdriver.Chrome)
 def test_health_loss_cause_culprits_notes_and_explanation(peer: ScriptedPeer, page: webdriver.Chrome) -> None:
     other = {"kind": "slow_worker", "process": "tm-3", "host": "flink-taskmanager-3.flink.svc", "cause": "slow_core"}
     note = {"kind": "skew", "cause": "more_work", "excess": 0.04} | named(900)
-    verdict = finding("slow_worker", cause="cpu_quota", others=[other | {"excess": 0.1}], notes=[note], **named(68))
+    verdict = finding(
+        "slow_worker", cause="cpu_quota", others=[other | {"excess": 0.1}], notes=[note], frame="Db.get", **named(68)
+    )
     suspects = [{"label": "tm-17's enrich", "excess": 0.31, "test": 0.62, "accused": True}]
     explanation = {"symptom": "It is slow.", "harm": 0.38, "step_ms": 40, "threshold": 0.5, "suspects": suspects}
     peer.latest = report(verdict, explanation=explanation)
@@ -77,6 +80,7 @@ def test_health_loss_cause_culprits_notes_and_explanation(peer: ScriptedPeer, pa
     for words in [
         "Health: slower: throughput 62% of usual, latency 3.4x usual",
         "Lost:   38% of the job's time, 4.6 s in this incident",
+        "Where:  Db.get",
         "Cause:  its CPU quota is used up",
         "slow worker: process tm-3 on flink-taskmanager-3.flink.svc; a slow CPU core; 10% of the job's time",
         "skew: enrich 901/1000 (worker 900) in tm-225",
@@ -152,3 +156,17 @@ def test_every_job_in_trouble_shows_on_every_view(cluster: Cluster, page: webdri
         sees(page, "#jobs", "part")
         wait_for(lambda: page.title.startswith(("Trouble in slow, part", "Trouble in part, slow")), "the title")
     wait_for(lambda: "Other jobs in trouble: part (" in cluster.run("top", "--job", "calm").stdout, "top to list them")
+
+
+def test_the_verdict_of_a_thousand_workers_needs_few_bytes(cluster: Cluster) -> None:
+    """700 kbit/s carries 175 KB in two seconds."""
+    cluster.run("synth", "--job", "j", "--virtual", "--workers", 1000, "--rate", 1000, "--duration", "2s")
+    window = cluster.wait_for_report("j")["window"]
+    path = job_path("j", f"reports?from={window}&limit=1")
+    plain, packed = (cluster.peers[0].get(path, {"Accept-Encoding": coding}).body for coding in ("gzip;q=0", "gzip"))
+    assert gzip.decompress(packed) == plain
+    with chromium() as page:
+        page.get(f"{cluster.peers[0].url}/#job=j&at={window}")
+        sees(page, "#workers", "1,000 workers")
+        sizes = page.execute_script("return performance.getEntries().map(one => [one.name, one.transferSize || 0])")
+        assert text_of(page, "h1") and sum(dict(sizes).values()) < 120_000
