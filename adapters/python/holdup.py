@@ -1,7 +1,8 @@
 """holdup's client library for Python. include/holdup/holdup.h documents each call.
 
-It loads $HOLDUP_LIBRARY, or else libholdup.so.0 from the loader's path. A job that is turned off or closed, and a
-worker that has ended, ignore every call.
+It loads $HOLDUP_LIBRARY, or else libholdup.so.0: from the loader's path, or from the prefix under which this file,
+Python or the holdup command is installed. A job that is turned off, closed or inherited through a fork, and a worker
+that has ended, ignore every call.
 """
 
 from __future__ import annotations
@@ -9,11 +10,17 @@ from __future__ import annotations
 import ctypes
 import functools
 import os
+import shutil
+import sys
+import threading
+from collections.abc import Callable, Iterator
 from ctypes import c_char_p, c_size_t, c_uint32, c_uint64, c_void_p
-from typing import NamedTuple, NewType
+from pathlib import Path
+from typing import Any, NamedTuple, NewType
 
 Operator = NewType("Operator", int)
 NO_OP = Operator(0)
+_SONAME = "libholdup.so.0"
 
 
 class Counters(NamedTuple):
@@ -59,17 +66,45 @@ _SIGNATURES: dict[str, tuple[type | None, list[type]]] = {
     "backlog": (None, [c_void_p, c_uint64]),
     "lost": (None, [c_void_p, c_uint64]),
     "end": (None, [c_void_p]),
+    "abandon": (None, [c_void_p]),
 }
+
+
+class _TurnedOff:
+    """Stands for the library, which then need not be installed."""
+
+    def __getattr__(self, name: str) -> Callable[..., int]:
+        return lambda *_: 0
+
+
+def _library_paths() -> Iterator[str]:
+    if given := os.environ.get("HOLDUP_LIBRARY"):
+        yield given
+        return
+    yield _SONAME
+    prefixes = [each.parent for each in Path(__file__).resolve().parents if each.name in ("lib", "lib64")][:1]
+    prefixes.append(Path(sys.prefix))
+    if command := shutil.which("holdup"):
+        prefixes.append(Path(command).resolve().parent.parent)
+    for prefix in prefixes:
+        for directory in ("lib", "lib64", "lib/*-linux-*"):
+            yield from map(str, prefix.glob(f"{directory}/{_SONAME}"))
 
 
 @functools.cache
 def _library() -> ctypes.PyDLL:
     """Its calls keep the interpreter's lock: giving it up would let other threads delay the caller."""
-    library = ctypes.PyDLL(os.environ.get("HOLDUP_LIBRARY") or "libholdup.so.0")
-    for name, signature in _SIGNATURES.items():
-        function = getattr(library, f"holdup_{name}")
-        function.restype, function.argtypes = signature
-    return library
+    failures = []
+    for path in _library_paths():
+        try:
+            library = ctypes.PyDLL(path)
+            for name, signature in _SIGNATURES.items():
+                function = getattr(library, f"holdup_{name}")
+                function.restype, function.argtypes = signature
+            return library
+        except (OSError, AttributeError) as error:  # the latter if it is older than this file
+            failures.append(str(error))
+    raise OSError(f"{'; '.join(failures)}. Install libholdup, name it in HOLDUP_LIBRARY, or set HOLDUP_DISABLE=1")
 
 
 def _text(text: str | None) -> bytes | None:
@@ -82,11 +117,34 @@ def _checked(handle: int | None) -> int | None:
     return handle
 
 
+def _at_end_of_child(finish: Callable[[bool], None]) -> Any:
+    """A child of `multiprocessing` ends with os._exit, which the library cannot see. Returns None in any other process.
+
+    `finish` is told whether the child succeeded, and is called once the threads that it waits for are done.
+    """
+    if "multiprocessing.util" not in sys.modules or sys.modules["multiprocessing"].parent_process() is None:
+        return None
+
+    def finalize() -> None:
+        error = sys.exc_info()[1]
+        succeeded = error is None or (isinstance(error, SystemExit) and not error.code)
+        awaited = [each for each in threading.enumerate() if not each.daemon and each is not threading.current_thread()]
+
+        def finish_last() -> None:
+            for thread in awaited:
+                thread.join()
+            finish(succeeded)
+
+        threading.Thread(target=finish_last, daemon=False).start() if awaited else finish_last()
+
+    return sys.modules["multiprocessing.util"].Finalize(None, finalize, exitpriority=0)
+
+
 class Worker:
     """One thread of execution; get it from `Job.worker`. The end of a `with` block ends it."""
 
-    def __init__(self, handle: int | None, siblings: set[Worker]) -> None:
-        self._c = _library()
+    def __init__(self, library: Any, handle: int | None, siblings: set[Worker]) -> None:
+        self._c = library
         self._handle = c_void_p(handle)  # cleared in place, so that a call in flight on another thread sees it
         self._siblings = siblings
         siblings.add(self)
@@ -132,13 +190,17 @@ class Worker:
         self._c.holdup_lost(self._handle, events)
 
     def end(self) -> None:
+        self._leave(self._c.holdup_end)
+
+    def _leave(self, how: Callable[[int | None], None]) -> None:
         handle, self._handle.value = self._handle.value, None
-        self._c.holdup_end(handle)
+        how(handle)
         self._siblings.discard(self)
 
 
 class Job:
-    """This process's part of a job of `workers` workers. The end of a `with` block closes it.
+    """This process's part of a job of `workers` workers. The end of a `with` block closes it, and so
+    does the end of the process.
 
     It raises ValueError for invalid options, and does not wait for a cluster. After a fork, open it again.
     """
@@ -154,11 +216,14 @@ class Job:
         buffer_bytes: int = 0,
         ring_events: int = 0,
     ) -> None:
-        self._c = _library()
+        turned_off = os.environ.get("HOLDUP_DISABLE", "") not in ("", "0")
+        self._c: Any = _TurnedOff() if turned_off else _library()
+        self._process = os.getpid()
         self._workers: set[Worker] = set()
         places = _text(run), _text(cluster), _text(credentials)
         options = _Options(ctypes.sizeof(_Options), _text(name), workers, *places, buffer_bytes, ring_events)
         self._handle = c_void_p(_checked(self._c.holdup_open(ctypes.byref(options))))
+        self._finalizer = _at_end_of_child(self._finish)
 
     def __enter__(self) -> Job:
         return self
@@ -173,8 +238,10 @@ class Job:
     def worker(
         self, number: int, name: str | None = None, process: str | None = None, host: str | None = None
     ) -> Worker:
+        if self._process != os.getpid():
+            return Worker(self._c, None, self._workers)
         handle = self._c.holdup_worker_open(self._handle, number, _text(name), _text(process), _text(host))
-        return Worker(_checked(handle), self._workers)
+        return Worker(self._c, _checked(handle), self._workers)
 
     def counters(self) -> Counters:
         counters = _RawCounters()
@@ -183,6 +250,8 @@ class Job:
 
     def problem(self) -> str:
         """Why events are not being acknowledged; empty when they are."""
+        if self._handle and self._process != os.getpid():
+            return "the job was opened before a fork: open it again in this process"
         text = ctypes.create_string_buffer(1024)
         self._c.holdup_problem(self._handle, text, len(text))
         return os.fsdecode(text.value)
@@ -193,5 +262,13 @@ class Job:
             worker.end()
         handle, self._handle.value = self._handle.value, None
         counters = _RawCounters()
-        ctypes.CDLL(self._c._name).holdup_close(c_void_p(handle), c_uint32(int(flush_s * 1000)), counters)
+        if handle is not None:
+            ctypes.CDLL(self._c._name).holdup_close(c_void_p(handle), c_uint32(int(flush_s * 1000)), counters)
+        if self._finalizer is not None:
+            self._finalizer.cancel()
         return Counters(*counters)
+
+    def _finish(self, succeeded: bool) -> None:
+        for worker in [] if succeeded else list(self._workers):
+            worker._leave(self._c.holdup_abandon)
+        self.close()

@@ -1,5 +1,6 @@
 """The examples in docs/your-own-engine.md, and the Python binding."""
 
+import os
 import subprocess
 import sys
 
@@ -59,3 +60,29 @@ def test_binding_explains_refusals_and_can_be_turned_off(monkeypatch: pytest.Mon
     with holdup.Job("job", 1) as job, job.worker(0) as worker:
         worker.run(job.op("work"))
         assert job.counters().recorded == 0
+
+
+def test_binding_needs_no_library_when_turned_off() -> None:
+    program = "import holdup; job = holdup.Job('j', 1); job.worker(0).run(job.op('x')); print(job.close().recorded)"
+    absent = {"PYTHONPATH": str(ROOT / "adapters/python"), "HOLDUP_LIBRARY": "/nonexistent/libholdup.so.0"}
+    command = [sys.executable, "-c", program]
+    assert subprocess.check_output(command, env=absent | {"HOLDUP_DISABLE": "1"}, text=True) == "0\n"
+    assert "HOLDUP_DISABLE=1" in subprocess.run(command, env=absent, capture_output=True, text=True).stderr
+
+
+def test_a_parents_job_is_harmless_after_a_fork(shared_cluster: Cluster) -> None:
+    with holdup.Job("forked", 2, cluster=shared_cluster.address) as job:
+        inherited = job.worker(0)
+        if (child := os.fork()) == 0:
+            status = 1
+            try:
+                with job.worker(1) as worker:
+                    worker.run(job.op("work"))
+                inherited.output()
+                told = "open it again" in job.problem()
+                status = 0 if told and job.close().recorded == 0 else 2
+            finally:
+                os._exit(status)
+        assert os.waitpid(child, 0)[1] == 0
+        inherited.output()
+        assert job.close(flush_s=30).acknowledged == 1

@@ -1,12 +1,14 @@
 """holdup as others get it: from the Debian packages, from `cmake --install`, and from a git URL."""
 
 import os
+import shutil
 import subprocess
+import sys
 from pathlib import Path
 
 import local_cluster
 import pytest
-from local_cluster import BINARY, ROOT, Cluster
+from local_cluster import BINARY, ROOT, Cluster, free_ports
 
 CONSUMER = Path(__file__).parent / "consumer"
 SERVER_PACKAGES = ("GTest", "ZLIB", "nlohmann_json", "simdjson", "spdlog")
@@ -52,6 +54,22 @@ def test_cmake_install_and_find_package(tmp_path: Path, monkeypatch: pytest.Monk
     consumer = build_consumer(tmp_path / "build", f"-DCMAKE_PREFIX_PATH={tmp_path / 'prefix'}")
     monkeypatch.setattr(local_cluster, "BINARY", tmp_path / "prefix/bin/holdup")
     assert_diagnosed(consumer, tmp_path)
+
+
+@pytest.mark.parametrize("project", [".", "adapters/python"])
+def test_pip_installs_the_binding_which_finds_the_library_under_its_prefix(tmp_path: Path, project: str) -> None:
+    checkout, prefix = tmp_path / "checkout", tmp_path / "prefix"
+    shutil.copytree(ROOT / "adapters/python", checkout / "adapters/python")
+    shutil.copy(ROOT / "pyproject.toml", checkout)
+    packages = prefix / "lib/python3/site-packages"
+    offline = ("--no-build-isolation", "--no-index", "--no-cache-dir")
+    run(sys.executable, "-m", "pip", "install", *offline, "--target", packages, checkout / project)
+    run("cmake", "--install", BINARY.parent, "--prefix", prefix, "--component", "client")
+    version = run(BINARY, "--version").split()[1]
+    assert (packages / f"holdup-{version}.dist-info").is_dir()
+    program = "import holdup; job = holdup.Job('j', 1); job.worker(0).output(); print(job.close(0).recorded)"
+    elsewhere = {"HOLDUP_LIBRARY": "", "LD_LIBRARY_PATH": "", "HOLDUP_CLUSTER": f"127.0.0.1:{free_ports(1)}"}
+    assert run(sys.executable, "-c", program, PYTHONPATH=str(packages), **elsewhere) == "1\n"
 
 
 @pytest.mark.skipif(not (ROOT / ".git").exists(), reason="it fetches this checkout's last commit")
