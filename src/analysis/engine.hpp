@@ -43,9 +43,11 @@ struct WindowSpec {
   WindowId earliest = 0;  // no question goes to a window before this one; usually the generation's first
   bool given_up = false;  // an operator gave up holders, so acknowledged events may be absent
   Unanalysed unanalysed = Unanalysed::no;
+  // Workers, in order, whose events another launch of the job sent in vain. Some may be beyond `workers`.
+  std::vector<WorkerId> refused;
 
   bool operator==(const WindowSpec&) const = default;
-  MSGPACK_DEFINE(job, generation, workers, window, earliest, given_up, unanalysed)
+  MSGPACK_DEFINE(job, generation, workers, window, earliest, given_up, unanalysed, refused)
 };
 
 // A window's input.

@@ -84,6 +84,31 @@ TEST(Missing, ARestartDoesNotHideTheCrashedLifesGap) {
   EXPECT_TRUE(all[3]["complete"]);
 }
 
+TEST(Missing, SilenceIsNotChargedToTheProcessThatTookOver) {
+  Script script = busy_workers(3);
+  script[1].names.process = "killed";
+  script[1].silent_from = ms(1500);
+  const std::size_t heir = script.add_incarnation(1);
+  script[heir].names.process = "relaunched";
+  script.run(heir, ms(3300), "op");
+  const std::vector<Json> all = reports(script, 5);
+  for (int window = 0; window < 4; ++window) EXPECT_EQ(all[window]["workers"][1]["process"], "killed") << window;
+  EXPECT_EQ(all[4]["workers"][1]["process"], "relaunched");
+}
+
+TEST(Missing, AnotherLaunchsRefusedWorkersAreListedAndDoNotCloudTheVerdict) {
+  Script script = busy_workers(5);
+  script.add(1, ms(500), Kind::lost, 0, 3);
+  script.run(1, ms(510), "op");
+  std::vector<SealedWindow> windows = script.cut(1);
+  const Json undisturbed = reports(windows)[0];
+  windows[0].spec.refused = {0, 1, 2, 8};
+  const Json report = reports(windows)[0];
+  EXPECT_EQ(report["missing"],
+            Json({only(0, "refused")[0], undisturbed["missing"].at(0), only(2, "refused")[0], only(8, "refused")[0]}));
+  EXPECT_EQ(report["verdict"], undisturbed["verdict"]);
+}
+
 TEST(Missing, ARestartAfterAnEndIsWhole) {
   Script script = busy_workers(1);
   script.add(0, ms(320), Kind::end);

@@ -37,6 +37,17 @@ Member call_roll(const WorkerFacts& worker, Life life, std::uint32_t lives) {
   return member;
 }
 
+// Silence belongs to the process that fell silent, and not to one that has since taken its place.
+const segment::Names& names_of(const WorkerFacts& worker, const Member& member, const segment::Names& before) {
+  const segment::Names none;
+  if (member.absence != Member::Absence::silent) {
+    return worker.names == none && !worker.ever(&WorkerSummary::born) ? before : worker.names;
+  }
+  if (worker.opening_names != none) return worker.opening_names;
+  const bool was_running = member.life != Life::unborn && !worker.slices.front().born;
+  return before != none && (was_running || worker.names == none) ? before : worker.names;
+}
+
 Voice listen(const WorkerFacts& worker, const Member& member, Voice before) {
   // Messages that it sent before it fell silent may take a while to be received.
   if (member.silent_slices > 0)
@@ -124,8 +135,7 @@ Case::Case(const Observation& observation, const Precedent& precedent) : seen(ob
     const WorkerFacts& worker = seen.workers[id];
     Member& member = members.emplace_back(
         call_roll(worker, static_cast<Life>(before.lives[id]), before.shared.contains(id) ? before.shared.at(id) : 0));
-    member.names =
-        worker.names == segment::Names() && !worker.ever(&WorkerSummary::born) ? precedent.names[id] : worker.names;
+    member.names = names_of(worker, member, precedent.names[id]);
     member.voice = listen(worker, member, static_cast<Voice>(before.voices[id]));
     if (member.voice != Voice::none) time_quiet(worker, before.quiet[id], before.usual_quiet[id], member);
     outputs_say_little |= member.life == Life::marking && worker.total(&WorkerSummary::outputs) == 0;

@@ -229,6 +229,15 @@ Json workers_json(const Case& now) {
   return workers;
 }
 
+// A worker is listed once, for its own gap if it has one.
+void add_refused(Json& missing, const WindowSpec& spec) {
+  std::map<WorkerId, Json> listed;
+  for (const WorkerId id : spec.refused) listed[id] = {{"worker", id}, {"reason", "refused"}};
+  for (const Json& entry : missing) listed[entry.at("worker")] = entry;
+  missing.clear();
+  for (auto& [id, entry] : listed) missing.push_back(std::move(entry));
+}
+
 void put_gaps(Json& report, const Case& now) {
   Json missing = Json::array();
   std::vector<WorkerId> conflicts;
@@ -240,6 +249,7 @@ void put_gaps(Json& report, const Case& now) {
     missing.push_back({{"worker", id}, {"reason", absence == Member::Absence::silent ? "silent" : "dropped"}});
     put_unless_empty(missing.back(), "events", facts.total(&WorkerSummary::lost_events));
   }
+  add_refused(missing, now.seen.spec);
   report["complete"] = missing.empty() && !now.seen.spec.given_up;
   report["missing"] = std::move(missing);
   put_unless_empty(report, "given_up", now.seen.spec.given_up);

@@ -49,6 +49,7 @@ void add_survey(Observation& seen, const Survey& survey, int slice) {
     summary.op = ops.at(summary.op);
     const segment::Names names{survey.names[3 * id], survey.names[3 * id + 1], survey.names[3 * id + 2]};
     if (names != segment::Names()) worker.names = names;
+    if (slice == 0 && !summary.opened_unborn) worker.opening_names = names;
   }
   for (OpUse use : survey.uses) {
     use.op = ops.at(use.op);

@@ -14,7 +14,8 @@ namespace holdup::analysis {
 constexpr Ratio of_window(Nanos time) { return ratio(time + kWindowLength / kOne / 2, kWindowLength); }
 
 struct WorkerFacts {
-  segment::Names names;  // the latest
+  segment::Names names;          // the latest
+  segment::Names opening_names;  // of the incarnation that was running as the window opened
   std::array<WorkerSummary, kSlicesPerWindow> slices;
   std::vector<OpUse> uses;  // in order of operator
 
