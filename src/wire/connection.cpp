@@ -21,6 +21,7 @@ std::string describe(std::error_code error) {
 
 void Connection::open(asio::ssl::context* tls, asio::ssl::stream_base::handshake_type side) {
   const auto begin = [this, self = shared_from_this()](std::error_code error, std::size_t /*bytes*/) {
+    if (error && !closed_) on_handshake_failed(error);
     if (error) close("the TLS handshake failed: " + describe(error));
     opened_ = true;
     flush();

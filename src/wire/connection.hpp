@@ -37,6 +37,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Tcp::socket& socket() { return socket_; }
   std::size_t queued_bytes() const { return queued_bytes_; }
   bool mid_read() const { return header_.has_value() || staged_ > 0; }
+  // Whether the bytes that await a frame header are a TLS handshake's instead.
+  bool begins_like_tls() const { return staged_ > 0 && stage_[0] == SSL3_RT_HANDSHAKE; }
   bool mid_write() const { return !writing_.empty(); }
 
   // Whether to receive the body or to skip it. An Error from this, or from `on_frame`, closes the connection.
@@ -45,6 +47,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Bytes have arrived, or a write that had to wait has advanced. A write that the kernel takes whole proves nothing.
   virtual void on_progress() = 0;
   virtual void on_malformed(const std::string& reason) { close(reason); }
+  virtual void on_handshake_failed(std::error_code error) = 0;
   virtual void on_closed(const std::string& reason) = 0;
 
  private:

@@ -18,6 +18,8 @@ struct Credentials {
   static std::optional<Credentials> load(const std::filesystem::path& directory);
 };
 
+inline constexpr const char* kWrongToken = "the token is not this cluster's, for a job or a peer";
+
 // Compares in constant time. An empty `token` matches nothing.
 bool token_matches(std::string_view token, std::string_view offered);
 

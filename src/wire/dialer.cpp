@@ -104,6 +104,8 @@ class Dialer::Line final : public Connection {
   void on_frame(std::uint64_t id, Frame frame) override {
     if (id == kGreetingId) {
       refused_ = frame.type == kFailureType;
+      distrust_ = refused_ && frame.head.ends_with(kWrongToken);
+      dialer_.greeted_ |= !refused_;
       return refused_ ? close(frame.head) : set_greeted();
     }
     const auto call = calls_.extract(id);
@@ -113,6 +115,10 @@ class Dialer::Line final : public Connection {
 
   void on_progress() override { silent_since_ = calls_.empty() ? std::nullopt : std::optional(loop_.now()); }
 
+  void on_handshake_failed(std::error_code error) override {
+    distrust_ = error.category() == asio::error::get_ssl_category();
+  }
+
   void on_closed(const std::string& reason) override {
     // A peer hangs up without a word in either case.
     const std::string hint = std::string(" (either it has too many connections, or it ") +
@@ -120,6 +126,8 @@ class Dialer::Line final : public Connection {
     const bool turned_away = unanswered_ && loop_.now() - silent_since_.value_or(0) < kMaxSilence;
     const std::string why = reason + (turned_away ? hint : "");
     for (auto& [id, call] : std::exchange(calls_, {})) dialer_.fail(address_, std::move(call.respond), why);
+    // Once a peer has let this caller in, one that hangs up is more likely to be dying.
+    if (dialer_.on_distrust && (distrust_ || (turned_away && !dialer_.greeted_))) dialer_.on_distrust(why);
     if (turned_away || refused_) {
       dialer_.note_rebuff(address_, why);
     } else {
@@ -136,6 +144,7 @@ class Dialer::Line final : public Connection {
   std::optional<Nanos> silent_since_;  // while an answer is due
   bool unanswered_ = false;            // connected, but no frame has come yet
   bool refused_ = false;               // the peer has said why it hangs up
+  bool distrust_ = false;              // either side has rejected the other's credentials
 };
 
 Dialer::Dialer(EventLoop& loop, const std::optional<Credentials>& credentials) : loop_(loop) {

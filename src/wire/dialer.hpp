@@ -15,6 +15,8 @@ class Dialer {
   // As Network::call, for a request that is within the limits.
   void call(const Address& to, Frame request, Nanos timeout, Network::Respond respond);
 
+  std::function<void(const std::string&)> on_distrust;  // as in Runtime
+
  private:
   class Line;
   // A peer that has turned this caller away. Each try costs it a handshake, so the tries grow rarer.
@@ -31,6 +33,7 @@ class Dialer {
   std::string token_;
   std::map<Address, std::shared_ptr<Line>> lines_;
   std::map<Address, Rebuff> rebuffs_;
+  bool greeted_ = false;  // by any peer, ever
 };
 
 }  // namespace holdup::wire

@@ -17,6 +17,7 @@ constexpr std::size_t kMaxGreetingBytes = kKiB;
 constexpr std::size_t kMaxSourceHeadBytes = 64 * kKiB;
 constexpr std::size_t kMaxSourceReplyBytes = 4 * kMiB;
 
+constexpr std::size_t kMaxStrangers = 8;
 constexpr std::size_t kMaxSessions = 20000;
 constexpr std::size_t kIdleSessionBytes = 24 * kKiB;  // with TLS, and its socket in the kernel
 constexpr int kMaxStalledSweeps = 10;  // counted rather than timed, so that a pause of this process drops nobody
@@ -39,6 +40,8 @@ class Listener::Session final : public Connection {
 
   void start(Tcp::socket accepted) {
     socket() = std::move(accepted);
+    std::error_code gone;
+    host_ = socket().remote_endpoint(gone).address().to_string();
     open(listener_.tls_ ? &*listener_.tls_ : nullptr, asio::ssl::stream_base::server);
   }
 
@@ -94,8 +97,10 @@ class Listener::Session final : public Connection {
 
   void greet(const std::string& token) {
     if (const auto& known = listener_.credentials_; known && !token_matches(known->peer_token, token)) {
-      if (!token_matches(known->source_token, token))
-        throw Error("the token is not this cluster's, for a job or a peer");
+      if (!token_matches(known->source_token, token)) {
+        listener_.note_stranger(host_, "its token is not this cluster's");
+        throw Error(kWrongToken);
+      }
       role_ = Role::source;
     }
     if (role_ == Role::source) require_place_for_source();
@@ -139,8 +144,20 @@ class Listener::Session final : public Connection {
 
   // A short write leaves at once, so the caller usually learns why.
   void on_malformed(const std::string& reason) override {
+    if (!greeted() && !listener_.tls_ && begins_like_tls()) {
+      listener_.note_stranger(host_, "it has credentials, and this cluster runs without");
+    }
     send(kGreetingId, failure("refused by the peer: " + reason));
     drop();
+  }
+
+  // One that only connects and leaves, as a health check does, has shown no credentials to refuse.
+  void on_handshake_failed(std::error_code error) override {
+    if (error.category() != asio::error::get_ssl_category()) return;
+    const bool distrusts = ERR_GET_REASON(error.value()) >= SSL_AD_REASON_OFFSET;  // it sent an alert
+    listener_.note_stranger(host_,
+                            distrusts ? "it does not trust this cluster's certificate" : "it has no credentials");
+    ++listener_.refusals_.connections;
   }
 
   void on_closed(const std::string& /*reason*/) override {
@@ -149,6 +166,7 @@ class Listener::Session final : public Connection {
   }
 
   Listener& listener_;
+  std::string host_;
   Role role_ = Role::peer;  // has no effect until greeted
   bool has_asked_ = false;
   Charge arriving_;
@@ -190,6 +208,19 @@ void Listener::accept() {
     return loop_.after(kAcceptRetry, [this] { accept(); });
   }
   acceptor_.async_wait(Tcp::acceptor::wait_read, [this](std::error_code /*error*/) { accept(); });
+}
+
+void Listener::note_stranger(const std::string& host, const char* reason) {
+  ++refusals_.credentials;
+  auto& strangers = refusals_.strangers;
+  Runtime::Stranger stranger{host, reason, 1, loop_.now()};
+  const auto same = [&](const Runtime::Stranger& other) { return other.host == host && other.reason == reason; };
+  if (const auto known = std::ranges::find_if(strangers, same); known != strangers.end()) {
+    stranger.connections += known->connections;
+    strangers.erase(known);
+  }
+  if (strangers.size() == kMaxStrangers) strangers.erase(strangers.begin());
+  strangers.push_back(std::move(stranger));
 }
 
 void Listener::sweep() {

@@ -27,6 +27,7 @@ class Listener {
 
   void accept();
   void sweep();
+  void note_stranger(const std::string& host, const char* reason);
 
   EventLoop& loop_;
   std::optional<Credentials> credentials_;

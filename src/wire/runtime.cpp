@@ -61,6 +61,8 @@ void Runtime::listen(const Address& address, const std::string& bind_host, const
 
 Runtime::Refusals Runtime::refusals() const { return impl_->listener ? impl_->listener->refusals() : Refusals{}; }
 
+void Runtime::on_distrust(std::function<void(const std::string&)> tell) { impl_->dialer.on_distrust = std::move(tell); }
+
 void Runtime::run() { impl_->loop.run(); }
 void Runtime::stop() { impl_->loop.stop(); }
 

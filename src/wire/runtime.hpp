@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <optional>
+#include <vector>
 
 #include "base/memory_budget.hpp"
 #include "wire/credentials.hpp"
@@ -13,10 +14,18 @@ namespace holdup::wire {
 // The real Loop and Network: threads, TCP and, given credentials, TLS. A lane's threads start when it is first used.
 class Runtime {
  public:
+  // A host whose calls were refused for their credentials.
+  struct Stranger {
+    std::string host, reason;
+    std::uint64_t connections = 0;
+    Nanos last_at = 0;  // on the loop's clock
+  };
   // What the listener has turned away. The caller is told, so none of it is lost silently.
   struct Refusals {
-    std::uint64_t connections = 0;  // a bad credential, a malformed frame, a stall, or too many connections
-    std::uint64_t requests = 0;     // past the bounds on memory
+    std::uint64_t connections = 0;    // a bad credential, a malformed frame, a stall, or too many connections
+    std::uint64_t requests = 0;       // past the bounds on memory
+    std::uint64_t credentials = 0;    // those of the connections that had a wrong or missing credential
+    std::vector<Stranger> strangers;  // the last few, latest last
   };
 
   // Throws Error if the credentials' files cannot be used.
@@ -30,6 +39,9 @@ class Runtime {
   // Binds to `bind_host` if one is given. Calls to `address` stay in the process.
   void listen(const Address& address, const std::string& bind_host = "", const MemoryBudget& memory = {});
   Refusals refusals() const;  // on the loop's thread
+  // On the loop's thread, or before `run`. `tell` is called each time that a peer and this caller disagree on
+  // credentials.
+  void on_distrust(std::function<void(const std::string& reason)> tell);
   // Runs the loop on this thread until `stop`, and then waits for the work that lanes have begun.
   void run();
   // From any thread.

@@ -121,6 +121,29 @@ TEST_F(Tls, AMismatchOverTlsIsExplained) {
   EXPECT_THAT(Process(nullptr, ours.load()).call(plain.address, kWhoAmI).head, HasSubstr("credentials"));
 }
 
+TEST_F(Tls, BothSidesLearnWhyACallerWasRefused) {
+  Process plain(tell_role);
+  const auto refusal = [](Process& peer, std::optional<Credentials> credentials) {
+    Process caller(nullptr, std::move(credentials));
+    bool told = false;
+    caller.on_loop([&](Runtime& runtime) { runtime.on_distrust([&](const std::string&) { told = true; }); });
+    const auto refusals = [&] { return peer.on_loop([](Runtime& runtime) { return runtime.refusals(); }); };
+    const std::uint64_t before = refusals().credentials;
+    caller.call(peer.address, kWhoAmI);
+    EXPECT_TRUE(told);
+    const auto deadline = std::chrono::steady_clock::now() + std::chrono::nanoseconds(kPatient);
+    while (refusals().credentials == before) {
+      if (std::chrono::steady_clock::now() > deadline) return std::string("none");
+    }
+    return refusals().strangers.back().host + ": " + refusals().strangers.back().reason;
+  };
+  const Credentials wrong{.authority = ours.load().authority, .source_token = theirs.load().source_token};
+  EXPECT_EQ(refusal(server, wrong), "127.0.0.1: its token is not this cluster's");
+  EXPECT_EQ(refusal(server, theirs.load()), "127.0.0.1: it does not trust this cluster's certificate");
+  EXPECT_EQ(refusal(server, std::nullopt), "127.0.0.1: it has no credentials");
+  EXPECT_EQ(refusal(plain, ours.load()), "127.0.0.1: it has credentials, and this cluster runs without");
+}
+
 TEST(Credentials, TokensMayBeSavedWithAnyLineEnding) {
   const IssuedCredentials issued;
   const std::string token = issued.load().source_token;
