@@ -96,6 +96,7 @@ ledger::Transaction Janitor::expire_job() const {
   if (has_room && job.head + kKeepJobsWindows > context_.open_window()) return {};
   return {{{cluster::keys::job(name), job.record->revision}},
           {{cluster::keys::job(name), std::nullopt},
+           {cluster::keys::rivals(name), std::nullopt},
            {cluster::keys::head(name), std::nullopt},
            {cluster::keys::report(name, job.head), std::nullopt},
            {cluster::keys::kExpired, pack(std::max(ledger.expired, job.head))}}};

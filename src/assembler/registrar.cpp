@@ -1,10 +1,12 @@
 #include "assembler/registrar.hpp"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 
 #include "analysis/cost.hpp"
+#include "assembler/rivals.hpp"
 #include "base/limits.hpp"
 #include "cluster/keepers.hpp"
 #include "wire/memory_pool.hpp"
@@ -17,7 +19,11 @@ using cluster::Phase;
 using wire::JoinStatus;
 
 constexpr WindowId kOldestStartWindows = 60;
-constexpr std::size_t kRetiredRuns = 8;
+constexpr std::size_t kRetiredRuns = 8, kFormerStreams = 4;
+// How long after a generation has closed for a launch the next is kept for that launch.
+constexpr WindowId kHeirWindows = 2;
+constexpr Nanos kRecordRivalsEvery = 50 * kMillisecond;
+constexpr const char* kTooEarly = "the job's first window is yet to come";
 
 wire::Join::Reply refuse(std::string reason) { return {.status = JoinStatus::refused, .reason = std::move(reason)}; }
 wire::Join::Reply defer(std::string reason) { return {.status = JoinStatus::retry, .reason = std::move(reason)}; }
@@ -31,6 +37,25 @@ std::string run_name(const std::string& run, std::uint32_t workers) { return fmt
 bool was_replaced(const wire::Join& request, const JobRecord& job) {
   if (request.closed != 0 && (!same_run(request, job) || job.successor != 0)) return true;
   return std::ranges::count(job.retired_runs, run_name(request.run, request.workers)) > 0;
+}
+
+// The library of 0.3 neither says what it has, nor lets go of segments while it waits.
+bool can_wait(const wire::Join& request) { return request.last_window != 0; }
+
+WindowId first_wanted(const wire::Join& request, WindowId now) {
+  return std::max(request.first_window, now - kOldestStartWindows);
+}
+
+bool majority_asks(const cluster::Job& job, const cluster::Launch& launch) {
+  return job.rivals && std::ranges::any_of(job.rivals->list, [&](const cluster::Rival& rival) {
+           return rival.launch == launch && rival.last > job.record->sealed && has_majority(rival);
+         });
+}
+
+std::string why_taken(const wire::Join& request, const JobRecord& job, bool earlier) {
+  if (earlier && request.run != job.run) return "a later run of this job has begun";
+  if (request.workers == job.workers) return wire::kLaunchedTwice;
+  return fmt::format("the job is running with {} workers, and this process says {}", job.workers, request.workers);
 }
 
 std::vector<wire::Seat> vacant_seats(const cluster::LedgerState& ledger, WindowId from) {
@@ -61,14 +86,6 @@ JobRecord closed_after(const std::optional<store::Published>& last) {
           .sealed = last->window};
 }
 
-JobRecord retire(JobRecord job, WindowId successor) {
-  job.successor = successor;
-  // An unnamed run cannot be told from its own restart.
-  if (!job.run.empty()) job.retired_runs.push_back(run_name(job.run, job.workers));
-  if (job.retired_runs.size() > kRetiredRuns) job.retired_runs.erase(job.retired_runs.begin());
-  return job;
-}
-
 }  // namespace
 
 ledger::Transaction begin_closing(const cluster::LedgerState& ledger, const std::string& job, JobRecord record) {
@@ -76,6 +93,15 @@ ledger::Transaction begin_closing(const cluster::LedgerState& ledger, const std:
   record.last = ledger.spans_end();
   return {{{cluster::keys::job(job), ledger.job(job)->record->revision}, {cluster::keys::kPlan, ledger.plan_revision}},
           {{cluster::keys::job(job), pack(record)}}};
+}
+
+JobRecord retire(JobRecord job, const cluster::Launch& heir, WindowId from) {
+  job.successor = from;
+  job.heir = heir;
+  // An unnamed run cannot be told from its own restart.
+  if (!job.run.empty()) job.retired_runs.push_back(run_name(job.run, job.workers));
+  if (job.retired_runs.size() > kRetiredRuns) job.retired_runs.erase(job.retired_runs.begin());
+  return job;
 }
 
 Registrar::Registrar(cluster::Context& context) : context_(context) {
@@ -116,35 +142,36 @@ wire::Join::Reply Registrar::decide(const wire::Join& request, const std::option
 
   const cluster::Job* known = ledger.job(request.job);
   const JobRecord old = known ? JobRecord(*known->record) : closed_after(last);
-  if (known && was_replaced(request, old)) return refuse("a later run of this job has begun");
-  if (old.phase == Phase::open && same_run(request, old))
-    return {JoinStatus::joined, old.stream, first_slice(old.next)};
-  // A run that died before it could join is not known as retired, and its Join may come late.
-  if (old.phase == Phase::open && request.began < old.began) return defer("a later run of this job is running");
-  if (analysis::least_window_bytes(request.workers) > wire::MemoryPool::largest(context_.memory.windows)) {
+  const bool running_already = old.phase == Phase::open && same_run(request, old);
+  if (!running_already &&
+      analysis::least_window_bytes(request.workers) > wire::MemoryPool::largest(context_.memory.windows)) {
     return defer(fmt::format("a peer with {} MiB of memory cannot analyse a job of {} workers",
                              context_.memory.total / kMiB, request.workers));
   }
-  if (request.first_window > now + 1) return defer("the job's first window is yet to come");
-  const WindowId wanted = std::max(request.first_window, now - kOldestStartWindows);
-  if (old.phase == Phase::open) change = begin_closing(ledger, request.job, retire(old, wanted));
-  if (old.phase != Phase::closed) return defer("the job's previous generation is being closed");
+  if (known) {
+    if (auto reply = contend(request, *known, change)) return *reply;
+  }
+  if (request.first_window > now + 1) return defer(kTooEarly);
 
   const auto running = [](const auto& job) { return job.second.record->phase != Phase::closed; };
   if (static_cast<std::size_t>(std::ranges::count_if(ledger.jobs, running)) >= kMaxRunningJobs) {
     return defer(fmt::format("the cluster is running its limit of {} jobs", kMaxRunningJobs));
   }
-  const WindowId first = std::max(wanted, (known ? old.sealed : ledger.expired) + 1);
-  const JobRecord fresh{.generation = old.generation + 1,
-                        .stream = cluster::make_stream(now, context_.loop.random()),
-                        .run = request.run,
-                        .workers = request.workers,
-                        .first = first,
-                        .next = first,
-                        .sealed = old.sealed,
-                        .retired_runs = old.retired_runs,
-                        .began = std::min(request.began, window_start(now + 1)),
-                        .vacant = vacant_seats(ledger, first)};
+  const WindowId first = std::max(first_wanted(request, now), (known ? old.sealed : ledger.expired) + 1);
+  JobRecord fresh{.generation = old.generation + 1,
+                  .stream = cluster::make_stream(now, context_.loop.random()),
+                  .run = request.run,
+                  .workers = request.workers,
+                  .first = first,
+                  .next = first,
+                  .sealed = old.sealed,
+                  .retired_runs = old.retired_runs,
+                  .began = std::min(request.began, window_start(now + 1)),
+                  .vacant = vacant_seats(ledger, first),
+                  .former_streams = old.former_streams};
+  if (known) fresh.former_streams.push_back(old.stream);
+  if (fresh.former_streams.size() > kFormerStreams) fresh.former_streams.erase(fresh.former_streams.begin());
+  std::erase(fresh.retired_runs, run_name(request.run, request.workers));
   // Touching `plan` fails any trimming of spans that was decided without this generation in view.
   change = {{{cluster::keys::job(request.job), known ? known->record->revision : 0}},
             {{cluster::keys::job(request.job), pack(fresh)}, {cluster::keys::kPlan, ""}}};
@@ -153,6 +180,88 @@ wire::Join::Reply Registrar::decide(const wire::Join& request, const std::option
     change.writes.push_back({cluster::keys::report(request.job, last->window), pack(*last)});
   }
   return defer("the job's generation is being recorded");
+}
+
+std::optional<wire::Join::Reply> Registrar::contend(const wire::Join& request, const cluster::Job& job,
+                                                    ledger::Transaction& change) {
+  const JobRecord& old = *job.record;
+  const WindowId now = context_.open_window();
+  const bool replaced = was_replaced(request, old);
+  if (old.phase == Phase::open && same_run(request, old) && !replaced) {
+    return wire::Join::Reply{JoinStatus::joined, old.stream, first_slice(old.next)};
+  }
+  if (replaced && !can_wait(request)) return refuse("a later run of this job has begun");
+  if (request.first_window > now + 1) return defer(kTooEarly);
+
+  const cluster::Launch launch{request.run, request.workers};
+  // A run that died before it could join is not known as retired, and its Join may come late.
+  const bool earlier = replaced || (old.phase == Phase::open && request.began < old.began);
+  const bool is_new_run = !earlier && !request.run.empty() && request.run != old.run;
+  wire::Join::Reply reply = defer("the job's previous generation is being closed");
+  reply.open_from = first_slice(old.sealed + 1);
+  if (old.phase == Phase::closed) {
+    const bool is_heir = old.successor != 0 && old.heir == launch;
+    const bool kept = old.successor != 0 && now <= old.last + kHeirWindows;
+    if (is_heir || is_new_run || (!kept && (!replaced || majority_asks(job, launch)))) {
+      // A generation with nothing in it would report every worker as silent.
+      if (!can_wait(request) || request.last_window > old.sealed) return std::nullopt;
+      reply.reason = "the job's previous generation has the window of these events";
+      return reply;
+    }
+    if (!kept) reply.open_from = std::max(reply.open_from, first_slice(now - kHeirWindows));
+    reply.taken = !kept;
+  } else if (old.phase == Phase::open && is_new_run) {
+    change = begin_closing(context_.ledger(), request.job, retire(old, launch, first_wanted(request, now)));
+    return reply;
+  } else {
+    reply.taken = old.phase == Phase::open;
+  }
+  if (reply.taken) reply.reason = why_taken(request, old, earlier);
+  if (replaced || launch != old.launch()) note_rival(request, earlier);
+  return reply;
+}
+
+void Registrar::note_rival(const wire::Join& request, bool earlier) {
+  const WindowId now = context_.open_window();
+  cluster::Rival rival{.launch = {request.run, request.workers},
+                       .earlier = earlier,
+                       .first = request.first_window,
+                       .last = can_wait(request) ? std::min(request.last_window, now + 1) : now,
+                       .counted = can_wait(request)};
+  for (const WorkerId worker : request.hosted) {
+    if (worker < request.workers) rival.workers.set(worker);
+  }
+  for (WorkerId worker = 0; !rival.counted && worker < request.workers; ++worker) rival.workers.set(worker);
+  const auto [pending, first] = unrecorded_.try_emplace(request.job);
+  add_rival(pending->second, rival);
+  if (first) scope_.spawn(record_rivals(request.job));
+}
+
+wire::Task<> Registrar::record_rivals(std::string job) {
+  while (context_.ledger().job(job) != nullptr && !unrecorded_.at(job).list.empty()) {
+    const cluster::Job& known = *context_.ledger().job(job);
+    cluster::Rivals rivals = known.rivals ? cluster::Rivals(*known.rivals) : cluster::Rivals{};
+    const std::string before = pack(rivals);
+    const cluster::Rivals news = std::exchange(unrecorded_.at(job), {});
+    std::vector<cluster::Launch> fresh;
+    for (const cluster::Rival& rival : news.list) {
+      if (add_rival(rivals, rival) && known.record->phase == Phase::open) fresh.push_back(rival.launch);
+    }
+    if (pack(rivals) != before) {
+      ledger::Transaction change{{{cluster::keys::rivals(job), known.rivals ? known.rivals->revision : 0}},
+                                 {{cluster::keys::rivals(job), pack(rivals)}}};
+      if (!co_await context_.mirror.commit(std::move(change))) {
+        fresh.clear();
+        for (const cluster::Rival& rival : news.list) add_rival(unrecorded_.at(job), rival);
+      }
+    }
+    for (const cluster::Launch& launch : fresh) {
+      spdlog::warn("a launch of job {:?} with run {:?} and {} workers is refused while another has the job", job,
+                   launch.run, launch.workers);
+    }
+    co_await wire::sleep(context_.loop, kRecordRivalsEvery);
+  }
+  unrecorded_.erase(job);
 }
 
 }  // namespace holdup::assembler

@@ -1,8 +1,12 @@
 #include "assembler/sealer.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
+#include "assembler/owners.hpp"
 #include "assembler/registrar.hpp"
+#include "assembler/rivals.hpp"
 
 namespace holdup::assembler {
 namespace {
@@ -21,6 +25,9 @@ constexpr std::uint32_t kSilentWindowsToClose = 60;
 constexpr std::ptrdiff_t kMaxUnpublished = 120;
 // With this many, a report is waiting for analysis and not for the job, so a late source may as well have more time.
 constexpr std::ptrdiff_t kAnalysisBacklog = 6;
+// A process that starts late in a window is heard from only after its close. Nothing tells that one is coming, so a
+// window waits for it wherever workers have ended: briefly while others run and their verdict waits too.
+constexpr Nanos kGraceForReturn = 200 * kMillisecond, kGraceForRelaunch = 2 * kSecond;
 
 std::ptrdiff_t unpublished(const cluster::Job& job) {
   return std::distance(job.manifests.upper_bound(job.head), job.manifests.end());
@@ -51,6 +58,41 @@ void take_attendance(JobRecord& job, const Fenced& fenced) {
 
 bool is_over(const JobRecord& job) { return all_left(job) || job.empty_windows >= kSilentWindowsToClose; }
 
+// Whether a worker has stopped without an end, and no report has said so yet.
+bool has_unreported_silence(const JobRecord& job) {
+  cluster::BitSet known = job.left;
+  known |= job.silent;
+  return job.next > job.first && known.count() < job.workers;
+}
+
+// What the holders' polls of the next window say of the job as a whole.
+struct Census {
+  Census(const JobRecord& job, const cluster::Replies<cluster::Poll>& replies) : left(job.left) {
+    cluster::BitSet heard;
+    for (const auto& [peer, reply] : replies) {
+      grace_used = std::max(grace_used, reply.grace_used);
+      fenced |= reply.fenced;
+      heard |= reply.heard;
+      shut_out |= reply.shut_out;
+    }
+    for (int slice = 0; slice < kSlicesPerWindow; ++slice) {
+      cluster::BitSet present, continuing;
+      for (const auto& [peer, reply] : replies) {
+        present |= reply.present[slice];
+        continuing |= reply.continuing[slice];
+      }
+      for (const WorkerId worker : present.list()) left.set(worker, !continuing.has(worker));
+      if (slice == kSlicesPerWindow - 1) heard |= continuing;
+    }
+    sending = std::ranges::count_if(heard.list(), [&](WorkerId worker) { return !left.has(worker); });
+  }
+
+  cluster::BitSet left, shut_out;
+  std::size_t sending = 0;  // workers
+  Nanos grace_used = 0;
+  bool fenced = false;
+};
+
 }  // namespace
 
 Sealer::Sealer(cluster::Context& context, std::string job) : context_(context), name_(std::move(job)) {}
@@ -59,6 +101,8 @@ Sealer::Record Sealer::record() const {
   const cluster::Job* job = context_.ledger().job(name_);
   return job ? job->record : nullptr;
 }
+
+bool Sealer::is_current(const Record& job) const { return record() && record()->revision == job->revision; }
 
 bool Sealer::due() const {
   const cluster::Job* job = context_.ledger().job(name_);
@@ -71,7 +115,7 @@ bool Sealer::due() const {
 
 wire::Task<> Sealer::step() {
   const Record job = record();
-  const auto unchanged = [&] { return record() && record()->revision == job->revision; };
+  const auto unchanged = [&] { return is_current(job); };
   const Nanos first_pause = std::clamp(job->workers * kPausePerWorker, kFirstPause, kLongestPause);
   for (Nanos pause = first_pause; unchanged(); pause = std::min(pause + pause / 8, kLongestPause)) {
     if (context_.mirror.fresh()) co_await attempt(job);
@@ -83,9 +127,11 @@ wire::Task<> Sealer::step() {
 wire::Task<> Sealer::attempt(Record job) {
   const bool closing = job->phase == Phase::closing;
   if (!closing && is_over(*job)) {
-    co_await context_.mirror.commit(begin_closing(context_.ledger(), name_, *job));
-    co_return;
+    const bool goes_on = co_await resumed(job);
+    if (!goes_on && is_current(job)) co_await context_.mirror.commit(begin_closing(context_.ledger(), name_, *job));
+    if (!goes_on || job->next >= context_.open_window()) co_return;
   }
+  if (!is_current(job)) co_return;
   const cluster::Ref<wire::Span> span = context_.ledger().span_from(job->next);
   JobRecord changed = *job;
   if (closing && job->next > job->last) {
@@ -93,16 +139,28 @@ wire::Task<> Sealer::attempt(Record job) {
   } else if (span->first > job->next) {
     changed.next = span->first;  // nobody took segments in a hole
   } else {
-    if (!closing && !co_await arrived(job, span)) co_return;
+    cluster::BitSet shut_out;
+    if (!closing) {
+      const bool all_in = co_await arrived(job, span, shut_out);
+      if (!all_in) co_return;
+    } else if (!job->owners.empty()) {
+      const auto replies = co_await glance(job, job->next);
+      shut_out = Census(*job, replies).shut_out;
+    }
     const std::optional<Fenced> fenced = co_await fence(context_, job, job->next, span, awaited_.peers);
     if (!fenced) co_return;
     // Until its successor began, a generation whose workers had not left is reported as silent.
-    const bool may_end = closing && fenced->empty() && (all_left(*job) || job->next >= job->successor);
+    const bool succeeded = job->next >= job->successor + (has_unreported_silence(*job) ? 1 : 0);
+    const bool may_end = closing && fenced->empty() && shut_out.count() == 0 && (all_left(*job) || succeeded);
     std::optional<bool> ends = false;
     if (may_end) ends = co_await rest_is_empty(job);
     if (!ends) co_return;
     if (!*ends) {
-      if (co_await context_.mirror.commit(seal(job, *fenced))) ++context_.counters.windows_sealed;
+      if (awaits_heirs(*job)) co_return;
+      if (co_await context_.mirror.commit(seal(job, *fenced, shut_out))) ++context_.counters.windows_sealed;
+      if (job->contested.count() == 0 && record() && record()->contested.count() > 0) {
+        spdlog::warn("job {:?} has been launched twice, and the second launch is refused", name_);
+      }
       co_return;
     }
     changed.phase = Phase::closed;
@@ -110,7 +168,7 @@ wire::Task<> Sealer::attempt(Record job) {
   co_await context_.mirror.commit(change(job, changed));
 }
 
-wire::Task<bool> Sealer::arrived(Record job, cluster::Ref<wire::Span> span) {
+wire::Task<bool> Sealer::arrived(Record job, cluster::Ref<wire::Span> span, cluster::BitSet& shut_out) {
   const cluster::Job* known = context_.ledger().job(name_);
   const bool hurried = !known || unpublished(*known) < kAnalysisBacklog;
   const auto all_in = [&](const cluster::Replies<cluster::Poll>& replies) {
@@ -120,8 +178,51 @@ wire::Task<bool> Sealer::arrived(Record job, cluster::Ref<wire::Span> span) {
   const auto holders = holders_of(*span, job->stream, job->next);
   const auto replies = co_await cluster::canvass<cluster::Poll>(context_, holders, request, kPollTimeout, all_in);
   awaited_ = assembler::awaited(context_.ledger(), *job, *span, replies, hurried);
-  const bool all_arrived = awaited_.empty();
+  if (!is_current(job) || !awaited_.peers.empty()) co_return false;
+  const Census census(*job, replies);
+  shut_out = census.shut_out;
+  if (census.fenced) co_return true;
+
+  // After an outage, the job's sources need a moment to be heard again.
+  const bool counted = awaited_.empty() || census.grace_used >= kShortGrace;
+  if (const cluster::Rival* heir = counted ? find_heir(*context_.ledger().job(name_), census.sending) : nullptr) {
+    const JobRecord retired = retire(*job, heir->launch, std::max(heir->first, job->next));
+    co_await context_.mirror.commit(begin_closing(context_.ledger(), name_, retired));
+    co_return false;
+  }
+  const std::size_t left = census.left.count();
+  // Sources that waited for the generation to open come one by one, with windows that have long closed.
+  const bool may_come = left > 0 || job->next < cluster::birth_of(job->stream);
+  const Nanos grace = left == job->workers ? kGraceForRelaunch : may_come ? kGraceForReturn : 0;
+  const bool all_arrived = awaited_.empty() && census.grace_used >= grace;
   co_return all_arrived;
+}
+
+wire::Task<cluster::Replies<cluster::Poll>> Sealer::glance(Record job, WindowId window) {
+  const cluster::Ref<wire::Span> span = context_.ledger().span_of(window);
+  if (!span) co_return cluster::Replies<cluster::Poll>{};
+  const cluster::Poll request{{}, job->stream, window};
+  const auto holders = holders_of(*span, job->stream, window);
+  const auto enough = [](const cluster::Replies<cluster::Poll>& replies) { return !replies.empty(); };
+  co_return co_await cluster::canvass<cluster::Poll>(context_, holders, request, kPollTimeout, enough);
+}
+
+wire::Task<bool> Sealer::resumed(Record job) {
+  if (!all_left(*job)) co_return false;
+  const WindowId last = std::min(context_.open_window(), job->next + kGraceForRelaunch / kWindowLength);
+  for (WindowId window = job->next; window <= last; ++window) {
+    const auto replies = co_await glance(job, window);
+    for (const auto& [peer, reply] : replies) {
+      if (std::ranges::any_of(reply.present, [](const auto& workers) { return workers.count() > 0; })) co_return true;
+    }
+  }
+  co_return false;
+}
+
+// A job that is being replaced may have more launches to hear of, until the window has closed.
+bool Sealer::awaits_heirs(const JobRecord& job) const {
+  const auto time = context_.roll.time();
+  return job.successor != 0 && time && time->now < window_start(job.next + 1) + kGraceForReturn;
 }
 
 wire::Task<std::optional<bool>> Sealer::rest_is_empty(Record job) {
@@ -144,14 +245,25 @@ ledger::Transaction Sealer::change(const Record& from, const JobRecord& to) cons
   return {{{cluster::keys::job(name_), from->revision}}, {{cluster::keys::job(name_), pack(to)}}};
 }
 
-ledger::Transaction Sealer::seal(const Record& job, const Fenced& fenced) const {
+ledger::Transaction Sealer::seal(const Record& job, const Fenced& fenced, const cluster::BitSet& shut_out) const {
+  JobRecord sealed = *job;
+  const Handover handover = job->run.empty() ? follow_owners(sealed, fenced, shut_out) : Handover{};
+  if (handover.relaunched) {
+    ++sealed.generation;
+    sealed.left = {};
+  }
   // Look-ups stop at the generation's start, and at a hole.
   const cluster::Job* known = context_.ledger().job(name_);
-  const bool continues = known && job->next > job->first && known->manifests.contains(job->next - 1);
+  const bool continues =
+      known && job->next > job->first && !handover.relaunched && known->manifests.contains(job->next - 1);
   const WindowId earliest = continues ? known->manifests.at(job->next - 1)->spec.earliest : job->next;
 
   cluster::Manifest manifest{
-      {name_, job->generation, job->workers, job->next, earliest, fenced.given_up}, job->stream, job->sealed};
+      {name_, sealed.generation, job->workers, job->next, earliest, fenced.given_up}, job->stream, job->sealed};
+  cluster::BitSet refused = shut_out;
+  refused |= handover.doubled;
+  add_turned_away(*job, known ? known->rivals.get() : nullptr, refused);
+  manifest.spec.refused = refused.list();
   std::array<cluster::Checksums, kSlicesPerWindow> checksums;
   std::ranges::transform(fenced.slices, checksums.begin(), &Stock::checksums);
   manifest.set_segments(checksums);
@@ -159,9 +271,9 @@ ledger::Transaction Sealer::seal(const Record& job, const Fenced& fenced) const 
     for (const auto& [key, entry] : stock.entries()) manifest.events += entry.events;
   }
 
-  JobRecord sealed = *job;
   sealed.sealed = sealed.next++;
   take_attendance(sealed, fenced);
+  if (sealed.relaunched) sealed.left = {};
   ledger::Transaction transaction = change(job, sealed);
   transaction.writes.push_back({cluster::keys::manifest(name_, job->next), pack(manifest)});
   return transaction;

@@ -22,12 +22,19 @@ class Sealer {
   using Record = cluster::Ref<cluster::JobRecord>;
 
   Record record() const;
+  bool is_current(const Record& job) const;
   wire::Task<> attempt(Record job);
-  wire::Task<bool> arrived(Record job, cluster::Ref<wire::Span> span);
+  // Whether an open generation's next window may be sealed. It may instead begin to close the generation for a rival.
+  wire::Task<bool> arrived(Record job, cluster::Ref<wire::Span> span, cluster::BitSet& shut_out);
+  // Polls a window's holders, without waiting for those that are slow.
+  wire::Task<cluster::Replies<cluster::Poll>> glance(Record job, WindowId window);
+  // Whether workers that had all ended are back in the next few windows.
+  wire::Task<bool> resumed(Record job);
+  bool awaits_heirs(const cluster::JobRecord& job) const;
   // Whether a closing generation has nothing from `job->next` on; nothing if that cannot be told yet.
   wire::Task<std::optional<bool>> rest_is_empty(Record job);
   ledger::Transaction change(const Record& from, const cluster::JobRecord& to) const;
-  ledger::Transaction seal(const Record& job, const Fenced& fenced) const;
+  ledger::Transaction seal(const Record& job, const Fenced& fenced, const cluster::BitSet& shut_out) const;
 
   cluster::Context& context_;
   std::string name_;

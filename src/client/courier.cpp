@@ -67,14 +67,19 @@ Courier::Courier(wire::Loop& loop, wire::Network& network, Options options)
 
 void Courier::submit(std::vector<Blob> segments) {
   if (idle()) progress_at_ = loop_.now();
-  for (Blob& segment : segments) backlog_.add(std::move(segment));
+  submitted_ = true;
+  for (Blob& segment : segments) {
+    hosted_.insert(segment::peek(segment.view()).key.worker);
+    backlog_.add(std::move(segment));
+  }
   backlog_.trim(options_.budget_bytes);
   pump();
 }
 
 void Courier::introduce(segment::Key key, segment::Names names, SliceId first) {
   introductions_.push_back({key, std::move(names), first});
-  if (stream_ != 0) make_introductions();
+  hosted_.insert(key.worker);
+  stream_ != 0 ? make_introductions() : join();
 }
 
 bool Courier::answering() const {
@@ -205,16 +210,22 @@ void Courier::on_located(WindowId from, const std::vector<wire::Span>& spans) {
   }
 }
 
+// It does not wait for a first segment: the sooner the cluster knows of a launch, the surer its first window is kept
+// open.
 void Courier::join() {
-  if (backlog_.empty() || !clock_.known() || loop_.now() < join_at_) return;
+  const bool starting = !introductions_.empty() && !submitted_;
+  if ((backlog_.empty() && !starting) || !clock_.known() || loop_.now() < join_at_) return;
   const std::vector<wire::Address> peers = advisers();
   if (peers.empty()) return;
   join_at_ = loop_.now() + kJoinElsewhereAfter;
   const StreamId closed = closed_stream_;
-  const WindowId first = window_of(backlog_.lots().begin()->first.first);
+  const WindowId first = backlog_.empty() ? current_window() : window_of(backlog_.lots().begin()->first.first);
   const Nanos began = options_.own_clock() + clock_.aim() - (loop_.now() - created_at_);
-  ask(peers[joins_++ % peers.size()], wire::Join{options_.job, options_.run, options_.workers, first, closed, began},
-      kAskTimeout, [this, closed](const std::optional<wire::Join::Reply>& reply) {
+  wire::Join request{options_.job, options_.run, options_.workers, first, closed, began};
+  request.last_window = backlog_.empty() ? first : window_of(backlog_.lots().rbegin()->first.first);
+  request.hosted = {hosted_.begin(), hosted_.end()};
+  ask(peers[joins_++ % peers.size()], std::move(request), kAskTimeout,
+      [this, closed](const std::optional<wire::Join::Reply>& reply) {
         if (stream_ != 0 || closed != closed_stream_) return;
         join_at_ = std::min(join_at_, loop_.now() + kJoinAgainAfter);
         if (reply) on_joined(*reply);
@@ -225,11 +236,22 @@ void Courier::on_joined(const wire::Join::Reply& reply) {
   if (reply.status != wire::JoinStatus::joined) {
     problem_ = reply.reason;
     turned_away_ |= reply.status == wire::JoinStatus::refused;
+    if (turned_away_) note_refusal(reply.reason);
+    auto lot = backlog_.lots().begin();
+    while (lot != backlog_.lots().end() && lot->first.first < reply.open_from && !lot->second.in_flight()) {
+      if (reply.taken) note_refusal(reply.reason);
+      lot = backlog_.remove(lot, Fate::refused);
+    }
     return;
   }
   stream_ = reply.stream;
   open_from_ = reply.open_from;
   make_introductions();
+}
+
+void Courier::note_refusal(const std::string& reason) {
+  problem_ = reason;
+  if (options_.on_refusal) options_.on_refusal(reason);
 }
 
 void Courier::make_introductions() {
@@ -321,7 +343,8 @@ void Courier::record(const Shipment& shipment, Lot& lot, const wire::Put::Reply&
     if (status == PutStatus::absent || status == PutStatus::sealed || status == PutStatus::invalid) parcel.never |= bit;
     if (std::popcount(parcel.stored) >= kCopies) backlog_.settle(lot, parcel, Fate::acknowledged);
     if (std::popcount(parcel.never) >= kCopies) {
-      problem_ = status == PutStatus::invalid ? reply.reason : "its holders no longer take events for that window";
+      problem_ = "its holders no longer take events for that window";
+      if (status == PutStatus::invalid) note_refusal(reply.reason);
       backlog_.settle(lot, parcel, Fate::refused);
     }
   }

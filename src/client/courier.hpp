@@ -26,6 +26,8 @@ class Courier {
     std::function<Nanos()> own_clock;
     // For a source that stamps by `read_clock`: that has jumped, so the backlog was dropped. Start new incarnations.
     std::function<void()> on_clock_jump;
+    // Events are being refused for a reason that the job's user has to mend. It must not call the courier.
+    std::function<void(const std::string& reason)> on_refusal;
   };
 
   Courier(wire::Loop& loop, wire::Network& network, Options options);
@@ -74,6 +76,7 @@ class Courier {
   void join();
   void on_joined(const wire::Join::Reply& reply);
   void make_introductions();
+  void note_refusal(const std::string& reason);
 
   void dispatch(Backlog::Lots::iterator lot, const wire::Span& span);
   void put(Backlog::Lots::iterator lot, int holder, const wire::Address& peer);
@@ -87,9 +90,11 @@ class Courier {
   Directory directory_;
   ClusterClock clock_;
   std::vector<Introduction> introductions_;
+  std::set<WorkerId> hosted_;
 
   StreamId stream_ = 0, closed_stream_ = 0;
   SliceId open_from_ = 0;
+  bool submitted_ = false;    // anything, ever
   bool turned_away_ = false;  // for good
   Nanos created_at_ = loop_.now();
   Nanos join_at_ = 0, locate_at_ = 0, progress_at_ = 0;

@@ -9,6 +9,7 @@
 
 #include "base/error.hpp"
 #include "base/limits.hpp"
+#include "client/exit_hook.hpp"
 #include "segment/names.hpp"
 #include "wire/address.hpp"
 
@@ -20,6 +21,14 @@ constexpr Nanos kLatestPacedStart = 4'000'000'000 * kSecond;
 
 std::string text(const char* given) { return given == nullptr ? "" : given; }
 
+// Whoever launches a program knows better than its code where it runs, and which launch this is.
+const char* from_environment(const char* variable, const char* otherwise) {
+  const char* const setting = std::getenv(variable);
+  return setting != nullptr && *setting != 0 ? setting : otherwise;
+}
+
+std::string run_of(const holdup_options& options) { return text(from_environment("HOLDUP_RUN", options.run)); }
+
 const holdup_options& checked(const holdup_options& options) {
   const auto require = [](bool condition, const std::string& rule) {
     if (!condition) throw Error(rule);
@@ -27,7 +36,7 @@ const holdup_options& checked(const holdup_options& options) {
   const std::string name_rule = " must be UTF-8 of at most " + std::to_string(kMaxNameBytes) + " bytes";
   require(!text(options.job).empty(), "the job needs a name");
   require(segment::is_clean_name(options.job), "the job's name" + name_rule);
-  require(segment::is_clean_name(text(options.run)), "the run" + name_rule);
+  require(segment::is_clean_name(run_of(options)), "the run" + name_rule);
   require(options.workers > 0 && options.workers <= kMaxWorkers,
           "a job has from 1 to " + std::to_string(kMaxWorkers) + " workers, not " + std::to_string(options.workers));
   require(options.ring_events <= kLargestRingEvents,
@@ -42,19 +51,6 @@ std::optional<wire::Credentials> credentials(const holdup_options& options) {
   // A job may exit without closing, and OpenSSL must not be torn down under the shipper.
   if (loaded) OPENSSL_init_ssl(OPENSSL_INIT_NO_ATEXIT, nullptr);
   return loaded;
-}
-
-Shipper::Options shipper_options(const holdup_options& options) {
-  Shipper::Options result{{options.job, text(options.run), options.workers,
-                           wire::cluster_addresses(text(options.cluster)), options.buffer_bytes},
-                          options.paced_from_ns};
-  if (options.on_acknowledged != nullptr) {
-    result.on_acknowledged = [tell = options.on_acknowledged,
-                              context = options.context](const segment::Header& header) {
-      tell(context, header.key.worker, window_of(header.slice), header.events);
-    };
-  }
-  return result;
 }
 
 // A thread that starts meanwhile inherits the mask, so it never takes a signal that is meant for the job.
@@ -79,10 +75,37 @@ Job::Job(const holdup_options& options)
               options.paced_from_ns),
       process_(getpid()),
       paced_(options.paced_from_ns != 0),
+      notices_(options.job, false),
       runtime_(credentials(options)),
       shipper_(runtime_.loop(), runtime_.network(), roster_, shipper_options(options)) {
-  const BlockedSignals blocked;
-  thread_ = std::thread([this] { ship(); });
+  runtime_.on_distrust(
+      [this](const std::string& reason) { notices_.tell("credentials", reason + "; check HOLDUP_CREDENTIALS"); });
+  finish_at_exit(*this);
+  try {
+    const BlockedSignals blocked;
+    thread_ = std::thread([this] {
+      ship();
+      stopping_.set_value();
+    });
+  } catch (...) {
+    forget_at_exit(*this);
+    throw;
+  }
+}
+
+Shipper::Options Job::shipper_options(const holdup_options& options) {
+  Shipper::Options result{{options.job, run_of(options), options.workers,
+                           wire::cluster_addresses(text(options.cluster)), options.buffer_bytes},
+                          options.paced_from_ns};
+  result.courier.on_refusal = [this](const std::string& reason) { notices_.tell(reason, reason); };
+  if (options.on_acknowledged != nullptr) {
+    // Once the process is exiting, the context may be gone.
+    result.on_acknowledged = [this, tell = options.on_acknowledged,
+                              context = options.context](const segment::Header& header) {
+      if (!exiting_) tell(context, header.key.worker, window_of(header.slice), header.events);
+    };
+  }
+  return result;
 }
 
 // If shipping fails, as when memory runs out, the job goes on: its rings fill up and drop.
@@ -97,9 +120,23 @@ void Job::ship() try {
   }
 }
 
+void Job::begin_exit(Nanos patience, bool succeeded) {
+  exiting_ = true;
+  roster_.keep_recorders();
+  runtime_.loop().post(
+      [this, patience, succeeded] { shipper_.finish(patience, succeeded, [this] { runtime_.stop(); }); });
+}
+
+void Job::await_exit(std::chrono::steady_clock::time_point deadline) {
+  if (std::this_thread::get_id() == thread_.get_id()) return;
+  if (stopped_.wait_until(deadline) == std::future_status::ready) thread_.join();
+}
+
 void Job::close(Nanos patience) {
+  forget_at_exit(*this);
+  if (!thread_.joinable()) return;  // the exit came first
   try {
-    runtime_.loop().post([this, patience] { shipper_.finish(patience, [this] { runtime_.stop(); }); });
+    runtime_.loop().post([this, patience] { shipper_.finish(patience, true, [this] { runtime_.stop(); }); });
   } catch (const std::bad_alloc&) {
     runtime_.stop();
   }
@@ -112,11 +149,14 @@ Worker* Job::open_worker(WorkerId id, const char* name, const char* process, con
   utsname machine{};
   uname(&machine);
   const std::string this_process = std::string(program_invocation_short_name) + '[' + std::to_string(process_) + ']';
-  const auto clean = [this](const char* given, const char* usual) {
-    return segment::clean_name(text(given != nullptr || paced_ ? given : usual));
+  // A paced job speaks for workers that ran elsewhere, so the names that it gives stand.
+  const auto place = [this](const char* variable, const char* given, const char* usual) {
+    if (paced_) return segment::clean_name(text(given != nullptr ? given : from_environment(variable, nullptr)));
+    return segment::clean_name(from_environment(variable, given != nullptr ? given : usual));
   };
   Worker* const worker =
-      roster_.open_worker(id, {clean(name, ""), clean(process, this_process.c_str()), clean(host, machine.nodename)});
+      roster_.open_worker(id, {segment::clean_name(text(name)), place("HOLDUP_PROCESS", process, this_process.c_str()),
+                               place("HOLDUP_HOST", host, machine.nodename)});
   announce_arrival();
   return worker;
 }

@@ -2,8 +2,10 @@
 
 #include <sys/types.h>
 
+#include <future>
 #include <thread>
 
+#include "client/notices.hpp"
 #include "client/shipper.hpp"
 #include "wire/runtime.hpp"
 
@@ -17,6 +19,10 @@ class Job {
 
   // Stops the thread; this must precede destruction. No thread may be recording.
   void close(Nanos patience);
+  // The process is exiting, and its other threads may still be recording. Unless it `succeeded`, the open workers get
+  // no end, so that the reports show the failure.
+  void begin_exit(Nanos patience, bool succeeded);
+  void await_exit(std::chrono::steady_clock::time_point deadline);
   // A child of fork has the job's memory but not its thread, and perhaps a held lock, so it must leave the job alone.
   bool forked() const;
   segment::OpId add_operator(const char* name);
@@ -25,12 +31,17 @@ class Job {
   Roster& roster() { return roster_; }
 
  private:
+  Shipper::Options shipper_options(const holdup_options& options);
   void ship();
   void announce_arrival();
 
   Roster roster_;
   const pid_t process_;
   const bool paced_;
+  Notices notices_;  // belongs to the shipper's thread
+  std::atomic<bool> exiting_{false};
+  std::promise<void> stopping_;
+  std::future<void> stopped_ = stopping_.get_future();
   wire::Runtime runtime_;
   Shipper shipper_;
   std::thread thread_;

@@ -38,7 +38,7 @@ struct Worker : Recorder {
   std::size_t room() { return std::max<std::size_t>(ring.room(), 1) - 1; }
   // The producer's last act.
   void leave(Life how, Nanos time) {
-    left_at = time;
+    left_at.store(time, std::memory_order_relaxed);
     life.store(how, std::memory_order_release);
   }
 
@@ -49,7 +49,7 @@ struct Worker : Recorder {
   WorkerId id = 0;
   segment::Names names;
   Nanos opened_at = 0;
-  Nanos left_at = 0;
+  std::atomic<Nanos> left_at{0};
   std::atomic<Life> life{Life::open};
   std::atomic<Nanos> advanced_to{0};
   std::atomic<std::uint64_t> unreported{0};  // events lost since the shipper last wrote a gap

@@ -49,7 +49,7 @@ std::size_t RingReader::observe() {
 std::optional<Nanos> RingReader::first_time() const {
   if (head_ > 0) return time_of(0);
   if (!relayed_.empty()) return relayed_.front().time;
-  return life_ == Worker::Life::ended ? std::optional(worker_.left_at) : std::nullopt;
+  return life_ == Worker::Life::ended ? std::optional(worker_.left_at.load()) : std::nullopt;
 }
 
 void RingReader::relay(const Record& record) {

@@ -79,6 +79,7 @@ void Roster::retire(const Recorder* recorder) {
   retired_.recorded += recorder->recorded.read();
   retired_.dropped += recorder->dropped.read();
   freed_after_unlocking = std::move(recorders_.extract(recorder).mapped());
+  if (keeping_) kept_.push_back(freed_after_unlocking);
 }
 
 bool Roster::tell(WorkerId id, Told told) {

@@ -34,6 +34,8 @@ class Roster {
   Relay* open_relay();
   Arrivals take_arrivals();
   void retire(const Recorder* recorder);
+  // From now on none is freed before the roster is, since threads may record into one that the shipper has retired.
+  void keep_recorders() { keeping_ = true; }
 
   // Returns whether the worker is open, and so was told.
   bool tell(WorkerId id, Told told);
@@ -63,6 +65,8 @@ class Roster {
   std::map<std::string_view, segment::OpId> operator_ids_{{"", 0}};
   std::map<const Recorder*, std::shared_ptr<Recorder>> recorders_;
   std::vector<std::weak_ptr<Worker>> latest_;  // by number
+  std::atomic<bool> keeping_{false};
+  std::vector<std::shared_ptr<Recorder>> kept_;
   Arrivals arrivals_;
   holdup_counters retired_{};
   std::string problem_;

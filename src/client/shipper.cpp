@@ -44,7 +44,8 @@ Courier::Options Shipper::courier_options() {
   return options;
 }
 
-void Shipper::finish(Nanos patience, std::function<void()> done) {
+void Shipper::finish(Nanos patience, bool end_workers, std::function<void()> done) {
+  end_workers_ = end_workers && options_.paced_from == 0;
   on_finished_ = std::move(done);
   finish_by_ = loop_.now() + patience;
   if (next_round_.is_set()) next_round_.ring_within(0);
@@ -66,7 +67,7 @@ void Shipper::begin_round() {
   for (RingReader& timeline : timelines_) {
     Worker& worker = timeline.worker();
     if (finishing_ && worker.life == Worker::Life::open) {
-      worker.leave(paced ? Worker::Life::abandoned : Worker::Life::ended, now);
+      worker.leave(end_workers_ ? Worker::Life::ended : Worker::Life::abandoned, now);
     }
     fill = std::max(fill, static_cast<double>(timeline.observe()) / worker.ring.capacity());
   }
@@ -109,8 +110,8 @@ void Shipper::admit() {
 
 void Shipper::start(RingReader& timeline) {
   const Worker& worker = timeline.worker();
-  const auto incarnation = static_cast<Incarnation>(loop_.random());
   const bool first_life = !has_lived_[worker.id];
+  const auto incarnation = first_life ? first_incarnation_ : static_cast<Incarnation>(loop_.random());
   has_lived_[worker.id] = true;
   if (options_.paced_from == 0) {
     const Nanos time = stamping_(worker.opened_at);

@@ -21,9 +21,10 @@ class Shipper {
 
   Shipper(wire::Loop& loop, wire::Network& network, Roster& roster, Options options);
 
-  // Ends the open workers, or abandons paced ones. Calls `done` when nothing is left to deliver, `patience` has passed,
-  // or the cluster does not answer. No thread may be recording.
-  void finish(Nanos patience, std::function<void()> done);
+  // Ends the open workers, or abandons them if they are paced or it is not to `end_workers`. Calls `done` when nothing
+  // is left to deliver, `patience` has passed, or the cluster does not answer. What is recorded from now on may be
+  // lost.
+  void finish(Nanos patience, bool end_workers, std::function<void()> done);
   // A worker or relay has been opened, whose ring may not last until the next cut.
   void expect_arrival();
 
@@ -51,6 +52,8 @@ class Shipper {
   std::list<RingReader> timelines_;
   std::vector<RingReader*> by_worker_;
   std::vector<bool> has_lived_;
+  // Shared, so that the cluster takes all of this process's workers or none when another runs them too. Never 0.
+  const Incarnation first_incarnation_ = static_cast<Incarnation>(loop_.random()) | 1U;
   std::vector<Relay*> relays_;
   std::optional<Sampler> sampler_;  // unless the job is paced
 
@@ -70,6 +73,7 @@ class Shipper {
 
   std::function<void()> on_finished_;
   Nanos finish_by_ = 0;
+  bool end_workers_ = true;
 };
 
 }  // namespace holdup::client

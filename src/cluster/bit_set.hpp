@@ -20,6 +20,18 @@ class BitSet {
     for (const unsigned char byte : bytes_) sum += std::popcount(byte);
     return sum;
   }
+  BitSet& operator|=(const BitSet& other) {
+    if (other.bytes_.size() > bytes_.size()) bytes_.resize(other.bytes_.size());
+    for (std::size_t i = 0; i < other.bytes_.size(); ++i) bytes_[i] |= other.bytes_[i];
+    return *this;
+  }
+  std::vector<std::uint32_t> list() const {
+    std::vector<std::uint32_t> members;
+    for (std::uint32_t i = 0; i < 8 * bytes_.size(); ++i) {
+      if (has(i)) members.push_back(i);
+    }
+    return members;
+  }
   MSGPACK_DEFINE(bytes_)
 
  private:

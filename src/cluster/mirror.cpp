@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 namespace holdup::cluster {
 namespace {
 
@@ -31,7 +33,7 @@ std::pair<std::string, std::string> split(const std::string& key) {
 void apply_write(LedgerState& state, Mirror::Change& change, const ledger::Write& write) {
   const auto [kind, rest] = split(write.key);
   const auto job = [&](const std::string& name) -> Job& { return state.jobs[*change.jobs.insert(name).first]; };
-  change.beyond_jobs |= kind != "job" && kind != "head" && kind != "manifest" && kind != "report";
+  change.beyond_jobs |= kind != "job" && kind != "rivals" && kind != "head" && kind != "manifest" && kind != "report";
   if (kind == keys::kFormat) {
     state.format = unpack<int>(write.value.value());
     if (state.format > kFormat) throw Error(fmt::format("its format {} is newer than {}", state.format, kFormat));
@@ -46,6 +48,8 @@ void apply_write(LedgerState& state, Mirror::Change& change, const ledger::Write
     put(state.spans, WindowId{std::stoll(rest)}, write);
   } else if (kind == "job") {
     job(rest).record = read<JobRecord>(write);
+  } else if (kind == "rivals") {
+    job(rest).rivals = read<Rivals>(write);
   } else if (kind == "head") {
     if (!write.value) change.forgotten[rest] = job(rest).head;
     job(rest).head = write.value ? unpack<WindowId>(*write.value) : 0;
@@ -87,6 +91,11 @@ Ref<wire::Span> LedgerState::span_of(WindowId window) const {
 bool LedgerState::occupied(const wire::Seat& seat) const {
   const auto found = peers.find(seat.peer);
   return found != peers.end() && found->second->boot == seat.boot && found->second->duty != Duty::removed;
+}
+
+bool LedgerState::superseded(StreamId stream) const {
+  return std::ranges::any_of(
+      jobs, [&](const auto& job) { return std::ranges::count(job.second.record->former_streams, stream) > 0; });
 }
 
 bool LedgerState::gave_up(const wire::Address& peer, WindowId window) const {

@@ -23,7 +23,8 @@ using Ref = std::shared_ptr<const Stored<T>>;
 
 struct Job {
   Ref<JobRecord> record;
-  WindowId head = 0;  // the last published window
+  Ref<Rivals> rivals;  // null if it has never had any
+  WindowId head = 0;   // the last published window
   ledger::Revision head_revision = 0;
   std::map<WindowId, Ref<Manifest>> manifests;
   std::map<WindowId, Ref<store::Published>> reports;
@@ -51,6 +52,8 @@ struct LedgerState {
   WindowId spans_end() const { return spans.empty() ? 0 : spans.rbegin()->second->last; }
   // Whether this is the latest boot of a peer that has not been removed. Once that ends, it never holds again.
   bool occupied(const wire::Seat& seat) const;
+  // Whether the stream is one that a job has lately left behind.
+  bool superseded(StreamId stream) const;
   bool gave_up(const wire::Address& peer, WindowId window) const;
 };
 

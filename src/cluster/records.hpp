@@ -5,6 +5,7 @@
 //   span/WINDOW            wire::Span, by its first window
 //   plan                   empty; rewritten with each new span, generation and boot, for others to compare against
 //   job/NAME               JobRecord
+//   rivals/NAME            Rivals
 //   manifest/WINDOW/NAME   Manifest, until the horizon has passed it
 //   report/WINDOW/NAME     store::Published, until peers have synced it and it is not the job's last
 //   head/NAME              the job's last published window
@@ -39,6 +40,15 @@ enum class Phase : std::uint8_t {
   closed,
 };
 
+// What the sources of one launch of a job all say of it.
+struct Launch {
+  std::string run;
+  std::uint32_t workers = 0;
+
+  bool operator==(const Launch&) const = default;
+  MSGPACK_DEFINE(run, workers)
+};
+
 // A job's latest generation.
 struct JobRecord {
   std::uint32_t generation = 0;
@@ -58,8 +68,36 @@ struct JobRecord {
   Nanos began = 0;                        // when the source that opened the generation did
   // Seats in its spans that had been left before it was opened, and so can never hold a segment of it.
   std::vector<wire::Seat> vacant;
+  std::vector<StreamId> former_streams;  // the last few
+  Launch heir;                           // when closing for another run: that one
+  // The rest tells apart launches that gave no run, and so share a stream.
+  std::vector<Incarnation> owners;  // by worker: the incarnation whose number it is; 0 if none
+  BitSet contested;                 // workers whose other incarnations are refused
+  bool owners_running = false;      // any of them, as the last sealed window closed
+  bool relaunched = false;          // the next window begins a generation
   MSGPACK_DEFINE(generation, stream, run, workers, phase, first, next, sealed, last, successor, left, silent,
-                 empty_windows, retired_runs, began, vacant)
+                 empty_windows, retired_runs, began, vacant, former_streams, heir, owners, contested, owners_running,
+                 relaunched)
+
+  Launch launch() const { return {run, workers}; }
+  bool shuts_out(WorkerId worker, Incarnation incarnation) const {
+    return contested.has(worker) && owners.at(worker) != incarnation;
+  }
+};
+
+// A launch that has asked to join a job, and has not been let in.
+struct Rival {
+  Launch launch;
+  bool earlier = false;          // it began before the job's generation did, or has been replaced
+  WindowId first = 0, last = 0;  // the windows of the events that it has
+  BitSet workers;                // whose events those are
+  bool counted = true;           // false if its library does not say which, and so `workers` has them all
+  MSGPACK_DEFINE(launch, earlier, first, last, workers, counted)
+};
+// These are apart from the job's record, so that a thousand refused sources cannot keep a window from being sealed.
+struct Rivals {
+  std::vector<Rival> list;
+  MSGPACK_DEFINE(list)
 };
 
 // A stream's id begins with the window in which it was made, which tells one not yet read from one long gone.
@@ -77,6 +115,7 @@ inline constexpr const char* kExpired = "expired";
 inline std::string peer(const wire::Address& address) { return "peer/" + address; }
 inline std::string span(WindowId first) { return "span/" + std::to_string(first); }
 inline std::string job(const std::string& name) { return "job/" + name; }
+inline std::string rivals(const std::string& name) { return "rivals/" + name; }
 inline std::string head(const std::string& name) { return "head/" + name; }
 inline std::string manifest(const std::string& name, WindowId window) {
   return "manifest/" + std::to_string(window) + "/" + name;

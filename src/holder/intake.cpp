@@ -93,7 +93,7 @@ PutStatus Intake::admit(StreamId id, const segment::Header& header, const Blob& 
   const auto found = streams_.find(id);
   if (found == streams_.end() || !found->second.record) {
     const bool gone = context_.mirror.fresh() && cluster::birth_of(id) + kStreamNewsWindows < context_.open_window();
-    return gone ? PutStatus::closed : PutStatus::retry;
+    return gone || context_.ledger().superseded(id) ? PutStatus::closed : PutStatus::retry;
   }
   Stream& stream = found->second;
   const cluster::JobRecord& job = *stream.record;
@@ -109,6 +109,10 @@ PutStatus Intake::admit(StreamId id, const segment::Header& header, const Blob& 
   const auto span = context_.ledger().span_from(window);
   if (!span) return PutStatus::retry;
   if (span->first > window) return PutStatus::sealed;
+  if (job.shuts_out(header.key.worker, header.key.incarnation)) {
+    stream.windows[window].shut_out.set(header.key.worker);
+    throw Error(wire::kLaunchedTwice);
+  }
   const auto holders = span->holders(id, header.slice);
   if (std::ranges::find(holders, context_.self) == holders.end() || !context_.ledger().occupied(context_.self) ||
       !context_.roll.own_health().accepting) {
@@ -197,6 +201,7 @@ wire::Task<cluster::Poll::Reply> Intake::poll(cluster::Poll request) {
     if (const auto window = stream.windows.find(request.window); window != stream.windows.end()) {
       reply.grace_used = stream.grace.reading() - window->second.grace_from.value_or(stream.grace.reading());
       reply.quiet_for = now - window->second.arrival_at;
+      reply.shut_out = window->second.shut_out;
     }
     reply.fenced = first_slice(request.window) < stream.fenced_before;
   }

@@ -38,6 +38,7 @@ class Intake {
     std::uint64_t segments = 0, bytes = 0;                       // admitted
     std::map<segment::Key, std::bitset<kSlicesPerWindow>> keys;  // and the slices that have each
     std::array<Admitted, kSlicesPerWindow> slices;
+    cluster::BitSet shut_out;  // as in Poll
 
     // Counts a segment once. Throws Error if its slice's analysis, or the window's keys, would pass these limits.
     void add(const segment::Header& header, std::string_view segment, std::uint32_t workers, std::size_t slice_bytes,

@@ -44,8 +44,8 @@ struct Span {
 
 enum class JoinStatus : std::uint8_t {
   joined,
-  retry,    // the previous generation is being closed, or the ledger is away
-  refused,  // for good: a later run has replaced this one, or the job is past a limit
+  retry,    // another launch has the job, its generation is being closed, or the ledger is away
+  refused,  // for good: the job is past a limit
 };
 
 struct Join {
@@ -53,17 +53,20 @@ struct Join {
   static constexpr Role kRole = Role::source;
   std::string job, run;
   std::uint32_t workers = 0;
-  WindowId first_window = 0;  // of this source's oldest segment, in cluster time
-  StreamId closed = 0;        // the stream that this source was in, if a holder has said that it is closed
-  Nanos began = 0;            // when this source did, in cluster time: it never replaces a run that began later
-  MSGPACK_DEFINE(job, run, workers, first_window, closed, began)
+  WindowId first_window = 0;     // of this source's oldest segment, in cluster time
+  StreamId closed = 0;           // the stream that this source was in, if a holder has said that it is closed
+  Nanos began = 0;               // when this source did, in cluster time: it never replaces a run that began later
+  WindowId last_window = 0;      // of its newest segment. The library of 0.3 gives neither this nor the next
+  std::vector<WorkerId> hosted;  // the workers that it has segments of
+  MSGPACK_DEFINE(job, run, workers, first_window, closed, began, last_window, hosted)
 
   struct Reply {
     JoinStatus status = JoinStatus::retry;
     StreamId stream = 0;
     SliceId open_from = 0;  // earlier slices are sealed, or belong to the previous generation
     std::string reason;
-    MSGPACK_DEFINE(status, stream, open_from, reason)
+    bool taken = false;  // with `retry`: another launch has the job, and this one may have to wait until that stops
+    MSGPACK_DEFINE(status, stream, open_from, reason, taken)
   };
 };
 
@@ -89,8 +92,11 @@ enum class PutStatus : std::uint8_t {
   absent,   // never by this holder, which has restarted since the span was made or has lost its disk
   sealed,   // never by this holder: the slice is fenced
   closed,   // the generation has ended; join again
-  invalid,  // corrupt, oversized, or from a worker outside the job
+  invalid,  // corrupt, oversized, from a worker outside the job, or from one that is running already
 };
+
+inline constexpr const char* kLaunchedTwice =
+    "another launch of this job is running these workers: stop one, or give them different names";
 
 struct Put {
   static constexpr std::uint8_t kType = 3;

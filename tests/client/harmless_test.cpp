@@ -138,5 +138,45 @@ TEST_F(Harmless, InAChildOfFork) {
   EXPECT_EQ(finish(job).acknowledged, 1);
 }
 
+// Runs a job in a new process, which exits with this status while one of its threads is still recording.
+class Exiting : public LocalPeers {
+ protected:
+  void exit_with(int status) {
+    const pid_t child = fork();  // before the peers' threads, which it would inherit half-way through anything
+    if (child == 0) {
+      options.size = sizeof options;
+      holdup_job* const job = holdup_open(&options);
+      holdup_worker* const worker = holdup_worker_open(job, 0, nullptr, nullptr, nullptr);
+      std::thread([busy = holdup_worker_open(job, 1, nullptr, nullptr, nullptr)] {
+        for (;; pause(1)) holdup_output(busy);
+      }).detach();
+      for (holdup_counters counters{}; counters.acknowledged == 0; pause(10)) holdup_read_counters(job, &counters);
+      holdup_output(worker);
+      if (status != 0) pause(120);  // a failure loses the open slice
+      std::exit(status);            // NOLINT(concurrency-mt-unsafe)
+    }
+    start_peers();
+    int outcome = -1;
+    waitpid(child, &outcome, 0);
+    peers.clear();
+    EXPECT_EQ(outcome, W_EXITCODE(status, 0));
+  }
+};
+
+TEST_F(Exiting, WithoutCloseDeliversEverythingAndEndsTheWorkers) {
+  exit_with(0);
+  const std::vector<Timed> events = events_of(0);
+  ASSERT_EQ(events.size(), 2);
+  EXPECT_EQ(events[1].kind, segment::Kind::end);
+  EXPECT_EQ(events_of(1).back().kind, segment::Kind::end);
+}
+
+TEST_F(Exiting, InFailureLeavesTheWorkersSilent) {
+  exit_with(3);
+  const std::vector<Timed> events = events_of(0);
+  ASSERT_EQ(events.size(), 1);
+  EXPECT_EQ(events[0].kind, segment::Kind::output);
+}
+
 }  // namespace
 }  // namespace holdup::client::test

@@ -65,6 +65,7 @@ class JobCheck:
         self.sent_by: Counter[int] = Counter()
         self.first_window: dict[str, int] = {}  # by source
         self.forfeited: Counter[int] = Counter()
+        self.shared: set[tuple[int, int]] = set()  # windows and workers that surely had forfeited events
         self.lag_s: dict[tuple[int, int], float] = defaultdict(float)
         for source in self.sources:
             self._tally(source)
@@ -82,6 +83,8 @@ class JobCheck:
             self.sent_by[record["worker"]] += record["events"]
             if record["window"] < first:
                 self.forfeited[record["worker"]] += record["events"]
+                if record["latest"] == record["window"]:
+                    self.shared.add((record["window"], record["worker"]))
             elif record["latest"] == record["window"]:
                 self.least[record["window"], record["worker"]] += record["events"]
             for window in range(max(first, record["window"]), record["latest"] + 1):
@@ -273,6 +276,8 @@ class JobCheck:
         present, throughout = self.running(window, worker)
         all_came = not self.unacknowledged_slices(window, worker)
         all_came &= self.acknowledged[window, worker] >= self.most[window, worker] or all(s.whole for s in sources)
+        if not listed and (window, worker) in self.shared:
+            yield Violation("unlisted", f"{where}: the next run had events in it, and the report does not list it")
         if not listed and (not sources or is_dead_in(window, sources)):
             yield Violation("unlisted", f"{where}: no process ran it, and the report does not list it")
         if not throughout or present != throughout or self.reports[window].get("given_up"):

@@ -70,9 +70,9 @@ def one_process(bed: Bed) -> None:
     bed.recorder.start_source(WORKERS, range(WORKERS))
 
 
-@scenario(PROMPT, load=one_process)
+@scenario(PROMPT, load=one_process, quick=True)
 def job_restarts_within_a_second(bed: Bed) -> None:
-    """The new run's events in the window of the old one's end are refused, and no others."""
+    """The new run's events in the window of the old one's end are refused and listed, and no others."""
     for run in range(4):
         early_in_a_second()
         bed.recorder.stop_sources()
@@ -80,15 +80,37 @@ def job_restarts_within_a_second(bed: Bed) -> None:
         bed.go_on(2)
 
 
-@scenario(PROMPT, quick=True)
+@scenario(PROMPT, load=load_with(*2 * [{"run": 1}]), quick=True)
 def worker_number_shared(bed: Bed) -> None:
-    """The second process ends; then a third comes, and outlives the first."""
-    second = bed.recorder.start_source(WORKERS, LIVE[2:])
+    """All say that they are of one run. The second process ends; then a third comes, and outlives the first."""
+    second = bed.recorder.start_source(WORKERS, LIVE[2:], run=1)
     bed.go_on(3)
     second.terminate()
-    bed.recorder.start_source(WORKERS, LIVE[:1])
+    bed.recorder.start_source(WORKERS, LIVE[:1], run=1)
     bed.go_on(2)
     bed.recorder.sources[0].send_signal(signal.SIGUSR1)
+
+
+@scenario(SAFE)
+def job_launched_twice(bed: Bed) -> None:
+    """With no run to tell them apart. The first launch's live process crashes, and the second's takes its place."""
+    early_in_a_second()
+    bed.recorder.start_source(WORKERS, range(WORKERS))
+    bed.go_on(4)
+    latest = max(History.load([bed.directory]).reports.values(), key=lambda report: report["window"])
+    assert [entry["reason"] for entry in latest["missing"]] == ["refused"] * WORKERS and "conflicts" not in latest
+    bed.recorder.sources[0].send_signal(signal.SIGUSR1)
+    bed.go_on(3)
+
+
+@scenario(PROMPT)
+def stray_with_another_count(bed: Bed) -> None:
+    stray = bed.recorder.start_source(WORKERS + 1, range(WORKERS, WORKERS + 1))
+    bed.go_on(2)
+    stray.terminate()
+    bed.go_on(3)
+    assert reasons(bed) == {"refused"}, f"workers are missing as {reasons(bed)}"
+    assert {report["generation"] for report in History.load([bed.directory]).reports.values()} == {1}
 
 
 @scenario(PROMPT)

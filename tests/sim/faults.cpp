@@ -42,7 +42,7 @@ Faults::Faults(Cluster& cluster, bool singly, int pace)
                {&Faults::lose_disk, &Faults::cut_all_power, &Faults::cut_links, &Faults::cut_links,
                 &Faults::drop_frames, &Faults::stop_ledger, &Faults::doubt_commits, &Faults::lag_ledger,
                 &Faults::kill_source, &Faults::pause_source, &Faults::delay_source, &Faults::duplicate_source,
-                &Faults::restart_job, &Faults::replace, &Faults::lose_two_for_good});
+                &Faults::restart_job, &Faults::add_stray, &Faults::replace, &Faults::lose_two_for_good});
   }
   for (std::int64_t left = random_.between(1, 8); left > 0; --left) kinds_.push_back(random_.pick(all));
 }

@@ -15,6 +15,8 @@ class Faults {
   // stretches the faults and the gaps between them.
   Faults(Cluster& cluster, bool singly, int pace);
 
+  // From now on only the jobs' launches misbehave, and often.
+  void keep_to_launches();
   // Call every tick, until the faults are to end.
   void inject();
   // Ends every fault, and does what the manual tells an operator to do afterwards.
@@ -62,6 +64,7 @@ class Faults {
   Undo delay_source();
   Undo duplicate_source();
   Undo restart_job();
+  Undo add_stray();
 
   Undo join();
   Undo drain();

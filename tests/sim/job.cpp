@@ -7,9 +7,14 @@ using segment::Kind;
 
 constexpr segment::OpId kWork = 1;
 
-client::Courier::Options telling(Oracle& oracle, client::Courier::Options options) {
-  options.on_settled = [&oracle, job = options.job](const segment::Header& header, client::Fate fate) {
+// A launch that begins closer than this to a window's close may be heard of only after the window has been sealed.
+constexpr Nanos kTimeToJoin = 30 * kMillisecond;
+
+client::Courier::Options telling(Oracle& oracle, client::Courier::Options options, Nanos began) {
+  options.on_settled = [&oracle, began, job = options.job](const segment::Header& header, client::Fate fate) {
     if (fate == client::Fate::acknowledged) oracle.acknowledged(job, header);
+    const bool in_time = window_of(header.slice) >= window_at(began + kTimeToJoin);
+    if (fate == client::Fate::refused && in_time) oracle.refused(job, header);
   };
   return options;
 }
@@ -24,12 +29,13 @@ Source::Source(Stage& stage, Oracle& oracle, const wire::Address& address, clien
       job_(options.job),
       job_workers_(options.workers),
       network_(stage.fabric, loop, address),
-      courier_(loop, *this, telling(oracle, std::move(options))),
+      courier_(loop, *this, telling(oracle, std::move(options), loop.wall())),
       slice_(slice_at(loop.wall())) {
   const auto op_names = [](segment::OpId op) -> std::string_view { return op == kWork ? "work" : ""; };
   const auto sink = [this](Blob segment) { cut_.push_back(std::move(segment)); };
+  const auto incarnation = static_cast<Incarnation>(loop.random());
   for (const WorkerId worker : workers) {
-    const segment::Key key{worker, static_cast<Incarnation>(loop.random())};
+    const segment::Key key{worker, incarnation};
     cutters_.try_emplace(worker, key, segment::Names{.process = address}, slice_, op_names, sink);
     courier_.introduce(key, {.process = address}, slice_);
   }
@@ -84,8 +90,13 @@ void Job::start(std::size_t process) {
   last_start = stage_.world.now();
   std::vector<WorkerId> workers;
   for (WorkerId worker = process; worker < workers_; worker += processes.size()) workers.push_back(worker);
-  const client::Courier::Options options{name, std::to_string(run_), workers_, seeds_(), buffer_bytes};
+  const client::Courier::Options options{name, run_name(), workers_, seeds_(), buffer_bytes};
   processes[process] = std::make_shared<Source>(stage_, oracle_, address(process), options, workers);
+}
+
+void Job::intrude(const std::string& run) {
+  const client::Courier::Options options{name, run, workers_ + 1, seeds_(), buffer_bytes};
+  strays.push_back(std::make_shared<Source>(stage_, oracle_, address(0), options, std::vector{workers_}));
 }
 
 void Job::abandon(std::size_t process) {

@@ -54,6 +54,9 @@ class Job {
   void begin_run();
   // Starts the process unless it is running.
   void start(std::size_t process);
+  // Starts a stray that says the job has one worker more, and runs that one.
+  void intrude(const std::string& run);
+  std::string run_name() const { return named ? std::to_string(run_) : ""; }
   // It keeps running beside whatever is started in its place.
   void abandon(std::size_t process);
   // Its processes end in good order, and the strays die.
@@ -65,6 +68,7 @@ class Job {
   std::vector<std::shared_ptr<Source>> strays;
   Nanos last_start = 0;  // of any process
   bool restarting = false;
+  bool named = true;                     // each run gives a `run` of its own
   std::size_t buffer_bytes = 64 * kMiB;  // of each process
 
  private:

@@ -1,5 +1,6 @@
 #include "sim/oracle.hpp"
 
+#include <fmt/format.h>
 #include <simdjson.h>
 
 #include <algorithm>
@@ -39,6 +40,12 @@ void Oracle::observe(const ledger::Write& write) {
     stage_.tell("  {} generation {} {}, next {}", write.key, job.generation,
                 std::array{"open", "closing", "closed"}.at(static_cast<std::size_t>(job.phase)),
                 Stage::since_start(job.next));
+  } else if (stage_.narrated && write.key.starts_with("rivals/")) {
+    for (const cluster::Rival& rival : unpack<cluster::Rivals>(*write.value).list) {
+      stage_.tell("  {} '{}' of {}: workers {} in {} to {}", write.key, rival.launch.run, rival.launch.workers,
+                  fmt::join(rival.workers.list(), ","), Stage::since_start(rival.first),
+                  Stage::since_start(rival.last));
+    }
   } else if (stage_.narrated && write.key.starts_with("span/")) {
     const auto span = unpack<wire::Span>(*write.value);
     std::string seats;
@@ -68,6 +75,10 @@ void Oracle::sent(const std::string& job, const Blob& segment) {
 
 void Oracle::acknowledged(const std::string& job, const segment::Header& header) {
   jobs_[job].acknowledged.emplace(header.slice, header.key);
+}
+
+void Oracle::refused(const std::string& job, const segment::Header& header) {
+  if (header.events > 0) jobs_[job].refused.emplace(header.slice, header.key);
 }
 
 bool Oracle::caught_up() const {
@@ -131,6 +142,42 @@ void Oracle::check_reports() const {
   }
 }
 
+std::set<std::uint64_t> Oracle::listed_in(const Report& report) {
+  std::set<std::uint64_t> listed;
+  for (const simdjson::dom::element entry : parse(report.published)["missing"]) listed.insert(entry["worker"]);
+  return listed;
+}
+
+void Oracle::check_refused() const {
+  for (const auto& [name, job] : jobs_) {
+    for (const auto& [slice, key] : job.refused) {
+      const auto report = job.reports.find(window_of(slice));
+      if (report == job.reports.end()) continue;
+      const auto keys = report->second.manifest.slice(slice).keys;
+      const bool included = std::ranges::any_of(keys, [&key = key](const segment::Key& each) { return each == key; });
+      require(included || listed_in(report->second).contains(key.worker), name, window_of(slice),
+              "promise 3: worker {}'s slice {} was refused, and it is not listed", key.worker,
+              slice % kSlicesPerWindow);
+    }
+  }
+}
+
+void Oracle::check_apart(const std::string& name) const {
+  for (const auto& [window, report] : jobs_.at(name).reports) {
+    std::map<WorkerId, int> doubled_slices;  // one may end and the next begin within a slice
+    const analysis::SealedWindow input = input_of(jobs_.at(name), report.manifest);
+    for (const std::vector<Blob>& slice : input.slices) {
+      std::set<WorkerId> active;
+      for (const Blob& blob : slice) {
+        const segment::Header header = segment::peek(blob.view());
+        if (header.events > 0 && !active.insert(header.key.worker).second) ++doubled_slices[header.key.worker];
+      }
+    }
+    const bool summed = std::ranges::any_of(doubled_slices, [](const auto& worker) { return worker.second > 2; });
+    require(!summed || !report.complete, name, window, "a complete report sums two launches");
+  }
+}
+
 void Oracle::check_acknowledged(const std::string& name, const Job& job) {
   for (const auto& [slice, key] : job.acknowledged) {
     const auto report = job.reports.find(window_of(slice));
@@ -178,9 +225,8 @@ void Oracle::check_contents(const Job& job) {
   std::map<std::pair<std::uint32_t, WorkerId>, Life> lives;  // with the generation
   for (const auto& [window, report] : job.reports) {
     const analysis::SealedWindow input = input_of(job, report.manifest);
+    const std::set<std::uint64_t> listed = listed_in(report);
     const simdjson::dom::element json = parse(report.published);
-    std::set<std::uint64_t> listed;
-    for (const simdjson::dom::element entry : json["missing"]) listed.insert(entry["worker"]);
     require(!report.complete || listed.empty(), input.spec.job, window,
             "promise 3: a partial report says that it is complete");
 

@@ -27,6 +27,7 @@ class Oracle {
   // Also the notes that stand for dropped segments, and the empty ones that introduce a worker.
   void sent(const std::string& job, const Blob& segment);
   void acknowledged(const std::string& job, const segment::Header& header);
+  void refused(const std::string& job, const segment::Header& header);
 
   const Reports& reports(const std::string& job) { return jobs_[job].reports; }
   // Whether each acknowledged segment's window has a report, or can no longer get one.
@@ -39,13 +40,17 @@ class Oracle {
   bool check_archive(const Machine& machine) const;
   // Promise 1, promise 3, and that every report replays to the same bytes.
   void check_reports() const;
+  // Where every source reaches the cluster at once: a window's report lists each worker that had events refused in it.
+  void check_refused() const;
+  // Two launches that give no run are never summed in a complete report.
+  void check_apart(const std::string& name) const;
 
  private:
   using SegmentId = std::pair<SliceId, segment::Key>;
   struct Job {
     std::map<SegmentId, std::uint64_t> recorded;  // checksums
     std::map<SegmentId, Blob> sent;
-    std::set<SegmentId> acknowledged;
+    std::set<SegmentId> acknowledged, refused;
     Reports reports;
     WindowId excused_through = 0;
   };
@@ -57,6 +62,7 @@ class Oracle {
   static void check_acknowledged(const std::string& name, const Job& job);
   // Whether the slice lacks events that the worker is known to owe. Moves `life` on to the slice's end.
   static bool lacks_events(const Job& job, const std::vector<Blob>& slice, WorkerId worker, Life& life);
+  static std::set<std::uint64_t> listed_in(const Report& report);
   static void check_contents(const Job& job);
   static void check_replay(const Job& job);
 

@@ -161,4 +161,22 @@ Faults::Undo Faults::restart_job() {
   };
 }
 
+Faults::Undo Faults::add_stray() {
+  Job& job = random_.pick(cluster_.jobs);
+  if (!job.strays.empty() || job.restarting) return nullptr;
+  const std::string run = random_.one_in(3) ? fmt::format("stray{}", started_) : job.run_name();
+  stage_.tell("{} gets a stray of run '{}'", job.name, run);
+  job.intrude(run);
+  return [&job, dies = random_.one_in(2)] {
+    if (dies) job.strays.clear();
+    for (const auto& stray : job.strays) stray->finish();
+  };
+}
+
+void Faults::keep_to_launches() {
+  kinds_ = {&Faults::restart_job, &Faults::restart_job, &Faults::kill_source, &Faults::duplicate_source,
+            &Faults::add_stray};
+  longest_ = random_.between(1, 4) * kSecond;
+}
+
 }  // namespace holdup::sim

@@ -1,0 +1,17 @@
+// Launches that want a job's name while another has it: whom a report lists for them, and when one takes over.
+#pragma once
+
+#include "cluster/mirror.hpp"
+
+namespace holdup::assembler {
+
+// Adds what one source has said of its launch. Returns whether that launch is new to the list.
+bool add_rival(cluster::Rivals& rivals, const cluster::Rival& news);
+// Whether most of the launch's workers are asking to join.
+bool has_majority(const cluster::Rival& rival);
+// A launch that should have the job instead of the present one, of which `sending` workers are left; or null.
+const cluster::Rival* find_heir(const cluster::Job& job, std::size_t sending);
+// Adds the workers that have events in the record's next window, and belong to a launch that cannot deliver them.
+void add_turned_away(const cluster::JobRecord& record, const cluster::Rivals* rivals, cluster::BitSet& workers);
+
+}  // namespace holdup::assembler

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <set>
+#include <string>
+
+namespace holdup::client {
+
+// Tells the job's user, on standard error, why a job's events are refused. Few programs ask for holdup_problem, and
+// without this a job with a wrong setting would run to its end and appear nowhere. Not thread-safe.
+class Notices {
+ public:
+  // With `quiet`, or HOLDUP_QUIET in the environment, nothing is printed.
+  Notices(std::string job, bool quiet);
+
+  // Prints one line for each of the first few topics, and never waits for a reader.
+  void tell(const std::string& topic, const std::string& reason);
+
+ private:
+  std::string job_;
+  bool quiet_;
+  std::set<std::string> topics_;
+};
+
+// Whether the variable is set to something other than 0.
+bool switched_on(const char* variable);
+
+}  // namespace holdup::client
