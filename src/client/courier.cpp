@@ -21,6 +21,7 @@ constexpr Nanos kHopelessAfter = 800 * kMillisecond;  // past slow; then even a 
 constexpr Nanos kSilentAfter = 750 * kMillisecond;
 constexpr Nanos kStuckAfter = 3 * kSecond;  // longer than a cluster takes to start, or to close a generation
 constexpr std::size_t kAdvisers = 3;
+constexpr std::size_t kMostOfferedWorkers = 4096;  // so that the request's head stays small
 constexpr SliceId kMaxUnbornSlices = 10 * kSlicesPerWindow;
 
 // What a holder has done with the parcels that are not yet settled.
@@ -43,7 +44,7 @@ struct Courier::Shipment {
   wire::Address peer;
   Nanos sent_at = 0;
   std::size_t bytes = 0;
-  std::vector<std::size_t> parcels;
+  std::vector<std::size_t> parcels;  // none for an offer
 };
 
 Courier::Courier(wire::Loop& loop, wire::Network& network, Options options)
@@ -294,12 +295,20 @@ void Courier::dispatch(Backlog::Lots::iterator lot, const wire::Span& span) {
 
 void Courier::put(Backlog::Lots::iterator lot, int holder, const wire::Address& peer) {
   backlog_.address(lot, stream_);
-  Shipment shipment{lot->first, stream_, holder, peer, loop_.now(), lot->second.bytes};
+  const bool offering = directory_.peer(peer).wants_offer();
+  Shipment shipment{lot->first, stream_, holder, peer, loop_.now(), offering ? 0 : lot->second.bytes};
   wire::Put request{stream_};
   for (std::size_t i = 0; i < lot->second.parcels.size(); ++i) {
-    if (!lot->second.parcels[i].owed_to(holder)) continue;
-    shipment.parcels.push_back(i);
-    request.blobs.push_back(lot->second.parcels[i].bytes);
+    const Parcel& parcel = lot->second.parcels[i];
+    if (!parcel.owed_to(holder)) continue;
+    if (offering) {
+      request.offer.slice = parcel.header.slice;
+      if (request.offer.workers.empty()) request.offer.bytes = parcel.bytes.size();
+      if (request.offer.workers.size() < kMostOfferedWorkers) request.offer.workers.push_back(parcel.header.key.worker);
+    } else {
+      shipment.parcels.push_back(i);
+      request.blobs.push_back(parcel.bytes);
+    }
   }
   lot->second.attempts[holder].state = AttemptState::in_flight;
   lot->second.attempts[holder].at = shipment.sent_at;
@@ -310,9 +319,14 @@ void Courier::put(Backlog::Lots::iterator lot, int holder, const wire::Address& 
 void Courier::on_put(const Shipment& shipment, const std::optional<wire::Put::Reply>& reply) {
   const bool answered = reply && reply->statuses.size() == shipment.parcels.size();
   const auto says = [&](PutStatus status) { return answered && std::ranges::count(reply->statuses, status) > 0; };
-  const bool busy = !answered || says(PutStatus::retry);
-  directory_.put_returned(shipment.peer, shipment.sent_at, loop_.now(), shipment.bytes, busy);
-  if (says(PutStatus::retry)) problem_ = shipment.peer + " is busy or full";
+  const bool full = says(PutStatus::retry) || (answered && reply->no_room);
+  const bool offer_accepted = shipment.bytes == 0 && answered && !full;
+  if (offer_accepted) {
+    directory_.peer(shipment.peer).offer_accepted(shipment.sent_at);
+  } else {
+    directory_.put_returned(shipment.peer, shipment.sent_at, loop_.now(), shipment.bytes, full || !answered);
+  }
+  if (full) problem_ = shipment.peer + " is busy or full";
   if (answered && shipment.stream == stream_) {
     open_from_ = std::max(open_from_, reply->open_from);
     if (says(PutStatus::closed)) closed_stream_ = std::exchange(stream_, 0);
@@ -327,7 +341,7 @@ void Courier::on_put(const Shipment& shipment, const std::optional<wire::Put::Re
   }
   for (int holder = 0; holder < 3; ++holder) {
     Lot::Attempt& attempt = lot->second.attempts[holder];
-    if (holder == shipment.holder) attempt.at = loop_.now() + kRetryAfter;
+    if (holder == shipment.holder) attempt.at = loop_.now() + (offer_accepted ? 0 : kRetryAfter);
     if (holder == shipment.holder || attempt.state != AttemptState::in_flight)
       attempt.state = standing(lot->second, holder);
   }

@@ -29,10 +29,17 @@ void PeerHealth::put_sent(Nanos now, std::size_t bytes) {
 void PeerHealth::put_returned(Nanos sent, Nanos now, std::size_t bytes, bool busy, Nanos slow_after) {
   puts_.erase(puts_.find(sent));
   bytes_in_flight_ -= bytes;
+  wants_offer_ = busy;
   rest_ = busy ? std::clamp(rest_ * 2, kLeastRest, kLongestRest) : 0;
   resting_until_ = now + rest_;
   slow_until_ = std::max(slow_until_, now - sent > slow_after ? now + kRememberSlow : resting_until_);
   if (!busy) longest_put_ = std::max(std::min(now - sent, Directory::kLatestSlow), longest_put_ * 7 / 8);
+}
+
+// The rest stays as long as it was, since only a real Put shows that the peer takes segments.
+void PeerHealth::offer_accepted(Nanos sent) {
+  puts_.erase(puts_.find(sent));
+  wants_offer_ = false;
 }
 
 Directory::Directory(std::vector<wire::Address> seeds) : seeds_(std::move(seeds)) {

@@ -18,6 +18,9 @@ class PeerHealth {
   void put_sent(Nanos now, std::size_t bytes);
   // `busy` if the peer asked for a retry, or failed.
   void put_returned(Nanos sent, Nanos now, std::size_t bytes, bool busy, Nanos slow_after);
+  // Its last Put was turned away, so the next is only an offer until it says that it has room.
+  bool wants_offer() const { return wants_offer_; }
+  void offer_accepted(Nanos sent);
   // Lately; 0 if none has returned.
   Nanos longest_put() const { return longest_put_; }
   bool idle() const { return puts_.empty(); }
@@ -30,6 +33,7 @@ class PeerHealth {
   std::multiset<Nanos> puts_;  // when those in flight were sent
   std::size_t bytes_in_flight_ = 0;
   Nanos slow_until_ = 0, resting_until_ = 0, rest_ = 0, longest_put_ = 0;
+  bool wants_offer_ = false;
 };
 
 // What a source knows of the cluster: the spans that it may still need, and the peers that they and its seeds name.

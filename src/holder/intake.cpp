@@ -68,6 +68,11 @@ void Intake::Stream::follow(cluster::Ref<cluster::JobRecord> latest) {
   windows.erase(windows.begin(), windows.lower_bound(record->next));
 }
 
+void Intake::Stream::hear(WorkerId worker, Nanos now) {
+  heard_until.resize(record->workers);
+  if (worker < record->workers) heard_until[worker] = now + kHeardFor;
+}
+
 void Intake::Stream::count_senders(Nanos now) {
   senders = 0;
   for (WorkerId worker = 0; worker < record->workers; ++worker) {
@@ -101,8 +106,7 @@ PutStatus Intake::admit(StreamId id, const segment::Header& header, const Blob& 
   if (header.key.worker >= job.workers) {
     throw Error(fmt::format("worker {} is not one of the job's {}", header.key.worker, job.workers));
   }
-  stream.heard_until.resize(job.workers);
-  stream.heard_until[header.key.worker] = context_.loop.now() + kHeardFor;
+  stream.hear(header.key.worker, context_.loop.now());
 
   const WindowId window = window_of(header.slice);
   if (header.slice < stream.fenced_before || window < job.next) return PutStatus::sealed;
@@ -118,11 +122,7 @@ PutStatus Intake::admit(StreamId id, const segment::Header& header, const Blob& 
       !context_.roll.own_health().accepting) {
     return PutStatus::absent;
   }
-  // Only reports free room, and they come in order. A source that is ahead must leave some for those that are behind.
-  if (!committer_.has_room_for(id, bytes_before + blob.size() + stream.bytes_due_before(window, span->seats.size()))) {
-    stream.grace.fell_behind(context_.loop.now());
-    return PutStatus::retry;
-  }
+  if (!has_room(stream, *span, window, bytes_before + blob.size())) return PutStatus::retry;
   Window& admitted = stream.windows[window];
   admitted.add(header, blob.view(), job.workers, with_room_for_union(context_.memory.slices),
                most_incarnations(job.workers, span->seats.size()));
@@ -131,8 +131,32 @@ PutStatus Intake::admit(StreamId id, const segment::Header& header, const Blob& 
   return PutStatus::stored;
 }
 
+// Only reports free room, and they come in order. A source that is ahead must leave some for those that are behind.
+bool Intake::has_room(Stream& stream, const wire::Span& span, WindowId window, std::uint64_t bytes) {
+  const bool room =
+      committer_.has_room_for(stream.record->stream, bytes + stream.bytes_due_before(window, span.seats.size()));
+  if (!room) stream.grace.fell_behind(context_.loop.now());
+  return room;
+}
+
+// Whatever else stands in the way is told when the segments come.
+bool Intake::lacks_room_for(StreamId id, const wire::Put::Offer& offer) {
+  const auto found = streams_.find(id);
+  if (offer.workers.empty() || found == streams_.end() || !found->second.record) return false;
+  Stream& stream = found->second;
+  for (const WorkerId worker : offer.workers) stream.hear(worker, context_.loop.now());
+  const WindowId window = window_of(offer.slice);
+  const auto span = context_.ledger().span_of(window);
+  const bool open =
+      stream.record->phase == Phase::open && offer.slice >= stream.fenced_before && window >= stream.record->next;
+  return span && open && context_.roll.own_health().accepting &&
+         std::ranges::count(span->holders(id, offer.slice), context_.self) > 0 &&
+         !has_room(stream, *span, window, std::min<std::uint64_t>(offer.bytes, kMaxSegmentBytes));
+}
+
 wire::Task<wire::Put::Reply> Intake::put(wire::Put request) {
-  wire::Put::Reply reply;
+  wire::Put::Reply reply{.no_room = lacks_room_for(request.stream, request.offer)};
+  if (reply.no_room) context_.counters.segments_deferred += request.offer.workers.size();
   std::vector<Committer::Item> items;
   std::vector<SliceId> slices;  // of the items
   std::uint64_t events = 0;

@@ -56,6 +56,7 @@ class Intake {
     std::uint64_t senders = 0;           // workers that have neither left nor gone silent
 
     void follow(cluster::Ref<cluster::JobRecord> latest);
+    void hear(WorkerId worker, Nanos now);
     void count_senders(Nanos now);
     // About how much a holder, one of `seats`, has yet to take of the unsealed windows before `window`.
     std::uint64_t bytes_due_before(WindowId window, std::size_t seats) const;
@@ -66,6 +67,8 @@ class Intake {
   wire::Task<cluster::ListSegments::Reply> survey(cluster::ListSegments request);
   // `stored` means that the segment may be stored. `bytes_before` were admitted before it in its Put.
   wire::PutStatus admit(StreamId id, const segment::Header& header, const Blob& blob, std::size_t bytes_before);
+  bool has_room(Stream& stream, const wire::Span& span, WindowId window, std::uint64_t bytes);
+  bool lacks_room_for(StreamId id, const wire::Put::Offer& offer);
   void note_synced(StreamId id, SliceId slice);
   void count(wire::PutStatus status);
   void follow_change();

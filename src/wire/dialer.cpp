@@ -21,8 +21,12 @@ constexpr Nanos kShortestPause = 125 * kMillisecond, kLongestPause = 4 * kSecond
 
 class Dialer::Line final : public Connection {
  public:
-  Line(Dialer& dialer, Address address)
-      : Connection(dialer.loop_.io()), dialer_(dialer), loop_(dialer.loop_), address_(std::move(address)) {}
+  Line(Dialer& dialer, Address address, bool for_ledger)
+      : Connection(dialer.loop_.io()),
+        dialer_(dialer),
+        loop_(dialer.loop_),
+        address_(std::move(address)),
+        for_ledger_(for_ledger) {}
 
   void call(Frame request, Nanos timeout, Network::Respond respond) {
     if (queued_bytes() > kMaxQueuedBytes + (is_urgent(request) ? kUrgentReserveBytes : 0) ||
@@ -133,12 +137,13 @@ class Dialer::Line final : public Connection {
     } else {
       dialer_.rebuffs_.erase(address_);
     }
-    dialer_.lines_.erase(address_);
+    dialer_.lines_.erase({address_, for_ledger_});
   }
 
   Dialer& dialer_;
   EventLoop& loop_;
   Address address_;
+  bool for_ledger_;
   std::map<std::uint64_t, Call> calls_;
   std::uint64_t last_id_ = kGreetingId;
   std::optional<Nanos> silent_since_;  // while an answer is due
@@ -157,8 +162,9 @@ void Dialer::call(const Address& to, Frame request, Nanos timeout, Network::Resp
   if (const auto rebuff = rebuffs_.find(to); rebuff != rebuffs_.end() && loop_.now() < rebuff->second.until) {
     return fail(to, std::move(respond), rebuff->second.reason);
   }
-  const auto [entry, is_new] = lines_.try_emplace(to);
-  if (is_new) entry->second = std::make_shared<Line>(*this, to);
+  const bool for_ledger = request.type > kLastSourceType && request.type <= kLastLedgerType;
+  const auto [entry, is_new] = lines_.try_emplace({to, for_ledger});
+  if (is_new) entry->second = std::make_shared<Line>(*this, to, for_ledger);
   const std::shared_ptr<Line> line = entry->second;
   line->call(std::move(request), timeout, std::move(respond));
   if (is_new) line->dial();

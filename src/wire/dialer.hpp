@@ -31,7 +31,8 @@ class Dialer {
   EventLoop& loop_;
   std::optional<asio::ssl::context> tls_;
   std::string token_;
-  std::map<Address, std::shared_ptr<Line>> lines_;
+  // The ledger has connections of its own, so that it never waits behind segments or answers.
+  std::map<std::pair<Address, bool>, std::shared_ptr<Line>> lines_;
   std::map<Address, Rebuff> rebuffs_;
   bool greeted_ = false;  // by any peer, ever
 };

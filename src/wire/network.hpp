@@ -17,7 +17,7 @@ using Address = std::string;
 enum class Role : std::uint8_t { source, peer };
 
 inline constexpr std::uint8_t kFailureType = 0;  // a reply whose head says, in words, why there is no real one
-inline constexpr std::uint8_t kLastSourceType = 31;
+inline constexpr std::uint8_t kLastSourceType = 31, kLastLedgerType = 63;
 
 struct Frame {
   std::uint8_t type = kFailureType;

@@ -103,13 +103,21 @@ struct Put {
   static constexpr Role kRole = Role::source;
   StreamId stream = 0;
   std::vector<Blob> blobs;  // segments
-  MSGPACK_DEFINE(stream)
+  // In place of segments, to a holder that has turned some away: would it take any of these?
+  struct Offer {
+    SliceId slice = 0;
+    std::uint64_t bytes = 0;  // of the first
+    std::vector<WorkerId> workers;
+    MSGPACK_DEFINE(slice, bytes, workers)
+  } offer;
+  MSGPACK_DEFINE(stream, offer)
 
   struct Reply {
     std::vector<PutStatus> statuses;  // one for each segment
     SliceId open_from = 0;            // earlier slices are sealed: do not send them
     std::string reason;               // for the first that is `invalid`
-    MSGPACK_DEFINE(statuses, open_from, reason)
+    bool no_room = false;             // for the offer
+    MSGPACK_DEFINE(statuses, open_from, reason, no_room)
   };
 };
 

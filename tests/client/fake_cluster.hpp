@@ -42,6 +42,9 @@ struct FakeCluster {
   wire::Put::Reply put(const wire::Address& peer, const wire::Put& request) {
     ++puts[peer];
     wire::Put::Reply reply{.open_from = open_from, .reason = "it is spoilt"};
+    if (!request.offer.workers.empty() && request.stream == stream) {
+      reply.no_room = answer(peer, {request.offer.slice, {request.offer.workers.front()}}) == wire::PutStatus::retry;
+    }
     for (const Blob& bytes : request.blobs) {
       const segment::Header header = segment::verify(bytes.view());
       const wire::PutStatus status = request.stream != stream ? wire::PutStatus::closed : answer(peer, header);

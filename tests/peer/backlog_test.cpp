@@ -6,7 +6,7 @@
 namespace holdup::peer {
 namespace {
 
-class Backlog : public NodeFixture {
+class Backlog : public NodeFixture, wire::Network {
  protected:
   static constexpr Nanos kSurveyTime = 210 * kMillisecond;  // each peer has ten in three seconds
   static constexpr std::uint32_t kWorkers = 4;
@@ -86,7 +86,16 @@ class Backlog : public NodeFixture {
     EXPECT_LE(spent.copies, kWorkers * kSlicesPerWindow);
   }
 
+  std::uint64_t sent = 0;  // segments
+
  private:
+  // The courier's network.
+  void call(const wire::Address& to, wire::Frame request, Nanos timeout, Respond respond) override {
+    sent += request.blobs.size();
+    caller.network.call(to, std::move(request), timeout, std::move(respond));
+  }
+  void serve(Handler handler) override { caller.network.serve(std::move(handler)); }
+
   void tick() {
     for (; slice_ < slice_at(world.now()) && !cutters_.empty(); ++slice_) {
       for (auto& [worker, cutter] : cutters_) {
@@ -102,7 +111,7 @@ class Backlog : public NodeFixture {
     caller.loop.after(slice_start(slice_at(world.now()) + 1) - world.now(), [this] { tick(); });
   }
 
-  client::Courier courier_{caller.loop, caller.network, {"job", "", kWorkers, {"a", "b", "c"}}};
+  client::Courier courier_{caller.loop, *this, {"job", "", kWorkers, {"a", "b", "c"}}};
   std::map<WorkerId, segment::Cutter> cutters_;
   std::vector<Blob> cut_;
   SliceId slice_ = 0;
@@ -133,6 +142,18 @@ TEST_F(Backlog, LaterWindowsWaitForMemoryAndPushNothingOut) {
   pause_all(20 * kSecond);
   EXPECT_LT(time_to_catch_up(), 55 * kSecond);
   expect_no_dearer();
+}
+
+TEST_F(Backlog, ASegmentIsNotSentAgainAndAgainToPeersThatAreFull) {
+  segment_bytes = 20 * kSlicesPerWindow * store::kBlockBytes;
+  for (const char* address : {"a", "b", "c"}) start(address);
+  world.run_for(5 * kSecond);
+  start_job();
+  pause_all(30 * kSecond);
+  EXPECT_LT(time_to_catch_up(), 90 * kSecond);
+  const std::uint64_t turned_away = total("segments_deferred");
+  EXPECT_GT(turned_away, 300);
+  EXPECT_LT(sent, total("segments_stored") + turned_away / 2);
 }
 
 TEST_F(Backlog, APeerThatDecodesFarSlowerThanTheOthersIsPassedOver) {

@@ -94,6 +94,18 @@ TEST(Network, APausedPeerHoldsNoMemoryAndIsDropped) {
   EXPECT_THAT(patient.get().head, HasSubstr("stopped answering"));
 }
 
+TEST(Network, TheLedgerDoesNotQueueBehindBulkData) {
+  const RawSocket paused;
+  const Address address = paused.listen();
+  Process client;
+  const Blob blob(std::string(kMaxFrameBytes / 2, 'x'));
+  std::vector<std::future<Frame>> calls(10);
+  for (auto& call : calls) call = client.start(address, bulk(kPeerRequest, blob));
+  EXPECT_THAT(calls.back().get().head, HasSubstr("too many requests"));
+  const Frame commit{kLastLedgerType, std::string(kMiB, 'r'), {}};
+  EXPECT_THAT(client.call(address, commit, 100 * kMillisecond).head, HasSubstr("in time"));
+}
+
 TEST(Network, AFloodOfSegmentsIsRefusedAndStarvesNobody) {
   Hoarder hoarder;
   Process server(std::ref(hoarder));
