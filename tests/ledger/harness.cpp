@@ -71,6 +71,10 @@ void Peer::replace_member(const wire::Address& leaving, const wire::Address& joi
   run([&](Service& service) { return service.replace_member(leaving, joining); });
 }
 
+void Peer::set_peers(std::vector<wire::Address> peers) {
+  runtime_.loop().post([this, peers = std::move(peers)] { service_->set_peers(peers); });
+}
+
 void Peer::give_up_member(const wire::Address& lost) {
   run([&](Service& service) { return service.give_up_member(lost); });
 }

@@ -30,6 +30,7 @@ class Peer {
   std::optional<Revision> commit(const Transaction& transaction);
   std::optional<Update> follow(Revision revision);
   void replace_member(const wire::Address& leaving, const wire::Address& joining);
+  void set_peers(std::vector<wire::Address> peers);
   void give_up_member(const wire::Address& lost);
   // These retry until they succeed.
   Revision put(const std::string& key, const std::string& value);

@@ -236,6 +236,30 @@ TEST_F(Supervision, DoesWithoutLostLogsOnlyOnAnOperatorsWord) {
   expect_nothing_lost({0, 1, 2});
 }
 
+TEST_F(Supervision, APeerWithAnEmptyDiskNeedsNoFounder) {
+  cluster.start({3, 4, 5});
+  for (const int founder : {0, 1, 2}) {
+    const int heir = founder + 3;
+    ASSERT_TRUE(eventually([&] {
+      try {
+        cluster[heir].replace_member(cluster.address(founder), cluster.address(heir));
+      } catch (const Error&) {
+        return cluster[heir].status().voting;
+      }
+      return true;
+    }));
+  }
+  cluster.kill({0, 1, 2});
+  cluster.start({6});
+  cluster[4].set_peers({cluster.address(6)});
+  EXPECT_EQ(cluster[6].contents(), committed);
+
+  ServiceOptions newcomer = cluster.options(7);
+  newcomer.founders = {cluster.address(4), cluster.address(5), cluster.address(6)};
+  cluster.start(7, newcomer);
+  EXPECT_EQ(cluster[7].contents(), committed);
+}
+
 TEST_F(Supervision, ReplacesMembersForGood) {
   cluster.start({3, 4});
   cluster.kill({0});
