@@ -5,9 +5,9 @@ One source is 4 s late, so that there are always acknowledged events in windows 
 
 from dataclasses import replace
 
-from local_cluster import wait_for
+from local_cluster import job_path, wait_for
 from membership_faults import retire
-from pin_faults import holdup, is_kept, run_with_incidents
+from pin_faults import holdup, run_with_incidents
 from scenario import PROMPT, scenario
 from source_faults import load_with
 from testbed import FOUNDERS, PATIENCE_S, Bed, Setup
@@ -91,11 +91,20 @@ def disk_lost_after_giving_up_two_peers(bed: Bed) -> None:
     lose_disk(bed, 0)
 
 
-@scenario(replace(PROMPT, events_age_out=True), Setup(options=["--segment-bytes=32MB"]), LATE)
+@scenario(
+    replace(PROMPT, events_age_out=True, reports_age_out=True),
+    Setup(options=["--segment-bytes=32MB", "--report-seconds=40"]),
+    LATE,
+)
 def disk_lost_after_draining_all_founders_together(bed: Bed) -> None:
+    """Nothing is left of one job but its pin."""
     (onset,) = run_with_incidents(bed, "rare", 1)
+    export = ("export", "--job=rare", f"--from={onset}", f"--to={onset}", "--out=-")
     holdup(bed, "synth", "--job=filler", "--virtual", "--workers=8", "--rate=60000", "--duration=45s")
-    assert not is_kept(bed, "rare", onset + 5), "raw events have not aged out"
+    latest = job_path("rare", "latest")
+    wait_for(lambda: all(peer.get(latest).status == 404 for peer in bed.peers), "its reports to age out", PATIENCE_S)
+    pinned = holdup(bed, *export).stdout
+    assert pinned, "the incident was not pinned"
     joiners = [bed.add_peer() for _ in FOUNDERS]
     bed.wait_ready()
     for number in FOUNDERS:
@@ -105,4 +114,4 @@ def disk_lost_after_draining_all_founders_together(bed: Bed) -> None:
     for number in joiners:
         lose_disk(bed, number)
         bed.peers[number].wait_ready(PATIENCE_S)
-    assert is_kept(bed, "rare", onset), "the pin was lost"
+    assert holdup(bed, *export).stdout == pinned, "the pin was lost"
