@@ -12,7 +12,7 @@ namespace {
 
 using assembler::Stock;
 
-constexpr Nanos kReviewEvery = 200 * kMillisecond;
+constexpr Nanos kCheckEvery = 200 * kMillisecond;
 // A restart is usually over by then, with its disk intact.
 constexpr Nanos kSettleFor = 10 * kSecond;
 constexpr Nanos kRetryAfter = 3 * kSecond;
@@ -117,19 +117,19 @@ wire::Task<> Repair::recover() {
   const bool empty = reports_.jobs().empty();
   recovering_ = "the windows of a peer that restarted or was lost are being sealed and copied";
   for (bool doubled = false; !doubled;) {
-    co_await wire::sleep(context_.loop, kReviewEvery);
+    co_await wire::sleep(context_.loop, kCheckEvery);
     if (!context_.mirror.fresh() || context_.open_window() == 0 || !context_.ledger().occupied(context_.self)) continue;
     if (!never_had_a_job() && lost_seats()) continue;
     doubled = co_await double_needed(false);
   }
   recovering_ = "it began with an empty disk, and second copies are being restored";
-  while (empty && under_way()) co_await wire::sleep(context_.loop, kReviewEvery);
+  while (empty && under_way()) co_await wire::sleep(context_.loop, kCheckEvery);
   recovering_.clear();
 }
 
 wire::Task<> Repair::keep_reviewing() {
   for (Disks all, staying;;) {
-    co_await wire::sleep(context_.loop, kReviewEvery);
+    co_await wire::sleep(context_.loop, kCheckEvery);
     const Disks had = std::exchange(all, disks(false)), stayed = std::exchange(staying, disks(true));
     if (all != had || staying != stayed) ++lineup_;
     if (!std::ranges::includes(all, had)) lost_at_ = context_.loop.now();
@@ -149,7 +149,7 @@ wire::Task<> Repair::keep_reviewing() {
 // A pass counts only if the lost peer's windows were sealed before it began: one being sealed may rely on that disk.
 wire::Task<> Repair::keep_repairing() {
   for (bool early_pass_done = false;;) {
-    co_await wire::sleep(context_.loop, kReviewEvery);
+    co_await wire::sleep(context_.loop, kCheckEvery);
     if (!context_.mirror.fresh() || !context_.roll.own_health().current) continue;
     if (repair_.holds() || context_.roll.rank(0) != 0) continue;
     const bool early = lost_seats();
@@ -167,7 +167,7 @@ wire::Task<> Repair::keep_repairing() {
 
 wire::Task<> Repair::keep_draining() {
   for (;;) {
-    co_await wire::sleep(context_.loop, kReviewEvery);
+    co_await wire::sleep(context_.loop, kCheckEvery);
     if (!context_.mirror.fresh() || !context_.roll.own_health().current) continue;
     if (!draining() || still_seated() || drain_.holds()) continue;
     drain_ = {disks(true)};
