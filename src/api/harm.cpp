@@ -9,7 +9,7 @@ constexpr WindowId kMostGoodPerHarmed = 4;
 
 }  // namespace
 
-bool HarmClock::add(const Summary& report, bool has_fault) {
+bool HarmClock::add(const Summary& report) {
   const bool is_restarting = report.kind == "restarting";
   // Between two generations the job was not running. Within one, it is the analyzer that was away.
   if (const WindowId gap = report.window - window_ - 1; gap > 0 && report.generation != generation_) {
@@ -21,7 +21,7 @@ bool HarmClock::add(const Summary& report, bool has_fault) {
   was_silent_ = report.is_silent;
   was_restarting_ = is_restarting;
 
-  const bool is_harmed = has_fault || report.health.is_bad() || report.is_silent;
+  const bool is_harmed = report.has_fault() || report.health.is_bad() || report.is_silent;
   if (is_harmed) {
     add_harmed(1);
   } else if (report.kind != "unknown" || report.health.state == "fine") {

@@ -20,7 +20,7 @@ double rounded(double share) { return std::round(share * 1000) / 1000; }
 std::int64_t start_ms(WindowId window) { return window_start(window) / kMillisecond; }
 
 // How bad a finding is: the part of the job's time that it costs, or before engine 4 its share of the path.
-float weight_of(const Json& finding) { return finding.value(finding.contains("incident") ? "excess" : "share", 0.0F); }
+float weight_of(const Summary& finding) { return finding.incident.empty() ? finding.share : finding.excess; }
 
 }  // namespace
 
@@ -33,35 +33,25 @@ void IncidentLog::add(const Summary& summary) {
           .events = static_cast<float>(summary.events),
           .kind = kind == kVerdictKinds.end() ? kUnknown : static_cast<std::uint8_t>(kind - kVerdictKinds.begin()),
           .complete = summary.complete});
-  bool has_fault = false;
   if (is_finding(summary.kind)) {
-    const Json verdict = Json::parse(summary.verdict);
-    row.incident = add_finding(summary, verdict);
-    row.weight = weight_of(verdict);
-    has_fault = !is_only_standing(verdict);
-    const auto second = verdict.find("second");
-    if (second != verdict.end() && second->value("incident", "") != verdict.value("incident", "")) {
-      Summary as_second = summary;
-      as_second.verdict = second->dump();
-      add_finding(std::move(as_second), *second);
-    }
+    row.incident = add_finding(summary);
+    row.weight = weight_of(summary);
   }
-  row.harmed = harm_.add(summary, has_fault);
+  for (const Summary& second : summary.second) {
+    if (second.incident != summary.incident) add_finding(second);
+  }
+  row.harmed = harm_.add(summary);
   if (!summary.is_silent) last_heard_ = summary.window;
   latest_ = summary;
 }
 
-IncidentLog::Serial IncidentLog::add_finding(Summary report, const Json& finding) {
-  report.kind = finding.at("kind");
-  report.culprit = culprit(finding);
-  report.share = finding.value("share", 0.0F);
-  auto& [serial, incident, descriptions] = entry_for(finding.value("incident", ""), report);
+IncidentLog::Serial IncidentLog::add_finding(const Summary& report) {
+  auto& [serial, incident, descriptions] = entry_for(report);
   incident.windows.to = report.window;
   ++incident.findings;
-  incident.standing = incident.standing && finding.value("standing", false);
+  incident.standing = incident.standing && report.standing;
   incident.stopped = incident.stopped || report.health.state == "stopped";
-  if (finding.contains("lost_ms"))
-    incident.lost_ms = std::max(incident.lost_ms.value_or(0), finding["lost_ms"].get<std::int64_t>());
+  if (report.lost_ms >= 0) incident.lost_ms = std::max(incident.lost_ms.value_or(0), report.lost_ms);
 
   auto same = std::ranges::find_if(descriptions, [&](const Description& one) {
     return one.peak.kind == report.kind && one.peak.culprit == report.culprit;
@@ -71,15 +61,14 @@ IncidentLog::Serial IncidentLog::add_finding(Summary report, const Json& finding
       descriptions.erase(std::ranges::min_element(descriptions, {}, &Description::findings));
     same = descriptions.emplace(descriptions.end());
   }
-  if (const float weight = weight_of(finding); same->findings++ == 0 || weight > same->weight) {
-    same->weight = weight;
-    same->peak = std::move(report);
-  }
-  incident.peak = std::ranges::max_element(descriptions | std::views::reverse, {}, &Description::findings)->peak;
+  if (same->findings++ == 0 || weight_of(report) > weight_of(same->peak)) same->peak = report;
+  const Summary& peak = std::ranges::max_element(descriptions | std::views::reverse, {}, &Description::findings)->peak;
+  if (peak.window != incident.peak.window) incident.peak = peak;
   return serial;
 }
 
-IncidentLog::Entry& IncidentLog::entry_for(const std::string& id, const Summary& report) {
+IncidentLog::Entry& IncidentLog::entry_for(const Summary& report) {
+  const std::string& id = report.incident;
   Serial& serial = keys_[id.empty() ? fmt::format("\n{} {} {}", report.generation, report.kind, report.culprit) : id];
   if (serial != 0) {
     Entry& known = *std::ranges::lower_bound(entries_, serial, {}, &Entry::serial);

@@ -64,7 +64,6 @@ class IncidentLog {
   // One of the ways in which an incident was described.
   struct Description {
     std::uint32_t findings = 0;
-    float weight = 0;  // of the peak
     Summary peak;
   };
   struct Entry {
@@ -73,8 +72,8 @@ class IncidentLog {
     std::vector<Description> descriptions;
   };
 
-  Serial add_finding(Summary report, const Json& finding);
-  Entry& entry_for(const std::string& id, const Summary& report);
+  Serial add_finding(const Summary& report);
+  Entry& entry_for(const Summary& report);
   const Entry& entry(Serial serial) const;
   const Row& most_telling(Rows::const_iterator begin, Rows::const_iterator end) const;
   Json bucket_json(Rows::const_iterator begin, Rows::const_iterator end) const;

@@ -40,6 +40,11 @@ SummaryFile read_file(const store::File& file) {
   return unpack<SummaryFile>(body);
 }
 
+// As when a peer of 0.3.0 summarised newer reports, before its turn in an upgrade.
+bool lacks_its_incident(const Summary& summary) {
+  return summary.incident.empty() && summary.verdict.find(R"("incident":)") != std::string::npos;
+}
+
 // A step that fails, on a full disk or a damaged report, is taken again in the next round.
 void attempt(const std::function<void()>& step) {
   try {
@@ -170,6 +175,7 @@ Index::Job Index::load(const store::ReportStore::Range& range) {
           file.summaries.front().window <= job.history.latest().window) {
         throw Error("it is out of sequence");
       }
+      if (std::ranges::any_of(file.summaries, lacks_its_incident)) throw Error("an older release made it");
       for (const Summary& summary : file.summaries) job.history.add(summary);
       job.files[file.summaries.back().window] = name;
     } catch (const Error& error) {

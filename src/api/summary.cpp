@@ -33,6 +33,18 @@ bool all_are_silent(simdjson::dom::element report) {
   return silent > 0 && silent + ended >= workers.size();
 }
 
+Summary with_finding(Summary summary, const Json& finding) {
+  summary.kind = finding.at("kind");
+  summary.share = finding.value("share", 0.0F);
+  summary.culprit = culprit(finding);
+  summary.verdict = finding.dump();
+  summary.incident = finding.value("incident", "");
+  summary.standing = finding.value("standing", false);
+  summary.excess = finding.value("excess", 0.0F);
+  summary.lost_ms = finding.value("lost_ms", std::int64_t{-1});
+  return summary;
+}
+
 }  // namespace
 
 std::string culprit(const Json& verdict) {
@@ -52,11 +64,6 @@ std::string culprit(const Json& verdict) {
   if (kind == "starved") return "the input";
   if (verdict.contains("group")) return "collective " + field("group");
   return verdict.contains("op") ? "operator " + field("op") : "the job";
-}
-
-bool is_only_standing(const Json& verdict) {
-  return verdict.value("standing", false) &&
-         (!verdict.contains("second") || verdict["second"].value("standing", false));
 }
 
 Summary summarize(const std::string& report) {
@@ -79,13 +86,11 @@ Summary summarize(const std::string& report) {
     const auto* kind = std::find(kPathKinds.begin(), kPathKinds.end() - 1, activity["kind"].get_string().value());
     summary.shares[kind - kPathKinds.begin()] += static_cast<float>(activity["share"].get_double());
   }
-  if (is_finding(summary.kind)) {
-    summary.verdict = simdjson::minify(verdict);
-    const Json parsed = Json::parse(summary.verdict);
-    summary.share = parsed.value("share", 0.0F);
-    summary.culprit = culprit(parsed);
-  }
-  return summary;
+  if (!is_finding(summary.kind)) return summary;
+  const Json finding = Json::parse(simdjson::minify(verdict));
+  Summary first = with_finding(summary, finding);
+  if (finding.contains("second") && !first.incident.empty()) first.second = {with_finding(summary, finding["second"])};
+  return first;
 }
 
 }  // namespace holdup::api

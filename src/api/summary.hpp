@@ -4,6 +4,7 @@
 #include <array>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "api/http.hpp"
 #include "base/pack.hpp"
@@ -23,9 +24,6 @@ constexpr bool is_finding(std::string_view kind) { return kind != "none" && kind
 
 // What a finding names, such as "worker 37" or "link 3 -> 4". It stays the same for as long as the culprit does.
 std::string culprit(const Json& verdict);
-
-// Whether a finding, and any second one, has been so since the job began.
-bool is_only_standing(const Json& verdict);
 
 struct Health {
   std::string state;                                          // empty before engine 4
@@ -51,9 +49,18 @@ struct Summary {
 
   Health health;
   bool is_silent = false;  // nothing came from any worker, and they have not all ended
+  // For a finding of engine 4 or later.
+  std::string incident;
+  bool standing = false;
+  float excess = 0;
+  std::int64_t lost_ms = -1;    // negative if it does not say
+  std::vector<Summary> second;  // this report as its second finding sees it, if there is one
+
+  // Whether it has a finding that has not been so since the job began.
+  bool has_fault() const { return (is_finding(kind) && !standing) || (!second.empty() && second[0].has_fault()); }
 
   MSGPACK_DEFINE(window, generation, workers, missing, events, complete, shares, kind, share, culprit, verdict, health,
-                 is_silent)
+                 is_silent, incident, standing, excess, lost_ms, second)
 };
 
 // Throws if `report` is not one.

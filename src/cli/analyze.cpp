@@ -33,8 +33,7 @@ class Account {
     // The busiest window of a lasting finding, a standing one last; without one, of those that cannot tell, or else of
     // all.
     const bool is_finding = api::is_finding(summary.kind);
-    const bool is_fault = is_finding && !api::is_only_standing(Json::parse(summary.verdict));
-    const Weight weight{is_fault, is_finding ? std::min(streak_, kLasting) : 0, summary.kind == "unknown",
+    const Weight weight{summary.has_fault(), is_finding ? std::min(streak_, kLasting) : 0, summary.kind == "unknown",
                         summary.events};
     if (weight >= heaviest_) {
       heaviest_ = weight;
