@@ -10,8 +10,12 @@ import {KINDS, capital, count, duration, isFinding, percent, plural, someOf, tim
 const MAX_CHAIN = 4;
 const HEALTH_TONES = {slower: "bad", stopped: "bad", unknown: "warn"};
 
+// The job's own workers that lack events. A refused one belongs to another launch.
+const lacking = ({missing}) => missing.filter(({reason}) => reason !== "refused").length;
+
 // Only a complete report may look like good news.
-export function summary({verdict, complete, missing, workers, events}) {
+export function summary(report) {
+  const {verdict, complete, missing, workers, events} = report;
   if (isFinding(verdict.kind)) {
     const label = `${KINDS[verdict.kind] || verdict.kind}${verdict.standing ? ", standing" : ""}`;
     return {tone: verdict.standing ? "warn" : "bad", label, title: headline(verdict)};
@@ -21,9 +25,9 @@ export function summary({verdict, complete, missing, workers, events}) {
     return {tone: "good", label: KINDS.none, title};
   }
   const title = complete ? "There is no verdict for this second"
-    : missing.length === 0 ? "Events are missing"
-      : events === 0 && missing.length === workers.length ? "No events came from any worker"
-        : `Events are missing from ${count(missing.length)} of ${plural(workers.length, "worker")}`;
+    : lacking(report) === 0 ? (missing.length > 0 ? "Events of another launch were refused" : "Events are missing")
+      : events === 0 && lacking(report) === workers.length ? "No events came from any worker"
+        : `Events are missing from ${count(lacking(report))} of ${plural(workers.length, "worker")}`;
   return {tone: "warn", label: KINDS.unknown, title};
 }
 
@@ -50,7 +54,8 @@ const factList = list => list.some(Boolean) && html("dl", {class: "facts"},
 function facts(report, when, live) {
   const {verdict, complete, missing, workers, health} = report;
   const finding = isFinding(verdict.kind);
-  const lacking = missing.length > 0 ? `${count(missing.length)} of ${count(workers.length)} missing` : "Storage lost";
+  const gap = lacking(report) > 0 ? `${count(lacking(report))} of ${count(workers.length)} missing`
+    : missing.length > 0 ? "Another launch refused" : "Storage lost";
   return [
     finding && restartAdvice(verdict) && ["Restart", restartAdvice(verdict)],
     verdict.process && ["Process", partLink("process", verdict.process)],
@@ -59,7 +64,7 @@ function facts(report, when, live) {
     verdict.gain > 1.05 && ["If fixed", `${times(verdict.gain)} faster`],
     finding && (verdict.standing ? ["Since", "The job began"]
       : [live ? "Going on for" : "Had lasted", duration(verdict.windows)]),
-    complete ? ["Complete", `All ${plural(workers.length, "worker")}`] : ["Partial", lacking, "warn"],
+    complete ? ["Complete", `All ${plural(workers.length, "worker")}`] : ["Partial", gap, "warn"],
     when,
   ];
 }
@@ -114,6 +119,7 @@ function caveats({missing, given_up: givenUp, conflicts, verdict}) {
   };
   return [
     listed("silent", "Nothing came in time from"),
+    listed("refused", "Another launch of the job was refused as"),
     listed("dropped", "Events were dropped by"),
     givenUp && "An operator gave up storage for this window, so events may be absent.",
     conflicts && `Two processes used the same worker number: ${someOf(conflicts)}.`,

@@ -60,7 +60,7 @@ function grid(workers, size, width, classOf) {
 export function workersCard({report, here}, width) {
   const {workers} = report;
   const busy = here.colour === "busy";
-  const missing = new Set(report.missing.map(({worker}) => worker));
+  const missing = new Set(report.missing.filter(({reason}) => reason !== "refused").map(({worker}) => worker));
   const byLink = aboutLinks(report.verdict);
   const isChosen = worker =>
     ["worker", "process", "host"].some(field => field in worker && worker[field] === here[field]);

@@ -26,13 +26,25 @@ std::string capitalized(std::string words) {
 
 std::string completeness(const Json& report) {
   if (report.at("complete")) return fmt::format("complete: all {} workers", report.at("workers").size());
-  std::vector<std::string> missing;
+  std::vector<std::string> missing, refused;
   for (const Json& worker : report.at("missing")) {
-    missing.push_back(fmt::format("{} ({})", text(worker, "worker"), text(worker, "reason")));
+    if (worker.at("reason") == "refused") {
+      refused.push_back(text(worker, "worker"));
+    } else {
+      missing.push_back(fmt::format("{} ({})", text(worker, "worker"), text(worker, "reason")));
+    }
   }
-  const std::string given_up = report.value("given_up", false) ? "; storage was given up" : "";
-  return fmt::format("PARTIAL: events are missing from {} of {} workers{}{}", missing.size(),
-                     report.at("workers").size(), optional(": ", some_of(missing)), given_up);
+  std::vector<std::string> gaps;
+  if (!missing.empty()) {
+    gaps.push_back(fmt::format("events are missing from {} of {} workers: {}", missing.size(),
+                               report.at("workers").size(), some_of(missing)));
+  }
+  if (!refused.empty()) {
+    gaps.push_back(fmt::format("another launch of the job was refused as worker{} {}", refused.size() > 1 ? "s" : "",
+                               some_of(refused)));
+  }
+  if (report.value("given_up", false)) gaps.emplace_back("storage was given up");
+  return fmt::format("PARTIAL: {}", fmt::join(gaps, "; "));
 }
 
 struct Headline {

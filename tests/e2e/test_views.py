@@ -96,6 +96,19 @@ def test_health_loss_cause_culprits_notes_and_explanation(peer: ScriptedPeer, pa
     assert len(page.find_elements(By.CSS_SELECTOR, "#workers rect.culprit")) == 1 + 4
 
 
+def test_a_refused_launch_is_not_counted_among_the_workers(peer: ScriptedPeer, page: webdriver.Chrome) -> None:
+    refused = [{"worker": worker, "reason": "refused"} for worker in (0, 1005)]
+    peer.latest = report({"kind": "none", "text": "", "advice": ""}, complete=False, missing=refused)
+    result = why(peer)
+    assert (
+        result.returncode == 3
+        and "PARTIAL: another launch of the job was refused as workers 0, 1005\n" in result.stdout
+    )
+    page.get(peer.url)
+    sees(page, "#verdict .warn h1", "Events of another launch were refused")
+    sees(page, "#verdict", "refused as workers 0, 1005")
+
+
 def test_a_large_job_can_be_searched_and_a_host_has_figures(peer: ScriptedPeer, page: webdriver.Chrome) -> None:
     peer.latest = report(finding("slow_network", host=HOST, share=0.6))
     page.get(peer.url)
