@@ -24,7 +24,7 @@ class Index {
  public:
   static constexpr std::size_t kReportsPerFile = 256;
 
-  Index(store::ReportStore& reports, const std::filesystem::path& directory, std::size_t memory_bytes);
+  Index(store::ReportStore& reports, const std::filesystem::path& directory, std::size_t memory_bytes = kGiB);
 
   // Calls `reader`, under a lock, once the job's history reaches `last`. False if that takes longer than `patience`.
   bool read(const std::string& job, WindowId last, std::chrono::milliseconds patience,
