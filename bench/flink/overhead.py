@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """What the agent costs a Flink job that is limited by its CPUs.
 
-Each sample starts a fresh Flink on four cores of its own: without the agent, with it, or with it and no analyzer.
+Each sample starts a fresh Flink on cores of its own: without the agent, with it, or with it and no analyzer.
 The three alternate, in an order that rotates. Lanes do this side by side, since one JVM differs from the next by more
 than the agent costs, and it takes many samples to see past that.
 """
@@ -22,7 +22,6 @@ from local_cluster import ROOT, Cluster, free_ports  # noqa: E402
 from local_flink import PORTS, Flink  # noqa: E402
 
 HASH_ROUNDS = {"trivial": 0, "typical": 2000}
-LANE_CORES = 4
 WARM_S, MEASURE_S = 12, 12
 
 
@@ -63,7 +62,8 @@ def summarize(work: str, rounds: list[dict[str, float]]) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("jobs", nargs="*", help=f"any of {', '.join(HASH_ROUNDS)}; by default all")
-    parser.add_argument("--lanes", type=int, default=6, help="the jobs are dealt out to them; each takes four cores")
+    parser.add_argument("--lanes", type=int, default=6, help="the jobs are dealt out to them")
+    parser.add_argument("--lane-cores", type=int, default=4, help="the cores of each lane")
     parser.add_argument("--rounds", type=int, default=6, help="samples of each kind in a lane, 100 s a round")
     parser.add_argument("--port", type=int, help="the first of 16 ports, and 32 more a lane; by default free ones")
     arguments = parser.parse_args()
@@ -72,12 +72,13 @@ def main() -> None:
         parser.error("name jobs from the list, and give each a lane")
     works = [jobs[lane % len(jobs)] for lane in range(arguments.lanes)]
     cores = sorted(os.sched_getaffinity(0))
-    if arguments.lanes * LANE_CORES >= len(cores):
-        parser.error(f"each lane needs {LANE_CORES} cores and the analyzer one more, and there are {len(cores)}")
+    width = arguments.lane_cores
+    if arguments.lanes * width >= len(cores):
+        parser.error(f"each lane needs {width} cores and the analyzer one more, and there are {len(cores)}")
     subprocess.run([ROOT / "adapters/flink/build"], check=True)
     port = arguments.port or free_ports(16 + arguments.lanes * PORTS)
-    by_lane = [cores[lane * LANE_CORES :][:LANE_CORES] for lane in range(arguments.lanes)]
-    os.sched_setaffinity(0, cores[arguments.lanes * LANE_CORES :])
+    by_lane = [cores[lane * width :][:width] for lane in range(arguments.lanes)]
+    os.sched_setaffinity(0, cores[arguments.lanes * width :])
 
     with tempfile.TemporaryDirectory(prefix="holdup-") as directory, socket.socket() as nobody:
         nobody.bind(("127.0.0.1", port + 15))  # it does not listen, so connections are refused

@@ -50,7 +50,7 @@ final class Sampler {
         for (Vitals vitals : watched) {
           try {
             sample.accept(vitals);
-          } catch (RuntimeException | LinkageError | OutOfMemoryError failure) {
+          } catch (Throwable failure) {  // Flink may be set to exit when any thread dies
             LOG.debug("holdup: a sample failed", failure);
           }
         }

@@ -228,22 +228,33 @@ final class Advices {
     }
   }
 
-  interface SendWatermark {
-    @OnMethodEnter(suppress = Throwable.class)
-    static void enter(@Argument(0) Watermark watermark) {
+  // For an object that the task's thread makes, and another thread may use.
+  interface KeepVitals {
+    @OnMethodExit(suppress = Throwable.class)
+    static void exit(@This Object made) {
       final Subtask subtask = Hooks.current();
       if (subtask != null) {
-        subtask.vitals().sentWatermark(watermark.getTimestamp());
+        ((Tagged) made).holdupTag(subtask.vitals());
+      }
+    }
+  }
+
+  interface SendWatermark {
+    @OnMethodEnter(suppress = Throwable.class)
+    static void enter(@This Object output, @Argument(0) Watermark watermark) {
+      final Vitals vitals = (Vitals) ((Tagged) output).holdupTag();
+      if (vitals != null) {
+        vitals.sentWatermark(watermark.getTimestamp());
       }
     }
   }
 
   interface SendIdleness {
     @OnMethodEnter(suppress = Throwable.class)
-    static void enter(@Argument(0) WatermarkStatus status) {
-      final Subtask subtask = Hooks.current();
-      if (subtask != null) {
-        subtask.vitals().sentIdleness(status.isIdle());
+    static void enter(@This Object output, @Argument(0) WatermarkStatus status) {
+      final Vitals vitals = (Vitals) ((Tagged) output).holdupTag();
+      if (vitals != null) {
+        vitals.sentIdleness(status.isIdle());
       }
     }
   }
@@ -264,16 +275,6 @@ final class Advices {
       final Subtask subtask = Hooks.current();
       if (subtask != null) {
         subtask.inputEnded(channel);
-      }
-    }
-  }
-
-  interface PrepareUpload {
-    @OnMethodExit(suppress = Throwable.class)
-    static void exit(@This Object upload) {
-      final Subtask subtask = Hooks.current();
-      if (subtask != null) {
-        ((Tagged) upload).holdupTag(subtask.vitals());
       }
     }
   }

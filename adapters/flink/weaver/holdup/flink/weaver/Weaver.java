@@ -98,7 +98,7 @@ public final class Weaver {
     hook(barriers, named("processEndOfPartition"), "EndInput");
     hook(TASKS + "StreamTask", named("performCheckpoint"), "Checkpoint");
     tag(upload);
-    hook(upload, isConstructor(), "PrepareUpload");
+    hook(upload, isConstructor(), "KeepVitals");
     hook(upload, named("run"), "Upload");
   }
 
@@ -106,6 +106,8 @@ public final class Weaver {
     final String output = STREAMING + "runtime.io.RecordWriterOutput";
     hook(STREAMING + "api.operators.AbstractStreamOperator", named("emitWatermarkDirectly").and(takesArguments(1)),
         "PassWatermark");
+    tag(output);
+    hook(output, isConstructor(), "KeepVitals");
     hook(output, named("emitWatermark").and(takesArgument(0, named(STREAMING + "api.watermark.Watermark"))),
         "SendWatermark");
     hook(output, named("emitWatermarkStatus"), "SendIdleness");
