@@ -22,7 +22,6 @@ int main(int argc, char** argv) {
   const std::string run = std::to_string(getpid());  // tells this launch from the last
 
   holdup::Job job({.job = argv[1], .workers = kWorkers, .run = run.c_str()});
-  if (!job) std::fprintf(stderr, "Not recording. %s\n", holdup_error());  // the calls below then do nothing
   const holdup::Operator update = job.op("update");
 
   std::barrier barrier(kWorkers);

@@ -26,7 +26,8 @@ typedef struct holdup_options {
   size_t size;      /* sizeof(holdup_options) */
   const char* job;  /* the name that reports carry */
   uint32_t workers; /* in the whole job, numbered from 0 */
-  /* The same in all processes of one run of the job. A new value, or a new number of workers, starts a generation. */
+  /* The same in all processes of one launch of the job. A new value replaces the launch that is running. With none, a
+   * second launch waits for the first to stop. $HOLDUP_RUN overrides it. */
   const char* run;
   const char* cluster;     /* ADDR[,ADDR...]; by default $HOLDUP_CLUSTER, or else the one that `holdup up` starts */
   const char* credentials; /* a directory; by default $HOLDUP_CREDENTIALS */
@@ -37,6 +38,9 @@ typedef struct holdup_options {
   /* Called on the library's thread when a segment is on two disks. */
   void (*on_acknowledged)(void* context, uint32_t worker, int64_t window, uint64_t events);
   void* context;
+  /* For a caller that shows holdup_error and holdup_problem itself. Otherwise the library says once, on standard error,
+   * why a job cannot be opened or its events are turned away. HOLDUP_QUIET=1 does the same. */
+  int quiet;
 } holdup_options;
 
 /* Counts of run, wait, send, recv and output events. The first is always the sum of the others. */
@@ -54,7 +58,7 @@ HOLDUP_API holdup_job* holdup_open(const holdup_options* options);
 HOLDUP_API const char* holdup_error(void);
 /* Ends the workers that are still open (a paced job abandons them), and frees every handle; no thread may be recording.
  * Waits up to `flush_ms` for acknowledgements, but not for a cluster that does not answer or has been taking nothing.
- * `counters` may be null. */
+ * `counters` may be null. A process that exits with a job open waits up to 2 s; if its status is 0 the workers end. */
 HOLDUP_API void holdup_close(holdup_job* job, uint32_t flush_ms, holdup_counters* counters);
 HOLDUP_API void holdup_read_counters(holdup_job* job, holdup_counters* counters);
 /* Why events are not being acknowledged, in words; empty when they are. Writes and returns as snprintf does. */
@@ -62,7 +66,8 @@ HOLDUP_API size_t holdup_problem(holdup_job* job, char* text, size_t size);
 
 /* The handle for the name of an operator, or of an outside system. This takes a lock: call it once a name. */
 HOLDUP_API holdup_op holdup_operator(holdup_job* job, const char* name);
-/* Names may be null. `process` and `host` then default to this process and machine, unless the job is paced. */
+/* Names may be null. `process` and `host` then default to this process and machine, unless the job is paced.
+ * $HOLDUP_PROCESS and $HOLDUP_HOST override them, but not those that a paced job gives. */
 HOLDUP_API holdup_worker* holdup_worker_open(holdup_job* job, uint32_t worker, const char* name, const char* process,
                                              const char* host);
 

@@ -82,6 +82,7 @@ Response get_status(const Call& call) {
        {"ready", status.ready},
        {"repairing", status.repairing},
        {"problems", problems(status)},
+       {"refusals", status.refusals},
        {"ledger", status.ledger_state},
        {"peers", std::move(peers)},
        {"jobs", std::move(jobs)},

@@ -1,5 +1,7 @@
 #include "assembler/rivals.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 namespace holdup::assembler {
@@ -61,6 +63,24 @@ void add_turned_away(const cluster::JobRecord& record, const cluster::Rivals* ri
       workers |= rival.workers;
     }
   }
+}
+
+std::vector<std::string> describe_rivals(const cluster::LedgerState& ledger, WindowId now) {
+  std::vector<std::string> sentences;
+  for (const auto& [name, job] : ledger.jobs) {
+    if (job.record->phase != cluster::Phase::open) continue;
+    if (const std::size_t count = job.record->contested.count(); count > 0) {
+      sentences.push_back(
+          fmt::format("job '{}' has been launched twice: a second copy of {} of its workers", name, count));
+    }
+    if (!job.rivals) continue;
+    for (const Rival& rival : job.rivals->list) {
+      if (rival.launch == job.record->launch() || rival.last + kRivalLapseWindows < now) continue;
+      sentences.push_back(fmt::format("job '{}' has another launch, with run '{}' and {} workers", name,
+                                      rival.launch.run, rival.launch.workers));
+    }
+  }
+  return sentences;
 }
 
 }  // namespace holdup::assembler

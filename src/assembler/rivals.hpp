@@ -13,5 +13,7 @@ bool has_majority(const cluster::Rival& rival);
 const cluster::Rival* find_heir(const cluster::Job& job, std::size_t sending);
 // Adds the workers that have events in the record's next window, and belong to a launch that cannot deliver them.
 void add_turned_away(const cluster::JobRecord& record, const cluster::Rivals* rivals, cluster::BitSet& workers);
+// A sentence for each launch that is being refused.
+std::vector<std::string> describe_rivals(const cluster::LedgerState& ledger, WindowId now);
 
 }  // namespace holdup::assembler

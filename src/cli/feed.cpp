@@ -184,7 +184,8 @@ class Feeder {
         .ring_events = std::clamp(std::bit_floor(kAllRingsEvents / workers), kLeastRingEvents, kMostRingEvents),
         .paced_from_ns = window_start(start),
         .on_acknowledged = acknowledged,
-        .context = this};
+        .context = this,
+        .quiet = 1};
     job_ = holdup_open(&settings);
     if (job_ == nullptr) throw Error(*holdup_error() != '\0' ? holdup_error() : "HOLDUP_DISABLE is set");
   }

@@ -1,5 +1,8 @@
 #include "cli/peer_backend.hpp"
 
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "peer/retrieval.hpp"
@@ -11,6 +14,10 @@ namespace {
 constexpr Nanos kRefreshEvery = 100 * kMillisecond;
 constexpr Nanos kNewsArrivesWithin = 2 * kSecond;
 constexpr Nanos kStaleAfter = 2 * kSecond;
+constexpr Nanos kShowStrangersFor = 600 * kSecond;
+// A refused job tries again for as long as it runs, from each of its hosts.
+constexpr Nanos kLogStrangersEvery = 60 * kSecond;
+constexpr std::size_t kMaxLoggedStrangers = 20;
 
 }  // namespace
 
@@ -43,16 +50,35 @@ wire::Task<> PeerBackend::refresh_status() {
       addresses.push_back(peer.address);
     }
     ledger_.set_peers(std::move(addresses));
-    const wire::Runtime::Refusals refused = runtime_.refusals();
-    status.counters.push_back(
-        {"connections_refused", "Connections turned away or dropped as faulty.", refused.connections});
-    status.counters.push_back({"requests_refused", "Requests turned away for want of memory.", refused.requests});
+    add_refusals(status);
     {
       const std::lock_guard lock(mutex_);
       status_ = std::move(status);
       refreshed_at_ = std::chrono::steady_clock::now();
     }
     co_await wire::sleep(loop_, kRefreshEvery);
+  }
+}
+
+void PeerBackend::add_refusals(peer::Status& status) {
+  const wire::Runtime::Refusals refused = runtime_.refusals();
+  status.counters.push_back(
+      {"connections_refused", "Connections turned away or dropped as faulty.", refused.connections});
+  status.counters.push_back({"requests_refused", "Requests turned away for want of memory.", refused.requests});
+  status.counters.push_back(
+      {"credentials_refused", "Connections turned away for a wrong or missing credential.", refused.credentials});
+  for (const wire::Runtime::Stranger& stranger : refused.strangers) {
+    const Nanos age = loop_.now() - stranger.last_at;
+    const std::string sentence = fmt::format("a caller at {}, because {}", stranger.host, stranger.reason);
+    if (age < kShowStrangersFor) status.refusals.push_back(fmt::format("{} ({} s ago)", sentence, age / kSecond));
+    if (logged_strangers_.size() < kMaxLoggedStrangers && stranger.last_at >= strangers_forgotten_at_ &&
+        logged_strangers_.insert(sentence).second) {
+      spdlog::warn("refused {}", sentence);
+    }
+  }
+  if (loop_.now() >= strangers_forgotten_at_ + kLogStrangersEvery) {
+    strangers_forgotten_at_ = loop_.now();
+    logged_strangers_.clear();
   }
 }
 

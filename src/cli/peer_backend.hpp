@@ -3,6 +3,7 @@
 #include <atomic>
 #include <chrono>
 #include <mutex>
+#include <set>
 
 #include "api/backend.hpp"
 #include "ledger/service.hpp"
@@ -28,6 +29,7 @@ class PeerBackend : public api::Backend {
 
  private:
   wire::Task<> refresh_status();
+  void add_refusals(peer::Status& status);
   wire::Task<> await_drained(wire::Address address);
   wire::Task<wire::Address> find_heir(wire::Address member);
   wire::Task<std::string> carry_out(peer::Order order, wire::Address address);
@@ -38,6 +40,8 @@ class PeerBackend : public api::Backend {
   ledger::Service& ledger_;
   store::ReportStore& reports_;
   std::atomic<std::uint64_t> pins_doubled_ = 0;
+  std::set<std::string> logged_strangers_;
+  Nanos strangers_forgotten_at_ = 0;
   std::mutex mutex_;
   peer::Status status_;  // a copy, so that a busy page costs the loop nothing
   std::chrono::steady_clock::time_point refreshed_at_;

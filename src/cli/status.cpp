@@ -70,6 +70,8 @@ std::string render(const Json& status, bool with_counters) {
   }
   for (const Json& problem : problems)
     text += terminal.paragraph(Style::warning, "Degraded: " + problem.get<std::string>());
+  for (const Json& refusal : status.value("refusals", Json::array()))
+    text += terminal.paragraph(Style::warning, "Refused: " + printable(refusal.get<std::string>()));
   text += '\n' + peers_table(status).render(terminal);
   if (!status.at("jobs").empty()) text += '\n' + jobs_table(status).render(terminal);
   text += '\n' + storage_table(status).render(terminal);

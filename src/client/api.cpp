@@ -1,6 +1,5 @@
 // The C interface. No exception leaves this file.
 #include <cstdio>
-#include <cstdlib>
 #include <cstring>
 
 #include "base/error.hpp"
@@ -48,11 +47,6 @@ auto with_job(holdup_job* job, Action action) {
   });
 }
 
-bool disabled() {
-  const char* setting = std::getenv("HOLDUP_DISABLE");
-  return setting != nullptr && *setting != 0 && std::strcmp(setting, "0") != 0;
-}
-
 // A caller that was built with an older header has a shorter struct.
 holdup_options widen(const holdup_options* given) {
   if (given == nullptr || given->size < offsetof(holdup_options, run)) {
@@ -61,6 +55,17 @@ holdup_options widen(const holdup_options* given) {
   holdup_options options{};
   std::memcpy(&options, given, std::min(given->size, sizeof options));
   return options;
+}
+
+Job* open_job(const holdup_options* given) {
+  if (holdup::client::switched_on("HOLDUP_DISABLE")) return nullptr;
+  const holdup_options options = widen(given);
+  try {
+    return new Job(options);
+  } catch (const holdup::Error& error) {
+    holdup::client::Notices("not recording", options.quiet != 0).tell("", error.what());
+    throw;
+  }
 }
 
 [[gnu::always_inline]] inline void record_at(holdup_worker* worker, Nanos time, Kind kind, std::uint32_t label,
@@ -76,7 +81,7 @@ holdup_options widen(const holdup_options* given) {
 }  // namespace
 
 holdup_job* holdup_open(const holdup_options* options) {
-  return guarded([&] { return reinterpret_cast<holdup_job*>(disabled() ? nullptr : new Job(widen(options))); });
+  return guarded([&] { return reinterpret_cast<holdup_job*>(open_job(options)); });
 }
 
 const char* holdup_error(void) { return last_error; }

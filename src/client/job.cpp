@@ -17,6 +17,7 @@ namespace holdup::client {
 namespace {
 
 constexpr std::uint32_t kLeastRingEvents = 16, kLargestRingEvents = 1U << 24U;
+constexpr Nanos kTellUndeliveredAfter = 10 * kSecond;
 constexpr Nanos kLatestPacedStart = 4'000'000'000 * kSecond;
 
 std::string text(const char* given) { return given == nullptr ? "" : given; }
@@ -75,7 +76,7 @@ Job::Job(const holdup_options& options)
               options.paced_from_ns),
       process_(getpid()),
       paced_(options.paced_from_ns != 0),
-      notices_(options.job, false),
+      notices_("events of job '" + text(options.job) + "' are not delivered", options.quiet != 0),
       runtime_(credentials(options)),
       shipper_(runtime_.loop(), runtime_.network(), roster_, shipper_options(options)) {
   runtime_.on_distrust(
@@ -111,13 +112,21 @@ Shipper::Options Job::shipper_options(const holdup_options& options) {
 // If shipping fails, as when memory runs out, the job goes on: its rings fill up and drop.
 void Job::ship() try {
   pthread_setname_np(pthread_self(), "holdup-shipper");
+  runtime_.loop().after(kTellUndeliveredAfter, [this] { tell_if_undelivered(); });
   runtime_.run();
+  tell_if_undelivered();
 } catch (const std::exception& error) {
   try {
     roster_.set_problem(std::string("shipping has stopped: ") + error.what());
   } catch (const std::bad_alloc&) {
     roster_.set_problem("out of memory");  // short enough to need none
   }
+}
+
+// As when no cluster is where the job was told, or the job is past a limit.
+void Job::tell_if_undelivered() {
+  const std::string problem = roster_.problem();
+  if (roster_.counters().acknowledged == 0 && !problem.empty()) notices_.tell_unless_told(problem);
 }
 
 void Job::begin_exit(Nanos patience, bool succeeded) {

@@ -33,6 +33,7 @@ class Job {
  private:
   Shipper::Options shipper_options(const holdup_options& options);
   void ship();
+  void tell_if_undelivered();
   void announce_arrival();
 
   Roster roster_;

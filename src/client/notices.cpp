@@ -15,11 +15,16 @@ constexpr std::size_t kMaxTopics = 4;
 
 }  // namespace
 
-Notices::Notices(std::string job, bool quiet) : job_(std::move(job)), quiet_(quiet || switched_on("HOLDUP_QUIET")) {}
+Notices::Notices(std::string subject, bool quiet)
+    : subject_(std::move(subject)), quiet_(quiet || switched_on("HOLDUP_QUIET")) {}
+
+void Notices::tell_unless_told(const std::string& reason) {
+  if (topics_.empty()) tell("", reason);
+}
 
 void Notices::tell(const std::string& topic, const std::string& reason) {
   if (quiet_ || topics_.size() == kMaxTopics || !topics_.insert(topic).second) return;
-  std::string line = ("holdup: events of job '" + job_ + "' are refused: " + reason).substr(0, PIPE_BUF - 1);
+  std::string line = ("holdup: " + subject_ + ": " + reason).substr(0, PIPE_BUF - 1);
   std::ranges::replace_if(
       line, [](unsigned char byte) { return byte < ' '; }, ' ');
   line += '\n';

@@ -7,6 +7,7 @@
 #include "assembler/log_padder.hpp"
 #include "assembler/planner.hpp"
 #include "assembler/registrar.hpp"
+#include "assembler/rivals.hpp"
 #include "holder/intake.hpp"
 #include "holder/scout.hpp"
 #include "peer/archive.hpp"
@@ -148,6 +149,7 @@ Status Node::status() {
     if (record->duty != cluster::Duty::removed) status.peers.push_back(impl_->describe(peer, *record));
   }
   for (const auto& [name, job] : context.ledger().jobs) status.jobs.push_back(impl_->describe(name, job));
+  status.refusals = assembler::describe_rivals(context.ledger(), window_at(status.time));
 
   const store::SegmentStore::Usage segments = impl_->segments.usage();
   const store::ReportStore::Usage reports = impl_->reports.usage();

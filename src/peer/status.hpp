@@ -47,6 +47,7 @@ struct Status {
   std::string ledger_state;
   std::vector<PeerState> peers;
   std::vector<JobState> jobs;
+  std::vector<std::string> refusals;  // who has lately been turned away, and why, in words
   std::uint64_t segment_bytes = 0, segment_budget_bytes = 0;
   std::uint64_t report_bytes = 0, report_budget_bytes = 0;
   std::uint64_t written_bytes_per_day = 0;  // at the last minute's pace

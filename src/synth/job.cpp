@@ -86,7 +86,8 @@ Recording::Recording(const Settings& settings, const std::string& run, Nanos pac
                                .cluster = or_default(settings.cluster),
                                .credentials = or_default(settings.credentials),
                                .ring_events = paced_from == 0 ? 0 : kPacedRingEvents,
-                               .paced_from_ns = paced_from};
+                               .paced_from_ns = paced_from,
+                               .quiet = 1};
   job_ = checked(holdup_open(&options));
   for (const char* name : {"source", "enrich", "join", "score", "sink", "exchange", "audit"}) {
     ops_.push_back(holdup_operator(job_, name));

@@ -213,14 +213,10 @@ void Listener::accept() {
 void Listener::note_stranger(const std::string& host, const char* reason) {
   ++refusals_.credentials;
   auto& strangers = refusals_.strangers;
-  Runtime::Stranger stranger{host, reason, 1, loop_.now()};
-  const auto same = [&](const Runtime::Stranger& other) { return other.host == host && other.reason == reason; };
-  if (const auto known = std::ranges::find_if(strangers, same); known != strangers.end()) {
-    stranger.connections += known->connections;
-    strangers.erase(known);
-  }
+  std::erase_if(strangers,
+                [&](const Runtime::Stranger& other) { return other.host == host && other.reason == reason; });
   if (strangers.size() == kMaxStrangers) strangers.erase(strangers.begin());
-  strangers.push_back(std::move(stranger));
+  strangers.push_back({host, reason, loop_.now()});
 }
 
 void Listener::sweep() {

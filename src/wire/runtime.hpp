@@ -17,7 +17,6 @@ class Runtime {
   // A host whose calls were refused for their credentials.
   struct Stranger {
     std::string host, reason;
-    std::uint64_t connections = 0;
     Nanos last_at = 0;  // on the loop's clock
   };
   // What the listener has turned away. The caller is told, so none of it is lost silently.

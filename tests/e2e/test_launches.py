@@ -61,6 +61,8 @@ def test_a_second_launch_is_refused_until_the_first_is_gone(
     assert (refused(report), report["generation"], report["verdict"]["worker"]) == ([0, 1, 2, 3], 1, 2)
     assert all(f"[{first.pid}]" in worker["process"] for worker in report["workers"])
 
+    assert "launched twice" in shared_cluster.run("status").stdout
+
     first.kill()
     report = complete_from_now_on(shared_cluster, "twice")
     assert report["generation"] == 2 and f"[{second.pid}]" in report["workers"][0]["process"]
@@ -94,6 +96,7 @@ def test_a_stray_with_another_count_is_refused(shared_cluster: Cluster, launch: 
     stray = launch("strayed", "--workers=5", "--only=4")
     assert stray.stderr and "running with 4 workers, and this process says 5" in stray.stderr.readline()
     assert refused(shared_cluster.wait_for_report("strayed", refused)) == [4]
+    assert "another launch" in shared_cluster.run("status").stdout
     stray.kill()
     assert complete_from_now_on(shared_cluster, "strayed")["generation"] == 1
 
@@ -124,11 +127,8 @@ def test_the_environment_names_the_run_and_the_place(shared_cluster: Cluster, la
 
 
 def test_an_exit_without_close_ends_the_workers_unless_it_is_a_failure(shared_cluster: Cluster, launch: Launch) -> None:
-    ways = [
-        [f"--ending={ending}", *child]
-        for ending in ("return", "leave-threads", "raise")
-        for child in ([], ["--in-child"])
-    ]
+    ways = [[f"--ending={ending}"] for ending in ("return", "leave-threads", "raise")]
+    ways += [[*way, "--in-child"] for way in ways]
     jobs = {"exit" + "".join(way): launch("exit" + "".join(way), "--seconds=2", *way) for way in ways}
     for job, process in jobs.items():
         process.wait()

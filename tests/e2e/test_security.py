@@ -4,11 +4,12 @@ import json
 import shutil
 import stat
 import subprocess
+import sys
 from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
-from local_cluster import BINARY, Cluster, free_ports, make_credentials
+from local_cluster import BINARY, ROOT, Cluster, free_ports, make_credentials, wait_for
 
 pytestmark = pytest.mark.xdist_group("security")
 
@@ -59,6 +60,36 @@ def test_a_job_with_none_is_refused(guarded: Cluster) -> None:
     acknowledged, problem = send_events(guarded, "stranger", None)
     assert acknowledged == 0 and "credentials" in problem
     assert b"stranger" not in guarded.peers[0].get("/api/v1/jobs").body
+
+
+@pytest.mark.parametrize(
+    "credentials, told, seen",
+    [
+        ("", "needs credentials", "it has no credentials"),
+        ("foreign/job", "certificate verify failed", "it does not trust this cluster's certificate"),
+    ],
+)
+def test_a_refusal_shows_in_the_job_and_in_the_peer(
+    guarded: Cluster, directory: Path, credentials: str, told: str, seen: str
+) -> None:
+    environment = {
+        "PYTHONPATH": str(ROOT / "adapters/python"),
+        "HOLDUP_LIBRARY": str(BINARY.parent / "libholdup.so.0"),
+        "HOLDUP_CLUSTER": guarded.address,
+        "HOLDUP_CREDENTIALS": credentials and str(directory / credentials),
+    }
+    command = [sys.executable, "-c", "import holdup; holdup.Job('unheard', 1).worker(0).output()"]
+    said = subprocess.run(command, env=environment, capture_output=True, text=True, check=True).stderr
+    assert (
+        said.startswith("holdup: events of job 'unheard' are not delivered") and told in said and said.count("\n") == 1
+    )
+    assert subprocess.run(command, env=environment | {"HOLDUP_QUIET": "1"}, capture_output=True).stderr == b""
+
+    refusal = f"a caller at 127.0.0.1, because {seen}"
+    wait_for(lambda: f"Refused: {refusal}" in " ".join(guarded.run("status").stdout.split()), "status to tell")
+    assert any(refusal in log.read_text() for log in guarded.directory.glob("*.log"))
+    metrics = b"".join(peer.get("/metrics").body for peer in guarded.peers).decode().splitlines()
+    assert sum(float(line.split()[1]) for line in metrics if line.startswith("holdup_credentials_refused_total")) > 0
 
 
 def test_files_are_private_and_no_secret_is_in_them_or_in_a_command_line(guarded: Cluster, directory: Path) -> None:

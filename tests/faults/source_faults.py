@@ -97,7 +97,7 @@ def job_launched_twice(bed: Bed) -> None:
     early_in_a_second()
     bed.recorder.start_source(WORKERS, range(WORKERS))
     bed.go_on(4)
-    latest = max(History.load([bed.directory]).reports.values(), key=lambda report: report["window"])
+    latest = max(History.load([bed.directory]).reports.values(), key=lambda report: int(report["window"]))
     assert [entry["reason"] for entry in latest["missing"]] == ["refused"] * WORKERS and "conflicts" not in latest
     bed.recorder.sources[0].send_signal(signal.SIGUSR1)
     bed.go_on(3)

@@ -65,7 +65,7 @@ def test_pip_installs_the_binding_which_finds_the_library_under_its_prefix(tmp_p
     offline = ("--no-build-isolation", "--no-index", "--no-cache-dir")
     run(sys.executable, "-m", "pip", "install", *offline, "--target", packages, checkout / project)
     run("cmake", "--install", BINARY.parent, "--prefix", prefix, "--component", "client")
-    version = run(BINARY, "--version").split()[1]
+    version = run(BINARY, "--version").strip()
     assert (packages / f"holdup-{version}.dist-info").is_dir()
     program = "import holdup; job = holdup.Job('j', 1); job.worker(0).output(); print(job.close(0).recorded)"
     elsewhere = {"HOLDUP_LIBRARY": "", "LD_LIBRARY_PATH": "", "HOLDUP_CLUSTER": f"127.0.0.1:{free_ports(1)}"}

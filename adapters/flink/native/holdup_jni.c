@@ -37,7 +37,8 @@ NATIVE(jlong, open, jbyteArray job, jint workers, jbyteArray run, jbyteArray clu
                                   .workers = workers,
                                   .run = run_text.bytes,
                                   .cluster = cluster_text.bytes,
-                                  .ring_events = ring_events};
+                                  .ring_events = ring_events,
+                                  .quiet = 1};
   holdup_job* opened = holdup_open(&options);
   if (opened != NULL) watch_pauses(opened);
   return (jlong)opened;

@@ -64,10 +64,11 @@ void join(Site site) {
   const std::string launch = launch_id(), name = job_name(launch), label = "rank " + std::to_string(number);
   holdup_options options{sizeof options, name.c_str(), static_cast<std::uint32_t>(size), launch.c_str()};
   options.ring_events = kRingEvents;
+  options.quiet = speaks ? 0 : 1;
   recording.job = holdup_open(&options);
   if (recording.job != nullptr) recording.worker = holdup_worker_open(recording.job, number, label.c_str(), {}, {});
   if (recording.worker == nullptr) {
-    if (speaks && *holdup_error() != 0) std::fprintf(stderr, "holdup: not recording: %s\n", holdup_error());
+    if (speaks && recording.job != nullptr) std::fprintf(stderr, "holdup: not recording: %s\n", holdup_error());
     return;
   }
   if (speaks) std::fprintf(stderr, "holdup: recording %d ranks as job %s\n", size, name.c_str());

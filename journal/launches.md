@@ -1,0 +1,62 @@
+# Telling launches apart
+
+**Problem.** A job was whatever last joined under its name. Run from the manual alone against 0.3.0, on three cores:
+
+| case | 0.3.0 | now |
+|---|---|---|
+| A job of two processes ends and starts again every 1.5 s, with a new `run` | 16 of 64 reports were `complete` though events of their window were refused | 0; 15 of 63 list the later run's workers |
+| The same with no `run` | 1 of 63 | 0, and no event refused |
+| `kill -9` and a relaunch every 3.5 s, with no `run` | 15 launches in one generation, and the gaps carried the new process's name | a generation for each launch, and the gaps carry the name of the process that died |
+| A stray with one worker more runs for 2 s | the real job was refused for good: 796,292 events in the next 25 s | the job loses nothing; two reports list the stray's worker |
+| Two launches with no `run` | summed, in `complete` reports | the second is refused from its second window, and a 3x straggler in the first is named |
+
+## A second launch with no run
+
+The two launches send the same Join, so the question is where to tell them apart.
+
+- *Claims in the ledger.* Each process would claim its workers as it joins. That is atomic, but a thousand claims compete with the sealer for one
+  record, workers open after the Join, and the library of 0.3.0 names none.
+- *Ask the holders at each Join.* Two launches that start together both find nobody there. After an outage a live job looks dead.
+- *Each holder decides.* Two holders can pick different winners.
+- *The sealer decides, from the window's segments.* It already has every worker's incarnations, there is one decision and it is in the ledger, and it
+  needs nothing of the library. We chose this. It costs 5 bytes a worker in the record of a job with no `run`, and the window in which the two meet holds both.
+
+The same record shows a relaunch: owners are replaced and none survives. The generation's number then rises within the stream, so unlike a new
+`run` it refuses nothing. A clean end and return within one window is no relaunch, or a pool of short-lived processes would begin a generation every second.
+
+The earlier launch keeps the job. Letting the later win, as with a `run`, would let one mistaken process replace 400.
+
+## A stray with another count
+
+A rescale and a stray look alike at the Join, and differ in what happens next. So the newcomer waits with its events buffered, and takes over when it has more
+workers than the job has left sending. "The job has stopped" alone would let a hung stray keep out the real job. Holders remember a sender for 2 s, which is what
+a rescale after a crash now waits. A new `run` still replaces at once, but the replaced one keeps asking, and comes back if most of it is there and the other has stopped.
+
+Waiting launches are kept under a key of their own. In the job's record, each refused source would have failed the sealer's commit.
+
+## Complete, with events refused
+
+A report has one generation, so the window that two runs share lists the later one's workers. The hard part is that it may be sealed before the later run has spoken.
+No wait closes that gap entirely. A live source now joins when a worker opens, not at its first cut 100 ms later. A window waits 2 s if all have ended, when no verdict is
+waiting, and 0.2 s if some have. Waiting in every window would have added to every verdict's delay, for the sake of a second launch's first milliseconds.
+
+The simulation, with only launches misbehaving, found five more ways to be silent that we had not thought of:
+
+- A closing generation sealed the present window before it had closed, so a third launch in the same second was not listed.
+- A holder said `retry` for three seconds about a young stream that had been replaced, so its sources learned too late to be listed.
+- A window that held only refused segments looked empty, and went to the next generation.
+- A new generation sealed its past windows before the rest of its sources had joined.
+- A list of waiting launches that lost its compare-and-swap was not tried again in time.
+
+## The process that was accused
+
+A new process sends empty segments for the time before its birth, with its names, and a report took a worker's latest names. A silent worker now keeps those of the
+process that fell silent.
+
+## Exit, and being heard
+
+An exit with status 0 ends the workers. Any other leaves them silent: ending them would report a failed process as finished. Other threads may still be recording,
+so from the exit on no ring is freed.
+
+The library used to print nothing, and a job with wrong credentials appeared nowhere, since few programs call `holdup_problem`. It now prints a line for each of its first
+four reasons, only if standard error can take it without waiting.
