@@ -15,7 +15,8 @@ function activity(report, step) {
     message: `Messages ${step.from} → ${step.to}`,
     buffered: `Buffered at worker ${step.worker}`,
     collective: `Collective ${step.group || 0}`,
-    input: isStuck(report.verdict.kind) ? "Nothing is running" : "Waiting for input",
+    input: report.events === 0 && !report.complete ? "Unknown: no events came"
+      : isStuck(report.verdict.kind) ? "Nothing is running" : "Waiting for input",
     unknown: "worker" in step ? `Unknown: worker ${step.worker} is missing` : "Unknown",
   }[step.kind] || "All the rest";
 }

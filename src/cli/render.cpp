@@ -92,7 +92,8 @@ std::string how_long(const Json& verdict, bool is_present) {
   return is_present ? "; going on for " + age : fmt::format("; {} into the incident", age);
 }
 
-std::string activity(const Json& verdict, const Json& entry) {
+std::string activity(const Json& report, const Json& entry) {
+  const Json& verdict = report.at("verdict");
   const std::string kind = entry.at("kind");
   if (kind == "run") return worker_at(entry) + optional(" waiting for ", text(entry, "dependency"));
   if (kind == "message") return fmt::format("messages from worker {} to {}", text(entry, "from"), text(entry, "to"));
@@ -100,6 +101,7 @@ std::string activity(const Json& verdict, const Json& entry) {
   if (kind == "collective") return "collective" + optional(" of group ", text(entry, "group"));
   if (kind == "unknown") return "unknown: events are missing" + optional(" from worker ", text(entry, "worker"));
   if (kind != "input") return "everything else";
+  if (report.at("events") == 0 && !report.at("complete")) return "unknown: no events came";
   const bool stuck = verdict.at("kind") == "stalled" || verdict.at("kind") == "silent_worker";
   return stuck ? "nothing is running" : "waiting for input";
 }
@@ -247,8 +249,8 @@ std::string render_evidence(const Terminal& terminal, const Json& report, std::s
   for (const Json& entry : report.at("path")) {
     const double share = entry.at("share");
     if (path.size() == path_entries || share < kLeastShare) break;
-    path.push_back(fmt::format("{:>5} {} {}", format_percent(share), format_bar(share, kBarCells),
-                               activity(report.at("verdict"), entry)));
+    path.push_back(
+        fmt::format("{:>5} {} {}", format_percent(share), format_bar(share, kBarCells), activity(report, entry)));
   }
   return section(terminal, "From victim to cause", chain) + section(terminal, "Evidence", comparisons) +
          section(terminal, "Critical path", path);

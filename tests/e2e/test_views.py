@@ -155,6 +155,14 @@ def test_a_crashed_job_died_when_it_was_last_heard(peer: ScriptedPeer, page: web
     page.get(peer.url)
     sees(page, "h1", "The job went silent 90 s ago")
 
+    silent = [{"worker": worker, "reason": "silent"} for worker in range(1000)]
+    nothing = {"complete": False, "missing": silent, "events": 0, "path": [{"kind": "input", "share": 1}]}
+    peer.latest = report({"kind": "unknown", "text": "", "advice": ""}, NOW - 1, **nothing)
+    peer.job |= {"running": True, "fresh": True, "last": NOW - 1}
+    assert "unknown: no events came" in why(peer).stdout
+    sees(page, "#path", "Unknown: no events came")
+    sees(page, "#verdict", "went silent without ending at")
+
 
 def test_every_job_in_trouble_shows_on_every_view(cluster: Cluster, page: webdriver.Chrome) -> None:
     cluster.start("synth", "--job", "calm", *SMALL_JOB)
