@@ -58,6 +58,7 @@ time. The first of a job is charged a guess, and later ones by the answers of th
 The tables with a row for each declared worker looked like the root of the first case, but a job that really runs 16,384 has them too, and the
 deaths came from eight windows of each job at once. With windows bounded, and nothing else changed, it went from 36 deaths to none.
 Their CPU cost is still there, and is flat: 38% in surveys, 20% in windows and reports, and 38% on the event loop. I left it.
+So twenty such jobs, on 1 GB peers with four cores in all, kill nobody and delay a small job by 3 s at most, but their own reports fall minutes behind.
 
 ## A window that cannot be analysed
 
@@ -90,6 +91,18 @@ It shares the cgroup, and keeps 5,500 log entries in memory whatever their size.
 | every peer adds its share, eight at a time | 158 MB, level after 25 s; 46 of it mapped files |
 
 That took about 350 transactions a second, and takes none while entries average under 5 KB for each GB of the budget. Taking report bodies out of etcd would make it needless.
+
+## Afterwards
+
+The same four cores, on a machine whose load average was 40 to 95.
+
+| input | deaths | largest peer | reports |
+|---|---|---|---|
+| 16,384 declared, 2 GB | 0 | 1,192 MB | all came, within 12 s |
+| long operators, 2 GB | 0 in three runs | 1,153 MB | all that was acknowledged; a small job was 0.7 and 1.6 s late, and 10.7 s when another test shared the cores |
+| a pause, 1 GB | 0 in three runs | 497 MB | caught up in 58 s once; twice not in 70 s, when the load itself was 10 and 22 s behind. With 4 GB it did not catch up either. |
+
+At 1 GB a peer had loaded 664 slices when at 4 GB it had loaded 432, so a tight budget does cost second loads.
 
 ## Not covered
 
