@@ -24,6 +24,12 @@ The second run of the tests uses Debian 13's package, unpacked and not installed
 One race is left. A member that rejoins is out of etcd's list for some milliseconds. If the other two are newer and etcd reviews its version just then, as it does
 every few seconds, the ledger moves on without that member. It then says what to install.
 
+## Two empty members at once
+
+After an operator gave up two logs, both members joined the survivor together. On 3.5.16 that failed in 2 runs of 8. A joiner there asks each member whether a downgrade is under
+way, and a joiner's own port is open but silent until it has joined, so the two waited for each other past the end of the round. Now one joins, and the other follows as a
+learner: 20 runs of 20 passed, and 8 of 8 on 3.4.23. The survivor cannot answer that question without a quorum either, so 3.5 still takes about 6 s longer.
+
 ## Pausing a leader that the quorum needs
 
 A slow leader was paused so that the others would elect. With the third member dead they cannot, and the pause was simply an outage, in the middle of

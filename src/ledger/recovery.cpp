@@ -77,6 +77,9 @@ wire::Task<> recover(wire::Loop& loop, wire::Network& network, std::vector<wire:
       if (order == Order::enlist) {
         // It asks the survivor for its id, and must name the same members, of which one may have been rejoining.
         if (attempt % 2 == 1) release.members = {members[survivor], members[i]};
+        // Two that join at once wait for each other's answers, which from etcd 3.5 on outlasts a round. One is enough
+        // for a quorum unless it was a learner, so they take turns, and the other rejoins later.
+        if (attempt % 2 == 0 && i != (survivor + 1 + attempt / 2 % 2) % kMembers) continue;
         co_await wire::sleep(loop, kTimeToListen);
       }
       co_await ask(network, members[i], release, kStepTimeout);
