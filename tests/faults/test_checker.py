@@ -214,6 +214,7 @@ DOCTORED: dict[str, tuple[str, list[Doctor]]] = {
     ),
     "moved further than the clock was off": ("unlisted", [lambda h: move(h, 103, EVENTS // 2)]),
     "a restart in the same run loses its first window": ("total", [lambda h: restart(h, 102, run="")]),
+    "a new run loses its first window unlisted": ("unlisted", [lambda h: restart(h, 102, run="new")]),
     "a new run loses its second window": ("unlisted", [lambda h: restart(h, 103, run="new")]),
     "one event vanishes": ("total", [lambda h: refuse(h, 102), lambda h: recount(h, 102, EVENTS - 1)]),
     "dead and unlisted": (
@@ -251,7 +252,10 @@ ALLOWED: dict[str, tuple[Expect, list[Doctor]]] = {
     "ended": (STRICT, [lambda h: replace_source(h, source(1, WINDOWS[:-1])), lambda h: recount(h, 105, 0)]),
     "moved forward": (STRICT, [unsure, lambda h: recount(h, 102, EVENTS - 5), lambda h: recount(h, 103, EVENTS + 5)]),
     "moved by a clock": (STRICT, [lambda h: measure(h, 0.04), lambda h: move(h, 103, 2)]),
-    "a new run loses its first window": (STRICT, [lambda h: restart(h, 102, run="new")]),
+    "a new run loses its first window": (
+        STRICT,
+        [lambda h: restart(h, 102, run="new"), lambda h: recount(h, 102, 0, listed=True)],
+    ),
     "drops listed": (Expect(), [lambda h: drop(h, 102, True), lambda h: drop(h, 103, True)]),
     "an empty slice not acknowledged": (STRICT, [lambda h: stall(h, 103)]),
     "seen late only by a fast clock": (
