@@ -81,6 +81,10 @@ class Machine:
             ticks += sum(map(int, Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[11:13]))
         return ticks / os.sysconf("SC_CLK_TCK")
 
+    def steal_seconds(self) -> float:
+        lines = map(str.split, Path("/proc/stat").read_text().splitlines())
+        return next(int(words[8]) for words in lines if words[0] == f"cpu{self.core}") / os.sysconf("SC_CLK_TCK")
+
     def limit_cpu(self, cores: float | None) -> None:
         quota = None if cores is None else int(cores * PERIOD_US)
         if UNIFIED:

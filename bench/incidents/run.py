@@ -27,8 +27,9 @@ from hosts import ISOLATE  # noqa: E402
 from lab import Lab  # noqa: E402
 from local_cluster import ROOT  # noqa: E402
 from machines import cgroups  # noqa: E402
-from record import record  # noqa: E402
+from record import Plan, record  # noqa: E402
 from subjects import SUBJECTS, Launch  # noqa: E402
+from truth import disturbed  # noqa: E402
 
 LOADS = ("headroom", "flat-out")
 
@@ -42,6 +43,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--machines", type=int, default=3)
     parser.add_argument("--calm", type=int, default=15, help="seconds of health before each fault")
     parser.add_argument("--seconds", type=int, default=15, help="of each fault")
+    parser.add_argument("--attempts", type=int, default=2, help="at a fault, while the hypervisor steals the cores")
     parser.add_argument("--out", type=Path, default=ROOT / "build/incidents/recordings")
     parser.add_argument("--grade", nargs="+", type=Path, metavar="FOLDER", help="only grade these recordings")
     parser.add_argument("--signs", action="store_true", help="also show vital signs: the victim's / the others'")
@@ -51,6 +53,7 @@ def parse_options() -> argparse.Namespace:
 
 def record_all(options: argparse.Namespace, directory: str, cgroup_prefix: str) -> Iterator[Path]:
     lab = Lab(Path(directory), sorted(os.sched_getaffinity(0))[-options.machines :], cgroup_prefix)
+    plan = Plan(options.out, options.calm, options.seconds, options.attempts)
     for name in options.jobs:
         subject = SUBJECTS[name]
         for load in ["flat-out"] if "mpi" in subject.traits else options.loads:
@@ -59,13 +62,16 @@ def record_all(options: argparse.Namespace, directory: str, cgroup_prefix: str) 
             faults.sort(key=lambda fault: FAULTS[fault].fatal)
             launch = Launch(lab, job, load == "flat-out", random.Random(job))
             if faults:
-                yield from record(subject, launch, faults, options.out, options.calm, options.seconds)
+                yield from record(subject, launch, faults, plan)
 
 
 def grade_all(folders: Iterable[Path], show_signs: bool) -> int:
     total: Counter[str] = Counter()
     for folder in folders:
         truth = json.loads((folder / "truth.json").read_text())
+        if disturbed(truth):
+            print(f"{folder.name:40} not graded: the hypervisor took {truth['steal']:.0%} of a core", flush=True)
+            continue
         counts = grading.grade(grading.verdicts_of(folder), truth)
         total += counts
         harm = "throughput {throughput:4.2f} latency {latency:6.2f}".format(**truth["harm"])

@@ -16,6 +16,12 @@ SECOND_NS = 10**9
 GRACE_WINDOWS = 3  # of harm, before an answer is owed; and of health, before quiet is
 HARMED_THROUGHPUT, HARMED_LATENCY = 0.7, 3.0  # as ratios to the usual
 FINE_THROUGHPUT, FINE_LATENCY = 0.85, 1.5
+MOST_STEAL = 0.15  # of a machine's time, before the fault or during it
+
+
+def disturbed(known: Json) -> bool:
+    """Whether the hypervisor added a fault of its own, so that the right answer is not known."""
+    return bool(known.get("steal", 0) > MOST_STEAL)
 
 
 @dataclass(frozen=True)
