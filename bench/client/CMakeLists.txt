@@ -11,3 +11,7 @@ find_package(OpenSSL REQUIRED)
 add_executable(bare_sender bare_sender.cpp)
 target_include_directories(bare_sender PRIVATE ${PROJECT_SOURCE_DIR}/tests ${PROJECT_SOURCE_DIR}/src)
 target_link_libraries(bare_sender PRIVATE holdup_shared OpenSSL::Crypto Threads::Threads)
+
+add_executable(sampler_bench sampler_bench.cpp)
+target_include_directories(sampler_bench PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(sampler_bench PRIVATE holdup_client)

@@ -25,33 +25,39 @@ Sign scaled(Sign amount, double share) {
   return amount ? Sign(std::llround(static_cast<double>(*amount) * share)) : Sign();
 }
 
-// Shares a sample among the slices that it covers. It covers several if the shipper was late, so a stop fills the last
-// ones, and everything else is put in the time that is left.
+// Shares a sample among the slices that have yet to be cut. There are several if the shipper was late, so a stop fills
+// the last ones, and everything else is put in the time that is left.
 template <class Take>
 void spread(const Vitals& sample, SliceId slices, Take take) {
-  const Nanos length = *sample.sampled_ns / slices, going = std::max<Nanos>(length * slices - *sample.stopped_ns, 1);
-  const auto share_before = [&](SliceId slice) {
-    return static_cast<double>(std::min(slice * length, going)) / static_cast<double>(going);
+  const Nanos length = *sample.sampled_ns, going = std::max<Nanos>(length - *sample.stopped_ns, 1);
+  const auto start_of = [&](SliceId slice) {
+    return slice == 0 ? 0 : length - (slices - slice) * std::min(kSliceLength, length / slices);
+  };
+  const auto share_before = [&](Nanos time) {
+    return static_cast<double>(std::min(time, going)) / static_cast<double>(going);
   };
   for (SliceId slice = std::max<SliceId>(slices - kMostSlicesOfASample, 0); slice < slices; ++slice) {
+    const Nanos start = start_of(slice), end = start_of(slice + 1);
     Vitals part;
     for (const auto& [name, member] : segment::kSigns) {
       const Sign& whole = sample.*member;
-      if (whole) part.*member = *scaled(whole, share_before(slice + 1)) - *scaled(whole, share_before(slice));
+      if (whole) part.*member = *scaled(whole, share_before(end)) - *scaled(whole, share_before(start));
     }
-    part.sampled_ns = length;
-    part.stopped_ns = std::clamp<Nanos>((slice + 1) * length - going, 0, length);
+    part.sampled_ns = end - start;
+    part.stopped_ns = std::clamp<Nanos>(end - going, 0, end - start);
     take(slice, part);
   }
 }
 
 }  // namespace
 
-Sampler::Sampler(const Stopwatch& runtime_pauses, const std::filesystem::path& root)
-    : runtime_pauses_(runtime_pauses), quota_(root), machine_(root) {}
+Sampler::Sampler(const Stopwatch& runtime_pauses, const std::filesystem::path& root, std::size_t enough)
+    : runtime_pauses_(runtime_pauses), enough_workers_(enough), quota_(root), machine_(root) {}
 
 void Sampler::sample(SliceId open, Nanos now, std::span<Worker* const> workers, const Sink& sink) {
   const SliceId first = std::exchange(open_, open);
+  const SliceId stride = workers.size() < enough_workers_ ? kSlicesPerWindow / 2 : 1;
+  if (first / stride == open / stride) return;
   const Nanos length = now - std::exchange(sampled_at_, now);
   const bool window_ended = window_of(first) != window_of(open);
   Vitals process{.sampled_ns = length,

@@ -20,7 +20,8 @@ inline constexpr std::int64_t kMaxSign = (std::int64_t{1} << 45U) - 1;
 // All but `backlog`, `watermark_ms`, `upload_ns` and `frame` are amounts, which add up over slices. Those of the
 // machine are read once a window, in its last slice, and are 0 in the others.
 struct Vitals {
-  // The time that the kernel's figures cover. It lags the slice by up to 30 ms.
+  // The time that the kernel's figures cover. It ends up to 30 ms after the slice. A process with few workers
+  // gives them in two slices of each window.
   Sign sampled_ns;
   // Of the worker's thread, while it has one of its own.
   Sign cpu_ns;

@@ -27,7 +27,7 @@ class Sampling : public testing::Test {
 
   // Lets that many slices pass, and returns the signs of each, for the worker at `place`.
   std::vector<Vitals> pass(SliceId slices, std::size_t place = 0) {
-    if (!sampler) sampler.emplace(roster.runtime_pauses(), scratch.path());
+    if (!sampler) sampler.emplace(roster.runtime_pauses(), scratch.path(), 1);
     std::vector<Vitals> signs;
     slice += slices;
     sampler->sample(slice, slice_start(slice), workers, [&](std::size_t given, SliceId of, const Vitals& vitals) {
@@ -192,6 +192,21 @@ TEST_F(Sampling, PutsAStopInTheSlicesThatItFilled) {
   EXPECT_EQ(signs.back().stopped_ns, kSliceLength);
   EXPECT_EQ(signs.back().sampled_ns, kSliceLength);
   EXPECT_EQ(pass(1).at(0).stopped_ns, 0);
+}
+
+TEST_F(Sampling, CoversAllOfALoneWorkersWindowWithTwoSamples) {
+  sampler.emplace(roster.runtime_pauses(), scratch.path());
+  open();
+  begin();
+  std::vector<segment::Sign> lengths;
+  for (int i = 0; i < kSlicesPerWindow; ++i) {
+    for (const Vitals& vitals : pass(1)) lengths.push_back(vitals.sampled_ns);
+  }
+  EXPECT_THAT(lengths, testing::ElementsAre(kSecond / 2, kSecond / 2));
+  for (int i = 0; i < 4; ++i) pass(1);
+  const std::vector<Vitals> late = pass(8);
+  EXPECT_EQ(late.at(0).sampled_ns, kSecond / 2);
+  EXPECT_EQ(late.at(7).sampled_ns, kSliceLength);
 }
 
 TEST_F(Sampling, SeesARuntimesPauseWhileItLasts) {
