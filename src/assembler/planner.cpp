@@ -12,6 +12,17 @@ constexpr Nanos kNextPlannerAfter = 300 * kMillisecond;
 constexpr Nanos kPlanEvery = 100 * kMillisecond;
 constexpr std::size_t kSpansPerReply = 16;
 
+static_assert(cluster::kFormat == segment::kVersion);
+
+// A peer that is down counts, as it may come back as it was. Every boot rewrites `plan`, so none is missed.
+int common_format(const cluster::LedgerState& ledger) {
+  int format = cluster::kFormat;
+  for (const auto& [peer, record] : ledger.peers) {
+    if (record->duty != cluster::Duty::removed) format = std::min(format, record->format);
+  }
+  return std::max(format, ledger.format);
+}
+
 }  // namespace
 
 Planner::Planner(cluster::Context& context) : context_(context) {
@@ -64,10 +75,13 @@ wire::Task<> Planner::keep_ahead() {
     if (time->now + kLead - rank * kNextPlannerAfter < window_start(end + 1)) continue;
 
     const WindowId first = std::max(end + 1, window_at(time->now) - kReachBackWindows);
-    const wire::Span span{first, window_at(time->now + kLead), choose_seats()};
+    const wire::Span span{first, window_at(time->now + kLead), choose_seats(), common_format(context_.ledger())};
     if (span.seats.empty()) continue;
     ledger::Transaction append{{{cluster::keys::kPlan, context_.ledger().plan_revision}},
                                {{cluster::keys::kPlan, ""}, {cluster::keys::span(first), pack(span)}}};
+    if (span.segment_format > context_.ledger().format) {
+      append.writes.push_back({cluster::keys::kFormat, pack(span.segment_format)});
+    }
     co_await context_.mirror.commit(std::move(append));
   }
 }

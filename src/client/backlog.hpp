@@ -57,8 +57,8 @@ class Backlog {
 
   void add(Blob segment);
   void trim(std::size_t budget_bytes);
-  // Readies a lot to be sent to a stream, forgetting what another stream's holders said.
-  void address(Lots::iterator lot, StreamId stream);
+  // Readies a lot to be sent to a stream, forgetting what another stream's holders said. `format` is its span's.
+  void address(Lots::iterator lot, StreamId stream, int format);
   void settle(Lot& lot, Parcel& parcel, Fate fate);
   // Settles what is left of a lot, and returns the next.
   Lots::iterator remove(Lots::iterator lot, Fate fate);

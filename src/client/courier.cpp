@@ -268,7 +268,7 @@ void Courier::make_introductions() {
 // Keeps two holders storing the lot or about to, preferring those that have been quick.
 void Courier::dispatch(Backlog::Lots::iterator lot, const wire::Span& span) {
   const Nanos now = loop_.now(), slow_after = directory_.slow_after();
-  if (lot->second.stream != 0) backlog_.address(lot, stream_);
+  if (lot->second.stream != 0) backlog_.address(lot, stream_, span.segment_format);
   const std::array<wire::Seat, 3> holders = span.holders(stream_, lot->first.first);
   for (const bool slow : {false, true}) {
     const Nanos patience = slow_after + (slow ? kHopelessAfter : 0);
@@ -287,14 +287,16 @@ void Courier::dispatch(Backlog::Lots::iterator lot, const wire::Span& span) {
       if (attempt.state != AttemptState::unsent || now < attempt.at || peer.down || peer.slow(now, slow_after) != slow)
         continue;
       const bool sending = peer.has_room(now);
-      if (sending) put(lot, holder, holders[holder].peer);
+      if (sending) {
+        backlog_.address(lot, stream_, span.segment_format);
+        put(lot, holder, holders[holder].peer);
+      }
       copies += sending || !slow;  // a quick holder will soon have room
     }
   }
 }
 
 void Courier::put(Backlog::Lots::iterator lot, int holder, const wire::Address& peer) {
-  backlog_.address(lot, stream_);
   const bool offering = directory_.peer(peer).wants_offer();
   Shipment shipment{lot->first, stream_, holder, peer, loop_.now(), offering ? 0 : lot->second.bytes};
   wire::Put request{stream_};

@@ -1,6 +1,6 @@
 // What peers keep in the ledger. Values are MessagePack, and every change is a compare-and-swap.
 //
-//   format                 kFormat
+//   format                 up to kFormat
 //   peer/ADDRESS           PeerRecord
 //   span/WINDOW            wire::Span, by its first window
 //   plan                   empty; rewritten with each new span, generation and boot, for others to compare against
@@ -23,7 +23,9 @@
 
 namespace holdup::cluster {
 
-inline constexpr int kFormat = 1;
+// The cluster's format, which is also that of its segments. It rises once every peer has said that it reads the new
+// one, and from then on a peer that does not will refuse the ledger.
+inline constexpr int kFormat = 2;
 
 enum class Duty : std::uint8_t { active, draining, removed };
 
@@ -31,7 +33,8 @@ struct PeerRecord {
   Duty duty = Duty::active;
   WindowId given_up_through = 0;  // an operator lets windows up to this one go on without this peer's data
   std::uint64_t boot = 0;         // its latest; an earlier one takes no more segments once it has read this
-  MSGPACK_DEFINE(duty, given_up_through, boot)
+  int format = 1;                 // the latest that that boot reads
+  MSGPACK_DEFINE(duty, given_up_through, boot, format)
 };
 
 enum class Phase : std::uint8_t {

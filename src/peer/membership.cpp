@@ -33,10 +33,10 @@ wire::Task<> Membership::enrol() {
     const auto own = ledger.peers.find(context_.self.peer);
     PeerRecord record = own == ledger.peers.end() ? PeerRecord{} : PeerRecord(*own->second);
     if (std::exchange(record.boot, context_.self.boot) == context_.self.boot) co_return;
+    record.format = cluster::kFormat;
     if (record.duty == Duty::removed) record.duty = Duty::active;
     ledger::Transaction transaction = change(ledger, context_.self.peer, record);
     transaction.writes.push_back({cluster::keys::kPlan, ""});  // fails a span that names the boot before
-    if (ledger.format == 0) transaction.writes.push_back({cluster::keys::kFormat, pack(cluster::kFormat)});
     co_await context_.mirror.commit(std::move(transaction));
   }
 }

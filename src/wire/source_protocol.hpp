@@ -32,6 +32,7 @@ inline constexpr int kCopies = 2;
 struct Span {
   WindowId first = 0, last = 0;
   std::vector<Seat> seats;  // at least three
+  int segment_format = 1;   // the latest that every peer reads
 
   // A slice goes to the first two, and to the third when one of those is slow. The stride keeps a peer's bursts apart.
   std::array<Seat, 3> holders(StreamId stream, SliceId slice) const {
@@ -39,7 +40,7 @@ struct Span {
     const std::size_t i = (stream % n + static_cast<std::size_t>(slice)) % n;
     return {seats[i], seats[(i + n / 2) % n], seats[(i + n / 2 + 1) % n]};
   }
-  MSGPACK_DEFINE(first, last, seats)
+  MSGPACK_DEFINE(first, last, seats, segment_format)
 };
 
 enum class JoinStatus : std::uint8_t {

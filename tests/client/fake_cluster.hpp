@@ -35,6 +35,7 @@ struct FakeCluster {
 
   wire::Locate::Reply locate(const wire::Locate& request) const {
     wire::Span span{std::max(request.from, first_window), window_at(time()) + 4};
+    span.segment_format = segment_format;
     for (const wire::Address& peer : peers) span.seats.push_back({peer, 1});
     return {time(), 0, span.first <= span.last ? std::vector{span} : std::vector<wire::Span>{}};
   }
@@ -75,6 +76,7 @@ struct FakeCluster {
   bool keeps_segments = true;
   StreamId stream = 1;
   SliceId open_from = 0;
+  int segment_format = segment::kVersion;
   std::function<wire::PutStatus(const wire::Address&, const segment::Header&)> answer = [](auto&&...) {
     return wire::PutStatus::stored;
   };

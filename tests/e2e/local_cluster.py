@@ -156,6 +156,7 @@ class Cluster:
         options: Sequence[str] = (),
         port: int | None = None,
         credentials: Path | None = None,
+        binary: Path = BINARY,
     ) -> None:
         self.directory = directory
         self.peers: list[Peer] = []
@@ -165,7 +166,7 @@ class Cluster:
             self.environment["HOLDUP_CREDENTIALS"] = str(self._credentials)
         self._children: list[subprocess.Popen[str]] = []
         first_port = port or free_ports(peers * PORTS_PER_PEER)
-        self._up = self.start("up", "--peers", peers, "--dir", directory, "--port", first_port, *options)
+        self._up = self.start("up", "--peers", peers, "--dir", directory, "--port", first_port, *options, binary=binary)
 
     def __enter__(self) -> Cluster:
         described = self.directory / "cluster.json"
@@ -195,9 +196,11 @@ class Cluster:
         command = [str(BINARY), *map(str, arguments)]
         return subprocess.run(command, env=self.environment, capture_output=True, text=True, timeout=timeout_s)
 
-    def start(self, *arguments: object, stdout: int | IO[Any] = subprocess.DEVNULL) -> subprocess.Popen[str]:
+    def start(
+        self, *arguments: object, stdout: int | IO[Any] = subprocess.DEVNULL, binary: Path = BINARY
+    ) -> subprocess.Popen[str]:
         """Starts a holdup command in the background."""
-        command = [str(BINARY), *map(str, arguments)]
+        command = [str(binary), *map(str, arguments)]
         self._children.append(subprocess.Popen(command, env=self.environment, stdout=stdout, text=True))
         return self._children[-1]
 
