@@ -137,7 +137,7 @@ TEST_F(Version1, AReportIsReadAndANewerOneRefused) {
 TEST_F(Version1, TheIndexOfIncidents) {
   api::TestPeer peer;
   peer.publish(kSampleJob, std::string(api::Index::kReportsPerFile, '.'));
-  api::Index index(peer.backend.reports(), path("index"));
+  api::Index index(peer.backend.reports(), path("index"), 64 * kMiB);
   std::vector<api::Incident> incidents;
   ASSERT_TRUE(
       index.read(kSampleJob, kSampleWindow + kSampleOnset, api::kPatience, [&](const api::IncidentLog& history) {

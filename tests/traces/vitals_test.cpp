@@ -59,6 +59,14 @@ TEST(TraceVitals, SurviveAnExport) {
   EXPECT_TRUE(segments_of(exported) == segments_of(fetching_source())) << exported;
 }
 
+TEST(TraceVitals, OpenTheSampleOfVersion2) {
+  const auto segments = segments_of(data_file("formats/version-2-export.jsonl"));
+  ASSERT_EQ(segments.size(), 3);
+  EXPECT_EQ(segments[0].vitals.frame, "Fetcher.poll");
+  EXPECT_EQ(segments[2].vitals.backlog, 70);
+  EXPECT_EQ(segments[2].ops.at(segments[2].opening.peer), "postgres");
+}
+
 TEST(TraceVitals, MistakesAreNamed) {
   const auto refuses = [](std::string_view fields, const char* words) {
     EXPECT_THAT([&] { trace_of(line_at(0, fields)); }, testing::ThrowsMessage<Error>(testing::HasSubstr(words)));

@@ -69,7 +69,7 @@ void write_index(const fs::path& directory) {
   api::TestPeer peer;
   peer.publish(kSampleJob,
                std::string(kSampleOnset, '.') + std::string(api::Index::kReportsPerFile - kSampleOnset, '1'));
-  api::Index index(peer.backend.reports(), directory);
+  api::Index index(peer.backend.reports(), directory, 64 * kMiB);
   index.read(kSampleJob, peer.backend.reports().range(kSampleJob)->last, api::kPatience, [](const auto&) {});
 }
 
