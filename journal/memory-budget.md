@@ -109,3 +109,5 @@ At 1 GB a peer had loaded 664 slices when at 4 GB it had loaded 432, so a tight 
 - Reports that peers have yet to archive are in each mirror. Hundreds of jobs that all have reports of a megabyte would outgrow it, and etcd's disk too.
 - Holders bound a window's incarnations separately. Thousands of workers that all restart in every slice, on many peers, could still make a manifest that etcd refuses.
 - A cgroup's memory limit is read once, at the start.
+- `workers_have_long_names_and_the_most_operators` also fills the disk budget. In one run a small job was then refused for 85 s, and a window of the large one
+  took 99 s. No peer died. I suspect that sealing's copies, which may overdraw the budget, left no job a share of it, and have not shown that.
