@@ -253,6 +253,7 @@ def window_crashes_the_peers_that_analyse_it(bed: Bed) -> Json:
     with repeating(supervise, 0.1):
         job = open_job(bed, "poisoned", 2)
         workers = [job.worker(number) for number in range(2)]
+        time.sleep((0.25 - time.time()) % 1)  # so that the poison falls in one window
         for name in ("poison", "harmless"):
             for worker in workers:
                 worker.run(job.op(name))
