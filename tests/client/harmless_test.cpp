@@ -150,7 +150,11 @@ class Exiting : public LocalPeers {
       std::thread([busy = holdup_worker_open(job, 1, nullptr, nullptr, nullptr)] {
         for (;; pause(1)) holdup_output(busy);
       }).detach();
-      for (holdup_counters counters{}; counters.acknowledged == 0; pause(10)) holdup_read_counters(job, &counters);
+      eventually([job] {
+        holdup_counters counters{};
+        holdup_read_counters(job, &counters);
+        return counters.acknowledged > 0;
+      });
       holdup_output(worker);
       if (status != 0) pause(120);  // a failure loses the open slice
       std::exit(status);            // NOLINT(concurrency-mt-unsafe)
