@@ -9,7 +9,7 @@ namespace {
 
 constexpr Nanos kAdvanceEvery = 100 * kMillisecond;
 constexpr WindowId kWindowsAhead = 3;
-constexpr int kSurveysAtOnce = 2;  // of one job
+constexpr int kSurveysAhead = 2;  // of one job
 
 }  // namespace
 
@@ -41,7 +41,7 @@ void Scout::advance(const std::string& name) {
   if (job == nullptr || !context_.mirror.loaded()) return;
   Trail& trail = trail_of(name, *job);
   for (auto& [slice, taken_up] : trail.slices) {
-    if (window_of(slice) > job->first_unpublished() + kWindowsAhead || trail.surveys >= kSurveysAtOnce) return;
+    if (window_of(slice) > job->first_unpublished() + kWindowsAhead || trail.surveys >= kSurveysAhead) return;
     if (taken_up || !expects_question(trail.stream, slice)) continue;
     taken_up = true;
     const auto sealed = job->manifests.find(window_of(slice));
