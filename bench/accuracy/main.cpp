@@ -120,6 +120,9 @@ int run(int argc, char** argv) {
                                      "Draw this many jobs from the grammar instead; the filter then picks faults")
                           ->check(CLI::Range(1, 10'000'000));
   app.add_option("--first-seed", random.first_seed, "The first random job's seed")->needs(jobs);
+  // It tests more kinds of job, but gives each seed another one. Turn it on to check a judge on what it was not tuned
+  // for; journal/random-jobs.md has the first such run.
+  app.add_flag("--wider", random.wider, "Give each random job one element of the wider grammar")->needs(jobs);
   app.add_option("--min-right", random.bounds.right, "Fail if fewer percent of the owed windows are right")
       ->needs(jobs);
   app.add_option("--max-wrong-machine", random.bounds.wrong_machine, "Fail above this many windows for 1,000 owed")

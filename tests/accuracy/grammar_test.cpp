@@ -131,9 +131,9 @@ TEST(RandomJobs, VitalSignsTellCausesApart) {
 // No plan deadlocks, falls behind its input or repeats another.
 TEST(RandomJobs, EverySeedIsANewJobThatKeepsGoing) {
   std::set<std::vector<std::string>> seen;
-  for (std::uint64_t seed = 0; seed < 40; ++seed) {
+  for (std::uint64_t seed = 0; seed < 60; ++seed) {
     Random random(seed, 0);
-    Plan plan = draw_plan(random);
+    Plan plan = draw_plan(random, static_cast<Element>(seed < 40 ? 0 : 1 + seed % 4));
     const WindowId half = std::max<WindowId>(2, windows_for(plan, 4));
     const Record record = record_of(World::simulate(plan.job, {}, seed, window_start(3 * half), false), 2 * half);
     const Performance early = mean(record, {0, half}), late = mean(record, {half, 2 * half});
@@ -158,6 +158,38 @@ TEST(RandomJobs, NoWaitEndsWithAMessageThatWasAlreadyThere) {
       ASSERT_LT(event.time - trace[event.send_index].time, 5 * kMillisecond) << seed;
     }
   }
+}
+
+// The first wider job with this element in which an answer is owed.
+Exam owing_exam(Element element) {
+  const Wanted wanted = [element](const std::string& name) { return name.ends_with(element_name(element)); };
+  for (std::uint64_t seed = 0;; ++seed) {
+    const std::optional<Exam> exam = set_exam(seed, true, wanted);
+    if (exam && std::ranges::any_of(exam->due, &Due::owed)) return *exam;
+  }
+}
+
+TEST(RandomJobs, AFaultThatFlapsIsOwedOnlyFromTheSecondWindowOfASpell) {
+  const Exam exam = owing_exam(Element::flapping);
+  ASSERT_GE(exam.spells.size(), 2U);
+  for (WindowId window = window_at(exam.onset); window < window_at(exam.until); ++window) {
+    const bool settled = std::ranges::any_of(exam.spells, [window](const Spell& spell) {
+      return spell.from <= window_start(window - 1) && window_start(window + 1) <= spell.until;
+    });
+    EXPECT_TRUE(settled || !exam.due[window].owed) << window;
+    EXPECT_NE(exam.due[window].period, Period::healthy) << window;
+  }
+}
+
+TEST(RandomJobs, AFaultThatCreepsIsHarmlessAtFirst) {
+  const Exam exam = owing_exam(Element::creeping);
+  EXPECT_LT(exam.due[window_at(exam.onset) + 1].harm, kFifth);
+  EXPECT_GT(exam.due[window_at(exam.until) - 1].harm, kFifth);
+}
+
+TEST(RandomJobs, TwoFaultsAreUnlike) {
+  const Exam exam = owing_exam(Element::two_faults);
+  EXPECT_NE(exam.trouble.faults.front().effect, exam.trouble.faults.back().effect);
 }
 
 TEST(RandomJobs, ABrokenBoundFailsTheRun) {

@@ -19,7 +19,7 @@ constexpr std::string_view kColumns =
     "{:<18}{:>5}{:>7}{:>7}{:>8}{:>6}{:>6}{:>7}{:>6}{:>8}{:>6}{:>7}{:>8}{:>8}{:>7}{:>6}{:>7}{:>7}{:>7}{:>8}\n";
 
 struct Sheet {
-  std::array<std::string, 4> labels;  // its row in each table
+  std::array<std::string, 5> labels;  // its row in each table
   Tally tally;
   std::string misses;
 };
@@ -52,14 +52,15 @@ std::string misses_of(const Exam& exam, const std::vector<Verdict>& verdicts, co
                      line, exam.kind != nullptr ? describe(exam.trouble.right.front()) : "none", worst);
 }
 
-std::optional<Sheet> sit(std::uint64_t seed, const Wanted& wanted) try {
-  const std::optional<Exam> exam = set_exam(seed, wanted);
+std::optional<Sheet> sit(std::uint64_t seed, const Request& request) try {
+  const std::optional<Exam> exam = set_exam(seed, request.wider, request.wanted);
   if (!exam) return std::nullopt;
   const std::vector<Verdict> verdicts = analyze(exam->trial);
   const Marked marked = mark(*exam, verdicts);
   const Plan& plan = exam->plan;
   const std::string events = plan.outputs ? plan.records ? "both" : "outputs" : plan.records ? "records" : "neither";
-  return Sheet{{std::string(exam->fault_name()), plan.family, events, plan.vitals ? "with" : "without"},
+  return Sheet{{std::string(exam->fault_name()), plan.family, events, plan.vitals ? "with" : "without",
+                element_name(plan.element)},
                marked.tally,
                misses_of(*exam, verdicts, marked)};
 } catch (const Error& error) {
@@ -147,8 +148,8 @@ void show(const Exam& exam) {
 
 bool score_jobs(const Request& request, unsigned threads, bool list_misses) {
   std::vector<std::optional<Sheet>> sheets(request.jobs);
-  traces::Pool(threads).for_each(
-      sheets.size(), [&](std::size_t index) { sheets[index] = sit(request.first_seed + index, request.wanted); });
+  traces::Pool(threads).for_each(sheets.size(),
+                                 [&](std::size_t index) { sheets[index] = sit(request.first_seed + index, request); });
   std::erase(sheets, std::nullopt);
   if (sheets.empty()) throw Error("no job matches the filter");
   Tally all;
@@ -157,7 +158,8 @@ bool score_jobs(const Request& request, unsigned threads, bool list_misses) {
     if (list_misses) fmt::print("{}", sheet->misses);
   }
   std::size_t table = 0;
-  for (const char* title : {"FAULT", "FAMILY", "EVENTS", "VITAL SIGNS"}) {
+  for (const char* title : {"FAULT", "FAMILY", "EVENTS", "VITAL SIGNS", "ELEMENT"}) {
+    if (sheets[0]->labels[table].empty()) continue;
     std::map<std::string, Tally> rows;
     for (const std::optional<Sheet>& sheet : sheets) rows[sheet->labels[table]] += sheet->tally;
     ++table;
@@ -178,12 +180,14 @@ bool score_jobs(const Request& request, unsigned threads, bool list_misses) {
 
 void show_jobs(const Request& request) {
   for (std::uint32_t index = 0; index < request.jobs; ++index) {
-    if (const std::optional<Exam> exam = set_exam(request.first_seed + index, request.wanted)) show(*exam);
+    if (const std::optional<Exam> exam = set_exam(request.first_seed + index, request.wider, request.wanted))
+      show(*exam);
   }
 }
 
 void write_job(const Request& request, const std::string& directory) {
-  const std::optional<Exam> exam = request.jobs == 1 ? set_exam(request.first_seed, request.wanted) : std::nullopt;
+  const std::optional<Exam> exam =
+      request.jobs == 1 ? set_exam(request.first_seed, request.wider, request.wanted) : std::nullopt;
   if (!exam) throw Error("--write takes one job: --random 1 --first-seed SEED");
   std::vector<Interval> intervals;
   for (WindowId window = 0; window < std::ssize(exam->due); ++window) {

@@ -18,6 +18,7 @@ struct Bounds {
 struct Request {
   std::uint32_t jobs = 0;
   std::uint64_t first_seed = 0;
+  bool wider = false;
   std::function<bool(const std::string& name)> wanted;
   Bounds bounds;
 };

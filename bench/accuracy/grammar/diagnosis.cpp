@@ -57,6 +57,7 @@ Diagnosis of_events_alone(const Plan& plan, const Fault& fault) {
 }  // namespace
 
 Diagnosis diagnose(const Plan& plan, const Trouble& trouble) {
+  if (plan.element == Element::two_faults) return {};
   const Fault& fault = trouble.faults[0];
   const auto known = [&plan](const char* cause) {
     return plan.vitals ? Diagnosis{{cause}, false} : Diagnosis{{}, false};

@@ -17,7 +17,7 @@ class Dues {
         plan_(exam.plan),
         due_(exam.due),
         windows_(std::ssize(exam.without)),
-        whole_{window_at(exam.onset + kWindowLength - 1), std::min(windows_, window_at(exam.until))},
+        whole_(inside({exam.onset, exam.until})),
         usual_(median(exam.without, {0, exam.onset > 0 ? window_at(exam.onset) : windows_})) {}
 
   void work_out(Nanos felt_until) {
@@ -28,7 +28,8 @@ class Dues {
     }
     if (exam_.kind != nullptr) {
       place_periods(felt_until);
-      place_debts();
+      for (exam_.harmed = whole_.first; exam_.harmed < whole_.end && due_[exam_.harmed].harm < kFifth;) ++exam_.harmed;
+      exam_.spells.empty() ? place_debts() : place_spells();
     }
     for (WindowId window = 0; window < windows_; ++window) {
       const WindowId before = std::max<WindowId>(0, window - 1), earlier = std::max<WindowId>(0, window - 2);
@@ -40,6 +41,10 @@ class Dues {
   }
 
  private:
+  Windows inside(const Spell& spell) const {
+    return {window_at(spell.from + kWindowLength - 1), std::min(windows_, window_at(spell.until))};
+  }
+
   // Less input is not a slower job.
   double against(const Performance& usual, const Performance& seen) const {
     return plan_.paced ? latency_harm(seen, usual) : harm(seen, usual);
@@ -93,13 +98,22 @@ class Dues {
 
   void place_debts() {
     const double twofold = bar(kTwofold, kTwofoldWindows), fifth = bar(kFifth, kFifthWindows);
-    for (exam_.harmed = whole_.first; exam_.harmed < whole_.end && due_[exam_.harmed].harm < kFifth;) ++exam_.harmed;
     for (WindowId window = first_owed(); window < whole_.end; ++window) {
       Due& due = due_[window];
       due.twofold = harmed_for(window, kTwofoldWindows, twofold);
       const bool goes_on = window > 0 && due_[window - 1].owed && due.harm >= fifth;
       due.owed = due.twofold || goes_on || harmed_for(window, kFifthWindows, fifth);
       if (due.owed) due.health = health_at(window);
+    }
+  }
+
+  // Each spell has deadlines of its own. Between them the fault may be named or not.
+  void place_spells() {
+    for (WindowId window = whole_.first; window < whole_.end; ++window) due_[window].period = Period::draining;
+    for (const Spell& spell : exam_.spells) {
+      whole_ = inside(spell);
+      for (WindowId window = whole_.first; window < whole_.end; ++window) due_[window].period = Period::faulty;
+      place_debts();
     }
   }
 
@@ -118,7 +132,7 @@ class Dues {
   const Plan& plan_;
   std::vector<Due>& due_;
   WindowId windows_;
-  Windows whole_;                               // wholly inside the fault
+  Windows whole_;                               // wholly inside the fault, or the spell in hand
   Performance usual_;                           // before it
   std::vector<double> unrest_, heeded_unrest_;  // by window: how much worse than usual the job does without it
 };

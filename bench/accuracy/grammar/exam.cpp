@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "../print.hpp"
 #include "vitals.hpp"
 
 namespace holdup::accuracy::grammar {
@@ -19,20 +20,30 @@ Nanos span_of(const Plan& plan, double seconds, double steps) {
   return std::max(static_cast<Nanos>(seconds * kSecond), window_start(windows_for(plan, steps)));
 }
 
-void choose_trouble(Exam& exam, const History& healthy, Random& random) {
+using Chosen = std::pair<const TroubleKind*, Trouble>;
+using Suits = std::function<bool(const TroubleKind&, const Trouble&)>;
+
+Chosen choose_trouble(const Plan& plan, const History& healthy, Random& random, const Suits& suits) {
   std::vector<const TroubleKind*> kinds;
   for (const TroubleKind& kind : trouble_kinds()) kinds.insert(kinds.end(), kind.weight, &kind);
-  while (exam.kind == nullptr) {
+  for (;;) {
     const TroubleKind* kind = random.one_of(kinds);
-    for (int tries = 0; tries < kPlacings && exam.kind == nullptr; ++tries) {
-      const Role& role = random.one_of(exam.plan.roles);
+    for (int tries = 0; tries < kPlacings; ++tries) {
+      const Role& role = random.one_of(plan.roles);
       const std::optional<Trouble> made =
-          kind->make({exam.plan, healthy, role, role.first + random.below(role.width), random});
-      if (!made) continue;
-      exam.kind = kind;
-      exam.trouble = *made;
+          kind->make({plan, healthy, role, role.first + random.below(role.width), random});
+      if (made && suits(*kind, *made)) return {kind, *made};
     }
   }
+}
+
+// Only a fault that slows the job can creep, flap or have company, and only one whose size is a factor can creep.
+bool can_have(Element element, const TroubleKind& kind, const Trouble& trouble) {
+  if (element < Element::creeping) return true;
+  const Fault& fault = trouble.faults[0];
+  if (kind.course > Course::begins || fault.turn > 0 || fault.effect == Effect::lossy) return false;
+  constexpr Effect kFactors[] = {Effect::slow, Effect::skew, Effect::remote, Effect::multiply};
+  return element != Element::creeping || (trouble.faults.size() == 1 && std::ranges::count(kFactors, fault.effect) > 0);
 }
 
 std::vector<Fault> timed(std::vector<Fault> faults, double size, Nanos from, Nanos until) {
@@ -45,19 +56,79 @@ std::vector<Fault> timed(std::vector<Fault> faults, double size, Nanos from, Nan
 }
 
 // About the least size that does the harm aimed at, by bisection on short runs.
-double size_for(const Exam& exam, double aim) {
+double size_for(const Exam& exam, const Trouble& trouble, double aim) {
   const Plan& plan = exam.plan;
-  double low = exam.trouble.least, high = exam.trouble.most;
+  double low = trouble.least, high = trouble.most;
   const Windows seen{windows_for(plan, 2), windows_for(plan, 2) + std::max<WindowId>(2, windows_for(plan, 3))};
   for (int round = 0; round < kSizings && low < high && std::isfinite(aim); ++round) {
     const double size = std::sqrt(low * high);
     const History history =
-        World::simulate(plan.job, timed(exam.trouble.faults, size, 0, kNever), exam.seed,
+        World::simulate(plan.job, timed(trouble.faults, size, 0, kNever), exam.seed,
                         window_start(seen.end) + (plan.job.in_steps ? 3 * plan.job.step : 0), false);
     const Performance with = mean(record_of(history, seen.end), seen), without = mean(exam.without, seen);
     (harm(heeded(plan, with), heeded(plan, without)) >= aim ? high : low) = size;
   }
   return high;
+}
+
+// It grows by the same factor each second. The last stair comes first, to stand for the fault.
+void let_creep(Exam& exam) {
+  const Fault full = exam.trouble.faults[0];
+  exam.trouble.faults.clear();
+  for (Nanos until = full.until; until > full.from; until -= kSecond) {
+    Fault& stair = exam.trouble.faults.emplace_back(full);
+    stair.size = std::pow(full.size, seconds(until - full.from) / seconds(full.until - full.from));
+    stair.from = std::max(full.from, until - kSecond);
+    stair.until = until;
+  }
+  exam.plan.words.push_back(fmt::format("the fault creeps up for {:.0f} s", seconds(full.until - full.from)));
+}
+
+void let_flap(Exam& exam, Random& random) {
+  const std::vector<Fault> steady = std::exchange(exam.trouble.faults, {});
+  const Nanos on = milliseconds(random.between(3500, 7000)), off = milliseconds(random.between(1500, 4000));
+  for (Nanos from = exam.onset; from + on <= exam.until; from += on + off) {
+    exam.spells.push_back({from, from + on});
+    std::ranges::copy(timed(steady, 0, from, from + on), std::back_inserter(exam.trouble.faults));
+  }
+  exam.until = exam.spells.back().until;
+  exam.plan.words.push_back(
+      fmt::format("the fault is on for {:.1f} s and off for {:.1f} s", seconds(on), seconds(off)));
+}
+
+// How the job does between the onset and the end, under these faults.
+Performance under(const Exam& exam, const std::vector<Fault>& faults) {
+  const Windows seen{window_at(exam.onset) + 1, window_at(exam.until)};
+  const History history = World::simulate(exam.plan.job, faults, exam.seed, exam.length, false);
+  return heeded(exam.plan, mean(record_of(history, seen.end), seen));
+}
+
+// A fault of another kind, on other hosts. One that costs under half as much as the other is only a near answer.
+void add_second(Exam& exam, const History& healthy, double aim, Random& random) {
+  Trouble& first = exam.trouble;
+  WorkerSet taken;
+  for (const WorkerId id : members(first.culprits)) taken |= exam.plan.job.layout.host_of(id);
+  auto [kind, second] = choose_trouble(exam.plan, healthy, random, [&](const TroubleKind& its, const Trouble& other) {
+    const Fault &one = first.faults[0], &two = other.faults[0];
+    return can_have(Element::two_faults, its, other) && one.effect != two.effect &&
+           (one.receivers.none() || two.receivers.none()) && (other.culprits & taken).none();
+  });
+  second.faults = timed(second.faults, size_for(exam, second, aim), exam.onset, exam.until);
+  const Performance neither = under(exam, {}), with_first = under(exam, first.faults),
+                    with_second = under(exam, second.faults);
+  const auto add = [](auto& to, const auto& more) { to.insert(to.end(), more.begin(), more.end()); };
+  add(first.faults, second.faults);
+  const Performance both = under(exam, first.faults);
+  // What a fault costs alone or on top of the other, up to twofold.
+  const auto excess = [&](const Performance& alone, const Performance& other) {
+    return std::clamp(std::max(harm(alone, neither), harm(both, other)), 1.0, kTwofold) - 1;
+  };
+  const double first_excess = excess(with_first, with_second), second_excess = excess(with_second, with_first);
+  if (2 * first_excess < second_excess) add(first.tolerated, std::exchange(first.right, {}));
+  add(2 * second_excess < first_excess ? first.tolerated : first.right, second.right);
+  add(first.tolerated, second.tolerated);
+  first.culprits |= second.culprits;
+  exam.plan.words.push_back(fmt::format("a second fault: {}", kind->name));
 }
 
 // Only those that were caught can be blamed, and the whole stage only if all were.
@@ -92,7 +163,8 @@ bool has_its_like(const Exam& exam) {
 void distort(Exam& exam, Random& random) {
   std::vector<std::string_view> names{"odd-events"};
   const bool slows = exam.kind == nullptr || exam.kind->course <= Course::begins;
-  const bool on_network = exam.kind != nullptr && exam.trouble.faults[0].receivers.any();
+  const bool on_network =
+      std::ranges::any_of(exam.trouble.faults, [](const Fault& fault) { return fault.receivers.any(); });
   if (!on_network) names.insert(names.end(), {"clocks-off", "clocks-drift"});
   const Role& role = random.one_of(exam.plan.roles);
   const WorkerId bystander = role.first + role.width - 1;
@@ -110,13 +182,15 @@ WindowId windows_for(const Plan& plan, double steps) {
   return static_cast<WindowId>(std::ceil(steps * static_cast<double>(plan.job.step) / kWindowLength));
 }
 
-std::optional<Exam> set_exam(std::uint64_t seed, const Wanted& wanted) {
+std::optional<Exam> set_exam(std::uint64_t seed, bool wider, const Wanted& wanted) {
   Random random(seed, ~2U);
-  Exam exam{.seed = seed, .plan = draw_plan(random)};
+  const auto element = static_cast<Element>(wider ? 1 + random.below(kElementNames.size() - 1) : 0);
+  Exam exam{.seed = seed, .plan = draw_plan(random, element)};
   Plan& plan = exam.plan;
-  const bool healthy = random.chance(kHealthyChance);
+  const bool healthy = random.chance(kHealthyChance) && element < Element::creeping;
+  const double longer = element == Element::creeping || element == Element::flapping ? 2.5 : 1;
   const Nanos onset = span_of(plan, random.between(7, 13), 8) + random.below(kWindowLength);
-  const Nanos until = onset + span_of(plan, random.between(10, 14), 14);
+  const Nanos until = onset + span_of(plan, longer * random.between(10, 14), longer * 14);
   const WindowId graded = window_at(until + span_of(plan, 8, 8));
   const WindowId windows = graded + windows_for(plan, plan.job.in_steps ? 4 : 1);
   exam.length = window_start(windows);
@@ -126,18 +200,23 @@ std::optional<Exam> set_exam(std::uint64_t seed, const Wanted& wanted) {
   History history = World::simulate(plan.job, {}, seed, exam.length, healthy);
   exam.without = record_of(history, graded);
   if (!healthy) {
-    choose_trouble(exam, history, random);
+    std::tie(exam.kind, exam.trouble) = choose_trouble(plan, history, random, std::bind_front(can_have, element));
     if (!wanted(exam.name())) return std::nullopt;
-    const bool standing = random.chance(kStandingChance) && exam.kind->course == Course::any && has_its_like(exam);
+    const bool standing = random.chance(kStandingChance) && exam.kind->course == Course::any && has_its_like(exam) &&
+                          element < Element::creeping;
     exam.onset = standing ? 0 : onset;
     exam.until = standing || exam.kind->course == Course::for_good ? kNever : until;
-    exam.trouble.faults = timed(exam.trouble.faults, size_for(exam, random.one_of(kAims)), exam.onset, exam.until);
+    const double aim = random.one_of(kAims);
+    exam.trouble.faults = timed(exam.trouble.faults, size_for(exam, exam.trouble, aim), exam.onset, exam.until);
+    if (element == Element::creeping) let_creep(exam);
+    if (element == Element::flapping) let_flap(exam, random);
+    if (element == Element::two_faults) add_second(exam, history, aim, random);
     history = World::simulate(plan.job, exam.trouble.faults, seed, exam.length, true);
     note_hung(exam, history.hung);
     note_losses(exam, history);
   }
   exam.with = record_of(history, graded);
-  work_out_dues(exam, healthy ? 0 : history.felt_until[0]);
+  work_out_dues(exam, healthy ? 0 : std::ranges::max(std::span(history.felt_until).first(exam.trouble.faults.size())));
 
   if (plan.vitals) add_vitals(history, plan, exam.trouble.faults, random);
   exam.trial = {

@@ -24,12 +24,17 @@ struct Due {
   Health health = Health::any;
 };
 
+struct Spell {
+  Nanos from, until;
+};
+
 struct Exam {
   std::uint64_t seed = 0;
   Plan plan;
   const TroubleKind* kind = nullptr;  // none in a healthy job
   Trouble trouble;
   Nanos onset = 0, until = kNever, length = 0;
+  std::vector<Spell> spells;          // when a fault that flaps is there
   Trial trial;                        // only its trace and what describes that
   Record with, without;               // the fault
   std::vector<Due> due;               // by window; the job runs on a little after the last
@@ -38,14 +43,17 @@ struct Exam {
 
   std::string_view fault_name() const { return kind != nullptr ? kind->name : "healthy"; }
   bool standing() const { return kind != nullptr && onset == 0; }
-  // As "family/fault", for filters.
-  std::string name() const { return plan.family + "/" + std::string(fault_name()); }
+  // As "family/fault" or "family/fault+element", for filters.
+  std::string name() const {
+    return plan.family + "/" + std::string(fault_name()) + (plan.element == Element::none ? "" : "+") +
+           element_name(plan.element);
+  }
 };
 
 using Wanted = std::function<bool(const std::string& name)>;
 
-// Nothing if its name is not wanted.
-std::optional<Exam> set_exam(std::uint64_t seed, const Wanted& wanted);
+// Nothing if its name is not wanted. With `wider`, the job has one Element.
+std::optional<Exam> set_exam(std::uint64_t seed, bool wider, const Wanted& wanted);
 
 // Fills in `due`, `harmed` and `recovered` from the two records. The fault touched nothing after `felt_until`.
 void work_out_dues(Exam& exam, Nanos felt_until);

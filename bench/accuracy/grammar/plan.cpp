@@ -92,9 +92,37 @@ void add_collections(Plan& plan, Random& random) {
   plan.words.push_back(fmt::format("each process collects garbage for {:.0f} ms now and then", length / kMillisecond));
 }
 
+// Code runs slowly until it has been compiled, which each process does at its own pace.
+void add_warm_up(Plan& plan, Random& random) {
+  constexpr Nanos kStair = 250 * kMillisecond;
+  const Layout& layout = plan.job.layout;
+  const double cold = random.scale(1.8, 4), half_life = random.between(0.4, 1) * kSecond;
+  for (WorkerId id = 0; id < layout.workers(); ++id) {
+    const WorkerSet process = layout.process_of(id);
+    if (members(process).front() != id) continue;
+    const double kept = std::exp2(-kStair / (half_life * random.between(0.8, 1.25)));
+    double excess = cold - 1;
+    for (Nanos from = 0; excess > 0.02; from += kStair, excess *= kept) {
+      plan.job.quirks.push_back({Effect::slow, process, {}, Op::none, 1 + excess, from, from + kStair});
+    }
+  }
+  plan.words.push_back(fmt::format("processes start {:.1f}x slower, and warm up", cold));
+}
+
+// A morning or an evening.
+void ramp_input(Plan& plan, Nanos length, Random& random) {
+  const double low = random.between(0.2, 0.35), high = 1.2;
+  const bool rises = random.chance(0.5);
+  for (Nanos from = 0; from < length; from += kSecond) {
+    const double passed = static_cast<double>(from) / static_cast<double>(length);
+    const double level = std::lerp(low, high, rises ? passed : 1 - passed);
+    plan.job.quirks.push_back({Effect::input, plan.sources(), {}, Op::none, level, from, from + kSecond});
+  }
+  plan.words.push_back(fmt::format("input {} {:.1f}-fold", rises ? "rises" : "falls", high / low));
+}
+
 void vary_input(Plan& plan, Nanos length, Random& random) {
-  WorkerSet sources;
-  for (const Role& role : plan.roles) sources |= role.source ? role.workers() : WorkerSet();
+  const WorkerSet sources = plan.sources();
   if (sources.none()) return;
   const bool ebbs = random.chance(0.5);
   const double period = random.between(15, 60) * kSecond, phase = random.between(0, 2 * M_PI);
@@ -108,16 +136,44 @@ void vary_input(Plan& plan, Nanos length, Random& random) {
   plan.words.emplace_back(ebbs ? "input ebbs and flows" : "input changes in steps");
 }
 
+void draw_structure(Plan& plan, Random& random) {
+  switch (plan.element) {
+    case Element::pipeline:
+      return draw_pipeline(plan, random);
+    case Element::stealing:
+      return draw_stealing(plan, random);
+    case Element::feedback:
+      return draw_feedback(plan, random);
+    case Element::hedging:
+      return draw_requests(plan, random);
+    default:
+      const double family = random.unit();
+      (family < 0.42 ? draw_rounds : family < 0.85 ? draw_flow : draw_requests)(plan, random);
+  }
+}
+
+// A ramp needs input, and each spell of a fault that flaps must hold several steps.
+bool has_room(const Plan& plan) {
+  if (plan.element == Element::ramp) return plan.sources().any();
+  return plan.element != Element::flapping || plan.job.step <= 300 * kMillisecond;
+}
+
 }  // namespace
 
-Plan draw_plan(Random& random) {
-  Plan plan;
+WorkerSet Plan::sources() const {
+  WorkerSet all;
+  for (const Role& role : roles) all |= role.source ? role.workers() : WorkerSet();
+  return all;
+}
+
+Plan draw_plan(Random& random, Element element) {
+  Plan plan{.element = element};
   plan.outputs = random.chance(0.8);
   plan.records = random.chance(0.75);
   plan.named = random.chance(0.85);
   plan.vitals = random.chance(0.5);
-  const double family = random.unit();
-  (family < 0.42 ? draw_rounds : family < 0.85 ? draw_flow : draw_requests)(plan, random);
+  draw_structure(plan, random);
+  if (!has_room(plan)) return draw_plan(random, element);
   plan.spins = plan.job.in_steps && random.chance(0.4);
   plan.managed = !plan.spins && random.chance(0.5);
   if (plan.vitals) plan.words.emplace_back(plan.spins ? "with vital signs, and threads that spin" : "with vital signs");
@@ -133,6 +189,8 @@ void make_untidy(Plan& plan, Nanos length, Random& random) {
   if (random.chance(0.4)) add_slow_spells(plan, length, random);
   if (random.chance(0.35)) add_core_waits(plan, random);
   if (plan.managed) add_collections(plan, random);
+  if (plan.element == Element::warm_up) add_warm_up(plan, random);
+  if (plan.element == Element::ramp) return ramp_input(plan, length, random);
   if (random.chance(0.6)) vary_input(plan, length, random);
 }
 

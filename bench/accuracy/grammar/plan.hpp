@@ -19,6 +19,25 @@ struct Role {
   WorkerSet workers() const { return ~(~WorkerSet() << width) << first; }
 };
 
+// What a job of the wider grammar has that no other has.
+enum class Element : std::uint8_t {
+  none,
+  pipeline,
+  stealing,
+  feedback,
+  hedging,
+  warm_up,
+  ramp,
+  creeping,  // this and the rest are faults
+  flapping,
+  two_faults
+};
+inline constexpr std::array<std::string_view, 10> kElementNames = {
+    "", "pipeline", "stealing", "feedback", "hedging", "warm-up", "ramp", "creeping", "flapping", "two-faults"};
+inline std::string element_name(Element element) {
+  return std::string(kElementNames[static_cast<std::size_t>(element)]);
+}
+
 struct Plan {
   Job job;  // its quirks are what makes it untidy
   std::vector<Role> roles;
@@ -28,8 +47,11 @@ struct Plan {
   bool spins = false;                                 // its threads burn a core while they wait
   bool managed = false;                               // its runtime has a collector
   bool outputs = true, records = true, named = true;  // what its trace holds
+  Element element = Element::none;
   std::string family;
   std::vector<std::string> words;  // a description, in phrases
+
+  WorkerSet sources() const;
 };
 
 // How often an event of each plan may be recorded, roughly. It keeps a job's trace short.
@@ -39,9 +61,12 @@ inline constexpr double kEventsPerSecond = 4000;
 void draw_rounds(Plan& plan, Random& random);
 void draw_flow(Plan& plan, Random& random);
 void draw_requests(Plan& plan, Random& random);
+void draw_pipeline(Plan& plan, Random& random);
+void draw_stealing(Plan& plan, Random& random);
+void draw_feedback(Plan& plan, Random& random);
 
 // A job without its quirks.
-Plan draw_plan(Random& random);
+Plan draw_plan(Random& random, Element element = Element::none);
 // Adds what a healthy job puts up with during `length`.
 void make_untidy(Plan& plan, Nanos length, Random& random);
 

@@ -13,6 +13,8 @@ namespace {
 // A request's channel is the tier that takes it. Its tag is the caller's number for it.
 constexpr std::uint32_t kReply = kDataChannels - 1;
 constexpr double kReplyCost = 10.0 * kMicrosecond;
+// Each call earns this part of a hedge, so that hedges cannot swamp a tier.
+constexpr double kHedgeBudget = 0.3, kMostHedgesSaved = 10;
 
 // How a tier's callers choose among its servers. With `least_loaded` it is a pool that shares out tasks.
 enum class Choice : std::uint8_t { in_turn, by_key, least_loaded, all };
@@ -31,6 +33,7 @@ struct Service {
   std::uint32_t users = 0;  // if set, each has this many, who ask again as soon as they are answered
   bool smooth = false;
   double jitter = 0;
+  Nanos patience = 0;  // if set, a call to the last tier that takes longer is also sent to the next server there
 };
 
 class Server {
@@ -46,16 +49,21 @@ class Server {
   Task<> serve() {
     const Filter any;
     for (;;) {
-      const std::optional<Message> message = co_await worker_.take(service_.tiers[tier_].role.op, any, next_user());
+      while (!hedges_.empty() && !open_.contains(hedges_.front().tag)) hedges_.pop_front();
+      const Nanos hedge_due = hedges_.empty() ? kNever : hedges_.front().due;
+      const std::optional<Message> message =
+          co_await worker_.take(service_.tiers[tier_].role.op, any, std::min(next_user(), hedge_due));
       Request request{.since = service_.users > 0 ? worker_.now() : input_.next()};
-      if (!message) {
+      if (!message && worker_.now() >= hedge_due) {
+        co_await hedge();
+      } else if (!message) {
         if (service_.users == 0) input_.note_backlog();
         if (service_.users > 0 || input_.take()) co_await handle(request);
       } else if (message->channel == kReply) {
         co_await worker_.run(Op::exchange, 0, kReplyCost);
         --calls_[message->from];
         const auto open = open_.find(message->tag);
-        if (--open->second.replies == 0) answer(open_.extract(open).mapped());
+        if (open != open_.end() && --open->second.replies == 0) answer(open_.extract(open).mapped());
       } else {
         request = {message->from, message->tag};
         co_await handle(request);
@@ -70,6 +78,22 @@ class Server {
     Nanos since = 0;
     std::size_t replies = 0;  // still to come
   };
+
+  struct Hedge {
+    Nanos due;
+    std::uint32_t tag;
+    WorkerId callee;
+  };
+
+  Task<> hedge() {
+    const Hedge late = hedges_.front();
+    hedges_.pop_front();
+    if (hedges_saved_ < 1) co_return;
+    --hedges_saved_;
+    co_await worker_.run(Op::exchange, 0, kReplyCost);
+    ++calls_[late.callee];
+    worker_.send(late.callee, tier_ + 1, late.tag);
+  }
 
   Nanos next_user() const {
     if (tier_ > 0) return kNever;
@@ -88,6 +112,11 @@ class Server {
       ++calls_[callee];
       worker_.send(callee, tier_ + 1, numbered_);
     }
+    if (service_.patience == 0 || tier_ + 2 != service_.tiers.size()) co_return;
+    const Role& last = service_.tiers.back().role;
+    hedges_.push_back(
+        {worker_.now() + service_.patience, numbered_, last.first + (callees[0] - last.first + 1) % last.width});
+    hedges_saved_ = std::min(kMostHedgesSaved, hedges_saved_ + kHedgeBudget);
   }
 
   std::vector<WorkerId> choose(const Tier& next) {
@@ -113,6 +142,8 @@ class Server {
   std::uint32_t tier_ = 0, numbered_ = 0;
   std::map<std::uint32_t, Request> open_;
   std::map<WorkerId, std::uint32_t> calls_;  // unanswered, by callee
+  std::deque<Hedge> hedges_;
+  double hedges_saved_ = 0;
 };
 
 Task<> answer_requests(Worker& worker, Service service) {
@@ -137,7 +168,8 @@ void draw_requests(Plan& plan, Random& random) {
   for (std::uint32_t index = 0; index < tiers; ++index) {
     Tier tier{{kOps[index], workers, index == 0 ? 1 + random.below(3) : 2 + random.below(7)}};
     Role& role = tier.role;
-    if (index > 0) tier.choice = static_cast<Choice>(random.below(scattered || role.width > 5 ? 3 : 4));
+    const bool hedged = plan.element == Element::hedging && index + 1 == tiers;
+    if (index > 0) tier.choice = static_cast<Choice>(random.below(hedged || scattered || role.width > 5 ? 3 : 4));
     scattered |= tier.choice == Choice::all;
     if (tier.choice == Choice::all) rate *= role.width;
     if (index == 0) service.gap = role.width / rate;
@@ -152,6 +184,10 @@ void draw_requests(Plan& plan, Random& random) {
     plan.words.push_back(fmt::format("{} on workers {} to {}, asked {}, {:.0f}% busy{}", name_of(role.op), workers,
                                      workers + role.width - 1, kChoiceNames[static_cast<std::size_t>(tier.choice)],
                                      100 * busy, role.calls ? ", partly in calls to postgres" : ""));
+    if (hedged) {
+      service.patience = static_cast<Nanos>((tier.cost + tier.remote) * random.between(2, 4)) + kMillisecond;
+      plan.words.back() += fmt::format(", hedged after {} ms", service.patience / kMillisecond);
+    }
     workers += role.width;
     plan.roles.push_back(role);
     service.tiers.push_back(tier);

@@ -347,8 +347,7 @@ Maybe quiet_source(const Target& at) {
 // It stops, or falls to a thirtieth.
 Maybe no_input(const Target& at) {
   if (!at.role.source) return std::nullopt;
-  WorkerSet sources;
-  for (const Role& role : at.plan.roles) sources |= role.source ? role.workers() : WorkerSet();
+  const WorkerSet sources = at.plan.sources();
   const double left = at.random.chance(0.7) ? 0 : 0.03;
   Trouble trouble{{{Effect::input, sources}}, left, left, sources, {{{"kind", "starved"}}}};
   if (sources.count() > 1) trouble.right[0]["worker"] = "";
@@ -357,7 +356,7 @@ Maybe no_input(const Target& at) {
 }
 
 Maybe serial_phase(const Target& at) {
-  if (!at.plan.job.in_steps || at.role.first != 0 || at.plan.job.step > 500 * kMillisecond) return std::nullopt;
+  if (at.plan.family != "steps" || at.role.first != 0 || at.plan.job.step > 500 * kMillisecond) return std::nullopt;
   const double length = at.random.between(3.5, 7) * kSecond;
   return Trouble{{{Effect::serial, only(0)}},
                  length,
