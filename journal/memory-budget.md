@@ -74,9 +74,21 @@ moves its own `earliest` past that window in the same way.
 
 ## Crashes
 
-Counting boots in the ledger since a window was sealed would blame windows for power cuts and rolling restarts. A peer instead writes the window
-into a file, without syncing, around each step. One death proves nothing, as a busy peer is nearly always in some window when it is killed. A second in the same window,
-while nothing else ran, does. With a library that kills peers on one operator's name, the cluster had 3 and 4 deaths in two runs, and reports went on.
+Counting boots in the ledger since a window was sealed would blame windows for power cuts and rolling restarts. So each peer keeps its own record.
+
+At first it wrote the window into a file around each step, and barred one that was under way at two deaths, the second while nothing else ran. I had reasoned that
+kills from outside would fall in different windows. In a backlog they do not: every boot begins on the same one. Eight `kill -9` of all peers in a backlog
+published 18 windows of a harmless job as `fault`, for good, in both of two runs. The test had used SIGKILL to stand for a crash, so it could not tell the two apart either.
+
+| evidence that a window is to blame | verdict |
+|---|---|
+| Any death while it is under way | Wrong, as above. |
+| A crash of any thread | An unrelated fault that recurs, as from an HTTP request, would bar windows in the same way. systemd's watchdog also sends SIGABRT. |
+| A fault or `abort` in a thread that works on it, noted by a signal handler | Built. The handler has a stack of its own, for overflows, and checks who sent the signal. No step writes to the file any more. |
+| That, or a SIGKILL after which the cgroup's `oom_kill` count is higher | Rejected. The count also rises for etcd or a neighbour, and a restarted container has a new cgroup. |
+
+So a window that ran peers out of memory in spite of the estimates would do so again until they are given more. That costs time, and can be undone; a report cannot.
+With a library that crashes peers on one operator's name, the cluster had 3 or 4 deaths, and reports went on.
 
 Barring one window at a time would cost two deaths for each second of a job that is poisonous throughout, so the bar grows sixteenfold with each further death.
 

@@ -88,7 +88,7 @@ int run_peer(const Options& options) {
   };
   peer::Node node({.address = options.address,
                    .memory = memory,
-                   .crash_file = lock->open("crashes-v1"),
+                   .crash_file = options.directory / "crashes-v1",
                    .member_trouble = member_trouble},
                   runtime.loop(), runtime.network(), router, *ledger, segments, reports);
   PeerBackend backend(runtime, node, *ledger, reports);

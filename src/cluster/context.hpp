@@ -20,10 +20,10 @@ struct Counters {
 // What every part of a peer works with. All of it belongs to the loop's thread.
 struct Context {
   Context(wire::Address address, wire::Loop& loop, wire::Network& network, wire::Router& router, ledger::Ledger& ledger,
-          const MemoryBudget& memory = {}, std::shared_ptr<store::File> crash_file = nullptr)
+          const MemoryBudget& memory = {}, const std::filesystem::path& crash_file = {})
       : self{std::move(address), loop.random() | 1U},
         memory(memory),
-        crashes(std::move(crash_file)),
+        crashes(crash_file),
         loop(loop),
         network(network),
         router(router),

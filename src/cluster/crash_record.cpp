@@ -1,9 +1,10 @@
 #include "cluster/crash_record.hpp"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <map>
+#include <array>
 
 #include "base/raw.hpp"
 
@@ -14,29 +15,22 @@ constexpr std::uint64_t kDeathsToBar = 2;
 // A death this far from the last one's windows has nothing to do with them.
 constexpr WindowId kProbationWindows = 60;
 constexpr std::uint64_t kBarredBitsPerDeath = 4, kMostBarredBits = 16;
-constexpr std::size_t kMaxCrashFileBytes = 64 * kKiB;
 
 }  // namespace
 
-CrashRecord::CrashRecord(std::shared_ptr<store::File> file) : file_(std::move(file)) {
-  if (!file_) return;
-  const Blob bytes = file_->read(0, kMaxCrashFileBytes);
-  std::map<StreamId, Entry> under_way;
-  for (std::string_view rest = bytes.view(); rest.size() >= sizeof(Entry); rest.remove_prefix(sizeof(Entry))) {
-    const auto entry = from_raw<Entry>(rest);
-    if (entry.stream == 0) continue;
-    if (entry.deaths > 0) {
-      streams_.push_back(entry);
-      continue;
-    }
-    Entry& all = under_way.try_emplace(entry.stream, entry).first->second;
-    all = {entry.stream, std::min(all.first, entry.first), std::max(all.last, entry.last)};
-  }
-  for (const auto& [stream, entry] : under_way) count_death(entry);
+CrashRecord::CrashRecord(const std::filesystem::path& path) {
+  if (path.empty()) return;
+  file_ = Descriptor(
+      check_call(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR), "open " + path.string()));
+  std::array<Entry, kMaxStreams + 1> entries;
+  check_call(pread(file_.number(), entries.data(), sizeof entries, 0), "read " + path.string());
+  std::ranges::copy_if(entries, std::back_inserter(streams_), [](const Entry& entry) { return entry.deaths > 0; });
+  if (entries.back().stream != 0) count_death(entries.back());
   streams_.resize(std::min(streams_.size(), kMaxStreams));
-  for (std::size_t slot = 0; slot < std::max(kMaxStreams, bytes.size() / sizeof(Entry)); ++slot) {
-    write(slot, slot < streams_.size() ? streams_[slot] : Entry{});
-  }
+  entries = {};
+  std::ranges::copy(streams_, entries.begin());
+  // This also reserves the room for a crash's note. A peer whose disk has failed can still analyse.
+  if (pwrite(file_.number(), entries.data(), sizeof entries, 0) < 0) spdlog::warn("cannot write {}", path.string());
 }
 
 void CrashRecord::count_death(const Entry& under_way) {
@@ -53,8 +47,9 @@ void CrashRecord::count_death(const Entry& under_way) {
         now.first = std::min(now.first, before->first);
         now.last += WindowId{1} << std::min(kBarredBitsPerDeath * (before->deaths - 1), kMostBarredBits);
       }
-      spdlog::error("this peer has died {} times while it analysed one job, and will not analyse its windows {} to {}",
-                    now.deaths, now.first, now.last);
+      spdlog::error(
+          "this peer has crashed {} times while it analysed one job, and will not analyse its windows {} to {}",
+          now.deaths, now.first, now.last);
     } else if (within(kProbationWindows)) {  // or it could die of two windows in turn
       now = {now.stream, std::min(now.first, before->first), std::max(now.last, before->last), 1};
     }
@@ -70,31 +65,14 @@ std::uint64_t CrashRecord::deaths_in(StreamId stream, WindowId window) const {
 
 bool CrashRecord::bars(StreamId stream, WindowId window) const { return deaths_in(stream, window) >= kDeathsToBar; }
 
-void CrashRecord::write(std::size_t slot, const Entry& entry) try {
-  if (file_) file_->write(slot * sizeof entry, std::array{raw_bytes(entry)});
-} catch (const Error& error) {  // a peer whose disk has failed can still analyse
-  spdlog::debug("cannot note what is being analysed: {}", error.what());
-}
-
 CrashRecord::Attempt::Attempt(CrashRecord& record, StreamId stream, WindowId window)
-    : record_(record), alone_(record.running_, std::defer_lock), with_others_(record.running_, std::defer_lock) {
-  {
-    const std::scoped_lock turn(record.turnstile_);
-    record.deaths_in(stream, window) == 1 ? alone_.lock() : with_others_.lock();
-  }
-  {
-    const std::scoped_lock lock(record.mutex_);
-    slot_ = std::find(record.taken_.begin(), record.taken_.end(), false) - record.taken_.begin();
-    record.taken_.resize(std::max(record.taken_.size(), slot_ + 1));
-    record.taken_[slot_] = true;
-  }
-  record.write(kMaxStreams + slot_, {stream, window, window});
-}
-
-CrashRecord::Attempt::~Attempt() {
-  record_.write(kMaxStreams + slot_, {});
-  const std::scoped_lock lock(record_.mutex_);
-  record_.taken_[slot_] = false;
+    : alone_(record.running_, std::defer_lock),
+      with_others_(record.running_, std::defer_lock),
+      entry_{stream, window, window},
+      note_{record.file_.number(), kMaxStreams * sizeof(Entry), raw_bytes(entry_)},
+      last_words_(record.file_ ? &note_ : nullptr) {
+  const std::scoped_lock turn(record.turnstile_);
+  record.deaths_in(stream, window) == 1 ? alone_.lock() : with_others_.lock();
 }
 
 }  // namespace holdup::cluster

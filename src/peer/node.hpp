@@ -22,7 +22,7 @@ class Node {
   struct Options {
     wire::Address address;
     MemoryBudget memory;
-    std::shared_ptr<store::File> crash_file;  // see cluster::CrashRecord
+    std::filesystem::path crash_file;  // see cluster::CrashRecord
     // The state of this peer's ledger member, if it has one that does not vote. The peer is then not ready.
     std::function<std::string()> member_trouble = [] { return ""; };
   };

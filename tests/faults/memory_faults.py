@@ -6,6 +6,7 @@ import json
 import os
 import random
 import resource
+import signal
 import socket
 import subprocess
 import time
@@ -248,6 +249,8 @@ def window_crashes_the_peers_that_analyse_it(bed: Bed) -> Json:
         for number, peer in enumerate(bed.peers):
             if peer.restarted and peer.restarted.poll() is not None:
                 deaths.append(number)
+                if -peer.restarted.returncode in (signal.SIGILL, signal.SIGTRAP):
+                    peer.kill()  # the checker is told of any death but the poison's
                 bed.start(number)
 
     with repeating(supervise, 0.1):

@@ -1,10 +1,8 @@
-// Preloaded into a peer, this stands in for a bug in the analysis: the peer is killed whenever one of its threads that
+// Preloaded into a peer, this stands in for a bug in the analysis: the peer crashes whenever one of its threads that
 // survey slices compares a name that begins with "poison".
 #include <sys/prctl.h>
-#include <unistd.h>
 
 #include <array>
-#include <csignal>
 #include <cstddef>
 
 namespace {
@@ -25,7 +23,10 @@ extern "C" [[gnu::visibility("default")]] int memcmp(const void* left, const voi
   if (size >= 6 && compare(left, "poison", 6) == 0) {
     std::array<char, 16> thread{};
     prctl(PR_GET_NAME, thread.data());
-    if (compare(thread.data(), "holdup-survey", 13) == 0) kill(getpid(), SIGKILL);
+    if (compare(thread.data(), "holdup-survey", 13) == 0) {
+      prctl(PR_SET_DUMPABLE, 0);  // no core dump
+      __builtin_trap();
+    }
   }
   return compare(left, right, size);
 }

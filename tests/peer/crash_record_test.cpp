@@ -1,31 +1,59 @@
 #include "cluster/crash_record.hpp"
 
 #include <gtest/gtest.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+
+#include <functional>
+#include <thread>
 
 #include "base/scratch_directory.hpp"
 
 namespace holdup::cluster {
 namespace {
 
+// NOLINTNEXTLINE(misc-no-recursion)
+int overflow_stack(const volatile int* outer) {
+  const volatile int depth = outer == nullptr ? 0 : *outer + 1;
+  return depth < 0 ? 0 : overflow_stack(&depth) + depth;
+}
+
+// Another process aims it at this very thread.
+void be_sent(int signal) {
+  const pid_t process = getpid(), thread = gettid();
+  if (fork() == 0) _exit(tgkill(process, thread, signal));
+  for (;;) pause();
+}
+
 class CrashRecords : public testing::Test {
  protected:
   static constexpr StreamId kStream = 7;
 
-  // One boot, which leaves the file as it was in the midst of the window.
-  void die_in(WindowId window, StreamId stream = kStream) {
-    Blob at_death;
-    {
+  // One boot, in a process of its own, which must die of `step` in the midst of the window. Returns the signal.
+  int die_in(WindowId window, const std::function<void()>& step = std::abort) {
+    const pid_t child = fork();
+    if (child == 0) {
+      prctl(PR_SET_DUMPABLE, 0);
+      for (const int signal : {SIGSEGV, SIGABRT}) std::signal(signal, SIG_DFL);  // not a sanitizer's handler
       CrashRecord record(file);
-      const CrashRecord::Attempt attempt(record, stream, window);
-      at_death = file->read(0, file->size());
+      const CrashRecord::Attempt attempt(record, kStream, window);
+      step();
+      _exit(0);
     }
-    file->write(0, std::array{at_death.view()});
+    int status = 0;
+    waitpid(child, &status, 0);
+    EXPECT_TRUE(WIFSIGNALED(status));
+    return WTERMSIG(status);
+  }
+  bool is_blamed_for(const std::function<void()>& step, int signal) {
+    std::filesystem::remove(file);
+    for (int boot = 0; boot < 2; ++boot) EXPECT_EQ(die_in(100, step), signal);
+    return bars(100);
   }
   bool bars(WindowId window, StreamId stream = kStream) { return CrashRecord(file).bars(stream, window); }
 
   test::ScratchDirectory directory;
-  std::unique_ptr<store::Disk> disk = store::open_disk(directory.path());
-  std::shared_ptr<store::File> file = disk->open("crashes");
+  std::filesystem::path file = directory.path() / "crashes";
 };
 
 TEST_F(CrashRecords, BarAWindowAtItsSecondDeathAndMoreAfterThat) {
@@ -42,7 +70,26 @@ TEST_F(CrashRecords, BarAWindowAtItsSecondDeathAndMoreAfterThat) {
   EXPECT_TRUE(bars(374));
 }
 
-TEST_F(CrashRecords, DoNotBlameAJobForAPeerThatIsKilledAgainAndAgain) {
+TEST_F(CrashRecords, DoNotBlameAWindowForSignalsFromOutside) {
+  for (const int signal : {SIGKILL, SIGABRT, SIGSEGV}) {
+    EXPECT_FALSE(is_blamed_for([signal] { be_sent(signal); }, signal)) << signal;
+  }
+}
+
+TEST_F(CrashRecords, BlameAWindowForAStackOverflow) {
+  EXPECT_TRUE(is_blamed_for([] { overflow_stack(nullptr); }, SIGSEGV));
+}
+
+TEST_F(CrashRecords, BlameAWindowOnlyForThreadsThatWorkOnIt) {
+  EXPECT_FALSE(is_blamed_for([] { std::thread(std::abort).join(); }, SIGABRT));
+  const auto crash_on_behalf = [](const LastWords::Note* note) {
+    const LastWords last_words(note);
+    std::abort();
+  };
+  EXPECT_TRUE(is_blamed_for([&] { std::thread(crash_on_behalf, LastWords::current()).join(); }, SIGABRT));
+}
+
+TEST_F(CrashRecords, DoNotBarWindowsThatEachCrashOnce) {
   for (WindowId window = 100; window < 120; ++window) {
     die_in(window);
     EXPECT_FALSE(bars(window));
