@@ -40,6 +40,7 @@ def record(cluster: Cluster, scenario: str, directory: Path, **settings: str) ->
     def all_events() -> list[Json] | None:
         exported = cluster.run("export", "--job", scenario, "--format", "jsonl", "--out", trace).returncode == 0
         events = list(map(json.loads, trace.read_text().splitlines())) if exported else []
+        events = [event for event in events if event["ev"] != "vitals"]
         return events if sum(event["ev"] == "end" for event in events) == RANKS else None
 
     return seen, wait_for(all_events, "the job's events")
