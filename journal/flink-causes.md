@@ -66,3 +66,17 @@ Compiled against 1.20.1, 2.1.0 and 2.2.0, the agent's 56 classes were identical,
 is made by reflection. The end-to-end tests passed on all three, and on 1.20.1 with Java 11. No build of 2.0 was at hand; against 2.1.0,
 its hooked classes lose no member that the agent uses. Flink 1.20 may run on Java 8, where an agent of newer classes stops the JVM from
 starting, so the entry point alone is compiled for Java 8 and says that the agent is off.
+
+## Cost
+
+Seven rounds of `bench/flink/overhead.py typical` on two cores, at a load average of 55, gave 270 to 389 thousand records a second without
+the agent and 272 to 401 with it: a loss of -3.4% ± 5.7, and of 7.7% ± 3.1 with the analyzer down. That cannot show 2% either way.
+So the agent's threads were read from `schedstat`, over 20 s of each job flat out, as a share of the two TaskManagers' 2.3 cores:
+
+| job | stacks | counts | backlog | shipper |
+|---|---|---|---|---|
+| `typical` | 0.41% | 0.12% | 0.04% | 0.68% |
+| `trivial` | 0.32% | 0.10% | 0.03% | 0.67% |
+
+That leaves out the hooks, and the time that a subtask stands while its stack is read. For each of the six subtasks, the three samplers
+come to 0.2% of a core. In the paced job, where most subtasks are idle and so are not read, it was under 0.01%.
