@@ -125,6 +125,9 @@ class JobCheck:
             yield from self.answer_is_history(answer)
         for window, report in self.reports.items():
             yield from self.well_formed(window, report)
+            yield from self.launches_listed(window, report)
+            if "unanalysed" in report:  # no recorded job is too large or crashes peers, so a fault cost this answer
+                yield Violation("unanalysed", f"window {window} was not analysed: {report['unanalysed']}")
             listed = {entry["worker"] for entry in report["missing"]}
             for entry in report["workers"]:
                 yield from self.worker_counted(window, entry["worker"], entry["events"], entry["worker"] in listed)
@@ -241,6 +244,17 @@ class JobCheck:
             "`path` sums to 1": abs(sum(entry["share"] for entry in report["path"]) - 1) < 0.005,
         }
         yield from (Violation("malformed", f"window {window}: not so that {c}") for c, ok in claims.items() if not ok)
+
+    def launches_listed(self, window: int, report: Json) -> Violations:
+        """Promise 3, for a launch that has workers beyond the job's. And only another launch is listed as refused."""
+        listed = {entry["worker"] for entry in report["missing"]}
+        for worker in self.sources_of:
+            if worker >= len(report["workers"]) and worker not in listed and self.running(window, worker)[1]:
+                yield Violation("unlisted", f"window {window}: another launch ran worker {worker}, which is not listed")
+        refused = [entry["worker"] for entry in report["missing"] if entry.get("reason") == "refused"]
+        launches = {(source.opened["run"], source.opened["workers"]) for source in self.sources}
+        if len(launches) == 1 and (alone := [worker for worker in refused if len(self.sources_of[worker]) < 2]):
+            yield Violation("wrongly-listed", f"window {window}: workers {alone} are refused, and no other ran them")
 
     def worker_counted(self, window: int, worker: int, events: int, listed: bool) -> Violations:
         """Promises 3 and 4: a report counts all that a worker sent, or lists it. It never counts more."""

@@ -15,7 +15,7 @@ from history import History, Json
 from local_cluster import BINARY, cpu_seconds, wait_for
 from scenario import PROMPT, SAFE, UNNOTICED, Load, scenario
 from soak import Samples
-from testbed import FOUNDERS, Bed, Setup
+from testbed import FOUNDERS, PATIENCE_S, Bed, Setup
 
 PEAK_WORKERS = int(os.environ.get("PEAK_WORKERS", 400))  # what this machine can take with one peer down
 RATE, QUEUED_PERCENT = 150_000, 25
@@ -156,6 +156,22 @@ def peak_in_lock_step_leader_killed(bed: Bed) -> None:
 @scenario(AGING, BIG, heavy_load(PEAK_WORKERS // 4), alone=True)
 def quarter_dead_for_a_minute(bed: Bed) -> Json:
     return clear_backlog(bed, all_killed, 15)
+
+
+@scenario(AGING, BIG, heavy_load(PEAK_WORKERS // 4), alone=True)
+def quarter_killed_again_and_again_in_a_backlog(bed: Bed) -> None:
+    """Each kill finds the peers in the same few windows, which did nothing to deserve being left unanalysed."""
+    with all_paused(bed):
+        time.sleep(FAULT_S)
+    for _ in range(8):
+        with all_killed(bed):
+            pass
+        wait_for(lambda: any(is_analysing(bed, number) for number in FOUNDERS), "the analysis to resume", PATIENCE_S)
+
+
+def is_analysing(bed: Bed, number: int) -> bool:
+    reply = bed.peers[number].get("/api/v1/status")
+    return reply.status == 200 and bool(reply.json()["counters"]["slices_loaded"])
 
 
 def confine_peers(bed: Bed, cores: set[int]) -> None:

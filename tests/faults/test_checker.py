@@ -174,6 +174,21 @@ def follow(history: History, ids: list[str]) -> None:
     observe(history, answer("follower", 110, 0, []) | dict(kind="followed", ids=ids))
 
 
+def stray(history: History, listed: bool) -> None:
+    """A launch with a third worker runs in windows 101 to 103, and all its events are refused."""
+    history.sources.append(other := source(2, windows := range(101, 104)))
+    other.opened["workers"] = 3
+    other.records[:] = [record for record in other.records if record["kind"] != "acknowledged"]
+    other.records[-1].update(acknowledged=0, refused=EVENTS * len(windows))
+    for window in windows:
+        history.reports[str(window)].update(complete=not listed, missing=[dict(worker=2, reason="refused")] * listed)
+
+
+def blame_a_launch(history: History, window: int) -> None:
+    recount(history, window, 0, listed=True)
+    history.reports[str(window)]["missing"][0]["reason"] = "refused"
+
+
 RESTART = dict(kind="note", recorder=0, what="start", peer="c", at=110)
 Doctor = Callable[[History], object]
 
@@ -226,6 +241,9 @@ DOCTORED: dict[str, tuple[str, list[Doctor]]] = {
     "moved and counted twice": ("total", [unsure, lambda h: recount(h, 102, EVENTS + 5)]),
     "drops made up": ("total", [lambda h: h.reports["102"]["missing"].append(dict(worker=1, events=3))]),
     "listed for nothing": ("wrongly-listed", [lambda h: recount(h, 102, EVENTS, listed=True)]),
+    "a stray is not listed": ("unlisted", [lambda h: stray(h, listed=False)]),
+    "refused with no other launch": ("wrongly-listed", [lambda h: refuse(h, 102), lambda h: blame_a_launch(h, 102)]),
+    "only counted": ("unanalysed", [lambda h: h.reports["102"].update(unanalysed="fault")]),
     "partial": ("incomplete", [lambda h: refuse(h, 102), lambda h: recount(h, 102, 0, listed=True)]),
     "shared number": ("conflict", [lambda h: replace_source(h, source(1), source(1))]),
     "complete though missing": ("malformed", [lambda h: h.reports["102"]["missing"].append(dict(worker=1))]),
@@ -256,6 +274,7 @@ ALLOWED: dict[str, tuple[Expect, list[Doctor]]] = {
         STRICT,
         [lambda h: restart(h, 102, run="new"), lambda h: recount(h, 102, 0, listed=True)],
     ),
+    "a stray is listed": (Expect(), [lambda h: stray(h, listed=True)]),
     "drops listed": (Expect(), [lambda h: drop(h, 102, True), lambda h: drop(h, 103, True)]),
     "an empty slice not acknowledged": (STRICT, [lambda h: stall(h, 103)]),
     "seen late only by a fast clock": (

@@ -32,6 +32,7 @@ class Setup:
     peers: int = 3
     options: Sequence[str] = ()  # of `holdup peer`
     hosts: bool = False  # each peer has its own network namespace and file system, and uses TLS
+    program: Callable[[], Path] = lambda: BINARY  # that peers start with
 
 
 class Bed:
@@ -64,7 +65,7 @@ class Bed:
     def add_peer(self) -> int:
         number = len(self.peers)
         directory, address = self.directory / f"peer-{number}", self._addresses[number]
-        argv = [*shimmed(Path(f"{directory}.shim")), str(BINARY), "peer", f"--address={address}"]
+        argv = [*shimmed(Path(f"{directory}.shim")), str(self.setup.program()), "peer", f"--address={address}"]
         argv += [f"--dir={directory}", f"--founders={','.join(self._addresses[:3])}", *self.setup.options]
         if self.setup.hosts:
             argv = [*self.network.enter(number), *argv, f"--credentials={self._credentials}"]
@@ -230,9 +231,9 @@ class Bed:
         peers = [self.peers[number] for number in self.present()]
         wait_for(lambda: not any(p.get("/api/v1/status").json()["repairing"] for p in peers), "repair", PATIENCE_S)
 
-    def wait_healthy(self) -> None:
-        """Until any one peer says so."""
-        peers = [self.peers[number] for number in self.present()]
+    def wait_healthy(self, *numbers: int) -> None:
+        """Until any one of these peers says so, or of all."""
+        peers = [self.peers[number] for number in numbers or self.present()]
         replies = (peer.get("/api/v1/status") for peer in itertools.cycle(peers))
         wait_for(lambda: (r := next(replies)).status == 200 and not r.json()["problems"], "Healthy", PATIENCE_S)
 
