@@ -54,7 +54,8 @@ typedef struct holdup_counters {
 
 /* Returns at once, whether or not a cluster answers. Null if turned off, or if the options are invalid. */
 HOLDUP_API holdup_job* holdup_open(const holdup_options* options);
-/* Why this thread's last holdup_open or holdup_worker_open returned null; empty if the library is turned off. */
+/* Why this thread's last holdup_open or holdup_worker_open returned null, or holdup_operator no operator; empty if the
+ * library is turned off. */
 HOLDUP_API const char* holdup_error(void);
 /* Ends the workers that are still open (a paced job abandons them), and frees every handle; no thread may be recording.
  * Waits up to `flush_ms` for acknowledgements, but not for a cluster that does not answer or has been taking nothing.
@@ -64,7 +65,8 @@ HOLDUP_API void holdup_read_counters(holdup_job* job, holdup_counters* counters)
 /* Why events are not being acknowledged, in words; empty when they are. Writes and returns as snprintf does. */
 HOLDUP_API size_t holdup_problem(holdup_job* job, char* text, size_t size);
 
-/* The handle for the name of an operator, or of an outside system. This takes a lock: call it once a name. */
+/* The handle for the name of an operator, or of an outside system. This takes a lock: call it once a name.
+ * Past 4,096 names it returns HOLDUP_NO_OP, and says so once on standard error. */
 HOLDUP_API holdup_op holdup_operator(holdup_job* job, const char* name);
 /* Names may be null. `process` and `host` then default to this process and machine, unless the job is paced.
  * $HOLDUP_PROCESS and $HOLDUP_HOST override them, but not those that a paced job gives. */

@@ -77,6 +77,7 @@ Job::Job(const holdup_options& options)
       process_(getpid()),
       paced_(options.paced_from_ns != 0),
       notices_("events of job '" + text(options.job) + "' are not delivered", options.quiet != 0),
+      operator_notices_("job '" + text(options.job) + "'", options.quiet != 0),
       runtime_(credentials(options)),
       shipper_(runtime_.loop(), runtime_.network(), roster_, shipper_options(options)) {
   runtime_.on_distrust(
@@ -152,7 +153,15 @@ void Job::close(Nanos patience) {
   thread_.join();
 }
 
-segment::OpId Job::add_operator(const char* name) { return roster_.add_operator(segment::clean_name(text(name))); }
+segment::OpId Job::add_operator(const char* name) {
+  const std::string clean = segment::clean_name(text(name));
+  const segment::OpId op = roster_.add_operator(clean);
+  if (op != 0 || clean.empty()) return op;
+  const std::string reason = "there are over " + std::to_string(kMaxOperators) + " operators' names, so '" + clean +
+                             "' and later ones are recorded as no operator";
+  if (!told_of_operators_.exchange(true)) operator_notices_.tell("", reason);
+  throw Error(reason);
+}
 
 Worker* Job::open_worker(WorkerId id, const char* name, const char* process, const char* host) {
   utsname machine{};

@@ -25,6 +25,7 @@ class Job {
   void await_exit(std::chrono::steady_clock::time_point deadline);
   // A child of fork has the job's memory but not its thread, and perhaps a held lock, so it must leave the job alone.
   bool forked() const;
+  // Throws Error if there are too many, and tells the user the first time.
   segment::OpId add_operator(const char* name);
   Worker* open_worker(WorkerId id, const char* name, const char* process, const char* host);
   Relay* open_relay();
@@ -39,7 +40,9 @@ class Job {
   Roster roster_;
   const pid_t process_;
   const bool paced_;
-  Notices notices_;  // belongs to the shipper's thread
+  Notices notices_;           // belongs to the shipper's thread
+  Notices operator_notices_;  // belongs to the thread that sets the next
+  std::atomic<bool> told_of_operators_{false};
   std::atomic<bool> exiting_{false};
   std::promise<void> stopping_;
   std::future<void> stopped_ = stopping_.get_future();

@@ -5,8 +5,8 @@
 
 namespace holdup::client {
 
-// Tells the job's user, on standard error, why a job's events do not arrive. Few programs ask for holdup_problem, and
-// without this a job with a wrong setting would run to its end and appear nowhere. Not thread-safe.
+// Tells the job's user, on standard error, why a job's events do not arrive whole. Few programs ask for holdup_problem,
+// and without this a job with a wrong setting would run to its end and appear nowhere. Not thread-safe.
 class Notices {
  public:
   // `subject` begins each line. With `quiet`, or HOLDUP_QUIET in the environment, nothing is printed.

@@ -59,6 +59,21 @@ def test_the_longest_names_are_kept_and_longer_ones_cut(cluster: Cluster) -> Non
     assert worker["op"] == "o" * 1024
 
 
+@pytest.mark.parametrize("quiet", [False, True])
+def test_operators_past_the_limit_are_told_of_once(
+    cluster: Cluster, capfd: pytest.CaptureFixture[str], monkeypatch: pytest.MonkeyPatch, quiet: bool
+) -> None:
+    monkeypatch.setenv("HOLDUP_QUIET", str(int(quiet)))
+    with holdup.Job("many names", 1, cluster=cluster.address) as job:
+        for name in ["", *(f"op{number}" for number in range(4096)), "", "op7"]:
+            job.op(name)
+        assert "holdup:" not in capfd.readouterr().err
+        assert job.op("too many") == job.op("and more") == holdup.NO_OP
+        told = [line for line in capfd.readouterr().err.splitlines() if line.startswith("holdup:")]
+    assert len(told) == (not quiet)
+    assert all(part in line for line in told for part in ("'many names'", "4096", "'too many'"))
+
+
 def test_operators_past_the_limit_lose_their_names_and_no_events(cluster: Cluster) -> None:
     with holdup.Job("operators", 1, cluster=cluster.address) as job:
         worker, ops = job.worker(0), [job.op(f"op{number}") for number in range(4100)]

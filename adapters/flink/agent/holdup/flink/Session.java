@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,6 +27,7 @@ final class Session {
   private final long job;
   private final Map<Thread, Handle> relays = new ConcurrentHashMap<>();
   private final CountDownLatch deserted = new CountDownLatch(1);
+  private final AtomicBoolean toldOfOperators = new AtomicBoolean();
   private final Thread keeper = new Thread(this::keep, "holdup-keeper");
   private final Thread exitHook = new Thread(this::awaitClose, "holdup-exit");
   private int members;
@@ -65,7 +67,12 @@ final class Session {
 
   /** Only a member may call this. */
   int operator(String name) {
-    return Native.operator(job, Native.text(name));
+    final int op = Native.operator(job, Native.text(name));
+    final String reason = op == 0 ? Native.text(Native.error()) : "";
+    if (!reason.isEmpty() && !toldOfOperators.getAndSet(true)) {
+      LOG.warn("holdup: job '{}': {}", first.job, reason);
+    }
+    return op;
   }
 
   /** Only a member may call this. */
