@@ -37,6 +37,14 @@ admitted whole if the job had any room at all; and the store counted a new log b
 was charged to nobody and let a second request in. Now each segment must fit with those before it, and the count follows the
 write. After that, 6 runs of 6 passed at each size, and the test is back at 16 MB.
 
+## Reports
+
+`--report-bytes` was a bound, but the oldest file went first, whosever it was. In the store's test a large job cut a small one's history from 880 s to 110 s, and
+evicted a finished job altogether. Now the job with the most loses its oldest, as with pins, and both keep everything.
+
+That rule alone would let a day's finished jobs crowd out a running one: a thousand leave it 4 MB of the default. So jobs with no report for ten minutes count as
+one, and lose their oldest first. The store judges that by its own reports, as the ledger forgets finished jobs.
+
 ## The threads
 
 The analysis lane was first in, first out, and a window takes many rounds of questions, so a small job waited behind

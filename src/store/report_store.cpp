@@ -25,6 +25,8 @@ namespace {
 constexpr FileKind kReportFiles{"reports", 1};
 constexpr std::uint64_t kMaxChunkBytes = 512 * kKiB;
 constexpr std::uint64_t kMinChunksInBudget = 64;
+// A job whose last report is this far behind the newest is taken to have ended.
+constexpr WindowId kEndedAfterWindows = 600;
 
 struct RecordHeader {
   std::uint64_t size = 0, checksum = 0;
@@ -51,6 +53,7 @@ struct Chunk {
 struct Job {
   std::deque<Chunk> chunks;  // never empty
   WindowId last = 0;
+  std::uint64_t bytes = 0;
 
   // No report of the oldest chunk is later than this.
   WindowId oldest_chunk_end() const { return chunks.size() > 1 ? chunks[1].first - 1 : last; }
@@ -88,6 +91,8 @@ std::vector<Record> decode(std::string_view chunk, const std::string& group, Win
 }  // namespace
 
 struct ReportStore::Impl {
+  using Jobs = std::map<std::string, Job>;
+
   Impl(Disk& given, Retention kept) : disk(given), retention(kept) {
     std::map<std::string, std::deque<Chunk>> groups;
     for (const FileName& name : list_files(disk, kReportFiles)) {
@@ -111,8 +116,9 @@ struct ReportStore::Impl {
       chunks.back().bytes = records.back().end;
       if (file->size() != records.back().end) file->truncate(records.back().end);
       const std::scoped_lock lock(mutex);
-      for (const Chunk& chunk : chunks) bytes += chunk.bytes;
-      jobs[records.back().link.job] = {std::move(chunks), records.back().link.window};
+      Job& job = jobs[records.back().link.job] = {std::move(chunks), records.back().link.window};
+      for (const Chunk& chunk : job.chunks) job.bytes += chunk.bytes;
+      bytes += job.bytes;
       return;
     }
   }
@@ -130,7 +136,7 @@ struct ReportStore::Impl {
     shortened.insert(job);
     {
       const std::scoped_lock lock(mutex);
-      for (const Chunk& chunk : chunks) bytes -= chunk.bytes;
+      bytes -= jobs.at(job).bytes;
       mending[job] = std::max(mending[job], jobs.at(job).last);
       jobs.erase(job);
     }
@@ -139,11 +145,12 @@ struct ReportStore::Impl {
     throw Error("this peer's copy of the job's reports is damaged, and is being fetched again");
   }
 
-  void drop_oldest_chunk(std::map<std::string, Job>::iterator job) {
+  void drop_oldest_chunk(Jobs::iterator job) {
     const Chunk chunk = job->second.chunks.front();
     disk.remove(chunk_name(group_of(job->first), chunk.first));
     const std::scoped_lock lock(mutex);
     bytes -= chunk.bytes;
+    job->second.bytes -= chunk.bytes;
     job->second.chunks.pop_front();
     if (job->second.chunks.empty()) jobs.erase(job);
   }
@@ -183,10 +190,28 @@ struct ReportStore::Impl {
     Job& job = jobs[first.job];
     if (!extends) job.chunks.push_back(chunk);
     job.chunks.back().bytes += records.size();
+    job.bytes += records.size();
     job.last = last;
     if (mending.contains(first.job) && mending.at(first.job) <= last) mending.erase(first.job);
     bytes += records.size();
     return reports;
+  }
+
+  // The running job that holds the most and has a chunk to spare, if any. Jobs that have ended count together as one,
+  // or enough of them would leave those that run next to nothing; then it is the one with the oldest chunk.
+  std::optional<Jobs::iterator> greediest(WindowId newest) {
+    std::optional<Jobs::iterator> running, ended;
+    std::uint64_t ended_bytes = 0;
+    for (auto each = jobs.begin(); each != jobs.end(); ++each) {
+      const Job& job = each->second;
+      if (newest - job.last >= kEndedAfterWindows) {
+        ended_bytes += job.bytes;
+        if (!ended || job.oldest_chunk_end() < (*ended)->second.oldest_chunk_end()) ended = each;
+      } else if (job.chunks.size() > 1 && (!running || job.bytes > (*running)->second.bytes)) {
+        running = each;
+      }
+    }
+    return running && (*running)->second.bytes >= ended_bytes ? running : ended;
   }
 
   // The newest report is never evicted.
@@ -199,9 +224,10 @@ struct ReportStore::Impl {
           std::ranges::min_element(jobs, {}, [](const auto& job) { return job.second.oldest_chunk_end(); });
       const WindowId age = newest - oldest->second.oldest_chunk_end();
       if (age == 0 || (bytes <= retention.bytes && age <= retention.windows)) break;
-      const Job& job = oldest->second;
-      if (job.chunks.size() == 1) gone.push_back({oldest->first, job.chunks.front().first, job.last});
-      drop_oldest_chunk(oldest);
+      const auto victim = age > retention.windows ? oldest : greediest(newest).value_or(oldest);
+      const Job& job = victim->second;
+      if (job.chunks.size() == 1) gone.push_back({victim->first, job.chunks.front().first, job.last});
+      drop_oldest_chunk(victim);
     }
     return gone;
   }
@@ -210,7 +236,7 @@ struct ReportStore::Impl {
   const Retention retention;
   // Reading what follows takes either mutex, and changing it takes both. Only the first is held across the disk.
   std::mutex disk_mutex, mutex;
-  std::map<std::string, Job> jobs;
+  Jobs jobs;
   std::map<std::string, WindowId> mending;  // the last report that each had before it was damaged
   std::uint64_t bytes = 0;
   std::set<std::string> shortened;  // by damage, since their last append; under the first mutex

@@ -70,6 +70,30 @@ TEST_F(Reports, EvictsTheOldestByAgeAndByBytes) {
   expect_whole("job");
 }
 
+TEST_F(Reports, ALargeJobEvictsItsOwnAndNotASmallOnes) {
+  store->append(reports("ended", 1, 10));
+  for (WindowId window = 11; window <= 900; ++window) {
+    store->append(reports("large", window, window, 2000));
+    Published small = report("small", window);
+    small.previous = window - 10;
+    if (window % 10 == 0) store->append({&small, 1});
+    if (window == 500) reopen();
+  }
+  EXPECT_EQ(range("ended"), std::pair(1L, 10L));
+  EXPECT_EQ(range("small"), std::pair(20L, 900L));
+  EXPECT_LE(store->usage().bytes, kRetention.bytes);
+  expect_whole("large");
+}
+
+TEST_F(Reports, JobsThatHaveEndedShareOnePartHoweverManyTheyAre) {
+  for (WindowId job = 0; job < 100; ++job) store->append(reports(std::to_string(job), job + 1, job + 1, 2000));
+  store->append(reports("running", 800, 900, 2000));
+  EXPECT_GE(range("running").second - range("running").first, 12);
+  EXPECT_TRUE(store->range("99"));
+  EXPECT_FALSE(store->range("50"));
+  EXPECT_LE(store->usage().bytes, kRetention.bytes);
+}
+
 TEST_F(Reports, NeverServesDamageAndTakesTheRestAgain) {
   for (int round = 0; round < 100; ++round) {
     store->append(reports("job", 1, 100));
