@@ -23,6 +23,7 @@ constexpr std::size_t kRetiredRuns = 8, kFormerStreams = 4;
 // How long after a generation has closed for a launch the next is kept for that launch.
 constexpr WindowId kHeirWindows = 2;
 constexpr Nanos kRecordRivalsEvery = 50 * kMillisecond;
+constexpr Nanos kJoinPatience = 200 * kMillisecond;
 constexpr const char* kTooEarly = "the job's first window is yet to come";
 
 wire::Join::Reply refuse(std::string reason) { return {.status = JoinStatus::refused, .reason = std::move(reason)}; }
@@ -108,24 +109,37 @@ Registrar::Registrar(cluster::Context& context) : context_(context) {
   context.router.on<wire::Join>([this](wire::Join request) { return join(std::move(request)); });
 }
 
+// A source asks again only after its window may have been sealed, so a Join that loses a race is decided afresh here.
 wire::Task<wire::Join::Reply> Registrar::join(wire::Join request) {
-  ledger::Transaction change;
-  wire::Join::Reply reply = decide(request, std::nullopt, change);
-  // A thousand sources join at once, and one commit serves them all.
-  if (change.writes.empty() || !changing_.insert(request.job).second) co_return reply;
+  const Nanos deadline = context_.loop.now() + kJoinPatience;
+  for (;;) {
+    ledger::Transaction change;
+    const wire::Join::Reply reply = decide(request, std::nullopt, change);
+    if (change.writes.empty() || context_.loop.now() >= deadline) co_return reply;
+    // A thousand sources join at once, and one commit serves them all.
+    if (const auto [waiters, first] = changing_.try_emplace(request.job); !first) {
+      const wire::Promise<bool> done = waiters->second.emplace_back();
+      context_.loop.after(deadline - context_.loop.now(), [done] { done.set(false); });
+      co_await done;
+      continue;
+    }
+    const bool tried = co_await commit_for(request, std::move(change));
+    const auto changed = changing_.extract(request.job);
+    for (const wire::Promise<bool>& waiter : changed.mapped()) waiter.set(true);
+    if (!tried) co_return defer("the peers that may have this job's earlier reports do not answer");
+  }
+}
+
+wire::Task<bool> Registrar::commit_for(wire::Join request, ledger::Transaction change) {
   if (context_.ledger().expired != 0 && !context_.ledger().job(request.job)) {
     const cluster::Recall recall{.job = request.job, .last = true};
     const auto replies = co_await cluster::recall_forgotten(context_, recall);
-    if (!replies) {
-      changing_.erase(request.job);
-      co_return defer("the peers that may have this job's earlier reports do not answer");
-    }
+    if (!replies) co_return false;
     change = {};
     decide(request, latest_report(*replies, context_.ledger().expired), change);
   }
   if (!change.writes.empty()) co_await context_.mirror.commit(std::move(change));
-  changing_.erase(request.job);
-  co_return decide(request, std::nullopt, change);
+  co_return true;
 }
 
 wire::Join::Reply Registrar::decide(const wire::Join& request, const std::optional<store::Published>& last,
@@ -247,13 +261,13 @@ wire::Task<> Registrar::record_rivals(std::string job) {
     for (const cluster::Rival& rival : news.list) {
       if (add_rival(rivals, rival) && known.record->phase == Phase::open) fresh.push_back(rival.launch);
     }
-    if (pack(rivals) != before) {
-      ledger::Transaction change{{{cluster::keys::rivals(job), known.rivals ? known.rivals->revision : 0}},
-                                 {{cluster::keys::rivals(job), pack(rivals)}}};
-      if (!co_await context_.mirror.commit(std::move(change))) {
-        fresh.clear();
-        for (const cluster::Rival& rival : news.list) add_rival(unrecorded_.at(job), rival);
-      }
+    if (pack(rivals) == before) break;
+    ledger::Transaction change{{{cluster::keys::rivals(job), known.rivals ? known.rivals->revision : 0}},
+                               {{cluster::keys::rivals(job), pack(rivals)}}};
+    // Every peer hears of a launch at once. Those that lose do not pause, or the last would miss the window's seal.
+    if (!co_await context_.mirror.commit(std::move(change))) {
+      for (const cluster::Rival& rival : news.list) add_rival(unrecorded_.at(job), rival);
+      continue;
     }
     for (const cluster::Launch& launch : fresh) {
       spdlog::warn("a launch of job {:?} with run {:?} and {} workers is refused while another has the job", job,

@@ -1,6 +1,7 @@
 #pragma once
 
-#include <set>
+#include <map>
+#include <vector>
 
 #include "cluster/context.hpp"
 
@@ -16,6 +17,8 @@ class Registrar {
 
  private:
   wire::Task<wire::Join::Reply> join(wire::Join request);
+  // False if the change could not be tried, as it is unknown where a forgotten job left off.
+  wire::Task<bool> commit_for(wire::Join request, ledger::Transaction change);
   // Returns the reply, or fills in a change that must be committed first. A job that the ledger does not know goes on
   // from `last`, if there is one.
   wire::Join::Reply decide(const wire::Join& request, const std::optional<store::Published>& last,
@@ -27,7 +30,8 @@ class Registrar {
   wire::Task<> record_rivals(std::string job);
 
   cluster::Context& context_;
-  std::set<std::string> changing_;                     // jobs for which this peer has a commit under way
+  // The jobs for which this peer has a commit under way, and the Joins that wait for it.
+  std::map<std::string, std::vector<wire::Promise<bool>>> changing_;
   std::map<std::string, cluster::Rivals> unrecorded_;  // by job, while `record_rivals` runs
   wire::Scope scope_;
 };

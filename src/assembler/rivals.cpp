@@ -43,6 +43,11 @@ bool add_rival(cluster::Rivals& rivals, const Rival& news) {
 
 bool has_majority(const Rival& rival) { return rival.counted && 2 * rival.workers.count() > rival.launch.workers; }
 
+bool is_sought(const cluster::Job& job) {
+  const auto recent = [&](const Rival& rival) { return rival.last + 1 >= job.record->next; };
+  return job.rivals && std::ranges::any_of(job.rivals->list, recent);
+}
+
 const Rival* find_heir(const cluster::Job& job, std::size_t sending) {
   if (!job.rivals) return nullptr;
   const auto heir = std::ranges::find_if(job.rivals->list, [&](const Rival& rival) {

@@ -9,6 +9,8 @@ namespace holdup::assembler {
 bool add_rival(cluster::Rivals& rivals, const cluster::Rival& news);
 // Whether most of the launch's workers are asking to join.
 bool has_majority(const cluster::Rival& rival);
+// Whether a launch has lately had to wait for the job. Peers may then know of more than they have yet recorded.
+bool is_sought(const cluster::Job& job);
 // A launch that should have the job instead of the present one, of which `sending` workers are left; or null.
 const cluster::Rival* find_heir(const cluster::Job& job, std::size_t sending);
 // Adds the workers that have events in the record's next window, and belong to a launch that cannot deliver them.

@@ -72,6 +72,7 @@ struct Census {
     for (const auto& [peer, reply] : replies) {
       grace_used = std::max(grace_used, reply.grace_used);
       fenced |= reply.fenced;
+      doubled |= reply.doubled;
       heard |= reply.heard;
       shut_out |= reply.shut_out;
     }
@@ -90,7 +91,7 @@ struct Census {
   cluster::BitSet left, shut_out;
   std::size_t sending = 0;  // workers
   Nanos grace_used = 0;
-  bool fenced = false;
+  bool fenced = false, doubled = false;
 };
 
 }  // namespace
@@ -192,7 +193,9 @@ wire::Task<bool> Sealer::arrived(Record job, cluster::Ref<wire::Span> span, clus
   }
   const std::size_t left = census.left.count();
   // Sources that waited for the generation to open come one by one, with windows that have long closed.
-  const bool may_come = left > 0 || job->next < cluster::birth_of(job->stream);
+  const bool young = job->next < cluster::birth_of(job->stream);
+  // A worker has arrived with either of its incarnations, and the other may be on its way.
+  const bool may_come = left > 0 || young || census.doubled || is_sought(*context_.ledger().job(name_));
   const Nanos grace = left == job->workers ? kGraceForRelaunch : may_come ? kGraceForReturn : 0;
   const bool all_arrived = awaited_.empty() && census.grace_used >= grace;
   co_return all_arrived;

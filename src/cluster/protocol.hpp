@@ -64,7 +64,8 @@ struct Poll : PeerRequest<65> {
     std::array<BitSet, kSlicesPerWindow> present;
     std::array<BitSet, kSlicesPerWindow> continuing;  // of those present, the ones that did not end there
     BitSet shut_out;                                  // workers of which a second incarnation was refused in the window
-    MSGPACK_DEFINE(boot, accepting, fenced, grace_used, quiet_for, heard, present, continuing, shut_out)
+    bool doubled = false;                             // some slice has two incarnations of one worker
+    MSGPACK_DEFINE(boot, accepting, fenced, grace_used, quiet_for, heard, present, continuing, shut_out, doubled)
   };
 };
 

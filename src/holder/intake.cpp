@@ -231,6 +231,7 @@ wire::Task<cluster::Poll::Reply> Intake::poll(cluster::Poll request) {
   }
   for (int i = 0; i < kSlicesPerWindow; ++i) {
     for (const segment::Header& header : store_.list(request.stream, first_slice(request.window) + i).headers) {
+      reply.doubled |= reply.present[i].has(header.key.worker);
       reply.present[i].set(header.key.worker);
       if (!header.final) reply.continuing[i].set(header.key.worker);
     }
