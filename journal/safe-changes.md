@@ -41,8 +41,16 @@ what could not be evicted.
 Slowing repair to a quarter of the budget in each horizon would have made that drain take over a minute. Copies that no report needs now go into logs of their own: no report was
 partial, and the latest took 1.6 s.
 
+## A full disk
+
+A peer whose disk was full read Healthy, though the other two were then the only holders. Going by refused writes would confuse it with a budget that is full for a moment,
+and would neither notice nor recover while no job runs. So a peer looks at its disk twice a second. It is full if eviction could not make room for another log above the
+reserve, or if half the reserve is gone, which the store never causes by itself. A store that merely lives at its disk's limit is not full. A quota does not show in the free
+space, so there the last write decides.
+
+It stays ready. Disks of one size fill together, and a load balancer would then drop every peer that could say why.
+
 ## Left as it is
 
 - With one member dead, another that restarts waits for an operator. Its disk cannot be told from an old one.
 - Three retired founders that all start again with empty disks look like a new cluster, and may found one before the members reach them.
-- A peer whose disk is full is not named by `status`, though the other two are then the only holders.

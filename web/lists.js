@@ -46,9 +46,10 @@ export function incidentsCard(view) {
   return [title, html("ol", {class: "incidents scroll"}, list.map(incident => incidentItem(incident, view)))];
 }
 
-function peerState({live, ready, accepting, draining, drained}) {
+function peerState({live, ready, accepting, disk_full: diskFull, draining, drained}) {
   if (!live) return ["Down", "bad"];
   if (draining || drained) return [drained ? "Drained" : "Draining", "warn"];
+  if (diskFull) return ["Disk full", "bad"];
   if (!ready) return ["Catching up", "warn"];
   return accepting ? ["Ready", "good"] : ["Takes no events", "bad"];
 }

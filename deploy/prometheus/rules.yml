@@ -56,6 +56,15 @@ groups:
           summary: "holdup lacks {{ $value }} of its peers"
           description: "Reports may stop if another fails. Run holdup status."
 
+      - alert: HoldupDiskFull
+        expr: max(holdup_peers_full) > 0
+        for: 1m
+        labels:
+          severity: warning
+        annotations:
+          summary: "The disk is full on {{ $value }} of holdup's peers"
+          description: "Events may be lost if another peer fails. holdup status says which."
+
       - alert: HoldupAbsent
         expr: absent(holdup_ready == 1)
         for: 1m

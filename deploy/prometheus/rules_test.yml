@@ -109,6 +109,20 @@ tests:
               description: Their reports have no verdict, and say why. If they were too large, give the peers more memory.
       - {eval_time: 14m, alertname: HoldupWindowsNotAnalysed}
 
+  - name: a full disk warns until it has room
+    interval: 1m
+    input_series:
+      - {series: 'holdup_peers_full{instance="a"}', values: 0 1 1 1 0}
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: HoldupDiskFull
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: The disk is full on 1 of holdup's peers
+              description: Events may be lost if another peer fails. holdup status says which.
+      - {eval_time: 4m, alertname: HoldupDiskFull}
+
   - name: a lost peer warns, and losing all of them is no silence
     interval: 1m
     input_series:

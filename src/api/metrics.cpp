@@ -61,6 +61,8 @@ double seconds(Nanos duration) { return static_cast<double>(duration) / kSecond;
 void add_peer(Exposition& out, const peer::Status& status, const Services& services) {
   out.gauge("ready", "Whether this peer has caught up.", status.ready);
   out.gauge("repairing", "Whether second copies of raw events are being restored.", status.repairing);
+  out.gauge("peers_full", "Peers whose disks are full.",
+            std::ranges::count(status.peers, true, &peer::PeerState::disk_full));
   out.gauge("peers", "Peers in the cluster.", status.peers.size());
   out.gauge("peers_ready", "Peers that answer this one and have caught up.",
             std::ranges::count_if(status.peers, [](const peer::PeerState& peer) { return peer.live && peer.ready; }));

@@ -12,6 +12,8 @@ namespace {
 
 std::string trouble(const peer::PeerState& peer) {
   if (!peer.live) return "does not answer";
+  // First, as its ledger member stops too.
+  if (peer.disk_full) return "has a full disk";
   if (!peer.ready) return peer.why_not_ready.empty() ? "is catching up" : "is not ready: " + peer.why_not_ready;
   if (!peer.accepting && !peer.draining) return "takes no events";
   // With another peer down, the two clocks that are left could not be told apart.
@@ -25,7 +27,7 @@ std::vector<std::string> problems(const peer::Status& status) {
   std::vector<std::string> found;
   if (!status.ready) found.push_back(fmt::format("this peer is not ready: {}", status.why_not_ready));
   for (const peer::PeerState& peer : status.peers) {
-    if (peer.address == status.self && !status.ready) continue;
+    if (peer.address == status.self && !status.ready && !peer.disk_full) continue;
     if (const std::string state = trouble(peer); !state.empty()) {
       found.push_back(fmt::format("peer {} {}", peer.address, state));
     }
@@ -47,6 +49,7 @@ Json peer_json(const peer::PeerState& peer) {
           {"live", peer.live},
           {"ready", peer.ready},
           {"accepting", peer.accepting},
+          {"disk_full", peer.disk_full},
           {"draining", peer.draining},
           {"drained", peer.drained},
           {"drain_awaits", peer.drain_awaits},

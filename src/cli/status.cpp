@@ -18,6 +18,7 @@ Table::Cell peer_state(const Json& peer) {
   if (const std::string awaited = peer.value("drain_awaits", ""); peer.at("draining")) {
     return {awaited.empty() ? "draining" : "draining: " + awaited, Style::warning};
   }
+  if (peer.value("disk_full", false)) return {"disk full", Style::alarm};
   if (!peer.at("ready")) return {"catching up", Style::warning};
   return peer.at("accepting") ? Table::Cell("ready", Style::good) : Table::Cell("takes no events", Style::alarm);
 }

@@ -30,8 +30,9 @@ struct Health {
   double most_stalled = 0;        // the most that this has been in the last seconds
   Nanos decoding_wait = 0;        // the longest that a slice has taken in those, once there was memory for it
   std::string why_not_ready, drain_awaits;
+  bool disk_full = false;
   MSGPACK_DEFINE(boot, following, accepting, current, ready, drained, archived, damaged, slow_disk, repaired, stalled,
-                 most_stalled, decoding_wait, why_not_ready, drain_awaits)
+                 most_stalled, decoding_wait, why_not_ready, drain_awaits, disk_full)
 };
 
 // One window's analysis.

@@ -12,11 +12,30 @@ namespace {
 constexpr std::size_t kMaxQueuedBytes = 128 * kMiB;
 // Past this a batch closes, so that one sync does not make every source wait for a whole burst.
 constexpr std::size_t kBatchBytes = 16 * kMiB;
+constexpr Nanos kWatchDiskEvery = 500 * kMillisecond;
 
 }  // namespace
 
 Committer::Committer(cluster::Context& context, store::SegmentStore& store) : context_(context), store_(store) {
   context_.roll.own_health().accepting = !store_.usage().failed;
+  scope_.spawn(watch_disk());
+}
+
+// It does not go by writes, since a disk may fill, or be freed, while no job runs.
+wire::Task<> Committer::watch_disk() {
+  for (;;) {
+    co_await wire::sleep(context_.loop, kWatchDiskEvery);
+    const auto look = [&store = store_] {
+      try {
+        return store.disk_is_full();
+      } catch (const Error&) {
+        return false;  // a disk that fails is found by the next write
+      }
+    };
+    const bool full = co_await wire::offload(context_.loop, wire::Lane::disk, look);
+    if (std::exchange(context_.roll.own_health().disk_full, full) == full) continue;
+    full ? spdlog::warn("the disk is full") : spdlog::info("the disk has room again");
+  }
 }
 
 wire::Promise<Committer::Appended> Committer::append(std::vector<Item> items, Origin origin) {

@@ -38,6 +38,7 @@ class Committer {
     Origin origin = Origin::source;
   };
   wire::Task<> drain();
+  wire::Task<> watch_disk();
 
   cluster::Context& context_;
   store::SegmentStore& store_;

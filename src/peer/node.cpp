@@ -83,6 +83,7 @@ struct Node::Impl {
             .live = reported.has_value(),
             .ready = health.ready,
             .accepting = health.accepting,
+            .disk_full = health.disk_full,
             .draining = record.duty == cluster::Duty::draining,
             .drained = health.drained,
             .clock_offset = context.roll.clock_offset(peer),

@@ -13,6 +13,7 @@ struct PeerState {
   bool live = false;       // it answers this peer
   bool ready = false;      // it has caught up
   bool accepting = false;  // it takes segments
+  bool disk_full = false;
   bool draining = false;
   bool drained = false;  // its events, reports and pins are all on two peers that stay
   bool ledger_member = false;

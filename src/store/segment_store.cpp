@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <atomic>
 #include <mutex>
 #include <set>
 
@@ -56,6 +57,7 @@ struct Held {
   std::shared_ptr<SegmentLog> log;
   std::vector<SliceKey> slices;  // in order
   std::map<StreamId, Part> parts;
+  std::uint64_t disk_bytes = 0;  // as of the last `recount`
 };
 
 // A log that is being written.
@@ -116,7 +118,10 @@ struct SegmentStore::Impl {
   void recount() {
     const std::scoped_lock lock(mutex);
     usage.bytes = 0;
-    for (const auto& [number, held] : logs) usage.bytes += held.log->disk_bytes();
+    for (auto& [number, held] : logs) {
+      held.disk_bytes = held.log->disk_bytes();
+      usage.bytes += held.disk_bytes;
+    }
   }
 
   bool is_needed(StreamId stream, const Part& part) const {
@@ -125,10 +130,11 @@ struct SegmentStore::Impl {
     return kept != keep_from->end() && part.newest >= kept->second;
   }
 
-  bool evictable(const Held& held) const {
-    return held.log != fresh.log && held.log != old.log &&
-           std::ranges::none_of(held.parts, [&](const auto& each) { return is_needed(each.first, each.second); });
+  bool needless(const Held& held) const {
+    return std::ranges::none_of(held.parts, [&](const auto& each) { return is_needed(each.first, each.second); });
   }
+
+  bool evictable(const Held& held) const { return held.log != fresh.log && held.log != old.log && needless(held); }
 
   bool spared(const Held& held) const {
     return std::ranges::any_of(spared_ranges, [&](const auto& range) {
@@ -238,10 +244,12 @@ struct SegmentStore::Impl {
       writer.log->write(entries, bytes);
     } catch (const DiskFull&) {
       finish_log(writer);
+      over_quota = disk.free_bytes() >= size + reserve_bytes;
       return Appended::full;
     }
     const std::shared_ptr<SegmentLog>& active = writer.log;
     active->sync();
+    over_quota = false;
     index(active->number(), entries);
     const std::scoped_lock lock(mutex);
     for (std::size_t i = 0; i < entries.size(); ++i) recent.add({entries[i], active->number()}, bytes[i]);
@@ -272,6 +280,8 @@ struct SegmentStore::Impl {
   Writer fresh, old;  // the second takes copies that no report to come needs
   std::uint64_t next_number = 1;
   Appended last_result = Appended::synced;
+
+  std::atomic<bool> over_quota = false;  // the last write found no room, though the disk shows some
 
   std::mutex mutex;  // guards the rest, and is never held across the disk
   std::map<std::uint64_t, Held> logs;
@@ -375,6 +385,16 @@ std::uint64_t SegmentStore::room_for(StreamId stream) const {
   const auto own = impl_->needed_by.find(stream);
   const std::uint64_t own_bytes = own == impl_->needed_by.end() ? 0 : own->second;
   return room_in_share(own_bytes, impl_->needed_bytes + impl_->log_bytes, impl_->budget_bytes);
+}
+
+bool SegmentStore::disk_is_full() const {
+  std::uint64_t room = impl_->disk.free_bytes();
+  if (room < impl_->reserve_bytes / 2 || impl_->over_quota) return true;
+  const std::scoped_lock lock(impl_->mutex);
+  for (const auto& [number, held] : impl_->logs) {
+    room += impl_->needless(held) ? held.disk_bytes : 0;
+  }
+  return room < impl_->reserve_bytes + impl_->log_bytes;
 }
 
 SegmentStore::Usage SegmentStore::usage() const {

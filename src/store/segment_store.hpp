@@ -10,8 +10,8 @@
 
 namespace holdup::store {
 
-// The segments that a peer holds. Thread-safe. Only the constructor, `append` and `read` touch the disk, and the
-// other calls never wait for them.
+// The segments that a peer holds. Thread-safe. Only the constructor, `append`, `read` and `disk_is_full` touch the
+// disk, and the other calls never wait for them.
 class SegmentStore {
  public:
   struct Item {
@@ -64,6 +64,9 @@ class SegmentStore {
   // About how many more bytes the stream may add within its share of the budget. `append` does not enforce it.
   std::uint64_t room_for(StreamId stream) const;
   Usage usage() const;
+  // Whether the disk lacks room, whatever the budget: for another log even after eviction, or for the ledger and
+  // reports.
+  bool disk_is_full() const;
 
  private:
   struct Impl;

@@ -100,10 +100,14 @@ def leaders_disk_dies(bed: Bed) -> None:
 
 @scenario(UNNOTICED, HOSTS, quick=True)
 def full_disk(bed: Bed) -> None:
-    """The peer must come back by itself once there is space."""
+    """Every peer must name the cause, and the peer must come back by itself once there is space."""
     bed.disks[victim := bed.leader()].fill()
     bed.go_on(8)
+    for peer in bed.peers:
+        problems = peer.get("/api/v1/status").json()["problems"]
+        assert any("full disk" in problem for problem in problems), problems
     bed.disks[victim].free()
+    bed.wait_healthy()
 
 
 @scenario(UNNOTICED, quick=True)

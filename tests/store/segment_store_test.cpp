@@ -130,6 +130,27 @@ TEST_F(Segments, LeavesRoomOnASmallDiskAndRecoversFromAFullOne) {
   EXPECT_EQ(append(refused), Appended::synced);
 }
 
+TEST_F(Segments, KnowsAFullDiskWithoutAWrite) {
+  ASSERT_EQ(append(1), Appended::synced);
+  EXPECT_FALSE(store->disk_is_full());
+  disk.capacity_bytes = disk.used_bytes();
+  EXPECT_TRUE(store->disk_is_full());
+  EXPECT_EQ(append(2), Appended::full);
+  disk.capacity_bytes = sim::Disk::kRoomy;
+  EXPECT_FALSE(store->disk_is_full());
+}
+
+TEST_F(Segments, ASmallDiskIsFullOnlyWhileNothingMayBeEvicted) {
+  disk.capacity_bytes = kBudget / 2;
+  const SliceId refused = fill(1);
+  EXPECT_TRUE(store->disk_is_full());
+  for (SliceId slice = refused; slice < 4 * refused; ++slice) {
+    store->protect({{kStream, slice}});
+    ASSERT_EQ(append(slice), Appended::synced);
+    ASSERT_FALSE(store->disk_is_full());
+  }
+}
+
 TEST_F(Segments, TakesNothingAfterAFailedSync) {
   ASSERT_EQ(append(1), Appended::synced);
   disk.failing_syncs = 1;
