@@ -2,7 +2,7 @@
 
 import {html} from "./dom.js";
 import {linkToJob} from "./place.js";
-import {KINDS, count, isFinding} from "./words.js";
+import {KINDS, count, isFinding, toneOf} from "./words.js";
 
 // A job that vanished without ending is in trouble for as long as its alert fires.
 const DOWN_SECONDS = 600;
@@ -16,7 +16,7 @@ export function troubleOf(job, now) {
   if (!job.running || job.last === null) return null;
   if (!isCurrent(job)) return {tone: "warn", label: "Report overdue"};
   if (job.kind && isFinding(job.kind)) {
-    return {tone: job.standing ? "warn" : "bad", label: KINDS[job.kind] || job.kind,
+    return {tone: toneOf(job.standing, job.health), label: KINDS[job.kind] || job.kind,
       detail: [job.culprit !== "the job" && job.culprit, job.standing && "standing"].filter(Boolean).join(", ")};
   }
   if (job.complete === false) return {tone: "warn", label: "Partial", detail: `${count(job.missing)} missing`};

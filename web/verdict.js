@@ -5,7 +5,9 @@ import {html, table} from "./dom.js";
 import {causeOf, ends, headline, restartAdvice, sentence, subject} from "./findings.js";
 import {partLink} from "./lookup.js";
 import {linkToPart} from "./place.js";
-import {KINDS, capital, count, duration, isFinding, percent, plural, someOf, times, workerName} from "./words.js";
+import {
+  KINDS, capital, count, duration, isFinding, percent, plural, someOf, times, toneOf, workerName,
+} from "./words.js";
 
 const MAX_CHAIN = 4;
 const HEALTH_TONES = {slower: "bad", stopped: "bad", unknown: "warn"};
@@ -15,10 +17,10 @@ const lacking = ({missing}) => missing.filter(({reason}) => reason !== "refused"
 
 // Only a complete report may look like good news.
 export function summary(report) {
-  const {verdict, complete, missing, workers, events} = report;
+  const {verdict, complete, missing, workers, events, health = {}} = report;
   if (isFinding(verdict.kind)) {
     const label = `${KINDS[verdict.kind] || verdict.kind}${verdict.standing ? ", standing" : ""}`;
-    return {tone: verdict.standing ? "warn" : "bad", label, title: headline(verdict)};
+    return {tone: toneOf(verdict.standing, health.state), label, title: headline(verdict)};
   }
   if (verdict.kind === "none" && complete) {
     const title = verdict.saturated ? "The job is at its limit" : "Nothing is holding the job up";

@@ -51,6 +51,8 @@ export function someOf(items, most = 8) {
 }
 
 export const isFinding = kind => kind !== "none" && kind !== "unknown";
+// A standing finding alone is no emergency.
+export const toneOf = (standing, health) => (standing && health !== "slower" && health !== "stopped" ? "warn" : "bad");
 // Then an empty path does not mean that the job lacks input.
 export const isStuck = kind => kind === "stalled" || kind === "silent_worker";
 

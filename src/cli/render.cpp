@@ -64,7 +64,8 @@ Headline headline(const Json& report) {
   }
   if (answer == Answer::finding) {
     const std::size_t others = verdict.value("others", Json::array()).size();
-    return {verdict.value("standing", false) ? Style::warning : Style::alarm, spaced(verdict.at("kind")),
+    const api::Health health{report.value("health", Json::object()).value("state", "")};
+    return {verdict.value("standing", false) && !health.is_bad() ? Style::warning : Style::alarm, spaced(verdict.at("kind")),
             culprit_and_place(verdict) + (others > 0 ? fmt::format(", and {} more", others) : "")};
   }
   return {Style::good, "no culprit",

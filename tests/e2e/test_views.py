@@ -96,6 +96,14 @@ def test_health_loss_cause_culprits_notes_and_explanation(peer: ScriptedPeer, pa
     assert len(page.find_elements(By.CSS_SELECTOR, "#workers rect.culprit")) == 1 + 4
 
 
+def test_a_standing_finding_is_red_only_if_the_job_is_harmed(peer: ScriptedPeer, page: webdriver.Chrome) -> None:
+    for state, tone in [("fine", "warn"), ("stopped", "bad")]:
+        peer.latest = report(finding("skew", standing=True, **named(68)), health={"state": state})
+        assert "it has been so since the job began" in why(peer).stdout
+        page.get(peer.url)
+        sees(page, f"#verdict .verdict.{tone}", "Skew, standing")
+
+
 def test_a_refused_launch_is_not_counted_among_the_workers(peer: ScriptedPeer, page: webdriver.Chrome) -> None:
     refused = [{"worker": worker, "reason": "refused"} for worker in (0, 1005)]
     peer.latest = report({"kind": "none", "text": "", "advice": ""}, complete=False, missing=refused)
