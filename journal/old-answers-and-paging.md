@@ -35,6 +35,13 @@ The count was chosen. It sees every window, only rises within a spell, and follo
 A spell that ended only after 30 good seconds would page, in 25 minutes, for one bad second in every 25. So it also ends once under a fifth of it was harmed.
 The alert kept its name, since a renamed alert silently misses its route.
 
+`bench/views/paging.py` runs seven jobs against a real Prometheus, and kills a peer on the way. A straggler, a straggler that moved every 25 s, a crashed
+job and one that restarted every 6 s each paged once, 65 to 75 s after the onset. A healthy job, one that ended and one with a standing hot key did not.
+The first rule took each peer's last sample over two minutes, so the dead peer held a mended job's alert; live samples now come first.
+
+An incident is listed under the description that it had longest. That alone named worker 2 for an ongoing incident that had moved to worker 5,
+so lists also give the culprit named last, and the metrics give only that one.
+
 ## Files that commands write
 
 `analyze a.jsonl --html a.jsonl` replaced a trace. Refusing every existing file, with a `--force`, would break scripts that export to one name

@@ -17,7 +17,7 @@ function extent({from, to, ongoing}, {job, error}) {
 }
 
 function incidentItem(incident, view) {
-  const {from, to, peak, verdict, standing, lost_ms: lostMs} = incident;
+  const {from, to, peak, verdict, standing, lost_ms: lostMs, last_culprit: lastCulprit} = incident;
   const {pins, job, report, live} = view;
   const pin = pins && pins.pins.find(pinned => pinned.from <= from && from <= pinned.to);
   const shown = !live && report && from <= report.window && report.window <= to;
@@ -25,6 +25,7 @@ function incidentItem(incident, view) {
   return html("li", {},
     html("a", {href, "aria-current": shown && "true"}, headline(verdict)),
     html("span", {class: "muted"}, extent(incident, view),
+      lastCulprit && lastCulprit !== incident.culprit && ` · last named ${lastCulprit}`,
       standing && " · standing",
       verdict.cause && verdict.cause !== "unknown" && ` · ${causeOf(verdict)}`,
       lostMs > 0 ? ` · ${duration(lostMs / 1000)} lost`

@@ -48,6 +48,7 @@ void IncidentLog::add(const Summary& summary) {
 IncidentLog::Serial IncidentLog::add_finding(const Summary& report) {
   auto& [serial, incident, descriptions] = entry_for(report);
   incident.windows.to = report.window;
+  incident.last = report;
   ++incident.findings;
   incident.standing = incident.standing && report.standing;
   incident.stopped = incident.stopped || report.health.state == "stopped";
@@ -131,6 +132,8 @@ Json IncidentLog::incidents_json(const std::string& job, Windows range, std::siz
                     {"generation", peak.generation},
                     {"kind", peak.kind},
                     {"culprit", peak.culprit},
+                    {"last_kind", incident.last.kind},
+                    {"last_culprit", incident.last.culprit},
                     {"ongoing", windows.to == latest_.window && is_live},
                     {"standing", incident.standing},
                     {"stopped", incident.stopped},

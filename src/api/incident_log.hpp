@@ -25,6 +25,7 @@ struct Incident {
   std::uint64_t window_events = 0;  // the most in any window of its onset, or just before
   // The worst report among those with the kind and culprit that it had longest. Its verdict is this incident's finding.
   Summary peak;
+  Summary last;  // the report of its last finding
 };
 
 // One job's reports, in about 60 bytes each. Not thread-safe.

@@ -117,9 +117,9 @@ void add_incidents(Exposition& out, const std::string& job, const IncidentLog& h
   std::ranges::stable_sort(open, std::greater(), &Incident::findings);
   const auto labels = [&](const Incident& incident) {
     return Labels{{"job_name", job},
-                  {"kind", incident.peak.kind},
-                  {"culprit", incident.peak.culprit},
-                  {"host", Json::parse(incident.peak.verdict).value("host", "")}};
+                  {"kind", incident.last.kind},
+                  {"culprit", incident.last.culprit},
+                  {"host", Json::parse(incident.last.verdict).value("host", "")}};
   };
   if (const auto standing = std::ranges::find(open, true, &Incident::standing); standing != open.end()) {
     out.gauge("standing_finding", "1 for what has limited the job since it began.", 1, labels(*standing));
@@ -128,7 +128,7 @@ void add_incidents(Exposition& out, const std::string& job, const IncidentLog& h
   if (fault == open.end()) return;
   out.gauge("incident_seconds", "How long the job's open incident has lasted.",
             seconds((fault->windows.to + 1 - fault->windows.from) * kWindowLength), labels(*fault));
-  if (const std::string cause = Json::parse(fault->peak.verdict).value("cause", ""); !cause.empty()) {
+  if (const std::string cause = Json::parse(fault->last.verdict).value("cause", ""); !cause.empty()) {
     out.gauge("incident_cause", "1 for the cause of the job's open incident.", 1,
               {{"job_name", job}, {"cause", cause}});
   }

@@ -65,7 +65,8 @@ Headline headline(const Json& report) {
   if (answer == Answer::finding) {
     const std::size_t others = verdict.value("others", Json::array()).size();
     const api::Health health{report.value("health", Json::object()).value("state", "")};
-    return {verdict.value("standing", false) && !health.is_bad() ? Style::warning : Style::alarm, spaced(verdict.at("kind")),
+    return {verdict.value("standing", false) && !health.is_bad() ? Style::warning : Style::alarm,
+            spaced(verdict.at("kind")),
             culprit_and_place(verdict) + (others > 0 ? fmt::format(", and {} more", others) : "")};
   }
   return {Style::good, "no culprit",
@@ -269,16 +270,19 @@ std::string render_incidents(const Terminal& terminal, const Json& incidents) {
     const Nanos lost = incident->value("lost_ms", Nanos{}) * kMillisecond;
     const double peak = verdict.value(verdict.contains("incident") ? "excess" : "share", 0.0);
     const std::size_t others = verdict.value("others", Json::array()).size();
-    table.add({api::utc(from),
-               {format_duration((to + 1 - from) * kWindowLength) + (ongoing ? ", ongoing" : ""),
-                ongoing && !standing ? Style::alarm : Style::plain},
-               lost > 0 ? format_duration(lost) : "",
-               text(*incident, "job"),
-               spaced(verdict.at("kind")) + (standing ? ", standing" : ""),
-               {culprit_and_place(verdict) + (others > 0 ? fmt::format(", and {} more", others) : ""), Style::bold},
-               cause_of(verdict).empty() ? "" : spaced(verdict.at("cause")),
-               peak > 0 ? format_percent(peak) : "",
-               restart_advice(verdict)});
+    const std::string last = text(*incident, "last_culprit");
+    const std::string moved = optional("; last named ", last == text(*incident, "culprit") ? "" : last);
+    table.add(
+        {api::utc(from),
+         {format_duration((to + 1 - from) * kWindowLength) + (ongoing ? ", ongoing" : ""),
+          ongoing && !standing ? Style::alarm : Style::plain},
+         lost > 0 ? format_duration(lost) : "",
+         text(*incident, "job"),
+         spaced(verdict.at("kind")) + (standing ? ", standing" : ""),
+         {culprit_and_place(verdict) + (others > 0 ? fmt::format(", and {} more", others) : "") + moved, Style::bold},
+         cause_of(verdict).empty() ? "" : spaced(verdict.at("cause")),
+         peak > 0 ? format_percent(peak) : "",
+         restart_advice(verdict)});
   }
   return table.render(terminal);
 }

@@ -87,10 +87,19 @@ TEST(IncidentLog, OneIdentifierIsOneIncidentThroughRewordingGapsAndRestarts) {
   add(60, R"("kind":"restarting","excess":1,"lost_ms":58000)", "stopped", 2);
   const Json found = all_incidents(log);
   ASSERT_EQ(found.size(), 1);
-  const Json expected{{"incident", "a"},     {"from", 1},        {"to", 60},
-                      {"findings", 4},       {"peak", 2},        {"kind", "slow_worker"},
-                      {"culprit", "host h"}, {"lost_ms", 58000}, {"standing", false},
-                      {"stopped", true},     {"ongoing", true}};
+  const Json expected{{"incident", "a"},
+                      {"from", 1},
+                      {"to", 60},
+                      {"findings", 4},
+                      {"peak", 2},
+                      {"kind", "slow_worker"},
+                      {"culprit", "host h"},
+                      {"lost_ms", 58000},
+                      {"standing", false},
+                      {"stopped", true},
+                      {"ongoing", true},
+                      {"last_kind", "restarting"},
+                      {"last_culprit", "the job"}};
   for (const auto& [field, value] : expected.items()) EXPECT_EQ(found[0][field], value) << field;
   EXPECT_EQ(log.timeline_json({1, 60}, 1)["buckets"][0]["window"], 2);
 }

@@ -33,7 +33,7 @@ def why(peer: ScriptedPeer, *options: str) -> subprocess.CompletedProcess[str]:
 def incident(first: int, last: int) -> Json:
     verdict = finding("slow_worker", **named(68))
     about = {"kind": "slow_worker", "culprit": "worker 68", "ongoing": False, "lost_ms": 4560}
-    return {"from": first, "to": last, "peak": first, "verdict": verdict} | about
+    return {"last_culprit": "worker 5", "from": first, "to": last, "peak": first, "verdict": verdict} | about
 
 
 KINDS = [
@@ -142,7 +142,7 @@ def test_incidents_have_ends_and_pages_and_a_time_can_be_typed(peer: ScriptedPee
     peer.incidents = recent + [incident(NOW - 100 - 10 * i, NOW - 98 - 10 * i) for i in range(60)]
     peer.latest = report(finding("slow_worker", windows=3, **named(68)))
     page.get(peer.url)
-    sees(page, "#incidents", "15 Jan, 08:16:00 to 08:16:40 UTC · 40 s · 4.6 s lost")
+    sees(page, "#incidents", "15 Jan, 08:16:00 to 08:16:40 UTC · 40 s · last named worker 5 · 4.6 s lost")
     wait_for(lambda: NOW - 66 in peer.windows_asked, "a report from before both incidents")
     assert peer.windows_asked == {NOW - 1, NOW - 66}
     page.find_element(By.LINK_TEXT, "Older").click()
