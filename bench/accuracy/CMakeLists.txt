@@ -11,9 +11,10 @@ target_link_libraries(accuracy PRIVATE accuracy_suite)
 target_compile_options(accuracy PRIVATE -Wno-maybe-uninitialized)
 
 if(NOT HOLDUP_SANITIZE)
-  add_test(NAME accuracy_quick COMMAND accuracy --failures /w4,)
+  add_test(NAME accuracy_quick COMMAND accuracy --failures /w4, --min-right 98 --max-wrong 22)
   # In long steps: a stop that looks like one late message, and a slow network that looks like a dead link.
-  add_test(NAME accuracy_long_steps COMMAND accuracy --first-round 1000 --rounds 104 "/(4e761e31|86f48950)")
+  add_test(NAME accuracy_long_steps COMMAND accuracy --first-round 1000 --rounds 104 "/(4e761e31|86f48950)"
+           --min-right 100 --max-wrong 9)
   add_test(NAME accuracy_random COMMAND accuracy --random 200 --failures
-           --min-right 60 --max-wrong-machine 40 --max-false-none 500 --max-false-per-hour 200)
+           --min-right 97.5 --max-wrong-machine 1 --max-false-none 24 --max-false-per-hour 7)
 endif()

@@ -19,6 +19,7 @@ struct Options {
   grammar::Request random;
   std::string filter, directory;
   unsigned threads = std::clamp(std::thread::hardware_concurrency(), 1U, 8U);
+  std::size_t misaccusations = 0;  // the most that pass
   bool show = false, failures = false;
 };
 
@@ -72,14 +73,18 @@ std::vector<Result> run_cases(const std::vector<Case>& cases, unsigned threads) 
   return results;
 }
 
-// Returns whether nobody was accused wrongly.
+// Returns whether the bounds were kept.
 bool score_cases(const std::vector<Case>& cases, const Options& options) {
   const std::vector<Result> results = run_cases(cases, options.threads);
   for (const Result& result : results) {
     if (options.failures && !result.complaint.empty()) fmt::print("{}  {}\n", result.chosen.name(), result.complaint);
   }
   print_tables(results);
-  return std::ranges::all_of(results, [](const Result& result) { return result.score.misaccusations() == 0; });
+  Score all;
+  for (const Result& result : results) all += result.score;
+  return all.misaccusations() <= options.misaccusations &&
+         100.0 * static_cast<double>(all.count(Outcome::right)) >=
+             options.random.bounds.right * static_cast<double>(all.owed);
 }
 
 // Returns whether the bounds were kept.
@@ -100,9 +105,7 @@ bool run_random(const Options& options) {
 int run(int argc, char** argv) {
   Options options;
   CLI::App app("Runs simulated jobs with known faults through the analysis, and grades its verdicts.");
-  app.footer(
-      "Exits with 0 if nobody was accused wrongly, 1 if somebody was (with --random: if a bound was broken), and 2 on "
-      "an error.");
+  app.footer("Exits with 0 if the bounds were kept, 1 if one was broken, and 2 on an error.");
   app.add_option("filter", options.filter, "Only the cases whose name matches this regular expression");
   app.add_flag("--held-out", options.selection.held_out, "The shapes that are kept out of tuning, and no others");
   app.add_option("--rounds", options.selection.rounds, "Draw the whole set this many times")
@@ -123,8 +126,10 @@ int run(int argc, char** argv) {
   // It tests more kinds of job, but gives each seed another one. Turn it on to check a judge on what it was not tuned
   // for; journal/random-jobs.md has the first such run.
   app.add_flag("--wider", random.wider, "Give each random job one element of the wider grammar")->needs(jobs);
-  app.add_option("--min-right", random.bounds.right, "Fail if fewer percent of the owed windows are right")
-      ->needs(jobs);
+  app.add_option("--min-right", random.bounds.right, "Fail if fewer percent of the owed windows are right");
+  app.add_option("--max-wrong", options.misaccusations, "Fail above this many wrong, stale or false windows")
+      ->capture_default_str()
+      ->excludes(jobs);
   app.add_option("--max-wrong-machine", random.bounds.wrong_machine, "Fail above this many windows for 1,000 owed")
       ->needs(jobs);
   app.add_option("--max-false-none", random.bounds.false_none, "Fail above this many windows of `none` at twofold harm")

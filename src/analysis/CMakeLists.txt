@@ -1,3 +1,4 @@
 find_package(fmt REQUIRED)
 find_package(nlohmann_json REQUIRED)
-holdup_module(analysis holdup_segment fmt::fmt nlohmann_json::nlohmann_json)
+find_package(OpenSSL REQUIRED)
+holdup_module(analysis holdup_segment fmt::fmt nlohmann_json::nlohmann_json OpenSSL::Crypto)

@@ -23,6 +23,7 @@
 #include "analysis/engine.hpp"
 #include "analysis/numbers.hpp"
 #include "segment/event.hpp"
+#include "segment/vitals.hpp"
 
 namespace holdup::analysis {
 
@@ -97,7 +98,7 @@ struct WorkerSummary {
   WorkerId awaited = kNoPeer;                 // whose message ended its longest loop of runs that touch no message
   Offset awaited_for = 0;                     // how long that loop was
   std::int64_t events = 0, lost_events = 0, outputs = 0;
-  std::int64_t sent = 0, received = 0;
+  std::int64_t sent = 0, received = 0, entries = 0;
   std::int64_t addressed = 0, heard = 0;  // what all workers sent to it, and received from it
   Nanos busy = 0;
   Nanos worked_until = 0;  // from the slice's start to the end of its last work here
@@ -174,6 +175,12 @@ struct Arrival {
   std::uint32_t waking = 0;
 };
 
+// A worker's vital signs, in the order of segment::kSigns. One that is unavailable is negative.
+struct Signs {
+  std::int64_t worker = 0;
+  std::array<std::int64_t, segment::kSigns.size()> values{};
+};
+
 struct Survey {
   std::vector<std::string> ops;    // sorted; the OpIds of this answer index it
   Records<WorkerSummary> workers;  // all of them
@@ -185,8 +192,10 @@ struct Survey {
   Records<Start> outputs;  // each worker's last in each bucket, with their number as its votes
   Records<Arrival> late;   // in each bucket, the most delayed waking receive and the most delayed other one
   Records<Arrival> open;   // a sample of those whose send is not here
+  Records<Signs> signs;    // of the workers that have any
+  std::vector<std::pair<WorkerId, std::string>> frames;  // of a few
 
-  MSGPACK_DEFINE(ops, workers, names, uses, links, link_limit, edges, outputs, late, open)
+  MSGPACK_DEFINE(ops, workers, names, uses, links, link_limit, edges, outputs, late, open, signs, frames)
 };
 
 // ---- Look-up ----
@@ -342,8 +351,9 @@ struct Tally {
   Records<Blocking> blocked;
   Records<Step> steps;  // in time order
   Frontier frontier;
+  std::int64_t length = 0;  // in microseconds times votes, of the paths before the lane's earliest cut
 
-  MSGPACK_DEFINE(charges, blocked, steps, frontier)
+  MSGPACK_DEFINE(charges, blocked, steps, frontier, length)
 };
 // The answer is a std::vector<Tally>, one for each lane.
 

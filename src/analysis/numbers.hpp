@@ -35,6 +35,24 @@ inline std::int64_t quantile(std::vector<std::int64_t> values, Ratio rank) {
 }
 inline std::int64_t median(std::vector<std::int64_t> values) { return quantile(std::move(values), kOne / 2); }
 
+// Of two in the middle, the lower.
+inline std::int64_t low_median(std::vector<std::int64_t> values) {
+  if (values.empty()) return 0;
+  const auto nth = values.begin() + (std::ssize(values) - 1) / 2;
+  std::nth_element(values.begin(), nth, values.end());
+  return *nth;
+}
+
+// The natural logarithm, as a ratio, to three decimals. That of 0 is taken as that of the least ratio.
+constexpr Ratio log_of(Ratio value) {
+  constexpr Ratio kLog2 = 6931;
+  Ratio log = 0;
+  for (value = std::max<Ratio>(value, 1); value < kOne; value *= 2) log -= kLog2;
+  for (; value >= 2 * kOne; value /= 2) log += kLog2;
+  const Ratio z = ratio(value - kOne, value + kOne);
+  return log + 2 * z + times(times(2 * z, z), z) / 3;
+}
+
 // Keeps the `count` items that come first by `before`, a total order, and sorts them by it.
 template <class T, class Before>
 void keep_first(std::vector<T>& items, std::size_t count, Before before) {

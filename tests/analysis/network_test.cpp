@@ -144,25 +144,23 @@ TEST(Extent, AQueueThatIsShorterThanTheFaultClearsItsLink) {
   EXPECT_EQ(job.verdicts()[4], "2>4");
 }
 
-TEST(Extent, AQueueThatHidesTheOtherLinksCostsTwoWindows) {
+TEST(Extent, AQueueThatHidesTheOtherLinksLeavesTheOneThatIsKnown) {
   Wiring job("0123456789");
   job.add_healthy(5);
   job.link(2, 4, slowed_by(ms(60)));
   for (const WorkerId from : {0, 1}) job.link(from, 4, queued_for(ms(95)));
   job.link(2, 5);
-  const std::vector<std::string> verdicts = job.verdicts();
-  EXPECT_EQ(verdicts[5], "");
-  EXPECT_EQ(verdicts[6], "2>4");
+  EXPECT_THAT(job.accused(), ElementsAre("2>4"));
 }
 
-TEST(Extent, ALinkThatHardlyHurtsIsNotNamedWhileAQueueHidesTheOthers) {
+TEST(Extent, ALinkThatHardlyHurtsIsNotNamed) {
   for (const Nanos queued : {ms(3), ms(30)}) {
     Wiring job("0123456789", ms(200));
     job.work = ms(90);
     for (const WorkerId from : {1, 3, 5}) job.link(from, 7 + from / 2);
     job.link(2, 4, slowed_by(ms(6)));
-    job.link(0, 4, queued_for(queued));
-    EXPECT_EQ(job.accused().size(), queued < ms(6) ? 1 : 0) << queued;
+    job.link(0, 4, [=](Nanos) { return Trip{queued, false}; });
+    EXPECT_THAT(job.accused(), IsEmpty()) << queued;
   }
 }
 
@@ -181,26 +179,26 @@ TEST(Extent, AStreamThatIsNeverQuickerThanTheFaultSharesIt) {
   job.link(3, 1, queued_for(ms(75)));
   job.link(2, 4);
   EXPECT_THAT(job.accused(), ElementsAre("h0"));
-  EXPECT_THAT(reports(job.script, 8).back()["verdict"]["text"], testing::HasSubstr("on 1 link of h0"));
+  EXPECT_THAT(reports(job.script, 8).back()["verdict"]["text"], testing::HasSubstr("on 2 links of h0"));
 }
 
-TEST(Extent, AVerySlowLinkIsNotNamedBeforeTheOthersHaveHadTheirTurn) {
+TEST(Extent, AVerySlowLinkWidensOnceTheOthersHaveHadTheirTurn) {
   Wiring job("0123456789");
   job.add_healthy(7);
   job.link(0, 2, slowed_by(ms(900)));
   job.link(1, 2, [](Nanos now) { return Trip{now >= kOnset + ms(2000) && now < kRecovery ? ms(900) : -1}; });
   job.link(0, 3);
-  EXPECT_THAT(job.accused(), ElementsAre("2"));
+  EXPECT_EQ(job.verdicts()[8], "2");
 }
 
-TEST(Extent, ALinkIsNotNamedAtOnceWhileItsSendersOtherLinksLieIdle) {
+TEST(Extent, ALinkWidensOnceItsSendersOtherLinksAreUsed) {
   Wiring job("0123456789");
   job.add_healthy(6);
   job.link(0, 1, slowed_by(ms(80)));
   job.link(0, 2,
            [](Nanos now) { return now >= kOnset && now < kOnset + ms(3000) ? Trip{-1} : slowed_by(ms(80))(now); });
   job.link(3, 1);
-  EXPECT_THAT(job.accused(), ElementsAre("0"));
+  EXPECT_EQ(job.verdicts()[8], "0");
 }
 
 TEST(Extent, ALinkThatMendedAndFellIdleDoesNotWidenTheNextFault) {
@@ -299,15 +297,13 @@ TEST(Extent, IsNotGuessedWhileMostEventsAreMissing) {
   EXPECT_THAT(job.accused(), IsEmpty());
 }
 
-TEST(Harm, ALateMessageOrTwoInEachWindowMustPersistAndMayBeTheReceiver) {
+TEST(Harm, ALateMessageOrTwoInEachWindowMayBeTheReceiver) {
   for (const bool only_sender : {false, true}) {
     Wiring job("0123456789", ms(250));
     job.add_healthy(8);
     job.link(0, 1, [](Nanos now) { return Trip{now >= kOnset && now % ms(500) > ms(250) ? ms(200) : kQuick}; });
     if (!only_sender) job.link(2, 1, [](Nanos) { return Trip{kQuick, false}; });
-    const std::vector<std::string> verdicts = job.verdicts();
-    EXPECT_EQ(verdicts[5], "");
-    EXPECT_EQ(verdicts[6], only_sender ? "1" : "0>1");
+    EXPECT_THAT(job.accused(), ElementsAre("0>1"));
     EXPECT_THAT(reports(job.script, 7)[6]["verdict"]["advice"], testing::HasSubstr("whether the receiver pauses"));
   }
 }
@@ -325,7 +321,8 @@ TEST(Harm, MessagesThatAreHeldUpToOneMomentMayBeAStopOfTheirReceiver) {
     job.script.add(1, resumed + kQuick, Kind::output);
     job.script.wait(1, resumed + kQuick);
   }
-  EXPECT_THAT(job.accused(), IsEmpty());
+  EXPECT_THAT(job.accused(), ElementsAre("0>1"));
+  EXPECT_THAT(reports(job.script, 7)[6]["verdict"]["advice"], testing::HasSubstr("whether the receiver pauses"));
 }
 
 TEST(Harm, AShortDelayOfEveryMessageCountsInAJobThatIsMostlyIdle) {

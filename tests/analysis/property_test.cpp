@@ -106,9 +106,14 @@ TEST(Property, OnlyTheHeadingDependsOnWhenAJobRan) {
     std::vector<Json> early = reports(script.cut(kWindows));
     std::vector<Json> late = reports(script.cut(kWindows, kFirstWindow + 12'345));
     for (int window = 0; window < kWindows; ++window) {
-      for (const char* field : {"window", "start_ms", "end_ms", "previous", "digest"}) {
+      for (const char* field : {"window", "start_ms", "end_ms", "previous", "digest", "state"}) {
         early[window].erase(field);
         late[window].erase(field);
+      }
+      // An incident is identified by the window in which it began.
+      for (Json* verdict : {&early[window]["verdict"], &late[window]["verdict"]}) {
+        verdict->erase("incident");
+        if (verdict->contains("second")) (*verdict)["second"].erase("incident");
       }
       EXPECT_EQ(early[window], late[window]) << seed;
     }

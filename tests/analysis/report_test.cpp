@@ -1,7 +1,9 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include "analysis/judge/past.hpp"
 #include "analysis/script.hpp"
+#include "base/base64.hpp"
 #include "base/hash.hpp"
 
 namespace holdup::analysis {
@@ -30,7 +32,7 @@ TEST(Missing, ASilentWorkerIsListedAndKeepsItsNames) {
 TEST(Verdict, AJudgeThatFailsCostsOneVerdictAndNoReport) {
   const std::vector<SealedWindow> windows = busy_workers(3).cut(3);
   Json poisoned = Json::parse(report_bytes({windows[0]}).front());
-  poisoned["state"]["recovering"] = Json::array({Json::array({999, "op"})});
+  poisoned["state"]["past"] = to_base64(pack(Past{.tracks{Track()}}));
   const std::vector<std::string> later = report_bytes({windows[1], windows[2]}, {}, poisoned.dump());
   const Json failed = Json::parse(later[0]), next = Json::parse(later[1]);
   EXPECT_EQ(failed["verdict"]["kind"], "unknown");
@@ -174,7 +176,7 @@ TEST(Report, KeepsUsersTextAndShowsClockOffsets) {
   EXPECT_EQ(worker["clock_offset_us"], -3000);
 }
 
-TEST(Report, DigestsChainAcrossGenerationsButHistoryDoesNot) {
+TEST(Report, DigestsChainAcrossGenerationsButLivesDoNot) {
   Script script = busy_workers(2);
   script.add(1, ms(100), Kind::end);
   std::vector<SealedWindow> windows = script.cut(2);
@@ -207,7 +209,7 @@ TEST(Report, ALongPathIsSummedUpAndStaysSmall) {
   const Json path = Json::parse(bytes)["path"];
   EXPECT_EQ(path.size(), 32);
   EXPECT_EQ(path[0], Json({{"kind", "other"}, {"share", 0.969}}));
-  EXPECT_LT(bytes.size(), 80'000);
+  EXPECT_LT(bytes.size(), 110'000);
 }
 
 }  // namespace

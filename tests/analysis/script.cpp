@@ -53,6 +53,7 @@ std::vector<SealedWindow> Script::cut(int count, WindowId first) const {
         {actor.worker, ++incarnation}, actor.names, first_slice(first),
         [this](segment::OpId op) { return std::string_view(ops_[op]); }, keep);
     cutter.set_clock(actor.clock);
+    for (const auto& [time, vitals] : actor.vitals) cutter.add_vitals(origin + time, vitals);
     std::vector<Line> lines = actor.lines;
     std::ranges::stable_sort(lines, {}, &Line::time);
     for (const Line& line : lines) cutter.add(origin + line.time, line.kind, line.label, line.peer, line.value);

@@ -32,6 +32,7 @@ struct Actor {
   std::vector<Line> lines;
   segment::Names names;
   segment::Clock clock;
+  std::map<Nanos, segment::Vitals> vitals;
   Nanos silent_from = std::numeric_limits<Nanos>::max();  // no segment ends later
 };
 

@@ -141,10 +141,10 @@ TEST(Verdict, AClockThatIsAheadIsNoSlowLink) {
   for (const Json& report : reports(script, 8)) expect_verdict(report, {{"kind", "none"}});
 }
 
-TEST(Verdict, ASecondSuspect) {
+TEST(Verdict, SeveralCulpritsAreListed) {
   const Json report = expect_incident({.work = [](WorkerId id) { return id == 0 || id == 7 ? ms(30) : ms(10); }},
                                       {{"kind", "slow_worker"}});
-  EXPECT_EQ(report["verdict"]["worker"].get<int>() + report["verdict"]["second"]["worker"].get<int>(), 7);
+  EXPECT_EQ(report["verdict"]["worker"].get<int>() + report["verdict"]["others"][0]["worker"].get<int>(), 7);
 }
 
 // Worker 0 feeds four others, which ask for each batch. Worker 1 restores its state for the first four seconds.
@@ -213,14 +213,14 @@ TEST(Verdict, AMessageThatNeverArrivesIsNamedPastTheHorizon) {
     expect_verdict(all[window], {{"kind", "stalled"}, {"from", 1}, {"to", 0}, {"seq", 0}});
 }
 
-TEST(Verdict, AJobWithNoInputIsNotStalled) {
+TEST(Verdict, AJobWithNoInputIsStarvedAndNotStalled) {
   Script script(2);
   script.run(0, 0, "op");
   script.wait(1, 0);
   script.message(0, ms(900), 1, ms(901));
   script.wait(0, ms(900));
   script.wait(1, ms(950));
-  expect_verdict(reports(script, 5)[4], {{"kind", "none"}, {"saturated", false}});
+  expect_verdict(reports(script, 5)[4], {{"kind", "starved"}, {"restart_helps", false}});
 }
 
 TEST(Verdict, ADeadlockNamesItsCycle) {

@@ -145,7 +145,7 @@ TEST(Walk, WorkersOutsideTheJobAreHarmless) {
   const std::vector<Json> all = reports(script, 4);
   EXPECT_EQ(all[0]["events"], 6);
   EXPECT_DOUBLE_EQ(share_of(all[0]["path"], run_of(0)), 0.5);
-  EXPECT_EQ(all[3]["verdict"]["kind"], "none");
+  EXPECT_EQ(all[3]["verdict"]["kind"], "unexplained");
 }
 
 Script ping_pong(Nanos length) {

@@ -3,6 +3,7 @@
 import ctypes
 import gzip
 import json
+import re
 import struct
 import subprocess
 import time
@@ -42,7 +43,11 @@ def analyze(path: Path) -> list[Json]:
 
 
 def analysis(reports: list[Json]) -> list[Json]:
-    return [{field: value for field, value in report.items() if field not in PLACE} for report in reports]
+    """An incident is named after its first window, so each name gives way to its rank."""
+    text = json.dumps([{field: value for field, value in report.items() if field not in PLACE} for report in reports])
+    for rank, incident in enumerate(dict.fromkeys(re.findall(r'"incident": "\d+"', text))):
+        text = text.replace(incident, f'"incident": {rank}')
+    return list(json.loads(text))
 
 
 def published(cluster: Cluster, job: str, first: int, count: int) -> list[Json]:
@@ -192,7 +197,7 @@ def doctored(bundle: bytes, old: bytes, new: bytes) -> bytes:
 
 @pytest.mark.parametrize(
     "old, new, said",
-    [(b'"events":80', b'"events":81', "differs in: events"), (b'"engine":3', b'"engine":9', "Engine 9")],
+    [(b'"events":80', b'"events":81', "differs in: events"), (b'"engine":4', b'"engine":9', "Engine 9")],
 )
 def test_replay_says_what_differs(tmp_path: Path, old: bytes, new: bytes, said: str) -> None:
     bundle = tmp_path / "a.bundle"

@@ -1,59 +1,65 @@
-// A window's observation joined with what the previous report knew: all that the judges and the report draw on.
+// A window's observation joined with what the previous report knew: all that the judge and the report draw on.
 #pragma once
 
-#include "analysis/judge/history.hpp"
-#include "analysis/window/observation.hpp"
+#include "analysis/judge/parameters.hpp"
+#include "analysis/judge/past.hpp"
 
 namespace holdup::analysis {
 
-struct Member {
-  enum class Absence { none, silent, dropped };
-  static constexpr int kLongestQuiet = '~' - '0';  // stands for any longer
-
-  segment::Names names;
-  Life life = Life::unborn;  // at the window's end
-  Voice voice = Voice::none;
-  Absence absence = Absence::none;
-  int silent_slices = 0;  // in a row, up to the window's end
-  int quiet = 0;          // slices in a row, up to the window's end, in which nobody received from it
-  int usual_quiet = 0;    // the longest such spell that ended lately
-  Ratio share = 0;
-  Ratio dilution = kOne;      // by what factor the paths of other crews shrink the shares of its own
-  bool feeds_outputs = true;  // its crew marks outputs, or no crew does
-  bool bystander = false;     // its crew marks none, and is tiny beside the largest
-};
+// Rounded up, and bounded.
+inline int windows_in(Nanos step) {
+  return static_cast<int>(std::clamp<Nanos>((step + kWindowLength - 1) / kWindowLength, 1, 2 * kMemory));
+}
 
 struct Case {
-  Case(const Observation& observation, const Precedent& precedent);
+  // `past` has a member for each worker.
+  Case(const Observation& observation, const Past& past);
 
   const Observation& seen;
-  const History& before;
+  const Past& before;
+  std::set<std::string> fillers;
   std::vector<Member> members;
-  std::vector<WorkerId> crews;  // as `join_crews` gives them
   Arrears arrears;
-  // A worker that used to mark outputs marked none, or timers cut their paths short.
-  bool outputs_say_little = false;
   PathFacts path;
-  Ratio active = 0;  // the part of the path that is on neither `input` nor a bystander
+  std::vector<Ratio> dilution;
+  Nanos step = 0;
+  int span = 1;               // windows in a step, rounded up
+  Nanos active = 0;           // the path's time at work in a window, over about a step
+  Nanos longest_running = 0;  // of the runs that have not ended
 
-  // How many windows of real work came before this one, up to a few. A job may idle for long before its input comes.
-  int windows_at_work() const;
-  // Whether workers spent any time to speak of waiting for outside input.
-  bool awaits_input() const { return seen.total(&WorkerSummary::idle) >= kWindowLength / 50; }
+  bool keeps_up = false;  // its paths end at its input, so it does all that it is given
+
+  bool is_flat_out() const { return !keeps_up && of_window(active) >= kFlatOut; }
+  // Whether it stood accused in the last window.
+  bool accuses(const Culprit& culprit) const;
+  bool accuses(PieceId piece) const;
+  // Whether two pieces have a worker, or a named process or host, in common.
+  bool share_a_machine(PieceId a, PieceId b) const;
   // Whether events are lacking from more than half of the workers.
   bool mostly_missing() const;
-  // Whether `culprit` is this worker, its process or its host.
-  bool is_among(WorkerId worker, const Culprit& culprit) const;
-  bool same_process(WorkerId a, WorkerId b) const;
-  // A share of the path as a part of the time when anything was on it.
-  Ratio of_active(Ratio share) const;
+  bool has_past() const { return before.lessons >= kLeastPast * windows_in(before.usual_step); }
+  // A mean over about a step.
+  Nanos smooth(Nanos mean, Nanos value) const { return mean + (value - mean) / span; }
+  // Moves what is usual toward this window's value. `lessons` came before.
+  std::int64_t learn(std::int64_t usual, std::int64_t value, int lessons) const {
+    return usual + (value - usual) / std::clamp(lessons + 1, 1, kLearning * span);
+  }
+  // Time on the path as a part of the job's, as that worker's crew feels it.
+  Ratio of_job(Nanos time, WorkerId worker) const {
+    return std::min(kOne, scale(time, dilution.at(worker), std::max(active, times(kWindowLength, kLeastActive))));
+  }
+  // When something that usually takes this long is overdue.
+  Nanos overdue(Nanos usual = 0) const {
+    return std::max(kPatience, times(std::max({usual, step, before.usual_step}), kOverdue));
+  }
 };
 
-// The largest of the workers' `values` that reach `least`, for one worker of each of a few processes.
-std::map<WorkerId, std::int64_t> worst_by_process(const Case& now, const std::vector<std::int64_t>& values,
-                                                  std::int64_t least);
+// The part of `actual` that is beyond `expected`.
+constexpr Ratio beyond(std::int64_t actual, std::int64_t expected) {
+  return actual > expected ? kOne - ratio(std::max<std::int64_t>(expected, 0), actual) : 0;
+}
 
-// The value that two workers outside this one's process reach; or 0.
-std::int64_t common_to_others(const Case& now, const std::map<WorkerId, std::int64_t>& values, WorkerId worker);
+// Sets `value` beside the values of its like.
+Evidence compare(std::string measure, std::int64_t value, std::int64_t typical, const std::vector<std::int64_t>& like);
 
 }  // namespace holdup::analysis

@@ -5,34 +5,43 @@
 #include <vector>
 
 #include "analysis/numbers.hpp"
+#include "base/pack.hpp"
 #include "base/units.hpp"
 
 namespace holdup::analysis {
 
 inline constexpr int kNobody = -1;
-inline constexpr WorkerId kNoWitness = ~WorkerId{0};
 
+// clang-format off
+enum class Trouble { slow_worker, skew, slow_link, slow_network, silent_worker, slow_operator, stalled, starved,
+                     slow_dependency, restarting, unexplained };
+enum class Cause { unknown, cpu_contention, cpu_quota, slow_core, blocked, memory, paused, garbage_collection, stuck,
+                   more_work, latency, bandwidth, packet_loss };
+// clang-format on
+
+}  // namespace holdup::analysis
+
+MSGPACK_ADD_ENUM(holdup::analysis::Trouble);
+MSGPACK_ADD_ENUM(holdup::analysis::Cause);
+
+namespace holdup::analysis {
+
+// Only what names the culprit is set.
 struct Culprit {
-  enum class Kind { slow_worker, skew, slow_link, slow_network, silent_worker, slow_operator, stalled, none, unknown };
-
-  Kind kind = Kind::none;
+  Trouble kind = Trouble::unexplained;
   int worker = kNobody;  // or a link's sender
   int to = kNobody;
-  std::string process, host;  // only when they are the culprit; `host` is also where a link between hosts starts
+  std::string process, host;  // `host` is also where a link between hosts starts
   std::string to_host;
-  std::string op;  // only when it is the culprit
+  std::string op;
+  bool by_design = false;  // the stage has always set the job's pace
 
-  auto operator<=>(const Culprit&) const = default;
-};
-
-// How far one window's evidence goes.
-enum class Strength {
-  none,
-  fading,        // keeps an accusation, but starts none
-  weak,          // must be seen in four windows of five
-  fair,          // in three of four
-  strong,        // in two in a row
-  overwhelming,  // accuses at once
+  bool is_link() const { return to != kNobody || !to_host.empty(); }
+  bool in_network() const { return kind == Trouble::slow_link || kind == Trouble::slow_network; }
+  // Whether it names a machine, or a part of one.
+  bool is_accused() const { return kind <= Trouble::silent_worker || (kind == Trouble::slow_dependency && op.empty()); }
+  bool operator==(const Culprit&) const = default;
+  MSGPACK_DEFINE(kind, worker, to, process, host, to_host, op, by_design)
 };
 
 struct Evidence {
@@ -40,30 +49,44 @@ struct Evidence {
   std::int64_t value = 0, typical = 0;
   std::vector<std::int64_t> others;  // five quantiles, or none
   std::int64_t past = 0;             // 0 if unknown
+  int like = 0;                      // how many it was compared with
+
+  MSGPACK_DEFINE(measure, value, typical, others, past, like)
 };
 
-// Sets `value` beside the values of its like.
-Evidence compare(std::string measure, std::int64_t value, const std::vector<std::int64_t>& like);
+// A worker's work, as `{worker, kNobody}`; or a link.
+using PieceId = std::pair<int, int>;
 
 struct Finding {
   Culprit culprit;
-  Strength strength = Strength::none;
-  // Where the culprit showed most: in one worker, or on one link.
-  WorkerId witness = kNoWitness, witness_to = kNoWitness;
-  std::string op;
-  Ratio share = 0;
-  Ratio excess = 0;  // the part of the path, waits for input aside, that would go if it were like the others
-  Ratio gain = 0;    // by what factor the job would then speed up; 0 if unknown
-  int like = 0;      // how many it was compared with
-  int members = 0;   // the workers or links that it stands for
-  std::vector<Evidence> evidence;
-  Nanos run_pause = 0;  // the latest pause that fell inside a run, where no network can have caused it
-  bool stale = false;   // it did nothing in this window by which to judge it afresh
+  PieceId witness{kNobody, kNobody};  // where it shows most
+  std::string op;                     // the witness's
+  Evidence evidence;
+  std::vector<PieceId> pieces;  // the worst of those that it stands for
+  int members = 0;              // how many there are in all
+  // The part of the job's time that would go if it were as expected; how much of that it lacked in the job's recent
+  // past, and when the job began; and the new part if the walk has missed it.
+  Ratio excess = 0, fresh = 0, since_start = 0, off_path = 0;
+  Ratio slowness = 0;           // the logarithm of how much longer than expected it takes
+  bool certain = false;         // it is the root of waits that are overdue, and needs no test
+  bool fitful = false;          // only some of a link's messages are late
+  bool on_one_machine = false;  // all of a stage's instances are
   bool direction_unsure = false, both_ways = false;
-  bool may_be_wider = false;  // the links that would tell are idle, or queues hide their delay
-  bool fitful = false;        // only a message or two were late, on one link
+  Cause cause = Cause::unknown;
+  Ratio cause_part = 0;  // of the witness's time, that the vital sign took
+  std::string frame;
+  std::string grew_in;  // the operator upstream from which a stage gets more work
   std::vector<int> cycle;
-  std::vector<std::uint64_t> message;  // the channel and seq of one that never arrived, or nothing
+  std::vector<std::uint64_t> detail;  // a lost message's channel and seq; or a collective's group
+
+  bool overlaps(const Finding& other) const {
+    return culprit == other.culprit || std::ranges::find_first_of(pieces, other.pieces) != pieces.end();
+  }
+  MSGPACK_DEFINE(culprit, witness, op, evidence, pieces, members, excess, fresh, since_start, off_path, slowness,
+                 certain, direction_unsure, both_ways, fitful, cause, cause_part, frame, grew_in, cycle, detail)
 };
+
+// Whether it has mostly been so since the job began.
+inline bool is_standing(const Finding& finding) { return 2 * finding.since_start < finding.excess; }
 
 }  // namespace holdup::analysis

@@ -1,299 +1,279 @@
 #include "analysis/judge/verdict.hpp"
 
-#include "analysis/judge/backlog.hpp"
-#include "analysis/judge/chance.hpp"
-#include "analysis/judge/judges.hpp"
-#include "analysis/judge/pauses.hpp"
-#include "analysis/judge/spells.hpp"
+#include "analysis/judge/cause.hpp"
+#include "analysis/judge/excess.hpp"
+#include "analysis/judge/sequential_test.hpp"
+#include "analysis/judge/speeds.hpp"
+#include "analysis/judge/stall.hpp"
 
 namespace holdup::analysis {
 namespace {
 
-constexpr std::size_t kTracks = 6, kWindowsRemembered = 7;
-constexpr int kHabitWindows = 8;
+constexpr std::size_t kMostSuspects = 24, kMostListed = 8, kMostNotes = 3;
 
-// Where runs are uneven, some worker stands out in most windows, and seldom the same one.
-bool suspicion_wanders(const History& before) {
-  const auto came_and_went = [](const Track& track) {
-    return track.finding.culprit.kind == Culprit::Kind::slow_worker && !track.accused &&
-           track.count(5, Strength::fair) > 0 && track.count(1, Strength::weak) == 0;
-  };
-  return std::ranges::count_if(before.tracks, came_and_went) >= 2;
-}
-
-// Pauses need not fall in every window.
-bool comes_and_goes(const Track& track) {
-  const std::string& all = track.strengths;
-  const auto seen = [](char c) { return c >= Track::digit(Strength::weak); };
-  const auto gap = std::find_if_not(std::ranges::find_if(all, seen), all.end(), seen);
-  const bool fitful = pause_in(track.finding) > 0 || (track.finding.culprit.kind == Culprit::Kind::slow_worker &&
-                                                      track.count(kWindowsRemembered, Strength::strong) >= 3);
-  return fitful && std::any_of(gap, all.end(), seen);
-}
-
-// An accusation that is `patient` outlives its evidence by a window. A `wary` one needs longer to begin.
-bool holds(const Track& track, bool patient, bool wary) {
-  using enum Strength;
-  const bool in_work = track.finding.culprit.kind <= Culprit::Kind::skew;
-  // Some machine is always a little slower than the rest, and could stay accused for good.
-  const bool lingers = in_work && track.count(3, weak) == 0 && track.finding.excess < percent(15);
-  if (track.windows > 0 && patient && comes_and_goes(track)) return track.count(3, weak) > 0;
-  if (track.windows > 0)
-    return patient ? track.count(2, weak) > 0 || (track.count(2, fading) == 2 && !lingers)
-                   : track.count(1, fading) == 1;
-  if ((patient || !in_work) && track.accused && track.count(4, weak) >= 2 && track.count(1, weak) == 1) return true;
-  if (track.count(1, overwhelming) == 1) return true;
-  // A slowness that chance often gives is no sign that the pauses are back.
-  const bool is_back = track.count(1, pause_in(track.finding) > 0 ? weak : fair) == 1;
-  if (comes_and_goes(track) && is_back && track.count(kWindowsRemembered, weak) >= 3) return true;
-  if (wary) return track.count(3, strong) == 3 || track.count(4, weak) == 4;
-  if (track.count(1, strong) == 1 && track.count(2, weak) == 2) return true;
-  // A fault near a threshold falls just short of it in some windows, but never vanishes.
-  if (track.count(1, weak) == 1 && track.count(5, fading) == 5 && track.count(5, weak) >= 3) return true;
-  return track.count(1, weak) == 1 &&
-         (track.count(5, weak) >= 4 || (track.count(4, weak) >= 3 && track.count(4, fair) >= 2));
-}
-
-void record(Track& track, const Finding& finding) {
-  measure_spell(track, finding);
-  track.strengths += Track::digit(finding.strength);
-  if (track.strengths.size() > kWindowsRemembered) track.strengths.erase(0, 1);
-  if (finding.strength >= Strength::weak || (finding.strength == Strength::fading && finding.op == track.finding.op))
-    track.finding = finding;
-  track.finding.strength = finding.strength;
-}
-
-// An idle worker is no longer the suspect once the job waits for another.
-bool displaced(const Case& now, const Finding& finding) {
-  if (finding.witness == kNoWitness || finding.witness_to != kNoWitness || finding.members != 1) return false;
-  const bool idle = now.seen.workers.at(finding.witness).total(&WorkerSummary::busy) == 0;
-  return idle && std::ranges::max(now.members, {}, &Member::share).share >= percent(90);
-}
-
-// What is left on the path of a finding that this window does not bear out.
-Ratio share_left(const Case& now, const Finding& finding) {
-  if (finding.witness == kNoWitness) return 0;
-  if (finding.witness_to == kNoWitness) return now.members.at(finding.witness).share;
-  const auto link = now.path.charges.find({Activity::message, finding.witness, finding.witness_to});
-  return link == now.path.charges.end() ? 0 : of_window(link->second.time);
-}
-
-std::vector<Track> follow(const Case& now, const std::vector<Finding>& findings) {
-  const History& before = now.before;
-  std::vector<Track> tracks = before.tracks;
-  for (const Finding& finding : findings) {
-    const auto same = [&](const Track& track) { return track.finding.culprit == finding.culprit; };
-    if (!finding.stale && finding.strength != Strength::none && std::ranges::none_of(tracks, same))
-      tracks.push_back({finding});
-  }
-  for (Track& track : tracks) {
-    const auto finding = std::ranges::find(findings, track.finding.culprit, &Finding::culprit);
-    const bool stale = finding != findings.end() && finding->stale;
-    track.unseen = stale ? track.unseen + 1 : 0;
-    if (stale && track.unseen <= before.patience() && !displaced(now, track.finding)) {
-      track.finding.share = finding->share;
-      track.windows += track.windows > 0 ? 1 : 0;
-      continue;
+// Machines that have always been slow take turns on the path, so the worst of them stands for all.
+void pool_standing(std::vector<Finding>& suspects) {
+  for (auto worst = suspects.begin(); worst != suspects.end(); ++worst) {
+    for (Finding& other : std::span(worst + 1, suspects.end())) {
+      if (other.culprit.kind != Trouble::slow_worker || worst->culprit.kind != Trouble::slow_worker ||
+          other.slowness < times(worst->slowness, kAlike))
+        continue;
+      worst->excess = std::min(kOne, worst->excess + other.excess - other.fresh);
+      other.excess = other.fresh;
+      if (other.fresh + other.off_path < kAllowance / 2 && worst->pieces.size() < kMostSuspects)
+        worst->pieces.push_back(other.witness);
     }
-    record(track, finding == findings.end() || stale ? Finding() : *finding);
-    if (track.finding.strength < Strength::weak)
-      track.finding.share = finding == findings.end() ? share_left(now, track.finding) : finding->share;
-    const bool wary = track.finding.culprit.kind == Culprit::Kind::slow_worker && suspicion_wanders(before);
-    const bool patient = before.step < kWindowLength && track.finding.culprit.kind != Culprit::Kind::stalled;
-    const bool premature = track.windows == 0 && may_pass(now, track);
-    track.windows = !premature && holds(track, patient, wary) ? track.windows + 1 : 0;
-    track.accused |= track.windows > 0;
   }
-  std::erase_if(tracks,
-                [](const Track& t) { return t.windows == 0 && t.count(kWindowsRemembered, Strength::weak) == 0; });
-  // One that is already the verdict keeps its place against a slightly larger rival.
-  const auto rank = [](const Track& t) {
-    const Ratio weight = t.finding.excess + (t.windows > 1 ? t.finding.excess / 4 : 0);
-    const bool fresh = t.finding.strength >= Strength::weak;
-    return std::tuple(t.windows > 0, fresh && t.finding.culprit.kind != Culprit::Kind::slow_operator,
-                      t.finding.strength != Strength::none, weight);
-  };
-  keep_first(tracks, kTracks, [&](const Track& a, const Track& b) {
-    return std::tuple(rank(b), a.finding.culprit) < std::tuple(rank(a), b.finding.culprit);
+}
+
+// A job that is flat out and works as much as ever has only come to larger steps.
+Ratio unexplained_harm(const Case& now, const Symptom& symptom) {
+  if (!symptom.is_slower()) return 0;
+  if (!symptom.halted.empty() || symptom.latency) return *symptom.harm;
+  Ratio busy = 0, usual = 0;
+  for (const Member& member : now.members) {
+    busy += member.is_live() && member.is_whole() ? member.busy : 0;
+    usual += member.is_live() && member.is_whole() ? member.usual_busy : 0;
+  }
+  return std::min(*symptom.harm, beyond(usual, busy));
+}
+
+std::vector<Finding> find_suspects(const Case& now, const Symptom& symptom, Past& next) {
+  measure_speeds(now, next.stages);
+  WorkExcess work = excess_in_work(now, symptom, next.stages);
+  const std::vector<Witness> links = excess_in_links(now, work.dearer, next);
+  if (now.mostly_missing()) return {};
+  std::vector<Finding> suspects = explain(now, work.dearer);
+  if (now.has_past()) pool_standing(suspects);
+  for (const std::vector<Finding>& more : {explain(now, links), work.more, work.stages}) {
+    suspects.insert(suspects.end(), more.begin(), more.end());
+  }
+  std::ranges::stable_sort(suspects, std::greater(),
+                           [&](const Finding& f) { return std::pair(cost_of(f, symptom), f.excess); });
+  if (suspects.size() > kMostSuspects) suspects.resize(kMostSuspects);
+  for (Finding& suspect : suspects) {
+    find_cause(now, suspect);
+  }
+  if (const Ratio harm = unexplained_harm(now, symptom); harm > 0)
+    suspects.push_back({.excess = harm, .fresh = harm, .since_start = harm});
+  return suspects;
+}
+
+// Those that the latest window bears out come first, what is new before what stands, and any name before none.
+void take_accused(Verdict& verdict) {
+  std::vector<const Track*> accused;
+  for (const Track& track : verdict.next.tracks) {
+    if (track.accused) accused.push_back(&track);
+  }
+  std::ranges::stable_sort(accused, std::greater(), [&](const Track* track) {
+    const Finding& finding = track->finding();
+    const bool is_new = !is_standing(finding), named = finding.culprit.kind != Trouble::unexplained;
+    // More work is often only what another fault leaves behind.
+    const bool secondary = finding.cause == Cause::more_work;
+    return std::tuple(!finding.culprit.by_design, named, track->doubt < kClear / 2, is_new,
+                      (finding.excess + finding.off_path) / (secondary ? 2 : 1));
   });
-  return tracks;
+  if (accused.empty()) return;
+  verdict.cost = accused.front()->cost;
+  verdict.fading = accused.front()->cost < kAllowance / 2;
+  for (const Track* track : accused) {
+    const Finding& finding = track->finding();
+    if (track != accused.front() && (track->doubt > 0 || finding.culprit.kind == Trouble::unexplained)) continue;
+    if (verdict.findings.empty() || finding.culprit.kind == verdict.findings.front().culprit.kind) {
+      verdict.findings.push_back(finding);
+    } else if (!verdict.second) {
+      verdict.second = finding;
+    }
+  }
 }
 
-bool too_much_missing(const Case& now) {
-  const Ratio hidden = now.of_active(ratio(now.path.time_in(Activity::unknown), kWindowLength));
-  return now.mostly_missing() || hidden >= percent(50);
+// A root replaces the accused, unless it is only the latest sign of one of them.
+void take_root(const Case& now, std::vector<Finding> roots, Verdict& verdict) {
+  // A stall lasts until something moves, though workers that end or fall silent take its evidence with them.
+  const std::optional<Finding>& last = now.before.root;
+  const bool came_later = last && !roots.empty() && roots.front().culprit.kind == Trouble::silent_worker &&
+                          roots.front().evidence.value + kWindowLength / kMillisecond < last->evidence.value;
+  if ((roots.empty() || came_later) && last && !verdict.symptom.halted.empty()) {
+    roots = {*last};
+    roots.front().evidence.value += kWindowLength / kMillisecond;
+  }
+  verdict.next.root.reset();
+  if (roots.empty()) return;
+  // A message or a source may be held up for long behind a culprit that is still at work.
+  const Trouble kind = roots.front().culprit.kind;
+  const bool is_indirect = kind == Trouble::starved || (kind == Trouble::stalled && roots.front().cycle.empty());
+  if (is_indirect && !verdict.findings.empty() && verdict.cost >= kAlike) {
+    const Finding& accused = verdict.findings.front();
+    if (accused.culprit.kind != Trouble::unexplained && accused.cause != Cause::more_work && !accused.culprit.by_design)
+      return;
+  }
+  if (is_indirect) verdict.next.root = roots.front();
+  if (roots.front().culprit.kind == Trouble::slow_worker) roots = explain_overdue(now, roots);
+  const Finding& root = roots.front();
+  const bool may_be_slow = root.culprit.kind == Trouble::slow_worker || root.culprit.kind == Trouble::slow_operator;
+  if (may_be_slow && !verdict.findings.empty() && !verdict.fading && verdict.findings.front().members > root.members &&
+      (root.overlaps(verdict.findings.front()) ||
+       (root.op == verdict.findings.front().culprit.op && verdict.findings.front().cause != Cause::more_work &&
+        now.before.harmed)))
+    return;
+  for (Finding& finding : roots) find_cause(now, finding);
+  verdict.findings = std::move(roots);
+  verdict.second.reset();
+  verdict.fading = false;
+  verdict.cost = verdict.symptom.harm.value_or(verdict.symptom.halted.empty() ? 0 : kOne);
 }
 
-// Either nobody waits for input, or the path lies on workers with no time to spare.
-bool is_saturated(const Case& now, const Workload& load) {
-  Ratio flat_out = 0;
-  bool idles = false;
+void count_restarts(const Case& now, Verdict& verdict) {
+  Past& next = verdict.next;
+  const bool again =
+      now.seen.spec.window == now.seen.spec.earliest ? false : std::ranges::any_of(now.members, &Member::reborn);
+  if (again && next.since_restart > 0) ++next.restarts;
+  next.since_restart = again ? 0 : std::min(next.since_restart, kRestartWindows) + 1;
+  if (next.since_restart > kRestartWindows) next.restarts = 0;
+  if (!verdict.findings.empty() && verdict.findings.front().culprit.kind == Trouble::silent_worker) {
+    const segment::Names& names = now.members.at(verdict.findings.front().culprit.worker).names;
+    next.lost = {.process = names.process, .host = names.host};
+    next.failure.clear();
+  } else if (next.restarts == 0 && !now.before.stopped) {
+    next.lost = {};
+  }
   for (WorkerId id = 0; id < now.members.size(); ++id) {
-    if (now.members[id].bystander) continue;
+    const Member& member = now.members[id];
+    // A process that dies leaves its workers silent, while the others end.
+    if (member.absence == Member::Absence::silent && member.silent_slices > 0 && member.is_alive() &&
+        next.lost == Culprit())
+      next.lost = {.process = member.names.process, .host = member.names.host};
+    if (now.seen.workers[id].vitals.failures > 0)
+      std::tie(next.lost, next.failure) = std::pair(Culprit(), now.seen.workers[id].vitals.frame);
+  }
+  const bool is_down = next.restarts > 0 && next.lost != Culprit() &&
+                       std::ranges::none_of(now.members, [](const Member& m) { return m.is_alive(); });
+  if (next.restarts < kRestarts && !is_down) return;
+  if (!verdict.findings.empty()) verdict.second = verdict.findings.front();
+  verdict.findings = {{.culprit = next.lost,
+                       .evidence{"restarts", next.restarts},
+                       .since_start = kOne,
+                       .certain = true,
+                       .frame = next.failure}};
+  verdict.findings.front().culprit.kind = Trouble::restarting;
+}
+
+// Two findings are one fault unless each accuses something, and those have nothing in common. After a calm, it is not
+// enough for two workers to share a host.
+bool same_fault(const Case& now, const Finding& a, const Finding& b) {
+  const bool runs_on = now.before.incident.calm <= kRateSteps * now.span || a.culprit.in_network();
+  return !a.culprit.is_accused() || !b.culprit.is_accused() || a.overlaps(b) ||
+         (runs_on && now.share_a_machine(a.witness, b.witness));
+}
+
+void follow_incident(const Case& now, Verdict& verdict) {
+  Incident& incident = verdict.next.incident;
+  if (verdict.findings.empty()) {
+    if (incident.began != 0 && ++incident.calm > kIncidentGap) incident = {};
+    return;
+  }
+  const Finding& finding = verdict.findings.front();
+  const auto is_it = [&](const Finding& other) { return same_fault(now, incident.finding, other); };
+  const bool was_suspect = std::ranges::any_of(
+      now.before.tracks, [&](const Track& t) { return t.accused && t.finding().overlaps(finding); });
+  const bool goes_on = std::ranges::any_of(verdict.findings, is_it) || (verdict.second && is_it(*verdict.second)) ||
+                       (was_suspect && incident.calm == 0);
+  const bool newly_harmed =
+      incident.standing && !is_standing(finding) && (verdict.symptom.is_slower() || finding.certain);
+  if (incident.began == 0 || !goes_on || newly_harmed ||
+      (is_standing(finding) && !incident.finding.overlaps(finding) && !incident.standing)) {
+    incident = {.began = now.seen.spec.window, .finding = finding, .standing = is_standing(finding)};
+  }
+  if (finding.culprit.is_accused()) incident.finding = finding;
+  incident.calm = 0;
+  incident.windows = std::min(incident.windows, kMostLessons) + 1;
+  const Ratio lost = std::min(verdict.cost, std::max(verdict.symptom.harm.value_or(0), finding.excess));
+  incident.lost = bounded(incident.lost + times(kWindowLength, lost));
+}
+
+// Nothing is learnt while the job is harmed, unless that has lasted so long, with no culprit, that it is the new usual.
+void learn(const Case& now, Verdict& verdict) {
+  Past& next = verdict.next;
+  const Finding* finding = verdict.findings.empty() ? nullptr : &verdict.findings.front();
+  next.stopped = finding != nullptr && finding->certain && finding->culprit.kind != Trouble::restarting;
+  next.harmed = finding != nullptr && !next.incident.standing;
+  const bool accepted =
+      next.harmed && !finding->culprit.is_accused() && !finding->certain && next.incident.windows > kAcceptAfter;
+  const bool harmed = (next.harmed && !accepted) || now.mostly_missing();
+  const bool suspect = std::ranges::any_of(next.tracks, [](const Track& t) { return !is_standing(t.finding()); });
+  const bool well =
+      !harmed && (accepted || !(verdict.symptom.is_slower() || suspect) || next.job.slow_for > kTrustAfter * now.span);
+  // A job may idle for long before its work begins.
+  if (next.lessons == 0 && now.seen.total(&WorkerSummary::busy) < kWindowLength / 200) {
+    next.stopped = true;
+    return;
+  }
+  const bool begun = next.age > 0;
+  // A burst that has no culprit, and passes soon, joins the past. So it is usual when it recurs.
+  const bool burst = harmed && finding != nullptr && finding->culprit.kind == Trouble::unexplained &&
+                     next.job.slow_for < kTrustAfter * now.span && next.job.slow_for > 0;
+  if (begun) learn_symptom(now, verdict.symptom, harmed && !burst, next);
+  if (burst) next.usual_step = std::max(next.usual_step, now.step);
+  learn_speeds(now, well, next.stages);
+  learn_links(now, well, next);
+  next.age = std::min(next.age, kMostLessons) + 1;
+  if (!well) return;
+  for (WorkerId id = 0; id < now.members.size(); ++id) {
+    Member& member = next.members[id];
+    if (!member.is_whole() || !member.is_alive()) continue;
     const WorkerFacts& worker = now.seen.workers[id];
-    idles |= worker.total(&WorkerSummary::idle) >= kWindowLength / 50;
-    if (load.busy[id] + of_window(worker.total(&WorkerSummary::blocked)) >= percent(97))
-      flat_out += now.members[id].share;
+    member.usual_sent =
+        now.learn(member.usual_sent,
+                  (worker.total(&WorkerSummary::sent) + worker.total(&WorkerSummary::entries)) * kOne, next.lessons);
+    member.usual_busy = now.learn(member.usual_busy, member.busy, next.lessons);
+    member.usual_outputs = now.learn(member.usual_outputs, worker.total(&WorkerSummary::outputs) * kOne, next.lessons);
   }
-  return now.active >= percent(25) && (!idles || now.of_active(flat_out) >= percent(50));
+  next.usual_step = std::max(now.step, now.learn(next.usual_step, 0, kMostLessons));
+  next.lessons = std::min(next.lessons, kMostLessons) + 1;
 }
 
-void learn_pace(const Case& now, const Workload& load, History& next) {
-  const auto follow_value = [](std::int64_t& usual, std::int64_t value) {
-    usual = usual == 0 ? value : usual + (value - usual) / kHabitWindows;
-  };
-
-  if (!next.backlogged) next.paced = std::ranges::max(load.busy) < percent(97);
-  follow_value(next.outputs, now.seen.total(&WorkerSummary::outputs));
-  follow_value(next.busy, now.seen.total(&WorkerSummary::busy));
-}
-
-// The job's own past tells what it can do, if it has been seen doing more. Otherwise the path would shorten by the
-// excess, until the next busiest worker became the limit.
-Ratio likely_gain(const Case& now, const Workload& load, const Finding& finding) {
-  if (finding.excess >= kOne) return 0;
-  const auto habit = now.before.habits.find(finding.op);
-  const auto stage = load.stages.find(finding.op);
-  Ratio gain = ratio(kOne, kOne - times(finding.excess, now.active));
-  if (habit != now.before.habits.end() && stage != load.stages.end() && habit->second.windows >= 2) {
-    const Ratio fall = ratio(times(habit->second.work, load.windows), stage->second.total(&Instance::work));
-    return std::min(fall, 2 * gain);
-  }
-  if (stage != load.stages.end() && finding.culprit.kind != Culprit::Kind::slow_operator) {
-    std::vector<Ratio> busy;
-    for (const Instance& instance : stage->second.instances) busy.push_back(load.busy[instance.worker]);
-    gain = std::min(gain, ratio(kOne, median(busy)));
-  }
-  return gain;
-}
-
-// The workers of a slow process or host do not all show it in every window, least of all as it begins and ends.
-bool is_part_of_suspect(const Case& now, const Finding& finding, const std::vector<Finding>& findings) {
-  const Culprit& part = finding.culprit;
-  if (part.kind != Culprit::Kind::slow_worker || now.before.accuses(part)) return false;
-  const auto contains = [&](const Finding& other) {
-    const Culprit& whole = other.culprit;
-    const bool wider = whole.worker == kNobody && (part.worker != kNobody || whole.process.empty()) && whole != part;
-    return whole.kind == part.kind && wider && now.is_among(finding.witness, whole);
-  };
-  const auto is_live = [&](const Track& t) {
-    return (t.windows > 0 || t.count(1, Strength::weak) > 0) && contains(t.finding);
-  };
-  const auto is_new = [&](const Finding& f) { return f.strength >= Strength::weak && contains(f); };
-  return std::ranges::any_of(now.before.tracks, is_live) || std::ranges::any_of(findings, is_new);
-}
-
-// One long run need not end to accuse its worker, but its neighbours' may only now be turning out as long.
-bool has_slow_neighbour(const Case& now, const std::vector<Lead>& leads, const Finding& finding) {
-  const int worker = finding.culprit.worker;
-  if (finding.culprit.kind != Culprit::Kind::slow_worker || worker == kNobody) return false;
-  const segment::Names& names = now.members.at(worker).names;
-  if (names.process.empty() && names.host.empty()) return false;
-  const Culprit place{.process = names.process, .host = names.host};
-  for (WorkerId id = 0; id < now.members.size(); ++id) {
-    if (id == finding.witness || !now.is_among(id, place)) continue;
-    const WorkerFacts& neighbour = now.seen.workers[id];
-    const auto habit = now.before.habits.find(now.seen.ops[neighbour.last().op]);
-    if (habit != now.before.habits.end() &&
-        now.seen.running_for(neighbour) > std::max(kSliceLength, 2 * habit->second.longest_run))
-      return true;
-  }
-  return std::ranges::any_of(leads, [&](const Lead& lead) {
-    return lead.trait == Trait::cost && lead.level >= percent(30) && lead.worker != finding.witness &&
-           now.is_among(lead.worker, place);
-  });
-}
-
-std::vector<Finding> gather_findings(const Case& now, const Workload& load, const Workload& window,
-                                     const std::vector<Lead>& leads, const std::vector<Link>& links) {
-  std::vector<Finding> findings = judge_stalls(now);
-  for (auto more : {judge_workers(now, load, window), judge_links(now, load, links), judge_stages(now, load)}) {
-    for (Finding& finding : more) {
-      finding.gain = likely_gain(now, load, finding);
-      findings.push_back(std::move(finding));
-    }
-  }
-  for (Finding& finding : findings) {
-    if (finding.strength == Strength::overwhelming && has_slow_neighbour(now, leads, finding))
-      finding.strength = Strength::strong;
-  }
-  const std::vector<Finding> all = findings;
-  std::erase_if(findings, [&](const Finding& f) {
-    return is_part_of_suspect(now, f, all) || (f.strength != Strength::none && is_echo_of_pauses(now, f, all));
-  });
-  // A message that is late in a job that still runs is more likely held up by something else that was found.
-  const auto accuses = [](const Finding& f) {
-    return f.culprit.kind < Culprit::Kind::slow_operator && f.strength >= Strength::weak;
-  };
-  if (std::ranges::any_of(findings, accuses)) {
-    std::erase_if(findings, [](const Finding& f) {
-      return f.culprit.kind == Culprit::Kind::stalled && f.strength != Strength::overwhelming;
-    });
-  }
-  return findings;
-}
-
-void keep_roll(const Case& now, History& next) {
-  next.shared.clear();
-  for (WorkerId id = 0; id < now.members.size(); ++id) {
-    next.lives[id] = static_cast<char>(now.members[id].life);
-    next.voices[id] = static_cast<char>(now.members[id].voice);
-    next.quiet[id] = static_cast<char>('0' + now.members[id].quiet);
-    next.usual_quiet[id] = static_cast<char>('0' + now.members[id].usual_quiet);
-    if (const std::uint32_t lives = now.seen.workers[id].last().lives_out; lives > 1) next.shared[id] = lives;
-  }
-  for (std::string* digits : {&next.quiet, &next.usual_quiet}) digits->erase(digits->find_last_not_of('0') + 1);
-  next.crews = now.crews;
-  next.arrears = now.arrears;
+Verdict::Health health_of(const Case& now, const Verdict& verdict) {
+  using enum Verdict::Health;
+  if (verdict.findings.empty()) return now.mostly_missing() ? unknown : fine;
+  if (verdict.findings.front().certain &&
+      std::ranges::none_of(now.members, [](const Member& m) { return m.is_live() && m.is_whole(); }))
+    return stopped;
+  if (!verdict.next.harmed) return verdict.symptom.halted.empty() || now.span > 1 ? fine : stopped;
+  return verdict.symptom.halted.empty() ? slower : stopped;
 }
 
 }  // namespace
 
 Verdict reach_verdict(const Case& now) {
   Verdict verdict{.next = now.before};
-  History& next = verdict.next;
-  next.age = std::min(next.age + 1, kHabitWindows);
-  next.at_work = std::min(now.windows_at_work() + 1, kHabitWindows);
-  next.most_events = std::max(next.most_events, now.seen.total(&WorkerSummary::events));
-  keep_roll(now, next);
-  Workload window = measure_window(now);
-  const Workload load = pool_window(now, window, next);
-  const std::vector<Link> links = tabulate_links(now, load);
-  remember_links(now, links, next);
-  next.leads = weigh_runs(now.before, load, window, false);
-  next.tracks = follow(now, gather_findings(now, load, window, next.leads, links));
-  remember_fans(now, links, next);
-  reckon_backlogs(now, load, next);
-  remember_pauses(now, window, next);
-  remember_spells(now, next);
-  learn_scatter(now, load, window, next);
-
-  for (const Track& track : next.tracks) {
-    if (track.windows == 0 || verdict.findings.size() == 2) break;
-    const bool borne_out = track.finding.strength >= Strength::weak;
-    // An accusation gets no benefit of the doubt from a window that could hardly have cleared it.
-    if (now.mostly_missing() && (!borne_out || track.unseen > 0)) continue;
-    if (verdict.findings.empty() || borne_out) verdict.findings.push_back(track);
+  Past& next = verdict.next;
+  next.members = now.members;
+  next.arrears = now.arrears;
+  next.fillers = now.fillers;
+  next.active = now.active;
+  verdict.symptom = measure_symptom(now, next.job);
+  const std::vector<Finding> suspects = find_suspects(now, verdict.symptom, next);
+  test_suspects(now, verdict.symptom, suspects, next);
+  if (!now.mostly_missing()) take_accused(verdict);
+  take_root(now, find_root(now, verdict.symptom), verdict);
+  count_restarts(now, verdict);
+  if (verdict.findings.size() > kMostListed) verdict.findings.resize(kMostListed);
+  for (const Finding& suspect : suspects) {
+    const auto covers = [&](const Track& track) { return track.accused && track.finding().overlaps(suspect); };
+    const bool stands_out = suspect.culprit.is_accused() && suspect.excess >= kAllowance / 2;
+    if (stands_out && verdict.notes.size() < kMostNotes && std::ranges::none_of(next.tracks, covers))
+      verdict.notes.push_back(suspect);
   }
-  verdict.unknown = too_much_missing(now);
-  verdict.saturated = is_saturated(now, load);
-  // What is usual is learned only while nothing is suspected of having changed.
-  const auto unusual = [](const Track& track) {
-    return track.finding.strength >= Strength::weak && !track.finding.evidence.front().measure.ends_with("_percent");
-  };
-  if (std::ranges::none_of(next.tracks, unusual)) {
-    learn_habits(load, next);
-    learn_pace(now, load, next);
-  }
+  follow_incident(now, verdict);
+  learn(now, verdict);
+  verdict.health = health_of(now, verdict);
   return verdict;
 }
 
 Verdict abstain(const Case& now) {
-  Verdict verdict{.unknown = true, .abstained = true};
-  History& next = verdict.next;
-  for (std::string* each : {&next.lives, &next.voices, &next.quiet, &next.usual_quiet})
-    each->resize(now.members.size());
-  keep_roll(now, next);
+  Verdict verdict{.abstained = true};
+  if (now.seen.spec.unanalysed != Unanalysed::no) verdict.next = now.before;
+  verdict.next.members = now.members;
   return verdict;
 }
 

@@ -1,21 +1,35 @@
-// Weighs the judges' findings over time. Strong evidence accuses at once, weak evidence must persist, and an accusation
-// outlives its evidence by one window at most.
+// The judge. It starts from the symptom, and not from suspects, so `none` has to be earned:
+//
+//   symptom          how the job is doing against its own past
+//   stall            the root of waits that are overdue
+//   excess           what each piece of the path took beyond its expected length
+//   hierarchy        the smallest things that explain that excess
+//   sequential_test  whether it is more than noise, and costs enough to matter
+//   cause            why, and whether a restart helps
+//
+// This file puts them in order, and keeps one incident for one fault.
 #pragma once
 
-#include "analysis/judge/case.hpp"
+#include "analysis/judge/symptom.hpp"
 
 namespace holdup::analysis {
 
 struct Verdict {
-  std::vector<Track> findings;  // the first is the verdict, and any other the second suspect
-  bool unknown = false;         // with no finding: too much is missing to tell
-  bool saturated = false;
+  enum class Health { fine, slower, stopped, unknown };
+
+  Symptom symptom;
+  Health health = Health::unknown;
+  std::vector<Finding> findings;  // the verdict, and then the other culprits of its kind
+  std::optional<Finding> second;  // a finding of another kind that holds too
+  std::vector<Finding> notes;     // what stands out, but does little harm
+  Ratio cost = 0;                 // the part of the job's time that is lost to the findings
+  bool fading = false;            // the latest window did not bear the verdict out
   bool abstained = false;
-  History next;
+  Past next;
 };
 
 Verdict reach_verdict(const Case& now);
-// For a window on which a judge has failed: no finding, and a history that starts afresh.
+// For a window that cannot be judged: no finding. If the judge itself failed, the past starts afresh.
 Verdict abstain(const Case& now);
 
 }  // namespace holdup::analysis

@@ -2,11 +2,12 @@
 
 #include <fmt/format.h>
 
-#include <nlohmann/json.hpp>
 #include <numeric>
 #include <set>
 
-#include "analysis/report/wording.hpp"
+#include "analysis/report/precedent.hpp"
+#include "analysis/report/verdict_json.hpp"
+#include "analysis/slice/outside.hpp"
 #include "analysis/walk/tally.hpp"
 #include "base/hash.hpp"
 #include "base/limits.hpp"
@@ -15,18 +16,7 @@
 namespace holdup::analysis {
 namespace {
 
-using Json = nlohmann::ordered_json;
-using Kind = Culprit::Kind;
-
 constexpr std::size_t kPathEntries = 32, kBlockedEntries = 16, kOperators = 32, kEdges = 48, kTraceSteps = 64;
-
-// Printed with the fewest digits that read back the same, which are the ratio's own.
-double decimal(Ratio value) { return static_cast<double>(value) / kOne; }
-
-template <class T>
-void put_unless_empty(Json& object, const char* key, const T& value) {
-  if (value != T()) object[key] = value;
-}
 
 // Sorts by the first of each pair, largest first, and keeps `count`.
 template <class Key>
@@ -35,13 +25,17 @@ void keep_largest(std::vector<std::pair<std::int64_t, Key>>& entries, std::size_
              [](const auto& a, const auto& b) { return std::tie(b.first, a.second) < std::tie(a.first, b.second); });
 }
 
+std::string_view op_name(const Case& now, OpId op) { return split_op(now.seen.ops.at(op)).op; }
+bool is_outside(const Case& now, OpId op) { return !split_op(now.seen.ops.at(op)).system.empty(); }
+
 Json account_json(const Case& now, const Account& account) {
   constexpr std::array kNames{"run", "message", "buffered", "collective", "input", "unknown", "other"};
   Json entry{{"kind", kNames.at(static_cast<std::size_t>(account.activity))}};
   switch (account.activity) {
     case Activity::run:
       entry["worker"] = account.subject;
-      entry["op"] = now.seen.ops.at(account.object);
+      entry["op"] = op_name(now, account.object);
+      put_unless_empty(entry, "dependency", split_op(now.seen.ops[account.object]).system);
       break;
     case Activity::message:
       entry["from"] = account.subject;
@@ -95,24 +89,24 @@ Json path_json(const Case& now) {
   return path;
 }
 
-Json blocked_json(const Case& now) {
+Json blocked_json(const Case& now, const Blocked& waits) {
   std::vector<std::pair<Ratio, std::tuple<WorkerId, WorkerId, OpId>>> entries;
-  for (const auto& [key, time] : now.path.blocked) {
+  for (const auto& [key, time] : waits) {
     if (of_window(time) > 0) entries.emplace_back(of_window(time), key);
   }
   keep_largest(entries, kBlockedEntries);
   Json blocked = Json::array();
   for (const auto& [share, key] : entries) {
     const auto [worker, on, op] = key;
-    blocked.push_back({{"worker", worker}, {"op", now.seen.ops.at(op)}, {"on", on}, {"share", decimal(share)}});
+    blocked.push_back({{"worker", worker}, {"op", op_name(now, op)}, {"on", on}, {"share", decimal(share)}});
   }
   return blocked;
 }
 
-Json chain_json(const Case& now, const Verdict& verdict) {
+Json chain_json(const Case& now, const std::vector<Hop>& hops) {
   Json chain = Json::array();
-  for (const Hop& hop : trace_chain(now, verdict.findings.empty() ? nullptr : &verdict.findings.front().finding)) {
-    chain.push_back({{"worker", hop.worker}, {"op", now.seen.ops.at(hop.op)}, {"share", decimal(hop.share)}});
+  for (const Hop& hop : hops) {
+    chain.push_back({{"worker", hop.worker}, {"op", op_name(now, hop.op)}, {"share", decimal(hop.share)}});
   }
   return chain;
 }
@@ -138,7 +132,7 @@ Json operators_json(const Case& now) {
 
   std::vector<std::pair<Ratio, std::pair<Nanos, OpId>>> order;
   for (OpId op = 0; op < sums.size(); ++op) {
-    if (instances[op] > 0) order.push_back({of_window(on_path[op]), {-sums[op].busy, op}});
+    if (instances[op] > 0 && !is_outside(now, op)) order.push_back({of_window(on_path[op]), {-sums[op].busy, op}});
   }
   keep_largest(order, kOperators);
   Json operators = Json::array();
@@ -163,8 +157,8 @@ Json edges_json(const Case& now) {
   keep_largest(entries, kEdges);
   Json edges = Json::array();
   for (const auto& [messages, ops] : entries) {
-    edges.push_back({{"from_op", now.seen.ops[ops.first]},
-                     {"to_op", now.seen.ops[ops.second]},
+    edges.push_back({{"from_op", op_name(now, ops.first)},
+                     {"to_op", op_name(now, ops.second)},
                      {"traffic", decimal(ratio(messages, all))}});
   }
   return edges;
@@ -205,15 +199,27 @@ void shorten_names(Json& workers) {
 
 Json workers_json(const Case& now) {
   Json workers = Json::array();
+  const std::vector<Ratio> shares = now.path.worker_shares(now.members.size());
   for (WorkerId id = 0; id < now.members.size(); ++id) {
     const WorkerFacts& facts = now.seen.workers[id];
     const Member& member = now.members[id];
     Json& entry = workers.emplace_back(Json::object());
     entry["worker"] = id;
     entry["events"] = facts.total(&WorkerSummary::events);
-    entry["busy"] = decimal(of_window(facts.total(&WorkerSummary::busy)));
-    entry["share"] = decimal(member.share);
-    if (const OpUse* use = facts.main_use()) {
+    Nanos outside = 0;
+    const OpUse* use = nullptr;
+    for (const OpUse& other : facts.uses) {
+      if (is_outside(now, other.op)) {
+        outside += other.busy;
+      } else if (use == nullptr || other.busy > use->busy) {
+        use = &other;
+      }
+    }
+    entry["busy"] = decimal(of_window(facts.total(&WorkerSummary::busy) - outside));
+    entry["share"] = decimal(shares[id]);
+    if (outside > 0) entry["outside"] = decimal(of_window(outside));
+    if (facts.vitals.backlog) entry["backlog"] = *facts.vitals.backlog;
+    if (use != nullptr) {
       put_unless_empty(entry, "op", now.seen.ops[use->op]);
       put_speed(entry, *use);
     }
@@ -259,84 +265,21 @@ void put_gaps(Json& report, const Case& now) {
   put_unless_empty(report, "conflicts", conflicts);
 }
 
-void put_culprit(Json& verdict, const Case& now, const Finding& finding) {
-  const Culprit& culprit = finding.culprit;
-  if (culprit.to != kNobody) {
-    verdict["from"] = culprit.worker;
-    verdict["to"] = culprit.to;
-  } else if (!culprit.to_host.empty()) {
-    verdict["from_host"] = culprit.host;
-    verdict["to_host"] = culprit.to_host;
-  } else if (culprit.worker != kNobody) {
-    const segment::Names& names = now.members.at(culprit.worker).names;
-    verdict["worker"] = culprit.worker;
-    put_unless_empty(verdict, "name", names.worker);
-    put_unless_empty(verdict, "process", names.process);
-    put_unless_empty(verdict, "host", names.host);
-  } else {
-    put_unless_empty(verdict, "process", culprit.process);
-    put_unless_empty(verdict, "host", culprit.host);
-  }
-  const bool in_an_op = culprit.kind == Kind::slow_worker || culprit.kind == Kind::skew;
-  if ((in_an_op && culprit.worker != kNobody) || culprit.kind == Kind::slow_operator) verdict["op"] = finding.op;
-  put_unless_empty(verdict, "cycle", finding.cycle);
-  if (finding.message.size() == 2) {
-    verdict["ch"] = finding.message[0];
-    verdict["seq"] = finding.message[1];
-  }
-}
-
-Json finding_json(const Case& now, const Track& track) {
-  constexpr std::array kNames{"slow_worker",   "skew",          "slow_link", "slow_network",
-                              "silent_worker", "slow_operator", "stalled"};
-  const Finding& finding = track.finding;
-  const Words words = describe(now, finding);
-  Json verdict{{"kind", kNames.at(static_cast<std::size_t>(finding.culprit.kind))}};
-  put_culprit(verdict, now, finding);
-  verdict["share"] = decimal(finding.share);
-  verdict["text"] = words.text;
-  verdict["advice"] = words.advice;
-  verdict["restart_helps"] = words.restart_helps;
-  verdict["windows"] = track.windows;
-  if (finding.excess > 0 && finding.excess < kOne) verdict["excess"] = decimal(finding.excess);
-  if (finding.gain >= percent(105)) verdict["gain"] = decimal(finding.gain / 100 * 100);
-  put_unless_empty(verdict, "direction_unsure", finding.direction_unsure);
-  Json& list = verdict["evidence"] = Json::array();
-  for (const Evidence& evidence : finding.evidence) {
-    list.push_back({{"measure", evidence.measure}, {"value", evidence.value}, {"typical", evidence.typical}});
-    put_unless_empty(list.back(), "others", evidence.others);
-    put_unless_empty(list.back(), "past", evidence.past);
-  }
-  return verdict;
-}
-
-Json verdict_json(const Case& now, const Verdict& verdict) {
-  if (!verdict.findings.empty()) {
-    Json first = finding_json(now, verdict.findings.front());
-    if (verdict.findings.size() > 1) first["second"] = finding_json(now, verdict.findings[1]);
-    return first;
-  }
-  const Words words = describe_calm(now, verdict);
-  Json calm{{"kind", verdict.unknown ? "unknown" : "none"}};
-  if (!verdict.unknown) calm["saturated"] = verdict.saturated;
-  calm["text"] = words.text;
-  calm["advice"] = words.advice;
-  return calm;
-}
-
 // No path starts in waits that have not ended. If they are for a silent worker, that time was not spent on input.
-void charge_silence(Finding& finding, PathFacts& path) {
-  if (finding.culprit.kind != Kind::silent_worker) return;
-  Charge& unknown = path.charges[{Activity::unknown, finding.witness}];
+void charge_silence(const Finding& finding, PathFacts& path) {
+  if (finding.culprit.kind != Trouble::silent_worker) return;
+  Charge& unknown = path.charges[{Activity::unknown, static_cast<WorkerId>(finding.culprit.worker)}];
   unknown.time += std::exchange(path.charges[{Activity::input}].time, 0);
-  finding.share = of_window(unknown.time);
 }
 
 std::string compose(const Observation& seen, const Precedent& precedent, Verdict (*judge)(const Case&)) {
   const WindowSpec& spec = seen.spec;
-  Case now(seen, precedent);
-  Verdict verdict = judge(now);
-  if (!verdict.findings.empty()) charge_silence(verdict.findings.front().finding, now.path);
+  Case now(seen, precedent.past);
+  const Verdict verdict = judge(now);
+  const Finding* const finding = verdict.findings.empty() ? nullptr : &verdict.findings.front();
+  if (finding != nullptr) charge_silence(*finding, now.path);
+  const Blocked blocked = find_blocked(now, finding);
+  const std::vector<Hop> chain = trace_chain(now, blocked, finding);
 
   Json report{{"version", kReportVersion},
               {"engine", kEngine},
@@ -347,10 +290,12 @@ std::string compose(const Observation& seen, const Precedent& precedent, Verdict
   report["end_ms"] = seen.end() / kMillisecond;
   put_gaps(report, now);
   report["events"] = seen.total(&WorkerSummary::events);
-  report["verdict"] = verdict_json(now, verdict);
+  report["health"] = health_json(verdict);
+  report["verdict"] = verdict_json(now, verdict, chain);
+  report["explanation"] = explanation_json(now, verdict);
   report["path"] = path_json(now);
-  report["blocked"] = blocked_json(now);
-  report["chain"] = chain_json(now, verdict);
+  report["blocked"] = blocked_json(now, blocked);
+  report["chain"] = chain_json(now, chain);
   report["operators"] = operators_json(now);
   report["edges"] = edges_json(now);
   report["trace"] = trace_json(now);

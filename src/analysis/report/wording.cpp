@@ -2,285 +2,415 @@
 
 #include <fmt/format.h>
 
+#include "analysis/judge/cause.hpp"
+#include "analysis/report/phrases.hpp"
+#include "analysis/slice/outside.hpp"
+
 namespace holdup::analysis {
 namespace {
 
-constexpr const char* kMayBePauses = "Only a few messages are late, so check too whether the receiver pauses.";
-
-using Kind = Culprit::Kind;
-
-constexpr std::size_t kLongestChain = 6;
-constexpr Ratio kLeastBlocked = percent(1);
-
-std::string in_percent(Ratio share) { return fmt::format("{}%", (share + 50) / 100); }
-
-std::string factor(std::int64_t value, std::int64_t base) {
-  const std::int64_t tenths = (scale(value, 100, std::max<std::int64_t>(base, 1)) + 5) / 10;
-  return tenths < 100 ? fmt::format("{}.{}x", tenths / 10, tenths % 10) : fmt::format("{}x", tenths / 10);
-}
-
-std::string duration(std::int64_t micros) {
-  if (micros < 1000) return fmt::format("{} µs", micros);
-  const std::int64_t unit = micros < 999'500 ? 1000 : 1'000'000;
-  const char* name = unit == 1000 ? "ms" : "s";
-  const std::int64_t tenths = (10 * micros + unit / 2) / unit;
-  return tenths < 100 ? fmt::format("{}.{} {}", tenths / 10, tenths % 10, name)
-                      : fmt::format("{} {}", (tenths + 5) / 10, name);
-}
-
-std::string or_work(const std::string& op) { return op.empty() ? "work" : op; }
+// A smaller share of the path would seem to speak against the finding, which then rests on other evidence.
+constexpr Ratio kLeastTold = percent(15);
+constexpr const char* kMayBePauses = "The messages are not all equally late, so check too whether the receiver pauses.";
 
 std::string the_others(int like) { return like == 1 ? "the other one" : fmt::format("the other {}", like); }
 
-std::string place(const std::string& process, const std::string& host) {
-  return process.empty() ? host : host.empty() ? process : fmt::format("{} on {}", process, host);
+// The largest parts of the path: by operator, and all links together.
+std::string where_time_went(const Case& now) {
+  std::map<std::string, Nanos> times;
+  for (const auto& [account, charge] : now.path.charges) {
+    constexpr std::array kNames{
+        "",        "messages in flight", "messages not yet sent", "collectives", "waiting for input", "missing events",
+        "the rest"};
+    times[account.activity == Activity::run ? op_phrase(now.seen.ops.at(account.object))
+                                            : kNames.at(static_cast<std::size_t>(account.activity))] += charge.time;
+  }
+  std::vector<std::pair<Nanos, std::string>> ranked;
+  ranked.reserve(times.size());
+  for (const auto& [name, time] : times) ranked.emplace_back(time, name);
+  keep_first(ranked, 3, std::greater());
+  std::vector<std::string> parts;
+  for (const auto& [time, name] : ranked) {
+    if (of_window(time) >= percent(5)) parts.push_back(fmt::format("{} ({})", name, in_percent(of_window(time))));
+  }
+  return parts.empty() ? "many small things" : fmt::format("{}", fmt::join(parts, ", "));
 }
 
 class Writer {
  public:
-  Writer(const Case& now, const Finding& finding)
-      : now_(now), finding_(finding), culprit_(finding.culprit), chain_(trace_chain(now, &finding)) {}
+  Writer(const Case& now, const Verdict& verdict, const Finding& finding, std::span<const Hop> chain)
+      : now_(now),
+        verdict_(verdict),
+        finding_(finding),
+        culprit_(finding.culprit),
+        evidence_(finding.evidence),
+        victim_(chain.size() > 1 ? &chain[chain.size() - 2] : nullptr),
+        share_(share_of(now, finding)) {}
 
   Words write() const {
     switch (culprit_.kind) {
-      case Kind::slow_worker:
-        return culprit_.worker == kNobody ? slow_place() : slow_worker();
-      case Kind::skew:
+      case Trouble::slow_worker:
+        return {culprit_.worker == kNobody ? slow_place() : with_victim(slowness()), treatment() + spare_victim()};
+      case Trouble::skew:
         return skew();
-      case Kind::slow_link:
+      case Trouble::slow_link:
         return slow_link();
-      case Kind::slow_network:
+      case Trouble::slow_network:
         return slow_network();
-      case Kind::silent_worker:
+      case Trouble::silent_worker:
         return silent_worker();
-      case Kind::slow_operator:
+      case Trouble::slow_operator:
         return slow_operator();
-      default:
+      case Trouble::stalled:
         return stalled();
+      case Trouble::starved:
+        return starved();
+      case Trouble::slow_dependency:
+        return slow_dependency();
+      case Trouble::restarting:
+        return restarting();
+      default:
+        return {fmt::format("{} No one thing accounts for it. Its time goes to {}.", describe_symptom(verdict_),
+                            where_time_went(now_)),
+                "Restart nothing on this evidence. Look for what all workers share: a deploy, the input, a collector "
+                "or a service."};
     }
   }
 
  private:
-  std::string place_of(int worker) const {
-    const segment::Names& names = now_.members.at(worker).names;
-    return place(names.process, names.host);
+  std::string name(int worker) const { return worker_name(now_, worker); }
+  std::string op() const { return op_phrase(finding_.op); }
+  std::string waited() const { return duration(evidence_.value * kMillisecond); }
+  std::string on_path(const char* lead) const {
+    return share_ < kLeastTold ? "" : fmt::format("{} on {} of the critical path", lead, in_percent(share_));
   }
-
-  std::string named(int worker) const {
-    const std::string& name = now_.members.at(worker).names.worker;
-    return name.empty() ? fmt::format("worker {}", worker) : fmt::format("worker {} ({})", worker, name);
-  }
+  std::string in_frame() const { return finding_.frame.empty() ? "" : fmt::format(" It is in {}.", finding_.frame); }
 
   // What to restart, as nobody can restart a thread.
-  std::string runner(int worker) const {
-    const std::string where = place_of(worker);
-    return where.empty() ? fmt::format("the process that runs {}", named(worker))
-                         : fmt::format("{}, which runs {}", where, named(worker));
+  std::string runner() const {
+    if (culprit_.worker == kNobody && culprit_.op.empty()) return place(culprit_.process, culprit_.host);
+    const int worker = finding_.witness.first;
+    const std::string where = place_of(now_, worker);
+    return where.empty() ? fmt::format("the process that runs {}", name(worker)) : where;
   }
-
-  std::string located(int worker) const {
-    const std::string where = place_of(worker);
-    return where.empty() ? named(worker) : fmt::format("{} in {}", named(worker), where);
-  }
-
-  const Hop* victim() const { return chain_.size() > 1 ? &chain_.end()[-2] : nullptr; }
 
   // The victim leads when it accounts for much of the culprit's share. Otherwise the culprit does.
   std::string with_victim(const std::string& fault) const {
-    std::string plain = fmt::format("Worker {} is on {} of the critical path: its {}.", culprit_.worker,
-                                    in_percent(finding_.share), fault);
-    const Hop* hop = victim();
-    if (hop == nullptr) return plain;
-    const std::string& op = now_.seen.ops[hop->op];
-    const std::string who =
-        fmt::format("Worker {}{}", hop->worker, op.empty() ? "" : fmt::format("'s {} operator", op));
-    if (2 * hop->share < finding_.share)
-      return fmt::format("{} {} is blocked on messages from worker {}.", plain, who, culprit_.worker);
-    return fmt::format("{0}, blocked on messages from worker {1}, is on {2} of the critical path. Worker {1}'s {3}.",
-                       who, culprit_.worker, in_percent(hop->share), fault);
+    const std::string culprit = capitalised_worker(now_, culprit_.worker);
+    // An engine's name for a worker often holds its operator's.
+    const bool named_by_op = culprit.starts_with(op());
+    const std::string alone =
+        named_by_op ? fmt::format("{} {}.", culprit, fault) : fmt::format("{}'s {} {}.", culprit, op(), fault);
+    const std::string plain = share_ < kLeastTold ? alone
+                                                  : fmt::format("{}{}: {} {}.", culprit, on_path(" is"),
+                                                                named_by_op ? "it" : "its " + op(), fault);
+    if (victim_ == nullptr) return plain + in_frame();
+    const std::string_view waiter = split_op(now_.seen.ops.at(victim_->op)).op;
+    const bool has_name = !now_.members.at(victim_->worker).names.worker.empty();
+    const std::string who = capitalised_worker(now_, static_cast<int>(victim_->worker)) +
+                            (has_name || waiter.empty() ? "" : fmt::format("'s {} operator", waiter));
+    if (finding_.certain || 2 * victim_->share < share_ || victim_->share < kLeastTold) {
+      return fmt::format("{}{} {} is blocked on messages from {}.", plain, in_frame(), who, name(culprit_.worker));
+    }
+    return fmt::format("{}, blocked on messages from {}, is on {} of the critical path. {}{}", who,
+                       name(culprit_.worker), in_percent(victim_->share), alone, in_frame());
   }
 
   std::string spare_victim() const {
-    return victim() == nullptr ? "" : fmt::format(" Worker {} is only waiting for it.", victim()->worker);
+    return victim_ == nullptr
+               ? ""
+               : fmt::format(" Leave {} alone: it is only waiting.", name(static_cast<int>(victim_->worker)));
   }
 
   // What the deciding evidence says of the culprit's speed.
   std::string slowness() const {
-    const Evidence& evidence = finding_.evidence.front();
-    if (evidence.measure == "pause_us") {
-      return fmt::format("stops for {} at a time, where {} is usual", duration(evidence.value),
-                         duration(evidence.typical));
+    const auto usual = [&](Nanos unit) {
+      return evidence_.typical == 0 ? "" : fmt::format(", where {} is usual", duration(evidence_.typical * unit));
+    };
+    if (evidence_.measure == "running_ms")
+      return fmt::format("has not returned for {}{}", waited(), usual(kMillisecond));
+    if (evidence_.measure == "pause_us")
+      return fmt::format("stops for {} at a time{}", duration(evidence_.value * kMicrosecond), usual(kMicrosecond));
+    if (evidence_.measure == "busy_percent") {
+      return finding_.members == 1 && evidence_.value < 80
+                 ? "runs while the others wait"
+                 : fmt::format("is busy {}% of the time, and no other stage more than {}%", evidence_.value,
+                               evidence_.typical);
     }
-    const char* unit = evidence.measure == "ns_per_record" ? "record" : "run";
-    if (finding_.like == 0)
-      return fmt::format("takes {} longer per {} than it used to", factor(evidence.value, evidence.past), unit);
-    return fmt::format("takes {} longer per {} than {}", factor(evidence.value, evidence.typical), unit,
-                       the_others(finding_.like));
+    if (evidence_.measure == "work_percent") {
+      return evidence_.past == 0
+                 ? (split_op(finding_.op).system.empty() ? "is new to the job" : "used not to be needed")
+                 : fmt::format("has {} its usual work for each of the job's results",
+                               factor(evidence_.value, evidence_.past));
+    }
+    const char* unit = !split_op(finding_.op).system.empty()  ? "call"
+                       : evidence_.measure == "ns_per_record" ? "record"
+                                                              : "run";
+    if (evidence_.like == 0)
+      return fmt::format("takes {} longer per {} than it used to", factor(evidence_.value, evidence_.past), unit);
+    return fmt::format("takes {} longer per {} than {}", factor(evidence_.value, evidence_.typical), unit,
+                       culprit_.worker == kNobody ? "elsewhere" : the_others(evidence_.like));
   }
 
-  Words slow_worker() const {
-    return {with_victim(fmt::format("{} {}", or_work(finding_.op), slowness())),
-            fmt::format("Check or restart {}.{}", runner(culprit_.worker), spare_victim()), true};
+  std::string treatment() const {
+    const std::string who = runner(), part = in_percent(finding_.cause_part);
+    const bool restart = restart_helps(finding_, verdict_.next.incident.windows);
+    switch (finding_.cause) {
+      case Cause::cpu_contention:
+        return fmt::format("Move {}, or what competes with it: it waited for a core for {} of the time.", who, part);
+      case Cause::cpu_quota:
+        return fmt::format("Raise the CPU quota of {}: it was throttled for {} of the time. A restart will not help.",
+                           who, part);
+      case Cause::slow_core:
+        return restart ? fmt::format("Move {} to another machine: its core has stayed slow.", who)
+                       : fmt::format(
+                             "The core of {} is slow just now. Such spells often pass, so move it only if this lasts.",
+                             who);
+      case Cause::blocked:
+        return fmt::format(
+            "Look at what {} calls in {}: it was blocked for {} of the time, as on a socket, lock or disk. A restart "
+            "will not help.",
+            op(), who, part);
+      case Cause::memory:
+        return fmt::format("Give {} more memory: it is waiting for pages from disk. A restart will not help.", who);
+      case Cause::paused:
+        return fmt::format("Find what stops {}: the whole process stood still for {} of the time. Moving it may help.",
+                           who, part);
+      case Cause::garbage_collection:
+        return fmt::format(
+            "Check the heap of {}: its collector paused it for {} of the time. A restart helps for a while.", who,
+            part);
+      case Cause::stuck:
+        return fmt::format(
+            "Take a thread dump of {}: it is on a core, in a loop or on one record. A restart may replay that record.",
+            who);
+      default:
+        if (finding_.certain)
+          return fmt::format("Take a thread dump of {} to see where it is stuck. A restart may only repeat this.", who);
+        if (evidence_.measure == "pause_us")
+          return fmt::format("Check {} for garbage collection, a CPU quota, or a call that blocks.", who);
+        if (restart) return fmt::format("Check or restart {}: the same work takes longer there.", who);
+        return fmt::format(
+            "Check {}. Nothing shows that the machine is at fault: it may have more to do, or wait for something.",
+            who);
+    }
   }
 
-  Words slow_place() const {
-    const std::string where = place(culprit_.process, culprit_.host);
-    return {fmt::format("All {} workers of {} are slow, and are on {} of the critical path. Their {} {}.",
-                        finding_.members, where, in_percent(finding_.share), or_work(finding_.op), slowness()),
-            culprit_.process.empty()
-                ? fmt::format("Check {} for other load or failing hardware, or move its workers off it.", where)
-                : fmt::format("Check or restart {}.", where),
-            true};
+  std::string slow_place() const {
+    return fmt::format("{} workers of {} are slow{}. Their {} {}.{}", finding_.members,
+                       place(culprit_.process, culprit_.host), on_path(", and are"), op(), slowness(), in_frame());
   }
 
   Words skew() const {
-    const Evidence& evidence = finding_.evidence.front();
-    return {
-        with_victim(fmt::format("{} gets {} the {} of {}, at a normal speed", or_work(finding_.op),
-                                factor(evidence.value, evidence.typical), evidence.measure, the_others(finding_.like))),
-        fmt::format(
-            "A restart will not help: the work would come back. Look for a hot key or an uneven partition on {}.{}",
-            located(culprit_.worker), spare_victim())};
+    return {with_victim(fmt::format("gets {} the {} of {}", factor(evidence_.value, evidence_.typical),
+                                    evidence_.measure, the_others(evidence_.like))),
+            fmt::format(
+                "A restart will not help: the work would come back. Look for a hot key or an uneven partition on {}.{}",
+                located(now_, culprit_.worker), spare_victim())};
   }
 
   std::string delays() const {
-    const Evidence& evidence = finding_.evidence.front();
-    // No path leads through a message whose receiver had other work until it came.
-    const std::string share =
-        finding_.share > 0 ? fmt::format(", and are on {} of the critical path", in_percent(finding_.share)) : "";
-    return fmt::format("take {}, against {} on other links{}.{}", duration(evidence.value), duration(evidence.typical),
-                       share,
+    return fmt::format("take {}{}, against {} on other links{}.{}", duration(evidence_.value * kMicrosecond),
+                       finding_.fitful ? " on average" : "", duration(evidence_.typical * kMicrosecond),
+                       on_path(", and are"),
                        finding_.direction_unsure ? " The clocks show only the round trip, so the direction is unsure."
                        : finding_.both_ways      ? " The way back is slow too."
                                                  : "");
   }
+  std::string network_hint(const char* otherwise) const {
+    const bool counted = now_.seen.workers.at(finding_.witness.first).vitals.retransmissions.has_value();
+    if (finding_.cause == Cause::packet_loss)
+      return counted ? "It is losing packets." : fmt::format("The delays are those of lost packets. {}", kMayBePauses);
+    return finding_.fitful || finding_.cause == Cause::unknown ? kMayBePauses : otherwise;
+  }
 
   Words slow_link() const {
     const bool hosts = culprit_.worker == kNobody;
-    const auto end = [&](int worker, const std::string& host) {
-      return hosts ? host : fmt::format("worker {}", worker);
-    };
-    return {fmt::format("Messages from {} to {} {}", end(culprit_.worker, culprit_.host),
-                        end(culprit_.to, culprit_.to_host), delays()),
-            fmt::format("Check the network from {} to {}. {}{}", hosts ? culprit_.host : located(culprit_.worker),
-                        hosts ? culprit_.to_host : located(culprit_.to),
-                        finding_.fitful ? kMayBePauses : "Neither end is slow, so a restart is unlikely to help.",
-                        finding_.may_be_wider ? " Other links nearby could not be timed, and may be slow too." : "")};
+    return {fmt::format("Messages from {} to {} {}", hosts ? culprit_.host : name(culprit_.worker),
+                        hosts ? culprit_.to_host : name(culprit_.to), delays()),
+            fmt::format("Check the network from {} to {}. {}", hosts ? culprit_.host : located(now_, culprit_.worker),
+                        hosts ? culprit_.to_host : located(now_, culprit_.to),
+                        network_hint("Neither end is slow, so a restart is unlikely to help."))};
   }
 
   Words slow_network() const {
     const bool host = culprit_.worker == kNobody;
-    return {
-        fmt::format("Messages on {} link{} of {} {}", finding_.members, finding_.members == 1 ? "" : "s",
-                    host ? culprit_.host : fmt::format("worker {}", culprit_.worker), delays()),
-        fmt::format("Check the network card and switch port of {}. {}", host ? culprit_.host : located(culprit_.worker),
-                    finding_.fitful ? kMayBePauses : "A restart helps only if it moves the work to another host.")};
+    return {fmt::format("Messages on {} link{} of {} {}", finding_.members, finding_.members == 1 ? "" : "s",
+                        host ? culprit_.host : name(culprit_.worker), delays()),
+            fmt::format("Check the network card and switch port of {}. {}",
+                        host ? culprit_.host : located(now_, culprit_.worker),
+                        network_hint("A restart helps only if it moves the work to another host."))};
   }
-
-  std::string waited() const { return duration(finding_.evidence.front().value * 1000); }
 
   Words silent_worker() const {
-    return {fmt::format("Worker {} sends neither events nor messages, and the job has waited for it for {}.",
-                        culprit_.worker, waited()),
-            fmt::format("Check whether {}{} is frozen or dead, and restart it if so.", runner(culprit_.worker),
-                        place_of(culprit_.worker).empty() ? "" : ","),
-            true};
+    return {fmt::format("{} has sent neither events nor messages for {}, and the job waits for it.",
+                        capitalised_worker(now_, culprit_.worker), waited()),
+            fmt::format("Check whether {} is frozen, dead or cut off, and restart it if so.", runner())};
   }
 
+  // More work is traced upstream, to the stage whose own work has not grown but whose output has.
   Words slow_operator() const {
-    const Evidence& evidence = finding_.evidence.front();
-    if (evidence.measure == "path_percent") {
-      return {fmt::format(
-                  "The {} stage, which only worker {} runs, is on {} of the critical path: others wait while it runs.",
-                  or_work(culprit_.op), finding_.witness, in_percent(finding_.share)),
-              fmt::format("Make {} cheaper, or share it among several workers. If it used to be quicker, check {}.",
-                          or_work(culprit_.op), runner(static_cast<int>(finding_.witness)))};
+    const std::string alone =
+        finding_.members == 1 ? fmt::format(", which only {} runs,", name(finding_.witness.first)) : "";
+    const std::string grew =
+        finding_.grew_in.empty()
+            ? ""
+            : fmt::format(" Its input has grown, beginning with what {} puts out.", op_phrase(finding_.grew_in));
+    const std::string text = fmt::format("The {} stage{} is the limit{}: it {}.{}{}", op(), alone, on_path(","),
+                                         slowness(), grew, in_frame());
+    if (finding_.cause != Cause::unknown && finding_.cause != Cause::more_work && finding_.members == 1)
+      return {text, treatment()};
+    if (finding_.members == 1) {
+      return {text,
+              fmt::format("Make {} cheaper, check what it calls, or share it among several workers. {} {}.", op(),
+                          restart_helps(finding_, 0)
+                              ? "With one instance, an operator and its machine look alike, so you may also restart"
+                              : "If it used to be quicker, check",
+                          runner())};
     }
-    const std::string why =
-        evidence.measure == "busy_percent"
-            ? fmt::format("is busy {}% of the time, and the rest of the job {}%", evidence.value, evidence.typical)
-            : slowness();
-    if (finding_.members == 1 && evidence.measure != "busy_percent") {
-      return {
-          fmt::format("The {} stage, which only worker {} runs, is on {} of the critical path: it {}.",
-                      or_work(culprit_.op), finding_.witness, in_percent(finding_.share), why),
-          fmt::format("With one instance, the operator and its machine look alike. Check what {} calls, and check or "
-                      "restart {}.",
-                      or_work(culprit_.op), runner(static_cast<int>(finding_.witness))),
-          true};
+    if (finding_.cause == Cause::blocked || finding_.certain) {
+      return {text,
+              fmt::format(
+                  "No one machine is at fault, so a restart will not help. Check what the {} stage calls or waits for.",
+                  op())};
     }
-    return {fmt::format("The {} stage as a whole is the limit, on {} of the critical path: it {}.",
-                        or_work(culprit_.op), in_percent(finding_.share), why),
-            fmt::format("No one machine is at fault, so a restart will not help. Make {} cheaper, check what it calls, "
-                        "or give it more than its {} worker{}.",
-                        or_work(culprit_.op), finding_.members, finding_.members == 1 ? "" : "s")};
+    return {text, fmt::format("No one machine is at fault, so a restart will not help. Look for a change in the code "
+                              "or the input of the {} stage, or give it more workers.",
+                              op())};
+  }
+
+  Words slow_dependency() const {
+    const auto [waiter, system] = split_op(finding_.op);
+    const std::string whose = culprit_.worker != kNobody ? " in " + located(now_, culprit_.worker)
+                              : culprit_.op.empty()      ? " in " + runner()
+                                                         : "";
+    return {fmt::format("The job is held up by {}{}: {} {}{} {}.", system, on_path(","),
+                        waiter.empty() ? "the" : fmt::format("{}'s", waiter), op(), whose, slowness()),
+            fmt::format("Check {}{}. Restarting the job's workers will not help.", system,
+                        whose.empty() ? "" : ", and the connections to it from " + runner())};
   }
 
   Words stalled() const {
     if (!finding_.cycle.empty()) {
-      return {fmt::format("The job is deadlocked: workers {} have waited on one another for {}.",
-                          fmt::join(finding_.cycle, ", "), waited()),
-              "No one machine is at fault. Take stack dumps of these workers, then restart the job.", true};
+      std::vector<std::string> names;
+      names.reserve(finding_.cycle.size());
+      for (const int worker : finding_.cycle) names.push_back(name(worker));
+      return {
+          fmt::format("The job is deadlocked: {} have waited on one another for {}.", fmt::join(names, ", "), waited()),
+          "No one machine is at fault. Take stack dumps of these workers, then restart the whole job."};
     }
-    const std::string what = finding_.message.empty()
+    if (culprit_.to == kNobody) {
+      const bool ended = now_.members.at(culprit_.worker).life == Life::ended;
+      return {fmt::format("The job is stalled: for {}, the members of group {} have waited in a collective that {} {}.",
+                          waited(), finding_.detail.at(0), name(culprit_.worker),
+                          ended ? "ended without entering" : "has not entered"),
+              fmt::format("Find why {} skipped it, as when it has fewer batches or took another branch. The others are "
+                          "only waiting for it.",
+                          located(now_, culprit_.worker))};
+    }
+    const std::string what = finding_.detail.empty()
                                  ? "messages"
-                                 : fmt::format("message {} on channel {}", finding_.message[1], finding_.message[0]);
-    const bool rest_works = finding_.members > 0;
-    return {rest_works
-                ? fmt::format("Part of the job is cut off: for {}, worker {} has not received {} from worker {}.",
-                              waited(), culprit_.to, what, culprit_.worker)
-                : fmt::format("The job is stalled: worker {} has waited {} and has not received {} from worker {}.",
-                              culprit_.to, waited(), what, culprit_.worker),
-            fmt::format("Check the connection from {} to {}. Restarting either end would make a new one.",
-                        located(culprit_.worker), located(culprit_.to)),
-            true};
+                                 : fmt::format("message {} on channel {}", finding_.detail.at(1), finding_.detail[0]);
+    return {
+        fmt::format("{}: for {}, {} has not received {} from {}.",
+                    verdict_.symptom.halted.empty() ? "Part of the job is cut off" : "The job is stalled", waited(),
+                    name(culprit_.to), what, name(culprit_.worker)),
+        fmt::format("Check the connection from {} to {}.", located(now_, culprit_.worker), located(now_, culprit_.to))};
+  }
+
+  Words starved() const {
+    if (culprit_.worker == kNobody) {
+      return {
+          fmt::format("The job's input has stopped or collapsed: its sources have had next to nothing to send for {}.",
+                      waited()),
+          "Check what feeds the job. A restart will not help."};
+    }
+    if (evidence_.measure == "watermark_lag_ms") {
+      return {fmt::format("{} has held the watermark back for {}, and the job's outputs wait for it.",
+                          capitalised_worker(now_, culprit_.worker), waited()),
+              fmt::format("Look for a quiet partition among those that {} reads. If one may be idle, let the job go on "
+                          "without it. A restart will not help.",
+                          located(now_, culprit_.worker))};
+    }
+    return {fmt::format("{} has had nothing to send for {}, and the job's outputs wait for it.",
+                        capitalised_worker(now_, culprit_.worker), waited()),
+            fmt::format(
+                "Check the input of {}. If that may be idle, let the job go on without it. A restart will not help.",
+                located(now_, culprit_.worker))};
+  }
+
+  Words restarting() const {
+    const std::string lost = place(culprit_.process, culprit_.host);
+    if (evidence_.value < kRestarts) {
+      return {fmt::format("The job lost {}, and has not come back.", lost),
+              fmt::format("Bring {} back, or give the job another place to run.", lost)};
+    }
+    return {fmt::format("The job keeps starting again: it has done so {} times in a row, less than a minute apart.{}",
+                        evidence_.value,
+                        !lost.empty()            ? fmt::format(" It lost {}.", lost)
+                        : finding_.frame.empty() ? ""
+                                                 : fmt::format(" It failed with {}.", finding_.frame)),
+            fmt::format("Find the failure in the job's logs{}. Another restart will not help.",
+                        lost.empty() ? "" : ", first in those of " + lost)};
   }
 
   const Case& now_;
+  const Verdict& verdict_;
   const Finding& finding_;
   const Culprit& culprit_;
-  std::vector<Hop> chain_;
+  const Evidence& evidence_;
+  const Hop* victim_;
+  Ratio share_;
 };
+
+std::ptrdiff_t count_missing(const Case& now) {
+  return std::ranges::count_if(now.members, [](const Member& member) { return !member.is_whole(); });
+}
+
+// Which workers have no time to spare.
+std::string describe_limit(const Case& now) {
+  std::map<OpId, int> full;
+  int live = 0, all_full = 0;
+  for (WorkerId id = 0; id < now.members.size(); ++id) {
+    const WorkerFacts& worker = now.seen.workers[id];
+    if (!now.members[id].is_live() || worker.main_use() == nullptr) continue;
+    ++live;
+    if (of_window(worker.total(&WorkerSummary::busy)) < percent(75)) continue;
+    ++all_full;
+    ++full[worker.main_use()->op];
+  }
+  if (4 * all_full >= 3 * live && all_full > 0) return "it is evenly at its limit";
+  if (full.empty())
+    return fmt::format("it goes as fast as its steps allow, with its critical path in {}", where_time_went(now));
+  const auto [op, workers] = *std::ranges::max_element(full, {}, [](const auto& entry) { return entry.second; });
+  return fmt::format("it is at the limit of its {} stage", op_phrase(now.seen.ops[op]));
+}
 
 }  // namespace
 
-std::vector<Hop> trace_chain(const Case& now, const Finding* finding) {
-  const auto heaviest = std::ranges::max_element(now.members, {}, &Member::share);
-  const bool named = finding != nullptr && finding->witness != kNoWitness;
-  if (!named && (heaviest == now.members.end() || heaviest->share == 0)) return {};
-  const WorkerId cause = named ? finding->witness : heaviest - now.members.begin();
-  const OpUse* use = now.seen.workers.at(cause).main_use();
-  std::vector<Hop> chain{{cause, use == nullptr ? 0 : use->op, now.members[cause].share}};
-  if (const auto op = std::ranges::find(now.seen.ops, named ? finding->op : "");
-      op != now.seen.ops.end() && !op->empty() && finding->witness_to == kNoWitness) {
-    chain.front().op = op - now.seen.ops.begin();
-  }
-  while (chain.size() < kLongestChain) {
-    Hop victim;
-    for (const auto& [key, time] : now.path.blocked) {
-      const auto [worker, on, op] = key;
-      const Ratio share = of_window(time);
-      const bool off_the_link =
-          named && chain.size() == 1 && finding->witness_to != kNoWitness && worker != finding->witness_to;
-      if (off_the_link || on != chain.back().worker || share <= victim.share ||
-          std::ranges::count(chain, worker, &Hop::worker) > 0)
-        continue;
-      victim = {worker, op, share};
-    }
-    if (victim.share < (chain.size() == 1 ? 1 : kLeastBlocked)) break;
-    chain.push_back(victim);
-  }
-  std::ranges::reverse(chain);
-  return chain;
-}
-
-Words describe(const Case& now, const Finding& finding) {
-  Words words = Writer(now, finding).write();
-  if (finding.strength == Strength::none) {
+Words describe(const Case& now, const Verdict& verdict, const Finding& finding, std::span<const Hop> chain) {
+  Words words = Writer(now, verdict, finding, chain).write();
+  const bool is_verdict = !verdict.findings.empty() && &finding == verdict.findings.data();
+  if (is_verdict && verdict.fading && verdict.next.incident.windows > 2 && now.span == 1 &&
+      !verdict.symptom.is_slower()) {
     words.text = "This may be over, since the latest window did not show it. " + words.text;
-    words.advice = "Wait for the next report before you act. " + words.advice;
+    words.advice = "Wait for the next report before you act.";
   }
   return words;
+}
+
+bool is_saturated(const Case& now) {
+  std::map<OpId, std::vector<Ratio>> stages;
+  for (WorkerId id = 0; id < now.members.size(); ++id) {
+    const OpUse* use = now.seen.workers[id].main_use();
+    if (use != nullptr && now.members[id].is_live()) stages[use->op].push_back(now.members[id].busy);
+  }
+  const auto is_full = [](const auto& stage) { return stage.second.size() > 1 && median(stage.second) >= kFlatOut; };
+  return now.is_flat_out() || std::ranges::any_of(stages, is_full);
+}
+
+bool is_unknown(const Case& now, const Verdict& verdict) {
+  return verdict.abstained || now.mostly_missing() || 2 * now.path.time_in(Activity::unknown) >= kWindowLength;
 }
 
 Words describe_calm(const Case& now, const Verdict& verdict) {
@@ -296,25 +426,52 @@ Words describe_calm(const Case& now, const Verdict& verdict) {
     return {"holdup could not judge this window, through a fault of its own. The path is as measured.",
             "Restart nothing on this evidence. Export the window, and send it with a bug report."};
   }
-  const auto missing =
-      std::ranges::count_if(now.members, [](const Member& m) { return m.absence != Member::Absence::none; });
+  const std::ptrdiff_t missing = count_missing(now);
   const std::string lacking = fmt::format("{} of {} workers", missing, now.members.size());
-  if (verdict.unknown) {
-    return {missing > 0
-                ? fmt::format("Too much is missing to tell: events are lacking from {}.", lacking)
-                : "Too much is missing to tell: the critical path leads to messages whose sends were not recorded.",
-            missing > 0
-                ? "Restart nothing on this evidence. Check that the missing workers are running and can reach holdup."
-                : "Restart nothing on this evidence. Check that each send and its receive record the same channel and "
-                  "seq."};
+  if (is_unknown(now, verdict)) {
+    if (missing > 0) {
+      return {fmt::format("Too much is missing to tell: events are lacking from {}.", lacking),
+              "Restart nothing on this evidence. Check that the missing workers are running and can reach holdup."};
+    }
+    return {"Too much is missing to tell: the critical path leads to messages whose sends were not recorded.",
+            "Restart nothing on this evidence. Check that each send and its receive record the same channel and seq."};
   }
   const std::string caveat =
       missing > 0 ? fmt::format(" Events are lacking from {}, so this may not be the whole story.", lacking) : "";
-  if (verdict.saturated) {
-    return {"No one thing holds the job up: it is evenly at its limit." + caveat,
+  if (std::ranges::none_of(now.members, &Member::is_alive))
+    return {"No worker is running." + caveat, "There is nothing to fix."};
+  if (is_saturated(now)) {
+    return {fmt::format("No one thing holds the job up: {}.{}", describe_limit(now), caveat),
             "A restart will not help. To go faster it needs more workers or cheaper operators."};
   }
   return {"Nothing holds the job up: it keeps up with its input." + caveat, "There is nothing to fix."};
+}
+
+std::string describe_symptom(const Verdict& verdict) {
+  const Symptom& symptom = verdict.symptom;
+  if (!symptom.halted.empty()) return fmt::format("The job has made no progress for {}.", duration(symptom.halted_for));
+  std::vector<std::string> parts;
+  if (symptom.throughput)
+    parts.push_back(fmt::format("throughput is {} of its usual", in_percent(*symptom.throughput)));
+  if (symptom.latency) parts.push_back(fmt::format("latency is {} its usual", factor(*symptom.latency, kOne)));
+  if (parts.empty()) return "The job's speed cannot be compared with its past in this window.";
+  return fmt::format("The job's {}.", fmt::join(parts, ", and its "));
+}
+
+std::string label_of(const Case& now, const Finding& finding) {
+  const Culprit& culprit = finding.culprit;
+  if (culprit.kind == Trouble::unexplained) return "the whole job";
+  if (!culprit.op.empty()) return fmt::format("the {} stage", op_phrase(culprit.op));
+  if (culprit.to != kNobody)
+    return fmt::format("the link from {} to {}", worker_name(now, culprit.worker), worker_name(now, culprit.to));
+  if (culprit.is_link()) return fmt::format("the way from {} to {}", culprit.host, culprit.to_host);
+  const std::string who =
+      culprit.worker != kNobody ? worker_name(now, culprit.worker) : place(culprit.process, culprit.host);
+  if (who.empty()) return "the whole job";
+  if (finding.op.empty() && !culprit.in_network()) return who;
+  if (culprit.in_network()) return "the network of " + who;
+  return fmt::format(fmt::runtime(culprit.kind == Trouble::skew ? "{}'s load in {}" : "{}'s {}"), who,
+                     op_phrase(finding.op));
 }
 
 }  // namespace holdup::analysis

@@ -1,6 +1,7 @@
 #include "analysis/slice/builder.hpp"
 
 #include "analysis/slice/incarnations.hpp"
+#include "analysis/slice/outside.hpp"
 #include "analysis/slice/run_totals.hpp"
 #include "segment/vectors.hpp"
 
@@ -120,6 +121,7 @@ class Builder {
     if (reason == Reason::on) summary_.partner = peer;
     if (reason == Reason::group) {
       summary_.group = peer;
+      ++summary_.entries;
       line_.entries.push_back({peer, value, draft_.begins[stretch], static_cast<Phase>(2 * number)});
     }
     if (reason == Reason::gap) {
@@ -277,7 +279,8 @@ Timeline build_timeline(SliceId slice, WorkerId worker, std::span<const Blob> se
   segment::Segment segment;
   Timeline line;
   line.start = slice_start(slice);
-  const segment::EventColumns events = join_lives(segments, segment, line.summary);
+  const segment::EventColumns events = outside_waits_as_runs(segment, join_lives(segments, segment, line.summary));
+  line.vitals = std::move(segment.vitals);
   line.names = std::move(segment.names);
   line.ops = std::move(segment.ops);
   Builder(line, worker, segment.opening, events, shop, arena, traffic).build();

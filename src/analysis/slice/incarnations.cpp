@@ -27,6 +27,7 @@ std::string canonical(Segment life) {
 void make_gap(Segment& segment) {
   segment.names = {};
   segment.clock = {};
+  segment.vitals = {};
   segment.opening = {.activity = segment::Activity::lost};
   segment.ops.assign(1, "");
   segment.events.clear();
@@ -50,11 +51,13 @@ void append(Segment& earlier, const Segment& later) {
   }
   for (segment::Event event : later.events) {
     if (segment::names_op(event.kind)) event.label = ops[event.label];
+    if (segment::names_system(event.kind)) event.peer = ops[event.peer];
     earlier.events.push_back(event);
   }
   earlier.header.final = later.header.final;
   earlier.names = later.names;
   earlier.clock = later.clock;
+  earlier.vitals.add(later.vitals);
 }
 
 // A life that is not followed still counts for what is missing: for its own gaps, and for not having ended.

@@ -22,6 +22,8 @@ constexpr std::size_t kMaxUses = 65536;
 constexpr std::size_t kMaxNamesBytes = 3 * kMiB;
 // And this many of its outputs, which are the latest of each worker.
 constexpr std::size_t kMaxOutputs = 16384;
+// And the frames of this many workers.
+constexpr std::size_t kMaxFrames = 1024;
 // The walk is a window's last question, so what it needed is then freed, unless it is as small as this.
 constexpr std::size_t kKeptBytes = 4 * kMiB;
 // A thread keeps scratch memory for the busiest worker that it has decoded. For one with more events than this, the
@@ -70,6 +72,14 @@ struct Decoded {
     for (const std::string* name : {&line.names.worker, &line.names.process, &line.names.host}) {
       into.names.push_back(name->size() <= room ? *name : segment::clean_name(name->substr(0, room)));
     }
+
+    if (!line.vitals.empty()) {
+      Signs& signs = into.signs.emplace_back(worker);
+      std::ranges::transform(segment::kSigns, signs.values.begin(),
+                             [&](const segment::SignField& sign) { return (line.vitals.*sign.member).value_or(-1); });
+    }
+    if (!line.vitals.frame.empty() && into.frames.size() < kMaxFrames)
+      into.frames.emplace_back(worker, line.vitals.frame);
 
     std::vector<OpUse> uses = line.uses;
     std::erase_if(uses, [](const OpUse& use) { return use.busy == 0 && use.done_runs == 0; });

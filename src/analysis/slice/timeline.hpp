@@ -87,6 +87,7 @@ struct Timeline {
   Nanos start = 0;  // of the slice
   WorkerSummary summary;
   segment::Names names;
+  segment::Vitals vitals;
   std::vector<std::string> ops{""};
   Nanos opening_since = 0;  // when the wait or busy period that opens the slice began, from the epoch
   Wait::Reason first_reason = Wait::Reason::none;

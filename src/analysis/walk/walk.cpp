@@ -351,9 +351,11 @@ Tally walk_lane(const Graph& graph, const Lane& lane) {
   paths.blocked.clear();
   Frontier frontier;
   Offset ceiling = kSliceEnd;
+  std::size_t first_uncut = 0;
   for (std::size_t i = 0; i < floors.size(); ++i) {
     const Offset floor = floors[i];
     if (floor > ceiling) throw Error("a walk's cuts are out of order");
+    first_uncut = paths.pieces.size();
     Walker walker(graph, floor, paths);
     if (i == 0) walker.resume(lane.frontier);
     for (const Start& start : lane.starts) {
@@ -364,6 +366,9 @@ Tally walk_lane(const Graph& graph, const Lane& lane) {
   }
   Tally result = tally(paths, graph.lines, graph.ops);
   result.frontier = std::move(frontier);
+  for (const Piece& piece : std::span(paths.pieces).subspan(first_uncut)) {
+    result.length = bounded(result.length + scale(piece.end - piece.begin, piece.votes, kMicrosecond));
+  }
   if (paths.pieces.size() > kKeptPieces) paths = {};
   return result;
 }

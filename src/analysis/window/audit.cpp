@@ -106,7 +106,7 @@ class Books {
 
 std::vector<Question> plan_audit(const Observation& seen) {
   const bool looks_back = can_look_back(seen);
-  std::vector<WorkerId> receivers;
+  std::vector<WorkerId> receivers, others;
   Nanos from = window_start(seen.spec.window);
   for (WorkerId id = 0; id < seen.workers.size(); ++id) {
     const WorkerFacts& worker = seen.workers[id];
@@ -114,6 +114,12 @@ std::vector<Question> plan_audit(const Observation& seen) {
     if (has_stopped) from = std::min(from, worker.last().period_since - kWindowLength);
     if (has_stopped || short_of_messages(seen, worker)) receivers.push_back(id);
   }
+  // One that has stopped may be waiting for the answer to a message that was lost, while its receiver goes on.
+  for (WorkerId id = 0; from < window_start(seen.spec.window) && id < seen.workers.size(); ++id) {
+    if (seen.workers[id].total(&WorkerSummary::received) > 0 && !std::ranges::binary_search(receivers, id))
+      others.push_back(id);
+  }
+  receivers.insert(receivers.end(), others.begin(), others.end());
   return ask_about(seen, std::move(receivers), kReceivers, from);
 }
 

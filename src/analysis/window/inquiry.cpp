@@ -88,7 +88,7 @@ struct Inquiry::Impl {
     if (tallies.size() != routes.size()) throw Error("a walk's answer does not fit it");
     for (std::size_t lane = 0; lane < routes.size(); ++lane) {
       seen.lanes[lane].add(tallies[lane], walking);
-      if (lane == 0 && walking < seen.last_slice_with_output()) seen.anchored.add(tallies[lane], walking);
+      measure_length(routes[lane], tallies[lane], seen.lanes[lane]);
       if (walking > 0) {
         routes[lane][walking - 1].frontier = std::move(tallies[lane].frontier);
       } else {
@@ -101,6 +101,18 @@ struct Inquiry::Impl {
     surveys.clear();
     search.reset();
     routes.clear();
+  }
+
+  // Only the paths that begin before the route's earliest cut are followed to their ends.
+  void measure_length(const Route& route, const Tally& tally, PathFacts& path) const {
+    const Lane* const cut = std::ranges::find_if(route, [](const Lane& lane) { return !lane.cuts.empty(); });
+    const Lane& lane = route[walking];
+    if (cut == route.end() || &lane > cut) return;
+    path.length = bounded(path.length + bounded(tally.length));
+    for (const Start& start : lane.starts)
+      path.votes += &lane < cut || start.offset <= cut->cuts.back() ? start.votes : 0;
+    if (walking > 0) return;
+    for (const Leg& leg : tally.frontier.legs) path.carried = bounded(path.carried + bounded(leg.votes));
   }
 
   // The walk never reaches the sends of messages that left before the window, but the search has.

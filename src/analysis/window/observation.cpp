@@ -51,6 +51,14 @@ void add_survey(Observation& seen, const Survey& survey, int slice) {
     if (names != segment::Names()) worker.names = names;
     if (slice == 0 && !summary.opened_unborn) worker.opening_names = names;
   }
+  for (const Signs& signs : survey.signs) {
+    segment::Vitals vitals;
+    for (std::size_t i = 0; i < signs.values.size(); ++i) {
+      if (signs.values[i] >= 0) vitals.*segment::kSigns[i].member = std::min(signs.values[i], segment::kMaxSign);
+    }
+    seen.workers.at(signs.worker).vitals.add(vitals);
+  }
+  for (const auto& [worker, frame] : survey.frames) seen.workers.at(worker).vitals.frame = frame;
   for (OpUse use : survey.uses) {
     use.op = ops.at(use.op);
     add_use(seen.workers.at(use.worker), use);
@@ -154,13 +162,6 @@ std::vector<int> Observation::instances() const {
     for (const OpUse& use : worker.uses) ++counts[use.op];
   }
   return counts;
-}
-
-int Observation::last_slice_with_output() const {
-  int slice = kSlicesPerWindow - 1;
-  const auto marks = [&](const WorkerFacts& worker) { return worker.slices[slice].outputs > 0; };
-  while (slice >= 0 && std::ranges::none_of(workers, marks)) --slice;
-  return slice;
 }
 
 Nanos Observation::waiting_for(const WorkerFacts& worker) const {

@@ -16,6 +16,7 @@ constexpr Ratio of_window(Nanos time) { return ratio(time + kWindowLength / kOne
 struct WorkerFacts {
   segment::Names names;          // the latest
   segment::Names opening_names;  // of the incarnation that was running as the window opened
+  segment::Vitals vitals;        // over the window
   std::array<WorkerSummary, kSlicesPerWindow> slices;
   std::vector<OpUse> uses;  // in order of operator
 
@@ -40,8 +41,12 @@ struct PathFacts {
   std::map<Account, Charge> charges;
   std::map<std::tuple<WorkerId, WorkerId, OpId>, Nanos> blocked;  // by victim, the worker it waits for, and operator
   std::vector<Step> steps;                                        // from the window's start
+  // Of the paths from the best kind of start: their votes, those that reach the window's start, and their length in
+  // microseconds times votes.
+  std::int64_t votes = 0, carried = 0, length = 0;
 
   void add(const Tally& tally, int slice);
+  Nanos time_at_work() const { return kWindowLength - time_in(Activity::input); }
   Nanos time_in(Activity activity) const;
   // Of each operator's runs.
   std::vector<Nanos> op_times(std::size_t ops) const;
@@ -63,12 +68,16 @@ struct Undelivered {
   bool overtaken = false;       // a later message between the same two workers got through
   bool alone = false;           // the receiver has long lacked no other sender's messages
   bool in_mid_channel = false;  // it is on the channel read last, and much older than the one next in line
+
+  MSGPACK_DEFINE(from, to, ch, seq, age, interval, next_in_line, passed_over, overtaken, alone, in_mid_channel)
 };
 
 // What receivers lack.
 struct Arrears {
   std::vector<Undelivered> messages;  // a bounded number, the likeliest to be lost first
   std::map<WorkerId, WorkerId> due;   // for some workers in long waits, the sender that is next in line
+
+  MSGPACK_DEFINE(messages, due)
 };
 
 // Operators are numbered as in `ops`.
@@ -81,15 +90,12 @@ struct Observation {
   std::map<std::pair<OpId, OpId>, std::int64_t> edges;
   // The walk from the outputs, and, if there are any, a second that ignores them.
   std::vector<PathFacts> lanes;
-  PathFacts anchored;  // the slices of the first lane in which every path leads to an output
   Arrears arrears;
 
   Nanos end() const { return window_start(spec.window + 1); }
   std::int64_t total(std::int64_t WorkerSummary::*field) const;
   // How many workers ran each operator.
   std::vector<int> instances() const;
-  // Counted from 0, or -1.
-  int last_slice_with_output() const;
   // How long its wait, or its run, had lasted at the window's end; or 0.
   Nanos waiting_for(const WorkerFacts& worker) const;
   Nanos running_for(const WorkerFacts& worker) const;

@@ -5,7 +5,7 @@
 // the receiver took later ones like it from others; and nothing that followed it on its link has arrived.
 #pragma once
 
-#include "analysis/judge/history.hpp"
+#include "analysis/window/observation.hpp"
 
 namespace holdup::analysis {
 

@@ -1,0 +1,261 @@
+#include "analysis/judge/cause.hpp"
+#include "analysis/judge/excess.hpp"
+
+namespace holdup::analysis {
+namespace {
+
+constexpr std::size_t kLinksKept = 128, kLinksKeptInLongSteps = 1024, kPausesKept = 16;
+
+bool is_local(const Case& now, PieceId link) {
+  const int host = now.members.at(link.first).host;
+  return host != kNobody && host == now.members.at(link.second).host;
+}
+
+// The delays of a fair sample of links, between hosts and within one. Only a message that woke its receiver times a
+// link.
+std::array<std::vector<Nanos>, 2> sample_delays(const Case& now) {
+  std::array<std::vector<Nanos>, 2> delays;
+  for (const auto& [ends, link] : now.seen.links) {
+    if (link.woken == 0 || link.from == link.to || now.members[link.to].bystander ||
+        link_hash(link.from, link.to) > now.seen.link_limit)
+      continue;
+    delays[is_local(now, ends) ? 1 : 0].push_back(rough_exp(link.woken_logs / link.woken));
+  }
+  return delays;
+}
+
+class LinkJudge {
+ public:
+  LinkJudge(const Case& now, Past& next)
+      : now_(now), links_(next.links), pauses_(next.pauses), sample_(sample_delays(now)) {
+    // More than half of the links may be slow, as between two hosts.
+    for (const std::size_t kind : {0, 1}) {
+      const Nanos present = quantile(sample_[sample_[kind].empty() ? 1 - kind : kind], percent(25));
+      const Nanos past = now.before.usual_delay[kind];
+      usual_[kind] = std::max(kMicrosecond, past == 0 || present == 0 ? past + present : std::min(past, present));
+    }
+    for (const bool queued : {false, true}) {
+      std::vector<Nanos> stops;
+      for (const WorkerFacts& worker : now.seen.workers) stops.push_back(time_stopped(worker, queued).value_or(0));
+      usual_stop_[queued ? 1 : 0] = median(std::move(stops));
+    }
+    for (const WorkerFacts& worker : now.seen.workers) {
+      clock_errors_.push_back(worker.most(&WorkerSummary::clock_uncertainty) + worker.clock_jump());
+    }
+  }
+
+  std::vector<Witness> judge(std::vector<Witness>& workers) {
+    for (auto& [id, link] : links_) {
+      ++link.age;
+      link.on_path = now_.smooth(link.on_path, 0);
+      link.worst = link.fitful ? times(link.worst, kNameFade) : 0;
+    }
+    note_pauses(workers);
+    std::vector<Witness> witnesses;
+    waited_.resize(workers.size());
+    for (const auto& [ends, delays] : now_.seen.links) {
+      if (delays.from == delays.to || now_.members[delays.to].bystander) continue;
+      waited_[delays.to] += delays.woken > 0 ? delays.woken_sum : delays.least * delays.queued;
+      time(ends, delays);
+    }
+    for (const auto& [account, charge] : now_.path.charges) {
+      if (account.activity != Activity::message || account.subject == account.object) continue;
+      const PieceId id(account.subject, account.object);
+      if (charge.slowest_delay < 0) time_by_wait(id, charge.time);
+      if (const auto link = links_.find(id); link != links_.end()) link->second.on_path += charge.time / now_.span;
+    }
+    for (const auto& [id, link] : links_) {
+      if (link.delay == 0 || link.age * kWindowLength > now_.overdue() + kWindowLength) continue;
+      const Nanos delay = std::max(link.delay, link.worst);
+      const Ratio slowness = log_of(std::max(kOne, ratio(delay, usual(id))));
+      const Ratio fresh = log_of(std::max(kOne, ratio(delay, std::max(link.usual, usual(id)))));
+      witnesses.push_back({id, slowness, fresh, kOne, find(id, link, workers)});
+    }
+    for (const auto& [ends, delays] : now_.seen.links) {
+      const auto link = links_.find(ends);
+      const bool is_timed = link != links_.end() && link->second.delay > 0 &&
+                            link->second.age * kWindowLength <= now_.overdue() + kWindowLength;
+      if (!is_timed && delays.from != delays.to)
+        witnesses.push_back(
+            {.id = ends, .at_most = delays.least, .streams = delays.least * delays.queued > 3 * kWindowLength / 2});
+    }
+    return witnesses;
+  }
+
+ private:
+  Nanos usual(PieceId link) const { return usual_[is_local(now_, link) ? 1 : 0]; }
+  Nanos clock_error(PieceId link) const { return clock_errors_[link.first] + clock_errors_[link.second]; }
+
+  // How much of a delay the clocks may have made. Their error moves delay from one direction to the other, so it leaves
+  // the round trip as it is, unless replies seem to arrive before they leave. That also disproves a correction.
+  Nanos doubt_about(PieceId id, Nanos delay) const {
+    const auto back = now_.seen.links.find({id.second, id.first});
+    if (back == now_.seen.links.end()) return clock_error(id);
+    const auto offset = [&](int worker) {
+      return std::clamp(now_.seen.workers[worker].last().clock_offset, -kMaxAmount, kMaxAmount);
+    };
+    if (back->second.least == 0)
+      return 2 * (offset(id.second) - offset(id.first)) > delay && back->second.woken_most == 0 ? delay
+                                                                                                : clock_error(id);
+    return now_.seen.workers[id.first].clock_jump() + now_.seen.workers[id.second].clock_jump() > delay / 2
+               ? clock_error(id)
+               : 0;
+  }
+
+  // The longest pauses lately, by worker. Those of one process count for all of its workers.
+  void note_pauses(const std::vector<Witness>& workers) {
+    std::vector<std::pair<Nanos, int>> ranked;
+    for (const Witness& worker : workers) {
+      const auto before = pauses_.find(worker.id.first);
+      const Nanos pause =
+          std::max(worker.pause, before == pauses_.end() ? 0 : before->second - before->second / kLearning);
+      if (pause >= kScheduling) ranked.emplace_back(pause, worker.id.first);
+    }
+    keep_first(ranked, kPausesKept, std::greater());
+    pauses_.clear();
+    for (const auto& [pause, worker] : ranked) pauses_[worker] = pause;
+  }
+
+  // A message that was queued can only show that its link is quick, unless it ended its receiver's background work.
+  void time(PieceId id, const LinkDelays& delays) {
+    const auto ends_loop = [&](const WorkerSummary& slice) { return slice.awaited == delays.from; };
+    const WorkerFacts& receiver = now_.seen.workers[delays.to];
+    const bool polled =
+        delays.woken == 0 && now_.members[delays.to].filling > 0 && std::ranges::any_of(receiver.slices, ends_loop);
+    const auto known = links_.find(id);
+    if (delays.woken == 0 && !polled) {
+      const bool quicker = known == links_.end() || known->second.delay == 0
+                               ? delays.least <= times(usual(id), kLinkSpread)
+                               : delays.least < known->second.delay / 2;
+      if (!quicker) return;
+    }
+    LinkPast& link = links_[id];
+    Nanos delay = delays.woken == 0 ? delays.least : delays.woken_sum / delays.woken;
+    const bool fitful = delays.woken > 0 && times(delays.least, kLinkSpread) < delay;
+    if (fitful && delays.woken_most < kScheduling) {
+      const Nanos typical = rough_exp(delays.woken_logs / delays.woken);
+      delay = 2 * typical > delay && typical > kScheduling / 8 ? delay : delays.least;
+    }
+    if (polled) {
+      const OpUse& loop = *std::ranges::max_element(receiver.uses, {}, &OpUse::looping);
+      delay -= scale(loop.done_time, 2, loop.done_runs);
+      link.on_path += std::clamp<Nanos>(delay * delays.queued, 0, loop.busy) / now_.span;
+    }
+    link.delay = std::max(delay - doubt_about(id, delay), Nanos{1});
+    link.age = 0;
+    link.fitful = (fitful && delays.woken_most >= kScheduling) || link.worst > times(link.delay, kLinkSpread);
+    link.worst = std::max(link.worst, link.fitful ? link.delay : 0);
+  }
+
+  // A worker that waits on an idle one is waiting for the network, though no event shows the message.
+  void time_by_wait(PieceId id, Nanos on_path) {
+    const Nanos wait = std::max(now_.seen.workers.at(id.first).most(&WorkerSummary::longest_wait),
+                                now_.seen.workers.at(id.second).most(&WorkerSummary::longest_wait));
+    const auto known = links_.find(id);
+    if (on_path < kScheduling || now_.members[id.second].bystander ||
+        (known != links_.end() && known->second.age == 0 && known->second.delay >= kScheduling))
+      return;
+    LinkPast& link = links_[id];
+    link.delay = std::min(on_path, wait);
+    link.age = 0;
+  }
+
+  std::optional<Finding> find(PieceId id, const LinkPast& link, std::vector<Witness>& workers) const {
+    const Nanos expected = usual(id);
+    if (link.age >= now_.span || link.delay <= times(expected, kLinkSpread) || link.on_path == 0) return std::nullopt;
+    Ratio share = now_.of_job(link.on_path, id.second);
+    // Few of a wide job's outputs pass through any one link, but those that do are late by all of its delay.
+    if (now_.keeps_up && !link.fitful && link.delay >= kMillisecond) {
+      const PathFacts& path = now_.seen.lanes[0];
+      share = std::max(share, std::min(times(share, kFewPaths),
+                                       ratio(link.delay, link.delay + scale(path.length, kMicrosecond, path.votes))));
+    }
+    const auto lost = [&](Nanos own) { return times(share, beyond(link.delay, std::max(expected, own))); };
+    const auto make = [&] {
+      return Finding{.witness = id,
+                     .excess = lost(0),
+                     .fresh = now_.has_past() ? lost(link.usual) : 0,
+                     .since_start = now_.has_past() ? lost(link.first) : 0,
+                     .fitful = link.fitful};
+    };
+    for (const int end : {id.second, id.first}) {
+      const Ratio part = stopped_part(end, id, link);
+      if (part == 0) continue;
+      const Ratio whole = std::exchange(share, times(share, part));
+      charge_worker(make(), link, workers[end]);
+      share = whole - share;
+    }
+    if (share == 0) return std::nullopt;
+    Finding finding = make();
+    std::vector<Nanos> like = sample_[is_local(now_, id) ? 1 : 0];
+    for (Nanos& delay : like) delay /= kMicrosecond;
+    finding.evidence = compare("delay_us", link.delay / kMicrosecond, expected / kMicrosecond, like);
+    finding.direction_unsure = clock_error(id) > link.delay / 2;
+    return finding;
+  }
+
+  // How much of a link's delay the stops of one of its ends account for. Its vital signs tell. Without them, a link
+  // that holds only some messages is taken for a worker that is known to stop in its runs.
+  Ratio stopped_part(int end, PieceId id, const LinkPast& link) const {
+    if (const std::optional<Nanos> stopped = time_stopped(now_.seen.workers[end], end == id.second)) {
+      return std::clamp<Ratio>(
+          ratio(*stopped - usual_stop_[end == id.second ? 1 : 0] * (link.delay < kScheduling ? 0 : 1),
+                std::max(link.delay, waited_[id.second])),
+          0, kOne);
+    }
+    const auto delays = now_.seen.links.find(id);
+    const bool steady = delays != now_.seen.links.end() && delays->second.woken + delays->second.queued > 2 &&
+                        std::max(delays->second.woken_most, link.delay) < times(delays->second.least, kNotable);
+    const auto explains = [&](const auto& pause) {
+      const int process = now_.members.at(pause.first).process;
+      const bool its_own = pause.first == end || (process != kNobody && process == now_.members[end].process);
+      return its_own && times(pause.second, kOverdue) >=
+                            (delays == now_.seen.links.end() ? link.delay : delays->second.woken_most);
+    };
+    return !steady && std::ranges::any_of(pauses_, explains) ? kOne : 0;
+  }
+
+  void charge_worker(const Finding& late, const LinkPast& link, Witness& worker) const {
+    const auto delays = now_.seen.links.find(late.witness);
+    Finding& finding =
+        worker.as_pausing(now_, delays == now_.seen.links.end() ? link.delay : delays->second.woken_most);
+    if (const auto pause = pauses_.find(worker.id.first); pause != pauses_.end())
+      pause->second += pause->second / kLearning;
+    for (const auto field : {&Finding::excess, &Finding::fresh, &Finding::since_start}) finding.*field += late.*field;
+  }
+
+  const Case& now_;
+  std::map<PieceId, LinkPast>& links_;
+  std::map<int, Nanos>& pauses_;
+  std::array<std::vector<Nanos>, 2> sample_;
+  std::array<Nanos, 2> usual_{}, usual_stop_{};
+  std::vector<Nanos> clock_errors_, waited_;  // by worker
+};
+
+}  // namespace
+
+std::vector<Witness> excess_in_links(const Case& now, std::vector<Witness>& workers, Past& next) {
+  return LinkJudge(now, next).judge(workers);
+}
+
+void learn_links(const Case& now, bool well, Past& next) {
+  const std::array<std::vector<Nanos>, 2> sample = sample_delays(now);
+  for (const std::size_t kind : {0, 1}) {
+    Nanos& usual = next.usual_delay[kind];
+    if (well && !sample[kind].empty())
+      usual = now.learn(usual, quantile(sample[kind], percent(25)), usual == 0 ? 0 : next.lessons);
+  }
+  std::vector<std::pair<Nanos, PieceId>> ranked;
+  for (auto& [id, link] : next.links) {
+    if (link.age * kWindowLength > now.overdue() + kWindowLength) link.delay = 0;
+    if (well && link.age == 0) link.usual = now.learn(link.usual, link.delay, next.lessons);
+    if (next.lessons <= kLeastPast * now.span) link.first = link.usual;
+    ranked.emplace_back(std::max({link.delay, link.worst, link.usual}), id);
+  }
+  keep_first(ranked, now.span > 1 ? kLinksKeptInLongSteps : kLinksKept, std::greater());
+  std::map<PieceId, LinkPast> kept;
+  for (const auto& [delay, id] : ranked) kept[id] = next.links[id];
+  next.links = std::move(kept);
+}
+
+}  // namespace holdup::analysis

@@ -1,0 +1,131 @@
+#include "analysis/judge/excess.hpp"
+
+namespace holdup::analysis {
+namespace {
+
+Ratio growth_of(const Stage& stage) {
+  Nanos busy = 0;
+  for (const auto& [id, instance] : stage.instances) busy += instance.busy;
+  return ratio(busy, stage.usual_busy + 1);
+}
+
+}  // namespace
+
+// The job's progress is that of the steady stage which has grown least.
+StageExcess::StageExcess(const Case& now, const Symptom& symptom, const std::map<std::string, Stage>& stages)
+    : now_(now), symptom_(symptom), stages_(stages) {
+  Nanos all = 0;
+  for (const auto& [op, stage] : stages) all += is_steady(stage) ? stage.usual_busy : 0;
+  std::vector<Ratio> growths;
+  for (const auto& [op, stage] : stages) {
+    if (is_steady(stage) && stage.usual_busy > times(all, percent(2))) growths.push_back(growth_of(stage));
+  }
+  progress_ = growths.size() < 2 ? symptom.throughput.value_or(kOne) : std::ranges::min(growths);
+  if (!now.keeps_up) progress_ = std::max(progress_, symptom.throughput.value_or(0));
+}
+
+// It runs in nearly every window, unlike a checkpoint.
+bool StageExcess::is_steady(const Stage& stage) const {
+  return stage.lessons > 0 && stage.lessons >= times(now_.before.lessons, percent(90));
+}
+
+// How many times dearer the stage's work is than usual, or, if that is more, how much more of it there is for the job's
+// progress. A job that keeps up, or has halted, has more only if the stage is busier too.
+Ratio StageExcess::factor_of(const Stage& stage, const Like& like, Nanos busy) const {
+  const Ratio dearer = stage.lessons > 0 ? ratio(like.cost.typical, stage.usual_cost) : kOne;
+  const Ratio growth = ratio(busy, stage.usual_busy + 1);
+  const bool by_progress = is_steady(stage) && (progress_ > kOne || (!now_.keeps_up && symptom_.halted.empty()));
+  const Ratio more = by_progress ? ratio(growth, progress_ + 1) : growth;
+  return std::max(dearer, more >= times(kNotable, kNotable) ? more : kOne);
+}
+
+Ratio StageExcess::shared_slowness(const Stage& stage, const Like& like) const {
+  const Ratio factor = factor_of(stage, like, like.typical_busy() * std::ssize(like.cost.values));
+  return stage.lessons > 0 && symptom_.is_slower() && factor >= kNotable ? log_of(factor) : 0;
+}
+
+// More work is traced upstream, for as long as the stage that sends it has more too.
+std::string StageExcess::origin_of(std::string op) const {
+  for (std::size_t hop = 0; hop < stages_.size(); ++hop) {
+    std::pair<std::int64_t, std::string> feeder;
+    for (const auto& [ends, messages] : now_.seen.edges) {
+      const auto [from, to] = ends;
+      if (now_.seen.ops[to] == op && from != to) feeder = std::max(feeder, {messages, now_.seen.ops[from]});
+    }
+    const auto stage = stages_.find(feeder.second);
+    if (feeder.first == 0 || stage == stages_.end()) break;
+    op = feeder.second;
+    if (growth_of(stage->second) < times(progress_, kNotable)) return op;
+  }
+  return "";
+}
+
+// The stage as a finding, with all of its share as its excess. A few instances that work while the rest wait for them
+// are not the stage.
+std::optional<Finding> StageExcess::outline(const std::string& op) const {
+  const Stage& stage = stages_.at(op);
+  Finding finding{.culprit{.kind = Trouble::slow_operator, .op = op}, .op = op, .on_one_machine = true};
+  Nanos most = 0;
+  for (const auto& [id, instance] : stage.instances) {
+    if (instance.busy == 0) continue;
+    const PieceId piece(id, kNobody);
+    finding.on_one_machine &= finding.members++ == 0 || now_.share_a_machine(piece, finding.witness);
+    finding.excess = std::min(kOne, finding.excess + now_.of_job(instance.on_path, id));
+    if (instance.busy > most) std::tie(most, finding.witness) = std::pair(instance.busy, piece);
+  }
+  return 2 * finding.members > stage.usual_workers ? std::optional(finding) : std::nullopt;
+}
+
+std::optional<Finding> StageExcess::against_past(const std::string& op, const Like& like, Ratio explained) const {
+  const Stage& stage = stages_.at(op);
+  std::optional<Finding> finding = outline(op);
+  const Ratio factor = factor_of(stage, like, like.busy);
+  if (!finding || factor < kNotable || !(symptom_.is_slower() || now_.accuses(finding->culprit))) return std::nullopt;
+  const Ratio share = finding->excess, part = beyond(factor, kOne);
+  const Ratio hidden = times(of_window(like.busy / finding->members), kOffPath) - share;
+  finding->excess = finding->fresh = finding->since_start = std::clamp<Ratio>(share - explained, 0, times(share, part));
+  finding->off_path = times(std::max<Ratio>(0, hidden), part);
+  finding->slowness = log_of(factor);
+  if (stage.lessons == 0) {
+    finding->evidence = {"work_percent"};
+  } else if (like.cost.typical >= times(stage.usual_cost, kNotable)) {
+    finding->evidence = {
+        .measure = stage.cost_measure(), .value = like.cost.typical / 1000, .past = stage.usual_cost / 1000};
+  } else {
+    finding->evidence = {.measure = "work_percent", .value = factor / 100, .past = 100};
+    finding->grew_in = origin_of(op);
+  }
+  return finding->excess + finding->off_path > 0 ? finding : std::nullopt;
+}
+
+// A job that is flat out may always have been held to one stage's pace: by workers that have no time to spare while the
+// rest have, or by a serial phase.
+std::optional<Finding> StageExcess::as_limit(const std::string& op, Ratio explained) const {
+  std::optional<Finding> finding = outline(op);
+  if (!now_.is_flat_out() || now_.before.harmed || !finding || finding->excess < kOne / 3) return std::nullopt;
+  const Stage& stage = stages_.at(op);
+  std::vector<Ratio> own;
+  Ratio next = 0;
+  int rest = 0;
+  for (WorkerId id = 0; id < now_.members.size(); ++id) {
+    if (const auto instance = stage.instances.find(id); instance != stage.instances.end()) {
+      own.push_back(of_window(instance->second.busy));
+    } else if (now_.members[id].is_live()) {
+      next = std::max(next, now_.members[id].busy);
+      ++rest;
+    }
+  }
+  // A lone coordinator is no stage that could go faster, unless it is held back.
+  if (rest == 0 || (rest == 1 && of_window(now_.seen.total(&WorkerSummary::blocked)) < kAlike)) return std::nullopt;
+  const Ratio busy = low_median(own), share = finding->excess;
+  const bool serial = finding->members == 1 && busy + next <= kOne;
+  finding->excess = std::min(times(share, busy >= kFlatOut ? beyond(busy, next)
+                                          : serial         ? kAlike
+                                                           : 0),
+                             share - 2 * explained);
+  finding->culprit.by_design = true;
+  finding->evidence = {"busy_percent", busy / 100, next / 100};
+  return finding->excess > 0 ? finding : std::nullopt;
+}
+
+}  // namespace holdup::analysis

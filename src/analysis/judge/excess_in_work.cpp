@@ -1,0 +1,235 @@
+#include "analysis/judge/cause.hpp"
+#include "analysis/judge/excess.hpp"
+
+namespace holdup::analysis {
+namespace {
+
+// One instance beside its like, in its cost or in its load.
+struct Contrast {
+  Ratio factor = kOne;
+  Ratio other = kOne;  // its factor in the other of the two
+  Bias bias;
+  Ratio part = kOne;     // of its time, that this concerns
+  Ratio hidden = 0;      // the part of its busy time that counts if the walk has missed it
+  bool is_role = false;  // so only a change counts
+};
+
+// Of one worker, over its operators.
+struct Sum {
+  Finding finding;
+  Ratio largest = 0;
+  Nanos spent = 0, expected = 0, usual = 0, pause = 0;
+};
+
+Evidence against(const Norm& norm, const char* measure, std::int64_t value, std::int64_t unit) {
+  std::vector<std::int64_t> others = norm.values;
+  if (const auto own = std::ranges::find(others, value); own != others.end()) others.erase(own);
+  for (std::int64_t& other : others) other /= unit;
+  return compare(measure, value / unit, norm.typical / unit, others);
+}
+
+class WorkJudge {
+ public:
+  WorkJudge(const Case& now, const Symptom& symptom) : now_(now), symptom_(symptom) {
+    std::vector<Ratio> busy;
+    for (const Member& member : now.members) {
+      if (member.is_live()) busy.push_back(member.busy);
+    }
+    live_ = std::ssize(busy);
+    typical_busy_ = median(std::move(busy));
+  }
+
+  // Returns the excess that the accused instances, or else the worst, account for.
+  Ratio add_instances(const std::string& op, Stage& stage, const Like& like, Ratio shared_slowness) {
+    shared_slowness_ = shared_slowness;
+    Ratio explained = 0;
+    for (auto& [id, instance] : stage.instances) {
+      if (instance.cost == 0 || like.cost.values.size() < 2) continue;
+      const Ratio before = dearer_[id].finding.excess + more_[id].finding.excess;
+      add_dearer(op, stage, like, id);
+      add_more(op, stage, like, id);
+      const Ratio own = dearer_[id].finding.excess + more_[id].finding.excess - before;
+      explained = own > 0 && now_.accuses(PieceId(id, kNobody)) ? explained + own : std::max(explained, own);
+    }
+    return explained;
+  }
+
+  void finish(WorkExcess& excess) {
+    for (WorkerId id = 0; id < dearer_.size(); ++id) {
+      Sum& sum = dearer_[id];
+      excess.dearer.push_back({.id{id, kNobody},
+                               .slowness = log_of(ratio(sum.spent, sum.expected)),
+                               .fresh_slowness = log_of(ratio(sum.spent, sum.usual)),
+                               .weight = std::min(kOne, ratio(sum.spent, times(kWindowLength, kLeastActive))),
+                               .finding = sum.largest > 0 ? std::optional(std::move(sum.finding)) : std::nullopt,
+                               .pause = sum.pause});
+      if (more_[id].largest == 0) continue;
+      Finding& finding = excess.more.emplace_back(std::move(more_[id].finding));
+      finding.culprit = {Trouble::skew, static_cast<int>(id)};
+      finding.pieces = {finding.witness};
+      finding.members = 1;
+    }
+    if (now_.has_past()) add_stops(excess.dearer);
+  }
+
+ private:
+  // In a long step, a walk cannot know yet who will be last. And in a job that is flat out, a worker with no time to
+  // spare sets the pace, even if its neighbours' slack hides that from this window's paths.
+  Ratio share_of(WorkerId id, const Instance& instance) const {
+    const Member& member = now_.members[id];
+    const bool open = now_.span > 1 || now_.seen.running_for(now_.seen.workers[id]) > kPatience ||
+                      (now_.is_flat_out() && member.feeds_outputs && member.busy >= kFlatOut);
+    return std::max(now_.of_job(instance.on_path, id), open ? of_window(instance.busy) : 0);
+  }
+
+  // Work that is both dearer and more is split between the two in logarithms, and so is what the whole stage shares.
+  // Returns whether this is the worker's largest excess so far.
+  bool add(WorkerId id, const Instance& instance, const Contrast& contrast, Sum& sum) const {
+    const Ratio own = log_of(contrast.factor), other = std::max(kOne, contrast.other);
+    const Ratio split = scale(beyond(times(contrast.factor, other), kOne), own, own + log_of(other));
+    const Ratio part = scale(times(contrast.part, std::min(kOne, ratio(split, beyond(contrast.factor, kOne)))), own,
+                             own + shared_slowness_);
+    const auto lost = [&](Ratio of, Ratio expected) {
+      return times(times(of, part), beyond(contrast.factor, std::max(kOne, expected)));
+    };
+    const Bias bias = now_.has_past() ? contrast.bias : Bias{contrast.factor, contrast.factor};
+    const Ratio share = share_of(id, instance), busy = of_window(instance.busy);
+    const Ratio excess = lost(share, contrast.is_role ? bias.usual : kOne);
+    const Ratio off_path = lost(std::max<Ratio>(0, times(busy, contrast.hidden) - share), bias.usual);
+    sum.finding.witness = {id, kNobody};
+    sum.finding.excess += excess;
+    sum.finding.fresh += lost(share, bias.usual);
+    sum.finding.since_start += lost(share, bias.first);
+    sum.finding.off_path += off_path;
+    // One that is slow but off the path stays a suspect, so that it is not taken to have come and gone.
+    const Ratio weight = excess + off_path + lost(busy, kOne) / 64;
+    return weight > std::exchange(sum.largest, std::max(sum.largest, weight));
+  }
+
+  // An operator that takes little of most instances' time may differ by role: a tree's root adds more often, and only
+  // some stages have state to save.
+  bool is_lesser(const Like& like, WorkerId id) const {
+    return 4 * of_window(like.typical_busy()) < std::min(now_.members[id].busy, typical_busy_);
+  }
+  bool has_another_role(const std::string& op, const Stage& stage, WorkerId id) const {
+    const auto main_op = [&](WorkerId worker) {
+      const OpUse* use = now_.seen.workers[worker].main_use();
+      return use == nullptr ? 0 : use->op;
+    };
+    const auto alike =
+        std::ranges::count(stage.instances, main_op(id), [&](const auto& other) { return main_op(other.first); });
+    return now_.seen.ops[main_op(id)] != op && 2 * alike < std::ssize(stage.instances);
+  }
+
+  void add_dearer(const std::string& op, const Stage& stage, const Like& like, WorkerId id) {
+    const Instance& instance = stage.instances.at(id);
+    Sum& sum = dearer_[id];
+    // One that is slower by chance, in a few runs, does not share its neighbour's fault.
+    const bool chance = like.runs < kManyRuns && instance.cost <= like.cost.limit;
+    const std::int64_t due = like.cost.typical + (chance ? times(like.cost.typical, like.cost.scatter) : 0);
+    const Nanos expected = scale(instance.busy, std::clamp(instance.cost, like.cost.typical, due), instance.cost);
+    sum.spent += instance.busy;
+    sum.expected += expected;
+    sum.usual += times(expected, instance.dearer.usual);
+    const Ratio share = share_of(id, instance);
+    Contrast contrast{like.cost.factor(instance.cost), like.load.factor(instance.load), instance.dearer, kOne,
+                      kOffPath};
+
+    // A pause is a small part of a worker's time, but all of it is on the path, and so is the queue that it leaves.
+    const Nanos run = scale(instance.longest, std::min(instance.size, like.size.typical), instance.size);
+    const bool overran = run > times(like.longest.limit, kOverdue);
+    if (overran || (contrast.factor > kOverdue && now_.accuses(PieceId(id, kNobody))))
+      sum.pause = std::max(sum.pause, run);
+    const Ratio paused = overran ? std::min(share, now_.of_job(2 * (run - like.longest.typical) / now_.span, id)) : 0;
+    const bool pauses = paused > times(share, beyond(contrast.factor, kOne)) &&
+                        run > times(like.longest.typical, times(contrast.factor, kGross));
+    if (pauses)
+      std::tie(contrast.factor, contrast.other) =
+          std::pair(ratio(share, std::max(share - paused, share / 16 + 1)), kOne);
+    if (contrast.factor <= kOne) return;
+
+    contrast.is_role = share > kAllowance / 4 && is_lesser(like, id) && has_another_role(op, stage, id);
+    if (!add(id, instance, contrast, sum)) return;
+    sum.finding.op = op;
+    sum.finding.evidence = pauses ? against(like.longest, "pause_us", instance.longest, kMicrosecond)
+                                  : against(like.cost, stage.cost_measure(), instance.cost, 1000);
+    if (!pauses && now_.has_past()) sum.finding.evidence.past = times(stage.usual_cost, instance.dearer.usual) / 1000;
+  }
+
+  // A worker that fell behind later does more than its like. Under back-pressure no event shows its backlog, so that is
+  // reckoned from what it missed. Returns its load, less what repays that.
+  std::int64_t settle_debt(const Like& like, Instance& instance) const {
+    const Ratio load = ratio(instance.load, like.load.typical), usual = std::min(kOne, instance.fuller.usual);
+    const Ratio repaid = std::clamp<Ratio>(load - usual, 0, std::max<Ratio>(0, instance.debt) * now_.span);
+    const bool held_up = now_.before.harmed || symptom_.is_slower() || instance.cost > like.cost.limit;
+    const std::int64_t due = like.load.values.size() == 2 ? std::ranges::max(like.load.values) : like.load.typical;
+    instance.debt += ((held_up ? std::max<Ratio>(usual - ratio(instance.load, due), 0) : 0) - repaid) / now_.span;
+    return times(like.load.typical, load - repaid);
+  }
+
+  void add_more(const std::string& op, Stage& stage, const Like& like, WorkerId id) {
+    Instance& instance = stage.instances.at(id);
+    const Ratio factor =
+        times(like.load.factor(settle_debt(like, instance)), std::min(kOne, ratio(instance.cost, like.cost.typical)));
+    if (factor <= kOne || like.load.typical < 1000 / now_.span) return;
+    Contrast contrast{factor,
+                      like.cost.factor(instance.cost),
+                      instance.fuller,
+                      kOne,
+                      now_.fillers.empty() ? 0 : kOffPath,
+                      is_lesser(like, id) && 4 * std::ssize(like.cost.values) <= 3 * live_};
+    // Background work is no load.
+    for (const OpUse& use : now_.seen.workers[id].uses)
+      contrast.part -= now_.seen.ops[use.op] == op ? ratio(use.looping, use.busy) : 0;
+    if (!add(id, instance, contrast, more_[id])) return;
+    more_[id].finding.op = op;
+    more_[id].finding.slowness = log_of(factor);
+    more_[id].finding.evidence = against(like.load, stage.counts_records ? "records" : "runs", instance.load, 1000);
+  }
+
+  // A stop that finds a worker waiting for input or a timer is on no path, but its vital signs show it.
+  void add_stops(std::vector<Witness>& workers) const {
+    std::vector<Nanos> stops;
+    stops.reserve(workers.size());
+    for (const WorkerFacts& worker : now_.seen.workers) stops.push_back(time_stopped(worker, false).value_or(0));
+    const Nanos typical = low_median(stops);
+    for (Witness& worker : workers) {
+      const Nanos stop = stops[worker.id.first] - typical;
+      if (stop < kScheduling || !now_.members[worker.id.first].is_live()) continue;
+      Finding& finding = worker.as_pausing(now_, stop);
+      finding.off_path = std::max(finding.off_path, times(of_window(stop), kOffPath) - finding.excess);
+      const Ratio slowness = -log_of(kOne - of_window(std::min(stop, kPatience)));
+      worker.slowness = std::max(worker.slowness, slowness);
+      worker.fresh_slowness = std::max(worker.fresh_slowness, slowness);
+      worker.weight = kOne;
+    }
+  }
+
+  const Case& now_;
+  const Symptom& symptom_;
+  std::vector<Sum> dearer_{now_.members.size()}, more_{now_.members.size()};
+  std::int64_t live_ = 0;
+  Ratio typical_busy_ = 0;
+  Ratio shared_slowness_ = 0;  // of the stage in hand
+};
+
+}  // namespace
+
+WorkExcess excess_in_work(const Case& now, const Symptom& symptom, std::map<std::string, Stage>& stages) {
+  WorkExcess excess;
+  WorkJudge workers(now, symptom);
+  const StageExcess wholes(now, symptom, stages);
+  for (auto& [op, stage] : stages) {
+    if (now.fillers.contains(op)) continue;
+    const Like like(stage);
+    const Ratio explained = workers.add_instances(op, stage, like, wholes.shared_slowness(stage, like));
+    for (const std::optional<Finding>& whole :
+         {wholes.against_past(op, like, explained), wholes.as_limit(op, explained)}) {
+      if (whole) excess.stages.push_back(*whole);
+    }
+  }
+  workers.finish(excess);
+  return excess;
+}
+
+}  // namespace holdup::analysis

@@ -1,0 +1,104 @@
+// Every number that the judge's verdicts depend on. journal/judge.md says what removing each one costs.
+#pragma once
+
+#include "analysis/numbers.hpp"
+#include "base/units.hpp"
+
+namespace holdup::analysis {
+
+// ---- The symptom ----
+
+// Steps of the past that make the job's usual. More would follow a real change in its load too slowly.
+inline constexpr int kMemory = 32;
+// Steps of past needed before anything is compared with it: the fewest that have a median.
+inline constexpr int kLeastPast = 2;
+// Steps over which a rate is taken. With fewer, it depends on where in a step the window ends.
+inline constexpr int kRateSteps = 3;
+// Outputs or collectives that come less often than once in this many steps do not lengthen that.
+inline constexpr int kLongestCycle = 6;
+// The job is slower, and a worker dearer or fuller than its like, from this factor on.
+inline constexpr Ratio kNotable = percent(115);
+// From this factor on, a difference is beyond doubt.
+inline constexpr Ratio kGross = percent(150);
+// Throughput is set by the input while fewer than this part of the paths outlast their window.
+inline constexpr Ratio kKeepsUp = percent(25);
+// Latency varies by this factor with the load and by chance. Within it, harm needs a named machine to bear it out.
+inline constexpr Ratio kLatencyNoise = percent(150);
+// Steps after which a slowness that has led to no finding joins the past.
+inline constexpr int kTrustAfter = 6;
+// Shares are of the path's time at work, or of this part of a window if that is more. An idle job has no culprit.
+inline constexpr Ratio kLeastActive = percent(5);
+// Windows after which a slowness with no culprit becomes the job's usual.
+inline constexpr int kAcceptAfter = 300;
+
+// ---- A job that has stopped ----
+
+// Nothing is overdue sooner than this, which outlasts a retransmission or a usual collection,
+inline constexpr Nanos kPatience = 800 * kMillisecond;
+// or than this many times its usual length.
+inline constexpr Ratio kOverdue = percent(200);
+// Work or input has collapsed below this part of its usual.
+inline constexpr Ratio kCollapsed = percent(12);
+// The job keeps restarting if it has done so this often, each within that many windows of the last.
+inline constexpr int kRestarts = 3;
+inline constexpr int kRestartWindows = 60;
+
+// ---- Excess ----
+
+// Work is as expected within this many median deviations of its like.
+inline constexpr Ratio kScatter = percent(400);
+// Runs in a window from which their mean is no matter of chance.
+inline constexpr int kManyRuns = 4;
+// A link is as expected up to this many times the usual delay.
+inline constexpr Ratio kLinkSpread = percent(400);
+// A woken thread may wait this long for a core. A link that is usually quick is not blamed for less.
+inline constexpr Nanos kScheduling = 15 * kMillisecond;
+// The most by which the outputs that pass through a link are taken to suffer more than the mean of all.
+inline constexpr Ratio kFewPaths = percent(400);
+// What is usual moves one part in this many toward each healthy step.
+inline constexpr int kLearning = 8;
+// A worker that is this busy has no time to spare.
+inline constexpr Ratio kFlatOut = percent(90);
+// The part of a worker's busy time that counts as path in a job that is slower. A walk misses workers that never wait.
+inline constexpr Ratio kOffPath = percent(30);
+
+// ---- The hierarchy ----
+
+// A neighbour shares a fault if it is slower by this part as much, in logarithms.
+inline constexpr Ratio kAlike = percent(50);
+
+// ---- The sequential test ----
+
+// The part of the job's time that a suspect may cost with no evidence against it: about half of the fifth that matters.
+inline constexpr Ratio kAllowance = percent(11);
+// The same for a harm with no suspect, which has no second measurement to bear it out.
+inline constexpr Ratio kAllowanceUnexplained = percent(24);
+// New excess is credited with the job's harm up to this many times itself, as queues multiply a delay,
+inline constexpr Ratio kMostCredit = percent(300);
+// and with this part of itself if the job shows no harm.
+inline constexpr Ratio kLeastCredit = percent(80);
+// The part of standing excess that counts. Without the slowest, the next would take some of its place.
+inline constexpr Ratio kStandingCredit = percent(85);
+// A suspect must exceed this many times the excess that comes and goes in others.
+inline constexpr Ratio kNoise = percent(150);
+// The evidence that accuses, where one step gives 1 at most. This alone trades false alarms for delay.
+inline constexpr Ratio kAlarm = percent(140);
+// The evidence to the contrary that ends an accusation: more than one step's.
+inline constexpr Ratio kClear = percent(120);
+// What a step leaves of the votes for a suspect's name.
+inline constexpr Ratio kNameFade = percent(60);
+// A culprit that returns within this many windows is the same incident.
+inline constexpr int kIncidentGap = 60;
+
+// ---- The cause ----
+
+// A vital sign is the cause if it accounts for this part of the time that a worker lost.
+inline constexpr Ratio kExplains = percent(30);
+// What a major page fault is taken to cost: a read from a quick disk.
+inline constexpr Nanos kMajorFault = 200 * kMicrosecond;
+// A message held this long, on a link that is otherwise quick, was sent again: TCP's least time-out is 200 ms.
+inline constexpr Nanos kRetransmission = 150 * kMillisecond;
+// Windows after which a slow core is no passing spell.
+inline constexpr int kLasting = 20;
+
+}  // namespace holdup::analysis

@@ -1,0 +1,135 @@
+// What each report hands to the next. Its size is bounded, and the same events give the same past whenever they are
+// played, but for the window in which an incident began.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "analysis/judge/finding.hpp"
+#include "analysis/window/members.hpp"
+
+namespace holdup::analysis {
+
+// Counts of windows stop here.
+inline constexpr int kMostLessons = 1 << 20;
+
+// A measure of the whole job, step by step. Values after the first `trusted` may be the beginning of a fault.
+struct Series {
+  std::vector<std::int64_t> values;
+  int trusted = 0;
+
+  MSGPACK_DEFINE(values, trusted)
+};
+
+struct JobPast {
+  std::vector<std::int64_t> outputs, messages, at_work, busy;  // in each of the latest slices
+  std::map<std::string, Series> series;
+  int slow_for = 0;  // windows
+  int span = 1;      // with which the series were measured
+
+  MSGPACK_DEFINE(outputs, messages, at_work, busy, series, slow_for, span)
+};
+
+// How many times its like's an instance's cost or load is: usually, and when it was first seen.
+struct Bias {
+  Ratio usual = kOne, first = kOne;
+
+  MSGPACK_DEFINE(usual, first)
+};
+
+// One worker's use of one operator.
+struct Instance {
+  // Of its latest runs: picoseconds for a unit of work, thousandths of a unit in a run, and the longest run.
+  std::int64_t cost = 0, size = 0;
+  Nanos longest = 0;
+  int age = 0;                  // windows since they ended
+  std::int64_t load = 0;        // thousandths of a unit of work in a window, over about a step
+  Nanos busy = 0, on_path = 0;  // in a window, over about a step
+  Ratio debt = 0;               // windows of work that it has fallen behind its like
+  Bias dearer, fuller;
+
+  MSGPACK_DEFINE(cost, size, longest, age, load, busy, on_path, debt, dearer, fuller)
+};
+
+struct Stage {
+  std::map<WorkerId, Instance> instances;  // in a large job, only those that stand out
+  // While the job was well: a typical instance's cost, all instances' busy time, and the longest run.
+  std::int64_t usual_cost = 0;
+  Nanos usual_busy = 0, usual_longest = 0;
+  Ratio cost_scatter = 0, load_scatter = 0;
+  int usual_workers = 0;
+  int lessons = 0, unseen = 0;  // windows
+  bool counts_records = false;
+
+  const char* cost_measure() const { return counts_records ? "ns_per_record" : "ns_per_run"; }
+  MSGPACK_DEFINE(instances, usual_cost, usual_busy, usual_longest, cost_scatter, load_scatter, usual_workers, lessons,
+                 unseen, counts_records)
+};
+
+struct LinkPast {
+  Nanos delay = 0;  // as last timed
+  int age = 0;      // windows since
+  Nanos worst = 0;  // lately
+  Nanos on_path = 0;
+  Nanos usual = 0, first = 0;  // or 0, if it was like the other links then
+  bool fitful = false;
+
+  MSGPACK_DEFINE(delay, age, worst, on_path, usual, first, fitful)
+};
+
+// A suspect's sequential test.
+struct Track {
+  std::vector<std::pair<Ratio, Finding>> names;  // its descriptions by their votes, the winner first
+  Ratio evidence = 0, doubt = 0, cost = 0;       // `cost` is the latest step's part of the job's time
+  Ratio last_cost = 0, slowness = 0;             // when there was last evidence
+  int quiet = 0, usual_quiet = 0;                // windows since then, and between two such
+  bool accused = false;
+
+  const Finding& finding() const { return names.at(0).second; }
+  MSGPACK_DEFINE(names, evidence, doubt, cost, last_cost, slowness, quiet, usual_quiet, accused)
+};
+
+struct RunnerUp {
+  Ratio excess = 0, slowness = 0;
+  PieceId witness{kNobody, kNobody};
+
+  MSGPACK_DEFINE(excess, slowness, witness)
+};
+
+struct Incident {
+  WindowId began = 0;         // or 0 if there is none
+  Finding finding;            // its latest that named anything
+  int windows = 0, calm = 0;  // with it as the verdict, and since
+  Nanos lost = 0;
+  bool standing = false;
+
+  bool goes_on() const { return began != 0 && calm == 0; }
+  MSGPACK_DEFINE(began, finding, windows, calm, lost, standing)
+};
+
+struct Past {
+  int age = 0, lessons = 0;              // windows that were seen, and learnt from, up to a bound
+  bool stopped = false, harmed = false;  // in the last window
+  Nanos usual_step = 0, active = 0;
+  std::vector<Member> members;
+  Arrears arrears;
+  JobPast job;
+  std::map<std::string, Stage> stages;
+  std::set<std::string> fillers;
+  std::map<PieceId, LinkPast> links;
+  std::array<Nanos, 2> usual_delay{};  // between hosts, and within one
+  std::vector<Track> tracks;
+  std::vector<RunnerUp> runners_up;          // the last window's suspects
+  std::vector<std::vector<RunnerUp>> noise;  // what came and went in each window
+  std::map<int, Nanos> pauses;               // the longest lately, of a few workers
+  std::optional<Finding> root;               // of the last window's stall
+  Incident incident;
+  int restarts = 0, since_restart = 0;
+  Culprit lost;         // the process that fell silent last
+  std::string failure;  // or where a worker last failed
+
+  MSGPACK_DEFINE(age, lessons, stopped, harmed, usual_step, active, members, arrears, job, stages, fillers, links,
+                 usual_delay, tracks, runners_up, noise, pauses, root, incident, restarts, since_restart, lost, failure)
+};
+
+}  // namespace holdup::analysis

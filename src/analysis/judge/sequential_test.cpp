@@ -1,0 +1,167 @@
+#include "analysis/judge/sequential_test.hpp"
+
+namespace holdup::analysis {
+namespace {
+
+constexpr std::size_t kTracksKept = 12, kNamesKept = 3, kRunnersUp = 4;
+
+// The workers of one process share their faults, and so do the links of one machine. So they share a test.
+bool belongs(const Case& now, const Finding& suspect, const Track& track) {
+  const Finding& tracked = track.finding();
+  if (suspect.overlaps(tracked)) return true;
+  if (suspect.culprit.in_network() && tracked.culprit.in_network()) {
+    return now.share_a_machine({suspect.witness.first, kNobody}, {tracked.witness.first, kNobody}) ||
+           now.share_a_machine({suspect.witness.second, kNobody}, {tracked.witness.second, kNobody});
+  }
+  const auto process = [&](const Finding& f) {
+    return f.culprit.kind == Trouble::slow_worker ? now.members.at(f.witness.first).process : kNobody;
+  };
+  return process(suspect) != kNobody && process(suspect) == process(tracked);
+}
+
+// What went from other machines in a typical step, lately or over the whole past.
+Ratio noise_for(const Case& now, const Past& next, const Finding& finding) {
+  std::vector<Ratio> drops;
+  for (const std::vector<RunnerUp>& window : next.noise) {
+    Ratio& drop = drops.emplace_back();
+    for (const RunnerUp& gone : window) drop += now.share_a_machine(gone.witness, finding.witness) ? 0 : gone.excess;
+  }
+  const auto lately = drops.end() - std::min<std::ptrdiff_t>(std::ssize(drops), 2 * now.span + 1);
+  return std::max(low_median({lately, drops.end()}), low_median(drops));
+}
+
+// One that is as slow as before, and only off the path, has not gone.
+void note_noise(const std::vector<Finding>& suspects, Past& next) {
+  std::vector<RunnerUp>& drops = next.noise.emplace_back();
+  for (RunnerUp gone : next.runners_up) {
+    Ratio left = 0;
+    for (const Finding& suspect : suspects) {
+      if (std::ranges::count(suspect.pieces, gone.witness) == 0) continue;
+      const bool as_slow = suspect.evidence.measure != "pause_us" && suspect.slowness >= times(gone.slowness, kAlike);
+      left += as_slow ? gone.excess : suspect.excess;
+    }
+    gone.excess -= left;
+    if (gone.excess > 0) drops.push_back(gone);
+  }
+  if (std::ssize(next.noise) > kMemory) next.noise.erase(next.noise.begin());
+}
+
+void vote(const Case& now, const std::vector<const Finding*>& findings, Track& track) {
+  for (auto& [votes, name] : track.names) votes -= times(votes, kOne - kNameFade) / now.span;
+  for (const Finding* finding : findings) {
+    auto name = std::ranges::find(track.names, finding->culprit, [](const auto& n) { return n.second.culprit; });
+    if (name == track.names.end()) name = track.names.emplace(name, 0, *finding);
+    Finding latest = *finding;
+    if (latest.cause == Cause::unknown)
+      std::tie(latest.cause, latest.cause_part) = std::tie(name->second.cause, name->second.cause_part);
+    *name = {name->first + finding->excess + finding->off_path, std::move(latest)};
+  }
+  std::ranges::stable_sort(track.names, std::greater(), [](const auto& name) { return name.first; });
+  if (track.names.size() > kNamesKept) track.names.resize(kNamesKept);
+}
+
+void weigh(const Case& now, const Symptom& symptom, const std::vector<const Finding*>& findings, Ratio noise,
+           Track& track) {
+  Finding sum = track.finding();
+  sum.excess = sum.fresh = sum.off_path = sum.since_start = 0;
+  for (const Finding* finding : findings) {
+    for (const auto field : {&Finding::excess, &Finding::fresh, &Finding::since_start, &Finding::off_path})
+      sum.*field += finding->*field;
+  }
+  // The symptom is needed to begin an accusation, and the suspect's own recovery ends it.
+  track.cost =
+      std::max(cost_of(sum, symptom), track.accused && (sum.culprit.is_accused() || sum.slowness >= log_of(kGross))
+                                          ? times(sum.fresh + sum.off_path, kGross)
+                                          : 0);
+  track.cost = std::min(track.cost, kOne);
+  const bool named = sum.culprit.kind != Trouble::unexplained;
+  Ratio odds = ratio(track.cost, named ? kAllowance : kAllowanceUnexplained);
+  if (sum.culprit.is_accused() && noise > 0)
+    odds = std::min(odds, ratio(sum.excess + sum.off_path, times(noise, kNoise)));
+  Ratio evidence = std::clamp(log_of(odds), -kOne, kOne);
+  // A process that is slow from the start may be warming up, and is given the benefit while it gets faster.
+  if (sum.culprit.kind == Trouble::slow_worker && is_standing(sum) && now.before.age < kMemory && !track.accused) {
+    if (!now.has_past()) evidence = std::min(evidence, kOne / 2);
+    if (times(sum.slowness, kNotable) < track.slowness && sum.evidence.measure != "pause_us")
+      evidence = std::min<Ratio>(evidence, 0);
+  }
+  // A gross pause speaks for more than its own window, and the gaps between pauses are no recovery.
+  const bool fitful = sum.fitful || sum.evidence.measure == "pause_us";
+  if (evidence > 0) {
+    if (track.evidence > 0 && fitful) track.usual_quiet = std::max(track.quiet, track.usual_quiet - 1);
+    std::tie(track.last_cost, track.quiet) = std::pair(track.cost, 0);
+  } else if (++track.quiet <= track.usual_quiet && track.accused) {
+    evidence = 0;
+  } else if (fitful && !track.accused && track.last_cost >= kAlike && findings.empty()) {
+    evidence = std::max(evidence, -kOne / 4);
+  }
+  track.slowness = sum.slowness;
+  track.evidence = std::clamp<Ratio>(
+      track.evidence + scale(evidence, kWindowLength,
+                             std::clamp(times(now.step, kGross), kWindowLength, 2 * now.span * kWindowLength)),
+      0, 2 * kAlarm);
+  track.doubt = std::max<Ratio>(0, track.doubt - evidence / now.span);
+  if (!track.accused && track.evidence >= kAlarm) {
+    track.accused = true;
+    track.doubt = 0;
+  } else if (track.accused && track.doubt >= (sum.culprit.is_accused() || symptom.is_slower() ? kClear : kClear / 2)) {
+    track.accused = false;
+    track.evidence = 0;
+  }
+}
+
+}  // namespace
+
+Ratio cost_of(const Finding& suspect, const Symptom& symptom) {
+  const Ratio standing = times(suspect.excess - suspect.fresh, suspect.culprit.in_network() ? kOne : kStandingCredit);
+  if (suspect.culprit.kind == Trouble::unexplained) return std::min(suspect.fresh, symptom.sure_harm);
+  if (!symptom.harm) return std::min(kOne, standing + suspect.fresh);
+  const Ratio borne_out = std::min(suspect.culprit.is_accused() || (suspect.evidence.measure.starts_with("ns_") &&
+                                                                    suspect.slowness >= log_of(kGross))
+                                       ? *symptom.harm
+                                       : symptom.sure_harm,
+                                   times(suspect.fresh + suspect.off_path, kMostCredit));
+  return std::min(
+      kOne, standing + std::max(borne_out, suspect.culprit.is_accused()
+                                               ? times(suspect.fresh, symptom.latency ? kLeastCredit : kLeastCredit / 2)
+                                               : 0));
+}
+
+void test_suspects(const Case& now, const Symptom& symptom, const std::vector<Finding>& suspects, Past& next) {
+  note_noise(suspects, next);
+  std::vector<Track>& tracks = next.tracks;
+  std::vector<std::vector<const Finding*>> findings(tracks.size());
+  for (const Finding& suspect : suspects) {
+    const auto track = std::ranges::find_if(tracks, [&](const Track& t) { return belongs(now, suspect, t); });
+    if (track != tracks.end()) {
+      findings[track - tracks.begin()].push_back(&suspect);
+    } else if (cost_of(suspect, symptom) > kAllowance) {
+      tracks.push_back({{{0, suspect}}});
+      findings.push_back({&suspect});
+    }
+  }
+  for (std::size_t i = 0; i < tracks.size(); ++i) {
+    vote(now, findings[i], tracks[i]);
+    const Finding& finding = tracks[i].finding();
+    // Pauses that others have too, at the same time, are noise before they have gone.
+    Ratio pauses = 0;
+    for (const Finding& other : suspects) {
+      const bool alike = other.evidence.measure == "pause_us" && finding.evidence.measure == "pause_us" &&
+                         2 * other.evidence.value > finding.evidence.value;
+      if (alike && !now.before.harmed && !now.share_a_machine(other.witness, finding.witness))
+        pauses += other.excess + other.off_path;
+    }
+    weigh(now, symptom, findings[i], std::max(pauses, noise_for(now, next, finding)), tracks[i]);
+  }
+  std::erase_if(tracks, [](const Track& track) { return track.evidence == 0 && !track.accused; });
+  std::ranges::stable_sort(tracks, std::greater(), [](const Track& t) { return std::pair(t.accused, t.evidence); });
+  if (tracks.size() > kTracksKept) tracks.resize(kTracksKept);
+
+  next.runners_up.clear();
+  for (const Finding& suspect : suspects) {
+    if (!suspect.culprit.is_accused() || next.runners_up.size() == kRunnersUp) continue;
+    next.runners_up.push_back({suspect.excess, suspect.slowness, suspect.witness});
+  }
+}
+
+}  // namespace holdup::analysis

@@ -1,0 +1,185 @@
+#include "analysis/judge/speeds.hpp"
+
+#include <functional>
+
+#include "base/limits.hpp"
+
+namespace holdup::analysis {
+namespace {
+
+// Bounds on the past. In long steps every instance is needed, as a window sees only some of them.
+constexpr std::size_t kStagesKept = 64, kInstancesKept = 256, kInstancesKeptInLongSteps = 4096;
+constexpr int kStageForgotten = 3600;  // windows
+
+std::vector<std::int64_t> each(const Stage& stage, auto measure) {
+  std::vector<std::int64_t> values;
+  for (const auto& [worker, instance] : stage.instances) {
+    if (instance.cost > 0) values.push_back(std::invoke(measure, instance));
+  }
+  return values;
+}
+
+// A receive that wakes a worker begins a run too, which is no unit of work where `run` events name the real ones.
+void time_runs(const OpUse& use, bool counted, bool named, Instance& instance) {
+  const std::int64_t runs = named ? use.done_runs - use.woken_runs : use.done_runs;
+  const std::int64_t units = counted ? use.done_records : runs;
+  if (units <= 0 || use.done_time <= 0) return;
+  instance.cost = std::max<std::int64_t>(1, scale(use.done_time, 1000, units));
+  instance.size = scale(units, 1000, std::max<std::int64_t>(runs, 1));
+  instance.longest = use.done_longest;
+  instance.age = 0;
+}
+
+void time_open_run(const Case& now, WorkerId id, const OpUse& use, Stage& stage) {
+  const WorkerFacts& worker = now.seen.workers[id];
+  const Nanos running = now.seen.running_for(worker) - worker.last().clock_uncertainty;
+  Instance& instance = stage.instances[id];
+  const bool timed = instance.cost > 0;
+  const std::int64_t cost = timed ? instance.cost : stage.usual_cost;
+  const Nanos longest = timed ? instance.longest : stage.usual_longest;
+  if (cost == 0 || running <= times(longest, instance.age > 0 ? kOne : kNotable)) return;
+  const std::int64_t size = stage.counts_records && worker.last().records > 0 ? worker.last().records * 1000
+                            : timed                                           ? instance.size
+                                                                              : 1000;
+  instance.cost =
+      std::max(cost, scale(use.done_time + running, 1'000'000, scale(use.done_time, 1'000'000, cost) + size));
+  if (use.done_time == 0) instance.size = size;
+  instance.longest = running;
+  instance.age = 0;
+}
+
+Ratio oddness(const Instance& instance) {
+  return std::abs(log_of(instance.dearer.usual)) + std::abs(log_of(instance.fuller.usual)) + instance.debt +
+         of_window(instance.on_path);
+}
+
+void keep_oddest(std::size_t count, std::map<std::string, Stage>& stages) {
+  std::vector<std::tuple<Ratio, std::size_t, WorkerId>> ranked;
+  std::vector<Stage*> numbered;
+  for (auto& [op, stage] : stages) {
+    for (const auto& [id, instance] : stage.instances) ranked.emplace_back(oddness(instance), numbered.size(), id);
+    numbered.push_back(&stage);
+  }
+  if (ranked.size() <= count) return;
+  const auto kept = ranked.begin() + static_cast<std::ptrdiff_t>(count);
+  std::ranges::nth_element(ranked, kept, std::greater());
+  for (const auto& [odd, stage, id] : std::span(kept, ranked.end())) numbered[stage]->instances.erase(id);
+}
+
+void learn_bias(const Case& now, std::int64_t value, const Norm& norm, int lessons, Bias& bias) {
+  bias.usual = now.learn(bias.usual, ratio(value, std::max<std::int64_t>(norm.typical, 1)), lessons);
+  if (lessons <= kLeastPast * now.span) bias.first = bias.usual;
+}
+
+}  // namespace
+
+// More than half may be slow together, so a usual value that a quarter still reach is taken before the median.
+Norm::Norm(std::vector<std::int64_t> all, std::int64_t runs, Ratio usual_scatter, std::int64_t usual)
+    : values(std::move(all)), typical(low_median(values)) {
+  if (usual > 0 && typical > times(usual, kNotable))
+    typical = std::clamp(usual, std::min(typical, quantile(values, percent(20))), typical);
+  std::vector<Ratio> deviations;
+  deviations.reserve(values.size());
+  for (const std::int64_t value : values) {
+    deviations.push_back(ratio(std::max(value, typical), std::max<std::int64_t>(1, std::min(value, typical))) - kOne);
+  }
+  scatter = low_median(std::move(deviations));
+  limit = times(typical, std::max(kNotable, kOne + times(std::max(scatter, usual_scatter), kScatter)));
+  // Over many runs, instances differ for a reason and not by chance.
+  if (runs >= kManyRuns) limit = std::min(limit, times(typical, times(kNotable, kNotable)));
+}
+
+Like::Like(const Stage& stage)
+    : runs(low_median(each(
+          stage, [](const Instance& instance) { return instance.load / std::max<std::int64_t>(instance.size, 1); }))),
+      cost(each(stage, &Instance::cost), runs, stage.cost_scatter, stage.usual_cost),
+      size(each(stage, &Instance::size)),
+      longest(each(stage, &Instance::longest)),
+      load(each(stage, &Instance::load), runs, stage.load_scatter) {
+  for (const auto& [worker, instance] : stage.instances) busy += instance.busy;
+}
+
+void measure_speeds(const Case& now, std::map<std::string, Stage>& stages) {
+  const Observation& seen = now.seen;
+  for (auto& [op, stage] : stages) {
+    ++stage.unseen;
+    for (auto& [id, instance] : stage.instances) {
+      instance = {instance.cost,
+                  instance.size,
+                  instance.longest,
+                  instance.age + 1,
+                  now.smooth(instance.load, 0),
+                  now.smooth(instance.busy, 0),
+                  now.smooth(instance.on_path, 0),
+                  instance.debt,
+                  instance.dearer,
+                  instance.fuller};
+    }
+  }
+  std::vector<Stage*> stage_of(seen.ops.size());
+  std::vector<bool> named(seen.ops.size());
+  for (const WorkerFacts& worker : seen.workers) {
+    for (const OpUse& use : worker.uses) {
+      if (stage_of[use.op] == nullptr) stage_of[use.op] = &stages[seen.ops[use.op]];
+      Stage& stage = *stage_of[use.op];
+      stage.unseen = 0;
+      if (use.done_records > 0 && !stage.counts_records) stage = {.counts_records = true};
+      if (use.done_runs > use.woken_runs) named[use.op] = true;
+    }
+  }
+  for (WorkerId id = 0; id < seen.workers.size(); ++id) {
+    const WorkerFacts& worker = seen.workers[id];
+    if (!now.members[id].is_whole() || now.members[id].bystander) continue;
+    for (const OpUse& use : worker.uses) {
+      Stage& stage = *stage_of[use.op];
+      Instance& instance = stage.instances[id];
+      const auto charge = now.path.charges.find({Activity::run, id, use.op});
+      instance.busy += use.busy / now.span;
+      instance.on_path += charge == now.path.charges.end() ? 0 : charge->second.time / now.span;
+      time_runs(use, stage.counts_records, named[use.op], instance);
+      if (use.op == worker.last().op) time_open_run(now, id, use, stage);
+      if (instance.cost == 0) continue;
+      // Its busy time is what that load takes at its present speed, so a slowness that is over leaves no trace.
+      instance.load = instance.load == 0 ? scale(instance.busy, 1'000'000, instance.cost)
+                                         : instance.load + scale(use.busy / now.span, 1'000'000, instance.cost);
+      if (now.span > 1) instance.busy = std::min(instance.busy, scale(instance.load, instance.cost, 1'000'000));
+    }
+  }
+  // An instance that has stopped running its operator is no longer one of its like, unless all wait for one long run.
+  for (auto& [op, stage] : stages) {
+    for (auto& [id, instance] : stage.instances) {
+      const bool stale =
+          !now.before.incident.goes_on() && instance.age * kWindowLength > std::max(now.overdue(), now.longest_running);
+      if (stale || !now.members.at(id).is_whole()) instance.cost = instance.load = instance.busy = instance.on_path = 0;
+    }
+  }
+}
+
+void learn_speeds(const Case& now, bool well, std::map<std::string, Stage>& stages) {
+  std::vector<std::pair<int, std::string>> ranked;
+  for (auto& [op, stage] : stages) {
+    ranked.emplace_back(stage.unseen, op);
+    const Like like(stage);
+    if (!well || like.cost.values.empty() || stage.unseen >= now.span) continue;
+    for (auto& [id, instance] : stage.instances) {
+      if (instance.cost == 0) continue;
+      learn_bias(now, instance.cost, like.cost, stage.lessons, instance.dearer);
+      learn_bias(now, instance.load, like.load, stage.lessons, instance.fuller);
+    }
+    stage.usual_cost = now.learn(stage.usual_cost, like.cost.typical, stage.lessons);
+    stage.cost_scatter = now.learn(stage.cost_scatter, like.cost.scatter, stage.lessons);
+    stage.load_scatter = now.learn(stage.load_scatter, like.load.scatter, stage.lessons);
+    stage.usual_busy = now.learn(stage.usual_busy, like.busy, stage.lessons);
+    stage.usual_longest =
+        std::max(std::ranges::max(like.longest.values), now.learn(stage.usual_longest, 0, kMaxWorkers));
+    stage.usual_workers = static_cast<int>(like.cost.values.size());
+    stage.lessons = std::min(stage.lessons, kMostLessons) + 1;
+  }
+  std::ranges::sort(ranked);
+  for (std::size_t rank = 0; rank < ranked.size(); ++rank) {
+    if (rank >= kStagesKept || ranked[rank].first > kStageForgotten) stages.erase(ranked[rank].second);
+  }
+  keep_oddest(now.span > 1 ? kInstancesKeptInLongSteps : kInstancesKept, stages);
+}
+
+}  // namespace holdup::analysis

@@ -1,0 +1,39 @@
+// How fast and how much each instance of each operator works, and what is usual for it.
+#pragma once
+
+#include "analysis/judge/case.hpp"
+
+namespace holdup::analysis {
+
+// What is typical of an operator's instances, and the most that one may be by chance.
+struct Norm {
+  explicit Norm(std::vector<std::int64_t> all, std::int64_t runs = 0, Ratio usual_scatter = 0, std::int64_t usual = 0);
+
+  // How many times the typical one a value is; or 1, if that may be chance.
+  Ratio factor(std::int64_t value) const { return value > limit ? ratio(value, typical) : kOne; }
+
+  std::vector<std::int64_t> values;
+  std::int64_t typical = 0, limit = 0;
+  Ratio scatter = 0;  // the median deviation
+};
+
+// An operator's instances side by side.
+struct Like {
+  explicit Like(const Stage& stage);
+
+  Nanos typical_busy() const {
+    return std::min(scale(load.typical, cost.typical, 1'000'000), scale(busy, 1, std::ssize(cost.values)));
+  }
+
+  std::int64_t runs = 0;  // of a typical instance in a window
+  Norm cost, size, longest, load;
+  Nanos busy = 0;  // of all
+};
+
+// Brings `stages` up to this window. A run that has not ended counts once it is longer than any before it.
+void measure_speeds(const Case& now, std::map<std::string, Stage>& stages);
+
+// Moves what is usual toward this window if the job is `well`, and cuts `stages` down to their bounds.
+void learn_speeds(const Case& now, bool well, std::map<std::string, Stage>& stages);
+
+}  // namespace holdup::analysis

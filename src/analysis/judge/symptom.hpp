@@ -1,0 +1,33 @@
+// Step 1: how the job is doing, against its own past.
+//
+// Latency is the length of the path behind an output. Throughput is the rate of outputs and of messages. It says
+// nothing of a job whose paths end at its input, as that does all that it is given.
+#pragma once
+
+#include <optional>
+#include <set>
+
+#include "analysis/judge/case.hpp"
+
+namespace holdup::analysis {
+
+struct Symptom {
+  std::optional<Ratio> throughput, latency;  // times the usual
+  std::optional<Nanos> since_output;
+  // The part of the job's time that is lost, if it has a past, and as far as the past's own range does not cover it.
+  std::optional<Ratio> harm;
+  Ratio sure_harm = 0;        // the same, allowing for the noise in latency
+  std::set<WorkerId> halted;  // the crews whose outputs, messages or waits are overdue
+  Nanos halted_for = 0;
+  std::map<std::string, std::int64_t> measures;
+
+  bool is_slower() const { return harm >= beyond(kNotable, kOne); }
+};
+
+// Brings the latest slices in `past` up to date.
+Symptom measure_symptom(const Case& now, JobPast& past);
+
+// Adds the window to the job's past. One that looks slower is trusted only once it has turned out to begin nothing.
+void learn_symptom(const Case& now, const Symptom& symptom, bool harmed, Past& next);
+
+}  // namespace holdup::analysis

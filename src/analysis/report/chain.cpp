@@ -1,0 +1,81 @@
+#include "analysis/report/chain.hpp"
+
+namespace holdup::analysis {
+namespace {
+
+constexpr std::size_t kLongestChain = 6;
+constexpr Ratio kLeastBlocked = percent(1);
+
+// Whom an unfinished wait is for, as far as its event, the finding, or the messages that the worker lacks tell.
+std::optional<WorkerId> awaited_by(const Case& now, WorkerId id, const Finding& root) {
+  const WorkerSummary& last = now.seen.workers[id].last();
+  if (last.activity == segment::Activity::wait_on) return last.peer;
+  if (last.activity == segment::Activity::wait_group || root.witness.second == static_cast<int>(id))
+    return root.witness.first;
+  const auto due = now.arrears.due.find(id);
+  return due == now.arrears.due.end() ? std::nullopt : std::optional(due->second);
+}
+
+}  // namespace
+
+Blocked find_blocked(const Case& now, const Finding* finding) {
+  Blocked blocked = now.path.blocked;
+  for (WorkerId id = 0; finding != nullptr && finding->certain && id < now.members.size(); ++id) {
+    const Nanos waited = now.seen.waiting_for(now.seen.workers[id]);
+    const std::optional<WorkerId> on = awaited_by(now, id, *finding);
+    if (waited < kPatience || !on || *on >= now.members.size() || *on == id) continue;
+    blocked[{id, *on, now.seen.workers[id].last().op}] = std::min(waited, kWindowLength);
+  }
+  return blocked;
+}
+
+std::vector<Hop> trace_chain(const Case& now, const Blocked& blocked, const Finding* finding) {
+  const std::vector<Ratio> shares = now.path.worker_shares(now.members.size());
+  const auto heaviest = std::ranges::max_element(shares);
+  const auto [witness, receiver] = finding == nullptr ? PieceId(kNobody, kNobody) : finding->witness;
+  if (witness == kNobody && (heaviest == shares.end() || *heaviest == 0)) return {};
+  const WorkerId cause = witness != kNobody ? witness : heaviest - shares.begin();
+  const OpUse* use = now.seen.workers.at(cause).main_use();
+  std::vector<Hop> chain{{cause, use == nullptr ? now.seen.workers[cause].last().op : use->op, shares[cause]}};
+  if (const auto op = std::ranges::find(now.seen.ops, witness != kNobody ? finding->op : "");
+      op != now.seen.ops.end() && !op->empty()) {
+    chain.front().op = op - now.seen.ops.begin();
+  }
+  while (chain.size() < kLongestChain) {
+    Hop victim;
+    for (const auto& [key, time] : blocked) {
+      const auto [worker, on, op] = key;
+      const bool off_the_link = chain.size() == 1 && receiver != kNobody && static_cast<int>(worker) != receiver;
+      const bool better = on == chain.back().worker && of_window(time) > victim.share;
+      if (better && !off_the_link && std::ranges::count(chain, worker, &Hop::worker) == 0)
+        victim = {worker, op, of_window(time)};
+    }
+    if (victim.share < (chain.size() == 1 ? 1 : kLeastBlocked)) break;
+    chain.push_back(victim);
+  }
+  std::ranges::reverse(chain);
+  return chain;
+}
+
+Ratio share_of(const Case& now, const Finding& finding) {
+  const Culprit& culprit = finding.culprit;
+  const auto has = [&](PieceId piece) { return std::ranges::count(finding.pieces, piece) > 0; };
+  const auto in_place = [&](WorkerId id) {
+    const segment::Names& names = now.members.at(id).names;
+    return culprit.worker == kNobody && !culprit.host.empty() && culprit.process.empty() && culprit.host == names.host;
+  };
+  Nanos time = 0;
+  for (const auto& [account, charge] : now.path.charges) {
+    const int subject = static_cast<int>(account.subject);
+    const bool its_work = account.activity == Activity::run && !culprit.in_network() &&
+                          (culprit.op.empty() ? has({subject, kNobody}) || in_place(subject)
+                                              : now.seen.ops.at(account.object) == culprit.op);
+    const bool its_link = account.activity == Activity::message && has({subject, account.object});
+    const bool its_silence =
+        account.activity == Activity::unknown && culprit.kind == Trouble::silent_worker && has({subject, kNobody});
+    if (its_work || its_link || its_silence) time += charge.time;
+  }
+  return of_window(time);
+}
+
+}  // namespace holdup::analysis

@@ -1,0 +1,55 @@
+#include "analysis/report/phrases.hpp"
+
+#include <fmt/format.h>
+
+#include "analysis/slice/outside.hpp"
+
+namespace holdup::analysis {
+
+std::string in_percent(Ratio share) { return fmt::format("{}%", (share + 50) / 100); }
+
+std::string factor(std::int64_t value, std::int64_t base) {
+  const std::int64_t tenths = (scale(value, 100, std::max<std::int64_t>(base, 1)) + 5) / 10;
+  return tenths < 100 ? fmt::format("{}.{}x", tenths / 10, tenths % 10) : fmt::format("{}x", tenths / 10);
+}
+
+std::string duration(Nanos time) {
+  const std::int64_t micros = time / kMicrosecond;
+  if (micros < 1000) return fmt::format("{} µs", micros);
+  const std::int64_t unit = micros < 999'500 ? 1000 : 1'000'000;
+  const char* name = unit == 1000 ? "ms" : "s";
+  const std::int64_t tenths = (10 * micros + unit / 2) / unit;
+  return tenths < 100 ? fmt::format("{}.{} {}", tenths / 10, tenths % 10, name)
+                      : fmt::format("{} {}", (tenths + 5) / 10, name);
+}
+
+std::string worker_name(const Case& now, int worker) {
+  const std::string& name = now.members.at(worker).names.worker;
+  return name.empty() ? fmt::format("worker {}", worker) : name;
+}
+
+std::string capitalised_worker(const Case& now, int worker) {
+  return now.members.at(worker).names.worker.empty() ? fmt::format("Worker {}", worker) : worker_name(now, worker);
+}
+
+std::string place(const std::string& process, const std::string& host) {
+  return process.empty() ? host : host.empty() || host == process ? process : fmt::format("{} on {}", process, host);
+}
+
+std::string place_of(const Case& now, int worker) {
+  const segment::Names& names = now.members.at(worker).names;
+  return place(names.process, names.host);
+}
+
+std::string located(const Case& now, int worker) {
+  const std::string where = place_of(now, worker);
+  return where.empty() ? worker_name(now, worker) : fmt::format("{} in {}", worker_name(now, worker), where);
+}
+
+std::string op_phrase(std::string_view op) {
+  const auto [name, system] = split_op(op);
+  if (system.empty()) return std::string(name.empty() ? "work" : name);
+  return fmt::format("wait for {}", system);
+}
+
+}  // namespace holdup::analysis

@@ -1,0 +1,137 @@
+#include "analysis/report/precedent.hpp"
+
+#include <ranges>
+
+#include "analysis/judge/case.hpp"
+#include "base/base64.hpp"
+
+namespace holdup::analysis {
+namespace {
+
+using Report = nlohmann::json;
+
+// Whether every worker that it names is in the job.
+bool fits(const Past& past, std::size_t workers) {
+  const auto in_job = [&](int id) { return id >= kNobody && id < static_cast<std::int64_t>(workers); };
+  const auto piece = [&](PieceId id) { return in_job(id.first) && in_job(id.second); };
+  const auto finding = [&](const Finding& f) {
+    return piece(f.witness) && piece({f.culprit.worker, f.culprit.to}) && std::ranges::all_of(f.pieces, piece) &&
+           std::ranges::all_of(f.cycle, in_job);
+  };
+  const auto track = [&](const Track& t) { return std::ranges::all_of(t.names | std::views::values, finding); };
+  const auto link = [&](PieceId id) { return piece(id) && id.first != kNobody && id.second != kNobody; };
+  const auto stage = [&](const Stage& s) { return s.instances.empty() || s.instances.rbegin()->first < workers; };
+  const auto message = [&](const Undelivered& m) { return std::max(m.from, m.to) < workers; };
+  return finding(past.incident.finding) && (!past.root || finding(*past.root)) &&
+         std::ranges::all_of(past.tracks, track) && std::ranges::all_of(past.links | std::views::keys, link) &&
+         std::ranges::all_of(past.stages | std::views::values, stage) &&
+         std::ranges::all_of(past.arrears.messages, message);
+}
+
+// After a break, nothing that was going on still is.
+void break_off(Past& past) {
+  past.stopped = false;
+  past.arrears = {};
+  past.job.outputs = past.job.messages = past.job.at_work = past.job.busy = {};
+  past.root.reset();
+  for (Member& member : past.members)
+    member.heard.gap = member.outputs.gap = member.input.gap = member.silent_slices = 0;
+}
+
+// A new launch has its own workers. With as many as before, they take over their forerunners' past.
+Past after_restart(Past past, const WindowSpec& spec, WindowId since) {
+  const int restarts = since + past.since_restart <= kRestartWindows ? past.restarts + 1 : 1;
+  if (past.members.size() != spec.workers) {
+    for (auto& [op, stage] : past.stages)
+      stage = {.usual_cost = stage.usual_cost, .counts_records = stage.counts_records};
+    past = {.stages = std::move(past.stages),
+            .incident = past.restarts >= kRestarts ? past.incident : Incident(),
+            .lost = past.lost,
+            .failure = past.failure};
+  }
+  break_off(past);
+  for (Member& member : past.members)
+    member = {.usual_sent = member.usual_sent, .usual_outputs = member.usual_outputs, .usual_busy = member.usual_busy};
+  for (Track& track : past.tracks) track = {std::move(track.names), std::min(track.evidence, kAlarm - kOne)};
+  past.age = past.since_restart = 0;
+  past.restarts = restarts;
+  return past;
+}
+
+// Another engine's state means nothing here, but its rows show which worker was slow. That counts as one step's
+// evidence.
+Past from_rows(const Report& report) {
+  const Report& workers = report.at("workers");
+  const auto share = [](const Report& worker) { return worker.value("share", 0.0); };
+  Past past;
+  if (workers.empty()) return past;
+  const Report& heaviest = *std::ranges::max_element(workers, {}, share);
+  std::vector<std::int64_t> like;
+  for (const Report& worker : workers) {
+    if (worker.value("op", "") == heaviest.value("op", "") && worker.contains("ns_per_record"))
+      like.push_back(worker.at("ns_per_record"));
+  }
+  const Report& verdict = report.at("verdict");
+  const bool accused = verdict.at("kind") == "slow_worker" && verdict.contains("worker");
+  if (!accused && heaviest.value("ns_per_record", std::int64_t{0}) <= times(low_median(like), kNotable)) return past;
+  const int id = (accused ? verdict : heaviest).at("worker");
+  if (id < 0 || id >= std::ssize(workers)) return past;
+  const Finding suspect{.culprit{Trouble::slow_worker, id}, .witness{id, kNobody}, .pieces{{id, kNobody}}};
+  past.tracks.push_back({{{0, suspect}}, kOne});
+  return past;
+}
+
+Precedent read(const Report& report, const WindowSpec& spec) {
+  check_report_version(report.at("version"));
+  const Report &workers = report.at("workers"), &state = report.at("state");
+  const bool same_size = workers.size() == spec.workers;
+  Precedent precedent{report.at("digest")};
+  Past& past = precedent.past;
+  if (report.at("engine") == kEngine) {
+    past = unpack<Past>(from_base64(state.value("past", "")));
+    if (!fits(past, workers.size())) throw Error("the previous report's state names a worker outside its job");
+  } else if (same_size) {
+    past = from_rows(report);
+  }
+  past.members.resize(workers.size());
+  const WindowId since = spec.window - report.at("window").get<WindowId>();
+  if (report.at("generation") != spec.generation || !same_size) {
+    past = after_restart(std::move(past), spec, since);
+    return precedent;
+  }
+  if (since != 1) break_off(past);
+  const std::string lives = state.value("lives", "");
+  for (WorkerId id = 0; id < spec.workers; ++id) {
+    const Report& worker = workers[id];
+    past.members[id].names = {worker.value("name", ""), worker.value("process", ""), worker.value("host", "")};
+    if (id < lives.size()) past.members[id].life = static_cast<Life>(lives[id]);
+  }
+  return precedent;
+}
+
+}  // namespace
+
+void check_report_version(std::int64_t version) {
+  if (version <= kReportVersion) return;
+  throw Error("the report is in format version " + std::to_string(version) + ", and this build reads version " +
+              std::to_string(kReportVersion));
+}
+
+Precedent read_precedent(std::string_view report, const WindowSpec& spec) {
+  Precedent precedent;
+  try {
+    if (!report.empty()) precedent = read(Report::parse(report), spec);
+  } catch (const Report::exception& error) {
+    throw Error(std::string("the previous report is malformed: ") + error.what());
+  }
+  precedent.past.members.resize(spec.workers);
+  return precedent;
+}
+
+Json to_state(const Past& past) {
+  std::string lives;
+  for (const Member& member : past.members) lives += static_cast<char>(member.life);
+  return {{"lives", lives}, {"past", to_base64(pack(past))}};
+}
+
+}  // namespace holdup::analysis

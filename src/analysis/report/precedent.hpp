@@ -1,0 +1,20 @@
+// Reads what the previous report hands on, and writes it for the next.
+#pragma once
+
+#include "analysis/judge/past.hpp"
+#include "analysis/report/json.hpp"
+
+namespace holdup::analysis {
+
+struct Precedent {
+  std::string digest;
+  Past past;  // with a member for each worker
+};
+
+// What is usual for the job outlives a gap in the windows and a restart. Of another engine's report, the figures that
+// it published serve instead. Throws Error if `report` is neither empty nor a report.
+Precedent read_precedent(std::string_view report, const WindowSpec& spec);
+
+Json to_state(const Past& past);
+
+}  // namespace holdup::analysis

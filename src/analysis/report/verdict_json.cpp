@@ -1,0 +1,148 @@
+#include "analysis/report/verdict_json.hpp"
+
+#include "analysis/judge/cause.hpp"
+#include "analysis/slice/outside.hpp"
+
+namespace holdup::analysis {
+namespace {
+
+constexpr std::size_t kSuspectsShown = 8;
+
+double in_hundredths(Ratio value) { return decimal((value + 50) / 100 * 100); }
+
+Json culprit_json(const Case& now, const Finding& finding) {
+  constexpr std::array kNames{"slow_worker",     "skew",          "slow_link",  "slow_network",
+                              "silent_worker",   "slow_operator", "stalled",    "starved",
+                              "slow_dependency", "restarting",    "unexplained"};
+  const Culprit& culprit = finding.culprit;
+  Json json{{"kind", kNames.at(static_cast<std::size_t>(culprit.kind))}};
+  const bool lone_instance = !culprit.op.empty() && finding.members == 1;
+  if (culprit.to != kNobody) {
+    json["from"] = culprit.worker;
+    json["to"] = culprit.to;
+  } else if (!culprit.to_host.empty()) {
+    json["from_host"] = culprit.host;
+    json["to_host"] = culprit.to_host;
+  } else if (const int worker = lone_instance ? finding.witness.first : culprit.worker; worker != kNobody) {
+    const segment::Names& names = now.members.at(worker).names;
+    json["worker"] = worker;
+    put_unless_empty(json, "name", names.worker);
+    put_unless_empty(json, "process", names.process);
+    put_unless_empty(json, "host", names.host);
+  } else {
+    put_unless_empty(json, "process", culprit.process);
+    put_unless_empty(json, "host", culprit.host);
+  }
+  const auto [op, system] = split_op(finding.op);
+  const bool in_an_op =
+      (culprit.kind == Trouble::slow_worker || culprit.kind == Trouble::skew) && culprit.worker != kNobody;
+  if (in_an_op || culprit.kind == Trouble::slow_operator || !system.empty()) json["op"] = op;
+  put_unless_empty(json, "dependency", system);
+  put_unless_empty(json, "cycle", finding.cycle);
+  if (finding.detail.size() == 1) json["group"] = finding.detail[0];
+  if (finding.detail.size() == 2) json.update({{"ch", finding.detail[0]}, {"seq", finding.detail[1]}});
+  return json;
+}
+
+// As much as a note, or a further culprit, has.
+Json brief_json(const Case& now, const Finding& finding, const Words& words) {
+  constexpr std::array kCauses{"unknown", "cpu_contention", "cpu_quota",          "slow_core", "blocked",
+                               "memory",  "paused",         "garbage_collection", "stuck",     "more_work",
+                               "latency", "bandwidth",      "packet_loss"};
+  Json json = culprit_json(now, finding);
+  json["text"] = words.text;
+  json["cause"] = kCauses.at(static_cast<std::size_t>(finding.cause));
+  put_unless_empty(json, "frame", finding.frame);
+  if (finding.excess > 0) json["excess"] = decimal(finding.excess);
+  return json;
+}
+
+Json briefs_json(const Case& now, const Verdict& verdict, std::span<const Finding> findings) {
+  Json list = Json::array();
+  for (const Finding& finding : findings) list.push_back(brief_json(now, finding, describe(now, verdict, finding)));
+  return list;
+}
+
+// By what factor throughput would rise. That is known if the job has a past, and is a guess from the path if not.
+Ratio gain_of(const Case& now, const Verdict& verdict, const Finding& finding) {
+  if (finding.certain || !is_saturated(now)) return 0;
+  const std::optional<Ratio> throughput = verdict.symptom.throughput;
+  return ratio(kOne, throughput && !is_standing(finding) ? *throughput : kOne - finding.excess);
+}
+
+Json finding_json(const Case& now, const Verdict& verdict, const Finding& finding, std::span<const Hop> chain) {
+  const Incident& incident = verdict.next.incident;
+  const bool is_verdict = &finding == verdict.findings.data();
+  const Words words = describe(now, verdict, finding, chain);
+  Json json = brief_json(now, finding, words);
+  json["advice"] = words.advice;
+  json["restart_helps"] = restart_helps(finding, incident.windows);
+  json["share"] = decimal(share_of(now, finding));
+  json["incident"] = std::to_string(incident.began);
+  json["standing"] = is_verdict ? incident.standing : is_standing(finding);
+  json["windows"] = incident.windows;
+  if (is_verdict) json["lost_ms"] = incident.lost / kMillisecond;
+  if (const Ratio gain = gain_of(now, verdict, finding); gain >= percent(105)) json["gain"] = in_hundredths(gain);
+  put_unless_empty(json, "direction_unsure", finding.direction_unsure);
+  Json& list = json["evidence"] = Json::array();
+  if (const Evidence& evidence = finding.evidence; !evidence.measure.empty()) {
+    list.push_back({{"measure", evidence.measure}, {"value", evidence.value}, {"typical", evidence.typical}});
+    put_unless_empty(list.back(), "others", evidence.others);
+    put_unless_empty(list.back(), "past", evidence.past);
+  }
+  return json;
+}
+
+}  // namespace
+
+Json health_json(const Verdict& verdict) {
+  constexpr std::array kStates{"fine", "slower", "stopped", "unknown"};
+  const Symptom& symptom = verdict.symptom;
+  Json health{{"state", kStates.at(static_cast<std::size_t>(verdict.health))}};
+  if (symptom.throughput) health["throughput"] = in_hundredths(*symptom.throughput);
+  if (symptom.latency && symptom.halted.empty()) health["latency"] = in_hundredths(*symptom.latency);
+  if (symptom.since_output) health["since_output_ms"] = *symptom.since_output / kMillisecond;
+  return health;
+}
+
+Json verdict_json(const Case& now, const Verdict& verdict, std::span<const Hop> chain) {
+  Json json;
+  if (verdict.findings.empty()) {
+    const Words words = describe_calm(now, verdict);
+    json["kind"] = is_unknown(now, verdict) ? "unknown" : "none";
+    if (!is_unknown(now, verdict)) json["saturated"] = is_saturated(now);
+    json["text"] = words.text;
+    json["advice"] = words.advice;
+  } else {
+    json = finding_json(now, verdict, verdict.findings.front(), chain);
+    if (verdict.findings.size() > 1) json["others"] = briefs_json(now, verdict, std::span(verdict.findings).subspan(1));
+    if (verdict.second) json["second"] = finding_json(now, verdict, *verdict.second, {});
+  }
+  if (!verdict.notes.empty()) json["notes"] = briefs_json(now, verdict, verdict.notes);
+  return json;
+}
+
+Json explanation_json(const Case& now, const Verdict& verdict) {
+  Json suspects = Json::array();
+  const auto add = [&](const Finding& finding, Ratio test, bool accused) {
+    if (suspects.size() == kSuspectsShown) return;
+    Json& suspect = suspects.emplace_back(culprit_json(now, finding));
+    suspect.update({{"label", label_of(now, finding)},
+                    {"excess", in_hundredths(finding.excess)},
+                    {"test", in_hundredths(test)},
+                    {"accused", accused}});
+  };
+  if (!verdict.findings.empty() && verdict.findings.front().certain) add(verdict.findings.front(), kAlarm, true);
+  for (const Track& track : verdict.next.tracks) add(track.finding(), track.evidence, track.accused);
+  for (const Finding& note : verdict.notes) {
+    if (std::ranges::none_of(verdict.next.tracks, [&](const Track& t) { return t.finding().overlaps(note); }))
+      add(note, 0, false);
+  }
+  return {{"symptom", describe_symptom(verdict)},
+          {"harm", in_hundredths(verdict.symptom.harm.value_or(0))},
+          {"step_ms", now.step / kMillisecond},
+          {"threshold", in_hundredths(kAlarm)},
+          {"suspects", std::move(suspects)}};
+}
+
+}  // namespace holdup::analysis

@@ -1,0 +1,13 @@
+// A report's `health`, `verdict` and `explanation`.
+#pragma once
+
+#include "analysis/report/json.hpp"
+#include "analysis/report/wording.hpp"
+
+namespace holdup::analysis {
+
+Json health_json(const Verdict& verdict);
+Json verdict_json(const Case& now, const Verdict& verdict, std::span<const Hop> chain);
+Json explanation_json(const Case& now, const Verdict& verdict);
+
+}  // namespace holdup::analysis

@@ -1,0 +1,177 @@
+// What a report says beyond who is slow: the job's health, the cause, and the incident.
+#include <gmock/gmock.h>
+
+#include "analysis/scatterer.hpp"
+
+namespace holdup::analysis {
+namespace {
+
+using namespace scattering;
+using segment::Vitals;
+
+// Worker 3 takes three times as long in the spells for which `slow` holds.
+Scatterer with_straggler(const std::function<bool(Nanos)>& slow) {
+  return {.task = [slow](WorkerId id, Nanos now) { return Piecework{id == 3 && slow(now) ? ms(12) : ms(4)}; }};
+}
+
+Scatterer slow_from_the_sixth_window() {
+  return with_straggler([](Nanos now) { return now >= ms(6000); });
+}
+
+TEST(Health, FollowsAFaultFromItsOnsetToItsEnd) {
+  const auto all = with_straggler([](Nanos now) { return now >= ms(6000) && now < ms(12'000); }).play(16);
+  for (const int window : {5, 14}) {
+    EXPECT_EQ(all[window]["health"]["state"], "fine");
+    EXPECT_NEAR(all[window]["health"]["throughput"], 1, 0.05);
+  }
+  for (int window = 7; window < 12; ++window) {
+    EXPECT_EQ(all[window]["health"]["state"], "slower");
+    EXPECT_NEAR(all[window]["health"]["throughput"], 0.35, 0.03);
+    EXPECT_EQ(all[window]["verdict"]["standing"], false);
+  }
+  EXPECT_NEAR(all[11]["verdict"]["lost_ms"], 5 * 650, 800);
+}
+
+TEST(Health, AFaultThatWasAlwaysThereIsStandingAndHarmsNothing) {
+  const Json last = with_straggler([](Nanos) { return true; }).play(8).back();
+  EXPECT_EQ(last["verdict"]["worker"], 3);
+  EXPECT_EQ(last["verdict"]["standing"], true);
+  EXPECT_EQ(last["health"]["state"], "fine");
+}
+
+TEST(Incidents, AFaultThatComesAndGoesIsOneAndAnotherMachinesIsAnother) {
+  const auto task = [](WorkerId id, Nanos now) {
+    const bool slow = now < ms(30'000) ? id == 3 && now % ms(10'000) >= ms(6000) : id == 6 && now >= ms(35'000);
+    return Piecework{slow ? ms(12) : ms(4)};
+  };
+  const std::vector<Json> all = Scatterer{.task = task}.play(40);
+  const Json incident = all[9]["verdict"]["incident"];
+  EXPECT_EQ(all[14]["verdict"]["kind"], "none");
+  for (const int window : {19, 29}) EXPECT_EQ(all[window]["verdict"]["incident"], incident);
+  EXPECT_EQ(all[39]["verdict"]["worker"], 6);
+  EXPECT_NE(all[39]["verdict"]["incident"], incident);
+}
+
+TEST(Incidents, TwoSlowMachinesAreBothNamed) {
+  const auto task = [](WorkerId id, Nanos now) {
+    return Piecework{(id == 1 || id == 6) && now >= ms(6000) ? ms(12) : ms(4)};
+  };
+  const Json verdict = Scatterer{.task = task}.play(12).back()["verdict"];
+  ASSERT_EQ(verdict["others"].size(), 1U) << verdict;
+  EXPECT_THAT((std::vector<int>{verdict["worker"], verdict["others"][0]["worker"]}),
+              testing::UnorderedElementsAre(1, 6));
+}
+
+// In each slice the straggler works for 95 ms, of which 63 are too many.
+TEST(Causes, TheVitalSignThatAccountsForTheLostTimeDecides) {
+  struct Row {
+    Vitals signs;
+    const char* cause;
+    bool restart_helps;
+  };
+  const std::vector<Row> rows{
+      {{.cpu_ns = ms(32), .run_queue_ns = ms(63)}, "cpu_contention", true},
+      {{.cpu_ns = ms(32), .run_queue_ns = ms(63), .throttled_ns = ms(63)}, "cpu_quota", false},
+      {{.cpu_ns = ms(32), .run_queue_ns = 0, .runtime_pause_ns = ms(63)}, "garbage_collection", true},
+      {{.cpu_ns = ms(32), .run_queue_ns = 0, .stopped_ns = ms(63)}, "paused", true},
+      {{.cpu_ns = ms(32), .run_queue_ns = 0, .major_faults = 300}, "memory", false},
+      {{.cpu_ns = ms(32), .run_queue_ns = 0}, "blocked", false},
+      {{.cpu_ns = ms(95), .run_queue_ns = 0}, "slow_core", false},
+      {{}, "unknown", true}};
+  for (const Row& row : rows) {
+    Script script = slow_from_the_sixth_window().write(10);
+    for (Nanos time = ms(6000); time < ms(10'000); time += kSliceLength) script[3].vitals[time] = row.signs;
+    const Json verdict = reports(script, 10).back()["verdict"];
+    EXPECT_EQ(verdict["worker"], 3) << row.cause;
+    EXPECT_EQ(verdict["cause"], row.cause);
+    EXPECT_EQ(verdict["restart_helps"], row.restart_helps) << row.cause;
+  }
+}
+
+TEST(Causes, ASlowCoreIsWorthLeavingOnceItHasLasted) {
+  Script script = slow_from_the_sixth_window().write(30);
+  for (Nanos time = 0; time < ms(30'000); time += kSliceLength)
+    script[3].vitals[time] = {.cpu_ns = ms(95), .run_queue_ns = 0};
+  const Json verdict = reports(script, 30).back()["verdict"];
+  EXPECT_EQ(verdict["cause"], "slow_core");
+  EXPECT_EQ(verdict["restart_helps"], true);
+}
+
+TEST(Kinds, AWaitForAnOutsideSystemNamesThatSystem) {
+  const auto task = [](WorkerId, Nanos now) { return Piecework{now >= ms(6000) ? ms(12) : ms(4)}; };
+  Script script = Scatterer{.task = task}.write(12);
+  for (WorkerId id = 0; id < kShards; ++id) {
+    for (const Line& line : std::vector(script[id].lines)) {
+      if (line.kind == Kind::run)
+        script[id].lines.push_back({line.time + ms(2), Kind::wait, line.label, script.op("postgres")});
+    }
+    // Its work resumes just before it replies.
+    for (const Line& line : std::vector(script[id].lines)) {
+      if (line.kind == Kind::send) script.run(id, line.time - kFlight, "task");
+    }
+  }
+  const Json verdict = reports(script, 12).back()["verdict"];
+  EXPECT_EQ(verdict["kind"], "slow_dependency") << verdict;
+  EXPECT_EQ(verdict["dependency"], "postgres");
+  EXPECT_EQ(verdict["restart_helps"], false);
+}
+
+TEST(Kinds, AMemberThatStaysAwayFromACollectiveIsNamed) {
+  Script script(4);
+  for (std::uint64_t step = 0; step <= 250; ++step) {
+    const Nanos start = ms(20) * static_cast<Nanos>(step);
+    for (WorkerId id = 0; id < 4; ++id) {
+      script.run(id, start, "train");
+      script.add(id, start + ms(15), step == 250 && id == 2 ? Kind::wait : Kind::wait_group, 0, step);
+    }
+  }
+  const Json last = reports(script, 9).back();
+  EXPECT_EQ(last["health"]["state"], "stopped");
+  EXPECT_EQ(last["verdict"]["kind"], "stalled");
+  EXPECT_EQ(last["verdict"]["worker"], 2);
+  EXPECT_EQ(last["verdict"]["group"], 0);
+}
+
+// The reports of `job`, launched again after `previous`.
+std::vector<std::string> relaunched(const Scatterer& job, int windows, const std::string& previous) {
+  const Json last = Json::parse(previous);
+  std::vector<SealedWindow> cut = job.write(windows).cut(windows, last["window"].get<WindowId>() + 2);
+  for (SealedWindow& window : cut) window.spec.generation = last["generation"].get<std::int64_t>() + 1;
+  return report_bytes(cut, {}, previous);
+}
+
+TEST(Kinds, AJobThatKeepsStartingAgainIsRestarting) {
+  std::string last = report_bytes(Scatterer().write(4).cut(4)).back();
+  std::vector<std::string> kinds;
+  for (int launch = 0; launch < 3; ++launch) {
+    last = relaunched({}, 4, last).back();
+    kinds.push_back(Json::parse(last)["verdict"]["kind"]);
+  }
+  EXPECT_THAT(kinds, testing::ElementsAre("none", "none", "restarting"));
+}
+
+Scatterer half_as_slow_again() {
+  return {.task = [](WorkerId id, Nanos) { return Piecework{id == 3 ? ms(6) : ms(4)}; }};
+}
+
+TEST(Continuity, AMildStragglerIsNamedAgainAfterARestart) {
+  const std::string before = report_bytes(half_as_slow_again().write(6).cut(6)).back();
+  ASSERT_EQ(Json::parse(before)["verdict"]["worker"], 3);
+  const std::vector<std::string> after = relaunched(half_as_slow_again(), 6, before);
+  for (std::size_t window = 2; window < after.size(); ++window)
+    EXPECT_EQ(Json::parse(after[window])["verdict"]["worker"], 3) << window;
+}
+
+TEST(Continuity, AMildStragglerIsStillNamedAcrossAChangeOfEngine) {
+  const std::vector<SealedWindow> windows = half_as_slow_again().write(12).cut(12);
+  Json older = Json::parse(report_bytes({windows.begin(), windows.begin() + 6}).back());
+  older["engine"] = kEngine - 1;
+  older["state"] = {{"lives", older["state"]["lives"]}, {"suspects", "in another engine's form"}};
+  std::vector<SealedWindow> rest(windows.begin() + 6, windows.end());
+  for (SealedWindow& window : rest) window.spec.earliest = rest.front().spec.window;
+  for (const std::string& report : report_bytes(rest, {}, older.dump()))
+    EXPECT_EQ(Json::parse(report)["verdict"]["worker"], 3);
+}
+
+}  // namespace
+}  // namespace holdup::analysis
