@@ -11,6 +11,7 @@
 #include "analysis/slice/census.hpp"
 #include "analysis/walk/walk.hpp"
 #include "analysis/window/audit.hpp"
+#include "base/last_words.hpp"
 #include "segment/names.hpp"
 
 namespace holdup::analysis {
@@ -193,7 +194,12 @@ std::string Slice::answer(std::string_view question) {
   }
   const std::lock_guard lock(impl_->mutex);
   const auto work = [&] { return impl_->answer(static_cast<Topic>(question[1]), question.substr(2)); };
-  std::string reply = impl_->most_events > kKeptScratchEvents ? std::async(std::launch::async, work).get() : work();
+  const auto work_apart = [&work, note = LastWords::current()] {
+    const LastWords last_words(note);
+    return work();
+  };
+  std::string reply =
+      impl_->most_events > kKeptScratchEvents ? std::async(std::launch::async, work_apart).get() : work();
   impl_->derived_bytes = impl_->survey.size() + (impl_->decoded ? impl_->decoded->memory_bytes() : 0);
   return reply;
 }
