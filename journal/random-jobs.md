@@ -60,7 +60,47 @@ Two more came from the new judge's misses:
 
 With both mended, the old judge had 72.3% of 15,124, the wrong machine in 126, `none` at twofold harm in 3,128, and 123 false findings an hour.
 
+## First contact with a wider grammar
+
+Once a judge has been tuned on the grammar, fresh seeds test only the kinds of job that it has met. So nine elements were written from the report format alone,
+without reading the judge, and fixed (f318b7c) before engine 4 ran on any. They are behind `--wider`, since drawing them always would have given every
+known seed another job. Each job has exactly one, so that a row can be read alone. Their truth was checked against the misses of engine 3.
+
+`build/accuracy --random 1000 --first-seed 500000 --wider --failures`, run once, at b4ef260. The last column is engine 3 on the same jobs.
+
+| element | jobs | owed | right | wrong machine | false `none` | false an hour | engine 3 right |
+|---|---|---|---|---|---|---|---|
+| stealing | 102 | 874 | 99.8% | 0 | 1 | 0 | 95.5% |
+| creeping | 104 | 936 | 97.4% | 7 | 1 | 18.0 | 76.8% |
+| flapping | 118 | 689 | 97.2% | 15 | 0 | 0 | 90.1% |
+| feedback | 112 | 695 | 96.7% | 1 | 19 | 0 | 73.7% |
+| pipeline | 103 | 957 | 96.0% | 0 | 0 | 0 | 61.4% |
+| two-faults | 121 | 901 | 91.7% | 0 | 0 | 3.9 | 90.6% |
+| ramp | 119 | 736 | 90.9% | 3 | 24 | 36.5 | 69.2% |
+| warm-up | 112 | 672 | 89.4% | 1 | 3 | 0 | 69.9% |
+| hedging | 109 | 657 | 87.7% | 12 | 2 | 69.4 | 66.2% |
+| all | 1,000 | 7,117 | 94.4% | 39 | 50 | 13.6 | 77.4% |
+
+That misses all four goals: 99% right, the wrong machine in under 1 of 1,000 (it is 5.5), no false `none`, and under one false finding an hour. Engine 3 had the wrong machine in 184,
+864 false `none`s and 67 false findings an hour. A row's misses are not all due to its element, since the rest of each job is drawn as before.
+One healthy job (500652) has 30 of the 62 false findings: a standing `slow_operator` on a stage that is 99% busy, but whose removal gains under 1.15x.
+
+**One truth was unfair.** Of two faults, one that cost under half as much as the other was never right, even if it would have been owed alone. Now it is right if it costs a fifth.
+With only those 121 jobs run again, on the same judge, `two-faults` has 94.5% and no false finding. That makes the total 94.7%, with 13.2 false findings an hour.
+
+The misses that teach most:
+
+- **Work that vanishes (500178, feedback).** A host is cut off and three quarters of the batches are lost, but the rest come out sooner. The verdict is `none` and the health `fine` for 18 windows.
+  Messages that never arrive go unheeded while some outputs go on.
+- **A hedge hides a slow machine (500395).** Three hosts are ten times slower from the start, and latency is 1.5 times the twin's. One is named at first, and then the verdict is `none`
+  in 28 owed windows. With hedges, a healthy server that takes the extra calls is also accused of `skew` (500414, 500424, 500102).
+- **The usual follows a fault that creeps (500478).** A stage slows over 25 s. At 1.84 times the latency that it had before, the health is still `fine`, and 10 owed windows say `none`.
+- **A stall is blamed on its victim (500201 and 500452, pipeline).** A link dies, so its receiver never reaches the collective. The verdict names that worker as absent in all 19 windows, and
+  does not follow its wait to the link.
+- **A quiet source under rising input (500789).** Outputs stop, and the verdict is `unexplained` for 11 owed windows. It stays so for 5 healthy ones, with "latency is 6.3x its usual" where
+  it has doubled with the load.
+
 ## Left out
 
-A job that keeps restarting: in a trace, a process that is lost and comes back under the same name has no mark of a new life, and a live cluster sees a new generation. Two unlike faults at
-once, large clock errors and overloads stay in the hand-written suite.
+A job that keeps restarting: in a trace, a process that is lost and comes back under the same name has no mark of a new life, and a live cluster sees a new generation. Large
+clock errors and overloads stay in the hand-written suite.
