@@ -3,13 +3,14 @@
 # mypy: allow-untyped-calls
 
 import gzip
+import re
 import subprocess
 import time
 from collections.abc import Iterator
 
 import pytest
 from browser import chromium, sees, text_of
-from local_cluster import BINARY, Cluster, Json, job_path, wait_for
+from local_cluster import BINARY, ROOT, Cluster, Json, job_path, wait_for
 from scripted_peer import JOB, NOW, ScriptedPeer, finding, named, report
 from selenium import webdriver
 from selenium.webdriver.common.by import By
@@ -94,6 +95,13 @@ def test_health_loss_cause_culprits_notes_and_explanation(peer: ScriptedPeer, pa
         sees(page, "#verdict", words)
     sees(page, "#explanation", "tm-17's enrich\t31%")
     assert len(page.find_elements(By.CSS_SELECTOR, "#workers rect.culprit")) == 1 + 4
+
+
+def test_analyze_explains_a_recorded_straggler() -> None:
+    command = [str(BINARY), "analyze", str(ROOT / "tests/data/traces/flink-straggler/trace.jsonl.gz")]
+    assert "Symptom:" not in subprocess.check_output(command, text=True)
+    text = subprocess.check_output([*command, "--explain"], text=True)
+    assert "Symptom:" in text and re.search(r"(?m)^enrich 3/4.* \d+% +\d\.\d\d +accused$", text)
 
 
 def test_a_standing_finding_is_red_only_if_the_job_is_harmed(peer: ScriptedPeer, page: webdriver.Chrome) -> None:
