@@ -24,6 +24,7 @@ class Fault:
     needs: str = ""  # a trait of the subject
     everywhere: bool = False  # so no machine is the culprit
     fatal: bool = False
+    also: tuple[str, str] | None = None  # another kind that is right, with this cause only
 
 
 @contextlib.contextmanager
@@ -128,6 +129,8 @@ def input_with(*flags: str, **ranges: tuple[int, int]) -> Injection:
 
 
 SLOW, OUTSIDE = ("slow_worker",), ("slow_dependency",)
+# A job that does not name its database can only be seen to be blocked.
+ONE_BLOCKED, ALL_BLOCKED = ("slow_worker", "blocked"), ("slow_operator", "blocked")
 FAULTS = {
     "healthy": Fault(input_with(), ()),
     "less-input": Fault(input_with(less_percent=(40, 70)), (), needs="headroom"),
@@ -137,15 +140,19 @@ FAULTS = {
     "pauses": Fault(pauses, SLOW, ("paused",), True),
     "memory-limit": Fault(memory_limit, SLOW, ("memory",), needs="mapped file"),
     "lost-packets": Fault(lost_packets, ("slow_network", "slow_link"), ("packet_loss",)),
-    "slow-database-one": Fault(slow_database(False), OUTSIDE, needs="database"),
-    "slow-database-all": Fault(slow_database(True), OUTSIDE, needs="database", everywhere=True),
-    "locked-database-one": Fault(locked_database("select pg_advisory_lock({})"), OUTSIDE, needs="database"),
-    "locked-database-all": Fault(locked_database("lock customers"), OUTSIDE, needs="database", everywhere=True),
+    "slow-database-one": Fault(slow_database(False), OUTSIDE, needs="database", also=ONE_BLOCKED),
+    "slow-database-all": Fault(slow_database(True), OUTSIDE, needs="database", everywhere=True, also=ALL_BLOCKED),
+    "locked-database-one": Fault(
+        locked_database("select pg_advisory_lock({})"), OUTSIDE, needs="database", also=ONE_BLOCKED
+    ),
+    "locked-database-all": Fault(
+        locked_database("lock customers"), OUTSIDE, needs="database", everywhere=True, also=ALL_BLOCKED
+    ),
     "poison": Fault(input_with("poison"), ("slow_worker", "stalled"), ("stuck",), needs="input"),
     "quiet-partition": Fault(input_with("quiet"), ("starved",), needs="source"),
     "imbalance": Fault(input_with("hot", hot_percent=(75, 92)), ("skew", *SLOW), ("more_work",), needs="input"),
     "full-heap": Fault(input_with("leak", heap_percent=(78, 86)), SLOW, ("garbage_collection",), True, needs="heap"),
-    "frozen": Fault(signalled(signal.SIGSTOP), ("silent_worker",), restart_helps=None),
+    "frozen": Fault(signalled(signal.SIGSTOP), ("silent_worker",), restart_helps=None, also=("slow_worker", "paused")),
     "killed": Fault(
         signalled(signal.SIGKILL), ("silent_worker", "restarting"), restart_helps=None, needs="source", fatal=True
     ),

@@ -20,16 +20,16 @@ HERE = Path(__file__).resolve().parent
 sys.path[1:1] = [
     str(HERE.parents[1] / path) for path in ("tests/e2e", "tests/faults", "adapters/flink", "adapters/mpi")
 ]
-import grading  # noqa: E402
+import marks  # noqa: E402
 import signs  # noqa: E402
+from dues import disturbed  # noqa: E402
 from faults import FAULTS  # noqa: E402
 from hosts import ISOLATE  # noqa: E402
 from lab import Lab  # noqa: E402
 from local_cluster import ROOT  # noqa: E402
 from machines import cgroups  # noqa: E402
-from record import Plan, record  # noqa: E402
+from session import Plan, record  # noqa: E402
 from subjects import SUBJECTS, Launch  # noqa: E402
-from truth import disturbed  # noqa: E402
 
 LOADS = ("headroom", "flat-out")
 
@@ -72,14 +72,14 @@ def grade_all(folders: Iterable[Path], show_signs: bool) -> int:
         if disturbed(truth):
             print(f"{folder.name:40} not graded: the hypervisor took {truth['steal']:.0%} of a core", flush=True)
             continue
-        counts = grading.grade(grading.verdicts_of(folder), truth)
+        counts = marks.grade(marks.verdicts_of(folder), truth)
         total += counts
         harm = "throughput {throughput:4.2f} latency {latency:6.2f}".format(**truth["harm"])
-        print(f"{folder.name:40} {harm}  {grading.summary(counts)}", flush=True)
+        print(f"{folder.name:40} {harm}  {marks.summary(counts)}", flush=True)
         if show_signs:
             print(f"    {signs.summary(signs.measure(folder, truth))}", flush=True)
-    print(f"{'all':40} {grading.summary(total)}")
-    return 0 if grading.passes(total) else 1
+    print(f"{'all':40} {marks.summary(total)}")
+    return 0 if marks.passes(total) else 1
 
 
 def main() -> int:

@@ -5,8 +5,8 @@ import subprocess
 from collections import Counter, defaultdict
 from pathlib import Path
 
-from grading import BUNDLE
 from local_cluster import BINARY, Json
+from marks import BUNDLE
 
 SHARES = ("cpu_ns", "run_queue_ns", "throttled_ns", "stopped_ns", "runtime_pause_ns", "steal_ns")  # in percent
 RATES = ("major_faults", "retransmissions")  # a second

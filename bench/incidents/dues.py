@@ -16,6 +16,9 @@ SECOND_NS = 10**9
 GRACE_WINDOWS = 3  # of harm, before an answer is owed; and of health, before quiet is
 HARMED_THROUGHPUT, HARMED_LATENCY = 0.7, 3.0  # as ratios to the usual
 FINE_THROUGHPUT, FINE_LATENCY = 0.85, 1.5
+# The fields of a verdict that name a worker, a process and a host.
+NAMES = {"worker": ["worker", "from", "to"], "process": ["process"], "host": ["host", "from_host", "to_host"]}
+HEALTHY: list[Json] = [{"kind": "none"}, {"kind": "slow_operator", "standing": True}]  # flat out, a stage is the limit
 MOST_STEAL = 0.15  # of a machine's time, before the fault or during it
 
 
@@ -71,11 +74,13 @@ class Progress:
 
 def patterns(fault: Fault, victims: list[Json]) -> list[Json]:
     """The verdicts that name the right culprit. `victims` are the reports' rows for the workers of its machine."""
-    kind: Json = {"kind": list(fault.kinds)}
+    kinds: list[Json] = [{"kind": list(fault.kinds)}]
+    if fault.also:
+        kinds.append({"kind": fault.also[0], "cause": fault.also[1]})
     if fault.everywhere:
-        return [kind | dict.fromkeys(("worker", "process", "host"))]
-    names = {"worker": ["worker", "from", "to"], "process": ["process"], "host": ["host", "from_host", "to_host"]}
-    return [kind | {field: sorted({row[key] for row in victims})} for key, fields in names.items() for field in fields]
+        return [kind | dict.fromkeys(NAMES) for kind in kinds]
+    culprits = [{field: sorted({row[key] for row in victims})} for key, fields in NAMES.items() for field in fields]
+    return [kind | culprit for kind in kinds for culprit in culprits]
 
 
 def intervals(windows: Iterable[int], fields: Json) -> list[Json]:
@@ -99,6 +104,6 @@ def work_out(fault: Fault, victims: list[Json], progress: Progress, before: rang
     return {
         "fault": {"from_ns": during.start * SECOND_NS, "to_ns": during.stop * SECOND_NS, **answer},
         "harm": {"throughput": round(harm.throughput, 2), "latency": round(harm.latency, 2)},
-        "intervals": intervals(calm, {"healthy": True, "accept": [{"kind": "none"}]})
+        "intervals": intervals(calm, {"healthy": True, "accept": HEALTHY})
         + intervals(owed, {"healthy": False, **answer}),
     }

@@ -7,10 +7,10 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
-import truth
+import dues
 from faults import FAULTS
-from grading import BUNDLE
 from local_cluster import BINARY, Json, wait_for
+from marks import BUNDLE
 from subjects import Launch, Subject
 
 LONGEST_RECOVERY_S = 60
@@ -33,7 +33,7 @@ def wait_windows(count: int) -> range:
 class Session:
     def __init__(self, launch: Launch, plan: Plan) -> None:
         self._launch, self._lab, self._plan = launch, launch.lab, plan
-        self._progress = truth.Progress(launch.directory)
+        self._progress = dues.Progress(launch.directory)
         self._steal = 0.0
 
     def suffer(self, name: str) -> tuple[Path, Json]:
@@ -51,7 +51,7 @@ class Session:
             "about": f"{self._launch.job}, {name} on {victim.name}: {strength}",
             "victims": [row["worker"] for row in victims],
             "steal": round(self._steal, 2),
-            **truth.work_out(fault, victims, self._progress, before, during),
+            **dues.work_out(fault, victims, self._progress, before, during),
         }
         folder = self._plan.out / f"{self._launch.job}-{name}"
         folder.mkdir(parents=True, exist_ok=True)
@@ -92,6 +92,6 @@ def record(subject: Subject, launch: Launch, faults: list[str], plan: Plan) -> I
         for name in faults:
             for _ in range(plan.attempts):
                 folder, known = session.suffer(name)
-                if FAULTS[name].fatal or not truth.disturbed(known):
+                if FAULTS[name].fatal or not dues.disturbed(known):
                     break
             yield folder

@@ -5,12 +5,12 @@ import subprocess
 from collections import Counter
 from pathlib import Path
 
+from dues import HEALTHY, SECOND_NS
 from local_cluster import BINARY, Json
-from truth import SECOND_NS
 
 BUNDLE = "trace.bundle.gz"
 ACCUSATIONS = {"slow_worker", "skew", "slow_link", "slow_network", "silent_worker"}
-NO_FINDING = {"none", "unknown"}
+NO_FINDING = [*HEALTHY, {"kind": "unknown"}]
 MISTAKES = ("wrong culprit", "needless restart", "network blamed", "false alarm", "split")
 LEAST_CULPRITS, LEAST_CAUSES = 0.99, 0.95
 
@@ -44,7 +44,7 @@ def grade(verdicts: dict[int, Json], truth: Json) -> Counter[str]:
             counts.update(owed=1, culprit=right)
             counts["cause"] += right and (not fault["causes"] or verdict.get("cause") in fault["causes"])
             counts["restart"] += right and fault["restart_helps"] in (None, verdict.get("restart_helps", False))
-    findings = [verdicts[w] for w in windows_of(fault) if w in verdicts and verdicts[w]["kind"] not in NO_FINDING]
+    findings = [verdicts[w] for w in windows_of(fault) if w in verdicts and not fits(verdicts[w], NO_FINDING)]
     for verdict in findings:
         right = fits(verdict, fault["accept"])
         counts["wrong culprit"] += verdict["kind"] in ACCUSATIONS and not right

@@ -1,0 +1,68 @@
+"""The short part of the benchmark of real incidents, and its grading."""
+
+import json
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import dues
+import hosts
+import marks
+import pytest
+import signs
+from faults import FAULTS
+from local_cluster import ROOT, Json
+from machines import group_path
+
+BEFORE, DURING = range(100, 110), range(110, 120)
+VICTIMS = [{"worker": 4, "process": "p2", "host": "m2"}]
+THROTTLED = {"kind": "slow_worker", "process": "p2", "cause": "cpu_quota", "restart_helps": False, "incident": "a"}
+# Each fault's own sign, and the least that it shows.
+SHOWN = {"quota": ("throttled_ns", 20), "pauses": ("stopped_ns", 30)}
+
+
+def known_of(directory: Path, records_in_fault: int) -> Json:
+    lines = [f"progress {w * dues.SECOND_NS} {records_in_fault if w in DURING else 100} 5\n" for w in range(100, 120)]
+    (directory / "0.log").write_text("".join(lines))
+    progress = dues.Progress(directory)
+    progress.refresh()
+    return dues.work_out(FAULTS["quota"], VICTIMS, progress, BEFORE, DURING)
+
+
+def verdicts(during: Json) -> dict[int, Json]:
+    return {window: during if window in DURING else {"kind": "none"} for window in range(100, 120)}
+
+
+def test_only_harm_is_owed_an_answer(tmp_path: Path) -> None:
+    assert marks.grade(verdicts(THROTTLED), known_of(tmp_path, 95))["owed"] == 0
+    counts = marks.grade(verdicts(THROTTLED), known_of(tmp_path, 50))
+    assert +counts == {"owed": 7, "culprit": 7, "cause": 7, "restart": 7, "healthy": 7, "incidents": 1}
+    assert marks.passes(counts)
+
+
+@pytest.mark.parametrize(
+    "change", [{"kind": "none"}, {"process": "p1"}, {"cause": "unknown"}, {"restart_helps": True}, {"incident": "b"}]
+)
+def test_one_bad_window_fails(tmp_path: Path, change: Json) -> None:
+    assert not marks.passes(marks.grade(verdicts(THROTTLED) | {118: THROTTLED | change}, known_of(tmp_path, 50)))
+
+
+def test_real_faults_show_their_own_signs_and_are_explained(tmp_path: Path) -> None:
+    if reason := hosts.why_unavailable():
+        pytest.skip(reason)
+    if len(os.sched_getaffinity(0)) < 3 or not os.access(group_path("cpu", ""), os.W_OK):
+        pytest.skip("it needs three cores, and to make cgroups")
+    options = ["--jobs=pipeline", "--loads=headroom", "--calm=8", "--seconds=7", "--attempts=1", f"--out={tmp_path}"]
+    run = [sys.executable, str(ROOT / "bench/incidents/run.py"), *options, "--faults", *SHOWN]
+    print(subprocess.run(run, stdout=subprocess.PIPE, text=True, timeout=600).stdout)
+
+    for fault, (sign, least) in SHOWN.items():
+        folder = tmp_path / f"pipeline-headroom-1-{fault}"
+        known = json.loads((folder / "truth.json").read_text())
+        shown = signs.measure(folder, known)
+        assert shown[sign][0] > least > shown[sign][1], shown
+        assert all(max(shown[other]) < limit for other, limit in SHOWN.values() if other != sign), shown
+        # Other tests share these cores, and may be a second fault for a window or two.
+        counts = marks.grade(marks.verdicts_of(folder), known)
+        assert dues.disturbed(known) or counts["cause"] >= counts["owed"] / 2, counts
