@@ -58,6 +58,15 @@ Three more showed in 3,000 further seeds, each with a launch that began 60 to 70
 
 A job with one launch waits for none of this.
 
+### The last window's wait
+
+Waiting 2 s in a job's last window made that every fault run's worst delay: 2.1 s, of the 3 s allowed. The wait did two jobs. It let workers come back to their generation, which
+needs only the closing to be delayed. And it let a later launch be listed, which needs only the time of a Join: milliseconds, unless the source first asks a peer that is away
+and turns elsewhere after 0.5 s. So the window now waits 0.2 s, or 2 s while a peer does not answer, and the generation closes after 2 s, or at once if a launch is waiting.
+
+The worst delay of the `full_disk` scenario fell from 2.12 s to 0.33 s. A job that restarts every 1.5 s still had no `complete` report that lacked events (0 of 63, worst delay 0.5 s,
+at a load average near 60 on 32 cores). What is given up: a launch whose first Join takes over 0.2 s with all peers well is not listed in the window that it shares with the last.
+
 ## The process that was accused
 
 A new process sends empty segments for the time before its birth, with its names, and a report took a worker's latest names. A silent worker now keeps those of the

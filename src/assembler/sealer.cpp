@@ -26,8 +26,11 @@ constexpr std::ptrdiff_t kMaxUnpublished = 120;
 // With this many, a report is waiting for analysis and not for the job, so a late source may as well have more time.
 constexpr std::ptrdiff_t kAnalysisBacklog = 6;
 // A process that starts late in a window is heard from only after its close. Nothing tells that one is coming, so a
-// window waits for it wherever workers have ended: briefly while others run and their verdict waits too.
-constexpr Nanos kGraceForReturn = 200 * kMillisecond, kGraceForRelaunch = 2 * kSecond;
+// window waits for it wherever workers have ended.
+constexpr Nanos kGraceForReturn = 200 * kMillisecond;
+// A generation whose workers have all ended stays open this long. So does its last window while a peer is away, as the
+// next launch may have asked that peer first.
+constexpr Nanos kGraceForRelaunch = 2 * kSecond;
 
 std::ptrdiff_t unpublished(const cluster::Job& job) {
   return std::distance(job.manifests.upper_bound(job.head), job.manifests.end());
@@ -128,8 +131,11 @@ wire::Task<> Sealer::step() {
 wire::Task<> Sealer::attempt(Record job) {
   const bool closing = job->phase == Phase::closing;
   if (!closing && is_over(*job)) {
+    const bool given_time = !may_resume(*job);
     const bool goes_on = co_await resumed(job);
-    if (!goes_on && is_current(job)) co_await context_.mirror.commit(begin_closing(context_.ledger(), name_, *job));
+    if (!goes_on && given_time && is_current(job)) {
+      co_await context_.mirror.commit(begin_closing(context_.ledger(), name_, *job));
+    }
     if (!goes_on || job->next >= context_.open_window()) co_return;
   }
   if (!is_current(job)) co_return;
@@ -196,7 +202,7 @@ wire::Task<bool> Sealer::arrived(Record job, cluster::Ref<wire::Span> span, clus
   const bool young = job->next < cluster::birth_of(job->stream);
   // A worker has arrived with either of its incarnations, and the other may be on its way.
   const bool may_come = left > 0 || young || census.doubled || is_sought(*context_.ledger().job(name_));
-  const Nanos grace = left == job->workers ? kGraceForRelaunch : may_come ? kGraceForReturn : 0;
+  const Nanos grace = left == job->workers && !all_peers_answer() ? kGraceForRelaunch : may_come ? kGraceForReturn : 0;
   const bool all_arrived = awaited_.empty() && census.grace_used >= grace;
   co_return all_arrived;
 }
@@ -208,6 +214,17 @@ wire::Task<cluster::Replies<cluster::Poll>> Sealer::glance(Record job, WindowId 
   const auto holders = holders_of(*span, job->stream, window);
   const auto enough = [](const cluster::Replies<cluster::Poll>& replies) { return !replies.empty(); };
   co_return co_await cluster::canvass<cluster::Poll>(context_, holders, request, kPollTimeout, enough);
+}
+
+bool Sealer::all_peers_answer() const {
+  return std::ranges::all_of(context_.ledger().peers, [&](const auto& peer) {
+    return peer.second->duty == cluster::Duty::removed || context_.roll.responsive(peer.first);
+  });
+}
+
+bool Sealer::may_resume(const JobRecord& job) const {
+  return all_left(job) && context_.open_window() < job.next + kGraceForRelaunch / kWindowLength &&
+         find_heir(*context_.ledger().job(name_), 0) == nullptr;
 }
 
 wire::Task<bool> Sealer::resumed(Record job) {

@@ -28,6 +28,9 @@ class Sealer {
   wire::Task<bool> arrived(Record job, cluster::Ref<wire::Span> span, cluster::BitSet& shut_out);
   // Polls a window's holders, without waiting for those that are slow.
   wire::Task<cluster::Replies<cluster::Poll>> glance(Record job, WindowId window);
+  bool all_peers_answer() const;
+  // Whether its workers have all ended only just now, and no other launch is waiting for the job.
+  bool may_resume(const cluster::JobRecord& job) const;
   // Whether workers that had all ended are back in the next few windows.
   wire::Task<bool> resumed(Record job);
   bool awaits_heirs(const cluster::JobRecord& job) const;

@@ -100,5 +100,28 @@ TEST_F(Launches, AWindowWaitsForBothCopiesOfAWorker) {
   EXPECT_EQ(manifests.at(first).slice(first_slice(first) + 9).keys.size(), 2);
 }
 
+TEST_F(Launches, AnEndedJobsLastWindowIsSealedSoonAndItsGenerationClosedLater) {
+  open_job();
+  deliver({0, 1}, 0, 4, true);
+  run_to(kSecond + 500 * kMillisecond);
+  EXPECT_TRUE(manifests.contains(first));
+  run_to(3 * kSecond - kMoment);
+  EXPECT_EQ(record().phase, cluster::Phase::open) << "its workers may yet come back";
+  run_to(3 * kSecond + 500 * kMillisecond);
+  EXPECT_EQ(record().phase, cluster::Phase::closed);
+  EXPECT_EQ(manifests.size(), 1);
+}
+
+TEST_F(Launches, WhileAPeerIsAwayAnEndedJobsLastWindowWaitsForALateJoin) {
+  open_job();
+  deliver({0, 1}, 0, 4, true);
+  world.run_for(kMoment);
+  peers.erase("c");
+  run_to(2 * kSecond + 500 * kMillisecond);
+  tell("a", wire::Join{"job", "2", 1, first, 0, world.now(), first + 2, {0}});
+  run_to(5 * kSecond);
+  EXPECT_EQ(manifests.at(first).spec.refused, std::vector<WorkerId>{0});
+}
+
 }  // namespace
 }  // namespace holdup::peer
