@@ -48,13 +48,14 @@ The simulation, with only launches misbehaving, found five more ways to be silen
 - A new generation sealed its past windows before the rest of its sources had joined.
 - A list of waiting launches that lost its compare-and-swap was not tried again in time.
 
-Three more showed in 3,000 further seeds, each with a launch that began 60 to 70 ms before a window's close:
+Four more showed in some thousands of further seeds, each with a launch that began 30 to 70 ms before a window's close:
 
 - A Join that lost the race to create the job was only told to ask again, which took 100 ms. The peer now decides it afresh, for up to 0.2 s.
 - Five peers heard of one launch at once, and each that lost the list's compare-and-swap paused 50 ms, so the last worker was recorded 107 ms after its Join.
   A loser now tries again at once. A winner still pauses, so a window waits 0.2 s while the list is in use. Making the seal conditional on the list would not
   have helped, as the news was in a peer's memory; and it would let refused sources starve the sealer.
 - A worker counted as arrived with either of two incarnations, so the other's last slice could miss the seal by milliseconds. Such a window waits 0.2 s too.
+- A launch like the retired one was not recorded while the job was kept for its heir, so the heir's first report missed it. Every launch that has to wait is now recorded.
 
 A job with one launch waits for none of this.
 

@@ -231,7 +231,7 @@ std::optional<wire::Join::Reply> Registrar::contend(const wire::Join& request, c
     reply.taken = old.phase == Phase::open;
   }
   if (reply.taken) reply.reason = why_taken(request, old, earlier);
-  if (replaced || launch != old.launch()) note_rival(request, earlier);
+  note_rival(request, earlier);  // even one like the old launch, as the next generation may go to another
   return reply;
 }
 
@@ -259,7 +259,8 @@ wire::Task<> Registrar::record_rivals(std::string job) {
     const cluster::Rivals news = std::exchange(unrecorded_.at(job), {});
     std::vector<cluster::Launch> fresh;
     for (const cluster::Rival& rival : news.list) {
-      if (add_rival(rivals, rival) && known.record->phase == Phase::open) fresh.push_back(rival.launch);
+      const bool taken = known.record->phase == Phase::open && known.record->launch() != rival.launch;
+      if (add_rival(rivals, rival) && taken) fresh.push_back(rival.launch);
     }
     if (pack(rivals) == before) break;
     ledger::Transaction change{{{cluster::keys::rivals(job), known.rivals ? known.rivals->revision : 0}},

@@ -90,6 +90,21 @@ TEST_F(Launches, EveryPeerRecordsARivalBeforeItsWindowIsSealed) {
   EXPECT_EQ(manifests.at(first).spec.refused, (std::vector<WorkerId>{1, 2, 3, 4}));
 }
 
+TEST_F(Launches, OneThatIsLikeTheRetiredLaunchIsListedByTheNext) {
+  join("a", "", 2, 0);
+  run_to(500 * kMillisecond);
+  join("a", "heir", 1, 0);
+  run_to(kSecond - 3 * kMoment);
+  ASSERT_EQ(record().phase, cluster::Phase::closed);
+  join("a", "", 2, 1);
+  world.run_for(kMoment);
+  join("a", "heir", 1, 0);
+  world.run_for(kMoment);
+  deliver({0, 1}, 0, 9);
+  run_to(2 * kSecond);
+  EXPECT_EQ(manifests.at(first).spec.refused, std::vector<WorkerId>{1});
+}
+
 TEST_F(Launches, AWindowWaitsForBothCopiesOfAWorker) {
   open_job();
   deliver({0, 1}, 0, 9);
