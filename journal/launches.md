@@ -68,6 +68,22 @@ and turns elsewhere after 0.5 s. So the window now waits 0.2 s, or 2 s while a p
 The worst delay of the `full_disk` scenario fell from 2.12 s to 0.33 s. A job that restarts every 1.5 s still had no `complete` report that lacked events (0 of 63, worst delay 0.5 s,
 at a load average near 60 on 32 cores). What is given up: a launch whose first Join takes over 0.2 s with all peers well is not listed in the window that it shares with the last.
 
+## Launches through an outage
+
+With a refused launch running, all peers were paused for 8 s, and later killed for 8 s. Each fault had one root: a launch that the analyzer could not have heard was taken to be gone.
+
+| what happened | why | now |
+|---|---|---|
+| A stray of one worker took a job of eight for nine windows | A window whose holders had all restarted awaits nobody, and that was read as "all have been counted" | A takeover needs every worker accounted for, or 1 s of grace |
+| A second launch was summed with the first for eight windows | In such a window the owners fell silent, which freed their numbers | Silence where nothing could be delivered frees nothing |
+| A report was `complete` while a launch was refused all through it | Its refusals died with the holders, or it reconnected after the job did | A refusal in a later window counts too, and an overdue window waits up to 2 s for word of a launch that the last one listed |
+
+The first try waited in every overdue window of a job with a second launch. Each wait made the next window overdue, and the median delay stayed at 2.2 s for good. Waiting only
+until the launch has been heard brought it back to 0.4 s. Keeping a launch listed for the whole grace after its last word would need no wait, but would mark six more reports partial after every stray.
+
+In the window where a second launch is shut out, its incarnations stop without an end, so the job's own workers read `silent` and the verdict `unknown`. A life that stops beside another,
+under a number listed as refused, is now taken to be the refused one. The worker is listed either way.
+
 ## The process that was accused
 
 A new process sends empty segments for the time before its birth, with its names, and a report took a worker's latest names. A silent worker now keeps those of the

@@ -80,20 +80,22 @@ bool follow_owner(Incarnation& owner, std::vector<Stint> stints, Turnover& turno
 
 }  // namespace
 
-Handover follow_owners(cluster::JobRecord& job, const Fenced& fenced, const cluster::BitSet& shut_out) {
+Handover follow_owners(cluster::JobRecord& job, const Fenced& fenced, const cluster::BitSet& shut_out,
+                       bool unreachable) {
   Handover handover{.relaunched = std::exchange(job.relaunched, false)};
   const bool had_owners = !job.owners.empty();
   const bool all_ended = had_owners && std::ranges::count(job.owners, 0) == job.workers;
   const std::vector<std::vector<Stint>> stints = list_stints(fenced, job.workers);
   Turnover turnover;
   job.owners.resize(job.workers);
-  job.contested = {};
+  const cluster::BitSet contested = std::exchange(job.contested, {});
   for (WorkerId worker = 0; worker < job.workers; ++worker) {
     Incarnation& owner = job.owners[worker];
     if (follow_owner(owner, stints[worker], turnover) || overlap(stints[worker])) handover.doubled.set(worker);
     const auto holds = [&](const Stint& stint) { return stint.incarnation == owner && stint.running; };
     const bool wanted = handover.doubled.has(worker) || shut_out.has(worker);
     if (wanted && std::ranges::any_of(stints[worker], holds)) job.contested.set(worker);
+    if (unreachable && contested.has(worker) && owner != 0) job.contested.set(worker);
   }
   if (!had_owners && !turnover.born) job.owners.clear();
 

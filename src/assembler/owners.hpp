@@ -15,6 +15,8 @@ struct Handover {
 };
 
 // Moves the record's owners on through its next window. Holders have refused a second incarnation of the `shut_out`.
-Handover follow_owners(cluster::JobRecord& job, const Fenced& fenced, const cluster::BitSet& shut_out);
+// If the window was `unreachable` in part, an owner's silence in it frees nothing.
+Handover follow_owners(cluster::JobRecord& job, const Fenced& fenced, const cluster::BitSet& shut_out,
+                       bool unreachable);
 
 }  // namespace holdup::assembler

@@ -10,7 +10,7 @@ namespace {
 using cluster::Rival;
 
 constexpr std::size_t kMaxRivals = 8;
-// A launch that has said nothing for this long is counted afresh.
+// A launch that has had no events for this long is counted afresh.
 constexpr WindowId kRivalLapseWindows = 2;
 
 bool prevails(const Rival& rival, const cluster::JobRecord& job, std::size_t sending) {
@@ -25,7 +25,7 @@ bool prevails(const Rival& rival, const cluster::JobRecord& job, std::size_t sen
 
 bool add_rival(cluster::Rivals& rivals, const Rival& news) {
   std::erase_if(rivals.list, [&](const Rival& rival) {
-    return rival.launch == news.launch && rival.last + kRivalLapseWindows < news.last;
+    return rival.launch == news.launch && rival.last + kRivalLapseWindows < news.first;
   });
   const auto known = std::ranges::find(rivals.list, news.launch, &Rival::launch);
   if (known == rivals.list.end()) {
@@ -46,6 +46,12 @@ bool has_majority(const Rival& rival) { return rival.counted && 2 * rival.worker
 bool is_sought(const cluster::Job& job) {
   const auto recent = [&](const Rival& rival) { return rival.last + 1 >= job.record->next; };
   return job.rivals && std::ranges::any_of(job.rivals->list, recent);
+}
+
+bool awaits_rival(const cluster::Job& job) {
+  return job.rivals && std::ranges::any_of(job.rivals->list, [&](const Rival& rival) {
+           return rival.last + 1 == job.record->next && rival.launch != job.record->launch();
+         });
 }
 
 const Rival* find_heir(const cluster::Job& job, std::size_t sending) {

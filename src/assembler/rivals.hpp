@@ -11,6 +11,8 @@ bool add_rival(cluster::Rivals& rivals, const cluster::Rival& news);
 bool has_majority(const cluster::Rival& rival);
 // Whether a launch has lately had to wait for the job. Peers may then know of more than they have yet recorded.
 bool is_sought(const cluster::Job& job);
+// Whether another launch had events in the last window, and has not yet spoken of the next.
+bool awaits_rival(const cluster::Job& job);
 // A launch that should have the job instead of the present one, of which `sending` workers are left; or null.
 const cluster::Rival* find_heir(const cluster::Job& job, std::size_t sending);
 // Adds the workers that have events in the record's next window, and belong to a launch that cannot deliver them.

@@ -29,7 +29,7 @@ constexpr std::ptrdiff_t kAnalysisBacklog = 6;
 // window waits for it wherever workers have ended.
 constexpr Nanos kGraceForReturn = 200 * kMillisecond;
 // A generation whose workers have all ended stays open this long. So does its last window while a peer is away, as the
-// next launch may have asked that peer first.
+// next launch may have asked that peer first, and an overdue window of a job that has a second launch.
 constexpr Nanos kGraceForRelaunch = 2 * kSecond;
 
 std::ptrdiff_t unpublished(const cluster::Job& job) {
@@ -66,6 +66,16 @@ bool has_unreported_silence(const JobRecord& job) {
   cluster::BitSet known = job.left;
   known |= job.silent;
   return job.next > job.first && known.count() < job.workers;
+}
+
+// Whether some slice of the next window has too few holders left for a source to deliver to.
+bool lost_its_holders(const cluster::LedgerState& ledger, const JobRecord& job) {
+  const cluster::Ref<wire::Span> span = ledger.span_of(job.next);
+  const auto occupied = [&](const wire::Seat& seat) { return ledger.occupied(seat); };
+  for (SliceId slice = first_slice(job.next); span && slice < first_slice(job.next + 1); ++slice) {
+    if (std::ranges::count_if(span->holders(job.stream, slice), occupied) < wire::kCopies) return true;
+  }
+  return false;
 }
 
 // What the holders' polls of the next window say of the job as a whole.
@@ -190,21 +200,30 @@ wire::Task<bool> Sealer::arrived(Record job, cluster::Ref<wire::Span> span, clus
   shut_out = census.shut_out;
   if (census.fenced) co_return true;
 
-  // After an outage, the job's sources need a moment to be heard again.
-  const bool counted = awaited_.empty() || census.grace_used >= kShortGrace;
+  // After an outage, the job's sources need a moment to be heard again, even if the window cannot take their events.
+  const std::size_t left = census.left.count();
+  const bool counted = census.sending + left == job->workers || census.grace_used >= kShortGrace;
   if (const cluster::Rival* heir = counted ? find_heir(*context_.ledger().job(name_), census.sending) : nullptr) {
     const JobRecord retired = retire(*job, heir->launch, std::max(heir->first, job->next));
     co_await context_.mirror.commit(begin_closing(context_.ledger(), name_, retired));
     co_return false;
   }
-  const std::size_t left = census.left.count();
-  // Sources that waited for the generation to open come one by one, with windows that have long closed.
-  const bool young = job->next < cluster::birth_of(job->stream);
-  // A worker has arrived with either of its incarnations, and the other may be on its way.
-  const bool may_come = left > 0 || young || census.doubled || is_sought(*context_.ledger().job(name_));
-  const Nanos grace = left == job->workers && !all_peers_answer() ? kGraceForRelaunch : may_come ? kGraceForReturn : 0;
-  const bool all_arrived = awaited_.empty() && census.grace_used >= grace;
+  const bool all_arrived = awaited_.empty() && census.grace_used >= grace_for_launches(left, census.doubled, shut_out);
   co_return all_arrived;
+}
+
+Nanos Sealer::grace_for_launches(std::size_t left, bool doubled, const cluster::BitSet& shut_out) const {
+  const cluster::Job& known = *context_.ledger().job(name_);
+  const JobRecord& job = *known.record;
+  if (left == job.workers && !all_peers_answer()) return kGraceForRelaunch;
+  // After an outage, a launch that was being refused may be heard well after the job itself.
+  const bool overdue = context_.open_window() > job.next + 1;
+  const auto unheard = [&](WorkerId worker) { return !shut_out.has(worker); };
+  if (overdue && (awaits_rival(known) || std::ranges::any_of(job.contested.list(), unheard))) return kGraceForRelaunch;
+  // Sources that waited for the generation to open come one by one, with windows that have long closed.
+  const bool young = job.next < cluster::birth_of(job.stream);
+  // A worker has arrived with either of its incarnations, and the other may be on its way.
+  return left > 0 || young || doubled || is_sought(known) ? kGraceForReturn : 0;
 }
 
 wire::Task<cluster::Replies<cluster::Poll>> Sealer::glance(Record job, WindowId window) {
@@ -267,7 +286,9 @@ ledger::Transaction Sealer::change(const Record& from, const JobRecord& to) cons
 
 ledger::Transaction Sealer::seal(const Record& job, const Fenced& fenced, const cluster::BitSet& shut_out) const {
   JobRecord sealed = *job;
-  const Handover handover = job->run.empty() ? follow_owners(sealed, fenced, shut_out) : Handover{};
+  const Handover handover = job->run.empty()
+                                ? follow_owners(sealed, fenced, shut_out, lost_its_holders(context_.ledger(), *job))
+                                : Handover{};
   if (handover.relaunched) {
     ++sealed.generation;
     sealed.left = {};

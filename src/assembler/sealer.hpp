@@ -28,6 +28,8 @@ class Sealer {
   wire::Task<bool> arrived(Record job, cluster::Ref<wire::Span> span, cluster::BitSet& shut_out);
   // Polls a window's holders, without waiting for those that are slow.
   wire::Task<cluster::Replies<cluster::Poll>> glance(Record job, WindowId window);
+  // How long the next window waits for word of other launches, when so many workers have left.
+  Nanos grace_for_launches(std::size_t left, bool doubled, const cluster::BitSet& shut_out) const;
   bool all_peers_answer() const;
   // Whether its workers have all ended only just now, and no other launch is waiting for the job.
   bool may_resume(const cluster::JobRecord& job) const;

@@ -64,8 +64,8 @@ struct Poll : PeerRequest<65> {
     BitSet heard;          // workers that have sent anything lately
     std::array<BitSet, kSlicesPerWindow> present;
     std::array<BitSet, kSlicesPerWindow> continuing;  // of those present, the ones that did not end there
-    BitSet shut_out;                                  // workers of which a second incarnation was refused in the window
-    bool doubled = false;                             // some slice has two incarnations of one worker
+    BitSet shut_out;       // workers of which a second incarnation was refused, then or since
+    bool doubled = false;  // some slice has two incarnations of one worker
     MSGPACK_DEFINE(boot, accepting, fenced, grace_used, quiet_for, heard, present, continuing, shut_out, doubled)
   };
 };

@@ -225,7 +225,10 @@ wire::Task<cluster::Poll::Reply> Intake::poll(cluster::Poll request) {
     if (const auto window = stream.windows.find(request.window); window != stream.windows.end()) {
       reply.grace_used = stream.grace.reading() - window->second.grace_from.value_or(stream.grace.reading());
       reply.quiet_for = now - window->second.arrival_at;
-      reply.shut_out = window->second.shut_out;
+    }
+    // A launch that is refused later was there in this window too, though its refusals may have died with a peer.
+    for (auto later = stream.windows.lower_bound(request.window); later != stream.windows.end(); ++later) {
+      reply.shut_out |= later->second.shut_out;
     }
     reply.fenced = first_slice(request.window) < stream.fenced_before;
   }

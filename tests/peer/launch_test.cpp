@@ -39,13 +39,14 @@ class Launches : public NodeFixture {
     return unpack<cluster::JobRecord>(*server.contents().at(cluster::keys::job("job")).value);
   }
 
-  // Gives every peer the segments of the first window's slices from `from` to `to`, inclusive.
+  // Gives every peer the segments of the slices from `from` to `to`, inclusive, counted from the first window.
   void deliver(segment::Key key, int from, int to, bool ends = false) {
     wire::Put request{record().stream};
     for (int slice = from; slice <= to; ++slice) {
       const auto op_names = [](segment::OpId) -> std::string_view { return ""; };
       const SliceId id = first_slice(first) + slice;
       segment::Cutter cutter(key, {}, id, op_names, [&](Blob cut) { request.blobs.push_back(std::move(cut)); });
+      cutter.add(slice_start(id), segment::Kind::wait, 0, 0, 0);
       if (ends && slice == to) {
         cutter.add(slice_start(id), segment::Kind::end, 0, 0, 0);
       } else {
@@ -58,6 +59,26 @@ class Launches : public NodeFixture {
   void open_job() {
     join("a", "1", 1, 0);
     run_to(500 * kMillisecond);
+  }
+
+  // Two launches with no run, of which the second is refused from the second window on.
+  void launch_twice() {
+    join("a", "", 1, 0);
+    run_to(500 * kMillisecond);
+    deliver({0, 1}, 0, 9);
+    deliver({0, 2}, 1, 9);
+    run_to(kSecond + 500 * kMillisecond);
+    ASSERT_TRUE(record().shuts_out(0, 2));
+  }
+
+  void pause_all_until(Nanos time) {
+    for (auto& [address, peer] : peers) peer.loop.pause();
+    run_to(time);
+    for (auto& [address, peer] : peers) peer.loop.resume();
+  }
+
+  void restart_all() {
+    for (const char* address : {"a", "b", "c"}) start(address);
   }
 
   const WindowId first = window_at(world.now()) + 1;
@@ -136,6 +157,61 @@ TEST_F(Launches, WhileAPeerIsAwayAnEndedJobsLastWindowWaitsForALateJoin) {
   tell("a", wire::Join{"job", "2", 1, first, 0, world.now(), first + 2, {0}});
   run_to(5 * kSecond);
   EXPECT_EQ(manifests.at(first).spec.refused, std::vector<WorkerId>{0});
+}
+
+TEST_F(Launches, AStrayIsListedThoughItIsHeardAfterTheJobWhenAnOutageEnds) {
+  open_job();
+  deliver({0, 1}, 0, 19);
+  join("a", "1", 2, 1);
+  run_to(kSecond + 500 * kMillisecond);
+  pause_all_until(5 * kSecond);
+  run_to(6 * kSecond);
+  tell("a", wire::Join{"job", "1", 2, first + 1, 0, world.now(), first + 6, {1}});
+  run_to(9 * kSecond);
+  EXPECT_EQ(manifests.at(first + 1).spec.refused, std::vector<WorkerId>{1});
+}
+
+TEST_F(Launches, AStrayThatIsHeardOfDoesNotKeepReportsLate) {
+  open_job();
+  deliver({0, 1}, 0, 19);
+  join("a", "1", 2, 1);
+  run_to(kSecond + 500 * kMillisecond);
+  join("a", "1", 2, 1);
+  world.run_for(kMoment);
+  pause_all_until(5 * kSecond);
+  run_to(6 * kSecond);
+  EXPECT_TRUE(manifests.contains(first + 1));
+}
+
+TEST_F(Launches, ASecondLaunchIsListedThoughItsRefusalsWereLostOrLate) {
+  launch_twice();
+  deliver({0, 1}, 10, 19);
+  pause_all_until(5 * kSecond);
+  run_to(6 * kSecond);
+  deliver({0, 2}, 20, 29);
+  run_to(9 * kSecond);
+  EXPECT_EQ(manifests.at(first + 1).spec.refused, std::vector<WorkerId>{0});
+}
+
+TEST_F(Launches, ASecondLaunchStaysOutThroughWindowsThatNoPeerCouldTake) {
+  launch_twice();
+  restart_all();
+  while (record().next <= first + 2) world.run_for(kMoment);
+  EXPECT_TRUE(record().shuts_out(0, 2));
+  world.run_for(10 * kSecond);
+  EXPECT_FALSE(record().shuts_out(0, 2)) << "the first launch has stayed silent";
+}
+
+TEST_F(Launches, AStrayDoesNotTakeTheJobBeforeItsSourcesCanBeHeard) {
+  open_job();
+  join("a", "1", 2, 1);
+  world.run_for(kMoment);
+  restart_all();
+  while (record().next == first && record().successor == 0) {
+    world.run_for(kMoment);
+    if (world.now() > window_start(first) + 1500 * kMillisecond) deliver({0, 1}, 0, 0);
+  }
+  EXPECT_EQ(record().successor, 0);
 }
 
 }  // namespace
