@@ -30,3 +30,6 @@ culprit (94%) and 329 the right cause (92%). No restart was needless, the networ
 - An MPI rank with more work is named, but its cause is `unknown`, as nothing counts its records.
 - 47 of 624 healthy windows had a finding. Those that I read were a standing `slow_dependency` on Flink's source, a window or two at a time.
   These bundles were made by the older engine, so the judge began each with no past, just after the previous fault.
+
+Seed 2, which nothing was tuned on, ran 11 faults on the C++ job flat out and on LAMMPS, with the new judge live: 66 of 70 owed windows had the
+right culprit and cause, each fault was one incident, and none of 99 healthy windows had a finding. Three misses were a rival's, and one lost packets'.
