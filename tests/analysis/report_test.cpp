@@ -147,6 +147,16 @@ TEST(Missing, OneOfTwoLivesCannotStandForTheOther) {
   }
 }
 
+TEST(Missing, ALifeThatIsShutOutDoesNotMakeItsWorkerSilent) {
+  Script script = busy_workers(3);
+  const std::size_t twin = script.add_incarnation(0);
+  script.run(twin, 0, "op");
+  script[twin].silent_from = ms(1200);
+  std::vector<SealedWindow> windows = script.cut(2);
+  windows[1].spec.refused = {0};
+  EXPECT_EQ(reports(windows)[1]["missing"], only(0, "refused"));
+}
+
 TEST(Missing, ASegmentThatCannotBeDecodedIsDropped) {
   std::vector<SealedWindow> windows = busy_workers(3).cut(1);
   Blob& blob = windows[0].slices[0][1];

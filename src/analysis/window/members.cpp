@@ -15,14 +15,15 @@ constexpr int kRhythmFade = 16;
 int in_ms(Nanos time) { return static_cast<int>(std::clamp<Nanos>(time / kMillisecond, 0, kLongestMs)); }
 
 // The empty segments that a new incarnation sends for the time before its birth stand for a worker that had not begun,
-// or had ended. They cannot stand for one that was alive. Nor can one of several incarnations stand for another.
-void call_roll(const WorkerFacts& worker, Member& member) {
+// or had ended. They cannot stand for one that was alive. Nor can one of several incarnations stand for another,
+// unless the other is a launch that was `refused`.
+void call_roll(const WorkerFacts& worker, bool refused, Member& member) {
   bool silent = false, cut_off = false;
   for (const WorkerSummary& slice : worker.slices) {
     const bool alive = member.is_alive();
     const bool lacking = slice.present ? slice.opened_unborn && alive : member.life != Life::ended;
-    silent |=
-        lacking || slice.cut_off || (member.incarnations > 1 && slice.lives_in < member.incarnations && !slice.dropped);
+    const bool lost_a_twin = member.incarnations > 1 && slice.lives_in < member.incarnations && !slice.dropped;
+    silent |= lacking || slice.cut_off || (lost_a_twin && !refused);
     member.incarnations = slice.lives_out;
     member.reborn |= slice.born && slice.opened_unborn && member.life != Life::unborn;
     cut_off = slice.cut_off || (cut_off && slice.events == 0);
@@ -123,7 +124,7 @@ std::vector<Member> update_members(const Observation& seen, std::vector<Member> 
   for (WorkerId id = 0; id < seen.workers.size(); ++id) {
     const WorkerFacts& worker = seen.workers[id];
     Member& member = members[id];
-    call_roll(worker, member);
+    call_roll(worker, std::ranges::binary_search(seen.spec.refused, id), member);
     member.names = names_of(worker, member);
     member.heard.add(worker, &WorkerSummary::heard, learn);
     member.outputs.add(worker, &WorkerSummary::outputs, learn && member.is_whole());
