@@ -1,13 +1,15 @@
-"""Launches of one job meet while peers fail. A peer's failure must not decide which of them has the job."""
+"""Launches of one job meet while peers fail, which must not decide who has the job, or begin at a window's edge."""
 
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from history import History
+from limit_faults import run_once
 from load_faults import all_killed, all_paused
 from scenario import LIVE, SAFE, WORKERS, scenario
 from source_faults import early_in_a_second, one_process
-from testbed import Bed
+from testbed import Bed, Setup
 
 OUTAGE_S = 8  # longer than the grace
 
@@ -74,3 +76,12 @@ def job_restarts_as_the_leader_dies(bed: Bed) -> None:
         bed.go_on(2)
         bed.start(victim)
         bed.wait_healthy()
+
+
+@scenario(SAFE, Setup(hosts=True))
+def jobs_open_just_before_a_second_ends(bed: Bed) -> None:
+    """With TLS, they first reach the cluster in the window after that of their event."""
+    with ThreadPoolExecutor(8) as pool:
+        for phase in (0.85, 0.9, 0.93, 0.96, 0.98, 0.995):
+            time.sleep((phase - time.time()) % 1)
+            list(pool.map(lambda number: run_once(bed, f"job {number} at {phase}"), range(8)))
