@@ -19,6 +19,8 @@ constexpr std::uint64_t kMaxLogsInBudget = 1024;
 constexpr std::uint64_t kUsualLogBytes = 64 * kMiB;
 // Left free for the ledger and the reports, without which nothing is published and so nothing can be evicted.
 constexpr std::uint64_t kMaxReserveBytes = 512 * kMiB;
+// A stream that needs less than this part of the budget is modest.
+constexpr std::uint64_t kModestStreamsInBudget = 8;
 
 using SliceKey = std::pair<SliceId, StreamId>;
 
@@ -47,10 +49,16 @@ struct Need {
   std::size_t segments = 0;
 };
 
+// How far a batch may go past the budget, and into the disk's reserve.
+struct Overdraft {
+  std::uint64_t bytes = 0, reserve_bytes = 0;
+};
+
 // One stream's part of a log.
 struct Part {
   SliceId newest = 0;
-  std::uint64_t cost_bytes = 0;  // of the budget, in which a small segment counts for its place in the index
+  std::uint64_t cost_bytes = 0;    // of the budget, in which a small segment counts for its place in the index
+  std::uint64_t copied_bytes = 0;  // of that cost; a restart forgets them
 };
 
 struct Held {
@@ -64,7 +72,7 @@ struct Held {
 struct Writer {
   std::shared_ptr<SegmentLog> log;
   std::uint64_t bytes = 0;  // that it may grow to
-  bool overdrawn = false;   // it is for copies alone
+  bool overdrawn = false;   // it is only for batches that may overdraw
 };
 
 }  // namespace
@@ -82,14 +90,14 @@ struct SegmentStore::Impl {
     for (const std::uint64_t number : SegmentLog::find_all(disk)) {
       const auto log = std::make_shared<SegmentLog>(disk, number);
       logs[number].log = log;
-      index(number, log->recover());
+      index(number, log->recover(), Origin::source);
       next_number = number + 1;
     }
     recount();
   }
 
   // A segment that is there twice was found damaged and then restored, so the later one wins.
-  void index(std::uint64_t number, std::span<const LogEntry> entries) {
+  void index(std::uint64_t number, std::span<const LogEntry> entries, Origin origin) {
     const std::scoped_lock lock(mutex);
     Held& held = logs.at(number);
     std::map<SliceKey, std::vector<Located>> added;
@@ -100,7 +108,9 @@ struct SegmentStore::Impl {
       if (place == held.slices.end() || *place != key) held.slices.insert(place, key);
       Part& part = held.parts[entry.stream];
       part.newest = std::max(part.newest, entry.slice);
-      part.cost_bytes += std::max<std::uint64_t>(entry.size, budget_bytes / max_segments + 1);
+      const std::uint64_t cost = std::max<std::uint64_t>(entry.size, budget_bytes / max_segments + 1);
+      part.cost_bytes += cost;
+      if (origin == Origin::copy) part.copied_bytes += cost;
     }
     for (auto& [key, list] : added) {
       SliceIndex& slice = slices[key];
@@ -146,21 +156,44 @@ struct SegmentStore::Impl {
   // A whole log is charged to the streams that need it, by their parts. Under the mutex.
   void count_needed() {
     needed_by.clear();
-    needed_bytes = 0;
+    needed_bytes = needed_copied_bytes = 0;
     for (const auto& [number, held] : logs) {
       std::uint64_t all = 0, needed = 0;
       for (const auto& [stream, part] : held.parts) {
         all += part.cost_bytes;
         needed += is_needed(stream, part) ? part.cost_bytes : 0;
       }
+      const auto charge = [&](std::uint64_t cost) {
+        const double fraction = static_cast<double>(cost) / static_cast<double>(needed);
+        return static_cast<std::uint64_t>(fraction * static_cast<double>(std::max(all, log_bytes)));
+      };
       for (const auto& [stream, part] : held.parts) {
         if (!is_needed(stream, part)) continue;
-        const double fraction = static_cast<double>(part.cost_bytes) / static_cast<double>(needed);
-        const auto bytes = static_cast<std::uint64_t>(fraction * static_cast<double>(std::max(all, log_bytes)));
-        needed_by[stream] += bytes;
-        needed_bytes += bytes;
+        needed_by[stream] += charge(part.cost_bytes);
+        needed_bytes += charge(part.cost_bytes);
+        needed_copied_bytes += charge(part.copied_bytes);
       }
     }
+  }
+
+  // Under the mutex, as is the next.
+  std::uint64_t needed_bytes_of(StreamId stream) const {
+    const auto own = needed_by.find(stream);
+    return own == needed_by.end() ? 0 : own->second;
+  }
+
+  // Copies are made whatever their stream's share, so they could take the room that shares leave for a modest stream.
+  // For such a one they do not count.
+  std::uint64_t discount_for(StreamId stream) const {
+    return needed_bytes_of(stream) < budget_bytes / kModestStreamsInBudget ? needed_copied_bytes : 0;
+  }
+
+  Overdraft overdraft_for(std::span<const LogEntry> entries, Origin origin) {
+    if (origin == Origin::copy) return {budget_bytes / 2, reserve_bytes / 2};
+    std::uint64_t bytes = budget_bytes / 2;
+    const std::scoped_lock lock(mutex);
+    for (const LogEntry& entry : entries) bytes = std::min(bytes, discount_for(entry.stream));
+    return {bytes};
   }
 
   // Forgets the oldest log that may go, and returns it with its files untouched.
@@ -182,18 +215,19 @@ struct SegmentStore::Impl {
     return logs.extract(victim).mapped().log;
   }
 
-  bool has_room(const Need& need, const SegmentLog* spare, Origin origin) {
+  bool has_room(const Need& need, const SegmentLog* spare, const Overdraft& overdraft) {
     const std::uint64_t free = disk.free_bytes() + (spare != nullptr ? spare->disk_bytes() : 0);
-    const auto overdraft = [&](std::uint64_t limit) { return origin == Origin::copy ? limit / 2 : 0; };
+    const double fraction = static_cast<double>(overdraft.bytes) / static_cast<double>(budget_bytes);
+    const auto more_segments = static_cast<std::size_t>(fraction * static_cast<double>(max_segments));
     const std::scoped_lock lock(mutex);
-    return usage.bytes + need.bytes <= budget_bytes + overdraft(budget_bytes) &&
-           segments + need.segments <= max_segments + overdraft(max_segments) &&
-           free >= need.bytes + reserve_bytes - overdraft(reserve_bytes);
+    return usage.bytes + need.bytes <= budget_bytes + overdraft.bytes &&
+           segments + need.segments <= max_segments + more_segments &&
+           free >= need.bytes + reserve_bytes - overdraft.reserve_bytes;
   }
 
   // Evicts until there is room without an overdraft, or nothing more may go. Leaves the last log evicted in `spare`.
   bool make_room(const Need& need, std::shared_ptr<SegmentLog>& spare) {
-    while (!has_room(need, spare.get(), Origin::source)) {
+    while (!has_room(need, spare.get(), {})) {
       auto victim = evict();
       if (spare) std::exchange(spare, nullptr)->remove();
       if (!victim) return false;
@@ -203,17 +237,17 @@ struct SegmentStore::Impl {
   }
 
   // Sees that the writer's log can take the batch. Room is made for a whole log at once, in a file that was evicted.
-  bool prepare(Writer& writer, const Need& batch, Origin origin) {
+  bool prepare(Writer& writer, const Need& batch, const Overdraft& overdraft) {
     const bool fits = writer.log && writer.log->end() + batch.bytes <= writer.bytes &&
                       writer.log->appended() + batch.segments <= log_segments;
-    if (fits && (!writer.overdrawn || origin == Origin::copy)) return true;
+    if (fits && (!writer.overdrawn || overdraft.bytes > 0)) return true;
     if (!fits) finish_log(writer);
     finish_log(old);  // or it would stay open, and unevictable, for ever
 
     const Need need{std::max(batch.bytes, log_bytes), std::max(batch.segments, log_segments)};
     std::shared_ptr<SegmentLog> spare;
     const bool within_budget = need.bytes <= budget_bytes && make_room(need, spare);
-    if (!within_budget && !has_room(need, nullptr, origin)) return false;
+    if (!within_budget && !has_room(need, nullptr, overdraft)) return false;
     finish_log(writer);
     const std::uint64_t number = next_number++;
     if (spare) spare->hand_over(number, need.bytes);
@@ -240,7 +274,7 @@ struct SegmentStore::Impl {
     const std::uint64_t size = SegmentLog::batch_bytes(entries);
     Writer& writer = writer_for(entries, origin);
     try {
-      if (!prepare(writer, {size, entries.size()}, origin)) return Appended::full;
+      if (!prepare(writer, {size, entries.size()}, overdraft_for(entries, origin))) return Appended::full;
       writer.log->write(entries, bytes);
     } catch (const DiskFull&) {
       finish_log(writer);
@@ -250,7 +284,7 @@ struct SegmentStore::Impl {
     const std::shared_ptr<SegmentLog>& active = writer.log;
     active->sync();
     over_quota = false;
-    index(active->number(), entries);
+    index(active->number(), entries, origin);
     const std::scoped_lock lock(mutex);
     for (std::size_t i = 0; i < entries.size(); ++i) recent.add({entries[i], active->number()}, bytes[i]);
     usage.written_bytes += size;
@@ -291,7 +325,7 @@ struct SegmentStore::Impl {
   std::vector<std::pair<SliceId, SliceId>> spared_ranges;
   // What may not be evicted. Counted once a new log is written to, and at each `protect` if it is enough to matter.
   std::map<StreamId, std::uint64_t> needed_by;
-  std::uint64_t needed_bytes = 0;
+  std::uint64_t needed_bytes = 0, needed_copied_bytes = 0;
   RecentSegments recent;
   Usage usage;
 };
@@ -382,9 +416,8 @@ void SegmentStore::spare(std::vector<std::pair<SliceId, SliceId>> ranges) {
 
 std::uint64_t SegmentStore::room_for(StreamId stream) const {
   const std::scoped_lock lock(impl_->mutex);
-  const auto own = impl_->needed_by.find(stream);
-  const std::uint64_t own_bytes = own == impl_->needed_by.end() ? 0 : own->second;
-  return room_in_share(own_bytes, impl_->needed_bytes + impl_->log_bytes, impl_->budget_bytes);
+  const std::uint64_t used = impl_->needed_bytes - impl_->discount_for(stream) + impl_->log_bytes;
+  return room_in_share(impl_->needed_bytes_of(stream), used, impl_->budget_bytes);
 }
 
 bool SegmentStore::disk_is_full() const {

@@ -73,6 +73,26 @@ TEST_F(Segments, AStreamAtItsShareLeavesRoomForAnother) {
   EXPECT_GT(store->room_for(kStream), kBudget / 2);
 }
 
+TEST_F(Segments, CopiesOfAStreamAtItsShareLeaveRoomForAnother) {
+  store->protect({{kStream, 1}});
+  SliceId slice = 1;
+  for (; store->room_for(kStream) > 0; ++slice) ASSERT_EQ(append(slice), Appended::synced);
+  for (; store->usage().bytes < kBudget * 5 / 4; ++slice) {
+    ASSERT_EQ(store->append(std::array{item(slice, 0)}, SegmentStore::Origin::copy), Appended::synced);
+  }
+  for (SliceId later = 1; later < 1000; ++later) {
+    store->protect({{kStream, 1}, {kStream + 1, later}});
+    SegmentStore::Item modest = item(later, 0);
+    modest.stream = kStream + 1;
+    ASSERT_GT(store->room_for(modest.stream), 0);
+    ASSERT_EQ(store->append({&modest, 1}), Appended::synced);
+    ASSERT_EQ(store->room_for(kStream), 0);
+    ASSERT_EQ(append(slice), Appended::full);
+  }
+  EXPECT_EQ(store->append(std::array{item(slice, 0)}, SegmentStore::Origin::copy), Appended::synced);
+  EXPECT_LE(disk.used_bytes(), kBudget * 3 / 2);
+}
+
 TEST_F(Segments, ABatchLargerThanALogCountsAgainstTheShareAtOnce) {
   store->protect({{kStream, 1}});
   std::vector<SegmentStore::Item> items;
