@@ -116,10 +116,21 @@ The same four cores, on a machine whose load average was 40 to 95.
 
 At 1 GB a peer had loaded 664 slices when at 4 GB it had loaded 432, so a tight budget does cost second loads.
 
+## A small job that was refused for 85 s
+
+`workers_have_long_names_and_the_most_operators` also fills the disk budget, with two large jobs. In one run a small job was refused for 85 s, and a window of a large one
+took 99 s. I suspected sealing's copies. That was half of it. With two runs at once on four cores, and each share and lease logged, there were two faults.
+
+| fault | seen | fix | test, before and after |
+|---|---|---|---|
+| Copies ignore shares. The large jobs left 110 MB of 2,048, and copies for sealing then took up to 190. | The small job had no room for 8 and 17 s, in two runs of two. | Copies do not count against a job that holds under an eighth of the budget, and it may overdraw by as much. | No room; room for 1,000 slices in a row |
+| A deadlock, which kept the disk full. On every peer a later window held the memory for windows, and its questions waited for room among the slices. Only the next windows could free that, and they waited for the first. Timeouts of 30 s, on one peer after another, ended it. | No report of either large job for 90 s, in 3 runs of 12, and in none of 6 afterwards. | A later window gives its memory up after a second of waiting for answers if another waits, as it already did when idle. | Four simulated jobs, 20 s after a pause, are 36 s behind; 2 s |
+
+Not counting copies against any job would be simpler, but large jobs would then keep the disk over its budget as a rule, and eat into what sealing needs.
+
 ## Not covered
 
 - Reports that peers have yet to archive are in each mirror. Hundreds of jobs that all have reports of a megabyte would outgrow it, and etcd's disk too.
 - Holders bound a window's incarnations separately. Thousands of workers that all restart in every slice, on many peers, could still make a manifest that etcd refuses.
 - A cgroup's memory limit is read once, at the start.
-- `workers_have_long_names_and_the_most_operators` also fills the disk budget. In one run a small job was then refused for 85 s, and a window of the large one
-  took 99 s. No peer died. I suspect that sealing's copies, which may overdraw the budget, left no job a share of it, and have not shown that.
+- Two jobs at their shares of the disk leave less than two logs free, and a small job that begins a new log can then be refused by that peer until one of them moves on.

@@ -38,7 +38,7 @@ std::vector<wire::Address> Asker::candidates(const cluster::SliceManifest& slice
   return peers;
 }
 
-wire::Task<std::optional<std::string>> Asker::ask(cluster::Ask request) {
+wire::Task<std::optional<std::string>> Asker::ask(cluster::Ask request, const GiveUp& give_up) {
   const SliceId slice = request.slice.slice;
   request.window = manifest_->spec.window;
   std::optional<std::string> answer;
@@ -76,7 +76,7 @@ wire::Task<std::optional<std::string>> Asker::ask(cluster::Ask request) {
                                                          std::ranges::none_of(pending, near) && near(peers[tried]));
   };
   while (!answer) {
-    if (published()) co_return std::nullopt;
+    if (published() || give_up()) co_return std::nullopt;
     const wire::Promise<bool> woken = news = {};
     while (tried < peers.size() && pending.contains(peers[tried])) ++tried;
     if (tried < peers.size() && worth_hedging()) {
@@ -93,13 +93,13 @@ wire::Task<std::optional<std::string>> Asker::ask(cluster::Ask request) {
   co_return answer;
 }
 
-wire::Task<std::optional<std::vector<std::string>>> Asker::ask_all(std::vector<cluster::Ask> requests) {
+wire::Task<std::optional<std::vector<std::string>>> Asker::ask_all(std::vector<cluster::Ask> requests, GiveUp give_up) {
   const auto claim = context_.roll.claim({manifest_->stream, manifest_->spec.window});
   std::vector<std::string> answers(requests.size());
   std::size_t awaited = requests.size();
   const wire::Promise<bool> all_answered;
   const auto put = [&](std::size_t i) -> wire::Task<> {
-    std::optional<std::string> answer = co_await ask(std::move(requests[i]));
+    std::optional<std::string> answer = co_await ask(std::move(requests[i]), give_up);
     if (answer) answers[i] = std::move(*answer);
     if (!answer || --awaited == 0) {
       context_.loop.post([all_answered, answered = answer.has_value()] { all_answered.set(answered); });

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 
 #include "cluster/context.hpp"
@@ -10,13 +11,16 @@ namespace holdup::assembler {
 // it is asked only when the roll finds the first slow or away, and never because an answer is merely long in coming.
 class Asker {
  public:
+  using GiveUp = std::function<bool()>;
+
   Asker(cluster::Context& context, cluster::Ref<cluster::Manifest> manifest);
 
-  // The answers in the order of the requests; nothing if every peer that was tried failed one of them.
-  wire::Task<std::optional<std::vector<std::string>>> ask_all(std::vector<cluster::Ask> requests);
+  // The answers in the order of the requests; nothing if every peer that was tried failed one of them, or once
+  // `give_up`, which is called a few times a second, returns true.
+  wire::Task<std::optional<std::vector<std::string>>> ask_all(std::vector<cluster::Ask> requests, GiveUp give_up);
 
  private:
-  wire::Task<std::optional<std::string>> ask(cluster::Ask request);
+  wire::Task<std::optional<std::string>> ask(cluster::Ask request, const GiveUp& give_up);
   std::vector<wire::Address> candidates(const cluster::SliceManifest& slice) const;
   bool has_answered(const wire::Address& peer, SliceId slice) const;
   bool published() const;

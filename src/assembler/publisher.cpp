@@ -119,7 +119,11 @@ wire::Task<Publisher::Outcome> Publisher::analyse(Gate& gate, std::size_t leased
       const cluster::Manifest& manifest = *job->manifests.at(window_of(question.slice));
       requests.push_back({{}, manifest.slice(question.slice), spec_.workers, question.bytes});
     }
-    auto answers = co_await asker_.ask_all(std::move(requests));
+    // Holders may keep a later window's questions waiting until a report that needs this memory has been published.
+    const Asker::GiveUp in_the_way = [this, &gate, since = context_.loop.now()] {
+      return context_.loop.now() - since >= kLongestIdleLease && gate.memory().has_waiters() && pending() && !is_next();
+    };
+    auto answers = co_await asker_.ask_all(std::move(requests), in_the_way);
     if (!answers) co_return Outcome::unanswered;
 
     std::size_t bytes = 0;
