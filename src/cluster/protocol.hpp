@@ -31,15 +31,18 @@ struct Health {
   Nanos decoding_wait = 0;        // the longest that a slice has taken in those, once there was memory for it
   std::string why_not_ready, drain_awaits;
   bool disk_full = false;
+  int engine = 0;  // 0 from 0.3.0, which does not say
   MSGPACK_DEFINE(boot, following, accepting, current, ready, drained, archived, damaged, slow_disk, repaired, stalled,
-                 most_stalled, decoding_wait, why_not_ready, drain_awaits, disk_full)
+                 most_stalled, decoding_wait, why_not_ready, drain_awaits, disk_full, engine)
 };
 
 // One window's analysis.
 using Turn = std::pair<StreamId, WindowId>;
 
 struct Ping : PeerRequest<64> {
-  MSGPACK_DEFINE()
+  int engine = 0;  // the caller's, as in Health
+  MSGPACK_DEFINE(engine)
+
   struct Reply {
     Nanos wall = 0;
     Health health;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "analysis/engine.hpp"
 #include "base/median.hpp"
 
 namespace holdup::cluster {
@@ -10,6 +11,8 @@ namespace {
 constexpr Nanos kPingTimeout = 2 * kSecond;
 constexpr Nanos kOverdueAfter = 250 * kMillisecond;
 constexpr int kOverdueFactor = 4;
+// Each change of engine costs a job its past, so a late ping or two must not cause one.
+constexpr Nanos kOlderEngineMemory = 2 * kSecond;
 
 // A peer is slow if a measure of it is past its bound here, and this many times that of most others.
 constexpr double kSlowFactor = 3;
@@ -41,7 +44,8 @@ bool stands_out(T measure, std::optional<double> usual) {
 
 Roll::Roll(wire::Seat self, wire::Loop& loop, wire::Network& network, wire::Router& router, Mirror& mirror)
     : self_(std::move(self.peer)), loop_(loop), network_(network), mirror_(mirror), own_{.boot = self.boot} {
-  router.on<Ping>([this](Ping) { return answer(); });
+  own_.engine = analysis::kEngine;
+  router.on<Ping>([this](Ping request) { return answer(request); });
   mirror.on_change([this] { watch_new_peers(); });
   scope_.spawn(measure_stalls());
 }
@@ -51,8 +55,10 @@ Health& Roll::own_health() {
   return own_;
 }
 
-wire::Task<Ping::Reply> Roll::answer() {
+wire::Task<Ping::Reply> Roll::answer(Ping request) {
   Ping::Reply reply{loop_.wall(), own_health(), stalled_for(), {claims_.begin(), claims_.end()}};
+  // 0.3.0 would wait for this peer to take its turns. It leaves out of its line only those that do not follow.
+  if (request.engine == 0) reply.health.following = false;
   co_return reply;
 }
 
@@ -95,16 +101,24 @@ void Roll::Neighbour::note_trip(Nanos trip, Nanos stalls) {
 wire::Task<> Roll::watch(wire::Address peer) {
   Neighbour& neighbour = neighbours_[peer];
   const auto& peers = mirror_.state().peers;
+  bool first = true;
+  neighbour.older_until = awake_for() + kOlderEngineMemory / 2;
   while (peers.contains(peer) && peers.at(peer)->duty != Duty::removed) {
     const Nanos sent = loop_.now();
     neighbour.stalled_at_ping = stalled_for();
     neighbour.ping_sent = sent;
-    const auto reply = co_await wire::call(network_, peer, Ping{}, kPingTimeout);
+    const auto reply = co_await wire::call(network_, peer, Ping{{}, own_.engine}, kPingTimeout);
     neighbour.ping_sent.reset();
     const Nanos own_stall = stalled_for() - neighbour.stalled_at_ping;
     if (!reply && own_stall > kPingTimeout / 2) continue;  // the reply may be waiting to be read
     neighbour.health.reset();
+    if (std::exchange(first, false)) neighbour.older_until = 0;
     if (reply) {
+      if (reply->health.engine >= own_.engine) {
+        neighbour.older_until = 0;
+      } else if (reply->health.following || !mirror_.fresh()) {
+        neighbour.older_until = awake_for() + kOlderEngineMemory;
+      }
       neighbour.health = reply->health;
       neighbour.claimed = reply->claimed;
       const Nanos theirs = reply->stalled_for - std::exchange(neighbour.stalled_for, reply->stalled_for);
@@ -230,10 +244,16 @@ std::size_t Roll::rank(std::uint64_t turn) const {
   for (const auto& [peer, record] : mirror_.state().peers) {
     if (record->duty != Duty::removed) line.push_back(peer);
   }
-  const auto able = [&](const wire::Address& peer) { return near(peer) && health(peer)->following; };
+  const auto able = [&](const wire::Address& peer) {
+    return near(peer) && health(peer)->following && health(peer)->engine == own_.engine;
+  };
   if (std::ranges::count(line, self_) == 0 || !able(self_)) return std::ranges::count_if(line, able) + 1;
   std::ranges::rotate(line, line.begin() + static_cast<std::ptrdiff_t>(turn % line.size()));
   return std::count_if(line.begin(), std::ranges::find(line, self_), able);
+}
+
+bool Roll::older_engine_at_work() const {
+  return std::ranges::any_of(neighbours_, [&](const auto& each) { return awake_for() < each.second.older_until; });
 }
 
 std::shared_ptr<void> Roll::claim(Turn turn) {

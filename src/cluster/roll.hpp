@@ -48,8 +48,11 @@ class Roll {
   bool quick(const wire::Address& peer) const { return near(peer) && !health(peer)->slow_disk; }
   // The responsive peers, by address.
   std::vector<wire::Address> responsive_peers() const;
-  // How many peers come before this one in the line for a piece of shared work, which `turn` picks.
+  // How many peers come before this one in the line for a piece of shared work, which `turn` picks. In an upgrade,
+  // the peers of each engine form a line of their own.
   std::size_t rank(std::uint64_t turn) const;
+  // Whether a peer with an older engine has been able to work in the last seconds, or one has yet to say which it has.
+  bool older_engine_at_work() const;
 
   // Tells the others, while the result lives, that this peer is at work on a turn.
   std::shared_ptr<void> claim(Turn turn);
@@ -68,6 +71,7 @@ class Roll {
     Nanos longest_flight = 0;           // lately
     std::bitset<12> held_up;            // which of the latest took as long as a lost packet does
     std::set<Turn> claimed;
+    Nanos older_until = 0;  // by `awake_for`: it counts as at work with an older engine until then
 
     void note_trip(Nanos trip, Nanos stalls);
     wire::OffsetEstimator clock;
@@ -75,9 +79,10 @@ class Roll {
 
   void watch_new_peers();
   wire::Task<> watch(wire::Address peer);
-  wire::Task<Ping::Reply> answer();
+  wire::Task<Ping::Reply> answer(Ping request);
   wire::Task<> measure_stalls();
   Nanos stalled_for() const;
+  Nanos awake_for() const { return loop_.now() - stalled_for(); }
   // The upper median of a measure over the live peers but one; nothing if there are none. `measure` may pass one over.
   template <class Measure>
   std::optional<double> usual(const wire::Address& except, Measure measure) const;

@@ -64,6 +64,17 @@ def upgraded_slowly(bed: Bed) -> Json:
     return {"verdicts": told}
 
 
+@scenario(PROMPT, Setup(peers=6, options=OLD.options, program=last_release), busy_load(delay_s=2))
+def upgraded_six_peers(bed: Bed) -> Json:
+    """The last old peers are then far down the line for most windows. The engine must still change only once."""
+    for number in range(6):
+        upgrade(bed, number)
+        bed.go_on(MIXED_S)
+    made = engines(bed)
+    assert made == sorted(made) and made[0] < made[-1], f"the engine did not change once: {made}"
+    return {"engines": "".join(map(str, made))}
+
+
 @scenario(PROMPT, OLD, busy_load(delay_s=2))
 def upgraded_as_soon_as_ready_and_a_disk_lost(bed: Bed) -> None:
     for number in reversed(FOUNDERS):

@@ -1,5 +1,6 @@
 // What a window costs behind a backlog, counted on a simulated cluster whose peers are busy for 70% of the time.
 #include "client/courier.hpp"
+#include "peer/membership.hpp"
 #include "peer/node_fixture.hpp"
 #include "segment/cutter.hpp"
 
@@ -165,6 +166,22 @@ TEST_F(Backlog, APeerThatDecodesFarSlowerThanTheOthersIsPassedOver) {
     worst = std::max(worst, lag());
   }
   EXPECT_LT(worst, kWindowLength + 3 * kSecond);
+}
+
+TEST_F(Backlog, WindowsAreLeftToAnOlderEngineForAFewSecondsWhileItIsThere) {
+  start_job();
+  const Nanos usual = lag();
+  Process idler(*this, "older");
+  wire::Router router{idler.network};
+  cluster::Context context("older", idler.loop, idler.network, router, idler.ledger);
+  --context.roll.own_health().engine;
+  const Membership membership{context};
+  world.run_for(30 * kSecond);
+  EXPECT_GE(lag(), usual + 3 * kSecond);
+  EXPECT_LE(lag(), usual + 5 * kSecond);
+  idler.loop.stop();
+  world.run_for(20 * kSecond);
+  EXPECT_LE(lag(), usual);
 }
 
 }  // namespace
