@@ -64,12 +64,12 @@ def test_the_page_shows_only_the_second_that_was_asked_for(cluster: Cluster, pag
     assert page.find_elements(By.CSS_SELECTOR, "#verdict .good") == [] and text_of(page, "#path") == ""
 
     sees(page, "#incidents", "so far")
-    page.find_element(By.PARTIAL_LINK_TEXT, "on host-0 is slow").click()
-    sees(page, "h1", "on host-0 is slow")
+    page.find_element(By.PARTIAL_LINK_TEXT, "Worker 5 on host-0 is slow").click()
+    sees(page, "h1", "Worker 5")
     assert page.execute_script("return scrollY") == 0
     cluster.peers[0].kill()
     sees(page, "#incidents", "at the last report")
     assert "so far" not in text_of(page, "#incidents")
-    page.get(f"{cluster.peers[0].url}/#job=j&at={down - 10}")  # as another incident's link does
+    page.find_element(By.PARTIAL_LINK_TEXT, "Worker 2 on host-0 is slow").click()
     sees(page, "h1", "This peer is not answering")
-    assert "is slow" not in text_of(page, "#verdict") and text_of(page, "#evidence") == ""
+    assert "Worker 5" not in text_of(page, "#verdict") and text_of(page, "#evidence") == ""
