@@ -131,7 +131,15 @@ def too_much_is_refused_or_only_counted(bed: Bed) -> None:
 
     events = events_of(synth(bed, "busy", "--workers=24", "--rate=2000000", "--duration=1s"))
     assert events["refused"] > 0, f"slices that are too large were taken: {events}"
-    assert any(report["missing"] for report in reported(bed, "busy", events["acknowledged"]))
+    reported(bed, "busy", events["acknowledged"])
+
+    # A segment that two holders refused is still reported if the third took it.
+    def accounted_for() -> bool:
+        reports = bed.peers[0].reports("busy")
+        counted = sum(report["events"] for report in reports)
+        return counted == events["recorded"] or any(report["missing"] for report in reports)
+
+    wait_for(accounted_for, f"the reports to list missing workers, or to count all of {events}")
 
 
 @within_budget(2048)
