@@ -220,10 +220,13 @@ void Courier::join() {
   if (peers.empty()) return;
   join_at_ = loop_.now() + kJoinElsewhereAfter;
   const StreamId closed = closed_stream_;
-  const WindowId first = backlog_.empty() ? current_window() : window_of(backlog_.lots().begin()->first.first);
+  // A worker's first events may be from a window that closed while the clock was being asked for.
+  const WindowId first = window_of(backlog_.empty() ? std::ranges::min(introductions_, {}, &Introduction::first).first
+                                                    : backlog_.lots().begin()->first.first);
   const Nanos began = options_.own_clock() + clock_.aim() - (loop_.now() - created_at_);
   wire::Join request{options_.job, options_.run, options_.workers, first, closed, began};
-  request.last_window = backlog_.empty() ? first : window_of(backlog_.lots().rbegin()->first.first);
+  request.last_window =
+      backlog_.empty() ? std::max(first, current_window()) : window_of(backlog_.lots().rbegin()->first.first);
   request.hosted = {hosted_.begin(), hosted_.end()};
   ask(peers[joins_++ % peers.size()], std::move(request), kAskTimeout,
       [this, closed](const std::optional<wire::Join::Reply>& reply) {

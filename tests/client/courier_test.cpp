@@ -282,6 +282,17 @@ TEST_F(CourierTest, FillsInTheOpenSlicesBeforeAWorkersFirst) {
   EXPECT_EQ(segments[0].names.worker, "w");
 }
 
+TEST_F(CourierTest, JoinsFromTheWindowInWhichItsFirstWorkerOpened) {
+  const SliceId opened = first_slice(window_at(world.now())) - 1;
+  start_source();
+  courier->introduce({0, 0}, {"w"}, opened);
+  world.run_for(kSliceLength);
+  ASSERT_FALSE(cluster.joins.empty());
+  courier->submit({segment::encode({.header = {opened}, .events = {{0, segment::Kind::run, 0, 0, 0}}})});
+  submitted = 1;
+  expect_all_acknowledged();
+}
+
 TEST_F(CourierTest, MayBeDestroyedWithCallsInFlight) {
   start_source();
   run(5);
