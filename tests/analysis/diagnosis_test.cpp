@@ -97,6 +97,24 @@ TEST(Causes, ASlowCoreIsWorthLeavingOnceItHasLasted) {
   EXPECT_EQ(verdict["restart_helps"], true);
 }
 
+TEST(Causes, TheFrameIsFromTheOperatorThatWasSampledMost) {
+  Script script = slow_from_the_sixth_window().write(10);
+  const std::array frames{"A.a in parse", "B.b in parse", "A.a in parse", "C.c in sink", "C.c in sink"};
+  for (int slice = 60; slice < 100; ++slice) script[3].vitals[slice * kSliceLength] = {.frame = frames.at(slice % 5)};
+  EXPECT_EQ(reports(script, 10).back()["verdict"]["frame"], "A.a in parse");
+}
+
+TEST(Notes, ACheckpointUploadThatLagsBehindTheRestIsOne) {
+  Script script = Scatterer().write(10);
+  for (Nanos time = ms(1000); time < ms(10'000); time += kSliceLength)
+    script[5].vitals[time] = {.upload_ns = time - ms(900)};
+  const std::vector<Json> all = reports(script, 10);
+  EXPECT_FALSE(all[4]["verdict"].contains("notes"));
+  EXPECT_EQ(all[9]["verdict"]["kind"], "none");
+  EXPECT_EQ(all[9]["verdict"]["notes"][0]["dependency"], "checkpoint storage");
+  EXPECT_EQ(all[9]["verdict"]["notes"][0]["worker"], 5);
+}
+
 TEST(Kinds, AWaitForAnOutsideSystemNamesThatSystem) {
   const auto task = [](WorkerId, Nanos now) { return Piecework{now >= ms(6000) ? ms(12) : ms(4)}; };
   Script script = Scatterer{.task = task}.write(12);
@@ -125,11 +143,15 @@ TEST(Kinds, AMemberThatStaysAwayFromACollectiveIsNamed) {
       script.add(id, start + ms(15), step == 250 && id == 2 ? Kind::wait : Kind::wait_group, 0, step);
     }
   }
-  const Json last = reports(script, 9).back();
-  EXPECT_EQ(last["health"]["state"], "stopped");
-  EXPECT_EQ(last["verdict"]["kind"], "stalled");
-  EXPECT_EQ(last["verdict"]["worker"], 2);
-  EXPECT_EQ(last["verdict"]["group"], 0);
+  // Ending the job does not mend it.
+  for (WorkerId id = 0; id < 4; ++id) script.add(id, ms(9500), Kind::end);
+  const std::vector<Json> all = reports(script, 10);
+  for (const int window : {7, 8, 9}) {
+    EXPECT_EQ(all[window]["health"]["state"], "stopped");
+    EXPECT_EQ(all[window]["verdict"]["kind"], "stalled");
+    EXPECT_EQ(all[window]["verdict"]["worker"], 2);
+    EXPECT_EQ(all[window]["verdict"]["group"], 0);
+  }
 }
 
 // The reports of `job`, launched again after `previous`.

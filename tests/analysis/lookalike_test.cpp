@@ -85,13 +85,13 @@ TEST(Lookalikes, LongerPausesStandOutFromCommonOnes) {
     return id == 3 && in_fault(now) && now % kSecond < ms(80) ? ms(400) : collecting_garbage(id, now);
   };
   const std::vector<Json> all = reports(rounds(8, 14, work), 14);
-  EXPECT_THAT(findings_in({all.begin() + 6, all.begin() + 9}), testing::ElementsAre("slow_worker 3"));
+  EXPECT_THAT(findings_in(all), testing::ElementsAre("slow_worker 3"));
 }
 
 TEST(Lookalikes, AStragglerThatIsANewWorkerEveryFewSecondsIsChance) {
   constexpr std::array<WorkerId, 12> kUnlucky{0, 0, 0, 1, 2, 3, 4, 4, 5, 6, 7, 7};
   const auto work = [&](WorkerId id, Nanos now) { return id == kUnlucky.at(now / kSecond) ? ms(10) : ms(5); };
-  EXPECT_THAT(findings_in(reports(rounds(8, 12, work), 12)), testing::Not(testing::Contains(HasSubstr("slow_worker"))));
+  EXPECT_THAT(findings_in(reports(rounds(8, 12, work), 12)), testing::Each("unexplained null"));
 }
 
 // Each step takes between 0.5 and 1 s, evenly.

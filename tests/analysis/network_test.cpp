@@ -188,6 +188,7 @@ TEST(Extent, AVerySlowLinkWidensOnceTheOthersHaveHadTheirTurn) {
   job.link(0, 2, slowed_by(ms(900)));
   job.link(1, 2, [](Nanos now) { return Trip{now >= kOnset + ms(2000) && now < kRecovery ? ms(900) : -1}; });
   job.link(0, 3);
+  EXPECT_THAT(job.accused(), ElementsAre("0>2", "2"));
   EXPECT_EQ(job.verdicts()[8], "2");
 }
 
@@ -198,6 +199,7 @@ TEST(Extent, ALinkWidensOnceItsSendersOtherLinksAreUsed) {
   job.link(0, 2,
            [](Nanos now) { return now >= kOnset && now < kOnset + ms(3000) ? Trip{-1} : slowed_by(ms(80))(now); });
   job.link(3, 1);
+  EXPECT_THAT(job.accused(), ElementsAre("0", "0>1"));
   EXPECT_EQ(job.verdicts()[8], "0");
 }
 
@@ -321,8 +323,14 @@ TEST(Harm, MessagesThatAreHeldUpToOneMomentMayBeAStopOfTheirReceiver) {
     job.script.add(1, resumed + kQuick, Kind::output);
     job.script.wait(1, resumed + kQuick);
   }
-  EXPECT_THAT(job.accused(), ElementsAre("0>1"));
-  EXPECT_THAT(reports(job.script, 7)[6]["verdict"]["advice"], testing::HasSubstr("whether the receiver pauses"));
+  // With one sender and no vital signs, lost packets look the same. So the verdict must leave both open.
+  for (const Json& report : reports(job.script, 12)) {
+    const Json& verdict = report["verdict"];
+    if (verdict["kind"] == "none") continue;
+    EXPECT_EQ(verdict["to"], 1);
+    EXPECT_EQ(verdict["restart_helps"], false);
+    EXPECT_THAT(verdict["advice"], testing::HasSubstr("whether the receiver pauses"));
+  }
 }
 
 TEST(Harm, AShortDelayOfEveryMessageCountsInAJobThatIsMostlyIdle) {

@@ -32,7 +32,7 @@ TEST(Skew, TheWorkerWithMostTimeForBackgroundWorkHasNone) {
     return sized(id == 2 && mix(id, now) % 10 > 0 ? 50 : 500 + mix(id, now) % 50);
   };
   const Scatterer job{.task = task, .merge = ms(5), .compacting = {0, 1, 2, 3, 4, 5, 6, 7}};
-  EXPECT_THAT(all_culprits(job.play(10)), testing::Not(testing::Contains(testing::StartsWith("skew"))));
+  EXPECT_THAT(all_culprits(job.play(10)), IsEmpty());
 }
 
 TEST(Skew, LongBatchesOfUnevenSizeAreChance) {
@@ -180,7 +180,7 @@ TEST(SlowWorkers, ALongRunIsNoHangIfItsLikeHaveBegunLongOnesToo) {
   const auto task = [](WorkerId id, Nanos now) {
     return Piecework{now < ms(4050) ? ms(4) : id == 2 ? ms(1000) : ms(700), 0};
   };
-  EXPECT_THAT(culprits_in(Scatterer{.task = task}.play(6))[4], testing::Not(testing::StartsWith("slow_worker")));
+  EXPECT_THAT(culprits_in(Scatterer{.task = task}.play(6))[4], testing::AnyOf("", "slow_operator "));
 }
 
 TEST(SlowWorkers, OneThatAloneLeadsTimeAfterTimeIsNamedThoughOthersAreAsLongAtTimes) {

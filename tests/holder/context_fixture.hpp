@@ -10,7 +10,7 @@ namespace holdup::holder {
 // One peer's context on simulated parts, with nothing else running on it.
 class ContextFixture : public testing::Test {
  protected:
-  explicit ContextFixture(MemoryBudget memory = {}) : context("a", loop, network, router, ledger, memory, nullptr) {}
+  explicit ContextFixture(MemoryBudget memory = {}) : context("a", loop, network, router, ledger, memory) {}
   ~ContextFixture() override { loop.stop(); }
 
   sim::World world{1};

@@ -3,6 +3,7 @@
 
 #include "analysis/judge/parameters.hpp"
 #include "analysis/judge/past.hpp"
+#include "analysis/slice/outside.hpp"
 
 namespace holdup::analysis {
 
@@ -29,6 +30,10 @@ struct Case {
 
   bool keeps_up = false;  // its paths end at its input, so it does all that it is given
 
+  // A source that waits for an outside system is waiting for its input.
+  bool is_input(WorkerId id, std::string_view op) const {
+    return members.at(id).source && !split_op(op).system.empty();
+  }
   bool is_flat_out() const { return !keeps_up && of_window(active) >= kFlatOut; }
   // Whether it stood accused in the last window.
   bool accuses(const Culprit& culprit) const;

@@ -57,6 +57,15 @@ void find_in_worker(const Case& now, Finding& finding) {
   }
 }
 
+// A frame may end in its operator, as "Class.method in parse". The commonest operator comes first.
+std::string commonest_frame(const std::vector<std::string>& frames) {
+  const auto op_of = [](std::string_view frame) { return frame.substr(std::min(frame.size(), frame.find(" in "))); };
+  const auto samples = [&](const std::string& frame) {
+    return std::pair(std::ranges::count(frames, op_of(frame), op_of), std::ranges::count(frames, frame));
+  };
+  return frames.empty() ? "" : *std::ranges::max_element(frames, {}, samples);
+}
+
 // A link that lacks bandwidth delays its messages unevenly, as they queue. Latency delays them all alike.
 Cause cause_in_link(const Case& now, const Finding& finding) {
   const auto link = now.seen.links.find(finding.witness);
@@ -105,8 +114,12 @@ void find_cause(const Case& now, Finding& finding) {
     finding.culprit.kind = Trouble::slow_dependency;
     finding.cause = Cause::blocked;
   }
-  if (finding.cause == Cause::blocked || finding.certain)
-    finding.frame = now.seen.workers[finding.witness.first].vitals.frame;
+  const WorkerFacts& worker = now.seen.workers[finding.witness.first];
+  if (finding.certain) {
+    finding.frame = worker.vitals.frame;
+  } else if (!in_machine || finding.cause == Cause::slow_core) {
+    finding.frame = commonest_frame(worker.frames);
+  }
 }
 
 bool restart_helps(const Finding& finding, int windows) {

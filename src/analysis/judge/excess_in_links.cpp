@@ -36,6 +36,7 @@ class LinkJudge {
     }
     for (const bool queued : {false, true}) {
       std::vector<Nanos> stops;
+      stops.reserve(now.seen.workers.size());
       for (const WorkerFacts& worker : now.seen.workers) stops.push_back(time_stopped(worker, queued).value_or(0));
       usual_stop_[queued ? 1 : 0] = median(std::move(stops));
     }

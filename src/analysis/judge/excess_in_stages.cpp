@@ -103,6 +103,7 @@ std::optional<Finding> StageExcess::against_past(const std::string& op, const Li
 std::optional<Finding> StageExcess::as_limit(const std::string& op, Ratio explained) const {
   std::optional<Finding> finding = outline(op);
   if (!now_.is_flat_out() || now_.before.harmed || !finding || finding->excess < kOne / 3) return std::nullopt;
+  if (now_.is_input(finding->witness.first, op)) return std::nullopt;
   const Stage& stage = stages_.at(op);
   std::vector<Ratio> own;
   Ratio next = 0;

@@ -116,10 +116,11 @@ Ratio cost_of(const Finding& suspect, const Symptom& symptom) {
   const Ratio standing = times(suspect.excess - suspect.fresh, suspect.culprit.in_network() ? kOne : kStandingCredit);
   if (suspect.culprit.kind == Trouble::unexplained) return std::min(suspect.fresh, symptom.sure_harm);
   if (!symptom.harm) return std::min(kOne, standing + suspect.fresh);
-  const Ratio borne_out = std::min(suspect.culprit.is_accused() || (suspect.evidence.measure.starts_with("ns_") &&
-                                                                    suspect.slowness >= log_of(kGross))
-                                       ? *symptom.harm
-                                       : symptom.sure_harm,
+  // A machine that stands out, or work that is clearly dearer, is a second measurement beside the harm.
+  const std::string& measure = suspect.evidence.measure;
+  const bool dearer = measure.starts_with("ns_") &&
+                      suspect.slowness >= log_of(measure == "ns_per_record" ? times(kNotable, kNotable) : kGross);
+  const Ratio borne_out = std::min(suspect.culprit.is_accused() || dearer ? *symptom.harm : symptom.sure_harm,
                                    times(suspect.fresh + suspect.off_path, kMostCredit));
   return std::min(
       kOne, standing + std::max(borne_out, suspect.culprit.is_accused()

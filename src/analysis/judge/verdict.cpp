@@ -5,6 +5,7 @@
 #include "analysis/judge/sequential_test.hpp"
 #include "analysis/judge/speeds.hpp"
 #include "analysis/judge/stall.hpp"
+#include "analysis/slice/outside.hpp"
 
 namespace holdup::analysis {
 namespace {
@@ -70,7 +71,9 @@ void take_accused(Verdict& verdict) {
     const bool is_new = !is_standing(finding), named = finding.culprit.kind != Trouble::unexplained;
     // More work is often only what another fault leaves behind.
     const bool secondary = finding.cause == Cause::more_work;
-    return std::tuple(!finding.culprit.by_design, named, track->doubt < kClear / 2, is_new,
+    const bool has_gross_cause = finding.culprit.kind == Trouble::slow_worker && finding.cause != Cause::unknown &&
+                                 finding.slowness >= log_of(kGross);
+    return std::tuple(!finding.culprit.by_design, named, track->doubt < kClear / 2, is_new, has_gross_cause,
                       (finding.excess + finding.off_path) / (secondary ? 2 : 1));
   });
   if (accused.empty()) return;
@@ -97,6 +100,14 @@ void take_root(const Case& now, std::vector<Finding> roots, Verdict& verdict) {
     roots = {*last};
     roots.front().evidence.value += kWindowLength / kMillisecond;
   }
+  // A job that is ended while it has stopped did not recover.
+  if (now.before.stopped && now.before.harmed && now.before.incident.finding.certain &&
+      std::ranges::any_of(now.members, [](const Member& m) { return m.life == Life::ended; }) &&
+      now.seen.total(&WorkerSummary::outputs) + now.seen.total(&WorkerSummary::sent) +
+              now.seen.total(&WorkerSummary::entries) ==
+          0 &&
+      roots.empty())
+    roots = {now.before.incident.finding};
   verdict.next.root.reset();
   if (roots.empty()) return;
   // A message or a source may be held up for long behind a culprit that is still at work.
@@ -158,6 +169,31 @@ void count_restarts(const Case& now, Verdict& verdict) {
   verdict.findings.front().culprit.kind = Trouble::restarting;
 }
 
+// It harms no throughput, and large state takes long to store. So one that lags behind the rest is only a note.
+void note_upload(const Case& now, Verdict& verdict) {
+  const auto age = [](const WorkerFacts& worker) { return worker.vitals.upload_ns.value_or(0); };
+  const std::vector<WorkerFacts>& workers = now.seen.workers;
+  const auto oldest = std::ranges::max_element(workers, {}, age);
+  if (oldest == workers.end() || age(*oldest) < kTrustAfter * kWindowLength ||
+      2 * std::ranges::count(workers, 0, age) < std::ssize(workers))
+    return;
+  verdict.notes.resize(std::min(verdict.notes.size(), kMostNotes - 1));
+  verdict.notes.push_back({.culprit{Trouble::slow_dependency, static_cast<int>(oldest - workers.begin())},
+                           .op = join_op("", "checkpoint storage"),
+                           .evidence{"upload_ms", age(*oldest) / kMillisecond}});
+}
+
+// The part of the job's time that the verdict's culprit costs. A test leans toward its suspect, and this must not.
+Ratio loss_of(const Verdict& verdict) {
+  if (verdict.findings.empty()) return 0;
+  const Finding& finding = verdict.findings.front();
+  if (finding.certain) return verdict.cost;
+  if (!is_standing(finding) && verdict.symptom.is_slower()) return std::min(verdict.cost, *verdict.symptom.harm);
+  const Evidence& evidence = finding.evidence;
+  const bool timed = evidence.measure.starts_with("ns_") && evidence.like > 0;
+  return std::min(finding.excess, timed ? beyond(evidence.value, evidence.typical) : kOne);
+}
+
 // Two findings are one fault unless each accuses something, and those have nothing in common. After a calm, it is not
 // enough for two workers to share a host.
 bool same_fault(const Case& now, const Finding& a, const Finding& b) {
@@ -184,11 +220,10 @@ void follow_incident(const Case& now, Verdict& verdict) {
       (is_standing(finding) && !incident.finding.overlaps(finding) && !incident.standing)) {
     incident = {.began = now.seen.spec.window, .finding = finding, .standing = is_standing(finding)};
   }
-  if (finding.culprit.is_accused()) incident.finding = finding;
+  if (finding.culprit.is_accused() || !incident.finding.culprit.is_accused()) incident.finding = finding;
   incident.calm = 0;
   incident.windows = std::min(incident.windows, kMostLessons) + 1;
-  const Ratio lost = std::min(verdict.cost, std::max(verdict.symptom.harm.value_or(0), finding.excess));
-  incident.lost = bounded(incident.lost + times(kWindowLength, lost));
+  incident.lost = bounded(incident.lost + times(kWindowLength, verdict.cost));
 }
 
 // Nothing is learnt while the job is harmed, unless that has lasted so long, with no culprit, that it is the new usual.
@@ -264,6 +299,8 @@ Verdict reach_verdict(const Case& now) {
     if (stands_out && verdict.notes.size() < kMostNotes && std::ranges::none_of(next.tracks, covers))
       verdict.notes.push_back(suspect);
   }
+  note_upload(now, verdict);
+  verdict.cost = loss_of(verdict);
   follow_incident(now, verdict);
   learn(now, verdict);
   verdict.health = health_of(now, verdict);

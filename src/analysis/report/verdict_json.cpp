@@ -81,6 +81,7 @@ Json finding_json(const Case& now, const Verdict& verdict, const Finding& findin
   json["incident"] = std::to_string(incident.began);
   json["standing"] = is_verdict ? incident.standing : is_standing(finding);
   json["windows"] = incident.windows;
+  if (is_verdict && verdict.cost > 0) json["excess"] = decimal(verdict.cost);
   if (is_verdict) json["lost_ms"] = incident.lost / kMillisecond;
   if (const Ratio gain = gain_of(now, verdict, finding); gain >= percent(105)) json["gain"] = in_hundredths(gain);
   put_unless_empty(json, "direction_unsure", finding.direction_unsure);

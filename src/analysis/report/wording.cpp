@@ -134,13 +134,13 @@ class Writer {
     if (evidence_.measure == "busy_percent") {
       return finding_.members == 1 && evidence_.value < 80
                  ? "runs while the others wait"
-                 : fmt::format("is busy {}% of the time, and no other stage more than {}%", evidence_.value,
-                               evidence_.typical);
+                 : fmt::format("takes {}% of its workers' time, while no other worker is more than {}% busy",
+                               evidence_.value, evidence_.typical);
     }
     if (evidence_.measure == "work_percent") {
       return evidence_.past == 0
                  ? (split_op(finding_.op).system.empty() ? "is new to the job" : "used not to be needed")
-                 : fmt::format("has {} its usual work for each of the job's results",
+                 : fmt::format("takes {} its usual time for each of the job's results",
                                factor(evidence_.value, evidence_.past));
     }
     const char* unit = !split_op(finding_.op).system.empty()  ? "call"
@@ -197,8 +197,8 @@ class Writer {
   }
 
   std::string slow_place() const {
-    return fmt::format("{} workers of {} are slow{}. Their {} {}.{}", finding_.members,
-                       place(culprit_.process, culprit_.host), on_path(", and are"), op(), slowness(), in_frame());
+    return fmt::format("The workers of {} are slow{}. Their {} {}.{}", place(culprit_.process, culprit_.host),
+                       on_path(", and are"), op(), slowness(), in_frame());
   }
 
   Words skew() const {
@@ -255,7 +255,7 @@ class Writer {
     const std::string grew =
         finding_.grew_in.empty()
             ? ""
-            : fmt::format(" Its input has grown, beginning with what {} puts out.", op_phrase(finding_.grew_in));
+            : fmt::format(" If its input has grown, that begins with what {} puts out.", op_phrase(finding_.grew_in));
     const std::string text = fmt::format("The {} stage{} is the limit{}: it {}.{}{}", op(), alone, on_path(","),
                                          slowness(), grew, in_frame());
     if (finding_.cause != Cause::unknown && finding_.cause != Cause::more_work && finding_.members == 1)
@@ -274,6 +274,11 @@ class Writer {
                   "No one machine is at fault, so a restart will not help. Check what the {} stage calls or waits for.",
                   op())};
     }
+    if (culprit_.by_design) {
+      return {text,
+              fmt::format("Nothing has got worse. To go faster, give the {} stage more workers, or make it cheaper.",
+                          op())};
+    }
     return {text, fmt::format("No one machine is at fault, so a restart will not help. Look for a change in the code "
                               "or the input of the {} stage, or give it more workers.",
                               op())};
@@ -281,6 +286,11 @@ class Writer {
 
   Words slow_dependency() const {
     const auto [waiter, system] = split_op(finding_.op);
+    if (evidence_.measure == "upload_ms") {
+      return {fmt::format("{} has been storing its part of a checkpoint for {}. Most others have finished.",
+                          capitalised_worker(now_, culprit_.worker), waited()),
+              ""};
+    }
     const std::string whose = culprit_.worker != kNobody ? " in " + located(now_, culprit_.worker)
                               : culprit_.op.empty()      ? " in " + runner()
                                                          : "";
@@ -400,6 +410,12 @@ Words describe(const Case& now, const Verdict& verdict, const Finding& finding, 
 }
 
 bool is_saturated(const Case& now) {
+  Nanos reading = 0;  // on the path
+  for (const auto& [account, charge] : now.path.charges) {
+    if (account.activity == Activity::run && now.is_input(account.subject, now.seen.ops.at(account.object)))
+      reading += charge.time;
+  }
+  if (2 * reading > now.active) return false;
   std::map<OpId, std::vector<Ratio>> stages;
   for (WorkerId id = 0; id < now.members.size(); ++id) {
     const OpUse* use = now.seen.workers[id].main_use();
@@ -465,8 +481,7 @@ std::string label_of(const Case& now, const Finding& finding) {
   if (culprit.to != kNobody)
     return fmt::format("the link from {} to {}", worker_name(now, culprit.worker), worker_name(now, culprit.to));
   if (culprit.is_link()) return fmt::format("the way from {} to {}", culprit.host, culprit.to_host);
-  const std::string who =
-      culprit.worker != kNobody ? worker_name(now, culprit.worker) : place(culprit.process, culprit.host);
+  std::string who = culprit.worker != kNobody ? worker_name(now, culprit.worker) : place(culprit.process, culprit.host);
   if (who.empty()) return "the whole job";
   if (finding.op.empty() && !culprit.in_network()) return who;
   if (culprit.in_network()) return "the network of " + who;

@@ -24,6 +24,10 @@ bool has_outside_waits(const segment::EventColumns& events) {
 
 }  // namespace
 
+std::string join_op(std::string_view op, std::string_view system) {
+  return std::string(op).append(1, kJoint).append(system);
+}
+
 OpName split_op(std::string_view name) {
   const std::size_t joint = name.find(kJoint);
   return joint == std::string_view::npos ? OpName{name} : OpName{name.substr(0, joint), name.substr(joint + 1)};
@@ -35,7 +39,7 @@ segment::EventColumns outside_waits_as_runs(segment::Segment& segment, const seg
     const std::pair pair(op, std::exchange(system, 0));
     if (pair.second == 0 || (pairs.size() == kMaxPairs && !pairs.contains(pair))) return false;
     const auto [joined, is_new] = pairs.try_emplace(pair, segment.ops.size());
-    if (is_new) segment.ops.push_back(segment.ops.at(op) + kJoint + segment.ops.at(pair.second));
+    if (is_new) segment.ops.push_back(join_op(segment.ops.at(op), segment.ops.at(pair.second)));
     op = joined->second;
     return true;
   };

@@ -58,7 +58,10 @@ void add_survey(Observation& seen, const Survey& survey, int slice) {
     }
     seen.workers.at(signs.worker).vitals.add(vitals);
   }
-  for (const auto& [worker, frame] : survey.frames) seen.workers.at(worker).vitals.frame = frame;
+  for (const auto& [id, frame] : survey.frames) {
+    WorkerFacts& worker = seen.workers.at(id);
+    worker.vitals.frame = worker.frames.emplace_back(frame);
+  }
   for (OpUse use : survey.uses) {
     use.op = ops.at(use.op);
     add_use(seen.workers.at(use.worker), use);

@@ -14,9 +14,10 @@ namespace holdup::analysis {
 constexpr Ratio of_window(Nanos time) { return ratio(time + kWindowLength / kOne / 2, kWindowLength); }
 
 struct WorkerFacts {
-  segment::Names names;          // the latest
-  segment::Names opening_names;  // of the incarnation that was running as the window opened
-  segment::Vitals vitals;        // over the window
+  segment::Names names;             // the latest
+  segment::Names opening_names;     // of the incarnation that was running as the window opened
+  segment::Vitals vitals;           // over the window
+  std::vector<std::string> frames;  // one for each slice that has any
   std::array<WorkerSummary, kSlicesPerWindow> slices;
   std::vector<OpUse> uses;  // in order of operator
 
