@@ -44,6 +44,14 @@ std::vector<Finding> find_suspects(const Case& now, const Symptom& symptom, Past
   WorkExcess work = excess_in_work(now, symptom, next.stages);
   const std::vector<Witness> links = excess_in_links(now, work.dearer, next);
   if (now.mostly_missing()) return {};
+  // Where work goes to the least loaded, the like of a very slow worker get more, through no fault of theirs.
+  std::set<std::string> lamed;
+  for (const Witness& worker : work.dearer) {
+    if (worker.finding && worker.slowness >= log_of(kOverdue)) lamed.insert(worker.finding->op);
+  }
+  std::erase_if(work.more, [&](const Finding& more) {
+    return lamed.contains(more.op) && work.dearer.at(more.witness.first).slowness < log_of(kOverdue);
+  });
   std::vector<Finding> suspects = explain(now, work.dearer);
   if (now.has_past()) pool_standing(suspects);
   for (const std::vector<Finding>& more : {explain(now, links), work.more, work.stages}) {
@@ -216,8 +224,10 @@ void follow_incident(const Case& now, Verdict& verdict) {
                        (was_suspect && incident.calm == 0);
   const bool newly_harmed =
       incident.standing && !is_standing(finding) && (verdict.symptom.is_slower() || finding.certain);
-  if (incident.began == 0 || !goes_on || newly_harmed ||
-      (is_standing(finding) && !incident.finding.overlaps(finding) && !incident.standing)) {
+  // A standing finding that an incident had hidden is no part of it.
+  const bool uncovered = is_standing(finding) && !incident.standing && !incident.finding.overlaps(finding) &&
+                         !(finding.culprit.is_accused() && incident.finding.culprit.is_accused() && is_it(finding));
+  if (incident.began == 0 || !goes_on || newly_harmed || uncovered) {
     incident = {.began = now.seen.spec.window, .finding = finding, .standing = is_standing(finding)};
   }
   if (finding.culprit.is_accused() || !incident.finding.culprit.is_accused()) incident.finding = finding;
