@@ -14,7 +14,7 @@ if(NOT HOLDUP_SANITIZE)
   add_test(NAME accuracy_quick COMMAND accuracy --failures /w4, --min-right 98 --max-wrong 22)
   # In long steps: a stop that looks like one late message, and a slow network that looks like a dead link.
   add_test(NAME accuracy_long_steps COMMAND accuracy --first-round 1000 --rounds 104 "/(4e761e31|86f48950)"
-           --min-right 100 --max-wrong 9)
+           --min-right 100 --max-wrong 2)
   add_test(NAME accuracy_random COMMAND accuracy --random 200 --failures
            --min-right 97.5 --max-wrong-machine 1 --max-false-none 24 --max-false-per-hour 7)
 endif()

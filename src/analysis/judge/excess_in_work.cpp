@@ -172,6 +172,8 @@ class WorkJudge {
     const Ratio factor =
         times(like.load.factor(settle_debt(like, instance)), std::min(kOne, ratio(instance.cost, like.cost.typical)));
     if (factor <= kOne || like.load.typical < 1000 / now_.span) return;
+    // In long steps one that is held up seems to do more, as its like idle. Only larger runs show that it does.
+    if (now_.span > 1 && stage.counts_records && instance.size <= times(like.size.typical, kNotable)) return;
     Contrast contrast{factor,
                       like.cost.factor(instance.cost),
                       instance.fuller,
