@@ -75,7 +75,8 @@ def pins_keep_to_their_quota_and_outlive_any_peer(bed: Bed) -> Json:
     with repeating(measure, 0.2):
         (rare,) = run_with_incidents(bed, "rare", 1)
         onsets = run_with_incidents(bed, "flapping", INCIDENTS)
-    holdup(bed, "synth", "--job=filler", "--virtual", "--workers=8", "--rate=60000", "--duration=35s")
+    # It gives each peer 0.77 MB a second, and must fill the whole of --segment-bytes.
+    holdup(bed, "synth", "--job=filler", "--virtual", "--workers=8", "--rate=60000", "--duration=45s")
     assert not is_kept(bed, "flapping", onsets[-1] + 5), "raw events have not aged out"
 
     kept = [is_kept(bed, "flapping", onset) for onset in onsets]
