@@ -2,6 +2,7 @@
 
 #include <sys/resource.h>
 
+#include <algorithm>
 #include <utility>
 
 namespace holdup::mpi {
@@ -48,7 +49,8 @@ std::optional<Polling::Stretch> Polling::judge(Nanos now) {
   const Nanos length = now - since_;
   if (length < kStretch) return std::nullopt;
   const Usage used = usage();
-  const bool spun = between_polls_ < polls_ * kEmptyLoop || between_polls_ < length / 4;
+  // A poll that lost the core must not make the work beside it look small.
+  const bool spun = between_polls_ < polls_ * kEmptyLoop || between_polls_ < std::min(length, kPreempted) / 4;
   const bool slept = before_ && used.sleeps > before_->sleeps && used.cpu - before_->cpu < polls_ * kCpuToSleep;
   const Stretch stretch{since_, slept || (spun && (polls_yield_ || length < kPreempted))};
   expect_gaps_ = !spun;
