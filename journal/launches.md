@@ -52,12 +52,15 @@ Four more showed in some thousands of further seeds, each with a launch that beg
 
 - A Join that lost the race to create the job was only told to ask again, which took 100 ms. The peer now decides it afresh, for up to 0.2 s.
 - Five peers heard of one launch at once, and each that lost the list's compare-and-swap paused 50 ms, so the last worker was recorded 107 ms after its Join.
-  A loser now tries again at once. A winner still pauses, so a window waits 0.2 s while the list is in use. Making the seal conditional on the list would not
-  have helped, as the news was in a peer's memory; and it would let refused sources starve the sealer.
+  A loser now tries again at once. A winner still pauses, so a window waits 0.2 s while the list is in use. A seal is conditional on the list only while that is not in use,
+  for a first rival that is recorded as the seal is on its way. Always, it would let refused sources starve the sealer.
 - A worker counted as arrived with either of two incarnations, so the other's last slice could miss the seal by milliseconds. Such a window waits 0.2 s too.
 - A launch like the retired one was not recorded while the job was kept for its heir, so the heir's first report missed it. Every launch that has to wait is now recorded.
 
 A job with one launch waits for none of this.
+
+Joining as a worker opens had a fault of its own. The Join asked for the present window, which after a slow handshake was past the worker's first events, so a job that
+opened in a second's last 100 ms lost them. It now asks for the window in which its first worker opened.
 
 ### The last window's wait
 

@@ -316,6 +316,10 @@ ledger::Transaction Sealer::seal(const Record& job, const Fenced& fenced, const 
   take_attendance(sealed, fenced);
   if (sealed.relaunched) sealed.left = {};
   ledger::Transaction transaction = change(job, sealed);
+  // A first rival may be recorded while this is on its way. Later ones are waited for, or they could starve the seal.
+  if (known && !is_sought(*known)) {
+    transaction.conditions.push_back({cluster::keys::rivals(name_), known->rivals ? known->rivals->revision : 0});
+  }
   transaction.writes.push_back({cluster::keys::manifest(name_, job->next), pack(manifest)});
   return transaction;
 }

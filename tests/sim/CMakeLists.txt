@@ -14,7 +14,8 @@ if(HOLDUP_SANITIZE)
 else()
   add_test(NAME sim COMMAND simulate 1 200)
 endif()
-# These once made a report late: a fetch waited out a peer that had just been cut off, or whose disk was slow.
-foreach(seed 348605 506464)
+# Two once made a report late: a fetch waited out a peer that had just been cut off, or whose disk was slow.
+# In the last, a rival launch was recorded while the seal was on its way.
+foreach(seed 348605 506464 7825)
   add_test(NAME sim_${seed} COMMAND simulate ${seed} 1)
 endforeach()
