@@ -23,7 +23,7 @@ constexpr int kMostRestarts = 2;
 class Download {
  public:
   Download(const std::string& job, api::Windows asked, traces::ScratchFile& file)
-      : path_(api::job_path(job, "bundle")), asked_(asked), file_(file) {}
+      : path_(api::job_path(job, "bundle")), ranged_(asked.from > 0), asked_(asked), file_(file) {}
 
   api::Windows run(Cluster& cluster) {
     auto moved_at = std::chrono::steady_clock::now();
@@ -33,8 +33,9 @@ class Download {
         cluster.with_peer([&](const api::Client& peer) { fetch(peer, patience); });
         return served_;
       } catch (const api::Refusal& refusal) {
-        if (refusal.code != api::Code::gone || scanner_.mark().offset == 0) throw;
-        if (++restarts_ > kMostRestarts) throw Error("the events aged out faster than they could be fetched");
+        const bool begun = scanner_.mark().offset > 0;
+        if (refusal.code != api::Code::gone || (!begun && restarts_ == 0)) throw;
+        if (!begun || ++restarts_ > kMostRestarts) throw overtaken();
         start_again();
       } catch (const api::Unreachable&) {
         const bool moved = scanner_.mark().offset > reached;
@@ -47,8 +48,16 @@ class Download {
   }
 
  private:
+  static Error overtaken() {
+    return Error(
+        "the events aged out faster than they could be fetched, or are out of reach; peers keep them only if "
+        "--segment-bytes has room for the export, the ten seconds before it, and twelve more");
+  }
+
   // What is left of the range may be in a pin. Of all that the cluster has, the oldest is given up for a head start.
   void start_again() {
+    // A range that ends now must not grow meanwhile: the store had no room even for the first.
+    if (ranged_) asked_.to = std::min(asked_.to, served_.to);
     if (asked_.from == 0 || restarts_ > 1) {
       asked_.from = std::max(asked_.from, std::min(served_.from + analysis::kHorizonWindows, served_.to));
     }
@@ -79,6 +88,7 @@ class Download {
   }
 
   const std::string path_;
+  const bool ranged_;
   api::Windows asked_, served_;
   traces::ScratchFile& file_;
   traces::BundleScanner scanner_;

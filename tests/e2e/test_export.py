@@ -1,12 +1,13 @@
 """An export goes on from where it was when its peer fails."""
 
 import contextlib
+import re
 import socket
 import socketserver
 import threading
 from collections.abc import Iterator
 from pathlib import Path
-from urllib.parse import urlsplit
+from urllib.parse import parse_qs, urlsplit
 
 import pytest
 from local_cluster import Cluster, Peer, wait_for
@@ -22,6 +23,8 @@ class Relay(socketserver.ThreadingTCPServer):
         self.peer, self.limit, self.hangs_up = peer, limit, hangs_up
         self.url = f"http://127.0.0.1:{self.server_address[1]}"
         self.passed = 0
+        self.rest_is_gone = False  # refuse to go on with a bundle, as a peer does once it has evicted the rest
+        self.queries: list[dict[str, list[str]]] = []
 
 
 class Passage(socketserver.BaseRequestHandler):
@@ -29,8 +32,15 @@ class Passage(socketserver.BaseRequestHandler):
 
     def handle(self) -> None:
         relay, left = self.server, self.server.limit
+        request = self.request.recv(1 << 16)
+        target = re.match(rb"GET \S+/bundle\?(\S+)", request)
+        if target:
+            relay.queries.append(parse_qs(target[1].decode()))
+            if relay.rest_is_gone and b"resume=" in target[1]:
+                self.request.sendall(b"HTTP/1.1 410 Gone\r\nContent-Length: 0\r\n\r\n")
+                return
         with socket.create_connection(("127.0.0.1", urlsplit(relay.peer.url).port or 0)) as peer:
-            peer.sendall(self.request.recv(1 << 16))
+            peer.sendall(request)
             with contextlib.suppress(ConnectionError):
                 while left and (part := peer.recv(min(left, 1 << 16))):
                     left -= len(part)
@@ -82,3 +92,15 @@ def test_it_goes_on_at_the_only_peer_as_often_as_that_breaks_off(
 ) -> None:
     with relayed(shared_cluster.peers[0], len(whole) // 4) as breaking:
         assert export(shared_cluster, tmp_path / "j.bundle", breaking.url) == whole
+
+
+def test_one_that_is_overtaken_asks_for_no_later_windows_and_names_the_setting(
+    shared_cluster: Cluster, whole: bytes, tmp_path: Path
+) -> None:
+    with relayed(shared_cluster.peers[0], len(whole) // 4) as evicting:
+        evicting.rest_is_gone = True
+        done = shared_cluster.run("export", "--job=j", "--last=1h", "--cluster", evicting.url, "--out", tmp_path / "j")
+    _, *later = evicting.queries
+    assert any("resume" not in query for query in later), "it did not start again"
+    assert {int(query["to"][0]) for query in later} == {shared_cluster.reports("j")[-1]["window"]}
+    assert done.returncode == 2 and "--segment-bytes" in done.stderr, done.stderr
