@@ -28,7 +28,7 @@ All runs were on 3 to 11 cores of a shared 32-core virtual machine, at load aver
 | When two launches met, the next report called the job's own workers `silent`. | A fix came; no rule here checks the reason. |
 | While a cluster has both engines, each report of engine 3 that follows one of engine 4 says `none` of a 3x straggler: every third report, in 4 runs of 4. | Open: `upgraded_slowly` fails. |
 | A job that opens over TLS in the last 100 ms of a second has that window's events refused, and no report of it: 24 of 24 jobs at 0.90 to 0.96 s. It seems to join before it has cut a segment, and to ask for the next window. It failed `forgotten_job_outlives_every_disk` in 3 runs of 3, which 0.3.0 passes; starved cores were the first, wrong guess. | Open: `jobs_open_just_before_a_second_ends` fails. |
-| At 400 workers with 42 readers, 3 of 3 exports of the last 3 s failed with "aged out faster than they could be fetched". The reports were complete and within 3.7 s. | Open. |
+| At 400 workers with 42 readers, 3 of 3 exports of the last 3 s failed with "aged out faster than they could be fetched". The reports were complete and within 3.7 s. | A limit, which remains: the stores were too small for so slow an export. See [exports](exports.md#overtaken-in-spite-of-the-hold). |
 | `pins_keep_to_their_quota_and_outlive_any_peer` fails before it tests its pins, in 3 runs of 3: twice raw events had not aged out, and once nine stragglers made eight incidents. 0.3.0 passes. | Open. |
 
 No run lost an acknowledged event from a report, revised a report or broke their order. About 80 different scenarios were played, most of them before engine 4.
