@@ -81,6 +81,12 @@ std::optional<Finding> StageExcess::against_past(const std::string& op, const Li
   std::optional<Finding> finding = outline(op);
   const Ratio factor = factor_of(stage, like, like.busy);
   if (!finding || factor < kNotable || !(symptom_.is_slower() || now_.accuses(finding->culprit))) return std::nullopt;
+  // Waits that have grown in step with their operator's own work are part of that, and no fault of the outside system.
+  const auto [waiter, system] = split_op(op);
+  if (const auto own = stages_.find(std::string(waiter)); !system.empty() && own != stages_.end()) {
+    const Like its_like(own->second);
+    if (log_of(factor_of(own->second, its_like, its_like.busy)) >= times(log_of(factor), kAlike)) return std::nullopt;
+  }
   const Ratio share = finding->excess, part = beyond(factor, kOne);
   const Ratio hidden = times(of_window(like.busy / finding->members), kOffPath) - share;
   finding->excess = finding->fresh = finding->since_start = std::clamp<Ratio>(share - explained, 0, times(share, part));

@@ -74,6 +74,10 @@ void take_accused(Verdict& verdict) {
   for (const Track& track : verdict.next.tracks) {
     if (track.accused) accused.push_back(&track);
   }
+  // Work that a slow network keeps from some workers goes to the others.
+  const bool diverted = std::ranges::any_of(accused, [](const Track* track) {
+    return track->finding().culprit.in_network() && !is_standing(track->finding()) && track->doubt < kClear / 2;
+  });
   std::ranges::stable_sort(accused, std::greater(), [&](const Track* track) {
     const Finding& finding = track->finding();
     const bool is_new = !is_standing(finding), named = finding.culprit.kind != Trouble::unexplained;
@@ -82,7 +86,9 @@ void take_accused(Verdict& verdict) {
     const bool has_gross_cause = finding.culprit.kind == Trouble::slow_worker && finding.cause != Cause::unknown &&
                                  finding.slowness >= log_of(kGross);
     return std::tuple(!finding.culprit.by_design, named, track->doubt < kClear / 2, is_new, has_gross_cause,
-                      (finding.excess + finding.off_path) / (secondary ? 2 : 1));
+                      diverted && finding.culprit.kind == Trouble::skew
+                          ? 0
+                          : (finding.excess + finding.off_path) / (secondary ? 2 : 1));
   });
   if (accused.empty()) return;
   verdict.cost = accused.front()->cost;
