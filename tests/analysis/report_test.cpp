@@ -29,6 +29,13 @@ TEST(Missing, ASilentWorkerIsListedAndKeepsItsNames) {
   EXPECT_EQ(all[3]["workers"][1]["process"], "pod");
 }
 
+TEST(Verdict, APastThatNamesAWorkerOutsideTheJobIsForgotten) {
+  const std::vector<SealedWindow> windows = busy_workers(3).cut(2);
+  Json previous = Json::parse(report_bytes({windows[0]}).front());
+  previous["state"]["past"] = to_base64(pack(Past{.incident{.finding{.witness{7, kNobody}}}}));
+  EXPECT_EQ(Json::parse(report_bytes({windows[1]}, {}, previous.dump()).front())["verdict"]["kind"], "none");
+}
+
 TEST(Verdict, AJudgeThatFailsCostsOneVerdictAndNoReport) {
   const std::vector<SealedWindow> windows = busy_workers(3).cut(3);
   Json poisoned = Json::parse(report_bytes({windows[0]}).front());

@@ -44,8 +44,9 @@ Past after_restart(Past past, const WindowSpec& spec, WindowId since) {
   if (past.members.size() != spec.workers) {
     for (auto& [op, stage] : past.stages)
       stage = {.usual_cost = stage.usual_cost, .counts_records = stage.counts_records};
+    const bool keeps_incident = past.restarts >= kRestarts && fits({.incident = past.incident}, spec.workers);
     past = {.stages = std::move(past.stages),
-            .incident = past.restarts >= kRestarts ? past.incident : Incident(),
+            .incident = keeps_incident ? past.incident : Incident(),
             .lost = past.lost,
             .failure = past.failure};
   }
@@ -89,7 +90,8 @@ Precedent read(const Report& report, const WindowSpec& spec) {
   Past& past = precedent.past;
   if (report.at("engine") == kEngine) {
     past = unpack<Past>(from_base64(state.value("past", "")));
-    if (!fits(past, workers.size())) throw Error("the previous report's state names a worker outside its job");
+    // A published report cannot be mended, so a past that cannot be used must not hold up the next.
+    if (!fits(past, workers.size())) past = {};
   } else if (same_size) {
     past = from_rows(report);
   }
