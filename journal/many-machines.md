@@ -1,7 +1,7 @@
 # A real job on many machines
 
 **Problem.** Verdicts had been earned on simulated workers and on threads of one machine. We wanted the real synthetic job on a thousand
-small ones. [The manual](../docs/performance.md#a-real-job-on-890-machines) has the figures.
+small ones. [The manual](../docs/performance.md#a-real-job-on-890-machines) has the figures, and [live-verdicts.md](live-verdicts.md) those of the verdicts.
 
 ## Three rehearsals found faults in the test
 
