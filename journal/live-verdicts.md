@@ -16,12 +16,15 @@ cores, at 74ed700. Each scenario ran once, at load averages of 13 to 90. Engine 
 | LAMMPS frozen rank | 6.9 s | 6.5 s |
 | LAMMPS healthy, ten minutes: windows that accuse | 108 of 599 | 17 of 599 |
 | the same, before and between faults | 6 of 106 | 12 of 108 |
+| `hpcc` with three rivals: right; wrongly accused | 78 of 107; 0 | 147 of 162; 10 |
+| `hpcc` healthy: right | 32 of 32 | 18 of 41 |
 
-Not run again: Flink's ten healthy minutes, its 18 cold starts, `hpcc`, and LAMMPS on six ranks (engine 3 accused in 198 of 598).
+Not run again: Flink's ten healthy minutes, its 18 cold starts, and LAMMPS on six ranks (engine 3 accused in 198 of 598).
 
 ## Faults that the runs showed in the judge
 
 - A rescale counts towards `restarting`, and the text recalls a TaskManager that was replaced long before.
+- Healthy `hpcc` draws 7 accusations and 16 `slow_operator`s in 41 windows. We take its changing phases to be the reason, but did not confirm it.
 - A job that drains a backlog is still harmed, and the verdict flips between `skew` and `slow_operator` until it has caught up.
 - With rivals on a rank's core, the operator named is mostly a short one, and changes from window to window.
 - One incident passed from rank 3 to a link and then to rank 2.
