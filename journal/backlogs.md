@@ -1,5 +1,7 @@
 # A cluster that is behind
 
+This is about the judge of engine 3, which [a new one](judge.md) has replaced.
+
 **Problem.** At 1,000 workers on a disk that could not keep up, reports fell 72 s behind, peers grew to 4.4 GB, and seven verdicts were graded
 wrong ([baseline](baseline.md#short-runs-hid-the-disk)). With a silent worker, which holds every window for the 6 s grace, a peer took 3.5 GB against a goal of 2.5.
 

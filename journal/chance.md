@@ -1,5 +1,7 @@
 # Chance: when has a worker really changed?
 
+This is about the judge of engine 3, which [a new one](judge.md) has replaced.
+
 ## The problem
 
 A healthy job with 700 ms steps and 40% jitter drew accusations far more often than once an hour. Each earlier fix had been one

@@ -1,5 +1,7 @@
 # Lookalikes: what a second simulator found
 
+This is about the judge of engine 3, which [a new one](judge.md) has replaced.
+
 ## The problem
 
 The accuracy suite and the judges grew up together, and the suite showed no false accusation in 6,390 healthy windows. To

@@ -1,5 +1,7 @@
 # Network verdicts: how far a slow network reaches
 
+This is about the judge of engine 3, which [a new one](judge.md) has replaced.
+
 ## The problem
 
 A slow link is easy to see. It is harder to say whether the fault is that link, one worker's network, the way between two

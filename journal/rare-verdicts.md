@@ -1,5 +1,7 @@
 # Rare verdicts: the last wrong answers on known shapes
 
+This is about the judge of engine 3, which [a new one](judge.md) has replaced.
+
 ## The problem
 
 Held-out rounds had 3 wrong and 9 false windows, stops were right in 91% and slow stages in 87%, a healthy Flink join drew a slow link, and healthy

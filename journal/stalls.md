@@ -1,5 +1,7 @@
 # Stalls: which message is lost, and who is really silent
 
+This is about the judge of engine 3, which [a new one](judge.md) has replaced.
+
 ## The problem
 
 A stalled job offers many unread messages, and only one of them is lost. The workers behind a dead link stop too, and each

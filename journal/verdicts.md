@@ -1,5 +1,7 @@
 # Verdicts: from shares to an accusation
 
+This is about the judge of engine 3, which [a new one](judge.md) has replaced.
+
 ## The problem
 
 Every job has a critical path, and in a healthy real job one worker held 93% of it for a second. A wrong accusation
