@@ -52,6 +52,16 @@ TEST(Incidents, AFaultThatComesAndGoesIsOneAndAnotherMachinesIsAnother) {
   EXPECT_NE(all[39]["verdict"]["incident"], incident);
 }
 
+TEST(Incidents, StragglersInOneProcessWithACalmBetweenThemAreTwo) {
+  const auto task = [](WorkerId id, Nanos now) {
+    return Piecework{(id == 2 && now / ms(3000) == 2) || (id == 3 && now >= ms(11'000)) ? ms(16) : ms(4)};
+  };
+  const std::vector<Json> all = Scatterer{.task = task}.play(14);
+  EXPECT_EQ(all[8]["verdict"]["worker"], 2);
+  EXPECT_EQ(all[13]["verdict"]["worker"], 3);
+  EXPECT_NE(all[8]["verdict"]["incident"], all[13]["verdict"]["incident"]);
+}
+
 TEST(Incidents, TwoSlowMachinesAreBothNamed) {
   const auto task = [](WorkerId id, Nanos now) {
     return Piecework{(id == 1 || id == 6) && now >= ms(6000) ? ms(12) : ms(4)};

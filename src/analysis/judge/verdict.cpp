@@ -209,9 +209,12 @@ Ratio loss_of(const Verdict& verdict) {
 }
 
 // Two findings are one fault unless each accuses something, and those have nothing in common. After a calm, it is not
-// enough for two workers to share a host.
+// enough for two workers to share a host, unless the calm was short and the fault is of a kind that machines have.
 bool same_fault(const Case& now, const Finding& a, const Finding& b) {
-  const bool runs_on = now.before.incident.calm <= kRateSteps * now.span || a.culprit.in_network();
+  const bool of_machine =
+      a.evidence.measure == "pause_us" || (a.cause != Cause::unknown && a.cause != Cause::more_work);
+  const bool runs_on =
+      now.before.incident.calm < now.span * (of_machine ? kRateSteps + 1 : 1) || a.culprit.in_network();
   return !a.culprit.is_accused() || !b.culprit.is_accused() || a.overlaps(b) ||
          (runs_on && now.share_a_machine(a.witness, b.witness));
 }
