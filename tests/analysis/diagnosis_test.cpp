@@ -59,7 +59,7 @@ TEST(Incidents, StragglersInOneProcessWithACalmBetweenThemAreTwo) {
   const std::vector<Json> all = Scatterer{.task = task}.play(14);
   EXPECT_EQ(all[8]["verdict"]["worker"], 2);
   EXPECT_EQ(all[13]["verdict"]["worker"], 3);
-  EXPECT_NE(all[8]["verdict"]["incident"], all[13]["verdict"]["incident"]);
+  EXPECT_NE(all[8]["verdict"]["incident"], all[13]["verdict"]["incident"]) << testing::PrintToString(culprits_in(all)) << all[9]["verdict"];
 }
 
 TEST(Incidents, TwoSlowMachinesAreBothNamed) {
@@ -180,6 +180,18 @@ TEST(Kinds, AJobThatKeepsStartingAgainIsRestarting) {
     kinds.push_back(Json::parse(last)["verdict"]["kind"]);
   }
   EXPECT_THAT(kinds, testing::ElementsAre("none", "none", "restarting"));
+}
+
+TEST(Kinds, AJobThatIsRescaledAgainAndAgainIsNotRestarting) {
+  std::string last;
+  for (int launch = 0; launch < 5; ++launch) {
+    Script script(2 + launch);
+    for (int id = 0; id < 2 + launch; ++id) script.run(id, 0, "work");
+    std::vector<SealedWindow> windows = script.cut(2, kFirstWindow + WindowId{3} * launch);
+    for (SealedWindow& window : windows) window.spec.generation = launch + 1;
+    last = report_bytes(windows, {}, last).back();
+    EXPECT_NE(Json::parse(last)["verdict"]["kind"], "restarting");
+  }
 }
 
 Scatterer half_as_slow_again() {

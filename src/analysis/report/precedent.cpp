@@ -40,7 +40,9 @@ void break_off(Past& past) {
 
 // A new launch has its own workers. With as many as before, they take over their forerunners' past.
 Past after_restart(Past past, const WindowSpec& spec, WindowId since) {
-  const int restarts = since + past.since_restart <= kRestartWindows ? past.restarts + 1 : 1;
+  // A job that takes another size, with no sign of a failure, was rescaled on purpose.
+  const bool rescaled = past.members.size() != spec.workers && past.lost == Culprit() && past.failure.empty();
+  const int restarts = rescaled ? 0 : since + past.since_restart <= kRestartWindows ? past.restarts + 1 : 1;
   if (past.members.size() != spec.workers) {
     for (auto& [op, stage] : past.stages)
       stage = {.usual_cost = stage.usual_cost, .counts_records = stage.counts_records};
