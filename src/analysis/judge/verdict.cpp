@@ -239,7 +239,8 @@ void follow_incident(const Case& now, Verdict& verdict) {
   if (incident.began == 0 || !goes_on || newly_harmed || uncovered) {
     incident = {.began = now.seen.spec.window, .finding = finding, .standing = is_standing(finding)};
   }
-  if (finding.culprit.is_accused() || !incident.finding.culprit.is_accused()) incident.finding = finding;
+  if ((finding.culprit.is_accused() && !verdict.fading) || !incident.finding.culprit.is_accused())
+    incident.finding = finding;
   incident.calm = 0;
   incident.windows = std::min(incident.windows, kMostLessons) + 1;
   incident.lost = bounded(incident.lost + times(kWindowLength, verdict.cost));

@@ -39,9 +39,9 @@ void break_off(Past& past) {
 }
 
 // A new launch has its own workers. With as many as before, they take over their forerunners' past.
-Past after_restart(Past past, const WindowSpec& spec, WindowId since) {
-  // A job that takes another size, with no sign of a failure, was rescaled on purpose.
-  const bool rescaled = past.members.size() != spec.workers && past.lost == Culprit() && past.failure.empty();
+Past after_restart(Past past, const WindowSpec& spec, WindowId since, bool ended_whole) {
+  // A job that ends whole and comes back at another size was rescaled on purpose.
+  const bool rescaled = ended_whole && past.members.size() != spec.workers && past.failure.empty();
   const int restarts = rescaled ? 0 : since + past.since_restart <= kRestartWindows ? past.restarts + 1 : 1;
   if (past.members.size() != spec.workers) {
     for (auto& [op, stage] : past.stages)
@@ -100,7 +100,7 @@ Precedent read(const Report& report, const WindowSpec& spec) {
   past.members.resize(workers.size());
   const WindowId since = spec.window - report.at("window").get<WindowId>();
   if (report.at("generation") != spec.generation || !same_size) {
-    past = after_restart(std::move(past), spec, since);
+    past = after_restart(std::move(past), spec, since, report.at("complete"));
     return precedent;
   }
   if (since != 1) break_off(past);
