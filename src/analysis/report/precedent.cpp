@@ -100,7 +100,8 @@ Precedent read(const Report& report, const WindowSpec& spec) {
   past.members.resize(workers.size());
   const WindowId since = spec.window - report.at("window").get<WindowId>();
   if (report.at("generation") != spec.generation || !same_size) {
-    past = after_restart(std::move(past), spec, since, report.at("complete"));
+    const auto is_silent = [](const Report& worker) { return worker.at("reason") == "silent"; };
+    past = after_restart(std::move(past), spec, since, std::ranges::none_of(report.at("missing"), is_silent));
     return precedent;
   }
   if (since != 1) break_off(past);
