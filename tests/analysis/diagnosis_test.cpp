@@ -59,6 +59,7 @@ TEST(Incidents, StragglersInOneProcessWithACalmBetweenThemAreTwo) {
   const std::vector<Json> all = Scatterer{.task = task}.play(14);
   EXPECT_EQ(all[8]["verdict"]["worker"], 2);
   EXPECT_EQ(all[13]["verdict"]["worker"], 3);
+  EXPECT_FALSE(all[13]["verdict"].contains("second"));
   EXPECT_NE(all[8]["verdict"]["incident"], all[13]["verdict"]["incident"]);
 }
 

@@ -98,7 +98,10 @@ void take_accused(Verdict& verdict) {
     if (track != accused.front() && (track->doubt > 0 || finding.culprit.kind == Trouble::unexplained)) continue;
     if (verdict.findings.empty() || finding.culprit.kind == verdict.findings.front().culprit.kind) {
       verdict.findings.push_back(finding);
-    } else if (!verdict.second) {
+    } else if (!verdict.second &&
+               !(finding.cause == Cause::more_work && finding.culprit.op == verdict.findings.front().op &&
+                 !finding.culprit.is_accused())) {
+      // A stage that is busier because of its own slow instance is no second fault.
       verdict.second = finding;
     }
   }
@@ -229,7 +232,8 @@ void follow_incident(const Case& now, Verdict& verdict) {
   const auto is_it = [&](const Finding& other) { return same_fault(now, incident.finding, other); };
   const bool was_suspect = std::ranges::any_of(
       now.before.tracks, [&](const Track& t) { return t.accused && t.finding().overlaps(finding); });
-  const bool goes_on = std::ranges::any_of(verdict.findings, is_it) || (verdict.second && is_it(*verdict.second)) ||
+  const bool goes_on = std::ranges::any_of(verdict.findings, is_it) ||
+                       (verdict.second && verdict.second->culprit.is_accused() && is_it(*verdict.second)) ||
                        (was_suspect && incident.calm == 0);
   const bool newly_harmed =
       incident.standing && !is_standing(finding) && (verdict.symptom.is_slower() || finding.certain);
