@@ -112,7 +112,60 @@ which gave healthy Flink jobs a standing `slow_dependency`; and that the test's 
 
 ## What removing each parameter costs
 
-ABLATION
+Each row is 2,004 jobs from seed 200,000, with 14,971 owed and 31,672 healthy windows. Nothing was tuned on this table.
+
+| parameter | set to | right% | wrong machine | other wrong | false `none` | false | wrong cause | split faults |
+|---|---|---|---|---|---|---|---|---|
+| none removed | | 96.22 | 142 | 181 | 68 | 121 | 393 | 23 |
+| `kMemory` | 3 | 96.24 | 150 | 184 | 71 | 137 | 393 | 29 |
+| `kLeastPast` | 1 | 96.21 | 123 | 213 | 65 | 202 | 365 | 19 |
+| `kRateSteps` | 1 | 96.25 | 141 | 189 | 68 | 159 | 388 | 31 |
+| `kLongestCycle` | 1 | 96.17 | 144 | 192 | 64 | 150 | 394 | 23 |
+| `kNotable` | 1 | 96.07 | 416 | 264 | 88 | 1400 | 830 | 85 |
+| `kGross` | `kNotable` | 96.16 | 149 | 189 | 77 | 122 | 391 | 25 |
+| `kKeepsUp` | 0 | 94.78 | 159 | 201 | 111 | 248 | 403 | 26 |
+| `kLatencyNoise` | 1 | 96.32 | 142 | 206 | 46 | 222 | 394 | 23 |
+| `kTrustAfter` | 0 | 95.72 | 129 | 189 | 84 | 74 | 390 | 26 |
+| `kLeastActive` | 0 | 96.22 | 142 | 181 | 68 | 121 | 393 | 23 |
+| `kAcceptAfter` | never | 96.22 | 142 | 181 | 68 | 121 | 393 | 23 |
+| `kPatience` | 0.1 s | 96.12 | 150 | 214 | 68 | 144 | 393 | 23 |
+| `kOverdue` | 1 | 96.08 | 141 | 232 | 61 | 142 | 397 | 31 |
+| `kCollapsed` | 0 | 95.64 | 142 | 181 | 155 | 121 | 393 | 23 |
+| `kRestarts` | never | 96.22 | 142 | 181 | 68 | 121 | 393 | 23 |
+| `kRestartWindows` | for ever | 96.22 | 142 | 181 | 68 | 121 | 393 | 23 |
+| `kScatter` | 0 | 96.31 | 200 | 171 | 64 | 153 | 391 | 27 |
+| `kManyRuns` | never | 95.59 | 128 | 267 | 68 | 121 | 392 | 21 |
+| `kLinkSpread` | 1 | 95.98 | 142 | 219 | 67 | 122 | 998 | 23 |
+| `kScheduling` | 1 µs | 95.95 | 177 | 210 | 63 | 239 | 393 | 25 |
+| `kFewPaths` | 1 | 96.11 | 142 | 189 | 69 | 121 | 392 | 23 |
+| `kLearning` | 1 | 95.65 | 134 | 248 | 106 | 157 | 397 | 29 |
+| `kFlatOut` | never | 95.78 | 109 | 204 | 93 | 77 | 394 | 28 |
+| `kOffPath` | 0 | 96.04 | 138 | 181 | 91 | 114 | 394 | 27 |
+| `kAlike` | 1 | 94.00 | 115 | 550 | 70 | 110 | 404 | 23 |
+| `kAllowance` | 1% | 96.50 | 436 | 281 | 60 | 1582 | 397 | 85 |
+| `kAllowanceUnexplained` | `kAllowance` | 96.30 | 145 | 181 | 63 | 168 | 393 | 23 |
+| `kMostCredit` | 1 | 95.89 | 114 | 156 | 72 | 95 | 393 | 18 |
+| `kLeastCredit` | 0 | 95.39 | 141 | 174 | 128 | 110 | 386 | 25 |
+| `kStandingCredit` | 1 | 96.39 | 145 | 183 | 68 | 134 | 393 | 27 |
+| `kNoise` | no such test | 96.24 | 170 | 179 | 67 | 121 | 393 | 29 |
+| `kAlarm` | 0 | 96.45 | 461 | 476 | 47 | 2039 | 379 | 205 |
+| `kClear` | 0 | 95.31 | 111 | 175 | 122 | 74 | 388 | 24 |
+| `kNameFade` | 0 | 95.59 | 175 | 271 | 69 | 126 | 406 | 27 |
+| `kIncidentGap` | 0 | 96.22 | 142 | 181 | 68 | 121 | 393 | 91 |
+| `kExplains` | 0 | 94.99 | 219 | 332 | 70 | 123 | 1634 | 23 |
+| `kMajorFault` | 0 | 96.22 | 142 | 181 | 68 | 121 | 644 | 21 |
+| `kRetransmission` | never | 96.22 | 142 | 181 | 68 | 121 | 393 | 23 |
+| `kLasting` | 0 | 96.22 | 142 | 181 | 68 | 121 | 393 | 23 |
+
+Six cost nothing here. The random jobs are too short for `kAcceptAfter` and `kLasting`, never restart as a whole (`kRestarts`, `kRestartWindows`), and grade no cause without
+vital signs (`kRetransmission`). `kLeastActive` guards idle jobs, which they lack. `kStandingCredit` is the weakest of the rest: it trades 0.17 points for 13 false windows.
+A first try at removing `kNoise` set it near zero and lost 9 points. That was rounding: it made a divisor zero, which silenced the test.
+
+## What live jobs then showed
+
+[Live runs](live-verdicts.md) found two regressions that no simulated job had. Rescales counted as restarts, so `restarting` hid a hot key; a job that ends whole and returns at another
+size now counts for none (tested on a script, and not run live again). And `hpcc`, which runs one benchmark after another and marks no outputs, draws findings in over half of its healthy windows, where
+engine 3 drew none. Its rate of messages is taken for its progress. **That is not fixed.** The grammar needs jobs with phases first.
 
 ## Tests that became weaker
 
