@@ -102,9 +102,10 @@ struct Incident {
   int windows = 0, calm = 0;  // with it as the verdict, and since
   Nanos lost = 0;
   bool standing = false;
+  bool faded = false;  // its last window did not bear it out
 
   bool goes_on() const { return began != 0 && calm == 0; }
-  MSGPACK_DEFINE(began, finding, windows, calm, lost, standing)
+  MSGPACK_DEFINE(began, finding, windows, calm, lost, standing, faded)
 };
 
 struct Past {

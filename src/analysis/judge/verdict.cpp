@@ -214,10 +214,11 @@ Ratio loss_of(const Verdict& verdict) {
 // Two findings are one fault unless each accuses something, and those have nothing in common. After a calm, it is not
 // enough for two workers to share a host, unless the calm was short and the fault is of a kind that machines have.
 bool same_fault(const Case& now, const Finding& a, const Finding& b) {
-  const bool of_machine =
-      a.evidence.measure == "pause_us" || (a.cause != Cause::unknown && a.cause != Cause::more_work);
-  const bool runs_on =
-      now.before.incident.calm < now.span * (of_machine ? kRateSteps + 1 : 1) || a.culprit.in_network();
+  const Incident& incident = now.before.incident;
+  const bool pauses = a.evidence.measure == "pause_us" && b.evidence.measure == "pause_us";
+  const bool of_machine = pauses || (a.cause != Cause::unknown && a.cause != Cause::more_work);
+  const int calm = incident.calm + (incident.faded ? 1 : 0);
+  const bool runs_on = calm < now.span * (of_machine ? kRateSteps + 2 : 1) || a.culprit.in_network();
   return !a.culprit.is_accused() || !b.culprit.is_accused() || a.overlaps(b) ||
          (runs_on && now.share_a_machine(a.witness, b.witness));
 }
@@ -246,6 +247,7 @@ void follow_incident(const Case& now, Verdict& verdict) {
   if ((finding.culprit.is_accused() && !verdict.fading) || !incident.finding.culprit.is_accused())
     incident.finding = finding;
   incident.calm = 0;
+  incident.faded = verdict.fading && !verdict.symptom.is_slower();
   incident.windows = std::min(incident.windows, kMostLessons) + 1;
   incident.lost = bounded(incident.lost + times(kWindowLength, verdict.cost));
 }
