@@ -63,3 +63,14 @@ was named only after 17.0, 17.6 and 18.9 s. Under 10 s would take late windows t
 | Pauses of 200 and 90 ms became 400 and 150; a harmless 18.5% became 14%; a release one window later; reports of 110,000 bytes for 80,000 | **Weaker.** |
 | Three tests of "nobody is accused" exclude only one kind; two of a widening fault look at one window; passing spells and a mild standing skew are not tested | **Weaker.** |
 | `test_old_answers.py` | **Weaker.** It no longer checks which worker the page shows, as two faults 10 s apart now share an incident. |
+
+## The check repeated, after the last fixes
+
+Someone who had written none of the code ran it once, at 94305f7, with a load average of 7 to 33. All 24 fault scenarios passed, `upgraded_slowly` and
+`jobs_open_just_before_a_second_ends` among them, so faults 5 and 7 above are closed. No run lost an acknowledged event, revised or reordered a report, or was silently partial.
+Two of eight stress runs failed:
+
+- After 20 s of starved CPU at 70% load, the cluster caught up in 36.6 s with all 2.5 billion events. A straggler that began meanwhile was named after 18.1 s, against a limit of 10.
+- With 42 readers, 53 of 55 exports failed with an error. For 52, reports were 3 to 5 s behind, so `--last 3s` held none. One was overtaken by eviction.
+
+The only later change to the product is in how the judge tells one incident from the next.

@@ -161,6 +161,12 @@ Six cost nothing here. The random jobs are too short for `kAcceptAfter` and `kLa
 vital signs (`kRetransmission`). `kLeastActive` guards idle jobs, which they lack. `kStandingCredit` is the weakest of the rest: it trades 0.17 points for 13 false windows.
 A first try at removing `kNoise` set it near zero and lost 9 points. That was rounding: it made a divisor zero, which silenced the test.
 
+## What it costs
+
+`engine_bench --workers 1000 --rate 20000 --seed 91`, old and new in turn on a quiet machine: 25.7, 26.1 and 27.3 ns an event at 36ac3c0, against 28.1, 29.9 and 23.9.
+The ranges overlap. The new runs failed the benchmark's own check, as it had two windows, and a straggler that is there from a job's start is now named in the third, not the second.
+It has three since. Live, at 1,000 workers, a 3x straggler that began later was named in its second window.
+
 ## What live jobs then showed
 
 [Live runs](live-verdicts.md) found two regressions that no simulated job had. Rescales counted as restarts, so `restarting` hid a hot key; a job that ends whole and returns at another

@@ -18,7 +18,7 @@ namespace holdup {
 namespace {
 
 constexpr WindowId kFirst = 1'800'000'000;
-constexpr int kWindows = 2;
+constexpr int kWindows = 3;  // a fault that is there from the start is named in the third
 constexpr WorkerId kStraggler = 7;
 constexpr Nanos kGrain = 64;
 constexpr std::array kOps{"", "source", "enrich", "join", "score", "sink", "exchange", "audit"};

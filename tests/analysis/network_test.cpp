@@ -327,6 +327,7 @@ TEST(Harm, MessagesThatAreHeldUpToOneMomentMayBeAStopOfTheirReceiver) {
   for (const Json& report : reports(job.script, 12)) {
     const Json& verdict = report["verdict"];
     if (verdict["kind"] == "none") continue;
+    EXPECT_EQ(verdict["from"], 0);
     EXPECT_EQ(verdict["to"], 1);
     EXPECT_EQ(verdict["restart_helps"], false);
     EXPECT_THAT(verdict["advice"], testing::HasSubstr("whether the receiver pauses"));

@@ -77,6 +77,9 @@ TEST_F(CrashRecords, DoNotBlameAWindowForSignalsFromOutside) {
 }
 
 TEST_F(CrashRecords, BlameAWindowForAStackOverflow) {
+#ifdef __SANITIZE_THREAD__
+  GTEST_SKIP() << "under ThreadSanitizer, an overflow kills the process without running its handler";
+#endif
   EXPECT_TRUE(is_blamed_for([] { overflow_stack(nullptr); }, SIGSEGV));
 }
 
