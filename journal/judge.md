@@ -167,6 +167,17 @@ A first try at removing `kNoise` set it near zero and lost 9 points. That was ro
 The ranges overlap. The new runs failed the benchmark's own check, as it had two windows, and a straggler that is there from a job's start is now named in the third, not the second.
 It has three since. Live, at 1,000 workers, a 3x straggler that began later was named in its second window.
 
+End to end, `bench/load/run.py --turn 9 --duration 27` (400 workers, 60M events/s, three faults a run), in turn on a quiet machine:
+
+| | 0.3.0 | 087db86 |
+|---|---|---|
+| onset to the lasting right answer, median | 1.98, 2.43 and 1.71 s | 2.27, 2.65 and 1.89 s |
+| worst | 2.01, 2.52 and 2.24 s | 2.42, 2.65 and 2.09 s |
+| windows still named after the fault | 2, 2 and 2 | 3, 3 and 4 |
+| peers' cores | 1.46, 1.50 and 1.48 | 1.56, 1.44 and 1.49 |
+
+The new judge's median was about 0.2 s later in each pair, which is less than the spread between runs. It never accuses in one window, as the old one could.
+
 ## What live jobs then showed
 
 [Live runs](live-verdicts.md) found two regressions that no simulated job had. Rescales counted as restarts, so `restarting` hid a hot key; a job that ends whole and returns at another
