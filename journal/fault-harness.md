@@ -222,3 +222,8 @@ But the pair failed just as before. The 400 shipper threads were starving the pe
   manual says. The rule is now that counted and told add up to what was sent.
 - Timing whole runs with and without recording cannot show 2% on a shared machine. The busy job alternates stretches of
   under 3 ms and takes the median ratio. That leaves out the shipper's thread, whose CPU time is given beside it.
+
+## The full run at ee533c9
+
+Of 91 scenarios, 90 passed. In `busy_connections_reset`, `holdup reports --follow` died of SIGPIPE when its TLS connection was reset. eeaded1 fixed that,
+and the scenario then passed 12 runs of 12.

@@ -46,7 +46,7 @@ prompted them, and nothing that shows on the next ones. A few long stalls carry 
 
 **The trade.** The hand-written suite fell from 99.6% to 96.9%, and its false findings rose from 0.4 to 2.7 an hour. The old judge was fitted to those shapes,
 but it also had 99.6% on five held-out ones, where the new one has 96.5%. So it was really better at mild faults in tidy jobs, and at a network fault's exact extent.
-We gave that up for a judge that sees the other quarter of the faults. The suite's truths were not changed to close the gap.
+We gave that up for a judge that sees the other quarter of the faults. The suite's truth changed once, in c14b4e4, to fit the new kinds. An independent review accepted that, noting that its bound on release is looser.
 
 ## Goals missed
 

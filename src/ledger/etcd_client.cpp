@@ -2,8 +2,9 @@
 
 #include <fmt/format.h>
 #include <httplib.h>
-#include <openssl/evp.h>
 #include <simdjson.h>
+
+#include "base/base64.hpp"
 
 namespace holdup::ledger {
 namespace {
@@ -18,13 +19,6 @@ constexpr const char* kRosterEnd = "s";
 constexpr int kPageKeys = 64;
 constexpr int kHttpOk = 200;
 
-std::string encode(std::string_view bytes) {
-  std::string text((bytes.size() + 2) / 3 * 4, '\0');
-  EVP_EncodeBlock(reinterpret_cast<unsigned char*>(text.data()), reinterpret_cast<const unsigned char*>(bytes.data()),
-                  static_cast<int>(bytes.size()));
-  return text;
-}
-
 // The gateway leaves out a field that is empty, zero or false, and spells bytes in base64 and numbers as strings.
 template <class T>
 T field_of(Json object, const char* field) {
@@ -32,16 +26,7 @@ T field_of(Json object, const char* field) {
   return object[field].get(value) == simdjson::SUCCESS ? value : T{};
 }
 
-std::string bytes_of(Json object, const char* field) {
-  const auto text = field_of<std::string_view>(object, field);
-  if (text.empty()) return {};
-  std::string bytes(text.size() / 4 * 3, '\0');
-  const int size = EVP_DecodeBlock(reinterpret_cast<unsigned char*>(bytes.data()),
-                                   reinterpret_cast<const unsigned char*>(text.data()), static_cast<int>(text.size()));
-  if (size < 0) throw Error("etcd sent malformed base64");
-  bytes.resize(size - static_cast<int>(text.ends_with("=")) - static_cast<int>(text.ends_with("==")));
-  return bytes;
-}
+std::string bytes_of(Json object, const char* field) { return from_base64(field_of<std::string_view>(object, field)); }
 
 std::uint64_t number_of(Json object, const char* field) {
   const auto text = field_of<std::string_view>(object, field);
@@ -66,12 +51,12 @@ Write write_of(Json pair) {
 }
 
 std::string condition(std::string_view key, Revision revision) {
-  return fmt::format(R"({{"key":"{}","target":"MOD","result":"EQUAL","mod_revision":"{}"}})", encode(key), revision);
+  return fmt::format(R"({{"key":"{}","target":"MOD","result":"EQUAL","mod_revision":"{}"}})", to_base64(key), revision);
 }
 
 std::string operation(std::string_view key, const std::optional<std::string>& value) {
-  if (!value) return fmt::format(R"({{"request_delete_range":{{"key":"{}"}}}})", encode(key));
-  return fmt::format(R"({{"request_put":{{"key":"{}","value":"{}"}}}})", encode(key), encode(*value));
+  if (!value) return fmt::format(R"({{"request_delete_range":{{"key":"{}"}}}})", to_base64(key));
+  return fmt::format(R"({{"request_put":{{"key":"{}","value":"{}"}}}})", to_base64(key), to_base64(*value));
 }
 
 // A reply's own revision may be ahead of its events, while the watch is catching up.
@@ -153,7 +138,7 @@ struct EtcdClient::Gateway {
 
 EtcdClient::Head EtcdClient::head() const {
   Gateway gateway(*this);
-  const Json reply = gateway.call("kv/range", fmt::format(R"({{"key":"{}"}})", encode(kRosterKey)));
+  const Json reply = gateway.call("kv/range", fmt::format(R"({{"key":"{}"}})", to_base64(kRosterKey)));
   Head head{revision_of(reply), {number_of(reply["header"], "cluster_id")}, number_of(reply["header"], "raft_term")};
   for (const Json pair : list_of(reply, "kvs")) {
     const Write write = write_of(pair);
@@ -188,7 +173,7 @@ Update EtcdClient::snapshot() const {
   for (std::string from(1, kDataPrefix);; from = kDataPrefix + update.writes.back().key + '\0') {
     const Json reply =
         gateway.call("kv/range", fmt::format(R"({{"key":"{}","range_end":"{}","limit":{},"revision":"{}"}})",
-                                             encode(from), encode(kDataEnd), kPageKeys, update.revision));
+                                             to_base64(from), to_base64(kDataEnd), kPageKeys, update.revision));
     if (update.revision == 0) update.revision = revision_of(reply);
     if (!keys) keys = number_of(reply, "count");
     const std::vector<Json> page = list_of(reply, "kvs");
@@ -202,7 +187,7 @@ Update EtcdClient::snapshot() const {
 void EtcdClient::watch(Revision revision, const std::function<bool(Update)>& deliver) const {
   const std::string request =
       fmt::format(R"({{"create_request":{{"key":"{}","range_end":"{}","start_revision":"{}"}}}})",
-                  encode({&kDataPrefix, 1}), encode(kRosterEnd), revision + 1);
+                  to_base64({&kDataPrefix, 1}), to_base64(kRosterEnd), revision + 1);
   Gateway gateway(*this);
   std::string line;
   bool cancelled = false;
