@@ -3,9 +3,10 @@
 from __future__ import annotations
 
 import contextlib
+import functools
+import itertools
 import json
 import os
-import random
 import shutil
 import signal
 import socket
@@ -15,7 +16,7 @@ import time
 import urllib.error
 import urllib.parse
 import urllib.request
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import IO, Any, TypeVar
@@ -23,6 +24,7 @@ from typing import IO, Any, TypeVar
 ROOT = Path(__file__).resolve().parents[2]
 BINARY = Path(os.environ.get("HOLDUP_BIN", ROOT / "build" / "holdup")).resolve()
 PORTS_PER_PEER = 4
+PORTS_PER_PROCESS = 400
 
 Json = dict[str, Any]
 T = TypeVar("T")
@@ -38,14 +40,29 @@ def wait_for(probe: Callable[[], T | None], what: str, timeout_s: float = 60) ->
     return result
 
 
+@functools.cache
+def own_ports() -> tuple[range, Iterator[int]]:
+    """Ports that no other process gets from this function while this one lives, and an endless round of them."""
+    for first in range(10000, 20000, PORTS_PER_PROCESS):  # below those that the kernel gives to outgoing connections
+        with socket.socket(socket.AF_UNIX) as claim, contextlib.suppress(OSError):
+            claim.bind(f"\0holdup-ports-{first}")  # such a name belongs to the network namespace, as the ports do
+            claim.detach()
+            ports = range(first, first + PORTS_PER_PROCESS)
+            return ports, itertools.cycle(ports)
+    raise RuntimeError("too many processes are running tests")
+
+
 def free_ports(count: int) -> int:
-    """The first of `count` consecutive free ports, below those that the kernel gives to outgoing connections."""
-    while True:
-        first = random.SystemRandom().randrange(10000, 20000)
+    """The first of `count` consecutive free ports, which no other test is given."""
+    ports, turn = own_ports()
+    for _ in ports:
+        wanted = list(itertools.islice(turn, count))
         with contextlib.ExitStack() as sockets, contextlib.suppress(OSError):
-            for port in range(first, first + count):
+            for port in wanted:
                 sockets.enter_context(socket.socket()).bind(("127.0.0.1", port))
-            return first
+            if wanted == sorted(wanted):
+                return wanted[0]
+    raise RuntimeError(f"no {count} ports in a row are free in {ports}")
 
 
 def make_credentials(directory: Path) -> Path:
