@@ -59,7 +59,8 @@ struct Join {
   Nanos began = 0;               // when this source did, in cluster time: it never replaces a run that began later
   WindowId last_window = 0;      // of its newest segment. The library of 0.3 gives neither this nor the next
   std::vector<WorkerId> hosted;  // the workers that it has segments of
-  MSGPACK_DEFINE(job, run, workers, first_window, closed, began, last_window, hosted)
+  SliceId idle_before = 0;       // none of its segments before this slice, cut or yet to be, holds an event
+  MSGPACK_DEFINE(job, run, workers, first_window, closed, began, last_window, hosted, idle_before)
 
   struct Reply {
     JoinStatus status = JoinStatus::retry;
@@ -99,6 +100,15 @@ enum class PutStatus : std::uint8_t {
 inline constexpr const char* kLaunchedTwice =
     "another launch of this job is running these workers: stop one, or give them different names";
 
+// A segment that came after its window had been sealed.
+struct Late {
+  WorkerId worker = 0;
+  Incarnation incarnation = 0;
+  SliceId slice = 0;
+  bool final = false;
+  MSGPACK_DEFINE(worker, incarnation, slice, final)
+};
+
 struct Put {
   static constexpr std::uint8_t kType = 3;
   static constexpr Role kRole = Role::source;
@@ -111,7 +121,16 @@ struct Put {
     std::vector<WorkerId> workers;
     MSGPACK_DEFINE(slice, bytes, workers)
   } offer;
-  MSGPACK_DEFINE(stream, offer)
+  // Of the segments that the source has given up unsent, each incarnation's newest. Any holder passes these on.
+  std::vector<Late> late;
+  // Workers that this source ran, and of which it has nothing more to deliver before a slice. Without this word, a
+  // window waits out the grace for an ended worker's return.
+  struct Ended {
+    SliceId before = 0;
+    std::vector<WorkerId> workers;
+    MSGPACK_DEFINE(before, workers)
+  } ended;
+  MSGPACK_DEFINE(stream, offer, late, ended)
 
   struct Reply {
     std::vector<PutStatus> statuses;  // one for each segment
