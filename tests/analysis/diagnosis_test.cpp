@@ -7,16 +7,6 @@ namespace holdup::analysis {
 namespace {
 
 using namespace scattering;
-using segment::Vitals;
-
-// Worker 3 takes three times as long in the spells for which `slow` holds.
-Scatterer with_straggler(const std::function<bool(Nanos)>& slow) {
-  return {.task = [slow](WorkerId id, Nanos now) { return Piecework{id == 3 && slow(now) ? ms(12) : ms(4)}; }};
-}
-
-Scatterer slow_from_the_sixth_window() {
-  return with_straggler([](Nanos now) { return now >= ms(6000); });
-}
 
 TEST(Health, FollowsAFaultFromItsOnsetToItsEnd) {
   const auto all = with_straggler([](Nanos now) { return now >= ms(6000) && now < ms(12'000); }).play(16);
@@ -63,6 +53,18 @@ TEST(Incidents, StragglersInOneProcessWithACalmBetweenThemAreTwo) {
   EXPECT_NE(all[8]["verdict"]["incident"], all[13]["verdict"]["incident"]);
 }
 
+TEST(Incidents, WorkersHaveNothingInCommonByRunningOnTheJobsOnlyHost) {
+  const auto task = [](WorkerId id, Nanos now) {
+    return Piecework{now >= ms(6000) && id == (now < ms(10'000) ? 1U : 6U) ? ms(12) : ms(4)};
+  };
+  Script script = Scatterer{.task = task}.write(14);
+  for (WorkerId id = 0; id <= kShards; ++id) script[id].names.host = "vm";
+  const std::vector<Json> all = reports(script, 14);
+  EXPECT_EQ(all[9]["verdict"]["worker"], 1);
+  EXPECT_EQ(all[13]["verdict"]["worker"], 6);
+  EXPECT_NE(all[9]["verdict"]["incident"], all[13]["verdict"]["incident"]);
+}
+
 TEST(Incidents, TwoSlowMachinesAreBothNamed) {
   const auto task = [](WorkerId id, Nanos now) {
     return Piecework{(id == 1 || id == 6) && now >= ms(6000) ? ms(12) : ms(4)};
@@ -71,48 +73,6 @@ TEST(Incidents, TwoSlowMachinesAreBothNamed) {
   ASSERT_EQ(verdict["others"].size(), 1U) << verdict;
   EXPECT_THAT((std::vector<int>{verdict["worker"], verdict["others"][0]["worker"]}),
               testing::UnorderedElementsAre(1, 6));
-}
-
-// In each slice the straggler works for 95 ms, of which 63 are too many.
-TEST(Causes, TheVitalSignThatAccountsForTheLostTimeDecides) {
-  struct Row {
-    Vitals signs;
-    const char* cause;
-    bool restart_helps;
-  };
-  const std::vector<Row> rows{
-      {{.cpu_ns = ms(32), .run_queue_ns = ms(63)}, "cpu_contention", true},
-      {{.cpu_ns = ms(32), .run_queue_ns = ms(63), .throttled_ns = ms(63)}, "cpu_quota", false},
-      {{.cpu_ns = ms(32), .run_queue_ns = 0, .runtime_pause_ns = ms(63)}, "garbage_collection", true},
-      {{.cpu_ns = ms(32), .run_queue_ns = 0, .stopped_ns = ms(63)}, "paused", true},
-      {{.cpu_ns = ms(32), .run_queue_ns = 0, .major_faults = 300}, "memory", false},
-      {{.cpu_ns = ms(32), .run_queue_ns = 0}, "blocked", false},
-      {{.cpu_ns = ms(95), .run_queue_ns = 0}, "slow_core", false},
-      {{}, "unknown", true}};
-  for (const Row& row : rows) {
-    Script script = slow_from_the_sixth_window().write(10);
-    for (Nanos time = ms(6000); time < ms(10'000); time += kSliceLength) script[3].vitals[time] = row.signs;
-    const Json verdict = reports(script, 10).back()["verdict"];
-    EXPECT_EQ(verdict["worker"], 3) << row.cause;
-    EXPECT_EQ(verdict["cause"], row.cause);
-    EXPECT_EQ(verdict["restart_helps"], row.restart_helps) << row.cause;
-  }
-}
-
-TEST(Causes, ASlowCoreIsWorthLeavingOnceItHasLasted) {
-  Script script = slow_from_the_sixth_window().write(30);
-  for (Nanos time = 0; time < ms(30'000); time += kSliceLength)
-    script[3].vitals[time] = {.cpu_ns = ms(95), .run_queue_ns = 0};
-  const Json verdict = reports(script, 30).back()["verdict"];
-  EXPECT_EQ(verdict["cause"], "slow_core");
-  EXPECT_EQ(verdict["restart_helps"], true);
-}
-
-TEST(Causes, TheFrameIsFromTheOperatorThatWasSampledMost) {
-  Script script = slow_from_the_sixth_window().write(10);
-  const std::array frames{"A.a in parse", "B.b in parse", "A.a in parse", "C.c in sink", "C.c in sink"};
-  for (int slice = 60; slice < 100; ++slice) script[3].vitals[slice * kSliceLength] = {.frame = frames.at(slice % 5)};
-  EXPECT_EQ(reports(script, 10).back()["verdict"]["frame"], "A.a in parse");
 }
 
 TEST(Notes, ACheckpointUploadThatLagsBehindTheRestIsOne) {
@@ -124,6 +84,25 @@ TEST(Notes, ACheckpointUploadThatLagsBehindTheRestIsOne) {
   EXPECT_EQ(all[9]["verdict"]["kind"], "none");
   EXPECT_EQ(all[9]["verdict"]["notes"][0]["dependency"], "checkpoint storage");
   EXPECT_EQ(all[9]["verdict"]["notes"][0]["worker"], 5);
+}
+
+TEST(Kinds, ACheckpointUploadThatTakesFarLongerThanBeforeIsOverdue) {
+  for (const Nanos usual : {ms(300), ms(7000)}) {
+    Script script = Scatterer().write(20);
+    for (WorkerId id = 0; id < kShards; ++id) {
+      for (Nanos age = ms(100); age <= usual; age += kSliceLength) script[id].vitals[age] = {.upload_ns = age};
+    }
+    for (Nanos time = ms(10'000); time < ms(20'000); time += kSliceLength)
+      script[5].vitals[time] = {.upload_ns = time - ms(9900)};
+    const std::vector<Json> all = reports(script, 20);
+    EXPECT_EQ(all[13]["verdict"]["kind"], "none");
+    const Json& verdict = all[19]["verdict"];
+    EXPECT_EQ(verdict["kind"], usual == ms(300) ? "slow_dependency" : "none");
+    if (usual != ms(300)) continue;
+    EXPECT_EQ(verdict["dependency"], "checkpoint storage");
+    EXPECT_EQ(verdict["worker"], 5);
+    EXPECT_EQ(verdict["restart_helps"], false);
+  }
 }
 
 TEST(Kinds, AWaitForAnOutsideSystemNamesThatSystem) {
@@ -193,6 +172,20 @@ TEST(Kinds, AJobThatIsRescaledAgainAndAgainIsNotRestarting) {
     last = report_bytes(windows, {}, last).back();
     EXPECT_NE(Json::parse(last)["verdict"]["kind"], "restarting");
   }
+}
+
+TEST(Kinds, AJobThatCameBackFromALossAndThenEndsIsNotDown) {
+  Script lost = Scatterer().write(6);
+  lost[5].silent_from = ms(4000);
+  for (WorkerId id = 0; id <= kShards; ++id)
+    std::erase_if(lost[id].lines, [](const Line& l) { return l.time > ms(4000); });
+  const std::string last = report_bytes(lost.cut(6)).back();
+  ASSERT_EQ(Json::parse(last)["verdict"]["kind"], "silent_worker");
+  Script back = Scatterer().write(8);
+  for (WorkerId id = 0; id <= kShards; ++id) back.add(id, ms(8500), Kind::end);
+  std::vector<SealedWindow> windows = back.cut(9, kFirstWindow + 8);
+  for (SealedWindow& window : windows) window.spec.generation = 2;
+  EXPECT_EQ(Json::parse(report_bytes(windows, {}, last).back())["verdict"]["kind"], "none");
 }
 
 Scatterer half_as_slow_again() {

@@ -88,6 +88,27 @@ TEST(Lookalikes, LongerPausesStandOutFromCommonOnes) {
   EXPECT_THAT(findings_in(all), testing::ElementsAre("slow_worker 3"));
 }
 
+// Five of forty machines are slow by 1.2 to 1.4 times, in turns of ten seconds, and every task varies by a fifth.
+// The first five are a standing finding.
+Nanos among_ill_machines(WorkerId id, Nanos now) {
+  const Nanos rank = (id + now / ms(10'000) * 5) % 40;
+  const Nanos usual = rank < 5 ? ms(11) - rank * ms(3) / 10 : ms(8);
+  return usual + usual * static_cast<Nanos>(mix(id, now) % 200) / 1000;
+}
+
+TEST(Lookalikes, TheSlowestOfManyMildlyIllMachinesIsNotAccused) {
+  const std::vector<Json> all = reports(rounds(40, 40, among_ill_machines), 40);
+  EXPECT_THAT(findings_in({all.begin() + 13, all.end()}), testing::IsEmpty());
+}
+
+TEST(Lookalikes, AStragglerStandsOutFromMildlyIllMachines) {
+  const auto work = [](WorkerId id, Nanos now) {
+    return id == 20 && now >= ms(24'000) ? ms(24) : among_ill_machines(id, now);
+  };
+  const std::vector<Json> all = reports(rounds(40, 29, work), 29);
+  for (int window = 25; window < 29; ++window) EXPECT_EQ(all[window]["verdict"].value("worker", -1), 20) << window;
+}
+
 TEST(Lookalikes, AStragglerThatIsANewWorkerEveryFewSecondsIsChance) {
   constexpr std::array<WorkerId, 12> kUnlucky{0, 0, 0, 1, 2, 3, 4, 4, 5, 6, 7, 7};
   const auto work = [&](WorkerId id, Nanos now) { return id == kUnlucky.at(now / kSecond) ? ms(10) : ms(5); };

@@ -62,6 +62,15 @@ struct Scatterer {
   }
 };
 
+// Worker 3 takes three times as long in the spells for which `slow` holds.
+inline Scatterer with_straggler(const std::function<bool(Nanos)>& slow) {
+  return {.task = [slow](WorkerId id, Nanos now) { return Piecework{id == 3 && slow(now) ? ms(12) : ms(4)}; }};
+}
+
+inline Scatterer slow_from_the_sixth_window() {
+  return with_straggler([](Nanos now) { return now >= ms(6000); });
+}
+
 // For each window, "kind worker-or-process", or "" if there is no finding.
 inline std::vector<std::string> culprits_in(const std::vector<Json>& all) {
   std::vector<std::string> culprits;

@@ -106,6 +106,88 @@ TEST(Stall, ASenderThatAllHoldBackHasNoDeadLink) {
                "stalled");
 }
 
+TEST(Stall, AReceiverThatIsCutOffFromAllItsSendersIsNamedWhileTheOthersFlow) {
+  const std::vector<Json> all =
+      reports(fan([](WorkerId, WorkerId to, Nanos time) { return to != 4 || time < ms(3300); }), 10);
+  for (const int window : {6, 9}) EXPECT_TRUE(named(all[window]).ends_with(">4")) << all[window]["verdict"];
+}
+
+TEST(Stall, AHostWhoseMessagesNobodyGetsIsNamedWhileTheOthersFlow) {
+  Script script = fan([](WorkerId from, WorkerId, Nanos time) { return from == 0 || time < ms(3300); });
+  for (WorkerId id = 0; id < 5; ++id) script[id].names.host = id == 1 || id == 2 ? "far" : "near";
+  const Json verdict = reports(script, 10).back()["verdict"];
+  EXPECT_EQ(verdict["kind"], "stalled");
+  EXPECT_TRUE(verdict["from"] == 1 || verdict["from"] == 2) << verdict;
+}
+
+TEST(Stall, ASenderThatRanOutOfCreditIsNamedWhileTheOthersFlow) {
+  Script script(4);
+  for (WorkerId id = 0; id < 4; ++id) script.wait(id, 0);
+  for (Nanos step = ms(20); step < ms(10'000); step += ms(20)) {
+    for (WorkerId from = 0; from < 3; ++from) {
+      const Nanos time = step + ms(4) * from;
+      if (from != 1 || time < ms(3360)) hand_over(script, from, time, 3, from != 1 || time < ms(3300) ? time : kLost);
+    }
+  }
+  const std::vector<Json> all = reports(script, 10);
+  for (const int window : {6, 9}) EXPECT_EQ(named(all[window]), "stalled 1>3");
+}
+
+// In each step, ranks 0 to 2 take three batches from their loaders and meet. In the last, rank 1 takes only `taken`,
+// and does not come. Its loader is always a batch ahead.
+Json verdict_on_a_rank_that_took(int taken) {
+  constexpr WorkerId kRanks = 3;
+  Script script(2 * kRanks);
+  for (std::uint64_t step = 0; step <= 80; ++step) {
+    for (WorkerId rank = 0; rank < kRanks; ++rank) {
+      const bool stops = step == 80 && rank == 1;
+      Nanos time = ms(50) * static_cast<Nanos>(step);
+      script.run(rank, time, "update");
+      script.wait(rank, time + ms(1));
+      for (int batch = 0; batch < 3; ++batch) {
+        time += ms(10);
+        hand_over(script, kRanks + rank, time, rank, stops && batch >= taken ? kLost : time);
+      }
+      if (step == 80) hand_over(script, kRanks + rank, time + ms(5), rank, kLost);
+      if (!stops) script.add(rank, time + ms(2), Kind::wait_group, 0, step);
+    }
+  }
+  return reports(script, 9).back()["verdict"];
+}
+
+TEST(Stall, AMemberThatLacksAMessageOfItsStepDidNotStayAway) {
+  for (const int taken : {0, 2}) {
+    const Json verdict = verdict_on_a_rank_that_took(taken);
+    EXPECT_EQ(named({{"verdict", verdict}}), "stalled 4>1") << verdict;
+  }
+}
+
+TEST(Stall, AMemberThatHadAllItsMessagesStayedAway) {
+  const Json verdict = verdict_on_a_rank_that_took(3);
+  EXPECT_EQ(verdict["worker"], 1) << verdict;
+  EXPECT_EQ(verdict["group"], 0);
+}
+
+// Two ranks exchange messages and name each other in their waits, until both wait for good.
+Json verdict_on_an_exchange(bool both_lack) {
+  Script script(2);
+  for (Nanos time = ms(20); time <= ms(3020); time += ms(20)) {
+    for (WorkerId rank = 0; rank < 2; ++rank) {
+      if (time == ms(3020) && (both_lack || rank == 1)) continue;
+      script.run(rank, time - ms(10), "step");
+      const bool lost = time == ms(3020) || (time == ms(3000) && (both_lack || rank == 0));
+      script.message(rank, time, 1 - rank, lost ? kLost : time + ms(1));
+      script.add(rank, time, Kind::wait_on, 1 - rank);
+    }
+  }
+  return reports(script, 7).back()["verdict"];
+}
+
+TEST(Stall, ACycleThatALostMessageWouldBreakIsNoDeadlock) {
+  EXPECT_EQ(named({{"verdict", verdict_on_an_exchange(false)}}), "stalled 0>1");
+  EXPECT_EQ(verdict_on_an_exchange(true)["cycle"], Json({0, 1}));
+}
+
 TEST(Stall, ALinkThatHasJustDeliveredLateIsNotDead) {
   Script script(2);
   script.wait(1, 0);

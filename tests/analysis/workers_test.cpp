@@ -132,6 +132,19 @@ TEST(Skew, AServerThatCatchesUpAfterASlowLinkHasNone) {
   EXPECT_THAT(all_culprits(reports(script, 16)), testing::Not(testing::Contains("skew 0")));
 }
 
+TEST(Skew, AnOperatorThatWorksThroughHeldRecordsInManyRunsIsNoBackgroundWork) {
+  const auto task = [](WorkerId id, Nanos now) { return sized(id == 2 && now >= ms(6000) ? 400 : 100); };
+  Script script = Scatterer{.task = task}.write(12);
+  for (WorkerId id = 0; id < kShards; ++id) {
+    for (Line& line : std::vector(script[id].lines)) {
+      for (Nanos run = 1; line.kind == Kind::run && run < static_cast<Nanos>(line.value / 5); ++run)
+        script.run(id, line.time + run * 5 * (ms(4) / 100), "task", 5);
+    }
+    for (Line& line : script[id].lines) line.value = line.kind == Kind::run ? 5 : line.value;
+  }
+  EXPECT_EQ(culprits_in(reports(script, 12)).back(), "skew 2");
+}
+
 TEST(Skew, AStandingOneStaysNamedThoughItIsNotGrossInEveryWindow) {
   const auto task = [](WorkerId id, Nanos now) { return sized(id != 2 ? 100 : now < ms(4000) ? 220 : 180); };
   EXPECT_EQ(culprits_in(Scatterer{.task = task, .merge = ms(16), .period = ms(40)}.play(12)).back(), "skew 2");

@@ -17,6 +17,7 @@ Case::Case(const Observation& observation, const Past& past)
       span(windows_in(step)),
       active(smooth(past.active, time_at_work(path, members))) {
   for (const WorkerFacts& worker : seen.workers) longest_running = std::max(longest_running, seen.running_for(worker));
+  for (const Member& member : members) on_one_host &= member.host <= 0;
   const PathFacts& first = seen.lanes[0];
   keeps_up = span == 1 && first.votes > 0 && ratio(first.carried, first.votes) < kKeepsUp;
 }
@@ -35,7 +36,7 @@ bool Case::share_a_machine(PieceId a, PieceId b) const {
   const auto together = [&](int x, int y) {
     if (x == kNobody || y == kNobody) return false;
     const Member &one = members.at(x), &other = members.at(y);
-    return x == y || (one.host != kNobody && one.host == other.host) ||
+    return x == y || (!on_one_host && one.host != kNobody && one.host == other.host) ||
            (one.process != kNobody && one.process == other.process);
   };
   return together(a.first, b.first) || together(a.first, b.second) || together(a.second, b.first) ||

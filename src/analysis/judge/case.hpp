@@ -28,7 +28,8 @@ struct Case {
   Nanos active = 0;           // the path's time at work in a window, over about a step
   Nanos longest_running = 0;  // of the runs that have not ended
 
-  bool keeps_up = false;  // its paths end at its input, so it does all that it is given
+  bool on_one_host = true;  // so sharing it says nothing
+  bool keeps_up = false;    // its paths end at its input, so it does all that it is given
 
   // A source that waits for an outside system is waiting for its input.
   bool is_input(WorkerId id, std::string_view op) const {

@@ -8,6 +8,9 @@ namespace {
 // In order of precedence, as a process that is stopped or throttled also shows in the signs after those.
 constexpr std::array kCauses{Cause::paused, Cause::garbage_collection, Cause::cpu_quota, Cause::cpu_contention,
                              Cause::memory, Cause::slow_core,          Cause::blocked};
+constexpr std::size_t kOfProcess = 3;  // the first so many befall a whole process
+constexpr std::size_t rank_of(Cause cause) { return std::ranges::find(kCauses, cause) - kCauses.begin(); }
+constexpr std::size_t kPaused = rank_of(Cause::paused), kContention = rank_of(Cause::cpu_contention);
 using Losses = std::array<std::optional<Nanos>, kCauses.size()>;
 
 bool loses_packets(const segment::Vitals& signs) {
@@ -18,34 +21,88 @@ bool loses_packets(const segment::Vitals& signs) {
 Losses losses_of(const WorkerFacts& worker) {
   const segment::Vitals& signs = worker.vitals;
   Losses losses{signs.stopped_ns, signs.runtime_pause_ns, signs.throttled_ns, signs.run_queue_ns, {}, signs.steal_ns};
-  if (signs.major_faults) losses[4] = scale(*signs.major_faults, kMajorFault, 1);
+  if (signs.major_faults) losses[rank_of(Cause::memory)] = scale(*signs.major_faults, kMajorFault, 1);
   if (signs.cpu_ns && signs.run_queue_ns) {
-    losses[6] = std::max<Nanos>(0, worker.total(&WorkerSummary::busy) - *signs.cpu_ns - *signs.run_queue_ns);
+    losses.back() = std::max<Nanos>(0, worker.total(&WorkerSummary::busy) - *signs.cpu_ns - *signs.run_queue_ns);
   }
   return losses;
+}
+
+// What the witness's like lose too is no cause. Those on its own machine may share its fault, so the like are
+// those furthest from it. A whole stage has none, and is taken to wait for cores as the job usually does.
+std::array<Nanos, kCauses.size()> losses_of_like(const Case& now, const Finding& finding) {
+  const Member& member = now.members[finding.witness.first];
+  const WorkerFacts& witness = now.seen.workers[finding.witness.first];
+  const Losses own = losses_of(witness);
+  enum Distance { same_process, same_host, elsewhere };
+  std::map<Distance, std::array<std::vector<Nanos>, kCauses.size()>> like;
+  for (WorkerId id = 0; id < now.members.size() && finding.culprit.is_accused(); ++id) {
+    const auto runs_it = [&](const OpUse& use) { return now.seen.ops[use.op] == finding.op; };
+    const Member& other = now.members[id];
+    if (&other == &member || std::ranges::none_of(now.seen.workers[id].uses, runs_it)) continue;
+    Losses losses = losses_of(now.seen.workers[id]);
+    // A thread that works more waits for its core more often.
+    if (const segment::Sign cpu = now.seen.workers[id].vitals.cpu_ns;
+        losses[kContention] && cpu > 0 && witness.vitals.cpu_ns > cpu)
+      losses[kContention] = scale(*losses[kContention], *witness.vitals.cpu_ns, *cpu);
+    // Where processes have no names, equal stops show which workers share one.
+    const bool together = member.process != kNobody ? other.process == member.process
+                                                    : time_stopped(witness, false) > kScheduling &&
+                                                          std::ranges::equal(std::span(losses).first(kOfProcess),
+                                                                             std::span(own).first(kOfProcess));
+    const Distance distance = together                                              ? same_process
+                              : member.host != kNobody && other.host == member.host ? same_host
+                                                                                    : elsewhere;
+    for (std::size_t i = distance == same_process ? kOfProcess : 0; i < kCauses.size(); ++i)
+      like[distance][i].push_back(losses[i].value_or(0));
+  }
+  std::array<Nanos, kCauses.size()> typical{};
+  typical[kContention] = times(witness.vitals.cpu_ns.value_or(0), now.before.usual_crowding);
+  if (!like.empty())
+    std::ranges::transform(like.rbegin()->second, typical.begin(), [](auto& all) { return low_median(all); });
+  return typical;
+}
+
+// In this window. A worker that has always been slower than its like loses that too, unless it has just got worse.
+Nanos time_lost(const WorkerFacts& worker, const Evidence& evidence) {
+  const Nanos busy = worker.total(&WorkerSummary::busy);
+  if (evidence.measure == "pause_us") return std::min(evidence.value * kMicrosecond, kWindowLength);
+  if (!evidence.measure.starts_with("ns_")) return busy;
+  const bool worse = evidence.like == 0 || evidence.value >= times(evidence.past, kGross);
+  return times(busy, beyond(evidence.value, std::max(evidence.typical, worse ? evidence.past : 0)));
 }
 
 void find_in_worker(const Case& now, Finding& finding) {
   const WorkerFacts& worker = now.seen.workers.at(finding.witness.first);
   const Losses own = losses_of(worker);
-  const Nanos busy = worker.total(&WorkerSummary::busy);
   const Evidence& evidence = finding.evidence;
-  const Nanos lost = evidence.measure == "pause_us" ? evidence.value * kMicrosecond
-                     : !evidence.measure.starts_with("ns_")
-                         ? busy
-                         : times(busy, beyond(evidence.value, std::max(evidence.typical, evidence.past)));
-  // What its like lose too is no cause. A whole stage has no like.
-  std::array<std::vector<Nanos>, kCauses.size()> like;
-  for (const WorkerFacts& other : now.seen.workers) {
-    const auto runs_it = [&](const OpUse& use) { return now.seen.ops[use.op] == finding.op; };
-    if (&other == &worker || !finding.culprit.is_accused() || std::ranges::none_of(other.uses, runs_it)) continue;
-    const Losses losses = losses_of(other);
-    for (std::size_t i = 0; i < kCauses.size(); ++i) like[i].push_back(losses[i].value_or(0));
+  // A run that is given all the CPU time that it usually needs, and much more, does not lack a core.
+  if (finding.certain && own.back() &&
+      worker.vitals.cpu_ns >=
+          std::max(times(kWindowLength, kAlike), times(evidence.typical * kMillisecond, kOverdue))) {
+    finding.cause = Cause::stuck;
+    return;
   }
+  const auto like = losses_of_like(now, finding);
+  const Nanos stolen = std::max<Nanos>(0, worker.vitals.steal_ns.value_or(0) - like[rank_of(Cause::slow_core)]);
+  // Where all wait for cores longer than they work, one waits somewhat longer by chance, and moving it would not help.
+  const bool crowded =
+      own.back() &&
+      like[kContention] >= std::max(kScheduling, std::min(*worker.vitals.cpu_ns, times(kWindowLength, kExplains)));
+  const Nanos least =
+      std::max(times(time_lost(worker, evidence), kExplains), crowded ? times(kWindowLength, kAllowance) : kScheduling);
   for (std::size_t i = 0; i < kCauses.size(); ++i) {
-    if (!own[i] || *own[i] - low_median(like[i]) <= times(std::min(lost, kWindowLength), kExplains)) continue;
-    finding.cause = kCauses[i];
+    // A quota draws a collection out.
+    if (kCauses[i] == Cause::garbage_collection && own[rank_of(Cause::cpu_quota)] > times(own[i].value_or(0), kGross))
+      continue;
+    // While the hypervisor has the core, the shipper is late and the run queue stands still too.
+    if (!own[i] || *own[i] - like[i] - (i == kPaused || i == kContention ? stolen : 0) <= least) continue;
+    finding.cause = i == kContention && crowded && *own[i] < times(like[i], kOverdue) ? Cause::unknown : kCauses[i];
     finding.cause_part = std::min(kOne, of_window(*own[i]));
+    return;
+  }
+  if (crowded && !finding.certain) {
+    finding.cause_part = std::min(kOne, of_window(*own[kContention]));
     return;
   }
   // It was on a core all that time.
@@ -54,6 +111,10 @@ void find_in_worker(const Case& now, Finding& finding) {
     finding.cause = Cause::stuck;
   } else if (evidence.measure == "ns_per_record" && finding.culprit.is_accused()) {
     finding.cause = Cause::slow_core;
+  } else if (evidence.measure == "ns_per_run" && finding.culprit.is_accused() &&
+             evidence.value >= times(evidence.typical, kSlowestCore) &&
+             worker.vitals.cpu_ns >= times(worker.total(&WorkerSummary::busy), kFlatOut)) {
+    finding.cause = Cause::more_work;
   }
 }
 
@@ -66,19 +127,77 @@ std::string commonest_frame(const std::vector<std::string>& frames) {
   return frames.empty() ? "" : *std::ranges::max_element(frames, {}, samples);
 }
 
-// A link that lacks bandwidth delays its messages unevenly, as they queue. Latency delays them all alike.
+// The accused network that loses packets to or from this piece's machines, or null.
+const Finding* lossy_network_at(const Case& now, PieceId piece) {
+  for (const Track& track : now.before.tracks) {
+    const Finding& known = track.finding();
+    const auto reaches = [&](PieceId link) { return now.share_a_machine(link, piece); };
+    if (track.accused && known.cause == Cause::packet_loss && std::ranges::any_of(known.pieces, reaches)) return &known;
+  }
+  return nullptr;
+}
+
+// A link that lacks bandwidth delays its messages unevenly, as they queue. Latency delays them all alike. A queue that
+// has filled does so too, so a link that was seen to queue is taken to go on doing so.
 Cause cause_in_link(const Case& now, const Finding& finding) {
   const auto link = now.seen.links.find(finding.witness);
+  // While TCP backs off, it sends little, and so little again.
+  if (lossy_network_at(now, finding.witness) != nullptr) return Cause::packet_loss;
   if (link == now.seen.links.end()) return Cause::unknown;
   const LinkDelays& delays = link->second;
-  const segment::Vitals& sender = now.seen.workers.at(delays.from).vitals;
-  if (loses_packets(sender)) return Cause::packet_loss;
-  if (finding.fitful && delays.woken_most >= kRetransmission)
-    return sender.retransmissions ? Cause::unknown : Cause::packet_loss;
-  if (finding.fitful || delays.woken + delays.queued < 2) return Cause::unknown;
-  if (delays.woken_most <= times(delays.least, kNotable)) return Cause::latency;
-  // So does a receiver that pauses, which only its vital signs can rule out.
-  return time_stopped(now.seen.workers.at(delays.to), false) ? Cause::bandwidth : Cause::unknown;
+  const WorkerFacts &sender = now.seen.workers.at(delays.from), &receiver = now.seen.workers.at(delays.to);
+  if (loses_packets(sender.vitals)) return Cause::packet_loss;
+  const auto known = now.before.links.find(finding.witness);
+  const bool was_slow = known != now.before.links.end() && now.accuses(finding.witness);
+  const bool all_late = delays.least > times(finding.evidence.typical * kMicrosecond, kLinkSpread);
+  if (finding.fitful && !(all_late && was_slow)) {
+    const bool resent = !sender.vitals.retransmissions || sender.vitals.retransmissions > 0;
+    return resent && delays.woken_most >= kRetransmission ? Cause::packet_loss : Cause::unknown;
+  }
+  if (delays.woken + delays.queued < 2) return Cause::unknown;
+  const bool queued = std::ranges::any_of(now.before.tracks, [&](const Track& track) {
+    return track.finding().cause == Cause::bandwidth && std::ranges::count(track.finding().pieces, finding.witness) > 0;
+  });
+  const bool grows = was_slow && delays.least > times(known->second.delay, kNotable);
+  const Nanos waking = std::min(receiver.vitals.run_queue_ns.value_or(0), kScheduling);
+  const bool even = delays.woken_sum <= delays.woken * times(delays.least, kNotable) &&
+                    delays.woken_most - waking <= times(delays.least, kNotable);
+  // The window in which a delay began is uneven too, so only those after it count.
+  if (even && !((queued || grows) && now.before.incident.windows > 1)) return Cause::latency;
+  if (!all_late) return Cause::unknown;
+  // A receiver that pauses delays them unevenly too, which only its vital signs can rule out.
+  return time_stopped(receiver, false) ? Cause::bandwidth : Cause::unknown;
+}
+
+// How long a thread that is queued most of the time may wait for its core: one that gets 1 part in n waits n turns.
+Nanos longest_turn(const Case& now, int worker) {
+  const segment::Vitals& signs = now.seen.workers.at(worker).vitals;
+  if (!signs.cpu_ns || signs.run_queue_ns < times(kWindowLength, kAlike)) return 0;
+  return scale(kScheduling, *signs.run_queue_ns + *signs.cpu_ns, std::max(*signs.cpu_ns, kScheduling));
+}
+
+// A machine that lacks CPU is late to send and to deliver, in its kernel too, though some messages get through as
+// quickly as ever. If either end lost more time than most workers, and more than any message did, the link is clear.
+bool an_end_lacks_cpu(const Case& now, const Finding& finding) {
+  const auto link = now.seen.links.find(finding.witness);
+  const Nanos delay = link == now.seen.links.end()
+                          ? finding.evidence.value * kMicrosecond
+                          : std::min(finding.evidence.value * kMicrosecond,
+                                     std::max(link->second.woken_most, link->second.queued_most));
+  if (std::max(longest_turn(now, finding.witness.first), longest_turn(now, finding.witness.second)) > delay)
+    return true;
+  if (link == now.seen.links.end() || finding.cause == Cause::packet_loss ||
+      link->second.least > times(finding.evidence.typical * kMicrosecond, kLinkSpread))
+    return false;
+  const auto lost = [](const WorkerFacts& worker) {
+    return std::max(time_stopped(worker, true).value_or(0), worker.vitals.steal_ns.value_or(0));
+  };
+  std::vector<Nanos> all;
+  for (WorkerId id = 0; id < now.members.size(); ++id) {
+    if (now.members[id].is_live()) all.push_back(lost(now.seen.workers[id]));
+  }
+  const Nanos most = std::max(lost(now.seen.workers[link->second.from]), lost(now.seen.workers[link->second.to]));
+  return most >= times(median(all), kGross) + std::max(kScheduling, link->second.woken_most);
 }
 
 }  // namespace
@@ -94,7 +213,10 @@ std::optional<Nanos> time_stopped(const WorkerFacts& worker, bool or_queued) {
 void find_cause(const Case& now, Finding& finding) {
   const Trouble kind = finding.culprit.kind;
   const bool in_work = kind == Trouble::slow_worker || kind == Trouble::slow_operator || kind == Trouble::skew;
-  if (finding.culprit.in_network()) finding.cause = cause_in_link(now, finding);
+  if (finding.culprit.in_network() && finding.cause == Cause::unknown) {
+    finding.cause = cause_in_link(now, finding);
+    if (an_end_lacks_cpu(now, finding)) finding.excess = finding.fresh = finding.since_start = finding.off_path = 0;
+  }
   if (!in_work || finding.witness.first == kNobody) return;
   const bool outside = !split_op(finding.op).system.empty();
   if (kind == Trouble::skew || (finding.evidence.measure == "work_percent" && finding.evidence.past > 0 && !outside)) {
@@ -102,24 +224,92 @@ void find_cause(const Case& now, Finding& finding) {
   } else if (finding.evidence.measure != "busy_percent") {
     find_in_worker(now, finding);
   }
-  // A stop also falls in outside waits, and in a stage's only instance.
-  const bool in_machine = finding.cause != Cause::unknown &&
-                          std::ranges::count(std::span(kCauses).first(outside ? 3 : 6), finding.cause) > 0;
+  // A stop also falls in outside waits, and so does the wait for a core once the answer has come.
+  const std::size_t in_waits = finding.culprit.is_accused() ? kContention + 1 : kOfProcess;
+  const bool in_machine =
+      finding.cause != Cause::unknown &&
+      std::ranges::count(std::span(kCauses).first(outside ? in_waits : kCauses.size() - 1), finding.cause) > 0;
   if (in_machine && kind == Trouble::slow_operator && (finding.members == 1 || finding.on_one_machine)) {
     finding.culprit = {Trouble::slow_worker, finding.witness.first};
     finding.pieces = {finding.witness};
   } else if (in_machine && kind == Trouble::slow_operator && !outside) {
+    finding.cause_part = 0;
     finding.cause = Cause::unknown;  // one instance's signs say nothing of the whole
   } else if (outside && !in_machine && kind != Trouble::skew) {
     finding.culprit.kind = Trouble::slow_dependency;
     finding.cause = Cause::blocked;
   }
   const WorkerFacts& worker = now.seen.workers[finding.witness.first];
-  if (finding.certain) {
+  // A run may block on a socket, for the rest of a message that was lost.
+  const bool on_socket =
+      finding.cause == Cause::blocked && !outside && kind == Trouble::slow_worker && worker.vitals.retransmissions > 0;
+  if (const Finding* network = on_socket ? lossy_network_at(now, finding.witness) : nullptr) {
+    const Finding blocked = std::exchange(finding, *network);
+    std::tie(finding.excess, finding.fresh, finding.since_start) =
+        std::tie(blocked.excess, blocked.fresh, blocked.since_start);
+  } else if (finding.certain) {
     finding.frame = worker.vitals.frame;
   } else if (!in_machine || finding.cause == Cause::slow_core) {
     finding.frame = commonest_frame(worker.frames);
   }
+}
+
+// The hosts that talk to the one at fault send again too, and in one window perhaps more.
+void count_retransmissions(const Case& now, Past& next) {
+  constexpr std::size_t kKept = 8;
+  std::map<int, std::int64_t> sums;
+  for (const auto& [sum, id] : now.before.resent) sums[id] = times(sum, kOne - kOne / kLearning);
+  for (int id = 0; id < std::ssize(now.members); ++id) {
+    if (const segment::Sign resent = now.seen.workers[id].vitals.retransmissions; resent > 0)
+      sums[id] = bounded(sums[id] + times(*resent, kOne * kLearning));
+  }
+  next.resent.clear();
+  for (const auto& [id, sum] : sums) {
+    if (sum >= kLearning && id < std::ssize(now.members)) next.resent.emplace_back(sum, id);
+  }
+  keep_first(next.resent, kKept, std::greater());
+}
+
+// A member that lacks CPU also draws a collective out, and makes the others send again.
+std::optional<Finding> loss_in_collectives(const Case& now, const Past& next) {
+  const Nanos inside = now.path.time_in(Activity::collective);
+  if (inside < kRetransmission || next.resent.empty()) return std::nullopt;
+  const auto starved = [&](const WorkerFacts& worker) {
+    return time_stopped(worker, false).value_or(0) + worker.vitals.run_queue_ns.value_or(0) +
+               worker.vitals.steal_ns.value_or(0) >
+           times(inside, kAlike);
+  };
+  const int id = next.resent.front().second;
+  const WorkerFacts* worst = &now.seen.workers.at(id);
+  const std::int64_t resent = worst->vitals.retransmissions.value_or(0);
+  const Finding* known = resent > 0 ? lossy_network_at(now, {id, kNobody}) : nullptr;
+  if (std::ranges::any_of(now.seen.workers, starved) || (known == nullptr && !loses_packets(worst->vitals)) ||
+      worst->most(&WorkerSummary::longest_wait) < kRetransmission)
+    return std::nullopt;
+  const std::string& host = now.members[id].names.host;
+  Finding finding =
+      known != nullptr
+          ? *known
+          : Finding{.culprit{.kind = Trouble::slow_network, .worker = host.empty() ? id : kNobody, .host = host},
+                    .witness{id, id},
+                    .pieces{{id, id}},
+                    .members = 1,
+                    .fitful = true,
+                    .cause = Cause::packet_loss};
+  if (known == nullptr || known->evidence.measure == "retransmissions")
+    finding.evidence = {"retransmissions",
+                        now.seen.workers.at(finding.witness.first).vitals.retransmissions.value_or(0)};
+  finding.excess = finding.fresh = finding.since_start = of_window(std::min(inside, scale(resent, kRetransmission, 1)));
+  return finding;
+}
+
+void learn_crowding(const Case& now, Past& next) {
+  Nanos queued = 0, cpu = 0;
+  for (const WorkerFacts& worker : now.seen.workers) {
+    queued = bounded(queued + worker.vitals.run_queue_ns.value_or(0));
+    cpu = bounded(cpu + worker.vitals.cpu_ns.value_or(0));
+  }
+  if (cpu > 0) next.usual_crowding = now.learn(next.usual_crowding, ratio(queued, cpu), next.lessons);
 }
 
 bool restart_helps(const Finding& finding, int windows) {
@@ -134,7 +324,7 @@ bool restart_helps(const Finding& finding, int windows) {
       return finding.culprit.kind == Trouble::silent_worker ||
              ((finding.culprit.kind == Trouble::slow_worker ||
                (finding.culprit.kind == Trouble::slow_operator && finding.members == 1)) &&
-              finding.evidence.measure == "ns_per_record");
+              finding.evidence.measure == "ns_per_record" && !is_crowded(finding));
     default:
       return false;
   }

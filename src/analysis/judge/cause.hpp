@@ -12,6 +12,16 @@ std::optional<Nanos> time_stopped(const WorkerFacts& worker, bool or_queued);
 // Sets the finding's cause and frame. Excess that is in a wait for an outside system becomes `slow_dependency`.
 void find_cause(const Case& now, Finding& finding);
 
+// No event shows the messages inside a collective, but a host that sends many packets again accounts for time there.
+std::optional<Finding> loss_in_collectives(const Case& now, const Past& next);
+void count_retransmissions(const Case& now, Past& next);
+
+// For a window in which the job is well.
+void learn_crowding(const Case& now, Past& next);
+
+// Its like wait for cores much as it does, so nothing is known to be wrong with its machine.
+inline bool is_crowded(const Finding& finding) { return finding.cause == Cause::unknown && finding.cause_part > 0; }
+
 // `windows` is how long it has lasted.
 bool restart_helps(const Finding& finding, int windows);
 

@@ -1,7 +1,7 @@
 // Step 3: puts every piece of the path in one currency, the job's time that it took beyond what was expected of it.
 //
-// Work is expected to go as in the operator's other instances, and its excess is split into dearer work and more work.
-// A whole stage has no like, so it is set beside its past. A link is expected to be as quick as most.
+// Work is expected to go as in its like, the operator's other instances. Its excess is costlier work or more work.
+// A whole stage has no like, so it is compared with its history. A link is expected to be as quick as most.
 #pragma once
 
 #include "analysis/judge/hierarchy.hpp"
@@ -18,11 +18,15 @@ class StageExcess {
   Ratio shared_slowness(const Stage& stage, const Like& like) const;
   // `explained` is the excess that single instances account for.
   std::optional<Finding> against_past(const std::string& op, const Like& like, Ratio explained) const;
+  std::optional<Finding> against_youth(const std::string& op, const Like& like, Ratio explained) const;
   std::optional<Finding> as_limit(const std::string& op, Ratio explained) const;
 
  private:
   bool is_steady(const Stage& stage) const;
   Ratio factor_of(const Stage& stage, const Like& like, Nanos busy) const;
+  Ratio lengthening(const Stage& stage, Ratio share) const;
+  Ratio piled_up(const Stage& stage, const Like& like) const;
+  void narrow_to_machine(const Stage& stage, Finding& finding) const;
   std::string origin_of(std::string op) const;
   std::optional<Finding> outline(const std::string& op) const;
 

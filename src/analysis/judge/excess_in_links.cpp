@@ -171,6 +171,10 @@ class LinkJudge {
       share = std::max(share, std::min(times(share, kFewPaths),
                                        ratio(link.delay, link.delay + scale(path.length, kMicrosecond, path.votes))));
     }
+    // A walk cannot begin in a message that is still on its way, so it misses much of a long flight. An old timing
+    // does not prolong an accusation.
+    if (!now_.keeps_up && !link.fitful && link.delay >= kSliceLength && (link.age == 0 || !now_.accuses(id)))
+      share = std::max(share, std::min({times(share, kFewPaths), ratio(link.delay, now_.step + 1), kOne}));
     const auto lost = [&](Nanos own) { return times(share, beyond(link.delay, std::max(expected, own))); };
     const auto make = [&] {
       return Finding{.witness = id,

@@ -36,7 +36,7 @@ Ratio StageExcess::factor_of(const Stage& stage, const Like& like, Nanos busy) c
   const Ratio growth = ratio(busy, stage.usual_busy + 1);
   const bool by_progress = is_steady(stage) && (progress_ > kOne || (!now_.keeps_up && symptom_.halted.empty()));
   const Ratio more = by_progress ? ratio(growth, progress_ + 1) : growth;
-  return std::max(dearer, more >= times(kNotable, kNotable) ? more : kOne);
+  return std::max(dearer, more >= kMarked ? more : kOne);
 }
 
 Ratio StageExcess::shared_slowness(const Stage& stage, const Like& like) const {
@@ -64,32 +64,67 @@ std::string StageExcess::origin_of(std::string op) const {
 // are not the stage.
 std::optional<Finding> StageExcess::outline(const std::string& op) const {
   const Stage& stage = stages_.at(op);
-  Finding finding{.culprit{.kind = Trouble::slow_operator, .op = op}, .op = op, .on_one_machine = true};
+  Finding finding{.culprit{.kind = Trouble::slow_operator, .op = op}, .op = op};
   Nanos most = 0;
   for (const auto& [id, instance] : stage.instances) {
     if (instance.busy == 0) continue;
     const PieceId piece(id, kNobody);
-    finding.on_one_machine &= finding.members++ == 0 || now_.share_a_machine(piece, finding.witness);
+    ++finding.members;
     finding.excess = std::min(kOne, finding.excess + now_.of_job(instance.on_path, id));
     if (instance.busy > most) std::tie(most, finding.witness) = std::pair(instance.busy, piece);
   }
+  // Those that are as quick as ever have no part in a slowness.
+  const auto is_dearer = [&](const Instance& instance) {
+    return instance.cost >= times(times(stage.usual_cost, instance.dearer.usual), kNotable);
+  };
+  const bool dearer = most > 0 && is_dearer(stage.instances.at(finding.witness.first));
+  finding.on_one_machine = std::ranges::all_of(stage.instances, [&](const auto& other) {
+    return other.second.busy == 0 || (dearer && !is_dearer(other.second)) ||
+           now_.share_a_machine({other.first, kNobody}, finding.witness);
+  });
   return 2 * finding.members > stage.usual_workers ? std::optional(finding) : std::nullopt;
+}
+
+// How much more of a slower job's path the stage takes than it did. A slowness that goes from instance to instance
+// hardly changes the typical one, but the path follows it. A queue would lengthen it too, so this needs a job with
+// none.
+Ratio StageExcess::lengthening(const Stage& stage, Ratio share) const {
+  if (stage.lessons == 0 || !symptom_.is_slower() || symptom_.latency) return 0;
+  return std::min(symptom_.strain, share - times(stage.usual_share, kOne - symptom_.strain));
+}
+
+// The share of those instances on which work piles up. While that is most of it, the stage is not short of time.
+Ratio StageExcess::piled_up(const Stage& stage, const Like& like) const {
+  Ratio share = 0;
+  for (const auto& [id, instance] : stage.instances) {
+    const bool lags = instance.cost >= times(like.cost.typical, kOverdue) && now_.accuses(PieceId(id, kNobody));
+    share += instance.swamped || lags ? now_.of_job(instance.on_path, id) : 0;
+  }
+  return share;
 }
 
 std::optional<Finding> StageExcess::against_past(const std::string& op, const Like& like, Ratio explained) const {
   const Stage& stage = stages_.at(op);
   std::optional<Finding> finding = outline(op);
   const Ratio factor = factor_of(stage, like, like.busy);
-  if (!finding || factor < kNotable || !(symptom_.is_slower() || now_.accuses(finding->culprit))) return std::nullopt;
+  // More input makes the outputs later, but no record dearer.
+  const bool dearer =
+      stage.counts_records && stage.lessons > 0 && like.cost.typical >= times(stage.usual_cost, kMarked);
+  const bool harmed = symptom_.is_slower() || (dearer && symptom_.strain >= beyond(kNotable, kOne));
+  if (!finding || factor < (kOne + kNotable) / 2 || !(harmed || now_.accuses(finding->culprit))) return std::nullopt;
+  const Ratio share = finding->excess, part = beyond(factor, kOne);
+  const Ratio lengthened = lengthening(stage, share) - explained;
+  if (factor < kNotable && lengthened < kAllowance) return std::nullopt;
+  if (like.cost.typical < times(stage.usual_cost, kNotable) && 2 * piled_up(stage, like) > share) return std::nullopt;
   // Waits that have grown in step with their operator's own work are part of that, and no fault of the outside system.
   const auto [waiter, system] = split_op(op);
   if (const auto own = stages_.find(std::string(waiter)); !system.empty() && own != stages_.end()) {
     const Like its_like(own->second);
     if (log_of(factor_of(own->second, its_like, its_like.busy)) >= times(log_of(factor), kAlike)) return std::nullopt;
   }
-  const Ratio share = finding->excess, part = beyond(factor, kOne);
   const Ratio hidden = times(of_window(like.busy / finding->members), kOffPath) - share;
-  finding->excess = finding->fresh = finding->since_start = std::clamp<Ratio>(share - explained, 0, times(share, part));
+  finding->excess = finding->fresh = finding->since_start =
+      std::max(lengthened, std::clamp<Ratio>(share - explained, 0, times(share, part)));
   finding->off_path = times(std::max<Ratio>(0, hidden), part);
   finding->slowness = log_of(factor);
   if (stage.lessons == 0) {
@@ -101,14 +136,61 @@ std::optional<Finding> StageExcess::against_past(const std::string& op, const Li
     finding->evidence = {.measure = "work_percent", .value = factor / 100, .past = 100};
     finding->grew_in = origin_of(op);
   }
+  if (like.cost.typical >= times(stage.usual_cost, kGross) && stage.lessons > 0) narrow_to_machine(stage, *finding);
   return finding->excess + finding->off_path > 0 ? finding : std::nullopt;
+}
+
+// A machine may hold most of a stage. It is the culprit if all of its instances are dearer, and all others as ever.
+void StageExcess::narrow_to_machine(const Stage& stage, Finding& finding) const {
+  const Member& witness = now_.members.at(finding.witness.first);
+  for (const auto place : {&Member::process, &Member::host}) {
+    std::vector<PieceId> inside;
+    bool fits = witness.*place != kNobody, has_others = false;
+    for (const auto& [id, instance] : stage.instances) {
+      if (instance.busy == 0) continue;
+      const Ratio growth = ratio(instance.cost, times(stage.usual_cost, instance.dearer.usual));
+      const bool is_inside = now_.members[id].*place == witness.*place;
+      fits &= is_inside ? growth >= kMarked : growth < kNotable;
+      has_others |= !is_inside;
+      if (is_inside) inside.emplace_back(id, kNobody);
+    }
+    if (!fits || !has_others) continue;
+    finding.culprit = {.kind = Trouble::slow_worker,
+                       .process = place == &Member::process ? witness.names.process : "",
+                       .host = witness.names.host};
+    finding.members = static_cast<int>(inside.size());
+    finding.pieces = {finding.witness};
+    return;
+  }
+}
+
+// A stage that gets dearer slowly takes the job's usual along, and leaves no symptom. Its share of the path then says
+// what it costs. A change of load is no such fault: it makes a record cheaper as it makes a run longer.
+std::optional<Finding> StageExcess::against_youth(const std::string& op, const Like& like, Ratio explained) const {
+  const Stage& stage = stages_.at(op);
+  std::optional<Finding> finding = outline(op);
+  if (!finding || symptom_.unsettled || stage.lessons < kLearning * now_.span ||
+      now_.is_input(finding->witness.first, op) ||
+      (!stage.counts_records && now_.keeps_up && split_op(op).system.empty()))
+    return std::nullopt;
+  const std::int64_t cost = std::min(like.cost.typical, times(stage.usual_cost, kGross));
+  const Ratio factor = std::min(ratio(cost, stage.first_cost), ratio(like.typical_run(), stage.first_run));
+  const bool crept = stage.usual_cost >= times(stage.first_cost, kMarked);
+  if (!crept || factor < (now_.accuses(finding->culprit) ? kNotable : kGross)) return std::nullopt;
+  finding->excess = finding->since_start =
+      std::min(finding->excess - explained, times(finding->excess, beyond(factor, kNotable)));
+  finding->slowness = log_of(factor);
+  finding->evidence = {
+      .measure = stage.cost_measure(), .value = like.cost.typical / 1000, .past = stage.first_cost / 1000};
+  return finding->excess > 0 ? finding : std::nullopt;
 }
 
 // A job that is flat out may always have been held to one stage's pace: by workers that have no time to spare while the
 // rest have, or by a serial phase.
 std::optional<Finding> StageExcess::as_limit(const std::string& op, Ratio explained) const {
   std::optional<Finding> finding = outline(op);
-  if (!now_.is_flat_out() || now_.before.harmed || !finding || finding->excess < kOne / 3) return std::nullopt;
+  if (!now_.is_flat_out() || now_.before.harmed || symptom_.unsettled || !finding || finding->excess < kOne / 3)
+    return std::nullopt;
   if (now_.is_input(finding->witness.first, op)) return std::nullopt;
   const Stage& stage = stages_.at(op);
   std::vector<Ratio> own;
@@ -126,7 +208,7 @@ std::optional<Finding> StageExcess::as_limit(const std::string& op, Ratio explai
   if (rest == 0 || (rest == 1 && of_window(now_.seen.total(&WorkerSummary::blocked)) < kAlike)) return std::nullopt;
   const Ratio busy = low_median(own), share = finding->excess;
   const bool serial = finding->members == 1 && busy + next <= kOne;
-  finding->excess = std::min(times(share, busy >= kFlatOut ? beyond(busy, next)
+  finding->excess = std::min(times(share, busy >= kFlatOut ? beyond(busy, ratio(next, kFlatOut))
                                           : serial         ? kAlike
                                                            : 0),
                              share - 2 * explained);

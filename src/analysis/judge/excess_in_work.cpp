@@ -4,7 +4,7 @@
 namespace holdup::analysis {
 namespace {
 
-// One instance beside its like, in its cost or in its load.
+// One instance against its like, in its cost or in its load.
 struct Contrast {
   Ratio factor = kOne;
   Ratio other = kOne;  // its factor in the other of the two
@@ -42,6 +42,9 @@ class WorkJudge {
   // Returns the excess that the accused instances, or else the worst, account for.
   Ratio add_instances(const std::string& op, Stage& stage, const Like& like, Ratio shared_slowness) {
     shared_slowness_ = shared_slowness;
+    std::vector<Ratio> loops;
+    for (const auto& [id, instance] : stage.instances) loops.push_back(looping(op, id));
+    typical_looping_ = low_median(std::move(loops));
     Ratio explained = 0;
     for (auto& [id, instance] : stage.instances) {
       if (instance.cost == 0 || like.cost.values.size() < 2) continue;
@@ -143,9 +146,11 @@ class WorkJudge {
     const Ratio paused = overran ? std::min(share, now_.of_job(2 * (run - like.longest.typical) / now_.span, id)) : 0;
     const bool pauses = paused > times(share, beyond(contrast.factor, kOne)) &&
                         run > times(like.longest.typical, times(contrast.factor, kGross));
-    if (pauses)
-      std::tie(contrast.factor, contrast.other) =
-          std::pair(ratio(share, std::max(share - paused, share / 16 + 1)), kOne);
+    if (pauses) {
+      contrast.factor = ratio(share, std::max(share - paused, share / 16 + 1));
+      contrast.other = kOne;
+      contrast.hidden = std::min(kOffPath, ratio(2 * (run - like.longest.typical), instance.busy));
+    }
     if (contrast.factor <= kOne) return;
 
     contrast.is_role = share > kAllowance / 4 && is_lesser(like, id) && has_another_role(op, stage, id);
@@ -156,33 +161,50 @@ class WorkJudge {
     if (!pauses && now_.has_past()) sum.finding.evidence.past = times(stage.usual_cost, instance.dearer.usual) / 1000;
   }
 
-  // A worker that fell behind later does more than its like. Under back-pressure no event shows its backlog, so that is
-  // reckoned from what it missed. Returns its load, less what repays that.
-  std::int64_t settle_debt(const Like& like, Instance& instance) const {
+  // A worker that fell behind later does more than its like. Under back-pressure no event shows its backlog, so
+  // that is reckoned from what it missed. Returns its load, less what repays that.
+  std::int64_t settle_debt(const Stage& stage, const Like& like, Instance& instance) const {
     const Ratio load = ratio(instance.load, like.load.typical), usual = std::min(kOne, instance.fuller.usual);
+    const bool slow = instance.cost > like.cost.limit;
     const Ratio repaid = std::clamp<Ratio>(load - usual, 0, std::max<Ratio>(0, instance.debt) * now_.span);
-    const bool held_up = now_.before.harmed || symptom_.is_slower() || instance.cost > like.cost.limit;
-    const std::int64_t due = like.load.values.size() == 2 ? std::ranges::max(like.load.values) : like.load.typical;
-    instance.debt += ((held_up ? std::max<Ratio>(usual - ratio(instance.load, due), 0) : 0) - repaid) / now_.span;
+    const bool held_up = now_.before.harmed || symptom_.is_slower() || slow;
+    const std::int64_t typical = like.load.values.size() == 2 ? std::ranges::max(like.load.values) : like.load.typical;
+    // It may hold its like back too, and then their usual load is the measure.
+    const std::int64_t usual_load = scale(stage.usual_busy, 1'000'000, stage.usual_cost * stage.usual_workers);
+    const std::int64_t due = std::max(typical, now_.before.harmed ? usual_load : 0);
+    const Ratio missed = held_up ? std::max<Ratio>(usual - ratio(instance.load, slow ? due : typical), 0) : 0;
+    instance.debt += (missed - scale(repaid, like.load.typical, due)) / now_.span;
+    // A backlog is worked off at once. One that does no more than its like while the job is well has none.
+    if (!held_up && load < times(usual, kNotable)) instance.debt -= instance.debt / (2 * now_.span);
+    instance.swamped = load >= times(std::clamp(instance.fuller.usual, kOne, kMarked), repaid > 0 ? kNotable : kGross);
     return times(like.load.typical, load - repaid);
+  }
+
+  // The part of its time in the operator that went to runs that touch no message.
+  Ratio looping(const std::string& op, WorkerId id) const {
+    const std::vector<OpUse>& uses = now_.seen.workers[id].uses;
+    const auto use = std::ranges::find_if(uses, [&](const OpUse& one) { return now_.seen.ops[one.op] == op; });
+    return use == uses.end() ? 0 : ratio(use->looping, use->busy);
   }
 
   void add_more(const std::string& op, Stage& stage, const Like& like, WorkerId id) {
     Instance& instance = stage.instances.at(id);
-    const Ratio factor =
-        times(like.load.factor(settle_debt(like, instance)), std::min(kOne, ratio(instance.cost, like.cost.typical)));
+    const Ratio factor = times(like.load.factor(settle_debt(stage, like, instance)),
+                               std::min(kOne, ratio(instance.cost, like.cost.typical)));
     if (factor <= kOne || like.load.typical < 1000 / now_.span) return;
     // In long steps one that is held up seems to do more, as its like idle. Only larger runs show that it does.
     if (now_.span > 1 && stage.counts_records && instance.size <= times(like.size.typical, kNotable)) return;
     Contrast contrast{factor,
                       like.cost.factor(instance.cost),
                       instance.fuller,
-                      kOne,
+                      kOne - kOne / std::ssize(like.load.values),  // if the work were shared out, a part would stay
                       now_.fillers.empty() ? 0 : kOffPath,
                       is_lesser(like, id) && 4 * std::ssize(like.cost.values) <= 3 * live_};
-    // Background work is no load.
-    for (const OpUse& use : now_.seen.workers[id].uses)
-      contrast.part -= now_.seen.ops[use.op] == op ? ratio(use.looping, use.busy) : 0;
+    // Background work is no load. Runs that touch no message are that, unless its like have as many.
+    contrast.part = times(contrast.part, kOne - std::max<Ratio>(0, looping(op, id) - typical_looping_));
+    // One that works by itself holds up only its own part of the job.
+    if (!now_.members[id].receives && !now_.members[id].heard.known && !now_.members[id].entries.known)
+      contrast.part = ratio(contrast.part, now_.dilution[id]);
     if (!add(id, instance, contrast, more_[id])) return;
     more_[id].finding.op = op;
     more_[id].finding.slowness = log_of(factor);
@@ -212,7 +234,7 @@ class WorkJudge {
   std::vector<Sum> dearer_{now_.members.size()}, more_{now_.members.size()};
   std::int64_t live_ = 0;
   Ratio typical_busy_ = 0;
-  Ratio shared_slowness_ = 0;  // of the stage in hand
+  Ratio shared_slowness_ = 0, typical_looping_ = 0;  // of the stage in hand
 };
 
 }  // namespace
@@ -225,8 +247,10 @@ WorkExcess excess_in_work(const Case& now, const Symptom& symptom, std::map<std:
     if (now.fillers.contains(op)) continue;
     const Like like(stage);
     const Ratio explained = workers.add_instances(op, stage, like, wholes.shared_slowness(stage, like));
+    const std::optional<Finding> worse = wholes.against_past(op, like, explained);
+    const std::optional<Finding> crept = wholes.against_youth(op, like, explained);
     for (const std::optional<Finding>& whole :
-         {wholes.against_past(op, like, explained), wholes.as_limit(op, explained)}) {
+         {crept && (!worse || crept->excess > worse->excess) ? crept : worse, wholes.as_limit(op, explained)}) {
       if (whole) excess.stages.push_back(*whole);
     }
   }

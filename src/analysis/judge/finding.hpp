@@ -67,6 +67,8 @@ struct Finding {
   // The part of the job's time that would go if it were as expected; how much of that it lacked in the job's recent
   // past, and when the job began; and the new part if the walk has missed it.
   Ratio excess = 0, fresh = 0, since_start = 0, off_path = 0;
+  Ratio next_in_line = 0;       // the excess of mild suspects on other machines, which would take a mild one's place
+  Ratio rival = 0;              // the largest new excess of any suspect, which has first claim to the job's harm
   Ratio slowness = 0;           // the logarithm of how much longer than expected it takes
   bool certain = false;         // it is the root of waits that are overdue, and needs no test
   bool fitful = false;          // only some of a link's messages are late
@@ -79,12 +81,18 @@ struct Finding {
   std::vector<int> cycle;
   std::vector<std::uint64_t> detail;  // a lost message's channel and seq; or a collective's group
 
+  // The part of its excess that the job would gain without it.
+  Ratio own_part() const { return kOne - std::min(kOne, ratio(next_in_line, excess + 1)); }
+  bool is_fitful() const { return fitful || evidence.measure == "pause_us"; }
   bool overlaps(const Finding& other) const {
     return culprit == other.culprit || std::ranges::find_first_of(pieces, other.pieces) != pieces.end();
   }
   MSGPACK_DEFINE(culprit, witness, op, evidence, pieces, members, excess, fresh, since_start, off_path, slowness,
                  certain, direction_unsure, both_ways, fitful, cause, cause_part, frame, grew_in, cycle, detail)
 };
+
+// The root of waits that have lasted so long.
+Finding root_of_waits(Trouble kind, int worker, int to, Nanos waited);
 
 // Whether it has mostly been so since the job began.
 inline bool is_standing(const Finding& finding) { return 2 * finding.since_start < finding.excess; }

@@ -43,7 +43,8 @@ std::vector<Whole> wholes_of(const Case& now, PieceId piece) {
       wholes.push_back(
           {{.kind = slow_worker, .process = near.names.process, .host = near.names.host}, {.process = near.process}});
     }
-    if (near.host != kNobody) wholes.push_back({{.kind = slow_worker, .host = near.names.host}, {.host = near.host}});
+    if (near.host != kNobody && !now.on_one_host)
+      wholes.push_back({{.kind = slow_worker, .host = near.names.host}, {.host = near.host}});
     return wholes;
   }
   const auto add = [&](End from, End to, const Culprit& way, const Culprit& sender, const Culprit& receiver) {

@@ -16,12 +16,15 @@ inline constexpr int kLeastPast = 2;
 inline constexpr int kRateSteps = 3;
 // Outputs or collectives that come less often than once in this many steps do not lengthen that.
 inline constexpr int kLongestCycle = 6;
-// The job is slower, and a worker dearer or fuller than its like, from this factor on.
+// The job is slower, and a worker costlier or more loaded than its like, from this factor on.
 inline constexpr Ratio kNotable = percent(115);
+// Two such differences, one on top of the other, are no longer chance.
+inline constexpr Ratio kMarked = times(kNotable, kNotable);
 // From this factor on, a difference is beyond doubt.
 inline constexpr Ratio kGross = percent(150);
-// Throughput is set by the input while fewer than this part of the paths outlast their window.
-inline constexpr Ratio kKeepsUp = percent(25);
+// Throughput is set by the input while fewer than this part of the paths outlast their window. One in three
+// may, where there are only three outputs.
+inline constexpr Ratio kKeepsUp = percent(35);
 // Latency varies by this factor with the load and by chance. Within it, harm needs a named machine to bear it out.
 inline constexpr Ratio kLatencyNoise = percent(150);
 // Steps after which a slowness that has led to no finding joins the past.
@@ -37,6 +40,8 @@ inline constexpr int kAcceptAfter = 300;
 inline constexpr Nanos kPatience = 800 * kMillisecond;
 // or than this many times its usual length.
 inline constexpr Ratio kOverdue = percent(200);
+// On a network that loses packets, a message may take this long and still arrive: five time-outs in a row.
+inline constexpr Nanos kLongestBackOff = 6400 * kMillisecond;
 // Work or input has collapsed below this part of its usual.
 inline constexpr Ratio kCollapsed = percent(12);
 // The job keeps restarting if it has done so this often, each within that many windows of the last.
@@ -53,6 +58,8 @@ inline constexpr int kManyRuns = 4;
 inline constexpr Ratio kLinkSpread = percent(400);
 // A woken thread may wait this long for a core. A link that is usually quick is not blamed for less.
 inline constexpr Nanos kScheduling = 15 * kMillisecond;
+// A pause or a late message that is shorter than this may be one machine's bad luck among many.
+inline constexpr Nanos kLongPause = 5 * kScheduling / 2;
 // The most by which the outputs that pass through a link are taken to suffer more than the mean of all.
 inline constexpr Ratio kFewPaths = percent(400);
 // What is usual moves one part in this many toward each healthy step.
@@ -98,6 +105,8 @@ inline constexpr Ratio kExplains = percent(30);
 inline constexpr Nanos kMajorFault = 200 * kMicrosecond;
 // A message held this long, on a link that is otherwise quick, was sent again: TCP's least time-out is 200 ms.
 inline constexpr Nanos kRetransmission = 150 * kMillisecond;
+// A busy sibling thread or a lower clock slows a core by less than this. More CPU time than that is for more work.
+inline constexpr Ratio kSlowestCore = percent(200);
 // Windows after which a slow core is no passing spell.
 inline constexpr int kLasting = 20;
 

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "analysis/judge/finding.hpp"
+#include "analysis/judge/parameters.hpp"
 #include "analysis/window/members.hpp"
 
 namespace holdup::analysis {
@@ -30,7 +31,17 @@ struct JobPast {
   MSGPACK_DEFINE(outputs, messages, at_work, busy, series, slow_for, span)
 };
 
-// How many times its like's an instance's cost or load is: usually, and when it was first seen.
+// What a job that marks no outputs has been doing lately.
+struct PhasePast {
+  std::map<std::string, Ratio> shares;  // of its work, by operator
+  int age = 0, longest = 0;             // windows in this phase, and in the longest before it
+
+  // It goes through phases, and has not been in this one for long enough to have a usual.
+  bool is_unsettled() const { return longest > 0 && age < kMemory; }
+  MSGPACK_DEFINE(shares, age, longest)
+};
+
+// An instance's cost or load as a multiple of its like's: usually, and when it was first seen.
 struct Bias {
   Ratio usual = kOne, first = kOne;
 
@@ -47,6 +58,7 @@ struct Instance {
   Nanos busy = 0, on_path = 0;  // in a window, over about a step
   Ratio debt = 0;               // windows of work that it has fallen behind its like
   Bias dearer, fuller;
+  bool swamped = false;  // in this window it has far more to do than its like, be that a backlog or not
 
   MSGPACK_DEFINE(cost, size, longest, age, load, busy, on_path, debt, dearer, fuller)
 };
@@ -56,14 +68,18 @@ struct Stage {
   // While the job was well: a typical instance's cost, all instances' busy time, and the longest run.
   std::int64_t usual_cost = 0;
   Nanos usual_busy = 0, usual_longest = 0;
+  // Its cost and its runs' length when it was young. These do not follow a change that comes slowly.
+  std::int64_t first_cost = 0;
+  Nanos first_run = 0;
+  Ratio usual_share = 0;  // of the path
   Ratio cost_scatter = 0, load_scatter = 0;
   int usual_workers = 0;
   int lessons = 0, unseen = 0;  // windows
   bool counts_records = false;
 
   const char* cost_measure() const { return counts_records ? "ns_per_record" : "ns_per_run"; }
-  MSGPACK_DEFINE(instances, usual_cost, usual_busy, usual_longest, cost_scatter, load_scatter, usual_workers, lessons,
-                 unseen, counts_records)
+  MSGPACK_DEFINE(instances, usual_cost, usual_busy, usual_longest, first_cost, first_run, usual_share, cost_scatter,
+                 load_scatter, usual_workers, lessons, unseen, counts_records)
 };
 
 struct LinkPast {
@@ -82,11 +98,12 @@ struct Track {
   std::vector<std::pair<Ratio, Finding>> names;  // its descriptions by their votes, the winner first
   Ratio evidence = 0, doubt = 0, cost = 0;       // `cost` is the latest step's part of the job's time
   Ratio last_cost = 0, slowness = 0;             // when there was last evidence
+  Ratio first_excess = 0;                        // the most in the job's first steps
   int quiet = 0, usual_quiet = 0;                // windows since then, and between two such
   bool accused = false;
 
   const Finding& finding() const { return names.at(0).second; }
-  MSGPACK_DEFINE(names, evidence, doubt, cost, last_cost, slowness, quiet, usual_quiet, accused)
+  MSGPACK_DEFINE(names, evidence, doubt, cost, last_cost, slowness, first_excess, quiet, usual_quiet, accused)
 };
 
 struct RunnerUp {
@@ -97,15 +114,32 @@ struct RunnerUp {
 };
 
 struct Incident {
-  WindowId began = 0;         // or 0 if there is none
-  Finding finding;            // its latest that named anything
-  int windows = 0, calm = 0;  // with it as the verdict, and since
+  WindowId began = 0;                // or 0 if there is none
+  Finding finding;                   // its latest that named anything
+  PieceId origin{kNobody, kNobody};  // where it was first seen in a machine
+  int windows = 0, calm = 0;         // with it as the verdict, and since
   Nanos lost = 0;
   bool standing = false;
   bool faded = false;  // its last window did not bear it out
 
   bool goes_on() const { return began != 0 && calm == 0; }
-  MSGPACK_DEFINE(began, finding, windows, calm, lost, standing, faded)
+  MSGPACK_DEFINE(began, finding, origin, windows, calm, lost, standing, faded)
+};
+
+// The sources' backlog, since it last stopped growing.
+struct Climb {
+  std::int64_t start = 0, peak = 0;
+  int peaks = 0, since_peak = 0;  // windows
+  int sources = 0;
+
+  MSGPACK_DEFINE(start, peak, peaks, since_peak, sources)
+};
+
+// How long the slowest worker takes to store its part of a checkpoint.
+struct Uploads {
+  Nanos usual = 0, open = 0;
+
+  MSGPACK_DEFINE(usual, open)
 };
 
 struct Past {
@@ -115,22 +149,30 @@ struct Past {
   std::vector<Member> members;
   Arrears arrears;
   JobPast job;
+  PhasePast phase;
   std::map<std::string, Stage> stages;
   std::set<std::string> fillers;
   std::map<PieceId, LinkPast> links;
   std::array<Nanos, 2> usual_delay{};  // between hosts, and within one
   std::vector<Track> tracks;
-  std::vector<RunnerUp> runners_up;          // the last window's suspects
-  std::vector<std::vector<RunnerUp>> noise;  // what came and went in each window
-  std::map<int, Nanos> pauses;               // the longest lately, of a few workers
-  std::optional<Finding> root;               // of the last window's stall
+  std::vector<RunnerUp> runners_up;                  // the last window's suspects
+  std::vector<std::vector<RunnerUp>> noise;          // what came and went in each window
+  std::map<int, Nanos> pauses;                       // the longest lately, of a few workers
+  std::optional<Finding> root;                       // of the last window's stall
+  Ratio usual_crowding = 0;                          // the workers' time in the run queue, over their time on a core
+  std::int64_t usual_read = 0;                       // records in a window, by a source that tells its backlog
+  std::vector<std::pair<std::int64_t, int>> resent;  // a fading sum of retransmissions, for the workers with most
+  Climb climb;
+  bool input_fell = false;  // and left the work uneven
+  Uploads uploads;
   Incident incident;
   int restarts = 0, since_restart = 0;
   Culprit lost;         // the process that fell silent last
   std::string failure;  // or where a worker last failed
 
-  MSGPACK_DEFINE(age, lessons, stopped, harmed, usual_step, active, members, arrears, job, stages, fillers, links,
-                 usual_delay, tracks, runners_up, noise, pauses, root, incident, restarts, since_restart, lost, failure)
+  MSGPACK_DEFINE(age, lessons, stopped, harmed, usual_step, active, members, arrears, job, phase, stages, fillers,
+                 links, usual_delay, tracks, runners_up, noise, pauses, root, incident, restarts, since_restart, lost,
+                 failure, usual_read, climb, input_fell, uploads, usual_crowding, resent)
 };
 
 }  // namespace holdup::analysis

@@ -37,7 +37,8 @@ void note_noise(const std::vector<Finding>& suspects, Past& next) {
     Ratio left = 0;
     for (const Finding& suspect : suspects) {
       if (std::ranges::count(suspect.pieces, gone.witness) == 0) continue;
-      const bool as_slow = suspect.evidence.measure != "pause_us" && suspect.slowness >= times(gone.slowness, kAlike);
+      const bool as_slow = (suspect.evidence.measure != "pause_us" || suspect.cause != Cause::unknown) &&
+                           suspect.slowness >= times(gone.slowness, kAlike);
       left += as_slow ? gone.excess : suspect.excess;
     }
     gone.excess -= left;
@@ -46,14 +47,25 @@ void note_noise(const std::vector<Finding>& suspects, Past& next) {
   if (std::ssize(next.noise) > kMemory) next.noise.erase(next.noise.begin());
 }
 
+// What strikes now and then has no usual length to be set beside. It is as old as the job if it was as bad then.
+void discount_start(const Case& now, Track& track, Finding& finding) {
+  if (!finding.is_fitful()) return;
+  if (now.before.age <= kRateSteps * now.span && now.before.restarts == 0)
+    track.first_excess = std::max(track.first_excess, finding.excess);
+  if (times(track.first_excess, kMostCredit) >= finding.excess) finding.since_start = 0;
+}
+
 void vote(const Case& now, const std::vector<const Finding*>& findings, Track& track) {
   for (auto& [votes, name] : track.names) votes -= times(votes, kOne - kNameFade) / now.span;
   for (const Finding* finding : findings) {
     auto name = std::ranges::find(track.names, finding->culprit, [](const auto& n) { return n.second.culprit; });
     if (name == track.names.end()) name = track.names.emplace(name, 0, *finding);
-    Finding latest = *finding;
+    // The findings come in order of cost, and the first describes its culprit.
+    const bool leads = *std::ranges::find(findings, finding->culprit, &Finding::culprit) == finding;
+    Finding latest = leads ? *finding : name->second;
     if (latest.cause == Cause::unknown)
       std::tie(latest.cause, latest.cause_part) = std::tie(name->second.cause, name->second.cause_part);
+    discount_start(now, track, latest);
     *name = {name->first + finding->excess + finding->off_path, std::move(latest)};
   }
   std::ranges::stable_sort(track.names, std::greater(), [](const auto& name) { return name.first; });
@@ -64,6 +76,11 @@ void weigh(const Case& now, const Symptom& symptom, const std::vector<const Find
            Track& track) {
   Finding sum = track.finding();
   sum.excess = sum.fresh = sum.off_path = sum.since_start = 0;
+  if (!findings.empty())
+    std::tie(sum.rival, sum.next_in_line) = std::tie(findings.front()->rival, findings.front()->next_in_line);
+  // A job that has stopped did not stop for a little slowness.
+  if (!symptom.halted.empty() && sum.culprit.is_accused() && sum.slowness < log_of(kGross) && !sum.is_fitful())
+    sum.rival = kOne;
   for (const Finding* finding : findings) {
     for (const auto field : {&Finding::excess, &Finding::fresh, &Finding::since_start, &Finding::off_path})
       sum.*field += finding->*field;
@@ -71,7 +88,7 @@ void weigh(const Case& now, const Symptom& symptom, const std::vector<const Find
   // The symptom is needed to begin an accusation, and the suspect's own recovery ends it.
   track.cost =
       std::max(cost_of(sum, symptom), track.accused && (sum.culprit.is_accused() || sum.slowness >= log_of(kGross))
-                                          ? times(sum.fresh + sum.off_path, kGross)
+                                          ? times(times(sum.fresh + sum.off_path, sum.own_part()), kGross)
                                           : 0);
   track.cost = std::min(track.cost, kOne);
   const bool named = sum.culprit.kind != Trouble::unexplained;
@@ -85,8 +102,15 @@ void weigh(const Case& now, const Symptom& symptom, const std::vector<const Find
     if (times(sum.slowness, kNotable) < track.slowness && sum.evidence.measure != "pause_us")
       evidence = std::min<Ratio>(evidence, 0);
   }
+  // In a new phase, runs that nothing counts may differ by design. Unless a vital sign says why, that has to last.
+  if (symptom.unsettled && !track.accused && sum.cause_part < kAllowance && sum.evidence.measure != "ns_per_record")
+    evidence = std::min(evidence, kOne / kRateSteps);
+  // Losses strike only now and then, but the sender's count of them goes on.
+  if (sum.cause == Cause::packet_loss && sum.culprit.in_network() &&
+      now.seen.workers.at(sum.witness.first).vitals.retransmissions > 0 && track.quiet < kRateSteps)
+    evidence = std::max<Ratio>(evidence, 0);
   // A gross pause speaks for more than its own window, and the gaps between pauses are no recovery.
-  const bool fitful = sum.fitful || sum.evidence.measure == "pause_us";
+  const bool fitful = sum.is_fitful();
   if (evidence > 0) {
     if (track.evidence > 0 && fitful) track.usual_quiet = std::max(track.quiet, track.usual_quiet - 1);
     std::tie(track.last_cost, track.quiet) = std::pair(track.cost, 0);
@@ -113,19 +137,27 @@ void weigh(const Case& now, const Symptom& symptom, const std::vector<const Find
 }  // namespace
 
 Ratio cost_of(const Finding& suspect, const Symptom& symptom) {
-  const Ratio standing = times(suspect.excess - suspect.fresh, suspect.culprit.in_network() ? kOne : kStandingCredit);
+  // The excess of these already leaves what would stay.
+  const bool is_exact = suspect.culprit.in_network() || suspect.culprit.kind == Trouble::skew;
+  const Ratio standing =
+      times(times(suspect.excess - suspect.fresh, suspect.own_part()), is_exact ? kOne : kStandingCredit);
+  const Ratio fresh = times(suspect.fresh, suspect.own_part());
   if (suspect.culprit.kind == Trouble::unexplained) return std::min(suspect.fresh, symptom.sure_harm);
-  if (!symptom.harm) return std::min(kOne, standing + suspect.fresh);
+  if (!symptom.harm) return std::min(kOne, standing + times(fresh, kStandingCredit));
   // A machine that stands out, or work that is clearly dearer, is a second measurement beside the harm.
   const std::string& measure = suspect.evidence.measure;
-  const bool dearer = measure.starts_with("ns_") &&
-                      suspect.slowness >= log_of(measure == "ns_per_record" ? times(kNotable, kNotable) : kGross);
-  const Ratio borne_out = std::min(suspect.culprit.is_accused() || dearer ? *symptom.harm : symptom.sure_harm,
-                                   times(suspect.fresh + suspect.off_path, kMostCredit));
-  return std::min(
-      kOne, standing + std::max(borne_out, suspect.culprit.is_accused()
-                                               ? times(suspect.fresh, symptom.latency ? kLeastCredit : kLeastCredit / 2)
-                                               : 0));
+  const bool dearer =
+      measure.starts_with("ns_") && suspect.slowness >= log_of(measure == "ns_per_record" ? kMarked : kGross);
+  const Ratio harm = dearer && measure == "ns_per_record"     ? symptom.strain
+                     : dearer || suspect.culprit.is_accused() ? *symptom.harm
+                                                              : symptom.sure_harm;
+  const Ratio own = suspect.fresh + suspect.off_path;
+  const Ratio borne_out = std::min(scale(harm, own, std::max(own, suspect.rival)),
+                                   times(own, suspect.own_part() < kAlike ? kGross : kMostCredit));
+  return std::min(kOne,
+                  standing + std::max(borne_out, suspect.culprit.is_accused()
+                                                     ? times(fresh, symptom.latency ? kLeastCredit : kLeastCredit / 2)
+                                                     : 0));
 }
 
 void test_suspects(const Case& now, const Symptom& symptom, const std::vector<Finding>& suspects, Past& next) {
@@ -149,7 +181,8 @@ void test_suspects(const Case& now, const Symptom& symptom, const std::vector<Fi
     for (const Finding& other : suspects) {
       const bool alike = other.evidence.measure == "pause_us" && finding.evidence.measure == "pause_us" &&
                          2 * other.evidence.value > finding.evidence.value;
-      if (alike && !now.before.harmed && !now.share_a_machine(other.witness, finding.witness))
+      if (alike && !now.before.harmed && finding.cause == Cause::unknown &&
+          !now.share_a_machine(other.witness, finding.witness))
         pauses += other.excess + other.off_path;
     }
     weigh(now, symptom, findings[i], std::max(pauses, noise_for(now, next, finding)), tracks[i]);

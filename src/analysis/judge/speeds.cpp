@@ -76,6 +76,7 @@ void learn_bias(const Case& now, std::int64_t value, const Norm& norm, int lesso
 // More than half may be slow together, so a usual value that a quarter still reach is taken before the median.
 Norm::Norm(std::vector<std::int64_t> all, std::int64_t runs, Ratio usual_scatter, std::int64_t usual)
     : values(std::move(all)), typical(low_median(values)) {
+  const std::int64_t middle = typical;
   if (usual > 0 && typical > times(usual, kNotable))
     typical = std::clamp(usual, std::min(typical, quantile(values, percent(20))), typical);
   std::vector<Ratio> deviations;
@@ -83,10 +84,11 @@ Norm::Norm(std::vector<std::int64_t> all, std::int64_t runs, Ratio usual_scatter
   for (const std::int64_t value : values) {
     deviations.push_back(ratio(std::max(value, typical), std::max<std::int64_t>(1, std::min(value, typical))) - kOne);
   }
-  scatter = low_median(std::move(deviations));
+  // If most have become slow, their distance from the rest is no chance.
+  scatter = middle > times(typical, kGross) ? usual_scatter : low_median(std::move(deviations));
   limit = times(typical, std::max(kNotable, kOne + times(std::max(scatter, usual_scatter), kScatter)));
   // Over many runs, instances differ for a reason and not by chance.
-  if (runs >= kManyRuns) limit = std::min(limit, times(typical, times(kNotable, kNotable)));
+  if (runs >= kManyRuns) limit = std::min(limit, times(typical, kMarked));
 }
 
 Like::Like(const Stage& stage)
@@ -145,7 +147,8 @@ void measure_speeds(const Case& now, std::map<std::string, Stage>& stages) {
       if (now.span > 1) instance.busy = std::min(instance.busy, scale(instance.load, instance.cost, 1'000'000));
     }
   }
-  // An instance that has stopped running its operator is no longer one of its like, unless all wait for one long run.
+  // An instance that has stopped running its operator is no longer one of the like, unless all wait for one long
+  // run.
   for (auto& [op, stage] : stages) {
     for (auto& [id, instance] : stage.instances) {
       const bool stale =
@@ -167,8 +170,17 @@ void learn_speeds(const Case& now, bool well, std::map<std::string, Stage>& stag
       learn_bias(now, instance.load, like.load, stage.lessons, instance.fuller);
     }
     stage.usual_cost = now.learn(stage.usual_cost, like.cost.typical, stage.lessons);
+    // A stage that warms up is taken at its best.
+    if (stage.lessons < kLearning * now.span ||
+        (stage.lessons < kMemory * now.span && stage.usual_cost < stage.first_cost)) {
+      stage.first_cost = stage.usual_cost;
+      stage.first_run = now.learn(stage.first_run, like.typical_run(), stage.lessons);
+    }
     stage.cost_scatter = now.learn(stage.cost_scatter, like.cost.scatter, stage.lessons);
     stage.load_scatter = now.learn(stage.load_scatter, like.load.scatter, stage.lessons);
+    Ratio share = 0;
+    for (const auto& [id, instance] : stage.instances) share += now.of_job(instance.on_path, id);
+    stage.usual_share = now.learn(stage.usual_share, std::min(share, kOne), stage.lessons);
     stage.usual_busy = now.learn(stage.usual_busy, like.busy, stage.lessons);
     stage.usual_longest =
         std::max(std::ranges::max(like.longest.values), now.learn(stage.usual_longest, 0, kMaxWorkers));

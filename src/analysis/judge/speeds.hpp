@@ -24,6 +24,7 @@ struct Like {
   Nanos typical_busy() const {
     return std::min(scale(load.typical, cost.typical, 1'000'000), scale(busy, 1, std::ssize(cost.values)));
   }
+  Nanos typical_run() const { return scale(size.typical, cost.typical, 1'000'000); }
 
   std::int64_t runs = 0;  // of a typical instance in a window
   Norm cost, size, longest, load;

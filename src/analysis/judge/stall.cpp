@@ -6,18 +6,6 @@ namespace {
 using Doing = segment::Activity;
 constexpr std::size_t kMostNamed = 64;
 
-Finding root(Trouble kind, int worker, int to, Nanos waited) {
-  return {.culprit{kind, worker, to},
-          .witness{worker, to},
-          .evidence{"waited_ms", waited / kMillisecond},
-          .pieces{{worker, to}},
-          .members = 1,
-          .excess = kOne,
-          .fresh = kOne,
-          .since_start = kOne,
-          .certain = true};
-}
-
 class Stall {
  public:
   Stall(const Case& now, const Symptom& symptom) : now_(now), seen_(now.seen), symptom_(symptom) {
@@ -48,18 +36,32 @@ class Stall {
   }
 
  private:
-  const WorkerSummary& last(WorkerId id) const { return seen_.workers[id].last(); }
+  const WorkerSummary& last(WorkerId id) const { return seen_.workers.at(id).last(); }
   Nanos waiting(WorkerId id) const { return seen_.waiting_for(seen_.workers[id]); }
   bool halted(WorkerId id) const { return symptom_.halted.contains(now_.members.at(id).crew); }
   bool is_overdue(const Rhythm& rhythm) const { return rhythm.known && rhythm.since() >= now_.overdue(rhythm.usual()); }
   // Whether some worker of its crew has stopped marking outputs.
   bool misses_outputs(WorkerId id) const { return short_of_outputs_.contains(now_.members[id].crew); }
   bool is_quiet(WorkerId id) const { return is_overdue(now_.members[id].heard); }
+  bool is_truant(WorkerId id) const { return std::ranges::count(now_.arrears.truants, id) > 0; }
+  // It is in a collective or due in one, and so wants no message.
+  bool is_elsewhere(WorkerId id) const { return last(id).activity == Doing::wait_group || is_truant(id); }
 
   // The worker that this one has long been blocked by.
   std::optional<WorkerId> blocker(WorkerId id) const {
     if (last(id).activity != Doing::wait_on || last(id).peer >= seen_.workers.size()) return std::nullopt;
     return seen_.end() - last(id).since >= kPatience ? std::optional(last(id).peer) : std::nullopt;
+  }
+
+  // A cycle is no deadlock if a message that would break it is on its way. Workers that all send before they receive
+  // also lack messages, but then every one of them does, and no packets are lost.
+  bool lacks_a_message(const std::vector<int>& cycle) const {
+    const auto lacking = std::ranges::count_if(cycle, [&](WorkerId id) { return awaits_a_message(id); });
+    const auto resends = [&](WorkerId id) { return seen_.workers[id].vitals.retransmissions > 0; };
+    return lacking > 0 && (lacking < std::ssize(cycle) || std::ranges::any_of(cycle, resends));
+  }
+  bool awaits_a_message(WorkerId id) const {
+    return std::ranges::any_of(now_.arrears.messages, [&](const Undelivered& m) { return m.to == id && m.awaited; });
   }
 
   std::vector<Finding> cycle() const {
@@ -68,11 +70,12 @@ class Stall {
       std::optional<WorkerId> at = first;
       for (; at && visited_from[*at] == kNoPeer; at = blocker(*at)) visited_from[*at] = first;
       if (!at || visited_from[*at] != first) continue;
-      Finding finding = root(Trouble::stalled, kNobody, kNobody, waiting(*at));
+      Finding finding = root_of_waits(Trouble::stalled, kNobody, kNobody, waiting(*at));
       for (WorkerId on = *at; finding.cycle.empty() || on != *at; on = *blocker(on)) {
         finding.cycle.push_back(static_cast<int>(on));
         finding.evidence.value = std::min(finding.evidence.value, waiting(on) / kMillisecond);
       }
+      if (lacks_a_message(finding.cycle)) continue;
       std::ranges::rotate(finding.cycle, std::ranges::min_element(finding.cycle));
       finding.cycle.resize(std::min(finding.cycle.size(), kMostNamed));
       finding.pieces = {finding.witness = {finding.cycle.front(), kNobody}};
@@ -102,7 +105,7 @@ class Stall {
       found[awaited                   ? 0
             : member.heard_in_silence ? 2
                                       : 1]
-          .push_back(root(Trouble::silent_worker, static_cast<int>(id), kNobody, lacked));
+          .push_back(root_of_waits(Trouble::silent_worker, static_cast<int>(id), kNobody, lacked));
     }
     // Telemetry that stopped long before the job did says nothing of why.
     if (found[0].empty() && found[1].empty())
@@ -126,7 +129,8 @@ class Stall {
       const bool holds_up = halted(id) || awaited_.contains(id);
       const Nanos expected = times(usual.value_or(0), holds_up ? kOne : kOverdue);
       if (running < now_.overdue(expected) || (!usual && !(holds_up && now_.has_past()))) continue;
-      Finding& finding = found.emplace_back(root(Trouble::slow_worker, static_cast<int>(id), kNobody, running));
+      Finding& finding =
+          found.emplace_back(root_of_waits(Trouble::slow_worker, static_cast<int>(id), kNobody, running));
       finding.op = seen_.ops[last(id).op];
       finding.evidence = {"running_ms", running / kMillisecond, usual.value_or(0) / kMillisecond};
     }
@@ -150,18 +154,26 @@ class Stall {
       if (member.busy >= kCollapsed) return {};
       // The member that stopped first holds up those that wait for its messages.
       const Nanos stopped = member.is_alive() ? std::max(waiting(id), member.entries.since() / 2) : kMaxAmount;
-      ranked.emplace_back(stopped, root(Trouble::stalled, static_cast<int>(id), kNobody, open.at(*group)))
+      ranked.emplace_back(stopped, root_of_waits(Trouble::stalled, static_cast<int>(id), kNobody, open.at(*group)))
           .second.detail = {*group};
     }
     if (ranked.empty() || now_.longest_running >= kPatience / 2) return {};
-    const Finding& first = std::ranges::max_element(ranked, {}, [](const auto& entry) { return entry.first; })->second;
+    const Finding& first =
+        std::ranges::max_element(ranked, {}, [&](const auto& entry) {
+          return std::tuple(entry.first == kMaxAmount, is_truant(entry.second.witness.first), entry.first);
+        })->second;
+    const auto stopped_before = [&](const Undelivered& m) {
+      return m.awaited && m.cut_off && waiting(m.to) > waiting(first.witness.first);
+    };
+    if (is_truant(first.witness.first) && std::ranges::none_of(now_.arrears.messages, stopped_before)) return {first};
+    if (now_.members[first.witness.first].is_alive() && awaits_a_message(first.witness.first)) return {};
     // A member that lacks a message from another member, or one like others that it took, did not stay away by choice.
     const Undelivered* lost = likeliest(true);
     if (lost == nullptr || !now_.members[first.witness.first].is_alive()) return {first};
     const std::vector<std::uint32_t>&senders = now_.members[lost->from].groups,
           &receivers = now_.members[lost->to].groups;
     const bool same_team = std::ranges::find_first_of(senders, receivers) != senders.end();
-    return same_team || lost->passed_over ? std::vector<Finding>() : std::vector{first};
+    return same_team || lost->passed_over || lost->awaited ? std::vector<Finding>() : std::vector{first};
   }
 
   // How long a message may take. The queue on a link that is known to be slow may still be growing.
@@ -182,29 +194,57 @@ class Stall {
     return flight >= kPatience / 2 && still < times(flight, kOverdue);
   }
 
+  // Whether all that is lacked was sent from this message's host to others.
+  bool leaves_one_host(const Undelivered& message) const {
+    const int host = now_.members.at(message.from).host;
+    return host != kNobody && std::ranges::all_of(now_.arrears.messages, [&](const Undelivered& other) {
+             return other.age < kPatience ||
+                    (now_.members[other.from].host == host && now_.members[other.to].host != host);
+           });
+  }
+
+  // It has waited far longer than it usually does, though all that it may be waiting for was sent.
+  bool is_cut_off(WorkerId id) const {
+    const auto shows_it = [&](const Undelivered& m) { return m.to == id && m.cut_off && !m.unwanted; };
+    return waiting(id) >= now_.overdue(now_.members[id].wait_ms * kMillisecond) &&
+           std::ranges::any_of(now_.arrears.messages, shows_it);
+  }
+
+  Ratio occupied(WorkerId id) const {
+    return now_.members[id].busy + of_window(seen_.workers[id].total(&WorkerSummary::blocked));
+  }
+
+  // Where the rest of the job goes on, the receiver must be seen to go without. A sender whose messages several
+  // receivers hold back is only ahead of its like, as when a checkpoint is aligned.
+  bool goes_without(const Undelivered& message) const {
+    const auto held_too = [&](const Undelivered& other) {
+      return other.from == message.from && other.to != message.to && other.age >= kPatience;
+    };
+    const bool singled_out = (message.alone && std::ranges::none_of(now_.arrears.messages, held_too)) ||
+                             leaves_one_host(message) || is_cut_off(message.from);
+    const bool has_time =
+        waiting(message.to) >= now_.overdue() || (message.passed_over && occupied(message.to) < kFlatOut);
+    // A link that has not been seen to deliver gets twice as long.
+    const Ratio patience = message.interval > 0 ? kGross : times(kGross, kOverdue);
+    return singled_out && has_time && (message.interval > 0 || message.piles_up) &&
+           message.age >= times(time_to_arrive(message), patience);
+  }
+
+  bool starves(const Undelivered& message) const {
+    if (!now_.members[message.to].feeds_outputs) return false;
+    if (is_cut_off(message.to) && message.age >= times(time_to_arrive(message), kGross)) return true;
+    const bool catches_up = seen_.workers[message.to].deficit() < 0 && occupied(message.to) >= kAlike;
+    return now_.longest_running < kPatience / 2 && !catches_up && (misses_outputs(message.to) || goes_without(message));
+  }
+
   // Only the likeliest message is judged. Those behind it may have been left aside because of it.
   const Undelivered* likeliest(bool in_line) const {
-    for (const Undelivered& message : now_.arrears.messages) {
-      const WorkerFacts& receiver = seen_.workers.at(message.to);
-      const Member& member = now_.members[message.to];
-      const Ratio occupied = member.busy + of_window(receiver.total(&WorkerSummary::blocked));
-      if ((receiver.last().activity != Doing::wait && occupied >= kFlatOut) || member.bystander) continue;
-      if (message.age < time_to_arrive(message) || may_resume() ||
-          (in_line && (!(message.next_in_line || message.in_mid_channel) || message.overtaken)))
-        break;
-      // Where the rest of the job goes on, the receiver must be seen to go without.
-      // A sender whose messages several receivers hold back is only ahead of its like, as when a checkpoint is aligned.
-      const auto held_too = [&](const Undelivered& other) {
-        return other.from == message.from && other.to != message.to && other.age >= kPatience;
-      };
-      const bool goes_without = (waiting(message.to) >= now_.overdue() ||
-                                 (receiver.deficit() > 0 && message.passed_over && occupied < kFlatOut)) &&
-                                message.alone && message.interval > 0 &&
-                                std::ranges::none_of(now_.arrears.messages, held_too);
-      const bool starves =
-          now_.longest_running < kPatience / 2 && receiver.deficit() >= 0 &&
-          (misses_outputs(message.to) || (goes_without && message.age >= times(time_to_arrive(message), percent(150))));
-      return halted(message.to) || (in_line && starves && member.feeds_outputs) ? &message : nullptr;
+    for (const Undelivered& m : now_.arrears.messages) {
+      const bool has_no_time = last(m.to).activity != Doing::wait && occupied(m.to) >= kFlatOut && !m.awaited;
+      if (has_no_time || now_.members.at(m.to).bystander || is_elsewhere(m.to)) continue;
+      const bool its_turn = m.next_in_line || m.in_mid_channel || m.awaited || m.cut_off || (m.passed_over && m.alone);
+      if (m.age < time_to_arrive(m) || may_resume() || (in_line && (!its_turn || m.overtaken))) break;
+      return halted(m.to) || (in_line && starves(m)) ? &m : nullptr;
     }
     return nullptr;
   }
@@ -212,8 +252,17 @@ class Stall {
   std::optional<Finding> undelivered(bool in_line) const {
     const Undelivered* message = likeliest(in_line);
     if (message == nullptr) return std::nullopt;
+    // On a network that loses packets, TCP may back off for seconds.
+    const Incident& incident = now_.before.incident;
+    const auto on_it = [&](PieceId link) { return now_.share_a_machine(link, {message->from, message->to}); };
+    if (incident.goes_on() && incident.finding.cause == Cause::packet_loss && message->age < kLongestBackOff &&
+        std::ranges::any_of(incident.finding.pieces, on_it)) {
+      Finding network = incident.finding;
+      network.certain = true;
+      return network;
+    }
     Finding finding =
-        root(Trouble::stalled, static_cast<int>(message->from), static_cast<int>(message->to), message->age);
+        root_of_waits(Trouble::stalled, static_cast<int>(message->from), static_cast<int>(message->to), message->age);
     finding.detail = {message->ch, message->seq};
     return finding;
   }
@@ -230,7 +279,7 @@ class Stall {
       const std::pair rank(due != now_.arrears.due.end() && due->second == id, waiting(id));
       if (rank <= best) continue;
       best = rank;
-      longest = root(Trouble::stalled, static_cast<int>(*on), static_cast<int>(id), waiting(id));
+      longest = root_of_waits(Trouble::stalled, static_cast<int>(*on), static_cast<int>(id), waiting(id));
     }
     return longest;
   }
@@ -239,7 +288,8 @@ class Stall {
   std::vector<Finding> dead_link(bool in_line) const {
     const std::optional<Finding> message = undelivered(in_line), wait = unanswered_wait();
     if (!message || !wait) return message ? std::vector{*message} : wait ? std::vector{*wait} : std::vector<Finding>();
-    const bool first = message->evidence.value + kSliceLength / kMillisecond >= wait->evidence.value ||
+    const bool first = message->culprit.in_network() ||
+                       message->evidence.value + kSliceLength / kMillisecond >= wait->evidence.value ||
                        message->culprit.to == wait->culprit.worker;
     return {first ? *message : *wait};
   }
@@ -257,8 +307,8 @@ class Stall {
     if (marks.size() < 2 || (marks.back().first - marks.front().first) * kMillisecond < symptom_.halted_for / 2)
       return {};
     const WorkerId id = marks.front().second;
-    if (now_.members[id].busy + of_window(seen_.workers[id].total(&WorkerSummary::blocked)) >= kAlike) return {};
-    Finding finding = root(Trouble::starved, static_cast<int>(id), kNobody, symptom_.halted_for);
+    if (occupied(id) >= kAlike) return {};
+    Finding finding = root_of_waits(Trouble::starved, static_cast<int>(id), kNobody, symptom_.halted_for);
     finding.evidence.measure = "watermark_lag_ms";
     return {finding};
   }
@@ -281,11 +331,11 @@ class Stall {
       ++sources;
       const bool collapsed =
           now_.span == 1 && worker.total(&WorkerSummary::sent) * kOne < times(member.usual_sent, kCollapsed);
-      const bool free = member.busy + of_window(worker.total(&WorkerSummary::blocked)) < kFlatOut;
+      const bool free = occupied(id) < kFlatOut;
       const Nanos quiet =
           std::max(is_quiet(id) ? member.heard.since() : 0, is_overdue(member.input) ? member.input.since() : 0);
       if (free && (collapsed || quiet > 0))
-        found.push_back(root(Trouble::starved, static_cast<int>(id), kNobody, std::max(quiet, kPatience)));
+        found.push_back(root_of_waits(Trouble::starved, static_cast<int>(id), kNobody, std::max(quiet, kPatience)));
     }
     if (sources == 0 || !now_.has_past()) return {};
     if (std::vector<Finding> held =
@@ -305,8 +355,8 @@ class Stall {
       return alone ? std::vector{found[0]} : found;
     const bool idle = now_.span == 1 && busy + blocked < times(usual_busy, kCollapsed);
     if (!idle && !(holds_outputs && found.size() == sources)) return {};
-    return {root(Trouble::starved, kNobody, kNobody,
-                 std::max(so_far, found.empty() ? kWindowLength : found[0].evidence.value * kMillisecond))};
+    return {root_of_waits(Trouble::starved, kNobody, kNobody,
+                          std::max(so_far, found.empty() ? kWindowLength : found[0].evidence.value * kMillisecond))};
   }
 
   const Case& now_;

@@ -118,17 +118,19 @@ void measure_speed(const Case& now, JobPast& past, Symptom& symptom) {
   }
   // Where paths do not end, their length is only the window's.
   Ratio later = 0;
-  if (now.span == 1 && path.votes > 0) {
+  if (now.span == 1 && path.votes > 0 && (path.length > 0 || !now.keeps_up)) {
     const Nanos length = scale(path.length, kMicrosecond, std::max(path.votes - path.carried, path.votes / 2));
     const Change ended = against_past(now, symptom, "ended", now.keeps_up ? kOne : 0).value_or(Change());
     const auto change = against_past(now, symptom, "latency", std::max(length, kMillisecond));
     if (change && ended.usual == kOne) {
       symptom.latency = change->factor;
+      symptom.strain = beyond(change->unusual, kOne);
       later = now.keeps_up ? ratio(change->unusual, load) : change->unusual;
     }
   }
   if (slower + later == 0) return;
   symptom.harm = beyond(std::max({slower, rarer, later}), kOne);
+  symptom.strain = std::max(symptom.strain, *symptom.harm);
   symptom.sure_harm =
       beyond(std::max(slower, ratio(std::max(later, ratio(rarer, kLatencyNoise)), kLatencyNoise)), kOne);
 }
@@ -146,9 +148,10 @@ void find_halted(const Case& now, Symptom& symptom) {
     if (!member.is_live() || !member.is_whole()) continue;
     Vigil& crew = crews[member.crew];
     crew.waits.push_back(now.seen.waiting_for(now.seen.workers[id]));
-    if (member.heard.known) {
-      crew.heard = std::min(crew.heard, member.heard.since());
-      crew.usual_heard = std::min(crew.usual_heard, member.heard.usual());
+    for (const Rhythm& exchanges : {member.heard, member.entries}) {
+      if (!exchanges.known) continue;
+      crew.heard = std::min(crew.heard, exchanges.since());
+      crew.usual_heard = std::min(crew.usual_heard, exchanges.usual());
     }
     if (!member.outputs.known) continue;
     crew.outputs = std::min(crew.outputs, member.outputs.since());
@@ -170,11 +173,15 @@ void find_halted(const Case& now, Symptom& symptom) {
 
 }  // namespace
 
-Symptom measure_symptom(const Case& now, JobPast& past) {
+Symptom measure_symptom(const Case& now, Past& next) {
   Symptom symptom;
-  measure_speed(now, past, symptom);
-  find_halted(now, symptom);
-  if (!symptom.halted.empty() && now.has_past()) symptom.sure_harm = *(symptom.harm = kOne);
+  measure_speed(now, next.job, symptom);
+  if (next.phase.is_unsettled()) symptom = {.unsettled = true, .measures = std::move(symptom.measures)};
+  // A run may be a phase of its own.
+  const bool at_work = std::ranges::any_of(now.members, [](const Member& member) { return member.busy >= kCollapsed; });
+  if (!symptom.unsettled || !at_work || now.longest_running > next.phase.longest * kWindowLength)
+    find_halted(now, symptom);
+  if (!symptom.halted.empty() && now.has_past()) symptom.strain = symptom.sure_harm = *(symptom.harm = kOne);
   return symptom;
 }
 

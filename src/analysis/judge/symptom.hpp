@@ -17,15 +17,17 @@ struct Symptom {
   // The part of the job's time that is lost, if it has a past, and as far as the past's own range does not cover it.
   std::optional<Ratio> harm;
   Ratio sure_harm = 0;        // the same, allowing for the noise in latency
+  Ratio strain = 0;           // the same, without allowing for a rise in the load
   std::set<WorkerId> halted;  // the crews whose outputs, messages or waits are overdue
   Nanos halted_for = 0;
+  bool unsettled = false;  // it is new to its phase, so its speed says nothing
   std::map<std::string, std::int64_t> measures;
 
   bool is_slower() const { return harm >= beyond(kNotable, kOne); }
 };
 
-// Brings the latest slices in `past` up to date.
-Symptom measure_symptom(const Case& now, JobPast& past);
+// Brings the latest slices in `next.job` up to date.
+Symptom measure_symptom(const Case& now, Past& next);
 
 // Adds the window to the job's past. One that looks slower is trusted only once it has turned out to begin nothing.
 void learn_symptom(const Case& now, const Symptom& symptom, bool harmed, Past& next);

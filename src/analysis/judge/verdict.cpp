@@ -2,15 +2,17 @@
 
 #include "analysis/judge/cause.hpp"
 #include "analysis/judge/excess.hpp"
+#include "analysis/judge/incident.hpp"
+#include "analysis/judge/lag.hpp"
+#include "analysis/judge/phases.hpp"
 #include "analysis/judge/sequential_test.hpp"
 #include "analysis/judge/speeds.hpp"
 #include "analysis/judge/stall.hpp"
-#include "analysis/slice/outside.hpp"
 
 namespace holdup::analysis {
 namespace {
 
-constexpr std::size_t kMostSuspects = 24, kMostListed = 8, kMostNotes = 3;
+constexpr std::size_t kMostSuspects = 24, kMostListed = 8;
 
 // Machines that have always been slow take turns on the path, so the worst of them stands for all.
 void pool_standing(std::vector<Finding>& suspects) {
@@ -19,17 +21,83 @@ void pool_standing(std::vector<Finding>& suspects) {
       if (other.culprit.kind != Trouble::slow_worker || worst->culprit.kind != Trouble::slow_worker ||
           other.slowness < times(worst->slowness, kAlike))
         continue;
-      worst->excess = std::min(kOne, worst->excess + other.excess - other.fresh);
-      other.excess = other.fresh;
-      if (other.fresh + other.off_path < kAllowance / 2 && worst->pieces.size() < kMostSuspects)
+      const Ratio later = std::min(other.excess, std::max(other.fresh, other.since_start));
+      const bool joins = is_standing(*worst) && is_standing(other) && other.excess - later >= percent(1);
+      worst->excess = std::min(kOne, worst->excess + other.excess - later);
+      other.excess = later;
+      if (joins && later + other.off_path < kAllowance / 2 && worst->pieces.size() < kMostSuspects)
         worst->pieces.push_back(other.witness);
     }
   }
 }
 
+// Work that a slow link keeps from one instance goes to the others. Returns whether a link took the blame for `skew`.
+bool credit_diversion(const Stage& stage, const Finding& skew, std::vector<Finding>& links) {
+  const auto is_spared = [&](int worker) {
+    const auto found = stage.instances.find(worker);
+    return found != stage.instances.end() &&
+           times(found->second.load, kGross) < stage.instances.at(skew.witness.first).load;
+  };
+  const auto link = std::ranges::find_if(links, [&](const Finding& late) {
+    const auto [from, to] = late.witness;
+    return late.evidence.value * kMicrosecond >= kScheduling && !late.fitful &&
+           is_standing(late) == is_standing(skew) && from != skew.witness.first && to != skew.witness.first &&
+           (is_spared(from) || is_spared(to));
+  });
+  if (link != links.end()) link->off_path += skew.fresh;
+  return link != links.end();
+}
+
+// The instance that is working off the largest backlog, as all that there is to say of a harm.
+Finding find_unexplained(const Past& next, Ratio harm) {
+  Finding finding{.excess = harm, .fresh = harm, .since_start = harm};
+  for (const auto& [op, stage] : next.stages) {
+    for (const auto& [id, instance] : stage.instances) {
+      const Nanos behind = times(kWindowLength, instance.debt);
+      if (!instance.swamped || of_window(instance.busy) < kFlatOut || behind / kMillisecond <= finding.evidence.value)
+        continue;
+      finding.witness = {id, kNobody};
+      finding.evidence = {"behind_ms", behind / kMillisecond};
+    }
+  }
+  return finding;
+}
+
+// Among many machines some are always a little slow, and the slowest of them holds the path.
+bool is_mild(const Finding& finding) {
+  const Nanos length = finding.evidence.value * kMicrosecond;
+  if (!finding.culprit.is_accused() || (finding.is_fitful() && length > kLongPause)) return false;
+  return finding.culprit.in_network() ? length < kScheduling : finding.slowness < log_of(kGross);
+}
+
+// Tells each suspect who else has a claim to the job's harm, and who would take its place.
+void set_side_by_side(const Case& now, std::vector<Finding>& suspects) {
+  const auto place_of = [](const Finding& finding) {
+    const bool one_end = finding.culprit.kind == Trouble::slow_network && finding.culprit.worker != kNobody;
+    return one_end ? PieceId(finding.culprit.worker, kNobody) : finding.witness;
+  };
+  Ratio largest = 0;
+  for (const Finding& suspect : suspects) largest = std::max(largest, suspect.fresh + suspect.off_path);
+  for (Finding& suspect : suspects) {
+    suspect.rival = largest;
+    if (!is_mild(suspect)) continue;
+    int others = 0;
+    for (const Finding& other : suspects) {
+      if (!is_mild(other) || now.share_a_machine(place_of(other), place_of(suspect))) continue;
+      suspect.next_in_line += other.excess;
+      ++others;
+    }
+    // One other is a second fault, and no crowd.
+    if (others == 1) suspect.next_in_line = 0;
+  }
+}
+
 // A job that is flat out and works as much as ever has only come to larger steps.
 Ratio unexplained_harm(const Case& now, const Symptom& symptom) {
-  if (!symptom.is_slower()) return 0;
+  // Latency takes a while to show its range, and a job begins with empty queues.
+  const bool young = symptom.latency && symptom.halted.empty() && now.before.lessons < kTrustAfter - 1 &&
+                     now.before.incident.began == 0;
+  if (!symptom.is_slower() || young) return 0;
   if (!symptom.halted.empty() || symptom.latency) return *symptom.harm;
   Ratio busy = 0, usual = 0;
   for (const Member& member : now.members) {
@@ -44,7 +112,7 @@ std::vector<Finding> find_suspects(const Case& now, const Symptom& symptom, Past
   WorkExcess work = excess_in_work(now, symptom, next.stages);
   const std::vector<Witness> links = excess_in_links(now, work.dearer, next);
   if (now.mostly_missing()) return {};
-  // Where work goes to the least loaded, the like of a very slow worker get more, through no fault of theirs.
+  // Where work goes to the least loaded, a very slow worker's like get more, through no fault of theirs.
   std::set<std::string> lamed;
   for (const Witness& worker : work.dearer) {
     if (worker.finding && worker.slowness >= log_of(kOverdue)) lamed.insert(worker.finding->op);
@@ -54,17 +122,23 @@ std::vector<Finding> find_suspects(const Case& now, const Symptom& symptom, Past
   });
   std::vector<Finding> suspects = explain(now, work.dearer);
   if (now.has_past()) pool_standing(suspects);
-  for (const std::vector<Finding>& more : {explain(now, links), work.more, work.stages}) {
+  std::vector<Finding> in_links = explain(now, links);
+  std::erase_if(work.more,
+                [&](const Finding& more) { return credit_diversion(next.stages.at(more.op), more, in_links); });
+  for (const std::vector<Finding>& more : {in_links, work.more, work.stages}) {
     suspects.insert(suspects.end(), more.begin(), more.end());
   }
+  count_retransmissions(now, next);
+  if (const std::optional<Finding> loss = symptom.is_slower() ? loss_in_collectives(now, next) : std::nullopt)
+    suspects.push_back(*loss);
+  set_side_by_side(now, suspects);
   std::ranges::stable_sort(suspects, std::greater(),
                            [&](const Finding& f) { return std::pair(cost_of(f, symptom), f.excess); });
   if (suspects.size() > kMostSuspects) suspects.resize(kMostSuspects);
   for (Finding& suspect : suspects) {
     find_cause(now, suspect);
   }
-  if (const Ratio harm = unexplained_harm(now, symptom); harm > 0)
-    suspects.push_back({.excess = harm, .fresh = harm, .since_start = harm});
+  if (const Ratio harm = unexplained_harm(now, symptom); harm > 0) suspects.push_back(find_unexplained(next, harm));
   return suspects;
 }
 
@@ -83,12 +157,11 @@ void take_accused(Verdict& verdict) {
     const bool is_new = !is_standing(finding), named = finding.culprit.kind != Trouble::unexplained;
     // More work is often only what another fault leaves behind.
     const bool secondary = finding.cause == Cause::more_work;
+    const Ratio weight = (finding.excess + finding.off_path) / (secondary ? 2 : 1);
     const bool has_gross_cause = finding.culprit.kind == Trouble::slow_worker && finding.cause != Cause::unknown &&
                                  finding.slowness >= log_of(kGross);
-    return std::tuple(!finding.culprit.by_design, named, track->doubt < kClear / 2, is_new, has_gross_cause,
-                      diverted && finding.culprit.kind == Trouble::skew
-                          ? 0
-                          : (finding.excess + finding.off_path) / (secondary ? 2 : 1));
+    return std::tuple(!finding.culprit.by_design, named, track->doubt < kClear / 2, is_new,
+                      diverted && finding.culprit.kind == Trouble::skew ? 0 : weight * (has_gross_cause ? 2 : 1));
   });
   if (accused.empty()) return;
   verdict.cost = accused.front()->cost;
@@ -109,6 +182,10 @@ void take_accused(Verdict& verdict) {
 
 // A root replaces the accused, unless it is only the latest sign of one of them.
 void take_root(const Case& now, std::vector<Finding> roots, Verdict& verdict) {
+  std::erase_if(roots, [&](const Finding& root) {
+    return verdict.symptom.unsettled && root.culprit.kind == Trouble::slow_worker &&
+           root.evidence.value * kMillisecond <= verdict.next.phase.longest * kWindowLength;
+  });
   // A stall lasts until something moves, though workers that end or fall silent take its evidence with them.
   const std::optional<Finding>& last = now.before.root;
   const bool came_later = last && !roots.empty() && roots.front().culprit.kind == Trouble::silent_worker &&
@@ -158,11 +235,14 @@ void count_restarts(const Case& now, Verdict& verdict) {
   if (again && next.since_restart > 0) ++next.restarts;
   next.since_restart = again ? 0 : std::min(next.since_restart, kRestartWindows) + 1;
   if (next.since_restart > kRestartWindows) next.restarts = 0;
+  const bool has_come_back =
+      next.restarts < kRestarts && next.since_restart > kRateSteps &&
+      std::ranges::any_of(now.members, [](const Member& m) { return m.busy > 0 && m.is_alive(); });
   if (!verdict.findings.empty() && verdict.findings.front().culprit.kind == Trouble::silent_worker) {
     const segment::Names& names = now.members.at(verdict.findings.front().culprit.worker).names;
     next.lost = {.process = names.process, .host = names.host};
     next.failure.clear();
-  } else if (next.restarts == 0 && !now.before.stopped) {
+  } else if (!now.before.stopped && (next.restarts == 0 || has_come_back)) {
     next.lost = {};
   }
   for (WorkerId id = 0; id < now.members.size(); ++id) {
@@ -186,20 +266,6 @@ void count_restarts(const Case& now, Verdict& verdict) {
   verdict.findings.front().culprit.kind = Trouble::restarting;
 }
 
-// It harms no throughput, and large state takes long to store. So one that lags behind the rest is only a note.
-void note_upload(const Case& now, Verdict& verdict) {
-  const auto age = [](const WorkerFacts& worker) { return worker.vitals.upload_ns.value_or(0); };
-  const std::vector<WorkerFacts>& workers = now.seen.workers;
-  const auto oldest = std::ranges::max_element(workers, {}, age);
-  if (oldest == workers.end() || age(*oldest) < kTrustAfter * kWindowLength ||
-      2 * std::ranges::count(workers, 0, age) < std::ssize(workers))
-    return;
-  verdict.notes.resize(std::min(verdict.notes.size(), kMostNotes - 1));
-  verdict.notes.push_back({.culprit{Trouble::slow_dependency, static_cast<int>(oldest - workers.begin())},
-                           .op = join_op("", "checkpoint storage"),
-                           .evidence{"upload_ms", age(*oldest) / kMillisecond}});
-}
-
 // The part of the job's time that the verdict's culprit costs. A test leans toward its suspect, and this must not.
 Ratio loss_of(const Verdict& verdict) {
   if (verdict.findings.empty()) return 0;
@@ -209,47 +275,6 @@ Ratio loss_of(const Verdict& verdict) {
   const Evidence& evidence = finding.evidence;
   const bool timed = evidence.measure.starts_with("ns_") && evidence.like > 0;
   return std::min(finding.excess, timed ? beyond(evidence.value, evidence.typical) : kOne);
-}
-
-// Two findings are one fault unless each accuses something, and those have nothing in common. After a calm, it is not
-// enough for two workers to share a host, unless the calm was short and the fault is of a kind that machines have.
-bool same_fault(const Case& now, const Finding& a, const Finding& b) {
-  const Incident& incident = now.before.incident;
-  const bool pauses = a.evidence.measure == "pause_us" && b.evidence.measure == "pause_us";
-  const bool of_machine = pauses || (a.cause != Cause::unknown && a.cause != Cause::more_work);
-  const int calm = incident.calm + (incident.faded ? 1 : 0);
-  const bool runs_on = calm < now.span * (of_machine ? kRateSteps + 2 : 1) || a.culprit.in_network();
-  return !a.culprit.is_accused() || !b.culprit.is_accused() || a.overlaps(b) ||
-         (runs_on && now.share_a_machine(a.witness, b.witness));
-}
-
-void follow_incident(const Case& now, Verdict& verdict) {
-  Incident& incident = verdict.next.incident;
-  if (verdict.findings.empty()) {
-    if (incident.began != 0 && ++incident.calm > kIncidentGap) incident = {};
-    return;
-  }
-  const Finding& finding = verdict.findings.front();
-  const auto is_it = [&](const Finding& other) { return same_fault(now, incident.finding, other); };
-  const bool was_suspect = std::ranges::any_of(
-      now.before.tracks, [&](const Track& t) { return t.accused && t.finding().overlaps(finding); });
-  const bool goes_on = std::ranges::any_of(verdict.findings, is_it) ||
-                       (verdict.second && verdict.second->culprit.is_accused() && is_it(*verdict.second)) ||
-                       (was_suspect && incident.calm == 0);
-  const bool newly_harmed =
-      incident.standing && !is_standing(finding) && (verdict.symptom.is_slower() || finding.certain);
-  // A standing finding that an incident had hidden is no part of it.
-  const bool uncovered = is_standing(finding) && !incident.standing && !incident.finding.overlaps(finding) &&
-                         !(finding.culprit.is_accused() && incident.finding.culprit.is_accused() && is_it(finding));
-  if (incident.began == 0 || !goes_on || newly_harmed || uncovered) {
-    incident = {.began = now.seen.spec.window, .finding = finding, .standing = is_standing(finding)};
-  }
-  if ((finding.culprit.is_accused() && !verdict.fading) || !incident.finding.culprit.is_accused())
-    incident.finding = finding;
-  incident.calm = 0;
-  incident.faded = verdict.fading && !verdict.symptom.is_slower();
-  incident.windows = std::min(incident.windows, kMostLessons) + 1;
-  incident.lost = bounded(incident.lost + times(kWindowLength, verdict.cost));
 }
 
 // Nothing is learnt while the job is harmed, unless that has lasted so long, with no culprit, that it is the new usual.
@@ -275,10 +300,13 @@ void learn(const Case& now, Verdict& verdict) {
                      next.job.slow_for < kTrustAfter * now.span && next.job.slow_for > 0;
   if (begun) learn_symptom(now, verdict.symptom, harmed && !burst, next);
   if (burst) next.usual_step = std::max(next.usual_step, now.step);
+  if (const auto stage = next.stages.find(accepted ? finding->culprit.op : ""); accepted && stage != next.stages.end())
+    stage->second.lessons = 0;
   learn_speeds(now, well, next.stages);
   learn_links(now, well, next);
   next.age = std::min(next.age, kMostLessons) + 1;
   if (!well) return;
+  learn_crowding(now, next);
   for (WorkerId id = 0; id < now.members.size(); ++id) {
     Member& member = next.members[id];
     if (!member.is_whole() || !member.is_alive()) continue;
@@ -299,6 +327,8 @@ Verdict::Health health_of(const Case& now, const Verdict& verdict) {
   if (verdict.findings.front().certain &&
       std::ranges::none_of(now.members, [](const Member& m) { return m.is_live() && m.is_whole(); }))
     return stopped;
+  if (verdict.falls_behind && verdict.symptom.halted.empty()) return slower;
+  if (verdict.fading && !verdict.symptom.is_slower()) return fine;
   if (!verdict.next.harmed) return verdict.symptom.halted.empty() || now.span > 1 ? fine : stopped;
   return verdict.symptom.halted.empty() ? slower : stopped;
 }
@@ -312,7 +342,8 @@ Verdict reach_verdict(const Case& now) {
   next.arrears = now.arrears;
   next.fillers = now.fillers;
   next.active = now.active;
-  verdict.symptom = measure_symptom(now, next.job);
+  follow_phase(now, next);
+  verdict.symptom = measure_symptom(now, next);
   const std::vector<Finding> suspects = find_suspects(now, verdict.symptom, next);
   test_suspects(now, verdict.symptom, suspects, next);
   if (!now.mostly_missing()) take_accused(verdict);
@@ -325,8 +356,8 @@ Verdict reach_verdict(const Case& now) {
     if (stands_out && verdict.notes.size() < kMostNotes && std::ranges::none_of(next.tracks, covers))
       verdict.notes.push_back(suspect);
   }
-  note_upload(now, verdict);
   verdict.cost = loss_of(verdict);
+  take_lags(now, verdict);
   follow_incident(now, verdict);
   learn(now, verdict);
   verdict.health = health_of(now, verdict);

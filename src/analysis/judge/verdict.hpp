@@ -1,18 +1,23 @@
 // The judge. It starts from the symptom, and not from suspects, so `none` has to be earned:
 //
+//   phases           whether the job still does what it did
 //   symptom          how the job is doing against its own past
 //   stall            the root of waits that are overdue
 //   excess           what each piece of the path took beyond its expected length
 //   hierarchy        the smallest things that explain that excess
 //   sequential_test  whether it is more than noise, and costs enough to matter
 //   cause            why, and whether a restart helps
+//   lag              input that piles up, and checkpoints that are not stored
+//   incident         whether it is the fault that it was
 //
-// This file puts them in order, and keeps one incident for one fault.
+// This file puts them in order.
 #pragma once
 
 #include "analysis/judge/symptom.hpp"
 
 namespace holdup::analysis {
+
+inline constexpr std::size_t kMostNotes = 3;
 
 struct Verdict {
   enum class Health { fine, slower, stopped, unknown };
@@ -24,6 +29,7 @@ struct Verdict {
   std::vector<Finding> notes;     // what stands out, but does little harm
   Ratio cost = 0;                 // the part of the job's time that is lost to the findings
   bool fading = false;            // the latest window did not bear the verdict out
+  bool falls_behind = false;      // its backlog keeps growing
   bool abstained = false;
   Past next;
 };

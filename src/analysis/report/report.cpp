@@ -9,6 +9,7 @@
 #include "analysis/report/verdict_json.hpp"
 #include "analysis/slice/outside.hpp"
 #include "analysis/walk/tally.hpp"
+#include "analysis/window/fetches.hpp"
 #include "base/hash.hpp"
 #include "base/limits.hpp"
 #include "segment/names.hpp"
@@ -312,8 +313,10 @@ std::string compose(const Observation& seen, const Precedent& precedent, Verdict
 
 // A judge's bug would strike on every peer and at every try, and so hold up all of the job's later reports. Other
 // failures, such as a lack of memory, must not decide what a report says.
-std::string write_report(const Observation& seen, std::string_view previous) {
-  const Precedent precedent = read_precedent(previous, seen.spec);
+std::string write_report(const Observation& observed, std::string_view previous) {
+  const Precedent precedent = read_precedent(previous, observed.spec);
+  const std::optional<Observation> amended = with_fetches_as_input(observed, precedent.past.usual_read);
+  const Observation& seen = amended ? *amended : observed;
   if (seen.spec.unanalysed != Unanalysed::no) return compose(seen, precedent, abstain);
   try {
     return compose(seen, precedent, reach_verdict);

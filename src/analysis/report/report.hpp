@@ -6,6 +6,6 @@
 namespace holdup::analysis {
 
 // Throws Error if `previous` is neither empty nor a report.
-std::string write_report(const Observation& seen, std::string_view previous);
+std::string write_report(const Observation& observed, std::string_view previous);
 
 }  // namespace holdup::analysis

@@ -4,6 +4,7 @@
 
 #include "analysis/judge/cause.hpp"
 #include "analysis/report/phrases.hpp"
+#include "analysis/report/treatment.hpp"
 #include "analysis/slice/outside.hpp"
 
 namespace holdup::analysis {
@@ -48,6 +49,8 @@ class Writer {
         share_(share_of(now, finding)) {}
 
   Words write() const {
+    if (evidence_.measure == "backlog_growth") return backlog();
+    if (evidence_.measure == "upload_ms") return upload();
     switch (culprit_.kind) {
       case Trouble::slow_worker:
         return {culprit_.worker == kNobody ? slow_place() : with_victim(slowness()), treatment() + spare_victim()};
@@ -70,6 +73,7 @@ class Writer {
       case Trouble::restarting:
         return restarting();
       default:
+        if (evidence_.measure == "behind_ms") return catching_up();
         return {fmt::format("{} No one thing accounts for it. Its time goes to {}.", describe_symptom(verdict_),
                             where_time_went(now_)),
                 "Restart nothing on this evidence. Look for what all workers share: a deploy, the input, a collector "
@@ -86,13 +90,7 @@ class Writer {
   }
   std::string in_frame() const { return finding_.frame.empty() ? "" : fmt::format(" It is in {}.", finding_.frame); }
 
-  // What to restart, as nobody can restart a thread.
-  std::string runner() const {
-    if (culprit_.worker == kNobody && culprit_.op.empty()) return place(culprit_.process, culprit_.host);
-    const int worker = finding_.witness.first;
-    const std::string where = place_of(now_, worker);
-    return where.empty() ? fmt::format("the process that runs {}", name(worker)) : where;
-  }
+  std::string runner() const { return runner_of(now_, finding_); }
 
   // The victim leads when it accounts for much of the culprit's share. Otherwise the culprit does.
   std::string with_victim(const std::string& fault) const {
@@ -152,49 +150,7 @@ class Writer {
                        culprit_.worker == kNobody ? "elsewhere" : the_others(evidence_.like));
   }
 
-  std::string treatment() const {
-    const std::string who = runner(), part = in_percent(finding_.cause_part);
-    const bool restart = restart_helps(finding_, verdict_.next.incident.windows);
-    switch (finding_.cause) {
-      case Cause::cpu_contention:
-        return fmt::format("Move {}, or what competes with it: it waited for a core for {} of the time.", who, part);
-      case Cause::cpu_quota:
-        return fmt::format("Raise the CPU quota of {}: it was throttled for {} of the time. A restart will not help.",
-                           who, part);
-      case Cause::slow_core:
-        return restart ? fmt::format("Move {} to another machine: its core has stayed slow.", who)
-                       : fmt::format(
-                             "The core of {} is slow just now. Such spells often pass, so move it only if this lasts.",
-                             who);
-      case Cause::blocked:
-        return fmt::format(
-            "Look at what {} calls in {}: it was blocked for {} of the time, as on a socket, lock or disk. A restart "
-            "will not help.",
-            op(), who, part);
-      case Cause::memory:
-        return fmt::format("Give {} more memory: it is waiting for pages from disk. A restart will not help.", who);
-      case Cause::paused:
-        return fmt::format("Find what stops {}: the whole process stood still for {} of the time. Moving it may help.",
-                           who, part);
-      case Cause::garbage_collection:
-        return fmt::format(
-            "Check the heap of {}: its collector paused it for {} of the time. A restart helps for a while.", who,
-            part);
-      case Cause::stuck:
-        return fmt::format(
-            "Take a thread dump of {}: it is on a core, in a loop or on one record. A restart may replay that record.",
-            who);
-      default:
-        if (finding_.certain)
-          return fmt::format("Take a thread dump of {} to see where it is stuck. A restart may only repeat this.", who);
-        if (evidence_.measure == "pause_us")
-          return fmt::format("Check {} for garbage collection, a CPU quota, or a call that blocks.", who);
-        if (restart) return fmt::format("Check or restart {}: the same work takes longer there.", who);
-        return fmt::format(
-            "Check {}. Nothing shows that the machine is at fault: it may have more to do, or wait for something.",
-            who);
-    }
-  }
+  std::string treatment() const { return treatment_of(now_, finding_, verdict_.next.incident.windows); }
 
   std::string slow_place() const {
     return fmt::format("The workers of {} are slow{}. Their {} {}.{}", place(culprit_.process, culprit_.host),
@@ -235,8 +191,12 @@ class Writer {
 
   Words slow_network() const {
     const bool host = culprit_.worker == kNobody;
-    return {fmt::format("Messages on {} link{} of {} {}", finding_.members, finding_.members == 1 ? "" : "s",
-                        host ? culprit_.host : name(culprit_.worker), delays()),
+    const std::string who = host ? culprit_.host : name(culprit_.worker);
+    return {evidence_.measure == "retransmissions"
+                ? fmt::format("Collectives take long after all have entered, and {} sent {} packets again in a second.",
+                              who, evidence_.value)
+                : fmt::format("Messages on {} link{} of {} {}", finding_.members, finding_.members == 1 ? "" : "s", who,
+                              delays()),
             fmt::format("Check the network card and switch port of {}. {}",
                         host ? culprit_.host : located(now_, culprit_.worker),
                         network_hint("A restart helps only if it moves the work to another host."))};
@@ -286,11 +246,6 @@ class Writer {
 
   Words slow_dependency() const {
     const auto [waiter, system] = split_op(finding_.op);
-    if (evidence_.measure == "upload_ms") {
-      return {fmt::format("{} has been storing its part of a checkpoint for {}. Most others have finished.",
-                          capitalised_worker(now_, culprit_.worker), waited()),
-              ""};
-    }
     const std::string whose = culprit_.worker != kNobody ? " in " + located(now_, culprit_.worker)
                               : culprit_.op.empty()      ? " in " + runner()
                                                          : "";
@@ -298,6 +253,40 @@ class Writer {
                         waiter.empty() ? "the" : fmt::format("{}'s", waiter), op(), whose, slowness()),
             fmt::format("Check {}{}. Restarting the job's workers will not help.", system,
                         whose.empty() ? "" : ", and the connections to it from " + runner())};
+  }
+
+  Words backlog() const {
+    const std::string grows =
+        fmt::format("The job is falling behind its input: its backlog grows by {} records a second{}.", evidence_.value,
+                    evidence_.typical > 0 ? fmt::format(", while it reads {}", evidence_.typical) : "");
+    const std::string_view system = split_op(finding_.op).system;
+    if (!system.empty() && now_.seen.workers.at(finding_.witness.first).vitals.backlog) {
+      return {fmt::format("{} {} for {} most of the time, though there is more to read.", grows,
+                          culprit_.worker == kNobody ? "Its sources wait"
+                                                     : capitalised_worker(now_, culprit_.worker) + " waits",
+                          system),
+              "Fetches are slow: check the system that feeds the job, and the way to it. A restart will not help."};
+    }
+    if (finding_.op.empty()) {
+      return {fmt::format("{} Its time goes to {}.", grows, where_time_went(now_)),
+              "Give it more workers, or less input. A restart will not help."};
+    }
+    return {fmt::format("{} Its {} is the limit{}.", grows, op(), on_path(",")),
+            system.empty()
+                ? fmt::format("Give the {} stage more workers, or make it cheaper. A restart will not help.", op())
+                : fmt::format("Make fewer or quicker calls to {}, or more at once. A restart will not help.", system)};
+  }
+
+  Words upload() const {
+    const std::string who = culprit_.worker == kNobody
+                                ? fmt::format("{} workers have been storing their parts", finding_.members)
+                                : capitalised_worker(now_, culprit_.worker) + " has been storing its part";
+    return {
+        fmt::format("{} of a checkpoint for {}{}.", who, waited(),
+                    evidence_.typical == 0
+                        ? ""
+                        : fmt::format(", where {} is usual", duration(evidence_.typical * kMillisecond))),
+        "Check the checkpoint storage, and the way to it. A restart now would go back to the last whole checkpoint."};
   }
 
   Words stalled() const {
@@ -347,6 +336,12 @@ class Writer {
             fmt::format(
                 "Check the input of {}. If that may be idle, let the job go on without it. A restart will not help.",
                 located(now_, culprit_.worker))};
+  }
+
+  Words catching_up() const {
+    return {fmt::format("{} {} is working off a backlog, from when it fell behind.", describe_symptom(verdict_),
+                        capitalised_worker(now_, finding_.witness.first)),
+            "Let it catch up. A restart would only add to the backlog."};
   }
 
   Words restarting() const {

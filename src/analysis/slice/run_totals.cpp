@@ -145,7 +145,7 @@ void finish_opening_run(const Draft& draft, Nanos since, OpUse& use) {
   ++use.done_runs;
 }
 
-// A loop is runs of one operator, with nothing but waits between them.
+// A loop is runs of one operator, with nothing but waits between them. A collective ends one, as a message does.
 class Loops {
  public:
   explicit Loops(const Draft& draft) : draft_(draft) {}
@@ -153,9 +153,12 @@ class Loops {
   // When the run's loop began. Each run that is asked about must be later than the last.
   Offset begin_of(std::size_t run) {
     const auto alike = [&](std::size_t other) { return draft_.op(other) == draft_.op(run); };
+    const auto goes_through = [&](std::size_t other) {
+      return is_work(draft_.tag(other)) ? alike(other) : draft_.tag(other) != Tag::group;
+    };
     Offset begin = draft_.begins[run];
     std::size_t before = run - 1;
-    for (; before > last_ && (!is_work(draft_.tag(before)) || alike(before)); --before) {
+    for (; before > last_ && goes_through(before); --before) {
       if (is_work(draft_.tag(before))) begin = draft_.begins[before];
     }
     if (before != last_ || last_ == 0 || !alike(last_)) begin_ = begin;

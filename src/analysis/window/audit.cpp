@@ -10,6 +10,7 @@ namespace holdup::analysis {
 namespace {
 
 constexpr std::size_t kReceivers = 32, kWiderReceivers = 256, kStalledReceivers = 2048, kMaxBalances = 16384;
+constexpr std::size_t kMaxTurns = 32768, kMaxTurnsEach = 512;
 constexpr int kWiderWindows = 6;
 // Above this many events in a window, earlier windows are audited only if much of the job has stopped.
 constexpr std::int64_t kLargeWindow = 2'000'000;
@@ -22,10 +23,14 @@ bool short_of_messages(const Observation& seen, const WorkerFacts& worker) {
          worker.deficit() >= 8 + worker.total(&WorkerSummary::addressed) / 50;
 }
 
-// True in just one window of each long wait.
+// True in just one window of each long wait for a message, or on a worker that has time to spare.
 bool began_long_wait(const Observation& seen, const WorkerFacts& worker) {
   const Nanos wait = seen.waiting_for(worker);
-  return worker.last().activity == segment::Activity::wait && wait >= kLongWait && wait < kLongWait + kWindowLength;
+  const WorkerSummary& last = worker.last();
+  const bool unanswered = last.activity == segment::Activity::wait_on && last.peer < seen.workers.size() &&
+                          seen.workers[last.peer].total(&WorkerSummary::busy) < times(kWindowLength, percent(90));
+  return (last.activity == segment::Activity::wait || unanswered) && wait >= kLongWait &&
+         wait < kLongWait + kWindowLength;
 }
 
 // Whether this part of the workers are in long waits.
@@ -138,21 +143,26 @@ std::vector<Question> widen_audit(const Observation& seen) {
   return ask_about(seen, std::move(everyone), kWiderReceivers, seen.end() - kWiderWindows * kWindowLength);
 }
 
-Balances audit(const Audit& question, std::span<const std::vector<Blob>> segments, std::span<const Timeline> senders) {
-  Balances answer;
+AuditAnswer audit(const Audit& question, std::span<const std::vector<Blob>> segments,
+                  std::span<const Timeline> senders) {
+  AuditAnswer answer;
   Books books(question.receivers, segments.size());
   segment::Segment segment;
   for (const WorkerId to : question.receivers) {
     WorkerSummary summary;
     const segment::EventColumns events = join_lives(segments[to], segment, summary);
     if (!summary.is_whole() || senders[to].summary.dropped) answer.unsure.push_back(to);
+    Turns turns{to};
     events.for_each([&](const segment::Event& event) {
+      turns.add(event);
       if (event.kind != segment::Kind::recv || event.peer >= senders.size()) return;
       Balance& balance = books.of(event.peer, to, event.label);
       balance.received = true;
       balance.received_offset = event.offset_ns;
       balance.last_received = std::max(balance.last_received, event.value);
     });
+    turns.keep_last(std::min(kMaxTurnsEach, kMaxTurns / question.receivers.size()));
+    if (!turns.turns.empty()) answer.turns.push_back(std::move(turns));
   }
   OpenSends::Rooms rooms;
   for (WorkerId from = 0; from < senders.size(); ++from) {

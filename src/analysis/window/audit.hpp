@@ -5,7 +5,7 @@
 #include <span>
 
 #include "analysis/slice/timeline.hpp"
-#include "analysis/window/observation.hpp"
+#include "analysis/window/undelivered.hpp"
 
 namespace holdup::analysis {
 
@@ -17,6 +17,7 @@ std::vector<Question> plan_audit(const Observation& seen);
 std::vector<Question> widen_audit(const Observation& seen);
 
 // A slice's answer. `segments` are by worker, and `senders` has every worker's timeline.
-Balances audit(const Audit& question, std::span<const std::vector<Blob>> segments, std::span<const Timeline> senders);
+AuditAnswer audit(const Audit& question, std::span<const std::vector<Blob>> segments,
+                  std::span<const Timeline> senders);
 
 }  // namespace holdup::analysis

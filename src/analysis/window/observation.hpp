@@ -69,16 +69,22 @@ struct Undelivered {
   bool overtaken = false;       // a later message between the same two workers got through
   bool alone = false;           // the receiver has long lacked no other sender's messages
   bool in_mid_channel = false;  // it is on the channel read last, and much older than the one next in line
+  bool awaited = false;         // the receiver waits, at the point where it usually takes this
+  bool unwanted = false;        // it waits at a point where it usually does something else
+  bool cut_off = false;         // it waits, though all its senders on channels of this number have sent
+  bool piles_up = false;        // more and more follow it
 
-  MSGPACK_DEFINE(from, to, ch, seq, age, interval, next_in_line, passed_over, overtaken, alone, in_mid_channel)
+  MSGPACK_DEFINE(from, to, ch, seq, age, interval, next_in_line, passed_over, overtaken, alone, in_mid_channel, awaited,
+                 unwanted, cut_off, piles_up)
 };
 
 // What receivers lack.
 struct Arrears {
   std::vector<Undelivered> messages;  // a bounded number, the likeliest to be lost first
   std::map<WorkerId, WorkerId> due;   // for some workers in long waits, the sender that is next in line
+  std::vector<WorkerId> truants;      // some that wait at the point where they usually enter a collective
 
-  MSGPACK_DEFINE(messages, due)
+  MSGPACK_DEFINE(messages, due, truants)
 };
 
 // Operators are numbered as in `ops`.

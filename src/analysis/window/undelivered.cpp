@@ -8,11 +8,34 @@ namespace {
 
 constexpr std::size_t kMaxUndelivered = 8, kMaxDue = 32;
 constexpr Nanos kLongAgo = 0;
+// A sender in lock-step is never more slices ahead of a receiver that has stopped.
+constexpr int kPile = 2;
+
+bool is_blocked(const WorkerFacts& worker) { return worker.last().activity == segment::Activity::wait_on; }
+
+// In a long wait that names nobody.
+bool is_idle(const Observation& seen, const WorkerFacts& worker) {
+  return worker.last().activity == segment::Activity::wait && seen.waiting_for(worker) >= kLongWait;
+}
 
 void keep_likeliest(std::vector<Undelivered>& messages) {
-  const auto rank = [](const Undelivered& m) {
+  // Messages also pile up before a worker that waits for credit, as those behind a dead link soon do.
+  Nanos first_lost = 0, first_awaited = 0;
+  std::map<WorkerId, Nanos> first_lost_from;
+  for (const Undelivered& m : messages) {
+    if (!m.next_in_line || !m.passed_over || m.overtaken || m.unwanted) continue;
+    first_lost = std::max(first_lost, m.age);
+    if (m.awaited) first_awaited = std::max(first_awaited, m.age);
+    first_lost_from[m.from] = std::max(first_lost_from[m.from], m.age);
+  }
+  const auto rank = [&](const Undelivered& m) {
+    const auto own = first_lost_from.find(m.to);
+    const bool follows = m.age < std::max(first_awaited, first_lost - (m.piles_up ? 0 : kLongWait)) ||
+                         (own != first_lost_from.end() && m.age < own->second - kSliceLength);
+    const int wanted = follows ? 0 : m.cut_off ? 2 : m.awaited ? 1 : 0;
     const int signs = (m.next_in_line ? 1 : 0) + (m.passed_over || m.in_mid_channel ? 1 : 0);
-    return std::tuple(m.age < kLongWait, m.overtaken, -signs, -m.age, m.from, m.to, m.ch);
+    return std::tuple(m.age < kLongWait, m.overtaken, m.unwanted, -wanted, wanted == 2 ? 0 : -signs, -m.age, m.from,
+                      m.to, m.ch);
   };
   keep_first(messages, kMaxUndelivered, [&](const Undelivered& a, const Undelivered& b) { return rank(a) < rank(b); });
 }
@@ -36,6 +59,7 @@ struct Traffic {
 struct Channel : Traffic {
   std::optional<std::uint64_t> received_seq;
   std::uint64_t lacked_seq = 0;
+  int lacking_slices = 0;  // with sends that were not received
 };
 
 // One receiver's channels, by sender and number.
@@ -56,6 +80,7 @@ void note_sends(const Balances& slice, Nanos start, const std::set<WorkerId>& un
   for (const Balance& balance : slice.balances) {
     if (balance.open == 0 || unsure.contains(balance.to)) continue;
     Channel& channel = inboxes[balance.to][{balance.from, balance.ch}];
+    if (channel.received_seq < balance.last_open.seq) ++channel.lacking_slices;
     for (const Balance::Send& send : {balance.last_open, balance.first_open}) {
       if (channel.received_seq >= send.seq) {
         channel.sent_at = std::max(channel.sent_at, start + send.offset);
@@ -67,13 +92,16 @@ void note_sends(const Balances& slice, Nanos start, const std::set<WorkerId>& un
   }
 }
 
-void read_inbox(const Observation& seen, WorkerId to, const Inbox& inbox, Arrears& arrears) {
+void read_inbox(const Observation& seen, WorkerId to, const Inbox& inbox, const std::optional<Turn>& next,
+                Arrears& arrears) {
   std::map<WorkerId, Traffic> senders;
   std::map<std::uint64_t, Traffic> numbers;
+  std::set<std::uint64_t> drained;  // the numbers on which some sender has nothing on its way
   for (const auto& [key, channel] : inbox) {
     if (key.first == to) continue;
     senders[key.first].add(channel);
     numbers[key.second].add(channel);
+    if (channel.lacked_since == 0) drained.insert(key.second);
   }
   // A sender that was heard just once has no turn.
   std::optional<std::pair<Nanos, WorkerId>> quietest;
@@ -85,7 +113,8 @@ void read_inbox(const Observation& seen, WorkerId to, const Inbox& inbox, Arrear
   // Where it takes channels in turn, its quietest sender may be on another, and already a step ahead.
   const std::uint64_t current =
       std::ranges::max_element(numbers, {}, [](const auto& number) { return number.second.received_at; })->first;
-  if (seen.waiting_for(seen.workers.at(to)) >= kLongWait) arrears.due[to] = quietest->second;
+  const WorkerFacts& receiver = seen.workers.at(to);
+  if (seen.waiting_for(receiver) >= kLongWait) arrears.due[to] = quietest->second;
   const auto lacked_senders = std::ranges::count_if(senders, [&](const auto& sender) {
     return sender.second.lacked_since > 0 && seen.end() - sender.second.lacked_since >= kLongWait;
   });
@@ -93,6 +122,12 @@ void read_inbox(const Observation& seen, WorkerId to, const Inbox& inbox, Arrear
     if (key.first == to || channel.lacked_since == 0) continue;
     const Traffic& link = senders[key.first];
     const Nanos interval = channel.sent_at == kLongAgo ? 0 : std::max<Nanos>(0, channel.lacked_since - channel.sent_at);
+    const bool on_its_channel = next && next->is(segment::Kind::recv) && next->ch == key.second;
+    const auto due = on_its_channel ? inbox.find({next->peer, key.second}) : inbox.end();
+    const bool in_turn = due == inbox.end() || due->first == key;
+    const bool all_lacked = !drained.contains(key.second) && in_turn;
+    const bool elsewhere = seen.waiting_for(receiver) >= kLongWait && !is_idle(seen, receiver) &&
+                           !(is_blocked(receiver) && receiver.last().peer == key.first);
     arrears.messages.push_back({
         .from = key.first,
         .to = to,
@@ -106,6 +141,10 @@ void read_inbox(const Observation& seen, WorkerId to, const Inbox& inbox, Arrear
         .alone = lacked_senders <= 1,
         .in_mid_channel = numbers.size() > 1 && key.second == current &&
                           2 * (senders[quietest->second].lacked_since - channel.lacked_since) > interval,
+        .awaited = on_its_channel && !elsewhere && (next->peer == key.first || next->peer == kNoPeer || all_lacked),
+        .unwanted = elsewhere || (next && !on_its_channel && is_idle(seen, receiver)),
+        .cut_off = is_idle(seen, receiver) && all_lacked && (channel.lacking_slices > kPile || on_its_channel),
+        .piles_up = channel.lacking_slices > kPile,
     });
   }
 }
@@ -114,12 +153,18 @@ bool takes_nothing(const WorkerFacts& worker) {
   return worker.is_whole() && worker.total(&WorkerSummary::received) == 0;
 }
 
+bool is_as_it_was(const Observation& seen, WorkerId id) {
+  return seen.waiting_for(seen.workers.at(id)) > kWindowLength;
+}
+
 // Not every receive reaches the table of links. A receiver that took more than it was sent may have taken this too.
 bool still_lacked(const Observation& seen, const Undelivered& message) {
   const WorkerFacts& receiver = seen.workers.at(message.to);
   const bool link_quiet = seen.link_limit == ~std::uint32_t{0} && !seen.links.contains({message.from, message.to});
   const bool may_have_come =
-      message.age < kLongWait || (receiver.deficit() < 0 && !(message.passed_over && message.alone));
+      message.age < kLongWait ||
+      (receiver.deficit() < 0 &&
+       !(message.alone && (message.passed_over || 2 * receiver.total(&WorkerSummary::busy) < kWindowLength)));
   return takes_nothing(receiver) || (receiver.is_whole() && link_quiet && !may_have_come);
 }
 
@@ -129,9 +174,14 @@ Arrears close_audit(const Observation& seen, const std::vector<Question>& questi
                     const std::vector<std::string>& answers) {
   // All receives come first, since a clock that is off can put one before its send.
   std::map<WorkerId, Inbox> inboxes;
-  std::vector<Balances> slices;
-  for (std::size_t i = 0; i < questions.size(); ++i)
-    note_receives(slices.emplace_back(unpack<Balances>(answers[i])), slice_start(questions[i].slice), inboxes);
+  std::map<WorkerId, Turns> pasts;
+  std::vector<AuditAnswer> slices;
+  for (std::size_t i = 0; i < questions.size(); ++i) {
+    note_receives(slices.emplace_back(unpack<AuditAnswer>(answers[i])), slice_start(questions[i].slice), inboxes);
+    for (const Turns& turns : std::exchange(slices.back().turns, {})) {
+      if (seen.waiting_for(seen.workers.at(turns.worker)) >= kLongWait) pasts[turns.worker].append(turns);
+    }
+  }
   // A message may have been taken in any gap that follows it.
   std::set<WorkerId> unsure;
   for (std::size_t i = slices.size(); i-- > 0;) {
@@ -140,13 +190,24 @@ Arrears close_audit(const Observation& seen, const std::vector<Question>& questi
   }
 
   Arrears arrears;
-  for (const auto& [to, inbox] : inboxes) read_inbox(seen, to, inbox, arrears);
+  std::map<WorkerId, std::optional<Turn>> next;
+  for (const auto& [id, past] : pasts) {
+    const std::optional<Turn>& turn = next[id] = next_turn(past.turns, is_blocked(seen.workers[id]));
+    if (turn && turn->is(segment::Kind::wait_group) && is_idle(seen, seen.workers[id]) &&
+        arrears.truants.size() < kMaxDue)
+      arrears.truants.push_back(id);
+  }
+  for (const auto& [to, inbox] : inboxes) read_inbox(seen, to, inbox, next[to], arrears);
   keep_likeliest(arrears.messages);
   return arrears;
 }
 
 Arrears carry_arrears(const Observation& seen, const Arrears& before) {
-  Arrears arrears{seen.arrears.messages};
+  Arrears arrears{.messages = seen.arrears.messages, .truants = seen.arrears.truants};
+  for (const WorkerId id : before.truants) {
+    if (is_as_it_was(seen, id) && std::ranges::count(arrears.truants, id) == 0 && arrears.truants.size() < kMaxDue)
+      arrears.truants.push_back(id);
+  }
   for (Undelivered old : before.messages) {
     const auto found = std::ranges::find_if(arrears.messages, [&](const Undelivered& message) {
       return message.from == old.from && message.to == old.to && message.ch == old.ch;
@@ -154,6 +215,14 @@ Arrears carry_arrears(const Observation& seen, const Arrears& before) {
     const bool is_found = found != arrears.messages.end();
     if (!still_lacked(seen, old)) continue;
     old.age += kWindowLength;
+    if (!is_as_it_was(seen, old.to)) old.awaited = old.unwanted = old.cut_off = false;
+    if (is_found) {
+      const Undelivered& told = old.awaited || old.unwanted ? old : *found;
+      std::tie(old.awaited, old.unwanted) = std::tie(found->awaited, found->unwanted) =
+          std::pair(told.awaited, told.unwanted);
+      old.cut_off = found->cut_off |= old.cut_off;
+      old.piles_up = found->piles_up |= old.piles_up;
+    }
     if (!is_found) {
       arrears.messages.push_back(old);
     } else if (found->age < old.age || (found->age == old.age && found->interval == 0 && old.interval > 0)) {

@@ -1,0 +1,55 @@
+#include "analysis/judge/incident.hpp"
+
+namespace holdup::analysis {
+namespace {
+
+// Two findings are one fault unless each accuses something, and those have nothing in common. After a calm, it is not
+// enough for two workers to share a host, unless the calm was short and the fault is of a kind that machines have.
+bool same_fault(const Case& now, const Finding& a, const Finding& b) {
+  const Incident& incident = now.before.incident;
+  const bool pauses = a.evidence.measure == "pause_us" && b.evidence.measure == "pause_us";
+  const bool of_machine = pauses || (a.cause != Cause::unknown && a.cause != Cause::more_work);
+  const int calm = incident.calm + (incident.faded ? 1 : 0);
+  const bool runs_on = calm < now.span * (of_machine ? kRateSteps + 2 : 1) || a.culprit.in_network();
+  // A link has two ends, which need have nothing else in common.
+  const bool near_origin = incident.origin.first == kNobody || now.share_a_machine(incident.origin, b.witness);
+  return !a.culprit.is_accused() || !b.culprit.is_accused() || a.overlaps(b) ||
+         (runs_on && near_origin && now.share_a_machine(a.witness, b.witness));
+}
+
+}  // namespace
+
+void follow_incident(const Case& now, Verdict& verdict) {
+  Incident& incident = verdict.next.incident;
+  if (verdict.findings.empty()) {
+    if (incident.began != 0 && ++incident.calm > kIncidentGap) incident = {};
+    return;
+  }
+  const Finding& finding = verdict.findings.front();
+  const auto is_it = [&](const Finding& other) { return same_fault(now, incident.finding, other); };
+  const bool was_suspect = std::ranges::any_of(
+      now.before.tracks, [&](const Track& t) { return t.accused && t.finding().overlaps(finding); });
+  const bool goes_on = std::ranges::any_of(verdict.findings, is_it) ||
+                       (verdict.second && verdict.second->culprit.is_accused() && is_it(*verdict.second)) ||
+                       (was_suspect && incident.calm == 0);
+  const bool newly_harmed = incident.standing && !is_standing(finding) &&
+                            (verdict.symptom.is_slower() || finding.certain || verdict.falls_behind);
+  // A standing finding that an incident had hidden is no part of it.
+  const bool uncovered = is_standing(finding) && !incident.standing && !incident.finding.overlaps(finding) &&
+                         !(finding.culprit.is_accused() && incident.finding.culprit.is_accused() && is_it(finding));
+  if (incident.began == 0 || !goes_on || newly_harmed || uncovered) {
+    incident = {.began = now.seen.spec.window,
+                .finding = finding,
+                .standing = is_standing(finding) && verdict.next.phase.longest == 0};
+  }
+  if ((finding.culprit.is_accused() && !verdict.fading) || !incident.finding.culprit.is_accused())
+    incident.finding = finding;
+  if (finding.culprit.is_accused() && !finding.culprit.in_network() && incident.origin.first == kNobody)
+    incident.origin = finding.witness;
+  incident.calm = 0;
+  incident.faded = verdict.fading && !verdict.symptom.is_slower();
+  incident.windows = std::min(incident.windows, kMostLessons) + 1;
+  incident.lost = bounded(incident.lost + times(kWindowLength, verdict.cost));
+}
+
+}  // namespace holdup::analysis

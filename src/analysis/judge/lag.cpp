@@ -1,0 +1,175 @@
+#include "analysis/judge/lag.hpp"
+
+#include "analysis/judge/cause.hpp"
+#include "analysis/slice/outside.hpp"
+#include "analysis/window/fetches.hpp"
+
+namespace holdup::analysis {
+namespace {
+
+bool is_outside(std::string_view op) { return !split_op(op).system.empty(); }
+
+struct Intake {
+  std::int64_t backlog = 0, read = 0;
+  std::vector<WorkerId> sources;  // that tell their backlog, the one with most first
+};
+
+Intake intake_of(const Case& now) {
+  Intake intake;
+  for (WorkerId id = 0; id < now.members.size(); ++id) {
+    const WorkerFacts& worker = now.seen.workers[id];
+    if (!worker.vitals.backlog || !now.members[id].is_live()) continue;
+    intake.backlog = bounded(intake.backlog + *worker.vitals.backlog);
+    intake.read = bounded(intake.read + records_read(worker));
+    intake.sources.push_back(id);
+  }
+  std::ranges::stable_sort(intake.sources, std::greater(),
+                           [&](WorkerId id) { return now.seen.workers[id].vitals.backlog; });
+  return intake;
+}
+
+// Returns whether the backlog goes on climbing, by more than a job that keeps up leaves unread. Where records are not
+// counted, only time can show that.
+bool climbs(const Case& now, const Intake& intake, Climb& climb) {
+  const int sources = static_cast<int>(intake.sources.size());
+  if (intake.backlog > climb.peak && sources == climb.sources) {
+    climb = {climb.start, intake.backlog, std::min(climb.peaks, kMostLessons) + 1, 0, sources};
+  } else if (++climb.since_peak > kRateSteps * now.span || intake.backlog <= climb.start || sources != climb.sources) {
+    climb = {.start = intake.backlog, .peak = intake.backlog, .sources = sources};
+  }
+  const bool beyond_doubt = intake.read > 0
+                                ? climb.peak - climb.start >= scale(intake.read, now.overdue(), kWindowLength)
+                                : climb.peaks >= 2 * kTrustAfter * now.span || now.before.stopped;
+  return beyond_doubt && climb.peaks >= kRateSteps && climb.since_peak <= now.span;
+}
+
+// What it waits for, as an outside wait's operator, if it does so most of the time though there is input.
+std::optional<std::string> slow_fetch_of(const Case& now, WorkerId source) {
+  const WorkerFacts& worker = now.seen.workers[source];
+  if (now.members[source].receives) return std::nullopt;
+  const auto mostly = [&](Nanos time) { return of_window(time - time_stopped(worker, true).value_or(0)) >= kAlike; };
+  if (const OpUse* use = worker.main_use(); use != nullptr && is_outside(now.seen.ops[use->op]) && mostly(use->busy))
+    return now.seen.ops[use->op];
+  const bool open = worker.last().activity == segment::Activity::wait && worker.total(&WorkerSummary::events) == 0;
+  if (!open && !mostly(worker.total(&WorkerSummary::idle))) return std::nullopt;
+  return join_op(split_op(now.seen.ops.at(worker.last().op)).op, "input");
+}
+
+// The source whose fetches are slow, or else the stage that has most of the path.
+std::optional<Finding> explain_backlog(const Case& now, const Intake& intake,
+                                       const std::optional<std::string>& slow_fetch) {
+  const WorkerId worst = intake.sources.front();
+  Finding finding{.witness{worst, kNobody}, .members = static_cast<int>(intake.sources.size())};
+  if (slow_fetch) {
+    const WorkerFacts& source = now.seen.workers[worst];
+    finding.op = *slow_fetch;
+    finding.pieces = {finding.witness};
+    const bool alone = finding.members > 1 && *source.vitals.backlog > times(intake.backlog, kFlatOut);
+    finding.culprit = alone ? Culprit{Trouble::slow_dependency, static_cast<int>(worst)}
+                            : Culprit{.kind = Trouble::slow_dependency, .op = finding.op};
+    finding.cause = Cause::blocked;
+    return finding;
+  }
+  const std::vector<Nanos> times = now.path.op_times(now.seen.ops.size());
+  const auto op = std::ranges::max_element(times);
+  if (op == times.end() || of_window(*op) < kAlike) return std::nullopt;
+  finding.op = now.seen.ops[op - times.begin()];
+  const std::vector<Ratio> shares = now.path.worker_shares(now.members.size());
+  finding.witness.first = static_cast<int>(std::ranges::max_element(shares) - shares.begin());
+  finding.members = now.seen.instances()[op - times.begin()];
+  const bool outside = is_outside(finding.op);
+  finding.culprit = {.kind = outside ? Trouble::slow_dependency : Trouble::slow_operator, .op = finding.op};
+  finding.cause = outside ? Cause::blocked : Cause::more_work;
+  return finding;
+}
+
+// A source that gets less input leaves the others with more than their share, and harms nothing.
+void excuse_less_input(const Case& now, const Intake& intake, Verdict& verdict) {
+  const Symptom& symptom = verdict.symptom;
+  const auto caught_up = [&](WorkerId id) { return has_caught_up(now.seen.workers[id], now.before.usual_read); };
+  if (verdict.findings.empty() || verdict.findings.front().culprit.kind != Trouble::skew || intake.sources.empty() ||
+      !std::ranges::all_of(intake.sources, caught_up) || !now.keeps_up || symptom.is_slower() ||
+      (times(symptom.throughput.value_or(kOne), kNotable) > kOne && !now.before.input_fell))
+    return;
+  verdict.next.input_fell = true;
+  verdict.findings.clear();
+  verdict.second.reset();
+  verdict.cost = 0;
+}
+
+void take_backlog(const Case& now, Verdict& verdict) {
+  const Intake intake = intake_of(now);
+  Climb& climb = verdict.next.climb;
+  verdict.next.input_fell = false;
+  if (verdict.findings.empty() && intake.read > 0)
+    verdict.next.usual_read =
+        now.learn(now.before.usual_read, intake.read / std::ssize(intake.sources), now.before.lessons);
+  verdict.falls_behind = climbs(now, intake, climb);
+  if (!verdict.falls_behind) return excuse_less_input(now, intake, verdict);
+  const std::optional<std::string> slow_fetch = slow_fetch_of(now, intake.sources.front());
+  if (!verdict.findings.empty()) {
+    const Finding& named = verdict.findings.front();
+    const bool follows = slow_fetch && (named.cause == Cause::more_work || named.culprit.kind == Trouble::starved);
+    // A fetch is first timed when its source falls behind, for whatever reason.
+    const bool new_fetch = is_outside(named.op) && named.evidence.measure == "work_percent" &&
+                           named.evidence.past == 0 && std::ranges::count(intake.sources, named.witness.first) > 0;
+    if (!follows && !new_fetch && !named.culprit.by_design && named.culprit.kind != Trouble::unexplained) return;
+  }
+  Finding finding = explain_backlog(now, intake, slow_fetch).value_or(Finding());
+  const std::int64_t growth = (climb.peak - climb.start) / climb.peaks;
+  finding.evidence = {"backlog_growth", growth, intake.read};
+  finding.excess = finding.fresh = finding.since_start = verdict.cost =
+      intake.read > 0 ? beyond(intake.read + growth, intake.read) : 0;
+  verdict.findings = {finding};
+  verdict.second.reset();
+  verdict.fading = false;
+}
+
+// Large state takes long to store. So an upload is overdue only beside those before it, and until then one that lags
+// behind the rest is a note.
+void take_upload(const Case& now, Verdict& verdict) {
+  const auto age = [](const WorkerFacts& worker) { return worker.vitals.upload_ns.value_or(0); };
+  const std::vector<WorkerFacts>& workers = now.seen.workers;
+  const auto oldest = std::ranges::max_element(workers, {}, age);
+  if (oldest == workers.end()) return;
+  Uploads& uploads = verdict.next.uploads;
+  const auto overdue = [&](Nanos length) {
+    return uploads.usual > 0 && length >= std::max(kTrustAfter * kWindowLength, times(uploads.usual, kOverdue));
+  };
+  // One that was overdue only begins to move the usual, so that state that has grown is accepted in the end.
+  if (age(*oldest) < uploads.open) {
+    uploads.usual = overdue(uploads.open) ? std::max(kTrustAfter * kWindowLength / 2, times(uploads.usual, kGross))
+                                          : std::max(uploads.open, uploads.usual - uploads.usual / kLearning);
+  }
+  uploads.open = age(*oldest);
+  const bool lags = 2 * std::ranges::count(workers, 0, age) >= std::ssize(workers);
+  const int worker = static_cast<int>(oldest - workers.begin());
+  const auto stuck =
+      std::ranges::count_if(workers, [&](const WorkerFacts& other) { return 2 * age(other) > uploads.open; });
+  Finding finding{.culprit{Trouble::slow_dependency, worker},
+                  .witness{worker, kNobody},
+                  .op = join_op("", "checkpoint storage"),
+                  .evidence{"upload_ms", uploads.open / kMillisecond, uploads.usual / kMillisecond},
+                  .members = static_cast<int>(stuck),
+                  .cause = Cause::blocked};
+  if (stuck > 1) finding.culprit = {.kind = Trouble::slow_dependency, .op = finding.op};
+  if (overdue(uploads.open) && (verdict.findings.empty() || is_standing(verdict.findings.front()))) {
+    verdict.findings = {finding};
+    verdict.second.reset();
+    verdict.fading = false;
+    verdict.cost = 0;
+  } else if (overdue(uploads.open) || (lags && uploads.open >= kTrustAfter * kWindowLength)) {
+    verdict.notes.resize(std::min(verdict.notes.size(), kMostNotes - 1));
+    verdict.notes.push_back(finding);
+  }
+}
+
+}  // namespace
+
+void take_lags(const Case& now, Verdict& verdict) {
+  if (now.mostly_missing()) return;
+  take_backlog(now, verdict);
+  take_upload(now, verdict);
+}
+
+}  // namespace holdup::analysis

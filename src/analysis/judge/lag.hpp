@@ -1,0 +1,11 @@
+// Harm that no path shows: input that piles up unread, and a checkpoint that is not stored.
+#pragma once
+
+#include "analysis/judge/verdict.hpp"
+
+namespace holdup::analysis {
+
+// Gives the verdict a finding for either, unless it already has one that accounts for it.
+void take_lags(const Case& now, Verdict& verdict);
+
+}  // namespace holdup::analysis

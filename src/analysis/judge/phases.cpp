@@ -1,0 +1,67 @@
+#include "analysis/judge/phases.hpp"
+
+#include <numeric>
+
+namespace holdup::analysis {
+namespace {
+
+constexpr std::size_t kOpsKept = 16;
+
+// Most workers are at work in operators that the phase hardly had, and those that took most of its time have ceased.
+// A fault changes how long the operators take, but not which of them run.
+bool has_moved_on(const Case& now, const PhasePast& phase, const std::vector<Nanos>& busy) {
+  const auto share_of = [&](OpId op) {
+    const auto found = phase.shares.find(now.seen.ops[op]);
+    return found == phase.shares.end() ? 0 : found->second;
+  };
+  Ratio kept = 0;
+  for (OpId op = 0; op < busy.size(); ++op) kept += busy[op] > 0 ? share_of(op) : 0;
+  // One window of the new phase may have been counted in the old.
+  const Ratio hardly = kOne / std::min(phase.age, kMemory) + percent(2);
+  int live = 0, moved = 0;
+  for (WorkerId id = 0; id < now.members.size(); ++id) {
+    if (!now.members[id].is_live()) continue;
+    const OpUse* use = now.seen.workers[id].main_use();
+    ++live;
+    moved += use != nullptr && use->done_runs > 0 && share_of(use->op) <= hardly ? 1 : 0;
+  }
+  return 2 * moved > live && 2 * kept < kOne;
+}
+
+void learn_shares(const Case& now, const std::vector<Nanos>& busy, PhasePast& phase) {
+  const Nanos all = std::reduce(busy.begin(), busy.end());
+  if (all == 0) return;
+  phase.age = std::min(phase.age, kMostLessons) + 1;
+  const int weight = std::min(phase.age, kMemory);
+  for (auto& [op, share] : phase.shares) share -= share / weight;
+  for (OpId op = 0; op < busy.size(); ++op) phase.shares[now.seen.ops[op]] += ratio(busy[op], all) / weight;
+  std::vector<std::pair<std::string, Ratio>> ranked(phase.shares.begin(), phase.shares.end());
+  keep_first(ranked, kOpsKept,
+             [](const auto& a, const auto& b) { return std::tie(b.second, a.first) < std::tie(a.second, b.first); });
+  phase.shares = {ranked.begin(), ranked.end()};
+}
+
+}  // namespace
+
+void follow_phase(const Case& now, Past& next) {
+  PhasePast& phase = next.phase;
+  if (std::ranges::any_of(now.members, [](const Member& member) { return member.outputs.known; })) {
+    phase = {};
+    return;
+  }
+  if (now.mostly_missing()) return;
+  std::vector<Nanos> busy(now.seen.ops.size());
+  for (WorkerId id = 0; id < now.members.size(); ++id) {
+    for (const OpUse& use : now.seen.workers[id].uses) busy[use.op] += now.members[id].bystander ? 0 : use.busy;
+  }
+  // The parts of one long step are no phases.
+  const bool repeated = phase.is_unsettled() || phase.age * kWindowLength >= kManyRuns * now.step;
+  if (phase.age > 0 && repeated && has_moved_on(now, phase, busy)) {
+    phase = {.longest = std::clamp(phase.age, phase.longest, kMemory)};
+    next.job = {.span = next.job.span};
+    for (auto& [op, stage] : next.stages) stage.lessons = stage.usual_busy = 0;
+  }
+  learn_shares(now, busy, phase);
+}
+
+}  // namespace holdup::analysis

@@ -1,0 +1,14 @@
+// Tells when a program moves on to other work.
+//
+// Without outputs, a job's progress is read from its messages and its paths. That holds only while it repeats itself.
+// In a new phase its past says nothing, and a long run may be a phase of its own.
+#pragma once
+
+#include "analysis/judge/case.hpp"
+
+namespace holdup::analysis {
+
+// Brings `next.phase` up to this window. A new phase also ends what was usual for the job as a whole.
+void follow_phase(const Case& now, Past& next);
+
+}  // namespace holdup::analysis

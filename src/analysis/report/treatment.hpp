@@ -1,0 +1,14 @@
+// The advice for a slow worker, which follows from its cause.
+#pragma once
+
+#include "analysis/judge/case.hpp"
+
+namespace holdup::analysis {
+
+// What to restart, as nobody can restart a thread.
+std::string runner_of(const Case& now, const Finding& finding);
+
+// `windows` is how long it has lasted.
+std::string treatment_of(const Case& now, const Finding& finding, int windows);
+
+}  // namespace holdup::analysis

@@ -1,0 +1,112 @@
+// What a source's backlog tells: whether the job has less to do, or fails to do it.
+#include <gtest/gtest.h>
+
+#include "analysis/script.hpp"
+
+namespace holdup::analysis {
+namespace {
+
+constexpr WorkerId kReaders = 2;
+constexpr Nanos kChange = ms(8000);
+constexpr std::uint64_t kBatch = 100;
+
+// Each of two sources fetches batches from its partition, and hands them to a worker of its own.
+struct Reading {
+  using Length = std::function<Nanos(WorkerId source, Nanos now)>;
+  static Length from(Nanos usual, Nanos later, std::optional<WorkerId> only = {}) {
+    return
+        [=](WorkerId source, Nanos now) { return now >= kChange && only.value_or(source) == source ? later : usual; };
+  }
+
+  Length gap = from(ms(10), ms(10));  // between batches of input
+  Length fetch = from(ms(1), ms(1));
+  bool names_broker = false;
+
+  std::vector<Json> play(int windows) const {
+    Script script(2 * kReaders);
+    for (WorkerId source = 0; source < kReaders; ++source) read(script, source, ms(1000) * windows);
+    return reports(script, windows);
+  }
+
+ private:
+  void read(Script& script, WorkerId source, Nanos end) const {
+    const WorkerId worker = kReaders + source;
+    std::vector<Nanos> arrivals;
+    for (Nanos time = ms(3) * source; arrivals.empty() || arrivals.back() < end; time += gap(source, time))
+      arrivals.push_back(time);
+    script.wait(worker, 0);
+    Nanos now = 0, free = 0;
+    for (auto next = arrivals.begin(); next != arrivals.end() && now < end; ++next) {
+      script[source].lines.push_back({now, Kind::wait, script.op("read"), names_broker ? script.op("kafka") : 0});
+      now = std::max(now, *next) + fetch(source, now);
+      script.run(source, now, "read", kBatch);
+      script[source].vitals[now] = {.backlog = (std::ranges::upper_bound(arrivals, now) - next - 1) * kBatch};
+      now += ms(1) / 2;
+      if (free > now) {
+        script[source].lines.push_back({now, Kind::wait_on, script.op("read"), worker});
+        script.run(source, now = free, "read");
+      }
+      script.message(source, now, worker, now + 1000);
+      script.run(worker, now + 1000, "score", kBatch);
+      script.add(worker, free = now + ms(6), Kind::output);
+      script.wait(worker, free);
+    }
+  }
+};
+
+// With and without a name for what the sources wait for.
+class Backlog : public testing::TestWithParam<bool> {
+ protected:
+  static std::vector<Json> play(Reading job) {
+    job.names_broker = GetParam();
+    return job.play(18);
+  }
+  // From the fourth window of the change.
+  static void expect_behind(const Reading& job, const Json& fields) {
+    const std::vector<Json> all = play(job);
+    for (const Json& report : std::span(all).subspan(11)) {
+      EXPECT_EQ(report["health"]["state"], "slower");
+      EXPECT_EQ(report["verdict"]["restart_helps"], false);
+      EXPECT_EQ(report["verdict"]["incident"], all.back()["verdict"]["incident"]);
+      for (const auto& [key, value] : fields.items())
+        EXPECT_EQ(report["verdict"].value(key, Json()), value) << report["verdict"];
+    }
+  }
+  static std::string system() { return GetParam() ? "kafka" : "input"; }
+};
+INSTANTIATE_TEST_SUITE_P(Named, Backlog, testing::Bool());
+
+TEST_P(Backlog, LessInputIsNotASlowerJob) {
+  for (const auto only : {std::optional<WorkerId>(), std::optional<WorkerId>(1)}) {
+    for (const Json& report : play({.gap = Reading::from(ms(10), ms(35), only)})) {
+      EXPECT_EQ(report["health"]["state"], "fine");
+      EXPECT_EQ(report["verdict"]["kind"], "none") << report["verdict"];
+    }
+  }
+}
+
+TEST_P(Backlog, NoInputIsNotASlowBroker) {
+  EXPECT_EQ(play({.gap = Reading::from(ms(10), ms(20'000))}).back()["verdict"]["kind"], "starved");
+}
+
+TEST_P(Backlog, ASlowFetchDoesNotKeepUpWithItsInput) {
+  expect_behind({.fetch = Reading::from(ms(1), ms(20))},
+                {{"kind", "slow_dependency"}, {"dependency", system()}, {"worker", nullptr}});
+  expect_behind({.fetch = Reading::from(ms(1), ms(20), 1)},
+                {{"kind", "slow_dependency"}, {"dependency", system()}, {"worker", 1}});
+}
+
+TEST_P(Backlog, MoreInputThanTheJobCanTakeIsHarmEvenFromItsStart) {
+  for (const Nanos usual : {ms(10), ms(4)}) {
+    expect_behind({.gap = Reading::from(usual, ms(4))},
+                  {{"kind", "slow_operator"}, {"op", "score"}, {"cause", "more_work"}, {"standing", false}});
+  }
+}
+
+TEST_P(Backlog, ABurstThatIsWorkedOffIsNoLastingHarm) {
+  const Json last = play({.gap = [](WorkerId, Nanos now) { return now / ms(4000) == 1 ? ms(5) : ms(10); }}).back();
+  EXPECT_EQ(last["verdict"]["kind"], "none") << last["verdict"];
+}
+
+}  // namespace
+}  // namespace holdup::analysis
