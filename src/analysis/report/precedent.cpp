@@ -55,8 +55,7 @@ Past after_restart(Past past, const WindowSpec& spec, WindowId since, bool ended
             .failure = past.failure};
   }
   break_off(past);
-  for (Member& member : past.members)
-    member = {.usual_sent = member.usual_sent, .usual_outputs = member.usual_outputs, .usual_busy = member.usual_busy};
+  for (Member& member : past.members) member = {member.after_restart()};
   for (Track& track : past.tracks) track = {std::move(track.names), std::min(track.evidence, kAlarm - kOne)};
   past.age = past.since_restart = 0;
   past.restarts = restarts;
