@@ -5,6 +5,7 @@
 
 #include <csignal>
 #include <nlohmann/json.hpp>
+#include <regex>
 
 #include "wire/address.hpp"
 
@@ -39,6 +40,29 @@ Client::Receiver append_to(std::string& text) {
     text += part;
     return true;
   };
+}
+
+// httplib's own parser knows only IPv6 addresses without letters.
+std::unique_ptr<httplib::ClientImpl> connection_to(const std::string& url) {
+  static const std::regex kUrl(R"(http(s?)://(?:\[(.+)\]|([^:]+))(?::(\d{1,5}))?)");
+  std::smatch parts;
+  if (!std::regex_match(url, parts, kUrl)) throw Error(fmt::format("'{}' is not a URL of a peer", url));
+  const bool tls = parts.length(1) > 0;
+  const std::string host = parts.str(2) + parts.str(3);
+  const int port = parts[4].matched ? std::stoi(parts[4]) : tls ? 443 : 80;
+  if (!tls) return std::make_unique<httplib::ClientImpl>(host, port);
+
+  auto client = std::make_unique<httplib::SSLClient>(host, port);
+  const bool is_number = wire::is_ip_address(host);
+  // httplib's own check of an IP address may pass for one that the certificate does not name.
+  if (is_number) X509_VERIFY_PARAM_set1_ip_asc(SSL_CTX_get0_param(client->ssl_context()), host.c_str());
+  // It also always sends the host as the server's name, and a peer ends the handshake unless that is a proper DNS name.
+  if (is_number || host.find('_') != std::string::npos) {
+    SSL_CTX_set_info_callback(client->ssl_context(), [](const SSL* ssl, int event, int /*value*/) {
+      if (event == SSL_CB_HANDSHAKE_START) SSL_set_tlsext_host_name(const_cast<SSL*>(ssl), nullptr);
+    });
+  }
+  return client;
 }
 
 // Keeps SIGPIPE from this thread. OpenSSL raises it when it writes to a connection that was reset.
@@ -91,7 +115,8 @@ std::string Client::post(const std::string& path, const Json& body, Patience pat
 Client::Headers Client::call(const std::string& path, const std::string& body, Patience patience,
                              const Receiver& receiver, Beginning beginning) const {
   std::optional<NoPipeSignal> shield(std::in_place);
-  httplib::Client client(url_);
+  const auto connection = connection_to(url_);
+  httplib::ClientImpl& client = *connection;
   client.set_url_encode(false);
   client.set_tcp_nodelay(true);
   client.set_connection_timeout(patience);

@@ -14,7 +14,7 @@ struct Options {
 
 int run(const Options& options) {
   std::string answer;
-  Cluster(options.cluster).with_peer([&](const api::Client& peer) {
+  Cluster(options.cluster).with_any_peer([&](const api::Client& peer) {
     try {
       answer = peer.post("/api/v1/orders", {{"order", options.order}, {"peer", options.peer}}, kOrderPatience);
     } catch (const api::Unreachable& error) {

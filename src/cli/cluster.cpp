@@ -17,6 +17,7 @@ using namespace std::chrono_literals;
 
 // A paused peer accepts a connection and then says nothing, so each peer gets a short turn before any gets a long one.
 constexpr std::array<api::Client::Patience, 2> kTurns{250ms, 1500ms};
+constexpr const char* kStatusPath = "/api/v1/status";
 
 // Runs `call`, and returns why this peer could not serve it, if another might.
 std::optional<std::string> complaint_from(const std::function<void()>& call) {
@@ -113,17 +114,25 @@ Json Cluster::jobs() {
   return find_peer(complaints);
 }
 
-Json Cluster::status() {
-  const std::string path = "/api/v1/status";
+void Cluster::with_any_peer(const std::function<void(const api::Client&)>& call) {
   try {
-    return get_json(path);
+    with_peer(call);
   } catch (const api::Unreachable&) {
-    Json status;
     for (const api::Client& peer : peers_) {
-      if (!complaint_from([&] { status = parse(peer.get(path, kTurns.front())); })) return status;
+      const auto call_if_running = [&] {
+        peer.get(kStatusPath, kTurns.front());
+        call(peer);
+      };
+      if (!complaint_from(call_if_running)) return;
     }
     throw;
   }
+}
+
+Json Cluster::status() {
+  Json status;
+  with_any_peer([&](const api::Client& peer) { status = parse(peer.get(kStatusPath, kPatience)); });
+  return status;
 }
 
 Json Cluster::choose_job(const Json& jobs, const std::string& name) {

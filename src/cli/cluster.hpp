@@ -34,6 +34,8 @@ class Cluster {
   // out to be unavailable. Throws api::Refusal for a peer's other refusals, and api::Unreachable, with each peer's
   // reason, if none could serve.
   void with_peer(const std::function<void(const api::Client&)>& call);
+  // The same, but if no peer has caught up, any that runs will do.
+  void with_any_peer(const std::function<void(const api::Client&)>& call);
   Json get_json(const std::string& path);
   // A peer's /api/v1/status, even if no peer has caught up.
   Json status();

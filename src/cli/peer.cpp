@@ -10,8 +10,10 @@
 #include "cli/command.hpp"
 #include "cli/config_file.hpp"
 #include "cli/options.hpp"
+#include "cli/peer_address.hpp"
 #include "cli/peer_backend.hpp"
 #include "cli/peer_memory.hpp"
+#include "ledger/identity.hpp"
 #include "wire/address.hpp"
 #include "wire/runtime.hpp"
 
@@ -36,7 +38,7 @@ void catch_interrupts() {
   for (const int signal : {SIGINT, SIGTERM}) {
     std::signal(signal, [](int) { sem_post(&interrupted); });  // NOLINT(bugprone-signal-handler): it is signal-safe
   }
-  std::signal(SIGPIPE, SIG_IGN);
+  for (const int signal : {SIGPIPE, SIGHUP}) std::signal(signal, SIG_IGN);
 }
 
 // Runs the loop on a thread of its own while it lives.
@@ -68,6 +70,10 @@ int run_peer(const Options& options) {
   const wire::Endpoint http = wire::endpoint(options.address, wire::Port::http);
   const std::string bind_host = options.bind_host.empty() ? http.host : options.bind_host;
 
+  const std::filesystem::path identity_file = options.directory / "identity";
+  ledger::read_identity(identity_file, options.address);
+  check_peer_address(options.address, options.founders, credentials);
+
   const auto lock = store::open_disk(options.directory);
   const auto segment_disk = store::open_disk(options.directory / "segments");
   const auto report_disk = store::open_disk(options.directory / "reports");
@@ -79,9 +85,9 @@ int run_peer(const Options& options) {
   wire::Runtime runtime(credentials);
   runtime.listen(options.address, bind_host, memory);
   wire::Router router(runtime.network());
-  const auto ledger =
-      ledger::Service::start({options.address, bind_host, options.founders, options.directory / "ledger", credentials},
-                             runtime.loop(), runtime.network(), router);
+  const auto ledger = ledger::Service::start(
+      {options.address, bind_host, options.founders, options.directory / "ledger", credentials, {}, identity_file},
+      runtime.loop(), runtime.network(), router);
   const auto member_trouble = [&ledger] {
     const ledger::ServiceStatus status = ledger->status();
     return status.is_member && !status.voting ? status.state : "";
@@ -89,7 +95,8 @@ int run_peer(const Options& options) {
   peer::Node node({.address = options.address,
                    .memory = memory,
                    .crash_file = options.directory / "crashes-v1",
-                   .member_trouble = member_trouble},
+                   .member_trouble = member_trouble,
+                   .ledger_refusal = [&ledger] { return ledger->status().refusal; }},
                   runtime.loop(), runtime.network(), router, *ledger, segments, reports);
   PeerBackend backend(runtime, node, *ledger, reports);
 

@@ -5,6 +5,11 @@
 #include "ledger/recovery.hpp"
 
 namespace holdup::ledger {
+namespace {
+
+constexpr int kRoundsForEveryPair = 3;
+
+}  // namespace
 
 Coordinator::Coordinator(wire::Address self, wire::Loop& loop, wire::Network& network, wire::Router& router)
     : self_(std::move(self)), loop_(loop), network_(network) {
@@ -39,8 +44,12 @@ wire::Task<std::string> Coordinator::saw_none(std::vector<wire::Address> members
   const bool may_elect = sighting.voters >= 2 && loop_.now() - electing_since_ < kPatience + 4 * backoff(rounds_);
   if (my_turn && !may_elect && loop_.now() >= next_round_at_) {
     try {
-      co_await recover(loop_, network_, members, given_up_, rounds_);
+      const std::vector<wire::Address> behind = co_await recover(loop_, network_, members, given_up_, rounds_);
       obstacle_.clear();
+      // As with backups taken in turn: the latest log no longer counts the lives of the members that wrote the others.
+      if (rounds_ >= kRoundsForEveryPair && behind.size() == kMembers - 1) {
+        obstacle_ = fmt::format("the logs of {} are too old to start beside the third", fmt::join(behind, " and "));
+      }
       next_round_at_ = loop_.now() + backoff(++rounds_);
     } catch (const Error& error) {
       if (obstacle_ == error.what()) next_round_at_ = loop_.now() + backoff(4);

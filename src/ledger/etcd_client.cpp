@@ -5,6 +5,7 @@
 #include <simdjson.h>
 
 #include "base/base64.hpp"
+#include "base/hash.hpp"
 
 namespace holdup::ledger {
 namespace {
@@ -18,6 +19,7 @@ constexpr const char* kRosterKey = "r";
 constexpr const char* kRosterEnd = "s";
 constexpr int kPageKeys = 64;
 constexpr int kHttpOk = 200;
+constexpr std::string_view kChecksumMark = "\xC1xxh3-64";  // its first byte begins no MessagePack value
 
 // The gateway leaves out a field that is empty, zero or false, and spells bytes in base64 and numbers as strings.
 template <class T>
@@ -46,8 +48,29 @@ Revision revision_of(Json reply) {
   return number_of(reply["header"], "revision");
 }
 
+// etcd checks its log, but not its database. So each value ends with a checksum, which older releases pass over.
+std::string trailer(std::string_view key, std::string_view value) {
+  return fmt::format("{}{:016x}", kChecksumMark, hash(value, hash(key)));
+}
+
+// Nothing if the value is damaged.
+std::optional<Write> checked_write_of(Json pair) {
+  const std::string key = bytes_of(pair, "key");
+  std::string value = bytes_of(pair, "value");
+  static const std::size_t kTrailerBytes = trailer("", "").size();
+  const std::string_view whole = value;
+  const std::size_t size = whole.size() - kTrailerBytes;
+  if (whole.size() >= kTrailerBytes && whole.substr(size).starts_with(kChecksumMark)) {
+    if (whole.substr(size) != trailer(key, whole.substr(0, size))) return std::nullopt;
+    value.resize(size);
+  }
+  return Write{key.substr(1), std::move(value), Revision(number_of(pair, "mod_revision"))};
+}
+
 Write write_of(Json pair) {
-  return {bytes_of(pair, "key").substr(1), bytes_of(pair, "value"), Revision(number_of(pair, "mod_revision"))};
+  std::optional<Write> write = checked_write_of(pair);
+  if (!write) throw Damaged("a value in etcd's database does not match its checksum");
+  return std::move(*write);
 }
 
 std::string condition(std::string_view key, Revision revision) {
@@ -56,17 +79,21 @@ std::string condition(std::string_view key, Revision revision) {
 
 std::string operation(std::string_view key, const std::optional<std::string>& value) {
   if (!value) return fmt::format(R"({{"request_delete_range":{{"key":"{}"}}}})", to_base64(key));
-  return fmt::format(R"({{"request_put":{{"key":"{}","value":"{}"}}}})", to_base64(key), to_base64(*value));
+  return fmt::format(R"({{"request_put":{{"key":"{}","value":"{}"}}}})", to_base64(key),
+                     to_base64(*value + trailer(key, *value)));
 }
 
-// A reply's own revision may be ahead of its events, while the watch is catching up.
-Update update_of(Json result) {
+// Of the events after `seen`; nothing if one is damaged. A reply's own revision may be ahead of its events, while the
+// watch is catching up.
+std::optional<Update> update_of(Json result, Revision seen) {
   Update update;
   for (const Json event : list_of(result, "events")) {
-    Write write = write_of(event["kv"]);
-    update.revision = write.revision;
-    if (field_of<std::string_view>(event, "type") == "DELETE") write.value.reset();
-    if (bytes_of(event["kv"], "key").starts_with(kDataPrefix)) update.writes.push_back(std::move(write));
+    std::optional<Write> write = checked_write_of(event["kv"]);
+    if (!write) return std::nullopt;
+    if (write->revision <= seen) continue;
+    update.revision = write->revision;
+    if (field_of<std::string_view>(event, "type") == "DELETE") write->value.reset();
+    if (bytes_of(event["kv"], "key").starts_with(kDataPrefix)) update.writes.push_back(std::move(*write));
   }
   return update;
 }
@@ -142,8 +169,8 @@ EtcdClient::Head EtcdClient::head() const {
   Head head{revision_of(reply), {number_of(reply["header"], "cluster_id")}, number_of(reply["header"], "raft_term")};
   for (const Json pair : list_of(reply, "kvs")) {
     const Write write = write_of(pair);
-    head.roster.version = write.revision;
-    head.roster.members = unpack<Roster>(*write.value).members;
+    auto written = unpack<Roster>(*write.value);
+    head.roster = {head.roster.ledger, write.revision, std::move(written.members), std::move(written.former)};
   }
   return head;
 }
@@ -166,28 +193,39 @@ bool EtcdClient::write_roster(const Roster& roster) const {
       .has_value();
 }
 
-Update EtcdClient::snapshot() const {
+Revision EtcdClient::scan(const std::function<void(Write)>& take) const {
   Gateway gateway(*this);
-  Update update{.snapshot = true};
+  Revision revision = 0;
   std::optional<std::uint64_t> keys;  // each page counts those from its own first on
-  for (std::string from(1, kDataPrefix);; from = kDataPrefix + update.writes.back().key + '\0') {
+  std::uint64_t taken = 0;
+  for (std::string from(1, kDataPrefix);;) {
     const Json reply =
         gateway.call("kv/range", fmt::format(R"({{"key":"{}","range_end":"{}","limit":{},"revision":"{}"}})",
-                                             to_base64(from), to_base64(kDataEnd), kPageKeys, update.revision));
-    if (update.revision == 0) update.revision = revision_of(reply);
+                                             to_base64(from), to_base64(kDataEnd), kPageKeys, revision));
+    if (revision == 0) revision = revision_of(reply);
     if (!keys) keys = number_of(reply, "count");
     const std::vector<Json> page = list_of(reply, "kvs");
-    for (const Json pair : page) update.writes.push_back(write_of(pair));
-    if (field_of<bool>(reply, "more") && !page.empty()) continue;
-    if (update.writes.size() == *keys) return update;
-    throw Error(fmt::format("etcd sent {} of its {} keys", update.writes.size(), *keys));
+    for (const Json pair : page) take(write_of(pair));
+    taken += page.size();
+    if (!field_of<bool>(reply, "more") || page.empty()) break;
+    from = bytes_of(page.back(), "key") + '\0';
   }
+  if (taken != *keys) throw Error(fmt::format("etcd sent {} of its {} keys", taken, *keys));
+  return revision;
 }
 
+Update EtcdClient::snapshot() const {
+  Update update{.snapshot = true};
+  update.revision = scan([&update](Write write) { update.writes.push_back(std::move(write)); });
+  return update;
+}
+
+// Before 3.4.34 and 3.5.16, a watch that starts at the compacted revision leaves out its deletions, and says nothing.
+// So this one starts at a revision that is not needed.
 void EtcdClient::watch(Revision revision, const std::function<bool(Update)>& deliver) const {
   const std::string request =
       fmt::format(R"({{"create_request":{{"key":"{}","range_end":"{}","start_revision":"{}"}}}})",
-                  to_base64({&kDataPrefix, 1}), to_base64(kRosterEnd), revision + 1);
+                  to_base64({&kDataPrefix, 1}), to_base64(kRosterEnd), revision);
   Gateway gateway(*this);
   std::string line;
   bool cancelled = false;
@@ -197,14 +235,16 @@ void EtcdClient::watch(Revision revision, const std::function<bool(Update)>& del
       Json result;
       cancelled =
           gateway.parser.parse(line)["result"].get(result) != simdjson::SUCCESS || field_of<bool>(result, "canceled");
+      std::optional<Update> update = cancelled ? std::nullopt : update_of(result, revision);
+      cancelled = !update;
       if (cancelled) return false;
       line.clear();
-      if (Update update = update_of(result); update.revision != 0 && !deliver(std::move(update))) return false;
+      if (update->revision != 0 && !deliver(std::move(*update))) return false;
     }
     line += rest;
     return true;
   });
-  if (cancelled) throw Error("etcd cancelled the watch");
+  if (cancelled) throw Error("etcd cancelled the watch, or sent a damaged value");
 }
 
 std::vector<EtcdClient::Member> EtcdClient::members() const {
@@ -246,7 +286,8 @@ EtcdClient::Status EtcdClient::status() const {
           .learner = field_of<bool>(reply, "isLearner"),
           .alarmed = std::ranges::any_of(list_of(reply, "errors"), is_full),
           .file_bytes = number_of(reply, "dbSize"),
-          .used_bytes = number_of(reply, "dbSizeInUse")};
+          .used_bytes = number_of(reply, "dbSizeInUse"),
+          .program = EtcdVersion::parse(field_of<std::string_view>(reply, "version"))};
 }
 
 EtcdVersion EtcdClient::ledger_version() const {

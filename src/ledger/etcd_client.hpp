@@ -8,6 +8,12 @@
 
 namespace holdup::ledger {
 
+// The member's database holds something that was never written.
+class Damaged : public Error {
+ public:
+  using Error::Error;
+};
+
 // Blocking calls to the JSON gateway of the etcd member on this machine. They throw Error, at the latest when the
 // member has been silent for `timeout`. The ledger's keys and the roster are kept apart, each under a prefix.
 class EtcdClient {
@@ -25,6 +31,7 @@ class EtcdClient {
     MemberId id = 0;
     bool leader = false, learner = false, alarmed = false;
     std::uint64_t file_bytes = 0, used_bytes = 0;
+    EtcdVersion program;
   };
 
   EtcdClient(std::string socket, std::chrono::nanoseconds timeout) : socket_(std::move(socket)), timeout_(timeout) {}
@@ -37,7 +44,8 @@ class EtcdClient {
   void write_nothing() const;
   // False if the roster is no longer at the version that `roster` states.
   bool write_roster(const Roster& roster) const;
-  // Linearizable, and whole.
+  // Passes on every key, and returns the revision that they are of. Linearizable. Throws Damaged, as `head` does.
+  Revision scan(const std::function<void(Write)>& take) const;
   Update snapshot() const;
   // Delivers what follows `revision`, until `deliver` returns false or there is silence. Throws if that is compacted.
   void watch(Revision revision, const std::function<bool(Update)>& deliver) const;

@@ -28,4 +28,13 @@ void check_version(const EtcdVersion& program, const EtcdVersion& ledger) {
   }
 }
 
+// Earlier ones leave a learner's promotion out of their database, from which 3.6 takes the members.
+void check_fellow(const EtcdVersion& program, const EtcdVersion& fellow) {
+  constexpr EtcdVersion kLeast{3, 5, 26};
+  if (program >= EtcdVersion{3, 6, 0} && fellow < kLeast) {
+    throw Error(fmt::format("etcd {} cannot join a member that runs {}: first install {} or a later 3.5 on all three",
+                            program.text(), fellow.text(), kLeast.text()));
+  }
+}
+
 }  // namespace holdup::ledger

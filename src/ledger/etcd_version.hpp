@@ -21,5 +21,7 @@ struct EtcdVersion {
 // Throws Error, saying what to install, unless `program` can run a member of a ledger that is at the version `ledger`.
 // That is the oldest of its members' versions, and it never goes down.
 void check_version(const EtcdVersion& program, const EtcdVersion& ledger);
+// The same, unless `program` can copy the ledger from a member that runs `fellow`.
+void check_fellow(const EtcdVersion& program, const EtcdVersion& fellow);
 
 }  // namespace holdup::ledger

@@ -43,6 +43,7 @@ void Frontend::detach() {
   confirmed_at_.reset();
   current_at_.reset();
   history_ = ChangeLog({});
+  damaged_ = false;
 }
 
 bool Frontend::confirmed_within(Nanos time) const { return confirmed_at_ && loop_.now() - *confirmed_at_ < time; }
@@ -72,6 +73,8 @@ wire::Task<> Frontend::keep_confirming() {
       }
       const bool current = co_await reach(head_.revision);
       if (current) current_at_ = confirmed_at_;
+    } catch (const Damaged&) {
+      damaged_ = true;
     } catch (const std::exception& error) {
       spdlog::debug("ledger: the member is not in a quorum: {}", error.what());
       pause = kRetryAfter;
@@ -92,6 +95,8 @@ wire::Task<> Frontend::keep_watching() {
         loaded = true;
       }
       co_await watch();
+    } catch (const Damaged&) {
+      damaged_ = true;
     } catch (const std::exception& error) {
       spdlog::debug("ledger: reading the member afresh: {}", error.what());
       loaded = false;
@@ -141,7 +146,8 @@ wire::Task<Revision> Frontend::read_revision() {
 }
 
 wire::Task<Commit::Reply> Frontend::serve(Commit request) {
-  Commit::Reply reply{.tried = confirmed_within(request.insist ? kWorthTrying : kFresh)};
+  const bool meant = request.ledger == 0 || request.ledger == head_.roster.ledger;
+  Commit::Reply reply{.tried = meant && confirmed_within(request.insist ? kWorthTrying : kFresh)};
   if (!reply.tried) co_return reply;
   auto commit = [transaction = std::move(request.transaction)](const EtcdClient& client) {
     return client.commit(transaction);
@@ -179,6 +185,22 @@ wire::Task<ReadPage::Reply> Frontend::serve(ReadPage request) {
     if (!reached) throw Error("this peer's ledger member is lagging");
   }
   co_return ReadPage::Reply{head_.roster.ledger, history_.page(request.first_key)};
+}
+
+wire::Task<Inspect::Reply> Frontend::serve(Inspect /*request*/) {
+  const std::shared_ptr<Attachment> attachment = attachment_;
+  Inspect::Reply reply;
+  auto inspect = [](const EtcdClient& client) {
+    client.scan([](const Write& /*sound*/) {});
+    return client.status().program;
+  };
+  try {
+    reply.program = co_await etcd_.run(kInspectTimeout, std::move(inspect));
+  } catch (const Damaged&) {
+    reply.damaged = true;
+    damaged_ |= attachment && !attachment->ended;
+  }
+  co_return reply;
 }
 
 }  // namespace holdup::ledger

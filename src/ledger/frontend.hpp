@@ -6,6 +6,8 @@
 
 namespace holdup::ledger {
 
+inline constexpr Nanos kInspectTimeout = 5 * kSecond;
+
 // Serves the ledger from this peer's member, to this peer and to others. It keeps the member's only watch, and reads
 // linearizably a few times a second to know whether the member is in a quorum and the watch is keeping up. Belongs to
 // the loop's thread.
@@ -23,12 +25,15 @@ class Frontend {
   bool in_quorum() const;
   // Whether it has read the member's contents. It can tell only of the changes since then.
   bool has_loaded() const { return history_.revision() != 0; }
+  // Whether it has found that this run of the member holds a wrong value.
+  bool damaged() const { return damaged_; }
   Nanos promptly_confirmed_at() const { return promptly_confirmed_at_; }
   const Pace& pace() const { return pace_; }
 
   wire::Task<Commit::Reply> serve(Commit request);
   wire::Task<ReadChanges::Reply> serve(ReadChanges request);
   wire::Task<ReadPage::Reply> serve(ReadPage request);
+  wire::Task<Inspect::Reply> serve(Inspect request);
 
  private:
   struct Attachment;
@@ -49,6 +54,7 @@ class Frontend {
   ChangeLog history_{{}};
   EtcdClient::Head head_;
   std::optional<Nanos> confirmed_at_, current_at_;  // the second only if the history then reached the head
+  bool damaged_ = false;
   Pace pace_;
   std::string last_refusal_;
   std::vector<wire::Promise<bool>> readers_;

@@ -8,11 +8,12 @@ constexpr Nanos kTalkEvery = 500 * kMillisecond;
 
 }  // namespace
 
-Gossip::Gossip(wire::Address self, std::vector<wire::Address> founders, Roster roster,
+Gossip::Gossip(wire::Address self, std::vector<wire::Address> founders, LedgerId home, Roster roster,
                std::function<MemberStatus()> standing, wire::Loop& loop, wire::Network& network, wire::Router& router)
     : self_(std::move(self)),
       founders_(std::move(founders)),
-      roster_(std::move(roster)),
+      home_(home),
+      roster_(roster.ledger == home ? std::move(roster) : Roster{.members = founders_}),
       standing_(std::move(standing)),
       loop_(loop),
       network_(network) {
@@ -25,6 +26,7 @@ wire::Task<> Gossip::keep_talking() {
   for (std::size_t turn = 0;; ++turn) {
     std::vector<wire::Address> peers = {roster_.members[turn % kMembers], founders_[turn % kMembers]};
     if (roster_.members[turn % kMembers] == self_) std::ranges::copy(peers_, std::back_inserter(peers));
+    if (roster_.has(self_)) std::ranges::copy(roster_.former, std::back_inserter(peers));
     std::ranges::sort(peers);
     co_await probe(peers);
     co_await wire::sleep(loop_, kTalkEvery);
@@ -48,9 +50,13 @@ wire::Task<Gossip::Sighting> Gossip::probe(std::vector<wire::Address> peers) {
     }
     hear(*reply);
     const MemberStatus& standing = reply->standing;
-    if (standing.in_quorum && (!sighting.in_quorum || loop_.random() % 2 == 0)) sighting.in_quorum = peers[i];
     if (standing.may_vote) ++sighting.voters;
-    if (standing.in_quorum) ++sighting.voters_in_quorum;
+    if (standing.in_quorum && is_foreign(reply->roster.ledger)) {
+      sighting.in_another_ledger = peers[i];
+    } else if (standing.in_quorum) {
+      ++sighting.voters_in_quorum;
+      if (!sighting.in_quorum || loop_.random() % 2 == 0) sighting.in_quorum = peers[i];
+    }
     if (!standing.obstacle.empty()) sighting.obstacle = standing.obstacle;
   }
   co_return sighting;
@@ -61,13 +67,18 @@ wire::Task<Probe> Gossip::serve(Probe request) {
   co_return Probe{roster_, standing_()};
 }
 
-// The versions of different foundings cannot be compared, so there a living quorum is believed, one's own above all.
+// The versions of different foundings cannot be compared. Until the peer has a home, it believes a living quorum, its
+// own above all.
 void Gossip::hear(const Probe& news, bool first_hand) {
-  if (news.roster.ledger == 0 || news.roster.members.size() != kMembers) return;
-  if (news.roster.ledger == roster_.ledger) {
-    if (news.roster.version > roster_.version) roster_ = news.roster;
-  } else if (first_hand || (!standing_().in_quorum && (news.standing.in_quorum || roster_.ledger == 0))) {
-    roster_ = news.roster;
+  const Roster& heard = news.roster;
+  if (heard.ledger == 0 || heard.members.size() != kMembers) return;
+  if (is_foreign(heard.ledger)) {
+    const bool founder = roster_.version == 0 && roster_.has(self_);
+    if (founder && news.standing.in_quorum && std::ranges::count(heard.former, self_) > 0) elder_ = heard.members;
+  } else if (heard.ledger == roster_.ledger) {
+    if (heard.version > roster_.version || (first_hand && heard.version == roster_.version)) roster_ = heard;
+  } else if (first_hand || home_ != 0 || (!standing_().in_quorum && (news.standing.in_quorum || roster_.ledger == 0))) {
+    roster_ = heard;
   }
 }
 

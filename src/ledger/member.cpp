@@ -2,12 +2,11 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <sstream>
 
-#include "base/hash.hpp"
+#include "ledger/checked_file.hpp"
 #include "wire/address.hpp"
 
 namespace holdup::ledger {
@@ -18,17 +17,11 @@ namespace fs = std::filesystem;
 constexpr const char* kData = "etcd";
 constexpr const char* kSocket = "client:0";  // etcd wants a socket's name to look like HOST:PORT
 constexpr const char* kLearnerMark = "learner";
+constexpr const char* kDamagedMark = "etcd/damaged";
 constexpr const char* kRosterFile = "roster";
 constexpr std::string_view kScheme = "https://";
 constexpr int kRosterFormat = 1;
 constexpr std::chrono::seconds kVersionPatience{30};
-
-struct RosterFile {
-  int format = kRosterFormat;
-  std::string roster;
-  std::uint64_t checksum = 0;
-  MSGPACK_DEFINE(format, roster, checksum)
-};
 
 const fs::path& make_private(const fs::path& directory) {
   fs::create_directories(directory);
@@ -79,24 +72,12 @@ Member::Member(ServiceOptions options)
 std::string Member::socket() const { return fmt::format("/proc/self/fd/{}/{}", directory_.number(), kSocket); }
 
 Roster Member::saved_roster() const {
-  const fs::path path = options_.directory / kRosterFile;
-  RosterFile file;
-  try {
-    if (fs::exists(path)) file = unpack<RosterFile>(read_file(path));
-  } catch (const Error& error) {
-    spdlog::warn("ledger: ignoring {}: {}", path.string(), error.what());
-  }
-  if (file.checksum != hash(file.roster, file.format)) return {.members = options_.founders};
-  if (file.format > kRosterFormat) {
-    throw Error(fmt::format("{} has format {}, from a newer holdup", path.string(), file.format));
-  }
-  return unpack<Roster>(file.roster);
+  return read_checked<Roster>(options_.directory / kRosterFile, kRosterFormat)
+      .value_or(Roster{.members = options_.founders});
 }
 
 void Member::save(const Roster& roster) const {
-  RosterFile file{.roster = pack(roster)};
-  file.checksum = hash(file.roster, file.format);
-  replace_file(options_.directory / kRosterFile, pack(file));
+  write_checked(options_.directory / kRosterFile, kRosterFormat, roster);
 }
 
 std::string Member::check_runnable() const {
@@ -126,8 +107,13 @@ EtcdVersion Member::check_program(const EtcdVersion& ledger) const {
 }
 
 LogEnd Member::log_end() const {
-  return fs::exists(options_.directory / kLearnerMark) ? LogEnd{} : read_log_end(options_.directory / kData);
+  if (fs::exists(options_.directory / kLearnerMark)) return {};
+  LogEnd end = read_log_end(options_.directory / kData);
+  end.usable &= !fs::exists(options_.directory / kDamagedMark);
+  return end;
 }
+
+void Member::mark_damaged() const { replace_file(options_.directory / kDamagedMark, ""); }
 
 bool Member::has_snapshot() const {
   std::error_code absent;

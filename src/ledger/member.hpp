@@ -34,6 +34,8 @@ class Member {
   EtcdVersion check_program(const EtcdVersion& ledger = {}) const;
   // A learner's log is reported as missing, because no quorum has relied on it and it cannot form one.
   LogEnd log_end() const;
+  // Its database holds wrong values. The log is reported as damaged until `wipe`.
+  void mark_damaged() const;
   bool has_snapshot() const;
   // Empties the directory, and marks what it will hold as a learner's log until `count_log`.
   void wipe() const;

@@ -10,8 +10,8 @@ constexpr Nanos kDefragmentTimeout = 30 * kSecond;
 
 }  // namespace
 
-Office::Office(std::vector<wire::Address> founders, EtcdThreads& etcd, wire::Router& router)
-    : founders_(std::move(founders)), etcd_(etcd) {
+Office::Office(std::function<Roster()> known, EtcdThreads& etcd, wire::Router& router)
+    : known_(std::move(known)), etcd_(etcd) {
   router.on<ListMembers>([this](ListMembers) { return survey_with_version(); });
   router.on<RemoveMember>([this](RemoveMember request) { return remove(request.id); });
   router.on<AddLearner>([this](AddLearner request) { return add(std::move(request)); });
@@ -27,10 +27,15 @@ Office::Office(std::vector<wire::Address> founders, EtcdThreads& etcd, wire::Rou
 
 // etcd lists members from its own memory, which the linearizable read before it has brought up to date.
 wire::Task<ListMembers::Reply> Office::survey() {
-  return etcd_.run(kTimeout, [founders = founders_](const EtcdClient& client) {
+  return etcd_.run(kTimeout, [known = known_().members](const EtcdClient& client) {
     ListMembers::Reply reply{client.head().roster};
-    if (reply.roster.members.empty()) reply.roster.members = founders;
-    for (const EtcdClient::Member& member : client.members()) reply.seats.push_back({member.id, peer_at(member.url)});
+    std::vector<wire::Address> seated;
+    for (const EtcdClient::Member& member : client.members()) {
+      reply.seats.push_back({member.id, seated.emplace_back(peer_at(member.url))});
+    }
+    std::ranges::sort(seated);
+    // Until one is replaced, the members are the founders, who all have seats unless one is rejoining.
+    if (reply.roster.members.empty()) reply.roster.members = seated.size() == kMembers ? seated : known;
     return reply;
   });
 }

@@ -10,7 +10,8 @@ namespace holdup::ledger {
 // Belongs to the loop's thread. Its calls throw Error.
 class Office {
  public:
-  Office(std::vector<wire::Address> founders, EtcdThreads& etcd, wire::Router& router);
+  // `known` gives the roster that this peer has heard of.
+  Office(std::function<Roster()> known, EtcdThreads& etcd, wire::Router& router);
 
   wire::Task<ListMembers::Reply> survey();
   wire::Task<Done> remove(MemberId id);
@@ -25,7 +26,7 @@ class Office {
   wire::Task<AddLearner::Reply> add(AddLearner request);
   wire::Task<Done> change(std::function<void(const EtcdClient&)> work);
 
-  std::vector<wire::Address> founders_;
+  std::function<Roster()> known_;
   EtcdThreads& etcd_;
 };
 

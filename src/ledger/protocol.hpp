@@ -19,7 +19,8 @@ struct Done {
 struct Commit : PeerRequest<32> {
   Transaction transaction;
   bool insist = false;  // try even if the member has not heard from a quorum just now
-  MSGPACK_DEFINE(transaction, insist)
+  LedgerId ledger = 0;  // no other may take it
+  MSGPACK_DEFINE(transaction, insist, ledger)
 
   struct Reply {
     bool tried = false;  // if not, another member may be asked
@@ -126,7 +127,8 @@ struct Halt : PeerRequest<46> {
 
   struct Reply {
     LogEnd log;
-    MSGPACK_DEFINE(log)
+    LedgerId home = 0;  // the ledger that the peer's directory belongs to, if any does yet
+    MSGPACK_DEFINE(log, home)
   };
 };
 
@@ -168,6 +170,17 @@ struct CheckRunnable : PeerRequest<50> {
   EtcdVersion version;
   MSGPACK_DEFINE(version)
   using Reply = Done;
+};
+
+// Has a voter read all that its member holds, before a learner copies that.
+struct Inspect : PeerRequest<51> {
+  MSGPACK_DEFINE()
+
+  struct Reply {
+    bool damaged = false;
+    EtcdVersion program;
+    MSGPACK_DEFINE(damaged, program)
+  };
 };
 
 }  // namespace holdup::ledger

@@ -7,6 +7,7 @@ namespace {
 
 constexpr Nanos kStepTimeout = 10 * kSecond;
 constexpr std::uint64_t kFoundingTerm = 1;  // of the entries that name the founders, before any election
+constexpr int kPairs = 2;                   // that include the latest log
 constexpr Nanos kTimeToListen = 500 * kMillisecond;
 
 // A disk from another founding holds nothing of this ledger's.
@@ -18,11 +19,19 @@ void discard_foreign_log(std::array<Candidate, kMembers>& members) {
   }
 }
 
+void require_home(const Candidate& member, LedgerId ledger) {
+  if (member.home == 0 || member.home == ledger) return;
+  throw Error(fmt::format("the directory of {} belongs to a ledger whose logs are missing", member.peer));
+}
+
 }  // namespace
 
 std::array<Order, kMembers> plan_recovery(std::array<Candidate, kMembers> members, int attempt) {
   const auto is_blank = [](const Candidate& member) { return member.log.term <= kFoundingTerm && !member.given_up; };
-  if (std::ranges::all_of(members, is_blank)) return {Order::found, Order::found, Order::found};
+  if (std::ranges::all_of(members, is_blank)) {
+    for (const Candidate& member : members) require_home(member, 0);
+    return {Order::found, Order::found, Order::found};
+  }
 
   discard_foreign_log(members);
   std::array<std::size_t, kMembers> rank{0, 1, 2};
@@ -32,13 +41,15 @@ std::array<Order, kMembers> plan_recovery(std::array<Candidate, kMembers> member
   std::array<Order, kMembers> orders{Order::resume, Order::resume, Order::resume};
 
   if (!first.log.usable) throw Error("no member's log can be read");
-  if (!second.log.usable) {
-    if (!second.given_up || !third.given_up) {
-      throw Error(fmt::format("the logs of {} and {} are missing or damaged, and the third may lack committed writes",
-                              second.peer, third.peer));
-    }
+  if (second.given_up && third.given_up && (!second.log.usable || attempt >= kPairs)) {
+    require_home(second, first.log.ledger);
+    require_home(third, first.log.ledger);
     orders[rank[1]] = orders[rank[2]] = Order::enlist;
     return orders;
+  }
+  if (!second.log.usable) {
+    throw Error(fmt::format("the logs of {} and {} are missing or damaged, and the third may lack committed writes",
+                            second.peer, third.peer));
   }
   if (first.log.ledger != second.log.ledger) throw Error("the members' logs belong to different ledgers");
   if (third.log.committed > first.log.index && !third.given_up) {
@@ -52,8 +63,9 @@ std::array<Order, kMembers> plan_recovery(std::array<Candidate, kMembers> member
   return orders;
 }
 
-wire::Task<> recover(wire::Loop& loop, wire::Network& network, std::vector<wire::Address> members,
-                     std::set<wire::Address> given_up, int attempt) {
+wire::Task<std::vector<wire::Address>> recover(wire::Loop& loop, wire::Network& network,
+                                               std::vector<wire::Address> members, std::set<wire::Address> given_up,
+                                               int attempt) {
   const Halt halt{{}, loop.random(), members};
   std::vector<wire::Promise<wire::Outcome<Halt::Reply>>> pending;
   pending.reserve(kMembers);
@@ -63,7 +75,8 @@ wire::Task<> recover(wire::Loop& loop, wire::Network& network, std::vector<wire:
   for (std::size_t i = 0; i < kMembers; ++i) {
     const auto outcome = co_await pending[i];
     halted[i] = outcome.has_value();
-    candidates[i] = {members[i], outcome ? outcome->log : LogEnd{}, given_up.contains(members[i])};
+    candidates[i] = {members[i], outcome ? outcome->log : LogEnd{}, given_up.contains(members[i]),
+                     outcome ? outcome->home : 0};
     if (!outcome && !candidates[i].given_up) throw Error(members[i] + ": " + outcome.failure);
   }
 
@@ -85,6 +98,13 @@ wire::Task<> recover(wire::Loop& loop, wire::Network& network, std::vector<wire:
       co_await ask(network, members[i], release, kStepTimeout);
     }
   }
+  const auto position = [](const Candidate& member) { return member.log.position(); };
+  const auto latest = position(std::ranges::max(candidates, {}, position));
+  std::vector<wire::Address> behind;
+  for (const Candidate& member : candidates) {
+    if (position(member) < latest) behind.push_back(member.peer);
+  }
+  co_return behind;
 }
 
 }  // namespace holdup::ledger

@@ -23,6 +23,7 @@ struct Candidate {
   wire::Address peer;
   LogEnd log;
   bool given_up = false;  // an operator accepts the loss of whatever only its log had
+  LedgerId home = 0;      // as in Halt::Reply
 };
 
 // What each member is to do. Attempts take turns among the safe choices, since a log does not show whether its member
@@ -30,9 +31,11 @@ struct Candidate {
 std::array<Order, kMembers> plan_recovery(std::array<Candidate, kMembers> members, int attempt);
 
 // Halts all three members, plans, and releases them. Safe beside other rounds, and if it is abandoned at any step.
-// Only a member that is given up need not answer. Throws Error if it cannot be finished.
-wire::Task<> recover(wire::Loop& loop, wire::Network& network, std::vector<wire::Address> members,
-                     std::set<wire::Address> given_up, int attempt);
+// Only a member that is given up need not answer. Returns those whose logs end before the latest. Throws Error if it
+// cannot be finished.
+wire::Task<std::vector<wire::Address>> recover(wire::Loop& loop, wire::Network& network,
+                                               std::vector<wire::Address> members, std::set<wire::Address> given_up,
+                                               int attempt);
 
 // The reply to a request. Throws Error if there is none.
 template <class Request>

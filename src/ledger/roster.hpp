@@ -21,10 +21,11 @@ struct Roster {
   LedgerId ledger = 0;                 // 0 if this is only what the command line says
   Revision version = 0;                // 0 until a founder is replaced
   std::vector<wire::Address> members;  // sorted
+  std::vector<wire::Address> former;   // the last few that were replaced
 
   bool has(const wire::Address& peer) const { return std::ranges::find(members, peer) != members.end(); }
   bool operator==(const Roster&) const = default;
-  MSGPACK_DEFINE(ledger, version, members)
+  MSGPACK_DEFINE(ledger, version, members, former)
 };
 
 }  // namespace holdup::ledger

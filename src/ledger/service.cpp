@@ -16,6 +16,7 @@ constexpr Nanos kAdminTimeout = 2 * kSecond;
 constexpr Nanos kReplaceTimeout = 20 * kSecond;
 constexpr Nanos kGiveUpTimeout = 4 * kSecond;
 constexpr Nanos kPause = 50 * kMillisecond;
+constexpr std::size_t kFormerMembers = 4 * kMembers;
 
 // Sends each call to a member that is working: this peer's own if it can, and else the last that answered.
 class RoutingService final : public Service {
@@ -29,13 +30,14 @@ class RoutingService final : public Service {
     route<Commit>(router);
     route<ReadChanges>(router);
     route<ReadPage>(router);
+    route<Inspect>(router);
   }
 
   ServiceStatus status() const override { return supervisor_.status(); }
 
   // A transaction that may have reached etcd is never sent again.
   wire::Task<std::optional<Revision>> commit(Transaction transaction) override {
-    Commit request{{}, std::move(transaction)};
+    Commit request{.transaction = std::move(transaction), .ledger = supervisor_.gossip().home()};
     const Nanos deadline = loop_.now() + kCommitTimeout;
     for (const bool insist : {false, true}) {
       request.insist = insist;
@@ -96,6 +98,10 @@ class RoutingService final : public Service {
     const wire::Address sponsor = change.roster.members.front();
     change.roster.members.push_back(joining);
     std::ranges::sort(change.roster.members);
+    std::vector<wire::Address>& former = change.roster.former;
+    std::erase(former, joining);
+    former.push_back(leaving);
+    if (former.size() > kFormerMembers) former.erase(former.begin());
     co_await ask(network_, sponsor, change, kAdminTimeout);
 
     for (const Nanos deadline = loop_.now() + kReplaceTimeout; loop_.now() < deadline;) {
@@ -151,8 +157,8 @@ class RoutingService final : public Service {
     if (revision != 0) {
       const ReadChanges request{{}, revision};
       ReadChanges::Reply reply = co_await send(member, request, kReadTimeout);
-      // The revisions of a ledger that was founded again do not continue the old ones.
-      if (reply.update && (ledger_ == 0 || reply.ledger == ledger_)) co_return std::move(*reply.update);
+      co_await supervisor_.settle(reply.ledger, member);
+      if (reply.update) co_return std::move(*reply.update);
     }
     co_return co_await snapshot_at(member);
   }
@@ -165,6 +171,7 @@ class RoutingService final : public Service {
     ReadPage::Reply last;
     for (ReadPage request; snapshot.revision == 0 || last.page.more;) {
       last = co_await send(member, request, snapshot.revision == 0 ? kCommitTimeout : kPageTimeout);
+      co_await supervisor_.settle(last.ledger, member);
       if (snapshot.revision == 0) snapshot.revision = last.page.revision;
       if (last.page.more) request.first_key = last.page.writes.back().key + '\0';
       overlay(contents, std::move(last.page.writes));
@@ -177,7 +184,6 @@ class RoutingService final : public Service {
       overlay(contents, std::move(reply.update->writes));
     }
     for (auto& [key, write] : contents) snapshot.writes.push_back(std::move(write));
-    ledger_ = last.ledger;
     co_return snapshot;
   }
 
@@ -185,7 +191,6 @@ class RoutingService final : public Service {
   wire::Loop& loop_;
   wire::Network& network_;
   std::size_t preferred_;  // a place on the roster
-  LedgerId ledger_ = 0;    // of the last snapshot
   Supervisor supervisor_;
 };
 

@@ -19,6 +19,7 @@ struct ServiceOptions {
   std::filesystem::path directory;
   std::optional<wire::Credentials> credentials;
   std::optional<std::string> search_path;  // for the etcd program; by default, PATH
+  std::filesystem::path identity_file;     // see identity.hpp
 };
 
 struct ServiceStatus {
@@ -26,15 +27,16 @@ struct ServiceStatus {
   bool is_member = false;
   bool voting = false;  // this peer's member has caught up and is running
   bool leader = false;
-  std::string state;  // in words, such as "rejoining as a learner"
-  int pid = 0;        // of the member's process
+  std::string state;    // in words, such as "rejoining as a learner"
+  std::string refusal;  // why this peer takes no part in the ledger that it has found, if it does not
+  int pid = 0;          // of the member's process
 };
 
 // The real Ledger. Three peers each run and supervise an etcd member, which dies with them; the others go through
 // those three. Belongs to one Loop's thread, which must have stopped before it is destroyed.
 class Service : public Ledger {
  public:
-  // Throws Error if etcd is needed, and is not installed or is too old.
+  // Throws Error if etcd is needed, and is not installed or is too old, or if the directory is another peer's.
   static std::unique_ptr<Service> start(ServiceOptions options, wire::Loop& loop, wire::Network& network,
                                         wire::Router& router);
 

@@ -5,6 +5,7 @@
 
 #include <csignal>
 
+#include "ledger/identity.hpp"
 #include "ledger/recovery.hpp"
 
 namespace holdup::ledger {
@@ -24,6 +25,11 @@ constexpr Nanos kAskAliveAfter = 250 * kMillisecond, kAliveFor = 500 * kMillisec
 constexpr Nanos kNewsTakes = 300 * kMillisecond;  // to go round the three members
 constexpr Nanos kLongestRest = 30 * kSecond;
 constexpr int kStartsBeforeDamaged = 2;
+constexpr Nanos kListenBeforeFounding = kSecond;  // for a ledger that has replaced this peer
+
+std::string wrong_directory(const wire::Address& stranger) {
+  return fmt::format("its directory belongs to another cluster than that of {}", stranger);
+}
 
 // A peer that was just killed may have left a member which is still dying.
 void await_runnable(const Member& member) {
@@ -67,11 +73,12 @@ Supervisor::Supervisor(const ServiceOptions& options, wire::Loop& loop, wire::Ne
       member_(std::make_shared<Member>(options)),
       etcd_(loop, member_->socket()),
       frontend_(loop, etcd_),
-      office_(options.founders, etcd_, router),
+      office_([this] { return roster(); }, etcd_, router),
       saved_roster_(member_->saved_roster()),
+      saved_home_(read_identity(options.identity_file, options.self)),
       coordinator_(options.self, loop, network, router),
-      gossip_(options.self, options.founders, saved_roster_, std::bind_front(&Supervisor::standing, this), loop,
-              network, router),
+      gossip_(options.self, options.founders, saved_home_ != 0 ? saved_home_ : saved_roster_.ledger, saved_roster_,
+              std::bind_front(&Supervisor::standing, this), loop, network, router),
       links_(options.self, std::bind_front(&Supervisor::fellow_voters, this),
              std::bind_front(&Supervisor::able_to_vote, this), loop, network, router) {
   if (roster().has(options_.self)) {
@@ -93,7 +100,27 @@ ServiceStatus Supervisor::status() const {
           .voting = voting,
           .leader = voting && leader_,
           .state = state_,
+          .refusal = refusal_,
           .pid = process_ ? process_->pid() : 0};
+}
+
+wire::Task<> Supervisor::settle(LedgerId ledger, wire::Address at) {
+  if (!gossip_.elder().empty()) throw Error(refusal_);
+  refusal_ = gossip_.is_foreign(ledger) ? wrong_directory(at) : "";
+  if (!refusal_.empty()) throw Error(refusal_);
+  gossip_.set_home(ledger);
+  while (saving_home_) co_await wire::sleep(loop_, kMillisecond);
+  if (saved_home_ == ledger) co_return;
+  saving_home_ = true;
+  auto save = [file = options_.identity_file, own = Identity{options_.self, ledger}] { write_identity(file, own); };
+  try {
+    co_await wire::offload(loop_, wire::Lane::disk, std::move(save));
+  } catch (const Error&) {
+    saving_home_ = false;
+    throw;
+  }
+  saving_home_ = false;
+  saved_home_ = ledger;
 }
 
 MemberStatus Supervisor::standing() const {
@@ -139,7 +166,7 @@ wire::Task<> Supervisor::keep_supervising() {
     if (loop_.now() - slept_at > kSecond) excused_at_ = loop_.now();  // it was this process that stood still
     try {
       if (!*busy_) co_await supervise();
-      if (saved_roster_ == roster()) continue;
+      if (saved_roster_ == roster() || saved_home_ == 0 || roster().ledger != saved_home_) continue;
       const Roster latest = roster();
       auto save = [latest](const Member& member) { member.save(latest); };
       co_await on_disk(std::move(save));
@@ -152,6 +179,8 @@ wire::Task<> Supervisor::keep_supervising() {
 
 wire::Task<> Supervisor::supervise() {
   if (process_ && process_->exit()) co_await notice_exit();
+  if (frontend_.damaged()) co_await discard_damaged();
+  if (!gossip_.elder().empty()) co_return co_await give_way();
   if (frontend_.in_quorum()) co_return co_await tend();
   if (!roster().has(options_.self)) {
     const Turn turn(*this);
@@ -162,6 +191,10 @@ wire::Task<> Supervisor::supervise() {
 
   Gossip::Sighting sighting = co_await gossip_.probe(roster().members);
   if (*busy_ || frontend_.in_quorum() || !roster().has(options_.self)) co_return;
+  if (sighting.in_another_ledger && !sighting.in_quorum) {
+    coordinator_.saw_quorum();
+    co_return report("refusing the ledger: " + wrong_directory(*sighting.in_another_ledger));
+  }
   if (!sighting.in_quorum) {
     excused_at_ = loop_.now();
     if (stage_ == Stage::voter) ++sighting.voters;
@@ -207,7 +240,10 @@ wire::Task<> Supervisor::tend() {
 
   // A new roster takes effect once the member it drops is out of etcd: until then, a recovery needs that member's log.
   const ListMembers::Reply survey = co_await office_.survey();
-  const auto is_stray = [&](const ListMembers::Member& seat) { return !survey.roster.has(seat.peer); };
+  co_await settle(survey.roster.ledger, options_.self);
+  const auto is_stray = [&](const ListMembers::Member& seat) {
+    return survey.roster.version != 0 && !survey.roster.has(seat.peer);
+  };
   const auto stray = std::ranges::find_if(survey.seats, is_stray);
   if (stray != survey.seats.end()) {
     if (stray->peer == options_.self) co_return;
@@ -298,8 +334,8 @@ wire::Task<> Supervisor::rejoin(wire::Address sponsor) {
   const ListMembers::Reply survey = co_await ask(network_, sponsor, question, kRequestTimeout);
   if (!survey.roster.has(options_.self)) co_return report("being replaced");
   try {
-    auto check = [ledger = survey.version](const Member& member) { member.check_program(ledger); };
-    co_await on_disk(std::move(check));
+    co_await settle(survey.roster.ledger, sponsor);
+    co_await check_fit_to_copy(survey);
   } catch (const Error& error) {
     next_start_at_ = loop_.now() + kTendEvery;
     co_return report(fmt::format("cannot rejoin: {}", error.what()));
@@ -322,6 +358,23 @@ wire::Task<> Supervisor::rejoin(wire::Address sponsor) {
   co_await on_disk(std::mem_fn(&Member::wipe));
   co_await launch(Stage::learner, members, std::nullopt);
   report("rejoining as a learner");
+}
+
+// Either of the others may be the one that sends its database. One that does not answer may be of an older release.
+wire::Task<> Supervisor::check_fit_to_copy(ListMembers::Reply survey) {
+  auto check = [ledger = survey.version](const Member& member) { return member.check_program(ledger); };
+  const EtcdVersion program = co_await on_disk(std::move(check));
+  std::map<wire::Address, wire::Promise<wire::Outcome<Inspect::Reply>>> inspections;
+  for (const ListMembers::Member& seat : survey.seats) {
+    if (seat.peer != options_.self)
+      inspections[seat.peer] = wire::call(network_, seat.peer, Inspect{}, kInspectTimeout);
+  }
+  for (const auto& [fellow, pending] : inspections) {
+    const auto found = co_await pending;
+    if (!found) continue;
+    if (found->damaged) throw Error(fmt::format("the database of {} is damaged", fellow));
+    check_fellow(program, found->program);
+  }
 }
 
 // etcd answers clients only once it has applied its own announcement, and so everything committed before it started.
@@ -357,6 +410,8 @@ wire::Task<> Supervisor::restart_learner() {
 }
 
 wire::Task<Halt::Reply> Supervisor::serve(Halt request) {
+  if (gossip_.home() == 0) co_await wire::sleep(loop_, started_at_ + kListenBeforeFounding - loop_.now());
+  if (!gossip_.elder().empty()) throw Error(refusal_);
   if (request.members != roster().members) {
     throw Error(fmt::format("it takes the members to be {}", fmt::join(roster().members, ", ")));
   }
@@ -364,7 +419,7 @@ wire::Task<Halt::Reply> Supervisor::serve(Halt request) {
   const Turn turn(*this);
   co_await stop();
   co_await on_disk(std::mem_fn(&Member::check_runnable));
-  Halt::Reply reply;
+  Halt::Reply reply{.home = gossip_.home()};
   reply.log = co_await on_disk(std::mem_fn(&Member::log_end));
   // Damage outside the log shows only when etcd refuses to start. The cause may pass, so it still gets further tries.
   if (failed_starts_ >= kStartsBeforeDamaged && ++halts_since_start_ % 2 == 1) reply.log.usable = false;
@@ -413,6 +468,21 @@ wire::Task<> Supervisor::stop() {
   if (!process_) co_return;
   auto end = [process = std::move(process_)]() mutable { process.reset(); };
   co_await wire::offload(loop_, wire::Lane::disk, std::move(end));
+}
+
+wire::Task<> Supervisor::discard_damaged() {
+  const Turn turn(*this);
+  spdlog::error("ledger: this member's database is damaged, and counts as an empty disk");
+  co_await stop();
+  co_await on_disk(std::mem_fn(&Member::mark_damaged));
+}
+
+wire::Task<> Supervisor::give_way() {
+  const Turn turn(*this);
+  refusal_ = fmt::format("it has founded a second cluster beside that of {}, from which it was removed",
+                         fmt::join(gossip_.elder(), ", "));
+  co_await stop();
+  report("refusing the ledger: " + refusal_);
 }
 
 wire::Task<> Supervisor::notice_exit() {

@@ -6,6 +6,7 @@
 // - They have none. The first peer on the roster runs a round of recovery (recovery.hpp) when all three answer.
 //
 // It pauses, deposes, defragments or stops a voter only on the word of the other two that they are a quorum without it.
+// The exceptions are a member whose database is damaged, and one of a ledger that should never have been founded.
 #pragma once
 
 #include "ledger/coordinator.hpp"
@@ -26,6 +27,9 @@ class Supervisor {
   const Roster& roster() const { return gossip_.roster(); }
   Gossip& gossip() { return gossip_; }
   Frontend& frontend() { return frontend_; }
+  // Makes this peer's directory belong to the ledger that it has found `at` a member. Throws Error if it belongs to
+  // another. Nothing may be taken from a ledger, or erased for it, before this has returned.
+  wire::Task<> settle(LedgerId ledger, wire::Address at);
 
  private:
   enum class Stage { stopped, learner, voter };
@@ -43,6 +47,7 @@ class Supervisor {
   // Clears `leader_` if it succeeds in time.
   wire::Task<> hand_over(wire::Address heir, Nanos timeout);
   wire::Task<> rejoin(wire::Address sponsor);
+  wire::Task<> check_fit_to_copy(ListMembers::Reply survey);
   wire::Task<> seek_promotion(wire::Address sponsor);
   MemberStatus standing() const;
   std::vector<wire::Address> fellow_voters() const;
@@ -55,6 +60,8 @@ class Supervisor {
 
   wire::Task<> launch(Stage stage, std::vector<wire::Address> members, std::optional<std::uint64_t> founding);
   wire::Task<> stop();
+  wire::Task<> discard_damaged();
+  wire::Task<> give_way();
   wire::Task<> notice_exit();
   template <class Work>
   auto on_disk(Work work);
@@ -68,6 +75,8 @@ class Supervisor {
   Frontend frontend_;
   Office office_;
   Roster saved_roster_;
+  LedgerId saved_home_;
+  bool saving_home_ = false;
   Coordinator coordinator_;
   Gossip gossip_;
   Links links_;
@@ -82,11 +91,12 @@ class Supervisor {
   int failed_starts_ = 0;               // since the member was last in a quorum
   int rejoins_ = 0;                     // likewise
   int halts_since_start_ = 0;
+  const Nanos started_at_ = loop_.now();
   Nanos excused_at_ = 0;     // when the member last started, was in a quorum, or had none to be in
   Nanos answered_at_ = 0;    // when etcd last gave its status, which needs no quorum
   Nanos resting_until_ = 0;  // the others must not count on this member before
   Nanos next_start_at_ = 0, next_tending_at_ = 0, next_handover_at_ = 0;
-  std::string state_ = "starting", last_exit_;
+  std::string state_ = "starting", last_exit_, refusal_;
   wire::Scope scope_;
 };
 

@@ -25,6 +25,8 @@ class Node {
     std::filesystem::path crash_file;  // see cluster::CrashRecord
     // The state of this peer's ledger member, if it has one that does not vote. The peer is then not ready.
     std::function<std::string()> member_trouble = [] { return ""; };
+    // Why this peer takes no part in the ledger that it has found, if it does not.
+    std::function<std::string()> ledger_refusal = [] { return ""; };
   };
 
   Node(Options options, wire::Loop& loop, wire::Network& network, wire::Router& router, ledger::Ledger& ledger,

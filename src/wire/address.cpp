@@ -7,6 +7,7 @@
 #include <cstdlib>
 #include <limits>
 
+#include "wire/socket.hpp"
 #include "wire/source_protocol.hpp"
 
 namespace holdup::wire {
@@ -49,6 +50,19 @@ bool is_loopback(const std::string& host) {
   if (in_addr v4{}; inet_pton(AF_INET, host.c_str(), &v4) == 1) return ntohl(v4.s_addr) >> 24U == IN_LOOPBACKNET;
   if (in6_addr v6{}; inet_pton(AF_INET6, host.c_str(), &v6) == 1) return IN6_IS_ADDR_LOOPBACK(&v6);
   return host == "localhost";
+}
+
+bool is_ip_address(const std::string& host) {
+  in6_addr parsed{};
+  return inet_pton(AF_INET, host.c_str(), &parsed) == 1 || inet_pton(AF_INET6, host.c_str(), &parsed) == 1;
+}
+
+bool same_place(const Address& a, const Address& b) try {
+  if (endpoint(a).port != endpoint(b).port) return false;
+  const auto places = resolve(endpoint(a));
+  return std::ranges::find_first_of(places, resolve(endpoint(b))) != places.end();
+} catch (const std::runtime_error&) {
+  return false;  // a name that does not resolve leads nowhere
 }
 
 std::vector<Address> cluster_addresses(std::string_view list) {

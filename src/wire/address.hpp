@@ -20,6 +20,9 @@ struct Endpoint {
 // Throws Error unless `address` is HOST:PORT.
 Endpoint endpoint(const Address& address, Port port = Port::wire);
 bool is_loopback(const std::string& host);
+bool is_ip_address(const std::string& host);
+// Whether two addresses resolve to one IP address and port. It may wait for DNS.
+bool same_place(const Address& a, const Address& b);
 // The addresses in `list`, or if it is empty in $HOLDUP_CLUSTER, or else the default ones. Throws Error.
 std::vector<Address> cluster_addresses(std::string_view list);
 

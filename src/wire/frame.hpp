@@ -8,7 +8,8 @@
 // with the wrong idea about TLS, is dropped before anything is interpreted.
 //
 // The side that connected sends requests, and the other answers each with a frame of the same id, in any order. The
-// first request, id 0, is the greeting: its head is the caller's token. Nothing else is sent until it is answered.
+// first request, id 0, is the greeting: its head is the caller's token, and its blob the address that it dialled.
+// Nothing else is sent until it is answered.
 #pragma once
 
 #include <array>

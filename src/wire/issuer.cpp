@@ -1,6 +1,5 @@
 #include "wire/issuer.hpp"
 
-#include <arpa/inet.h>
 #include <openssl/pem.h>
 #include <openssl/rand.h>
 #include <openssl/x509v3.h>
@@ -72,11 +71,6 @@ std::string new_token() {
   return std::string(text.data()) + "\n";
 }
 
-bool is_ip_address(const std::string& host) {
-  in6_addr parsed{};
-  return inet_pton(AF_INET, host.c_str(), &parsed) == 1 || inet_pton(AF_INET6, host.c_str(), &parsed) == 1;
-}
-
 // From a host, a wildcard or a peer's address.
 std::string alternative_name(const std::string& given) {
   if (is_ip_address(given)) return "IP:" + given;
@@ -114,6 +108,18 @@ std::map<std::string, std::string> issue_credentials(const std::vector<std::stri
           {"source.token", new_token()},
           {"reader.token", new_token()},
           {"peer.token", new_token()}};
+}
+
+bool certificate_names(const std::filesystem::path& file, const std::string& host) {
+  const Owned<BIO> input(BIO_new_file(file.c_str(), "r"), BIO_free_all);
+  const Owned<X509> certificate(input ? PEM_read_bio_X509(input.get(), nullptr, nullptr, nullptr) : nullptr, X509_free);
+  if (!certificate) throw Error("cannot read a certificate from " + file.string());
+  if (is_ip_address(host)) return X509_check_ip_asc(certificate.get(), host.c_str(), 0) == 1;
+  const auto has = [&](const std::string& name) {
+    return X509_check_host(certificate.get(), name.data(), name.size(), X509_CHECK_FLAG_NO_WILDCARDS, nullptr) == 1;
+  };
+  const std::string name = host.ends_with('.') ? host.substr(0, host.size() - 1) : host;
+  return has(host) || has(name) || has(std::string(name).replace(0, name.find('.'), 1, '*'));
 }
 
 }  // namespace holdup::wire

@@ -68,6 +68,11 @@ class Listener::Session final : public Connection {
     const bool from_source = role_ == Role::source || header.type <= kLastSourceType;
     // Without credentials, a source shows itself only by what it asks.
     if (!std::exchange(has_asked_, true) && from_source && role_ != Role::source) require_place_for_source();
+    if (header.type > kLastTypeForAnyPeer && !dialled_.empty() && dialled_ != listener_.self_) {
+      const std::string self = "the address of this peer is " + listener_.self_;
+      listener_.note_stranger(host_, "it called " + dialled_ + ", and " + self);
+      return refuse(header.id, "that leads to another peer: " + self);
+    }
     if (role_ == Role::source && header.head_bytes > kMaxSourceHeadBytes) {
       return refuse(header.id, "a source's request may have a head of at most 64 KiB");
     }
@@ -86,7 +91,7 @@ class Listener::Session final : public Connection {
   }
 
   void on_frame(std::uint64_t id, Frame frame) override {
-    if (!greeted()) return greet(frame.head);
+    if (!greeted()) return greet(frame);
     // The charge lasts until the handler is done, even if the caller has gone.
     listener_.handler_(role_, std::move(frame),
                        [id, self = self(), charge = std::exchange(arriving_, {})](Frame reply) {
@@ -95,15 +100,17 @@ class Listener::Session final : public Connection {
                        });
   }
 
-  void greet(const std::string& token) {
+  void greet(const Frame& greeting) {
+    const std::string& token = greeting.head;
     if (const auto& known = listener_.credentials_; known && !token_matches(known->peer_token, token)) {
       if (!token_matches(known->source_token, token)) {
-        listener_.note_stranger(host_, "its token is not this cluster's");
+        listener_.note_bad_credential(host_, "its token is not this cluster's");
         throw Error(kWrongToken);
       }
       role_ = Role::source;
     }
     if (role_ == Role::source) require_place_for_source();
+    if (!greeting.blobs.empty()) endpoint(dialled_ = greeting.blobs.front().view());
     send(kGreetingId, {kGreetingType, {}, {}});
     set_greeted();
   }
@@ -122,7 +129,7 @@ class Listener::Session final : public Connection {
     send(id, std::move(reply));
   }
 
-  bool refuse(std::uint64_t id, const char* reason) {
+  bool refuse(std::uint64_t id, const std::string& reason) {
     ++listener_.refusals_.requests;
     answer(id, failure(reason));
     return false;
@@ -145,7 +152,7 @@ class Listener::Session final : public Connection {
   // A short write leaves at once, so the caller usually learns why.
   void on_malformed(const std::string& reason) override {
     if (!greeted() && !listener_.tls_ && begins_like_tls()) {
-      listener_.note_stranger(host_, "it has credentials, and this cluster runs without");
+      listener_.note_bad_credential(host_, "it has credentials, and this cluster runs without");
     }
     send(kGreetingId, failure("refused by the peer: " + reason));
     drop();
@@ -155,8 +162,8 @@ class Listener::Session final : public Connection {
   void on_handshake_failed(std::error_code error) override {
     if (error.category() != asio::error::get_ssl_category()) return;
     const bool distrusts = ERR_GET_REASON(error.value()) >= SSL_AD_REASON_OFFSET;  // it sent an alert
-    listener_.note_stranger(host_,
-                            distrusts ? "it does not trust this cluster's certificate" : "it has no credentials");
+    listener_.note_bad_credential(host_,
+                                  distrusts ? "it does not trust this cluster's certificate" : "it has no credentials");
     ++listener_.refusals_.connections;
   }
 
@@ -167,6 +174,7 @@ class Listener::Session final : public Connection {
 
   Listener& listener_;
   std::string host_;
+  Address dialled_;         // if the caller has said
   Role role_ = Role::peer;  // has no effect until greeted
   bool has_asked_ = false;
   Charge arriving_;
@@ -174,9 +182,10 @@ class Listener::Session final : public Connection {
   int stalled_sweeps_ = 0;
 };
 
-Listener::Listener(EventLoop& loop, const Endpoint& local, std::optional<Credentials> credentials,
+Listener::Listener(EventLoop& loop, Address self, const Endpoint& local, std::optional<Credentials> credentials,
                    const Network::Handler& handler, const MemoryBudget& memory)
     : loop_(loop),
+      self_(std::move(self)),
       credentials_(std::move(credentials)),
       handler_(handler),
       acceptor_(loop.io()),
@@ -210,8 +219,12 @@ void Listener::accept() {
   acceptor_.async_wait(Tcp::acceptor::wait_read, [this](std::error_code /*error*/) { accept(); });
 }
 
-void Listener::note_stranger(const std::string& host, const char* reason) {
+void Listener::note_bad_credential(const std::string& host, const std::string& reason) {
   ++refusals_.credentials;
+  note_stranger(host, reason);
+}
+
+void Listener::note_stranger(const std::string& host, const std::string& reason) {
   auto& strangers = refusals_.strangers;
   std::erase_if(strangers,
                 [&](const Runtime::Stranger& other) { return other.host == host && other.reason == reason; });

@@ -14,10 +14,12 @@ namespace holdup::wire {
 // answered with a failure. Pausing the connection instead would hold up the small requests behind it, and hide from a
 // source that it should turn to another holder. Sources and peers have separate pools, and large requests cannot use
 // the last part of either, unless one is alone.
+//
+// A peer answers only to its own address. Under a second name it would count as two peers, and one disk as two copies.
 class Listener {
  public:
   // `handler` must outlive the listener. Throws as Runtime::listen does.
-  Listener(EventLoop& loop, const Endpoint& local, std::optional<Credentials> credentials,
+  Listener(EventLoop& loop, Address self, const Endpoint& local, std::optional<Credentials> credentials,
            const Network::Handler& handler, const MemoryBudget& memory);
 
   Runtime::Refusals refusals() const { return refusals_; }
@@ -27,9 +29,11 @@ class Listener {
 
   void accept();
   void sweep();
-  void note_stranger(const std::string& host, const char* reason);
+  void note_bad_credential(const std::string& host, const std::string& reason);
+  void note_stranger(const std::string& host, const std::string& reason);
 
   EventLoop& loop_;
+  Address self_;
   std::optional<Credentials> credentials_;
   const Network::Handler& handler_;
   std::optional<asio::ssl::context> tls_;

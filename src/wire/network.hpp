@@ -17,6 +17,8 @@ using Address = std::string;
 enum class Role : std::uint8_t { source, peer };
 
 inline constexpr std::uint8_t kFailureType = 0;  // a reply whose head says, in words, why there is no real one
+// Requests up to this type may go to any peer, by any name that leads to it. The others count on whom they reach.
+inline constexpr std::uint8_t kLastTypeForAnyPeer = 2;
 inline constexpr std::uint8_t kLastSourceType = 31, kLastLedgerType = 63;
 
 struct Frame {

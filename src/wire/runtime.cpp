@@ -52,7 +52,7 @@ void Runtime::listen(const Address& address, const std::string& bind_host, const
   Endpoint local = endpoint(address);
   if (!bind_host.empty()) local.host = bind_host;
   try {
-    impl_->listener.emplace(impl_->loop, local, impl_->credentials, impl_->handler, memory);
+    impl_->listener.emplace(impl_->loop, address, local, impl_->credentials, impl_->handler, memory);
   } catch (const std::runtime_error& error) {
     throw Error("cannot listen on " + local.host + ":" + std::to_string(local.port) + ": " + error.what());
   }

@@ -14,7 +14,7 @@ namespace holdup::wire {
 // The real Loop and Network: threads, TCP and, given credentials, TLS. A lane's threads start when it is first used.
 class Runtime {
  public:
-  // A host whose calls were refused for their credentials.
+  // A host whose calls were refused for their credentials, or as they were meant for another address.
   struct Stranger {
     std::string host, reason;
     Nanos last_at = 0;  // on the loop's clock

@@ -64,8 +64,10 @@ def test_an_incident_outlives_its_raw_events(tmp_path: Path, page: webdriver.Chr
     # So small a quota makes the peers pin only the slices that the analysis asks about, as they do for a large job.
     with Cluster(tmp_path / "cluster", options=["--segment-bytes", "64MB", "--incident-bytes", "20MB"]) as cluster:
         fault = "straggler:worker=5,factor=4,at=6s,until=10s"
-        cluster.run("synth", "--job", "night", *SMALL_JOB, "--duration", "13s", "--fault", fault)
+        cluster.run("synth", "--job", "night", *SMALL_JOB, "--duration", "16s", "--fault", fault)
         incident = json.loads(cluster.run("incidents", "--json").stdout)
+        # The job takes one window to work off its backlog, and a verdict may linger for two.
+        assert incident["to"] - cluster.reports("night")[0]["window"] < 10 + 3
         wait_for(lambda: b"from" in cluster.peers[0].get(job_path("night", "pins")).body, "the onset to be pinned")
         cluster.start("synth", "--job", "day", "--virtual", "--workers", 12)
         unpinned = ("--job", "night", "--from", incident["to"] + 2, "--out", tmp_path / "late.bundle")

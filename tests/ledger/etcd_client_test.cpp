@@ -6,6 +6,7 @@
 #include <deque>
 
 #include "base/scratch_directory.hpp"
+#include "ledger/change_log.hpp"
 #include "ledger/harness.hpp"
 #include "ledger/member.hpp"
 
@@ -68,6 +69,33 @@ TEST_F(ScriptedEtcd, ASnapshotIsWholeOrFails) {
                               Reply{200, R"({"header":{"revision":"9"}})"}}) {
     EXPECT_THROW(replying({{200, kFirstPage}, second}).snapshot(), Error) << second.second;
   }
+}
+
+TEST(RealEtcd, AWatchFromBeforeACompactionMissesNoDeletion) {
+  Cluster cluster;
+  cluster.start_voting({0, 1, 2});
+  const Member member(cluster.options(0));
+  const EtcdClient client(member.socket(), std::chrono::seconds(20));
+  const Revision seen = cluster[0].put("key", "value");
+  ASSERT_TRUE(eventually([&] { return cluster[0].commit({{}, {{"key", std::nullopt}}}).has_value(); }));
+  const Revision last = cluster[0].put("later", "value");
+  const ChildProcess compact(
+      {{"/usr/bin/etcdctl", "--endpoints=unix://client:0", "compact", "--physical", std::to_string(seen + 1)},
+       {},
+       cluster.directory(0)});
+  ASSERT_TRUE(eventually([&] { return compact.exit().has_value(); }));
+
+  Contents contents{{"key", {}}};
+  try {
+    client.watch(seen, [&](Update update) {
+      overlay(contents, std::move(update.writes));
+      return update.revision < last;
+    });
+  } catch (const Error&) {
+    contents.clear();
+    overlay(contents, client.snapshot().writes);
+  }
+  EXPECT_THAT(contents, testing::ElementsAre(testing::Key("later")));
 }
 
 TEST(RealEtcd, ItsRefusalsAreErrors) {

@@ -116,7 +116,8 @@ wire::Address Cluster::address(int peer) const {
 fs::path Cluster::directory(int peer) const { return root / fmt::format("peer {} {}", peer, std::string(120, 'x')); }
 
 ServiceOptions Cluster::options(int peer) const {
-  return {address(peer), "", {address(0), address(1), address(2)}, directory(peer)};
+  return {
+      address(peer), "", {address(0), address(1), address(2)}, directory(peer), {}, {}, directory(peer) / "identity"};
 }
 
 void Cluster::start(std::initializer_list<int> peers) {

@@ -55,6 +55,14 @@ TEST(Recovery, WaitsWhenADamagedLogProvesTheOthersBehind) {
       ThrowsMessage<Error>(HasSubstr("a:1 is damaged")));
 }
 
+TEST(Recovery, ErasesNoLogOfAnotherLedgerEvenOnAnOperatorsWord) {
+  EXPECT_THAT(
+      [] {
+        plan_recovery({{{"a:1", log_to(2, 9)}, {"b:1", kEmpty, true, 8}, {"c:1", kEmpty, true}}}, 0);
+      },
+      ThrowsMessage<Error>(HasSubstr("the directory of b:1 belongs to")));
+}
+
 TEST(Recovery, IgnoresALogOfAnotherLedger) {
   const LogEnd foreign{true, 8, 99, 999, 999};
   EXPECT_THAT(plan(foreign, log_to(2, 9), log_to(2, 8)), ElementsAre(stay, resume, resume));

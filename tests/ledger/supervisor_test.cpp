@@ -5,6 +5,7 @@
 #include <fstream>
 
 #include "ledger/harness.hpp"
+#include "ledger/system.hpp"
 #include "ledger/wal.hpp"
 
 namespace holdup::ledger::test {
@@ -65,6 +66,14 @@ class Supervision : public testing::Test {
     ASSERT_TRUE(stream.seekp(offset) << std::string(size, '\x55'));
   }
 
+  void give_up(int through, int lost) {
+    try {
+      cluster[through].give_up_member(cluster.address(lost));
+    } catch (const Error& error) {
+      EXPECT_THAT(error.what(), testing::HasSubstr("not back yet"));
+    }
+  }
+
   Cluster cluster;
   std::map<std::string, std::string> committed;
 };
@@ -119,6 +128,39 @@ TEST_F(Supervision, RecoversWhenTheLatestLogHasADamagedDatabase) {
   cluster.kill({0, 1, 2});
   overwrite(0, "snap/db", 0, 8192);
   cluster.start({0, 1, 2});
+  expect_nothing_lost({0, 1, 2});
+}
+
+class FlippedBit : public Supervision, public testing::WithParamInterface<int> {};
+
+TEST_P(FlippedBit, InOneDatabaseIsNeverServed) {
+  const std::filesystem::path database = cluster.directory(GetParam()) / "etcd/member/snap/db";
+  const std::string& value = committed.at("3");
+  ASSERT_TRUE(eventually([&] { return read_file(database).find(committed.at("4")) != std::string::npos; }));
+  cluster.kill({0, 1, 2});
+  std::string bytes = read_file(database);
+  for (std::size_t at = 0; (at = bytes.find(value, at)) != std::string::npos;) bytes[at] ^= 1;
+  replace_file(database, bytes);
+  cluster.start({0, 1, 2});
+  for (const int peer : {0, 1, 2}) EXPECT_EQ(cluster[peer].contents(), committed) << "at peer " << peer;
+  expect_nothing_lost({0, 1, 2});
+}
+
+INSTANTIATE_TEST_SUITE_P(FirstOrLast, FlippedBit, testing::Values(0, 2));
+
+TEST_F(Supervision, GoesOnFromTheLatestOfBackupsThatWereTakenInTurn) {
+  for (const int peer : {0, 1, 2}) {
+    cluster.kill({peer});
+    cluster.keep_disk(peer);
+    if (peer != 2) write_through(2);  // so the others have a quorum, and the peer rejoins with a new id
+    cluster.start_voting({peer});
+  }
+  cluster.kill({0, 1, 2});
+  for (const int peer : {0, 1, 2}) cluster.restore_disk(peer);
+  cluster.start({0, 1, 2});
+  ASSERT_TRUE(cluster.comes_to_say(2, "the logs of " + cluster.address(0) + " and " + cluster.address(1)));
+  give_up(2, 0);
+  give_up(2, 1);
   expect_nothing_lost({0, 1, 2});
 }
 
@@ -210,13 +252,6 @@ TEST_F(Supervision, NeverFoundsAgainBesideASurvivingLog) {
 }
 
 TEST_F(Supervision, DoesWithoutLostLogsOnlyOnAnOperatorsWord) {
-  const auto give_up = [&](int through, int lost) {
-    try {
-      cluster[through].give_up_member(cluster.address(lost));
-    } catch (const Error& error) {
-      EXPECT_THAT(error.what(), testing::HasSubstr("not back yet"));
-    }
-  };
   cluster.kill({0, 1});
   cluster.start({1});
   ASSERT_TRUE(cluster.comes_to_say(1, "waiting for " + cluster.address(0)));

@@ -56,6 +56,17 @@ TEST_F(Versions, APeerThatCannotRunAMemberIsNotGivenOne) {
   EXPECT_TRUE(cluster[0].status().is_member);
 }
 
+TEST_F(Versions, NoneMovesOnFromOneThatForgetsPromotions) {
+  EXPECT_NO_THROW(check_fellow({3, 6, 0}, {3, 5, 26}));
+  EXPECT_NO_THROW(check_fellow({3, 5, 16}, {3, 4, 23}));
+  if (Member(cluster.options(0)).check_program() >= EtcdVersion{3, 5, 26}) return;
+  cluster.start_voting({0, 1, 2});
+  cluster.kill({2});
+  cluster.start(2, claiming(2, "3.6.4"));
+  EXPECT_TRUE(cluster.comes_to_say(2, "first install 3.5.26 or a later 3.5"));
+  EXPECT_TRUE(std::filesystem::exists(cluster.directory(2) / "etcd/member/wal"));
+}
+
 TEST_F(Versions, AMemberOlderThanTheLedgerSaysWhatToInstall) {
   EXPECT_THAT([] { check_version({3, 4, 23}, {3, 5, 0}); }, says("install 3.5 or later"));
   const Member member(cluster.options(0));

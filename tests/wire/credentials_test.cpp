@@ -19,6 +19,18 @@ void tell_role(Role caller, Frame request, const Network::Respond& respond) {
   respond({request.type, caller == Role::peer ? "peer" : "source", std::move(request.blobs)});
 }
 
+TEST(Certificate, NamesItsHostsAndOneLabelBeforeAWildcardsDomain) {
+  const holdup::test::ScratchDirectory directory;
+  const std::filesystem::path file = directory.path() / "peer.pem";
+  std::ofstream(file) << issue_credentials({"a.test", "*.example", "10.0.0.1", "fd00::a", "x_1"}).at("peer.pem");
+  for (const char* host : {"a.test", "A.Test", "b.example", "10.0.0.1", "fd00:0::a", "x_1", "localhost"}) {
+    EXPECT_TRUE(certificate_names(file, host)) << host;
+  }
+  for (const char* host : {"a", "b.test", "example", "a.b.example", "10.0.0.2", "fd00::b"}) {
+    EXPECT_FALSE(certificate_names(file, host)) << host;
+  }
+}
+
 class Tls : public testing::Test {
  protected:
   IssuedCredentials ours, theirs;

@@ -42,9 +42,18 @@ TEST(Network, CarriesHeadsAndBlobsOfAllSizesSideBySide) {
 }
 
 TEST(Network, ReachesAHostByName) {
+  Process server(echo, std::nullopt, "localhost:" + std::to_string(endpoint(free_address()).port));
+  EXPECT_EQ(Process().call(server.address, kPing).head, "ping");
+}
+
+TEST(Network, UnderAnotherNameAPeerOnlyLeadsASourceToTheCluster) {
   Process server(echo);
-  const Address named = "localhost:" + std::to_string(endpoint(server.address).port);
-  EXPECT_EQ(Process().call(named, kPing).head, "ping");
+  Process client;
+  const Address alias = "localhost:" + std::to_string(endpoint(server.address).port);
+  EXPECT_EQ(client.call(alias, {kLastTypeForAnyPeer, "where", {}}).head, "where");
+  for (const std::uint8_t type : {kSourceRequest, kPeerRequest}) {
+    EXPECT_THAT(client.call(alias, {type, "", {}}).head, HasSubstr("the address of this peer is " + server.address));
+  }
 }
 
 TEST(Network, CallsItselfWithoutCopying) {

@@ -1,0 +1,126 @@
+"""A wrong address, directory or certificate is refused with its cause, and changes nothing."""
+
+import os
+import signal
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import pytest
+from hosts import ISOLATE, why_unavailable
+from local_cluster import BINARY, Cluster, Peer, free_ports, make_credentials, wait_for
+
+
+def refusal(peer: Peer, **changed: object) -> str:
+    """What a peer says on not starting, with `peer`'s options but for those."""
+    options = dict(zip(peer.argv[2::2], peer.argv[3::2])) | {f"--{name}": str(value) for name, value in changed.items()}
+    command = [*peer.argv[:2], *(word for option in options.items() for word in option)]
+    done = subprocess.run(command, capture_output=True, text=True, timeout=20)
+    assert done.returncode == 2, done.stderr
+    return done.stderr
+
+
+def files_in(directory: Path) -> dict[Path, bytes]:
+    return {path: path.read_bytes() for path in directory.rglob("*") if path.is_file()}
+
+
+def test_a_peer_does_not_start_under_a_wrong_address(cluster: Cluster, tmp_path: Path) -> None:
+    peer, empty = cluster.peers[1], tmp_path / "empty"
+    alias = peer.address.replace("127.0.0.1", "localhost")
+    assert "a peer is already running at" in refusal(peer, dir=empty, listen="127.0.0.2")
+    peer.kill()
+    assert f"is the founder {peer.address}" in refusal(peer, dir=empty, address=alias)
+    assert not empty.exists()
+
+    wait_for(lambda: files_in(peer.directory) == files_in(peer.directory), "its member to have died")
+    before = files_in(peer.directory)
+    assert f"belongs to the peer {peer.address}" in refusal(peer, address=f"127.0.0.1:{free_ports(4)}")
+    assert files_in(peer.directory) == before
+
+    credentials = make_credentials(tmp_path / "credentials") / "peer"
+    assert "does not name the host 127.0.0.9" in refusal(
+        peer, dir=empty, address="127.0.0.9:1", credentials=credentials
+    )
+
+
+def test_a_peer_whose_address_another_has_taken_is_not_ready(cluster: Cluster, tmp_path: Path) -> None:
+    peer = cluster.peers[1]
+    peer.pause()
+    copy = [word if word != str(peer.directory) else str(tmp_path / "copy") for word in peer.argv]
+    cluster.start(*copy[1:], "--listen=127.0.0.2")
+    wait_for(lambda: (tmp_path / "copy" / "identity").exists(), "the copy to join")
+    peer.resume()
+    wait_for(lambda: b"another process has started with its address" in peer.get("/readyz").body, "the peer to say so")
+
+
+def test_a_start_on_empty_directories_costs_no_history(cluster: Cluster) -> None:
+    def start(peer: Peer, directory: str) -> None:
+        peer.argv[peer.argv.index("--dir") + 1] = directory
+        peer.restart()
+
+    cluster.run("synth", "--job=j", "--virtual", "--workers=2", "--rate=500", "--duration=3s")
+    cluster.wait_for_report("j", lambda report: report["workers"][0].get("ended"))
+    history = cluster.reports("j")
+    for peer in cluster.peers:
+        peer.kill()
+    for peer in cluster.peers:
+        start(peer, f"{peer.directory}-wrong")
+    for peer in cluster.peers:
+        peer.wait_ready()
+
+    first = cluster.peers[0]
+    start(first, str(first.directory))
+    wait_for(lambda: b"its directory belongs to another cluster" in first.get("/readyz").body, "the refusal")
+    for peer in cluster.peers[1:]:
+        start(peer, str(peer.directory))
+    for peer in cluster.peers:
+        peer.wait_ready()
+        assert peer.reports("j") == history
+
+
+def test_a_host_that_is_lost_in_a_power_cut_can_be_given_up(cluster: Cluster) -> None:
+    *back, lost = cluster.peers
+    for peer in cluster.peers:
+        peer.kill()
+    for peer in back:
+        peer.restart()
+    wait_for(lambda: all(f"waiting for {lost.address}".encode() in p.get("/api/v1/status").body for p in back), "both")
+    wait_for(lambda: cluster.run("admin", "give-up", lost.address).returncode == 0, "the order to be taken")
+    cluster.start("synth", "--job=j", "--virtual", "--workers=2", "--rate=500")
+    cluster.wait_for_report("j")
+
+
+def test_a_peer_outlives_a_hang_up(cluster: Cluster) -> None:
+    peer = cluster.peers[0]
+    assert peer.pid
+    os.kill(peer.pid, signal.SIGHUP)
+    time.sleep(0.5)
+    peer.wait_ready(5)
+
+
+IN_NAMESPACES = """
+ip link set lo up && ip -6 address add fd00::a/128 dev lo nodad && mount --bind hosts /etc/hosts && exec "$@"
+"""
+
+
+def become_healthy_at(host: str, written: str) -> None:
+    subprocess.run([BINARY, "credentials", host, "--out=credentials"], check=True)
+    addresses = [f"{written}:{port}" for port in (7420, 7424, 7428)]
+    common = [f"--founders={','.join(addresses)}", "--credentials=credentials/peer", "--memory-bytes=512MB"]
+    for number, address in enumerate(addresses):
+        subprocess.Popen([str(BINARY), "peer", f"--address={address}", f"--dir={number}", *common])
+    ask = [f"--cluster={','.join(addresses)}", "--credentials=credentials/peer"]
+    subprocess.run([BINARY, "synth", "--job=j", "--virtual", "--workers=2", "--duration=3s", *ask], check=True)
+    wait_for(lambda: subprocess.run([BINARY, "status", *ask], capture_output=True).stdout[:7] == b"Healthy", "health")
+
+
+@pytest.mark.parametrize("host, written", [("fd00::a", "[fd00::a]"), ("peer_1", "peer_1")])
+def test_peers_work_at_any_address_that_they_accept(host: str, written: str, tmp_path: Path) -> None:
+    if reason := why_unavailable():
+        pytest.skip(reason)
+    (tmp_path / "hosts").write_text("127.0.0.11 peer_1\n")
+    inside = [sys.executable, "-c", f"import test_identity; test_identity.become_healthy_at({host!r}, {written!r})"]
+    isolated = [*ISOLATE, "sh", "-c", IN_NAMESPACES, "sh"]
+    environment = os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)}
+    subprocess.run([*isolated, *inside], cwd=tmp_path, env=environment, check=True, timeout=120)
