@@ -1,0 +1,29 @@
+# 101, 120, 122 and 123: nobody checked which peer an address led to
+
+**Found by** the tester of the operator's tools (101, 120, 122) and the tester who followed up leads (123).
+
+| bug | how it showed |
+|---|---|
+| 101 | A peer ran once as `localhost:P` in place of `127.0.0.1:P`. Both names stayed in the ledger and both answered, so a source took one disk for two copies. |
+| 120 | A founder spelled its own address differently from `--founders`. The ledger had two voters, under Healthy. |
+| 122 | Another machine ran for three seconds with a copied `address`. The real peer lost its seat for good, and stayed ready. |
+| 123 | A peer whose host was not in the certificate was accepted, and could not receive etcd's snapshot much later. |
+
+**Cause.** The address is a peer's identity, and whatever answered at an address was taken to be that peer.
+
+**Fix.**
+- The greeting carries the address that the caller dialled. A peer that is called by another name answers only Join and Locate, since jobs may name the cluster in any way.
+  That one check covers pings, fences, listings, copies, Puts and the ledger's calls. The proposal was to compare boots in the roll, the planner, the stock and the client, one by one.
+- A directory keeps its address in `identity`. It is written when the peer first joins a ledger, not when it first starts. Otherwise a misspelt first start would tie the directory to the misspelling.
+- Before it touches its directory, a peer refuses to start if a founder resolves to its own place, if the certificate does not name its host, or if a peer answers at its address.
+  The last is a real call, not a TCP connection, which a port-forwarding proxy would always accept.
+- A peer whose seat was taken anyway, as when it was paused at the time, is not ready and says why. It does not enrol again: a seat that was left is recorded as vacant for good, so
+  it would need a new boot, and two live namesakes would then evict each other for ever.
+
+The certificate is matched by etcd's rule and not OpenSSL's, which refuses `*.example`. That would have stopped clusters that work.
+
+**Tests.** `Network.UnderAnotherNameAPeerOnlyLeadsASourceToTheCluster`, `Identities.ADirectoryDoesNotChangeItsAddress`, `Certificate.*`, and the first two tests of `tests/e2e/test_identity.py`.
+`Network.ReachesAHostByName` called a peer by an alias, and now gives the peer that name.
+
+**Cost.** A peer cannot be renamed with its data; drain it, and start it empty. A start takes up to 0.5 s longer if packets to its own address are dropped.
+Older libraries do not say whom they dialled. They are exposed only while a second name is still in the ledger and another peer is down, and the cluster is then Degraded.
