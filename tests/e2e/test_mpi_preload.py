@@ -8,6 +8,7 @@ from collections.abc import Sequence
 from pathlib import Path
 
 import pytest
+from conda_forge import conda
 from local_cluster import ROOT, Cluster, wait_for
 from local_mpi import LIBRARY, SETTINGS, build, recording
 
@@ -40,18 +41,6 @@ if world.rank == 0:
 @pytest.fixture(scope="module", autouse=True)
 def library() -> None:
     build(packages=["mpi-others"])
-
-
-def conda(name: str, *packages: str) -> Path:
-    prefix = ROOT / "build/mpi" / name
-    if not (prefix / "installed").exists():
-        if not shutil.which("micromamba"):
-            pytest.skip("needs micromamba")
-        shutil.rmtree(prefix, ignore_errors=True)
-        create = ["micromamba", "create", "-qy", "--override-channels", "-c", "conda-forge", "-p", str(prefix)]
-        subprocess.run([*create, *packages], check=True)
-        (prefix / "installed").touch()
-    return prefix
 
 
 class Bench:

@@ -13,7 +13,12 @@ void Activity::take(Nanos time, const Message& message) {
 }
 
 void Activity::block(Nanos time, Site site, const Cause& cause) {
-  if (!follows_thread() || (waiting_ && cause == cause_)) return;
+  if (follows_thread()) block_followed(time, site, cause);
+}
+
+void Activity::block_followed(std::optional<Nanos> since, Site site, const Cause& cause) {
+  if (waiting_ && cause == cause_) return;
+  const Nanos time = since ? *since : now();
   if (!waiting_) waiting_since_ = time;
   waiting_ = true;
   cause_ = cause;

@@ -45,6 +45,8 @@ class Activity {
   // Ends a wait, as the message that woke the rank.
   void take(Nanos time, const Message& message);
   void block(Nanos time, Site site, const Cause& cause);
+  // The same for the thread that is followed, from any thread. By default the wait begins now.
+  void block_followed(std::optional<Nanos> since, Site site, const Cause& cause);
   void run(Nanos time, Site site);
   // The rank entered the collective at `time` and was not held there, so other members may depend on it but it
   // depends on none of them. That is said by a wait of no length in a collective of its own. A run follows.

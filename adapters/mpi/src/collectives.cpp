@@ -24,8 +24,9 @@ int collective(Holds holds, MPI_Comm comm, Site site, Call call) {
     rank.activity.stop_polling(entered);
     rank.activity.block(entered, site, cause);
   });
-  const int code = call();
+  const int code = attempt(site, call);
   record([&](Rank& rank) {
+    if (is_refusal(code) && rank.communicator(comm)) rank.communicator(comm)->take_back_collective();
     const Nanos left = now();
     const bool held = holds == Holds::all || left - entered >= kUnhindered;
     held ? rank.activity.run(left, site) : rank.activity.pass(entered, site, cause);

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <numeric>
 
+#include "open_mpi.hpp"
+
 namespace holdup::mpi {
 namespace {
 
@@ -37,11 +39,6 @@ bool might_take(const Posting& posting, int source, int tag) {
 std::uint64_t mix(std::uint64_t hash, std::uint64_t value) {
   hash = (hash + value + 1) * 0x9e3779b97f4a7c15U;
   return hash ^ hash >> 29U;
-}
-
-bool is_complete(MPI_Request request, MPI_Status& status) {
-  int complete = 0;
-  return PMPI_Request_get_status(request, &complete, &status) != MPI_SUCCESS || complete != 0;
 }
 
 void Posting::learn(const MPI_Status& status) {
@@ -83,46 +80,66 @@ Communicator::Stream& Communicator::stream(int rank, int tag) {
 Message Communicator::send(int rank, int tag) { return {worker(rank), channel(tag), ++stream(rank, tag).sent}; }
 
 void Communicator::withdraw(const Posting& posting) {
-  if (const auto found = std::ranges::find(unnumbered_, &posting); found != unnumbered_.end()) unnumbered_.erase(found);
+  const auto found = std::ranges::find(unnumbered_, &posting, &std::shared_ptr<Posting>::get);
+  if (found != unnumbered_.end()) unnumbered_.erase(found);
+}
+
+void Communicator::lose(const Posting& posting) {
+  lost_.emplace(posting.source, posting.tag < 0 ? posting.tag : static_cast<int>(posting.tag % kStreamsPerPeer));
+  withdraw(posting);
 }
 
 // An earlier receive that could have taken this one's message has been matched already, or it would have. If it is a
 // wildcard whose data is still on the way, MPI cannot say with what. Two messages may then swap numbers, but the
 // stream's count comes out right.
-void Communicator::number_earlier(const Posting& posting, Stream& from) {
-  for (auto next = unnumbered_.begin(); next != unnumbered_.end() && *next != &posting;) {
+bool Communicator::number_earlier(const Posting& posting, Stream& from) {
+  bool sure = true;
+  for (auto next = unnumbered_.begin(); next != unnumbered_.end() && next->get() != &posting;) {
     Posting& earlier = **next;
-    const bool ask =
-        !earlier.certain() && earlier.handle != MPI_REQUEST_NULL && might_take(earlier, posting.source, posting.tag);
-    if (MPI_Status status; ask && is_complete(earlier.handle, status)) earlier.learn(status);
+    if (!earlier.certain() && might_take(earlier, posting.source, posting.tag)) {
+      if (earlier.handle != MPI_REQUEST_NULL && is_complete(earlier.handle)) {
+        earlier.learn(status_of(earlier.handle));
+      } else {
+        earlier.doubted = true;
+        sure = false;
+      }
+    }
     if (earlier.certain() && earlier.source == posting.source && earlier.tag == posting.tag) {
       earlier.seq = ++from.received;
+      earlier.doubted = earlier.doubted || !sure;
       next = unnumbered_.erase(next);
     } else {
       ++next;
     }
   }
+  for (const int source : {posting.source, MPI_ANY_SOURCE}) {
+    for (const int tag : {static_cast<int>(posting.tag % kStreamsPerPeer), MPI_ANY_TAG}) {
+      sure = sure && !lost_.contains({source, tag});
+    }
+  }
+  return sure;
 }
 
 Message Communicator::receive(Posting& posting) {
+  if (!posting.certain()) lose(posting);
   if (!has(posting.source) || !posting.certain()) {
     withdraw(posting);
     return {};
   }
   Stream& from = stream(posting.source, posting.tag);
   if (posting.seq == 0) {
-    number_earlier(posting, from);
+    posting.doubted = !number_earlier(posting, from) || posting.doubted;
     posting.seq = ++from.received;
     withdraw(posting);
   }
-  return {worker(posting.source), channel(posting.tag), posting.seq == from.probed ? 0 : posting.seq};
+  return {worker(posting.source), channel(posting.tag),
+          posting.doubted || posting.seq == from.probed ? 0 : posting.seq};
 }
 
 Message Communicator::probe(const MPI_Status& status) {
   const Posting found{status.MPI_SOURCE, status.MPI_TAG};
   Stream& from = stream(found.source, found.tag);
-  number_earlier(found, from);
-  if (from.probed > from.received) return {};
+  if (!number_earlier(found, from) || from.probed > from.received) return {};
   from.probed = from.received + 1;
   return {worker(found.source), channel(found.tag), from.probed};
 }

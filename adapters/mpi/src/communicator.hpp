@@ -6,7 +6,8 @@
 //
 // Messages with one communicator, sender, receiver and tag are a stream, and MPI gives its n-th message to the n-th
 // posted of the receives that take from it. They may complete in any order, and a wildcard's stream is known only when
-// it has. So a receive is numbered as it completes, after the earlier ones that took from the same stream.
+// it has. So a receive is numbered as it completes, after the earlier ones that took from the same stream. A receive
+// whose number is not sure is not recorded.
 //
 // Nothing here is thread-safe.
 #pragma once
@@ -16,6 +17,7 @@
 #include <cstdint>
 #include <deque>
 #include <memory>
+#include <set>
 #include <unordered_map>
 #include <vector>
 
@@ -35,6 +37,7 @@ struct Posting {
   bool cancelling = false;
   MPI_Request handle = MPI_REQUEST_NULL;  // if it is safe to ask MPI about
   std::uint64_t seq = 0;
+  bool doubted = false;  // it may have swapped numbers with another
 };
 
 class Communicator {
@@ -51,11 +54,14 @@ class Communicator {
   std::uint32_t worker(int rank) const { return workers_[rank]; }
   std::uint32_t group() const { return static_cast<std::uint32_t>(id_); }
   std::uint64_t next_collective() { return ++collectives_; }
+  void take_back_collective() { --collectives_; }
 
   Message send(int rank, int tag);
-  // `posting` must stay where it is until it is received or withdrawn.
-  void post(Posting& posting) { unnumbered_.push_back(&posting); }
+  void take_back_send(int rank, int tag) { --stream(rank, tag).sent; }
+  void post(std::shared_ptr<Posting> posting) { unnumbered_.push_back(std::move(posting)); }
   void withdraw(const Posting& posting);
+  // A receive may or may not have taken a message, so the streams that it could take from have lost count.
+  void lose(const Posting& posting);
   // For a posting that has learnt its status, or one that was never posted and so is the latest.
   Message receive(Posting& posting);
   // The message that a probe has found. Its receive then has nothing to record.
@@ -68,7 +74,8 @@ class Communicator {
 
   std::uint32_t channel(int tag) const;
   Stream& stream(int rank, int tag);
-  void number_earlier(const Posting& posting, Stream& from);
+  // Returns whether the stream's count is now sure.
+  bool number_earlier(const Posting& posting, Stream& from);
   std::uint64_t child_id(std::uint64_t likeness);
 
   std::uint64_t id_;
@@ -76,12 +83,9 @@ class Communicator {
   std::uint64_t collectives_ = 0;
   std::unordered_map<std::uint64_t, std::uint64_t> children_;  // how many of each likeness
   std::unordered_map<std::uint64_t, Stream> streams_;
-  std::deque<Posting*> unnumbered_;  // in the order of posting
+  std::deque<std::shared_ptr<Posting>> unnumbered_;  // in the order of posting
+  std::set<std::pair<int, int>> lost_;               // the sources and tags, or wildcards, that have lost count
 };
-
-// Whether the request is complete, with its status if so. It drives MPI's progress once, and leaves the request as it
-// is.
-bool is_complete(MPI_Request request, MPI_Status& status);
 
 // Scrambles `value` into `hash`.
 std::uint64_t mix(std::uint64_t hash, std::uint64_t value);

@@ -1,4 +1,4 @@
-// The wait and test families. The program's own call always gives the result; the library only looks on.
+// The wait and test families. The program's own call is the only one made; the library looks on.
 #include <algorithm>
 #include <memory_resource>
 
@@ -7,10 +7,6 @@
 using namespace holdup::mpi;
 
 namespace {
-
-// A request that fails ends MPI_Waitall early, and a look does not show failure. So that such a call cannot hang, the
-// library stops looking at a request after this long.
-constexpr Nanos kLongestWatch = 5'000'000'000;
 
 // The requests of one call. Unless it is `watched`, the call must go straight to MPI.
 class Completion {
@@ -32,25 +28,24 @@ class Completion {
 
   MPI_Status* statuses() const { return statuses_; }
 
-  // Returns when waiting for them all will not block, having noted which came last.
-  void await_all() {
-    for (int i = 0; i < std::ssize(entries_); ++i) {
-      MPI_Status status;
-      if (is_complete(entries_[i].handle, status)) continue;
-      last_ = i;
-      block(entries_[i].cause());
-      for (const Nanos deadline = now() + kLongestWatch; !is_complete(entries_[i].handle, status);) {
-        if (now() < deadline) continue;
-        last_unknown_ = i + 1 < std::ssize(entries_);
-        return;
-      }
-    }
+  // For a call that needs any one of them.
+  template <class Call>
+  int wait_for_one(Call call) {
+    return wait(call, [&](Watch& watch) { watch.await({shared_cause()}); });
   }
 
-  void block(const Cause& cause) {
-    record([&](Rank& rank) {
-      rank.activity.stop_polling(entered_);
-      rank.activity.block(rank.activity.waiting() ? now() : entered_, site_, cause);
+  template <class Call>
+  int wait_for_all(Call call) {
+    if (!own_statuses_.empty()) record([&](Rank& rank) { leave_failures_alone(rank); });
+    return wait(call, [&](Watch& watch) {
+      // A request that the library does not know may be of a kind that is freed while it looks.
+      for (const bool known : {true, false}) {
+        for (int i = 0; i < std::ssize(entries_); ++i) {
+          const Entry& entry = entries_[i];
+          if (entry.handle == MPI_REQUEST_NULL || (entry.request != nullptr) != known) continue;
+          watch.await({entry.cause(), known ? entry.handle : MPI_REQUEST_NULL, i});
+        }
+      }
     });
   }
 
@@ -65,16 +60,17 @@ class Completion {
     return shared.value_or(Cause{});
   }
 
-  // Moves past the requests that earlier polls saw complete, so that the one which came last is known in the end.
-  Cause first_incomplete(bool look) {
-    for (int i = 0; i < std::ssize(entries_); ++i) {
-      Request* request = entries_[i].request.get();
-      if (request == nullptr || !request->active || request->seen_complete) continue;
-      MPI_Status status;
-      request->seen_complete = look && is_complete(entries_[i].handle, status);
-      if (!request->seen_complete) return entries_[last_ = i].cause();
+  // Notes which request a poll still lacks, so that the one which came last is known in the end.
+  Cause first_incomplete() {
+    const auto found = std::ranges::find_if(entries_, [](const Entry& entry) {
+      return entry.request && entry.request->active && !is_complete(entry.handle);
+    });
+    const auto lacked = found != entries_.end() ? found : std::ranges::find_if(entries_, &Entry::was_lacked);
+    if (lacked == entries_.end()) return {};
+    for (const Entry& entry : entries_) {
+      if (entry.request) entry.request->lacked = &entry == &*lacked;
     }
-    return {};
+    return lacked->cause();
   }
 
   void poll_failed(const Cause& cause) {
@@ -82,9 +78,9 @@ class Completion {
   }
 
   // The requests at `indices` are complete, and their statuses are in the same order.
-  void some_done(std::span<const int> indices) {
+  void some_done(int code, const int* count, const int* indices) {
     finish([&](auto& done) {
-      for (std::size_t i = 0; i < indices.size(); ++i) {
+      for (int i = 0; !is_refusal(code) && i < *count; ++i) {
         if (indices[i] >= 0 && indices[i] < std::ssize(entries_)) done.push_back(completed(indices[i], i));
       }
     });
@@ -93,9 +89,9 @@ class Completion {
   void all_done(int code) {
     finish([&](auto& done) {
       for (int i = 0; i < std::ssize(entries_); ++i) {
-        if (code != MPI_SUCCESS && (code != MPI_ERR_IN_STATUS || statuses_[i].MPI_ERROR == MPI_ERR_PENDING)) continue;
+        if (code != MPI_SUCCESS && (code != MPI_ERR_IN_STATUS || is_pending(i))) continue;
         done.push_back(completed(i, i));
-        if (i == last_) std::swap(done.front(), done.back());
+        if (last_ < 0 ? entries_[i].was_lacked() : i == last_) std::swap(done.front(), done.back());
       }
     });
   }
@@ -105,12 +101,44 @@ class Completion {
  private:
   struct Entry {
     Cause cause() const { return request && request->active ? request->cause() : Cause{}; }
+    bool was_lacked() const { return request && request->lacked; }
+
     MPI_Request handle;
     std::shared_ptr<Request> request;
+    std::optional<MPI_Status> status;  // if it was complete before the call
   };
 
-  Completed completed(int index, std::size_t status) const {
-    return {entries_[index].request.get(), entries_[index].handle, statuses_ + status};
+  template <class Call, class Await>
+  int wait(Call call, Await await) {
+    record([&](Rank& rank) {
+      rank.watch.begin(entered_, site_);
+      await(rank.watch);
+    });
+    const int code = attempt(site_, call);
+    record([&](Rank& rank) { last_ = rank.watch.end(); });
+    return code;
+  }
+
+  // Whether MPI_Waitall reports a failure from before the call depends on whether it is given statuses: Open MPI 5 does
+  // only if it is, and Open MPI 4, for a persistent request, only if it is not. So it gets none if the program gave
+  // none, unless the library's own look may have brought the failure forward.
+  void leave_failures_alone(const Rank& rank) {
+    for (Entry& entry : entries_) {
+      if (entry.handle == nullptr || !is_complete(entry.handle)) continue;
+      entry.status = status_of(entry.handle);
+      const bool looked = entry.request && !entry.request->persistent && entry.request->looks_before != rank.looks;
+      if (entry.status->MPI_ERROR != MPI_SUCCESS && !looked) statuses_ = MPI_STATUSES_IGNORE;
+    }
+  }
+
+  bool is_pending(int index) const {
+    return statuses_ != nullptr ? statuses_[index].MPI_ERROR == MPI_ERR_PENDING : !entries_[index].status;
+  }
+
+  Completed completed(int index, int status) const {
+    const Entry& entry = entries_[index];
+    const MPI_Status* own = entry.status ? &*entry.status : nullptr;
+    return {entry.request.get(), entry.handle, statuses_ != nullptr ? statuses_ + status : own};
   }
 
   template <class List>
@@ -124,7 +152,6 @@ class Completion {
       // A loop may test a request that is long done beside one that it still waits for.
       if (done.empty() && rank.activity.polling()) return;
       rank.activity.stop_polling(entered_);
-      if (last_unknown_) rank.activity.run(now(), site_);
       rank.complete(now(), site_, done);
     });
   }
@@ -133,51 +160,37 @@ class Completion {
   Nanos entered_ = now();
   MPI_Status* statuses_;
   int last_ = -1;  // the request that came last
-  bool last_unknown_ = false;
   alignas(std::max_align_t) std::byte stack_[2048];
   std::pmr::monotonic_buffer_resource memory_{stack_, sizeof stack_, std::pmr::new_delete_resource()};
   std::pmr::vector<Entry> entries_{&memory_};
   std::pmr::vector<MPI_Status> own_statuses_{&memory_};
 };
 
-constexpr int kFirst[] = {0};
-
-std::span<const int> listed(const int* count, const int* indices) { return {indices, indices + std::max(*count, 0)}; }
+constexpr int kFirst = 0, kOne = 1;
 
 }  // namespace
 
 int MPI_Wait(MPI_Request* request, MPI_Status* status) {
   Completion call(HOLDUP_CALL_SITE, 1, request, status, 1);
   if (!call.watched) return PMPI_Wait(request, status);
-  if (MPI_Status seen; !is_complete(*request, seen)) call.block(call.shared_cause());
-  const int code = PMPI_Wait(request, call.statuses());
-  call.some_done(kFirst);
+  const int code = call.wait_for_one([&] { return PMPI_Wait(request, call.statuses()); });
+  call.some_done(code, &kOne, &kFirst);
   return code;
 }
 
 int MPI_Waitall(int count, MPI_Request requests[], MPI_Status statuses[]) {
   Completion call(HOLDUP_CALL_SITE, count, requests, statuses, count);
   if (!call.watched) return PMPI_Waitall(count, requests, statuses);
-  call.await_all();
-  const int code = PMPI_Waitall(count, requests, call.statuses());
+  const int code = call.wait_for_all([&] { return PMPI_Waitall(count, requests, call.statuses()); });
   call.all_done(code);
   return code;
 }
 
-// Open MPI's MPI_Testany and MPI_Testsome look before they make progress, so it takes two to know that a wait is
-// needed.
 int MPI_Waitany(int count, MPI_Request requests[], int* index, MPI_Status* status) {
   Completion call(HOLDUP_CALL_SITE, count, requests, status, 1);
   if (!call.watched || index == nullptr) return PMPI_Waitany(count, requests, index, status);
-  int code = MPI_SUCCESS, done = 0;
-  for (int look = 0; look < 2 && code == MPI_SUCCESS && done == 0; ++look) {
-    code = PMPI_Testany(count, requests, index, &done, call.statuses());
-  }
-  if (code == MPI_SUCCESS && done == 0) {
-    call.block(call.shared_cause());
-    code = PMPI_Waitany(count, requests, index, call.statuses());
-  }
-  call.some_done({index, 1});
+  const int code = call.wait_for_one([&] { return PMPI_Waitany(count, requests, index, call.statuses()); });
+  call.some_done(code, &kOne, index);
   return code;
 }
 
@@ -186,16 +199,8 @@ int MPI_Waitsome(int count, MPI_Request requests[], int* done, int indices[], MP
   if (!call.watched || done == nullptr || indices == nullptr) {
     return PMPI_Waitsome(count, requests, done, indices, statuses);
   }
-  int code = MPI_SUCCESS;
-  *done = 0;
-  for (int look = 0; look < 2 && code == MPI_SUCCESS && *done == 0; ++look) {
-    code = PMPI_Testsome(count, requests, done, indices, call.statuses());
-  }
-  if (code == MPI_SUCCESS && *done == 0) {
-    call.block(call.shared_cause());
-    code = PMPI_Waitsome(count, requests, done, indices, call.statuses());
-  }
-  call.some_done(listed(done, indices));
+  const int code = call.wait_for_one([&] { return PMPI_Waitsome(count, requests, done, indices, call.statuses()); });
+  call.some_done(code, done, indices);
   return code;
 }
 
@@ -203,7 +208,7 @@ int MPI_Test(MPI_Request* request, int* flag, MPI_Status* status) {
   Completion call(HOLDUP_CALL_SITE, 1, request, status, 1);
   if (!call.watched || flag == nullptr) return PMPI_Test(request, flag, status);
   const int code = PMPI_Test(request, flag, call.statuses());
-  *flag != 0 ? call.some_done(kFirst) : call.poll_failed(call.shared_cause());
+  *flag != 0 ? call.some_done(code, &kOne, &kFirst) : call.poll_failed(call.shared_cause());
   return code;
 }
 
@@ -211,8 +216,7 @@ int MPI_Testall(int count, MPI_Request requests[], int* flag, MPI_Status statuse
   Completion call(HOLDUP_CALL_SITE, count, requests, statuses, count);
   if (!call.watched || flag == nullptr) return PMPI_Testall(count, requests, flag, statuses);
   const int code = PMPI_Testall(count, requests, flag, call.statuses());
-  const Cause cause = call.first_incomplete(code == MPI_SUCCESS && *flag == 0);
-  *flag != 0 ? call.all_done(code) : call.poll_failed(cause);
+  *flag != 0 ? call.all_done(code) : call.poll_failed(call.first_incomplete());
   return code;
 }
 
@@ -223,7 +227,7 @@ int MPI_Testany(int count, MPI_Request requests[], int* index, int* flag, MPI_St
   if (*flag == 0) {
     call.poll_failed(call.shared_cause());
   } else if (*index != MPI_UNDEFINED) {
-    call.some_done({index, 1});
+    call.some_done(code, &kOne, index);
   }
   return code;
 }
@@ -237,7 +241,7 @@ int MPI_Testsome(int count, MPI_Request requests[], int* done, int indices[], MP
   if (*done == 0) {
     call.poll_failed(call.shared_cause());
   } else if (*done != MPI_UNDEFINED) {
-    call.some_done(listed(done, indices));
+    call.some_done(code, done, indices);
   }
   return code;
 }
@@ -251,21 +255,20 @@ int MPI_Request_get_status(MPI_Request request, int* flag, MPI_Status* status) {
 
 int MPI_Cancel(MPI_Request* request) {
   record([&](Rank& rank) {
-    if (const auto known = request != nullptr ? rank.find(*request) : nullptr) known->posting.cancelling = true;
+    const std::shared_ptr<Request> known = request != nullptr ? rank.find(*request) : nullptr;
+    if (known && known->active && known->posting) known->posting->cancelling = true;
   });
   return PMPI_Cancel(request);
 }
 
 int MPI_Request_free(MPI_Request* request) {
-  std::shared_ptr<Request> known;
-  if (request != nullptr) record([&](Rank& rank) { known = rank.find(*request); });
-  if (known) {
-    MPI_Status status;
-    const bool received = known->active && known->kind == Request::Kind::receive && is_complete(*request, status);
-    record([&](Rank& rank) {
-      if (received) known->posting.learn(status);
-      rank.forget(*request, *known);
-    });
-  }
+  record([&](Rank& rank) {
+    if (request == nullptr) return;
+    rank.persistent_receives.erase(*request);
+    const std::shared_ptr<Request> known = rank.find(*request);
+    if (!known) return;
+    if (known->active && known->posting && is_complete(*request)) known->posting->learn(status_of(*request));
+    rank.forget(*request, *known);
+  });
   return PMPI_Request_free(request);
 }

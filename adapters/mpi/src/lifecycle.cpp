@@ -1,10 +1,9 @@
 // Joining and leaving the job. Nothing is sent through MPI, so a rank without the library holds up no other.
-#include <dlfcn.h>
-
 #include <cerrno>
 #include <cinttypes>
 #include <cstdio>
 #include <cstdlib>
+#include <random>
 #include <string>
 #include <utility>
 
@@ -26,9 +25,10 @@ std::string environment(const char* name) {
   return value == nullptr ? "" : value;
 }
 
-// The same in all ranks of a launch. mpirun's namespaces have only 16 bits of its own, so its random key is added.
-std::string launch_id() {
-  std::uint64_t hash = 0;
+// The same in all ranks of a launch. mpirun's namespaces have only 16 bits of its own, so its random key is added. A
+// single rank may have had no launcher, and has nobody to agree with.
+std::string launch_id(int ranks) {
+  std::uint64_t hash = ranks == 1 ? std::random_device()() : 0;
   for (const char* name : {"PMIX_NAMESPACE", "OMPI_MCA_orte_precondition_transports"}) {
     for (const char c : environment(name)) hash = mix(hash, c);
   }
@@ -47,11 +47,11 @@ std::string job_name(const std::string& launch) {
   return (programs.empty() || programs == "1" ? program_invocation_short_name : "mpi") + ("-" + launch);
 }
 
-// Open MPI settles this from the environment, its files and the number of slots. The standard way to ask, MPI_T, would
-// load every one of its components.
-bool yields_when_idle() {
-  const auto* yields = static_cast<const bool*>(dlsym(RTLD_DEFAULT, "opal_progress_yield_when_idle"));
-  return yields != nullptr && *yields;
+int turn() {
+  if (Watch::is_on() && (recording.concurrent || Watch::is_on_this_thread())) {
+    record([](Rank& rank) { rank.watch.turn(); });
+  }
+  return 0;
 }
 
 void join(Site site) {
@@ -60,8 +60,11 @@ void join(Site site) {
   PMPI_Comm_size(MPI_COMM_WORLD, &size);
   PMPI_Query_thread(&threads);
   speaks = number == 0;
+  recording.concurrent = threads == MPI_THREAD_MULTIPLE;
+  recording.yields = yields_when_idle();
+  look_on(turn);
 
-  const std::string launch = launch_id(), name = job_name(launch), label = "rank " + std::to_string(number);
+  const std::string launch = launch_id(size), name = job_name(launch), label = "rank " + std::to_string(number);
   holdup_options options{sizeof options, name.c_str(), static_cast<std::uint32_t>(size), launch.c_str()};
   options.ring_events = kRingEvents;
   options.quiet = speaks ? 0 : 1;
@@ -72,8 +75,6 @@ void join(Site site) {
     return;
   }
   if (speaks) std::fprintf(stderr, "holdup: recording %d ranks as job %s\n", size, name.c_str());
-  recording.concurrent = threads == MPI_THREAD_MULTIPLE;
-  recording.yields = yields_when_idle();
   recording.rank = new Rank(recording.job, recording.worker, recording.concurrent);
   record([&](Rank& rank) { rank.activity.run(now(), site); });
 }
@@ -82,7 +83,7 @@ int initialized(int code, Site site) {
   try {
     if (code == MPI_SUCCESS) join(site);
   } catch (const std::exception& error) {
-    std::fprintf(stderr, "holdup: not recording: %s\n", error.what());
+    if (speaks) std::fprintf(stderr, "holdup: not recording: %s\n", error.what());
   }
   return code;
 }

@@ -1,5 +1,6 @@
-// Sends, receives and probes. A blocking send or receive is made as the standard defines it, a start and a wait, since
-// only a look between the two tells whether it had to wait.
+// Sends, receives and probes. Each is the program's own call, but for MPI_Sendrecv.
+#include <utility>
+
 #include "rank.hpp"
 
 using namespace holdup::mpi;
@@ -21,42 +22,71 @@ bool has_arrived(int source, int tag, MPI_Comm comm) {
   return found != 0;
 }
 
+bool is_sound(int count, MPI_Datatype type) { return count >= 0 && type != nullptr && type != MPI_DATATYPE_NULL; }
+
 bool is_large(int count, MPI_Datatype type) {
   MPI_Count size = 0;
-  if (count > 0 && type != MPI_DATATYPE_NULL) PMPI_Type_size_x(type, &size);
+  if (count > 0) PMPI_Type_size_x(type, &size);
   return size * count > kAlwaysEagerBytes;
 }
 
 // One half of a blocking call.
 struct Half {
-  Half(Kind kind, MPI_Comm comm, int peer, int tag) : request(describe(kind, comm, peer, tag)) {}
+  Half(Kind kind, MPI_Comm comm, int peer, int tag, int count, MPI_Datatype type)
+      : request(describe(kind, is_sound(count, type) ? comm : MPI_COMM_NULL, peer, tag)),
+        large(known() && is_large(count, type)) {}
   bool known() const { return request.communicator != nullptr; }
 
-  // Before a receive is posted.
-  void look_ahead(int count, MPI_Datatype type, MPI_Comm comm) {
-    blocked = request.posted_first = known() && is_large(count, type) && !has_arrived(request.peer, request.tag, comm);
+  // Before a receive is posted. Returns whether it could look.
+  bool look_ahead(MPI_Comm comm) {
+    bool may_look = false;
+    if (!large) return false;
+    record([&](Rank& rank) {
+      may_look = rank.persistent_receives.empty();
+      ++rank.looks;
+    });
+    blocked = request.posted_first = may_look && !has_arrived(request.peer, request.tag, comm);
+    return may_look;
   }
 
-  void started(Nanos entered) {
+  void start(Nanos entered) {
     record([&](Rank& rank) {
       rank.activity.stop_polling(entered);
       if (known()) rank.start(entered, request, MPI_REQUEST_NULL);
     });
   }
 
-  // Sets `blocked`, and takes the time of the look as waiting too, since it may have given up the core.
-  int wait(Nanos since, Site site, MPI_Status* wanted) {
-    blocked = blocked || !is_complete(handle, status);
-    if (blocked) record([&](Rank& rank) { rank.activity.block(since, site, known() ? request.cause() : Cause{}); });
-    const int code = PMPI_Wait(&handle, wanted != MPI_STATUS_IGNORE ? wanted : &status);
-    if (wanted != MPI_STATUS_IGNORE) status = *wanted;
+  // Makes the call, which takes this half's status, and sets `blocked`.
+  template <class Call>
+  int wait(Nanos entered, Site site, MPI_Status* wanted, Call call) {
+    record([&](Rank& rank) {
+      const Cause cause = known() ? request.cause() : Cause{};
+      if (blocked) rank.activity.block(entered, site, cause);
+      rank.watch.begin(rank.activity.waiting() ? now() : entered, site);
+      rank.watch.await({cause});
+    });
+    MPI_Status* filled = wanted != MPI_STATUS_IGNORE ? wanted : &status;
+    const int code = attempt(
+        site, [&] { return call(filled); }, [&](Rank&) { fail(false); });
+    status = *filled;
+    record([&](Rank& rank) {
+      blocked = rank.watch.end() >= 0 || blocked;
+      if (is_refusal(code)) fail(true);
+    });
     return code;
+  }
+
+  // A send that fails has sent nothing. A receive that fails has taken a message unless it was `refused`.
+  void fail(bool refused) {
+    if (!std::exchange(request.active, false)) return;
+    if (request.kind == Kind::send) return request.communicator->take_back_send(request.peer, request.tag);
+    refused ? request.communicator->withdraw(*request.posting) : request.communicator->lose(*request.posting);
   }
 
   Completed completed() { return {known() ? &request : nullptr, MPI_REQUEST_NULL, &status}; }
 
   Request request;
-  MPI_Request handle = MPI_REQUEST_NULL;
+  bool large;
   MPI_Status status{};
   bool blocked = false;
 };
@@ -75,14 +105,13 @@ void complete_exchange(Site site, Half& out, Half& in) {
   in.blocked ? complete(site, {in.completed(), out.completed()}) : complete(site, {out.completed(), in.completed()});
 }
 
-template <class Begin, class Whole>
-int blocking(Kind kind, MPI_Comm comm, int peer, int tag, Site site, MPI_Status* status, Begin begin, Whole whole) {
-  Half half(kind, comm, peer, tag);
-  if (!half.known()) return whole();
+template <class Call>
+int blocking(Half half, MPI_Comm comm, Site site, MPI_Status* status, Call call) {
+  if (!half.known()) return call(status);
   const Nanos entered = now();
-  if (const int code = begin(half); code != MPI_SUCCESS) return code;
-  half.started(entered);
-  const int code = half.wait(entered, site, status);
+  if (half.request.kind == Kind::receive) half.look_ahead(comm);
+  half.start(entered);
+  const int code = half.wait(entered, site, status, call);
   complete(site, {half.completed()});
   return code;
 }
@@ -94,6 +123,7 @@ int immediate(Kind kind, MPI_Comm comm, int peer, int tag, bool persistent, MPI_
   const int code = begin();
   if (code != MPI_SUCCESS) return code;
   record([&](Rank& rank) {
+    if (persistent && kind == Kind::receive) rank.persistent_receives.insert(*handle);
     Request request = rank.describe(kind, comm, peer, tag);
     if (!request.communicator) return;
     request.persistent = persistent;
@@ -129,30 +159,26 @@ int start_all(int count, const MPI_Request* handles, Begin begin) {
   return code;
 }
 
-Cause awaited(Request& probe) {
-  probe.posting.source = probe.peer;
-  return probe.cause();
-}
-
 // `found` is null for a probe that blocks. A matching probe `takes` its message out of the stream.
 template <class Call>
 int probe(int source, int tag, MPI_Comm comm, const int* found, bool takes, MPI_Status* wanted, Site site, Call call) {
   Request request = describe(Kind::receive, comm, source, tag);
   if (!request.communicator) return call(wanted);
   const Nanos entered = now();
-  if (found == nullptr && !has_arrived(source, tag, comm)) {
+  if (found == nullptr) {
     record([&](Rank& rank) {
-      rank.activity.stop_polling(entered);
-      rank.activity.block(entered, site, awaited(request));
+      rank.watch.begin(entered, site);
+      rank.watch.await({request.cause()});
     });
   }
   MPI_Status own{};
   MPI_Status* status = wanted != MPI_STATUS_IGNORE ? wanted : &own;
-  const int code = call(status);
+  const int code = attempt(site, [&] { return call(status); });
   record([&](Rank& rank) {
+    if (found == nullptr) rank.watch.end();
     Activity& activity = rank.activity;
     if (code == MPI_SUCCESS && found != nullptr && *found == 0) {
-      return activity.poll_failed(entered, site, awaited(request));
+      return activity.poll_failed(entered, site, request.cause());
     }
     activity.stop_polling(entered);
     const Nanos time = now();
@@ -168,14 +194,12 @@ int probe(int source, int tag, MPI_Comm comm, const int* found, bool takes, MPI_
 
 }  // namespace
 
-#define SEND_MODE(whole, begin, prepare)                                                             \
-  int MPI_##whole(const void* buf, int count, MPI_Datatype type, int dest, int tag, MPI_Comm comm) { \
-    return blocking(                                                                                 \
-        Kind::send, comm, dest, tag, HOLDUP_CALL_SITE, MPI_STATUS_IGNORE,                            \
-        [&](Half& half) { return PMPI_##begin(buf, count, type, dest, tag, comm, &half.handle); },   \
-        [&] { return PMPI_##whole(buf, count, type, dest, tag, comm); });                            \
-  }                                                                                                  \
-  IMMEDIATE(begin, const void, Kind::send, false)                                                    \
+#define SEND_MODE(whole, begin, prepare)                                                                   \
+  int MPI_##whole(const void* buf, int count, MPI_Datatype type, int dest, int tag, MPI_Comm comm) {       \
+    return blocking({Kind::send, comm, dest, tag, count, type}, comm, HOLDUP_CALL_SITE, MPI_STATUS_IGNORE, \
+                    [&](MPI_Status*) { return PMPI_##whole(buf, count, type, dest, tag, comm); });         \
+  }                                                                                                        \
+  IMMEDIATE(begin, const void, Kind::send, false)                                                          \
   IMMEDIATE(prepare, const void, Kind::send, true)
 
 // NOLINTBEGIN(bugprone-macro-parentheses): Buffer is a type.
@@ -193,72 +217,73 @@ SEND_MODE(Rsend, Irsend, Rsend_init)
 IMMEDIATE(Recv_init, void, Kind::receive, true)
 
 int MPI_Irecv(void* buf, int count, MPI_Datatype type, int source, int tag, MPI_Comm comm, MPI_Request* request) {
-  Half half(Kind::receive, comm, source, tag);
+  Half half(Kind::receive, comm, source, tag, count, type);
   // This call must not give up the core, which would count as work.
-  if (half.known() && !recording.yields) half.look_ahead(count, type, comm);
+  if (!recording.yields) half.look_ahead(comm);
   const auto begin = [&] { return PMPI_Irecv(buf, count, type, source, tag, comm, request); };
   return immediate(Kind::receive, comm, source, tag, false, request, begin, half.request.posted_first);
 }
 
 int MPI_Recv(void* buf, int count, MPI_Datatype type, int source, int tag, MPI_Comm comm, MPI_Status* status) {
-  return blocking(
-      Kind::receive, comm, source, tag, HOLDUP_CALL_SITE, status,
-      [&](Half& half) {
-        half.look_ahead(count, type, comm);
-        return PMPI_Irecv(buf, count, type, source, tag, comm, &half.handle);
-      },
-      [&] { return PMPI_Recv(buf, count, type, source, tag, comm, status); });
+  return blocking({Kind::receive, comm, source, tag, count, type}, comm, HOLDUP_CALL_SITE, status,
+                  [&](MPI_Status* filled) { return PMPI_Recv(buf, count, type, source, tag, comm, filled); });
 }
 
+// Made of the three steps that Open MPI makes it of, since only they tell which half waited.
 int MPI_Sendrecv(const void* sendbuf, int sendcount, MPI_Datatype sendtype, int dest, int sendtag, void* recvbuf,
                  int recvcount, MPI_Datatype recvtype, int source, int recvtag, MPI_Comm comm, MPI_Status* status) {
-  Half out(Kind::send, comm, dest, sendtag), in(Kind::receive, comm, source, recvtag);
+  Half out(Kind::send, comm, dest, sendtag, sendcount, sendtype);
+  Half in(Kind::receive, comm, source, recvtag, recvcount, recvtype);
   if (!is_exchange(out, in)) {
     return PMPI_Sendrecv(sendbuf, sendcount, sendtype, dest, sendtag, recvbuf, recvcount, recvtype, source, recvtag,
                          comm, status);
   }
   const Site site = HOLDUP_CALL_SITE;
   const Nanos entered = now();
-  in.look_ahead(recvcount, recvtype, comm);
+  in.look_ahead(comm);
+  MPI_Request receive = MPI_REQUEST_NULL;
   // A send to nobody checks the arguments, so that a call which is refused leaves no receive behind.
   int code = PMPI_Send(sendbuf, sendcount, sendtype, MPI_PROC_NULL, sendtag, comm);
-  if (code == MPI_SUCCESS) code = PMPI_Irecv(recvbuf, recvcount, recvtype, source, recvtag, comm, &in.handle);
-  if (code == MPI_SUCCESS) code = PMPI_Isend(sendbuf, sendcount, sendtype, dest, sendtag, comm, &out.handle);
-  if (code != MPI_SUCCESS) {
-    if (in.handle != MPI_REQUEST_NULL) PMPI_Request_free(&in.handle);
-    return code;
-  }
-  in.started(entered);
-  out.started(entered);
-  const int sent = out.wait(entered, site, MPI_STATUS_IGNORE);
+  if (code == MPI_SUCCESS) code = PMPI_Irecv(recvbuf, recvcount, recvtype, source, recvtag, comm, &receive);
+  if (code != MPI_SUCCESS) return code;
+  in.start(entered);
+  out.start(entered);
+  code = out.wait(entered, site, MPI_STATUS_IGNORE,
+                  [&](MPI_Status*) { return PMPI_Send(sendbuf, sendcount, sendtype, dest, sendtag, comm); });
   // If the send blocked, the message may have come meanwhile.
   if (out.blocked) in.blocked = false;
-  const int received = in.wait(entered, site, status);
+  if (code == MPI_SUCCESS) {
+    code = in.wait(entered, site, status, [&](MPI_Status* filled) { return PMPI_Wait(&receive, filled); });
+  } else {
+    record([&](Rank&) { in.fail(false); });
+  }
   complete_exchange(site, out, in);
-  return sent != MPI_SUCCESS ? sent : received;
+  return code;
 }
 
-// This one cannot be taken apart without a copy of the buffer, so which half it waited for is a guess.
+// This one cannot be taken apart without a copy of the buffer. A small send does not wait. With a large one, which
+// half waited is known only if the other's message was there already, or both have the same peer.
 int MPI_Sendrecv_replace(void* buf, int count, MPI_Datatype type, int dest, int sendtag, int source, int recvtag,
                          MPI_Comm comm, MPI_Status* status) {
-  Half out(Kind::send, comm, dest, sendtag), in(Kind::receive, comm, source, recvtag);
-  // The send is recorded before the call blocks, so it must be known that MPI will accept it.
-  if (!is_exchange(out, in) || count < 0 || type == MPI_DATATYPE_NULL) {
-    return PMPI_Sendrecv_replace(buf, count, type, dest, sendtag, source, recvtag, comm, status);
-  }
+  Half out(Kind::send, comm, dest, sendtag, count, type), in(Kind::receive, comm, source, recvtag, count, type);
+  const auto call = [&](MPI_Status* filled) {
+    return PMPI_Sendrecv_replace(buf, count, type, dest, sendtag, source, recvtag, comm, filled);
+  };
+  if (!is_exchange(out, in)) return call(status);
   const Site site = HOLDUP_CALL_SITE;
   const Nanos entered = now();
-  in.blocked = in.request.posted_first = in.known() && !has_arrived(source, recvtag, comm);
-  out.blocked = out.known() && is_large(count, type);
-  in.started(entered);
-  out.started(entered);
-  if (in.blocked || out.blocked) {
-    record([&](Rank& rank) { rank.activity.block(entered, site, (in.blocked ? in : out).request.cause()); });
+  const bool arrived = !in.known() || (in.look_ahead(comm) && !in.blocked);
+  in.start(entered);
+  out.start(entered);
+  Half& awaited = arrived && out.known() ? out : in;
+  const int code = awaited.wait(entered, site, status, call);
+  in.status = awaited.status;
+  if (is_refusal(code)) record([&](Rank&) { (&awaited == &in ? out : in).fail(true); });
+  if (!out.large || arrived) {
+    complete_exchange(site, out, in);
+  } else {
+    complete(site, {dest == source ? out.completed() : Completed{}, out.completed(), in.completed()});
   }
-  MPI_Status* filled = status != MPI_STATUS_IGNORE ? status : &in.status;
-  const int code = PMPI_Sendrecv_replace(buf, count, type, dest, sendtag, source, recvtag, comm, filled);
-  in.status = *filled;
-  complete_exchange(site, out, in);
   return code;
 }
 

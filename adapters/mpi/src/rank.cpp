@@ -7,9 +7,10 @@ using Kind = Request::Kind;
 
 // The receiver of a large message waits for the transfer however late it came itself. So the message woke it only if
 // it had not been offered when the receive was posted, nor could have lain for long while the rank worked since.
-bool woke(const Request& request, const MPI_Status& status, Nanos waited, Nanos worked) {
+bool woke(const Request& request, const MPI_Status* status, Nanos waited, Nanos worked) {
+  if (status == nullptr) return false;
   MPI_Count bytes = 0;
-  PMPI_Get_elements_x(&status, MPI_BYTE, &bytes);
+  PMPI_Get_elements_x(status, MPI_BYTE, &bytes);
   return bytes <= kAlwaysEagerBytes || (request.posted_first && worked - request.worked_before < waited / 2);
 }
 
@@ -21,12 +22,13 @@ bool is_active(const Completed& completed, Kind kind) {
 
 Cause Request::cause() const {
   if (kind == Kind::collective) return {Cause::Kind::group, communicator->group(), round};
-  const int rank = kind == Kind::receive ? posting.source : peer;
+  const int rank = posting ? posting->source : peer;
   return communicator->has(rank) ? Cause{Cause::Kind::worker, communicator->worker(rank)} : Cause{};
 }
 
 Rank::Rank(holdup_job* job, holdup_worker* worker, bool concurrent)
     : activity(job, worker, Communicator::predefined(MPI_COMM_SELF)->duplicate(), concurrent, recording.yields),
+      watch(activity, recording.yields),
       concurrent_(concurrent) {
   for (MPI_Comm handle : {MPI_COMM_WORLD, MPI_COMM_SELF}) name(handle, Communicator::predefined(handle));
   int* largest_tag = nullptr;
@@ -63,24 +65,25 @@ std::shared_ptr<Request> Rank::find(MPI_Request handle) const {
 // recorded its completion yet, or code that this library does not see completed it.
 Request& Rank::keep(MPI_Request handle, Request request) {
   std::shared_ptr<Request>& kept = requests_[handle];
-  if (kept.use_count() == 1 && kept->active && kept->kind == Kind::receive) {
-    kept->posting.handle = MPI_REQUEST_NULL;
-    kept->communicator->receive(kept->posting);
-  }
+  if (kept && kept->posting) kept->posting->handle = MPI_REQUEST_NULL;
+  if (kept.use_count() == 1 && kept->active && kept->posting) kept->communicator->receive(*kept->posting);
   kept = std::make_shared<Request>(std::move(request));
   return *kept;
 }
 
 void Rank::start(Nanos time, Request& request, MPI_Request handle) {
-  if (request.active) return;
+  // Its last completion was not seen.
+  if (request.active && request.posting) request.communicator->receive(*request.posting);
   request.active = true;
-  request.seen_complete = false;
+  request.lacked = false;
   if (request.kind == Kind::send) {
     activity.send(time, request.communicator->send(request.peer, request.tag));
   } else if (request.kind == Kind::receive) {
     // Another thread could free the request while this one asks about it.
-    request.posting = {request.peer, request.tag, false, concurrent_ ? MPI_REQUEST_NULL : handle};
+    request.posting =
+        std::make_shared<Posting>(Posting{request.peer, request.tag, false, concurrent_ ? MPI_REQUEST_NULL : handle});
     request.worked_before = activity.worked(time);
+    request.looks_before = looks;
     request.communicator->post(request.posting);
   } else {
     request.round = request.communicator->next_collective();
@@ -91,8 +94,8 @@ void Rank::end_wait(Nanos time, Site site, const Completed& waker) {
   if (waker.request == nullptr || !waker.request->active) return activity.block(time, site, {});
   Request& request = *waker.request;
   const Nanos waited = time - activity.waiting_since();
-  if (request.kind == Kind::receive && woke(request, *waker.status, waited, activity.worked(time))) {
-    activity.take(time, request.communicator->receive(request.posting));
+  if (request.kind == Kind::receive && woke(request, waker.status, waited, activity.worked(time))) {
+    activity.take(time, request.communicator->receive(*request.posting));
     request.active = false;
   }
   if (!activity.waiting()) return;
@@ -102,7 +105,9 @@ void Rank::end_wait(Nanos time, Site site, const Completed& waker) {
 
 void Rank::complete(Nanos time, Site site, std::span<const Completed> requests) {
   for (const Completed& completed : requests) {
-    if (is_active(completed, Kind::receive)) completed.request->posting.learn(*completed.status);
+    if (is_active(completed, Kind::receive) && completed.status != nullptr) {
+      completed.request->posting->learn(*completed.status);
+    }
   }
   if (activity.waiting() && !requests.empty()) end_wait(time, site, requests.front());
   bool running = activity.waiting();
@@ -110,7 +115,7 @@ void Rank::complete(Nanos time, Site site, std::span<const Completed> requests) 
   for (const Completed& completed : requests) {
     Request* request = completed.request;
     if (request == nullptr) continue;
-    if (is_active(completed, Kind::receive)) activity.take(time, request->communicator->receive(request->posting));
+    if (is_active(completed, Kind::receive)) activity.take(time, request->communicator->receive(*request->posting));
     if (is_active(completed, Kind::collective)) {
       activity.pass(time, site, request->cause());
       running = true;
@@ -122,7 +127,7 @@ void Rank::complete(Nanos time, Site site, std::span<const Completed> requests) 
 }
 
 void Rank::forget(MPI_Request handle, Request& request) {
-  if (request.active && request.kind == Kind::receive) request.communicator->receive(request.posting);
+  if (request.active && request.kind == Kind::receive) request.communicator->receive(*request.posting);
   request.active = false;
   const auto found = requests_.find(handle);
   if (found != requests_.end() && found->second.get() == &request) requests_.erase(found);

@@ -4,8 +4,10 @@
 #include <atomic>
 #include <mutex>
 #include <span>
+#include <unordered_set>
 
-#include "activity.hpp"
+#include "open_mpi.hpp"
+#include "watch.hpp"
 
 namespace holdup::mpi {
 
@@ -21,18 +23,19 @@ struct Request {
   int peer = 0, tag = 0;    // as the program gave them
   std::uint64_t round = 0;  // of a collective
   bool persistent = false, active = false;
-  bool seen_complete = false;
+  bool lacked = false;  // by the last MPI_Testall
   // Of an active receive:
-  Posting posting;
+  std::shared_ptr<Posting> posting;
   bool posted_first = false;  // its message is known not to have been there
   Nanos worked_before = 0;
+  std::uint64_t looks_before = 0;
 };
 
 // A request that a call has completed. Its `request` is null if the library does not know it.
 struct Completed {
   Request* request = nullptr;
   MPI_Request handle = MPI_REQUEST_NULL;
-  const MPI_Status* status = nullptr;
+  const MPI_Status* status = nullptr;  // null if it could not be had
 };
 
 // Reached only through `record`.
@@ -56,6 +59,11 @@ class Rank {
   void forget(MPI_Request handle, Request& request);
 
   Activity activity;
+  Watch watch;
+  // A look for a message makes progress. Open MPI 4 overlooks the failure of a persistent request that is complete too
+  // early, so there are no looks while one exists.
+  std::uint64_t looks = 0;
+  std::unordered_set<MPI_Request> persistent_receives;
 
  private:
   void end_wait(Nanos time, Site site, const Completed& waker);
@@ -92,6 +100,26 @@ bool record(Action&& action) noexcept {
     holdup_abandon(recording.worker);
     return false;
   }
+}
+
+// Makes a call of the program's. If an error handler throws, `failed(rank)` is recorded and the rank runs on.
+template <class Call, class Failed>
+int attempt(Site site, Call call, Failed failed) {
+  try {
+    return call();
+  } catch (...) {
+    record([&](Rank& rank) {
+      rank.watch.end();
+      failed(rank);
+      rank.activity.run(rank.activity.now(), site);
+    });
+    throw;
+  }
+}
+
+template <class Call>
+int attempt(Site site, Call call) {
+  return attempt(site, call, [](Rank&) {});
 }
 
 inline Nanos now() { return holdup_now(recording.job); }

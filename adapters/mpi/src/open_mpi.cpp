@@ -1,0 +1,50 @@
+#include "open_mpi.hpp"
+
+#include <dlfcn.h>
+
+#include <atomic>
+#include <cstdint>
+#include <stdexcept>
+
+namespace holdup::mpi {
+namespace {
+
+// How a request begins, in Open MPI 3 to 5 unless it was built for debugging.
+struct RequestHead {
+  std::uint64_t list_item_and_type[8];
+  MPI_Status status;
+  std::atomic<std::uintptr_t> complete;  // 0, 1, or the address of a waiter
+};
+
+const RequestHead& head_of(MPI_Request request) { return *reinterpret_cast<const RequestHead*>(request); }
+
+bool has_known_requests() {
+  MPI_Request nothing = MPI_REQUEST_NULL;
+  PMPI_Irecv(nullptr, 0, MPI_BYTE, MPI_PROC_NULL, 0, MPI_COMM_SELF, &nothing);
+  const MPI_Status status = status_of(nothing);
+  const bool known = is_complete(nothing) && status.MPI_SOURCE == MPI_PROC_NULL && status.MPI_TAG == MPI_ANY_TAG;
+  PMPI_Wait(&nothing, MPI_STATUS_IGNORE);
+  return known;
+}
+
+}  // namespace
+
+void look_on(int (*turn)()) {
+  const auto add = reinterpret_cast<int (*)(int (*)())>(dlsym(RTLD_DEFAULT, "opal_progress_register"));
+  if (add == nullptr || !has_known_requests() || add(turn) != 0) {
+    throw std::runtime_error("this Open MPI was built for debugging, or differs from releases 3 to 5");
+  }
+}
+
+// Open MPI settles this from the environment, its files and the number of slots. The standard way to ask, MPI_T, would
+// load every one of its components.
+bool yields_when_idle() {
+  const auto* yields = static_cast<const bool*>(dlsym(RTLD_DEFAULT, "opal_progress_yield_when_idle"));
+  return yields != nullptr && *yields;
+}
+
+bool is_complete(MPI_Request request) { return head_of(request).complete.load(std::memory_order_acquire) == 1; }
+
+MPI_Status status_of(MPI_Request complete) { return head_of(complete).status; }
+
+}  // namespace holdup::mpi

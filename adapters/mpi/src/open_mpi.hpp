@@ -1,0 +1,23 @@
+// What the library needs from Open MPI beyond the standard, which has no way to look on without taking part: its looks
+// make progress, and hold a request complete as soon as MPI_Waitall waits for it.
+#pragma once
+
+#include <mpi.h>
+
+namespace holdup::mpi {
+
+// Has Open MPI call `turn`, which returns 0, at each turn of its progress loop on any thread. Throws
+// std::runtime_error if this Open MPI is not built as the functions below expect.
+void look_on(int (*turn)());
+
+// Whether a turn that finds nothing gives up the core.
+bool yields_when_idle();
+
+// These two change nothing and make no progress. A persistent request keeps its status until it is started again.
+bool is_complete(MPI_Request request);
+MPI_Status status_of(MPI_Request complete);
+
+// Whether a call that returned `code` did nothing, because of its arguments.
+inline bool is_refusal(int code) { return code >= MPI_ERR_BUFFER && code <= MPI_ERR_ARG; }
+
+}  // namespace holdup::mpi

@@ -1,0 +1,107 @@
+"""With the library, a program has the results, errors and exit status that it has without it."""
+
+import os
+import re
+import subprocess
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+
+import pytest
+from conda_forge import conda
+from local_cluster import ROOT, Cluster
+from local_mpi import LIBRARY, SETTINGS, build
+
+pytestmark = pytest.mark.xdist_group("mpi")
+UCX = {
+    "OMPI_MCA_pml": "ucx",
+    "UCX_TLS": "self,sm",
+    "UCX_LOG_LEVEL": "error",  # its warnings go to the output, with times
+    # These two let Open MPI choose UCX on a machine with no InfiniBand card.
+    "OMPI_MCA_pml_ucx_tls": "any",
+    "OMPI_MCA_pml_ucx_devices": "any",
+}
+
+
+@dataclass
+class Mpi:
+    launcher: Path
+    environment: dict[str, str]
+    cluster: str
+
+    def run(self, ranks: int, command: Sequence[object], recorded: bool) -> tuple[int, str, set[str]]:
+        """The exit status, the output, and the classes of fatal errors."""
+        library = ["-x", f"LD_PRELOAD={LIBRARY}", "-x", f"HOLDUP_CLUSTER={self.cluster}"] if recorded else []
+        launch = ["timeout", "-k", 5, 60, self.launcher, "--oversubscribe", "--bind-to", "none", "-n", ranks, *library]
+        done = subprocess.run(
+            list(map(str, [*launch, *command])), env=self.environment, capture_output=True, text=True, check=False
+        )
+        assert done.returncode != 124, f"it hangs {'with' if recorded else 'without'} the library: {done}"
+        assert done.returncode != 0 or ("holdup: recording" in done.stderr) == recorded, done.stderr
+        return done.returncode, done.stdout, set(re.findall(r"MPI_ERR_[A-Z_]+", done.stderr))
+
+    def compare(self, *arguments: str) -> tuple[int, str]:
+        plain, recorded = (self.run(2, [ROOT / "build/mpi_errors", *arguments], on) for on in (False, True))
+        # A rank that aborts may be gone before the launcher has printed why.
+        assert recorded[:2] == plain[:2] and (recorded[2] == plain[2] or not recorded[2] or not plain[2])
+        return plain[:2]
+
+
+@pytest.fixture(scope="module", autouse=True)
+def library() -> None:
+    build("mpi_programs")
+
+
+def open_mpi_5() -> tuple[Path, dict[str, str]]:
+    prefix = conda("openmpi5", "mpi4py", "openmpi=5")
+    return prefix / "bin/mpirun", {"LD_LIBRARY_PATH": str(prefix / "lib")}
+
+
+@pytest.fixture(params=["4", "4-ucx", "5", "5-ucx"])
+def mpi(request: pytest.FixtureRequest, shared_cluster: Cluster) -> Mpi:
+    launcher, own = open_mpi_5() if request.param.startswith("5") else (Path("mpirun.openmpi"), {})
+    transport = UCX if request.param.endswith("ucx") else {}
+    environment = os.environ | SETTINGS | {"OMPI_MCA_mpi_yield_when_idle": "1"} | own | transport
+    return Mpi(launcher, environment, shared_cluster.address)
+
+
+@pytest.mark.parametrize("handling", ["return", "throw", "jump"])
+def test_errors_are_the_programs_own(mpi: Mpi, handling: str) -> None:
+    status, output = mpi.compare(handling)
+    assert status == 0 and output.count("slow 0, disturbed 0") == len(output.splitlines()) == 80
+
+
+def test_fatal_errors_end_the_program(mpi: Mpi) -> None:
+    for case in ["Recv-late", "Sendrecv-late", "Waitall-early-ignoring-persistent", "Waitany-early-persistent"]:
+        status, _ = mpi.compare("fatal", case)
+        assert status != 0 or "persistent" in case
+
+
+def test_sends_that_need_no_receive_still_need_none(mpi: Mpi) -> None:
+    size = 65536 if mpi.environment["OMPI_MCA_pml"] == "ucx" else 200
+    assert mpi.compare("fatal", f"send-first-{size}") == (0, "sent first\n")
+
+
+def test_results_are_the_programs_own(mpi: Mpi, tmp_path: Path) -> None:
+    seen = []
+    for recorded in False, True:
+        directory = tmp_path / str(recorded)
+        directory.mkdir()
+        assert mpi.run(4, [ROOT / "build/mpi_calls", "everything", directory], recorded)[0] == 0
+        seen.append([(directory / str(rank)).read_text() for rank in range(4)])
+    assert seen[0] == seen[1]
+
+
+def test_launches_without_mpirun_are_jobs_of_their_own(shared_cluster: Cluster) -> None:
+    library = {"LD_PRELOAD": str(LIBRARY), "HOLDUP_CLUSTER": shared_cluster.address}
+    environment = os.environ | SETTINGS | open_mpi_5()[1] | library
+
+    def job_name(_: int) -> list[str]:
+        command = [str(ROOT / "build/mpi_errors"), "fatal", "none"]
+        said = subprocess.run(command, env=environment, capture_output=True, text=True, check=True, timeout=60).stderr
+        return re.findall(r"as job (\S+)", said)
+
+    with ThreadPoolExecutor() as pool:
+        (first,), (second,) = pool.map(job_name, range(2))
+    assert first != second
