@@ -37,7 +37,7 @@ class Gzip {
       stream_.avail_out = room;
       deflate(&stream_, is_last ? Z_FINISH : Z_SYNC_FLUSH);
     } while (stream_.avail_out == 0);
-    result.resize(result.size() - stream_.avail_out);
+    result.erase(result.size() - stream_.avail_out);
     return result;
   }
 
@@ -68,7 +68,10 @@ Response compressed(const Request& request, Response response) {
                      gzip = std::make_shared<Gzip>()]() mutable -> std::optional<Blob> {
     if (!gzip) return std::nullopt;
     const std::optional<Blob> part = plain();
-    return Blob(part ? gzip->add(part->view(), false) : std::exchange(gzip, nullptr)->add("", true));
+    if (!part) return Blob(std::exchange(gzip, nullptr)->add("", true));
+    // The plain part stays too, as it is what counts against the readers' memory.
+    const auto both = std::make_shared<std::pair<Blob, std::string>>(*part, gzip->add(part->view(), false));
+    return Blob(both, both->second);
   };
   return response;
 }

@@ -114,12 +114,18 @@ struct StreamedBody {
   static void destroy(void* context) { delete static_cast<StreamedBody*>(context); }
 };
 
+MHD_Response* whole_reply(Response& response) {
+  using Body = std::pair<std::shared_ptr<void>, std::string>;
+  auto* body = new Body(std::move(response.room), std::move(response.body));
+  return MHD_create_response_from_buffer_with_free_callback_cls(
+      body->second.size(), body->second.data(), [](void* sent) { delete static_cast<Body*>(sent); }, body);
+}
+
 MHD_Result send_response(MHD_Connection* connection, Response response) {
-  MHD_Response* reply =
-      response.stream
-          ? MHD_create_response_from_callback(MHD_SIZE_UNKNOWN, kConnectionBytes, StreamedBody::read,
+  MHD_Response* reply = response.stream ? MHD_create_response_from_callback(
+                                              MHD_SIZE_UNKNOWN, kConnectionBytes, StreamedBody::read,
                                               new StreamedBody{std::move(response.stream)}, StreamedBody::destroy)
-          : MHD_create_response_from_buffer(response.body.size(), response.body.data(), MHD_RESPMEM_MUST_COPY);
+                                        : whole_reply(response);
   MHD_add_response_header(reply, "Content-Type", response.type.c_str());
   for (const auto& [name, value] : kCommonHeaders) MHD_add_response_header(reply, name, value);
   for (const auto& [name, value] : response.headers) MHD_add_response_header(reply, name.c_str(), value.c_str());

@@ -63,6 +63,7 @@ struct Response {
   std::string body;
   Stream stream;  // instead of the body
   std::map<std::string, std::string> headers;
+  std::shared_ptr<void> room;  // lives until the body has been sent
 };
 
 Response json_response(const Json& body, Code code = Code::ok);

@@ -120,34 +120,41 @@ std::optional<Incident> IncidentLog::first_incident_from(WindowId onset) const {
   return found == entries_.end() ? std::nullopt : std::optional(found->incident);
 }
 
-Json IncidentLog::incidents_json(const std::string& job, Windows range, std::size_t limit, bool is_live) const {
-  std::vector<Incident> found = incidents(range, limit + 1);
-  const bool more = found.size() > limit;
-  if (more) found.pop_back();
-  Json list = Json::array();
-  for (const Incident& incident : found) {
+std::string IncidentLog::incidents_text(const std::string& job, Windows range, std::size_t limit, bool is_live) const {
+  std::string text = R"({"incidents":[)";
+  std::size_t found = 0;
+  for (const Entry& one : entries_ | std::views::reverse) {
+    const Incident& incident = one.incident;
+    if (!incident.windows.overlaps(range)) continue;
+    if (++found > limit) break;
     const Windows& windows = incident.windows;
     const Summary& peak = incident.peak;
-    list.push_back({{"job", job},
-                    {"generation", peak.generation},
-                    {"kind", peak.kind},
-                    {"culprit", peak.culprit},
-                    {"last_kind", incident.last.kind},
-                    {"last_culprit", incident.last.culprit},
-                    {"ongoing", windows.to == latest_.window && is_live},
-                    {"standing", incident.standing},
-                    {"stopped", incident.stopped},
-                    {"from", windows.from},
-                    {"to", windows.to},
-                    {"start_ms", start_ms(windows.from)},
-                    {"end_ms", start_ms(windows.to + 1)},
-                    {"findings", incident.findings},
-                    {"peak", peak.window},
-                    {"verdict", Json::parse(peak.verdict)}});
-    if (!incident.id.empty()) list.back()["incident"] = incident.id;
-    if (incident.lost_ms) list.back()["lost_ms"] = *incident.lost_ms;
+    Json item{{"job", job},
+              {"generation", peak.generation},
+              {"kind", peak.kind},
+              {"culprit", peak.culprit},
+              {"last_kind", incident.last.kind},
+              {"last_culprit", incident.last.culprit},
+              {"ongoing", windows.to == latest_.window && is_live},
+              {"standing", incident.standing},
+              {"stopped", incident.stopped},
+              {"from", windows.from},
+              {"to", windows.to},
+              {"start_ms", start_ms(windows.from)},
+              {"end_ms", start_ms(windows.to + 1)},
+              {"findings", incident.findings},
+              {"peak", peak.window},
+              {"verdict", Json::parse(peak.verdict)}};
+    if (!incident.id.empty()) item["incident"] = incident.id;
+    if (incident.lost_ms) item["lost_ms"] = *incident.lost_ms;
+    text.append(found > 1 ? "," : "").append(item.dump(-1, ' ', false, Json::error_handler_t::replace));
   }
-  return {{"incidents", std::move(list)}, {"more", more}};
+  text += fmt::format("],\"more\":{}}}\n", found > limit);
+  return text;
+}
+
+Json IncidentLog::incidents_json(const std::string& job, Windows range, std::size_t limit, bool is_live) const {
+  return Json::parse(incidents_text(job, range, limit, is_live));
 }
 
 // The peak of the incident with most findings, a standing one last; or else a report that cannot vouch for the job; or

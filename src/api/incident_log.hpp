@@ -47,6 +47,8 @@ class IncidentLog {
 
   // The bodies of the routes `timeline` and `incidents`. No incident is ongoing unless the job `is_live`.
   Json timeline_json(Windows range, std::int64_t max_buckets) const;
+  // A line of JSON. It is written an incident at a time, as the tree of a long list takes many times its size.
+  std::string incidents_text(const std::string& job, Windows range, std::size_t limit, bool is_live) const;
   Json incidents_json(const std::string& job, Windows range, std::size_t limit, bool is_live) const;
 
  private:

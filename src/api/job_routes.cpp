@@ -1,6 +1,5 @@
 // /api/v1/jobs: how every job is doing, and whether its latest report still stands for the present.
 #include <fmt/format.h>
-#include <simdjson.h>
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
@@ -13,35 +12,13 @@
 namespace holdup::api {
 namespace {
 
-constexpr std::size_t kMaxPlaces = 3;
-
-// Where the workers ran, as "tm-1 on host-0", by the job's latest report.
-std::vector<std::string> places_of(store::ReportStore& reports, const peer::JobState& job) {
-  const std::vector<store::Published> latest = reports.read(job.job, job.published, 1);
-  if (latest.empty()) return {};
-  thread_local simdjson::dom::parser parser;
-  const simdjson::dom::element report = parser.parse(latest.front().report());
-  if (report["generation"].get_uint64() != job.generation) return {};
-  std::vector<std::string> places;
-  for (const simdjson::dom::element worker : report["workers"].get_array()) {
-    if (!std::ranges::binary_search(job.waiting_for_workers, worker["worker"].get_uint64().value())) continue;
-    std::vector<std::string_view> names;
-    for (const char* field : {"process", "host"}) {
-      if (std::string_view name; worker[field].get(name) == simdjson::SUCCESS) names.push_back(name);
-    }
-    std::string place = fmt::format("{}", fmt::join(names, " on "));
-    if (!place.empty() && std::ranges::count(places, place) == 0) places.push_back(std::move(place));
-  }
-  return places;
-}
-
-std::string awaited_workers(store::ReportStore& reports, const peer::JobState& job) {
+std::string awaited_workers(Services& services, const peer::JobState& job) {
   const std::size_t count = job.waiting_for_workers.size();
   if (count == job.workers && count > 1) return fmt::format("events from all {} workers", count);
   std::vector<std::string> numbers;
   numbers.reserve(count);
   for (const WorkerId worker : job.waiting_for_workers) numbers.push_back(std::to_string(worker));
-  const std::string places = some_of(places_of(reports, job), kMaxPlaces);
+  const std::string places = services.places.of_awaited(services.backend.reports(), job);
   return fmt::format("events from worker{} {}{}", count > 1 ? "s" : "", some_of(numbers),
                      places.empty() ? "" : fmt::format(" ({})", places));
 }
@@ -51,7 +28,7 @@ std::string waiting_for(const Call& call, const peer::JobState& job) {
   if (!call.status.ready) return "this peer, which is not ready: " + call.status.why_not_ready;
   if (job.sealed > job.published) return "the peers to analyse its events";
   std::vector<std::string> parts;
-  if (!job.waiting_for_workers.empty()) parts.push_back(awaited_workers(call.services.backend.reports(), job));
+  if (!job.waiting_for_workers.empty()) parts.push_back(awaited_workers(call.services, job));
   if (const auto& peers = job.waiting_for_peers; !peers.empty())
     parts.push_back(fmt::format("peer{} {}", peers.size() > 1 ? "s" : "", some_of(peers)));
   return parts.empty() ? "the peers to collect its events" : fmt::format("{}", fmt::join(parts, " and "));

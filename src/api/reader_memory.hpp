@@ -3,6 +3,7 @@
 #include <condition_variable>
 #include <mutex>
 
+#include "api/http.hpp"
 #include "base/blob.hpp"
 #include "store/report_store.hpp"
 
@@ -14,16 +15,35 @@ class ReaderMemory {
  public:
   explicit ReaderMemory(std::size_t capacity) : capacity_(capacity) {}
 
-  // The report between `before` and `after`, which counts until the result is gone. Throws Refusal if no room comes.
-  Blob text_of(const store::Published& report, std::string_view before, std::string_view after);
+  // The report between `before` and `after`, which counts until the result is gone. While it waits for room it lets go
+  // of the report, and then reads it again. Throws Refusal if no room comes.
+  Blob text_of(store::ReportStore& reports, store::Published report, std::string_view before, std::string_view after);
+  // The bytes count while the result lives. Throws Refusal if no room comes.
+  std::shared_ptr<void> reserve(std::size_t bytes);
 
  private:
-  std::shared_ptr<void> reserve(std::size_t bytes);
+  std::optional<std::shared_ptr<void>> try_reserve(std::size_t bytes, std::chrono::seconds patience);
 
   const std::size_t capacity_;
   std::mutex mutex_;
   std::condition_variable freed_;
   std::size_t used_ = 0;
+};
+
+// Bounds the memory of one route's answers, which are made whole and take many times their size to make. Thread-safe,
+// and it must outlive what it returns.
+class AnswerMemory {
+ public:
+  explicit AnswerMemory(std::size_t capacity) : unsent_(capacity) {}
+
+  // Calls `make` in its turn. The body counts until it has been sent. Throws Refusal if no turn or room comes.
+  Response answer(const std::function<Response()>& make);
+
+ private:
+  std::mutex mutex_;
+  std::condition_variable turn_ended_;
+  int making_ = 0;
+  ReaderMemory unsent_;
 };
 
 }  // namespace holdup::api

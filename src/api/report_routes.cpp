@@ -15,7 +15,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::size_t kReportsPerRead = 8, kBytesPerRead = 512 * kKiB;
-// The server copies a body that is given whole, and the copy is not counted.
+// A body that is given whole is not counted.
 constexpr std::size_t kLargestCopiedBytes = 32 * kKiB;
 constexpr auto kPollPeriod = 10ms;
 constexpr auto kHeartbeatPeriod = 250ms;
@@ -84,8 +84,9 @@ struct EventStream {
       }
       std::this_thread::sleep_for(kPollPeriod);
     }
-    const store::Published report = cursor.take();
-    return services.memory.text_of(report, fmt::format("id: {}\ndata: ", report.window), "\n\n");
+    store::Published report = cursor.take();
+    const std::string head = fmt::format("id: {}\ndata: ", report.window);
+    return services.memory.text_of(services.backend.reports(), std::move(report), head, "\n\n");
   }
 };
 
@@ -94,13 +95,13 @@ WindowId resumes_after(const Request& request) {
   return header.number("Last-Event-ID").value_or(request.number("after").value_or(0));
 }
 
-Response from_history(const Call& call, const std::function<Json(const IncidentLog&)>& reader) {
-  Json body;
+Response from_history(const Call& call, const std::function<Response(const IncidentLog&)>& reader) {
+  Response response;
   if (!call.services.index.read(call.job, call.held().to, kIndexPatience,
-                                [&](const IncidentLog& history) { body = reader(history); })) {
+                                [&](const IncidentLog& history) { response = reader(history); })) {
     throw Refusal(Code::unavailable, fmt::format("this peer is still indexing the reports of job '{}'", call.job));
   }
-  return json_response(body);
+  return response;
 }
 
 }  // namespace
@@ -115,7 +116,7 @@ Response get_reports(const Call& call) {
   }
   const Windows held = call.held();
   if (asked.to < held.from) throw Refusal(Code::gone, no_reports_then(call.job, held));
-  response.stream = [cursor = Cursor(reports, call.job, {asked.from, std::min(asked.to, held.to)}, 0), left,
+  response.stream = [cursor = Cursor(reports, call.job, {asked.from, std::min(asked.to, held.to)}, 0), left, &reports,
                      &memory = call.services.memory,
                      slot = call.services.streams.take()]() mutable -> std::optional<Blob> {
     if (left == 0 || cursor.done()) return std::nullopt;
@@ -124,15 +125,16 @@ Response get_reports(const Call& call) {
       throw Error("reports were dropped while they were being served");
     }
     --left;
-    return memory.text_of(cursor.take(), "", "\n");
+    return memory.text_of(reports, cursor.take(), "", "\n");
   };
   return response;
 }
 
 Response get_latest(const Call& call) {
-  const std::vector<store::Published> latest = call.services.backend.reports().read(call.job, call.held().to, 1);
+  store::ReportStore& reports = call.services.backend.reports();
+  std::vector<store::Published> latest = reports.read(call.job, call.held().to, 1);
   if (latest.empty()) throw Refusal(Code::unavailable, "this peer is fetching the job's reports again");
-  std::optional<Blob> text = call.services.memory.text_of(latest.front(), "", "\n");
+  std::optional<Blob> text = call.services.memory.text_of(reports, std::move(latest.front()), "", "\n");
   if (text->size() <= kLargestCopiedBytes) return {.type = "application/json", .body = std::string(text->view())};
   return {.type = "application/json", .stream = [text]() mutable { return std::exchange(text, std::nullopt); }};
 }
@@ -149,15 +151,17 @@ Response get_timeline(const Call& call) {
   const Windows range = call.asked_and_held();
   const auto buckets =
       std::clamp<std::int64_t>(call.request.number("buckets").value_or(kDefaultBuckets), 1, kMaxBuckets);
-  return from_history(call, [&](const IncidentLog& history) { return history.timeline_json(range, buckets); });
+  return from_history(call,
+                      [&](const IncidentLog& history) { return json_response(history.timeline_json(range, buckets)); });
 }
 
 Response get_incidents(const Call& call) {
   const Windows range = call.asked_and_held();
   const auto limit = std::min(call.request.number("limit").value_or(kDefaultIncidents), kMaxIncidents);
   const bool is_live = !call.has_ended(call.job) && is_fresh(call.held().to, call.status.time);
-  return from_history(
-      call, [&](const IncidentLog& history) { return history.incidents_json(call.job, range, limit, is_live); });
+  return from_history(call, [&](const IncidentLog& history) {
+    return Response{.type = "application/json", .body = history.incidents_text(call.job, range, limit, is_live)};
+  });
 }
 
 }  // namespace holdup::api

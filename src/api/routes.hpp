@@ -8,6 +8,7 @@
 #include "api/http.hpp"
 #include "api/incident_log.hpp"
 #include "api/lookout.hpp"
+#include "api/places.hpp"
 #include "api/reader_memory.hpp"
 
 namespace holdup::api {
@@ -41,6 +42,7 @@ struct Services {
   Slots streams{128, "long responses"};
   Slots bundles{2, "bundles of raw events"};  // each holds a whole window in memory
   Lookout lookout{credentials};
+  Places places;
 };
 
 struct Call {

@@ -36,6 +36,16 @@ const std::map<std::string, Route, std::less<>> kRoutes{
     {"/metrics", {get_metrics, false}},
 };
 
+// Their answers grow with the jobs or their history. Each has memory of its own, so that none waits for another.
+constexpr std::array kWholeAnswers{"/api/v1/jobs", "/api/v1/jobs/*/timeline", "/api/v1/jobs/*/incidents",
+                                   "/api/v1/status", "/metrics"};
+
+std::map<std::string, AnswerMemory> answer_memories(const MemoryBudget& memory) {
+  std::map<std::string, AnswerMemory> by_pattern;
+  for (const char* pattern : kWholeAnswers) by_pattern.try_emplace(pattern, memory.readers / 16);
+  return by_pattern;
+}
+
 // Splits a path into its pattern in kRoutes and its job. The job's slashes may be escaped or not. Browsers and
 // proxies rewrite the names "." and "..", so a query's `job` takes the place of the path's.
 std::pair<std::string, std::string> split_path(const Request& request) {
@@ -95,12 +105,13 @@ struct Server::Impl {
   Impl(const ServerOptions& options, Backend& backend)
       : guard(options.credentials, options.advertised_host),
         reader_memory(options.memory.readers / 2),  // each text is copied once as it is made
+        answer_memory(answer_memories(options.memory)),
         index(backend.reports(), options.incident_directory / "summaries", options.memory.timelines),
         pins(options.incident_directory / "bundles", options.incident_bytes),
         pinner(backend, index, pins, options.credentials),
         services{backend, index, pins, pinner, options.credentials, stopping.get_token(), reader_memory},
         listener(options.bind_host, options.port, options.credentials,
-                 [this](const Request& request) { return compressed(request, answer(request)); }) {}
+                 [this](const Request& request) { return answer(request); }) {}
   ~Impl() { stopping.request_stop(); }
 
   Response answer(const Request& request) {
@@ -110,10 +121,14 @@ struct Server::Impl {
     const Route route = found == kRoutes.end() ? Route{} : found->second;
     guard.admit(request, route.role);
     check_method(request, route.role);
-    if (route.answer == nullptr) return web_file(request.path);
+    if (route.answer == nullptr) return compressed(request, web_file(request.path));
 
-    const Call call{services, request, services.backend.status(), job};
-    return route.needs_reports ? answer_from_reports(route, call) : route.answer(call);
+    const auto make = [&, &name = job] {
+      const Call call{services, request, services.backend.status(), name};
+      return compressed(request, route.needs_reports ? answer_from_reports(route, call) : route.answer(call));
+    };
+    const auto memory = answer_memory.find(pattern);
+    return memory != answer_memory.end() ? memory->second.answer(make) : make();
   }
 
   // A load balancer needs no token to ask, and without one learns only yes or no.
@@ -129,6 +144,7 @@ struct Server::Impl {
   std::stop_source stopping;
   Guard guard;
   ReaderMemory reader_memory;
+  std::map<std::string, AnswerMemory> answer_memory;
   Index index;
   PinStore pins;
   Pinner pinner;
