@@ -17,6 +17,7 @@ using segment::Kind;
 constexpr std::uint32_t kWorkers = 6;
 constexpr WindowId kFirstWindow = window_of(slice_at(traces::kOrigin));
 constexpr WindowId kWindows = 5;
+constexpr std::uint8_t kVitalStep = 240;  // a step of this kind or above gives a vital sign
 
 void demand_judgement(const std::string& report) {
   if (report.find("holdup could not judge this window") != std::string::npos) std::abort();
@@ -62,12 +63,22 @@ std::vector<Blob> play(std::string_view steps) {
     }
     time += Nanos{step.pause} * step.pause * step.pause * 50;
     if (!life->second) continue;
+    if (step.kind >= kVitalStep) {
+      segment::Vitals vitals = segment::one_sign(step.label % segment::kSigns.size(), Step::spread(step.value));
+      vitals.frame = kOps.at(step.peer % kOps.size());
+      life->second->add_vitals(time, vitals);
+      continue;
+    }
+    const auto system = static_cast<std::uint32_t>(step.peer % kOps.size());
     const auto kind = static_cast<Kind>(step.kind % (static_cast<int>(Kind::end) + 1));
     const bool has_peer = is_message(kind) || kind == Kind::wait_on || kind == Kind::wait_group;
     const bool has_value = kind != Kind::wait && kind != Kind::wait_on && kind != Kind::output && kind != Kind::end;
     const Nanos clock_error = Nanos{step.label / 128} * 20 * kMillisecond;
     life->second->add(time - clock_error, kind, kind <= Kind::recv ? step.label % kOps.size() : 0,
-                      has_peer ? Step::spread(step.peer) : 0, has_value ? Step::spread(step.value) : 0);
+                      has_peer             ? Step::spread(step.peer)
+                      : names_system(kind) ? system
+                                           : 0,
+                      has_value ? Step::spread(step.value) : 0);
     if (kind == Kind::end) life->second.reset();
   }
   for (auto& [key, cutter] : lives) {
@@ -91,6 +102,17 @@ std::string ring(std::uint8_t pause, std::uint8_t rounds) {
       add(worker, round % 4 == 3 ? Kind::wait_group : Kind::wait, 0, 0, round);
     }
     add(0, Kind::output, 0, 0, 0);
+  }
+  return steps;
+}
+
+// What only segments of version 2 hold: vital signs, and waits for an outside system.
+std::string signs_and_systems() {
+  std::string steps;
+  for (std::uint8_t sign = 0; sign < segment::kSigns.size(); ++sign) {
+    const auto worker = static_cast<std::uint8_t>(sign % kWorkers);
+    steps += raw_bytes(Step{worker, kVitalStep, 0, sign, sign, 218});
+    steps += raw_bytes(Step{worker, static_cast<std::uint8_t>(Kind::wait), 20, 1, 3, 0});
   }
   return steps;
 }
@@ -124,7 +146,10 @@ void run_segment(std::string_view input) {
 std::vector<std::string> segment_seeds() {
   std::vector<std::string> seeds;
   for (const std::uint8_t pause : {5, 30}) {
-    for (const Blob& bytes : play(ring(pause, 40))) seeds.emplace_back(bytes.view());
+    for (const Blob& bytes : play(signs_and_systems() + ring(pause, 40))) {
+      seeds.emplace_back(bytes.view());
+      seeds.emplace_back(segment::to_version_1(bytes.view()).view());
+    }
   }
   return seeds;
 }
@@ -175,10 +200,11 @@ std::vector<std::string> bundle_seeds() {
 }  // namespace
 
 const Target kSegment{run_segment, segment_seeds};
-const Target kEngine{[](std::string_view input) { analyse(play(input), kFirstWindow, kWindows); },
-                     [] {
-                       return std::vector{ring(20, 8), ring(60, 30), ring(100, 8)};
-                     }};
+const Target kEngine{
+    [](std::string_view input) { analyse(play(input), kFirstWindow, kWindows); },
+    [] {
+      return std::vector{ring(20, 8), ring(60, 30), ring(100, 8), ring(60, 10) + signs_and_systems() + ring(60, 10)};
+    }};
 const Target kBundle{run_bundle, bundle_seeds};
 const Target kTrace{run_trace, trace_seeds};
 
