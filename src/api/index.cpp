@@ -134,14 +134,16 @@ void Index::sweep() {
 }
 
 bool Index::update(const store::ReportStore::Range& range) {
-  if (!jobs_.contains(range.job)) {
+  // Earlier reports have been fetched from another peer.
+  if (!jobs_.contains(range.job) || range.first < jobs_.at(range.job).first) {
     keep_within_memory();
     Job loaded = load(range);
     const std::scoped_lock lock(mutex_);
-    jobs_.emplace(range.job, std::move(loaded));
+    jobs_.insert_or_assign(range.job, std::move(loaded));
     advanced_.notify_all();
   }
   Job& job = jobs_.at(range.job);
+  job.first = range.first;
   forget_before(job, range.first);
   if (job.history.latest().window >= range.last) return false;
 

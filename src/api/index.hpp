@@ -42,6 +42,7 @@ class Index {
     IncidentLog history;  // only the index's thread changes it, under the lock
     std::vector<Summary> unsaved;
     WindowId before_unsaved = 0;
+    WindowId first = 0;                     // of the reports that the store held, when it was last looked at
     std::map<WindowId, std::string> files;  // by last window
   };
 

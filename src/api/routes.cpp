@@ -18,10 +18,8 @@ std::shared_ptr<void> Slots::take() {
 
 void Call::require_current() const {
   if (!status.current) throw Refusal(Code::unavailable, "this peer has not caught up: " + status.why_not_ready);
-  for (const peer::JobState& state : status.jobs) {
-    if (services.backend.reports().is_mending(state.job)) {
-      throw Refusal(Code::unavailable, "this peer found damage in its reports, and is fetching them again");
-    }
+  if (!services.backend.reports().mending().empty()) {
+    throw Refusal(Code::unavailable, "this peer found damage in its reports, and is fetching them again");
   }
 }
 

@@ -2,13 +2,15 @@
 
 #include <algorithm>
 
+#include "assembler/planner.hpp"
+
 namespace holdup::assembler {
 namespace {
 
 constexpr Nanos kSweepEvery = 2 * kSecond;
 constexpr std::size_t kMaxDeletes = 100;
-// A generation may begin a minute back.
-constexpr WindowId kKeepSpansWindows = 90;
+// A generation may begin as far back as the spans reach.
+constexpr WindowId kKeepSpansWindows = Planner::kReachBackWindows + 30;
 // A finished job is remembered, so that a restart continues its chain of reports, until it is this old or there are
 // too many.
 constexpr WindowId kKeepJobsWindows = 7 * 24 * 60 * 60;
@@ -42,11 +44,14 @@ wire::Task<> Janitor::sweep() {
 
 ledger::Revision Janitor::archived() const {
   std::vector<ledger::Revision> revisions;
+  int staying = 0;
   for (const auto& [peer, record] : context_.ledger().peers) {
     const auto health = context_.roll.health(peer);
-    if (health && health->current && health->following) revisions.push_back(health->archived);
+    if (!health || !health->current || !health->following) continue;
+    revisions.push_back(health->archived);
+    staying += record->duty == cluster::Duty::active ? 1 : 0;
   }
-  return revisions.size() < 2 ? 0 : std::ranges::min(revisions);
+  return staying < 2 ? 0 : std::ranges::min(revisions);
 }
 
 ledger::Transaction Janitor::trim_jobs() const {

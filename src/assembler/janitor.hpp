@@ -11,7 +11,7 @@ class Janitor {
 
  private:
   wire::Task<> sweep();
-  // Every report committed by this revision is on the disk of each peer that is keeping up, and of at least two.
+  // Every report committed by this revision is on the disk of each peer that is keeping up, and of two that stay.
   ledger::Revision archived() const;
   ledger::Transaction trim_jobs() const;
   ledger::Transaction trim_spans() const;

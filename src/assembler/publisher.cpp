@@ -187,7 +187,9 @@ wire::Task<> Publisher::salvage() {
       !std::ranges::all_of(peers, heard_or_given_up)) {
     co_return;
   }
-  const auto listings = co_await take_stock(context_, manifest_->stream, window_);
+  const std::vector<wire::Address> responsive = context_.roll.responsive_peers();
+  const std::set<wire::Address> asked(responsive.begin(), responsive.end());
+  const auto listings = co_await take_stock(context_, asked, manifest_->stream, window_);
   job = pending();
   if (!listings || !job) co_return;
 

@@ -18,6 +18,10 @@ wire::Task<std::optional<cluster::Copy::Reply>> copy_to(cluster::Context& contex
       [&roll = context.roll, target, patient] { return patient ? roll.responsive(target) : roll.quick(target); });
 }
 
+bool short_of_copies(const Stock::Entry& entry, const std::set<wire::Address>& leaving) {
+  return std::ranges::count_if(entry.peers, [&](const wire::Address& peer) { return !leaving.contains(peer); }) < 2;
+}
+
 }  // namespace
 
 Stock::Stock(SliceId slice, const cluster::Replies<cluster::ListSegments>& replies) : slice_(slice) {
@@ -48,18 +52,21 @@ void Stock::drop_singles() {
   std::erase_if(entries_, [](const auto& entry) { return entry.second.peers.size() < 2; });
 }
 
+bool Stock::doubled_or_on(const wire::Address& peer, const std::set<wire::Address>& leaving) const {
+  return std::ranges::all_of(entries_, [&](const auto& entry) {
+    return !short_of_copies(entry.second, leaving) || std::ranges::count(entry.second.peers, peer) > 0;
+  });
+}
+
 wire::Task<Stock::Doubled> Stock::double_up(cluster::Context& context, StreamId stream,
                                             std::vector<wire::Address> targets, std::set<wire::Address> leaving) {
-  const auto short_of_copies = [&](const Entry& entry) {
-    return std::ranges::count_if(entry.peers, [&](const wire::Address& peer) { return !leaving.contains(peer); }) < 2;
-  };
   Doubled failure = Doubled::no_room;
   for (const bool patient : {false, true}) {
     failure = Doubled::no_room;
     for (const wire::Address& target : targets) {
       cluster::Copy request{{}, stream, slice_};
       for (const auto& [key, entry] : entries_) {
-        if (!short_of_copies(entry) || std::ranges::count(entry.peers, target) > 0) continue;
+        if (!short_of_copies(entry, leaving) || std::ranges::count(entry.peers, target) > 0) continue;
         request.keys.push_back({key});
         request.bytes += kKiB + entry.events * cluster::kUsualEventBytes;
       }
@@ -72,15 +79,14 @@ wire::Task<Stock::Doubled> Stock::double_up(cluster::Context& context, StreamId 
       }
     }
   }
-  co_return std::ranges::any_of(entries_, [&](const auto& entry) { return short_of_copies(entry.second); })
+  co_return std::ranges::any_of(entries_, [&](const auto& entry) { return short_of_copies(entry.second, leaving); })
       ? failure
       : Doubled::yes;
 }
 
 wire::Task<std::optional<cluster::Replies<cluster::ListSegments>>> take_stock(cluster::Context& context,
+                                                                              std::set<wire::Address> peers,
                                                                               StreamId stream, WindowId window) {
-  const std::vector<wire::Address> responsive = context.roll.responsive_peers();
-  const std::set<wire::Address> peers(responsive.begin(), responsive.end());
   const cluster::ListSegments request{{}, stream, window};
   const auto never = [](const cluster::Replies<cluster::ListSegments>&) { return false; };
   auto replies = co_await cluster::canvass<cluster::ListSegments>(context, peers, request, kSurveyTimeout, never);

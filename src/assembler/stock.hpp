@@ -23,6 +23,8 @@ class Stock {
   void keep_only(const std::vector<cluster::SegmentKey>& keys);
   // Forgets the segments that are on a single disk.
   void drop_singles();
+  // Whether each segment is on that peer, or on two that are not `leaving`.
+  bool doubled_or_on(const wire::Address& peer, const std::set<wire::Address>& leaving) const;
 
   enum class Doubled {
     yes,
@@ -38,8 +40,9 @@ class Stock {
   std::map<segment::Key, Entry> entries_;
 };
 
-// Lists, without fencing, what each responsive peer has of a window. Nothing if one of them did not answer.
+// Lists, without fencing, what each of the peers has of a window. Nothing if one of them did not answer.
 wire::Task<std::optional<cluster::Replies<cluster::ListSegments>>> take_stock(cluster::Context& context,
+                                                                              std::set<wire::Address> peers,
                                                                               StreamId stream, WindowId window);
 
 }  // namespace holdup::assembler

@@ -6,30 +6,60 @@ namespace holdup::cluster {
 namespace {
 
 constexpr Nanos kForgottenTimeout = kSecond;
+// A peer that has just started has heard from nobody.
+constexpr Nanos kWriteOffAfter = 3 * kSecond;
 
 }  // namespace
 
-std::set<wire::Address> keepers(const Context& context, WindowId after) {
-  std::set<wire::Address> peers;
+std::set<wire::Address> keepers(const Context& context) {
+  std::set<wire::Address> peers{context.self.peer};  // it may not have enrolled yet
   for (const auto& [peer, record] : context.ledger().peers) {
-    const bool written_off = record->given_up_through > after && !context.roll.health(peer);
+    const bool written_off =
+        record->given_up_through != 0 && !record->returned && context.roll.silent_for(peer) >= kWriteOffAfter;
     if (record->duty != Duty::removed && !written_off) peers.insert(peer);
   }
   return peers;
 }
 
 wire::Task<std::optional<Replies<Recall>>> recall_forgotten(Context& context, Recall request) {
-  std::set<wire::Address> peers = keepers(context, 0);
-  peers.insert(context.self.peer);  // it may not have enrolled yet
+  const std::set<wire::Address> peers = keepers(context);
   const auto caught_up = [revision = context.ledger().expired_revision](const auto& reply) {
     return reply.second.archived >= revision;
   };
-  const auto conclusive = [&](const Replies<Recall>& replies) {
-    return replies.size() + 1 >= peers.size() || std::ranges::any_of(replies, caught_up);
+  const auto covered = [&](const Replies<Recall>& replies) {
+    const std::size_t witnesses = std::ranges::count_if(replies, [](const auto& each) { return !each.second.emptied; });
+    return replies.size() == peers.size() || witnesses + 1 >= peers.size() || std::ranges::any_of(replies, caught_up);
   };
-  Replies<Recall> replies = co_await canvass<Recall>(context, peers, request, kForgottenTimeout, conclusive);
-  if (!conclusive(replies)) co_return std::nullopt;
+  // One that has caught up may keep less than another.
+  const auto enough = [&](const Replies<Recall>& replies) {
+    return covered(replies) && std::ranges::all_of(peers, [&](const wire::Address& peer) {
+             return replies.contains(peer) || context.roll.silent_for(peer) >= kForgottenTimeout;
+           });
+  };
+  Replies<Recall> replies = co_await canvass<Recall>(context, peers, request, kForgottenTimeout, enough);
+  if (!covered(replies)) co_return std::nullopt;
   co_return replies;
+}
+
+void add_listed(Catalog& catalog, const wire::Address& peer, const Recall::Reply& reply) {
+  for (std::size_t i = 0; i < reply.listed.size(); ++i) {
+    const auto& [job, last] = reply.listed[i];
+    catalog[job].insert({i < reply.firsts.size() ? reply.firsts[i] : 0, last, peer});
+  }
+}
+
+wire::Task<std::optional<Catalog>> list_reports(Context& context, std::set<wire::Address> peers) {
+  Catalog catalog;
+  for (const wire::Address& peer : peers) {
+    for (Recall request{.limit = kListedJobs, .list = true};;) {
+      const auto reply = co_await wire::call(context.network, peer, request, kRecallTimeout);
+      if (!reply) co_return std::nullopt;
+      add_listed(catalog, peer, *reply);
+      if (reply->listed.size() < kListedJobs) break;
+      request.job = reply->listed.back().first;
+    }
+  }
+  co_return catalog;
 }
 
 }  // namespace holdup::cluster

@@ -5,11 +5,29 @@
 
 namespace holdup::cluster {
 
-// The peers that may have reports after that window, this one included.
-std::set<wire::Address> keepers(const Context& context, WindowId after);
+inline constexpr std::uint32_t kRecallReports = 256;
+inline constexpr std::uint32_t kListedJobs = 512;
+inline constexpr Nanos kRecallTimeout = 3 * kSecond;
+
+// The peers that may have reports, this one included: all but those that were removed, or given up and not seen since.
+std::set<wire::Address> keepers(const Context& context);
 
 // Asks them about jobs that the ledger has forgotten. Returns nothing unless the replies cover all such jobs' reports:
-// one is from a peer that has caught up on them, or only one peer is missing, since a report has two copies.
+// one is from a peer that has caught up on them, or only one disk is missing, since a report has two copies.
 wire::Task<std::optional<Replies<Recall>>> recall_forgotten(Context& context, Recall request);
+
+// One peer's reports of a job.
+struct Holding {
+  WindowId first = 0, last = 0;  // the former is 0 if the peer does not say
+  wire::Address peer;
+
+  auto operator<=>(const Holding&) const = default;
+};
+// By job, and then the one that reaches furthest back first.
+using Catalog = std::map<std::string, std::set<Holding>>;
+
+void add_listed(Catalog& catalog, const wire::Address& peer, const Recall::Reply& reply);
+// Nothing unless each of the peers answers.
+wire::Task<std::optional<Catalog>> list_reports(Context& context, std::set<wire::Address> peers);
 
 }  // namespace holdup::cluster

@@ -1,6 +1,7 @@
 // What peers say to each other.
 #pragma once
 
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -31,9 +32,14 @@ struct Health {
   Nanos decoding_wait = 0;        // the longest that a slice has taken in those, once there was memory for it
   std::string why_not_ready, drain_awaits;
   bool disk_full = false;
-  int engine = 0;  // 0 from 0.3.0, which does not say
+  int engine = 0;              // 0 from 0.3.0, which does not say
+  std::uint64_t regained = 0;  // how often its disk has had room again for segments that it evicted
+  // The fingerprint of the peers whose reports it has last fetched what it lacked of. Releases that do not, omit it.
+  std::optional<std::uint64_t> compared;
+  bool repairing = false;  // as it sees the cluster, another failure is not safe yet
   MSGPACK_DEFINE(boot, following, accepting, current, ready, drained, archived, damaged, slow_disk, repaired, stalled,
-                 most_stalled, decoding_wait, why_not_ready, drain_awaits, disk_full, engine)
+                 most_stalled, decoding_wait, why_not_ready, drain_awaits, disk_full, engine, regained, compared,
+                 repairing)
 };
 
 // One window's analysis.
@@ -93,7 +99,8 @@ struct ListSegments : PeerRequest<66> {
     std::array<std::vector<Item>, kSlicesPerWindow> slices;
     std::array<bool, kSlicesPerWindow> intact{};  // it has lost nothing that it took during this boot
     SliceId evicted_through = 0;
-    MSGPACK_DEFINE(boot, slices, intact, evicted_through)
+    SliceId oldest = 0;  // that it holds of any stream, or kNoSlice; 0 from releases that do not say
+    MSGPACK_DEFINE(boot, slices, intact, evicted_through, oldest)
   };
 };
 
@@ -156,7 +163,9 @@ struct Recall : PeerRequest<70> {
     ledger::Revision archived = 0;  // as in Health; 0 unless it is current
     std::vector<store::Published> reports;
     std::vector<std::pair<std::string, WindowId>> listed;  // each with its last report's window
-    MSGPACK_DEFINE(archived, reports, listed)
+    std::vector<WindowId> firsts;  // their first reports' windows; none from releases that do not say
+    bool emptied = false;          // it began with no reports and has not caught up, so what it lacks shows nothing
+    MSGPACK_DEFINE(archived, reports, listed, firsts, emptied)
   };
 };
 

@@ -34,7 +34,8 @@ struct PeerRecord {
   WindowId given_up_through = 0;  // an operator lets windows up to this one go on without this peer's data
   std::uint64_t boot = 0;         // its latest; an earlier one takes no more segments once it has read this
   int format = 1;                 // the latest that that boot reads
-  MSGPACK_DEFINE(duty, given_up_through, boot, format)
+  bool returned = false;          // it has started again since it was last given up
+  MSGPACK_DEFINE(duty, given_up_through, boot, format, returned)
 };
 
 enum class Phase : std::uint8_t {

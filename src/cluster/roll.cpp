@@ -59,6 +59,11 @@ wire::Task<Ping::Reply> Roll::answer(Ping request) {
   Ping::Reply reply{loop_.wall(), own_health(), stalled_for(), {claims_.begin(), claims_.end()}};
   // 0.3.0 would wait for this peer to take its turns. It leaves out of its line only those that do not follow.
   if (request.engine == 0) reply.health.following = false;
+  // An older release counts copies by weaker rules, or not at all, but is never Healthy while a peer is not ready.
+  if (request.engine < own_.engine && own_.repairing && own_.ready) {
+    reply.health.ready = false;
+    reply.health.why_not_ready = "second copies are being restored";
+  }
   co_return reply;
 }
 
@@ -70,6 +75,7 @@ wire::Task<> Roll::measure_stalls() {
     probe_due_at_ = slept_at + kStallProbe;
     co_await wire::sleep(loop_, kStallProbe);
     stalled_for_ = stalled_for();
+    if (!mirror_.fresh()) out_of_touch_at_ = loop_.now();
     // One pause, however long, is not starvation.
     const auto slept = static_cast<double>(std::clamp(loop_.now() - slept_at, kStallProbe, kStallMemory / 3));
     own_.stalled += (slept - kStallProbe - own_.stalled * slept) / kStallMemory;
@@ -102,6 +108,7 @@ wire::Task<> Roll::watch(wire::Address peer) {
   Neighbour& neighbour = neighbours_[peer];
   const auto& peers = mirror_.state().peers;
   bool first = true;
+  neighbour.heard_at = awake_for();
   neighbour.older_until = awake_for() + kOlderEngineMemory / 2;
   while (peers.contains(peer) && peers.at(peer)->duty != Duty::removed) {
     const Nanos sent = loop_.now();
@@ -120,6 +127,7 @@ wire::Task<> Roll::watch(wire::Address peer) {
         neighbour.older_until = awake_for() + kOlderEngineMemory;
       }
       neighbour.health = reply->health;
+      neighbour.heard_at = awake_for();
       neighbour.claimed = reply->claimed;
       const Nanos theirs = reply->stalled_for - std::exchange(neighbour.stalled_for, reply->stalled_for);
       neighbour.note_trip(loop_.now() - sent, own_stall + std::max<Nanos>(theirs, 0));
@@ -170,6 +178,11 @@ std::optional<Health> Roll::health(const wire::Address& peer) const {
   }
   const auto found = neighbours_.find(peer);
   return found == neighbours_.end() ? std::nullopt : found->second.health;
+}
+
+Nanos Roll::silent_for(const wire::Address& peer) const {
+  const auto found = neighbours_.find(peer);
+  return found == neighbours_.end() || found->second.health ? 0 : awake_for() - found->second.heard_at;
 }
 
 template <class Measure>
@@ -244,8 +257,11 @@ std::size_t Roll::rank(std::uint64_t turn) const {
   for (const auto& [peer, record] : mirror_.state().peers) {
     if (record->duty != Duty::removed) line.push_back(peer);
   }
+  // When the ledger comes back to all at once, what the others last said is out of date, and each would take every
+  // turn.
+  const bool just_back = mirror_.fresh() && loop_.now() - out_of_touch_at_ < 2 * kLeastInterval;
   const auto able = [&](const wire::Address& peer) {
-    return near(peer) && health(peer)->following && health(peer)->engine == own_.engine;
+    return near(peer) && (health(peer)->following || just_back) && health(peer)->engine == own_.engine;
   };
   if (std::ranges::count(line, self_) == 0 || !able(self_)) return std::ranges::count_if(line, able) + 1;
   std::ranges::rotate(line, line.begin() + static_cast<std::ptrdiff_t>(turn % line.size()));

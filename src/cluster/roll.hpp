@@ -35,6 +35,8 @@ class Roll {
 
   // What a peer last said, unless it has failed a call or been silent for seconds.
   std::optional<Health> health(const wire::Address& peer) const;
+  // For how long this peer has tried in vain to hear from it; 0 while it is live.
+  Nanos silent_for(const wire::Address& peer) const;
   // How long a ping may take. It is longer while most peers are slow or busy, since turning from one to another only
   // adds work.
   Nanos overdue_after() const;
@@ -62,6 +64,7 @@ class Roll {
  private:
   struct Neighbour {
     std::optional<Health> health;
+    Nanos heard_at = 0;              // by `awake_for`; at first, when pings began
     std::optional<Nanos> ping_sent;  // while one is unanswered
     Nanos stalled_at_ping = 0;       // this peer's own `stalled_for` then
     Nanos longest_trip = 0;          // lately
@@ -96,6 +99,7 @@ class Roll {
   Mirror& mirror_;
   Health own_;
   Nanos stalled_for_ = 0, probe_due_at_ = 0;
+  Nanos out_of_touch_at_ = 0;  // with the ledger, when it last was
   std::multiset<Turn> claims_;
   std::map<wire::Address, Neighbour> neighbours_;
   wire::Scope scope_;

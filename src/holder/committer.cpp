@@ -27,12 +27,14 @@ wire::Task<> Committer::watch_disk() {
     co_await wire::sleep(context_.loop, kWatchDiskEvery);
     const auto look = [&store = store_] {
       try {
+        store.tidy();
         return store.disk_is_full();
       } catch (const Error&) {
         return false;  // a disk that fails is found by the next write
       }
     };
     const bool full = co_await wire::offload(context_.loop, wire::Lane::disk, look);
+    context_.roll.own_health().regained = store_.usage().regained;
     if (std::exchange(context_.roll.own_health().disk_full, full) == full) continue;
     full ? spdlog::warn("the disk is full") : spdlog::info("the disk has room again");
   }

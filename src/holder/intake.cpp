@@ -250,7 +250,10 @@ wire::Task<cluster::ListSegments::Reply> Intake::survey(cluster::ListSegments re
     stream.fenced_at = std::max(stream.fenced_at, request.revision);
     co_await committer_.settle(request.stream, end);
   }
-  cluster::ListSegments::Reply reply{.boot = context_.self.boot, .evicted_through = store_.usage().evicted_through};
+  const store::SegmentStore::Usage usage = store_.usage();
+  cluster::ListSegments::Reply reply{.boot = context_.self.boot,
+                                     .evicted_through = usage.evicted_through,
+                                     .oldest = usage.oldest != 0 ? usage.oldest : store::SegmentStore::kNoSlice};
   for (int i = 0; i < kSlicesPerWindow; ++i) {
     const auto listing = store_.list(request.stream, first_slice(request.window) + i);
     reply.intact[i] = listing.intact;

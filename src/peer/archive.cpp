@@ -4,16 +4,17 @@
 
 #include <algorithm>
 
-#include "cluster/keepers.hpp"
-
 namespace holdup::peer {
 namespace {
 
-constexpr std::uint32_t kRecallReports = 256;
-constexpr std::uint32_t kListedJobs = 512;
+using cluster::kListedJobs;
+using cluster::kRecallReports;
+using cluster::kRecallTimeout;
+
 constexpr std::size_t kRecallBytes = 4 * kMiB;
-constexpr Nanos kRecallTimeout = 3 * kSecond;
 constexpr Nanos kRetryPause = 250 * kMillisecond;
+// Past this its reports are stale, and the ledger must not keep them for it.
+constexpr Nanos kLongestSave = 5 * kSecond;
 
 // The ledger's reports that follow on from `last`.
 std::vector<store::Published> following(const cluster::Job& job, WindowId last) {
@@ -34,16 +35,18 @@ Archive::Archive(cluster::Context& context, store::ReportStore& store) : context
     note_change();
   });
   scope_.spawn(keep_up());
+  scope_.spawn(watch_saves());
 }
 
 wire::Task<cluster::Recall::Reply> Archive::recall(cluster::Recall request) {
   if (!context_.mirror.refusal().empty()) throw Error("this peer's reports are of another history than the ledger's");
   const cluster::Health& health = context_.roll.own_health();
   const ledger::Revision archived = health.current ? health.archived : 0;
-  if (request.list) return list_jobs(std::move(request), archived);
-  return wire::offload(context_.loop, wire::Lane::disk, [&store = store_, request = std::move(request), archived] {
-    // What it has dropped as damaged has not aged out.
-    cluster::Recall::Reply reply{store.is_mending(request.job) ? 0 : archived};
+  const cluster::Recall::Reply blank{.archived = archived, .emptied = emptied_};
+  if (request.list) return list_jobs(std::move(request), blank);
+  return wire::offload(context_.loop, wire::Lane::disk, [&store = store_, request = std::move(request), blank] {
+    cluster::Recall::Reply reply = blank;
+    if (store.mending().contains(request.job)) reply = {.emptied = true};  // what it has dropped has not aged out
     std::size_t bytes = 0;
     const auto held = store.range(request.job);
     const WindowId from = request.last && held ? held->last : request.after + 1;
@@ -56,11 +59,13 @@ wire::Task<cluster::Recall::Reply> Archive::recall(cluster::Recall request) {
   });
 }
 
-wire::Task<cluster::Recall::Reply> Archive::list_jobs(cluster::Recall request, ledger::Revision archived) {
-  cluster::Recall::Reply reply{archived};
+wire::Task<cluster::Recall::Reply> Archive::list_jobs(cluster::Recall request, cluster::Recall::Reply reply) {
+  if (!store_.mending().empty()) reply = {.emptied = true};
   for (store::ReportStore::Range& held : store_.jobs()) {
     if (reply.listed.size() >= std::min(request.limit, kListedJobs)) break;
-    if (held.job > request.job) reply.listed.emplace_back(std::move(held.job), held.last);
+    if (held.job <= request.job) continue;
+    reply.listed.emplace_back(std::move(held.job), held.last);
+    reply.firsts.push_back(held.first);
   }
   co_return reply;
 }
@@ -92,15 +97,46 @@ WindowId Archive::last_held(const std::string& job) const {
   return found == aged_out_.end() ? 0 : found->second;
 }
 
+bool Archive::lacks_forgotten(const std::string& job, WindowId last) const {
+  // Jobs that have ended are evicted oldest first, so an older one than the last to go would not be kept.
+  const WindowId held = store_.range(job) ? last_held(job) : store_.usage().evicted_through;
+  return !context_.ledger().job(job) && held < last;
+}
+
+void Archive::note_evicted(const std::vector<store::ReportStore::Range>& jobs) {
+  for (const store::ReportStore::Range& range : jobs) aged_out_[range.job] = range.last;
+}
+
+void Archive::fall_behind() {
+  context_.roll.own_health().current = false;
+  ++lapses_;
+}
+
+wire::Task<> Archive::watch_saves() {
+  for (;;) {
+    co_await wire::sleep(context_.loop, kRetryPause);
+    if (stuck_on_disk()) context_.roll.own_health().current = false;
+  }
+}
+
+bool Archive::stuck_on_disk() const { return saving_since_ && context_.loop.now() > *saving_since_ + kLongestSave; }
+
 wire::Task<> Archive::keep_up() {
   cluster::Health& health = context_.roll.own_health();
   ledger::Revision compared = 0;  // every job's last report as of this revision is known to be the one held
   for (;;) {
     while (!context_.mirror.loaded()) co_await context_.mirror.changed(kSecond);
-    if (std::exchange(may_lack_forgotten_, false)) {
-      health.current = false;
+    auto mending = store_.mending();
+    std::erase_if(mending, [&](const auto& job) { return context_.ledger().job(job.first) != nullptr; });
+    if (std::exchange(may_lack_forgotten_, false) || !mending.empty()) {
+      fall_behind();
       const bool recovered = co_await recover_forgotten();
       may_lack_forgotten_ |= !recovered;
+      const auto stop_mending = [&store = store_, mending] {
+        for (const auto& [job, last] : mending) store.stop_mending(job);
+        return true;
+      };
+      if (recovered && !mending.empty()) co_await wire::offload(context_.loop, wire::Lane::disk, stop_mending);
     }
     const bool lacking = may_lack_forgotten_;
     const ledger::Revision revision = context_.ledger().revision;
@@ -116,15 +152,20 @@ wire::Task<> Archive::keep_up() {
       if (reports.empty()) behind.push_back(name);
       std::ranges::move(reports, std::back_inserter(batch));
     }
-    if (!behind.empty()) health.current = false;
+    if (!behind.empty()) fall_behind();
     for (const std::string& name : behind) {
       std::vector<store::Published> reports = co_await recall_next(name);
       std::ranges::move(reports, std::back_inserter(batch));
     }
 
     const bool stuck = batch.empty() && (lacking || !behind.empty());
+    const Nanos began = context_.loop.now();
+    saving_since_ = began;
     const bool saved = co_await save(std::move(batch));
-    health.current = saved && behind.empty() && !lacking;
+    saving_since_.reset();
+    // After a long save, later reports are waiting.
+    health.current = saved && behind.empty() && !lacking && context_.loop.now() <= began + kLongestSave;
+    emptied_ = emptied_ && !health.current;
     if (saved) compared = revision;
     if (health.current) health.archived = revision;
     if (stuck || !saved) {
@@ -138,22 +179,32 @@ wire::Task<> Archive::keep_up() {
 wire::Task<std::vector<store::Published>> Archive::recall_next(std::string job) {
   using Replies = cluster::Replies<cluster::Recall>;
   const WindowId last = last_held(job);
-  std::set<wire::Address> others = cluster::keepers(context_, last);
+  std::set<wire::Address> others = cluster::keepers(context_);
   others.erase(context_.self.peer);
-  // What a peer lacks has aged out only if it has saved later reports: one that is cut off may feel current and have
-  // seen none of them. Otherwise any peer might be the one that has it.
   const cluster::Job* asked = context_.ledger().job(job);
   if (asked == nullptr || asked->reports.empty()) co_return std::vector<store::Published>();
   const ledger::Revision later = asked->reports.begin()->second->revision;
-  const auto conclusive = [&](const Replies& replies) {
+  const auto settled = [&](const Replies& replies) {
     return replies.size() == others.size() || std::ranges::any_of(replies, [&](const auto& reply) {
-             const auto& reports = reply.second.reports;
-             return reply.second.archived >= later || (!reports.empty() && reports.front().previous <= last);
+             return !reply.second.reports.empty() && reply.second.reports.front().previous <= last;
            });
   };
+  // A gap costs the reports that are held, so every peer must have been heard. With none held, it is enough to hear one
+  // that has saved later reports, as earlier ones can still be put in front. (One that is cut off may feel current and
+  // have seen none of them.)
+  const auto conclusive = [&](const Replies& replies) {
+    const auto saved_later = [&](const auto& reply) { return reply.second.archived >= later; };
+    return settled(replies) || (!store_.range(job) && std::ranges::any_of(replies, saved_later));
+  };
+  const auto enough = [&](const Replies& replies) {
+    const auto worth_awaiting = [&](const wire::Address& peer) {
+      const auto health = context_.roll.health(peer);
+      return !replies.contains(peer) && (health ? health->current : context_.roll.silent_for(peer) < kRecallTimeout);
+    };
+    return settled(replies) || (conclusive(replies) && std::ranges::none_of(others, worth_awaiting));
+  };
   cluster::Recall request{{}, job, last, 1};
-  const Replies firsts =
-      co_await cluster::canvass<cluster::Recall>(context_, others, request, kRecallTimeout, conclusive);
+  const Replies firsts = co_await cluster::canvass<cluster::Recall>(context_, others, request, kRecallTimeout, enough);
   const cluster::Job* known = context_.ledger().job(job);
   std::vector<store::Published> reports;
   if (!conclusive(firsts) || !known || known->reports.empty()) co_return reports;
@@ -182,13 +233,20 @@ wire::Task<bool> Archive::recover_forgotten() {
     const auto replies = co_await cluster::recall_forgotten(context_, request);
     if (!replies) co_return false;
     std::optional<std::string> all_listed_through;
+    cluster::Catalog catalog;
     for (const auto& [peer, reply] : *replies) {
+      cluster::add_listed(catalog, peer, reply);
       if (reply.listed.size() == kListedJobs) {
         const std::string& end = reply.listed.back().first;
         all_listed_through = std::min(all_listed_through.value_or(end), end);
       }
-      for (const auto& [job, last] : reply.listed) {
-        const bool recovered = co_await recover(job, peer, last);
+    }
+    const bool all_heard = std::ranges::all_of(cluster::keepers(context_),
+                                               [&](const wire::Address& peer) { return replies->contains(peer); });
+    for (const auto& [job, holdings] : catalog) {
+      if (all_listed_through && job > *all_listed_through) break;
+      for (const cluster::Holding& holding : holdings) {
+        const bool recovered = co_await recover(job, holding, all_heard);
         if (!recovered) co_return false;
       }
     }
@@ -197,14 +255,15 @@ wire::Task<bool> Archive::recover_forgotten() {
   }
 }
 
-wire::Task<bool> Archive::recover(std::string job, wire::Address source, WindowId last) {
+wire::Task<bool> Archive::recover(std::string job, cluster::Holding source, bool all_heard) {
   cluster::Recall request{{}, job, last_held(job), kRecallReports};
-  while (request.after < last && !context_.ledger().job(job)) {
-    auto reply = co_await wire::call(context_.network, source, request, kRecallTimeout);
+  while (request.after < source.last && lacks_forgotten(job, source.last)) {
+    auto reply = co_await wire::call(context_.network, source.peer, request, kRecallTimeout);
     if (!reply) co_return false;
     // Later ones are of a generation that this peer's ledger does not show yet.
     std::erase_if(reply->reports, [this](const auto& report) { return report.window > context_.ledger().expired; });
     if (reply->reports.empty()) break;
+    if (!all_heard && store_.range(job) && reply->reports.front().previous > request.after) co_return false;
     request.after = reply->reports.back().window;
     const bool saved = co_await save(std::move(reply->reports));
     if (!saved) co_return false;
@@ -225,14 +284,12 @@ wire::Task<bool> Archive::save(std::vector<store::Published> reports) {
     }
     const auto append = [&store = store_, shared] { return store.append(*shared); };
     const auto evicted = co_await wire::offload(context_.loop, wire::Lane::disk, append);
-    for (const store::ReportStore::Range& range : evicted) {
-      aged_out_[range.job] = range.last;
-      lineage_.forget(range.job);
-    }
+    note_evicted(evicted);
   } catch (const Error& error) {
     if (context_.roll.own_health().current) spdlog::error("cannot save reports: {}", error.what());
     co_return false;
   }
+  for (const auto& [job, last] : aged_out_) lineage_.forget(job);
   std::erase_if(aged_out_,
                 [&](const auto& job) { return store_.range(job.first) || !context_.ledger().job(job.first); });
   co_return true;

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "cluster/context.hpp"
+#include "cluster/keepers.hpp"
 #include "peer/lineage.hpp"
 
 namespace holdup::peer {
@@ -13,11 +13,22 @@ class Archive {
  public:
   Archive(cluster::Context& context, store::ReportStore& store);
 
+  // Whether it lacks, and would keep, the reports up to `last` of a job that the ledger has forgotten.
+  bool lacks_forgotten(const std::string& job, WindowId last) const;
+  void fetch_forgotten() { may_lack_forgotten_ = true; }
+  // Jobs that the store has evicted altogether.
+  void note_evicted(const std::vector<store::ReportStore::Range>& jobs);
+  // How often it has had to ask other peers for reports.
+  std::uint64_t lapses() const { return lapses_; }
+  bool stuck_on_disk() const;
+
  private:
   wire::Task<cluster::Recall::Reply> recall(cluster::Recall request);
-  wire::Task<cluster::Recall::Reply> list_jobs(cluster::Recall request, ledger::Revision archived);
+  wire::Task<cluster::Recall::Reply> list_jobs(cluster::Recall request, cluster::Recall::Reply reply);
   void note_change();
+  void fall_behind();
   wire::Task<> keep_up();
+  wire::Task<> watch_saves();
   // Refuses a ledger that lacks a report which this peer has.
   void check_ledger();
   void refuse_for_lacking(WindowId window);
@@ -26,7 +37,8 @@ class Archive {
   wire::Task<std::vector<store::Published>> recall_next(std::string job);
   // Fetches what other peers have of the jobs that the ledger has forgotten. Returns whether it has all of that now.
   wire::Task<bool> recover_forgotten();
-  wire::Task<bool> recover(std::string job, wire::Address source, WindowId last);
+  // Unless `all_heard`, it will not cross a gap, which would drop the reports before it.
+  wire::Task<bool> recover(std::string job, cluster::Holding source, bool all_heard);
   // Refuses the ledger instead, if they are of another history than this peer's.
   wire::Task<bool> save(std::vector<store::Published> reports);
 
@@ -35,6 +47,9 @@ class Archive {
   Lineage lineage_{store_};                   // only `save` uses it
   std::map<std::string, WindowId> aged_out_;  // each job's last report, where that has been saved and then evicted
   bool may_lack_forgotten_ = false;
+  bool emptied_ = store_.jobs().empty();  // and it has not caught up yet
+  std::uint64_t lapses_ = 0;
+  std::optional<Nanos> saving_since_;
   wire::Scope scope_;
 };
 

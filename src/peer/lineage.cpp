@@ -16,6 +16,11 @@ std::string closing_field(std::string_view report, const std::string& name) {
 
 }  // namespace
 
+bool follows_on(const store::Published& earlier, const store::Published& later) {
+  return later.previous == earlier.window &&
+         closing_field(later.report(), "previous") == closing_field(earlier.report(), "digest");
+}
+
 Lineage::Tip Lineage::held_tip(const std::string& job) {
   const auto held = store_.range(job);
   if (!held) return {};

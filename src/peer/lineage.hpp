@@ -6,6 +6,9 @@
 
 namespace holdup::peer {
 
+// Whether `later` names `earlier` as the report before it. Throws Error.
+bool follows_on(const store::Published& earlier, const store::Published& later);
+
 // Tells whether reports belong to the history that this peer holds, by the digest with which each names the one before.
 // They do not if the ledger was restored from backups and has since published others. One thread at a time.
 class Lineage {

@@ -16,10 +16,11 @@ constexpr int kAttempts = 5;
 // New spans name a dead peer until its pings have timed out.
 constexpr WindowId kStillSeatedWindows = 5;
 
+// Writing `plan` fails a span that names the boot before, and an order that was checked against the peers as they were.
 ledger::Transaction change(const cluster::LedgerState& ledger, const wire::Address& peer, const PeerRecord& record) {
   const auto found = ledger.peers.find(peer);
   return {{{cluster::keys::peer(peer), found == ledger.peers.end() ? 0 : found->second->revision}},
-          {{cluster::keys::peer(peer), pack(record)}}};
+          {{cluster::keys::peer(peer), pack(record)}, {cluster::keys::kPlan, ""}}};
 }
 
 }  // namespace
@@ -34,10 +35,9 @@ wire::Task<> Membership::enrol() {
     PeerRecord record = own == ledger.peers.end() ? PeerRecord{} : PeerRecord(*own->second);
     if (std::exchange(record.boot, context_.self.boot) == context_.self.boot) co_return;
     record.format = cluster::kFormat;
+    record.returned = true;
     if (record.duty == Duty::removed) record.duty = Duty::active;
-    ledger::Transaction transaction = change(ledger, context_.self.peer, record);
-    transaction.writes.push_back({cluster::keys::kPlan, ""});  // fails a span that names the boot before
-    co_await context_.mirror.commit(std::move(transaction));
+    co_await context_.mirror.commit(change(ledger, context_.self.peer, record));
   }
 }
 
@@ -71,6 +71,7 @@ wire::Task<std::string> Membership::administer(Order order, wire::Address peer) 
     std::string done;
     if (order == Order::give_up) {
       record.given_up_through = context_.ledger().spans_end() + kStillSeatedWindows;
+      record.returned = false;
       done = "Reports go on without what " + peer + " held, and those affected say so.";
     } else if (order == Order::drain) {
       record.duty = Duty::draining;

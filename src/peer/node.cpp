@@ -11,6 +11,7 @@
 #include "holder/intake.hpp"
 #include "holder/scout.hpp"
 #include "peer/archive.hpp"
+#include "peer/backfill.hpp"
 #include "peer/membership.hpp"
 #include "peer/repair.hpp"
 #include "peer/retrieval.hpp"
@@ -49,18 +50,31 @@ struct Node::Impl {
       : segments(segments),
         reports(reports),
         member_trouble(options.member_trouble),
+        ledger_refusal(options.ledger_refusal),
         context(options.address, loop, network, router, ledger, options.memory, options.crash_file),
         padder(context, ledger) {
+    context.mirror.on_change([this] { was_enrolled |= enrolled(); });
     scope.spawn(review());
+  }
+
+  bool enrolled() const {
+    const auto own = context.ledger().peers.find(context.self.peer);
+    return own != context.ledger().peers.end() && own->second->boot == context.self.boot;
   }
 
   std::string why_not_ready() {
     if (!context.mirror.refusal().empty()) return context.mirror.refusal();
+    if (const std::string reason = ledger_refusal(); !reason.empty()) return "refusing the ledger: " + reason;
     if (!context.mirror.fresh()) return "it cannot reach the ledger";
+    if (!enrolled()) {
+      return was_enrolled ? "another process has started with its address: stop that one, and restart this peer"
+                          : "it is joining the cluster";
+    }
     if (const std::string state = member_trouble(); !state.empty()) return "its ledger member does not vote: " + state;
     if (context.open_window() == 0) return "it cannot reach enough peers to know the time";
     if (!context.roll.own_health().accepting) return "its disk has failed";
-    if (!context.roll.own_health().current) return "it is catching up on reports";
+    if (archive.stuck_on_disk()) return "its disk does not answer";
+    if (!context.roll.own_health().current || !reports.mending().empty()) return "it is catching up on reports";
     if (context.ledger().spans_end() < context.open_window()) return "too few peers can take segments";
     return repair.recovering();
   }
@@ -106,7 +120,8 @@ struct Node::Impl {
 
   store::SegmentStore& segments;
   store::ReportStore& reports;
-  std::function<std::string()> member_trouble;
+  std::function<std::string()> member_trouble, ledger_refusal;
+  bool was_enrolled = false;
   cluster::Context context;
 
   holder::Committer committer{context, segments};
@@ -122,6 +137,7 @@ struct Node::Impl {
   assembler::LogPadder padder;
 
   Archive archive{context, reports};
+  Backfill backfill{context, reports, archive};
   Repair repair{context, reports};
   Membership membership{context};
   Retrieval retrieval{context, segments, exchange};

@@ -3,9 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <queue>
 
 #include "assembler/stock.hpp"
-#include "base/hash.hpp"
 
 namespace holdup::peer {
 namespace {
@@ -16,6 +16,8 @@ constexpr Nanos kCheckEvery = 200 * kMillisecond;
 // A restart is usually over by then, with its disk intact.
 constexpr Nanos kSettleFor = 10 * kSecond;
 constexpr Nanos kRetryAfter = 3 * kSecond;
+// A pass can be long, so it is begun again only when one window has failed for this long.
+constexpr Nanos kRetryWindowFor = 10 * kSecond;
 // Copying a window up to this size is mostly waiting for syncs, which its slices share if they go side by side.
 constexpr std::uint64_t kSmallWindowEvents = 1'000'000;
 
@@ -45,22 +47,17 @@ bool unsealed_seat(const cluster::Context& context, const std::function<bool(con
 }
 
 void Repair::Pass::review(Disks now) {
-  disks = disks && std::ranges::includes(now, *disks) ? std::optional(std::move(now)) : std::nullopt;
+  const bool returned = std::ranges::any_of(now, [&](const LiveDisk& disk) { return unheard.contains(disk.peer); });
+  disks = disks && !returned && std::ranges::includes(now, *disks) ? std::optional(std::move(now)) : std::nullopt;
 }
 
-Repair::Disks Repair::disks(bool staying_only) const {
-  Disks found;
+Repair::Pass Repair::begin_pass(bool staying_only) const {
+  Pass pass{live_disks(context_, staying_only), staying_only};
   for (const auto& [peer, record] : context_.ledger().peers) {
-    if (staying_only && record->duty != cluster::Duty::active) continue;
-    if (const auto health = context_.roll.health(peer)) found.emplace(peer, health->boot, health->damaged);
+    if (!staying_only && (record->duty == cluster::Duty::removed || !context_.roll.health(peer)))
+      pass.unheard.insert(peer);
   }
-  return found;
-}
-
-std::uint64_t Repair::fingerprint() const {
-  std::string text;
-  for (const auto& [peer, boot, damaged] : disks(false)) text += fmt::format("{} {},", boot, damaged);
-  return hash(text);
+  return pass;
 }
 
 bool Repair::never_had_a_job() const {
@@ -75,20 +72,42 @@ bool Repair::peer_away() const {
 
 // Such a window has had its one failure. With fewer than three peers that is so of every window, and does not pass.
 bool Repair::lost_seats() const {
-  const bool enough = disks(true).size() >= 3;
+  const bool enough = live_disks(context_, true).size() >= 3;
   return unsealed_seat(context_, [&](const wire::Seat& seat) {
     const auto health = context_.roll.health(seat.peer);
     return health ? health->boot != seat.boot || !context_.ledger().occupied(seat) : enough;
   });
 }
 
+bool Repair::reports_compared(const Disks& among) const {
+  const std::uint64_t current = fingerprint(live_disks(context_));
+  return std::ranges::all_of(among, [&](const LiveDisk& disk) {
+    return context_.roll.health(disk.peer)->compared.value_or(current) == current;
+  });
+}
+
+bool Repair::passed_somewhere() const {
+  const Disks all = live_disks(context_);
+  return std::ranges::any_of(all, [&, current = fingerprint(all)](const LiveDisk& disk) {
+    return context_.roll.health(disk.peer)->repaired == current;
+  });
+}
+
+bool Repair::events_doubled() const { return passed_somewhere() && !lost_seats() && pins_doubled(); }
+
 bool Repair::under_way() const {
-  if (never_had_a_job()) return false;
-  const auto has_repaired = [&, current = fingerprint()](const auto& peer) {
-    const auto health = context_.roll.health(peer.first);
-    return health && health->repaired == current;
-  };
-  return std::ranges::none_of(context_.ledger().peers, has_repaired) || lost_seats() || !pins_doubled();
+  return !never_had_a_job() && !(events_doubled() && reports_compared(live_disks(context_)));
+}
+
+// Of the peers that count copies by these rules and are able to, a near one if there is any.
+bool Repair::first_in_line() const {
+  std::vector<wire::Address> line;
+  for (const LiveDisk& disk : live_disks(context_)) {
+    const cluster::Health health = *context_.roll.health(disk.peer);
+    if (health.compared && health.current && health.following) line.push_back(disk.peer);
+  }
+  std::ranges::stable_partition(line, [&](const wire::Address& peer) { return context_.roll.near(peer); });
+  return !line.empty() && line.front() == context_.self.peer;
 }
 
 bool Repair::draining() const {
@@ -108,7 +127,9 @@ std::string Repair::drain_awaits() const {
     const auto health = context_.roll.health(peer.first);
     return peer.second->duty == cluster::Duty::active && health && health->current && health->archived >= drain_began_;
   };
-  if (std::ranges::count_if(context_.ledger().peers, has_the_reports) < 2) return "its reports are being copied";
+  if (std::ranges::count_if(context_.ledger().peers, has_the_reports) < 2 ||
+      !reports_compared(live_disks(context_, true)))
+    return "its reports are being copied";
   return pins_doubled() ? "" : "its pinned incidents are being copied";
 }
 
@@ -120,26 +141,32 @@ wire::Task<> Repair::recover() {
     co_await wire::sleep(context_.loop, kCheckEvery);
     if (!context_.mirror.fresh() || context_.open_window() == 0 || !context_.ledger().occupied(context_.self)) continue;
     if (!never_had_a_job() && lost_seats()) continue;
-    doubled = co_await double_needed(false);
+    Pass pass{live_disks(context_)};
+    doubled = co_await double_needed(pass);
   }
   recovering_ = "it began with an empty disk, and second copies are being restored";
-  while (empty && under_way()) co_await wire::sleep(context_.loop, kCheckEvery);
+  const auto restored = [this] {
+    return events_doubled() && context_.roll.own_health().compared == fingerprint(live_disks(context_));
+  };
+  while (empty && !never_had_a_job() && !restored()) co_await wire::sleep(context_.loop, kCheckEvery);
   recovering_.clear();
 }
 
 wire::Task<> Repair::keep_reviewing() {
   for (Disks all, staying;;) {
     co_await wire::sleep(context_.loop, kCheckEvery);
-    const Disks had = std::exchange(all, disks(false)), stayed = std::exchange(staying, disks(true));
+    const Disks had = std::exchange(all, live_disks(context_));
+    const Disks stayed = std::exchange(staying, live_disks(context_, true));
     if (all != had || staying != stayed) ++lineup_;
     if (!std::ranges::includes(all, had)) lost_at_ = context_.loop.now();
-    if (never_had_a_job()) repair_ = {all, true};
+    if (never_had_a_job()) repair_ = {.disks = all, .succeeded = true};
     repair_.review(all);
     drain_.review(staying);
     if (!draining() || still_seated()) drain_.disks.reset();
 
     cluster::Health& health = context_.roll.own_health();
-    health.repaired = repair_.holds() ? fingerprint() : 0;
+    health.repaired = repair_.holds() ? fingerprint(all) : 0;
+    health.repairing = under_way();
     if (health.drained && drain_.holds()) continue;  // only losing a peer that stays can undo it
     health.drain_awaits = drain_awaits();
     health.drained = draining() && health.drain_awaits.empty();
@@ -150,15 +177,14 @@ wire::Task<> Repair::keep_reviewing() {
 wire::Task<> Repair::keep_repairing() {
   for (bool early_pass_done = false;;) {
     co_await wire::sleep(context_.loop, kCheckEvery);
-    if (!context_.mirror.fresh() || !context_.roll.own_health().current) continue;
-    if (repair_.holds() || context_.roll.rank(0) != 0) continue;
+    if (repair_.holds() || passed_somewhere() || !first_in_line()) continue;
     const bool early = lost_seats();
     if ((early || peer_away()) && context_.loop.now() < lost_at_ + kSettleFor) continue;
     if (early && early_pass_done && repair_.disks) continue;
 
-    repair_ = {disks(false)};
-    const bool needed = co_await double_needed(false);
-    const bool retained = co_await double_retained(false);
+    repair_ = begin_pass(false);
+    const bool needed = co_await double_needed(repair_);
+    const bool retained = co_await double_retained(repair_);
     early_pass_done = needed && retained && early;
     repair_.succeeded = needed && retained && !early;
     if (!needed || !retained) co_await wire::sleep(context_.loop, kRetryAfter);
@@ -170,15 +196,15 @@ wire::Task<> Repair::keep_draining() {
     co_await wire::sleep(context_.loop, kCheckEvery);
     if (!context_.mirror.fresh() || !context_.roll.own_health().current) continue;
     if (!draining() || still_seated() || drain_.holds()) continue;
-    drain_ = {disks(true)};
+    drain_ = begin_pass(true);
     drain_began_ = context_.ledger().revision;
-    const bool needed = co_await double_needed(true);
-    if (needed) drain_.succeeded = co_await double_retained(true);
+    const bool needed = co_await double_needed(drain_);
+    if (needed) drain_.succeeded = co_await double_retained(drain_);
     if (!drain_.succeeded) co_await wire::sleep(context_.loop, kSecond);
   }
 }
 
-wire::Task<bool> Repair::double_needed(bool staying_only) {
+wire::Task<bool> Repair::double_needed(Pass& pass) {
   std::vector<cluster::Ref<cluster::Manifest>> manifests;
   for (const auto& [name, job] : context_.ledger().jobs) {
     for (const auto& [window, manifest] : job.manifests) {
@@ -187,69 +213,111 @@ wire::Task<bool> Repair::double_needed(bool staying_only) {
   }
   bool all = true;
   for (const auto& manifest : manifests) {
-    const Outcome outcome = co_await double_window(*manifest, staying_only, true);
+    const Outcome outcome = co_await double_window(*manifest, pass, true);
     all = all && outcome != Outcome::failed;
   }
   co_return all;
 }
 
-wire::Task<bool> Repair::double_retained(bool staying_only) {
-  for (const store::ReportStore::Range& range : reports_.jobs()) {
-    for (WindowId window = range.last; window >= range.first;) {
-      const Nanos began = context_.loop.now();
-      std::vector<store::Published> found;
-      try {
-        const auto read = [&store = reports_, job = range.job, window] { return store.read(job, window, 1); };
-        found = co_await wire::offload(context_.loop, wire::Lane::disk, read);
-      } catch (const Error&) {
-        co_return false;
-      }
-      if (found.empty() || found.front().window != window) break;
-      const Outcome outcome =
-          co_await double_window(unpack<cluster::Manifest>(found.front().manifest), staying_only, false);
-      if (outcome == Outcome::failed) co_return false;
-      if (outcome == Outcome::aged_out) break;
-      window = found.front().previous;
-      const Nanos worked = context_.loop.now() - began;
-      co_await wire::sleep(context_.loop, std::max(worked, context_.rest_after(worked)));  // half of the time at most
+// All jobs go together, newest first, so that no copy is made only to be evicted for another job's.
+wire::Task<bool> Repair::double_retained(Pass& pass) {
+  const cluster::Health& health = context_.roll.own_health();
+  for (const ledger::Revision began = context_.ledger().revision; health.archived < began;) {
+    if (!health.current) co_return false;
+    co_await wire::sleep(context_.loop, kCheckEvery);
+  }
+  // This peer may keep fewer reports than others.
+  const auto catalog = co_await cluster::list_reports(context_, peers_of(live_disks(context_)));
+  if (!catalog) co_return false;
+  std::priority_queue<std::pair<WindowId, std::string>> next;
+  for (const auto& [job, holdings] : *catalog)
+    next.emplace(std::ranges::max(holdings, {}, &cluster::Holding::last).last, job);
+
+  for (Nanos progress_at = context_.loop.now(); !next.empty();) {
+    const auto [window, job] = next.top();
+    const Nanos began = context_.loop.now();
+    const auto found = co_await find_report(job, window, catalog->at(job));
+    Outcome outcome = found ? Outcome::doubled : Outcome::failed;
+    if (found && !found->empty())
+      outcome = co_await double_window(unpack<cluster::Manifest>(found->front().manifest), pass, false);
+    if (outcome == Outcome::aged_out) break;
+    if (outcome == Outcome::failed) {
+      if (!pass.disks || began > progress_at + kRetryWindowFor) co_return false;
+      co_await wire::sleep(context_.loop, kCheckEvery);
+      continue;
     }
+    next.pop();
+    if (!found->empty() && found->front().previous != 0) next.emplace(found->front().previous, job);
+    const Nanos worked = context_.loop.now() - began;
+    co_await wire::sleep(context_.loop, std::max(worked, context_.rest_after(worked)));  // half of the time at most
+    progress_at = context_.loop.now();
   }
   co_return true;
 }
 
-wire::Task<Repair::Outcome> Repair::double_window(cluster::Manifest manifest, bool staying_only, bool needed) {
+wire::Task<std::optional<std::vector<store::Published>>> Repair::find_report(std::string job, WindowId window,
+                                                                             std::set<cluster::Holding> holdings) {
+  std::vector<wire::Address> sources;
+  for (const cluster::Holding& holding : holdings) {
+    if (holding.first <= window && window <= holding.last) sources.push_back(holding.peer);
+  }
+  std::ranges::stable_partition(sources, [&](const wire::Address& peer) { return peer == context_.self.peer; });
+  const cluster::Recall request{{}, job, window - 1, 1};
+  bool all_heard = true;
+  for (const wire::Address& source : sources) {
+    auto reply = co_await wire::call(context_.network, source, request, cluster::kRecallTimeout);
+    if (reply && !reply->reports.empty() && reply->reports.front().window == window)
+      co_return std::move(reply->reports);
+    all_heard = all_heard && reply && !reply->emptied;
+  }
+  if (!all_heard) co_return std::nullopt;
+  co_return std::vector<store::Published>();
+}
+
+wire::Task<Repair::Outcome> Repair::double_window(cluster::Manifest manifest, Pass& pass, bool needed) {
   const WindowId window = manifest.spec.window;
-  const auto listings = co_await assembler::take_stock(context_, manifest.stream, window);
+  pass.review(live_disks(context_, pass.staying_only));
+  const auto listings =
+      co_await assembler::take_stock(context_, peers_of(live_disks(context_)), manifest.stream, window);
   if (!listings) co_return Outcome::failed;
-  // Copying what a peer has chosen to evict would only make it evict something newer.
-  const auto evicted = [&](const auto& listing) { return listing.second.evicted_through >= first_slice(window); };
-  if (!needed && std::ranges::any_of(*listings, evicted)) co_return Outcome::aged_out;
+  const auto holds_only_later = [&](const auto& listing) {
+    return window < window_of(listing.second.oldest != 0 ? listing.second.oldest : listing.second.evicted_through);
+  };
+  if (!needed && std::ranges::all_of(*listings, holds_only_later)) co_return Outcome::aged_out;
 
   std::vector<wire::Address> targets;
   std::set<wire::Address> leaving;
+  int staying = 0;
   for (const auto& [peer, listing] : *listings) {
-    if (context_.ledger().peers.at(peer)->duty == cluster::Duty::active) {
-      targets.push_back(peer);
-    } else if (staying_only) {
-      leaving.insert(peer);
+    if (context_.ledger().peers.at(peer)->duty != cluster::Duty::active) {
+      if (pass.staying_only) leaving.insert(peer);
+      continue;
     }
+    ++staying;
+    // A peer has no use for what is older than it has evicted, unless that was for a full disk, which must be waited
+    // out.
+    const bool full = context_.roll.health(peer).value_or(cluster::Health{}).disk_full;
+    if (needed || full || listing.evicted_through < first_slice(window)) targets.push_back(peer);
   }
-  if (targets.size() < 2) co_return Outcome::failed;
-  const auto double_slice = [&](SliceId slice, std::vector<wire::Address> order) -> wire::Task<bool> {
+  if (staying < 2) co_return Outcome::failed;
+  if (targets.empty()) co_return Outcome::aged_out;
+  const auto double_slice = [&](SliceId slice) -> wire::Task<bool> {
+    // Peers that drain together choose alike. Those that keep events the longest come first.
+    std::vector<wire::Address> order = targets;
+    std::ranges::rotate(order, order.begin() + slice % std::ssize(order));
+    std::ranges::stable_sort(order, {}, [&](const wire::Address& peer) { return listings->at(peer).evicted_through; });
     const cluster::SliceManifest wanted = manifest.slice(slice);
     Stock stock(slice, *listings);
     stock.keep_only(wanted.keys);
-    const Stock::Doubled doubled = co_await stock.double_up(context_, manifest.stream, std::move(order), leaving);
+    const Stock::Doubled doubled = co_await stock.double_up(context_, manifest.stream, order, leaving);
     // A segment that nobody listed may have its only copy on a peer that is away.
-    co_return doubled == Stock::Doubled::yes && (!needed || stock.entries().size() == wanted.keys.size());
+    if (needed && stock.entries().size() < wanted.keys.size()) co_return false;
+    co_return doubled == Stock::Doubled::yes || (order.size() == 1 && stock.doubled_or_on(order.front(), leaving));
   };
   const SliceId at_once = manifest.events <= kSmallWindowEvents ? kSlicesPerWindow : 1;
   for (SliceId first = first_slice(window); first < first_slice(window + 1); first += at_once) {
     std::vector<wire::Task<bool>> copies;
-    for (SliceId slice = first; slice < first + at_once; ++slice) {
-      std::ranges::rotate(targets, targets.begin() + 1);
-      copies.push_back(double_slice(slice, targets));
-    }
+    for (SliceId slice = first; slice < first + at_once; ++slice) copies.push_back(double_slice(slice));
     const std::vector<bool> doubled = co_await wire::gather(context_.loop, std::move(copies));
     if (std::ranges::count(doubled, false) > 0) co_return Outcome::failed;
   }

@@ -2,7 +2,8 @@
 
 #include <set>
 
-#include "cluster/context.hpp"
+#include "cluster/keepers.hpp"
+#include "peer/disks.hpp"
 
 namespace holdup::peer {
 
@@ -17,7 +18,8 @@ class Repair {
 
   // What is left of the failure that this peer came back from, or joined after, in words. Once nothing is, it stays so.
   const std::string& recovering() const { return recovering_; }
-  // Whether a lost peer's windows are still unsealed, or some retained segments or pins may be on one disk only.
+  // Whether a lost peer's windows are still unsealed, or some retained segments, reports or pins may be on one disk
+  // only.
   bool under_way() const;
 
   // Rises whenever a peer comes, goes, restarts or changes its duty.
@@ -27,12 +29,12 @@ class Repair {
 
  private:
   enum class Outcome { doubled, aged_out, failed };
-  // Each live peer, with its boot and its count of damaged segments.
-  using Disks = std::set<std::tuple<wire::Address, std::uint64_t, std::uint64_t>>;
 
-  // One pass over all retained windows. What it shows stays true while disks are only added.
+  // One pass over all retained windows. What it shows stays true while only new peers are added.
   struct Pass {
-    std::optional<Disks> disks;  // nothing once one of them has been lost
+    std::optional<Disks> disks;  // nothing once one of them has been lost, or one that it did not hear is back
+    bool staying_only = false;   // a draining peer's copy does not count
+    std::set<wire::Address> unheard;
     bool succeeded = false;
 
     void review(Disks now);
@@ -44,9 +46,14 @@ class Repair {
   wire::Task<> keep_repairing();
   wire::Task<> keep_draining();
 
-  Disks disks(bool staying_only) const;
-  // Of all the disks, for peers to compare.
-  std::uint64_t fingerprint() const;
+  Pass begin_pass(bool staying_only) const;
+  bool first_in_line() const;
+  // Whether some peer's pass holds for the disks as they are now.
+  bool passed_somewhere() const;
+  // Raw events and pins.
+  bool events_doubled() const;
+  // Whether those peers have fetched what they lacked of all live peers' reports.
+  bool reports_compared(const Disks& among) const;
   bool never_had_a_job() const;
   bool peer_away() const;
   bool lost_seats() const;
@@ -56,10 +63,12 @@ class Repair {
   // What still keeps this peer from being drained, in words; nothing if it is drained or not draining.
   std::string drain_awaits() const;
 
-  // With `staying_only`, a draining peer's copy does not count.
-  wire::Task<bool> double_needed(bool staying_only);
-  wire::Task<bool> double_retained(bool staying_only);
-  wire::Task<Outcome> double_window(cluster::Manifest manifest, bool staying_only, bool needed);
+  wire::Task<bool> double_needed(Pass& pass);
+  wire::Task<bool> double_retained(Pass& pass);
+  // That report alone, or none if it has aged out. Nothing if a peer that may have it does not say.
+  wire::Task<std::optional<std::vector<store::Published>>> find_report(std::string job, WindowId window,
+                                                                       std::set<cluster::Holding> holdings);
+  wire::Task<Outcome> double_window(cluster::Manifest manifest, Pass& pass, bool needed);
 
   cluster::Context& context_;
   store::ReportStore& reports_;

@@ -23,6 +23,8 @@ namespace holdup::store {
 namespace {
 
 constexpr FileKind kReportFiles{"reports", 1};
+// A torn chunk before the others would count as damage to them all, so one is written under this name first.
+constexpr const char* kUnfinishedChunk = "unfinished-reports";
 constexpr std::uint64_t kMaxChunkBytes = 512 * kKiB;
 constexpr std::uint64_t kMinChunksInBudget = 64;
 // A job whose last report is this far behind the newest is taken to have ended.
@@ -165,7 +167,6 @@ struct ReportStore::Impl {
     while (jobs.contains(first.job) && jobs.at(first.job).last != first.previous)
       drop_oldest_chunk(jobs.find(first.job));
 
-    const std::uint64_t chunk_bytes = std::min(kMaxChunkBytes, retention.bytes / kMinChunksInBudget);
     const bool extends = jobs.contains(first.job) && jobs.at(first.job).chunks.back().bytes < chunk_bytes;
     const Chunk chunk = extends ? jobs.at(first.job).chunks.back() : Chunk{first.window};
     std::string records;
@@ -194,6 +195,31 @@ struct ReportStore::Impl {
     job.last = last;
     if (mending.contains(first.job) && mending.at(first.job) <= last) mending.erase(first.job);
     bytes += records.size();
+    return reports;
+  }
+
+  // Syncs the last of the reports as a chunk before the job's first. Returns the rest.
+  std::span<const Published> prepend_some(std::span<const Published> reports) {
+    const std::string job = reports.back().job;
+    Chunk chunk;
+    std::string records;
+    do {
+      std::string record;
+      encode(reports.back(), record);
+      records.insert(0, record);
+      chunk = {reports.back().window, records.size()};
+      reports = reports.first(reports.size() - 1);
+    } while (!reports.empty() && chunk.bytes < chunk_bytes);
+
+    disk.remove(kUnfinishedChunk);
+    const auto file = disk.open(kUnfinishedChunk);
+    file->write(0, std::array{std::string_view(records)});
+    file->sync();
+    disk.rename(kUnfinishedChunk, chunk_name(group_of(job), chunk.first));
+    const std::scoped_lock lock(mutex);
+    jobs.at(job).chunks.push_front(chunk);
+    jobs.at(job).bytes += chunk.bytes;
+    bytes += chunk.bytes;
     return reports;
   }
 
@@ -226,7 +252,11 @@ struct ReportStore::Impl {
       if (age == 0 || (bytes <= retention.bytes && age <= retention.windows)) break;
       const auto victim = age > retention.windows ? oldest : greediest(newest).value_or(oldest);
       const Job& job = victim->second;
-      if (job.chunks.size() == 1) gone.push_back({victim->first, job.chunks.front().first, job.last});
+      if (job.chunks.size() == 1) {
+        gone.push_back({victim->first, job.chunks.front().first, job.last});
+        const std::scoped_lock lock(mutex);
+        evicted_through = std::max(evicted_through, job.last);
+      }
       drop_oldest_chunk(victim);
     }
     return gone;
@@ -234,11 +264,13 @@ struct ReportStore::Impl {
 
   Disk& disk;
   const Retention retention;
+  const std::uint64_t chunk_bytes = std::min(kMaxChunkBytes, retention.bytes / kMinChunksInBudget);
   // Reading what follows takes either mutex, and changing it takes both. Only the first is held across the disk.
   std::mutex disk_mutex, mutex;
   Jobs jobs;
   std::map<std::string, WindowId> mending;  // the last report that each had before it was damaged
   std::uint64_t bytes = 0;
+  WindowId evicted_through = 0;
   std::set<std::string> shortened;  // by damage, since their last append; under the first mutex
 };
 
@@ -254,6 +286,19 @@ std::vector<ReportStore::Range> ReportStore::append(std::span<const Published> r
   }
   const std::scoped_lock lock(impl_->disk_mutex);
   return impl_->evict();
+}
+
+std::vector<ReportStore::Range> ReportStore::prepend(std::span<const Published> reports, WindowId before) {
+  std::vector<Range> gone;
+  const std::string& job = reports.front().job;
+  while (!reports.empty()) {
+    const std::scoped_lock lock(impl_->disk_mutex);
+    if (range(job).value_or(Range{}).first != before) break;
+    reports = impl_->prepend_some(reports);
+    before = range(job)->first;
+    std::ranges::move(impl_->evict(), std::back_inserter(gone));
+  }
+  return gone;
 }
 
 std::vector<Published> ReportStore::read(const std::string& job, WindowId from, std::size_t limit) {
@@ -294,14 +339,20 @@ std::vector<ReportStore::Range> ReportStore::jobs() const {
   return ranges;
 }
 
-bool ReportStore::is_mending(const std::string& job) const {
+std::map<std::string, WindowId> ReportStore::mending() const {
   const std::scoped_lock lock(impl_->mutex);
-  return impl_->mending.contains(job);
+  return impl_->mending;
+}
+
+void ReportStore::stop_mending(const std::string& job) {
+  const std::scoped_lock disk_lock(impl_->disk_mutex);
+  const std::scoped_lock lock(impl_->mutex);
+  impl_->mending.erase(job);
 }
 
 ReportStore::Usage ReportStore::usage() const {
   const std::scoped_lock lock(impl_->mutex);
-  return {impl_->bytes, impl_->retention.bytes};
+  return {impl_->bytes, impl_->retention.bytes, impl_->evicted_through};
 }
 
 }  // namespace holdup::store

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <span>
@@ -28,7 +29,7 @@ struct Published {
   MSGPACK_DEFINE(job, window, previous, compressed_report, manifest, reach)
 };
 
-// A peer's own copy of every job's reports. Thread-safe. Only `append` and `read` wait for the disk.
+// A peer's own copy of every job's reports. Thread-safe. Only what reads or changes reports waits for the disk.
 class ReportStore {
  public:
   struct Retention {
@@ -41,6 +42,7 @@ class ReportStore {
   };
   struct Usage {
     std::uint64_t bytes = 0, budget_bytes = 0;
+    WindowId evicted_through = 0;  // the last report of any job that has been evicted altogether
   };
 
   // Recovers, and syncs, each job's newest file up to the first report that is damaged; `read` checks the older ones.
@@ -53,13 +55,17 @@ class ReportStore {
   // never has a gap. Returns the jobs that were evicted altogether. One thread at a time. Throws Error, and may be
   // called again; also, once, for a gap that `read` may have made since the caller looked.
   std::vector<Range> append(std::span<const Published> reports);
+  // Syncs reports of one job that follow each other and lead up to its first, which is of window `before`, and evicts
+  // as `append` does. It stops, newest first, as soon as the job begins elsewhere. Throws Error.
+  std::vector<Range> prepend(std::span<const Published> reports, WindowId before);
   // Up to `limit` reports, from the first at or after `from`. On meeting damage it drops the job's reports from
   // there on, for the peer to fetch again, and throws Error.
   std::vector<Published> read(const std::string& job, WindowId from, std::size_t limit);
   std::optional<Range> range(const std::string& job) const;
   std::vector<Range> jobs() const;  // by name
-  // Whether `read` has dropped reports of the job that are not all back yet.
-  bool is_mending(const std::string& job) const;
+  // The jobs of which `read` has dropped reports that are not all back yet, each with the last of those.
+  std::map<std::string, WindowId> mending() const;
+  void stop_mending(const std::string& job);  // as nobody has them
   Usage usage() const;
 
  private:

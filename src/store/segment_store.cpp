@@ -22,6 +22,8 @@ constexpr std::uint64_t kMaxReserveBytes = 512 * kMiB;
 // A stream that needs less than this part of the budget is modest.
 constexpr std::uint64_t kModestStreamsInBudget = 8;
 
+constexpr SliceId kNoSlice = SegmentStore::kNoSlice;
+
 using SliceKey = std::pair<SliceId, StreamId>;
 
 struct SliceIndex {
@@ -47,6 +49,7 @@ struct SliceIndex {
 struct Need {
   std::uint64_t bytes = 0;
   std::size_t segments = 0;
+  SliceId older_than = kNoSlice;  // what is evicted for it must be
 };
 
 // How far a batch may go past the budget, and into the disk's reserve.
@@ -66,6 +69,8 @@ struct Held {
   std::vector<SliceKey> slices;  // in order
   std::map<StreamId, Part> parts;
   std::uint64_t disk_bytes = 0;  // as of the last `recount`
+
+  SliceId newest() const { return slices.empty() ? 0 : slices.back().first; }
 };
 
 // A log that is being written.
@@ -144,7 +149,9 @@ struct SegmentStore::Impl {
     return std::ranges::none_of(held.parts, [&](const auto& each) { return is_needed(each.first, each.second); });
   }
 
-  bool evictable(const Held& held) const { return held.log != fresh.log && held.log != old.log && needless(held); }
+  bool evictable(const Held& held, const Need& need) const {
+    return held.log != fresh.log && held.log != old.log && held.newest() < need.older_than && needless(held);
+  }
 
   bool spared(const Held& held) const {
     return std::ranges::any_of(spared_ranges, [&](const auto& range) {
@@ -196,13 +203,15 @@ struct SegmentStore::Impl {
     return {bytes};
   }
 
-  // Forgets the oldest log that may go, and returns it with its files untouched.
-  std::shared_ptr<SegmentLog> evict() {
+  // Forgets the log with the oldest events of those that may go, and returns it with its files untouched.
+  std::shared_ptr<SegmentLog> evict(const Need& need) {
     const std::scoped_lock lock(mutex);
-    auto victim =
-        std::ranges::find_if(logs, [&](const auto& each) { return evictable(each.second) && !spared(each.second); });
-    if (victim == logs.end())
-      victim = std::ranges::find_if(logs, [&](const auto& each) { return evictable(each.second); });
+    auto victim = logs.end();
+    const auto worth = [&](const Held& held) { return std::pair(spared(held), held.newest()); };
+    for (auto each = logs.begin(); each != logs.end(); ++each) {
+      if (evictable(each->second, need) && (victim == logs.end() || worth(each->second) < worth(victim->second)))
+        victim = each;
+    }
     if (victim == logs.end()) return nullptr;
     for (const SliceKey& key : victim->second.slices) {
       usage.evicted_through = std::max(usage.evicted_through, key.first);
@@ -215,25 +224,59 @@ struct SegmentStore::Impl {
     return logs.extract(victim).mapped().log;
   }
 
-  bool has_room(const Need& need, const SegmentLog* spare, const Overdraft& overdraft) {
-    const std::uint64_t free = disk.free_bytes() + (spare != nullptr ? spare->disk_bytes() : 0);
+  bool within_budget(const Need& need, const Overdraft& overdraft) {
     const double fraction = static_cast<double>(overdraft.bytes) / static_cast<double>(budget_bytes);
     const auto more_segments = static_cast<std::size_t>(fraction * static_cast<double>(max_segments));
     const std::scoped_lock lock(mutex);
     return usage.bytes + need.bytes <= budget_bytes + overdraft.bytes &&
-           segments + need.segments <= max_segments + more_segments &&
-           free >= need.bytes + reserve_bytes - overdraft.reserve_bytes;
+           segments + need.segments <= max_segments + more_segments;
   }
 
-  // Evicts until there is room without an overdraft, or nothing more may go. Leaves the last log evicted in `spare`.
-  bool make_room(const Need& need, std::shared_ptr<SegmentLog>& spare) {
-    while (!has_room(need, spare.get(), {})) {
-      auto victim = evict();
+  bool within_disk(const Need& need, std::uint64_t freed_bytes, const Overdraft& overdraft) {
+    return disk.free_bytes() + freed_bytes >= need.bytes + reserve_bytes - overdraft.reserve_bytes;
+  }
+
+  std::uint64_t evictable_bytes(const Need& need) {
+    const std::scoped_lock lock(mutex);
+    std::uint64_t bytes = 0;
+    for (const auto& [number, held] : logs) bytes += evictable(held, need) ? held.disk_bytes : 0;
+    return bytes;
+  }
+
+  // What the disk would let the store have, with its reserve.
+  std::uint64_t capacity_bytes(std::uint64_t freed_bytes) {
+    const std::uint64_t free = disk.free_bytes() + freed_bytes;
+    const std::scoped_lock lock(mutex);
+    return free + usage.bytes;
+  }
+
+  // Evicts until there is room without an overdraft, or nothing more may go. For a disk that would lack room even so,
+  // it evicts nothing. Leaves the last log evicted in `spare`.
+  bool make_room(const Need& need, const Overdraft& overdraft, std::shared_ptr<SegmentLog>& spare) {
+    for (;;) {
+      const std::uint64_t freed = spare ? spare->disk_bytes() : 0;
+      const bool disk_decides = within_budget(need, {});
+      if (disk_decides && within_disk(need, freed, {})) return true;
+      if (disk_decides) squeezed_to = std::min(squeezed_to.value_or(UINT64_MAX), capacity_bytes(freed));
+      const bool in_vain = disk_decides && !within_disk(need, freed + evictable_bytes(need), overdraft);
+      auto victim = in_vain ? nullptr : evict(need);
       if (spare) std::exchange(spare, nullptr)->remove();
       if (!victim) return false;
       spare = std::move(victim);
     }
-    return true;
+  }
+
+  void tidy() {
+    while (!within_budget({}, {})) {
+      const auto victim = evict({});
+      if (!victim) break;
+      victim->remove();
+    }
+    // Other files grow and shrink all the time, and a little more room is not worth a pass of repair.
+    if (!squeezed_to || capacity_bytes(0) < *squeezed_to + std::max(*squeezed_to / 4, 2 * log_bytes)) return;
+    squeezed_to.reset();
+    const std::scoped_lock lock(mutex);
+    if (std::exchange(usage.evicted_through, 0) != 0) ++usage.regained;
   }
 
   // Sees that the writer's log can take the batch. Room is made for a whole log at once, in a file that was evicted.
@@ -244,14 +287,14 @@ struct SegmentStore::Impl {
     if (!fits) finish_log(writer);
     finish_log(old);  // or it would stay open, and unevictable, for ever
 
-    const Need need{std::max(batch.bytes, log_bytes), std::max(batch.segments, log_segments)};
+    const Need need{std::max(batch.bytes, log_bytes), std::max(batch.segments, log_segments), batch.older_than};
     std::shared_ptr<SegmentLog> spare;
-    const bool within_budget = need.bytes <= budget_bytes && make_room(need, spare);
-    if (!within_budget && !has_room(need, nullptr, overdraft)) return false;
+    const bool has_room = need.bytes <= budget_bytes && make_room(need, overdraft, spare);
+    if (!has_room && !(within_budget(need, overdraft) && within_disk(need, 0, overdraft))) return false;
     finish_log(writer);
     const std::uint64_t number = next_number++;
     if (spare) spare->hand_over(number, need.bytes);
-    writer = {std::make_shared<SegmentLog>(disk, number), need.bytes, !within_budget};
+    writer = {std::make_shared<SegmentLog>(disk, number), need.bytes, !has_room};
     const std::scoped_lock lock(mutex);
     logs[number].log = writer.log;
     return true;
@@ -273,8 +316,15 @@ struct SegmentStore::Impl {
   Appended append(std::span<LogEntry> entries, std::span<const Blob> bytes, Origin origin) {
     const std::uint64_t size = SegmentLog::batch_bytes(entries);
     Writer& writer = writer_for(entries, origin);
+    const bool needless = &writer == &old;
+    const SliceId newest = std::ranges::max(entries, {}, &LogEntry::slice).slice;
     try {
-      if (!prepare(writer, {size, entries.size()}, overdraft_for(entries, origin))) return Appended::full;
+      const Need need{size, entries.size(), needless ? newest : kNoSlice};
+      if (!prepare(writer, need, needless ? Overdraft{} : overdraft_for(entries, origin))) {
+        const std::scoped_lock lock(mutex);
+        if (needless) usage.evicted_through = std::max(usage.evicted_through, newest);
+        return Appended::full;
+      }
       writer.log->write(entries, bytes);
     } catch (const DiskFull&) {
       finish_log(writer);
@@ -310,10 +360,11 @@ struct SegmentStore::Impl {
   const std::uint64_t budget_bytes, log_bytes, reserve_bytes;
   const std::size_t max_segments, log_segments;
 
-  // The appending thread's.
-  Writer fresh, old;  // the second takes copies that no report to come needs
+  std::mutex writing;  // guards these four, and is held across the disk
+  Writer fresh, old;   // the second takes copies that no report to come needs
   std::uint64_t next_number = 1;
   Appended last_result = Appended::synced;
+  std::optional<std::uint64_t> squeezed_to;  // the least capacity since the disk, and not the budget, ran short
 
   std::atomic<bool> over_quota = false;  // the last write found no room, though the disk shows some
 
@@ -351,6 +402,7 @@ SegmentStore::Appended SegmentStore::append(std::span<const Item> items, Origin 
   if (entries.empty()) return Appended::synced;
 
   try {
+    const std::scoped_lock writing(impl_->writing);
     const Appended result = impl_->append(entries, bytes, origin);
     impl_->recount();
     if (origin == Origin::source && std::exchange(impl_->last_result, result) != result && result == Appended::full) {
@@ -364,6 +416,11 @@ SegmentStore::Appended SegmentStore::append(std::span<const Item> items, Origin 
     impl_->usage.failed = true;
     return Appended::failed;
   }
+}
+
+void SegmentStore::tidy() {
+  const std::unique_lock writing(impl_->writing, std::try_to_lock);
+  if (writing && !usage().failed) impl_->tidy();
 }
 
 SegmentStore::Listing SegmentStore::list(StreamId stream, SliceId slice) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <limits>
 #include <map>
 #include <memory>
 #include <span>
@@ -10,16 +11,19 @@
 
 namespace holdup::store {
 
-// The segments that a peer holds. Thread-safe. Only the constructor, `append`, `read` and `disk_is_full` touch the
-// disk, and the other calls never wait for them.
+// The segments that a peer holds. Thread-safe. Only the constructor, `append`, `tidy`, `read` and `disk_is_full` touch
+// the disk, and the other calls never wait for them.
 class SegmentStore {
  public:
+  static constexpr SliceId kNoSlice = std::numeric_limits<SliceId>::max();
+
   struct Item {
     StreamId stream = 0;
     segment::Header header;
     Blob bytes;  // verified
   };
-  // Only sealing frees a full store, and sealing may need copies, so they may overdraw the budget by half.
+  // Only sealing frees a full store, and sealing may need copies, so they may overdraw the budget by half. A copy that
+  // no report to come needs may not, and evicts only what is older than itself.
   enum class Origin { source, copy };
   enum class Appended {
     synced,
@@ -35,7 +39,8 @@ class SegmentStore {
     std::uint64_t written_bytes = 0;  // since this store was opened
     std::uint64_t damaged = 0;        // segments
     SliceId oldest = 0;               // 0 if it holds none
-    SliceId evicted_through = 0;      // the newest slice of which anything has been evicted
+    SliceId evicted_through = 0;      // the newest slice of which anything has been evicted, or refused as too old
+    std::uint64_t regained = 0;       // how often a disk that had made it evict has had ample room again
     bool failed = false;
   };
   struct Memory {
@@ -51,6 +56,9 @@ class SegmentStore {
 
   // Writes the items that it does not hold yet, with one sync. One thread at a time.
   Appended append(std::span<const Item> items, Origin origin = Origin::source);
+  // Evicts what is over the budget, and takes old copies again if the disk has made room for them.
+  // Does nothing during an `append`. Throws Error.
+  void tidy();
   Listing list(StreamId stream, SliceId slice) const;
   // Those of the keys that it holds, verified, in the order given. One that is damaged is forgotten.
   // It stops after the one that reaches `enough_bytes`.

@@ -110,11 +110,62 @@ TEST_F(Segments, RepairOfOldWindowsLeavesRoomForFreshSegments) {
     ASSERT_GT(store->room_for(kStream), 0);
     ASSERT_EQ(append(10'000 + round), Appended::synced);
     for (WorkerId worker = 0; worker < 12; ++worker) {
-      ASSERT_EQ(store->append(std::array{item(1000 - round, worker)}, SegmentStore::Origin::copy), Appended::synced);
+      const Appended copied = store->append(std::array{item(1000 - round, worker)}, SegmentStore::Origin::copy);
+      ASSERT_TRUE(copied == Appended::synced || store->usage().evicted_through >= 1000 - round);
     }
   }
   store.emplace(disk, 4 * kBudget);
-  EXPECT_TRUE(holds(*store, item(10'000, 0)) && holds(*store, item(10'063, 0)) && holds(*store, item(937, 11)));
+  EXPECT_TRUE(holds(*store, item(10'000, 0)) && holds(*store, item(10'063, 0)) && holds(*store, item(1000, 11)));
+  EXPECT_FALSE(holds(*store, item(937, 11))) << "an older copy took a newer one's place";
+}
+
+TEST_F(Segments, EvictsTheOldestEventsWhateverTheOrderOfWriting) {
+  store->protect({{kStream, 10'000}});
+  SliceId slice = 1000;
+  while (store->append(std::array{item(slice, 0)}, SegmentStore::Origin::copy) == Appended::synced)
+    ASSERT_GT(--slice, 800);
+  EXPECT_EQ(store->usage().evicted_through, slice);
+  for (SliceId fresh = 10'000; fresh < 10'040; ++fresh) ASSERT_EQ(append(fresh), Appended::synced);
+  const SliceId evicted = store->usage().evicted_through;
+  EXPECT_THAT(evicted, testing::AllOf(testing::Gt(slice), testing::Lt(1000)));
+  for (; slice <= 1000; ++slice) EXPECT_EQ(holds(*store, item(slice, 0)), slice > evicted) << slice;
+}
+
+TEST_F(Segments, EvictsNothingForADiskThatWouldStillLackRoom) {
+  store->protect({});
+  for (SliceId slice = 1; slice <= 8; ++slice) ASSERT_EQ(append(slice), Appended::synced);
+  disk.capacity_bytes = disk.used_bytes();
+  EXPECT_EQ(fill(9), 9);
+  store->tidy();
+  EXPECT_TRUE(holds(*store, item(1, 0)));
+}
+
+TEST_F(Segments, TakesOldCopiesAgainOnceADiskThatMadeItEvictHasRoom) {
+  store->protect({});
+  for (SliceId slice = 1; slice <= 80; ++slice) ASSERT_EQ(append(slice), Appended::synced);
+  disk.capacity_bytes = disk.used_bytes();
+  for (SliceId slice = 81; slice <= 200; ++slice) {
+    ASSERT_EQ(append(slice), Appended::synced);
+    store->tidy();
+  }
+  EXPECT_GT(store->usage().evicted_through, 100);
+  EXPECT_EQ(store->usage().regained, 0) << "a disk that stays small is like a small budget";
+  disk.capacity_bytes = sim::Disk::kRoomy;
+  store->tidy();
+  store->tidy();
+  EXPECT_EQ(store->usage().evicted_through, 0);
+  EXPECT_EQ(store->usage().regained, 1);
+}
+
+TEST_F(Segments, ALowerBudgetFreesTheDiskWithoutAWrite) {
+  const SliceId refused = fill(1);
+  store.emplace(disk, kBudget / 4);
+  store->tidy();
+  EXPECT_TRUE(holds(*store, item(1, 0))) << "it does not know yet what is needed";
+  store->protect({});
+  store->tidy();
+  EXPECT_LE(disk.used_bytes(), kBudget / 4);
+  EXPECT_TRUE(holds(*store, item(refused - 1, 0)));
 }
 
 TEST_F(Segments, OnlyCopiesMayOverdrawAndNotWithoutEnd) {
