@@ -24,6 +24,8 @@ class Backend {
   virtual void hold(std::uint64_t id, SliceId first, SliceId end) = 0;
   // Every pinned incident had two copies on peers that stay, as of that `Status::lineup`; or may not have, if it is 0.
   virtual void note_pins_doubled(std::uint64_t lineup) = 0;
+  // What keeps pins from having two copies, in words that follow this peer's name; or nothing. Every peer is told.
+  virtual void note_pin_trouble(const std::string& trouble) = 0;
   // Returns what was done, in words. Throws Error if it was refused.
   virtual std::string administer(peer::Order order, const std::string& peer) = 0;
 };

@@ -60,12 +60,16 @@ Response bundle_response(Windows windows, Response::Stream stream) {
 Response serve_own_pin(const Call& call, const PinId& id) {
   const std::shared_ptr<store::File> file = call.services.pins.open(id);
   if (!file) throw Refusal(Code::not_found, "this peer has no such pinned bundle");
-  return bundle_response(id.windows(),
-                         [file, offset = std::uint64_t{0}, slot = call.services.streams.take()]() mutable {
-                           const Blob part = file->read(offset, kMiB);
-                           offset += part.size();
-                           return part.size() == 0 ? std::nullopt : std::optional(part);
-                         });
+  return bundle_response(id.windows(), [&pins = call.services.pins, id, file, scanner = traces::BundleScanner(),
+                                        offset = std::uint64_t{0}, slot = call.services.streams.take()]() mutable {
+    const Blob part = file->read(offset, kMiB);
+    offset += part.size();
+    if (part.size() == 0 ? !scanner.ended() : !scanner.scan(part.view())) {
+      pins.drop_damaged(id);
+      throw Error("this peer's copy of the pin is damaged");
+    }
+    return part.size() == 0 ? std::nullopt : std::optional(part);
+  });
 }
 
 // Another peer's is relayed, as the client may not be able to reach that peer.

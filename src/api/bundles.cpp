@@ -58,6 +58,20 @@ SliceId reach_of(Backend& backend, const std::string& job, Windows range) {
   return reach;
 }
 
+// The first slice that a bundle needs. A window that went on without given-up peers looks back at nothing, but those
+// after it may.
+SliceId horizon_of(Backend& backend, const store::Published& first, WindowId last) {
+  const auto own_horizon = [&](const store::Published& report) {
+    return first_slice(std::max(backend.spec_of(report).earliest, report.window - analysis::kHorizonWindows));
+  };
+  SliceId from = own_horizon(first);
+  if (!backend.spec_of(first).given_up) return from;
+  for (const store::Published& report : backend.reports().read(first.job, first.window, analysis::kHorizonWindows)) {
+    if (report.window <= last) from = std::min(from, std::max(report.reach, own_horizon(report)));
+  }
+  return from;
+}
+
 void write_from(Backend& backend, const std::string& job, Windows range, Keep keep, peer::Purpose purpose,
                 traces::BundleMark from, traces::ByteSink sink) {
   store::Published report = first_from(backend, job, std::max(range.from, window_of(from.slice)));
@@ -68,6 +82,7 @@ void write_from(Backend& backend, const std::string& job, Windows range, Keep ke
       from.offset > 0 ? traces::BundleWriter(std::move(sink), from, slices)
                       : traces::BundleWriter(std::move(sink), report_before(backend, report), slices,
                                              keep == Keep::asked_slices ? reach_of(backend, job, range) : 0);
+  writer.widen_horizon(horizon_of(backend, report, range.to));
   while (report.window <= range.to) {
     writer.add(backend.spec_of(report), slices, report.report());
     if (report.window == range.to) break;
@@ -94,12 +109,12 @@ bool can_export(Backend& backend, const std::string& job, Windows range, SliceId
   try {
     const store::Published first = first_from(backend, job, std::max(range.from, window_of(slice)));
     if (slice == 0) report_before(backend, first);
-    const WindowId oldest =
-        std::max({backend.spec_of(first).earliest, first.window - analysis::kHorizonWindows, window_of(slice)});
+    const SliceId horizon = std::max(horizon_of(backend, first, range.to), slice);
+    const WindowId oldest = window_of(horizon);
     const auto coverage = [&](WindowId window, SliceId from) {
       return backend.coverage(first_from(backend, job, window), from);
     };
-    const peer::Coverage of_oldest = coverage(oldest, slice);
+    const peer::Coverage of_oldest = coverage(oldest, horizon);
     std::set<WindowId> others = of_oldest.evicted_through;
     others.insert(first.window);
     return of_oldest.whole && std::ranges::all_of(others, [&](WindowId window) {

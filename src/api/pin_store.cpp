@@ -1,5 +1,7 @@
 #include "api/pin_store.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include <utility>
 
 #include "base/error.hpp"
@@ -78,6 +80,14 @@ std::shared_ptr<store::File> PinStore::open(PinId id) const {
   return shelf_.pins().contains(id) ? disk_->open(id.file_name()) : nullptr;
 }
 
+void PinStore::drop_damaged(PinId id) {
+  spdlog::warn("the pin {} is damaged on this disk", id.file_name());
+  const std::scoped_lock lock(mutex_);
+  disk_->remove(id.file_name());
+  shelf_.remove(id);
+  ++damaged_;
+}
+
 PinShelf PinStore::shelf() const {
   const std::scoped_lock lock(mutex_);
   return shelf_;
@@ -85,7 +95,7 @@ PinShelf PinStore::shelf() const {
 
 PinStore::Usage PinStore::usage() const {
   const std::scoped_lock lock(mutex_);
-  return {shelf_.bytes(), budget_bytes_, shelf_.pins().size()};
+  return {shelf_.bytes(), budget_bytes_, shelf_.pins().size(), damaged_};
 }
 
 }  // namespace holdup::api

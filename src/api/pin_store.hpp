@@ -16,6 +16,7 @@ class PinStore {
  public:
   struct Usage {
     std::uint64_t bytes = 0, budget_bytes = 0, bundles = 0;
+    std::uint64_t damaged = 0;  // bundles that were dropped as such
   };
 
   struct Bundle {
@@ -31,6 +32,8 @@ class PinStore {
   std::vector<Bundle> list(const std::string& job) const;  // oldest first
   // Null if there is no such bundle. The file stays readable if it is evicted.
   std::shared_ptr<store::File> open(PinId id) const;
+  // So that it no longer counts as a copy.
+  void drop_damaged(PinId id);
   PinShelf shelf() const;
   Usage usage() const;
 
@@ -41,6 +44,7 @@ class PinStore {
   const std::uint64_t budget_bytes_;
   mutable std::mutex mutex_;
   PinShelf shelf_;
+  std::uint64_t damaged_ = 0;
 };
 
 }  // namespace holdup::api

@@ -24,6 +24,11 @@ constexpr auto kPinPeriod = 500ms;
 // A restart is usually over by then, with its disk intact.
 constexpr auto kCopyAfterLoss = 10s;
 constexpr auto kListPeriod = 60s;
+// While an onset that others were to pin is on no shelf.
+constexpr auto kAwaitedListPeriod = 5s;
+// The next two peers step in after the first of these. One that is older than the second has had its chances.
+constexpr auto kStepInAfter = 40s;
+constexpr WindowId kAwaitedWindows = 300;
 constexpr auto kCopyTurn = 2s;  // after which new onsets come first again
 constexpr std::uint64_t kBytesPerSecond = 100 * kMiB;
 // A fault begins a few windows before its verdict.
@@ -35,9 +40,9 @@ bool may_keep(const peer::PeerState& peer) { return peer.live && peer.ready && !
 
 }  // namespace
 
-bool is_keeper(const peer::Status& status, const std::string& job, WindowId onset) {
+bool is_keeper(const peer::Status& status, const std::string& job, WindowId onset, int keepers) {
   const auto rank = [&](const std::string& address) { return hash(address, hash(job, onset)); };
-  return kPinCopies > std::ranges::count_if(status.peers, [&](const peer::PeerState& peer) {
+  return keepers > std::ranges::count_if(status.peers, [&](const peer::PeerState& peer) {
            return may_keep(peer) && rank(peer.address) > rank(status.self);
          });
 }
@@ -52,7 +57,8 @@ Pinner::Pinner(Backend& backend, Index& index, PinStore& store, std::optional<wi
 void Pinner::run(const std::stop_token& stop) {
   setpriority(PRIO_PROCESS, gettid(), kLowestPriority);
   std::map<std::string, Progress> progress;
-  std::uint64_t lineup = 0;
+  std::uint64_t lineup = 0, damaged = 0;
+  Clock::time_point listed_at;
   Clock::time_point list_at = Clock::now(), all_there_at = Clock::now();
   while (!stop.stop_requested()) {
     std::map<std::string, Progress> still_held;
@@ -65,15 +71,28 @@ void Pinner::run(const std::stop_token& stop) {
     const bool all_there = std::ranges::all_of(status.peers, &peer::PeerState::live);
     if (all_there) all_there_at = Clock::now();
     if (std::exchange(lineup, status.lineup) != status.lineup) list_at = Clock::now();
+    const bool lost_one = damaged != store_.usage().damaged;
+    damaged = store_.usage().damaged;
+    const bool trouble_elsewhere = std::ranges::any_of(status.peers, [&](const peer::PeerState& peer) {
+      return peer.address != status.self && !peer.pin_trouble.empty();
+    });
+    if (lost_one || ((trouble_elsewhere || !awaited_.empty()) && Clock::now() >= listed_at + kAwaitedListPeriod))
+      list_at = std::min(list_at, Clock::now());
     if (Clock::now() >= list_at) {
+      listed_at = Clock::now();
       const bool may_copy = all_there || Clock::now() >= all_there_at + kCopyAfterLoss;
       const bool doubled = copy_missing(status, may_copy, stop);
       if (doubled) {
         backend_.note_pins_doubled(lineup);
+        backend_.note_pin_trouble("");
         list_at = Clock::now() + kListPeriod;
-      } else if (Clock::now() > list_at + kCopyAfterLoss) {  // before that, a keeper may just be writing its copy
+      } else if (lost_one ||
+                 Clock::now() > list_at + kCopyAfterLoss) {  // before that, a keeper may just be writing its copy
         backend_.note_pins_doubled(0);
+        backend_.note_pin_trouble(copy_failure_.empty() ? "knows of pins that lack a second copy"
+                                                        : "cannot copy pins: " + copy_failure_);
       }
+      std::erase_if(awaited_, [&](const Awaited& onset) { return settle(onset, status, stop); });
     }
     sleep_until(Clock::now() + kPinPeriod, stop);
   }
@@ -96,19 +115,53 @@ void Pinner::visit(const store::ReportStore::Range& job, Progress& progress, con
   if (job.last < planned.windows.to && running && is_fresh(job.last, status.time)) return;
   planned.windows = {std::max(planned.windows.from, job.first), std::min(planned.windows.to, job.last)};
 
-  const auto write = [&](const traces::ByteSink& sink) {
-    write_bundle(backend_, job.job, planned.windows, planned.keep, sink);
-  };
   try {
-    if (!holds(job.job, {onset, onset}) && is_keeper(status, job.job, onset))
-      spdlog::info("pinned job {:?} {}", job.job, pin(PinId::of(job.job, planned.windows), write, stop));
+    if (!holds(job.job, {onset, onset})) {
+      if (is_keeper(with_quotas(status), job.job, onset)) {
+        write_pin(job.job, planned, stop);
+      } else if (onset + kAwaitedWindows > job.last) {
+        awaited_.push_back({job.job, onset, planned, Clock::now()});
+      }
+    }
   } catch (const std::exception& error) {
     copy_missing(status, true, stop);
     if (++progress.tries < kMaxTries || holds(job.job, {onset, onset}) || stop.stop_requested()) return;
-    ++failures_;
-    spdlog::warn("cannot pin the incident of job {:?} at {}: {}", job.job, utc(onset), error.what());
+    give_up(job.job, onset, error);
   }
   progress = {.next = planned.windows.to + 1};
+}
+
+peer::Status Pinner::with_quotas(peer::Status status) const {
+  for (const PeerShelf& each : shelves_) {
+    if (each.shelf.budget_bytes() == 0)
+      std::erase_if(status.peers, [&](const peer::PeerState& peer) { return peer.address == each.peer; });
+  }
+  return status;
+}
+
+void Pinner::write_pin(const std::string& job, const Plan& planned, const std::stop_token& stop) {
+  const auto write = [&](const traces::ByteSink& sink) {
+    write_bundle(backend_, job, planned.windows, planned.keep, sink);
+  };
+  spdlog::info("pinned job {:?} {}", job, pin(PinId::of(job, planned.windows), write, stop));
+}
+
+bool Pinner::settle(const Awaited& awaited, const peer::Status& status, const std::stop_token& stop) try {
+  const PinId onset = PinId::of(awaited.job, {awaited.onset, awaited.onset});
+  if (std::ranges::any_of(shelves_, [&](const PeerShelf& each) { return each.shelf.covers(onset); })) return true;
+  const bool overdue = Clock::now() > awaited.since + kStepInAfter;
+  if (!is_keeper(with_quotas(status), awaited.job, awaited.onset, overdue ? 2 * kPinCopies : kPinCopies))
+    return overdue;
+  write_pin(awaited.job, awaited.plan, stop);
+  return true;
+} catch (const std::exception& error) {
+  give_up(awaited.job, awaited.onset, error);
+  return true;
+}
+
+void Pinner::give_up(const std::string& job, WindowId onset, const std::exception& error) {
+  ++failures_;
+  spdlog::warn("cannot pin the incident of job {:?} at {}: {}", job, utc(onset), error.what());
 }
 
 // A small job's bundle shows the time before the fault, and has its whole horizon. A large one's has less.
@@ -135,29 +188,57 @@ bool Pinner::holds(const std::string& job, Windows windows) const {
   return store_.shelf().covers(PinId::of(job, windows));
 }
 
-bool Pinner::copy_missing(const peer::Status& status, bool may_copy, const std::stop_token& stop) try {
-  std::vector<PeerShelf> shelves{{status.self, store_.shelf()}};
+bool Pinner::copy_missing(const peer::Status& status, bool may_copy, const std::stop_token& stop) {
+  std::string failure;
+  shelves_ = {{status.self, store_.shelf()}};
   for (const peer::PeerState& peer : status.peers) {
     if (peer.address == status.self) {
-      shelves.front().staying = !peer.draining;
+      shelves_.front().staying = !peer.draining;
     } else if (peer.live && !stop.stop_requested()) {
-      if (auto shelf = list_shelf({peer.address, credentials_}))
-        shelves.push_back({peer.address, std::move(*shelf), !peer.draining});
+      try {
+        if (auto shelf = list_shelf({peer.address, credentials_}))
+          shelves_.push_back({peer.address, std::move(*shelf), !peer.draining});
+      } catch (const std::exception& error) {
+        failure = fmt::format("{}, the HTTP port of {}: {}", peer_url(peer.address, credentials_.has_value()),
+                              peer.address, error.what());
+      }
     }
   }
-  const std::vector<PinCopy> plan = plan_pin_copies(shelves);
+  const std::vector<PinCopy> plan = failure.empty() ? plan_pin_copies(shelves_) : std::vector<PinCopy>();
   const Clock::time_point deadline = Clock::now() + kCopyTurn;
   for (const PinCopy& copy : plan) {
     if (!may_copy || copy.target != status.self || Clock::now() > deadline || !store_.shelf().would_keep(copy.pin))
       continue;
-    const auto read = [&](const traces::ByteSink& sink) { read_pin({copy.source, credentials_}, copy.pin.id, sink); };
-    spdlog::info("copied from {} a pin {}", copy.source, pin(copy.pin.id, read, stop));
+    if (std::string reason = make_copy(copy, stop); !reason.empty()) failure = std::move(reason);
   }
-  return plan.empty() && !stop.stop_requested();
-} catch (const std::exception& error) {
-  if (std::exchange(last_copy_failure_, error.what()) != error.what())
-    spdlog::warn("cannot copy pins: {}", error.what());
-  return false;
+  if (std::exchange(copy_failure_, failure) != failure && !failure.empty())
+    spdlog::warn("cannot copy pins: {}", failure);
+  return plan.empty() && failure.empty() && !stop.stop_requested();
+}
+
+std::string Pinner::make_copy(const PinCopy& copy, const std::stop_token& stop) {
+  std::vector<std::string> sources{copy.source};
+  for (const PeerShelf& each : shelves_) {
+    if (each.peer != copy.source && each.shelf.pins().contains(copy.pin.id)) sources.push_back(each.peer);
+  }
+  std::string failure;
+  for (const std::string& source : sources) {
+    const auto read = [&](const traces::ByteSink& sink) {
+      traces::BundleScanner scanner;
+      read_pin({source, credentials_}, copy.pin.id, [&](std::string_view part) {
+        if (!scanner.scan(part)) throw Error("it is damaged");
+        sink(part);
+      });
+      if (!scanner.ended()) throw Error("it is cut short");
+    };
+    try {
+      spdlog::info("copied from {} a pin {}", source, pin(copy.pin.id, read, stop));
+      return "";
+    } catch (const std::exception& error) {
+      failure = fmt::format("{} from {}: {}", copy.pin.id.file_name(), source, error.what());
+    }
+  }
+  return failure;
 }
 
 std::string Pinner::pin(PinId id, const std::function<void(const traces::ByteSink&)>& write,

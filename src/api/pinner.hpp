@@ -16,8 +16,9 @@ namespace holdup::api {
 // Pins a bundle of each incident's onset before its raw events age out, on a thread of the lowest priority.
 //
 // Peers do not confer. Each sees the same incidents, and pins those for which it is one of the two peers that rank
-// highest by a hash of the peer, the job and the onset. Each also lists the others' pins now and then, and
-// whenever the peers change, and takes its share of the copies that are missing (plan_pin_copies).
+// highest by a hash of the peer, the job and the onset, of those with a quota. If no pin turns up, the next two step
+// in. Each also lists the others' pins now and then, and whenever the peers change, and takes its share of the copies
+// that are missing (plan_pin_copies).
 class Pinner {
  public:
   Pinner(Backend& backend, Index& index, PinStore& store, std::optional<wire::Credentials> credentials);
@@ -34,13 +35,28 @@ class Pinner {
     WindowId next = 0;  // onsets before this have been dealt with
     int tries = 0;      // at the next onset
   };
+  // An onset that other peers are to pin.
+  struct Awaited {
+    std::string job;
+    WindowId onset = 0;
+    Plan plan;
+    std::chrono::steady_clock::time_point since;
+  };
 
   void run(const std::stop_token& stop);
   void visit(const store::ReportStore::Range& job, Progress& progress, const std::stop_token& stop);
+  // Without the peers that keep no pins.
+  peer::Status with_quotas(peer::Status status) const;
+  void write_pin(const std::string& job, const Plan& planned, const std::stop_token& stop);
+  // Pins it, if that has fallen to this peer. Returns whether there is nothing more to do about it.
+  bool settle(const Awaited& awaited, const peer::Status& status, const std::stop_token& stop);
+  void give_up(const std::string& job, WindowId onset, const std::exception& error);
   Plan plan(const Incident& incident, bool smallest) const;
   bool holds(const std::string& job, Windows windows) const;
   // Makes some of this peer's share of the missing copies, if it `may_copy`. Returns whether none was missing anywhere.
   bool copy_missing(const peer::Status& status, bool may_copy, const std::stop_token& stop);
+  // From any peer whose copy is sound. Returns why it could not.
+  std::string make_copy(const PinCopy& copy, const std::stop_token& stop);
   std::optional<Incident> first_incident(const store::ReportStore::Range& job, WindowId from);
   // Returns what was kept, and how long that took, in words.
   std::string pin(PinId id, const std::function<void(const traces::ByteSink&)>& write, const std::stop_token& stop);
@@ -51,13 +67,15 @@ class Pinner {
   PinStore& store_;
   const std::optional<wire::Credentials> credentials_;
   std::atomic<std::uint64_t> failures_ = 0;
-  std::string last_copy_failure_;
+  std::vector<PeerShelf> shelves_;  // as last listed
+  std::vector<Awaited> awaited_;
+  std::string copy_failure_;
   std::mutex mutex_;
   std::condition_variable_any stopped_;
   std::jthread thread_;
 };
 
-// Whether `status.self` is one of the two peers that pin this onset.
-bool is_keeper(const peer::Status& status, const std::string& job, WindowId onset);
+// Whether `status.self` is one of the peers that come first to pin this onset.
+bool is_keeper(const peer::Status& status, const std::string& job, WindowId onset, int keepers = kPinCopies);
 
 }  // namespace holdup::api

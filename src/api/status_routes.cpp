@@ -6,35 +6,14 @@
 
 #include "api/pin_store.hpp"
 #include "api/routes.hpp"
+#include "peer/hazards.hpp"
 
 namespace holdup::api {
 namespace {
 
-std::string trouble(const peer::PeerState& peer) {
-  if (!peer.live) return "does not answer";
-  // First, as its ledger member stops too.
-  if (peer.disk_full) return "has a full disk";
-  if (!peer.ready) return peer.why_not_ready.empty() ? "is catching up" : "is not ready: " + peer.why_not_ready;
-  if (!peer.accepting && !peer.draining) return "takes no events";
-  // With another peer down, the two clocks that are left could not be told apart.
-  if (std::abs(peer.clock_offset) > kSecond)
-    return fmt::format("has a clock that is {} s off", peer.clock_offset / kSecond);
-  return "";
-}
-
 // What an operator should know of, in words; nothing if all is well, and any one peer may fail.
 std::vector<std::string> problems(const peer::Status& status) {
-  std::vector<std::string> found;
-  if (!status.ready) found.push_back(fmt::format("this peer is not ready: {}", status.why_not_ready));
-  for (const peer::PeerState& peer : status.peers) {
-    if (peer.address == status.self && !status.ready && !peer.disk_full) continue;
-    if (const std::string state = trouble(peer); !state.empty()) {
-      found.push_back(fmt::format("peer {} {}", peer.address, state));
-    }
-  }
-  if (found.empty() && status.repairing) {
-    found.emplace_back("second copies are being restored, so another failure is not safe yet");
-  }
+  std::vector<std::string> found = peer::hazards(status);
   for (const peer::JobState& job : status.jobs) {
     if (job.running && job.published != 0 && !is_fresh(job.published, status.time)) {
       found.push_back(fmt::format("the reports of job '{}' are {} s behind", job.job,

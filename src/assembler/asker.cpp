@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "cluster/call_while.hpp"
+
 namespace holdup::assembler {
 namespace {
 
@@ -47,7 +49,7 @@ wire::Task<std::optional<std::string>> Asker::ask(cluster::Ask request, const Gi
   const auto put = [&](wire::Address peer, bool only_if_held) -> wire::Task<> {
     request.only_if_held = only_if_held;
     pending.insert(peer);
-    auto reply = co_await wire::call(context_.network, peer, request, cluster::Ask::kTimeout);
+    auto reply = co_await cluster::call_while(context_, peer, request, cluster::Ask::kTimeout, [] { return true; });
     pending.erase(peer);
     if (reply) {
       answer = std::move(reply->answer);

@@ -38,6 +38,11 @@ peer::Status PeerBackend::status() {
   return status;
 }
 
+void PeerBackend::note_pin_trouble(const std::string& trouble) {
+  const std::lock_guard lock(mutex_);
+  pin_trouble_ = trouble;
+}
+
 wire::Task<> PeerBackend::refresh_status() {
   for (;;) {
     node_.note_pins_doubled(pins_doubled_);
@@ -53,6 +58,7 @@ wire::Task<> PeerBackend::refresh_status() {
     add_refusals(status);
     {
       const std::lock_guard lock(mutex_);
+      node_.note_pin_trouble(pin_trouble_);
       status_ = std::move(status);
       refreshed_at_ = std::chrono::steady_clock::now();
     }
@@ -106,13 +112,18 @@ std::string PeerBackend::administer(peer::Order order, const std::string& peer) 
   return wire::run_blocking(loop_, scope_, [this, order, peer] { return carry_out(order, peer); });
 }
 
-// The operator may have seen it drained at another peer, which heard sooner.
+// The operator may have seen it drained at another peer, which heard sooner. One that has stopped is given time to
+// return.
 wire::Task<> PeerBackend::await_drained(wire::Address address) {
   const auto nearly = [&](const peer::PeerState& peer) {
     return peer.address == address && peer.live && peer.draining && !peer.drained;
   };
+  const auto just_silent = [&](const peer::PeerState& peer) {
+    return peer.address == address && !peer.live && peer.silent_for < peer::kDeadAfter;
+  };
   const Nanos deadline = loop_.now() + kNewsArrivesWithin;
-  while (loop_.now() < deadline && std::ranges::any_of(status().peers, nearly))
+  while ((loop_.now() < deadline && std::ranges::any_of(status().peers, nearly)) ||
+         std::ranges::any_of(node_.status().peers, just_silent))
     co_await wire::sleep(loop_, kRefreshEvery);
 }
 

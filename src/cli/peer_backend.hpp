@@ -22,6 +22,7 @@ class PeerBackend : public api::Backend {
   store::ReportStore& reports() override { return reports_; }
   analysis::WindowSpec spec_of(const store::Published& report) override;
   void note_pins_doubled(std::uint64_t lineup) override { pins_doubled_ = lineup; }
+  void note_pin_trouble(const std::string& trouble) override;
   std::vector<Blob> load(const store::Published& report, SliceId slice, peer::Purpose purpose) override;
   peer::Coverage coverage(const store::Published& report, SliceId from) override;
   void hold(std::uint64_t id, SliceId first, SliceId end) override;
@@ -43,6 +44,7 @@ class PeerBackend : public api::Backend {
   std::set<std::string> logged_strangers_;
   Nanos strangers_forgotten_at_ = 0;
   std::mutex mutex_;
+  std::string pin_trouble_;
   peer::Status status_;  // a copy, so that a busy page costs the loop nothing
   std::chrono::steady_clock::time_point refreshed_at_;
   wire::Scope scope_;

@@ -37,9 +37,10 @@ struct Health {
   // The fingerprint of the peers whose reports it has last fetched what it lacked of. Releases that do not, omit it.
   std::optional<std::uint64_t> compared;
   bool repairing = false;  // as it sees the cluster, another failure is not safe yet
+  std::string pin_trouble;
   MSGPACK_DEFINE(boot, following, accepting, current, ready, drained, archived, damaged, slow_disk, repaired, stalled,
                  most_stalled, decoding_wait, why_not_ready, drain_awaits, disk_full, engine, regained, compared,
-                 repairing)
+                 repairing, pin_trouble)
 };
 
 // One window's analysis.

@@ -62,6 +62,11 @@ void Membership::check(Order order, const wire::Address& peer) const {
   if (order == Order::remove && health && (!health->drained || unsealed_seat(context_, its_seat))) {
     throw Error(peer + " is running and has not been drained: drain it, and wait until `holdup status` says so");
   }
+  if (order == Order::remove && !health && peers.at(peer)->duty != Duty::removed &&
+      context_.roll.silent_for(peer) < kDeadAfter) {
+    throw Error(fmt::format("{} may still be running, as it has been silent for under {} s; try again", peer,
+                            kDeadAfter / kSecond));
+  }
 }
 
 wire::Task<std::string> Membership::administer(Order order, wire::Address peer) {

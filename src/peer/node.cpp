@@ -102,7 +102,9 @@ struct Node::Impl {
             .drained = health.drained,
             .clock_offset = context.roll.clock_offset(peer),
             .why_not_ready = health.why_not_ready,
-            .drain_awaits = health.drain_awaits};
+            .drain_awaits = health.drain_awaits,
+            .pin_trouble = health.pin_trouble,
+            .silent_for = context.roll.silent_for(peer)};
   }
 
   JobState describe(const std::string& name, const cluster::Job& job) const {
@@ -191,6 +193,8 @@ wire::Task<> Node::wait_for_ledger(Nanos timeout) {
 Retrieval& Node::retrieval() { return impl_->retrieval; }
 
 void Node::note_pins_doubled(std::uint64_t lineup) { impl_->repair.note_pins_doubled(lineup); }
+
+void Node::note_pin_trouble(std::string trouble) { impl_->context.roll.own_health().pin_trouble = std::move(trouble); }
 
 void Node::check(Order order, const wire::Address& peer) const { impl_->membership.check(order, peer); }
 

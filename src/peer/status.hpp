@@ -19,7 +19,12 @@ struct PeerState {
   bool ledger_member = false;
   Nanos clock_offset = 0;  // its clock minus cluster time
   std::string why_not_ready, drain_awaits;
+  std::string pin_trouble;  // why some of the pins that it knows of may lack a second copy
+  Nanos silent_for = 0;     // if it is not live
 };
+
+// A peer that has been silent for less may be restarting, or merely out of one peer's reach.
+inline constexpr Nanos kDeadAfter = 10 * kSecond;
 
 struct JobState {
   std::string job;

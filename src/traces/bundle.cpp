@@ -32,6 +32,7 @@ std::uint64_t chained(std::uint64_t checksum, BundleRecord type, std::string_vie
 }  // namespace
 
 bool BundleScanner::scan(std::string_view bytes) {
+  if (other_version_) return true;
   unscanned_ += bytes;
   std::string_view rest = unscanned_;
   const auto pass = [&](std::size_t size) {
@@ -39,7 +40,12 @@ bool BundleScanner::scan(std::string_view bytes) {
     offset_ += size;
   };
   constexpr std::size_t kOpeningBytes = kBundleMagic.size() + sizeof kBundleVersion;
-  if (offset_ == 0 && rest.size() >= kOpeningBytes) pass(kOpeningBytes);
+  if (offset_ == 0 && rest.size() >= kOpeningBytes) {
+    if (!rest.starts_with(kBundleMagic)) return false;
+    other_version_ = from_raw<std::uint32_t>(rest.substr(kBundleMagic.size())) != kBundleVersion;
+    if (other_version_) return true;
+    pass(kOpeningBytes);
+  }
   while (offset_ > 0 && rest.size() >= sizeof(RecordHead)) {
     const auto head = from_raw<RecordHead>(rest);
     if (head.size > kMaxFrameBytes) return false;
@@ -51,6 +57,7 @@ bool BundleScanner::scan(std::string_view bytes) {
       if (slice > mark_.slice) mark_ = {offset_, slice, checksum_};
     }
     checksum_ = head.checksum;
+    ended_ = head.type == BundleRecord::end;
     pass(sizeof head + head.size);
   }
   unscanned_.erase(0, unscanned_.size() - rest.size());
@@ -70,7 +77,8 @@ BundleWriter::BundleWriter(ByteSink sink, std::string_view previous, Loader hori
 void BundleWriter::add(const analysis::WindowSpec& spec, const Loader& slices, std::string_view report) {
   if (!std::exchange(begun_, true)) {
     const SliceId oldest = first_slice(std::max(spec.earliest, spec.window - analysis::kHorizonWindows));
-    write_slices(BundleRecord::horizon, horizon_, oldest, first_slice(spec.window));
+    write_slices(BundleRecord::horizon, horizon_, std::min(oldest, horizon_from_.value_or(oldest)),
+                 first_slice(spec.window));
   }
   write_slices(BundleRecord::segment, slices, first_slice(spec.window), first_slice(spec.window + 1));
   write(BundleRecord::window, pack(WindowRecord{spec, std::string(report)}));

@@ -48,6 +48,8 @@ class BundleScanner {
 
   // False if a record is damaged, or does not follow from the one before.
   bool scan(std::string_view bytes);
+  // Whether the bytes so far are a whole bundle. Those of another version pass unchecked.
+  bool ended() const { return other_version_ || (ended_ && unscanned_.empty()); }
   // The latest so far.
   const BundleMark& mark() const { return mark_; }
 
@@ -55,6 +57,7 @@ class BundleScanner {
   BundleMark mark_;
   std::uint64_t offset_ = 0, checksum_ = 0;  // as of the first byte of `unscanned_`
   std::string unscanned_;
+  bool ended_ = false, other_version_ = false;
 };
 
 // Not thread-safe. What the sink or the loader throws is passed on, and the bundle then has no end.
@@ -68,6 +71,8 @@ class BundleWriter {
   // Writes only what follows the mark, of the windows that are added.
   BundleWriter(ByteSink sink, BundleMark from, Loader horizon);
 
+  // Before the first window is added: later ones look back to this slice, though its own horizon may begin later.
+  void widen_horizon(SliceId from) { horizon_from_ = from; }
   void add(const analysis::WindowSpec& spec, const Loader& slices, std::string_view report);
   void add(const analysis::SealedWindow& window, std::string_view report);
   void finish();
@@ -79,6 +84,7 @@ class BundleWriter {
   ByteSink sink_;
   Loader horizon_;
   SliceId reach_;  // nothing is written of the slices before it
+  std::optional<SliceId> horizon_from_;
   std::uint64_t checksum_ = 0;
   bool begun_ = false;
 };

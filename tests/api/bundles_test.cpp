@@ -44,6 +44,15 @@ TEST_F(Export, GoesOnFromAPinOnceItsEventsHaveAgedOut) {
   expect_it_can_be_continued(whole, 15, 22);
 }
 
+TEST_F(Export, FromAWindowThatWasGivenUpHasWhatLaterOnesLookBackAt) {
+  peer.backend.given_up = kStart + 30;
+  const Blob earlier = store::test::item(first_slice(kStart + 21), 0).bytes;
+  EXPECT_EQ(get(30, 30).find(earlier.view()), std::string::npos);
+  const std::string whole = get(30, 39);
+  EXPECT_NE(whole.find(earlier.view()), std::string::npos);
+  expect_it_can_be_continued(whole, 30, 39);
+}
+
 TEST_F(Export, SaysWhyItCannotGoOn) {
   const auto resume = [](WindowId window) { return fmt::format("&resume=100-{}-7", first_slice(kStart + window)); };
   peer.backend.oldest_events = kStart + 30;

@@ -1,5 +1,7 @@
 #include <fmt/format.h>
 
+#include <fstream>
+
 #include "api/fixture.hpp"
 #include "api/pinner.hpp"
 
@@ -203,6 +205,80 @@ TEST_F(AgedOut, ADrainingPeerWaitsForTwoCopiesOfAPinWhoseReportsHaveGone) {
   for (const TestPeer* peer : {&first, &second})
     EXPECT_TRUE(download(*peer, query(15, 22) + "&local=1").bytes == while_held);
   EXPECT_THAT([&] { first.get("/api/v1/pins?name=unfinished"); }, refuses(Code::not_found));
+}
+
+// Has each of the peers see them all, and the first as draining or not.
+void introduce_all(const std::vector<TestPeer*>& peers, bool first_draining = false) {
+  for (TestPeer* peer : peers) {
+    peer->backend.change([&](peer::Status& status) {
+      status.self = peer->address();
+      status.peers.clear();
+      for (const TestPeer* each : peers) status.peers.push_back({each->address(), true, true});
+      status.peers.front().draining = first_draining;
+      status.lineup = 7;
+    });
+  }
+}
+
+std::size_t pins_on(const TestPeer& peer) { return peer.json("/api/v1/pins")["pins"].size(); }
+
+TEST_F(AgedOut, ADamagedPinIsNeitherCopiedNorCounted) {
+  const std::string name = PinId::of("j", {kStart + 15, kStart + 22}).file_name();
+  for (const bool cut_short : {false, true}) {
+    std::string damaged = while_held;
+    if (cut_short) {
+      damaged.pop_back();
+    } else {
+      damaged[damaged.size() / 2] ^= 1;
+    }
+    TestPeer bad{kGiB}, fresh{kGiB};
+    bad.restart([&] { std::ofstream(bad.directory.path() / "incidents" / "bundles" / name) << damaged; });
+    ASSERT_EQ(pins_on(bad), 1);
+    introduce_all({&bad, &fresh});
+    ASSERT_TRUE(eventually([&] { return pins_on(bad) == 0; }));
+    EXPECT_EQ(pins_on(fresh), 0);
+
+    introduce_all({&keeper, &bad, &fresh}, true);
+    for (TestPeer* peer : {&bad, &fresh}) peer->backend.change([](peer::Status& status) { ++status.lineup; });
+    ASSERT_TRUE(eventually([&] { return pins_on(bad) == 1 && pins_on(fresh) == 1; }));
+    for (const TestPeer* peer : {&bad, &fresh})
+      EXPECT_TRUE(download(*peer, query(15, 22) + "&local=1").bytes == while_held);
+  }
+}
+
+TEST(Pinner, PeersWithNoQuotaAreNobodysKeepers) {
+  TestPeer willing{kGiB}, first, second, third;
+  introduce_all({&willing, &first, &second, &third});
+  ASSERT_TRUE(eventually([&] { return willing.backend.pins_doubled == 7; }));
+  constexpr std::size_t kJobs = 12;
+  for (std::size_t job = 0; job < kJobs; ++job) willing.publish(std::to_string(job), "......33333.....");
+  EXPECT_TRUE(eventually([&] { return pins_on(willing) == kJobs; }));
+}
+
+TEST(Pinner, StepsInForKeepersThatHaveDied) {
+  TestPeer survivor{kGiB}, first{kGiB}, second{kGiB};
+  introduce_all({&survivor, &first, &second});
+  std::string job = "j";
+  while (is_keeper(survivor.backend.status(), job, kStart + 6)) job += "j";
+  const std::string later = [&] {
+    std::string name = job + "k";
+    while (!is_keeper(survivor.backend.status(), name, kStart + 6)) name += "k";
+    return name;
+  }();
+  for (const std::string& name : {job, later}) survivor.publish(name, "......33333.....");
+  ASSERT_TRUE(eventually([&] { return pins_on(survivor) == 1; }));  // so it has passed the first job's onset
+  introduce_all({&survivor});
+  EXPECT_TRUE(eventually([&] { return pins_on(survivor) == 2; }));
+}
+
+TEST(Pinner, NamesAPortThatItCannotReach) {
+  TestPeer peer{kGiB};
+  peer.backend.change([](peer::Status& status) {
+    status.peers = {{"127.0.0.1:2", true}};
+    ++status.lineup;
+  });
+  ASSERT_TRUE(eventually([&] { return !peer.backend.pin_trouble().empty(); }));
+  EXPECT_THAT(peer.backend.pin_trouble(), testing::HasSubstr("http://127.0.0.1:3, the HTTP port of 127.0.0.1:2"));
 }
 
 TEST_F(AgedOut, OtherTimesGetWhatIsLeftOrAMessage) {

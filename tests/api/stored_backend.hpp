@@ -21,7 +21,10 @@ class StoredBackend : public api::Backend {
   }
   store::ReportStore& reports() override { return reports_; }
   analysis::WindowSpec spec_of(const store::Published& report) override {
-    return {.job = report.job, .workers = 1, .window = report.window, .earliest = reports_.range(report.job)->first};
+    analysis::WindowSpec spec{.job = report.job, .workers = 1, .window = report.window};
+    spec.given_up = report.window == given_up;
+    spec.earliest = spec.given_up ? report.window : reports_.range(report.job)->first;
+    return spec;
   }
   std::vector<Blob> load(const store::Published& report, SliceId slice, peer::Purpose /*purpose*/) override {
     if (report.window < oldest_events) throw Error("aged out");
@@ -35,6 +38,10 @@ class StoredBackend : public api::Backend {
     holds_.emplace_back(first, end);
   }
   void note_pins_doubled(std::uint64_t lineup) override { pins_doubled = lineup; }
+  void note_pin_trouble(const std::string& trouble) override {
+    const std::scoped_lock lock(mutex_);
+    pin_trouble_ = trouble;
+  }
   std::string administer(peer::Order order, const std::string& peer) override {
     if (order != peer::Order::drain) throw Error(peer + " is still alive");
     return "draining " + peer;
@@ -44,12 +51,16 @@ class StoredBackend : public api::Backend {
     const std::scoped_lock lock(mutex_);
     return holds_;
   }
+  std::string pin_trouble() {
+    const std::scoped_lock lock(mutex_);
+    return pin_trouble_;
+  }
   void change(const std::function<void(peer::Status&)>& change) {
     const std::scoped_lock lock(mutex_);
     change(status_);
   }
 
-  std::atomic<WindowId> oldest_events = 0;
+  std::atomic<WindowId> oldest_events = 0, given_up = 0;
   std::atomic<std::uint64_t> pins_doubled = 0;
   std::atomic<WindowId> evicted = 0;  // out of turn, as older ones were held
   std::function<std::vector<Blob>(SliceId)> segments_of = [](SliceId) { return std::vector<Blob>(); };
@@ -59,6 +70,7 @@ class StoredBackend : public api::Backend {
   store::ReportStore reports_;
   std::mutex mutex_;
   std::vector<std::pair<SliceId, SliceId>> holds_;
+  std::string pin_trouble_;
   peer::Status status_{.self = "127.0.0.1:1", .current = true, .ready = true};
 };
 

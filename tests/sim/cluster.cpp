@@ -1,5 +1,7 @@
 #include "sim/cluster.hpp"
 
+#include "peer/hazards.hpp"
+
 namespace holdup::sim {
 namespace {
 
@@ -44,11 +46,10 @@ std::vector<Machine*> Cluster::members() {
 bool Cluster::all_ready() { return std::ranges::all_of(members(), &Machine::ready); }
 
 bool Cluster::healthy() {
-  const auto says_so = [](const Machine* machine) {
-    const peer::Status status = *machine->status();
-    return !status.repairing && std::ranges::all_of(status.peers, &peer::PeerState::ready);
-  };
-  return all_ready() && std::ranges::any_of(members(), says_so);
+  return all_ready() && std::ranges::any_of(members(), [](const Machine* machine) {
+           const auto status = machine->status();
+           return status && peer::hazards(*status).empty();
+         });
 }
 
 }  // namespace holdup::sim
