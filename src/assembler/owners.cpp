@@ -2,36 +2,45 @@
 
 #include <algorithm>
 #include <bit>
+#include <functional>
+
+#include "segment/incarnation.hpp"
 
 namespace holdup::assembler {
 namespace {
 
-// One incarnation in one window.
+using segment::same_process;
+
+// A worker's lives in one process, in one window.
 struct Stint {
-  Incarnation incarnation = 0;
-  unsigned active = 0;  // a bit for each slice with events; the segments that precede a birth have none
-  bool ended = false;
-  bool running = false;  // as the window closes
+  Incarnation incarnation = 0;  // of the first
+  unsigned active = 0;          // a bit for each slice with events; the segments that precede a birth have none
+  unsigned present = 0, ending = 0, continuing = 0;  // and for each with any segment, a final one, and another
+
+  bool ended() const { return std::bit_width(continuing) < std::bit_width(present); }
+  bool running() const { return std::bit_width(continuing) == kSlicesPerWindow; }  // as the window closes
 };
 
-// By worker, earliest first. A process's workers share an incarnation, and so a place in this order.
+Incarnation process_of(const Stint& stint) { return segment::process_of(stint.incarnation); }
+
+// By worker, earliest first. A process has one place in this order for all its workers.
 std::vector<std::vector<Stint>> list_stints(const Fenced& fenced, std::uint32_t workers) {
   std::vector<std::vector<Stint>> stints(workers);
   std::map<Incarnation, int> first_active;
   for (int slice = 0; slice < kSlicesPerWindow; ++slice) {
     for (const auto& [key, entry] : fenced.slices[slice].entries()) {
       std::vector<Stint>& own = stints.at(key.worker);
-      auto stint = std::ranges::find(own, key.incarnation, &Stint::incarnation);
+      auto stint = std::ranges::find(own, process_of({key.incarnation}), process_of);
       if (stint == own.end()) stint = own.insert(stint, {key.incarnation});
       stint->active |= static_cast<unsigned>(entry.events > 0) << slice;
-      stint->ended = entry.final;
-      stint->running = !entry.final && slice == kSlicesPerWindow - 1;
-      if (entry.events > 0) first_active.try_emplace(key.incarnation, slice);
+      stint->present |= 1U << slice;
+      (entry.final ? stint->ending : stint->continuing) |= 1U << slice;
+      if (entry.events > 0) first_active.try_emplace(process_of(*stint), slice);
     }
   }
   for (std::vector<Stint>& own : stints) {
     std::ranges::sort(own, {}, [&](const Stint& stint) {
-      return std::pair(stint.active != 0 ? first_active.at(stint.incarnation) : kSlicesPerWindow, stint.incarnation);
+      return std::pair(stint.active != 0 ? first_active.at(process_of(stint)) : kSlicesPerWindow, stint.incarnation);
     });
   }
   return stints;
@@ -50,32 +59,38 @@ struct Turnover {
   bool survived = false;  // some owner from before it is still running
   bool replaced = false;  // some owner fell silent, and another has its number
   bool born = false;
-  bool brief = false;    // some newcomer has already ended
-  bool running = false;  // some owner, old or new
+  bool returned = false;  // some worker is back in the process in which it ended
+  bool brief = false;     // some newcomer has already ended
+  bool running = false;   // some owner, old or new
 };
 
 // Returns whether the worker ran twice at once.
-bool follow_owner(Incarnation& owner, std::vector<Stint> stints, Turnover& turnover) {
-  const auto found = std::ranges::find(stints, owner, &Stint::incarnation);
+bool follow_owner(Incarnation& owner, Incarnation& former, std::vector<Stint> stints, Turnover& turnover) {
+  const auto owns = [&](const Stint& stint) { return same_process(stint.incarnation, owner); };
+  const auto found = std::ranges::find_if(stints, owns);
   const Stint own = found == stints.end() ? Stint{} : *found;
-  std::erase_if(stints, [&](const Stint& stint) { return stint.active == 0 || stint.incarnation == owner; });
-  if (own.running) {
+  std::erase_if(stints, [&](const Stint& stint) { return stint.active == 0 || owns(stint); });
+  if (own.running()) {
     turnover.survived = turnover.running = true;
-    return !stints.empty();
+    return own.ending == 0 ? !stints.empty() : std::ranges::any_of(stints, &Stint::running);
   }
-  if (own.ended) owner = 0;
+  if (own.ended()) former = std::exchange(owner, 0);
   if (stints.empty()) return false;
   turnover.born = true;
+  turnover.returned |= former != 0 && std::ranges::count(stints, process_of({former}), process_of) > 0;
   turnover.replaced |= owner != 0;
   const auto heir = std::ranges::find_if(stints, &Stint::running);
   if (heir == stints.end()) {
-    turnover.brief |= stints.back().ended;
-    owner = stints.back().ended ? 0 : stints.back().incarnation;
+    const Stint& last = stints.back();
+    turnover.brief |= last.ended();
+    owner = last.ended() ? 0 : last.incarnation;
+    former = last.ended() ? last.incarnation : 0;
     return false;
   }
   turnover.running = true;
   owner = heir->incarnation;
-  return heir + 1 != stints.end();
+  former = 0;
+  return std::any_of(heir + 1, stints.end(), std::mem_fn(&Stint::running));
 }
 
 }  // namespace
@@ -88,22 +103,25 @@ Handover follow_owners(cluster::JobRecord& job, const Fenced& fenced, const clus
   const std::vector<std::vector<Stint>> stints = list_stints(fenced, job.workers);
   Turnover turnover;
   job.owners.resize(job.workers);
+  job.former_owners.resize(job.workers);
   const cluster::BitSet contested = std::exchange(job.contested, {});
   for (WorkerId worker = 0; worker < job.workers; ++worker) {
     Incarnation& owner = job.owners[worker];
-    if (follow_owner(owner, stints[worker], turnover) || overlap(stints[worker])) handover.doubled.set(worker);
-    const auto holds = [&](const Stint& stint) { return stint.incarnation == owner && stint.running; };
+    const bool doubled = follow_owner(owner, job.former_owners[worker], stints[worker], turnover);
+    if (doubled || overlap(stints[worker])) handover.doubled.set(worker);
+    const auto holds = [&](const Stint& stint) { return same_process(stint.incarnation, owner) && stint.running(); };
     const bool wanted = handover.doubled.has(worker) || shut_out.has(worker);
     if (wanted && std::ranges::any_of(stints[worker], holds)) job.contested.set(worker);
     if (unreachable && contested.has(worker) && owner != 0) job.contested.set(worker);
   }
   if (!had_owners && !turnover.born) job.owners.clear();
+  if (std::ranges::count(job.former_owners, 0) == job.workers) job.former_owners.clear();
 
   // The window in which a launch died is its own, so that its generation's last report tells of that.
   const bool shared = std::exchange(job.owners_running, turnover.running);
   if (turnover.replaced && !turnover.survived && shared) {
     job.relaunched = turnover.running && !turnover.brief;  // the next generation would never see a brief one end
-  } else if ((turnover.replaced && !turnover.survived) || (all_ended && turnover.born)) {
+  } else if ((turnover.replaced && !turnover.survived) || (all_ended && turnover.born && !turnover.returned)) {
     handover.relaunched = true;
   }
   return handover;

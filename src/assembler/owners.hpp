@@ -1,6 +1,6 @@
 // Tells apart launches that gave no `run`. Their sources all join one stream, so only their segments show them.
 //
-// A worker's number belongs to the first incarnation that records events under it, until that one ends or falls
+// A worker's number belongs to the first process that records events under it, until it ends the worker or falls
 // silent. While it runs, any other is shut out. When owners are replaced and none is left, the job has been launched
 // again, and a generation begins.
 #pragma once

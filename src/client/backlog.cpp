@@ -26,13 +26,13 @@ Blob gap_note(const Blob& original) {
 
 }  // namespace
 
-void Backlog::add(Blob segment) {
+void Backlog::add(Blob segment, Parcel::Origin origin) {
   const segment::Header header = segment::peek(segment.view());
   auto last = lots_.lower_bound({header.slice + 1, 0});
   const bool joins = last != lots_.begin() && (--last)->first.first == header.slice &&
                      shrinkable_.contains(last->first) && last->second.bytes < kFullLotBytes;
   if (!joins) last = lots_.try_emplace({header.slice, next_serial_++}).first;
-  const std::size_t bytes = cost(last->second.parcels.emplace_back(std::move(segment), header));
+  const std::size_t bytes = cost(last->second.parcels.emplace_back(std::move(segment), header, origin));
   last->second.bytes += bytes;
   bytes_ += bytes;
   shrinkable_bytes_ += bytes;
@@ -104,6 +104,27 @@ Backlog::Lots::iterator Backlog::remove(Lots::iterator lot, Fate fate) {
 
 void Backlog::clear(Fate fate) {
   while (!empty()) remove(lots_.begin(), fate);
+}
+
+void Backlog::withdraw(Parcel::Origin origin) {
+  for (auto lot = lots_.begin(); lot != lots_.end();) {
+    for (Parcel& parcel : lot->second.parcels) {
+      if (parcel.settled || parcel.origin != origin) continue;
+      pin(lot);
+      settle(lot->second, parcel, Fate::refused);
+    }
+    lot = lot->second.bytes == 0 ? lots_.erase(lot) : std::next(lot);
+  }
+}
+
+std::set<WorkerId> Backlog::workers() const {
+  std::set<WorkerId> workers;
+  for (const auto& [id, lot] : lots_) {
+    for (const Parcel& parcel : lot.parcels) {
+      if (!parcel.settled) workers.insert(parcel.header.key.worker);
+    }
+  }
+  return workers;
 }
 
 }  // namespace holdup::client

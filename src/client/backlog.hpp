@@ -18,8 +18,11 @@ enum class Fate : std::uint8_t {
 
 // One segment on its way.
 struct Parcel {
+  enum class Origin : std::uint8_t { cut, introduction, repeated_end };
+
   Blob bytes;
   segment::Header header;
+  Origin origin = Origin::cut;
   std::uint8_t stored = 0, never = 0;  // a bit for each holder
   bool settled = false;
 
@@ -55,7 +58,7 @@ class Backlog {
 
   explicit Backlog(OnSettled on_settled) : on_settled_(std::move(on_settled)) {}
 
-  void add(Blob segment);
+  void add(Blob segment, Parcel::Origin origin = Parcel::Origin::cut);
   void trim(std::size_t budget_bytes);
   // Readies a lot to be sent to a stream, forgetting what another stream's holders said. `format` is its span's.
   void address(Lots::iterator lot, StreamId stream, int format);
@@ -63,6 +66,9 @@ class Backlog {
   // Settles what is left of a lot, and returns the next.
   Lots::iterator remove(Lots::iterator lot, Fate fate);
   void clear(Fate fate);
+  void withdraw(Parcel::Origin origin);
+  // That have a segment in it.
+  std::set<WorkerId> workers() const;
 
   Lots& lots() { return lots_; }
   bool empty() const { return lots_.empty(); }

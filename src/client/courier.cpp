@@ -2,6 +2,7 @@
 
 #include <bit>
 
+#include "base/limits.hpp"
 #include "wire/rpc.hpp"
 
 namespace holdup::client {
@@ -18,11 +19,15 @@ constexpr Nanos kJoinAgainAfter = 100 * kMillisecond, kJoinElsewhereAfter = 500 
 // Peers back off, and lots do not, so that the oldest lot is the first to be offered when there is room again.
 constexpr Nanos kRetryAfter = 50 * kMillisecond;
 constexpr Nanos kHopelessAfter = 800 * kMillisecond;  // past slow; then even a slow third holder is worth trying
-constexpr Nanos kSilentAfter = 750 * kMillisecond;
+constexpr Nanos kAskAllAfter = 250 * kMillisecond, kSilentAfter = 750 * kMillisecond;
+constexpr Nanos kStalledAfter = 2 * kSecond;
 constexpr Nanos kStuckAfter = 3 * kSecond;  // longer than a cluster takes to start, or to close a generation
 constexpr std::size_t kAdvisers = 3;
 constexpr std::size_t kMostOfferedWorkers = 4096;  // so that the request's head stays small
 constexpr SliceId kMaxUnbornSlices = 10 * kSlicesPerWindow;
+constexpr Nanos kTellLateEvery = 100 * kMillisecond;
+// A stream that has seemed closed for this many windows is told of ended workers only once in as many.
+constexpr WindowId kShutWindows = 10;
 
 // What a holder has done with the parcels that are not yet settled.
 AttemptState standing(const Lot& lot, int holder) {
@@ -52,7 +57,10 @@ Courier::Courier(wire::Loop& loop, wire::Network& network, Options options)
       network_(network),
       options_(std::move(options)),
       backlog_([this](const segment::Header& header, Fate fate) {
-        if (fate == Fate::acknowledged) problem_.clear();
+        if (fate == Fate::acknowledged) {
+          problem_.clear();
+          endings_.accept(header);
+        }
         if (fate != Fate::dropped) progress_at_ = loop_.now();
         if (options_.on_settled) options_.on_settled(header, fate);
       }),
@@ -67,20 +75,47 @@ Courier::Courier(wire::Loop& loop, wire::Network& network, Options options)
 }
 
 void Courier::submit(std::vector<Blob> segments) {
-  if (idle()) progress_at_ = loop_.now();
+  if (backlog_.empty()) progress_at_ = loop_.now();
   submitted_ = true;
   for (Blob& segment : segments) {
-    hosted_.insert(segment::peek(segment.view()).key.worker);
+    const segment::Header header = segment::peek(segment.view());
+    hosted_.insert(header.key.worker);
+    if (header.events > 0) first_events_ = std::min(first_events_, header.slice);
+    endings_.submitted(header);
     backlog_.add(std::move(segment));
   }
   backlog_.trim(options_.budget_bytes);
   pump();
 }
 
-void Courier::introduce(segment::Key key, segment::Names names, SliceId first) {
-  introductions_.push_back({key, std::move(names), first});
+void Courier::introduce(segment::Key key, segment::Names names, SliceId first, SliceId since) {
+  endings_.begin(key, names);
+  if (turned_away_ || since >= first) return;
+  // A source that has yet to join may open a worker very many times, and only its latest lives can be in time.
+  if (introductions_.size() >= kMaxWorkers) {
+    std::erase_if(introductions_,
+                  [&](const Introduction& earlier) { return earlier.since != 0 && earlier.key.worker == key.worker; });
+  }
+  introductions_.push_back({key, std::move(names), first, since});
   hosted_.insert(key.worker);
   stream_ != 0 ? make_introductions() : join();
+}
+
+void Courier::cut_through(SliceId before) {
+  if (std::exchange(cut_before_, before) == before || stream_ == 0 || !endings_.any() || directory_.all_down()) return;
+  std::set<WorkerId> busy = backlog_.workers();
+  for (Blob& end : endings_.repeat(before - 1, busy)) {
+    if (backlog_.empty()) progress_at_ = loop_.now();
+    busy.insert(segment::peek(end.view()).key.worker);
+    backlog_.add(std::move(end), Parcel::Origin::repeated_end);
+  }
+  tell_ended(busy);
+  pump();
+}
+
+bool Courier::idle() const {
+  const bool owes_ends = cut_before_ != 0 && endings_.any_owed();
+  return backlog_.empty() && (stream_ == 0 || (late_.empty() && !owes_ends));
 }
 
 bool Courier::answering() const {
@@ -100,7 +135,7 @@ void Courier::ask(const wire::Address& peer, Request request, Nanos timeout, Don
     const auto outcome = wire::outcome_of<typename Request::Reply>(std::move(frame));
     if (outcome) unanswered_since_.reset();
     if (directory_.peers().contains(peer)) directory_.peer(peer).down = !outcome;
-    if (!outcome && !turned_away_ && (!idle() || directory_.all_down())) problem_ = outcome.failure;
+    if (!outcome && !turned_away_ && (!backlog_.empty() || directory_.all_down())) problem_ = outcome.failure;
     done(outcome);
     pump();
   };
@@ -112,6 +147,17 @@ void Courier::tick() {
   const Nanos now = loop_.now();
   for (const auto& [address, health] : directory_.peers()) {
     if (health.down && now - health.asked_at >= kProbeEvery) locate(address);
+  }
+  // Only the peers that were asked may be hung or waiting, and the cluster is silent only if all are.
+  if (unanswered_since_ && now - *unanswered_since_ >= kAskAllAfter) {
+    for (const auto& [address, health] : directory_.peers()) {
+      if (health.asked_at <= *unanswered_since_) locate(address);
+    }
+  }
+  if (!backlog_.empty() && problem_.empty() && now - progress_at_ >= kStalledAfter) {
+    problem_ = directory_.span_of(window_of(backlog_.lots().begin()->first.first)) == nullptr
+                   ? "the cluster has not said which peers take the events: its ledger may be stalled"
+                   : "the cluster has been slow to take the events";
   }
   const bool urgent = !clock_.known() || first_window_without_span();
   if (now - locate_at_ >= (urgent ? kUrgentLocateEvery : kLocateEvery)) {
@@ -127,6 +173,7 @@ void Courier::tick() {
 void Courier::pump() {
   if (turned_away_) return backlog_.clear(Fate::refused);
   dispatch_all();
+  tell_late();
   const Nanos until_locate = std::max<Nanos>(locate_at_ + kLocateEvery - loop_.now(), 0);
   const Nanos rest = calm() ? std::min(until_cut(options_.own_clock() + clock_.aim()), until_locate) : 0;
   next_tick_.ring_within(until_beat(loop_, rest));
@@ -151,7 +198,7 @@ void Courier::dispatch_all() {
     // A reply that is still on its way may yet acknowledge a slice that has since been sealed.
     if (slice < open_from_ && !lot->second.in_flight()) {
       problem_ = "its windows were sealed before the events arrived";
-      lot = backlog_.remove(lot, Fate::refused);
+      lot = give_up_as_late(lot);
       continue;
     }
     if (window_of(slice) > directory_.last_window()) break;  // an outage may have left hours of them
@@ -227,7 +274,10 @@ void Courier::join() {
   wire::Join request{options_.job, options_.run, options_.workers, first, closed, began};
   request.last_window =
       backlog_.empty() ? std::max(first, current_window()) : window_of(backlog_.lots().rbegin()->first.first);
-  request.hosted = {hosted_.begin(), hosted_.end()};
+  const std::set<WorkerId> busy = endings_.any() ? backlog_.workers() : std::set<WorkerId>();
+  std::ranges::copy_if(hosted_, std::back_inserter(request.hosted),
+                       [&](WorkerId worker) { return !endings_.has_ended(worker) || busy.contains(worker); });
+  request.idle_before = std::min(first_events_, cut_before_);
   ask(peers[joins_++ % peers.size()], std::move(request), kAskTimeout,
       [this, closed](const std::optional<wire::Join::Reply>& reply) {
         if (stream_ != 0 || closed != closed_stream_) return;
@@ -244,12 +294,13 @@ void Courier::on_joined(const wire::Join::Reply& reply) {
     auto lot = backlog_.lots().begin();
     while (lot != backlog_.lots().end() && lot->first.first < reply.open_from && !lot->second.in_flight()) {
       if (reply.taken) note_refusal(reply.reason);
-      lot = backlog_.remove(lot, Fate::refused);
+      lot = give_up_as_late(lot);
     }
     return;
   }
   stream_ = reply.stream;
   open_from_ = reply.open_from;
+  shut_since_.reset();
   make_introductions();
 }
 
@@ -261,11 +312,65 @@ void Courier::note_refusal(const std::string& reason) {
 void Courier::make_introductions() {
   for (Introduction& worker : std::exchange(introductions_, {})) {
     segment::Segment unborn{.header = {.key = worker.key}, .names = std::move(worker.names)};
-    for (SliceId slice = std::max(open_from_, worker.first - kMaxUnbornSlices); slice < worker.first; ++slice) {
-      unborn.header.slice = slice;
-      backlog_.add(segment::encode(unborn));
+    const SliceId from = std::max({open_from_, worker.since, worker.first - kMaxUnbornSlices});
+    for (unborn.header.slice = from; unborn.header.slice < worker.first; ++unborn.header.slice) {
+      if (backlog_.empty()) progress_at_ = loop_.now();
+      backlog_.add(segment::encode(unborn), Parcel::Origin::introduction);
     }
   }
+}
+
+Backlog::Lots::iterator Courier::give_up_as_late(Backlog::Lots::iterator lot) {
+  for (const Parcel& parcel : lot->second.parcels) {
+    if (parcel.settled || parcel.origin != Parcel::Origin::cut) continue;
+    segment::Header& newest = late_[parcel.header.key.worker];
+    if (newest.slice <= parcel.header.slice) newest = parcel.header;
+  }
+  return backlog_.remove(lot, Fate::refused);
+}
+
+void Courier::tell_late() {
+  if (late_.empty() || stream_ == 0 || loop_.now() < tell_late_at_) return;
+  tell_late_at_ = loop_.now() + kTellLateEvery;
+  wire::Put request{stream_};
+  for (const auto& [worker, header] : late_) {
+    if (request.late.size() == kMostOfferedWorkers) break;
+    request.late.push_back({worker, header.key.incarnation, header.slice, header.final});
+  }
+  tell(slice_at(options_.own_clock() + clock_.aim()), request, [this, told = request.late] {
+    for (const wire::Late& late : told) {
+      const auto newest = late_.find(late.worker);
+      if (newest != late_.end() && newest->second.slice == late.slice) late_.erase(newest);
+    }
+  });
+}
+
+void Courier::tell_ended(const std::set<WorkerId>& busy) {
+  const WindowId window = window_of(cut_before_);
+  const bool shut = shut_since_ && loop_.now() - *shut_since_ >= kShutWindows * kWindowLength;
+  if ((shut && window % kShutWindows != 0) || directory_.span_of(window - 1) == nullptr) return;
+  wire::Put request{stream_};
+  request.ended = {first_slice(window), endings_.vouch_for(first_slice(window), busy)};
+  if (!request.ended.workers.empty()) tell(first_slice(window) - 1, request, [] {});
+}
+
+void Courier::tell(SliceId slice, const wire::Put& request, const std::function<void()>& done) {
+  const wire::Span* span = directory_.span_of(window_of(slice));
+  if (span == nullptr) return;
+  for (const wire::Seat& holder : span->holders(stream_, slice)) {
+    if (directory_.peer(holder.peer).down) continue;
+    ask(holder.peer, request, kPutTimeout,
+        [this, done, stream = stream_](const std::optional<wire::Put::Reply>& reply) {
+          if (!reply || stream != stream_) return;
+          hear_open_from(reply->open_from);
+          done();
+        });
+  }
+}
+
+void Courier::hear_open_from(SliceId open_from) {
+  open_from_ = std::max(open_from_, open_from);
+  shut_since_ = open_from == 0 ? std::optional(shut_since_.value_or(loop_.now())) : std::nullopt;
 }
 
 // Keeps two holders storing the lot or about to, preferring those that have been quick.
@@ -333,8 +438,11 @@ void Courier::on_put(const Shipment& shipment, const std::optional<wire::Put::Re
   }
   if (full) problem_ = shipment.peer + " is busy or full";
   if (answered && shipment.stream == stream_) {
-    open_from_ = std::max(open_from_, reply->open_from);
-    if (says(PutStatus::closed)) closed_stream_ = std::exchange(stream_, 0);
+    hear_open_from(reply->open_from);
+    if (says(PutStatus::closed)) {
+      closed_stream_ = std::exchange(stream_, 0);
+      backlog_.withdraw(Parcel::Origin::repeated_end);  // which alone must not begin a generation
+    }
   }
 
   const auto lot = backlog_.lots().find(shipment.lot);
@@ -363,7 +471,10 @@ void Courier::record(const Shipment& shipment, Lot& lot, const wire::Put::Reply&
     if (std::popcount(parcel.stored) >= kCopies) backlog_.settle(lot, parcel, Fate::acknowledged);
     if (std::popcount(parcel.never) >= kCopies) {
       problem_ = "its holders no longer take events for that window";
-      if (status == PutStatus::invalid) note_refusal(reply.reason);
+      if (status == PutStatus::invalid) {
+        note_refusal(reply.reason);
+        endings_.accept(parcel.header);
+      }
       backlog_.settle(lot, parcel, Fate::refused);
     }
   }

@@ -7,6 +7,7 @@
 #include "client/beat.hpp"
 #include "client/cluster_clock.hpp"
 #include "client/directory.hpp"
+#include "client/endings.hpp"
 #include "wire/loop.hpp"
 
 namespace holdup::client {
@@ -35,14 +36,19 @@ class Courier {
 
   // Segments of one slice that are submitted together travel together.
   void submit(std::vector<Blob> segments);
-  // Says that a worker had not begun before `first`, in the stream's slices that are still open.
-  void introduce(segment::Key key, segment::Names names, SliceId first);
+  // Begins a life: says that it had not begun before `first`, in the stream's slices that are still open, back to
+  // `since`. That is the first slice in which the worker's last life here has no segment.
+  void introduce(segment::Key key, segment::Names names, SliceId first, SliceId since = 0);
+  // From a source that keeps up with the clock: it has submitted all that it will have of the slices before this one.
+  // Ends that were lost are then repeated, and holders are told that the ended workers have not come back.
+  void cut_through(SliceId before);
   void set_budget(std::size_t bytes) { options_.budget_bytes = bytes; }
 
   segment::Clock read_clock() { return clock_.read(options_.own_clock()); }
   bool knows_clock() const { return clock_.known(); }
   bool correcting_clock() const { return clock_.correcting(); }
-  bool idle() const { return backlog_.empty(); }
+  // Whether nothing is left to say to the cluster.
+  bool idle() const;
   std::size_t buffered_bytes() const { return backlog_.bytes(); }
   // False once every known peer has failed, or none has answered for a while.
   bool answering() const;
@@ -56,7 +62,7 @@ class Courier {
   struct Introduction {
     segment::Key key;
     segment::Names names;
-    SliceId first = 0;
+    SliceId first = 0, since = 0;
   };
   struct Shipment;
 
@@ -78,6 +84,13 @@ class Courier {
   void make_introductions();
   void note_refusal(const std::string& reason);
 
+  Backlog::Lots::iterator give_up_as_late(Backlog::Lots::iterator lot);
+  void tell_late();
+  void tell_ended(const std::set<WorkerId>& busy);
+  // Sends a Put with no segments to a slice's holders, and calls `done` for each that answers.
+  void tell(SliceId slice, const wire::Put& request, const std::function<void()>& done);
+  void hear_open_from(SliceId open_from);
+
   void dispatch(Backlog::Lots::iterator lot, const wire::Span& span);
   void put(Backlog::Lots::iterator lot, int holder, const wire::Address& peer);
   void on_put(const Shipment& shipment, const std::optional<wire::Put::Reply>& reply);
@@ -91,13 +104,17 @@ class Courier {
   ClusterClock clock_;
   std::vector<Introduction> introductions_;
   std::set<WorkerId> hosted_;
+  Endings endings_;
+  std::map<WorkerId, segment::Header> late_;  // each one's newest that was given up unsent, until a holder has heard
 
   StreamId stream_ = 0, closed_stream_ = 0;
-  SliceId open_from_ = 0;
-  bool submitted_ = false;    // anything, ever
-  bool turned_away_ = false;  // for good
+  SliceId open_from_ = 0, cut_before_ = 0;
+  SliceId first_events_ = std::numeric_limits<SliceId>::max();
+  std::optional<Nanos> shut_since_;  // every answer since has said that the stream is not open
+  bool submitted_ = false;           // anything, ever
+  bool turned_away_ = false;         // for good
   Nanos created_at_ = loop_.now();
-  Nanos join_at_ = 0, locate_at_ = 0, progress_at_ = 0;
+  Nanos join_at_ = 0, locate_at_ = 0, progress_at_ = created_at_, tell_late_at_ = 0;
   std::uint64_t first_adviser_, joins_ = 0, locates_ = 0;
   std::optional<Nanos> unanswered_since_;
   std::string problem_;

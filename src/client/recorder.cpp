@@ -20,12 +20,7 @@ void Worker::drop(Nanos time, segment::Kind kind, std::uint64_t value) {
 
 void Relay::drop(Nanos time, WorkerId sender) {
   dropped.add(1);
-  if (sender >= losses.size()) return;
-  RelayLoss& loss = losses[sender];
-  Nanos never = RelayLoss::kNever;
-  loss.first.compare_exchange_strong(never, time);
-  loss.last = time;
-  ++loss.events;
+  losses->add(time, sender);
 }
 
 }  // namespace holdup::client

@@ -1,12 +1,10 @@
 // What the job's threads write and the shipper reads.
 #pragma once
 
-#include <limits>
-#include <span>
-
 #include "client/local_clock.hpp"
 #include "client/record.hpp"
 #include "client/recording_thread.hpp"
+#include "client/relay_losses.hpp"
 #include "client/ring.hpp"
 #include "segment/segment.hpp"
 
@@ -46,6 +44,7 @@ struct Worker : Recorder {
   const Nanos origin;  // of the ring's times
   Ring<PackedRecord> ring;
   bool roomy = false;  // the ring need not be visited before its slice ends
+  bool paced = false;
   WorkerId id = 0;
   segment::Names names;
   Nanos opened_at = 0;
@@ -73,13 +72,6 @@ struct Worker : Recorder {
   std::uint64_t head_after_note_ = 0;
 };
 
-// The sends of one worker that relays have dropped since the shipper last looked.
-struct RelayLoss {
-  static constexpr Nanos kNever = std::numeric_limits<Nanos>::max();
-  std::atomic<Nanos> first{kNever}, last{0};
-  std::atomic<std::uint64_t> events{0};
-};
-
 struct Relay : Recorder {
   Relay(const LocalClock& local_clock, std::size_t ring_events) : Recorder{local_clock}, ring(ring_events) {}
 
@@ -92,7 +84,7 @@ struct Relay : Recorder {
   }
 
   Ring<Record> ring;
-  std::span<RelayLoss> losses;  // by worker; shared by the job's relays
+  RelayLosses* losses = nullptr;  // shared by the job's relays
   std::atomic<bool> closed{false};
 
  private:

@@ -23,11 +23,17 @@ void RingReader::start(Incarnation incarnation, Nanos time) {
   count_dropped(lost);
   cutter_dropped_ = 0;
   cut_to_ = 0;
+  open_slice_ = slice_at(time);
+  has_cut_ = has_cut_events_ = false;
   cutter_.emplace(
       segment::Key{worker_.id, incarnation}, worker_.names, slice_at(time),
       [this](segment::OpId op) { return roster_.operator_name(op); },
       [this](Blob segment) {
-        uncut_ -= segment::peek(segment.view()).events;
+        const segment::Header header = segment::peek(segment.view());
+        uncut_ -= header.events;
+        open_slice_ = header.slice + 1;
+        has_cut_ = true;
+        has_cut_events_ |= header.events > 0;
         outbox_.push_back(std::move(segment));
       });
   if (again) cutter_->add(0, Kind::lost, 0, 0, lost);
@@ -70,10 +76,18 @@ bool RingReader::drain(const Stamping& stamping, Nanos complete_to) {
   complete_to = std::max(complete_to, advanced_to_);
   may_leave_open_slice(stamping) ? take_ended_slices(stamping, complete_to) : take_until(head_, stamping, complete_to);
   head_at_drain_ = head_;
+  if (life_ == Worker::Life::abandoned) tell_of_abandoned_life(stamping);
   count_dropped(cutter_->dropped() - cutter_dropped_);
   cutter_dropped_ = cutter_->dropped();
   if (leaving()) count_dropped(uncut_);
   return !leaving();
+}
+
+// The open slice is dropped, as in a crash, unless it is all that shows that the worker had come back.
+void RingReader::tell_of_abandoned_life(const Stamping& stamping) {
+  if (has_cut_events_ || (uncut_ == 0 && (has_cut_ || worker_.paced))) return;
+  cutter_->add(worker_.paced ? 0 : stamping(worker_.left_at), Kind::lost, 0, 0, 0);
+  cutter_->advance(slice_start(open_slice_ + 1));
 }
 
 bool RingReader::may_leave_open_slice(const Stamping& stamping) const {
@@ -107,7 +121,7 @@ void RingReader::take_until(std::uint64_t head, const Stamping& stamping, Nanos 
       take(record, stamping);
     }
   });
-  take_relayed(leaving() ? RelayLoss::kNever : complete_to, stamping);
+  take_relayed(leaving() ? std::numeric_limits<Nanos>::max() : complete_to, stamping);
   relayed_.erase(relayed_.begin(), relayed_.begin() + static_cast<std::ptrdiff_t>(std::exchange(next_relayed_, 0)));
 
   if (life_ == Worker::Life::ended) {

@@ -37,6 +37,7 @@ class RingReader {
   // Begins an incarnation. If there was one before, the events that it had not cut are dropped.
   void start(Incarnation incarnation, Nanos time);
   bool started() const { return cutter_.has_value(); }
+  SliceId open_slice() const { return open_slice_; }
   void set_clock(segment::Clock clock) { cutter_->set_clock(clock); }
 
   void add_vitals(Nanos time, const segment::Vitals& vitals) { cutter_->add_vitals(time, vitals); }
@@ -45,6 +46,7 @@ class RingReader {
   std::size_t observe();
   // The local time of the first thing observed, while nothing has been drained.
   std::optional<Nanos> first_time() const;
+  Nanos advanced_to() const { return advanced_to_; }
   // Takes a relay's send, or the `lost` that stands for some.
   void relay(const Record& record);
   // Cuts the slices that end by the local time `complete_to`, that a paced worker has advanced past, or that an
@@ -66,6 +68,7 @@ class RingReader {
   void take_note(const Record& record, const Stamping& stamping);
   void take_relayed(Nanos until, const Stamping& stamping);
   void report_overflow();
+  void tell_of_abandoned_life(const Stamping& stamping);
   void count_dropped(std::uint64_t events);
 
   Worker& worker_;
@@ -74,6 +77,9 @@ class RingReader {
   std::optional<segment::Cutter> cutter_;
   std::uint64_t uncut_ = 0;           // counted events that the cutter has, less those that it has dropped
   std::uint64_t cutter_dropped_ = 0;  // that the roster has been told of
+
+  SliceId open_slice_ = 0;
+  bool has_cut_ = false, has_cut_events_ = false;
 
   Worker::Life life_ = Worker::Life::open;
   Nanos advanced_to_ = 0;

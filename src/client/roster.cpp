@@ -16,7 +16,7 @@ constexpr std::size_t kMostTold = 4096;
 Roster::Roster(std::uint32_t workers, std::size_t ring_events, Nanos paced_from)
     : ring_events_(ring_events == 0 ? kUsualRingEvents : ring_events),
       start_(paced_from == 0 ? clock_.now() : paced_from),
-      relay_losses_(workers),
+      paced_(paced_from != 0),
       roomy_left_(ring_events == 0 && paced_from == 0 ? kRoomyRings : 0),
       latest_(workers) {}
 
@@ -46,6 +46,7 @@ Worker* Roster::open_worker(WorkerId id, segment::Names names) {
                                          ++roomy_left_;
                                        });
   worker->roomy = roomy;
+  worker->paced = paced_;
   worker->id = id;
   worker->names = std::move(names);
   worker->opened_at = clock_.now();
@@ -61,8 +62,8 @@ Worker* Roster::open_worker(WorkerId id, segment::Names names) {
 
 Relay* Roster::open_relay() {
   const auto relay = std::make_shared<Relay>(clock_, ring_events_);
-  relay->losses = relay_losses_;
   const std::scoped_lock lock(mutex_);
+  relay->losses = relay_losses_ ? &*relay_losses_ : &relay_losses_.emplace(latest_.size());
   recorders_[relay.get()] = relay;
   arrivals_.relays.push_back(relay.get());
   return relay.get();

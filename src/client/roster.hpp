@@ -48,13 +48,12 @@ class Roster {
   std::string problem() const;
 
   LocalClock& clock() { return clock_; }
-  std::span<RelayLoss> relay_losses() { return relay_losses_; }
 
  private:
   alignas(kCacheLineBytes) LocalClock clock_;
   const std::size_t ring_events_;
   const Nanos start_;
-  std::vector<RelayLoss> relay_losses_;
+  const bool paced_;
   alignas(kCacheLineBytes) std::array<Tally, 3> fates_;
   std::atomic<segment::OpId> operator_count_{1};
   Stopwatch runtime_pauses_;
@@ -67,6 +66,7 @@ class Roster {
   std::vector<std::weak_ptr<Worker>> latest_;  // by number
   std::atomic<bool> keeping_{false};
   std::vector<std::shared_ptr<Recorder>> kept_;
+  std::optional<RelayLosses> relay_losses_;  // from the first relay on
   Arrivals arrivals_;
   holdup_counters retired_{};
   std::string problem_;

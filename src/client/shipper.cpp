@@ -10,7 +10,6 @@ constexpr Nanos kWaryFor = 600 * kSecond;
 constexpr Nanos kLongestTurn = kMillisecond;  // then the network gets the thread
 constexpr Nanos kFirstContactWait = 300 * kMillisecond;
 constexpr Nanos kMaxPacedLead = 3600 * kSecond;
-constexpr std::uint64_t kMaxRelayGaps = 600;
 constexpr std::size_t kSubmitSegments = 64;
 // A minute of a worker that records 150,000 events a second.
 constexpr std::size_t kBudgetPerWorker = 32 * kMiB, kLeastBudget = 64 * kMiB, kLargestBudget = kGiB;
@@ -23,8 +22,7 @@ Shipper::Shipper(wire::Loop& loop, wire::Network& network, Roster& roster, Optio
       options_(std::move(options)),
       opened_at_(roster.clock().now()),
       courier_(loop, network, courier_options()),
-      by_worker_(options_.courier.workers),
-      has_lived_(options_.courier.workers) {
+      lives_(options_.courier.workers, [&loop] { return loop.random(); }) {
   if (options_.paced_from == 0) sampler_.emplace(roster.runtime_pauses());
   loop_.post([this] { begin_round(); });
 }
@@ -102,7 +100,7 @@ void Shipper::begin_round() {
 void Shipper::admit() {
   const Roster::Arrivals arrivals = roster_.take_arrivals();
   relays_.insert(relays_.end(), arrivals.relays.begin(), arrivals.relays.end());
-  for (Worker* worker : arrivals.workers) by_worker_[worker->id] = &timelines_.emplace_back(*worker, roster_, outbox_);
+  for (Worker* worker : arrivals.workers) lives_.add(timelines_.emplace_back(*worker, roster_, outbox_));
   if (options_.courier.budget_bytes == 0 && !arrivals.workers.empty()) {
     courier_.set_budget(std::clamp(timelines_.size() * kBudgetPerWorker, kLeastBudget, kLargestBudget));
   }
@@ -110,18 +108,19 @@ void Shipper::admit() {
 
 void Shipper::start(RingReader& timeline) {
   const Worker& worker = timeline.worker();
-  const bool first_life = !has_lived_[worker.id];
-  const auto incarnation = first_life ? first_incarnation_ : static_cast<Incarnation>(loop_.random());
-  has_lived_[worker.id] = true;
-  if (options_.paced_from == 0) {
-    const Nanos time = stamping_(worker.opened_at);
-    timeline.start(incarnation, time);
-    if (first_life) courier_.introduce({worker.id, incarnation}, worker.names, slice_at(time));
-    return;
+  const std::optional<Lives::Past>& past = lives_.past(worker.id);
+  Nanos time = stamping_(worker.opened_at);
+  if (worker.paced) {
+    time = window_start(window_at(options_.paced_from));
+    // Its first record may belong to the slice in which the last life ended.
+    const Nanos idle_until = past && past->ended ? timeline.advanced_to() : 0;
+    if (past && !timeline.first_time() && slice_at(idle_until) < past->cut_to) return;
+    if (past) time = std::max(time, stamping_(timeline.first_time().value_or(idle_until)));
   }
-  const Nanos job_start = window_start(window_at(options_.paced_from));
-  if (first_life) return timeline.start(incarnation, job_start);
-  if (const auto time = timeline.first_time()) timeline.start(incarnation, std::max(stamping_(*time), job_start));
+  const segment::Key key{worker.id, lives_.next_incarnation(worker.id, slice_at(time))};
+  timeline.start(key.incarnation, time);
+  if (worker.paced && !(past && past->ended)) return;
+  courier_.introduce(key, worker.names, slice_at(time), past ? past->cut_to : 0);
 }
 
 // The cluster's clock has jumped, so nothing that was stamped can be used.
@@ -131,7 +130,12 @@ void Shipper::restart() {
   stamping_.offset = clock_.offset;
   const Nanos oldest_in_rings = stamping_(complete_to_ - kSliceLength);
   for (RingReader& timeline : timelines_) {
-    if (timeline.started()) timeline.start(static_cast<Incarnation>(loop_.random()), oldest_in_rings);
+    if (!timeline.started()) continue;
+    const Worker& worker = timeline.worker();
+    const SliceId first = slice_at(oldest_in_rings);
+    const segment::Key key{worker.id, lives_.next_incarnation(worker.id, first)};
+    timeline.start(key.incarnation, oldest_in_rings);
+    courier_.introduce(key, worker.names, first, first);
   }
 }
 
@@ -153,6 +157,7 @@ void Shipper::sample() {
 
 void Shipper::drain_relays() {
   if (relays_.empty()) return;
+  RelayLosses& losses = *relays_.front()->losses;
   for (Relay* relay : std::exchange(relays_, {})) {
     const bool closed = relay->closed.load(std::memory_order_acquire);
     const std::uint64_t head = relay->ring.head();
@@ -160,39 +165,30 @@ void Shipper::drain_relays() {
     admit();  // the workers that those records name
     relay->ring.drain(head, [this](std::span<const Record> records) {
       for (const Record& record : records) {
-        RingReader* timeline = record.sender < by_worker_.size() ? by_worker_[record.sender] : nullptr;
-        timeline != nullptr ? timeline->relay(record) : roster_.count(Fate::dropped, 1);
+        if (!lives_.relay(record, stamping_)) roster_.count(Fate::dropped, 1);
       }
     });
     if (closed) roster_.retire(relay);
   }
-  for (RingReader& timeline : timelines_) collect_relay_losses(timeline);
+  losses.collect(stamping_.offset, [this](const Record& lost) { lives_.relay(lost, stamping_); });
 }
 
-// Opens a gap in every slice in which relays may have dropped the worker's sends.
-void Shipper::collect_relay_losses(RingReader& timeline) {
-  RelayLoss& loss = roster_.relay_losses()[timeline.worker().id];
-  if (loss.events.load(std::memory_order_relaxed) == 0) return;
-  const std::uint64_t events = loss.events.exchange(0);
-  const Nanos last = stamping_.bound(loss.last);
-  const Nanos first = std::clamp<Nanos>(loss.first.exchange(RelayLoss::kNever), 0, last);
-  const auto later_gaps = std::min<std::uint64_t>(
-      {events - 1, kMaxRelayGaps, static_cast<std::uint64_t>((last - first + kSliceLength - 1) / kSliceLength)});
-  timeline.relay({.time = first, .value = events - later_gaps});
-  for (std::uint64_t gap = 0; gap < later_gaps; ++gap)
-    timeline.relay({.time = last - static_cast<Nanos>(gap) * kSliceLength, .value = 1});
+// Returns false once the life is done.
+bool Shipper::drain(RingReader& timeline) {
+  if (!lives_.is_oldest(timeline)) return true;
+  if (!timeline.started()) start(timeline);
+  if (options_.paced_from == 0) timeline.set_clock(clock_);
+  return timeline.drain(stamping_, complete_to_);
 }
 
 void Shipper::drain_workers() {
   const Nanos turn_ends = loop_.now() + kLongestTurn;
   while (next_ != timelines_.end()) {
-    if (!next_->started()) start(*next_);
-    if (options_.paced_from == 0) next_->set_clock(clock_);
-    if (next_->drain(stamping_, complete_to_)) {
+    if (drain(*next_)) {
       ++next_;
     } else {
       const Worker& worker = next_->worker();
-      if (by_worker_[worker.id] == &*next_) by_worker_[worker.id] = nullptr;
+      lives_.remove_oldest(worker.id);
       next_ = timelines_.erase(next_);
       if (sampler_) sampler_->forget(worker);
       roster_.retire(&worker);
@@ -204,7 +200,11 @@ void Shipper::drain_workers() {
 }
 
 void Shipper::end_round() {
+  const bool paced = options_.paced_from != 0;
+  const SliceId open = slice_at(stamping_(complete_to_));
+  lives_.cut_notes(paced || finishing_ ? std::numeric_limits<SliceId>::max() : open, outbox_);
   if (!outbox_.empty()) courier_.submit(std::exchange(outbox_, {}));
+  if (!paced && std::ranges::all_of(timelines_, &RingReader::started)) courier_.cut_through(open);
   const bool silent = !courier_.answering() && courier_.problem().empty();
   roster_.set_problem(silent ? "no peer has answered" : courier_.problem());
   if (finishing_ && timelines_.empty() &&

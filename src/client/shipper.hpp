@@ -4,7 +4,7 @@
 
 #include "client/beat.hpp"
 #include "client/courier.hpp"
-#include "client/ring_reader.hpp"
+#include "client/lives.hpp"
 #include "client/sampler.hpp"
 
 namespace holdup::client {
@@ -36,7 +36,7 @@ class Shipper {
   void restart();
   void sample();
   void drain_relays();
-  void collect_relay_losses(RingReader& timeline);
+  bool drain(RingReader& timeline);
   void drain_workers();
   void end_round();
   bool may_sleep(Nanos length) const;
@@ -50,10 +50,7 @@ class Shipper {
   Alarm next_round_{loop_, [this] { begin_round(); }};  // not set during a round
   std::vector<Blob> outbox_;
   std::list<RingReader> timelines_;
-  std::vector<RingReader*> by_worker_;
-  std::vector<bool> has_lived_;
-  // Shared, so that the cluster takes all of this process's workers or none when another runs them too. Never 0.
-  const Incarnation first_incarnation_ = static_cast<Incarnation>(loop_.random()) | 1U;
+  Lives lives_;
   std::vector<Relay*> relays_;
   std::optional<Sampler> sampler_;  // unless the job is paced
 

@@ -19,6 +19,7 @@
 #include <vector>
 
 #include "cluster/bit_set.hpp"
+#include "segment/incarnation.hpp"
 #include "wire/source_protocol.hpp"
 
 namespace holdup::cluster {
@@ -75,17 +76,18 @@ struct JobRecord {
   std::vector<StreamId> former_streams;  // the last few
   Launch heir;                           // when closing for another run: that one
   // The rest tells apart launches that gave no run, and so share a stream.
-  std::vector<Incarnation> owners;  // by worker: the incarnation whose number it is; 0 if none
-  BitSet contested;                 // workers whose other incarnations are refused
-  bool owners_running = false;      // any of them, as the last sealed window closed
-  bool relaunched = false;          // the next window begins a generation
+  std::vector<Incarnation> owners;         // by worker: a life in the process whose number it is; 0 if none
+  BitSet contested;                        // workers whose lives in other processes are refused
+  bool owners_running = false;             // any of them, as the last sealed window closed
+  bool relaunched = false;                 // the next window begins a generation
+  std::vector<Incarnation> former_owners;  // by worker, of those that have ended; empty if none has
   MSGPACK_DEFINE(generation, stream, run, workers, phase, first, next, sealed, last, successor, left, silent,
                  empty_windows, retired_runs, began, vacant, former_streams, heir, owners, contested, owners_running,
-                 relaunched)
+                 relaunched, former_owners)
 
   Launch launch() const { return {run, workers}; }
   bool shuts_out(WorkerId worker, Incarnation incarnation) const {
-    return contested.has(worker) && owners.at(worker) != incarnation;
+    return contested.has(worker) && !segment::same_process(owners.at(worker), incarnation);
   }
 };
 

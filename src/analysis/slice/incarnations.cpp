@@ -16,7 +16,21 @@ bool is_born(const Segment& life) { return !opens_unborn(life) || !life.events.e
 
 // The part of the slice in which a born life was alive.
 Nanos birth(const Segment& life) { return opens_unborn(life) ? Nanos{life.events.front().offset_ns} : -1; }
-Nanos death(const Segment& life) { return life.header.final ? life.events.back().offset_ns : kSliceLength; }
+bool is_cut_off(const Segment& life) {
+  return !life.events.empty() && life.events.back().kind == segment::Kind::lost && life.events.back().value == 0;
+}
+bool stops(const Segment& life) { return life.header.final || is_cut_off(life); }
+Nanos death(const Segment& life) { return stops(life) ? life.events.back().offset_ns : kSliceLength; }
+
+// An end that a source repeats, or its count of what a relay sent for a worker that it does not run. Neither shows
+// that the worker ran there, so any true life comes first.
+bool is_note(const Segment& life) {
+  const auto noted = [](const segment::Event& event) {
+    return event.offset_ns == 0 &&
+           (event.kind == segment::Kind::end || (event.kind == segment::Kind::lost && event.value > 0));
+  };
+  return opens_unborn(life) && !life.events.empty() && std::ranges::all_of(life.events, noted);
+}
 
 // A total order on contents.
 std::string canonical(Segment life) {
@@ -60,20 +74,24 @@ void append(Segment& earlier, const Segment& later) {
   earlier.vitals.add(later.vitals);
 }
 
-// A life that is not followed still counts for what is missing: for its own gaps, and for not having ended.
-void set_aside(const Segment& life, Segment& followed, WorkerSummary& summary) {
+void count_gaps(const Segment& life, WorkerSummary& summary) {
   summary.dropped |= life.opening.activity == segment::Activity::lost;
   for (const segment::Event& event : life.events) {
     if (event.kind != segment::Kind::lost) continue;
     summary.dropped = true;
     summary.lost_events = bounded(summary.lost_events + bounded(event.value));
   }
+}
+
+// A life that is not followed still counts for what is missing: for its own gaps, and for not having ended.
+void set_aside(const Segment& life, Segment& followed, WorkerSummary& summary) {
+  count_gaps(life, summary);
   if (!life.header.final && std::exchange(followed.header.final, false)) followed.events.pop_back();
 }
 
 void count_life(const Segment& life, bool born, WorkerSummary& summary) {
   summary.lives_in += opens_unborn(life) ? 0 : 1;
-  summary.lives_out += born && !life.header.final ? 1 : 0;
+  summary.lives_out += born && !stops(life) ? 1 : 0;
 }
 
 // Returns nothing if there is no life to follow.
@@ -84,17 +102,22 @@ std::optional<EventColumns> join_several(std::span<const Blob> segments, Segment
     if (!events) continue;
     events->for_each([&](const segment::Event& event) { into.events.push_back(event); });
     lives.emplace_back(into, canonical(into));
-    count_life(into, is_born(into), summary);
+    count_life(into, is_born(into) && !is_note(into), summary);
   }
   if (lives.empty()) return std::nullopt;
   const auto rank = [](const std::pair<Segment, std::string>& life) {
     const bool born = is_born(life.first);
-    return std::tuple(!born, born ? birth(life.first) : 0, born ? death(life.first) : 0, std::string_view(life.second));
+    return std::tuple(!born, is_note(life.first), born ? birth(life.first) : 0, born ? death(life.first) : 0,
+                      std::string_view(life.second));
   };
   std::ranges::sort(lives, {}, rank);
   into = std::move(lives.front().first);
   for (auto& [life, contents] : std::span(lives).subspan(1)) {
     if (!is_born(life)) break;
+    if (is_note(life)) {
+      count_gaps(life, summary);
+      continue;
+    }
     if (birth(life) >= death(into)) {
       append(into, life);
       continue;

@@ -1,0 +1,59 @@
+#include "client/lives.hpp"
+
+#include "segment/incarnation.hpp"
+
+namespace holdup::client {
+
+// The workers share their first incarnation, so that the cluster takes all or none when another process runs them too.
+Lives::Lives(std::uint32_t workers, std::function<std::uint64_t()> random)
+    : random_(std::move(random)), workers_(workers, {.first = draw_first()}) {}
+
+Incarnation Lives::draw_first() const {
+  return std::max(static_cast<Incarnation>(random_()), segment::kLivesInAProcess);
+}
+
+void Lives::remove_oldest(WorkerId worker) {
+  Line& line = workers_[worker];
+  const RingReader& life = *line.present.front();
+  if (life.started()) line.past = {life.open_slice(), life.worker().left_at, life.worker().life == Worker::Life::ended};
+  line.present.erase(line.present.begin());
+}
+
+Incarnation Lives::next_incarnation(WorkerId worker, SliceId slice) {
+  Line& line = workers_[worker];
+  if (line.begun % segment::kLivesInAProcess == 0) {
+    // Holders would take two segments of one slice and incarnation for copies.
+    if (line.begun > 0 && std::abs(slice - line.round_from) <= kSlicesPerWindow) line.first = draw_first();
+    line.round_from = slice;
+  }
+  return segment::later_life(line.first, line.begun++);
+}
+
+bool Lives::relay(const Record& sent, const Stamping& stamping) {
+  Record record = sent;
+  if (record.sender >= workers_.size()) return false;
+  const Line& line = workers_[record.sender];
+  if (line.present.empty()) {
+    Note& note = notes_[{slice_at(stamping(record.time)), record.sender}];
+    note.events += record.kind == segment::Kind::send ? 1 : record.value;
+    note.ended = line.past && line.past->ended;
+    return false;
+  }
+  if (line.past) record.time = std::max(record.time, line.past->left_at);
+  const auto had_left = [&](const RingReader* life) { return life->worker().left_at < record.time; };
+  (*std::find_if_not(line.present.begin(), line.present.end() - 1, had_left))->relay(record);
+  return true;
+}
+
+void Lives::cut_notes(SliceId before, std::vector<Blob>& outbox) {
+  for (; !notes_.empty() && notes_.begin()->first.first < before; notes_.erase(notes_.begin())) {
+    const auto& [place, note] = *notes_.begin();
+    const auto [slice, worker] = place;
+    segment::Segment segment{.header = {slice, {worker, next_incarnation(worker, slice)}},
+                             .events = {{.kind = segment::Kind::lost, .value = note.events}}};
+    if (note.ended) segment.events.push_back({.kind = segment::Kind::end});
+    outbox.push_back(segment::encode(segment));
+  }
+}
+
+}  // namespace holdup::client
