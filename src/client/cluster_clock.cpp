@@ -5,12 +5,15 @@ namespace {
 
 constexpr Nanos kForgetAfter = 5 * kSecond;
 constexpr Nanos kSlewDivisor = 20;  // while it is being corrected, the clock runs 5% fast or slow
+constexpr Nanos kSlowReplyError = 20 * kMillisecond;
 constexpr Nanos kMaxStep = kMillisecond;
 
 }  // namespace
 
 bool ClusterClock::observe(const wire::Address& peer, Nanos sent, Nanos received, Nanos time, Nanos uncertainty) {
+  const bool was_known = known();
   peers_[peer].estimator.add(sent, received, time, uncertainty);
+  const Nanos age = received - heard_at_;
   heard_at_ = peers_[peer].heard_at = received;
   std::erase_if(peers_, [&](const auto& entry) { return received - entry.second.heard_at > kForgetAfter; });
 
@@ -20,6 +23,12 @@ bool ClusterClock::observe(const wire::Address& peer, Nanos sent, Nanos received
   std::ranges::sort(estimates, {}, [](const auto& e) { return std::pair(e.offset, e.uncertainty); });
   const auto [offset, error] = std::ranges::min(estimates[(estimates.size() - 1) / 2], estimates[estimates.size() / 2],
                                                 {}, &wire::OffsetEstimator::Estimate::uncertainty);
+  // After a pause, every reply that is at hand may be a slow one. Those do not unseat what they bear out.
+  const Nanos kept_error = aim_.uncertainty + wire::drift_in(age);
+  if (was_known && error > kept_error + kSlowReplyError && std::abs(offset - aim_.offset) <= error + kept_error) {
+    aim_.uncertainty = kept_error;
+    return false;
+  }
   aim_ = std::abs(offset) <= error ? segment::Clock{0, error + std::abs(offset)} : segment::Clock{offset, error};
 
   const bool jumped = read_at_ && std::abs(aim_.offset - offset_) > kMaxDrift;

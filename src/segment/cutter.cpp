@@ -111,12 +111,14 @@ struct Cutter::Impl {
 
   Room room(std::size_t events) {
     if (count == 0 && spare_room().size() > open.events.size()) spare_room().swap(open.events);
-    if (open.events.size() < count + events) open.events.resize(count + events);
+    const bool fits = count + events <= kRoomForEvents;
+    // Each event of a full segment gives its room back, so making more than one's would take far longer than the event.
+    if (const std::size_t size = count + (fits ? events : 1); open.events.size() < size) open.events.resize(size);
     Room room;
     room.next_ = open.events.data() + count;
     room.start_ = start;
     room.latest_ns_ = latest - start;
-    if (count + events <= kRoomForEvents) room.local_ops_ = local_ops;  // with none, it takes no event
+    if (fits) room.local_ops_ = local_ops;  // with none, it takes no event
     return room;
   }
 

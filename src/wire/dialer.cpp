@@ -1,6 +1,7 @@
 #include "wire/dialer.hpp"
 
 #include <asio/steady_timer.hpp>
+#include <set>
 
 #include "base/error.hpp"
 #include "base/limits.hpp"
@@ -15,6 +16,7 @@ constexpr std::size_t kMaxCalls = 16384;
 // A call that times out drops the connection only after this much silence, so that one impatient call does not fail
 // the patient ones beside it, nor cut short a handshake over a long way.
 constexpr Nanos kMaxSilence = 2 * kSecond;
+constexpr Nanos kNextAddressAfter = 250 * kMillisecond;  // as RFC 8305 advises
 constexpr Nanos kShortestPause = 125 * kMillisecond, kLongestPause = 4 * kSecond;
 
 }  // namespace
@@ -72,22 +74,43 @@ class Dialer::Line final : public Connection {
 
   std::shared_ptr<Line> self() { return std::static_pointer_cast<Line>(shared_from_this()); }
 
-  // Tries each of the host's addresses in turn.
-  void connect(std::vector<Tcp::endpoint> candidates, const std::string& last_failure = "") {
-    if (closed() || candidates.empty()) return close(last_failure);
-    const Tcp::endpoint target = candidates.front();
-    candidates.erase(candidates.begin());
+  void connect(const std::vector<Tcp::endpoint>& candidates, const std::string& failure = "") {
+    untried_.assign(candidates.begin(), candidates.end());
+    try_next(failure);
+  }
+
+  // Tries the host's addresses in turn, and takes the first that connects. One that drops packets never fails, so the
+  // next does not wait long for it.
+  void try_next(const std::string& last_failure) {
+    if (closed() || socket().is_open()) return;
+    if (untried_.empty()) return connecting_.empty() ? close(last_failure) : void();
+    const Tcp::endpoint target = untried_.front();
+    untried_.pop_front();
+    std::shared_ptr<Tcp::socket> attempt;
     try {
-      socket() = open_socket(loop_.io(), target.protocol());
+      attempt = std::make_shared<Tcp::socket>(open_socket(loop_.io(), target.protocol()));
     } catch (const std::runtime_error& error) {
-      return connect(std::move(candidates), error.what());
+      return try_next(error.what());
     }
+    connecting_.insert(attempt);
     silent_since_ = loop_.now();
-    socket().async_connect(target, [this, candidates, self = self()](std::error_code error) {
-      if (error || closed()) return connect(candidates, error.message());
+    attempt->async_connect(target, [this, attempt, self = self()](std::error_code error) {
+      if (connecting_.erase(attempt) == 0) return;
+      if (error) return try_next(error.message());
+      stop_connecting();
+      socket() = std::move(*attempt);
       unanswered_ = true;
       open(dialer_.tls_ ? &*dialer_.tls_ : nullptr, asio::ssl::stream_base::client);
     });
+    if (untried_.empty()) return;
+    loop_.after(kNextAddressAfter, [attempt = std::weak_ptr(attempt), self = self()] {
+      if (self->connecting_.contains(attempt.lock())) self->try_next("");
+    });
+  }
+
+  void stop_connecting() {
+    std::error_code ignored;
+    for (const auto& attempt : std::exchange(connecting_, {})) attempt->close(ignored);
   }
 
   void time_out(std::uint64_t id) {
@@ -95,7 +118,7 @@ class Dialer::Line final : public Connection {
     if (!call) return;
     withdraw(id);
     dialer_.fail(address_, std::move(call.mapped().respond), "no answer in time");
-    if (socket().is_open() && silent_since_ && loop_.now() - *silent_since_ >= kMaxSilence) {
+    if ((socket().is_open() || !connecting_.empty()) && silent_since_ && loop_.now() - *silent_since_ >= kMaxSilence) {
       close("it has stopped answering");
     }
   }
@@ -124,6 +147,7 @@ class Dialer::Line final : public Connection {
   }
 
   void on_closed(const std::string& reason) override {
+    stop_connecting();
     // A peer hangs up without a word in either case.
     const std::string hint = std::string(" (either it has too many connections, or it ") +
                              (dialer_.tls_ ? "does not run with these credentials)" : "needs credentials)");
@@ -144,6 +168,8 @@ class Dialer::Line final : public Connection {
   EventLoop& loop_;
   Address address_;
   bool for_ledger_;
+  std::deque<Tcp::endpoint> untried_;
+  std::set<std::shared_ptr<Tcp::socket>> connecting_;
   std::map<std::uint64_t, Call> calls_;
   std::uint64_t last_id_ = kGreetingId;
   std::optional<Nanos> silent_since_;  // while an answer is due
