@@ -12,15 +12,16 @@ import functools
 import os
 import shutil
 import sys
-import threading
 from collections.abc import Callable, Iterator
 from ctypes import c_char_p, c_size_t, c_uint32, c_uint64, c_void_p
 from pathlib import Path
-from typing import Any, NamedTuple, NewType
+from typing import Any, NamedTuple, NewType, NoReturn
 
 Operator = NewType("Operator", int)
 NO_OP = Operator(0)
 _SONAME = "libholdup.so.0"
+_FLUSH_S = 2
+_LONGEST_FLUSH_MS = 2**32 - 1
 
 
 class Counters(NamedTuple):
@@ -117,43 +118,76 @@ def _checked(handle: int | None) -> int | None:
     return handle
 
 
-def _at_end_of_child(finish: Callable[[bool], None]) -> Any:
-    """A child of `multiprocessing` ends with os._exit, which the library cannot see. Returns None in any other process.
+def _is_failure(error: BaseException | None) -> bool:
+    """Cancelling a task or closing a generator is none."""
+    if isinstance(error, SystemExit):
+        return error.code not in (None, 0)
+    return isinstance(error, (Exception, KeyboardInterrupt))
 
-    `finish` is told whether the child succeeded, and is called once the threads that it waits for are done.
+
+_open_jobs: set[Job] = set()
+
+
+def _is_child_of_multiprocessing() -> bool:
+    if (processes := sys.modules.get("multiprocessing.process")) is None:
+        return False
+    importing_main = getattr(processes.current_process(), "_inheriting", False)
+    return importing_main or processes.parent_process() is not None
+
+
+@functools.cache
+def _close_jobs_at_os_exit() -> None:
+    """A child of `multiprocessing` ends with os._exit, which the library cannot see. Nothing else knows its status."""
+    os_exit = os._exit
+
+    def close_and_exit(status: int) -> NoReturn:
+        try:
+            for job in list(_open_jobs):
+                job._close(_FLUSH_S, failed=status != 0)
+        finally:
+            os_exit(status)
+
+    os._exit = close_and_exit
+
+
+class _Handle:
+    """One that the library frees, which threads and signal handlers may race to give up.
+
+    Reading a `c_void_p` and calling the library is one step, under the interpreter's lock. So pointers are cleared in
+    place and never copied, and nothing here waits.
     """
-    if "multiprocessing.util" not in sys.modules or sys.modules["multiprocessing"].parent_process() is None:
-        return None
 
-    def finalize() -> None:
-        error = sys.exc_info()[1]
-        succeeded = error is None or (isinstance(error, SystemExit) and not error.code)
-        awaited = [each for each in threading.enumerate() if not each.daemon and each is not threading.current_thread()]
+    def __init__(self, address: int | None) -> None:
+        self.for_use = c_void_p(address)
+        self.for_release = c_void_p(address)
+        self._claims = iter([True])
 
-        def finish_last() -> None:
-            for thread in awaited:
-                thread.join()
-            finish(succeeded)
+    def claim(self) -> bool:
+        """Ends its use. True for only one caller, who releases it."""
+        self.for_use.value = None
+        return next(self._claims, False)
 
-        threading.Thread(target=finish_last, daemon=False).start() if awaited else finish_last()
-
-    return sys.modules["multiprocessing.util"].Finalize(None, finalize, exitpriority=0)
+    def clear(self) -> None:
+        self.for_use.value = self.for_release.value = None
 
 
 class Worker:
-    """One thread of execution; get it from `Job.worker`. The end of a `with` block ends it."""
+    """One thread of execution; get it from `Job.worker`. The end of a `with` block ends it. If an exception leaves the
+    block, the worker is reported as silent, as after a crash.
+    """
 
     def __init__(self, library: Any, handle: int | None, siblings: set[Worker]) -> None:
         self._c = library
-        self._handle = c_void_p(handle)  # cleared in place, so that a call in flight on another thread sees it
+        self._owned = _Handle(handle)
+        self._handle = self._owned.for_use
         self._siblings = siblings
         siblings.add(self)
 
     def __enter__(self) -> Worker:
         return self
 
-    def __exit__(self, *_: object) -> None:
-        self.end()
+    def __exit__(self, _type: object, error: BaseException | None, _traceback: object) -> None:
+        self._leave(_is_failure(error))
 
     def run(self, op: Operator, records: int = 0) -> None:
         self._c.holdup_run(self._handle, op, records)
@@ -190,17 +224,17 @@ class Worker:
         self._c.holdup_lost(self._handle, events)
 
     def end(self) -> None:
-        self._leave(self._c.holdup_end)
+        self._leave(failed=False)
 
-    def _leave(self, how: Callable[[int | None], None]) -> None:
-        handle, self._handle.value = self._handle.value, None
-        how(handle)
-        self._siblings.discard(self)
+    def _leave(self, failed: bool) -> None:
+        if self._owned.claim():
+            (self._c.holdup_abandon if failed else self._c.holdup_end)(self._owned.for_release)
+            self._siblings.discard(self)
 
 
 class Job:
     """This process's part of a job of `workers` workers. The end of a `with` block closes it, and so
-    does the end of the process.
+    does the end of the process. After an exception or a failing exit, its open workers are reported as silent.
 
     It raises ValueError for invalid options, and does not wait for a cluster. After a fork, open it again.
     """
@@ -222,14 +256,17 @@ class Job:
         self._workers: set[Worker] = set()
         places = _text(run), _text(cluster), _text(credentials)
         options = _Options(ctypes.sizeof(_Options), _text(name), workers, *places, buffer_bytes, ring_events)
-        self._handle = c_void_p(_checked(self._c.holdup_open(ctypes.byref(options))))
-        self._finalizer = _at_end_of_child(self._finish)
+        self._owned = _Handle(_checked(self._c.holdup_open(ctypes.byref(options))))
+        self._handle = self._owned.for_use
+        if self._handle and _is_child_of_multiprocessing():
+            _open_jobs.add(self)
+            _close_jobs_at_os_exit()
 
     def __enter__(self) -> Job:
         return self
 
-    def __exit__(self, *_: object) -> None:
-        self.close()
+    def __exit__(self, _type: object, error: BaseException | None, _traceback: object) -> None:
+        self._close(_FLUSH_S, _is_failure(error))
 
     def op(self, name: str) -> Operator:
         """Call it once a name."""
@@ -241,7 +278,10 @@ class Job:
         if self._process != os.getpid():
             return Worker(self._c, None, self._workers)
         handle = self._c.holdup_worker_open(self._handle, number, _text(name), _text(process), _text(host))
-        return Worker(self._c, _checked(handle), self._workers)
+        worker = Worker(self._c, _checked(handle), self._workers)
+        if not self._handle:  # it may have been closed before it knew of this worker
+            worker._owned.clear()
+        return worker
 
     def counters(self) -> Counters:
         counters = _RawCounters()
@@ -256,19 +296,17 @@ class Job:
         self._c.holdup_problem(self._handle, text, len(text))
         return os.fsdecode(text.value)
 
-    def close(self, flush_s: float = 2) -> Counters:
+    def close(self, flush_s: float = _FLUSH_S) -> Counters:
         """Ends the open workers, and waits up to `flush_s` for acknowledgements while other threads run on."""
-        for worker in list(self._workers):
-            worker.end()
-        handle, self._handle.value = self._handle.value, None
-        counters = _RawCounters()
-        if handle is not None:
-            ctypes.CDLL(self._c._name).holdup_close(c_void_p(handle), c_uint32(int(flush_s * 1000)), counters)
-        if self._finalizer is not None:
-            self._finalizer.cancel()
-        return Counters(*counters)
+        return self._close(flush_s, failed=False)
 
-    def _finish(self, succeeded: bool) -> None:
-        for worker in [] if succeeded else list(self._workers):
-            worker._leave(self._c.holdup_abandon)
-        self.close()
+    def _close(self, flush_s: float, failed: bool) -> Counters:
+        flush_ms = c_uint32(int(min(max(flush_s * 1000, 0), _LONGEST_FLUSH_MS)))
+        counters = _RawCounters()
+        if self._owned.claim() and self._owned.for_release:
+            for worker in list(self._workers):
+                worker._leave(failed)
+                worker._owned.clear()  # another thread may be about to end it
+            ctypes.CDLL(self._c._name).holdup_close(self._owned.for_release, flush_ms, counters)
+        _open_jobs.discard(self)
+        return Counters(*counters)

@@ -4,6 +4,7 @@
 
 #include "base/error.hpp"
 #include "client/job.hpp"
+#include "client/process_hooks.hpp"
 #include "holdup/holdup.h"
 #include "segment/names.hpp"
 
@@ -61,7 +62,7 @@ Job* open_job(const holdup_options* given) {
   if (holdup::client::switched_on("HOLDUP_DISABLE")) return nullptr;
   const holdup_options options = widen(given);
   try {
-    return new Job(options);
+    return Job::open(options);
   } catch (const holdup::Error& error) {
     holdup::client::Notices("not recording", options.quiet != 0).tell("", error.what());
     throw;
@@ -87,11 +88,11 @@ holdup_job* holdup_open(const holdup_options* options) {
 const char* holdup_error(void) { return last_error; }
 
 void holdup_close(holdup_job* job, uint32_t flush_ms, holdup_counters* counters) {
-  const holdup_counters last = with_job(job, [&](Job& open) {
-    open.close(flush_ms * holdup::kMillisecond);
-    return std::unique_ptr<Job>(&open)->roster().counters();
+  if (counters != nullptr) *counters = {};
+  with_job(job, [&](Job& open) {
+    open.close(flush_ms * holdup::kMillisecond, counters);
+    return true;
   });
-  if (counters != nullptr) *counters = last;
 }
 
 void holdup_read_counters(holdup_job* job, holdup_counters* counters) {
@@ -131,7 +132,10 @@ void holdup_recv(holdup_worker* worker, uint32_t from, uint32_t ch, uint64_t seq
   record(worker, Kind::recv, ch, from, seq);
 }
 void holdup_output(holdup_worker* worker) { record(worker, Kind::output, 0, 0, 0); }
-void holdup_lost(holdup_worker* worker, uint64_t events) { record(worker, Kind::lost, 0, 0, events); }
+
+void holdup_lost(holdup_worker* worker, uint64_t events) {
+  if (worker != nullptr) holdup_lost_at(worker, from(worker)->clock.now(), events);
+}
 
 void holdup_backlog(holdup_worker* worker, uint64_t records) {
   if (worker != nullptr) holdup_backlog_at(worker, from(worker)->clock.now(), records);
@@ -142,7 +146,8 @@ void holdup_end(holdup_worker* worker) {
 }
 
 void holdup_abandon(holdup_worker* worker) {
-  if (worker != nullptr) from(worker)->leave(Worker::Life::abandoned, 0);
+  if (worker != nullptr)
+    from(worker)->leave(Worker::Life::abandoned, from(worker)->paced ? 0 : from(worker)->clock.now());
 }
 
 void holdup_vital(holdup_job* job, uint32_t worker, uint32_t sign, uint64_t value) {
@@ -195,7 +200,8 @@ void holdup_recv_at(holdup_worker* worker, int64_t t, uint32_t from, uint32_t ch
 }
 void holdup_output_at(holdup_worker* worker, int64_t t) { record_at(worker, t, Kind::output, 0, 0, 0); }
 void holdup_lost_at(holdup_worker* worker, int64_t t, uint64_t events) {
-  record_at(worker, t, Kind::lost, 0, 0, events);
+  // In a segment, a loss of no events is a silence, which a paced job may have to play back.
+  if (worker != nullptr && (events > 0 || from(worker)->paced)) record_at(worker, t, Kind::lost, 0, 0, events);
 }
 
 void holdup_backlog_at(holdup_worker* worker, int64_t t, uint64_t records) {
@@ -214,6 +220,8 @@ void holdup_frame_at(holdup_job* job, uint32_t worker, int64_t t, const char* fr
 }
 
 void holdup_end_at(holdup_worker* worker, int64_t t) {
+  // The destructor of a static object must not hide that the process is failing.
+  if (holdup::client::exit_under_way() == holdup::client::Exit::failure) return holdup_abandon(worker);
   if (worker != nullptr) from(worker)->leave(Worker::Life::ended, t);
 }
 

@@ -1,6 +1,6 @@
 #include "client/job.hpp"
 
-#include <openssl/ssl.h>
+#include <openssl/crypto.h>
 #include <sys/utsname.h>
 #include <unistd.h>
 
@@ -8,8 +8,9 @@
 #include <csignal>
 
 #include "base/error.hpp"
+#include "base/fork_gate.hpp"
 #include "base/limits.hpp"
-#include "client/exit_hook.hpp"
+#include "client/process_hooks.hpp"
 #include "segment/names.hpp"
 #include "wire/address.hpp"
 
@@ -18,6 +19,8 @@ namespace {
 
 constexpr std::uint32_t kLeastRingEvents = 16, kLargestRingEvents = 1U << 24U;
 constexpr Nanos kTellUndeliveredAfter = 10 * kSecond;
+constexpr Nanos kStopMargin = 500 * kMillisecond;  // for the shipper's last round, once its patience has run out
+constexpr Nanos kWatchThreadsEvery = kSecond;
 constexpr Nanos kLatestPacedStart = 4'000'000'000 * kSecond;
 
 std::string text(const char* given) { return given == nullptr ? "" : given; }
@@ -47,10 +50,9 @@ const holdup_options& checked(const holdup_options& options) {
   return options;
 }
 
-std::optional<wire::Credentials> credentials(const holdup_options& options) {
+std::optional<wire::Credentials> credentials_of(const holdup_options& options) {
   auto loaded = wire::Credentials::load(text(options.credentials));
-  // A job may exit without closing, and OpenSSL must not be torn down under the shipper.
-  if (loaded) OPENSSL_init_ssl(OPENSSL_INIT_NO_ATEXIT, nullptr);
+  if (loaded) keep_openssl_for_jobs();
   return loaded;
 }
 
@@ -64,35 +66,57 @@ class BlockedSignals {
   }
   BlockedSignals(const BlockedSignals&) = delete;
   ~BlockedSignals() { pthread_sigmask(SIG_SETMASK, &before_, nullptr); }
+  const sigset_t& before() const { return before_; }
 
  private:
   sigset_t before_{};
 };
 
+thread_local const Job* shipping_for = nullptr;
+
 }  // namespace
 
-Job::Job(const holdup_options& options)
-    : roster_(checked(options).workers, options.ring_events == 0 ? 0 : std::max(options.ring_events, kLeastRingEvents),
+Job::Job(const holdup_options& options, std::optional<wire::Credentials> credentials)
+    : roster_(options.workers, options.ring_events == 0 ? 0 : std::max(options.ring_events, kLeastRingEvents),
               options.paced_from_ns),
       process_(getpid()),
       paced_(options.paced_from_ns != 0),
       notices_("events of job '" + text(options.job) + "' are not delivered", options.quiet != 0),
       operator_notices_("job '" + text(options.job) + "'", options.quiet != 0),
-      runtime_(credentials(options)),
+      uses_tls_(credentials.has_value()),
+      runtime_(std::move(credentials)),
       shipper_(runtime_.loop(), runtime_.network(), roster_, shipper_options(options)) {
   runtime_.on_distrust(
       [this](const std::string& reason) { notices_.tell("credentials", reason + "; check HOLDUP_CREDENTIALS"); });
-  finish_at_exit(*this);
-  try {
-    const BlockedSignals blocked;
-    thread_ = std::thread([this] {
+}
+
+Job* Job::open(const holdup_options& options) {
+  const fork_gate::Inside inside;
+  const std::shared_ptr<Job> job(new Job(options, credentials_of(checked(options))), [](Job* done) {
+    const fork_gate::Inside destroying;
+    forget_job(*done);
+    delete done;
+  });
+  follow_process(*job);
+  job->start_thread();
+  job->handle_ = job;
+  return job.get();
+}
+
+void Job::start_thread() {
+  const BlockedSignals blocked;
+  opener_signals_ = blocked.before();
+  thread_ = std::thread([this, kept = shared_from_this()] {
+    shipping_for = this;
+    {
+      const fork_gate::Inside inside;
       ship();
-      stopping_.set_value();
-    });
-  } catch (...) {
-    forget_at_exit(*this);
-    throw;
-  }
+      if (uses_tls_) OPENSSL_thread_stop();  // or it would take OpenSSL's locks as the thread exits
+    }
+    stopped_shipping_ = true;
+    stopping_.set_value();
+  });
+  thread_released_ = false;
 }
 
 Shipper::Options Job::shipper_options(const holdup_options& options) {
@@ -101,10 +125,12 @@ Shipper::Options Job::shipper_options(const holdup_options& options) {
                           options.paced_from_ns};
   result.courier.on_refusal = [this](const std::string& reason) { notices_.tell(reason, reason); };
   if (options.on_acknowledged != nullptr) {
-    // Once the process is exiting, the context may be gone.
     result.on_acknowledged = [this, tell = options.on_acknowledged,
                               context = options.context](const segment::Header& header) {
-      if (!exiting_) tell(context, header.key.worker, window_of(header.slice), header.events);
+      const fork_gate::Outside outside;  // the callback may fork, or wait for a thread that does
+      const std::scoped_lock lock(telling_);
+      if (!muted_ && exit_under_way() == Exit::none)
+        tell(context, header.key.worker, window_of(header.slice), header.events);
     };
   }
   return result;
@@ -112,8 +138,9 @@ Shipper::Options Job::shipper_options(const holdup_options& options) {
 
 // If shipping fails, as when memory runs out, the job goes on: its rings fill up and drop.
 void Job::ship() try {
-  pthread_setname_np(pthread_self(), "holdup-shipper");
+  pthread_setname_np(pthread_self(), kShipperName);
   runtime_.loop().after(kTellUndeliveredAfter, [this] { tell_if_undelivered(); });
+  watch_threads(true);
   runtime_.run();
   tell_if_undelivered();
 } catch (const std::exception& error) {
@@ -130,27 +157,53 @@ void Job::tell_if_undelivered() {
   if (roster_.counters().acknowledged == 0 && !problem.empty()) notices_.tell_unless_told(problem);
 }
 
-void Job::begin_exit(Nanos patience, bool succeeded) {
-  exiting_ = true;
-  roster_.keep_recorders();
-  runtime_.loop().post(
-      [this, patience, succeeded] { shipper_.finish(patience, succeeded, [this] { runtime_.stop(); }); });
+// A process whose main thread has called pthread_exit exits, with 0, when its last thread returns.
+void Job::watch_threads(bool first) {
+  runtime_.loop().after(until_beat(runtime_.loop(), kWatchThreadsEvery - kBeat), [this, first] {
+    if (first) watch_for_exit();  // by now, a static object that holds the job or its workers is complete
+    if (!only_shippers_are_left()) return watch_threads(false);
+    pthread_sigmask(SIG_SETMASK, &opener_signals_, nullptr);
+    begin_exit(kExitPatience, true);
+  });
 }
 
-void Job::await_exit(std::chrono::steady_clock::time_point deadline) {
-  if (std::this_thread::get_id() == thread_.get_id()) return;
-  if (stopped_.wait_until(deadline) == std::future_status::ready) thread_.join();
-}
-
-void Job::close(Nanos patience) {
-  forget_at_exit(*this);
-  if (!thread_.joinable()) return;  // the exit came first
+void Job::begin_finish(Nanos patience, bool end_workers) {
+  if (finishing_.exchange(true)) return;
   try {
-    runtime_.loop().post([this, patience] { shipper_.finish(patience, true, [this] { runtime_.stop(); }); });
+    runtime_.loop().post([=, this] { shipper_.finish(patience, end_workers, [this] { runtime_.stop(); }); });
   } catch (const std::bad_alloc&) {
     runtime_.stop();
   }
-  thread_.join();
+}
+
+void Job::begin_exit(Nanos patience, bool succeeded) {
+  muted_ = true;
+  roster_.keep_recorders();
+  begin_finish(patience, succeeded);
+}
+
+Job::Deadline Job::deadline_for(Nanos patience) {
+  return std::chrono::steady_clock::now() + std::chrono::nanoseconds(patience + kStopMargin);
+}
+
+void Job::await_stop(Deadline deadline) {
+  const bool stopped = shipping_for != this && stopped_.wait_until(deadline) == std::future_status::ready;
+  if (!thread_released_.exchange(true)) stopped ? thread_.join() : thread_.detach();
+}
+
+void Job::close(Nanos patience, holdup_counters* counters) {
+  const Exit exit = exit_under_way();
+  const std::shared_ptr<Job> last_use = exit == Exit::none ? std::move(handle_) : nullptr;
+  exit == Exit::none ? begin_finish(patience, true) : begin_exit(patience, exit == Exit::success);
+  await_stop(deadline_for(patience));
+  if (!muted_.exchange(true)) {
+    const std::scoped_lock wait_for_callback(telling_);
+  }
+  if (counters != nullptr) *counters = roster_.counters();
+}
+
+void Job::step_aside() {
+  if (!stopped_shipping_) runtime_.loop().post([] { const fork_gate::Outside outside; });
 }
 
 segment::OpId Job::add_operator(const char* name) {
@@ -176,6 +229,7 @@ Worker* Job::open_worker(WorkerId id, const char* name, const char* process, con
       roster_.open_worker(id, {segment::clean_name(text(name)), place("HOLDUP_PROCESS", process, this_process.c_str()),
                                place("HOLDUP_HOST", host, machine.nodename)});
   announce_arrival();
+  if (!has_had_worker_.exchange(true)) watch_for_exit();
   return worker;
 }
 

@@ -2,7 +2,9 @@
 
 #include <sys/types.h>
 
+#include <csignal>
 #include <future>
+#include <mutex>
 #include <thread>
 
 #include "client/notices.hpp"
@@ -12,17 +14,24 @@
 namespace holdup::client {
 
 // What a holdup_job is: a roster, and the thread that ships its events. Thread-safe.
-class Job {
+class Job : public std::enable_shared_from_this<Job> {
  public:
-  // Throws Error if the options are invalid.
-  explicit Job(const holdup_options& options);
+  using Deadline = std::chrono::steady_clock::time_point;
+  static constexpr Nanos kExitPatience = 2 * kSecond;
 
-  // Stops the thread; this must precede destruction. No thread may be recording.
-  void close(Nanos patience);
+  // It lasts until `close`. Throws Error if the options are invalid.
+  static Job* open(const holdup_options& options);
+  // No thread may be recording, unless the process is exiting. `counters` may be null.
+  void close(Nanos patience, holdup_counters* counters);
+
   // The process is exiting, and its other threads may still be recording. Unless it `succeeded`, the open workers get
   // no end, so that the reports show the failure.
   void begin_exit(Nanos patience, bool succeeded);
-  void await_exit(std::chrono::steady_clock::time_point deadline);
+  // For a thread that was told just now to finish with this patience, and may be stuck.
+  static Deadline deadline_for(Nanos patience);
+  void await_stop(Deadline deadline);
+  // Has the thread step outside the fork gate.
+  void step_aside();
   // A child of fork has the job's memory but not its thread, and perhaps a held lock, so it must leave the job alone.
   bool forked() const;
   // Throws Error if there are too many, and tells the user the first time.
@@ -32,6 +41,10 @@ class Job {
   Roster& roster() { return roster_; }
 
  private:
+  Job(const holdup_options& options, std::optional<wire::Credentials> credentials);
+  void start_thread();
+  void begin_finish(Nanos patience, bool end_workers);
+  void watch_threads(bool first);
   Shipper::Options shipper_options(const holdup_options& options);
   void ship();
   void tell_if_undelivered();
@@ -43,12 +56,19 @@ class Job {
   Notices notices_;           // belongs to the shipper's thread
   Notices operator_notices_;  // belongs to the thread that sets the next
   std::atomic<bool> told_of_operators_{false};
-  std::atomic<bool> exiting_{false};
+  std::atomic<bool> has_had_worker_{false};
+  std::atomic<bool> finishing_{false}, stopped_shipping_{false};
+  std::atomic<bool> muted_{false};  // the context of `on_acknowledged` may be gone
+  std::recursive_mutex telling_;    // held during that callback
+  sigset_t opener_signals_{};
   std::promise<void> stopping_;
-  std::future<void> stopped_ = stopping_.get_future();
+  std::shared_future<void> stopped_ = stopping_.get_future();
+  const bool uses_tls_;
   wire::Runtime runtime_;
   Shipper shipper_;
-  std::thread thread_;
+  std::thread thread_;  // belongs to whoever sets the next
+  std::atomic<bool> thread_released_{true};
+  std::shared_ptr<Job> handle_;  // the thread has another, so that a close need not wait for it
 };
 
 }  // namespace holdup::client

@@ -6,8 +6,10 @@
 #include <asio/executor_work_guard.hpp>
 #include <asio/post.hpp>
 #include <asio/steady_timer.hpp>
+#include <future>
 
 #include "base/cores.hpp"
+#include "base/fork_gate.hpp"
 
 namespace holdup::wire {
 namespace {
@@ -19,6 +21,8 @@ constexpr int kMaxSurveyThreads = 4;
 constexpr int kSpareThreads = 3;
 // A CPU quota can change while a peer runs.
 constexpr Nanos kResizeEvery = 2 * kSecond;
+// One that takes longer is waiting for a name server, with no lock held.
+constexpr std::chrono::milliseconds kLongestBusyLookUp{500};
 constexpr std::array kLaneNames{"holdup-commit", "holdup-disk", "holdup-survey", "holdup-analysis"};
 
 int threads_of(Lane lane) {
@@ -129,7 +133,11 @@ void EventLoop::detach(Callback work, Callback done) {
   const std::scoped_lock lock(mailbox_->mutex);
   const std::uint64_t id = mailbox_->next_id++;
   std::thread([mailbox = mailbox_, id, work = std::move(work)] {
-    work();
+    {
+      // The resolver takes its lock once more as its thread exits, so the work has a thread that ends inside the gate.
+      const fork_gate::Inside inside(kLongestBusyLookUp);
+      std::async(std::launch::async | std::launch::deferred, work).wait();
+    }
     const std::scoped_lock finished(mailbox->mutex);
     if (mailbox->loop != nullptr) mailbox->loop->post(std::move(mailbox->waiting.extract(id).mapped()));
   }).detach();

@@ -1,0 +1,115 @@
+#include "client/process_hooks.hpp"
+
+#include <openssl/ssl.h>
+#include <pthread.h>
+
+#include <cstdlib>
+#include <mutex>
+#include <set>
+
+#include "base/fork_gate.hpp"
+#include "client/job.hpp"
+#include "client/kernel_file.hpp"
+
+namespace holdup::client {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+constexpr std::chrono::seconds kLongestForkWait{2};
+constexpr std::size_t kThreadsAfterName = 17;  // a place in /proc/self/stat
+
+// Nothing here is destroyed, since a job may be closed by the destructor of a static object. Nor is anything set up
+// behind a guard, which a fork could catch.
+std::mutex jobs_mutex;
+std::set<Job*>* open_jobs = nullptr;
+std::atomic<Exit> exit_seen{Exit::none};
+
+// The caller may be a signal's handler, and have interrupted the thread that holds the lock.
+template <class Visit>
+void for_each_job(Clock::time_point deadline, Visit visit) try {
+  std::unique_lock lock(jobs_mutex, std::defer_lock);
+  while (!lock.try_lock()) {
+    if (Clock::now() > deadline) return;
+    std::this_thread::yield();
+  }
+  if (open_jobs == nullptr) return;
+  for (Job* job : *open_jobs) visit(*job);
+} catch (const std::bad_alloc&) {  // the rest are left as in a crash
+}
+
+void note_exit(int status, void* /*unused*/) { exit_seen = status == 0 ? Exit::success : Exit::failure; }
+
+void finish_jobs() try {
+  const auto deadline = Job::deadline_for(Job::kExitPatience);
+  std::vector<std::shared_ptr<Job>> jobs;
+  for_each_job(deadline, [&](Job& job) { jobs.push_back(job.weak_from_this().lock()); });
+  std::erase(jobs, nullptr);
+  for (const auto& job : jobs) job->begin_exit(Job::kExitPatience, exit_seen != Exit::failure);
+  for (const auto& job : jobs) job->await_stop(deadline);
+} catch (const std::exception&) {  // out of memory: the workers are reported as silent
+}
+
+void before_fork() {
+  const auto deadline = Clock::now() + kLongestForkWait;
+  const auto summon = [&] { for_each_job(deadline, [](Job& job) { job.step_aside(); }); };
+  fork_gate::shut(summon, deadline);
+}
+
+// The list changes only inside the gate, but another fork may have been reading it.
+void after_fork_in_child() {
+  fork_gate::open_in_child();
+  std::construct_at(&jobs_mutex);
+  if (open_jobs != nullptr) open_jobs->clear();  // they are the parent's
+}
+
+[[maybe_unused]] const int kForksWatched = pthread_atfork(before_fork, fork_gate::open_in_parent, after_fork_in_child);
+// As the library is loaded, so that it comes after the program's static objects, whose destructors may still record.
+[[maybe_unused]] const int kExitWatched = std::atexit(finish_jobs);
+
+}  // namespace
+
+void follow_process(Job& job) {
+  const std::scoped_lock lock(jobs_mutex);
+  if (open_jobs == nullptr) {
+    open_jobs = new std::set<Job*>;
+    on_exit(note_exit, nullptr);
+  }
+  open_jobs->insert(&job);
+}
+
+void keep_openssl_for_jobs() {
+  OPENSSL_init_ssl(OPENSSL_INIT_NO_ATEXIT, nullptr);
+  // That has no effect if the program used OpenSSL first.
+  static std::once_flag asked;
+  std::call_once(asked, [] { OPENSSL_atexit(finish_jobs); });
+}
+
+void forget_job(Job& job) {
+  const std::scoped_lock lock(jobs_mutex);
+  if (open_jobs != nullptr) open_jobs->erase(&job);
+}
+
+Exit exit_under_way() { return exit_seen.load(std::memory_order_relaxed); }
+
+void watch_for_exit() {
+  const fork_gate::Inside inside;
+  on_exit(note_exit, nullptr);
+}
+
+// A look-up's thread inherits its shipper's name.
+bool only_shippers_are_left() {
+  const auto status = [] {
+    const std::string_view stat = KernelFile("/proc/self/stat").read();
+    return stat.substr(stat.rfind(')') + 1);
+  };
+  if (!status().starts_with(" Z")) return false;
+  std::int64_t shippers = 0;
+  std::error_code error;
+  for (std::filesystem::directory_iterator task("/proc/self/task", error), end; task != end; task.increment(error)) {
+    shippers += KernelFile(task->path() / "comm").read().starts_with(kShipperName);
+  }
+  return number_at(status(), kThreadsAfterName) == shippers + 1;
+}
+
+}  // namespace holdup::client

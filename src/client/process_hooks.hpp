@@ -1,0 +1,26 @@
+// What the open jobs do when their process exits or forks.
+#pragma once
+
+namespace holdup::client {
+
+class Job;
+
+// When the process calls exit, or returns from main, the job delivers what it has recorded. A fork waits until its
+// thread holds no lock.
+void follow_process(Job& job);
+// Inside the fork gate, and before a job uses OpenSSL, which must not be torn down under its thread.
+void keep_openssl_for_jobs();
+// Before the job is destroyed.
+void forget_job(Job& job);
+
+enum class Exit { none, success, failure };
+// Exit runs the newest handlers first, so this tells of it in the destructors of the static objects that were there at
+// the last `watch_for_exit`.
+Exit exit_under_way();
+void watch_for_exit();
+
+// Whether main has called pthread_exit, and every other thread of the program's own has finished.
+bool only_shippers_are_left();
+inline constexpr const char* kShipperName = "holdup-shipper";
+
+}  // namespace holdup::client
