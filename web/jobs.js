@@ -1,7 +1,7 @@
 // Every job's present state, from the list of jobs: which are in trouble, and which to show.
 
 import {html} from "./dom.js";
-import {linkToJob} from "./place.js";
+import {isWithinJob, linkToJob} from "./place.js";
 import {KINDS, count, isFinding, toneOf} from "./words.js";
 
 // A job that vanished without ending is in trouble for as long as its alert fires.
@@ -13,7 +13,7 @@ export const isCurrent = job => Boolean(job && job.running && job.fresh && !job.
 // {tone, label, detail} if the job is in trouble now.
 export function troubleOf(job, now) {
   if (job.silent && (job.running || now - job.last < DOWN_SECONDS)) return {tone: "bad", label: "No events"};
-  if (!job.running || job.last === null) return null;
+  if (!job.running || job.starting || job.last === null) return null;
   if (!isCurrent(job)) return {tone: "warn", label: "Report overdue"};
   if (job.kind && isFinding(job.kind)) {
     return {tone: toneOf(job.standing, job.health), label: KINDS[job.kind] || job.kind,
@@ -26,7 +26,7 @@ export function troubleOf(job, now) {
 // Without a choice the page goes to a job that is harmed, unless the one shown is too, or is being looked into.
 export function chooseJob(all, here, shown, now) {
   if (here.job !== undefined) return all.find(({job}) => job === here.job);
-  const busy = [here.at, here.worker, here.process, here.host, here.find].some(field => field !== undefined);
+  const busy = isWithinJob(here);
   const rank = job => {
     const {tone} = troubleOf(job, now) || {};
     return [busy && job.job === shown, tone === "bad" && job.running, job.job === shown, tone, job.running]

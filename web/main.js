@@ -9,7 +9,7 @@ import {isLookingUp, lookupCard} from "./lookup.js";
 import {downloads, listenToTimeField} from "./moment.js";
 import {operatorsCard} from "./operators.js";
 import {pathCard, traceCard} from "./path.js";
-import {go, link, linkToJob, only, place, watchPlace} from "./place.js";
+import {go, link, linkToJob, noteJobShown, only, place, watchPlace} from "./place.js";
 import {Answer, source} from "./source.js";
 import {listenToTimeline, timelineCard, timelineRange} from "./timeline.js";
 import {findTrouble, notices, silence} from "./trouble.js";
@@ -162,6 +162,7 @@ function drawWindow(trouble) {
 
 function update() {
   view = currentView();
+  noteJobShown(view.job && view.job.job);
   ask(view);
   const trouble = findTrouble(view);
   drawHeader(trouble);

@@ -7,6 +7,8 @@ import {source} from "./source.js";
 const UNIT_SECONDS = {s: 1, m: 60, min: 60, h: 3600, d: 86400};
 const SMALLEST_MILLISECONDS = 1e12;
 const WINDOWS_BEFORE = 5;
+const HORIZON_WINDOWS = 10;  // before its first, that a bundle needs
+const SECONDS_TO_CLICK = 5, NEARLY_FULL = 0.9;
 
 // The window of a time as the commands take it, or of a time of day that was last up to `now`; or else NaN.
 function parseTime(text, now) {
@@ -21,7 +23,9 @@ function parseTime(text, now) {
     return date / 1000;
   }
   const iso = text.replace(/ ?UTC$/, "Z").replace(" ", "T").replace(/^\d{4}-\d\d-\d\d$/, "$&T00:00");
-  return /^\d{4}-/.test(iso) ? Math.floor(Date.parse(iso) / 1000) : NaN;
+  // Date would take the 30th of February for a day of March.
+  const [day] = iso.match(/^\d{4}-\d\d-\d\d/) || [];
+  return day && String(new Date(day).toJSON()).startsWith(day) ? Math.floor(Date.parse(iso) / 1000) : NaN;
 }
 
 export function listenToTimeField(field, currentView) {
@@ -37,12 +41,20 @@ export function listenToTimeField(field, currentView) {
   });
 }
 
+// A full store loses its oldest second every second.
+function hasRawEvents({segments, retained_seconds: retained, time_ms: timeMs}, window, now) {
+  const oldest = timeMs / 1000 - retained;
+  const isFull = segments.bytes > NEARLY_FULL * segments.budget_bytes;
+  return isFull ? now - window + SECONDS_TO_CLICK < retained : oldest < window + 2;
+}
+
 // The events are offered while the peers still have them, raw or pinned.
 export function downloads({job, report, status, pins, now, fromFile}) {
   if (fromFile || !report) return null;
   const {window} = report;
-  const isRaw = status && now - window < status.retained_seconds;
-  const events = isRaw ? {from: Math.max(window - WINDOWS_BEFORE, job.first), to: window}
+  const first = Math.max(window - WINDOWS_BEFORE, job.first);
+  const isRaw = status && hasRawEvents(status, Math.max(first - HORIZON_WINDOWS, job.first), now);
+  const events = isRaw ? {from: first, to: window}
     : pins && pins.pins.find(({from, to}) => from <= window && window <= to);
   const name = `${job.job}-${window}`;
   return [

@@ -2,7 +2,7 @@
 
 const SETTLE_MS = 200;
 let fragment = location.hash;
-let settling, onMove;
+let settling, onMove, jobShown;
 
 export function place() {
   const fields = new URLSearchParams(fragment.slice(1));
@@ -21,9 +21,22 @@ export function place() {
   };
 }
 
-export function link(changes) {
-  return `#${new URLSearchParams(Object.entries({...place(), ...changes}).filter(([, value]) => value !== undefined))}`;
+// Whether the view is of a second or a part, which only the job gives a meaning to.
+export const isWithinJob = ({at, worker, process, host, find, until}) =>
+  [at, worker, process, host, find, until].some(field => field !== undefined);
+
+// The job that the page shows, which it may have chosen itself.
+export function noteJobShown(job) {
+  jobShown = job;
 }
+
+export function link(changes) {
+  const there = {...place(), ...changes};
+  if (there.job === undefined && isWithinJob(there)) there.job = jobShown;
+  return `#${new URLSearchParams(Object.entries(there).filter(([, value]) => value !== undefined))}`;
+}
+
+export const linkToView = () => link({job: jobShown === undefined ? place().job : jobShown});
 
 // The changes that show one worker, process or host, or with `{}` none.
 export const only = part => ({worker: undefined, process: undefined, host: undefined, find: undefined, ...part});

@@ -125,11 +125,11 @@ export function listenToTimeline(section, currentView) {
   section.addEventListener("pointermove", event => section.hasPointerCapture(event.pointerId) && point(event));
   section.addEventListener("keydown", event => {
     if (!event.target.matches(".chart") || event.altKey) return;
-    const {job, here, report} = currentView();
+    const {job, here, report, fromFile} = currentView();
     const at = here.at || (report ? report.window : job.last);
     const step = event.shiftKey ? 10 : 1;
     const target = {ArrowLeft: at - step, ArrowRight: at + step, PageDown: at - 60, PageUp: at + 60, Home: job.first};
-    if (event.key === "End") go({at: undefined});
+    if (event.key === "End") go({at: fromFile ? job.last : undefined});
     else if (event.key in target) choose(target[event.key], target[event.key] - at);
     else return;
     event.preventDefault();

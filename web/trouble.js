@@ -2,7 +2,7 @@
 
 import {html} from "./dom.js";
 import {isCurrent, troubleOf} from "./jobs.js";
-import {link, linkToJob} from "./place.js";
+import {link, linkToJob, linkToView} from "./place.js";
 import {summary} from "./verdict.js";
 import {dated, duration, zoned} from "./words.js";
 
@@ -13,7 +13,7 @@ const commas = items => items.map((item, i) => [i > 0 && ", ", item]);
 function otherPeers(status) {
   const links = (status ? status.peers : []).filter(({address}) => address !== status.self).map(({address}) => {
     const host = address.replace(/\d+$/, port => Number(port) + 1);
-    return html("a", {href: `${location.protocol}//${host}/${location.hash}`}, host);
+    return html("a", {href: `${location.protocol}//${host}/${linkToView()}`}, host);
   });
   return links.length > 0 && ["Any other peer shows the same page: ", commas(links), "."];
 }
@@ -56,6 +56,7 @@ export const silence = ({job, now}) => job.silent && job.last_heard &&
   "It crashed, hangs or is cut off.";
 
 function overdueTrouble({job, now}) {
+  if (job.starting) return {...trouble("Starting", "The job has just begun, and has no report yet"), tone: "plain"};
   return trouble("Report overdue", `The next report is waiting for ${job.waiting_for || "the peers"}`,
     job.last === null ? "The job has no report yet." : `Reports stopped ${ago(job.last, now)}.`, lastLink(job.last));
 }

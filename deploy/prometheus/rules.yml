@@ -1,28 +1,29 @@
 # Alerts for holdup. Scrape every peer: they all give the same answers, which the rules merge, so that losing a peer
-# neither repeats an alert nor ends one. docs/alerts.md explains each.
+# neither repeats an alert nor ends one. Give each cluster a scrape job of its own, whose name begins with "holdup".
+# docs/alerts.md explains each alert.
 groups:
   - name: holdup
     rules:
-      # Its only label is the job, so a verdict that changes its wording does not page again. The look-back carries it
+      # It has no label for the verdict, so one that changes its wording does not page again. The look-back carries it
       # over a short outage of holdup itself.
       - alert: HoldupPersistentCulprit
         expr: >-
-          (max by (job_name) (holdup_harmed_seconds) or max by (job_name) (last_over_time(holdup_harmed_seconds[2m])))
-          >= 60
+          (max by (job, job_name) (holdup_harmed_seconds)
+          or max by (job, job_name) (last_over_time(holdup_harmed_seconds[2m]))) >= 60
         labels:
           severity: critical
         annotations:
           summary: >-
             {{ $labels.job_name }} is held up
-            {{- with printf "topk(1, holdup_incident_seconds{job_name=%q})" $labels.job_name | query }}
+            {{- with printf "topk(1, holdup_incident_seconds{job=%q,job_name=%q})" $labels.job $labels.job_name | query }}
             {{- with first . }}: {{ label "kind" . }}, {{ label "culprit" . }}
             {{- with label "host" . }} on {{ . }}{{ end }}{{ end }}
-            {{- else }}{{ if printf "holdup_silent{job_name=%q} == 1" $labels.job_name | query -}}
+            {{- else }}{{ if printf "holdup_silent{job=%q,job_name=%q} == 1" $labels.job $labels.job_name | query -}}
             : no worker is sending events{{ end }}{{ end }}
           description: "It has been slower or stopped for {{ $value | humanizeDuration }}. Run holdup why."
 
       - alert: HoldupMissingWorkers
-        expr: max by (job_name) (holdup_missing_workers) > 0
+        expr: max by (job, job_name) (holdup_missing_workers) > 0
         for: 2m
         labels:
           severity: warning
@@ -31,7 +32,7 @@ groups:
           description: "Its reports are partial, and may miss a culprit. holdup why lists the workers."
 
       - alert: HoldupAnalyzerLag
-        expr: min by (job_name) (holdup_report_age_seconds) > 11
+        expr: min by (job, job_name) (holdup_report_age_seconds) > 11
         for: 1m
         labels:
           severity: critical
@@ -40,7 +41,7 @@ groups:
           description: "No culprit can be found meanwhile. holdup status says what the next report waits for."
 
       - alert: HoldupWindowsNotAnalysed
-        expr: sum(increase(holdup_windows_unanalysed_total[10m])) > 0
+        expr: sum by (job) (increase(holdup_windows_unanalysed_total[10m])) > 0
         labels:
           severity: warning
         annotations:
@@ -48,7 +49,7 @@ groups:
           description: "Their reports have no verdict, and say why. If they were too large, give the peers more memory."
 
       - alert: HoldupPeerDown
-        expr: max(holdup_peers) - max(holdup_peers_ready) > 0
+        expr: max by (job) (holdup_peers) - max by (job) (holdup_peers_ready) > 0
         for: 5m
         labels:
           severity: warning
@@ -57,7 +58,7 @@ groups:
           description: "Reports may stop if another fails. Run holdup status."
 
       - alert: HoldupDiskFull
-        expr: max(holdup_peers_full) > 0
+        expr: max by (job) (holdup_peers_full) > 0
         for: 1m
         labels:
           severity: warning
@@ -66,7 +67,10 @@ groups:
           description: "Events may be lost if another peer fails. holdup status says which."
 
       - alert: HoldupAbsent
-        expr: absent(holdup_ready == 1)
+        expr: >-
+          max by (job) (holdup_ready) == 0
+          or (max by (job) (up{job=~"holdup.*"}) unless on (job) holdup_ready)
+          or (absent(holdup_ready) unless on () up{job=~"holdup.*"})
         for: 1m
         labels:
           severity: critical

@@ -145,3 +145,26 @@ tests:
             exp_annotations:
               summary: No holdup peer is ready
               description: None of the other alerts can be trusted.
+
+  - name: clusters are judged apart
+    interval: 1m
+    input_series:
+      - {series: 'up{job="holdup-a",instance="a"}', values: 1x9}
+      - {series: 'holdup_ready{job="holdup-a",instance="a"}', values: 1x9}
+      - {series: 'holdup_peers{job="holdup-a",instance="a"}', values: 3x9}
+      - {series: 'holdup_peers_ready{job="holdup-a",instance="a"}', values: 3x9}
+      - {series: 'holdup_report_age_seconds{job="holdup-a",instance="a",job_name="fraud"}', values: 1x9}
+      - {series: 'holdup_ready{job="holdup-b",instance="b"}', values: 1x9}
+      - {series: 'holdup_peers{job="holdup-b",instance="b"}', values: 3x9}
+      - {series: 'holdup_peers_ready{job="holdup-b",instance="b"}', values: 2x9}
+      - {series: 'holdup_report_age_seconds{job="holdup-b",instance="b",job_name="fraud"}', values: 60x9}
+      - {series: 'holdup_ready{job="holdup-unready",instance="c"}', values: 0x9}
+      - {series: 'up{job="holdup-dead",instance="d"}', values: 0x9}
+    promql_expr_test:
+      - expr: count by (alertname, job) (ALERTS{alertstate="firing"})
+        eval_time: 7m
+        exp_samples:
+          - {labels: '{alertname="HoldupPeerDown",job="holdup-b"}', value: 1}
+          - {labels: '{alertname="HoldupAnalyzerLag",job="holdup-b"}', value: 1}
+          - {labels: '{alertname="HoldupAbsent",job="holdup-unready"}', value: 1}
+          - {labels: '{alertname="HoldupAbsent",job="holdup-dead"}', value: 1}

@@ -89,7 +89,9 @@ class NoPipeSignal {
 Client::Client(const std::string& peer, std::optional<wire::Credentials> credentials)
     : credentials_(std::move(credentials)) {
   const bool is_url = peer.starts_with("http://") || peer.starts_with("https://");
-  url_ = is_url ? peer.substr(0, peer.find('/', peer.find("//") + 2)) : peer_url(peer, credentials_.has_value());
+  // A proxy may serve the peer under a path. What the page or the API adds to that is left out.
+  static const std::regex kWithinPeer(R"(/*(/api/v1/.*|/index\.html.*|[?#].*)?$)");
+  url_ = is_url ? std::regex_replace(peer, kWithinPeer, "") : peer_url(peer, credentials_.has_value());
   if (credentials_ && url_.starts_with("http://")) {
     throw Error(fmt::format("{} is not an https URL, and credentials are never sent in the clear", url_));
   }
@@ -115,7 +117,8 @@ std::string Client::post(const std::string& path, const Json& body, Patience pat
 Client::Headers Client::call(const std::string& path, const std::string& body, Patience patience,
                              const Receiver& receiver, Beginning beginning) const {
   std::optional<NoPipeSignal> shield(std::in_place);
-  const auto connection = connection_to(url_);
+  const std::size_t root = std::min(url_.find('/', url_.find("//") + 2), url_.size());
+  const auto connection = connection_to(url_.substr(0, root));
   httplib::ClientImpl& client = *connection;
   client.set_url_encode(false);
   client.set_tcp_nodelay(true);
@@ -125,13 +128,13 @@ Client::Headers Client::call(const std::string& path, const std::string& body, P
 
   httplib::Request request;
   request.method = body.empty() ? "GET" : "POST";
-  request.path = path;
+  request.path = url_.substr(root) + path;
   request.body = body;
   if (!body.empty()) request.set_header("Content-Type", "application/json");
   if (credentials_) {
     client.set_ca_cert_path(credentials_->authority.string());
-    const bool as_reader = credentials_->peer_token.empty() || (body.empty() && !credentials_->reader_token.empty());
-    client.set_bearer_token_auth(as_reader ? credentials_->reader_token : credentials_->peer_token);
+    client.set_bearer_token_auth(credentials_->peer_token.empty() ? credentials_->reader_token
+                                                                  : credentials_->peer_token);
   }
 
   int status = 0;

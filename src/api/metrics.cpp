@@ -149,8 +149,10 @@ void add_job(Exposition& out, const Call& call, const store::ReportStore::Range&
       range.job, std::max(range.first, range.last - 1), kScrapePatience, [&](const IncidentLog& history) {
         // A peer that is cut off would hold the alert for ever.
         if (status.ready) {
+          // A new run that has no report yet says nothing about the harm of the last.
+          const bool goes_on = is_running && state->generation == history.latest().generation;
           out.gauge("harmed_seconds", "For how long the job has been harmed in its present spell of trouble, or 0.",
-                    history.harm().seconds(status.time, is_running), {{"job_name", range.job}});
+                    history.harm().seconds(status.time, goes_on), {{"job_name", range.job}});
           out.gauge("silent", "1 if every worker has gone silent without ending.", history.latest().is_silent,
                     {{"job_name", range.job}});
         }
@@ -169,7 +171,8 @@ Response get_metrics(const Call& call) {
   Exposition out;
   add_peer(out, status, call.services);
   for (const peer::JobState& job : status.jobs) {
-    if (!job.running || job.published == 0) continue;
+    // A peer that is cut off does not hear that a job has ended.
+    if (!status.ready || !job.running || job.published == 0) continue;
     out.gauge("report_age_seconds", "Time since the window of a running job's latest report closed.",
               seconds(report_age(job.published, status.time)), {{"job_name", job.job}});
   }

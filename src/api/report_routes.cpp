@@ -140,6 +140,9 @@ Response get_latest(const Call& call) {
 }
 
 Response get_stream(const Call& call) {
+  if (const auto held = call.services.backend.reports().range(call.job); held && call.asked().to < held->first) {
+    throw Refusal(Code::gone, no_reports_then(call.job, {held->first, held->last}));
+  }
   EventStream stream{call.services,
                      Cursor(call.services.backend.reports(), call.job, call.asked(), resumes_after(call.request)),
                      call.services.streams.take()};

@@ -54,20 +54,23 @@ void StandalonePage::add(const std::string& report) {
 // Leaves about half: for each stretch of time, the first that is still here from its most telling report on.
 void StandalonePage::thin() {
   const Json timeline = history_.timeline_json(range_, std::max<std::int64_t>(std::ssize(reports_) / 2, 1));
-  std::set<WindowId> kept{range_.to};
+  std::set<WindowId> kept{range_.to, opening()->first};
   for (const Json& bucket : timeline.at("buckets")) kept.insert(reports_.lower_bound(bucket.at("window"))->first);
   std::erase_if(reports_, [&](const auto& report) { return !kept.contains(report.first); });
   report_bytes_ = 0;
   for (const auto& [window, report] : reports_) report_bytes_ += report.size();
 }
 
-std::string StandalonePage::html() const {
+StandalonePage::Reports::const_iterator StandalonePage::opening() const {
   if (reports_.empty()) throw Error("there is no report to show");
-  const std::string job = Json::parse(reports_.begin()->second).at("job");
-  const Json whole = history_.timeline_json(range_, 1).at("buckets").front();
+  return reports_.lower_bound(history_.timeline_json(range_, 1).at("buckets").front().at("window"));
+}
+
+std::string StandalonePage::html() const {
+  const std::string job = Json::parse(most_telling()).at("job");
   const std::string data =
       fmt::format(R"({{"job":{},"opens_at":{},"timeline":{},"incidents":{},"reports":[{}]}})", Json(job).dump(),
-                  whole.at("window").dump(), history_.timeline_json(range_, kPageBuckets).dump(),
+                  opening()->first, history_.timeline_json(range_, kPageBuckets).dump(),
                   history_.incidents_json(job, range_, kPageIncidents, false).dump(),
                   fmt::join(reports_ | std::views::values, ","));
   // In JSON a '<' can only be inside a string, where it has another spelling that cannot end the script.

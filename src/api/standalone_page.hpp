@@ -15,16 +15,21 @@ class StandalonePage {
   explicit StandalonePage(std::size_t max_report_bytes = 24 * kMiB) : max_report_bytes_(max_report_bytes) {}
 
   void add(const std::string& report);  // in window order
-  // Throws Error if no report was added.
+  const IncidentLog& history() const { return history_; }
+  // These throw Error if no report was added. The page opens at the most telling report.
+  const std::string& most_telling() const { return opening()->second; }
   std::string html() const;
 
  private:
+  using Reports = std::map<WindowId, std::string>;
+
+  Reports::const_iterator opening() const;
   void thin();
 
   std::size_t max_report_bytes_, report_bytes_ = 0;
   IncidentLog history_;
   Windows range_;
-  std::map<WindowId, std::string> reports_;
+  Reports reports_;
 };
 
 }  // namespace holdup::api

@@ -22,27 +22,18 @@ struct Options {
 // The readable account: a line whenever the answer changes, and then the most telling window in full.
 class Account {
  public:
-  explicit Account(bool explains) : explains_(explains) {}
+  // `page` is given each report after this is.
+  Account(bool explains, const api::StandalonePage& page) : explains_(explains), page_(page) {}
 
   std::string add(const std::string& report) {
     const api::Summary summary = api::summarize(report);
-    const api::Summary& last = history_.latest();
+    const api::Summary& last = page_.history().latest();
     const bool is_same =
         summary.kind == last.kind && summary.culprit == last.culprit && summary.complete == last.complete;
-    streak_ = is_same ? streak_ + 1 : 1;
-    // The busiest window of a lasting finding, a standing one last; without one, of those that cannot tell, or else of
-    // all.
     const bool is_finding = api::is_finding(summary.kind);
-    const Weight weight{summary.has_fault(), is_finding ? std::min(streak_, kLasting) : 0, summary.kind == "unknown",
-                        summary.events};
-    if (weight >= heaviest_) {
-      heaviest_ = weight;
-      most_telling_ = report;
-    }
     if (reports_++ == 0) first_ = summary.window;
     findings_ += is_finding ? 1 : 0;
     partial_ += summary.complete ? 0 : 1;
-    history_.add(summary);
     if (is_same) return "";
     const Json parsed = Json::parse(report);
     return render_line(terminal_, parsed) +
@@ -52,35 +43,31 @@ class Account {
   std::string conclusion() const {
     if (reports_ == 0) return "It holds no windows.\n";
     constexpr std::size_t kMaxIncidents = 100;
-    const Json report = Json::parse(most_telling_);
+    const Json report = Json::parse(page_.most_telling());
     const Json incidents =
-        history_.incidents_json(report.at("job"), {0, api::kLastWindow}, kMaxIncidents, false)["incidents"];
-    const std::string totals = fmt::format("{} reports {}: {} with a finding, {} partial.", reports_,
-                                           api::describe({first_, history_.latest().window}), findings_, partial_);
+        page_.history().incidents_json(report.at("job"), {0, api::kLastWindow}, kMaxIncidents, false)["incidents"];
+    const std::string totals =
+        fmt::format("{} reports {}: {} with a finding, {} partial.", reports_,
+                    api::describe({first_, page_.history().latest().window}), findings_, partial_);
     return '\n' + render_verdict(terminal_, report, "the most telling window") + render_evidence(terminal_, report) +
            (explains_ ? render_explanation(terminal_, report) : "") + '\n' + terminal_.paragraph(Style::plain, totals) +
            (incidents.empty() ? "" : render_incidents(terminal_, incidents));
   }
 
  private:
-  static constexpr std::size_t kLasting = 3;
-  using Weight = std::tuple<bool, std::size_t, bool, std::uint64_t>;
-
   const bool explains_;
   const Terminal terminal_ = Terminal::standard_output();
-  api::IncidentLog history_;
-  std::size_t reports_ = 0, findings_ = 0, partial_ = 0, streak_ = 0;
+  const api::StandalonePage& page_;
+  std::size_t reports_ = 0, findings_ = 0, partial_ = 0;
   WindowId first_ = 0;
-  Weight heaviest_;
-  std::string most_telling_;
 };
 
 int run(const Options& options) {
   traces::Input input(options.path);
   traces::Pool pool(options.threads);
   Progress progress;
-  Account account(options.explain);
   api::StandalonePage page;
+  Account account(options.explain, page);
   std::optional<traces::Output> page_file;
   if (!options.html.empty()) page_file.emplace(options.html, traces::FileKind::page, options.path);
   const auto take = [&](const std::string& report, double fraction) {
@@ -88,7 +75,7 @@ int run(const Options& options) {
       progress.hide();
       print(text);
     }
-    if (page_file) page.add(report);
+    if (page_file || !options.json) page.add(report);
     progress.show("analysing", fraction);
   };
   if (input.starts_with(traces::kBundleMagic)) {

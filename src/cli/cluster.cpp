@@ -28,8 +28,9 @@ std::optional<std::string> complaint_from(const std::function<void()>& call) {
     return error.what();
   } catch (const api::Refusal& refusal) {
     if (refusal.code >= api::Code::too_many_requests) return refusal.what();
-    const char* hint = refusal.code == api::Code::unauthorized ? "; check --credentials" : "";
-    throw api::Refusal(refusal.code, printable(refusal.what()) + hint);
+    // While a token is being changed, peers differ.
+    if (refusal.code == api::Code::unauthorized) return std::string(refusal.what()) + "; check --credentials";
+    throw api::Refusal(refusal.code, printable(refusal.what()));
   }
 }
 

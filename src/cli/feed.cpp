@@ -10,6 +10,7 @@
 #include <list>
 #include <thread>
 
+#include "base/limits.hpp"
 #include "base/parse.hpp"
 #include "cli/cluster.hpp"
 #include "cli/progress.hpp"
@@ -279,6 +280,9 @@ int run(const Options& options) {
     align_clocks(read, pool);
     return read;
   }();
+  if (trace.ops() > kMaxOperators + 1) {
+    throw Error(fmt::format("the trace has over {} operators, which is more than one process can send", kMaxOperators));
+  }
   const auto lives = chosen_lives(trace, options.only);
 
   const WindowId first = first_window(trace), start = choose_start(options.at, time.now());

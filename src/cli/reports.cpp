@@ -29,12 +29,12 @@ struct Options {
 class Printer {
  public:
   Printer(const Options& options, std::string job, api::Windows range)
-      : options_(options), job_(std::move(job)), range_(range) {}
+      : options_(options), job_(std::move(job)), range_(range), after_(std::max<WindowId>(range.from - 1, 0)) {}
 
   // Returns once the range has ended.
   void read_from(const api::Client& peer) {
     unread_.clear();
-    const std::string path = fmt::format("{}{}&after={}", api::job_path(job_, "stream"), range_query(range_), printed_);
+    const std::string path = fmt::format("{}{}&after={}", api::job_path(job_, "stream"), range_query(range_), after_);
     try {
       peer.stream(path, options_.follow ? kFollowPatience : Cluster::kPatience,
                   [&](std::string_view part) { return take(part); });
@@ -46,6 +46,13 @@ class Printer {
     if (!ended_) throw api::Unreachable("it has lost touch with the ledger, or is stopping");
   }
   WindowId printed() const { return printed_; }
+  // If no peer has the beginning of the range, says so and goes on with what is left.
+  bool skip_aged_beginning() {
+    if (gap_.empty() || printed_ != 0 || after_ == 0) return false;
+    std::cerr << "holdup: " << printable(std::exchange(gap_, {})) << '\n';
+    after_ = 0;
+    return true;
+  }
   // Why a peer could not go on without skipping reports, if none has sent anything since.
   const std::string& gap() const { return gap_; }
   std::chrono::steady_clock::duration silence() const { return std::chrono::steady_clock::now() - heard_; }
@@ -69,7 +76,7 @@ class Printer {
     if (!line.starts_with(kData)) return;
     line.remove_prefix(kData.size());
     print(options_.json ? std::string(line) : render_line(terminal_, Json::parse(line)));
-    printed_ = window_;
+    after_ = printed_ = window_;
   }
 
   const Options& options_;
@@ -77,32 +84,39 @@ class Printer {
   const std::string job_;
   const api::Windows range_;
   std::string unread_, gap_;
+  WindowId after_;  // no later report may be skipped; 0 to start anywhere
   WindowId window_ = 0, printed_ = 0;
   bool ended_ = false;
   std::chrono::steady_clock::time_point heard_ = std::chrono::steady_clock::now();
 };
 
-void print_published(const Options& options, Cluster& cluster) {
+// Returns the exit code, which is an error if reports from a given time on are lacking.
+int print_published(const Options& options, Cluster& cluster) {
   const Json jobs = cluster.jobs();
   const Json job = Cluster::choose_job(jobs, options.job);
   const api::Windows range = options.range.windows(cluster_time(jobs));
-  if (job.at("last").is_null()) return;
+  if (job.at("last").is_null()) return 0;
   const api::Windows held{job.at("first"), job.at("last")};
   if (!range.overlaps(held)) throw Error(printable(api::no_reports_then(job.at("job"), held)));
   Printer printer(options, job.at("job"), {range.from, std::min(range.to, held.to)});
   // Peers hang up on a reader that pauses, as a pager does, so it tries for as long as it gets anywhere.
-  for (;;) {
+  for (int code = 0;;) {
     const WindowId printed = printer.printed();
     try {
-      return cluster.with_peer([&](const api::Client& peer) { printer.read_from(peer); });
+      cluster.with_peer([&](const api::Client& peer) { printer.read_from(peer); });
+      return code;
     } catch (const api::Unreachable&) {
-      if (printer.printed() == printed) throw;
+      if (printer.skip_aged_beginning()) {
+        code = options.range.from.empty() ? 0 : kExitError;
+      } else if (printer.printed() == printed) {
+        throw;
+      }
     }
   }
 }
 
 // Outlasts the loss of any peer, or for a while of all.
-void follow(const Options& options, Cluster& cluster) {
+int follow(const Options& options, Cluster& cluster) {
   Json jobs = cluster.jobs();
   const api::Windows range = options.range.windows(cluster_time(jobs));
   std::vector<std::string> names;
@@ -112,14 +126,22 @@ void follow(const Options& options, Cluster& cluster) {
               << printable(options.job.empty() ? "the cluster has no jobs yet" : api::no_such_job(options.job, names))
               << "; waiting for it to begin\n";
   }
-  for (; options.job.empty() && jobs.at("jobs").empty(); jobs = cluster.jobs())
+  while (options.job.empty() && jobs.at("jobs").empty()) {
     std::this_thread::sleep_for(kRetryPeriod);
+    try {
+      jobs = cluster.jobs();
+    } catch (const api::Unreachable&) {
+      continue;
+    }
+  }
 
   Printer printer(options, options.job.empty() ? Cluster::choose_job(jobs, "").value("job", "") : options.job, range);
   for (bool warned = false;; std::this_thread::sleep_for(kRetryPeriod)) {
     try {
-      return cluster.with_peer([&](const api::Client& peer) { printer.read_from(peer); });
+      cluster.with_peer([&](const api::Client& peer) { printer.read_from(peer); });
+      return 0;
     } catch (const api::Unreachable& error) {
+      if (options.range.from.empty() && printer.skip_aged_beginning()) continue;
       const bool outage = printer.silence() > kQuietOutage;
       if (outage && !printer.gap().empty()) throw Error(printable(printer.gap()));
       if (outage && !warned) std::cerr << "holdup: still trying, but " << error.what() << '\n';
@@ -140,8 +162,7 @@ Command::Action setup(CLI::App& app) {
   holdup reports --job fraud-scoring --from 2027-01-15T08:00Z --to 2027-01-15T08:05Z --json)");
   return [options] {
     Cluster cluster(options->cluster);
-    (options->follow ? follow : print_published)(*options, cluster);
-    return 0;
+    return (options->follow ? follow : print_published)(*options, cluster);
   };
 }
 

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <chrono>
 #include <ctime>
 #include <optional>
 
@@ -19,6 +20,8 @@ std::optional<std::time_t> parse_date(std::string text) {
     std::tm time{.tm_isdst = -1};
     const char* rest = strptime(text.c_str(), form, &time);
     if (rest == nullptr) continue;
+    using namespace std::chrono;
+    if (!(year(1900 + time.tm_year) / (time.tm_mon + 1) / time.tm_mday).ok()) break;
     if (*rest == '.') rest += 1 + std::strspn(rest + 1, "0123456789");
     if (*rest == '\0') return std::mktime(&time);
     rest = strptime(rest, "%z", &time);

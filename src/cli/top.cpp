@@ -108,7 +108,7 @@ std::string recent_past(const Terminal& terminal, Cluster& cluster, const Json& 
 
 // What is wrong with a job, in a word or two; empty if nothing is.
 std::string trouble_of(const Json& job) {
-  if (!job.at("running") || job.at("last").is_null()) return "";
+  if (!job.at("running") || job.value("starting", false) || job.at("last").is_null()) return "";
   if (!is_current(job)) return "overdue";
   if (const std::string kind = job.value("kind", "none"); api::is_finding(kind)) return spaced(kind);
   return job.value("complete", true) ? "" : "partial";

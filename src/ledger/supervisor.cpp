@@ -99,7 +99,7 @@ ServiceStatus Supervisor::status() const {
           .is_member = roster().has(options_.self),
           .voting = voting,
           .leader = voting && leader_,
-          .state = state_,
+          .state = voting || !state_.starts_with("voting") ? state_ : "waiting to hear from the others",
           .refusal = refusal_,
           .pid = process_ ? process_->pid() : 0};
 }

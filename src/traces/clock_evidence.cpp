@@ -40,6 +40,7 @@ ClockWitness::ClockWitness(const Trace& trace, Pool& pool, bool with_collectives
     : trace_(trace), pool_(pool), with_collectives_(with_collectives) {
   std::uint64_t seconds = 0;
   for (const Life& life : trace.lives()) {
+    if (life.key.incarnation > 1) followers_.back().restarts = true;
     followers_.push_back({.reader = Spool::Reader(life.events), .last = life.first});
     seconds += (life.events.last() - life.first) / kSecond + 1;
   }
@@ -125,6 +126,18 @@ void ClockWitness::sample(std::uint32_t life, const Event& event) {
   if (follower.waiting) follower.wait = event;
 }
 
+// A restart may use numbers again. So where a worker has restarted, two stamps belong together only if each lies in the
+// other's life.
+bool ClockWitness::are_of_one_time(const Half& a, const Half& b) const {
+  const auto lies_in = [this](const Half& stamp, std::uint32_t other) {
+    const Life& life = trace_.lives()[other];
+    const Nanos time = stamp.time + offsets_[stamp.life] - offsets_[other];
+    return (life.key.incarnation == 1 || time >= life.first) &&
+           (!followers_[other].restarts || time <= life.events.last());
+  };
+  return lies_in(a, b.life) && lies_in(b, a.life);
+}
+
 // Of duplicates, the first send and the first receive count.
 void ClockWitness::match_messages() {
   for (Follower& follower : followers_) {
@@ -140,11 +153,7 @@ void ClockWitness::match_messages() {
   std::erase_if(flights_, [&](const auto& entry) {
     const auto& [send, recv, noted] = entry.second;
     if (send.time == kUnmeasured || recv.time == kUnmeasured) return noted + kPatience < now_;
-    // A restart may use numbers again, so a receive from before it can be of an earlier message.
-    const Life& sender = trace_.lives()[send.life];
-    if (sender.key.incarnation == 1 || recv.time >= sender.first) {
-      note(send, recv, recv.waking ? recv.time - send.time : kUnmeasured);
-    }
+    if (are_of_one_time(send, recv)) note(send, recv, recv.waking ? recv.time - send.time : kUnmeasured);
     return true;
   });
 }
@@ -162,6 +171,10 @@ void ClockWitness::match_collectives() {
     const auto [found, is_new] = last_to_enter_.try_emplace(member.collective, member);
     if (is_new) continue;
     Member& last = found->second;
+    if (!are_of_one_time({member.left, member.life}, {last.left, last.life})) {
+      if (member.left + offsets_[member.life] > last.left + offsets_[last.life]) last = member;
+      continue;
+    }
     if (member.waited < last.waited) std::swap(member, last);
     note({last.left - last.waited, last.life}, {member.left, member.life}, member.left - last.left);
     note({member.left - member.waited, member.life}, {last.left, last.life}, kUnmeasured);

@@ -83,6 +83,7 @@ class ClockWitness {
     Spool::Reader reader;
     Event wait;  // the last, while it lasts
     bool waiting = false;
+    bool restarts = false;  // the worker has a later life
     Nanos last = 0, equal_stamps = 0, equal_weight = 0;
     std::vector<std::pair<Key, Half>> sends, recvs;
     std::vector<Member> collectives;
@@ -91,6 +92,7 @@ class ClockWitness {
   void follow(std::uint32_t life, Nanos until, ClockEvidence::Passage& passage);
   bool is_sampled(const Key& key) const;
   void sample(std::uint32_t life, const Event& event);
+  bool are_of_one_time(const Half& a, const Half& b) const;
   void match_messages();
   void match_collectives();
   void note(const Half& send, const Half& recv, Nanos waking_delay);

@@ -6,7 +6,7 @@
 #include <string>
 #include <string_view>
 
-struct gzFile_s;
+#include "base/descriptor.hpp"
 
 namespace holdup::traces {
 
@@ -20,6 +20,9 @@ class Input {
   explicit Input(const std::string& path);
   // Takes over an open file, which messages call `name`.
   Input(int descriptor, std::string name);
+  Input(Input&& other) noexcept;
+  Input& operator=(Input&& other) noexcept;
+  ~Input();
 
   // Fills `into`, and returns how much it read: less than `size` only at the end.
   std::size_t read(char* into, std::size_t size);
@@ -27,6 +30,7 @@ class Input {
   std::string_view peek(std::size_t size);
   bool starts_with(std::string_view prefix) { return peek(prefix.size()) == prefix; }
 
+  bool is_packed() const { return gzip_ != nullptr; }
   // Whether it is a plain file, and so `rewind` and `read_again` work.
   bool can_read_again() const;
   // Makes all of it unread again.
@@ -39,11 +43,16 @@ class Input {
   double fraction_read() const;
 
  private:
+  struct Gzip;
+
   std::size_t read_file(char* into, std::size_t size);
+  std::size_t read_bytes(char* into, std::size_t size) const;
+  std::size_t unpack(char* into, std::size_t size);
+  [[noreturn]] void fail() const;
 
   std::string name_;
-  std::unique_ptr<gzFile_s, int (*)(gzFile_s*)> file_;
-  int descriptor_;  // which `file_` closes
+  Descriptor file_;
+  std::unique_ptr<Gzip> gzip_;
   std::int64_t file_bytes_ = 0, first_byte_ = 0;
   std::string peeked_;
 };

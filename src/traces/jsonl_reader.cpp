@@ -32,10 +32,11 @@ class JsonlReader {
       chunk.buffer.resize(std::max(chunk.buffer.size(), size + kChunkBytes + kParserPadding));
       const std::size_t got = input_.read(chunk.buffer.data() + size, kChunkBytes);
       const std::string_view text(chunk.buffer.data(), size += got);
-      too_long_ = std::min(text.find('\n'), size) > kMaxLineBytes;
+      too_long_ = std::min(text.find('\n'), size) > longest_line_;
       at_end_ = got < kChunkBytes || too_long_;
       if (!too_long_) whole = at_end_ ? size : text.rfind('\n') + 1;
     }
+    if (!too_long_) longest_line_ = kMaxLineBytes;
     if (at_end_ && whole != 0 && chunk.buffer[whole - 1] != '\n') chunk.buffer[whole++] = '\n';
     chunk.text = {chunk.buffer.data(), whole};
     carried_.assign(chunk.buffer, whole, at_end_ ? 0 : size - whole);
@@ -44,7 +45,15 @@ class JsonlReader {
   // Adds the chunks' lines to the trace, in the file's order.
   void commit(ParsedLines& parsed) {
     std::uint32_t line = 0;
+    const auto add_naming = [&](const ParsedLines::Naming& naming) {
+      line = naming.line;
+      if (naming.note.empty()) return trace_.name(naming.worker, naming.names);
+      apply_note(naming.worker, naming.names, naming.note, trace_);
+    };
     try {
+      // An export's first line comes before its operators, as it decides how many there may be.
+      auto naming = parsed.namings.begin();
+      for (; naming != parsed.namings.end() && naming->events_before == 0; ++naming) add_naming(*naming);
       std::vector<segment::OpId> ops;
       for (const ParsedLines::Text& op : parsed.ops) {
         line = op.line;
@@ -70,14 +79,9 @@ class JsonlReader {
           trace_.add(parsed.events[next]);
         }
       };
-      for (const ParsedLines::Naming& naming : parsed.namings) {
-        add_events(naming.events_before);
-        line = naming.line;
-        if (naming.note.empty()) {
-          trace_.name(naming.worker, naming.names);
-        } else {
-          apply_note(naming.worker, naming.names, naming.note, trace_);
-        }
+      for (; naming != parsed.namings.end(); ++naming) {
+        add_events(naming->events_before);
+        add_naming(*naming);
       }
       add_events(parsed.events.size());
     } catch (const Error& error) {
@@ -89,7 +93,7 @@ class JsonlReader {
 
   Trace finish() {
     if (too_long_)
-      fail(0, fmt::format("it is longer than {} bytes; a trace has one event on each line", kMaxLineBytes));
+      fail(0, fmt::format("it is longer than {} bytes; a trace has one event on each line", longest_line_));
     try {
       trace_.close();
     } catch (const Error& error) {
@@ -105,6 +109,7 @@ class JsonlReader {
 
   Input& input_;
   std::string carried_;  // the start of a line whose end is not yet read
+  std::size_t longest_line_ = input_.starts_with(kExportStart) ? kMaxExportStartBytes : kMaxLineBytes;
   bool at_end_ = false, too_long_ = false;
   std::uint64_t lines_ = 0;
   Trace trace_;

@@ -7,10 +7,12 @@
 
 #include <array>
 #include <cstring>
+#include <regex>
 
 #include "base/error.hpp"
 #include "base/units.hpp"
 #include "traces/bundle.hpp"
+#include "traces/jsonl_reader.hpp"
 
 namespace holdup::traces {
 namespace {
@@ -20,18 +22,19 @@ namespace fs = std::filesystem;
 struct KindOfFile {
   const char* noun;
   std::string_view extension;
-  std::string_view start, mark;  // holdup's own output begins with `start`, and has `mark` in its first kHeadBytes
+  std::string_view start;  // holdup's own output begins with this
+  const char* then = "";   // and goes on with a match of this pattern, within its first kHeadBytes
 };
 
 constexpr std::size_t kHeadBytes = 256;
-// In the order of FileKind. A recorded trace has no mark, so an export never replaces one.
+// In the order of FileKind. A recorded trace is none of these, so nothing is ever written to one.
 constexpr std::array<KindOfFile, 6> kKindsOfFile{{
-    {"a bundle", ".bundle", kBundleMagic, ""},
-    {"a JSON Lines export", ".jsonl", R"({"worker":0,"ev":"name","holdup":)", ""},
-    {"a Perfetto export", ".json", R"({"displayTimeUnit":"ns","otherData":{"start_unix_s")", ""},
-    {"a page", ".html", "<!doctype html>", "<title>holdup</title>"},
-    {"a list of acknowledgements", ".jsonl", R"({"worker":)", R"(,"window":)"},
-    {"a cluster's description", ".json", "{\n  \"cluster\": ", "\n  \"peers\": [\n    {\n      \"pid\": "},
+    {"a bundle", ".bundle", kBundleMagic},
+    {"a JSON Lines export", ".jsonl", kExportStart},
+    {"a Perfetto export", ".json", R"({"displayTimeUnit":"ns","otherData":{"start_unix_s")"},
+    {"a page", ".html", "<!doctype html>", R"([^]*<title>holdup</title>)"},
+    {"a list of acknowledgements", ".jsonl", R"({"worker":)", R"(\d+,"window":\d+,"events":\d+\}\n)"},
+    {"a cluster's description", ".json", "{\n  \"cluster\": ", R"(.*\n  "peers": \[\n    \{\n      "pid": )"},
 }};
 
 const KindOfFile& about(FileKind kind) { return kKindsOfFile.at(static_cast<std::size_t>(kind)); }
@@ -43,10 +46,13 @@ std::optional<struct stat> regular_file(const std::string& path, int descriptor)
   return failed == 0 && S_ISREG(status.st_mode) ? std::optional(status) : std::nullopt;
 }
 
-bool is_earlier_output(const std::string& path, const KindOfFile& kind) {
-  std::string head(kHeadBytes, '\0');
-  head.resize(Input(path).read(head.data(), head.size()));
-  return head.starts_with(kind.start) && head.find(kind.mark) != head.npos;
+bool is_earlier_output(const std::string& path, FileKind kind) {
+  Input input(path);
+  const std::string_view head = input.peek(kHeadBytes), start = about(kind).start;
+  if (kind == FileKind::acknowledgements && input.is_packed()) return false;  // plain lines would be appended
+  return head.starts_with(start) &&
+         std::regex_search(head.begin() + start.size(), head.end(), std::regex(about(kind).then),
+                           std::regex_constants::match_continuous);
 }
 
 // Any JSON may be called .json.
@@ -75,7 +81,7 @@ void check_writable(const std::string& path, FileKind kind, const std::string& i
   if (old && source && old->st_dev == source->st_dev && old->st_ino == source->st_ino) throw refuse("it is the input");
   if (old && path != "-") {
     if (access(path.c_str(), W_OK) != 0) throw refuse("it is read-only");
-    if (old->st_size > 0 && !is_earlier_output(path, wanted)) {
+    if (old->st_size > 0 && !is_earlier_output(path, kind)) {
       throw refuse(
           fmt::format("it exists, and is not {} that holdup wrote. Move it, or use another name", wanted.noun));
     }

@@ -6,6 +6,8 @@
 
 #include "traces/input.hpp"
 
+struct gzFile_s;
+
 namespace holdup::traces {
 
 enum class FileKind { bundle, jsonl, perfetto, page, acknowledgements, cluster_description };

@@ -14,6 +14,8 @@ namespace {
 using segment::Kind;
 
 constexpr Nanos kMinute = 60 * kSecond;
+// Each process of a live job has a limit of its own.
+constexpr std::size_t kMaxExportedOperators = std::size_t{16} * kMaxOperators;
 
 void check_name(std::string_view name) {
   if (name.size() > kMaxNameBytes) {
@@ -27,7 +29,8 @@ void check_name(std::string_view name) {
 segment::OpId Trace::op(std::string_view name) {
   if (const auto found = op_ids_.find(name); found != op_ids_.end()) return found->second;
   check_name(name);
-  if (op_names_.size() > kMaxOperators) throw Error(fmt::format("there are more than {} operators", kMaxOperators));
+  const std::size_t most = is_export_ ? kMaxExportedOperators : kMaxOperators;
+  if (op_names_.size() > most) throw Error(fmt::format("there are more than {} operators", most));
   op_names_.emplace_back(name);
   return op_ids_[op_names_.back()] = static_cast<segment::OpId>(op_names_.size() - 1);
 }
@@ -55,7 +58,8 @@ void Trace::add(const Event& event) {
   // Nothing here branches on the kind, which no processor could predict.
   constexpr auto bit = [](Kind kind) { return 1U << static_cast<unsigned>(kind); };
   const std::uint32_t names_worker = (bit(event.kind) & (bit(Kind::send) | bit(Kind::recv) | bit(Kind::wait_on))) != 0;
-  const WorkerId highest = std::max(event.worker, event.peer & -names_worker);
+  // An export says how many workers there are, and a live job may name one that it does not have.
+  const WorkerId highest = is_export_ ? event.worker : std::max(event.worker, event.peer & -names_worker);
   if (highest >= workers_.size()) count_worker(highest);
   Worker& worker = workers_[event.worker];
   if (worker.life != kNoLife && event.time < lives_[worker.life].events.last()) {

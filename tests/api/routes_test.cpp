@@ -30,6 +30,15 @@ TEST(Routes, ServeReportsByteForByteFromAnyWindow) {
   EXPECT_EQ(peer.get(job_path("j", "latest")), lines("j", kStart + 20, "3"));
 }
 
+TEST(Routes, APathInAPeersUrlIsKept) {
+  const TestPeer peer;
+  const auto get = [&](const std::string& rest) {
+    return Client(peer.client().url() + rest, std::nullopt).get("/api/v1/jobs", kPatience);
+  };
+  for (const char* rest : {"/", "/#job=a/b", "/index.html?x", "/api/v1/status"}) EXPECT_NO_THROW(get(rest)) << rest;
+  EXPECT_THAT([&] { get("/staging/"); }, refuses(Code::not_found));
+}
+
 TEST(Routes, AJobsNameMayHoldAnything) {
   TestPeer peer;
   for (const std::string job : {"a/b/reports", "..", "100% + ?#&=", "\"<é>\\\n\x1b[2J", "%2F", "*"}) {
@@ -172,6 +181,7 @@ TEST(Routes, AStreamRefusesToSkipReports) {
   const store::Published late{"j", kStart, kStart - 1, store::Published::compress(make_report("j", kStart, '.'))};
   peer.backend.reports().append({&late, 1});
   EXPECT_THAT([&] { peer.get(job_path("j", "stream") + fmt::format("after={}", kStart - 2)); }, refuses(Code::gone));
+  EXPECT_THAT([&] { peer.get(job_path("j", "stream") + fmt::format("to={}", kStart - 1)); }, refuses(Code::gone));
   EXPECT_THAT(peer.get(job_path("j", "stream") + fmt::format("after={}&to={}", kStart - 1, kStart)), HasSubstr("id:"));
 }
 

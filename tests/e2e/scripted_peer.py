@@ -68,6 +68,8 @@ class ScriptedPeer(ThreadingHTTPServer):
         self.latest = report(finding("unexplained"))
         self.incidents: list[Json] = []  # newest first
         self.job: Json = {"job": JOB, "running": True, "fresh": True, "first": NOW - 1000, "last": NOW - 1}
+        self.other_jobs: list[Json] = []
+        self.status: Json = {"self": "a:1", "peers": [], "time_ms": NOW * 1000, "retained_seconds": 60}
         self.windows_asked: set[int] = set()
         peer = self
 
@@ -98,7 +100,7 @@ class ScriptedPeer(ThreadingHTTPServer):
 
     def answer(self, resource: str, query: dict[str, str]) -> Json:
         if resource == "jobs":
-            return {"jobs": [self.job], "time_ms": NOW * 1000 + 500, "ready": True}
+            return {"jobs": [*self.other_jobs, self.job], "time_ms": NOW * 1000 + 500, "ready": True}
         if resource in ("reports", "latest"):
             window = int(query.get("from", NOW - 1))
             self.windows_asked.add(window)
@@ -107,5 +109,4 @@ class ScriptedPeer(ThreadingHTTPServer):
             found = [one for one in self.incidents if one["from"] <= int(query.get("to", NOW))]
             return {"incidents": found[: int(query["limit"])], "more": len(found) > int(query["limit"])}
         disk = {data: {"bytes": 0, "budget_bytes": 1} for data in ("segments", "reports", "incidents")}
-        status = {"self": "a:1", "peers": [], "problems": [], "retained_seconds": 60, "written_bytes_per_day": 0}
-        return status | disk | {"buckets": [], "pins": []}
+        return disk | {"problems": [], "written_bytes_per_day": 0, "buckets": [], "pins": []} | self.status

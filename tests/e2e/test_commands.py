@@ -49,6 +49,7 @@ def test_why_exits_with_its_answer(shared_cluster: Cluster, onset: Json) -> None
     code, text = why("--job", "slow", "--to", "2020-01-01")
     assert code == 2 and "it has them from" in text
     assert why("--job", "slow", "--from", "yesterday")[0] == 2
+    assert "is not a time" in why("--job", "slow", "--from", "2020-02-30")[1]
 
     wait_for(lambda: why("--job", "brief")[0] == 3, "the last report to grow old")
     assert why("--job", "brief")[1].startswith("Cannot tell: the last report of job 'brief' is")

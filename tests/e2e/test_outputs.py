@@ -22,6 +22,9 @@ def files(tmp_path: Path) -> Path:
     (tmp_path / "hard.bundle").hardlink_to(tmp_path / "i.bundle")
     (tmp_path / "mine.html").write_text("<!doctype html><title>Mine</title>")
     (tmp_path / "cluster.json").write_text('{"cluster": "mine"}')
+    (tmp_path / "panes.jsonl").write_text('{"worker":0,"t":1800000000000000000,"ev":"wait","window":7}\n')
+    shutil.copy(ROOT / "tests/data/formats/version-2-export.jsonl", tmp_path / "export.jsonl")
+    (tmp_path / "acks.jsonl.gz").write_bytes(gzip.compress(b'{"worker":0,"window":1,"events":2}\n'))
     (tmp_path / "notes").write_text("precious")
     return tmp_path
 
@@ -49,6 +52,9 @@ def holdup(directory: Path, line: str) -> subprocess.CompletedProcess[str]:
         ("export --cluster 127.0.0.1:PORT --out notes", "it exists"),
         ("feed a.jsonl --cluster 127.0.0.1:PORT --job j --acks a.jsonl", "it is the input"),
         ("feed a.jsonl --cluster 127.0.0.1:PORT --job j --acks b.jsonl", "it exists"),
+        ("feed a.jsonl --cluster 127.0.0.1:PORT --job j --acks panes.jsonl", "it exists"),
+        ("feed a.jsonl --cluster 127.0.0.1:PORT --job j --acks export.jsonl", "it exists"),
+        ("feed a.jsonl --cluster 127.0.0.1:PORT --job j --acks acks.jsonl.gz", "it exists"),
         ("up --dir . --port PORT", "it exists"),
     ],
 )

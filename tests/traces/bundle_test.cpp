@@ -1,5 +1,6 @@
 #include "traces/bundle.hpp"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <unistd.h>
 #include <zlib.h>
@@ -159,6 +160,47 @@ TEST(Bundle, KeepsGapsConflictsClocksAndGenerations) {
   for (const std::size_t first : {0, 2}) {
     expect_faithful(bundle_from(windows, first), windows.size() - first);
   }
+}
+
+// Two windows, in each of which every worker records what `fill` adds.
+Windows job_of(std::uint32_t workers, const std::string& name,
+               const std::function<void(segment::Cutter&, Nanos)>& fill) {
+  Windows windows(2);
+  const WindowId first = window_at(kOrigin);
+  for (WorkerId worker = 0; worker < workers; ++worker) {
+    const auto keep = [&](const Blob& blob) {
+      const SliceId slice = segment::peek(blob.view()).slice - first_slice(first);
+      windows[slice / kSlicesPerWindow].sealed.slices[slice % kSlicesPerWindow].push_back(blob);
+    };
+    std::string op;
+    const auto op_name = [&](segment::OpId id) -> std::string_view { return op = fmt::format("{}.{}", worker, id); };
+    segment::Cutter cutter({worker, 1}, {name, name, name}, first_slice(first), op_name, keep);
+    for (const Nanos start : {kOrigin, kOrigin + kSecond}) fill(cutter, start);
+    cutter.advance(kOrigin + 2 * kSecond);
+  }
+  Pool pool(1);
+  std::size_t reported = 0;
+  Analyzer analyzer(pool, [&](const std::string& report) { windows[reported++].report = report; });
+  for (WindowId i = 0; i < 2; ++i) {
+    windows[i].sealed.spec = {"j", 1, workers, first + i, first};
+    analyzer.add(windows[i].sealed);
+  }
+  analyzer.flush();
+  return windows;
+}
+
+TEST(Bundle, IsReadBackAsJsonLinesPastTheLimitsOfAPlainTrace) {
+  const Windows large = job_of(400, std::string(kMaxNameBytes, 'n'),
+                               [](segment::Cutter& cutter, Nanos time) { cutter.add(time, Kind::run, 1, 0, 0); });
+  ASSERT_GT(large[0].report.size(), kMaxLineBytes);
+  expect_faithful(bundle_from(large, 1), 1);
+
+  const auto many_operators = [](segment::Cutter& cutter, Nanos time) {
+    for (segment::OpId op = 1; op <= kMaxOperators; ++op) cutter.add(time + op, Kind::run, op, 0, 0);
+  };
+  expect_faithful(bundle_from(job_of(2, "", many_operators), 0), 2);
+  const auto outsider = [](segment::Cutter& cutter, Nanos time) { cutter.add(time, Kind::send, 0, UINT32_MAX, time); };
+  expect_faithful(bundle_from(job_of(2, "", outsider), 0), 2);
 }
 
 TEST(Bundle, RefusesASliceThatWouldDecodeToMoreThanAClusterTakes) {

@@ -233,6 +233,32 @@ TEST(ClockAlignment, UsesCollectives) {
   expect_aligned(truth, scattered, kMillisecond / 2, {0, 8});
 }
 
+// Four workers end, and two seconds later begin again from round `resumed`. The job grows to `later` workers.
+Trace restarted_job(std::uint64_t resumed, WorkerId later) {
+  constexpr std::uint64_t kRounds = 100;
+  Trace trace;
+  for (const Nanos life : {0, 1}) {
+    for (WorkerId worker = 0; worker < (life == 0 ? 4 : later); ++worker) {
+      Nanos time = kOrigin + life * 12 * kSecond + worker;
+      for (std::uint64_t round = 0; round < kRounds; ++round, time += 100 * kMillisecond) {
+        trace.add({time, worker, Kind::run});
+        trace.add(
+            {time + (worker == 3 ? 99 : 20) * kMillisecond, worker, Kind::wait_group, 0, 1, round + life * resumed});
+      }
+      trace.add({time, worker, Kind::end});
+    }
+  }
+  trace.close();
+  return trace;
+}
+
+TEST(ClockAlignment, KeepsApartTheRoundsOfARestartThatUsesTheirNumbersAgain) {
+  const auto none = [](const Life&, Nanos) { return Nanos{0}; };
+  for (const auto& [resumed, later] : {std::pair(0, 4), {70, 4}, {0, 6}}) {
+    EXPECT_FALSE(residue(restarted_job(resumed, later), none, 0).is_touched) << resumed << " " << later;
+  }
+}
+
 class RecordedClocks : public testing::TestWithParam<const char*> {};
 
 TEST_P(RecordedClocks, AreLeftAloneWhenTrueAndRestoredWhenNot) {

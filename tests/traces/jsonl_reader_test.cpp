@@ -9,8 +9,10 @@
 #include <set>
 
 #include "base/parse.hpp"
+#include "base/scratch_directory.hpp"
 #include "traces/field_order.hpp"
 #include "traces/line_parser.hpp"
+#include "traces/output.hpp"
 #include "traces/samples.hpp"
 
 namespace holdup::traces {
@@ -136,6 +138,26 @@ TEST(JsonlReader, RefusesWhatCannotBeAnalysed) {
   EXPECT_THAT(complaint(packed.substr(0, packed.size() / 2)), HasSubstr("truncated"));
   packed[packed.size() - 6] ^= 1;
   EXPECT_THAT(complaint(packed), HasSubstr("gzip data is damaged"));
+}
+
+TEST(JsonlReader, ReadsEveryGzipMemberAndPassesOverNothing) {
+  const auto packed = [](std::string_view text) {
+    const test::ScratchDirectory directory;
+    Output output(directory.path() / "part.gz", FileKind::jsonl, "");
+    output.write(text);
+    output.commit();
+    std::ifstream file(directory.path() / "part.gz");
+    return std::string(std::istreambuf_iterator<char>(file), {});
+  };
+  const std::string first = packed(line(0, 0, R"("wait")")), second = line(0, 1, R"("wait")");
+  EXPECT_EQ(trace_of(first + packed("") + packed(second)).events(), 2);
+  EXPECT_EQ(trace_of(first + std::string(512, '\0') + packed(second) + std::string(512, '\0')).events(), 2);
+  EXPECT_THAT(complaint(first + second), HasSubstr("something else after its gzip data"));
+  for (const std::size_t byte : {0, 1}) {
+    std::string damaged = packed(second);
+    damaged[byte] ^= 1;
+    EXPECT_THAT(complaint(first + damaged), HasSubstr("gzip data"));
+  }
 }
 
 TEST(JsonlReader, AWorkerIsMissingOnlyAfterALastEventThatIsNoEnd) {

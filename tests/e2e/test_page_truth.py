@@ -1,0 +1,105 @@
+"""The page's links lead where they say, and it agrees with the commands."""
+# Selenium has few annotations.
+# mypy: allow-untyped-calls
+
+import re
+import subprocess
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from browser import sees, text_of
+from local_cluster import BINARY, ROOT, Cluster, Json, wait_for
+from scripted_peer import JOB, NOW, ScriptedPeer, finding, named, report
+from selenium import webdriver
+from selenium.webdriver.common.by import By
+from selenium.webdriver.common.keys import Keys
+
+
+@pytest.fixture
+def peer() -> Iterator[ScriptedPeer]:
+    with ScriptedPeer() as started:
+        yield started
+
+
+def test_a_file_opens_at_the_commands_verdict_and_has_an_end(tmp_path: Path, page: webdriver.Chrome) -> None:
+    html = tmp_path / "page.html"
+    for name in ("flink-hot-key", "lammps-straggler", "flink-straggler"):
+        command = [BINARY, "analyze", ROOT / f"tests/data/traces/{name}/trace.jsonl.gz", "--html", html]
+        said = subprocess.check_output(command, text=True)
+        (opens_at,) = re.findall(r'"opens_at":(\d+)', html.read_text())
+        assert time.strftime("%FT%TZ (the most telling window)", time.gmtime(int(opens_at))) in said
+
+    page.get(html.as_uri())
+    sees(page, "#verdict", "From a file")
+    chart = page.find_element(By.CSS_SELECTOR, ".chart")
+    last = chart.get_attribute("aria-valuemax")
+    chart.send_keys(Keys.HOME, Keys.END)
+    wait_for(lambda: f"at={last}" in page.current_url, "the last second", 10)
+    sees(page, "#verdict", "From a file")
+
+
+def test_a_link_names_the_job_that_the_page_chose(peer: ScriptedPeer, page: webdriver.Chrome) -> None:
+    peer.other_jobs = [peer.job | {"job": "healthy"}]
+    peer.job |= {"kind": "slow_worker", "culprit": "worker 68", "health": "slower"}
+    peer.latest = report(finding("slow_worker", **named(68)))
+    peer.status["peers"] = [{"address": "b:1", "live": False}]
+    page.get(peer.url)
+    sees(page, "#health", "b:1")
+    page.find_element(By.LINK_TEXT, "tm-17").click()
+    wait_for(lambda: "process=tm-17" in page.current_url, "the address to follow")
+    assert f"job={JOB}" in page.current_url
+
+    page.get(peer.url + "/#")
+    peer.shutdown()
+    sees(page, "#verdict", "Any other peer")
+    assert f"job={JOB}" in str(page.find_element(By.LINK_TEXT, "b:2").get_attribute("href"))
+
+
+def test_events_are_offered_only_while_a_bundle_can_be_made(peer: ScriptedPeer, page: webdriver.Chrome) -> None:
+    peer.status["segments"] = {"bytes": 99, "budget_bytes": 100}
+    for age, offered in ((30, True), (55, False)):
+        page.get("about:blank")
+        page.get(f"{peer.url}/#job={JOB}&at={NOW - age}")
+        sees(page, "#health", "Raw events")
+        sees(page, "#downloads", "report")
+        assert ("events" in text_of(page, "#downloads")) == offered
+
+
+def test_a_day_that_does_not_exist_is_refused(peer: ScriptedPeer, page: webdriver.Chrome) -> None:
+    page.get(peer.url)
+    sees(page, "#clock", "Live")
+    field = page.find_element(By.ID, "time")
+    field.send_keys("2027-02-30", Keys.ENTER)
+    assert "Give 14:05" in str(field.get_attribute("validationMessage"))
+    field.clear()
+    field.send_keys("2027-02-28 10:00", Keys.ENTER)
+    wait_for(lambda: "at=" in page.current_url, "a real day to be taken")
+
+
+def test_a_job_that_has_just_begun_is_not_overdue(peer: ScriptedPeer, page: webdriver.Chrome) -> None:
+    peer.job |= {"overdue": True, "starting": True, "waiting_for": "its first events"}
+    page.get(peer.url)
+    sees(page, "#verdict", "has just begun")
+    assert "overdue" not in text_of(page, "body").lower()
+
+
+def test_a_relaunch_brings_back_neither_the_old_verdict_nor_its_age(cluster: Cluster) -> None:
+    def job() -> Json:
+        return dict(cluster.peers[0].get("/api/v1/jobs").json()["jobs"][0])
+
+    def launch(*options: str) -> None:
+        old = job()
+        cluster.start("synth", "--job=j", "--virtual", "--rate=2000", "--duration=2s", *options)
+        while (now := job())["last"] == old["last"]:
+            assert not now["running"] or now["overdue"], "the old run's report stands for the new one"
+            assert "behind" not in str(cluster.peers[0].get("/api/v1/status").json()["problems"])
+            time.sleep(0.02)
+        wait_for(lambda: not job()["running"], "the job's end")
+
+    cluster.run("synth", "--job=j", "--virtual", "--workers=4", "--rate=2000", "--duration=2s")
+    wait_for(lambda: not job()["running"], "the job's end")
+    launch("--workers=3")
+    wait_for(lambda: not job()["fresh"], "its last report to grow old")
+    launch("--workers=2")

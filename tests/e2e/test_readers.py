@@ -1,0 +1,52 @@
+"""Commands that read say what they leave out, and outlast what the manual says they do."""
+
+import json
+import subprocess
+import time
+from pathlib import Path
+
+from local_cluster import Cluster, make_credentials, wait_for
+
+TINY_JOB = ("--job=j", "--virtual", "--workers=2", "--rate=500")
+
+
+def test_reports_that_have_aged_out_are_never_skipped_in_silence(tmp_path: Path) -> None:
+    with Cluster(tmp_path / "cluster", options=["--report-bytes=64KB"]) as cluster:
+        cluster.start("synth", "--job=j", "--virtual", "--workers=40", "--rate=500")
+        first = cluster.wait_for_report("j")["window"]
+        wait_for(
+            lambda: all(first + 3 < (p.reports("j") or [{"window": 0}])[0]["window"] for p in cluster.peers), "age"
+        )
+        last = cluster.reports("j")[-1]["window"]
+
+        for to in (first + 1, last):
+            done = cluster.run("reports", "--follow", "--from", first, "--to", to)
+            assert (done.returncode, done.stdout) == (2, "") and "aged out" in done.stderr
+        done = cluster.run("reports", "--from", first)
+        assert done.returncode == 2 and done.stdout and "aged out" in done.stderr
+        done = cluster.run("reports", "--last=1h")
+        assert done.returncode == 0 and done.stdout and "aged out" in done.stderr
+
+
+def test_a_follower_outlasts_an_outage_before_the_first_job(cluster: Cluster) -> None:
+    follower = cluster.start("reports", "--follow", "--json", stdout=subprocess.PIPE)
+    time.sleep(2)
+    for peer in cluster.peers:
+        peer.kill()
+    time.sleep(1)
+    for peer in cluster.peers:
+        peer.restart()
+    cluster.start("synth", *TINY_JOB)
+    assert follower.stdout and json.loads(follower.stdout.readline() or "{}").get("job") == "j"
+
+
+def test_readers_and_peers_work_while_the_reader_token_changes(tmp_path: Path) -> None:
+    credentials = make_credentials(tmp_path / "credentials")
+    with Cluster(tmp_path / "cluster", credentials=credentials) as cluster:
+        cluster.start("synth", *TINY_JOB)
+        cluster.wait_for_report("j")
+        for role in ("peer", "reader"):
+            (credentials / role / "reader.token").write_text("a-new-reader-token-0123456789\n")
+        cluster.peers[2].restart()
+        ask = ("status", "--credentials", credentials / "reader")
+        wait_for(lambda: cluster.run(*ask).stdout.startswith("Healthy"), "the one peer with the new token to answer")
