@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <chrono>
+#include <numeric>
 #include <random>
 
 #include "api/words.hpp"
@@ -125,18 +126,17 @@ bool can_export(Backend& backend, const std::string& job, Windows range, SliceId
   }
 }
 
-// This starts from this peer's own oldest events.
 std::optional<WindowId> first_replayable(Backend& backend, const std::string& job, Windows range) {
   // Events go on aging out while a bundle is being sent.
   constexpr WindowId kMarginWindows = 2;
-  if (can_export(backend, job, range)) return range.from;
-  const peer::Status status = backend.status();
-  const WindowId oldest = std::max(range.from, window_at(status.time - status.retained));
-  for (WindowId step = 1;; step += (step + 1) / 2) {
-    const WindowId window = std::min(oldest + step, range.to);
-    if (can_export(backend, job, {window, range.to})) return std::min(window + kMarginWindows, range.to);
-    if (window == range.to) return std::nullopt;
+  const auto has_aged_out = [&](WindowId window) { return !can_export(backend, job, {window, range.to}); };
+  if (!has_aged_out(range.from)) return range.from;
+  WindowId gone = range.from, kept = range.to + 1;
+  while (kept - gone > 1) {
+    const WindowId middle = std::midpoint(gone, kept);
+    (has_aged_out(middle) ? gone : kept) = middle;
   }
+  return kept > range.to ? std::nullopt : std::optional(std::min(kept + kMarginWindows, range.to));
 }
 
 }  // namespace holdup::api

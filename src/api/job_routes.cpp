@@ -69,7 +69,10 @@ Response get_jobs(const Call& call) {
   }
   for (peer::JobState state : call.status.jobs) {
     Json& job = entry(state.job);
-    if (state.running && !on_time.contains(state.job)) {
+    const bool has_no_report_of_its_own = state.reported_through() > state.published;
+    if (call.has_aged_out(state.job)) job["aged_out"] = true;
+    if (state.running && (has_no_report_of_its_own || !on_time.contains(state.job))) {
+      job["starting"] = has_no_report_of_its_own && report_age(state.next, now) <= kOverdueAfter;
       if (call.status.ready && state.sealed <= state.published && !job["last"].is_null())
         state = call.services.lookout.complete(std::move(state), call.status);
       job.update({{"overdue", true}, {"waiting_for", waiting_for(call, state)}});

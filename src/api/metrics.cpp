@@ -172,9 +172,9 @@ Response get_metrics(const Call& call) {
   add_peer(out, status, call.services);
   for (const peer::JobState& job : status.jobs) {
     // A peer that is cut off does not hear that a job has ended.
-    if (!status.ready || !job.running || job.published == 0) continue;
+    if (!status.ready || !job.running) continue;
     out.gauge("report_age_seconds", "Time since the window of a running job's latest report closed.",
-              seconds(report_age(job.published, status.time)), {{"job_name", job.job}});
+              seconds(report_age(job.reported_through(), status.time)), {{"job_name", job.job}});
   }
   for (const store::ReportStore::Range& range : call.services.backend.reports().jobs()) {
     if (status.current) add_job(out, call, range);

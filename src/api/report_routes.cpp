@@ -111,9 +111,8 @@ Response get_reports(const Call& call) {
   Response response{.type = "application/x-ndjson"};
   const Windows asked = call.asked();
   auto left = static_cast<std::size_t>(call.request.number("limit").value_or(kLastWindow));
-  if (!reports.range(call.job) && std::ranges::count(call.status.jobs, call.job, &peer::JobState::job) > 0) {
-    return response;
-  }
+  const bool is_known = std::ranges::count(call.status.jobs, call.job, &peer::JobState::job) > 0;
+  if (is_known && !reports.range(call.job) && !call.has_aged_out(call.job)) return response;
   const Windows held = call.held();
   if (asked.to < held.from) throw Refusal(Code::gone, no_reports_then(call.job, held));
   response.stream = [cursor = Cursor(reports, call.job, {asked.from, std::min(asked.to, held.to)}, 0), left, &reports,

@@ -28,6 +28,12 @@ bool Call::has_ended(const std::string& name) const {
   return state != status.jobs.end() && !state->running;
 }
 
+bool Call::has_aged_out(const std::string& name) const {
+  const auto state = std::ranges::find(status.jobs, name, &peer::JobState::job);
+  return has_ended(name) && state->published != 0 && !is_fresh(state->published, status.time) &&
+         !services.backend.reports().range(name);
+}
+
 Windows Call::asked() const {
   const Windows asked{request.number("from").value_or(0), request.number("to").value_or(kLastWindow)};
   if (asked.from > asked.to) throw Refusal(Code::bad_request, "'from' is later than 'to'");
@@ -37,6 +43,7 @@ Windows Call::asked() const {
 Windows Call::held() const {
   store::ReportStore& reports = services.backend.reports();
   if (const auto range = reports.range(job)) return {range->first, range->last};
+  if (has_aged_out(job)) throw Refusal(Code::gone, all_aged_out(job));
   if (std::ranges::count(status.jobs, job, &peer::JobState::job) > 0) {
     throw Refusal(Code::not_found, fmt::format("job '{}' has no report yet", job));
   }

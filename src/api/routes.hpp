@@ -55,6 +55,8 @@ struct Call {
   void require_current() const;
   // Whether the ledger says that this job is over.
   bool has_ended(const std::string& name) const;
+  // Whether the job has ended, and this peer no longer has any of the reports that it had.
+  bool has_aged_out(const std::string& name) const;
   // The windows that the query's `from` and `to` ask for; by default all.
   Windows asked() const;
   // The job's reports on this peer. Throws Refusal, naming the jobs that exist, if it has none.

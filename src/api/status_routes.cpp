@@ -15,9 +15,9 @@ namespace {
 std::vector<std::string> problems(const peer::Status& status) {
   std::vector<std::string> found = peer::hazards(status);
   for (const peer::JobState& job : status.jobs) {
-    if (job.running && job.published != 0 && !is_fresh(job.published, status.time)) {
+    if (job.running && !is_fresh(job.reported_through(), status.time)) {
       found.push_back(fmt::format("the reports of job '{}' are {} s behind", job.job,
-                                  report_age(job.published, status.time) / kSecond));
+                                  report_age(job.reported_through(), status.time) / kSecond));
     }
   }
   return found;

@@ -54,6 +54,8 @@ std::string no_such_job(const std::string& job, const std::vector<std::string>& 
   return fmt::format("there is no job '{}'; the cluster has {}", job, jobs.empty() ? "no jobs yet" : list_names(jobs));
 }
 
+std::string all_aged_out(const std::string& job) { return fmt::format("the reports of job '{}' have aged out", job); }
+
 std::string no_reports_then(const std::string& job, Windows held) {
   return fmt::format("job '{}' has no reports in that range; it has them {}", job, describe(held));
 }

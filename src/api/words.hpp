@@ -22,5 +22,6 @@ std::string list_names(const std::vector<std::string>& names);
 
 std::string no_such_job(const std::string& job, const std::vector<std::string>& jobs);
 std::string no_reports_then(const std::string& job, Windows held);
+std::string all_aged_out(const std::string& job);
 
 }  // namespace holdup::api

@@ -85,6 +85,8 @@ class Download {
       return true;
     };
     peer.stream(path_ + query, patience, take, begin);
+    // A proxy that speaks HTTP/1.0 to the peer ends a broken answer as if it were whole.
+    if (!scanner_.ended()) throw api::Unreachable("its answer broke off");
   }
 
   const std::string path_;

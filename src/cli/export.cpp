@@ -52,7 +52,11 @@ std::string left_out(api::Windows asked, const Json& job, api::Windows served) {
 traces::Input download(const Options& options, std::string& warnings) {
   Cluster cluster(options.cluster);
   const Json jobs = cluster.jobs();
-  const Json job = Cluster::choose_job(jobs, options.job);
+  // A job's pins may outlive all else that the cluster knew of it.
+  const auto is_named = [&](const Json& job) { return job.at("job") == options.job; };
+  const Json job = options.job.empty() || std::ranges::any_of(jobs.at("jobs"), is_named)
+                       ? Cluster::choose_job(jobs, options.job)
+                       : Json{{"job", options.job}, {"first", nullptr}};
   const api::Windows asked = options.range.windows(cluster_time(jobs));
   traces::ScratchFile file;
   const api::Windows served = download_bundle(cluster, job.at("job"), asked, file);

@@ -40,12 +40,13 @@ int run(const Options& options) {
   for (const Json& job : jobs) {
     const std::string name = job.at("job");
     if (job.at("running") && !is_current(job)) notes += render_stale(terminal, job, cluster_time(all));
-    if (job.at("last").is_null()) continue;
-    if (const api::Windows held{job.at("first"), job.at("last")}; !range.overlaps(held)) {
-      if (!options.job.empty()) throw Error(printable(api::no_reports_then(name, held)));
-      notes += terminal.paragraph(Style::dim, api::no_reports_then(name, held));
-      continue;
+    std::string lacking = job.value("aged_out", false) ? api::all_aged_out(name) : "";
+    if (!job.at("last").is_null() && !range.overlaps({job.at("first"), job.at("last")})) {
+      lacking = api::no_reports_then(name, {job.at("first"), job.at("last")});
     }
+    if (!lacking.empty() && !options.job.empty()) throw Error(printable(lacking));
+    if (!lacking.empty()) notes += terminal.paragraph(Style::dim, lacking);
+    if (!lacking.empty() || job.at("last").is_null()) continue;
     Json found = cluster.get_json(
         fmt::format("{}{}&limit={}", api::job_path(name, "incidents"), range_query(range), options.limit));
     settle_incidents(found.at("incidents"), job);

@@ -314,7 +314,8 @@ std::string render_latest(const Terminal& terminal, const Json& job, const Json&
 
 std::string render_stale(const Terminal& terminal, const Json& job, Nanos now) {
   const std::string name = text(job, "job");
-  const std::string last = job.at("last").is_null()
+  const std::string last = job.value("aged_out", false) ? api::all_aged_out(name)
+                           : job.at("last").is_null()
                                ? fmt::format("job '{}' has no report yet", name)
                                : fmt::format("the last report of job '{}' is {} old", name,
                                              format_duration(api::report_age(job.at("last"), now)));

@@ -95,6 +95,7 @@ int print_published(const Options& options, Cluster& cluster) {
   const Json jobs = cluster.jobs();
   const Json job = Cluster::choose_job(jobs, options.job);
   const api::Windows range = options.range.windows(cluster_time(jobs));
+  if (job.value("aged_out", false)) throw Error(printable(api::all_aged_out(job.at("job"))));
   if (job.at("last").is_null()) return 0;
   const api::Windows held{job.at("first"), job.at("last")};
   if (!range.overlaps(held)) throw Error(printable(api::no_reports_then(job.at("job"), held)));

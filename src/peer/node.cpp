@@ -117,7 +117,8 @@ struct Node::Impl {
             .sealed = record.sealed,
             .published = job.head,
             .waiting_for_workers = std::move(awaited.workers),
-            .waiting_for_peers = {awaited.peers.begin(), awaited.peers.end()}};
+            .waiting_for_peers = {awaited.peers.begin(), awaited.peers.end()},
+            .next = job.needed_from().value_or(0) + analysis::kHorizonWindows};
   }
 
   store::SegmentStore& segments;

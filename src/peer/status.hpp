@@ -1,6 +1,7 @@
 // What a peer knows of the analyzer's own health, and what an operator may ask of it.
 #pragma once
 
+#include <algorithm>
 #include <string>
 #include <vector>
 
@@ -34,6 +35,10 @@ struct JobState {
   // Why the next report is late, if it is.
   std::vector<WorkerId> waiting_for_workers;
   std::vector<std::string> waiting_for_peers;
+  WindowId next = 0;  // the window of the next report
+
+  // The window before that, which is later than `published` while a job that has begun has no report of it yet.
+  WindowId reported_through() const { return std::max(published, next - 1); }
 };
 
 // A monotonic count since this peer started.

@@ -6,6 +6,7 @@
 #include <array>
 #include <cmath>
 #include <map>
+#include <nlohmann/json.hpp>
 
 #include "base/error.hpp"
 #include "base/hash.hpp"
@@ -155,7 +156,11 @@ class Parser {
   // A newline follows the text.
   [[gnu::noinline]] void parse_json(std::string_view text) {
     element root;
-    const simdjson::error_code code = json_.parse(text.data(), text.size(), false).get(root);
+    simdjson::error_code code = json_.parse(text.data(), text.size(), false).get(root);
+    // simdjson refuses an integer of over 64 bits, even in a field that nobody reads. This turns it into a real.
+    const nlohmann::json widened =
+        code == simdjson::NUMBER_ERROR ? nlohmann::json::parse(text, nullptr, false) : nullptr;
+    if (widened.is_object()) code = json_.parse(widened.dump()).get(root);
     if (code == simdjson::EMPTY) return;
     if (code != simdjson::SUCCESS || !root.is_object()) throw Error(why_not_json(text, code));
     const JsonLine line(root.get_object().value_unsafe());
@@ -167,7 +172,7 @@ class Parser {
     if (kind == "vitals") return add_vitals(line, root.get_object().value_unsafe());
     const Event event = describe(line, kind.size() < 8 && !kind.ends_with('\0') ? word_of(kind) : 0);
     add(event, line);
-    shapes_.learn({text.data(), text.size() + 1}, root.get_object().value_unsafe());
+    if (widened.is_null()) shapes_.learn({text.data(), text.size() + 1}, root.get_object().value_unsafe());
   }
 
   void add_naming(const JsonLine& line) {

@@ -71,6 +71,14 @@ TEST_F(Export, DoesNotBeginBeforeEventsThatWereEvictedOutOfTurn) {
   EXPECT_GT(std::stoll(served), kStart + 14 + analysis::kHorizonWindows);
 }
 
+TEST_F(Export, ThroughANewPeerHasAllThatTheClusterHas) {
+  peer.backend.oldest_events = kStart + 4;
+  peer.backend.change([](peer::Status& status) { status.retained = kSecond; });
+  const auto ignore = [](std::string_view) { return true; };
+  const std::string served = peer.client().stream(job_path("j", "bundle"), kPatience, ignore).at("holdup-windows");
+  EXPECT_LE(std::stoll(served), kStart + 4 + analysis::kHorizonWindows + 2);
+}
+
 TEST_F(Export, HoldsItsEventsUntilItIsDone) {
   get(30, 32);
   const auto holds = peer.backend.holds();

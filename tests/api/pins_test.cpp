@@ -283,9 +283,9 @@ TEST(Pinner, NamesAPortThatItCannotReach) {
 
 TEST_F(AgedOut, OtherTimesGetWhatIsLeftOrAMessage) {
   EXPECT_EQ(download(other, query(40, 45)).windows, span(40, 45));
-  EXPECT_EQ(download(other, "").windows, span(44, 60));
+  EXPECT_EQ(download(other, "").windows, span(42, 60));
   EXPECT_THAT([&] { download(other, query(2, 4)); }, refuses(Code::gone, "pinned from 2027-01-15T08:00:15Z"));
-  EXPECT_EQ(download(other, query(26, 60)).windows, span(44, 60));
+  EXPECT_EQ(download(other, query(26, 60)).windows, span(42, 60));
   EXPECT_THAT([&] { download(other, query(26, 35)); }, refuses(Code::gone, "the cluster has them from"));
 }
 

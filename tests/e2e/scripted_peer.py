@@ -68,6 +68,7 @@ class ScriptedPeer(ThreadingHTTPServer):
         self.latest = report(finding("unexplained"))
         self.incidents: list[Json] = []  # newest first
         self.job: Json = {"job": JOB, "running": True, "fresh": True, "first": NOW - 1000, "last": NOW - 1}
+        self.bundles: list[bytes] = []  # served in turn, with no length, as over HTTP/1.0
         self.other_jobs: list[Json] = []
         self.status: Json = {"self": "a:1", "peers": [], "time_ms": NOW * 1000, "retained_seconds": 60}
         self.windows_asked: set[int] = set()
@@ -78,6 +79,12 @@ class ScriptedPeer(ThreadingHTTPServer):
                 url = urllib.parse.urlsplit(self.path)
                 if not url.path.startswith("/api/"):
                     return super().do_GET()
+                if url.path.endswith("/bundle"):
+                    self.send_response(200)
+                    self.send_header("Holdup-Windows", f"{NOW}-{NOW}")
+                    self.end_headers()
+                    self.wfile.write(peer.bundles.pop(0))
+                    return None
                 body = json.dumps(peer.answer(url.path.split("/")[-1], dict(urllib.parse.parse_qsl(url.query))))
                 self.send_response(200)
                 self.send_header("Content-Length", str(len(body)))

@@ -1,11 +1,13 @@
 """Commands that read say what they leave out, and outlast what the manual says they do."""
 
 import json
+import re
 import subprocess
 import time
 from pathlib import Path
 
-from local_cluster import Cluster, make_credentials, wait_for
+from local_cluster import BINARY, ROOT, Cluster, make_credentials, wait_for
+from scripted_peer import JOB, ScriptedPeer
 
 TINY_JOB = ("--job=j", "--virtual", "--workers=2", "--rate=500")
 
@@ -21,7 +23,7 @@ def test_reports_that_have_aged_out_are_never_skipped_in_silence(tmp_path: Path)
 
         for to in (first + 1, last):
             done = cluster.run("reports", "--follow", "--from", first, "--to", to)
-            assert (done.returncode, done.stdout) == (2, "") and "aged out" in done.stderr
+            assert (done.returncode, done.stdout) == (2, "") and re.search("aged out|it has them from", done.stderr)
         done = cluster.run("reports", "--from", first)
         assert done.returncode == 2 and done.stdout and "aged out" in done.stderr
         done = cluster.run("reports", "--last=1h")
@@ -50,3 +52,22 @@ def test_readers_and_peers_work_while_the_reader_token_changes(tmp_path: Path) -
         cluster.peers[2].restart()
         ask = ("status", "--credentials", credentials / "reader")
         wait_for(lambda: cluster.run(*ask).stdout.startswith("Healthy"), "the one peer with the new token to answer")
+
+
+def test_an_export_finds_a_forgotten_jobs_pin_and_notices_an_answer_that_ends_early(tmp_path: Path) -> None:
+    whole = (ROOT / "tests/data/formats/version-1.bundle").read_bytes()
+    with ScriptedPeer() as peer:
+        for job, answers in (("forgotten", [whole]), (JOB, [whole[: len(whole) // 2], whole])):
+            peer.bundles = answers
+            command = [str(BINARY), "export", "--cluster", peer.url, "--job", job, "--out", "-"]
+            assert subprocess.check_output(command) == whole
+
+
+def test_a_job_whose_reports_have_all_aged_out_is_not_an_empty_one() -> None:
+    with ScriptedPeer() as peer:
+        peer.job |= {"running": False, "fresh": False, "first": None, "last": None, "aged_out": True}
+        for command, code in (("reports", 2), ("incidents", 2), ("why", 3)):
+            done = subprocess.run(
+                [BINARY, command, "--cluster", peer.url, "--job", JOB], capture_output=True, text=True
+            )
+            assert done.returncode == code and "have aged out" in done.stdout + done.stderr

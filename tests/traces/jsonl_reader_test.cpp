@@ -140,6 +140,13 @@ TEST(JsonlReader, RefusesWhatCannotBeAnalysed) {
   EXPECT_THAT(complaint(packed), HasSubstr("gzip data is damaged"));
 }
 
+TEST(JsonlReader, PassesOverAnUnknownFieldWithAHugeNumber) {
+  const std::string huge = "340282366920938463463374607431768211455";
+  EXPECT_EQ(reports_of(line(0, 0, R"("run","op":"a","trace_id":)" + huge) + line(1, 0, R"("end")")),
+            reports_of(line(0, 0, R"("run","op":"a")") + line(1, 0, R"("end")")));
+  EXPECT_THAT(complaint(line(0, 0, R"("run","op":"a","records":)" + huge)), HasSubstr("must be a whole number"));
+}
+
 TEST(JsonlReader, ReadsEveryGzipMemberAndPassesOverNothing) {
   const auto packed = [](std::string_view text) {
     const test::ScratchDirectory directory;

@@ -1,0 +1,49 @@
+// A job with no report to show may be starting, late or long over.
+#include "api/fixture.hpp"
+
+namespace holdup::api {
+namespace {
+
+TEST(JobStates, ANewRunHasNeitherTheLastOnesAnswerNorItsAge) {
+  TestPeer peer;
+  peer.publish("j", "333");
+  const auto begin_at = [&](WindowId first, WindowId now) {
+    peer.backend.change([&](peer::Status& status) {
+      status.time = window_start(now);
+      status.jobs = {{.job = "j", .generation = 2, .running = true, .published = kStart + 2, .next = first}};
+    });
+    return peer.json("/api/v1/jobs")["jobs"][0];
+  };
+  Json job = begin_at(kStart + 4, kStart + 4);
+  EXPECT_TRUE(job["overdue"] && job.value("starting", false)) << job;
+
+  begin_at(kStart + 60, kStart + 61);
+  EXPECT_TRUE(peer.json("/api/v1/status")["problems"].empty());
+  job = begin_at(kStart + 60, kStart + 80);
+  EXPECT_TRUE(job["overdue"] && !job.value("starting", false)) << job;
+  EXPECT_THAT(peer.get("/api/v1/status"), testing::HasSubstr("are 20 s behind"));
+}
+
+TEST(JobStates, AFirstReportThatNeverComesIsLate) {
+  TestPeer peer;
+  peer.backend.change([](peer::Status& status) {
+    status.time = window_start(kStart + 30);
+    status.jobs = {{.job = "j", .running = true, .next = kStart}};
+  });
+  EXPECT_THAT(peer.get("/metrics"), testing::HasSubstr("report_age_seconds{job_name=\"j\"} 30\n"));
+}
+
+TEST(JobStates, ReportsThatHaveAllAgedOutAreGone) {
+  TestPeer peer;
+  peer.backend.change([](peer::Status& status) {
+    status.time = window_start(kStart + 100'000);
+    status.jobs = {{.job = "j", .published = kStart}};
+  });
+  for (const char* resource : {"reports", "incidents", "latest"}) {
+    EXPECT_THAT([&] { peer.get(job_path("j", resource)); }, refuses(Code::gone, "aged out")) << resource;
+  }
+  EXPECT_TRUE(peer.json("/api/v1/jobs")["jobs"][0].value("aged_out", false));
+}
+
+}  // namespace
+}  // namespace holdup::api
