@@ -26,8 +26,8 @@ def peer() -> Iterator[ScriptedPeer]:
 def test_a_file_opens_at_the_commands_verdict_and_has_an_end(tmp_path: Path, page: webdriver.Chrome) -> None:
     html = tmp_path / "page.html"
     for name in ("flink-hot-key", "lammps-straggler", "flink-straggler"):
-        command = [BINARY, "analyze", ROOT / f"tests/data/traces/{name}/trace.jsonl.gz", "--html", html]
-        said = subprocess.check_output(command, text=True)
+        trace = ROOT / f"tests/data/traces/{name}/trace.jsonl.gz"
+        said = subprocess.check_output([BINARY, "analyze", trace, "--html", html], text=True)
         (opens_at,) = re.findall(r'"opens_at":(\d+)', html.read_text())
         assert time.strftime("%FT%TZ (the most telling window)", time.gmtime(int(opens_at))) in said
 
