@@ -6,6 +6,7 @@
 Test: `test_a_peer_outlives_a_hang_up`.
 
 **126.** The manual opened the HTTPS port to readers only, but peers copy pins through it. The table of ports now says so.
+`status` names a port that cannot be reached. Tests: the scenario `behind_the_documented_firewall`, which reads its rules from that table, and `Pinner.NamesAPortThatItCannotReach`.
 
 **127.** No command or peer could reach the HTTPS port at an IPv6 address, or at a host with an underscore. cpp-httplib 0.11.4 parses only IPv6 addresses without letters, and always sends the host as
 the TLS server name, where GnuTLS accepts only a proper DNS name. The URL is now parsed here, and the name is left out for such hosts. The library has no option for that, so a callback clears it as the handshake starts.

@@ -1,4 +1,4 @@
-"""A cluster of the last release is upgraded one peer at a time, under jobs on the old library and on the new."""
+"""A cluster of an earlier release is upgraded one peer at a time, under jobs on the old library and on the new."""
 
 import signal
 import subprocess
@@ -7,17 +7,21 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
-from local_cluster import BINARY, ROOT, Cluster, Peer, wait_for
+from local_cluster import BINARY, ROOT, Cluster, Peer, job_path, wait_for
 from test_failures import acknowledged, assert_whole_chain, reports_holding
+
+
+def release_of_format(number: int) -> Path:
+    built = subprocess.run([ROOT / "scripts/build-previous", str(number)], stdout=subprocess.PIPE, text=True)
+    if built.returncode == 3:
+        pytest.skip("this clone does not have that release's commit")
+    built.check_returncode()
+    return Path(built.stdout.strip())
 
 
 @pytest.fixture
 def previous() -> Path:
-    built = subprocess.run([ROOT / "scripts/build-previous"], stdout=subprocess.PIPE, text=True)
-    if built.returncode == 3:
-        pytest.skip("this clone does not have the last release's commit")
-    built.check_returncode()
-    return Path(built.stdout.strip())
+    return release_of_format(1)
 
 
 @pytest.fixture
@@ -79,3 +83,45 @@ def test_the_new_format_waits_for_every_peer(old_cluster: Cluster, previous: Pat
         bundle = tmp_path / f"{name}.bundle"
         cluster.run("export", "--job", name, "--from", upgraded, "--out", bundle).check_returncode()
         cluster.run("replay", bundle).check_returncode()
+
+
+def test_all_that_format_2_stored_outlives_an_upgrade_and_a_lost_disk(tmp_path: Path) -> None:
+    def healthy() -> bool:
+        replies = [peer.get("/api/v1/status") for peer in cluster.peers]
+        return all(reply.status == 200 and not reply.json()["problems"] for reply in replies)
+
+    def stored(peer: Peer) -> list[bytes]:
+        """A finished job's reports, the bundle of all its events, and its pins."""
+        replies = [peer.get(job_path("past", resource)) for resource in ("reports", "bundle", "pins")]
+        assert {reply.status for reply in replies} == {200}, replies
+        return [reply.body for reply in replies]
+
+    old = release_of_format(2)
+    options = ("--virtual", "--workers", 6, "--rate", 1000, "--json")
+    with Cluster(tmp_path / "cluster", binary=old) as cluster:
+        jobs = {
+            name: cluster.start("synth", "--job", name, *options, stdout=subprocess.PIPE, binary=binary)
+            for name, binary in (("old", old), ("new", BINARY))
+        }
+        fault = "straggler:worker=3,factor=6,at=4s"
+        events = acknowledged(
+            cluster.start("synth", "--job=past", *options, "--duration=10s", "--fault", fault, stdout=subprocess.PIPE)
+        )
+        reports_holding(cluster.peers[0], "past", events)
+        wait_for(lambda: cluster.peers[0].get(job_path("past", "pins")).json()["pins"], "the pin")
+        before = stored(cluster.peers[0])
+
+        for peer in cluster.peers:
+            switch(peer, BINARY)
+            peer.wait_ready()
+        wait_for(healthy, "Healthy")
+        cluster.peers[0].restart(wipe=True)
+        cluster.peers[0].wait_ready()
+        wait_for(healthy, "Healthy")
+        cluster.peers[1].kill()
+
+        for job in jobs.values():
+            job.send_signal(signal.SIGINT)
+        for name, job in jobs.items():
+            assert_whole_chain(reports_holding(cluster.peers[0], name, acknowledged(job)))
+        assert stored(cluster.peers[0]) == before

@@ -1,11 +1,14 @@
 """Scenarios in which an operator changes the cluster, following docs/guarantees.md, and in which data ages out."""
 
+import re
+import subprocess
 import time
 from dataclasses import replace
 
 from checker import Expect
 from history import Json
-from local_cluster import wait_for
+from hosts import SOURCES_IP
+from local_cluster import ROOT, wait_for
 from scenario import UNNOTICED, WORKERS, scenario
 from testbed import FOUNDERS, PATIENCE_S, Bed, Setup
 
@@ -53,6 +56,20 @@ def dead_member_replaced(bed: Bed) -> None:
     bed.kill(victim := bed.leader())
     bed.go_on()
     bed.start(victim)
+
+
+@scenario(UNNOTICED, Setup(hosts=True), quick=True)
+def behind_the_documented_firewall(bed: Bed) -> None:
+    """Peers reach only those ports of each other that the manual's table opens to them."""
+    table = re.findall(r"^\| (\d{4}) \| ([^|]*) \|", (ROOT / "docs/deploying.md").read_text(), re.MULTILINE)
+    ports = ",".join(port for port, callers in table if "peers" in callers)
+    rule = f"iifname eth0 ip saddr != {SOURCES_IP} tcp flags == syn tcp dport != {{{ports}}} drop"
+    for number in FOUNDERS:
+        firewall = f"table ip firewall {{ chain input {{ type filter hook input priority 0; {rule}; }}; }}"
+        subprocess.run([*bed.network.enter(number), "nft", firewall], check=True)
+    bed.wipe(0)
+    bed.start(0)
+    bed.wait_healthy()
 
 
 @scenario(GIVEN_UP, Setup(peers=5))

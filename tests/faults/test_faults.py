@@ -1,4 +1,4 @@
-"""The quick scenarios, without their limits on time. run_faults.py plays all."""
+"""The quick scenarios, held to the promised ten seconds and not to their tighter limits. run_faults.py plays all."""
 
 import json
 import subprocess
@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 from local_cluster import Cluster
 from run_faults import play_apart, why_skipped
-from scenario import SCENARIOS
+from scenario import PROMPT, SCENARIOS
 from testbed import shimmed, write_shim
 
 HERE = Path(__file__).parent
@@ -18,8 +18,10 @@ HERE = Path(__file__).parent
 def test_the_promises_hold(name: str, tmp_path: Path) -> None:
     if reason := why_skipped(name):
         pytest.skip(reason)
-    failures = play_apart(name, tmp_path / name, seed=1, timed=False)["failures"]
-    assert not failures, "\n".join([*failures, f"see {tmp_path / name}"])
+    result = play_apart(name, tmp_path / name, seed=1, timed=False)
+    assert not result["failures"], "\n".join([*result["failures"], f"see {tmp_path / name}"])
+    if SCENARIOS[name].expect.within_s <= PROMPT.within_s:
+        assert result["worst_delay_s"] <= PROMPT.within_s
 
 
 def test_recordings_made_apart_on_wrong_clocks_are_checked_together(tmp_path: Path) -> None:
