@@ -85,6 +85,26 @@ def test_threads_may_call_at_once(shared_cluster: Cluster, tmp_path: Path) -> No
     assert len(receives) >= 200 * RANKS and set(receives) <= sends
 
 
+def test_a_thread_that_does_the_work_of_a_sleeping_one_is_followed(shared_cluster: Cluster, tmp_path: Path) -> None:
+    _, events = record(shared_cluster, "second_thread", tmp_path)
+    assert sum(event["ev"] == "wait" and event.get("on") == 1 for event in events) > 50
+    assert kinds(events, 0)[-3:] == ["wait", "run", "end"]
+
+
+def test_a_receive_whose_number_is_in_doubt_matches_no_send(shared_cluster: Cluster, tmp_path: Path) -> None:
+    _, events = record(shared_cluster, "doubtful", tmp_path)
+    sends = messages(events, "send")
+    assert len(sends) == 5 and set(sends) & set(messages(events, "recv")) == {sends[-1]}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing tells the library that the loop has ended")
+def test_a_polling_loop_that_gives_up_stops_waiting(shared_cluster: Cluster, tmp_path: Path) -> None:
+    _, events = record(shared_cluster, "gives_up", tmp_path)
+    own = [event for event in events if event["worker"] == 0 and "t" in event]
+    waited_ns = sum(following["t"] - event["t"] for event, following in zip(own, own[1:]) if event["ev"] == "wait")
+    assert waited_ns / 1e9 < 2 * LATE_S
+
+
 def test_polling_is_waiting_unless_there_is_work_between_polls(shared_cluster: Cluster, tmp_path: Path) -> None:
     _, events = record(shared_cluster, "waits", tmp_path)
     own = [event for event in events if event["worker"] == 0 and "t" in event]

@@ -264,6 +264,39 @@ void threads() {
   out << sums[0] << ' ' << sums[1] << ' ' << sums[2] << '\n';
 }
 
+// Rank 0's first thread sleeps while a second hands out work to rank 1, which takes 20 ms over each piece.
+void second_thread() {
+  const auto exchange = [] {
+    for (int i = 0; i < 150 && rank < 2; ++i) {
+      if (rank == 0) MPI_Send(&i, 1, MPI_INT, 1, 0, MPI_COMM_WORLD);
+      MPI_Recv(&i, 1, MPI_INT, 1 - rank, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+      if (rank == 0) continue;
+      std::this_thread::sleep_for(20ms);
+      MPI_Send(&i, 1, MPI_INT, 0, 0, MPI_COMM_WORLD);
+    }
+  };
+  rank == 0 ? std::thread(exchange).join() : exchange();
+  MPI_Barrier(MPI_COMM_WORLD);
+}
+
+// Rank 1 cannot be sure of the numbers of the first four messages that it takes, and can of the fifth.
+void doubtful() {
+  std::array<int, 2> data{};
+  const auto receive = [&](int tag) { MPI_Recv(data.data(), 1, MPI_INT, 0, tag, MPI_COMM_WORLD, MPI_STATUS_IGNORE); };
+  if (rank == 0) {
+    for (const int tag : {5, 1026, 7, 7, 8}) MPI_Send(data.data(), 1, MPI_INT, 1, tag, MPI_COMM_WORLD);
+  } else if (rank == 1) {
+    receive(1026);
+    receive(5);
+    // Where threads may call at once, MPI cannot be asked what this one took.
+    MPI_Request wildcard = MPI_REQUEST_NULL;
+    MPI_Irecv(&data[1], 1, MPI_INT, MPI_ANY_SOURCE, 7, MPI_COMM_WORLD, &wildcard);
+    receive(7);
+    MPI_Wait(&wildcard, MPI_STATUS_IGNORE);
+    receive(8);
+  }
+}
+
 // In each of the next functions rank 1 is late, and rank 0's operator has the function's name.
 MPI_Request expect_late(int& value) {
   MPI_Request request = MPI_REQUEST_NULL;
@@ -313,6 +346,16 @@ void waits() {
   }
 }
 
+// Rank 0 polls for a message that never comes, and then goes back to work.
+void gives_up() {
+  int found = 0;
+  for (const auto end = std::chrono::steady_clock::now() + kLate;
+       rank == 0 && std::chrono::steady_clock::now() < end;) {
+    MPI_Iprobe(1, 0, MPI_COMM_WORLD, &found, MPI_STATUS_IGNORE);
+  }
+  if (rank == 0) work(5 * kLate);
+}
+
 void late_receiver() {
   MPI_Barrier(MPI_COMM_WORLD);
   rendezvous();
@@ -332,13 +375,20 @@ void late_sender() {
 }  // namespace
 
 int main(int argc, char** argv) {
-  const std::map<std::string, void (*)()> scenarios = {
-      {"everything", everything}, {"any_order", any_order},         {"threads", threads},
-      {"waits", waits},           {"late_receiver", late_receiver}, {"late_sender", late_sender}};
+  const std::map<std::string, void (*)()> scenarios = {{"everything", everything},
+                                                       {"any_order", any_order},
+                                                       {"threads", threads},
+                                                       {"waits", waits},
+                                                       {"late_receiver", late_receiver},
+                                                       {"late_sender", late_sender},
+                                                       {"second_thread", second_thread},
+                                                       {"doubtful", doubtful},
+                                                       {"gives_up", gives_up}};
   if (argc != 3 || !scenarios.contains(argv[1])) return 2;
   const auto scenario = scenarios.at(argv[1]);
   int provided = 0;
-  MPI_Init_thread(&argc, &argv, scenario == threads ? MPI_THREAD_MULTIPLE : MPI_THREAD_SINGLE, &provided);
+  const bool concurrent = scenario == threads || scenario == second_thread || scenario == doubtful;
+  MPI_Init_thread(&argc, &argv, concurrent ? MPI_THREAD_MULTIPLE : MPI_THREAD_SINGLE, &provided);
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   out.open(argv[2] + ("/" + std::to_string(rank)));
   scenario();

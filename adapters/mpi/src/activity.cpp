@@ -2,7 +2,14 @@
 
 namespace holdup::mpi {
 
+void Activity::note_call() {
+  if (!lead_.calls()) return;
+  polling_.drop();
+  if (waiting_) run(now(), wait_site_);
+}
+
 void Activity::send(Nanos time, const Message& message) {
+  if (concurrent_ && !waiting_ && lead_.sends(time)) polling_.drop();
   holdup_send_at(worker_, time, message.peer, message.ch, message.seq);
 }
 
@@ -22,6 +29,7 @@ void Activity::block_followed(std::optional<Nanos> since, Site site, const Cause
   if (!waiting_) waiting_since_ = time;
   waiting_ = true;
   cause_ = cause;
+  wait_site_ = site;
   const holdup_op op = sites_.op(site);
   switch (cause.kind) {
     case Cause::Kind::anything:

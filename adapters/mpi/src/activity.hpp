@@ -6,6 +6,7 @@
 
 #include "call_sites.hpp"
 #include "communicator.hpp"
+#include "lead_thread.hpp"
 #include "polling.hpp"
 
 namespace holdup::mpi {
@@ -20,27 +21,29 @@ struct Cause {
   std::uint64_t seq = 0;
 };
 
-// Not thread-safe. With `only_this_thread`, other threads' calls add messages, but no waits or runs.
+// Not thread-safe. With `concurrent`, calls of other threads than the lead add messages, but no waits or runs.
 class Activity {
  public:
   // `alone` is a communicator of this rank only.
-  Activity(holdup_job* job, holdup_worker* worker, std::shared_ptr<Communicator> alone, bool only_this_thread,
+  Activity(holdup_job* job, holdup_worker* worker, std::shared_ptr<Communicator> alone, bool concurrent,
            bool polls_yield)
       : job_(job),
         worker_(worker),
         sites_(job),
         alone_(std::move(alone)),
-        only_this_thread_(only_this_thread),
+        concurrent_(concurrent),
         polling_(polls_yield) {}
 
   Nanos now() const { return holdup_now(job_); }
-  bool follows_thread() const { return !only_this_thread_ || pthread_equal(thread_, pthread_self()) != 0; }
+  bool follows_thread(pthread_t thread = pthread_self()) const { return !concurrent_ || lead_.is(thread); }
   bool waiting() const { return waiting_ && follows_thread(); }
   bool polling() const { return polling_.active(); }
   Nanos waiting_since() const { return waiting_since_; }
   // Only differences mean anything: how long the rank was not waiting between two times.
   Nanos worked(Nanos time) const { return (waiting_ ? waiting_since_ : time) - waited_; }
 
+  // For every call, where they may be concurrent.
+  void note_call();
   void send(Nanos time, const Message& message);
   // Ends a wait, as the message that woke the rank.
   void take(Nanos time, const Message& message);
@@ -66,14 +69,14 @@ class Activity {
   holdup_worker* worker_;
   CallSites sites_;
   std::shared_ptr<Communicator> alone_;
-  bool only_this_thread_;
-  pthread_t thread_ = pthread_self();
+  bool concurrent_;
+  LeadThread lead_;
 
   bool waiting_ = false;
   Nanos waiting_since_ = 0, waited_ = 0;
   Cause cause_;
   Polling polling_;
-  Site poll_site_ = nullptr;
+  Site poll_site_ = nullptr, wait_site_ = nullptr;
   Cause poll_cause_;
 };
 

@@ -8,7 +8,8 @@
 namespace holdup::mpi {
 namespace {
 
-// Some programs use a new tag for every step, so tags that are equal modulo this prime share a stream.
+// Some programs use a new tag for every step, so tags that are equal modulo this prime share a stream. Their channels
+// differ, so two that are taken out of order match no send.
 constexpr std::uint32_t kStreamsPerPeer = 1021;
 
 std::vector<int> world_ranks(MPI_Comm handle, int (*group_of)(MPI_Comm, MPI_Group*)) {
@@ -71,7 +72,7 @@ std::shared_ptr<Communicator> Communicator::duplicate() {
 
 std::uint64_t Communicator::child_id(std::uint64_t likeness) { return mix(mix(id_, likeness), children_[likeness]++); }
 
-std::uint32_t Communicator::channel(int tag) const { return group() + tag % kStreamsPerPeer; }
+std::uint32_t Communicator::channel(int tag) const { return group() + tag; }
 
 Communicator::Stream& Communicator::stream(int rank, int tag) {
   return streams_[std::uint64_t{kStreamsPerPeer} * rank + tag % kStreamsPerPeer];

@@ -23,6 +23,8 @@ class Polling {
   // Both return the stretch that ends here, if it is long enough to judge.
   std::optional<Stretch> failed(Nanos entered, Nanos left);
   std::optional<Stretch> end(Nanos entered);
+  // Ends it unjudged, for another thread.
+  void drop() { polls_ = 0; }
 
  private:
   struct Usage {

@@ -93,6 +93,7 @@ bool record(Action&& action) noexcept {
   Rank* rank = recording.rank.load(std::memory_order_relaxed);
   if (rank == nullptr) return false;
   try {
+    if (recording.concurrent) rank->activity.note_call();
     action(*rank);
     return true;
   } catch (const std::exception&) {

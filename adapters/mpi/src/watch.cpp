@@ -51,7 +51,7 @@ void Watch::note_last() {
 }
 
 void Watch::block() {
-  if (last_.index < 0) return;
+  if (last_.index < 0 || !activity_.follows_thread(thread_)) return;
   activity_.block_followed(blocked_ ? std::nullopt : std::optional(entered_), site_, last_.cause);
   blocked_ = true;
 }
