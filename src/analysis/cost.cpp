@@ -4,6 +4,8 @@
 #include <map>
 
 #include "analysis/messages.hpp"
+#include "analysis/slice/outside.hpp"
+#include "base/limits.hpp"
 #include "segment/segment.hpp"
 
 namespace holdup::analysis {
@@ -12,18 +14,22 @@ namespace {
 // For a slice.
 constexpr std::size_t kSliceBytes = 512 * kKiB;
 constexpr std::size_t kPerWorker =
-    1536 + 6 * sizeof(WorkerSummary);           // that the job has, whether or not it sent anything
+    1792 + 6 * sizeof(WorkerSummary);           // that the job has, whether or not it sent anything
 constexpr std::size_t kPerSegment = 4 * kKiB;   // its columns, each rounded up
 constexpr std::size_t kPerEvent = 26;           // its columns, and a receive that waits to be matched
 constexpr std::size_t kPerByte = 3;             // the segment, and names and wide numbers once decoded
-constexpr std::size_t kPerOperator = 160;       // one worker's totals
+constexpr std::size_t kPerOperator = 200;       // one worker's totals
 constexpr std::size_t kPerScratchEvent = 192;   // of the worker being decoded
 constexpr std::size_t kPerRestartedEvent = 64;  // whose incarnations are first joined
+// Names that differ are copied into the survey, up to the most that an answer may hold.
+constexpr std::size_t kPerSurveyedNameByte = 4, kMaxSurveyedNameBytes = kMaxFrameBytes / 2;
 
 // For a window.
 constexpr std::size_t kWindowBytes = 512 * kKiB;
 constexpr std::size_t kPerReportedWorker = 1536;  // its row in this report and the last
 constexpr std::size_t kPerAnswerByte = 3;         // as it came, unpacked, and added up
+// What the paths are charged to. Those lists have a limit, so a window that is large anyway is given no more for them.
+constexpr std::size_t kPathsPerWorker = 10 * kKiB, kLargeWindowBytes = 64 * kMiB;
 constexpr std::size_t kAnswerBytes = 16 * kKiB, kAnswerPerWorker = sizeof(WorkerSummary) + 32;
 
 }  // namespace
@@ -33,7 +39,10 @@ void Load::add(std::string_view segment, std::uint64_t earlier_segments, std::ui
   ++segments;
   events += own;
   bytes += segment.size();
-  operators += segment::operator_count(segment);
+  const segment::TableSize table = segment::table_size(segment);
+  operators += table.names;
+  name_bytes += table.bytes;
+  pair_bytes += std::min({table.names * (table.names + 1), own + 1, kMaxPairs}) * (2 * table.longest + 1);
   most_events = std::max(most_events, earlier_events + own);
   if (earlier_segments > 0) restarted_events = std::max(restarted_events, earlier_events + own);
 }
@@ -52,11 +61,14 @@ Load load_of(std::span<const Blob> segments) {
 std::size_t slice_peak_bytes(std::uint32_t workers, const Load& load) {
   return kSliceBytes + kPerWorker * workers + kPerSegment * load.segments + kPerEvent * load.events +
          kPerByte * load.bytes + kPerOperator * load.operators + kPerScratchEvent * load.most_events +
-         kPerRestartedEvent * load.restarted_events;
+         kPerRestartedEvent * load.restarted_events + load.pair_bytes +
+         kPerSurveyedNameByte * std::min(load.name_bytes + load.pair_bytes, kMaxSurveyedNameBytes);
 }
 
 std::size_t window_peak_bytes(std::uint32_t workers, std::size_t answer_bytes) {
-  return kWindowBytes + kPerReportedWorker * workers + kPerAnswerByte * (answer_bytes + answer_bytes / 16);
+  const std::size_t bytes =
+      kWindowBytes + kPerReportedWorker * workers + kPerAnswerByte * (answer_bytes + answer_bytes / 16);
+  return std::max(bytes, std::min(bytes + kPathsPerWorker * workers, kLargeWindowBytes));
 }
 
 std::size_t usual_answer_bytes(std::uint32_t workers) {

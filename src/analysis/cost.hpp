@@ -1,5 +1,5 @@
 // Upper bounds on the memory that analysis takes, whatever the events are. A peer plans by them, and refuses what
-// would not fit. tests/cost holds them against the engine.
+// would not fit. tests/cost holds them against the engine, and an Allowance stops work that proves one wrong.
 #pragma once
 
 #include <span>
@@ -13,6 +13,8 @@ namespace holdup::analysis {
 struct Load {
   std::uint64_t segments = 0, events = 0, bytes = 0;
   std::uint64_t operators = 0;         // the sum of each segment's
+  std::uint64_t name_bytes = 0;        // of those
+  std::uint64_t pair_bytes = 0;        // the most that their names come to when joined with outside systems'
   std::uint64_t most_events = 0;       // of one worker
   std::uint64_t restarted_events = 0;  // the same, of a worker with several segments
 

@@ -30,8 +30,9 @@ inline constexpr int kHorizonWindows = 10;
 // Why a window's events are only counted.
 enum class Unanalysed : std::uint8_t {
   no,
-  too_large,  // for a peer's memory, a frame or the ledger
-  fault,      // its analysis fails, or crashes peers
+  too_large,    // for a peer's memory, a frame or the ledger
+  fault,        // its analysis fails, or crashes peers
+  undecodable,  // even the census does, so only the segments' headers are read
 };
 
 // All that a report depends on, beside the sealed segments and the previous report.
@@ -82,6 +83,8 @@ struct Question {
 std::string first_question();
 // What the inquiry of an unanalysed window asks instead. It needs memory for the segments, and for one worker's events.
 std::string census_question();
+// And that of an undecodable one.
+std::string head_count_question();
 
 // One window's analysis. Not thread-safe.
 class Inquiry {

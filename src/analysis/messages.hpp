@@ -11,6 +11,7 @@
 //   walk     The slices, last to first, carry the critical paths from their end to their start.
 //
 // A window that cannot be analysed has one round instead, the census, whose answer is a survey of the workers alone.
+// If that fails too, the head count gives the same from the segments' headers.
 //
 // Every list has a bound that depends on the number of workers at most, never on events or links. Lists of plain
 // records travel as raw bytes. Times are offsets from the start of the slice, unless a field says otherwise.
@@ -54,7 +55,7 @@ struct Records : std::vector<T> {
   }
 };
 
-enum class Topic : std::uint8_t { survey, look_up, audit, walk, census };
+enum class Topic : std::uint8_t { survey, look_up, audit, walk, census, head_count };
 
 template <class Body>
 std::string ask(Topic topic, const Body& body) {

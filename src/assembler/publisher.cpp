@@ -65,17 +65,27 @@ wire::Task<> Publisher::run(Gate& gate) {
     const wire::MemoryPool::Lease lease = co_await memory.take(needed_bytes());
     claim.reset();
     inquiry_ = std::make_shared<analysis::Inquiry>(spec_);
+    allowance_ = std::make_shared<analysis::Allowance>(lease.bytes());
     reach_ = first_slice(window_);
     try {
       co_await work(gate, lease);
     } catch (const cluster::Unable& unable) {
-      if (spec_.unanalysed != Unanalysed::no) throw Error("even its events cannot be counted");
-      spec_.unanalysed = unable.why;
-      spec_.earliest = window_;
-      answer_bytes_ = analysis::usual_answer_bytes(spec_.workers);
+      only_count(unable.why);
+    } catch (const analysis::Outgrown&) {
+      spdlog::info("window {} of job {:?} needs over the {} MiB that it was given", window_, name_,
+                   lease.bytes() / kMiB);
+      answer_bytes_ = std::max(2 * answer_bytes_, lease.bytes());
+      if (lease.bytes() >= memory.largest()) only_count(Unanalysed::too_large);
     }
     inquiry_.reset();
   }
+}
+
+void Publisher::only_count(Unanalysed why) {
+  if (spec_.unanalysed == Unanalysed::undecodable) throw Error("even its events cannot be counted");
+  spec_.unanalysed = spec_.unanalysed == Unanalysed::no ? why : Unanalysed::undecodable;
+  spec_.earliest = window_;
+  answer_bytes_ = analysis::usual_answer_bytes(spec_.workers);
 }
 
 wire::Task<> Publisher::work(Gate& gate, const wire::MemoryPool::Lease& lease) {
@@ -145,7 +155,11 @@ wire::Task<Publisher::Outcome> Publisher::analyse(Gate& gate, std::size_t leased
         co_return Outcome::start_again;
       }
     }
-    auto accept = [inquiry = inquiry_, answers = std::move(*answers)] { inquiry->accept(answers); };
+    auto accept = [inquiry = inquiry_, allowance = allowance_, counting = spec_.unanalysed != Unanalysed::no,
+                   answers = std::move(*answers)] {
+      const auto step = [&] { inquiry->accept(answers); };
+      counting ? step() : allowance->spend(step);
+    };
     co_await compute(std::move(accept));
   }
   co_return Outcome::analysed;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "analysis/allowance.hpp"
 #include "assembler/asker.hpp"
 #include "assembler/gate.hpp"
 
@@ -23,6 +24,7 @@ class Publisher {
   bool is_next() const;
   std::size_t needed_bytes() const;
   wire::Task<> await_change();
+  void only_count(analysis::Unanalysed why);
   // Analyses and publishes, unless the lease proves too small or others need it more.
   wire::Task<> work(Gate& gate, const wire::MemoryPool::Lease& lease);
   enum class Outcome { analysed, unanswered, start_again };
@@ -43,6 +45,7 @@ class Publisher {
   std::size_t answer_bytes_ = 0;  // that a round's answers are expected to come to
   SliceId reach_ = 0;
   std::shared_ptr<analysis::Inquiry> inquiry_;
+  std::shared_ptr<analysis::Allowance> allowance_;  // for all its rounds
 };
 
 }  // namespace holdup::assembler

@@ -3,6 +3,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "analysis/allowance.hpp"
 #include "analysis/engine.hpp"
 #include "cluster/crash_record.hpp"
 
@@ -13,8 +14,8 @@ struct Unable {
   analysis::Unanalysed why;
 };
 
-// Runs a step of a window's analysis, on a lane's thread. An Error is passed on, as it may not recur. Any other
-// failure would, and so would a crash: those throw Unable.
+// Runs a step of a window's analysis, on a lane's thread. An Error or Outgrown is passed on, as it may not recur. Any
+// other failure would, and so would a crash: those throw Unable.
 template <class Step>
 auto attempt(CrashRecord& crashes, StreamId stream, WindowId window, const Step& step) try {
   if (crashes.bars(stream, window)) throw Unable{analysis::Unanalysed::fault};
@@ -22,12 +23,17 @@ auto attempt(CrashRecord& crashes, StreamId stream, WindowId window, const Step&
   return step();
 } catch (const Error&) {
   throw;
+} catch (const analysis::Outgrown&) {
+  throw;
 } catch (const std::bad_alloc&) {
   throw Unable{analysis::Unanalysed::too_large};
 } catch (const std::exception& error) {
   spdlog::error("the analysis of window {} failed: {}", window, error.what());
   throw Unable{analysis::Unanalysed::fault};
 }
+
+// A census that crashes is recorded apart from the analysis, as if it were of another stream.
+constexpr StreamId census_of(StreamId stream) { return ~stream; }
 
 // An Ask's answer that stands for Unable begins with the one byte that MessagePack never uses.
 inline constexpr char kUnableMark = '\xC1';

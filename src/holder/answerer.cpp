@@ -1,5 +1,7 @@
 #include "holder/answerer.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "analysis/cost.hpp"
@@ -119,11 +121,14 @@ wire::Task<> Answerer::work_on(Queue::iterator question, SliceCache::Entry& entr
   try {
     if (loading) {
       co_await load(question->request, entry);
+      entry.peak_bytes = std::max(entry.peak_bytes, question->least_bytes);
       question->started = false;
     } else {
       co_await put(question->request, entry);
       settle_at_once(question);
     }
+  } catch (const analysis::Outgrown&) {
+    allow_more(*question, entry);
   } catch (const std::exception& error) {
     settle(question, {std::nullopt, error.what()});
   }
@@ -147,11 +152,14 @@ wire::Task<> Answerer::load(const cluster::Ask& request, SliceCache::Entry& entr
 wire::Task<> Answerer::put(const cluster::Ask& request, SliceCache::Entry& entry) {
   const bool survey = is_survey(request, &entry);
   const std::size_t bytes_before = entry.slice->memory_bytes();
-  const bool counting = request.question == analysis::census_question();
-  const auto work = [&crashes = context_.crashes, slice = entry.slice, question = request.question, counting,
-                     stream = request.slice.stream, window = window_of(request.slice.slice)] {
+  const bool census = request.question == analysis::census_question();
+  const bool counting = census || request.question == analysis::head_count_question();
+  const auto work = [&crashes = context_.crashes, slice = entry.slice, question = request.question, census, counting,
+                     bytes = entry.allowance, stream = request.slice.stream, window = window_of(request.slice.slice)] {
     const auto step = [&] { return slice->answer(question); };
-    return counting ? step() : cluster::attempt(crashes, stream, window, step);
+    if (census) return cluster::attempt(crashes, cluster::census_of(stream), window, step);
+    const auto within_allowance = [&] { return analysis::Allowance(bytes).spend(step); };
+    return counting ? step() : cluster::attempt(crashes, stream, window, within_allowance);
   };
   std::string answer;
   try {
@@ -165,6 +173,19 @@ wire::Task<> Answerer::put(const cluster::Ask& request, SliceCache::Entry& entry
     answer = cluster::to_answer(unable);
   }
   entry.answers.emplace(request.question, std::move(answer));
+}
+
+void Answerer::allow_more(Question& question, SliceCache::Entry& entry) {
+  question.started = false;
+  if (std::exchange(entry.decoded, false)) return;  // it had only a part of the peak
+  const std::size_t most = context_.memory.slices;
+  spdlog::info("slice {} needs over the {} MiB that it was given", question.request.slice.slice,
+               entry.peak_bytes / kMiB);
+  if (entry.peak_bytes >= most) {
+    entry.answers.emplace(question.request.question, cluster::to_answer({analysis::Unanalysed::too_large}));
+  } else {
+    entry.peak_bytes = question.least_bytes = std::min(2 * entry.peak_bytes + analysis::Allowance::kSlackBytes, most);
+  }
 }
 
 wire::Task<> Answerer::review_periodically() {

@@ -26,6 +26,7 @@ class Answerer {
     std::size_t peak_bytes = 0;  // as in SliceCache::Need
     Nanos asked_at = 0;
     WindowId turn = 0;
+    std::size_t least_bytes = 0;  // what it is given after outgrowing less
     bool started = false;
     wire::Promise<Outcome> outcome;
   };
@@ -39,6 +40,8 @@ class Answerer {
   wire::Task<> work_on(Queue::iterator question, SliceCache::Entry& entry);
   wire::Task<> load(const cluster::Ask& request, SliceCache::Entry& entry);
   wire::Task<> put(const cluster::Ask& request, SliceCache::Entry& entry);
+  // After an answer has outgrown its allowance. It is tried again with more memory, until there is no more.
+  void allow_more(Question& question, SliceCache::Entry& entry);
   wire::Task<> review_periodically();
 
   cluster::Context& context_;

@@ -11,6 +11,8 @@ constexpr Nanos kKeepFor = 1500 * kMillisecond;
 constexpr std::size_t kMostKeptBytes = 960 * kMiB;
 // Another job's next report is given this long to be done with its slices.
 constexpr Nanos kGiveWayAfter = kSecond;
+// A question to a decoded slice is counted as this part of the peak. One that needs more is put again, and waits.
+constexpr std::size_t kWalkPart = 4;
 
 }  // namespace
 
@@ -47,11 +49,13 @@ WindowId SliceCache::turn_of(const Id& id) {
 SliceCache::Entry* SliceCache::begin(const Need& need) {
   const Entry* known = find(need.id);
   const std::size_t held = known != nullptr ? known->bytes : 0;
-  const std::size_t more_bytes = known != nullptr && known->decoded ? 0 : std::max(need.peak_bytes, held) - held;
-  if (more_bytes > 0 && !make_room(need, more_bytes)) return nullptr;
+  const bool decoded = known != nullptr && known->decoded;
+  const std::size_t more_bytes = decoded ? need.peak_bytes / kWalkPart : std::max(need.peak_bytes, held) - held;
+  if (!decoded && more_bytes > 0 && !make_room(need, more_bytes)) return nullptr;
   Entry& entry = entries_[need.id];
   entry.busy = true;
   entry.small = is_small(need.peak_bytes);
+  entry.allowance = more_bytes;
   entry.bytes += more_bytes;
   bytes_ += more_bytes;
   busy_bytes_ += entry.bytes;

@@ -19,10 +19,11 @@ class SliceCache {
     std::shared_ptr<analysis::Slice> slice;      // null until it is loaded
     std::map<std::string, std::string> answers;  // by question, for a peer that steps in and asks again
     std::size_t peak_bytes = 0;                  // while it is being decoded
-    bool decoded = false;                        // all of it, so that a question takes no more memory
+    bool decoded = false;                        // all of it, so that a question need not wait for memory
     bool busy = false;                           // between `begin` and `end`
     bool small = false;
-    std::size_t bytes = 0;  // that it counts for
+    std::size_t bytes = 0;      // that it counts for
+    std::size_t allowance = 0;  // the part of that which the work under way may take
     Nanos used_at = 0;
   };
   struct Need {

@@ -19,8 +19,9 @@ class Room {
   // What was taken before is lost.
   std::span<T> take(std::size_t count) {
     if ((count + kSlack) * sizeof(T) > lines_ * sizeof(Line)) {
-      lines_ = (count + count / 4 + kSlack) * sizeof(T) / sizeof(Line) + 1;
-      memory_ = std::make_unique<Line[]>(lines_);
+      const std::size_t lines = (count + count / 4 + kSlack) * sizeof(T) / sizeof(Line) + 1;
+      memory_ = std::make_unique<Line[]>(lines);
+      lines_ = lines;
     }
     return {reinterpret_cast<T*>(memory_.get()), count};
   }

@@ -1,5 +1,6 @@
 #include "segment/segment.hpp"
 
+#include <algorithm>
 #include <cstring>
 #include <limits>
 
@@ -153,11 +154,15 @@ Header peek(std::string_view bytes) {
 
 std::uint32_t decoded_events(std::string_view bytes) { return from_raw<Preamble>(bytes).events(); }
 
-std::uint32_t operator_count(std::string_view bytes) try {
+TableSize table_size(std::string_view bytes) try {
   const std::string_view table = sections_of(bytes)[Section::table];
-  return table.empty() ? 0 : Reader(table).number(kMaxOperators);
+  if (table.empty()) return {};
+  Reader in(table);
+  TableSize size{in.number(kMaxOperators), table.size()};
+  for (std::size_t i = 0; i < size.names; ++i) size.longest = std::max(size.longest, in.text().size());
+  return size;
 } catch (const Error&) {
-  return 0;
+  return {};
 }
 
 EventColumns decode_columns(std::string_view bytes, Segment& into) {

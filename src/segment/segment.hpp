@@ -78,8 +78,11 @@ Header peek(std::string_view bytes);
 // How many events of every kind such bytes decode to.
 std::uint32_t decoded_events(std::string_view bytes);
 
-// How many names their table has besides the empty one; 0 if it is malformed.
-std::uint32_t operator_count(std::string_view bytes);
+// The names in their table besides the empty one; none if it is malformed.
+struct TableSize {
+  std::size_t names = 0, bytes = 0, longest = 0;
+};
+TableSize table_size(std::string_view bytes);
 
 // Decodes bytes that `verify` has passed, reusing the storage of `into`. Safe on any bytes: throws Error if they are
 // malformed. Workers named by events are not checked against the job's size.

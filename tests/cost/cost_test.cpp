@@ -1,5 +1,6 @@
 // Holds the bounds of analysis/cost.hpp against the memory that the engine really takes, for input of awkward shapes.
-// Each shape has a process of its own, since the engine keeps pages for the next slice.
+// Each shape has a process of its own, since the engine keeps pages for the next slice. A slice is asked about every
+// topic.
 #include "analysis/cost.hpp"
 
 #include <fmt/format.h>
@@ -10,7 +11,10 @@
 #include <random>
 #include <thread>
 
-#include "analysis/engine.hpp"
+#include "analysis/allowance.hpp"
+#include "analysis/messages.hpp"
+#include "analysis/slice/arena.hpp"
+#include "base/limits.hpp"
 #include "segment/segment.hpp"
 
 namespace holdup::analysis {
@@ -28,13 +32,16 @@ struct Shape {
   std::uint32_t operators = 1, name_bytes = 8;
   int wide_every = 0;  // one event in so many has the widest numbers
   bool whole_window = false;
+  bool own_names = false;  // each worker has operators and collectives of its own
 };
 
 void PrintTo(const Shape& shape, std::ostream* out) { *out << shape.name; }
 
 Blob make_segment(const Shape& shape, SliceId slice, segment::Key key) {
   std::mt19937_64 random(key.worker);
-  const auto name = [&](std::uint32_t number) { return fmt::format("{:0{}}", number, shape.name_bytes); };
+  const auto name = [&](std::uint32_t number) {
+    return fmt::format("{:0{}}", number + (shape.own_names ? key.worker * shape.operators : 0), shape.name_bytes);
+  };
   segment::Segment made{.header = {slice, key}, .names = {name(key.worker), name(key.worker), name(key.worker)}};
   for (std::uint32_t op = 0; op < shape.operators; ++op) made.ops.push_back(name(op));
   for (std::uint32_t i = 0; i < shape.events; ++i) {
@@ -42,9 +49,14 @@ Blob make_segment(const Shape& shape, SliceId slice, segment::Key key) {
     const std::uint32_t round = i / shape.kinds.size(), hop = 1 + round % shape.running;
     segment::Event event{static_cast<std::uint32_t>(kSliceLength / shape.events * i), kind};
     if (segment::names_op(kind)) event.label = 1 + round % shape.operators;
+    if (kind == Kind::wait && shape.own_names) event.peer = 1 + round / shape.operators % shape.operators;
+    if (kind == Kind::wait_on) event.peer = (key.worker + hop) % shape.running;
+    if (kind == Kind::lost || kind == Kind::records) event.value = 1;
     if (segment::is_message(kind) || kind == Kind::wait_group) {
       event.peer = (key.worker + (kind == Kind::send ? hop : shape.running - hop)) % shape.running;
       event.value = round;
+      if (kind == Kind::wait_group && shape.own_names) event.peer = key.worker;
+      if (kind != Kind::wait_group && shape.own_names) event.label = round;
       if (shape.wide_every != 0 && round % shape.wide_every == 0) event.value = random();
       if (shape.wide_every != 0 && round % shape.wide_every == 0 && kind != Kind::wait_group) event.label = random();
     }
@@ -87,11 +99,40 @@ bool within(const char* what, std::size_t taken, std::size_t bound) {
   return taken <= bound;
 }
 
+// The most that an inquiry can ask of a slice after its survey.
+std::vector<std::string> later_questions(const Shape& shape, const Survey& survey) {
+  LookUp look_up;
+  Audit audit;
+  WalkOrder walk{.lanes = std::vector<Lane>(2)};
+  walk.ops.resize(survey.ops.size());
+  for (WorkerId worker = 0; worker < shape.running; ++worker) {
+    for (std::uint64_t seq = 0; seq < std::min(100U, 3200 / shape.running); ++seq) {
+      look_up.earlier.push_back({worker, 0, seq});
+      look_up.later.push_back({worker, 0, seq});
+    }
+    if (worker < 2048) audit.receivers.push_back(worker);
+    for (Lane& lane : walk.lanes) lane.starts.push_back({kSliceEnd, worker, kByTime, 1});
+  }
+  walk.lanes[0].starts.insert(walk.lanes[0].starts.end(), survey.outputs.begin(), survey.outputs.end());
+  for (const Arrival& late : survey.late) walk.lanes[1].starts.push_back({late.offset, late.message.to, late.phase, 1});
+  return {ask(Topic::look_up, look_up), ask(Topic::audit, audit), ask(Topic::walk, walk), census_question()};
+}
+
 bool slice_fits(const Shape& shape) {
   const std::vector<Blob> segments = make_slice(shape, first_slice(kWindow));
   const Load load = load_of(segments);
-  const std::size_t taken =
-      peak_of([&] { Slice(first_slice(kWindow), shape.declared, segments).answer(first_question()); });
+  const std::size_t taken = peak_of([&] {
+    Slice slice(first_slice(kWindow), shape.declared, segments);
+    std::vector<std::string> questions;
+    if (const std::string survey = slice.answer(first_question()); survey.size() <= kMaxFrameBytes / 2) {
+      questions = later_questions(shape, unpack<Survey>(survey));
+    }
+    for (const std::string& question : questions) {
+      malloc_trim(0);  // as a peer does that is short of memory
+      Arena::free_spare_pages();
+      slice.answer(question);
+    }
+  });
   return within("a slice", load.bytes + taken, slice_peak_bytes(shape.declared, load));
 }
 
@@ -115,7 +156,11 @@ bool window_fits(const Shape& shape) {
     previous = inquiry.report("");
   }
   std::size_t answer_bytes = 0;
-  for (const std::string& answer : rounds.front()) answer_bytes += answer.size();
+  for (const std::vector<std::string>& answers : rounds) {
+    std::size_t bytes = 0;
+    for (const std::string& answer : answers) bytes += answer.size();
+    answer_bytes = std::max(answer_bytes, bytes);
+  }
   const std::size_t taken = peak_of([&] {
     Inquiry inquiry(spec);
     for (const std::vector<std::string>& answers : rounds) inquiry.accept(std::vector(answers));
@@ -135,23 +180,101 @@ const std::vector<Shape> kShapes{
     {"only_sends_wide", 100, 100, 1, 15'000, {Kind::send}, 1, 8, 100},
     {"only_receives", 2000, 2000, 1, 1000, {Kind::recv}},
     {"only_collectives", 100, 100, 1, 15'000, {Kind::wait_group}, 1, 8, 100},
+    {"own_collectives", 100, 100, 1, 15'000, {Kind::wait_group}, 1, 8, 0, false, true},
+    {"own_collectives_wide", 100, 100, 1, 15'000, {Kind::wait_group}, 1, 8, 100, false, true},
+    {"collectives_and_runs", 100, 100, 1, 15'000, {Kind::wait_group, Kind::run}, 1, 8, 100, false, true},
+    {"collectives_woken_wide", 100, 100, 1, 15'000, {Kind::wait_group, Kind::recv}, 1, 8, 100},
+    {"one_huge_collective", 1, 1, 1, 1U << 20U, {Kind::wait_group, Kind::run}},
+    {"waits_and_outputs", 100, 100, 1, 15'000, {Kind::wait, Kind::wait_on, Kind::wait_group, Kind::output}},
+    {"waits_on_workers", 100, 100, 1, 15'000, {Kind::wait_on, Kind::run, Kind::output}},
+    {"many_waits_on_workers", 4000, 4000, 1, 300, {Kind::wait_on, Kind::run, Kind::output}},
+    {"only_outputs", 100, 100, 1, 15'000, {Kind::output}},
+    {"gaps_and_records", 100, 100, 1, 15'000, {Kind::lost, Kind::wait, Kind::output, Kind::records}},
+    {"own_channels", 100, 100, 1, 15'000, {Kind::send, Kind::recv}, 1, 8, 0, false, true},
+    {"own_channels_waking", 100, 100, 1, 15'000, {Kind::send, Kind::wait, Kind::recv}, 1, 8, 0, false, true},
+    {"long_outside_systems", 120, 120, 1, 64, {Kind::wait}, 8, 1024, 0, false, true},
+    {"own_operators", 100, 100, 1, 4096, {Kind::run}, 4096, 8, 0, false, true},
+    {"own_long_operators", 4, 4, 1, 4000, {Kind::run}, 4000, 1024, 0, false, true},
     {"many_operators", 100, 100, 1, 4096, {Kind::run}, 4096},
     {"long_operators", 16, 16, 1, 4096, {Kind::run}, 4096, 1024},
     {"many_incarnations", 1, 1, 1000, 1000},
     {"window_mostly_absent", 16'384, 2, 1, 100, {Kind::run, Kind::send, Kind::wait, Kind::recv}, 1, 8, 0, true},
     {"window_many_small", 4000, 4000, 1, 32, {Kind::run, Kind::send, Kind::wait, Kind::recv}, 8, 20, 0, true},
+    {"window_own_channels", 100, 100, 1, 3000, {Kind::send, Kind::send, Kind::wait, Kind::recv}, 1, 8, 0, true, true},
+    {"window_own_collectives", 1000, 1000, 1, 300, {Kind::wait_group, Kind::run, Kind::output}, 1, 8, 0, true, true},
+    {"window_waits_on_workers", 1000, 1000, 1, 300, {Kind::wait_on, Kind::run, Kind::output}, 8, 8, 0, true},
     {"window_long_names", 1000, 1000, 1, 4, {Kind::run}, 1, 1024, 0, true},
     {"window_long_operators", 2, 2, 1, 4096, {Kind::run}, 4096, 1024, 0, true},
     {"window_many_operators", 16, 16, 1, 4096, {Kind::run}, 4096, 8, 0, true},
 };
 
-class Costs : public testing::TestWithParam<Shape> {};
+// Its names are several times too many for an answer.
+bool is_stopped_within_its_bound() {
+  const Shape shape{"", 400, 400, 1, 64, {Kind::wait}, 8, 1024, 0, false, true};
+  const std::vector<Blob> segments = make_slice(shape, first_slice(kWindow));
+  const std::size_t bound = slice_peak_bytes(shape.declared, load_of(segments));
+  Slice slice(first_slice(kWindow), shape.declared, segments);
+  bool stopped = false;
+  const std::size_t taken = peak_of([&] {
+    try {
+      Allowance(bound).spend([&] { return slice.answer(first_question()); });
+    } catch (const Outgrown&) {
+      stopped = true;
+    }
+  });
+  return within("a slice", taken, bound + Allowance::kSlackBytes) && stopped;
+}
+
+class Measured : public testing::Test {
+  void SetUp() override {
+#ifdef HOLDUP_SANITIZED
+    GTEST_SKIP() << "a sanitizer's own memory would be measured";
+#endif
+    if (!std::ofstream("/proc/self/clear_refs")) GTEST_SKIP() << "this kernel cannot reset a process's peak";
+  }
+};
+
+TEST_F(Measured, WorkThatOutgrowsItsBoundIsStopped) {
+  EXPECT_EXIT(std::_Exit(is_stopped_within_its_bound() ? 0 : 1), testing::ExitedWithCode(0), "");
+}
+
+// Each try gets further, on a thread whose scratch memory the last one left half grown.
+bool answers_alike_after_being_stopped(const Shape& shape) {
+  const std::vector<Blob> segments = make_slice(shape, first_slice(kWindow));
+  Slice slice(first_slice(kWindow), shape.declared, segments), twin(first_slice(kWindow), shape.declared, segments);
+  int stops = 0;
+  const auto answer = [&](const std::string& question) {
+    for (std::size_t bytes = 0;; bytes += bytes / 4 + 64 * kKiB) {
+      try {
+        return Allowance(0).spend([&] {
+          Allowance::take(Allowance::kSlackBytes);
+          Allowance::give_back(bytes);
+          return slice.answer(question);
+        });
+      } catch (const Outgrown&) {
+        ++stops;
+      }
+    }
+  };
+  const std::string survey = answer(first_question());
+  bool alike = survey == twin.answer(first_question());
+  for (const std::string& question : later_questions(shape, unpack<Survey>(survey))) {
+    const std::string given = answer(question);
+    alike = alike && given == twin.answer(question);
+  }
+  return alike && stops > 0;
+}
+
+TEST(Allowance, LeavesASliceAbleToAnswer) {
+  const std::vector kinds{Kind::run, Kind::send, Kind::wait_group, Kind::recv, Kind::output, Kind::wait, Kind::recv};
+  for (const Shape& shape : {Shape{"", 20, 20, 1, 20'000, kinds}, Shape{"", 2, 2, 1, 100'000, kinds}}) {
+    EXPECT_EXIT(std::_Exit(answers_alike_after_being_stopped(shape) ? 0 : 1), testing::ExitedWithCode(0), "");
+  }
+}
+
+class Costs : public Measured, public testing::WithParamInterface<Shape> {};
 
 TEST_P(Costs, AreUpperBounds) {
-#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
-  GTEST_SKIP() << "a sanitizer's own memory would be measured";
-#endif
-  if (!std::ofstream("/proc/self/clear_refs")) GTEST_SKIP() << "this kernel cannot reset a process's peak";
   const Shape& shape = GetParam();
   EXPECT_EXIT(std::_Exit((shape.whole_window ? window_fits(shape) : slice_fits(shape)) ? 0 : 1),
               testing::ExitedWithCode(0), "");

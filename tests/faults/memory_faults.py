@@ -189,6 +189,16 @@ def one_worker_sends_the_most_events(bed: Bed) -> None:
     reported(bed, "few", events_of(synth(bed, "few", "--workers=2", "--rate=2000000", "--duration=8s"))["acknowledged"])
 
 
+@within_budget(1024, quick=True)
+def slices_are_full_of_each_kind_of_event(bed: Bed) -> Json:
+    command = [str(BINARY.with_name("fault_burst")), "burst"]
+    acknowledged = int(subprocess.run(command, env=bed.recorder.environment, stdout=PIPE, check=True).stdout)
+    reports = reported(bed, "burst", acknowledged)
+    bursts = [report for report in reports if report["events"] > 1_000_000]
+    assert bursts and not any("unanalysed" in report for report in bursts)
+    return {"bursts": len(bursts), "unanalysed": [report["unanalysed"] for report in reports if "unanalysed" in report]}
+
+
 @contextlib.contextmanager
 def readers_that_never_read(bed: Bed, path: str, count: int) -> Iterator[None]:
     host, _, port = bed.peers[0].url.removeprefix("http://").partition(":")

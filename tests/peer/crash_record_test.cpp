@@ -1,5 +1,6 @@
 #include "cluster/crash_record.hpp"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
@@ -68,6 +69,12 @@ TEST_F(CrashRecords, BarAWindowAtItsSecondDeathAndMoreAfterThat) {
   EXPECT_FALSE(bars(118));
   die_in(118);
   EXPECT_TRUE(bars(374));
+}
+
+// The analysis runs in the peer's own process, so each holder must die of a window twice to be sure of it.
+TEST_F(CrashRecords, CostAPeerOneDeathAtMost) {
+  die_in(100);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(bars(100)), "bars(100)");
 }
 
 TEST_F(CrashRecords, DoNotBlameAWindowForSignalsFromOutside) {

@@ -29,7 +29,7 @@ class NodeFixture : public testing::Test {
         : Process(test, address),
           disk(test.world.random),
           segments(disk, test.segment_bytes),
-          node({address, test.memory}, loop, network, router, ledger, segments, reports) {}
+          node({address, test.memory, test.crash_file}, loop, network, router, ledger, segments, reports) {}
     ~Peer() { loop.stop(); }
 
     sim::Disk disk;
@@ -62,6 +62,7 @@ class NodeFixture : public testing::Test {
 
   MemoryBudget memory;                 // of the peers that are started from now on
   std::uint64_t segment_bytes = kGiB;  // likewise
+  std::filesystem::path crash_file;    // likewise
   sim::World world{1};
   sim::Fabric fabric{world};
   sim::LedgerServer server;

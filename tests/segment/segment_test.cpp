@@ -168,9 +168,9 @@ TEST(Segment, PassesOverSectionsAndSignsOfALaterRelease) {
 }
 
 TEST(Segment, CountsItsOperatorsWithoutDecoding) {
-  EXPECT_EQ(operator_count(stored("segment-v1.bin")), 2);
-  EXPECT_EQ(operator_count(stored("segment-v2.bin")), 3);
-  EXPECT_EQ(operator_count(encode({}).view()), 0);
+  EXPECT_EQ(table_size(stored("segment-v1.bin")).names, 2);
+  EXPECT_EQ(table_size(stored("segment-v2.bin")).names, 3);
+  EXPECT_EQ(table_size(encode({}).view()).names, 0);
 }
 
 TEST(Segment, IsSmallWhenEmptyOrTiny) {

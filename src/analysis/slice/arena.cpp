@@ -9,6 +9,8 @@
 #include <new>
 #include <utility>
 
+#include "analysis/allowance.hpp"
+
 namespace holdup::analysis {
 namespace {
 
@@ -101,11 +103,17 @@ Blocks all_blocks;
 
 }  // namespace
 
-Arena::~Arena() { all_blocks.give_back(blocks_); }
+Arena::~Arena() {
+  Allowance::give_back(memory_bytes_);
+  const Allowance::Use uncounted(nullptr);
+  all_blocks.give_back(blocks_);
+}
 
 void Arena::free_spare_pages() { all_blocks.free_all_spare(); }
 
 std::span<std::byte> Arena::add_block(std::size_t bytes) {
+  Allowance::take(is_in_a_page(bytes) ? round_up(bytes, kPartBytes) : bytes);
+  const Allowance::Use uncounted(nullptr);  // a page may be fresh or not, and is shared
   memory_bytes_ += blocks_.emplace_back(all_blocks.take(bytes)).size();
   return blocks_.back();
 }

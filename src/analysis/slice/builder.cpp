@@ -20,6 +20,7 @@ struct Workshop {
   Draft draft;
   Room<> peers, chs;
   Room<std::uint64_t> seqs;
+  std::vector<std::uint32_t> woken_entries;  // the numbers of their waits
 };
 
 Reason opening_reason(segment::Activity activity) {
@@ -55,6 +56,7 @@ class Builder {
     take_stretches();
     sample_receives();
     take_waits();
+    take_woken_entries();
     take_outputs();
     take_receives();
     take_sends();
@@ -122,7 +124,7 @@ class Builder {
     if (reason == Reason::group) {
       summary_.group = peer;
       ++summary_.entries;
-      line_.entries.push_back({peer, value, draft_.begins[stretch], static_cast<Phase>(2 * number)});
+      if (draft_.tag(stretch + 1) == Tag::receive) shop_.woken_entries.push_back(number);
     }
     if (reason == Reason::gap) {
       (value > 0 ? summary_.dropped : summary_.cut_off) = true;
@@ -205,6 +207,7 @@ class Builder {
     const std::size_t count = waits_.size();
     const Columns columns = take_columns(count);
     const std::uint32_t* const notes = note_plain_waits();
+    shop_.woken_entries.clear();
     for (std::size_t number = 0; number < count; ++number) {
       number = take_plain_waits(number, notes, columns);
       take_any_wait(number, columns);
@@ -218,6 +221,17 @@ class Builder {
     summary_.peer = busy ? 0 : last.peer;
     summary_.period_since = line_.start + period_since_;
     summary_.worked_until = busy ? kSliceLength : std::max<Nanos>(0, idle_since_);
+  }
+
+  void take_woken_entries() {
+    const std::size_t count = shop_.woken_entries.size();
+    if (count == 0) return;
+    const Columns columns = take_columns(count);
+    for (std::size_t i = 0; i < count; ++i) {
+      columns.fill(i, fields_, place_of(draft_.tickets[waits_[shop_.woken_entries[i]]]));
+    }
+    std::ranges::copy(shop_.woken_entries, columns.chs.begin());  // packing reads whole vectors, which a Room allows
+    line_.woken_entries = {{columns.chs, 0, arena_}, {columns.peers, arena_}, {columns.seqs, arena_}};
   }
 
   void take_outputs() {

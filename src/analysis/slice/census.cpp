@@ -34,4 +34,21 @@ Survey take_census(std::span<const std::vector<Blob>> segments_by_worker) {
   return census;
 }
 
+Survey count_heads(std::span<const std::vector<Blob>> segments_by_worker) {
+  Survey count{.ops = {""}};
+  count.names.resize(3 * segments_by_worker.size());
+  for (const std::vector<Blob>& segments : segments_by_worker) {
+    WorkerSummary& summary = count.workers.emplace_back();
+    summary.present = summary.born = summary.dropped = summary.ended = !segments.empty();
+    for (const Blob& blob : segments) {
+      const segment::Header header = segment::peek(blob.view());
+      summary.events += header.events;
+      summary.ended = summary.ended && header.final;
+      ++summary.lives_in;
+      summary.lives_out += header.final ? 0 : 1;
+    }
+  }
+  return count;
+}
+
 }  // namespace holdup::analysis

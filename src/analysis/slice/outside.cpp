@@ -8,8 +8,6 @@ namespace holdup::analysis {
 namespace {
 
 constexpr char kJoint = '\xFF';  // no name holds it, as names are UTF-8
-// Further pairs of an operator and a system in one segment stay plain waits.
-constexpr std::size_t kMaxPairs = 64;
 
 bool has_outside_waits(const segment::EventColumns& events) {
   return std::ranges::any_of(events.groups, [&](const segment::EventColumns::Group& group) {

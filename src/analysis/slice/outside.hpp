@@ -10,6 +10,9 @@
 
 namespace holdup::analysis {
 
+// Further pairs of an operator and a system in one segment stay plain waits.
+inline constexpr std::size_t kMaxPairs = 64;
+
 struct OpName {
   std::string_view op, system;  // `system` is empty for a true operator
 };

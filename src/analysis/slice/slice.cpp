@@ -6,6 +6,7 @@
 #include <mutex>
 #include <optional>
 
+#include "analysis/allowance.hpp"
 #include "analysis/cost.hpp"
 #include "analysis/slice/builder.hpp"
 #include "analysis/slice/census.hpp"
@@ -156,6 +157,8 @@ struct Slice::Impl {
         return survey;
       case Topic::census:
         return pack(take_census(segments));
+      case Topic::head_count:
+        return pack(count_heads(segments));
       case Topic::look_up:
         return pack(decode().look_up(unpack<LookUp>(body)));
       case Topic::audit:
@@ -194,12 +197,19 @@ std::string Slice::answer(std::string_view question) {
   }
   const std::lock_guard lock(impl_->mutex);
   const auto work = [&] { return impl_->answer(static_cast<Topic>(question[1]), question.substr(2)); };
-  const auto work_apart = [&work, note = LastWords::current()] {
+  const auto work_apart = [&work, note = LastWords::current(), allowance = Allowance::current()] {
+    const Allowance::Use use(allowance);
     const LastWords last_words(note);
     return work();
   };
-  std::string reply =
-      impl_->most_events > kKeptScratchEvents ? std::async(std::launch::async, work_apart).get() : work();
+  std::string reply;
+  try {
+    reply = impl_->most_events > kKeptScratchEvents ? std::async(std::launch::async, work_apart).get() : work();
+  } catch (const std::exception&) {
+    impl_->decoded.reset();  // it may be half built
+    impl_->derived_bytes = impl_->survey.size();
+    throw;
+  }
   impl_->derived_bytes = impl_->survey.size() + (impl_->decoded ? impl_->decoded->memory_bytes() : 0);
   return reply;
 }

@@ -10,6 +10,15 @@ std::size_t bytes_of(const std::vector<T>& items) {
 
 }  // namespace
 
+Entry Timeline::entry(std::size_t wait) const {
+  const std::size_t stretch = waits.stretch[wait];
+  const auto phase = static_cast<Phase>(2 * wait);
+  if (stretches.next_tag(stretch) != Tag::receive)
+    return {waits.peer[wait], waits.seq[wait], stretches.begin[stretch], phase};
+  const std::size_t woken = woken_entries.wait.count_below(wait);
+  return {woken_entries.group[woken], woken_entries.seq[woken], stretches.begin[stretch], phase};
+}
+
 Phase Timeline::phase_of(std::size_t stretch) const {
   const std::size_t wait = waits.stretch.count_below(stretch + 1) - 1;
   return static_cast<Phase>(2 * wait + (waits.stretch[wait] < stretch ? 1 : 0));
@@ -26,7 +35,9 @@ Nanos Timeline::idle_since(std::size_t wait) const {
 }
 
 std::size_t Timeline::memory_bytes() const {
-  return sizeof *this + bytes_of(ops) + bytes_of(entries) + bytes_of(outputs) + bytes_of(uses);
+  std::size_t bytes = sizeof *this + bytes_of(ops) + bytes_of(outputs) + bytes_of(uses);
+  for (const std::string& op : ops) bytes += op.size();
+  return bytes;
 }
 
 }  // namespace holdup::analysis

@@ -82,7 +82,14 @@ struct Entry {
   Phase phase = 0;
 };
 
-// Operators are numbered as in `ops`. The stretches, waits and sends are in an arena.
+// The collectives of waits that a message ended, whose own fields are that message's.
+struct WokenEntries {
+  Rising wait;
+  Packed group;
+  PackedWide seq;
+};
+
+// Operators are numbered as in `ops`. The stretches, waits, entries and sends are in an arena.
 struct Timeline {
   Nanos start = 0;  // of the slice
   WorkerSummary summary;
@@ -94,7 +101,7 @@ struct Timeline {
   Stretches stretches;
   Waits waits;  // never empty
   Sends sends;
-  std::vector<Entry> entries;
+  WokenEntries woken_entries;
   std::vector<Start> outputs;
   std::vector<OpUse> uses;  // by operator
 
@@ -112,6 +119,8 @@ struct Timeline {
             .seq = waits.seq[number]};
   }
   bool work_follows(std::size_t wait) const { return is_work(stretches.next_tag(waits.stretch[wait])); }
+  // Of a wait for a group, other than the first.
+  Entry entry(std::size_t wait) const;
   Phase phase_of(std::size_t stretch) const;
   Phase phase_before(Offset offset) const;
   // When the worker last worked before wait number `wait`, from the epoch.

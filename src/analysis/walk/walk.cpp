@@ -4,7 +4,9 @@
 #include <memory_resource>
 #include <optional>
 #include <tuple>
+#include <utility>
 
+#include "analysis/walk/last_entries.hpp"
 #include "analysis/walk/tally.hpp"
 
 namespace holdup::analysis {
@@ -48,10 +50,6 @@ class Graph {
     for (WorkerId worker = 0; worker < lines.size(); ++worker) {
       finders_.emplace_back(lines[worker].sends);
       allowed_hops += std::ssize(lines[worker].waits) / kWaitsPerAllowedHop;
-      for (const Entry& entry : lines[worker].entries) {
-        const auto [last, fresh] = last_entries_.try_emplace({entry.group, entry.seq});
-        if (fresh || entry.offset > last->second.offset) last->second = {worker, entry.phase, entry.offset};
-      }
     }
   }
 
@@ -73,8 +71,10 @@ class Graph {
   }
 
   std::optional<Place> last_entry(std::uint32_t group, std::uint64_t seq) const {
-    const auto entry = last_entries_.find({group, seq});
-    return entry == last_entries_.end() ? std::nullopt : std::optional(entry->second);
+    if (!last_entries_) last_entries_.emplace(lines);
+    const std::optional<LastEntries::Found> last = last_entries_->find(group, seq);
+    if (!last) return std::nullopt;
+    return Place{last->worker, last->entry.phase, last->entry.offset};
   }
 
   std::span<const Timeline> lines;
@@ -85,7 +85,7 @@ class Graph {
   const std::vector<WorkerId>& doubted_;
   mutable std::vector<SendFinder> finders_;  // by worker
   std::map<std::pair<WorkerId, Phase>, Ruling::Kind> rulings_;
-  std::map<std::pair<std::uint32_t, std::uint64_t>, Place> last_entries_;
+  mutable std::optional<LastEntries> last_entries_;
 };
 
 Leg to_work_of(WorkerId worker, Account account, std::int64_t votes, Victim victim = {}) {
@@ -192,14 +192,18 @@ class Walker {
   void seek_work(Leg leg, Phase phase, Offset now) {
     const WorkerId worker = leg.message.from;
     const Timeline& line = graph_.line(worker);
-    while (!Timeline::busy_in(phase)) {
+    Offset since = now;  // waits that follow each other make one piece, as there may be millions
+    for (bool in_gap = false; !Timeline::busy_in(phase);) {
       const Wait wait = line.wait(phase / 2);
+      const bool enters_gap = wait.reason == Reason::gap && !std::exchange(in_gap, true);
+      if (wait.reason == Reason::unborn || enters_gap) now = charge(leg, now, since);
       if (wait.reason == Reason::unborn) return;
-      if (wait.reason == Reason::gap) leg = into_gap(worker);
+      if (enters_gap) leg = into_gap(worker);
       if (phase == 0 || wait.begin < floor_) return carry(leg, now);
-      now = charge(leg, now, wait.begin);
+      since = std::min(since, wait.begin);
       phase -= line.work_follows(phase / 2 - 1) ? 1 : 2;
     }
+    now = charge(leg, now, since);
     const Wait before = line.wait(phase / 2);
     if (leg.victim.on == worker) meter_work({leg.victim, leg.votes}, before, now);
     Period& seat = seats_.try_emplace({std::min(before.end, now), worker, phase}, memory_).first->second;
@@ -346,7 +350,8 @@ Tally walk_lane(const Graph& graph, const Lane& lane) {
   std::vector<Offset> floors = lane.cuts;
   floors.push_back(0);
   constexpr std::size_t kKeptPieces = 65536;
-  thread_local Paths paths;  // the next walk need not touch fresh memory
+  thread_local Paths kept;  // the next walk need not touch fresh memory
+  Paths paths = std::move(kept);
   paths.pieces.clear();
   paths.blocked.clear();
   Frontier frontier;
@@ -369,7 +374,7 @@ Tally walk_lane(const Graph& graph, const Lane& lane) {
   for (const Piece& piece : std::span(paths.pieces).subspan(first_uncut)) {
     result.length = bounded(result.length + scale(piece.end - piece.begin, piece.votes, kMicrosecond));
   }
-  if (paths.pieces.size() > kKeptPieces) paths = {};
+  kept = paths.pieces.size() + paths.blocked.size() <= 2 * kKeptPieces ? std::move(paths) : Paths();
   return result;
 }
 

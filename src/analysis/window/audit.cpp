@@ -10,6 +10,7 @@ namespace holdup::analysis {
 namespace {
 
 constexpr std::size_t kReceivers = 32, kWiderReceivers = 256, kStalledReceivers = 2048, kMaxBalances = 16384;
+constexpr std::size_t kMaxOpenBalances = 2 * kMaxBalances;
 constexpr std::size_t kMaxTurns = 32768, kMaxTurnsEach = 512;
 constexpr int kWiderWindows = 6;
 // Above this many events in a window, earlier windows are audited only if much of the job has stopped.
@@ -87,10 +88,16 @@ class Books {
 
   bool covers(WorkerId to) const { return places_[to] != kNoPeer; }
   Balance& of(WorkerId from, WorkerId to, std::uint32_t ch) {
-    return links_[places_[to]].try_emplace(std::uint64_t{from} << 32U | ch, Balance{from, to, ch}).first->second;
+    if (open_ == kMaxOpenBalances) give_up_largest();
+    if (!covers(to)) return unkept_ = {};
+    const auto [entry, is_new] =
+        links_[places_[to]].try_emplace(std::uint64_t{from} << 32U | ch, Balance{from, to, ch});
+    open_ += is_new ? 1 : 0;
+    return entry->second;
   }
   // Adds as many receivers' balances as fit, in the order in which they were named. The rest are unsure.
   void close(Balances& answer) const {
+    answer.unsure.insert(answer.unsure.end(), given_up_.begin(), given_up_.end());
     for (const auto& inbox : links_) {
       if (answer.balances.size() + inbox.size() > kMaxBalances) {
         answer.unsure.push_back(inbox.begin()->second.to);
@@ -103,8 +110,21 @@ class Books {
   }
 
  private:
+  using Channels = std::unordered_map<std::uint64_t, Balance>;
+
+  // Every message may have a channel of its own.
+  void give_up_largest() {
+    Channels& largest = *std::ranges::max_element(links_, {}, [](const Channels& inbox) { return inbox.size(); });
+    places_[given_up_.emplace_back(largest.begin()->second.to)] = kNoPeer;
+    open_ -= largest.size();
+    largest = Channels();
+  }
+
   std::vector<std::uint32_t> places_;  // of the receivers, by worker
-  std::vector<std::unordered_map<std::uint64_t, Balance>> links_;
+  std::vector<Channels> links_;
+  std::size_t open_ = 0;
+  std::vector<WorkerId> given_up_;
+  Balance unkept_;
 };
 
 }  // namespace
@@ -162,6 +182,7 @@ AuditAnswer audit(const Audit& question, std::span<const std::vector<Blob>> segm
       balance.last_received = std::max(balance.last_received, event.value);
     });
     turns.keep_last(std::min(kMaxTurnsEach, kMaxTurns / question.receivers.size()));
+    turns.turns.shrink_to_fit();
     if (!turns.turns.empty()) answer.turns.push_back(std::move(turns));
   }
   OpenSends::Rooms rooms;

@@ -134,8 +134,14 @@ std::string first_question() { return ask(Topic::survey, msgpack::type::nil_t())
 
 std::string census_question() { return ask(Topic::census, msgpack::type::nil_t()); }
 
+std::string head_count_question() { return ask(Topic::head_count, msgpack::type::nil_t()); }
+
 Inquiry::Inquiry(WindowSpec spec) : impl_(std::make_unique<Impl>()) {
-  const std::string question = spec.unanalysed == Unanalysed::no ? first_question() : census_question();
+  std::string question = spec.unanalysed == Unanalysed::no ? first_question() : census_question();
+  if (spec.unanalysed == Unanalysed::undecodable) {
+    question = head_count_question();
+    spec.unanalysed = Unanalysed::fault;  // as the report puts it
+  }
   impl_->seen.spec = std::move(spec);
   for (int slice = 0; slice < kSlicesPerWindow; ++slice) {
     impl_->questions.push_back({impl_->first() + slice, question});

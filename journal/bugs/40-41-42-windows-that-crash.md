@@ -1,0 +1,26 @@
+# 40, 41, 42: windows that crash peers or outgrow the ledger
+
+All three were documented limits, found by reading.
+
+## 40: a segment that crashes the decoder
+
+**Cause.** A window that crashes the analysis is only counted, but the census decodes too, and its crashes were not recorded. So every restart would die of it.
+
+**Fix.** The census has its own entry in the record of crashes. When that bars it, the window is counted from its segments' headers. That was once turned
+down because headers do not say who dropped events. So it vouches for nobody: every worker is listed as having dropped some, as for a malformed segment. The choice is
+committed with the report. It costs two more deaths of a peer, once.
+
+**Test.** `tests/peer/undecodable_test.cpp`. No such segment is known, so the test writes the record by crashing a process of its own.
+
+`scripts/fuzz` ran for ten minutes on each target, and found nothing. Its seeds had had no vital signs, outside systems or segments of version 1, and now do.
+
+## 41: several deaths before a window is barred (open)
+
+Barring after one crash would halve them, but a crash in the analysis may come from damage done elsewhere in the process, and a report that says `fault` is for good.
+The real fix is to analyse in a child process, which there was no time for. `CrashRecords.CostAPeerOneDeathAtMost` shows it.
+
+## 42: a manifest that etcd refuses (open)
+
+16,384 workers that all restart in every slice make a manifest of 1.7 MB, and on many peers each holder admits its share. A holder cannot refuse this alone: a job of that size
+may rightly start within one slice, and it does not see the other nine. Packing the keys tighter gives 1.0 MB, but each slice admits twice the job. It needs a manifest in
+several records, which is a new format. `Manifest.OfTheMostWorkersRestartingInEverySliceFitsTheLedger` shows it. The mirror's size with hundreds of large jobs was not looked into.

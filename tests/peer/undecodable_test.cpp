@@ -1,0 +1,88 @@
+// A window whose very decoding crashes peers must not hold up its job for good.
+#include <sys/prctl.h>
+#include <sys/wait.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/scratch_directory.hpp"
+#include "client/courier.hpp"
+#include "cluster/inability.hpp"
+#include "cluster/manifest.hpp"
+#include "peer/node_fixture.hpp"
+#include "segment/cutter.hpp"
+
+namespace holdup::peer {
+namespace {
+
+class Undecodable : public NodeFixture {
+ protected:
+  static constexpr segment::Key kKey{0, 1};
+
+  Undecodable() { courier_.introduce(kKey, {}, slice_at(world.now())); }
+
+  void check();
+
+  // One event in each slice.
+  void run_job_for(Nanos duration) {
+    for (const Nanos end = world.now() + duration; world.now() < end;) {
+      cutter_.add(world.now(), segment::Kind::run, 0, 0, 0);
+      world.run_for(kSliceLength);
+      cutter_.advance(world.now());
+    }
+  }
+
+  void note_crash(StreamId stream, WindowId window) const {
+    const pid_t child = fork();
+    if (child == 0) {
+      prctl(PR_SET_DUMPABLE, 0);
+      std::signal(SIGABRT, SIG_DFL);  // not a sanitizer's handler
+      cluster::CrashRecord record(crash_file);
+      const cluster::CrashRecord::Attempt attempt(record, stream, window);
+      std::abort();
+    }
+    waitpid(child, nullptr, 0);
+  }
+
+  store::Published published(WindowId from) { return peers.at("a").reports.read("j", from, 1).at(0); }
+
+ private:
+  client::Courier courier_{caller.loop, caller.network, {"j", "", 1, {"a", "b", "c"}}};
+  segment::Cutter cutter_{kKey,
+                          {},
+                          slice_at(world.now()),
+                          [](segment::OpId) { return std::string_view(); },
+                          [this](const Blob& segment) { courier_.submit({segment}); }};
+};
+
+void Undecodable::check() {
+  run_job_for(8 * kSecond);
+  const StreamId stream = unpack<cluster::Manifest>(published(0).manifest).stream;
+  const WindowId poisoned = window_at(world.now()) + 40;
+  const test::ScratchDirectory directory;
+  crash_file = directory.path() / "crashes";
+  for (const StreamId step : {stream, stream, cluster::census_of(stream), cluster::census_of(stream)}) {
+    note_crash(step, poisoned);
+  }
+  for (const char* address : {"a", "b", "c"}) {
+    start(address);
+    run_job_for(10 * kSecond);
+  }
+  run_job_for(20 * kSecond);
+
+  EXPECT_EQ(unpack<cluster::Manifest>(published(poisoned).manifest).spec.unanalysed, analysis::Unanalysed::undecodable);
+  const auto counted = nlohmann::json::parse(published(poisoned).report());
+  EXPECT_EQ(counted["unanalysed"], "fault");
+  EXPECT_EQ(counted["events"], kSlicesPerWindow);
+  EXPECT_EQ(counted["complete"], false);
+  const auto next = nlohmann::json::parse(published(poisoned + 1).report());
+  EXPECT_FALSE(next.contains("unanalysed"));
+  EXPECT_EQ(next["complete"], true);
+}
+
+// In a process of its own, since a peer with a crash file catches signals for good.
+TEST_F(Undecodable, WindowIsCountedFromItsHeadersAndTheJobGoesOn) {
+  EXPECT_EXIT((check(), std::_Exit(HasFailure() ? 1 : 0)), testing::ExitedWithCode(0), "");
+}
+
+}  // namespace
+}  // namespace holdup::peer
