@@ -22,6 +22,7 @@ constexpr Nanos kHopelessAfter = 800 * kMillisecond;  // past slow; then even a 
 constexpr Nanos kAskAllAfter = 250 * kMillisecond, kSilentAfter = 750 * kMillisecond;
 constexpr Nanos kStalledAfter = 2 * kSecond;
 constexpr Nanos kStuckAfter = 3 * kSecond;  // longer than a cluster takes to start, or to close a generation
+constexpr int kWorthACopy = 3;              // times as quick as a holder that is slow, but is answering
 constexpr std::size_t kAdvisers = 3;
 constexpr std::size_t kMostOfferedWorkers = 4096;  // so that the request's head stays small
 constexpr SliceId kMaxUnbornSlices = 10 * kSlicesPerWindow;
@@ -378,6 +379,11 @@ void Courier::dispatch(Backlog::Lots::iterator lot, const wire::Span& span) {
   const Nanos now = loop_.now(), slow_after = directory_.slow_after();
   if (lot->second.stream != 0) backlog_.address(lot, stream_, span.segment_format);
   const std::array<wire::Seat, 3> holders = span.holders(stream_, lot->first.first);
+  Nanos spare_delay = std::numeric_limits<Nanos>::max() / kWorthACopy;
+  for (int holder = 0; holder < 3; ++holder) {
+    if (lot->second.attempts[holder].state != AttemptState::unsent) continue;
+    spare_delay = std::min(spare_delay, directory_.peer(holders[holder].peer).delay(now));
+  }
   for (const bool slow : {false, true}) {
     const Nanos patience = slow_after + (slow ? kHopelessAfter : 0);
     int copies = 0;
@@ -386,8 +392,10 @@ void Courier::dispatch(Backlog::Lots::iterator lot, const wire::Span& span) {
       const PeerHealth& peer = directory_.peer(holders[holder].peer);
       const bool queued = slow && attempt.state == AttemptState::unsent && now >= attempt.at && !peer.down &&
                           !peer.slow(now, slow_after);
+      // When all are slow for one reason, such as the source's own link, a third copy would only keep them so.
+      const bool working = now - peer.returned_at() <= patience && now - attempt.at <= kWorthACopy * spare_delay;
       copies += attempt.state == AttemptState::stored || queued ||
-                (attempt.state == AttemptState::in_flight && now - attempt.at <= patience);
+                (attempt.state == AttemptState::in_flight && (now - attempt.at <= patience || working));
     }
     for (int holder = 0; holder < 3 && copies < kCopies; ++holder) {
       const Lot::Attempt& attempt = lot->second.attempts[holder];

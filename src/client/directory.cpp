@@ -33,7 +33,10 @@ void PeerHealth::put_returned(Nanos sent, Nanos now, std::size_t bytes, bool bus
   rest_ = busy ? std::clamp(rest_ * 2, kLeastRest, kLongestRest) : 0;
   resting_until_ = now + rest_;
   slow_until_ = std::max(slow_until_, now - sent > slow_after ? now + kRememberSlow : resting_until_);
-  if (!busy) longest_put_ = std::max(std::min(now - sent, Directory::kLatestSlow), longest_put_ * 7 / 8);
+  if (busy) return;
+  longest_put_ = std::max(std::min(now - sent, Directory::kLatestSlow), longest_put_ * 7 / 8);
+  last_put_ = now - sent;
+  returned_at_ = now;
 }
 
 // The rest stays as long as it was, since only a real Put shows that the peer takes segments.

@@ -13,6 +13,11 @@ class PeerHealth {
   bool slow(Nanos now, Nanos slow_after) const {
     return now < slow_until_ || (!puts_.empty() && now - *puts_.begin() > slow_after);
   }
+  // About how long it would take over another Put.
+  Nanos delay(Nanos now) const {
+    return std::max(now < slow_until_ ? last_put_ : 0, puts_.empty() ? 0 : now - *puts_.begin());
+  }
+  Nanos returned_at() const { return returned_at_; }  // of the last Put that it took
   // Whether another Put may be sent now.
   bool has_room(Nanos now) const;
   void put_sent(Nanos now, std::size_t bytes);
@@ -32,7 +37,7 @@ class PeerHealth {
  private:
   std::multiset<Nanos> puts_;  // when those in flight were sent
   std::size_t bytes_in_flight_ = 0;
-  Nanos slow_until_ = 0, resting_until_ = 0, rest_ = 0, longest_put_ = 0;
+  Nanos slow_until_ = 0, resting_until_ = 0, rest_ = 0, longest_put_ = 0, last_put_ = 0, returned_at_ = 0;
   bool wants_offer_ = false;
 };
 

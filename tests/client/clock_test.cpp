@@ -33,6 +33,17 @@ TEST(ClusterClock, FollowsTheMedianPeer) {
   EXPECT_EQ(clock.read(kNow), (segment::Clock{5 * kMillisecond, kHalfTrip}));
 }
 
+TEST(ClusterClock, IsNotUnseatedBySlowRepliesAfterAPause) {
+  constexpr Nanos kOffset = -1200 * kMillisecond, kResumed = kNow + 8 * kSecond;
+  ClusterClock clock;
+  for (const char* peer : {"a", "b", "c"}) observe(clock, peer, kOffset);
+  clock.read(kNow);
+  for (const char* peer : {"d", "a", "e"}) {
+    EXPECT_FALSE(clock.observe(peer, kResumed - 1900 * kMillisecond, kResumed, kResumed + kOffset, 0));
+  }
+  EXPECT_EQ(clock.read(kResumed).offset, kOffset);
+}
+
 TEST(ClusterClock, CorrectsItselfGraduallyAndStatesWhatIsLeft) {
   constexpr Nanos kOffset = -40 * kMillisecond;
   ClusterClock clock;

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <deque>
+
 #include "client/fake_cluster.hpp"
 #include "sim/parts/network.hpp"
 
@@ -14,6 +16,42 @@ using wire::PutStatus;
 constexpr WorkerId kWorkers = 4;
 constexpr std::uint32_t kEventsPerSegment = 500;
 constexpr std::uint64_t kEventsPerSlice = kWorkers * kEventsPerSegment;
+
+// A link that the source's connections share evenly, each sending its frames in order. Small ones overtake.
+class Uplink : public wire::Network {
+ public:
+  Uplink(wire::Loop& loop, wire::Network& beyond) : loop_(loop), beyond_(beyond) {}
+
+  void call(const wire::Address& to, wire::Frame request, Nanos timeout, Respond respond) override {
+    if (!bytes_per_ms || request.blobs.empty())
+      return beyond_.call(to, std::move(request), timeout, std::move(respond));
+    std::size_t bytes = 0;
+    for (const Blob& blob : request.blobs) bytes += blob.size();
+    queues_[to].push_back({bytes, [=, this] { beyond_.call(to, request, timeout, respond); }});
+    if (!std::exchange(sending_, true)) send();
+  }
+  void serve(Handler /*handler*/) override {}
+
+  std::optional<std::size_t> bytes_per_ms;
+
+ private:
+  void send() {
+    std::erase_if(queues_, [](const auto& queue) { return queue.second.empty(); });
+    for (auto& [to, queue] : queues_) {
+      auto& [left, deliver] = queue.front();
+      left -= std::min(left, *bytes_per_ms / queues_.size());
+      if (left > 0) continue;
+      deliver();
+      queue.pop_front();
+    }
+    loop_.after(kMillisecond, [this] { send(); });
+  }
+
+  wire::Loop& loop_;
+  wire::Network& beyond_;
+  std::map<wire::Address, std::deque<std::pair<std::size_t, std::function<void()>>>> queues_;
+  bool sending_ = false;
+};
 
 // A source that submits a slice of every worker as it ends, and three fake peers.
 class Scene {
@@ -45,8 +83,7 @@ class Scene {
       };
       EXPECT_GE(std::max(copies(1), copies(2)), 2);
     };
-    courier.emplace(loop, network,
-                    Courier::Options{"job", "run", kWorkers, std::move(seeds), budget_bytes, on_settled});
+    courier.emplace(loop, uplink, Courier::Options{"job", "run", kWorkers, std::move(seeds), budget_bytes, on_settled});
   }
 
   void run(int slices) {
@@ -86,6 +123,7 @@ class Scene {
   std::map<wire::Address, Peer> peers;
   sim::Loop loop{world};
   sim::Network network{fabric, loop, "source"};
+  Uplink uplink{loop, network};
   std::optional<Courier> courier;
   std::uint64_t submitted = 0;
   std::map<Fate, std::uint64_t> events;
@@ -291,6 +329,140 @@ TEST_F(CourierTest, JoinsFromTheWindowInWhichItsFirstWorkerOpened) {
   courier->submit({segment::encode({.header = {opened}, .events = {{0, segment::Kind::run, 0, 0, 0}}})});
   submitted = 1;
   expect_all_acknowledged();
+}
+
+TEST_F(CourierTest, CatchesUpOnALinkThatHasLittleToSpare) {
+  start_source();
+  run(10);
+  const std::size_t need = 2 * kWorkers * cluster.offered.begin()->second.bytes.size() / (kSliceLength / kMillisecond);
+  uplink.bytes_per_ms = 0;
+  run(40);
+  uplink.bytes_per_ms = need * 13 / 10;
+  run(300);
+  slowest = 0;
+  run(10);
+  EXPECT_LT(slowest, 300 * kMillisecond);
+  expect_all_acknowledged();
+}
+
+TEST_F(CourierTest, DoesNotTakeOnePausedPeerForASilentCluster) {
+  for (std::uint64_t seed = 0; seed < 30; ++seed) {
+    Scene scene(seed);
+    scene.cluster.answers_joins = false;  // as while the ledger elects a leader
+    scene.peers.at("b").loop.pause();
+    scene.start_source();
+    scene.courier->introduce({0, 0}, {}, slice_at(scene.world.now()));
+    for (int step = 0; step < 200; ++step) {
+      scene.world.run_for(10 * kMillisecond);
+      ASSERT_TRUE(scene.courier->answering()) << seed;
+    }
+  }
+}
+
+TEST_F(CourierTest, IsNotStuckAsSoonAsItsIntroductionsAreTurnedAway) {
+  cluster.open_from = slice_at(world.now()) - 5;
+  cluster.answer = [](auto&&...) { return PutStatus::retry; };
+  world.run_for(10 * kSecond);
+  start_source();
+  courier->introduce({0, 0}, {}, slice_at(world.now()));
+  for (int step = 0; step < 200; ++step) {
+    world.run_for(10 * kMillisecond);
+    ASSERT_FALSE(!courier->idle() && courier->stuck());
+  }
+}
+
+TEST_F(CourierTest, SaysWhyWhenNoSpanComes) {
+  cluster.last_window = window_at(world.now());
+  start_source();
+  run(50);
+  EXPECT_THAT(courier->problem(), HasSubstr("ledger"));
+  cluster.last_window += 100;
+  expect_all_acknowledged();
+  EXPECT_EQ(courier->problem(), "");
+}
+
+// A worker that ends in the present slice.
+struct Ending : CourierTest {
+  static constexpr segment::Key kKey{0, 5};
+
+  Ending() {
+    start_source();
+    courier->introduce(kKey, {"w"}, ended_in);
+    world.run_for(kSliceLength);
+  }
+  void end() {
+    courier->submit({segment::encode({.header = {ended_in, kKey}, .events = {{0, segment::Kind::end, 0, 0, 0}}})});
+  }
+  void keep_up(int slices) {
+    for (; slices > 0; --slices) {
+      world.run_for(kSliceLength);
+      courier->cut_through(slice_at(world.now()));
+    }
+  }
+  void seal_its_slice() {
+    cluster.answer = [this](const auto&, const segment::Header& header) {
+      return header.slice <= ended_in ? PutStatus::sealed : PutStatus::stored;
+    };
+  }
+  auto stored_ends() const {
+    return std::ranges::count_if(cluster.durable(0), [](const auto& segment) { return segment.header.final; });
+  }
+
+  const SliceId ended_in = slice_at(world.now());
+};
+
+TEST_F(Ending, IsRepeatedUntilItIsAcknowledged) {
+  cluster.answer = [](auto&&...) { return PutStatus::sealed; };
+  end();
+  keep_up(10);
+  EXPECT_FALSE(courier->idle());
+  seal_its_slice();
+  keep_up(30);
+  EXPECT_TRUE(courier->idle());
+  EXPECT_EQ(stored_ends(), 1);
+  EXPECT_EQ(cluster.rewritten, 0);
+}
+
+TEST_F(Ending, IsNotRepeatedOnceTheWorkerIsBack) {
+  seal_its_slice();
+  end();
+  courier->introduce({0, 6}, {}, ended_in + 1, ended_in + 1);
+  keep_up(30);
+  EXPECT_EQ(stored_ends(), 0);
+  EXPECT_THAT(cluster.words, testing::IsEmpty());
+}
+
+TEST_F(Ending, AloneNeverBeginsAGeneration) {
+  seal_its_slice();
+  end();
+  world.run_for(kSliceLength);
+  cluster.stream = 2;
+  keep_up(30);
+  EXPECT_EQ(cluster.joins.size(), 1);
+  EXPECT_TRUE(courier->idle());
+}
+
+TEST_F(Ending, IsVouchedForInEachLaterWindow) {
+  end();
+  keep_up(35);
+  std::set<WindowId> windows;
+  for (const wire::Put& word : cluster.words) {
+    EXPECT_EQ(word.ended.workers, std::vector<WorkerId>{0});
+    if (word.ended.before > ended_in) windows.insert(window_of(word.ended.before));
+  }
+  EXPECT_GE(windows.size(), 3);
+  EXPECT_LE(cluster.words.size(), 3 * 5);
+}
+
+TEST_F(CourierTest, TellsOfWhatItGaveUpUnsent) {
+  const SliceId first = slice_at(world.now());
+  cluster.open_from = first + 100;
+  start_source();
+  run(5);
+  settle();
+  ASSERT_FALSE(cluster.words.empty());
+  ASSERT_EQ(cluster.words.back().late.size(), kWorkers);
+  EXPECT_EQ(cluster.words.back().late.front().slice, first + 4);
 }
 
 TEST_F(CourierTest, MayBeDestroyedWithCallsInFlight) {

@@ -28,13 +28,14 @@ struct FakeCluster {
       if (type == wire::Put::kType)
         return respond(wire::to_frame(type, put(peer, wire::from_frame<wire::Put>(request))));
       joins.push_back(wire::from_frame<wire::Join>(request));
+      if (!answers_joins) return unanswered.push_back(respond);
       if (open_from == 0) open_from = first_slice(joins.back().first_window);
       respond(wire::to_frame(type, wire::Join::Reply{join_status, stream, open_from, "a later run has begun"}));
     };
   }
 
   wire::Locate::Reply locate(const wire::Locate& request) const {
-    wire::Span span{std::max(request.from, first_window), window_at(time()) + 4};
+    wire::Span span{std::max(request.from, first_window), std::min(window_at(time()) + 4, last_window)};
     span.segment_format = segment_format;
     for (const wire::Address& peer : peers) span.seats.push_back({peer, 1});
     return {time(), 0, span.first <= span.last ? std::vector{span} : std::vector<wire::Span>{}};
@@ -42,6 +43,7 @@ struct FakeCluster {
 
   wire::Put::Reply put(const wire::Address& peer, const wire::Put& request) {
     ++puts[peer];
+    if (!request.late.empty() || !request.ended.workers.empty()) words.push_back(request);
     wire::Put::Reply reply{.open_from = open_from, .reason = "it is spoilt"};
     if (!request.offer.workers.empty() && request.stream == stream) {
       reply.no_room = answer(peer, {request.offer.slice, {request.offer.workers.front()}}) == wire::PutStatus::retry;
@@ -71,9 +73,9 @@ struct FakeCluster {
   std::mutex mutex;
   std::function<Nanos()> time;
   std::vector<wire::Address> peers;
-  WindowId first_window = 0;  // that has a span
+  WindowId first_window = 0, last_window = std::numeric_limits<WindowId>::max();  // that have a span
   wire::JoinStatus join_status = wire::JoinStatus::joined;
-  bool keeps_segments = true;
+  bool keeps_segments = true, answers_joins = true;
   StreamId stream = 1;
   SliceId open_from = 0;
   int segment_format = segment::kVersion;
@@ -82,6 +84,8 @@ struct FakeCluster {
   };
 
   std::vector<wire::Join> joins;
+  std::vector<wire::Network::Respond> unanswered;
+  std::vector<wire::Put> words;  // of late segments and ended workers
   std::map<wire::Address, int> puts;
   std::map<SegmentId, Stored> offered;
   int rewritten = 0;  // other bytes came under a known key

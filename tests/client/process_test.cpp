@@ -1,0 +1,239 @@
+// Programs that fork, exit and close at awkward moments, with TLS and host names.
+#include <gmock/gmock.h>
+#include <netdb.h>
+#include <openssl/ssl.h>
+#include <sys/wait.h>
+
+#include <latch>
+#include <random>
+
+#include "base/fork_gate.hpp"
+#include "client/job.hpp"
+#include "client/local_peers.hpp"
+
+namespace holdup::client::test {
+namespace {
+
+#ifdef __SANITIZE_THREAD__
+constexpr bool kThreadSanitizer = true;  // which has a thread of its own, and lets no child of threads start any
+#else
+constexpr bool kThreadSanitizer = false;
+#endif
+
+int status_of(pid_t child) {
+  int status = -1;
+  waitpid(child, &status, 0);
+  return status;
+}
+
+// Each program is a new process, made before the peers' threads, which it would inherit half-way through anything.
+class Program : public LocalPeers {
+ protected:
+  Program() {
+    options.size = sizeof options;
+    options.quiet = 1;
+    options.cluster = named.c_str();
+    options.credentials = credentials.directory.c_str();
+  }
+
+  template <class Main>
+  pid_t launch(Main main) {
+    const pid_t child = fork();
+    if (child != 0) return child;
+    alarm(3 * kPatientMs / 1000);
+    main();
+    std::abort();
+  }
+
+  int outcome(pid_t child) {
+    for (const wire::Address& peer : cluster.peers) peers.emplace_back(cluster.handler(peer), credentials.load(), peer);
+    const int status = status_of(child);
+    peers.clear();
+    return status;
+  }
+
+  [[noreturn]] static void leave(int status) { std::exit(status); }  // NOLINT(concurrency-mt-unsafe)
+
+  static void await_contact(holdup_job* job, holdup_worker* worker) {
+    holdup_output(worker);
+    eventually([job] {
+      holdup_counters counters{};
+      holdup_read_counters(job, &counters);
+      return counters.acknowledged > 0;
+    });
+  }
+
+  bool has_ended(WorkerId worker) const {
+    const std::vector<Timed> events = events_of(worker);
+    return !events.empty() && events.back().kind == segment::Kind::end;
+  }
+
+  [[noreturn]] void exit_from_static_job(int status) {
+    static v1::Job job(options);
+    v1::Worker worker = job.worker(0);
+    std::thread([busy = job.worker(1)]() mutable {
+      for (;; std::this_thread::yield()) busy.output();
+    }).detach();
+    await_contact(job.get(), worker.get());
+    leave(status);
+  }
+
+  // What a child that has no use for holdup may do.
+  static void use_resolver_and_openssl() {
+    addrinfo* found = nullptr;
+    if (getaddrinfo("localhost", nullptr, nullptr, &found) == 0) freeaddrinfo(found);
+    SSL_CTX_free(SSL_CTX_new(TLS_client_method()));
+  }
+
+  wire::test::IssuedCredentials credentials;
+  std::string named = "localhost:" + std::to_string(wire::endpoint(cluster.peers.front()).port);
+};
+
+TEST_F(Program, ForksAtRandomMomentsLeaveNoLockHeld) {
+  constexpr int kLaunches = 25, kChildren = 12;
+  const pid_t program = launch([&] {
+    std::mt19937 random(1);
+    int failures = 0;
+    for (int round = 0; round < kLaunches; ++round) {
+      v1::Job job(options);
+      job.worker(0).output();
+      std::vector<pid_t> children;
+      for (int i = 0; i < kChildren; ++i) {
+        std::this_thread::sleep_for(std::chrono::microseconds(random() % 300));
+        if (children.emplace_back(fork()) != 0) continue;
+        alarm(kPatientMs / 1000);
+        use_resolver_and_openssl();
+        if (kThreadSanitizer) _exit(0);
+        v1::Job own(options);
+        own.worker(1).output();
+        _exit(eventually([&] { return own.counters().buffered == 0; }) ? 0 : 1);
+      }
+      for (const pid_t child : children) failures += status_of(child) != 0;
+    }
+    _exit(failures == 0 ? 0 : 1);
+  });
+  EXPECT_EQ(outcome(program), 0);
+}
+
+TEST_F(Program, ClosesAndExitsAtRandomMomentsKeepItsStatus) {
+  std::vector<pid_t> programs;
+  for (int seed = 0; seed < 8; ++seed) {
+    programs.push_back(launch([&] {
+      std::mt19937 random(seed);
+      const auto dawdle = [&] { std::this_thread::sleep_for(std::chrono::microseconds(random() % 20'000)); };
+      for (int round = 0; round < 5; ++round) {
+        v1::Job job(options);
+        job.worker(0).output();
+        dawdle();
+        job.close(random() % 3);
+      }
+      static v1::Job job(options);
+      std::thread([busy = job.worker(1)]() mutable {
+        for (;; std::this_thread::yield()) busy.output();
+      }).detach();
+      dawdle();
+      leave(seed % 2);
+    }));
+  }
+  for (const wire::Address& peer : cluster.peers) peers.emplace_back(cluster.handler(peer), credentials.load(), peer);
+  for (std::size_t seed = 0; seed < programs.size(); ++seed)
+    EXPECT_EQ(status_of(programs[seed]), W_EXITCODE(seed % 2, 0));
+  peers.clear();
+}
+
+TEST_F(Program, AStaticJobDoesNotHideAFailure) {
+  EXPECT_EQ(outcome(launch([&] { exit_from_static_job(3); })), W_EXITCODE(3, 0));
+  EXPECT_THAT(events_of(0), testing::SizeIs(1));
+  EXPECT_FALSE(has_ended(1));
+}
+
+TEST_F(Program, AStaticJobEndsWorkersThatAreStillRecording) {
+  EXPECT_EQ(outcome(launch([&] { exit_from_static_job(0); })), 0);
+  EXPECT_TRUE(has_ended(0));
+  EXPECT_TRUE(has_ended(1));
+}
+
+TEST_F(Program, WhatAStaticObjectsDestructorRecordsIsDelivered) {
+  struct Pool {
+    ~Pool() {
+      pause(250);
+      holdup_output(worker);
+    }
+    holdup_worker* worker = nullptr;
+  };
+  const pid_t program = launch([&] {
+    static Pool pool;
+    holdup_job* const job = holdup_open(&options);
+    pool.worker = holdup_worker_open(job, 0, nullptr, nullptr, nullptr);
+    await_contact(job, pool.worker);
+    leave(0);
+  });
+  EXPECT_EQ(outcome(program), 0);
+  EXPECT_THAT(events_of(0), testing::SizeIs(3));
+  EXPECT_TRUE(has_ended(0));
+}
+
+TEST_F(Program, ExitsWhenItsOwnLastThreadDoes) {
+  if (kThreadSanitizer) GTEST_SKIP() << "the sanitizer's thread would outlast the program";
+  pid_t program = 0;
+  // In the child this is the main thread, and its return is a pthread_exit.
+  std::thread([&] {
+    program = fork();
+    if (program != 0) return;
+    holdup_job* const job = holdup_open(&options);
+    holdup_open(&options);
+    std::thread([job] {
+      holdup_worker* const worker = holdup_worker_open(job, 0, nullptr, nullptr, nullptr);
+      await_contact(job, worker);
+      pause(1500);
+      holdup_output(worker);
+    }).detach();
+  }).join();
+  const std::jthread watchdog([&](const std::stop_token& stop) {
+    if (!eventually([&] { return stop.stop_requested(); })) kill(program, SIGKILL);
+  });
+  EXPECT_EQ(outcome(program), 0);
+  EXPECT_THAT(events_of(0), testing::SizeIs(3));
+  EXPECT_TRUE(has_ended(0));
+}
+
+TEST(ForkGate, AForkWaitsForAThreadThatIsInside) {
+  std::atomic<bool> holding = true;
+  std::latch entered(1);
+  const std::jthread thread([&] {
+    const fork_gate::Inside inside;
+    entered.count_down();
+    pause(100);
+    holding = false;
+  });
+  entered.wait();
+  const pid_t child = fork();
+  if (child == 0) _exit(holding ? 1 : 0);
+  EXPECT_EQ(status_of(child), 0);
+}
+
+struct Closing : LocalPeers {
+  Closing() { start_peers(); }
+};
+
+TEST_F(Closing, DoesNotWaitForAStuckShipper) {
+  v1::Job job(options);
+  job.worker(0).output();
+  ASSERT_TRUE(eventually([&] { return job.counters().acknowledged == 1; }));
+  job.worker(0).output();
+  auto* const stuck = reinterpret_cast<Job*>(job.get());
+  const std::weak_ptr<Job> memory = stuck->weak_from_this();
+  {
+    // A fork that is slow to finish keeps the thread waiting.
+    fork_gate::shut([&] { stuck->step_aside(); }, fork_gate::Clock::time_point::max());
+    auto closed = std::async(std::launch::async, [&] { return job.close(100); });
+    EXPECT_EQ(closed.wait_for(std::chrono::milliseconds(kPatientMs / 4)), std::future_status::ready);
+    fork_gate::open_in_parent();
+    EXPECT_EQ(closed.get().recorded, 2);
+  }
+  EXPECT_TRUE(eventually([&] { return memory.expired(); }));
+  pause(50);  // its destruction has only begun
+}
+
+}  // namespace
+}  // namespace holdup::client::test

@@ -1,0 +1,147 @@
+"""What the Python binding reports as a program fails or closes, and a cluster's name that has a dead address."""
+
+import os
+import socket
+import subprocess
+import sys
+from pathlib import Path
+from types import FrameType
+from typing import Any
+
+import holdup
+import pytest
+from local_cluster import BINARY, ROOT, Cluster
+
+LIBRARY = BINARY.parent / "libholdup.so.0"
+# Worker 0 goes on, so that windows after worker 1's last get reports.
+PROGRAM = """
+import multiprocessing, sys, threading, time
+import holdup
+
+name, method, ending = sys.argv[1:]
+job = holdup.Job(name, 2, run="r") if method == "forkserver" else None
+
+def work(worker, steps):
+    for _ in range(steps):
+        worker.output()
+        time.sleep(0.01)
+
+def child():
+    own = job or holdup.Job(name, 2, run="r")
+    if ending == "raise-in-with":
+        with own, own.worker(1) as worker:
+            work(worker, 50)
+            raise RuntimeError("a bad record")
+    work(own.worker(1), 50)
+    if ending == "raise":
+        raise RuntimeError("a bad record")
+    if ending == "raise-as-of-3.13":  # where the finalizers run once the exception is gone
+        multiprocessing.util._exit_function()
+        sys.exit(1)
+
+if __name__ == "__main__":
+    process = multiprocessing.get_context(method).Process(target=child)
+    process.start()
+    with job or holdup.Job(name, 2, run="r") as own, own.worker(0) as steady:
+        while process.is_alive():
+            work(steady, 1)
+        work(steady, 200)
+        last = int(time.time())
+    print(last)
+"""
+
+
+def environment(cluster: Cluster) -> dict[str, str]:
+    return cluster.environment | {"PYTHONPATH": str(ROOT / "adapters/python"), "HOLDUP_LIBRARY": str(LIBRARY)}
+
+
+@pytest.mark.parametrize(
+    "method, ending, missing",
+    [
+        ("fork", "raise-in-with", [1]),
+        ("fork", "raise-as-of-3.13", [1]),
+        ("spawn", "raise", [1]),
+        ("forkserver", "return", []),
+    ],
+)
+def test_a_childs_worker_ends_only_if_it_succeeds(
+    shared_cluster: Cluster, tmp_path: Path, method: str, ending: str, missing: list[int]
+) -> None:
+    name, program = f"{method}-{ending}", tmp_path / "program.py"
+    program.write_text(PROGRAM)
+    command = [sys.executable, str(program), name, method, ending]
+    last = int(subprocess.check_output(command, env=environment(shared_cluster), timeout=120))
+    report = shared_cluster.wait_for_report(name, lambda report: report["window"] == last - 1)
+    assert [each["worker"] for each in report["missing"]] == missing
+
+
+@pytest.mark.parametrize("step", ["__init__", "_leave"])
+def test_a_close_at_any_line_leaves_no_handle_to_freed_memory(monkeypatch: pytest.MonkeyPatch, step: str) -> None:
+    """The tracer stands for another thread, or a signal's handler."""
+    monkeypatch.setenv("HOLDUP_LIBRARY", str(LIBRARY))
+    monkeypatch.setenv("HOLDUP_QUIET", "1")
+    with socket.socket() as nobody:
+        nobody.bind(("127.0.0.1", 0))
+        for line in range(6):
+            assert use_after_close(f"127.0.0.1:{nobody.getsockname()[1]}", step, line) == []
+
+
+def use_after_close(cluster: str, step: str, line: int) -> list[str]:
+    job, lines, uses = holdup.Job("job", 1, cluster=cluster), iter(range(100)), []
+    library, closed = job._c, False
+
+    class Watched:
+        def __getattr__(self, name: str) -> Any:
+            if not closed or not name.startswith("holdup_"):
+                return getattr(library, name)
+            return lambda handle=None, *_: uses.append(name) if handle else None
+
+    def trace(frame: FrameType, event: str, _argument: object) -> Any:
+        nonlocal closed
+        if frame.f_code.co_name != step or not isinstance(frame.f_locals.get("self"), holdup.Worker):
+            return None
+        if event == "line" and next(lines) == line:
+            job.close(0)
+            closed = True
+        return trace
+
+    job._c = Watched()
+    before = sys.gettrace()
+    sys.settrace(trace)
+    try:
+        with job.worker(0) as worker:
+            worker.output()
+    finally:
+        sys.settrace(before)
+    job.close(0)
+    return uses
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root, for a hosts file of its own")
+def test_a_name_whose_first_address_drops_packets(shared_cluster: Cluster, tmp_path: Path) -> None:
+    port = int(shared_cluster.address.split(",")[0].rsplit(":", 1)[1])
+    hosts = tmp_path / "hosts"
+    hosts.write_text("127.0.0.1 peers.test\n127.0.0.2 peers.test\n")
+    program = f"""
+import holdup, select, socket, threading
+
+def forward(caller):
+    with socket.create_connection(("127.0.0.1", {port})) as peer:
+        while True:
+            for source in select.select([caller, peer], [], [])[0]:
+                (peer if source is caller else caller).sendall(source.recv(65536))
+
+dead = socket.create_server(("127.0.0.1", 0), backlog=0)
+filling = socket.create_connection(dead.getsockname())
+live = socket.create_server(("127.0.0.2", dead.getsockname()[1]))
+threading.Thread(target=lambda: forward(live.accept()[0]), daemon=True).start()
+assert socket.getaddrinfo("peers.test", 1)[0][4][0] == "127.0.0.1"
+job = holdup.Job("named", 1, cluster=f"peers.test:{{dead.getsockname()[1]}}")
+job.worker(0).output()
+while job.counters().buffered:
+    select.select([], [], [], 0.05)
+print(job.close().acknowledged)
+"""
+    mount = 'mount --bind "$0" /etc/hosts && exec "$@"'
+    command = ["unshare", "--mount", "sh", "-c", mount, str(hosts), sys.executable, "-c", program]
+    assert subprocess.check_output(command, env=environment(shared_cluster), text=True, timeout=30) == "1\n"
