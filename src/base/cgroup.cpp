@@ -1,7 +1,9 @@
 #include "base/cgroup.hpp"
 
 #include <algorithm>
+#include <charconv>
 #include <fstream>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -27,6 +29,19 @@ std::optional<fs::path> own_group(const fs::path& root, std::string_view control
   return std::nullopt;
 }
 
+// A path in mountinfo has each space, tab, newline and backslash as a backslash and three octal digits.
+fs::path unescaped(std::string_view field) {
+  const std::vector<std::string_view> pieces = split(field, '\\');
+  std::string path(pieces.front());
+  for (const std::string_view piece : std::span(pieces).subspan(1)) {
+    unsigned char byte = 0;
+    const std::string_view digits = piece.substr(0, 3);
+    std::from_chars(digits.begin(), digits.end(), byte, 8);
+    path.append(1, static_cast<char>(byte)).append(piece.substr(digits.size()));
+  }
+  return path;
+}
+
 // Nothing for "max", -1 and the like.
 std::optional<std::int64_t> next_limit(std::istream& in) {
   std::int64_t value = 0;
@@ -49,9 +64,9 @@ std::vector<fs::path> cgroup_directories(const fs::path& root, std::string_view 
     if (fields.size() < 8) continue;
     const std::string_view type = fields[fields.size() - 3];
     if (controller.empty() ? type != "cgroup2" : type != "cgroup" || !lists(fields.back(), controller)) continue;
-    const fs::path below = group->lexically_relative(fields[3]);
+    const fs::path below = group->lexically_relative(unescaped(fields[3]));
     if (below.empty() || *below.begin() == "..") continue;
-    std::vector<fs::path> found{root / fs::path(fields[4]).relative_path()};
+    std::vector<fs::path> found{root / unescaped(fields[4]).relative_path()};
     for (const fs::path& name : below) found.push_back(found.back() / name);
     return found;
   }

@@ -50,6 +50,7 @@ class Courier {
   // Whether nothing is left to say to the cluster.
   bool idle() const;
   std::size_t buffered_bytes() const { return backlog_.bytes(); }
+  bool half_full() const { return backlog_.bytes() > options_.budget_bytes / 2; }
   // False once every known peer has failed, or none has answered for a while.
   bool answering() const;
   // Whether the cluster has taken nothing for seconds, and is not working on anything either.

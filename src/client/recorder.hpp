@@ -33,7 +33,7 @@ struct Worker : Recorder {
 
   [[gnu::always_inline]] void record(const Record& record) { store(PackedRecord::bound(record.time, origin), record); }
   [[gnu::always_inline]] void record_now(const Record& untimed) { store(clock.now(), untimed); }
-  std::size_t room() { return std::max<std::size_t>(ring.room(), 1) - 1; }
+  std::size_t room() { return held_back ? 0 : std::max<std::size_t>(ring.room(), 1) - 1; }
   // The producer's last act.
   void leave(Life how, Nanos time) {
     left_at.store(time, std::memory_order_relaxed);
@@ -54,6 +54,7 @@ struct Worker : Recorder {
   std::atomic<std::uint64_t> unreported{0};  // events lost since the shipper last wrote a gap
   std::vector<Told> told;                    // under the roster's lock
   std::atomic<bool> was_told{false};
+  std::atomic<bool> held_back{false};  // it has run so far ahead that the buffer is filling
 
  private:
   // The ring's last place is kept for the note that it has filled up, which gives the gap its true start.

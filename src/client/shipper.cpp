@@ -205,6 +205,7 @@ void Shipper::end_round() {
   lives_.cut_notes(paced || finishing_ ? std::numeric_limits<SliceId>::max() : open, outbox_);
   if (!outbox_.empty()) courier_.submit(std::exchange(outbox_, {}));
   if (!paced && std::ranges::all_of(timelines_, &RingReader::started)) courier_.cut_through(open);
+  if (paced) hold_back_early_workers();
   const bool silent = !courier_.answering() && courier_.problem().empty();
   roster_.set_problem(silent ? "no peer has answered" : courier_.problem());
   if (finishing_ && timelines_.empty() &&
@@ -214,6 +215,14 @@ void Shipper::end_round() {
   const Nanos rest = std::max(pause(), kPressedRoundEvery);
   round_due_ = round_at_ + rest;
   next_round_.ring_within(rest);
+}
+
+// The cluster takes no events long before their time. Only time is waited for, so an outage holds nobody back.
+void Shipper::hold_back_early_workers() {
+  const SliceId present = slice_at(roster_.clock().now() + courier_.read_clock().offset);
+  for (RingReader& timeline : timelines_) {
+    timeline.worker().held_back = courier_.half_full() && timeline.open_slice() > present;
+  }
 }
 
 bool Shipper::may_sleep(Nanos length) const {

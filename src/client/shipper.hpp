@@ -39,6 +39,7 @@ class Shipper {
   bool drain(RingReader& timeline);
   void drain_workers();
   void end_round();
+  void hold_back_early_workers();
   bool may_sleep(Nanos length) const;
   Nanos pause() const;
 

@@ -59,7 +59,7 @@ void Links::read(WorkerId from, const Receiver& receiver) {
   const ssize_t size = recv(link.socket.number(), buffer.data(), buffer.size(), MSG_DONTWAIT);
   if (size < 0 && (errno == EINTR || errno == EAGAIN)) return;
   if (size <= 0) {
-    if (!link.said_goodbye && !closing_) throw Error(fmt::format("the connection to worker {} broke", from));
+    if (!link.said_goodbye && !lost_) lost_ = from;
     link.socket = Descriptor();
     --open_;
     return;
@@ -85,7 +85,6 @@ void Links::read(WorkerId from, const Receiver& receiver) {
 }
 
 void Links::close(Frame::Kind farewell) {
-  closing_ = true;
   for (WorkerId to = 0; to < links_.size(); ++to) {
     if (!links_[to].socket) continue;
     send(to, {{.kind = farewell}});

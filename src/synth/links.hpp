@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -46,10 +47,12 @@ class Links {
   // By worker, and empty where there is no connection.
   explicit Links(std::vector<Descriptor> sockets);
 
-  // Credits keep the socket from filling. A broken connection shows in `poll`.
+  // Credits keep the socket from filling. A broken connection shows in `lost`.
   void send(WorkerId to, Frame frame);
-  // Waits up to `patience` for input, and hands over every whole frame. Throws Error if a connection breaks.
+  // Waits up to `patience` for input, and hands over every whole frame. Throws Error if one is malformed.
   void poll(Nanos patience, const Receiver& receiver);
+  // The first worker whose connection ended with no goodbye.
+  std::optional<WorkerId> lost() const { return lost_; }
   // Says goodbye with a frame of this kind, and waits a little for the others, so that none of them loses input.
   void close(Frame::Kind farewell);
 
@@ -64,7 +67,7 @@ class Links {
 
   std::vector<Link> links_;
   std::size_t open_ = 0;
-  bool closing_ = false;
+  std::optional<WorkerId> lost_;
   Descriptor epoll_;
 };
 

@@ -1,8 +1,11 @@
 #include "synth/worker.hpp"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <ctime>
 
+#include "base/error.hpp"
 #include "synth/grid.hpp"
 
 namespace holdup::synth {
@@ -76,10 +79,14 @@ Outcome Worker::run() {
     if (!std::exchange(waiting, true)) record_wait();
     const Nanos due = std::min(source_due(), in_flight_.empty() ? kForever : in_flight_.begin()->first);
     pump(std::min(due - now(), kStopCheckGap));
+    // As in a real job, the others wait for a worker that has died, here until their time is up.
+    if (links_.lost() && now() >= settings_.duration) stop_ = true;
   }
   holdup_end(handle_);
   outcome_.length = now();
+  const std::optional<WorkerId> lost = links_.lost();
   links_.close(stop_ ? Frame::Kind::stopped : Frame::Kind::finished);
+  if (lost) throw Error(fmt::format("the connection to worker {} broke", *lost));
   return outcome_;
 }
 

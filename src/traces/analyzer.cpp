@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "analysis/cost.hpp"
 #include "base/limits.hpp"
 #include "segment/segment.hpp"
 
@@ -12,6 +13,8 @@ namespace {
 constexpr std::uint64_t kMaxSealedEvents = 3 * kMaxSliceEvents;
 // Windows are gathered until there is one for each thread, or until their segments take this much.
 constexpr std::size_t kBatchBytes = 64 * kMiB;
+// Or until the tables with a row for each worker, which even an empty slice has, would take this much.
+constexpr std::size_t kBatchTableBytes = 384 * kMiB;
 // Decoded slices of the horizon are kept up to the first size, and up to the second as far back as the last windows
 // asked. The older ones are loaded and decoded again if need be.
 constexpr std::size_t kDecodedBytes = 4 * kMiB, kWantedDecodedBytes = 16 * kMiB;
@@ -45,7 +48,8 @@ void Analyzer::add(analysis::SealedWindow window, const Loader& reload) {
     held_[id++] = {std::move(segments), reload, nullptr};
   }
   inquiries_.push_back(std::make_unique<analysis::Inquiry>(window.spec));
-  if (inquiries_.size() >= pool_.threads() || pending_bytes_ >= kBatchBytes) flush();
+  const std::size_t table_bytes = inquiries_.size() * kSlicesPerWindow * analysis::slice_peak_bytes(last_.workers, {});
+  if (inquiries_.size() >= pool_.threads() || pending_bytes_ >= kBatchBytes || table_bytes >= kBatchTableBytes) flush();
 }
 
 void Analyzer::flush() {

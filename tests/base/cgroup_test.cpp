@@ -50,6 +50,13 @@ TEST_F(Cgroups, OfVersion1AreFoundInAContainer) {
   EXPECT_EQ(read_cgroup_limits(root.path()).cores, std::nullopt);
 }
 
+TEST_F(Cgroups, AreFoundThroughEscapedNames) {
+  write("proc/self/cgroup", R"(4:memory:/machine.slice/my\x2dbox.scope)");
+  write("proc/self/mountinfo", R"(40 36 0:36 /machine.slice/my\134x2dbox.scope /my\0401 ro - cgroup cgroup rw,memory)");
+  write("my 1/memory.limit_in_bytes", "4096");
+  EXPECT_EQ(read_cgroup_limits(root.path()).memory_bytes, 4096);
+}
+
 TEST_F(Cgroups, ThatAreAbsentSetNoLimit) { EXPECT_EQ(read_cgroup_limits(root.path()).memory_bytes, std::nullopt); }
 
 }  // namespace

@@ -223,6 +223,23 @@ void record_at(holdup_worker* worker, const segment::test::Timed& e) {
   if (e.kind == Kind::output) holdup_output_at(worker, e.time);
 }
 
+TEST_F(Recording, APacedJobThatRunsAheadAndWaitsForRoomDropsNothing) {
+  constexpr Nanos kLength = 10 * kSecond;  // longer than the spans reach
+  constexpr std::uint64_t kEvents = 200'000;
+  options.paced_from_ns = wall_clock();
+  options.ring_events = 1024;
+  options.buffer_bytes = 256 * kKiB;
+  v1::Job job(options);
+  holdup_worker* worker = holdup_worker_open(job.get(), 0, nullptr, nullptr, nullptr);
+  for (std::uint64_t i = 0; i < kEvents; ++i) {
+    const Nanos time = options.paced_from_ns + static_cast<Nanos>(i * (kLength / kEvents));
+    while (holdup_room(worker) == 0) pause(1);
+    holdup_send_at(worker, time, 1, 0, i * i * 0x9E3779B97F4A7C15U);
+  }
+  holdup_end_at(worker, options.paced_from_ns + kLength);
+  EXPECT_EQ(finish(job).acknowledged, kEvents);
+}
+
 TEST_F(Recording, APacedJobShipsExactlyWhatTheCutterGives) {
   const Nanos start = window_start(window_at(wall_clock())), first = start + 250 * kMillisecond;
   options.paced_from_ns = first;

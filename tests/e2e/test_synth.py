@@ -70,6 +70,17 @@ def test_an_interrupt_ends_it_cleanly(kind: tuple[object, ...]) -> None:
     assert summary(process)["events"]["recorded"] > 0
 
 
+def test_the_others_wait_for_a_worker_that_dies_until_their_time_is_up() -> None:
+    shared = (*SMALL, "--port", free_ports(4), "--duration", "5s")
+    began = time.monotonic()
+    victim, others = start(*shared, "--only", "3"), start(*shared, "--only", "0-2")
+    await_start(victim)
+    victim.kill()
+    victim.communicate()
+    assert "the connection to worker 3 broke" in others.communicate(timeout=60)[1]
+    assert others.returncode != 0 and time.monotonic() - began >= 5
+
+
 def test_the_parts_of_a_split_job_start_in_any_order_and_stop_together() -> None:
     shared = (*SMALL, "--port", free_ports(4))
     upper = start(*shared, "--only", "2-3")

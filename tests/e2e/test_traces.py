@@ -3,6 +3,7 @@
 import ctypes
 import gzip
 import json
+import os
 import re
 import struct
 import subprocess
@@ -222,3 +223,11 @@ def test_another_tools_trace_is_refused_by_name(tmp_path: Path, head: str, name:
     (tmp_path / "trace").write_text(head)
     result = holdup("analyze", tmp_path / "trace")
     assert result.returncode == 2 and name in result.stderr
+
+
+def test_a_short_trace_of_the_most_workers_takes_little_memory_on_many_threads(tmp_path: Path) -> None:
+    events = [{"t": (1_800_000_000 + second) * 10**9, "worker": 16383, "ev": "output"} for second in (0, 15)]
+    (tmp_path / "trace").write_text("".join(json.dumps(event) + "\n" for event in events))
+    with subprocess.Popen([BINARY, "analyze", tmp_path / "trace", "--threads=16"], stdout=subprocess.DEVNULL) as run:
+        _, status, usage = os.wait4(run.pid, 0)
+    assert status == 0 and usage.ru_maxrss < 1536 * 1024

@@ -1,0 +1,15 @@
+# 154, 156, 158: events did not reach a working cluster
+
+**Found by** the tester of the clients. The tester of the core found the last two rows.
+
+| bug | how it showed | cause | fix | test |
+|---|---|---|---|---|
+| 154 | After a 4 s cut of an uplink with 30% to spare, it stayed full, and half the events were refused. | Every lot that was a second old got a third copy, which needs 50% more. | While a holder is answering, a third copy goes only to one that has been three times as quick. | `CatchesUpOnALinkThatHasLittleToSpare` |
+| 156 | With one peer just paused, a close gave up after 0.76 s. | The only two peers that had been asked were the paused one and one that awaited an election. | All are asked before the cluster counts as silent. | `DoesNotTakeOnePausedPeerForASilentCluster` |
+| 156 | A name whose first address drops packets never connected. | That address had no time limit of its own. | The next is tried after 250 ms, beside it. | `test_a_name_whose_first_address_drops_packets` |
+| 156 | A `forkserver` child that opened the job at import lost its last events. | It did not yet know that it was a child. | A process that is importing its parent's main module counts as one. | `test_a_childs_worker_ends_only_if_it_succeeds` |
+| 158 | `holdup_problem` was empty while the ledger stalled. | Lots with no span set no problem. | Any backlog that has not moved for 2 s has one. | `SaysWhyWhenNoSpanComes` |
+| | A close gave up after 5 ms. | A worker's introductions entered an empty backlog without restarting the 3 s for which the cluster may take nothing. | They restart it. | `IsNotStuckAsSoonAsItsIntroductionsAreTurnedAway` |
+| | A source whose clock was 1 to 2 s off dropped its backlog. | After a pause all fresh replies were slow, the offset was within their error and so taken as 0, and that was a jump. | Slow replies do not unseat an estimate that they bear out. | `IsNotUnseatedBySlowRepliesAfterAPause` |
+
+**Cost.** A holder that is slow but answering is passed over later when the third holder is slow too.
