@@ -351,6 +351,7 @@ TEST_F(CourierTest, DoesNotTakeOnePausedPeerForASilentCluster) {
     scene.cluster.answers_joins = false;  // as while the ledger elects a leader
     scene.peers.at("b").loop.pause();
     scene.start_source();
+    scene.world.run_for(static_cast<Nanos>(seed) * 50 * kMillisecond);
     scene.courier->introduce({0, 0}, {}, slice_at(scene.world.now()));
     for (int step = 0; step < 200; ++step) {
       scene.world.run_for(10 * kMillisecond);

@@ -116,8 +116,10 @@ TEST_F(Program, ForksAtRandomMomentsLeaveNoLockHeld) {
 }
 
 TEST_F(Program, ClosesAndExitsAtRandomMomentsKeepItsStatus) {
+  constexpr int kPrograms = 8;
   std::vector<pid_t> programs;
-  for (int seed = 0; seed < 8; ++seed) {
+  programs.reserve(kPrograms);
+  for (int seed = 0; seed < kPrograms; ++seed) {
     programs.push_back(launch([&] {
       std::mt19937 random(seed);
       const auto dawdle = [&] { std::this_thread::sleep_for(std::chrono::microseconds(random() % 20'000)); };
