@@ -108,7 +108,7 @@ def test_all_that_format_2_stored_outlives_an_upgrade_and_a_lost_disk(tmp_path: 
             cluster.start("synth", "--job=past", *options, "--duration=10s", "--fault", fault, stdout=subprocess.PIPE)
         )
         reports_holding(cluster.peers[0], "past", events)
-        wait_for(lambda: cluster.peers[0].get(job_path("past", "pins")).json()["pins"], "the pin")
+        wait_for(lambda: bool(cluster.peers[0].get(job_path("past", "pins")).json()["pins"]), "the pin")
         before = stored(cluster.peers[0])
 
         for peer in cluster.peers:
