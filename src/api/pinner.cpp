@@ -2,10 +2,9 @@
 
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
-#include <sys/resource.h>
-#include <unistd.h>
 
 #include <algorithm>
+#include <nlohmann/json.hpp>
 
 #include "api/bundles.hpp"
 #include "api/remote_pins.hpp"
@@ -19,7 +18,6 @@ using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
 
 constexpr int kMaxTries = 4;
-constexpr int kLowestPriority = 19;
 constexpr auto kPinPeriod = 500ms;
 // A restart is usually over by then, with its disk intact.
 constexpr auto kCopyAfterLoss = 10s;
@@ -29,12 +27,18 @@ constexpr auto kAwaitedListPeriod = 5s;
 // The next two peers step in after the first of these. One that is older than the second has had its chances.
 constexpr auto kStepInAfter = 40s;
 constexpr WindowId kAwaitedWindows = 300;
+constexpr auto kOutlastOutage = 1h;
 constexpr auto kCopyTurn = 2s;  // after which new onsets come first again
 constexpr std::uint64_t kBytesPerSecond = 100 * kMiB;
 // A fault begins a few windows before its verdict.
 constexpr WindowId kWindowsBefore = 5, kWindowsAfter = 2;
 constexpr std::uint64_t kBundlesPerQuota = 16;  // which a bundle's width aims at
 constexpr std::uint64_t kBytesPerEvent = 4, kBytesPerWorkerWindow = 2 * kKiB;
+
+// Events may be out of reach only for the time being.
+bool disturbed(const peer::Status& status) {
+  return !status.ready || !std::ranges::all_of(status.peers, &peer::PeerState::live);
+}
 
 bool may_keep(const peer::PeerState& peer) { return peer.live && peer.ready && !peer.draining; }
 
@@ -55,7 +59,6 @@ Pinner::Pinner(Backend& backend, Index& index, PinStore& store, std::optional<wi
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
 void Pinner::run(const std::stop_token& stop) {
-  setpriority(PRIO_PROCESS, gettid(), kLowestPriority);
   std::map<std::string, Progress> progress;
   std::uint64_t lineup = 0, damaged = 0;
   Clock::time_point listed_at;
@@ -92,7 +95,9 @@ void Pinner::run(const std::stop_token& stop) {
         backend_.note_pin_trouble(copy_failure_.empty() ? "knows of pins that lack a second copy"
                                                         : "cannot copy pins: " + copy_failure_);
       }
-      std::erase_if(awaited_, [&](const Awaited& onset) { return settle(onset, status, stop); });
+      for (Awaited& onset : std::exchange(awaited_, {})) {
+        if (!settle(onset, status, stop)) awaited_.push_back(std::move(onset));
+      }
     }
     sleep_until(Clock::now() + kPinPeriod, stop);
   }
@@ -118,7 +123,7 @@ void Pinner::visit(const store::ReportStore::Range& job, Progress& progress, con
   try {
     if (!holds(job.job, {onset, onset})) {
       if (is_keeper(with_quotas(status), job.job, onset)) {
-        write_pin(job.job, planned, stop);
+        write_pin(job.job, onset, planned, stop);
       } else if (onset + kAwaitedWindows > job.last) {
         awaited_.push_back({job.job, onset, planned, Clock::now()});
       }
@@ -126,7 +131,11 @@ void Pinner::visit(const store::ReportStore::Range& job, Progress& progress, con
   } catch (const std::exception& error) {
     copy_missing(status, true, stop);
     if (++progress.tries < kMaxTries || holds(job.job, {onset, onset}) || stop.stop_requested()) return;
-    give_up(job.job, onset, error);
+    if (disturbed(backend_.status())) {
+      awaited_.push_back({job.job, onset, planned, Clock::now()});
+    } else {
+      give_up(job.job, onset, error);
+    }
   }
   progress = {.next = planned.windows.to + 1};
 }
@@ -139,22 +148,39 @@ peer::Status Pinner::with_quotas(peer::Status status) const {
   return status;
 }
 
-void Pinner::write_pin(const std::string& job, const Plan& planned, const std::stop_token& stop) {
+// No release replays reports of two engines.
+Windows Pinner::of_one_engine(const std::string& job, Windows windows, WindowId onset) {
+  std::map<WindowId, int> engines;
+  for (const store::Published& report : backend_.reports().read(job, windows.from, windows.to - windows.from + 1))
+    engines[report.window] = Json::parse(report.report()).value("engine", 0);
+  for (const auto& [window, engine] : engines) {
+    if (!engines.contains(onset) || engine == engines.at(onset)) continue;
+    if (window < onset) windows.from = engines.upper_bound(window)->first;
+    if (window > onset) windows.to = std::min(windows.to, std::prev(engines.find(window))->first);
+  }
+  return windows;
+}
+
+void Pinner::write_pin(const std::string& job, WindowId onset, Plan planned, const std::stop_token& stop) {
+  planned.windows = of_one_engine(job, planned.windows, onset);
   const auto write = [&](const traces::ByteSink& sink) {
     write_bundle(backend_, job, planned.windows, planned.keep, sink);
   };
   spdlog::info("pinned job {:?} {}", job, pin(PinId::of(job, planned.windows), write, stop));
 }
 
-bool Pinner::settle(const Awaited& awaited, const peer::Status& status, const std::stop_token& stop) try {
+bool Pinner::settle(Awaited& awaited, const peer::Status& status, const std::stop_token& stop) try {
   const PinId onset = PinId::of(awaited.job, {awaited.onset, awaited.onset});
   if (std::ranges::any_of(shelves_, [&](const PeerShelf& each) { return each.shelf.covers(onset); })) return true;
+  if (!status.ready) return false;
   const bool overdue = Clock::now() > awaited.since + kStepInAfter;
   if (!is_keeper(with_quotas(status), awaited.job, awaited.onset, overdue ? 2 * kPinCopies : kPinCopies))
     return overdue;
-  write_pin(awaited.job, awaited.plan, stop);
+  write_pin(awaited.job, awaited.onset, awaited.plan, stop);
   return true;
 } catch (const std::exception& error) {
+  const bool excused = disturbed(backend_.status()) && Clock::now() < awaited.since + kOutlastOutage;
+  if (excused || ++awaited.tries < kMaxTries) return false;
   give_up(awaited.job, awaited.onset, error);
   return true;
 }

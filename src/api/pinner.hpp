@@ -13,7 +13,8 @@
 
 namespace holdup::api {
 
-// Pins a bundle of each incident's onset before its raw events age out, on a thread of the lowest priority.
+// Pins a bundle of each incident's onset before its raw events age out, on a thread of its own. It keeps to a
+// pace, and not to a low priority, which on busy cores would let the events go first.
 //
 // Peers do not confer. Each sees the same incidents, and pins those for which it is one of the two peers that rank
 // highest by a hash of the peer, the job and the onset, of those with a quota. If no pin turns up, the next two step
@@ -35,21 +36,23 @@ class Pinner {
     WindowId next = 0;  // onsets before this have been dealt with
     int tries = 0;      // at the next onset
   };
-  // An onset that other peers are to pin.
+  // An onset that other peers are to pin, or whose events were out of reach.
   struct Awaited {
     std::string job;
     WindowId onset = 0;
     Plan plan;
     std::chrono::steady_clock::time_point since;
+    int tries = 0;
   };
 
   void run(const std::stop_token& stop);
   void visit(const store::ReportStore::Range& job, Progress& progress, const std::stop_token& stop);
   // Without the peers that keep no pins.
   peer::Status with_quotas(peer::Status status) const;
-  void write_pin(const std::string& job, const Plan& planned, const std::stop_token& stop);
+  Windows of_one_engine(const std::string& job, Windows windows, WindowId onset);
+  void write_pin(const std::string& job, WindowId onset, Plan planned, const std::stop_token& stop);
   // Pins it, if that has fallen to this peer. Returns whether there is nothing more to do about it.
-  bool settle(const Awaited& awaited, const peer::Status& status, const std::stop_token& stop);
+  bool settle(Awaited& awaited, const peer::Status& status, const std::stop_token& stop);
   void give_up(const std::string& job, WindowId onset, const std::exception& error);
   Plan plan(const Incident& incident, bool smallest) const;
   bool holds(const std::string& job, Windows windows) const;

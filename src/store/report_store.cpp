@@ -7,7 +7,7 @@
 // Every report names the one before it, so a record or a whole chunk that has gone is noticed like any other damage.
 #include "store/report_store.hpp"
 
-#include <fmt/core.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <deque>
@@ -274,7 +274,19 @@ struct ReportStore::Impl {
   std::set<std::string> shortened;  // by damage, since their last append; under the first mutex
 };
 
-ReportStore::ReportStore(Disk& disk, Retention retention) : impl_(std::make_unique<Impl>(disk, retention)) {}
+ReportStore::ReportStore(Disk& disk, Retention retention) : impl_(std::make_unique<Impl>(disk, retention)) {
+  // A chunk that is short and not the last may have been restored from a backup, and lack reports that came later.
+  for (const auto& [name, job] : Impl::Jobs(impl_->jobs)) {
+    try {
+      for (std::size_t i = 1; i < job.chunks.size(); ++i) {
+        if (job.chunks[i - 1].bytes < impl_->chunk_bytes) read(name, job.chunks[i].first - 1, 1);
+      }
+    } catch (const Error& error) {
+      spdlog::warn("job {:?}: {}", name, error.what());
+    }
+  }
+}
+
 ReportStore::~ReportStore() = default;
 
 std::vector<ReportStore::Range> ReportStore::append(std::span<const Published> reports) {

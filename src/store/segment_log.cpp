@@ -135,7 +135,7 @@ std::vector<LogEntry> SegmentLog::recover() {
     const auto index = disk_.open(index_name(number_));
     index_bytes_ = index->size();
     auto entries = decode_table(index->read(0, index_bytes_).view(), number_, kIndexOffset);
-    if (!entries.empty()) return entries;
+    if (!entries.empty() && bears_out(entries)) return entries;
   } catch (const Error& error) {
     spdlog::warn("{}", error.what());
   }
@@ -143,6 +143,13 @@ std::vector<LogEntry> SegmentLog::recover() {
   std::vector<LogEntry> found = entries_ = search();
   finish();
   return found;
+}
+
+bool SegmentLog::bears_out(std::span<const LogEntry> index) const {
+  return std::ranges::all_of(
+      std::array{index.front(), index[index.size() / 2], index.back()}, [&](const LogEntry& entry) {
+        return entry.offset + entry.size <= file_bytes_ && entry.matches(read(entry.offset, entry.size).view());
+      });
 }
 
 std::vector<LogEntry> SegmentLog::search() const {

@@ -10,7 +10,8 @@
 // left behind is never mistaken for a table.
 //
 // When a log is finished, one table of all its segments is written beside it as its index, and recovery reads only
-// that. The index is not synced: a log without a sound one is searched block by block, which also steps over damage.
+// that and three of the segments, since a log that was restored from a backup may be older than its index. The index is
+// not synced: a log without a sound one is searched block by block, which also steps over damage.
 #pragma once
 
 #include <optional>
@@ -66,6 +67,7 @@ class SegmentLog {
   std::uint64_t disk_bytes() const { return file_bytes_ + index_bytes_; }
 
  private:
+  bool bears_out(std::span<const LogEntry> index) const;
   std::vector<LogEntry> search() const;
 
   Disk& disk_;

@@ -98,6 +98,7 @@ struct SegmentStore::Impl {
       index(number, log->recover(), Origin::source);
       next_number = number + 1;
     }
+    first_own_number = next_number;
     recount();
   }
 
@@ -220,6 +221,7 @@ struct SegmentStore::Impl {
       segments -= std::erase_if(slice->second.segments, [&](const Located& each) { return each.log == victim->first; });
       if (slice->second.segments.empty()) slices.erase(slice);
     }
+    overshot |= victim->first < first_own_number && victim->second.disk_bytes > budget_bytes / 4;
     usage.bytes -= victim->second.log->disk_bytes();
     return logs.extract(victim).mapped().log;
   }
@@ -273,7 +275,8 @@ struct SegmentStore::Impl {
       victim->remove();
     }
     // Other files grow and shrink all the time, and a little more room is not worth a pass of repair.
-    if (!squeezed_to || capacity_bytes(0) < *squeezed_to + std::max(*squeezed_to / 4, 2 * log_bytes)) return;
+    const bool eased = squeezed_to && capacity_bytes(0) >= *squeezed_to + std::max(*squeezed_to / 4, 2 * log_bytes);
+    if (!std::exchange(overshot, false) && !eased) return;
     squeezed_to.reset();
     const std::scoped_lock lock(mutex);
     if (std::exchange(usage.evicted_through, 0) != 0) ++usage.regained;
@@ -360,11 +363,12 @@ struct SegmentStore::Impl {
   const std::uint64_t budget_bytes, log_bytes, reserve_bytes;
   const std::size_t max_segments, log_segments;
 
-  std::mutex writing;  // guards these four, and is held across the disk
+  std::mutex writing;  // guards these, and is held across the disk
   Writer fresh, old;   // the second takes copies that no report to come needs
-  std::uint64_t next_number = 1;
+  std::uint64_t next_number = 1, first_own_number = 1;
   Appended last_result = Appended::synced;
   std::optional<std::uint64_t> squeezed_to;  // the least capacity since the disk, and not the budget, ran short
+  bool overshot = false;                     // it has evicted a log that was written under a far larger budget
 
   std::atomic<bool> over_quota = false;  // the last write found no room, though the disk shows some
 

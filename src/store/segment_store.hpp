@@ -40,7 +40,7 @@ class SegmentStore {
     std::uint64_t damaged = 0;        // segments
     SliceId oldest = 0;               // 0 if it holds none
     SliceId evicted_through = 0;      // the newest slice of which anything has been evicted, or refused as too old
-    std::uint64_t regained = 0;       // how often a disk that had made it evict has had ample room again
+    std::uint64_t regained = 0;       // how often it has had ample room again for what it had evicted
     bool failed = false;
   };
   struct Memory {
@@ -56,7 +56,7 @@ class SegmentStore {
 
   // Writes the items that it does not hold yet, with one sync. One thread at a time.
   Appended append(std::span<const Item> items, Origin origin = Origin::source);
-  // Evicts what is over the budget, and takes old copies again if the disk has made room for them.
+  // Evicts what is over the budget, and takes old copies again if there is room for them.
   // Does nothing during an `append`. Throws Error.
   void tidy();
   Listing list(StreamId stream, SliceId slice) const;

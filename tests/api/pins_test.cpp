@@ -271,6 +271,35 @@ TEST(Pinner, StepsInForKeepersThatHaveDied) {
   EXPECT_TRUE(eventually([&] { return pins_on(survivor) == 2; }));
 }
 
+TEST(Pinner, TriesAgainAfterAnOutage) {
+  std::atomic<int> tries = 0;
+  std::atomic<bool> cut_off = true;
+  TestPeer peer{kGiB};
+  peer.backend.segments_of = [&](SliceId) {
+    ++tries;
+    return cut_off ? throw Error("out of reach") : std::vector<Blob>();
+  };
+  peer.backend.change([](peer::Status& status) { status.peers = {{"127.0.0.1:2", false}}; });
+  peer.publish("j", "......33333.....");
+  ASSERT_TRUE(eventually([&] { return tries >= 4; }));
+  cut_off = false;
+  EXPECT_TRUE(eventually([&] { return pins_on(peer) == 1; }));
+  EXPECT_THAT(peer.get("/metrics"), testing::HasSubstr("unpinned_incidents_total 0"));
+}
+
+TEST(Pinner, KeepsToTheEngineOfTheOnset) {
+  TestPeer peer{kGiB};
+  std::vector<store::Published> reports;
+  for (WindowId window = kStart; window < kStart + 20; ++window) {
+    Json report = Json::parse(make_report("j", window, window < kStart + 10 ? '.' : '3'));
+    report["engine"] = window < kStart + 8 || window > kStart + 11 ? 2 : 3;
+    reports.push_back({"j", window, window == kStart ? 0 : window - 1, store::Published::compress(report.dump())});
+  }
+  peer.backend.reports().append(reports);
+  ASSERT_TRUE(eventually([&] { return pins_on(peer) == 1; }));
+  EXPECT_EQ(peer.json("/api/v1/pins")["pins"][0]["name"], PinId::of("j", {kStart + 8, kStart + 11}).file_name());
+}
+
 TEST(Pinner, NamesAPortThatItCannotReach) {
   TestPeer peer{kGiB};
   peer.backend.change([](peer::Status& status) {

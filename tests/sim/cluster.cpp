@@ -15,7 +15,7 @@ Cluster::Cluster(Stage& stage, bool scarce) : stage(stage) {
   const std::int64_t peers = random.one_in(2) ? 3 : random.between(4, 6);
   const std::size_t job_count = random.one_in(4) ? 2 : 1;
   const std::size_t processes = random.between(1, job_count == 1 ? 3 : 2);
-  if (scarce) segment_bytes = kScarceBytesPerSource * job_count * processes;
+  if (scarce) settings.segment_bytes = kScarceBytesPerSource * job_count * processes;
 
   while (std::ssize(machines) < peers) add_machine();
   const auto seeds = [this] {
@@ -30,7 +30,7 @@ Cluster::Cluster(Stage& stage, bool scarce) : stage(stage) {
 }
 
 Machine& Cluster::add_machine() {
-  Machine& machine = machines.emplace_back(stage, fmt::format("peer{}", machines.size()), segment_bytes);
+  Machine& machine = machines.emplace_back(stage, fmt::format("peer{}", machines.size()), settings);
   machine.start();
   return machine;
 }

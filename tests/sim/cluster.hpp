@@ -20,7 +20,7 @@ struct Cluster {
 
   Stage& stage;
   Oracle oracle{stage};
-  std::uint64_t segment_bytes = kGiB;
+  Machine::Settings settings;  // of the machines that are added
   std::deque<Machine> machines;
   std::deque<Job> jobs;
 };

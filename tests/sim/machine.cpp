@@ -3,9 +3,6 @@
 namespace holdup::sim {
 namespace {
 
-// Small enough for a long run to fill several chunks, and large enough to keep every report.
-constexpr store::ReportStore::Retention kReportRetention{.bytes = 4 * kMiB};
-
 wire::Task<> administer(Stage& stage, peer::Node& node, peer::Order order, wire::Address about) {
   try {
     const std::string done = co_await node.administer(order, std::move(about));
@@ -19,16 +16,16 @@ wire::Task<> administer(Stage& stage, peer::Node& node, peer::Order order, wire:
 
 Machine::Boot::Boot(Stage& stage, Machine& machine)
     : loop(stage.world),
-      segments(machine.disk, machine.segment_bytes_),
-      reports(machine.disk, kReportRetention),
+      segments(machine.disk, machine.settings.segment_bytes),
+      reports(machine.disk, machine.settings.reports),
       network(stage.fabric, loop, machine.address),
       router(network),
       ledger(stage.world, stage.ledger, stage.fabric, loop, machine.address),
-      node({machine.address}, loop, network, router, ledger, segments, reports),
+      node({machine.address, machine.settings.memory}, loop, network, router, ledger, segments, reports),
       began(stage.world.now()) {}
 
-Machine::Machine(Stage& stage, wire::Address address, std::uint64_t segment_bytes)
-    : address(std::move(address)), disk(stage.random), stage_(stage), segment_bytes_(segment_bytes) {}
+Machine::Machine(Stage& stage, wire::Address address, const Settings& settings)
+    : address(std::move(address)), disk(stage.random), settings(settings), stage_(stage) {}
 
 void Machine::start() {
   disk.revive();

@@ -9,6 +9,13 @@ namespace holdup::sim {
 // A peer's machine: a disk, and the real peer on it, through any number of boots.
 class Machine {
  public:
+  struct Settings {
+    std::uint64_t segment_bytes = kGiB;
+    // Small enough for a long run to fill several chunks, and large enough to keep every report.
+    store::ReportStore::Retention reports{.bytes = 4 * kMiB};
+    MemoryBudget memory;
+  };
+
   struct Boot {
     Boot(Stage& stage, Machine& machine);
     ~Boot() { loop.stop(); }
@@ -24,7 +31,7 @@ class Machine {
     Nanos began;
   };
 
-  Machine(Stage& stage, wire::Address address, std::uint64_t segment_bytes);
+  Machine(Stage& stage, wire::Address address, const Settings& settings);
 
   // Does nothing if it is running. A peer may fail to start, as on a failed sync.
   void start();
@@ -46,11 +53,11 @@ class Machine {
 
   const wire::Address address;
   Disk disk;
+  Settings settings;     // of its next boot
   bool retired = false;  // it is never started again
 
  private:
   Stage& stage_;
-  std::uint64_t segment_bytes_;
   Nanos clock_error_ = 0, disk_delay_ = kMillisecond;
   std::unique_ptr<Boot> boot_;
 };

@@ -42,6 +42,48 @@ TEST_F(Reports, FindsAnyWindowOfJobsWithAnyName) {
   }
 }
 
+TEST_F(Reports, TakesEarlierOnesAsFarAsItWouldKeepThem) {
+  store->append(reports("job", 900, 920));
+  store->prepend(reports("job", 700, 849), 850);
+  EXPECT_EQ(range("job").first, 900) << "they do not lead up to its first";
+  store->prepend(reports("job", 850, 899), 900);
+  reopen();
+  EXPECT_EQ(range("job"), std::pair(WindowId{850}, WindowId{920}));
+  store.emplace(disk, ReportStore::Retention{.bytes = 16 * kKiB});
+  store->prepend(reports("job", 1, 849), 850);
+  EXPECT_THAT(range("job").first, testing::AllOf(testing::Gt(1), testing::Lt(850)));
+  EXPECT_LE(disk.used_bytes(), 16 * kKiB);
+  expect_whole("job");
+}
+
+TEST_F(Reports, APowerCutWhileEarlierOnesAreWrittenCostsNoLaterOne) {
+  store->append(reports("job", 900, 920));
+  for (int steps = 1; steps < 30; ++steps) {
+    disk.crash_after(steps, nullptr);
+    try {
+      const WindowId first = range("job").first;
+      store->prepend(reports("job", first - 5, first - 1), first);
+    } catch (const sim::Crash&) {
+    }
+    disk.revive();
+    disk.cut_power();
+    reopen();
+    expect_whole("job");
+    ASSERT_EQ(range("job").second, 920);
+  }
+}
+
+TEST_F(Reports, NoticesAtOnceAChunkThatABackupHasShortened) {
+  store->append(reports("job", 1, 2));
+  const sim::Disk::Image backup = disk.image();
+  store->append(reports("job", 3, 100));
+  sim::Disk::Image files = disk.image();
+  for (const auto& [name, bytes] : backup) files[name] = bytes;
+  disk.restore(files);
+  reopen();
+  EXPECT_EQ(range("job").second, 2);
+}
+
 TEST_F(Reports, SkipsRepeatsAllowsHolesAndDropsWhatAGapCutsOff) {
   store->append(reports("job", 1, 50));
   store->append(reports("job", 40, 60));

@@ -248,6 +248,25 @@ TEST_F(Segments, ForgetsADamagedSegmentAndTakesItAgain) {
   EXPECT_TRUE(holds(*store, item(1, 0)));
 }
 
+TEST_F(Segments, DoesNotListWhatALogFromABackupLacks) {
+  store->protect({});
+  for (SliceId slice = 0; slice < 400; slice += 9) {  // in new files, and then in reused ones
+    ASSERT_EQ(append(slice + 1), Appended::synced);
+    const sim::Disk::Image backup = disk.image();
+    for (SliceId later = 2; later <= 9; ++later) ASSERT_EQ(append(slice + later), Appended::synced);
+    for (const std::string& name : disk.list()) disk.open(name)->sync();
+    sim::Disk::Image files = disk.image();
+    for (const auto& [name, bytes] : backup) files[name] = bytes;
+    sim::Disk restored{random};
+    restored.restore(files);
+    SegmentStore opened(restored, kBudget);
+    for (SliceId later = 1; later <= 9; ++later) {
+      const bool listed = !opened.list(kStream, slice + later).headers.empty();
+      ASSERT_EQ(listed, holds(opened, item(slice + later, 0))) << slice + later;
+    }
+  }
+}
+
 TEST_F(Segments, RefusesANewerFormatByName) {
   disk.open("segments-v2-log-000000000001");
   EXPECT_THAT([&] { reopen(); }, testing::ThrowsMessage<Error>(testing::HasSubstr("format version 2")));

@@ -82,6 +82,7 @@ class Loop final : public wire::Loop {
   void after(Nanos delay, Callback callback) override { world_.schedule(delay, gate_, std::move(callback)); }
   void offload(wire::Lane lane, StreamId stream, Callback work, Callback done) override;
 
+  void hang_disk_for(Nanos duration) { disk_hangs_until_ = now() + duration; }
   void pause();
   void resume();
   void stop();  // for good; may be called from one of its own callbacks
@@ -100,7 +101,7 @@ class Loop final : public wire::Loop {
   World& world_;
   World::Gate* gate_;
   Nanos origin_;
-  Nanos commit_lane_free_at_ = 0, survey_lane_free_at_ = 0;
+  Nanos disk_hangs_until_ = 0, commit_lane_free_at_ = 0, survey_lane_free_at_ = 0;
 };
 
 }  // namespace holdup::sim

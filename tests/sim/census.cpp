@@ -1,0 +1,103 @@
+#include "sim/census.hpp"
+
+#include <algorithm>
+
+namespace holdup::sim {
+namespace {
+
+constexpr Nanos kSavedWithin = 2 * kSecond;
+
+// The slices up to this one are of windows that do not fit in its budget.
+SliceId too_old_for(const Machine& machine) {
+  if (machine.boot() == nullptr) return 0;
+  const store::SegmentStore::Usage usage = machine.boot()->segments.usage();
+  if (usage.bytes < usage.budget_bytes / 8 * 7) return 0;
+  return first_slice(window_of(std::max(usage.evicted_through, usage.oldest)) + 1) - 1;
+}
+
+bool has_segment(const Machine& machine, StreamId stream, SliceId slice, const segment::Key& key) {
+  return machine.boot() != nullptr &&
+         std::ranges::count(machine.boot()->segments.list(stream, slice).headers, key, &segment::Header::key) > 0;
+}
+
+[[noreturn]] void break_promise(const std::string& what, const std::string& job, WindowId window) {
+  throw Violation(fmt::format("promise of copies: {} ({} window {})", what, job, Stage::since_start(window)));
+}
+
+}  // namespace
+
+void Census::observe() {
+  for (const Machine* machine : cluster_.members()) once_too_old_ = std::max(once_too_old_, too_old_for(*machine));
+}
+
+void Census::for_each_segment(
+    const std::function<void(const std::string& job, StreamId, SliceId, const segment::Key&)>& visit) const {
+  for (const Job& job : cluster_.jobs) {
+    for (const auto& [window, report] : cluster_.oracle.reports(job.name)) {
+      for (SliceId slice = first_slice(window); slice < first_slice(window + 1); ++slice) {
+        for (const segment::Key& key : report.manifest.slice(slice).keys)
+          visit(job.name, report.manifest.stream, slice, key);
+      }
+    }
+  }
+}
+
+void Census::check_healthy() const {
+  const std::vector<Machine*> members = cluster_.members();
+  SliceId too_old = 0;
+  for (const Machine* machine : members) {
+    too_old = std::max(too_old, too_old_for(*machine));
+    check_reports(*machine);
+  }
+  for_each_segment([&](const std::string& job, StreamId stream, SliceId slice, const segment::Key& key) {
+    const auto copies = std::ranges::count_if(
+        members, [&](const Machine* machine) { return has_segment(*machine, stream, slice, key); });
+    if (copies < 2 && slice > (copies == 0 ? once_too_old_ : too_old))
+      break_promise(fmt::format("Healthy, with a segment on {} disks", copies), job, window_of(slice));
+  });
+}
+
+void Census::check_drained(const Machine& leaving, const std::vector<Machine*>& staying) const {
+  for (const Machine* machine : staying) check_reports(*machine);
+  for_each_segment([&](const std::string& job, StreamId stream, SliceId slice, const segment::Key& key) {
+    if (!has_segment(leaving, stream, slice, key)) return;
+    const auto has = [&](const Machine* machine) { return has_segment(*machine, stream, slice, key); };
+    const auto has_room = [&](const Machine* machine) { return slice > too_old_for(*machine); };
+    // A peer that had room when it took a copy may have evicted it since.
+    const std::ptrdiff_t with_room = std::ranges::count_if(staying, has_room);
+    const std::ptrdiff_t due = std::clamp<std::ptrdiff_t>(2 - (std::ssize(staying) - with_room), 0, with_room);
+    if (const auto copies = std::ranges::count_if(staying, has); copies < due) {
+      break_promise(fmt::format("{} is drained, with a segment on {} disks that stay", leaving.address, copies), job,
+                    window_of(slice));
+    }
+  });
+}
+
+void Census::check_order(const Machine& machine) const {
+  const SliceId evicted = machine.boot()->segments.usage().evicted_through;
+  std::size_t held = 0, older = 0;
+  for_each_segment([&](const std::string& /*job*/, StreamId stream, SliceId slice, const segment::Key& key) {
+    if (!has_segment(machine, stream, slice, key)) return;
+    ++held;
+    older += slice < evicted ? 1 : 0;
+  });
+  // Logs go whole, and a few have both old copies and new segments.
+  if (older > held / 4) {
+    break_promise(fmt::format("{} has evicted events, and keeps {} older segments of {}", machine.address, older, held),
+                  "any job's", window_of(evicted));
+  }
+}
+
+void Census::check_reports(const Machine& machine) const {
+  if (machine.boot() == nullptr || machine.settings.reports.bytes < Machine::Settings{}.reports.bytes) return;
+  for (const Job& job : cluster_.jobs) {
+    const auto held = machine.boot()->reports.range(job.name).value_or(store::ReportStore::Range{});
+    for (const auto& [window, report] : cluster_.oracle.reports(job.name)) {
+      if ((window < held.first || window > held.last) &&
+          report.published_at + kSavedWithin < cluster_.stage.world.now())
+        break_promise(fmt::format("Healthy or drained, while {} lacks a report", machine.address), job.name, window);
+    }
+  }
+}
+
+}  // namespace holdup::sim

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "sim/cluster.hpp"
+
+namespace holdup::sim {
+
+// Counts the copies on the peers' disks, to hold Healthy and `drained` to their word. Every check throws Violation.
+// It goes by the stores alone, and not by what the peers tell each other.
+class Census {
+ public:
+  explicit Census(Cluster& cluster) : cluster_(cluster) {}
+
+  // Call every tick. Notes what budgets have let go.
+  void observe();
+  // Every segment that all peers have room for is on two disks, and every report on each disk with room for it.
+  void check_healthy() const;
+  // The peers that stay have all of this one's segments and reports, twice if two of them have room.
+  void check_drained(const Machine& leaving, const std::vector<Machine*>& staying) const;
+  // No store has evicted events while it keeps many older ones.
+  void check_order(const Machine& machine) const;
+
+ private:
+  void check_reports(const Machine& machine) const;
+  // Calls `visit` for each segment of each published window.
+  void for_each_segment(
+      const std::function<void(const std::string& job, StreamId, SliceId, const segment::Key&)>& visit) const;
+
+  Cluster& cluster_;
+  SliceId once_too_old_ = 0;  // for some budget
+};
+
+}  // namespace holdup::sim

@@ -1,0 +1,284 @@
+#include "sim/upkeep.hpp"
+
+#include <fmt/format.h>
+
+#include "cluster/records.hpp"
+#include "peer/hazards.hpp"
+#include "sim/census.hpp"
+
+namespace holdup::sim {
+namespace {
+
+constexpr Nanos kUpkeepTick = 50 * kMillisecond;
+// Pings, and a look at the disk.
+constexpr Nanos kNewsSpreadsWithin = kSecond;
+constexpr Nanos kStepWithin = 40 * kSecond;
+constexpr std::size_t kMostMachines = 9;
+constexpr std::uint64_t kFewReportBytes = 16 * kKiB;
+
+class Upkeep {
+ public:
+  Upkeep(std::uint64_t seed, bool narrated) : stage_(seed, narrated) {}
+
+  std::uint64_t play() {
+    cluster_.settings.memory.ledger = 1;  // it forgets a job as soon as that has ended
+    cluster_.settings.segment_bytes = random_.one_in(3) ? tight_bytes_ : kGiB;
+    for (Machine* machine : cluster_.members()) restart(*machine, cluster_.settings);
+    if (random_.one_in(3)) any_machine().settings.segment_bytes = tight_bytes_;
+    for (Machine* machine : cluster_.members()) restart(*machine, machine->settings);
+    await_healthy();
+    for (Job& job : cluster_.jobs) {
+      job.buffer_bytes = 64 * kMiB;
+      job.begin_run();
+    }
+    pass(random_.between(15, 45) * kSecond);
+    if (cluster_.jobs.size() > 1) forget(cluster_.jobs.back());
+
+    std::vector<void (Upkeep::*)()> steps{&Upkeep::replace_disk,
+                                          &Upkeep::replace_disk_behind_an_absence,
+                                          &Upkeep::replace_disks,
+                                          &Upkeep::squeeze_disk,
+                                          &Upkeep::give_up_and_return,
+                                          &Upkeep::lower_and_raise_budgets,
+                                          &Upkeep::drain,
+                                          &Upkeep::hang_disk,
+                                          &Upkeep::damage_reports};
+    for (std::int64_t left = random_.between(1, 4); left > 0; --left) {
+      (this->*random_.pick(steps))();
+      await_healthy();
+    }
+
+    for (Job& job : cluster_.jobs) job.finish();
+    await("the last reports",
+          [&] { return std::ranges::all_of(cluster_.jobs, &Job::done) && cluster_.oracle.caught_up(); });
+    await("every peer to have every report", [&] {
+      return std::ranges::all_of(cluster_.members(),
+                                 [&](const Machine* machine) { return cluster_.oracle.check_archive(*machine); });
+    });
+    return random_.next();
+  }
+
+ private:
+  void pass(Nanos duration) {
+    for (const Nanos end = stage_.world.now() + duration; stage_.world.now() < end;) {
+      stage_.world.run_for(kUpkeepTick);
+      census_.observe();
+    }
+  }
+
+  void await(const char* what, const std::function<bool()>& condition) {
+    stage_.tell("waiting for {}", what);
+    // Copying is held to a pace: twice that at which the events came.
+    for (const Nanos deadline = stage_.world.now() + kStepWithin + (stage_.world.now() - World::kStart) / 2;
+         !condition(); pass(kUpkeepTick)) {
+      if (stage_.world.now() < deadline) continue;
+      for (const Machine* machine : cluster_.members()) {
+        if (const auto status = machine->status())
+          stage_.tell("{}: {}", machine->address, fmt::join(peer::hazards(*status), "; "));
+      }
+      throw Violation(fmt::format("no progress: waited in vain for {}", what));
+    }
+  }
+
+  void await_healthy() {
+    pass(kNewsSpreadsWithin);
+    await("Healthy", [&] { return cluster_.healthy(); });
+    census_.check_healthy();
+  }
+
+  Machine& any_machine(const Machine* except = nullptr) {
+    std::vector<Machine*> members = cluster_.members();
+    std::erase(members, except);
+    return *random_.pick(members);
+  }
+
+  // Slow enough for an early Healthy to be caught out.
+  void restart(Machine& machine, Machine::Settings settings) {
+    machine.kill();
+    machine.settings = settings;
+    machine.set_conditions(0, disk_delay_);
+    machine.start();
+  }
+
+  void empty(Machine& machine) {
+    stage_.tell("{} loses its disk", machine.address);
+    machine.kill();
+    machine.disk.restore({});
+    machine.start();
+  }
+
+  cluster::PeerRecord record(const Machine& machine) const {
+    return unpack<cluster::PeerRecord>(*stage_.ledger.contents().at(cluster::keys::peer(machine.address)).value);
+  }
+
+  void order_until(peer::Order order, const Machine& about, const std::function<bool()>& done) {
+    await("an order to be taken", [&] {
+      if (random_.one_in(8) && !done()) any_machine(&about).order(order, about.address);
+      return done();
+    });
+  }
+
+  void forget(Job& job) {
+    job.finish();
+    await("a job to be forgotten", [&] { return !stage_.ledger.contents().contains(cluster::keys::job(job.name)); });
+  }
+
+  void replace_disk() {
+    Machine& replaced = any_machine();
+    Machine& other = any_machine(&replaced);
+    empty(replaced);
+    stage_.tell("{} stutters", other.address);
+    for (std::int64_t left = random_.between(0, 12); left > 0; --left) {
+      pass(random_.between(50, 300) * kMillisecond);
+      other.boot()->loop.pause();
+      pass(random_.between(300, 1500) * kMillisecond);
+      other.boot()->loop.resume();
+    }
+  }
+
+  void replace_disk_behind_an_absence() {
+    Machine& replaced = any_machine();
+    Machine& other = any_machine(&replaced);
+    empty(replaced);
+    stage_.tell("{} is paused", other.address);
+    other.boot()->loop.pause();
+    pass(random_.between(3, 20) * kSecond);
+    stage_.tell("{} resumes", other.address);
+    other.boot()->loop.resume();
+  }
+
+  void replace_disks() {
+    for (Machine* machine : cluster_.members()) {
+      empty(*machine);
+      await_healthy();
+    }
+  }
+
+  void squeeze_disk() {
+    Machine& machine = any_machine();
+    const std::uint64_t reserve = std::min(machine.settings.segment_bytes / 4, 512 * kMiB);
+    machine.disk.capacity_bytes =
+        machine.disk.used_bytes() + reserve - random_.below(std::min(reserve, machine.disk.used_bytes()));
+    stage_.tell("{}'s disk is nearly full", machine.address);
+    pass(random_.between(2, 12) * kSecond);
+    stage_.tell("{}'s disk has room", machine.address);
+    machine.disk.capacity_bytes = Disk::kRoomy;
+  }
+
+  void give_up_and_return() {
+    for (std::int64_t left = random_.between(1, 2); left > 0; --left) {
+      Machine& machine = any_machine();
+      machine.kill();
+      order_until(peer::Order::give_up, machine,
+                  [&, before = record(machine).given_up_through] { return record(machine).given_up_through > before; });
+      machine.start();
+      await_healthy();
+    }
+    replace_disks();
+  }
+
+  void lower_and_raise_budgets() {
+    Machine& machine = any_machine();
+    const Machine::Settings usual = machine.settings;
+    Machine::Settings lowered = usual;
+    lowered.reports.bytes = kFewReportBytes;
+    if (random_.one_in(2)) lowered.segment_bytes = tight_bytes_;
+    stage_.tell("{} gets {} bytes for segments, and few for reports", machine.address, lowered.segment_bytes);
+    restart(machine, lowered);
+    await("a lower budget to be kept", [&] { return machine.boot()->segments.usage().bytes <= lowered.segment_bytes; });
+    await_healthy();
+    if (random_.one_in(2)) {
+      empty(any_machine(&machine));
+      await_healthy();
+    }
+    stage_.tell("{} gets its budgets back", machine.address);
+    restart(machine, usual);
+  }
+
+  void drain() {
+    std::vector<Machine*> staying = cluster_.members(), leaving, added;
+    const auto count = static_cast<std::size_t>(random_.between(1, 3));
+    if (cluster_.machines.size() + count > kMostMachines) return;
+    while (leaving.size() < count) {
+      leaving.push_back(random_.pick(staying));
+      std::erase(staying, leaving.back());
+    }
+    while (staying.size() < 3) staying.push_back(added.emplace_back(&cluster_.add_machine()));
+    await_healthy();
+    if (staying.size() == 3) drain_one_too_many(leaving, staying);
+    for (Machine* machine : leaving) {
+      order_until(peer::Order::drain, *machine, [&] { return record(*machine).duty == cluster::Duty::draining; });
+    }
+    for (Machine* machine : leaving) {
+      await("the drain", [&] {
+        return std::ranges::any_of(machine->status()->peers, [&](const peer::PeerState& peer) {
+          return peer.address == machine->address && peer.drained;
+        });
+      });
+      census_.check_drained(*machine, staying);
+      for (const Machine* each : added) census_.check_order(*each);
+      order_until(peer::Order::remove, *machine, [&] { return record(*machine).duty == cluster::Duty::removed; });
+      machine->kill();
+      machine->retired = true;
+    }
+  }
+
+  // Orders for all of these and one more are given at once, each at another peer. Whichever is refused stays.
+  void drain_one_too_many(std::vector<Machine*>& leaving, std::vector<Machine*>& staying) {
+    leaving.push_back(staying.back());
+    staying.pop_back();
+    for (Machine* machine : leaving) machine->order(peer::Order::drain, machine->address);
+    pass(kNewsSpreadsWithin);
+    const auto refused = std::ranges::find_if(
+        leaving, [&](const Machine* machine) { return record(*machine).duty == cluster::Duty::active; });
+    if (refused == leaving.end()) throw Violation("promise of copies: drains were accepted that leave two peers");
+    staying.push_back(*refused);
+    leaving.erase(refused);
+  }
+
+  void hang_disk() {
+    constexpr Nanos kHangsFor = 25 * kSecond, kNoticedWithin = 12 * kSecond;
+    constexpr std::ptrdiff_t kMostLedgerReports = 8;
+    Machine& machine = any_machine();
+    stage_.tell("{}'s disk hangs", machine.address);
+    machine.boot()->loop.hang_disk_for(kHangsFor);
+    pass(kNoticedWithin);
+    const auto is_report = [&](const auto& entry) {
+      return entry.first.starts_with("report/") && entry.first.ends_with(cluster_.jobs.front().name);
+    };
+    if (machine.status()->current || machine.ready())
+      throw Violation("promise of copies: a peer whose disk hangs is current or ready");
+    if (std::ranges::count_if(stage_.ledger.contents(), is_report) > kMostLedgerReports)
+      throw Violation("promise of copies: a hung disk keeps the ledger from being trimmed");
+    pass(kHangsFor - kNoticedWithin);
+  }
+
+  void damage_reports() {
+    Machine& machine = any_machine();
+    std::vector<std::string> names = machine.disk.list();
+    std::erase_if(names, [](const std::string& name) { return !name.starts_with("reports-"); });
+    const std::string name = random_.pick(names);
+    stage_.tell("{}'s {} is corrupted, and read", machine.address, name);
+    machine.disk.corrupt(name);
+    for (const Job& job : cluster_.jobs) {
+      try {
+        machine.boot()->reports.read(job.name, 0, SIZE_MAX);
+      } catch (const Error& error) {
+        stage_.tell("{}", error.what());
+      }
+    }
+  }
+
+  Stage stage_;
+  Random& random_ = stage_.random;
+  Cluster cluster_{stage_, true};
+  const std::uint64_t tight_bytes_ = cluster_.settings.segment_bytes * 5 / 4;
+  const Nanos disk_delay_ = random_.between(1, 5) * kMillisecond;
+  Census census_{cluster_};
+};
+
+}  // namespace
+
+std::uint64_t play_upkeep(std::uint64_t seed, bool narrated) { return Upkeep(seed, narrated).play(); }
+
+}  // namespace holdup::sim

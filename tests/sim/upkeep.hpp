@@ -1,0 +1,11 @@
+#pragma once
+
+#include <cstdint>
+
+namespace holdup::sim {
+
+// A run in which an operator changes a cluster again and again, each time as soon as it is Healthy, and the copies on
+// its disks are counted in between. Returns a fingerprint of all that happened. Throws Violation.
+std::uint64_t play_upkeep(std::uint64_t seed, bool narrated);
+
+}  // namespace holdup::sim
