@@ -21,6 +21,9 @@ constexpr std::uint64_t kUsualLogBytes = 64 * kMiB;
 constexpr std::uint64_t kMaxReserveBytes = 512 * kMiB;
 // A stream that needs less than this part of the budget is modest.
 constexpr std::uint64_t kModestStreamsInBudget = 8;
+// A small stream's events may lie in two logs, and a large one may just have begun a third. So streams that need more
+// logs than this leave as many free.
+constexpr std::uint64_t kLogsForSmallStreams = 3;
 
 constexpr SliceId kNoSlice = SegmentStore::kNoSlice;
 
@@ -100,6 +103,7 @@ struct SegmentStore::Impl {
     }
     first_own_number = next_number;
     recount();
+    note_free(disk.free_bytes());
   }
 
   // A segment that is there twice was found damaged and then restored, so the later one wins.
@@ -140,6 +144,11 @@ struct SegmentStore::Impl {
     }
   }
 
+  void note_free(std::uint64_t free_bytes) {
+    const std::scoped_lock lock(mutex);
+    shared_bytes = std::min(budget_bytes, std::max(free_bytes + usage.bytes, reserve_bytes) - reserve_bytes);
+  }
+
   bool is_needed(StreamId stream, const Part& part) const {
     if (!keep_from) return true;
     const auto kept = keep_from->find(stream);
@@ -173,7 +182,7 @@ struct SegmentStore::Impl {
       }
       const auto charge = [&](std::uint64_t cost) {
         const double fraction = static_cast<double>(cost) / static_cast<double>(needed);
-        return static_cast<std::uint64_t>(fraction * static_cast<double>(std::max(all, log_bytes)));
+        return static_cast<std::uint64_t>(fraction * static_cast<double>(std::max({all, log_bytes, held.disk_bytes})));
       };
       for (const auto& [stream, part] : held.parts) {
         if (!is_needed(stream, part)) continue;
@@ -193,7 +202,7 @@ struct SegmentStore::Impl {
   // Copies are made whatever their stream's share, so they could take the room that shares leave for a modest stream.
   // For such a one they do not count.
   std::uint64_t discount_for(StreamId stream) const {
-    return needed_bytes_of(stream) < budget_bytes / kModestStreamsInBudget ? needed_copied_bytes : 0;
+    return needed_bytes_of(stream) < shared_bytes / kModestStreamsInBudget ? needed_copied_bytes : 0;
   }
 
   Overdraft overdraft_for(std::span<const LogEntry> entries, Origin origin) {
@@ -381,6 +390,7 @@ struct SegmentStore::Impl {
   // What may not be evicted. Counted once a new log is written to, and at each `protect` if it is enough to matter.
   std::map<StreamId, std::uint64_t> needed_by;
   std::uint64_t needed_bytes = 0, needed_copied_bytes = 0;
+  std::uint64_t shared_bytes = 0;  // among streams: the budget, or what the disk allows if that is less
   RecentSegments recent;
   Usage usage;
 };
@@ -467,7 +477,7 @@ void SegmentStore::protect(std::map<StreamId, SliceId> keep_from) {
   const std::scoped_lock lock(impl_->mutex);
   if (impl_->keep_from == keep_from) return;
   impl_->keep_from = std::move(keep_from);
-  if (impl_->needed_bytes > impl_->budget_bytes / 2) impl_->count_needed();
+  if (impl_->needed_bytes > impl_->shared_bytes / 2) impl_->count_needed();
 }
 
 void SegmentStore::spare(std::vector<std::pair<SliceId, SliceId>> ranges) {
@@ -477,12 +487,14 @@ void SegmentStore::spare(std::vector<std::pair<SliceId, SliceId>> ranges) {
 
 std::uint64_t SegmentStore::room_for(StreamId stream) const {
   const std::scoped_lock lock(impl_->mutex);
-  const std::uint64_t used = impl_->needed_bytes - impl_->discount_for(stream) + impl_->log_bytes;
-  return room_in_share(impl_->needed_bytes_of(stream), used, impl_->budget_bytes);
+  const std::uint64_t own = impl_->needed_bytes_of(stream), for_small = kLogsForSmallStreams * impl_->log_bytes;
+  const std::uint64_t used = impl_->needed_bytes - impl_->discount_for(stream);
+  return room_in_share(own, used + (own > for_small ? for_small : 0), impl_->shared_bytes);
 }
 
 bool SegmentStore::disk_is_full() const {
   std::uint64_t room = impl_->disk.free_bytes();
+  impl_->note_free(room);
   if (room < impl_->reserve_bytes / 2 || impl_->over_quota) return true;
   const std::scoped_lock lock(impl_->mutex);
   for (const auto& [number, held] : impl_->logs) {

@@ -69,7 +69,8 @@ class SegmentStore {
   void protect(std::map<StreamId, SliceId> keep_from);
   // From now the slices in these ranges, each without its end, are evicted only when nothing else may be.
   void spare(std::vector<std::pair<SliceId, SliceId>> ranges);
-  // About how many more bytes the stream may add within its share of the budget. `append` does not enforce it.
+  // About how many more bytes the stream may add within its share of the budget, or of the disk as of the last
+  // `disk_is_full` if that is less. `append` does not enforce it.
   std::uint64_t room_for(StreamId stream) const;
   Usage usage() const;
   // Whether the disk lacks room, whatever the budget: for another log even after eviction, or for the ledger and

@@ -73,6 +73,46 @@ TEST_F(Segments, AStreamAtItsShareLeavesRoomForAnother) {
   EXPECT_GT(store->room_for(kStream), kBudget / 2);
 }
 
+struct Crowding {
+  StreamId large_streams = 0;
+  std::uint64_t disk_bytes = 0;
+};
+
+class CrowdedSegments : public Segments, public testing::WithParamInterface<Crowding> {
+ protected:
+  // As a holder does.
+  bool offer(StreamId stream, SliceId slice, WorkerId workers) {
+    std::vector<SegmentStore::Item> items;
+    std::uint64_t bytes = 0;
+    for (WorkerId worker = 0; worker < workers; ++worker) {
+      items.push_back(item(slice, worker));
+      items.back().stream = stream;
+      bytes += items.back().bytes.size();
+    }
+    return bytes <= store->room_for(stream) && store->append(items) == Appended::synced;
+  }
+};
+
+TEST_P(CrowdedSegments, LargeStreamsAtTheirSharesLeaveRoomForASmallOne) {
+  constexpr SliceId kNeededSlices = 10;
+  disk.capacity_bytes = GetParam().disk_bytes;
+  store.emplace(disk, 4 * kBudget);
+  std::map<StreamId, SliceId> needed;
+  for (StreamId large = 1; large <= GetParam().large_streams; ++large) needed[kStream + large] = 1;
+  for (SliceId slice = 1; slice < 1500; ++slice) {
+    needed[kStream] = slice - kNeededSlices;
+    store->protect(needed);
+    for (StreamId large = 1; large <= GetParam().large_streams; ++large) offer(kStream + large, slice, 8);
+    ASSERT_TRUE(offer(kStream, slice, 1)) << slice;
+  }
+  EXPECT_GT(store->usage().bytes, std::min(4 * kBudget, GetParam().disk_bytes - kBudget) * 3 / 4);
+}
+
+INSTANTIATE_TEST_SUITE_P(OnARoomyDisk, CrowdedSegments,
+                         testing::Values(Crowding{2, sim::Disk::kRoomy}, Crowding{5, sim::Disk::kRoomy}));
+INSTANTIATE_TEST_SUITE_P(OnADiskSmallerThanTheBudget, CrowdedSegments,
+                         testing::Values(Crowding{1, 3 * kMiB / 2}, Crowding{2, 3 * kMiB / 2}));
+
 TEST_F(Segments, CopiesOfAStreamAtItsShareLeaveRoomForAnother) {
   store->protect({{kStream, 1}});
   SliceId slice = 1;
