@@ -21,6 +21,17 @@ std::set<wire::Address> keepers(const Context& context) {
   return peers;
 }
 
+wire::Task<std::optional<Recall::Reply>> recall(Context& context, wire::Address peer, Recall request) {
+  request.home = context.mirror.home();
+  co_return co_await wire::call(context.network, peer, std::move(request), kRecallTimeout);
+}
+
+wire::Task<Replies<Recall>> recall(Context& context, std::set<wire::Address> peers, Recall request, Nanos timeout,
+                                   std::function<bool(const Replies<Recall>&)> enough) {
+  request.home = context.mirror.home();
+  return canvass<Recall>(context, std::move(peers), std::move(request), timeout, std::move(enough));
+}
+
 wire::Task<std::optional<Replies<Recall>>> recall_forgotten(Context& context, Recall request) {
   const std::set<wire::Address> peers = keepers(context);
   const auto caught_up = [revision = context.ledger().expired_revision](const auto& reply) {
@@ -36,7 +47,7 @@ wire::Task<std::optional<Replies<Recall>>> recall_forgotten(Context& context, Re
              return replies.contains(peer) || context.roll.silent_for(peer) >= kForgottenTimeout;
            });
   };
-  Replies<Recall> replies = co_await canvass<Recall>(context, peers, request, kForgottenTimeout, enough);
+  Replies<Recall> replies = co_await recall(context, peers, request, kForgottenTimeout, enough);
   if (!covered(replies)) co_return std::nullopt;
   co_return replies;
 }
@@ -52,7 +63,7 @@ wire::Task<std::optional<Catalog>> list_reports(Context& context, std::set<wire:
   Catalog catalog;
   for (const wire::Address& peer : peers) {
     for (Recall request{.limit = kListedJobs, .list = true};;) {
-      const auto reply = co_await wire::call(context.network, peer, request, kRecallTimeout);
+      const auto reply = co_await recall(context, peer, request);
       if (!reply) co_return std::nullopt;
       add_listed(catalog, peer, *reply);
       if (reply->listed.size() < kListedJobs) break;

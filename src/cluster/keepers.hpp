@@ -12,8 +12,13 @@ inline constexpr Nanos kRecallTimeout = 3 * kSecond;
 // The peers that may have reports, this one included: all but those that were removed, or given up and not seen since.
 std::set<wire::Address> keepers(const Context& context);
 
-// Asks them about jobs that the ledger has forgotten. Returns nothing unless the replies cover all such jobs' reports:
-// one is from a peer that has caught up on them, or only one disk is missing, since a report has two copies.
+// A peer of another ledger does not answer these. The second is a `canvass`.
+wire::Task<std::optional<Recall::Reply>> recall(Context& context, wire::Address peer, Recall request);
+wire::Task<Replies<Recall>> recall(Context& context, std::set<wire::Address> peers, Recall request, Nanos timeout,
+                                   std::function<bool(const Replies<Recall>&)> enough);
+
+// Asks the keepers about jobs that the ledger has forgotten. Returns nothing unless the replies cover all such jobs'
+// reports: one is from a peer that has caught up on them, or only one disk is missing, since a report has two copies.
 wire::Task<std::optional<Replies<Recall>>> recall_forgotten(Context& context, Recall request);
 
 // One peer's reports of a job.

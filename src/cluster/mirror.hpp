@@ -80,6 +80,9 @@ class Mirror {
   // Stops following for good: this ledger is not one that the peer can trust.
   void refuse(const std::string& reason);
   const std::string& refusal() const { return refusal_; }
+  std::uint64_t home() const { return ledger_.home(); }
+  // Whether a peer whose directory has that `home` is of another cluster, whatever its address.
+  bool is_foreign(std::uint64_t other) const { return other != 0 && home() != 0 && other != home(); }
 
   // `listener` runs after each change, before anything else can see it.
   void on_change(std::function<void()> listener);

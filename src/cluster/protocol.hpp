@@ -55,7 +55,8 @@ struct Ping : PeerRequest<64> {
     Health health;
     Nanos stalled_for = 0;   // all the time for which its loop has been behind
     std::set<Turn> claimed;  // for which it is waiting for answers
-    MSGPACK_DEFINE(wall, health, stalled_for, claimed)
+    std::uint64_t home = 0;  // see Ledger::home; releases that do not say send 0
+    MSGPACK_DEFINE(wall, health, stalled_for, claimed, home)
   };
 };
 
@@ -156,9 +157,10 @@ struct Recall : PeerRequest<70> {
   std::string job;
   WindowId after = 0;
   std::uint32_t limit = 0;
-  bool last = false;  // just its last one instead
-  bool list = false;  // instead, the next `limit` jobs that it has reports of, by name after `job`
-  MSGPACK_DEFINE(job, after, limit, last, list)
+  bool last = false;       // just its last one instead
+  bool list = false;       // instead, the next `limit` jobs that it has reports of, by name after `job`
+  std::uint64_t home = 0;  // the caller's, as in Ping::Reply
+  MSGPACK_DEFINE(job, after, limit, last, list, home)
 
   struct Reply {
     ledger::Revision archived = 0;  // as in Health; 0 unless it is current

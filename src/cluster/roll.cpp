@@ -56,7 +56,7 @@ Health& Roll::own_health() {
 }
 
 wire::Task<Ping::Reply> Roll::answer(Ping request) {
-  Ping::Reply reply{loop_.wall(), own_health(), stalled_for(), {claims_.begin(), claims_.end()}};
+  Ping::Reply reply{loop_.wall(), own_health(), stalled_for(), {claims_.begin(), claims_.end()}, mirror_.home()};
   // 0.3.0 would wait for this peer to take its turns. It leaves out of its line only those that do not follow.
   if (request.engine == 0) reply.health.following = false;
   // An older release counts copies by weaker rules, or not at all, but is never Healthy while a peer is not ready.
@@ -120,7 +120,8 @@ wire::Task<> Roll::watch(wire::Address peer) {
     if (!reply && own_stall > kPingTimeout / 2) continue;  // the reply may be waiting to be read
     neighbour.health.reset();
     if (std::exchange(first, false)) neighbour.older_until = 0;
-    if (reply) {
+    neighbour.foreign = reply && mirror_.is_foreign(reply->home);
+    if (reply && !neighbour.foreign) {
       if (reply->health.engine >= own_.engine) {
         neighbour.older_until = 0;
       } else if (reply->health.following || !mirror_.fresh()) {
@@ -178,6 +179,11 @@ std::optional<Health> Roll::health(const wire::Address& peer) const {
   }
   const auto found = neighbours_.find(peer);
   return found == neighbours_.end() ? std::nullopt : found->second.health;
+}
+
+bool Roll::foreign(const wire::Address& peer) const {
+  const auto found = neighbours_.find(peer);
+  return found != neighbours_.end() && found->second.foreign;
 }
 
 Nanos Roll::silent_for(const wire::Address& peer) const {

@@ -35,6 +35,8 @@ class Roll {
 
   // What a peer last said, unless it has failed a call or been silent for seconds.
   std::optional<Health> health(const wire::Address& peer) const;
+  // Whether a peer of another ledger answers at that address. It is not live.
+  bool foreign(const wire::Address& peer) const;
   // For how long this peer has tried in vain to hear from it; 0 while it is live.
   Nanos silent_for(const wire::Address& peer) const;
   // How long a ping may take. It is longer while most peers are slow or busy, since turning from one to another only
@@ -64,6 +66,7 @@ class Roll {
  private:
   struct Neighbour {
     std::optional<Health> health;
+    bool foreign = false;
     Nanos heard_at = 0;              // by `awake_for`; at first, when pings began
     std::optional<Nanos> ping_sent;  // while one is unanswered
     Nanos stalled_at_ping = 0;       // this peer's own `stalled_for` then

@@ -51,6 +51,8 @@ class Ledger {
   // nothing if the ledger cannot be reached. For revision 0, or one too old, a linearizable snapshot. A revision lower
   // than the one asked about means that the ledger has lost writes, never that a member is lagging.
   virtual wire::Task<std::optional<Update>> follow(Revision revision) = 0;
+  // The number of the ledger that this peer's directory belongs to; 0 while it belongs to none.
+  virtual std::uint64_t home() const { return 0; }
 };
 
 }  // namespace holdup::ledger

@@ -34,10 +34,11 @@ class RoutingService final : public Service {
   }
 
   ServiceStatus status() const override { return supervisor_.status(); }
+  LedgerId home() const override { return supervisor_.home(); }
 
   // A transaction that may have reached etcd is never sent again.
   wire::Task<std::optional<Revision>> commit(Transaction transaction) override {
-    Commit request{.transaction = std::move(transaction), .ledger = supervisor_.gossip().home()};
+    Commit request{.transaction = std::move(transaction), .ledger = home()};
     const Nanos deadline = loop_.now() + kCommitTimeout;
     for (const bool insist : {false, true}) {
       request.insist = insist;

@@ -25,6 +25,7 @@ class Supervisor {
 
   ServiceStatus status() const;
   const Roster& roster() const { return gossip_.roster(); }
+  LedgerId home() const { return gossip_.home(); }
   Gossip& gossip() { return gossip_; }
   Frontend& frontend() { return frontend_; }
   // Makes this peer's directory belong to the ledger that it has found `at` a member. Throws Error if it belongs to

@@ -40,6 +40,7 @@ Archive::Archive(cluster::Context& context, store::ReportStore& store) : context
 
 wire::Task<cluster::Recall::Reply> Archive::recall(cluster::Recall request) {
   if (!context_.mirror.refusal().empty()) throw Error("this peer's reports are of another history than the ledger's");
+  if (context_.mirror.is_foreign(request.home)) throw Error("this peer's reports are of another ledger");
   const cluster::Health& health = context_.roll.own_health();
   const ledger::Revision archived = health.current ? health.archived : 0;
   const cluster::Recall::Reply blank{.archived = archived, .emptied = emptied_};
@@ -150,6 +151,8 @@ wire::Task<> Archive::keep_up() {
       if (last >= job.head) continue;
       std::vector<store::Published> reports = following(job, last);
       if (reports.empty()) behind.push_back(name);
+      // A job that runs again after all its reports have aged out needs the last of them to replay the next.
+      if (!reports.empty() && !store_.range(name) && job.reports.contains(last)) batch.push_back(*job.reports.at(last));
       std::ranges::move(reports, std::back_inserter(batch));
     }
     if (!behind.empty()) fall_behind();
@@ -204,7 +207,7 @@ wire::Task<std::vector<store::Published>> Archive::recall_next(std::string job) 
     return settled(replies) || (conclusive(replies) && std::ranges::none_of(others, worth_awaiting));
   };
   cluster::Recall request{{}, job, last, 1};
-  const Replies firsts = co_await cluster::canvass<cluster::Recall>(context_, others, request, kRecallTimeout, enough);
+  const Replies firsts = co_await cluster::recall(context_, others, request, kRecallTimeout, enough);
   const cluster::Job* known = context_.ledger().job(job);
   std::vector<store::Published> reports;
   if (!conclusive(firsts) || !known || known->reports.empty()) co_return reports;
@@ -220,7 +223,7 @@ wire::Task<std::vector<store::Published>> Archive::recall_next(std::string job) 
   reports.push_back(*earliest);
   if (!source.empty()) {
     request.limit = kRecallReports;
-    auto reply = co_await wire::call(context_.network, source, request, kRecallTimeout);
+    auto reply = co_await cluster::recall(context_, source, request);
     if (reply) reports = std::move(reply->reports);
   }
   std::erase_if(reports, [&](const store::Published& report) { return report.window > head; });
@@ -258,7 +261,7 @@ wire::Task<bool> Archive::recover_forgotten() {
 wire::Task<bool> Archive::recover(std::string job, cluster::Holding source, bool all_heard) {
   cluster::Recall request{{}, job, last_held(job), kRecallReports};
   while (request.after < source.last && lacks_forgotten(job, source.last)) {
-    auto reply = co_await wire::call(context_.network, source.peer, request, kRecallTimeout);
+    auto reply = co_await cluster::recall(context_, source.peer, request);
     if (!reply) co_return false;
     // Later ones are of a generation that this peer's ledger does not show yet.
     std::erase_if(reply->reports, [this](const auto& report) { return report.window > context_.ledger().expired; });

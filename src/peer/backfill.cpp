@@ -63,7 +63,7 @@ wire::Task<bool> Backfill::reach_back(std::string job, cluster::Holding source) 
     if (wanted == 0 || wanted < source.first || wanted > source.last) co_return true;
 
     const cluster::Recall request{{}, job, std::max<WindowId>(wanted - windows, 0), windows};
-    auto reply = co_await wire::call(context_.network, source.peer, request, cluster::kRecallTimeout);
+    auto reply = co_await cluster::recall(context_, source.peer, request);
     if (!reply) co_return false;
     std::erase_if(reply->reports, [&](const store::Published& report) { return report.window > wanted; });
     if (reply->reports.empty()) co_return !reply->emptied;

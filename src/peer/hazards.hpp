@@ -8,7 +8,7 @@
 namespace holdup::peer {
 
 inline std::string trouble(const PeerState& peer) {
-  if (!peer.live) return "does not answer";
+  if (!peer.live) return peer.why_not_ready.empty() ? "does not answer" : "is left out: " + peer.why_not_ready;
   // First, as its ledger member stops too.
   if (peer.disk_full) return "has a full disk";
   if (!peer.ready) return peer.why_not_ready.empty() ? "is catching up" : "is not ready: " + peer.why_not_ready;

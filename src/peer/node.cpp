@@ -93,18 +93,19 @@ struct Node::Impl {
   PeerState describe(const wire::Address& peer, const cluster::PeerRecord& record) const {
     const auto reported = context.roll.health(peer);
     const cluster::Health health = reported.value_or(cluster::Health{});
-    return {.address = peer,
-            .live = reported.has_value(),
-            .ready = health.ready,
-            .accepting = health.accepting,
-            .disk_full = health.disk_full,
-            .draining = record.duty == cluster::Duty::draining,
-            .drained = health.drained,
-            .clock_offset = context.roll.clock_offset(peer),
-            .why_not_ready = health.why_not_ready,
-            .drain_awaits = health.drain_awaits,
-            .pin_trouble = health.pin_trouble,
-            .silent_for = context.roll.silent_for(peer)};
+    return {
+        .address = peer,
+        .live = reported.has_value(),
+        .ready = health.ready,
+        .accepting = health.accepting,
+        .disk_full = health.disk_full,
+        .draining = record.duty == cluster::Duty::draining,
+        .drained = health.drained,
+        .clock_offset = context.roll.clock_offset(peer),
+        .why_not_ready = context.roll.foreign(peer) ? "its directory belongs to another cluster" : health.why_not_ready,
+        .drain_awaits = health.drain_awaits,
+        .pin_trouble = health.pin_trouble,
+        .silent_for = context.roll.silent_for(peer)};
   }
 
   JobState describe(const std::string& name, const cluster::Job& job) const {

@@ -265,7 +265,7 @@ wire::Task<std::optional<std::vector<store::Published>>> Repair::find_report(std
   const cluster::Recall request{{}, job, window - 1, 1};
   bool all_heard = true;
   for (const wire::Address& source : sources) {
-    auto reply = co_await wire::call(context_.network, source, request, cluster::kRecallTimeout);
+    auto reply = co_await cluster::recall(context_, source, request);
     if (reply && !reply->reports.empty() && reply->reports.front().window == window)
       co_return std::move(reply->reports);
     all_heard = all_heard && reply && !reply->emptied;

@@ -1,8 +1,10 @@
 // A job that the ledger has forgotten lives on only in the peers' reports.
 #include <fmt/format.h>
+#include <gmock/gmock.h>
 
 #include "cluster/protocol.hpp"
 #include "cluster/records.hpp"
+#include "peer/hazards.hpp"
 #include "peer/node_fixture.hpp"
 
 namespace holdup::peer {
@@ -12,13 +14,17 @@ class ForgottenJob : public NodeFixture {
  protected:
   static constexpr WindowId kLast = 300;  // more than one reply holds
 
+  static store::Published report(const std::string& job, WindowId window, WindowId previous) {
+    const std::string link = previous == 0 ? "" : std::to_string(previous);
+    const std::string text = fmt::format(R"({{"previous":"{}","digest":"{}"}})", link, window);
+    const cluster::Manifest manifest{{.job = job, .generation = 1}};
+    return {job, window, previous, store::Published::compress(text), pack(manifest)};
+  }
+
   static std::vector<store::Published> history(const std::string& job, WindowId last) {
     std::vector<store::Published> reports;
     for (WindowId window = 1; window <= last; ++window) {
-      const std::string previous = window == 1 ? "" : std::to_string(window - 1);
-      const std::string text = fmt::format(R"({{"previous":"{}","digest":"{}"}})", previous, window);
-      const cluster::Manifest manifest{{.job = job, .generation = 1}};
-      reports.push_back({job, window, window - 1, store::Published::compress(text), pack(manifest)});
+      reports.push_back(report(job, window, window - 1));
     }
     return reports;
   }
@@ -27,21 +33,25 @@ class ForgottenJob : public NodeFixture {
     for (const char* address : addresses) peers.at(address).reports.append(reports);
   }
 
-  // Records the job's end, which is so long ago that the peers forget it at once.
-  void forget() {
-    const std::string job = "old";
+  // Commits the job's report of that window as its last, in a generation that is closed.
+  void publish(const store::Published& report) {
     const auto commit = [&]() -> wire::Task<> {
       ledger::Transaction transaction;
       const cluster::JobRecord closed{.phase = cluster::Phase::closed};
-      transaction.writes.push_back({cluster::keys::job(job), pack(closed)});
-      transaction.writes.push_back({cluster::keys::head(job), pack(kLast)});
-      transaction.writes.push_back({cluster::keys::report(job, kLast), pack(history(job, kLast).back())});
+      transaction.writes.push_back({cluster::keys::job(report.job), pack(closed)});
+      transaction.writes.push_back({cluster::keys::head(report.job), pack(report.window)});
+      transaction.writes.push_back({cluster::keys::report(report.job, report.window), pack(report)});
       co_await caller.ledger.commit(std::move(transaction));
     };
     wire::Scope scope;
     scope.spawn(commit());
     world.run_for(5 * kSecond);
-    ASSERT_FALSE(server.contents().contains(cluster::keys::job(job)));
+  }
+
+  // Records the job's end, which is so long ago that the peers forget it at once.
+  void forget() {
+    publish(history("old", kLast).back());
+    ASSERT_FALSE(server.contents().contains(cluster::keys::job("old")));
   }
 
   void join_at(const wire::Address& peer, const std::string& job) {
@@ -111,6 +121,32 @@ TEST_F(ForgottenJob, WaitsWhileThePeerThatItAsksLacksItsReportsAndIsCutOff) {
   world.run_for(kSecond);
   join_at("a", "old");
   EXPECT_EQ(continues_from("old"), kLast);
+}
+
+TEST_F(ForgottenJob, IsNotTakenFromAPeerOfAnotherLedger) {
+  give({"a", "b", "c"}, history("old", kLast));
+  start("d");
+  forget();
+  other_server.number = server.number + 1;
+  start("d", &other_server);
+  give({"d"}, history("theirs", 10));
+  start("a");
+  world.run_for(30 * kSecond);
+  EXPECT_EQ(held("a", "old"), std::pair(WindowId{1}, kLast));
+  EXPECT_FALSE(peers.at("a").reports.range("theirs"));
+  EXPECT_THAT(hazards(peers.at("a").node.status()),
+              testing::ElementsAre("peer d is left out: its directory belongs to another cluster"));
+}
+
+TEST_F(ForgottenJob, OneThatIsRememberedRunsAgainWithTheReportThatItFollowsOnFrom) {
+  retention.windows = 100;
+  for (const char* address : {"a", "b", "c"}) start(address);
+  const WindowId now = window_at(world.now()), long_ago = now - 1000;
+  publish(report("nightly", long_ago, 0));
+  publish(report("other", now, 0));
+  ASSERT_FALSE(peers.at("a").reports.range("nightly"));
+  publish(report("nightly", now, long_ago));
+  for (const char* address : {"a", "b", "c"}) EXPECT_EQ(held(address, "nightly"), std::pair(long_ago, now));
 }
 
 TEST_F(ForgottenJob, DoesNotKeepANewOneWaitingForADeadPeer) {

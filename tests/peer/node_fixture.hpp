@@ -13,10 +13,10 @@ namespace holdup::peer {
 class NodeFixture : public testing::Test {
  protected:
   struct Process {
-    Process(NodeFixture& test, const wire::Address& address)
+    Process(NodeFixture& test, const wire::Address& address, sim::LedgerServer* other = nullptr)
         : loop(test.world),
           network(test.fabric, loop, address),
-          ledger(test.world, test.server, test.fabric, loop, address) {}
+          ledger(test.world, other != nullptr ? *other : test.server, test.fabric, loop, address) {}
 
     sim::Loop loop;
     sim::Network network;
@@ -25,16 +25,17 @@ class NodeFixture : public testing::Test {
 
   // It starts with an empty disk.
   struct Peer : Process {
-    Peer(NodeFixture& test, const wire::Address& address)
-        : Process(test, address),
+    Peer(NodeFixture& test, const wire::Address& address, sim::LedgerServer* other)
+        : Process(test, address, other),
           disk(test.world.random),
           segments(disk, test.segment_bytes),
+          reports(disk, test.retention),
           node({address, test.memory, test.crash_file}, loop, network, router, ledger, segments, reports) {}
     ~Peer() { loop.stop(); }
 
     sim::Disk disk;
     store::SegmentStore segments;
-    store::ReportStore reports{disk, {}};
+    store::ReportStore reports;
     wire::Router router{network};
     Node node;
   };
@@ -44,9 +45,10 @@ class NodeFixture : public testing::Test {
     world.run_for(3 * kSecond);
   }
 
-  void start(const wire::Address& address) {
+  // With `other`, it is a peer of that ledger.
+  void start(const wire::Address& address, sim::LedgerServer* other = nullptr) {
     peers.erase(address);
-    peers.try_emplace(address, *this, address);
+    peers.try_emplace(address, *this, address, other);
   }
 
   // Nothing unless the reply comes within that time.
@@ -60,12 +62,13 @@ class NodeFixture : public testing::Test {
     return reply;
   }
 
-  MemoryBudget memory;                 // of the peers that are started from now on
-  std::uint64_t segment_bytes = kGiB;  // likewise
-  std::filesystem::path crash_file;    // likewise
+  MemoryBudget memory;                      // of the peers that are started from now on
+  std::uint64_t segment_bytes = kGiB;       // likewise
+  std::filesystem::path crash_file;         // likewise
+  store::ReportStore::Retention retention;  // likewise
   sim::World world{1};
   sim::Fabric fabric{world};
-  sim::LedgerServer server;
+  sim::LedgerServer server, other_server;
   Process caller{*this, "caller"};
   std::map<wire::Address, Peer> peers;
 };

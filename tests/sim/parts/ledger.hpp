@@ -17,6 +17,7 @@ class LedgerServer {
   // Followers that are behind now will get a snapshot.
   void compact() { compacted_ = revision(); }
 
+  std::uint64_t number = 1;
   int outages = 0;               // it answers only while this is 0
   std::uint64_t doubt_odds = 0;  // one commit in so many has an unknown outcome, and may be applied seconds later
   std::multiset<wire::Address> lagging;                             // followers that hear that there is no news
@@ -39,6 +40,7 @@ class Ledger final : public ledger::Ledger {
 
   wire::Task<std::optional<ledger::Revision>> commit(ledger::Transaction transaction) override;
   wire::Task<std::optional<ledger::Update>> follow(ledger::Revision revision) override;
+  std::uint64_t home() const override { return server_.number; }
 
  private:
   bool reachable() const;
