@@ -11,8 +11,10 @@ holdup_compile_together(simulate)
 target_link_libraries(simulate PRIVATE holdup_sim_parts holdup_client holdup_peer holdup_traces)
 if(HOLDUP_SANITIZE)
   add_test(NAME sim COMMAND simulate 1 10)
+  add_test(NAME sim_upkeep COMMAND simulate --upkeep 1 2)
 else()
   add_test(NAME sim COMMAND simulate 1 200)
+  add_test(NAME sim_upkeep COMMAND simulate --upkeep 1 60)
 endif()
 # Two once made a report late: a fetch waited out a peer that had just been cut off, or whose disk was slow.
 # In the third, a rival launch was recorded while the seal was on its way. In the last, a job that kept restarting shrank.

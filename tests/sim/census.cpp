@@ -7,13 +7,20 @@ namespace {
 
 constexpr Nanos kSavedWithin = 2 * kSecond;
 
-// The slices up to this one are of windows that do not fit in its budget.
-SliceId too_old_for(const Machine& machine) {
+bool at_budget(const Machine& machine) {
+  if (machine.boot() == nullptr) return false;
+  const store::SegmentStore::Usage usage = machine.boot()->segments.usage();
+  return usage.bytes >= usage.budget_bytes / 8 * 7;
+}
+
+// The slices up to this one are of windows that it lacks, or is about to.
+SliceId let_go_by(const Machine& machine) {
   if (machine.boot() == nullptr) return 0;
   const store::SegmentStore::Usage usage = machine.boot()->segments.usage();
-  if (usage.bytes < usage.budget_bytes / 8 * 7) return 0;
   return first_slice(window_of(std::max(usage.evicted_through, usage.oldest)) + 1) - 1;
 }
+
+SliceId too_old_for(const Machine& machine) { return at_budget(machine) ? let_go_by(machine) : 0; }
 
 bool has_segment(const Machine& machine, StreamId stream, SliceId slice, const segment::Key& key) {
   return machine.boot() != nullptr &&
@@ -27,7 +34,11 @@ bool has_segment(const Machine& machine, StreamId stream, SliceId slice, const s
 }  // namespace
 
 void Census::observe() {
-  for (const Machine* machine : cluster_.members()) once_too_old_ = std::max(once_too_old_, too_old_for(*machine));
+  for (const Machine* machine : cluster_.members()) {
+    // One log that was written under a larger budget can take it far below its own.
+    if (std::exchange(was_at_budget_[machine], at_budget(*machine)) || at_budget(*machine))
+      once_too_old_ = std::max(once_too_old_, let_go_by(*machine));
+  }
 }
 
 void Census::for_each_segment(
@@ -46,6 +57,7 @@ void Census::check_healthy() const {
   const std::vector<Machine*> members = cluster_.members();
   SliceId too_old = 0;
   for (const Machine* machine : members) {
+    tell_usage(*machine);
     too_old = std::max(too_old, too_old_for(*machine));
     check_reports(*machine);
   }
@@ -58,7 +70,11 @@ void Census::check_healthy() const {
 }
 
 void Census::check_drained(const Machine& leaving, const std::vector<Machine*>& staying) const {
-  for (const Machine* machine : staying) check_reports(*machine);
+  tell_usage(leaving);
+  for (const Machine* machine : staying) {
+    tell_usage(*machine);
+    check_reports(*machine);
+  }
   for_each_segment([&](const std::string& job, StreamId stream, SliceId slice, const segment::Key& key) {
     if (!has_segment(leaving, stream, slice, key)) return;
     const auto has = [&](const Machine* machine) { return has_segment(*machine, stream, slice, key); };
@@ -86,6 +102,14 @@ void Census::check_order(const Machine& machine) const {
     break_promise(fmt::format("{} has evicted events, and keeps {} older segments of {}", machine.address, older, held),
                   "any job's", window_of(evicted));
   }
+}
+
+void Census::tell_usage(const Machine& machine) const {
+  if (machine.boot() == nullptr) return;
+  const store::SegmentStore::Usage usage = machine.boot()->segments.usage();
+  const auto since_start = [](SliceId slice) { return std::max<SliceId>(slice - slice_at(World::kStart), -1); };
+  cluster_.stage.tell("{} has {} of {} bytes, from slice {}, and has evicted through slice {}", machine.address,
+                      usage.bytes, usage.budget_bytes, since_start(usage.oldest), since_start(usage.evicted_through));
 }
 
 void Census::check_reports(const Machine& machine) const {

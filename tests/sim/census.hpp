@@ -20,12 +20,14 @@ class Census {
   void check_order(const Machine& machine) const;
 
  private:
+  void tell_usage(const Machine& machine) const;
   void check_reports(const Machine& machine) const;
   // Calls `visit` for each segment of each published window.
   void for_each_segment(
       const std::function<void(const std::string& job, StreamId, SliceId, const segment::Key&)>& visit) const;
 
   Cluster& cluster_;
+  std::map<const Machine*, bool> was_at_budget_;
   SliceId once_too_old_ = 0;  // for some budget
 };
 

@@ -1,5 +1,6 @@
 // simulate FIRST COUNT: runs a whole cluster from each of these seeds, and prints those that fail.
 // simulate SEED: tells the story of one.
+// With --upkeep before those, the runs are the ones of upkeep.hpp.
 //
 // A run injects faults, heals them, demands that the cluster recovers, ends the jobs, and then checks every report.
 #include <spdlog/spdlog.h>
@@ -8,6 +9,7 @@
 #include <csignal>
 
 #include "sim/faults.hpp"
+#include "sim/upkeep.hpp"
 
 namespace holdup::sim {
 namespace {
@@ -121,6 +123,8 @@ class Run {
   bool settled_ = false;  // as of the last tick
 };
 
+std::uint64_t play_faults(std::uint64_t seed, bool narrated) { return Run(seed, narrated).play(); }
+
 std::string crash_notice;
 
 void name_seed_on_crash(int signal) {
@@ -130,10 +134,10 @@ void name_seed_on_crash(int signal) {
 }
 
 // The first seed is played twice, to show that a failure could be played again.
-bool passes(std::uint64_t seed, bool narrated, bool twice) try {
+bool passes(decltype(play_faults)& play, std::uint64_t seed, bool narrated, bool twice) try {
   crash_notice = fmt::format("seed {}: crashed\n", seed);
-  const std::uint64_t fingerprint = Run(seed, narrated).play();
-  if (twice && Run(seed, false).play() != fingerprint) throw Violation("the run is not deterministic");
+  const std::uint64_t fingerprint = play(seed, narrated);
+  if (twice && play(seed, false) != fingerprint) throw Violation("the run is not deterministic");
   return true;
 } catch (const Violation& violation) {
   fmt::print("seed {}: {}\n", seed, violation.what());
@@ -144,21 +148,25 @@ bool passes(std::uint64_t seed, bool narrated, bool twice) try {
 }  // namespace holdup::sim
 
 int main(int argc, char** argv) {
-  if (argc < 2 || argc > 3) {
-    fmt::print(stderr, "usage: simulate FIRST COUNT, or simulate SEED\n");
+  std::span<char*> arguments(argv + 1, argv + argc);
+  const bool upkeep = !arguments.empty() && arguments.front() == std::string_view("--upkeep");
+  if (upkeep) arguments = arguments.subspan(1);
+  if (arguments.empty() || arguments.size() > 2) {
+    fmt::print(stderr, "usage: simulate [--upkeep] FIRST COUNT, or simulate [--upkeep] SEED\n");
     return 2;
   }
-  const bool narrated = argc == 2;
-  const std::uint64_t first = std::stoull(argv[1]);
-  const std::uint64_t count = narrated ? 1 : std::stoull(argv[2]);
+  const bool narrated = arguments.size() == 1;
+  const std::uint64_t first = std::stoull(arguments[0]);
+  const std::uint64_t count = narrated ? 1 : std::stoull(arguments[1]);
   setlinebuf(stdout);
   spdlog::set_pattern("         (%v)");
   spdlog::set_level(narrated ? spdlog::level::info : spdlog::level::off);
   for (const int signal : {SIGABRT, SIGSEGV}) std::signal(signal, holdup::sim::name_seed_on_crash);
 
+  const auto& play = upkeep ? holdup::sim::play_upkeep : holdup::sim::play_faults;
   std::uint64_t passed = 0;
   for (std::uint64_t seed = first; seed < first + count; ++seed) {
-    passed += holdup::sim::passes(seed, narrated, seed == first) ? 1 : 0;
+    passed += holdup::sim::passes(play, seed, narrated, seed == first) ? 1 : 0;
   }
   fmt::print("{} of {} seeds passed\n", passed, count);
   return passed == count ? 0 : 1;
