@@ -1,9 +1,17 @@
 #include "analysis/judge/case.hpp"
 
+#include <ranges>
+
 #include "analysis/window/path_choice.hpp"
 #include "analysis/window/undelivered.hpp"
 
 namespace holdup::analysis {
+namespace {
+
+// A path that lies on no worker says nothing.
+Nanos follow_path_step(Nanos now, Nanos before) { return now == 0 ? before : std::max(now, before / 2); }
+
+}  // namespace
 
 Case::Case(const Observation& observation, const Past& past)
     : seen(observation),
@@ -14,13 +22,17 @@ Case::Case(const Observation& observation, const Past& past)
       arrears(carry_arrears(seen, past.arrears)),
       path(choose_path(seen, members)),
       dilution(dilution_of(path, members)),
-      step(step_of(members)),
+      path_step(follow_path_step(step_on_path(path, members), past.path_step)),
+      step(step_of(members, path_step)),
       span(windows_in(step)),
       active(smooth(past.active, time_at_work(path, members))) {
   for (const WorkerFacts& worker : seen.workers) longest_running = std::max(longest_running, seen.running_for(worker));
   for (const Member& member : members) on_one_host &= member.host <= 0;
   const PathFacts& first = seen.lanes[0];
-  keeps_up = span == 1 && first.votes > 0 && ratio(first.carried, first.votes) < kKeepsUp;
+  has_gaps = first.time_in(Activity::unknown) > times(first.time_at_work(), kCollapsed) &&
+             std::ranges::any_of(members, [](const Member& member) { return !member.is_whole(); });
+  keeps_up = span == 1 &&
+             (has_gaps && has_past() ? past.kept_up : first.votes > 0 && ratio(first.carried, first.votes) < kKeepsUp);
 }
 
 bool Case::accuses(const Culprit& culprit) const {
@@ -51,6 +63,16 @@ bool Case::mostly_missing() const {
     expected += !member.is_whole() || member.life != Life::ended ? 1 : 0;
   }
   return 2 * missing > expected;
+}
+
+bool Case::is_blind() const {
+  const auto marks = [](const Member& member) { return member.life == Life::marking; };
+  const auto marks_in_sight = [&](WorkerId id) {
+    return marks(members[id]) && (members[id].is_whole() || seen.workers[id].total(&WorkerSummary::outputs) > 0);
+  };
+  return mostly_missing() || 2 * path.time_in(Activity::unknown) >= kWindowLength ||
+         (std::ranges::any_of(members, marks) &&
+          std::ranges::none_of(std::views::iota(WorkerId{0}, seen.spec.workers), marks_in_sight));
 }
 
 Evidence compare(std::string measure, std::int64_t value, std::int64_t typical, const std::vector<std::int64_t>& like) {

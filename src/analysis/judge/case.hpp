@@ -23,13 +23,15 @@ struct Case {
   Arrears arrears;
   PathFacts path;
   std::vector<Ratio> dilution;
-  Nanos step = 0;
+  Nanos path_step = 0, step = 0;
   int span = 1;               // windows in a step, rounded up
   Nanos active = 0;           // the path's time at work in a window, over about a step
   Nanos longest_running = 0;  // of the runs that have not ended
 
   bool on_one_host = true;  // so sharing it says nothing
   bool keeps_up = false;    // its paths end at its input, so it does all that it is given
+
+  bool has_gaps = false;  // its paths lead into missing events, so their lengths and their ends say nothing
 
   // A source that waits for an outside system is waiting for its input.
   bool is_input(WorkerId id, std::string_view op) const {
@@ -43,6 +45,9 @@ struct Case {
   bool share_a_machine(PieceId a, PieceId b) const;
   // Whether events are lacking from more than half of the workers.
   bool mostly_missing() const;
+  // Whether so much is lacking that a window without a finding is no all-clear: most workers, most of the path, or all
+  // the outputs.
+  bool is_blind() const;
   bool has_past() const { return before.lessons >= kLeastPast * windows_in(before.usual_step); }
   // A mean over about a step.
   Nanos smooth(Nanos mean, Nanos value) const { return mean + (value - mean) / span; }

@@ -69,7 +69,8 @@ class LinkJudge {
       if (link.delay == 0 || link.age * kWindowLength > now_.overdue() + kWindowLength) continue;
       const Nanos delay = std::max(link.delay, link.worst);
       const Ratio slowness = log_of(std::max(kOne, ratio(delay, usual(id))));
-      const Ratio fresh = log_of(std::max(kOne, ratio(delay, std::max(link.usual, usual(id)))));
+      const Ratio fresh =
+          log_of(std::max(kOne, ratio(delay, std::max({link.usual, now_.before.unlisted_link.usual, usual(id)}))));
       witnesses.push_back({id, slowness, fresh, kOne, find(id, link, workers)});
     }
     for (const auto& [ends, delays] : now_.seen.links) {
@@ -179,8 +180,8 @@ class LinkJudge {
     const auto make = [&] {
       return Finding{.witness = id,
                      .excess = lost(0),
-                     .fresh = now_.has_past() ? lost(link.usual) : 0,
-                     .since_start = now_.has_past() ? lost(link.first) : 0,
+                     .fresh = now_.has_past() ? lost(std::max(link.usual, now_.before.unlisted_link.usual)) : 0,
+                     .since_start = now_.has_past() ? lost(std::max(link.first, now_.before.unlisted_link.first)) : 0,
                      .fitful = link.fitful};
     };
     for (const int end : {id.second, id.first}) {
@@ -250,16 +251,23 @@ void learn_links(const Case& now, bool well, Past& next) {
     if (well && !sample[kind].empty())
       usual = now.learn(usual, quantile(sample[kind], percent(25)), usual == 0 ? 0 : next.lessons);
   }
+  const auto learn_delay = [&](Nanos delay, LinkPast& link) {
+    link.usual = now.learn(link.usual, delay, next.lessons);
+    // A link that has been quick has not always been slow.
+    if (next.lessons <= kLeastPast * now.span || times(link.usual, kOverdue) < link.first) link.first = link.usual;
+  };
   std::vector<std::pair<Nanos, PieceId>> ranked;
   for (auto& [id, link] : next.links) {
     if (link.age * kWindowLength > now.overdue() + kWindowLength) link.delay = 0;
-    if (well && link.age == 0) link.usual = now.learn(link.usual, link.delay, next.lessons);
-    if (next.lessons <= kLeastPast * now.span) link.first = link.usual;
+    if (well && link.age == 0) learn_delay(link.delay, link);
     ranked.emplace_back(std::max({link.delay, link.worst, link.usual}), id);
   }
   keep_first(ranked, now.span > 1 ? kLinksKeptInLongSteps : kLinksKept, std::greater());
   std::map<PieceId, LinkPast> kept;
-  for (const auto& [delay, id] : ranked) kept[id] = next.links[id];
+  for (const auto& [delay, id] : ranked) kept.insert(next.links.extract(id));
+  Nanos unlisted = 0;
+  for (const auto& [id, link] : next.links) unlisted = std::max(unlisted, link.delay);
+  if (well) learn_delay(unlisted, next.unlisted_link);
   next.links = std::move(kept);
 }
 

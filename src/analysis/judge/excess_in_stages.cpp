@@ -127,9 +127,9 @@ std::optional<Finding> StageExcess::against_past(const std::string& op, const Li
       std::max(lengthened, std::clamp<Ratio>(share - explained, 0, times(share, part)));
   finding->off_path = times(std::max<Ratio>(0, hidden), part);
   finding->slowness = log_of(factor);
-  if (stage.lessons == 0) {
+  if (stage.lessons == 0 && stage.usual_busy == 0) {
     finding->evidence = {"work_percent"};
-  } else if (like.cost.typical >= times(stage.usual_cost, kNotable)) {
+  } else if (stage.lessons > 0 && like.cost.typical >= times(stage.usual_cost, kNotable)) {
     finding->evidence = {
         .measure = stage.cost_measure(), .value = like.cost.typical / 1000, .past = stage.usual_cost / 1000};
   } else {

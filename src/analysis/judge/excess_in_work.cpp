@@ -28,6 +28,17 @@ Evidence against(const Norm& norm, const char* measure, std::int64_t value, std:
   return compare(measure, value / unit, norm.typical / unit, others);
 }
 
+// An instance does not get worse because its like get better. If they have, it is set beside its own past.
+Ratio beside_own_past(Ratio factor, std::int64_t value, const Norm& norm, std::int64_t usual, const Bias& bias) {
+  if (times(norm.typical, kNotable) >= usual) return factor;
+  const Ratio own = std::min(factor, std::max(bias.usual, ratio(value, usual)));
+  return own >= kNotable ? own : kOne;
+}
+
+bool is_no_busier(const Instance& instance, const Like& like) {
+  return instance.busy <= times(like.median_busy, kNotable);
+}
+
 class WorkJudge {
  public:
   WorkJudge(const Case& now, const Symptom& symptom) : now_(now), symptom_(symptom) {
@@ -138,9 +149,22 @@ class WorkJudge {
     Contrast contrast{like.cost.factor(instance.cost), like.load.factor(instance.load), instance.dearer, kOne,
                       kOffPath};
 
+    if (stage.lessons >= kTrustAfter * now_.span)
+      contrast.factor = beside_own_past(contrast.factor, instance.cost, like.cost, stage.usual_cost, instance.dearer);
+    const bool no_busier = is_no_busier(instance, like);
+
+    // Fewer records in a run that takes no longer cost nothing, unless the job needed more.
+    if (no_busier && times(instance.size, kGross) < like.median_size && now_.has_past() && !symptom_.is_slower() &&
+        scale(instance.size, instance.cost, 1'000'000) <=
+            times(scale(like.median_size, like.cost.typical, 1'000'000), kNotable) &&
+        !now_.accuses(PieceId(id, kNobody)))
+      contrast.factor = std::min(contrast.factor, instance.dearer.first);
+
     // A pause is a small part of a worker's time, but all of it is on the path, and so is the queue that it leaves.
     const Nanos run = scale(instance.longest, std::min(instance.size, like.size.typical), instance.size);
-    const bool overran = run > times(like.longest.limit, kOverdue);
+    const bool left_behind = times(like.cost.typical, kGross) < stage.usual_cost && run <= stage.usual_longest &&
+                             instance.dearer.usual < kNotable;
+    const bool overran = run > times(like.longest.limit, kOverdue) && !left_behind;
     if (overran || (contrast.factor > kOverdue && now_.accuses(PieceId(id, kNobody))))
       sum.pause = std::max(sum.pause, run);
     const Ratio paused = overran ? std::min(share, now_.of_job(2 * (run - like.longest.typical) / now_.span, id)) : 0;
@@ -153,7 +177,9 @@ class WorkJudge {
     }
     if (contrast.factor <= kOne) return;
 
-    contrast.is_role = share > kAllowance / 4 && is_lesser(like, id) && has_another_role(op, stage, id);
+    // The same work may be cut into fewer runs, as by a rank with fewer neighbours.
+    contrast.is_role = (share > kAllowance / 4 && is_lesser(like, id) && has_another_role(op, stage, id)) ||
+                       (no_busier && !stage.counts_records && !pauses);
     if (!add(id, instance, contrast, sum)) return;
     sum.finding.op = op;
     sum.finding.evidence = pauses ? against(like.longest, "pause_us", instance.longest, kMicrosecond)
@@ -170,8 +196,8 @@ class WorkJudge {
     const bool held_up = now_.before.harmed || symptom_.is_slower() || slow;
     const std::int64_t typical = like.load.values.size() == 2 ? std::ranges::max(like.load.values) : like.load.typical;
     // It may hold its like back too, and then their usual load is the measure.
-    const std::int64_t usual_load = scale(stage.usual_busy, 1'000'000, stage.usual_cost * stage.usual_workers);
-    const std::int64_t due = std::max(typical, now_.before.harmed ? usual_load : 0);
+
+    const std::int64_t due = std::max(typical, now_.before.harmed ? stage.usual_load() : 0);
     const Ratio missed = held_up ? std::max<Ratio>(usual - ratio(instance.load, slow ? due : typical), 0) : 0;
     instance.debt += (missed - scale(repaid, like.load.typical, due)) / now_.span;
     // A backlog is worked off at once. One that does no more than its like while the job is well has none.
@@ -189,17 +215,27 @@ class WorkJudge {
 
   void add_more(const std::string& op, Stage& stage, const Like& like, WorkerId id) {
     Instance& instance = stage.instances.at(id);
-    const Ratio factor = times(like.load.factor(settle_debt(stage, like, instance)),
-                               std::min(kOne, ratio(instance.cost, like.cost.typical)));
-    if (factor <= kOne || like.load.typical < 1000 / now_.span) return;
+    Ratio factor = times(like.load.factor(settle_debt(stage, like, instance)),
+                         std::min(kOne, ratio(instance.cost, like.cost.typical)));
+    // Under back-pressure, an instance with too much to do takes work from the others.
+    if (now_.keeps_up && now_.members[id].busy < kFlatOut && stage.lessons >= kLeastPast &&
+        beside_own_past(factor, instance.load, like.load, stage.usual_load(), instance.fuller) == kOne)
+      factor = kOne;
+    // More records or runs in the same time are smaller ones.
+    if (is_no_busier(instance, like) && !symptom_.is_slower() && !now_.accuses(PieceId(id, kNobody))) factor = kOne;
+    const bool has_it_all = stage.usual_load() >= kManyRuns * 1000 &&
+                            times(instance.load, kGross) >= stage.usual_load() && instance.cost <= like.cost.limit &&
+                            now_.seen.workers[id].total(&WorkerSummary::received) > 0;
+    if (factor <= kOne || (like.load.typical < 1000 / now_.span && !has_it_all)) return;
     // In long steps one that is held up seems to do more, as its like idle. Only larger runs show that it does.
     if (now_.span > 1 && stage.counts_records && instance.size <= times(like.size.typical, kNotable)) return;
-    Contrast contrast{factor,
-                      like.cost.factor(instance.cost),
-                      instance.fuller,
-                      kOne - kOne / std::ssize(like.load.values),  // if the work were shared out, a part would stay
-                      now_.fillers.empty() ? 0 : kOffPath,
-                      is_lesser(like, id) && 4 * std::ssize(like.cost.values) <= 3 * live_};
+    Contrast contrast{
+        factor,
+        like.cost.factor(instance.cost),
+        instance.fuller,
+        kOne - kOne / std::ssize(like.load.values),  // if the work were shared out, a part would stay
+        now_.fillers.empty() ? 0 : kOffPath,
+        (is_lesser(like, id) && 4 * std::ssize(like.cost.values) <= 3 * live_) || is_no_busier(instance, like)};
     // Background work is no load. Runs that touch no message are that, unless its like have as many.
     contrast.part = times(contrast.part, kOne - std::max<Ratio>(0, looping(op, id) - typical_looping_));
     // One that works by itself holds up only its own part of the job.

@@ -38,6 +38,7 @@ struct Culprit {
 
   bool is_link() const { return to != kNobody || !to_host.empty(); }
   bool in_network() const { return kind == Trouble::slow_link || kind == Trouble::slow_network; }
+  bool is_everywhere() const { return kind == Trouble::slow_network && worker == kNobody && host.empty(); }
   // Whether it names a machine, or a part of one.
   bool is_accused() const { return kind <= Trouble::silent_worker || (kind == Trouble::slow_dependency && op.empty()); }
   bool operator==(const Culprit&) const = default;

@@ -7,6 +7,9 @@ namespace {
 
 constexpr std::size_t kMostFindings = 24, kPiecesKept = 32;
 
+// All links are slow if at most one in this many is not.
+constexpr int kFewExceptions = 16;
+
 // A set of workers. Those fields that are not kNobody must match.
 struct End {
   int worker = kNobody, process = kNobody, host = kNobody;
@@ -22,10 +25,10 @@ struct Whole {
   Culprit culprit;
   End from, to;
   bool both_ways = false;
+  bool between_hosts = from.host != kNobody || to.host != kNobody;
 
   bool covers(const Case& now, PieceId piece) const {
     const auto [a, b] = piece;
-    const bool between_hosts = from.host != kNobody || to.host != kNobody;
     if (b != kNobody && between_hosts && now.members[a].host == now.members[b].host) return false;
     return (from.has(now, a) && to.has(now, b)) || (both_ways && from.has(now, b) && to.has(now, a));
   }
@@ -57,9 +60,12 @@ std::vector<Whole> wholes_of(const Case& now, PieceId piece) {
   };
   add({a}, {b}, {slow_link, a, b}, {slow_network, a}, {slow_network, b});
   const Member& far = now.members[b];
-  if (near.host == kNobody || far.host == kNobody || near.host == far.host) return wholes;
-  add({.host = near.host}, {.host = far.host}, {.kind = slow_link, .host = near.names.host, .to_host = far.names.host},
-      {.kind = slow_network, .host = near.names.host}, {.kind = slow_network, .host = far.names.host});
+  if (near.host != kNobody && far.host != kNobody && near.host != far.host) {
+    add({.host = near.host}, {.host = far.host},
+        {.kind = slow_link, .host = near.names.host, .to_host = far.names.host},
+        {.kind = slow_network, .host = near.names.host}, {.kind = slow_network, .host = far.names.host});
+  }
+  wholes.push_back({{slow_network}, {}, {}, false, near.host != kNobody && near.host != far.host});
   return wholes;
 }
 
@@ -101,16 +107,18 @@ std::vector<Finding> explain(const Case& now, const std::vector<Witness>& pieces
     };
     // A fault that strikes now and then spares most pieces, so they count for little against it.
     const auto fit = [&](const Whole& whole) {
-      Ratio sum = 0;
+      Ratio sum = 0, quick = 0;
       for (const Witness* other : left) {
         if (!whole.covers(now, other->id)) continue;
         if (shares_it(other)) {
           sum += other->weight;
         } else if (times(other->at_most, kNotable) < delay || other->at_most == 0) {
-          sum -= other->weight / (finding.fitful ? 4 : 1);
+          quick += other->weight / (finding.fitful ? 4 : 1);
         }
       }
-      return std::pair(sum, now.accuses(whole.culprit));
+      // Two ends that are slow at once are two faults, as long as some links are quick.
+      return std::pair(whole.culprit.is_everywhere() && kFewExceptions * quick > sum ? -kMaxAmount : sum - quick,
+                       now.accuses(whole.culprit));
     };
     const std::vector<Whole> wholes = wholes_of(now, seed.id);
     auto best = std::ranges::max_element(wholes, {}, fit);

@@ -32,8 +32,11 @@ void follow_incident(const Case& now, Verdict& verdict) {
   const bool goes_on = std::ranges::any_of(verdict.findings, is_it) ||
                        (verdict.second && verdict.second->culprit.is_accused() && is_it(*verdict.second)) ||
                        (was_suspect && incident.calm == 0);
+  const bool is_other = finding.culprit.is_accused() &&
+                        finding.culprit.in_network() != incident.finding.culprit.in_network() &&
+                        incident.finding.culprit.is_accused();
   const bool newly_harmed = incident.standing && !is_standing(finding) &&
-                            (verdict.symptom.is_slower() || finding.certain || verdict.falls_behind);
+                            (is_other || verdict.symptom.is_slower() || finding.certain || verdict.falls_behind);
   // A standing finding that an incident had hidden is no part of it.
   const bool uncovered = is_standing(finding) && !incident.standing && !incident.finding.overlaps(finding) &&
                          !(finding.culprit.is_accused() && incident.finding.culprit.is_accused() && is_it(finding));

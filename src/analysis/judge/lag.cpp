@@ -7,6 +7,9 @@
 namespace holdup::analysis {
 namespace {
 
+// Stands for the system that a source reads, where its waits do not name one.
+constexpr std::string_view kInput = "input";
+
 bool is_outside(std::string_view op) { return !split_op(op).system.empty(); }
 
 struct Intake {
@@ -52,7 +55,7 @@ std::optional<std::string> slow_fetch_of(const Case& now, WorkerId source) {
     return now.seen.ops[use->op];
   const bool open = worker.last().activity == segment::Activity::wait && worker.total(&WorkerSummary::events) == 0;
   if (!open && !mostly(worker.total(&WorkerSummary::idle))) return std::nullopt;
-  return join_op(split_op(now.seen.ops.at(worker.last().op)).op, "input");
+  return join_op(split_op(now.seen.ops.at(worker.last().op)).op, kInput);
 }
 
 // The source whose fetches are slow, or else the stage that has most of the path.
@@ -60,6 +63,12 @@ std::optional<Finding> explain_backlog(const Case& now, const Intake& intake,
                                        const std::optional<std::string>& slow_fetch) {
   const WorkerId worst = intake.sources.front();
   Finding finding{.witness{worst, kNobody}, .members = static_cast<int>(intake.sources.size())};
+  if (slow_fetch && split_op(*slow_fetch).system == kInput && records_read(now.seen.workers[worst]) == 0 &&
+      now.before.usual_read > 0) {
+    finding.culprit = {Trouble::starved, static_cast<int>(worst)};
+    finding.pieces = {finding.witness};
+    return finding;
+  }
   if (slow_fetch) {
     const WorkerFacts& source = now.seen.workers[worst];
     finding.op = *slow_fetch;

@@ -27,11 +27,14 @@ inline constexpr Ratio kGross = percent(150);
 inline constexpr Ratio kKeepsUp = percent(35);
 // Latency varies by this factor with the load and by chance. Within it, harm needs a named machine to bear it out.
 inline constexpr Ratio kLatencyNoise = percent(150);
+// The longest that an engine is taken to hold results back, until a timer flushes them.
+inline constexpr Nanos kFlushWait = 100 * kMillisecond;
 // Steps after which a slowness that has led to no finding joins the past.
 inline constexpr int kTrustAfter = 6;
 // Shares are of the path's time at work, or of this part of a window if that is more. An idle job has no culprit.
 inline constexpr Ratio kLeastActive = percent(5);
-// Windows after which a slowness with no culprit becomes the job's usual.
+// Windows after which a change of load, or a slowness that has no culprit and leaves half the throughput, becomes
+// the job's usual.
 inline constexpr int kAcceptAfter = 300;
 
 // ---- A job that has stopped ----

@@ -77,6 +77,8 @@ struct Stage {
   int lessons = 0, unseen = 0;  // windows
   bool counts_records = false;
 
+  // A typical instance's, in the units of `Instance::load`.
+  std::int64_t usual_load() const { return scale(usual_busy, 1'000'000, usual_cost * usual_workers); }
   const char* cost_measure() const { return counts_records ? "ns_per_record" : "ns_per_run"; }
   MSGPACK_DEFINE(instances, usual_cost, usual_busy, usual_longest, first_cost, first_run, usual_share, cost_scatter,
                  load_scatter, usual_workers, lessons, unseen, counts_records)
@@ -109,8 +111,9 @@ struct Track {
 struct RunnerUp {
   Ratio excess = 0, slowness = 0;
   PieceId witness{kNobody, kNobody};
+  bool old_link = false;  // it has always been slow, and the path only comes and goes
 
-  MSGPACK_DEFINE(excess, slowness, witness)
+  MSGPACK_DEFINE(excess, slowness, witness, old_link)
 };
 
 struct Incident {
@@ -145,14 +148,18 @@ struct Uploads {
 struct Past {
   int age = 0, lessons = 0;              // windows that were seen, and learnt from, up to a bound
   bool stopped = false, harmed = false;  // in the last window
-  Nanos usual_step = 0, active = 0;
+  bool kept_up = false;
+  int tolerated = 0;  // windows in a row with a harm that may become the usual
+  Nanos usual_step = 0, path_step = 0, active = 0;
   std::vector<Member> members;
   Arrears arrears;
   JobPast job;
   PhasePast phase;
   std::map<std::string, Stage> stages;
+  Nanos unlisted_busy = 0;  // the most that is usual for a stage that does not fit in `stages`
   std::set<std::string> fillers;
   std::map<PieceId, LinkPast> links;
+  LinkPast unlisted_link;              // likewise
   std::array<Nanos, 2> usual_delay{};  // between hosts, and within one
   std::vector<Track> tracks;
   std::vector<RunnerUp> runners_up;                  // the last window's suspects
@@ -167,12 +174,14 @@ struct Past {
   Uploads uploads;
   Incident incident;
   int restarts = 0, since_restart = 0;
+  bool broke = false;   // a worker has failed, and none has begun again since
   Culprit lost;         // the process that fell silent last
   std::string failure;  // or where a worker last failed
 
-  MSGPACK_DEFINE(age, lessons, stopped, harmed, usual_step, active, members, arrears, job, phase, stages, fillers,
-                 links, usual_delay, tracks, runners_up, noise, pauses, root, incident, restarts, since_restart, lost,
-                 failure, usual_read, climb, input_fell, uploads, usual_crowding, resent)
+  MSGPACK_DEFINE(age, lessons, stopped, harmed, kept_up, tolerated, usual_step, path_step, unlisted_busy, unlisted_link,
+                 broke, active, members, arrears, job, phase, stages, fillers, links, usual_delay, tracks, runners_up,
+                 noise, pauses, root, incident, restarts, since_restart, lost, failure, usual_read, climb, input_fell,
+                 uploads, usual_crowding, resent)
 };
 
 }  // namespace holdup::analysis

@@ -24,7 +24,10 @@ Ratio noise_for(const Case& now, const Past& next, const Finding& finding) {
   std::vector<Ratio> drops;
   for (const std::vector<RunnerUp>& window : next.noise) {
     Ratio& drop = drops.emplace_back();
-    for (const RunnerUp& gone : window) drop += now.share_a_machine(gone.witness, finding.witness) ? 0 : gone.excess;
+    for (const RunnerUp& gone : window) {
+      const bool unlike = gone.old_link && !finding.culprit.in_network() && !is_standing(finding);
+      if (!unlike && !now.share_a_machine(gone.witness, finding.witness)) drop += gone.excess;
+    }
   }
   const auto lately = drops.end() - std::min<std::ptrdiff_t>(std::ssize(drops), 2 * now.span + 1);
   return std::max(low_median({lately, drops.end()}), low_median(drops));
@@ -194,7 +197,8 @@ void test_suspects(const Case& now, const Symptom& symptom, const std::vector<Fi
   next.runners_up.clear();
   for (const Finding& suspect : suspects) {
     if (!suspect.culprit.is_accused() || next.runners_up.size() == kRunnersUp) continue;
-    next.runners_up.push_back({suspect.excess, suspect.slowness, suspect.witness});
+    next.runners_up.push_back(
+        {suspect.excess, suspect.slowness, suspect.witness, suspect.culprit.in_network() && is_standing(suspect)});
   }
 }
 

@@ -9,6 +9,7 @@ namespace {
 
 // Bounds on the past. In long steps every instance is needed, as a window sees only some of them.
 constexpr std::size_t kStagesKept = 64, kInstancesKept = 256, kInstancesKeptInLongSteps = 4096;
+constexpr Ratio kMostBias = 1000 * kOne;
 constexpr int kStageForgotten = 3600;  // windows
 
 std::vector<std::int64_t> each(const Stage& stage, auto measure) {
@@ -17,6 +18,10 @@ std::vector<std::int64_t> each(const Stage& stage, auto measure) {
     if (instance.cost > 0) values.push_back(std::invoke(measure, instance));
   }
   return values;
+}
+
+std::int64_t levelled_cost(const Instance& instance) {
+  return instance.dearer.first >= kGross ? ratio(instance.cost, instance.dearer.first) : instance.cost;
 }
 
 // A receive that wakes a worker begins a run too, which is no unit of work where `run` events name the real ones.
@@ -48,6 +53,13 @@ void time_open_run(const Case& now, WorkerId id, const OpUse& use, Stage& stage)
   instance.age = 0;
 }
 
+// The runs that a worker did record are as long as ever, whatever it dropped between them.
+bool is_timed(const Case& now, WorkerId id) {
+  const Member& member = now.members.at(id);
+  return member.is_whole() || (member.absence == Member::Absence::dropped && member.busy >= kAlike &&
+                               now.seen.workers[id].longest_run() > 0);
+}
+
 Ratio oddness(const Instance& instance) {
   return std::abs(log_of(instance.dearer.usual)) + std::abs(log_of(instance.fuller.usual)) + instance.debt +
          of_window(instance.on_path);
@@ -66,19 +78,46 @@ void keep_oddest(std::size_t count, std::map<std::string, Stage>& stages) {
   for (const auto& [odd, stage, id] : std::span(kept, ranked.end())) numbered[stage]->instances.erase(id);
 }
 
-void learn_bias(const Case& now, std::int64_t value, const Norm& norm, int lessons, Bias& bias) {
-  bias.usual = now.learn(bias.usual, ratio(value, std::max<std::int64_t>(norm.typical, 1)), lessons);
-  if (lessons <= kLeastPast * now.span) bias.first = bias.usual;
+// An instance that has been as good as its like has not always been worse. One that its like have left behind has.
+void learn_bias(const Case& now, std::int64_t value, const Norm& norm, std::int64_t usual, int lessons, Bias& bias) {
+  bias.usual = now.learn(bias.usual, std::min(ratio(value, norm.typical), kMostBias), lessons);
+  const bool left_behind = times(norm.typical, kNotable) < usual && value <= times(times(usual, bias.first), kNotable);
+  bias.first =
+      lessons <= kLeastPast * now.span || left_behind ? bias.usual : std::min(bias.first, std::max(bias.usual, kOne));
+}
+
+// A run that never ends must not become the usual.
+Nanos longest_finished(const Case& now, const Stage& stage) {
+  Nanos longest = 0;
+  for (const auto& [id, instance] : stage.instances) {
+    if (instance.cost > 0 && now.seen.running_for(now.seen.workers[id]) < std::max(instance.longest, kWindowLength))
+      longest = std::max(longest, instance.longest);
+  }
+  return longest;
+}
+
+// Keeps the stages that usually take most time.
+void keep_largest_stages(bool well, Past& next) {
+  std::erase_if(next.stages, [](const auto& stage) { return stage.second.unseen > kStageForgotten; });
+  std::vector<std::tuple<Nanos, int, std::string>> ranked;
+  for (const auto& [op, stage] : next.stages)
+    ranked.emplace_back(stage.usual_busy / (1 + stage.unseen / kMemory), stage.lessons, op);
+  std::ranges::sort(ranked, std::greater());
+  if (well)
+    next.unlisted_busy = ranked.size() > kStagesKept ? std::get<0>(ranked[kStagesKept])
+                                                     : next.unlisted_busy - next.unlisted_busy / kMemory;
+  for (std::size_t rank = kStagesKept; rank < ranked.size(); ++rank) next.stages.erase(std::get<2>(ranked[rank]));
 }
 
 }  // namespace
 
 // More than half may be slow together, so a usual value that a quarter still reach is taken before the median.
-Norm::Norm(std::vector<std::int64_t> all, std::int64_t runs, Ratio usual_scatter, std::int64_t usual)
-    : values(std::move(all)), typical(low_median(values)) {
+Norm::Norm(std::vector<std::int64_t> all, std::int64_t runs, Ratio usual_scatter, std::int64_t usual,
+           std::vector<std::int64_t> levelled)
+    : values(std::move(all)), typical(std::max<std::int64_t>(1, low_median(values))) {
   const std::int64_t middle = typical;
   if (usual > 0 && typical > times(usual, kNotable))
-    typical = std::clamp(usual, std::min(typical, quantile(values, percent(20))), typical);
+    typical = std::clamp(usual, std::min(typical, quantile(std::move(levelled), percent(20))), typical);
   std::vector<Ratio> deviations;
   deviations.reserve(values.size());
   for (const std::int64_t value : values) {
@@ -94,10 +133,12 @@ Norm::Norm(std::vector<std::int64_t> all, std::int64_t runs, Ratio usual_scatter
 Like::Like(const Stage& stage)
     : runs(low_median(each(
           stage, [](const Instance& instance) { return instance.load / std::max<std::int64_t>(instance.size, 1); }))),
-      cost(each(stage, &Instance::cost), runs, stage.cost_scatter, stage.usual_cost),
+      cost(each(stage, &Instance::cost), runs, stage.cost_scatter, stage.usual_cost, each(stage, levelled_cost)),
       size(each(stage, &Instance::size)),
       longest(each(stage, &Instance::longest)),
-      load(each(stage, &Instance::load), runs, stage.load_scatter) {
+      load(each(stage, &Instance::load), runs, stage.load_scatter),
+      median_size(median(size.values)),
+      median_busy(low_median(each(stage, &Instance::busy))) {
   for (const auto& [worker, instance] : stage.instances) busy += instance.busy;
 }
 
@@ -126,12 +167,13 @@ void measure_speeds(const Case& now, std::map<std::string, Stage>& stages) {
       Stage& stage = *stage_of[use.op];
       stage.unseen = 0;
       if (use.done_records > 0 && !stage.counts_records) stage = {.counts_records = true};
+      if (stage.lessons == 0) stage.usual_busy = now.before.unlisted_busy;
       if (use.done_runs > use.woken_runs) named[use.op] = true;
     }
   }
   for (WorkerId id = 0; id < seen.workers.size(); ++id) {
     const WorkerFacts& worker = seen.workers[id];
-    if (!now.members[id].is_whole() || now.members[id].bystander) continue;
+    if (!is_timed(now, id) || now.members[id].bystander) continue;
     for (const OpUse& use : worker.uses) {
       Stage& stage = *stage_of[use.op];
       Instance& instance = stage.instances[id];
@@ -151,23 +193,26 @@ void measure_speeds(const Case& now, std::map<std::string, Stage>& stages) {
   // run.
   for (auto& [op, stage] : stages) {
     for (auto& [id, instance] : stage.instances) {
-      const bool stale =
-          !now.before.incident.goes_on() && instance.age * kWindowLength > std::max(now.overdue(), now.longest_running);
-      if (stale || !now.members.at(id).is_whole()) instance.cost = instance.load = instance.busy = instance.on_path = 0;
+      // One that has nothing to do stays for a while, as the others may have got all of its work.
+      const Member& member = now.members.at(id);
+      const bool idle = member.is_alive() && member.busy < kCollapsed && stage.unseen == 0 &&
+                        stage.lessons >= kLeastPast && now.span == 1;
+      const bool stale = !now.before.incident.goes_on() &&
+                         instance.age * kWindowLength >
+                             std::max({now.overdue(), now.longest_running, idle ? kTrustAfter * kWindowLength : 0});
+      if (stale || !is_timed(now, id)) instance.cost = instance.load = instance.busy = instance.on_path = 0;
     }
   }
 }
 
-void learn_speeds(const Case& now, bool well, std::map<std::string, Stage>& stages) {
-  std::vector<std::pair<int, std::string>> ranked;
-  for (auto& [op, stage] : stages) {
-    ranked.emplace_back(stage.unseen, op);
+void learn_speeds(const Case& now, bool well, Past& next) {
+  for (auto& [op, stage] : next.stages) {
     const Like like(stage);
     if (!well || like.cost.values.empty() || stage.unseen >= now.span) continue;
     for (auto& [id, instance] : stage.instances) {
       if (instance.cost == 0) continue;
-      learn_bias(now, instance.cost, like.cost, stage.lessons, instance.dearer);
-      learn_bias(now, instance.load, like.load, stage.lessons, instance.fuller);
+      learn_bias(now, instance.cost, like.cost, stage.usual_cost, stage.lessons, instance.dearer);
+      learn_bias(now, instance.load, like.load, stage.usual_load(), stage.lessons, instance.fuller);
     }
     stage.usual_cost = now.learn(stage.usual_cost, like.cost.typical, stage.lessons);
     // A stage that warms up is taken at its best.
@@ -182,16 +227,12 @@ void learn_speeds(const Case& now, bool well, std::map<std::string, Stage>& stag
     for (const auto& [id, instance] : stage.instances) share += now.of_job(instance.on_path, id);
     stage.usual_share = now.learn(stage.usual_share, std::min(share, kOne), stage.lessons);
     stage.usual_busy = now.learn(stage.usual_busy, like.busy, stage.lessons);
-    stage.usual_longest =
-        std::max(std::ranges::max(like.longest.values), now.learn(stage.usual_longest, 0, kMaxWorkers));
+    stage.usual_longest = std::max(longest_finished(now, stage), now.learn(stage.usual_longest, 0, kMaxWorkers));
     stage.usual_workers = static_cast<int>(like.cost.values.size());
     stage.lessons = std::min(stage.lessons, kMostLessons) + 1;
   }
-  std::ranges::sort(ranked);
-  for (std::size_t rank = 0; rank < ranked.size(); ++rank) {
-    if (rank >= kStagesKept || ranked[rank].first > kStageForgotten) stages.erase(ranked[rank].second);
-  }
-  keep_oddest(now.span > 1 ? kInstancesKeptInLongSteps : kInstancesKept, stages);
+  keep_largest_stages(well, next);
+  keep_oddest(now.span > 1 ? kInstancesKeptInLongSteps : kInstancesKept, next.stages);
 }
 
 }  // namespace holdup::analysis

@@ -7,7 +7,9 @@ namespace holdup::analysis {
 
 // What is typical of an operator's instances, and the most that one may be by chance.
 struct Norm {
-  explicit Norm(std::vector<std::int64_t> all, std::int64_t runs = 0, Ratio usual_scatter = 0, std::int64_t usual = 0);
+  // `levelled` are the values without the differences that they have always had.
+  explicit Norm(std::vector<std::int64_t> all, std::int64_t runs = 0, Ratio usual_scatter = 0, std::int64_t usual = 0,
+                std::vector<std::int64_t> levelled = {});
 
   // How many times the typical one a value is; or 1, if that may be chance.
   Ratio factor(std::int64_t value) const { return value > limit ? ratio(value, typical) : kOne; }
@@ -28,13 +30,14 @@ struct Like {
 
   std::int64_t runs = 0;  // of a typical instance in a window
   Norm cost, size, longest, load;
-  Nanos busy = 0;  // of all
+  std::int64_t median_size = 0;     // of two, the larger
+  Nanos busy = 0, median_busy = 0;  // of all, and of one
 };
 
 // Brings `stages` up to this window. A run that has not ended counts once it is longer than any before it.
 void measure_speeds(const Case& now, std::map<std::string, Stage>& stages);
 
-// Moves what is usual toward this window if the job is `well`, and cuts `stages` down to their bounds.
-void learn_speeds(const Case& now, bool well, std::map<std::string, Stage>& stages);
+// Moves what is usual toward this window if the job is `well`, and cuts the stages down to their bounds.
+void learn_speeds(const Case& now, bool well, Past& next);
 
 }  // namespace holdup::analysis

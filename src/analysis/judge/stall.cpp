@@ -1,5 +1,7 @@
 #include "analysis/judge/stall.hpp"
 
+#include "analysis/window/fetches.hpp"
+
 namespace holdup::analysis {
 namespace {
 
@@ -26,7 +28,7 @@ class Stall {
 
   std::vector<Finding> find() const {
     for (const auto kind : {&Stall::cycle, &Stall::silent, &Stall::overdue_runs, &Stall::absent, &Stall::lost_in_line,
-                            &Stall::quiet_sources, &Stall::lost}) {
+                            &Stall::ended_early, &Stall::quiet_sources, &Stall::lost, &Stall::mismatched}) {
       std::vector<Finding> found = (this->*kind)();
       std::ranges::stable_sort(found, std::greater(), [](const Finding& f) { return f.evidence.value; });
       if (found.size() > kMostNamed) found.resize(kMostNamed);
@@ -39,7 +41,9 @@ class Stall {
   const WorkerSummary& last(WorkerId id) const { return seen_.workers.at(id).last(); }
   Nanos waiting(WorkerId id) const { return seen_.waiting_for(seen_.workers[id]); }
   bool halted(WorkerId id) const { return symptom_.halted.contains(now_.members.at(id).crew); }
-  bool is_overdue(const Rhythm& rhythm) const { return rhythm.known && rhythm.since() >= now_.overdue(rhythm.usual()); }
+  bool is_overdue(const Rhythm& rhythm) const {
+    return rhythm.is_regular() && rhythm.since() >= now_.overdue(rhythm.usual());
+  }
   // Whether some worker of its crew has stopped marking outputs.
   bool misses_outputs(WorkerId id) const { return short_of_outputs_.contains(now_.members[id].crew); }
   bool is_quiet(WorkerId id) const { return is_overdue(now_.members[id].heard); }
@@ -84,8 +88,15 @@ class Stall {
     return {};
   }
 
+  static bool is_heard(const Member& member) { return member.heard.known && member.heard.since() < kPatience; }
+
   // A worker that has only lost its telemetry is still heard from, and nobody waits long for it.
   std::vector<Finding> silent() const {
+    // Those that send only to others in their process are heard from through them.
+    std::set<int> running;
+    for (const Member& member : now_.members) {
+      if (member.heard_in_silence && is_heard(member) && member.process != kNobody) running.insert(member.process);
+    }
     std::array<std::vector<Finding>, 3> found;  // by how sure it is
     for (const WorkerId id : workers_) {
       const Member& member = now_.members[id];
@@ -95,11 +106,12 @@ class Stall {
       const bool ended_the_rest = !has_working_ && has_ended_ && !member.heard_in_silence &&
                                   (now_.before.stopped || silence < kRateSteps * kWindowLength);
       const bool missed =
-          ended_the_rest || halted(id) || misses_outputs(id) || (is_quiet(id) && !now_.mostly_missing());
+          ended_the_rest || halted(id) || misses_outputs(id) ||
+          (member.heard.known && member.heard.since() >= now_.overdue(member.heard.usual()) && !now_.mostly_missing());
       const auto waited = awaited_.find(id);
       const bool awaited = waited != awaited_.end() && 2 * waited->second >= now_.step;
       // What it sent before may still be read for a while.
-      const bool heard = member.heard.known && member.heard.since() < kPatience;
+      const bool heard = is_heard(member) || running.contains(member.process);
       if (heard ? !(awaited && halted(id)) : !awaited && !missed) continue;
       const Nanos lacked = member.heard.known && !heard ? std::min(silence, member.heard.since()) : silence;
       found[awaited                   ? 0
@@ -128,7 +140,9 @@ class Stall {
       const std::optional<Nanos> usual = usual_run(id);
       const bool holds_up = halted(id) || awaited_.contains(id);
       const Nanos expected = times(usual.value_or(0), holds_up ? kOne : kOverdue);
-      if (running < now_.overdue(expected) || (!usual && !(holds_up && now_.has_past()))) continue;
+      // Workers take unlike times to start.
+      const bool starting = running >= now_.before.age * kWindowLength && running < kTrustAfter * kWindowLength;
+      if (starting || running < now_.overdue(expected) || (!usual && !(holds_up && now_.has_past()))) continue;
       Finding& finding =
           found.emplace_back(root_of_waits(Trouble::slow_worker, static_cast<int>(id), kNobody, running));
       finding.op = seen_.ops[last(id).op];
@@ -174,6 +188,61 @@ class Stall {
           &receivers = now_.members[lost->to].groups;
     const bool same_team = std::ranges::find_first_of(senders, receivers) != senders.end();
     return same_team || lost->passed_over || lost->awaited ? std::vector<Finding>() : std::vector{first};
+  }
+
+  // Every member is in a collective, and none ends. The fewest that are in another than the rest are the odd ones.
+  std::vector<Finding> mismatched() const {
+    std::map<std::uint32_t, std::vector<WorkerId>> entered;
+    Nanos waited = kMaxAmount;
+    for (const WorkerId id : workers_) {
+      if (!halted(id) || now_.members[id].groups.empty()) continue;
+      if (!now_.members[id].is_whole() || last(id).activity != Doing::wait_group) return {};
+      entered[last(id).peer].push_back(id);
+      waited = std::min(waited, waiting(id));
+    }
+    if (entered.empty() || waited < now_.overdue()) return {};
+    const auto size_of = [](const auto& entry) { return entry.second.size(); };
+    const auto& [group, members] = *std::ranges::max_element(entered, {}, size_of);
+    Finding finding = root_of_waits(Trouble::stalled, kNobody, kNobody, waited);
+    std::size_t fewest = members.size();
+    for (const auto& [other, strays] : entered) {
+      const auto stray = std::ranges::find_if(strays, [&, lacking = group](WorkerId id) {
+        return std::ranges::count(now_.members[id].groups, lacking) > 0;
+      });
+      if (stray == strays.end() || strays.size() >= fewest) continue;
+      fewest = strays.size();
+      finding = root_of_waits(Trouble::stalled, static_cast<int>(*stray), kNobody, waited);
+    }
+    finding.detail = {group};
+    return {finding};
+  }
+
+  std::vector<Finding> ended_early() const {
+    for (const WorkerId id : workers_) {
+      const std::optional<WorkerId> on = blocker(id);
+      if (on && now_.members[*on].life == Life::ended && halted(id) && waiting(id) >= now_.overdue())
+        return {root_of_waits(Trouble::stalled, static_cast<int>(*on), kNobody, waiting(id))};
+    }
+    return {};
+  }
+
+  // The outside system that a receiver has gone on calling since it took its last message. It has no time for more.
+  std::optional<Finding> retrying(const Undelivered& message) const {
+    const WorkerFacts& receiver = seen_.workers[message.to];
+    const Rhythm& outputs = now_.members[message.to].outputs;
+    if (receiver.total(&WorkerSummary::received) > 0 || !is_overdue(outputs)) return std::nullopt;
+    const Finding& last_told = now_.before.incident.finding;
+    const bool was_so = now_.before.stopped && last_told.evidence.measure == "retrying_ms" &&
+                        last_told.culprit.worker == static_cast<int>(message.to);
+    const auto call = std::ranges::find_if(receiver.uses, [&](const OpUse& use) {
+      return !split_op(seen_.ops[use.op]).system.empty() && use.done_runs > 0;
+    });
+    if (call == receiver.uses.end() && !was_so) return std::nullopt;
+    Finding finding = root_of_waits(Trouble::slow_dependency, static_cast<int>(message.to), kNobody, outputs.since());
+    finding.op = was_so ? last_told.op : seen_.ops[call->op];
+    finding.evidence.measure = "retrying_ms";
+    finding.cause = Cause::blocked;
+    return finding;
   }
 
   // How long a message may take. The queue on a link that is known to be slow may still be growing.
@@ -252,6 +321,7 @@ class Stall {
   std::optional<Finding> undelivered(bool in_line) const {
     const Undelivered* message = likeliest(in_line);
     if (message == nullptr) return std::nullopt;
+    if (std::optional<Finding> dependency = retrying(*message)) return dependency;
     // On a network that loses packets, TCP may back off for seconds.
     const Incident& incident = now_.before.incident;
     const auto on_it = [&](PieceId link) { return now_.share_a_machine(link, {message->from, message->to}); };
@@ -288,7 +358,7 @@ class Stall {
   std::vector<Finding> dead_link(bool in_line) const {
     const std::optional<Finding> message = undelivered(in_line), wait = unanswered_wait();
     if (!message || !wait) return message ? std::vector{*message} : wait ? std::vector{*wait} : std::vector<Finding>();
-    const bool first = message->culprit.in_network() ||
+    const bool first = message->culprit.kind != Trouble::stalled ||
                        message->evidence.value + kSliceLength / kMillisecond >= wait->evidence.value ||
                        message->culprit.to == wait->culprit.worker;
     return {first ? *message : *wait};
@@ -319,7 +389,7 @@ class Stall {
     std::size_t sources = 0;
     const bool has_pure_sources = std::ranges::any_of(
         workers_, [&](WorkerId id) { return now_.members[id].source && !now_.members[id].receives; });
-    Ratio busy = 0, usual_busy = 0, blocked = 0;
+    Ratio busy = 0, usual_busy = 0, blocked = 0, flow = 0, usual_flow = 0;
     for (const WorkerId id : workers_) {
       const Member& member = now_.members[id];
       if (!member.is_alive() || !member.is_whole()) continue;
@@ -329,8 +399,11 @@ class Stall {
       blocked += of_window(worker.total(&WorkerSummary::blocked));
       if (member.usual_sent == 0 || (member.receives && (has_pure_sources || !member.source))) continue;
       ++sources;
-      const bool collapsed =
-          now_.span == 1 && worker.total(&WorkerSummary::sent) * kOne < times(member.usual_sent, kCollapsed);
+      // Barriers and watermarks go on without input, so records count before messages.
+      flow += times(member.usual_records > 0 ? records_read(worker) : worker.total(&WorkerSummary::sent), kOne * kOne);
+      usual_flow += member.usual_records > 0 ? member.usual_records : member.usual_sent;
+      const bool collapsed = now_.span == 1 && member.heard.is_regular() && member.heard.usual() < kWindowLength &&
+                             worker.total(&WorkerSummary::sent) * kOne < times(member.usual_sent, kCollapsed);
       const bool free = occupied(id) < kFlatOut;
       const Nanos quiet =
           std::max(is_quiet(id) ? member.heard.since() : 0, is_overdue(member.input) ? member.input.since() : 0);
@@ -353,7 +426,10 @@ class Stall {
     if (!found.empty()) found[0].evidence.value = std::max(found[0].evidence.value, so_far / kMillisecond);
     if (holds_outputs && (sources == 1 || alone || 2 * found.size() <= sources))
       return alone ? std::vector{found[0]} : found;
-    const bool idle = now_.span == 1 && busy + blocked < times(usual_busy, kCollapsed);
+    const bool idle =
+        now_.span == 1 && busy + blocked < times(usual_busy, kCollapsed) && flow < times(usual_flow, kAlike);
+    // Workers that wait for answers have nothing to send if one is lost.
+    if (!has_pure_sources && undelivered(false)) return {};
     if (!idle && !(holds_outputs && found.size() == sources)) return {};
     return {root_of_waits(Trouble::starved, kNobody, kNobody,
                           std::max(so_far, found.empty() ? kWindowLength : found[0].evidence.value * kMillisecond))};

@@ -43,6 +43,7 @@ struct Change {
   Ratio factor = kOne;   // times the usual
   Ratio unusual = kOne;  // the same, or 1 if the past's range covers it
   std::int64_t usual = 0;
+  Ratio beyond_worst = 0;  // times the highest of a past that has shown its range
 };
 
 std::optional<Change> against_past(const Case& now, Symptom& symptom, const std::string& name, std::int64_t value) {
@@ -53,7 +54,8 @@ std::optional<Change> against_past(const Case& now, Symptom& symptom, const std:
   past.resize(std::min<std::size_t>(past.size(), series->second.trusted));
   const Ratio factor = ratio(value, std::max<std::int64_t>(1, median(past)));
   const bool covered = value >= quantile(past, percent(10)) && value <= quantile(past, percent(90));
-  return Change{factor, covered ? kOne : factor, median(past)};
+  return Change{factor, covered ? kOne : factor, median(past),
+                std::ssize(past) >= kTrustAfter ? ratio(value, std::ranges::max(past)) : 0};
 }
 
 // The part of their time in which the job's sources were not waiting for input.
@@ -79,6 +81,17 @@ Nanos horizon_of(const Case& now) {
   return std::max(kWindowLength, kRateSteps * std::clamp(cycle, step, kLongestCycle * step));
 }
 
+// The mean time between the outputs of the worker that has most.
+Nanos output_interval(const Case& now) {
+  return scale(kWindowLength, kOne, std::ranges::max(now.members, {}, &Member::usual_outputs).usual_outputs);
+}
+
+bool is_as_busy_as_usual(const Case& now) {
+  return std::ranges::all_of(now.members, [](const Member& member) {
+    return member.busy <= std::max(member.usual_busy + kLeastActive, times(member.usual_busy, kNotable));
+  });
+}
+
 void measure_speed(const Case& now, JobPast& past, Symptom& symptom) {
   count_slices(
       now, [](const WorkerSummary& slice) { return slice.outputs; }, &Member::usual_outputs, past.outputs);
@@ -87,7 +100,9 @@ void measure_speed(const Case& now, JobPast& past, Symptom& symptom) {
   count_slices(
       now, [](const WorkerSummary& slice) { return slice.busy / kMicrosecond; }, &Member::usual_busy, past.busy);
   const PathFacts& path = now.seen.lanes[0];
-  past.at_work.resize(past.at_work.size() + kSlicesPerWindow, std::min(kWindowLength, path.time_at_work()));
+  past.at_work.resize(past.at_work.size() + kSlicesPerWindow, now.has_gaps && !past.at_work.empty()
+                                                                  ? past.at_work.back()
+                                                                  : std::min(kWindowLength, path.time_at_work()));
   const Nanos horizon = horizon_of(now);
   const Nanos at_work = std::max(recent_mean(now, horizon, past.at_work), times(kWindowLength, kLeastActive));
   const Change engaged = against_past(now, symptom, "engaged", engagement(now)).value_or(Change());
@@ -115,10 +130,11 @@ void measure_speed(const Case& now, JobPast& past, Symptom& symptom) {
         now.keeps_up ? 0 : times(pace->unusual, now.span > 1 ? kOne : std::min(kOne, engaged.unusual));
     slower = std::max({slower, kOne, by_pace});
     rarer = std::max(rarer, by_work);
+    symptom.unheard_of |= by_pace >= kOverdue && pace->beyond_worst >= kOverdue;
   }
   // Where paths do not end, their length is only the window's.
-  Ratio later = 0;
-  if (now.span == 1 && path.votes > 0 && (path.length > 0 || !now.keeps_up)) {
+  Ratio later = 0, surely_later = 0;
+  if (now.span == 1 && !now.has_gaps && path.votes > 0 && (path.length > 0 || !now.keeps_up)) {
     const Nanos length = scale(path.length, kMicrosecond, std::max(path.votes - path.carried, path.votes / 2));
     const Change ended = against_past(now, symptom, "ended", now.keeps_up ? kOne : 0).value_or(Change());
     const auto change = against_past(now, symptom, "latency", std::max(length, kMillisecond));
@@ -126,49 +142,85 @@ void measure_speed(const Case& now, JobPast& past, Symptom& symptom) {
       symptom.latency = change->factor;
       symptom.strain = beyond(change->unusual, kOne);
       later = now.keeps_up ? ratio(change->unusual, load) : change->unusual;
+      // A result's place in its batch follows the phase of the timer that flushes it, and nobody works more for that.
+      const Nanos phase = now.keeps_up && is_as_busy_as_usual(now) ? std::min(output_interval(now), kFlushWait) : 0;
+      surely_later = scale(later, change->usual, change->usual + phase);
     }
   }
   if (slower + later == 0) return;
   symptom.harm = beyond(std::max({slower, rarer, later}), kOne);
   symptom.strain = std::max(symptom.strain, *symptom.harm);
   symptom.sure_harm =
-      beyond(std::max(slower, ratio(std::max(later, ratio(rarer, kLatencyNoise)), kLatencyNoise)), kOne);
+      beyond(std::max(slower, ratio(std::max(surely_later, ratio(rarer, kLatencyNoise)), kLatencyNoise)), kOne);
+  symptom.slowdown = beyond(slower, kOne);
 }
 
-// How long a crew has gone without each sign of life.
-struct Vigil {
-  Nanos outputs = kMaxAmount, usual_outputs = kMaxAmount, heard = kMaxAmount, usual_heard = kMaxAmount;
-  std::vector<Nanos> waits;
+// How long the workers of a crew have all gone without something, and how long is usual.
+struct Lapse {
+  Nanos since = kMaxAmount, usual = kMaxAmount;
+
+  void add(const Rhythm& rhythm) { *this = {std::min(since, rhythm.since()), std::min(usual, rhythm.usual())}; }
+  bool is_known() const { return since != kMaxAmount; }
 };
 
-void find_halted(const Case& now, Symptom& symptom) {
+struct Vigil {
+  Lapse outputs, exchanges;
+  Nanos since_output = kMaxAmount;  // regular or not
+  std::vector<Nanos> waits;
+  int working = 0;         // workers that are mostly busy, and finish their runs
+  bool has_input = false;  // as far as is known
+};
+
+std::map<WorkerId, Vigil> keep_vigil(const Case& now) {
   std::map<WorkerId, Vigil> crews;
   for (WorkerId id = 0; id < now.members.size(); ++id) {
     const Member& member = now.members[id];
+    const WorkerFacts& worker = now.seen.workers[id];
     if (!member.is_live() || !member.is_whole()) continue;
     Vigil& crew = crews[member.crew];
-    crew.waits.push_back(now.seen.waiting_for(now.seen.workers[id]));
+    crew.waits.push_back(now.seen.waiting_for(worker));
+    crew.working += member.busy >= kFlatOut && now.seen.running_for(worker) < kPatience ? 1 : 0;
+    crew.has_input |= member.receives ? worker.deficit() > 0 || now.seen.waiting_for(worker) < kPatience
+                                      : worker.vitals.backlog != 0 || member.busy >= kCollapsed;
     for (const Rhythm& exchanges : {member.heard, member.entries}) {
-      if (!exchanges.known) continue;
-      crew.heard = std::min(crew.heard, exchanges.since());
-      crew.usual_heard = std::min(crew.usual_heard, exchanges.usual());
+      if (exchanges.known) crew.exchanges.add(exchanges);
     }
-    if (!member.outputs.known) continue;
-    crew.outputs = std::min(crew.outputs, member.outputs.since());
-    crew.usual_outputs = std::min(crew.usual_outputs, member.outputs.usual());
-    symptom.since_output = std::min(symptom.since_output.value_or(kMaxAmount), member.outputs.since());
+    if (member.outputs.windows > 1) crew.outputs.add(member.outputs);
+    if (member.outputs.known) crew.since_output = std::min(crew.since_output, member.outputs.since());
   }
-  const auto note = [&](WorkerId crew, Nanos gap, Nanos usual) {
-    if (gap == kMaxAmount || gap < now.overdue(usual)) return;
-    symptom.halted.insert(crew);
-    symptom.halted_for = std::max(symptom.halted_for, gap);
-  };
+  return crews;
+}
+
+// For how long the crew has made no progress, or 0.
+Nanos halt_of(const Case& now, const Vigil& crew) {
+  const auto overdue = [&](Nanos gap, Nanos usual) { return gap != kMaxAmount && gap >= now.overdue(usual) ? gap : 0; };
+  const Nanos usual = crew.exchanges.is_known() ? crew.exchanges.usual : 0;
+  // Workers need no messages if they put out results without them, or all have work.
+  const bool goes_on =
+      crew.since_output + now.overdue(usual) < crew.exchanges.since || crew.working == std::ssize(crew.waits);
+  return std::max({overdue(crew.since_output, crew.outputs.is_known() ? crew.outputs.usual : kMaxAmount),
+                   goes_on ? 0 : overdue(crew.exchanges.since, usual),
+                   crew.outputs.is_known() || now.before.lessons == 0 ? 0 : overdue(median(crew.waits), usual)});
+}
+
+// Returns the part of the workers that have halted.
+Ratio find_halted(const Case& now, Symptom& symptom) {
+  const std::map<WorkerId, Vigil> crews = keep_vigil(now);
+  const bool some_go_on = std::ranges::any_of(crews, [&](const auto& crew) { return halt_of(now, crew.second) == 0; });
+  std::int64_t halted = 0, all = 0;
   for (const auto& [id, crew] : crews) {
-    note(id, crew.outputs, crew.usual_outputs);
-    note(id, crew.heard, crew.usual_heard);
-    if (crew.outputs == kMaxAmount && now.before.lessons > 0)
-      note(id, median(crew.waits), crew.heard == kMaxAmount ? 0 : crew.usual_heard);
+    all += std::ssize(crew.waits);
+    if (crew.since_output != kMaxAmount)
+      symptom.since_output = std::min(symptom.since_output.value_or(kMaxAmount), crew.since_output);
+    // A part of the job that has read all of its input is only idle.
+    const Nanos halt = some_go_on && !crew.has_input ? 0 : halt_of(now, crew);
+    if (halt == 0) continue;
+    symptom.halted.insert(id);
+    symptom.halted_for = std::max(symptom.halted_for, halt);
+    halted += std::ssize(crew.waits);
   }
+  symptom.stopped = 2 * halted > all;
+  return symptom.stopped ? kOne : ratio(halted, all);
 }
 
 }  // namespace
@@ -179,9 +231,12 @@ Symptom measure_symptom(const Case& now, Past& next) {
   if (next.phase.is_unsettled()) symptom = {.unsettled = true, .measures = std::move(symptom.measures)};
   // A run may be a phase of its own.
   const bool at_work = std::ranges::any_of(now.members, [](const Member& member) { return member.busy >= kCollapsed; });
-  if (!symptom.unsettled || !at_work || now.longest_running > next.phase.longest * kWindowLength)
-    find_halted(now, symptom);
-  if (!symptom.halted.empty() && now.has_past()) symptom.strain = symptom.sure_harm = *(symptom.harm = kOne);
+  if (symptom.unsettled && at_work && now.longest_running <= next.phase.longest * kWindowLength) return symptom;
+  if (const Ratio halted = find_halted(now, symptom); halted > 0 && now.has_past()) {
+    // Even a small part that has halted is beyond doubt.
+    const Ratio harm = std::max({halted, kAlike, symptom.harm.value_or(0)});
+    symptom.strain = symptom.sure_harm = *(symptom.harm = harm);
+  }
   return symptom;
 }
 
@@ -190,8 +245,9 @@ void learn_symptom(const Case& now, const Symptom& symptom, bool harmed, Past& n
   const bool suspicious =
       symptom.is_slower() || std::ranges::any_of(next.tracks, [](const Track& t) { return !is_standing(t.finding()); });
   job.slow_for = suspicious && !harmed ? job.slow_for + 1 : 0;
-  // The first windows of a job cannot show how long its steps are.
-  if (!harmed && now.span > job.span && next.age <= 2 * kRateSteps * now.span) {
+  // The first windows of a job cannot show how long its steps are, and what it took for a step may be its start-up.
+  if (!harmed &&
+      ((now.span > job.span && next.age <= 2 * kRateSteps * now.span) || kLongestCycle * now.span < job.span)) {
     job.series.clear();
     job.span = now.span;
   }

@@ -20,7 +20,10 @@ struct Symptom {
   Ratio strain = 0;           // the same, without allowing for a rise in the load
   std::set<WorkerId> halted;  // the crews whose outputs, messages or waits are overdue
   Nanos halted_for = 0;
-  bool unsettled = false;  // it is new to its phase, so its speed says nothing
+  bool stopped = false;     // those crews are most of the job
+  bool unheard_of = false;  // its throughput is half of the least that it has had lately
+  Ratio slowdown = 0;       // the part of `sure_harm` that is in throughput
+  bool unsettled = false;   // it is new to its phase, so its speed says nothing
   std::map<std::string, std::int64_t> measures;
 
   bool is_slower() const { return harm >= beyond(kNotable, kOne); }

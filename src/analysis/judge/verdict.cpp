@@ -8,6 +8,7 @@
 #include "analysis/judge/sequential_test.hpp"
 #include "analysis/judge/speeds.hpp"
 #include "analysis/judge/stall.hpp"
+#include "analysis/window/fetches.hpp"
 
 namespace holdup::analysis {
 namespace {
@@ -28,6 +29,20 @@ void pool_standing(std::vector<Finding>& suspects) {
       if (joins && later + other.off_path < kAllowance / 2 && worst->pieces.size() < kMostSuspects)
         worst->pieces.push_back(other.witness);
     }
+  }
+}
+
+// Where messages have always been long on their way, a worker that is newly and grossly slow is set beside the rest of
+// the path.
+void discount_old_flights(const Case& now, const Past& next, std::vector<Finding>& workers) {
+  Nanos flights = 0;
+  for (const auto& [id, link] : next.links)
+    flights += std::max(link.first, next.unlisted_link.first) >= kScheduling ? link.on_path : 0;
+  const Ratio factor = std::clamp(ratio(now.active, std::max<Nanos>(1, now.active - flights)), kOne, kFewPaths);
+  for (Finding& worker : workers) {
+    if (is_standing(worker) || worker.is_fitful() || worker.slowness < log_of(kOverdue)) continue;
+    for (const auto field : {&Finding::excess, &Finding::fresh, &Finding::since_start})
+      worker.*field = std::min(kOne, times(worker.*field, factor));
   }
 }
 
@@ -122,6 +137,7 @@ std::vector<Finding> find_suspects(const Case& now, const Symptom& symptom, Past
   });
   std::vector<Finding> suspects = explain(now, work.dearer);
   if (now.has_past()) pool_standing(suspects);
+  discount_old_flights(now, next, suspects);
   std::vector<Finding> in_links = explain(now, links);
   std::erase_if(work.more,
                 [&](const Finding& more) { return credit_diversion(next.stages.at(more.op), more, in_links); });
@@ -207,10 +223,17 @@ void take_root(const Case& now, std::vector<Finding> roots, Verdict& verdict) {
   // A message or a source may be held up for long behind a culprit that is still at work.
   const Trouble kind = roots.front().culprit.kind;
   const bool is_indirect = kind == Trouble::starved || (kind == Trouble::stalled && roots.front().cycle.empty());
-  if (is_indirect && !verdict.findings.empty() && verdict.cost >= kAlike) {
+  if (is_indirect && !verdict.findings.empty()) {
     const Finding& accused = verdict.findings.front();
-    if (accused.culprit.kind != Trouble::unexplained && accused.cause != Cause::more_work && !accused.culprit.by_design)
+    const bool measured =
+        accused.culprit.kind != Trouble::unexplained && accused.cause != Cause::more_work && !accused.culprit.by_design;
+    if (measured && verdict.cost >= kAlike) return;
+    // A quiet source that halts nothing is at most a second fault.
+    if (measured && kind == Trouble::starved && verdict.symptom.halted.empty() && !is_standing(accused) &&
+        !verdict.fading) {
+      verdict.second = roots.front();
       return;
+    }
   }
   if (is_indirect) verdict.next.root = roots.front();
   if (roots.front().culprit.kind == Trouble::slow_worker) roots = explain_overdue(now, roots);
@@ -228,10 +251,24 @@ void take_root(const Case& now, std::vector<Finding> roots, Verdict& verdict) {
   verdict.cost = verdict.symptom.harm.value_or(verdict.symptom.halted.empty() ? 0 : kOne);
 }
 
+// Workers that end and are replaced one by one, while the job goes on, are recycled or upgraded.
+bool starts_again(const Case& now, Verdict& verdict) {
+  std::int64_t reborn = 0, alive = 0;
+  bool& broke = verdict.next.broke;
+  for (WorkerId id = 0; id < now.members.size(); ++id) {
+    const Member& member = now.members[id];
+    reborn += member.reborn ? 1 : 0;
+    alive += member.reborn || member.is_alive() ? 1 : 0;
+    broke |= now.seen.workers[id].vitals.failures > 0 ||
+             (member.reborn && (member.absence == Member::Absence::silent || now.before.members[id].silent_slices > 0));
+  }
+  if (reborn == 0 || now.seen.spec.window == now.seen.spec.earliest) return false;
+  return std::exchange(broke, false) || 2 * reborn > alive || !verdict.symptom.halted.empty() || now.before.stopped;
+}
+
 void count_restarts(const Case& now, Verdict& verdict) {
   Past& next = verdict.next;
-  const bool again =
-      now.seen.spec.window == now.seen.spec.earliest ? false : std::ranges::any_of(now.members, &Member::reborn);
+  const bool again = starts_again(now, verdict);
   if (again && next.since_restart > 0) ++next.restarts;
   next.since_restart = again ? 0 : std::min(next.since_restart, kRestartWindows) + 1;
   if (next.since_restart > kRestartWindows) next.restarts = 0;
@@ -266,6 +303,25 @@ void count_restarts(const Case& now, Verdict& verdict) {
   verdict.findings.front().culprit.kind = Trouble::restarting;
 }
 
+// Outputs that mark progress, as watermarks do, wait in a straggler's queue while the other records go on.
+void count_deliveries(const Case& now, Verdict& verdict) {
+  Symptom& symptom = verdict.symptom;
+  if (verdict.findings.empty() || verdict.findings.front().certain || !verdict.findings.front().culprit.is_accused() ||
+      !symptom.throughput)
+    return;
+  Ratio records = 0, usual = 0;
+  for (WorkerId id = 0; id < now.members.size(); ++id) {
+    if (!now.members[id].outputs.known || !now.members[id].is_whole()) continue;
+    records += times(records_read(now.seen.workers[id]), kOne * kOne);
+    usual += now.members[id].usual_records;
+  }
+  const Ratio delivered = ratio(records, usual);
+  if (delivered < kAlike || times(*symptom.throughput, kOverdue) > delivered) return;
+  symptom.throughput = delivered;
+  symptom.halted.clear();
+  symptom.stopped = false;
+}
+
 // The part of the job's time that the verdict's culprit costs. A test leans toward its suspect, and this must not.
 Ratio loss_of(const Verdict& verdict) {
   if (verdict.findings.empty()) return 0;
@@ -277,14 +333,42 @@ Ratio loss_of(const Verdict& verdict) {
   return std::min(finding.excess, timed ? beyond(evidence.value, evidence.typical) : kOne);
 }
 
-// Nothing is learnt while the job is harmed, unless that has lasted so long, with no culprit, that it is the new usual.
+// Whether a harm that lasts is the job's new usual: its load has changed, or it is somewhat slower with no culprit.
+bool is_tolerable(const Case& now, const Verdict& verdict, const Finding& finding) {
+  const Symptom& symptom = verdict.symptom;
+  if (!symptom.halted.empty() || verdict.falls_behind) return false;
+  if (finding.culprit.kind == Trouble::unexplained) return symptom.slowdown < kAlike;
+  return finding.culprit.kind == Trouble::starved ||
+         (finding.culprit.kind == Trouble::slow_operator && finding.cause == Cause::more_work && now.keeps_up);
+}
+
+// Messages that were sent as the job began are only now arriving, so its first windows were not like the rest.
+bool is_filling(const Case& now) {
+  const Nanos flight = std::max(now.before.age - 1, 1) * kWindowLength;
+  return now.span == 1 && now.before.age <= kHorizonWindows &&
+         std::ranges::any_of(now.seen.links, [&](const auto& link) { return link.second.woken_most >= flight; });
+}
+
+// Nothing is learnt while the job is harmed, unless the harm is tolerable and has lasted.
 void learn(const Case& now, Verdict& verdict) {
   Past& next = verdict.next;
   const Finding* finding = verdict.findings.empty() ? nullptr : &verdict.findings.front();
-  next.stopped = finding != nullptr && finding->certain && finding->culprit.kind != Trouble::restarting;
   next.harmed = finding != nullptr && !next.incident.standing;
-  const bool accepted =
-      next.harmed && !finding->culprit.is_accused() && !finding->certain && next.incident.windows > kAcceptAfter;
+  next.tolerated = next.harmed && is_tolerable(now, verdict, *finding) ? std::min(next.tolerated, kAcceptAfter) + 1 : 0;
+  const bool accepted = next.tolerated > kAcceptAfter;
+  next.stopped = finding != nullptr && finding->certain && finding->culprit.kind != Trouble::restarting && !accepted;
+  if (accepted) {
+    // What was usual says nothing any more.
+    next.job.series.clear();
+    next.lessons = 0;
+    for (auto& [op, stage] : next.stages) stage.lessons = 0;
+    for (Member& member : next.members) member.heard = member.outputs = member.input = {};
+  }
+  if (is_filling(now)) {
+    next.job.series.clear();
+    next.lessons = 0;
+    std::erase_if(next.tracks, [](const Track& track) { return !track.accused; });
+  }
   const bool harmed = (next.harmed && !accepted) || now.mostly_missing();
   const bool suspect = std::ranges::any_of(next.tracks, [](const Track& t) { return !is_standing(t.finding()); });
   const bool well =
@@ -300,9 +384,7 @@ void learn(const Case& now, Verdict& verdict) {
                      next.job.slow_for < kTrustAfter * now.span && next.job.slow_for > 0;
   if (begun) learn_symptom(now, verdict.symptom, harmed && !burst, next);
   if (burst) next.usual_step = std::max(next.usual_step, now.step);
-  if (const auto stage = next.stages.find(accepted ? finding->culprit.op : ""); accepted && stage != next.stages.end())
-    stage->second.lessons = 0;
-  learn_speeds(now, well, next.stages);
+  learn_speeds(now, well, next);
   learn_links(now, well, next);
   next.age = std::min(next.age, kMostLessons) + 1;
   if (!well) return;
@@ -314,23 +396,37 @@ void learn(const Case& now, Verdict& verdict) {
     member.usual_sent =
         now.learn(member.usual_sent,
                   (worker.total(&WorkerSummary::sent) + worker.total(&WorkerSummary::entries)) * kOne, next.lessons);
+    if (member.source || !member.receives || member.outputs.known)
+      member.usual_records = now.learn(member.usual_records, times(records_read(worker), kOne * kOne), next.lessons);
     member.usual_busy = now.learn(member.usual_busy, member.busy, next.lessons);
     member.usual_outputs = now.learn(member.usual_outputs, worker.total(&WorkerSummary::outputs) * kOne, next.lessons);
   }
-  next.usual_step = std::max(now.step, now.learn(next.usual_step, 0, kMostLessons));
+  next.usual_step = std::clamp(now.learn(next.usual_step, 0, kMostLessons), now.step,
+                               std::max(2 * kWindowLength, kLongestCycle * now.step));
   next.lessons = std::min(next.lessons, kMostLessons) + 1;
+}
+
+// The job has lost half of its throughput, and no test has had the time to say why. Without outputs, it may only have
+// gone on to other work.
+bool is_harm_unnamed(const Case& now, const Symptom& symptom) {
+  const auto is_ending = [&](const WorkerFacts& worker) { return worker.ever(&WorkerSummary::ended); };
+  return now.span == 1 && symptom.since_output && symptom.unheard_of && symptom.throughput &&
+         *symptom.throughput <= kAlike && std::ranges::none_of(now.seen.workers, is_ending);
 }
 
 Verdict::Health health_of(const Case& now, const Verdict& verdict) {
   using enum Verdict::Health;
-  if (verdict.findings.empty()) return now.mostly_missing() ? unknown : fine;
+  const Symptom& symptom = verdict.symptom;
+  if (verdict.findings.empty()) {
+    if (now.is_blind()) return unknown;
+    return !is_harm_unnamed(now, symptom) ? fine : symptom.stopped ? stopped : slower;
+  }
   if (verdict.findings.front().certain &&
       std::ranges::none_of(now.members, [](const Member& m) { return m.is_live() && m.is_whole(); }))
     return stopped;
-  if (verdict.falls_behind && verdict.symptom.halted.empty()) return slower;
-  if (verdict.fading && !verdict.symptom.is_slower()) return fine;
-  if (!verdict.next.harmed) return verdict.symptom.halted.empty() || now.span > 1 ? fine : stopped;
-  return verdict.symptom.halted.empty() ? slower : stopped;
+  if (symptom.stopped && (verdict.next.harmed || now.span == 1)) return stopped;
+  if (verdict.falls_behind || is_harm_unnamed(now, symptom)) return slower;
+  return verdict.next.harmed && (!verdict.fading || symptom.is_slower()) ? slower : fine;
 }
 
 }  // namespace
@@ -342,6 +438,8 @@ Verdict reach_verdict(const Case& now) {
   next.arrears = now.arrears;
   next.fillers = now.fillers;
   next.active = now.active;
+  next.path_step = now.path_step;
+  next.kept_up = now.keeps_up;
   follow_phase(now, next);
   verdict.symptom = measure_symptom(now, next);
   const std::vector<Finding> suspects = find_suspects(now, verdict.symptom, next);
@@ -356,6 +454,7 @@ Verdict reach_verdict(const Case& now) {
     if (stands_out && verdict.notes.size() < kMostNotes && std::ranges::none_of(next.tracks, covers))
       verdict.notes.push_back(suspect);
   }
+  count_deliveries(now, verdict);
   verdict.cost = loss_of(verdict);
   take_lags(now, verdict);
   follow_incident(now, verdict);

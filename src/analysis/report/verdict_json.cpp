@@ -110,8 +110,8 @@ Json verdict_json(const Case& now, const Verdict& verdict, std::span<const Hop> 
   Json json;
   if (verdict.findings.empty()) {
     const Words words = describe_calm(now, verdict);
-    json["kind"] = is_unknown(now, verdict) ? "unknown" : "none";
-    if (!is_unknown(now, verdict)) json["saturated"] = is_saturated(now);
+    json["kind"] = is_unknown(verdict) ? "unknown" : "none";
+    if (!is_unknown(verdict)) json["saturated"] = is_saturated(now);
     json["text"] = words.text;
     json["advice"] = words.advice;
   } else {

@@ -158,8 +158,11 @@ class Writer {
   }
 
   Words skew() const {
-    return {with_victim(fmt::format("gets {} the {} of {}", factor(evidence_.value, evidence_.typical),
-                                    evidence_.measure, the_others(evidence_.like))),
+    return {with_victim(evidence_.typical == 0
+                            ? fmt::format("gets {} {} a second, while most of {} get none", evidence_.value,
+                                          evidence_.measure, the_others(evidence_.like))
+                            : fmt::format("gets {} the {} of {}", factor(evidence_.value, evidence_.typical),
+                                          evidence_.measure, the_others(evidence_.like))),
             fmt::format(
                 "A restart will not help: the work would come back. Look for a hot key or an uneven partition on {}.{}",
                 located(now_, culprit_.worker), spare_victim())};
@@ -190,6 +193,12 @@ class Writer {
   }
 
   Words slow_network() const {
+    if (culprit_.is_everywhere()) {
+      return {fmt::format("Messages are slow on all of the job's links: the worst take {}{}.",
+                          duration(evidence_.value * kMicrosecond), on_path(", and they are")),
+              "No one machine is at fault, so a restart will not help. Check what the links share: the network, a "
+              "proxy, or the engine's buffering."};
+    }
     const bool host = culprit_.worker == kNobody;
     const std::string who = host ? culprit_.host : name(culprit_.worker);
     return {evidence_.measure == "retransmissions"
@@ -246,6 +255,13 @@ class Writer {
 
   Words slow_dependency() const {
     const auto [waiter, system] = split_op(finding_.op);
+    if (evidence_.measure == "retrying_ms") {
+      return {fmt::format("The job is held up by {}: for {}, {} has gone on calling it, and has neither taken its "
+                          "input nor put anything out.",
+                          system, waited(), name(culprit_.worker)),
+              fmt::format("Check {}, and the connections to it from {}. Restarting the job's workers will not help.",
+                          system, runner())};
+    }
     const std::string whose = culprit_.worker != kNobody ? " in " + located(now_, culprit_.worker)
                               : culprit_.op.empty()      ? " in " + runner()
                                                          : "";
@@ -259,6 +275,13 @@ class Writer {
     const std::string grows =
         fmt::format("The job is falling behind its input: its backlog grows by {} records a second{}.", evidence_.value,
                     evidence_.typical > 0 ? fmt::format(", while it reads {}", evidence_.typical) : "");
+    if (culprit_.kind == Trouble::starved) {
+      return {fmt::format("{} {} reads nothing, though it has the most to read.", grows,
+                          capitalised_worker(now_, culprit_.worker)),
+              fmt::format(
+                  "Check why {} has stopped fetching: its connection, its partitions, and the system that feeds it.",
+                  located(now_, culprit_.worker))};
+    }
     const std::string_view system = split_op(finding_.op).system;
     if (!system.empty() && now_.seen.workers.at(finding_.witness.first).vitals.backlog) {
       return {fmt::format("{} {} for {} most of the time, though there is more to read.", grows,
@@ -298,11 +321,28 @@ class Writer {
           fmt::format("The job is deadlocked: {} have waited on one another for {}.", fmt::join(names, ", "), waited()),
           "No one machine is at fault. Take stack dumps of these workers, then restart the whole job."};
     }
+    if (culprit_.worker == kNobody) {
+      return {
+          fmt::format(
+              "The job is stalled: its workers have all been in collectives for {}, and that of group {} does not end.",
+              waited(), finding_.detail.at(0)),
+          "Take stack dumps of the members, and check that all made the same call. If so, check the network between "
+          "them."};
+    }
+    if (culprit_.to == kNobody && finding_.detail.empty()) {
+      return {
+          fmt::format("The job is stalled: for {}, workers have waited on {}, which has ended.", waited(),
+                      name(culprit_.worker)),
+          fmt::format("Find why {} ended early. The others are only waiting for it.", located(now_, culprit_.worker))};
+    }
     if (culprit_.to == kNobody) {
-      const bool ended = now_.members.at(culprit_.worker).life == Life::ended;
+      const WorkerSummary& last = now_.seen.workers.at(culprit_.worker).last();
+      const std::string did = now_.members.at(culprit_.worker).life == Life::ended ? "ended without entering"
+                              : last.activity == segment::Activity::wait_group
+                                  ? fmt::format("has not entered: it is in one of group {}", last.peer)
+                                  : "has not entered";
       return {fmt::format("The job is stalled: for {}, the members of group {} have waited in a collective that {} {}.",
-                          waited(), finding_.detail.at(0), name(culprit_.worker),
-                          ended ? "ended without entering" : "has not entered"),
+                          waited(), finding_.detail.at(0), name(culprit_.worker), did),
               fmt::format("Find why {} skipped it, as when it has fewer batches or took another branch. The others are "
                           "only waiting for it.",
                           located(now_, culprit_.worker))};
@@ -312,7 +352,7 @@ class Writer {
                                  : fmt::format("message {} on channel {}", finding_.detail.at(1), finding_.detail[0]);
     return {
         fmt::format("{}: for {}, {} has not received {} from {}.",
-                    verdict_.symptom.halted.empty() ? "Part of the job is cut off" : "The job is stalled", waited(),
+                    verdict_.symptom.stopped ? "The job is stalled" : "Part of the job is cut off", waited(),
                     name(culprit_.to), what, name(culprit_.worker)),
         fmt::format("Check the connection from {} to {}.", located(now_, culprit_.worker), located(now_, culprit_.to))};
   }
@@ -420,9 +460,7 @@ bool is_saturated(const Case& now) {
   return now.is_flat_out() || std::ranges::any_of(stages, is_full);
 }
 
-bool is_unknown(const Case& now, const Verdict& verdict) {
-  return verdict.abstained || now.mostly_missing() || 2 * now.path.time_in(Activity::unknown) >= kWindowLength;
-}
+bool is_unknown(const Verdict& verdict) { return verdict.health != Verdict::Health::fine; }
 
 Words describe_calm(const Case& now, const Verdict& verdict) {
   if (now.seen.spec.unanalysed == Unanalysed::too_large) {
@@ -439,7 +477,7 @@ Words describe_calm(const Case& now, const Verdict& verdict) {
   }
   const std::ptrdiff_t missing = count_missing(now);
   const std::string lacking = fmt::format("{} of {} workers", missing, now.members.size());
-  if (is_unknown(now, verdict)) {
+  if (verdict.health == Verdict::Health::unknown) {
     if (missing > 0) {
       return {fmt::format("Too much is missing to tell: events are lacking from {}.", lacking),
               "Restart nothing on this evidence. Check that the missing workers are running and can reach holdup."};
@@ -451,6 +489,10 @@ Words describe_calm(const Case& now, const Verdict& verdict) {
       missing > 0 ? fmt::format(" Events are lacking from {}, so this may not be the whole story.", lacking) : "";
   if (std::ranges::none_of(now.members, &Member::is_alive))
     return {"No worker is running." + caveat, "There is nothing to fix."};
+  if (is_unknown(verdict) || verdict.symptom.harm >= kAlike) {
+    return {fmt::format("{} Nothing is known to be the cause yet.{}", describe_symptom(verdict), caveat),
+            "Wait for the next report before you act."};
+  }
   if (is_saturated(now)) {
     return {fmt::format("No one thing holds the job up: {}.{}", describe_limit(now), caveat),
             "A restart will not help. To go faster it needs more workers or cheaper operators."};
@@ -460,7 +502,9 @@ Words describe_calm(const Case& now, const Verdict& verdict) {
 
 std::string describe_symptom(const Verdict& verdict) {
   const Symptom& symptom = verdict.symptom;
-  if (!symptom.halted.empty()) return fmt::format("The job has made no progress for {}.", duration(symptom.halted_for));
+  if (!symptom.halted.empty())
+    return fmt::format("{} has made no progress for {}.", symptom.stopped ? "The job" : "Part of the job",
+                       duration(symptom.halted_for));
   std::vector<std::string> parts;
   if (symptom.throughput)
     parts.push_back(fmt::format("throughput is {} of its usual", in_percent(*symptom.throughput)));

@@ -21,6 +21,6 @@ std::string label_of(const Case& now, const Finding& finding);
 // Whether the job goes as fast as its workers can, and not as its input comes.
 bool is_saturated(const Case& now);
 // Whether too much is missing for a verdict with no finding to be `none`.
-bool is_unknown(const Case& now, const Verdict& verdict);
+bool is_unknown(const Verdict& verdict);
 
 }  // namespace holdup::analysis

@@ -6,11 +6,13 @@ namespace holdup::analysis {
 namespace {
 
 constexpr std::size_t kGroupsKept = 4, kFillersKept = 4;
-constexpr int kLongestMs = 600'000, kLongestSlices = kLongestMs / 100;
-// The time before something first happens counts as a gap, up to this.
-constexpr int kFirstSlices = 63;
+constexpr int kLongestMs = 600'000;
 // Each window in which a rhythm goes on takes this part off its usual gap.
 constexpr int kRhythmFade = 16;
+// After this many windows of short steps, a long one before them was no step.
+constexpr int kBrisk = 5;
+// A worker is seldom woken if it takes this many times as long to come round as the job, and does that much less.
+constexpr int kSeldom = 8;
 
 int in_ms(Nanos time) { return static_cast<int>(std::clamp<Nanos>(time / kMillisecond, 0, kLongestMs)); }
 
@@ -28,7 +30,11 @@ void note_groups(const WorkerFacts& worker, std::vector<std::uint32_t>& groups) 
 void note_lengths(const Observation& seen, const WorkerFacts& worker, Nanos usual, Member& member) {
   const Nanos longest = std::max({worker.longest_run(), worker.most(&WorkerSummary::longest_wait),
                                   seen.running_for(worker), seen.waiting_for(worker)});
-  if (2 * longest < kWindowLength && longest <= 2 * usual && usual < kWindowLength) member.run_ms = member.wait_ms = 0;
+  const bool brisk = 2 * longest < kWindowLength;
+  member.brisk = brisk && worker.longest_run() > 0 ? std::min(member.brisk + 1, kBrisk) : 0;
+  const bool outlived =
+      member.brisk == kBrisk && std::max(member.run_ms, member.wait_ms) * kMillisecond >= kWindowLength;
+  if (outlived || (brisk && longest <= 2 * usual && usual < kWindowLength)) member.run_ms = member.wait_ms = 0;
   const int step_ms = std::clamp(member.run_ms, 0, kLongestMs) + std::clamp(member.wait_ms, 0, kLongestMs);
   const auto follow = [&](int& ms, Nanos now) {
     ms = std::max(in_ms(now), in_ms(scale(ms * kMillisecond, 2 * step_ms, 2 * step_ms + 1000)));
@@ -37,16 +43,27 @@ void note_lengths(const Observation& seen, const WorkerFacts& worker, Nanos usua
   follow(member.wait_ms, worker.most(&WorkerSummary::longest_wait));
 }
 
+Nanos own_step(const Member& member) { return (Nanos{member.run_ms} + member.wait_ms) * kMillisecond; }
+
 }  // namespace
 
-void Rhythm::add(const WorkerFacts& worker, std::int64_t WorkerSummary::*count, bool learn) {
-  if (worker.total(count) > 0) usual_ms -= usual_ms / kRhythmFade;
+void Rhythm::add(const WorkerFacts& worker, std::initializer_list<std::int64_t WorkerSummary::*> counts, bool learn,
+                 bool whole) {
+  const auto happened = [&](const WorkerSummary& slice) {
+    return std::ranges::any_of(counts, [&](auto count) { return slice.*count > 0; });
+  };
+  if (std::exchange(blind, !whole) && whole) gap = 0;
+  if (std::ranges::any_of(worker.slices, happened)) {
+    // The time before it first happened says little, and is soon forgotten.
+    usual_ms -= is_regular() ? usual_ms / kRhythmFade : usual_ms * 2 / 3;
+    windows = std::min(windows + 1, kRegular);
+  }
   for (const WorkerSummary& slice : worker.slices) {
-    if (slice.*count == 0) {
-      if (known || slice.born) gap = std::min(gap + 1, known ? kLongestSlices : kFirstSlices);
+    if (!happened(slice)) {
+      if (known || slice.born) gap = std::min(gap + 1, known ? kMostSlices : kFirstSlices);
       continue;
     }
-    if (learn) usual_ms = std::max(usual_ms, in_ms(since()));
+    if (learn && whole) usual_ms = std::max(usual_ms, in_ms(since()));
     gap = 0;
     known = true;
   }
@@ -54,15 +71,22 @@ void Rhythm::add(const WorkerFacts& worker, std::int64_t WorkerSummary::*count, 
 
 std::vector<Member> update_habits(const Observation& seen, const std::set<std::string>& fillers, bool learn,
                                   Nanos usual_step, std::vector<Member> members) {
+  std::set<WorkerId> lacking;  // crews
+  for (const Member& member : members) {
+    if (!member.is_whole()) lacking.insert(member.crew);
+  }
   for (WorkerId id = 0; id < seen.workers.size(); ++id) {
     const WorkerFacts& worker = seen.workers[id];
     Member& member = members[id];
-    member.heard.add(worker, &WorkerSummary::heard, learn);
-    member.outputs.add(worker, &WorkerSummary::outputs, learn && member.is_whole());
-    if (!member.is_whole()) member.outputs.gap = 0;
-    member.input.add(worker, &WorkerSummary::idle, learn && member.is_whole());
-    member.entries.add(worker, &WorkerSummary::entries, learn && member.is_whole());
-    if (!member.is_whole()) member.input.gap = member.entries.gap = 0;
+    const bool whole = member.is_whole();
+    // Its messages may have gone to those whose receives are lacking.
+    const bool unheard = member.heard.known && lacking.contains(member.crew);
+    member.heard.add(worker, {&WorkerSummary::heard, unheard ? &WorkerSummary::sent : &WorkerSummary::heard}, learn,
+                     whole);
+    member.outputs.add(worker, {&WorkerSummary::outputs}, learn, whole);
+    member.input.add(worker, {&WorkerSummary::idle}, learn, whole);
+    member.entries.add(worker, {&WorkerSummary::entries}, learn, whole);
+    if (!whole) member.outputs.gap = member.input.gap = member.entries.gap = 0;
     if (learn && worker.total(&WorkerSummary::idle) >= kWindowLength / 50) {
       member.source |= 2 * worker.total(&WorkerSummary::sent) > worker.total(&WorkerSummary::received);
     }
@@ -97,13 +121,42 @@ std::set<std::string> find_fillers(const Observation& seen, std::set<std::string
   return fillers;
 }
 
-Nanos step_of(std::span<const Member> members) {
-  std::vector<Nanos> steps;
-  for (const Member& member : members) {
-    const Nanos step = (Nanos{member.run_ms} + member.wait_ms) * kMillisecond;
-    if (member.is_live() && member.is_whole()) steps.push_back(step);
+Nanos step_on_path(const PathFacts& path, std::span<const Member> members) {
+  const std::vector<Ratio> shares = path.worker_shares(members.size());
+  std::map<Nanos, Ratio> by_step;
+  Ratio left = 0;
+  for (WorkerId id = 0; id < members.size(); ++id) {
+    if (shares[id] == 0) continue;
+    by_step[own_step(members[id])] += shares[id];
+    left += shares[id];
   }
-  return median(std::move(steps));
+  // The longest quarter of the path is left out.
+  left -= left / 4;
+  for (const auto& [step, share] : by_step) {
+    if ((left -= share) <= 0) return step;
+  }
+  return 0;
+}
+
+Nanos step_of(std::span<const Member> members, Nanos on_path) {
+  const auto work_of = [](const Member& member) { return std::max(member.usual_busy, member.busy); };
+  Nanos cycle = kMaxAmount;
+  Ratio work = 0;
+  std::vector<const Member*> present;
+  for (const Member& member : members) {
+    if (!member.is_live() || !member.is_whole()) continue;
+    present.push_back(&member);
+    work += work_of(member);
+    if (member.outputs.is_regular()) cycle = std::min(cycle, member.outputs.usual() + kSliceLength);
+  }
+  const Nanos longest = kSeldom * std::max(on_path, cycle == kMaxAmount ? kSliceLength : cycle);
+  std::vector<Nanos> steps;
+  for (const Member* member : present) {
+    // Without outputs, the path may be that of any chatty pair.
+    const bool needless = cycle != kMaxAmount || kSeldom * work_of(*member) * std::ssize(present) < work;
+    if (own_step(*member) <= longest || !needless) steps.push_back(own_step(*member));
+  }
+  return steps.empty() ? on_path : median(std::move(steps));
 }
 
 }  // namespace holdup::analysis

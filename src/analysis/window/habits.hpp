@@ -16,21 +16,35 @@ inline constexpr int kMostSlices = 1 << 30;
 struct Rhythm {
   int gap = 0;       // slices since it last happened, or since the worker began
   int usual_ms = 0;  // the longest gap that ended lately
+  int windows = 0;   // in which it has happened, up to kRegular
   bool known = false;
+  bool blind = false;  // the worker's events were lacking in the last window
 
-  void add(const WorkerFacts& worker, std::int64_t WorkerSummary::*count, bool learn);
+  static constexpr int kRegular = 3;
+  // The time before it first happens counts as a gap, up to this.
+  static constexpr int kFirstSlices = 63;
+
+  // It happened in each slice in which one of `counts` is above 0. A gap in the events is none in the rhythm.
+  void add(const WorkerFacts& worker, std::initializer_list<std::int64_t WorkerSummary::*> counts, bool learn,
+           bool whole);
   Nanos since() const { return gap * kSliceLength; }
   Nanos usual() const { return usual_ms * kMillisecond; }
+  // What has happened once or twice need not happen again.
+  bool is_regular() const { return windows == kRegular; }
 
-  // There are several for each worker, so each is packed as one number.
+  // There are several for each worker, so each is packed as one number: a small one if it has never happened.
   template <class Packer>
   void msgpack_pack(Packer& packer) const {
-    packer.pack(static_cast<std::uint64_t>(usual_ms) << 14U | static_cast<std::uint64_t>(gap) << 1U |
-                (known ? 1U : 0U));
+    packer.pack(known ? static_cast<std::uint64_t>(gap) << 27U | static_cast<std::uint64_t>(usual_ms) << 7U | 64U |
+                            static_cast<std::uint64_t>(windows) << 1U | (blind ? 1U : 0U)
+                      : static_cast<std::uint64_t>(gap));
   }
   void msgpack_unpack(const msgpack::object& object) {
     const auto bits = object.as<std::uint64_t>();
-    *this = {static_cast<int>(bits >> 1U & 0x1FFFU), static_cast<int>(bits >> 14U & 0xFFFFFU), (bits & 1U) != 0};
+    *this = bits <= kFirstSlices ? Rhythm{static_cast<int>(bits)}
+                                 : Rhythm{static_cast<int>(std::min<std::uint64_t>(bits >> 27U, kMostSlices)),
+                                          static_cast<int>(bits >> 7U & 0xFFFFFU), static_cast<int>(bits >> 1U & 3U),
+                                          true, (bits & 1U) != 0};
   }
 };
 
@@ -39,16 +53,21 @@ struct Habits {
   bool receives = false;
   Rhythm heard, outputs, input, entries;
   int run_ms = 0, wait_ms = 0;              // its longest lately
+  int brisk = 0;                            // windows in a row in which it worked, and had no long run or wait
   Ratio usual_sent = 0, usual_outputs = 0;  // in a window
   Ratio usual_busy = 0;
+  Ratio usual_records = 0;            // in a window, if it is a source or marks outputs
   std::vector<std::uint32_t> groups;  // the last few that it entered
 
   // What a new launch's worker takes over.
   Habits after_restart() const {
-    return {.usual_sent = usual_sent, .usual_outputs = usual_outputs, .usual_busy = usual_busy};
+    return {.usual_sent = usual_sent,
+            .usual_outputs = usual_outputs,
+            .usual_busy = usual_busy,
+            .usual_records = usual_records};
   }
-  MSGPACK_DEFINE(source, receives, heard, outputs, input, entries, run_ms, wait_ms, usual_sent, usual_outputs,
-                 usual_busy, groups)
+  MSGPACK_DEFINE(source, receives, heard, outputs, input, entries, run_ms, wait_ms, brisk, usual_sent, usual_outputs,
+                 usual_busy, usual_records, groups)
 };
 
 // Workers may fill their waits with background work, which they run again and again until a message comes. An operator
@@ -60,7 +79,11 @@ std::set<std::string> find_fillers(const Observation& seen, std::set<std::string
 std::vector<Member> update_habits(const Observation& seen, const std::set<std::string>& fillers, bool learn,
                                   Nanos usual_step, std::vector<Member> members);
 
-// How long the job takes to come round: a typical worker's longest run and longest wait.
-Nanos step_of(std::span<const Member> members);
+// How long the workers on the path take to come round, or 0 if it lies on none.
+Nanos step_on_path(const PathFacts& path, std::span<const Member> members);
+
+// How long the job takes to come round: a typical worker's longest run and longest wait. Workers that are seldom woken
+// do not count, while the job goes on without them.
+Nanos step_of(std::span<const Member> members, Nanos on_path);
 
 }  // namespace holdup::analysis

@@ -1,0 +1,221 @@
+// A root needs a job that is harmed, and something that waits for it. Missing events are no root.
+#include <gmock/gmock.h>
+
+#include "analysis/jobs.hpp"
+
+namespace holdup::analysis {
+namespace {
+
+using namespace jobs;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsSubsetOf;
+
+Nanos thrice_in_worker_2(WorkerId id, Nanos now) { return id == 2 && now >= ms(20'000) ? ms(30) : ms(10); }
+
+TEST(Roots, ARareAlertAndASourceOfRulesStarveNothing) {
+  const Stream stream{.further = 2, .cost = thrice_in_worker_2};
+  const WorkerId rules = stream.sink() + 1, alerts = rules + 1;
+  Script script = stream.write(30);
+  script.run(rules, ms(55), "read_rules", 1);
+  script.message(rules, ms(56), stream.sink(), ms(57));
+  script.wait(rules, ms(56));
+  script.wait(stream.sink(), ms(58));
+  script.message(1, ms(3045), alerts, ms(3046));
+  script.add(alerts, ms(3047), Kind::output);
+  script.wait(alerts, ms(3047));
+  const std::vector<Json> all = reports(script, 30);
+  EXPECT_THAT(answers(all, 0, 20), ElementsAre("fine none"));
+  EXPECT_THAT(answers(all, 23), ElementsAre("slower slow_worker 2"));
+}
+
+TEST(Roots, OneMessageAmongCollectivesMakesNoWorkBackgroundWork) {
+  Ranks ranks{[](WorkerId id, Nanos now) {
+                return std::vector<Piece>{{"solve", thrice_in_worker_2(id, now)}};
+              },
+              4, false};
+  Script script = ranks.write(30);
+  const Nanos step = ms(10) + kHop + 3;
+  script.message(1, 305 * step + ms(1), 0, 305 * step + ms(9));
+  const std::vector<Json> all = reports(script, 30);
+  EXPECT_THAT(answers(all, 0, 20), ElementsAre("fine none"));
+  EXPECT_THAT(answers(all, 23), ElementsAre("slower slow_worker 2"));
+}
+
+TEST(Roots, CollectivesAreSignsOfLifeOnceMessagesHaveCeased) {
+  Ranks ranks = computing([](WorkerId id, Nanos) { return id == 0 ? ms(10) : ms(9); });
+  ranks.outputs = false;
+  Script script = ranks.write(20);
+  for (Nanos step = 0; step < 400; step += 20) {
+    const Nanos time = step * (ms(10) + kHop) + ms(1);
+    script.message(0, time, 1, time + ms(1));
+  }
+  EXPECT_THAT(answers(reports(script, 20), 0), ElementsAre("fine none"));
+}
+
+TEST(Roots, AJobThatWasBusyOnlyWhileItStartedHasNotLostItsInput) {
+  const Stream stream{.cost = [](WorkerId, Nanos now) { return now < ms(3000) ? ms(40) : kHop; }};
+  EXPECT_THAT(answers(stream.play(20), 0), ElementsAre("fine none"));
+}
+
+// Four consumers each poll a partition of their own. From the tenth second on, worker 1 gets nothing.
+std::vector<Json> with_an_idle_consumer(std::int64_t growth) {
+  Script script(4);
+  for (WorkerId id = 0; id < 4; ++id) {
+    for (Nanos now = 0; now < ms(25'000); now += ms(50)) {
+      const bool idle = id == 1 && now >= ms(10'000);
+      script[id].vitals[now] = {.backlog = idle ? growth * (now - ms(10'000)) / kSecond : 0};
+      script.run(id, now, idle ? "poll" : "consume", idle ? 0 : 100);
+      if (!idle) script.add(id, now + ms(10), Kind::output);
+      script.wait(id, now + (idle ? kHop : ms(10)));
+    }
+  }
+  return reports(script, 25);
+}
+
+TEST(Roots, AConsumerThatHasReadAllItsInputIsOnlyIdle) {
+  EXPECT_THAT(answers(with_an_idle_consumer(0), 0), ElementsAre("fine none"));
+}
+
+TEST(Roots, AConsumerThatReadsNothingWhileItsBacklogGrowsIsNamed) {
+  const std::vector<Json> all = with_an_idle_consumer(2000);
+  EXPECT_THAT(answers(all, 16), ElementsAre("slower starved 1"));
+  EXPECT_THAT(all.back()["verdict"]["text"], HasSubstr("its backlog grows by"));
+}
+
+TEST(Roots, WorkersThatAreReplacedOneByOneAreNoRestarts) {
+  Script script = Stream{.cost = thrice_in_worker_2}.write(30);
+  // A worker has nothing to do 40 ms after its batch.
+  for (WorkerId id = 1; id <= 4; ++id) {
+    std::size_t life = id;
+    for (Nanos end = ms(2400) * id + ms(20) * (id - 1) + ms(40); end < ms(30'000); end += ms(12'000)) {
+      const std::size_t next = script.add_incarnation(id);
+      for (const Line& line : script[life].lines) {
+        if (line.time > end) script[next].lines.push_back(line);
+      }
+      std::erase_if(script[life].lines, [&](const Line& line) { return line.time > end; });
+      script.add(life, end, Kind::end);
+      script.wait(next, end + ms(10));
+      life = next;
+    }
+  }
+  const std::vector<Json> all = reports(script, 30);
+  EXPECT_THAT(answers(all, 0, 20), ElementsAre("fine none"));
+  EXPECT_THAT(answers(all, 23), ElementsAre("slower slow_worker 2"));
+}
+
+// The ranks' last step never ends. `change` gets rank 6's last entry.
+Json verdict_on_a_last_step(const std::function<void(Line&)>& change) {
+  Script script = computing([](WorkerId, Nanos) { return ms(40); }).write(8);
+  for (WorkerId id = 0; id < 8; ++id) {
+    std::vector<Line>& lines = script[id].lines;
+    const auto last = std::ranges::find_if(
+        lines, [](const Line& line) { return line.kind == Kind::wait_group && line.value == 150; });
+    lines.erase(last + 1, lines.end());
+  }
+  change(script[6].lines.back());
+  return reports(script, 12).back()["verdict"];
+}
+
+TEST(Roots, AMemberThatIsInAnotherCollectiveIsNamed) {
+  const Json verdict = verdict_on_a_last_step([](Line& entry) { entry.peer = 2; });
+  EXPECT_EQ(verdict["kind"], "stalled");
+  EXPECT_EQ(verdict["worker"], 6);
+  EXPECT_EQ(verdict["group"], 1);
+}
+
+TEST(Roots, ACollectiveThatAllEnteredAndThatNeverEndsNamesNoMember) {
+  const Json verdict = verdict_on_a_last_step([](Line&) {});
+  EXPECT_EQ(verdict["kind"], "stalled");
+  EXPECT_FALSE(verdict.contains("worker")) << verdict;
+  EXPECT_EQ(verdict["group"], 1);
+}
+
+TEST(Roots, AWorkerThatEndedWhileAnotherWaitsOnItIsNamed) {
+  Script script(2);
+  for (Nanos now = 0; now < ms(5000); now += ms(10)) {
+    for (WorkerId id = 0; id < 2; ++id) {
+      script.run(id, now, "step");
+      script.message(id, now + ms(9), 1 - id, now + ms(10) - 1);
+      script.add(id, now + ms(9), Kind::wait_on, 1 - id);
+    }
+  }
+  script.add(0, ms(5000), Kind::wait_on, 1);
+  script.add(1, ms(5000), Kind::end);
+  EXPECT_THAT(answers(reports(script, 10), 7), ElementsAre("stopped stalled 1"));
+}
+
+TEST(Roots, AWorkerThatRetriesABackendHasLostNoMessage) {
+  const Stream stream;
+  Script script = stream.write(20);
+  std::erase_if(script[stream.sink()].lines, [](const Line& line) { return line.time >= ms(8000); });
+  for (Nanos now = ms(8005); now < ms(20'000); now += ms(1700)) {
+    script.run(stream.sink(), now, "store");
+    script[stream.sink()].lines.push_back({now + kHop, Kind::wait, script.op("store"), script.op("backend")});
+    script.run(stream.sink(), now + ms(2), "store");
+    script.wait(stream.sink(), now + ms(3));
+  }
+  const std::vector<Json> all = reports(script, 20);
+  EXPECT_THAT(answers(all, 12), ElementsAre("stopped slow_dependency 5"));
+  EXPECT_EQ(all.back()["verdict"]["dependency"], "backend");
+}
+
+TEST(Roots, AWorkerThatHangsInItsFirstRunIsNamed) {
+  const Stream stream{.cost = [](WorkerId id, Nanos) { return id == 3 ? kForGood : ms(10); }};
+  EXPECT_THAT(answers(stream.play(15), 9), ElementsAre("slower slow_worker 3"));
+}
+
+TEST(Roots, AJobWhoseRecordsGoOnHasNotStoppedThoughAStragglerHoldsItsWatermarks) {
+  const Stream stream{.cost = [](WorkerId id, Nanos now) { return id == 2 && now >= ms(10'000) ? ms(160) : ms(10); }};
+  Script script = stream.write(25);
+  std::erase_if(script[stream.sink()].lines,
+                [](const Line& line) { return line.kind == Kind::output && line.time > ms(13'000); });
+  const std::vector<Json> all = reports(script, 25);
+  EXPECT_THAT(answers(all, 13), ElementsAre("slower slow_worker 2"));
+  EXPECT_GT(all.back()["health"]["throughput"], 0.7);
+}
+
+TEST(Roots, AgesGoOnPastTenMinutes) {
+  const Json last = computing([](WorkerId id, Nanos now) { return id == 3 && now > ms(10'000) ? kForGood : ms(40); })
+                        .play(1210)
+                        .back();
+  EXPECT_NEAR(last["health"]["since_output_ms"].get<double>(), 1'200'000, 200);
+}
+
+TEST(LostEvents, AHealthyJobHasNoFindingWhicheverWorkerLacksThem) {
+  for (const bool silent : {false, true}) {
+    for (WorkerId id = 0; id < 3; ++id) {
+      Script script = Stream{.scorers = 1}.write(25);
+      if (silent) {
+        script[id].silent_from = ms(10'000);
+      } else {
+        drop_events(script, id, ms(10'000), kForGood);
+      }
+      EXPECT_THAT(answers(reports(script, 25), 0), IsSubsetOf({"fine none", "unknown unknown"})) << id << " " << silent;
+    }
+  }
+}
+
+TEST(LostEvents, WithoutItsOnlySinkAJobIsNotKnownToBeFine) {
+  const Stream stream;
+  Script script = stream.write(15);
+  script[stream.sink()].silent_from = ms(10'000);
+  EXPECT_THAT(answers(reports(script, 15), 11), ElementsAre("unknown unknown"));
+}
+
+TEST(LostEvents, AnOutageIsNoUsualGap) {
+  Script script = Stream{.outputs = false, .lost_from = ms(45'000)}.write(55);
+  for (WorkerId id = 0; id < 6; ++id) drop_events(script, id, ms(10'000), ms(40'000));
+  EXPECT_THAT(answers(reports(script, 55), 48), ElementsAre("stopped stalled"));
+}
+
+TEST(LostEvents, AStragglerThatDropsSomeIsStillNamed) {
+  Script script =
+      computing([](WorkerId id, Nanos now) { return id == 3 && now >= ms(10'000) ? ms(120) : ms(40); }).write(25);
+  for (Nanos second = ms(10'000); second < ms(25'000); second += kSecond)
+    drop_events(script, 3, second + ms(850), second + kSecond);
+  EXPECT_THAT(answers(reports(script, 25), 14), ElementsAre("slower slow_worker 3"));
+}
+
+}  // namespace
+}  // namespace holdup::analysis
