@@ -1,5 +1,7 @@
 #include "grade.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "baselines.hpp"
@@ -124,6 +126,16 @@ class Grader {
 };
 
 }  // namespace
+
+std::string list_contradictions(const std::string& name, const std::vector<Verdict>& verdicts) {
+  std::string lines;
+  for (std::size_t window = 0; window < verdicts.size(); ++window) {
+    const std::string& contradiction = verdicts[window].contradiction;
+    if (!contradiction.empty())
+      lines += fmt::format("CONTRADICTION in {}, window {}: {}\n", name, window, contradiction);
+  }
+  return lines;
+}
 
 std::size_t Score::misaccusations() const {
   return count(Outcome::wrong) + count(Outcome::stale) + count(Outcome::false_alarm);

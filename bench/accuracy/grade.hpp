@@ -10,10 +10,13 @@ struct Verdict {
   Answer answer{{"kind", "absent"}};
   bool complete = true;
   double gain = 1;  // throughput after a fix, over throughput now
-  std::string text;
+  std::string text, contradiction;
   std::string health, incident, cause;  // empty if the report has none
   bool standing = false, restart_helps = false;
 };
+
+// A line for each report that contradicts itself.
+std::string list_contradictions(const std::string& name, const std::vector<Verdict>& verdicts);
 
 enum class Outcome : std::uint8_t {
   fine,         // nothing was owed, and nothing amiss was said

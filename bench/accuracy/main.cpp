@@ -54,7 +54,7 @@ std::optional<Result> run_case(const Case& chosen) {
   if (!trial) return std::nullopt;
   const std::vector<Verdict> verdicts = analyze(*trial);
   const Grade graded = grade(*trial, verdicts);
-  return Result{chosen, graded.score, complain(*trial, verdicts, graded)};
+  return Result{chosen, graded.score, complain(*trial, verdicts, graded), list_contradictions(chosen.name(), verdicts)};
 }
 
 std::vector<Result> run_cases(const std::vector<Case>& cases, unsigned threads) {
@@ -76,13 +76,16 @@ std::vector<Result> run_cases(const std::vector<Case>& cases, unsigned threads) 
 // Returns whether the bounds were kept.
 bool score_cases(const std::vector<Case>& cases, const Options& options) {
   const std::vector<Result> results = run_cases(cases, options.threads);
+  bool consistent = true;
   for (const Result& result : results) {
+    fmt::print("{}", result.contradictions);
+    consistent &= result.contradictions.empty();
     if (options.failures && !result.complaint.empty()) fmt::print("{}  {}\n", result.chosen.name(), result.complaint);
   }
   print_tables(results);
   Score all;
   for (const Result& result : results) all += result.score;
-  return all.misaccusations() <= options.misaccusations &&
+  return consistent && all.misaccusations() <= options.misaccusations &&
          100.0 * static_cast<double>(all.count(Outcome::right)) >=
              options.random.bounds.right * static_cast<double>(all.owed);
 }
@@ -105,7 +108,8 @@ bool run_random(const Options& options) {
 int run(int argc, char** argv) {
   Options options;
   CLI::App app("Runs simulated jobs with known faults through the analysis, and grades its verdicts.");
-  app.footer("Exits with 0 if the bounds were kept, 1 if one was broken, and 2 on an error.");
+  app.footer(
+      "Exits with 0 if the bounds were kept, 1 if one was broken or a report contradicts itself, and 2 on an error.");
   app.add_option("filter", options.filter, "Only the cases whose name matches this regular expression");
   app.add_flag("--held-out", options.selection.held_out, "The shapes that are kept out of tuning, and no others");
   app.add_option("--rounds", options.selection.rounds, "Draw the whole set this many times")

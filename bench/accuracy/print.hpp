@@ -14,6 +14,7 @@ struct Result {
   Case chosen;
   Score score;
   std::string complaint;  // empty if the case was flawless
+  std::string contradictions;
 };
 
 // One line on what went wrong: each kind of miss, with its first window and what was said there.

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/error.hpp"
+#include "contradictions.hpp"
 #include "segment/vitals.hpp"
 #include "traces/playback.hpp"
 
@@ -19,8 +20,8 @@ constexpr Nanos kEpoch = window_start(kFirstWindow);
 constexpr const char* kWorkerFields[] = {"worker", "from", "to", "group"};
 constexpr const char* kTextFields[] = {"kind", "op", "process", "host", "from_host", "to_host", "dependency"};
 
-Verdict read_verdict(const Json& report) {
-  const Json& given = report.at("verdict");
+Verdict read_verdict(const nlohmann::json& report) {
+  const nlohmann::json& given = report.at("verdict");
   Verdict verdict{.complete = report.at("complete"), .text = given.value("text", "")};
   for (const char* field : kTextFields) verdict.answer[field] = given.value(field, "");
   for (const char* field : kWorkerFields) verdict.answer[field] = given.contains(field) ? given[field].dump() : "";
@@ -93,10 +94,13 @@ std::vector<Verdict> analyze(const Trial& trial) {
   trace.close();
   std::vector<Verdict> verdicts(trial.windows);
   traces::Pool pool(1);
+  Proofreader proofreader;
   traces::analyze(trace, "accuracy", pool, [&](const std::string& line) {
-    const Json report = Json::parse(line);
+    const auto report = nlohmann::json::parse(line);
     const WindowId window = report.at("window").get<WindowId>() - kFirstWindow;
-    if (window >= 0 && window < trial.windows) verdicts[window] = read_verdict(report);
+    if (window < 0 || window >= trial.windows) return;
+    verdicts[window] = read_verdict(report);
+    verdicts[window].contradiction = proofreader.read(report);
   });
   return verdicts;
 }

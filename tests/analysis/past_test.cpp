@@ -190,5 +190,14 @@ TEST(Health, AJobThatHasJustLostMostOfItsThroughputIsNotFine) {
   EXPECT_THAT(report["verdict"]["text"], Not(HasSubstr("holds the job up")));
 }
 
+TEST(Evidence, RecordsThatTakeUnderANanosecondStillShowTheirDifference) {
+  const auto work = [](WorkerId id, Nanos now) {
+    return std::vector<Piece>{{"scan", id == 3 && now >= ms(5000) ? ms(30) : ms(10), 100'000'000}};
+  };
+  const Json verdict = Ranks{work}.play(10).back()["verdict"];
+  EXPECT_THAT(verdict["text"], HasSubstr("takes 3.0x longer"));
+  EXPECT_NEAR(verdict["evidence"][0]["value"], 0.3, 0.01);
+}
+
 }  // namespace
 }  // namespace holdup::analysis

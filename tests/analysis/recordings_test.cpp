@@ -2,6 +2,7 @@
 
 #include <fstream>
 
+#include "accuracy/contradictions.hpp"
 #include "analysis/script.hpp"
 #include "traces/jsonl_reader.hpp"
 #include "traces/playback.hpp"
@@ -16,8 +17,10 @@ std::map<WindowId, Json> analyze_file(const std::string& name) {
   traces::Input input(HOLDUP_TEST_DATA "/" + name);
   traces::Trace trace = traces::read_jsonl(input, pool);
   std::map<WindowId, Json> all;
+  accuracy::Proofreader proofreader;
   traces::analyze(trace, "job", pool, [&](const std::string& bytes) {
     const Json report = Json::parse(bytes);
+    EXPECT_EQ(proofreader.read(report), "") << "in window " << report["window"];
     all[report["window"]] = report;
   });
   return all;

@@ -217,5 +217,13 @@ TEST(LostEvents, AStragglerThatDropsSomeIsStillNamed) {
   EXPECT_THAT(answers(reports(script, 25), 14), ElementsAre("slower slow_worker 3"));
 }
 
+TEST(LostEvents, NoAllClearIsGivenWithoutSomeWorkers) {
+  Script script = computing([](WorkerId, Nanos) { return ms(40); }).write(12);
+  for (WorkerId id = 4; id < 8; ++id) script[id].silent_from = id == 7 ? ms(5000) : ms(8000);
+  const std::vector<Json> all = reports(script, 12);
+  EXPECT_THAT(all[6]["verdict"]["text"], testing::StartsWith("No fault shows in the events that arrived"));
+  EXPECT_THAT(answers(all, 8), ElementsAre("unknown unknown"));
+}
+
 }  // namespace
 }  // namespace holdup::analysis

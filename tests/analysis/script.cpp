@@ -1,7 +1,10 @@
 #include "analysis/script.hpp"
 
+#include <gtest/gtest.h>
+
 #include <algorithm>
 
+#include "accuracy/contradictions.hpp"
 #include "segment/cutter.hpp"
 
 namespace holdup::analysis {
@@ -86,7 +89,10 @@ std::vector<std::string> report_bytes(const std::vector<SealedWindow>& windows, 
 
 std::vector<Json> reports(const std::vector<SealedWindow>& windows) {
   std::vector<Json> parsed;
-  for (const std::string& report : report_bytes(windows)) parsed.push_back(Json::parse(report));
+  accuracy::Proofreader proofreader;
+  for (const std::string& report : report_bytes(windows)) {
+    EXPECT_EQ(proofreader.read(parsed.emplace_back(Json::parse(report))), "") << "in window " << parsed.size() - 1;
+  }
   return parsed;
 }
 

@@ -21,7 +21,7 @@ constexpr std::string_view kColumns =
 struct Sheet {
   std::array<std::string, 5> labels;  // its row in each table
   Tally tally;
-  std::string misses;
+  std::string misses, contradictions;
 };
 
 std::string_view name_of(Mark mark) { return kMarkNames[static_cast<std::size_t>(mark)]; }
@@ -62,7 +62,8 @@ std::optional<Sheet> sit(std::uint64_t seed, const Request& request) try {
   return Sheet{{std::string(exam->fault_name()), plan.family, events, plan.vitals ? "with" : "without",
                 element_name(plan.element)},
                marked.tally,
-               misses_of(*exam, verdicts, marked)};
+               misses_of(*exam, verdicts, marked),
+               list_contradictions(fmt::format("seed {}", seed), verdicts)};
 } catch (const Error& error) {
   throw Error(fmt::format("seed {}: {}", seed, error.what()));
 }
@@ -153,8 +154,11 @@ bool score_jobs(const Request& request, unsigned threads, bool list_misses) {
   std::erase(sheets, std::nullopt);
   if (sheets.empty()) throw Error("no job matches the filter");
   Tally all;
+  bool consistent = true;
   for (const std::optional<Sheet>& sheet : sheets) {
     all += sheet->tally;
+    fmt::print("{}", sheet->contradictions);
+    consistent &= sheet->contradictions.empty();
     if (list_misses) fmt::print("{}", sheet->misses);
   }
   std::size_t table = 0;
@@ -175,7 +179,7 @@ bool score_jobs(const Request& request, unsigned threads, bool list_misses) {
       "and\n"
       "right answers kept too long. at 2x and at 1/5 are windows from onset to the lasting right answer, and end from\n"
       "recovery to release, as median/90th percentile. incid is incidents for each fault. The last four are right%.\n");
-  return keeps(request.bounds, all);
+  return keeps(request.bounds, all) && consistent;
 }
 
 void show_jobs(const Request& request) {

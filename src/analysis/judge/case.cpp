@@ -56,13 +56,13 @@ bool Case::share_a_machine(PieceId a, PieceId b) const {
          together(a.second, b.second);
 }
 
-bool Case::mostly_missing() const {
+std::strong_ordering Case::missing_against_rest() const {
   std::size_t missing = 0, expected = 0;
   for (const Member& member : members) {
     missing += member.is_whole() ? 0 : 1;
     expected += !member.is_whole() || member.life != Life::ended ? 1 : 0;
   }
-  return 2 * missing > expected;
+  return 2 * missing <=> std::max<std::size_t>(expected, 1);
 }
 
 bool Case::is_blind() const {
@@ -70,7 +70,7 @@ bool Case::is_blind() const {
   const auto marks_in_sight = [&](WorkerId id) {
     return marks(members[id]) && (members[id].is_whole() || seen.workers[id].total(&WorkerSummary::outputs) > 0);
   };
-  return mostly_missing() || 2 * path.time_in(Activity::unknown) >= kWindowLength ||
+  return missing_against_rest() >= 0 || 2 * path.time_in(Activity::unknown) >= kWindowLength ||
          (std::ranges::any_of(members, marks) &&
           std::ranges::none_of(std::views::iota(WorkerId{0}, seen.spec.workers), marks_in_sight));
 }

@@ -43,10 +43,11 @@ struct Case {
   bool accuses(PieceId piece) const;
   // Whether two pieces have a worker, or a named process or host, in common.
   bool share_a_machine(PieceId a, PieceId b) const;
-  // Whether events are lacking from more than half of the workers.
-  bool mostly_missing() const;
-  // Whether so much is lacking that a window without a finding is no all-clear: most workers, most of the path, or all
-  // the outputs.
+  // How the number of workers whose events are lacking compares with that of the others.
+  std::strong_ordering missing_against_rest() const;
+  bool mostly_missing() const { return missing_against_rest() > 0; }
+  // Whether so much is lacking that a window without a finding is no all-clear: half of the workers or of the path, or
+  // all the outputs.
   bool is_blind() const;
   bool has_past() const { return before.lessons >= kLeastPast * windows_in(before.usual_step); }
   // A mean over about a step.

@@ -130,8 +130,7 @@ std::optional<Finding> StageExcess::against_past(const std::string& op, const Li
   if (stage.lessons == 0 && stage.usual_busy == 0) {
     finding->evidence = {"work_percent"};
   } else if (stage.lessons > 0 && like.cost.typical >= times(stage.usual_cost, kNotable)) {
-    finding->evidence = {
-        .measure = stage.cost_measure(), .value = like.cost.typical / 1000, .past = stage.usual_cost / 1000};
+    finding->evidence = {.measure = stage.cost_measure(), .value = like.cost.typical, .past = stage.usual_cost};
   } else {
     finding->evidence = {.measure = "work_percent", .value = factor / 100, .past = 100};
     finding->grew_in = origin_of(op);
@@ -180,8 +179,7 @@ std::optional<Finding> StageExcess::against_youth(const std::string& op, const L
   finding->excess = finding->since_start =
       std::min(finding->excess - explained, times(finding->excess, beyond(factor, kNotable)));
   finding->slowness = log_of(factor);
-  finding->evidence = {
-      .measure = stage.cost_measure(), .value = like.cost.typical / 1000, .past = stage.first_cost / 1000};
+  finding->evidence = {.measure = stage.cost_measure(), .value = like.cost.typical, .past = stage.first_cost};
   return finding->excess > 0 ? finding : std::nullopt;
 }
 

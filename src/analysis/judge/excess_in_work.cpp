@@ -21,7 +21,7 @@ struct Sum {
   Nanos spent = 0, expected = 0, usual = 0, pause = 0;
 };
 
-Evidence against(const Norm& norm, const char* measure, std::int64_t value, std::int64_t unit) {
+Evidence against(const Norm& norm, const char* measure, std::int64_t value, std::int64_t unit = 1) {
   std::vector<std::int64_t> others = norm.values;
   if (const auto own = std::ranges::find(others, value); own != others.end()) others.erase(own);
   for (std::int64_t& other : others) other /= unit;
@@ -183,8 +183,8 @@ class WorkJudge {
     if (!add(id, instance, contrast, sum)) return;
     sum.finding.op = op;
     sum.finding.evidence = pauses ? against(like.longest, "pause_us", instance.longest, kMicrosecond)
-                                  : against(like.cost, stage.cost_measure(), instance.cost, 1000);
-    if (!pauses && now_.has_past()) sum.finding.evidence.past = times(stage.usual_cost, instance.dearer.usual) / 1000;
+                                  : against(like.cost, stage.cost_measure(), instance.cost);
+    if (!pauses && now_.has_past()) sum.finding.evidence.past = times(stage.usual_cost, instance.dearer.usual);
   }
 
   // A worker that fell behind later does more than its like. Under back-pressure no event shows its backlog, so
@@ -244,7 +244,7 @@ class WorkJudge {
     if (!add(id, instance, contrast, more_[id])) return;
     more_[id].finding.op = op;
     more_[id].finding.slowness = log_of(factor);
-    more_[id].finding.evidence = against(like.load, stage.counts_records ? "records" : "runs", instance.load, 1000);
+    more_[id].finding.evidence = against(like.load, stage.counts_records ? "records" : "runs", instance.load);
   }
 
   // A stop that finds a worker waiting for input or a timer is on no path, but its vital signs show it.

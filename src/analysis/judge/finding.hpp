@@ -52,6 +52,8 @@ struct Evidence {
   std::int64_t past = 0;             // 0 if unknown
   int like = 0;                      // how many it was compared with
 
+  // Costs and loads may differ greatly and yet be under one, so their figures are kept in thousandths.
+  bool in_thousandths() const { return measure.starts_with("ns_") || measure == "records" || measure == "runs"; }
   MSGPACK_DEFINE(measure, value, typical, others, past, like)
 };
 

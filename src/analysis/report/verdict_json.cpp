@@ -70,6 +70,17 @@ Ratio gain_of(const Case& now, const Verdict& verdict, const Finding& finding) {
   return ratio(kOne, throughput && !is_standing(finding) ? *throughput : kOne - finding.excess);
 }
 
+Json evidence_json(const Evidence& evidence) {
+  const auto figure = [&](std::int64_t value) {
+    if (!evidence.in_thousandths()) return Json(value);
+    return value > 0 && value < 10'000 ? Json(decimal(ratio(value, 1000))) : Json(value / 1000);
+  };
+  Json json{{"measure", evidence.measure}, {"value", figure(evidence.value)}, {"typical", figure(evidence.typical)}};
+  for (const std::int64_t other : evidence.others) json["others"].push_back(figure(other));
+  if (evidence.past != 0) json["past"] = figure(evidence.past);
+  return json;
+}
+
 Json finding_json(const Case& now, const Verdict& verdict, const Finding& finding, std::span<const Hop> chain) {
   const Incident& incident = verdict.next.incident;
   const bool is_verdict = &finding == verdict.findings.data();
@@ -85,12 +96,8 @@ Json finding_json(const Case& now, const Verdict& verdict, const Finding& findin
   if (is_verdict) json["lost_ms"] = incident.lost / kMillisecond;
   if (const Ratio gain = gain_of(now, verdict, finding); gain >= percent(105)) json["gain"] = in_hundredths(gain);
   put_unless_empty(json, "direction_unsure", finding.direction_unsure);
-  Json& list = json["evidence"] = Json::array();
-  if (const Evidence& evidence = finding.evidence; !evidence.measure.empty()) {
-    list.push_back({{"measure", evidence.measure}, {"value", evidence.value}, {"typical", evidence.typical}});
-    put_unless_empty(list.back(), "others", evidence.others);
-    put_unless_empty(list.back(), "past", evidence.past);
-  }
+  json["evidence"] = Json::array();
+  if (!finding.evidence.measure.empty()) json["evidence"].push_back(evidence_json(finding.evidence));
   return json;
 }
 

@@ -158,8 +158,8 @@ class Writer {
   }
 
   Words skew() const {
-    return {with_victim(evidence_.typical == 0
-                            ? fmt::format("gets {} {} a second, while most of {} get none", evidence_.value,
+    return {with_victim(evidence_.typical <= 1
+                            ? fmt::format("gets {} {} a second, while most of {} get none", evidence_.value / 1000,
                                           evidence_.measure, the_others(evidence_.like))
                             : fmt::format("gets {} the {} of {}", factor(evidence_.value, evidence_.typical),
                                           evidence_.measure, the_others(evidence_.like))),
@@ -493,11 +493,15 @@ Words describe_calm(const Case& now, const Verdict& verdict) {
     return {fmt::format("{} Nothing is known to be the cause yet.{}", describe_symptom(verdict), caveat),
             "Wait for the next report before you act."};
   }
+  if (missing > 0) {
+    return {"No fault shows in the events that arrived." + caveat,
+            "Check that the missing workers are running and can reach holdup."};
+  }
   if (is_saturated(now)) {
-    return {fmt::format("No one thing holds the job up: {}.{}", describe_limit(now), caveat),
+    return {fmt::format("No one thing holds the job up: {}.", describe_limit(now)),
             "A restart will not help. To go faster it needs more workers or cheaper operators."};
   }
-  return {"Nothing holds the job up: it keeps up with its input." + caveat, "There is nothing to fix."};
+  return {"Nothing holds the job up: it keeps up with its input.", "There is nothing to fix."};
 }
 
 std::string describe_symptom(const Verdict& verdict) {

@@ -1,0 +1,62 @@
+#include "contradictions.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+namespace holdup::accuracy {
+namespace {
+
+using Report = nlohmann::json;
+
+constexpr double kUsualThroughput = 0.9;
+// A backlog grows if it has risen for this many windows, by more than the job reads in one.
+constexpr int kRises = 5;
+
+bool says(const Report& finding, std::initializer_list<std::string_view> phrases) {
+  const std::string words = finding.value("text", "") + " " + finding.value("advice", "");
+  return std::ranges::any_of(phrases, [&](std::string_view phrase) { return words.find(phrase) != std::string::npos; });
+}
+
+bool shows_no_difference(const Report& finding) {
+  return says(finding, {"takes 0.", "takes 1.0x", "gets 0.", "gets 1.0x"});
+}
+
+}  // namespace
+
+bool Proofreader::backlog_grows(const Report& report) {
+  std::int64_t backlog = 0, read = 0;
+  for (const Report& worker : report.at("workers")) {
+    backlog += worker.value("backlog", std::int64_t{0});
+    read += worker.contains("backlog") ? worker.value("records", std::int64_t{0}) : 0;
+  }
+  rises_ = backlog > std::exchange(backlog_, backlog) ? rises_ + 1 : 0;
+  if (rises_ <= 1) first_backlog_ = backlog;
+  return rises_ > kRises && backlog - first_backlog_ > read;
+}
+
+std::string Proofreader::read(const Report& report) {
+  const Report &verdict = report.at("verdict"), &health = report.at("health");
+  const std::string kind = verdict.at("kind"), state = health.at("state");
+  const auto beside = [&](std::string_view fact) {
+    return fmt::format("`{}`, `{}` and \"{}\" beside {}", state, kind, verdict.value("text", ""), fact);
+  };
+  const bool falls_behind = backlog_grows(report);
+  const bool all_clear = says(verdict, {"nothing to fix", "keeps up", "holds the job up"});
+  if ((state == "stopped" || says(verdict, {"The job has made no progress"})) &&
+      health.value("throughput", 0.0) >= kUsualThroughput)
+    return beside("the usual throughput");
+  if (says(verdict, {"nothing to fix", "keeps up"}) && falls_behind) return beside("a backlog that grows");
+  if (all_clear && report.at("explanation").at("harm") > 0.5) return beside("a twofold harm");
+  if ((all_clear && state != "fine") || (kind == "unknown" && state == "fine")) return beside("each other");
+  if (says(verdict, {"holds the job up"}) && !report.at("missing").empty()) return beside("missing workers");
+  if (kind == "none" && 2 * report.at("missing").size() >= report.at("workers").size())
+    return beside("half of the workers missing");
+  Report accused = verdict.value("others", Report::array());
+  accused.insert(accused.end(), {verdict, verdict.value("second", Report::object())});
+  const auto baseless = std::ranges::find_if(accused, shows_no_difference);
+  return baseless == accused.end() ? "" : fmt::format("\"{}\" shows no difference", baseless->value("text", ""));
+}
+
+}  // namespace holdup::accuracy
