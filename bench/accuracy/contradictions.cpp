@@ -51,8 +51,9 @@ std::string Proofreader::read(const Report& report) {
   if (all_clear && report.at("explanation").at("harm") > 0.5) return beside("a twofold harm");
   if ((all_clear && state != "fine") || (kind == "unknown" && state == "fine")) return beside("each other");
   if (says(verdict, {"holds the job up"}) && !report.at("missing").empty()) return beside("missing workers");
-  if (kind == "none" && 2 * report.at("missing").size() >= report.at("workers").size())
-    return beside("half of the workers missing");
+  const auto lacking =
+      std::ranges::count_if(report.at("missing"), [](const Report& gap) { return gap.at("reason") != "refused"; });
+  if (kind == "none" && 2 * lacking >= std::ssize(report.at("workers"))) return beside("half of the workers missing");
   Report accused = verdict.value("others", Report::array());
   accused.insert(accused.end(), {verdict, verdict.value("second", Report::object())});
   const auto baseless = std::ranges::find_if(accused, shows_no_difference);

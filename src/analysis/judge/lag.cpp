@@ -14,6 +14,7 @@ bool is_outside(std::string_view op) { return !split_op(op).system.empty(); }
 
 struct Intake {
   std::int64_t backlog = 0, read = 0;
+  bool rests = false;             // a source has had time to spare
   std::vector<WorkerId> sources;  // that tell their backlog, the one with most first
 };
 
@@ -24,6 +25,7 @@ Intake intake_of(const Case& now) {
     if (!worker.vitals.backlog || !now.members[id].is_live()) continue;
     intake.backlog = bounded(intake.backlog + *worker.vitals.backlog);
     intake.read = bounded(intake.read + records_read(worker));
+    intake.rests |= of_window(worker.total(&WorkerSummary::idle)) >= kCollapsed;
     intake.sources.push_back(id);
   }
   std::ranges::stable_sort(intake.sources, std::greater(),
@@ -32,7 +34,7 @@ Intake intake_of(const Case& now) {
 }
 
 // Returns whether the backlog goes on climbing, by more than a job that keeps up leaves unread. Where records are not
-// counted, only time can show that.
+// counted, only time can show that, and sooner if the sources never rest.
 bool climbs(const Case& now, const Intake& intake, Climb& climb) {
   const int sources = static_cast<int>(intake.sources.size());
   if (intake.backlog > climb.peak && sources == climb.sources) {
@@ -40,9 +42,9 @@ bool climbs(const Case& now, const Intake& intake, Climb& climb) {
   } else if (++climb.since_peak > kRateSteps * now.span || intake.backlog <= climb.start || sources != climb.sources) {
     climb = {.start = intake.backlog, .peak = intake.backlog, .sources = sources};
   }
-  const bool beyond_doubt = intake.read > 0
-                                ? climb.peak - climb.start >= scale(intake.read, now.overdue(), kWindowLength)
-                                : climb.peaks >= 2 * kTrustAfter * now.span || now.before.stopped;
+  const bool beyond_doubt =
+      intake.read > 0 ? climb.peak - climb.start >= scale(intake.read, now.overdue(), kWindowLength)
+                      : climb.peaks >= (intake.rests ? 2 * kTrustAfter : kRateSteps) * now.span || now.before.stopped;
   return beyond_doubt && climb.peaks >= kRateSteps && climb.since_peak <= now.span;
 }
 

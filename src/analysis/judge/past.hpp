@@ -135,6 +135,7 @@ struct Climb {
   int peaks = 0, since_peak = 0;  // windows
   int sources = 0;
 
+  bool is_rising() const { return peaks > kRateSteps && since_peak == 0; }
   MSGPACK_DEFINE(start, peak, peaks, since_peak, sources)
 };
 

@@ -493,9 +493,13 @@ Words describe_calm(const Case& now, const Verdict& verdict) {
     return {fmt::format("{} Nothing is known to be the cause yet.{}", describe_symptom(verdict), caveat),
             "Wait for the next report before you act."};
   }
-  if (missing > 0) {
+  if (verdict.next.climb.is_rising()) {
+    return {"The job's backlog is growing, and it is too soon to say whether that will last." + caveat,
+            "Wait for the next report before you act."};
+  }
+  if (missing > 0 || !now.seen.spec.refused.empty() || now.seen.spec.given_up) {
     return {"No fault shows in the events that arrived." + caveat,
-            "Check that the missing workers are running and can reach holdup."};
+            "Find out why events are missing, before you take this for an all-clear."};
   }
   if (is_saturated(now)) {
     return {fmt::format("No one thing holds the job up: {}.", describe_limit(now)),
