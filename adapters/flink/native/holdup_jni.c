@@ -80,6 +80,7 @@ NATIVE(void, waitFor, jlong worker, jint op, jint system) { holdup_wait_for((hol
 NATIVE(void, recv, jlong worker, jint from, jint ch, jlong seq) { holdup_recv((holdup_worker*)worker, from, ch, seq); }
 NATIVE(void, output, jlong worker) { holdup_output((holdup_worker*)worker); }
 NATIVE(void, end, jlong worker) { holdup_end((holdup_worker*)worker); }
+NATIVE(void, abandon, jlong worker) { holdup_abandon((holdup_worker*)worker); }
 
 NATIVE(void, vital, jlong job, jint worker, jint sign, jlong value) {
   holdup_vital((holdup_job*)job, worker, sign, value);

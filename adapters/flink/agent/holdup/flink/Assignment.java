@@ -1,13 +1,16 @@
 package holdup.flink;
 
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /**
  * One subtask's place in its job, as the JobManager decided it. Only the JobManager sees the whole graph, so this is
  * how all TaskManagers agree on the run and on the workers' numbers.
  *
  * <p>It travels in a field added to the deployment descriptor, as an array of the JDK's own types: a version, then the
- * fields below in order. Java serialization skips the field where a TaskManager has no agent.
+ * fields below in order. Java serialization skips the field where a TaskManager has no agent. Fields may be
+ * appended within a version, so that the JobManager's agent may be older or newer than a TaskManager's.
  */
 final class Assignment {
   private static final int VERSION = 1;
@@ -26,15 +29,19 @@ final class Assignment {
   int[][] receivers;
   /** For each produced partition, the index of the gate through which it is read. */
   int[] channels;
+  int attempt;
+  /** Subtasks that have finished, and whose ends this one must repeat. They have no inputs or outputs. */
+  List<Assignment> finished = List.of();
 
   Object encode() {
     return new Object[] {
-      VERSION, job, run, workers, worker, op, name, process, host, firstSenders, receivers, channels
+      VERSION, job, run, workers, worker, op, name, process, host, firstSenders, receivers, channels, attempt,
+      finished.stream().map(Assignment::encode).toArray()
     };
   }
 
   static Assignment decode(Object encoded) {
-    final var fields = List.of((Object[]) encoded).iterator();
+    final var fields = Arrays.asList((Object[]) encoded).iterator();
     final int version = (Integer) fields.next();
     if (version != VERSION) {
       throw new IllegalArgumentException(
@@ -52,6 +59,10 @@ final class Assignment {
     result.firstSenders = (int[]) fields.next();
     result.receivers = (int[][]) fields.next();
     result.channels = (int[]) fields.next();
+    if (fields.hasNext()) {
+      result.attempt = (Integer) fields.next();
+      result.finished = Arrays.stream((Object[]) fields.next()).map(Assignment::decode).collect(Collectors.toList());
+    }
     return result;
   }
 }

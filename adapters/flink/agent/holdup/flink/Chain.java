@@ -11,7 +11,6 @@ import org.apache.flink.streaming.api.operators.AbstractStreamOperator;
 import org.apache.flink.streaming.api.operators.AbstractStreamOperatorV2;
 import org.apache.flink.streaming.api.operators.AbstractUdfStreamOperator;
 import org.apache.flink.streaming.api.operators.StreamOperator;
-import org.apache.flink.streaming.api.operators.async.AsyncWaitOperator;
 import org.apache.flink.streaming.runtime.tasks.StreamTask;
 
 /**
@@ -68,12 +67,6 @@ final class Chain {
     return instance instanceof AbstractStreamOperator
         ? ((AbstractStreamOperator<?>) instance).getOperatorConfig()
         : null;
-  }
-
-  /** The operators that call outside systems asynchronously; empty if there are none. */
-  String asynchronous() {
-    return operators.stream().filter(operator -> operator.instance instanceof AsyncWaitOperator)
-        .map(operator -> operator.name).collect(Collectors.joining(" or "));
   }
 
   /** The operator that a stack, outermost frame first, ends in. Null if it is in none, or could be in several. */

@@ -25,6 +25,10 @@ final class Handle {
     }
   }
 
+  boolean isRetired() {
+    return state.get() == 0;
+  }
+
   /** Takes the pointer for good, once its borrower is done. Later calls return 0. */
   long retire() {
     while (true) {

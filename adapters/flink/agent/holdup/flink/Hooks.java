@@ -1,14 +1,16 @@
 package holdup.flink;
 
 import java.io.IOException;
+import java.util.Iterator;
 import org.apache.flink.runtime.deployment.TaskDeploymentDescriptor;
 import org.apache.flink.runtime.execution.Environment;
+import org.apache.flink.runtime.execution.ExecutionState;
 import org.apache.flink.runtime.executiongraph.Execution;
 import org.apache.flink.runtime.executiongraph.ExecutionGraph;
+import org.apache.flink.runtime.taskmanager.Task;
 import org.apache.flink.streaming.api.operators.StreamOperator;
 import org.apache.flink.streaming.runtime.tasks.OperatorChain;
 import org.apache.flink.streaming.runtime.tasks.StreamTask;
-import org.apache.flink.streaming.runtime.tasks.mailbox.MailboxProcessor;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,30 +51,50 @@ public final class Hooks {
   }
 
   public static void constructed(Tagged task) {
-    task.holdupTag(SUBMITTED.get());
+    task.holdupTag(new Attempt(SUBMITTED.get()));
     SUBMITTED.remove();
+  }
+
+  /**
+   * A TaskManager stops, or has lost a job's JobManager, and will fail that job's `tasks`. They are given up all at
+   * once, since the first to fail may cancel its readers.
+   */
+  public static void disconnecting(Iterator<Task> tasks) {
+    tasks.forEachRemaining(task -> {
+      if (!task.isCanceledOrFailed() && task.getExecutionState() != ExecutionState.FINISHED) {
+        ((Attempt) ((Tagged) task).holdupTag()).lose();
+      }
+    });
   }
 
   /** On the task's own thread, as is all that follows. */
   public static void starting(Tagged task) {
-    final Object tag = task.holdupTag();
+    final Attempt attempt = (Attempt) task.holdupTag();
+    final Object tag = attempt.orders;
     if (tag == null || tag instanceof String) {
       complain(tag == null ? "the JobManager needs the agent too" : (String) tag);
       return;
     }
     try {
-      open(Assignment.decode(tag));
+      open(attempt, Assignment.decode(tag));
     } catch (IOException | RuntimeException | LinkageError failure) {
       complain(failure.toString());
     }
   }
 
-  private static void open(Assignment assignment) throws IOException {
+  private static void open(Attempt attempt, Assignment assignment) throws IOException {
     final Session session = Session.join(assignment);
+    if (session == null) {
+      return;
+    }
     try {
-      CURRENT.set(session == null ? null : new Subtask(session, assignment));
+      CURRENT.set(new Subtask(session, assignment));
+      attempt.recordedBy(current());
+      for (Assignment finished : assignment.finished) {
+        session.openWorker(finished).end();
+      }
     } finally {
-      if (session != null && current() == null) {
+      if (current() == null) {
         session.leave();
       }
     }
@@ -89,11 +111,10 @@ public final class Hooks {
     }
   }
 
-  public static void beginning(
-      StreamTask<?, ?> task, MailboxProcessor loop, OperatorChain<?, ?> operators, StreamOperator<?> head) {
+  public static void beginning(StreamTask<?, ?> task, OperatorChain<?, ?> operators, StreamOperator<?> head) {
     try {
       if (current() != null) {
-        current().begin(task, loop, operators, head);
+        current().begin(task, operators, head);
       }
     } catch (RuntimeException | LinkageError failure) {
       complain("its operators could not be read: " + failure);

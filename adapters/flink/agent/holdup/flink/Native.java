@@ -83,6 +83,8 @@ final class Native {
 
   static native void end(long worker);
 
+  static native void abandon(long worker);
+
   static native void vital(long job, int worker, int sign, long value);
 
   static native void frame(long job, int worker, byte[] text);

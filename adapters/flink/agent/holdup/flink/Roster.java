@@ -3,9 +3,12 @@ package holdup.flink;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.flink.runtime.deployment.TaskDeploymentDescriptor;
+import org.apache.flink.runtime.execution.ExecutionState;
 import org.apache.flink.runtime.executiongraph.Execution;
 import org.apache.flink.runtime.executiongraph.ExecutionGraph;
 import org.apache.flink.runtime.executiongraph.ExecutionJobVertex;
@@ -22,6 +25,8 @@ import org.apache.flink.runtime.util.EnvironmentInformation;
 final class Roster {
   // The library cuts names at 1,024 bytes, which must not lose what tells two of them apart.
   private static final int MAX_NAME_CODE_POINTS = 240;
+  private static final Set<ExecutionState> ALIVE =
+      Set.of(ExecutionState.DEPLOYING, ExecutionState.INITIALIZING, ExecutionState.RUNNING);
 
   private final ExecutionGraph graph;
   private final Map<JobVertexID, Integer> firstWorkers = new HashMap<>();
@@ -29,6 +34,7 @@ final class Roster {
   private final Map<ExecutionVertex, Execution> deployed = new HashMap<>();
   private int workers;
   private String run;
+  private ExecutionVertex repeater;
 
   Roster(ExecutionGraph graph) {
     this.graph = graph;
@@ -51,21 +57,44 @@ final class Roster {
 
   synchronized Assignment assign(Execution execution, TaskDeploymentDescriptor descriptor) {
     final ExecutionVertex subtask = execution.getVertex();
-    final Assignment result = new Assignment();
+    final Assignment result = identify(execution);
     result.job = shorten(graph.getJobName());
     result.run = runOf(execution);
     result.workers = workers;
+    result.firstSenders = subtask.getJobVertex().getInputs().stream()
+        .mapToInt(input -> firstWorkers.get(input.getProducer().getJobVertexId()))
+        .toArray();
+    assignOutputs(subtask, descriptor, result);
+    result.finished = endsToRepeat(execution);
+    return result;
+  }
+
+  private Assignment identify(Execution execution) {
+    final ExecutionVertex subtask = execution.getVertex();
+    final Assignment result = new Assignment();
     result.worker = number(subtask.getID());
+    result.attempt = execution.getAttemptNumber();
     result.op = operators.get(subtask.getJobvertexId());
     result.name = result.op + " (" + (subtask.getParallelSubtaskIndex() + 1) + "/"
         + subtask.getTotalNumberOfParallelSubtasks() + ")";
     result.process = execution.getAssignedResourceLocation().getResourceID().getResourceIdString();
     result.host = execution.getAssignedResourceLocation().getHostname();
-    result.firstSenders = subtask.getJobVertex().getInputs().stream()
-        .mapToInt(input -> firstWorkers.get(input.getProducer().getJobVertexId()))
-        .toArray();
-    assignOutputs(subtask, descriptor, result);
     return result;
+  }
+
+  // While no subtask runs, the analyzer may close the generation, and the next awaits every worker. So the first
+  // subtask to come back ends the finished ones again. It does so at each attempt, since one may fail before it has.
+  private List<Assignment> endsToRepeat(Execution execution) {
+    final boolean first =
+        deployed.values().stream().noneMatch(other -> other != execution && ALIVE.contains(other.getState()));
+    if (!first && execution.getVertex() != repeater) {
+      return List.of();
+    }
+    final List<Assignment> finished = deployed.keySet().stream().map(ExecutionVertex::getCurrentExecutionAttempt)
+        .filter(other -> other.getState() == ExecutionState.FINISHED)
+        .map(this::identify).collect(Collectors.toList());
+    repeater = finished.isEmpty() ? null : execution.getVertex();
+    return finished;
   }
 
   private void assignOutputs(ExecutionVertex subtask, TaskDeploymentDescriptor descriptor, Assignment result) {

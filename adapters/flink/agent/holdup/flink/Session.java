@@ -25,6 +25,7 @@ final class Session {
   final Sampler sampler = new Sampler();
   private final Assignment first;
   private final long job;
+  private final Map<Integer, Worker> latest = new HashMap<>();
   private final Map<Thread, Handle> relays = new ConcurrentHashMap<>();
   private final CountDownLatch deserted = new CountDownLatch(1);
   private final AtomicBoolean toldOfOperators = new AtomicBoolean();
@@ -75,10 +76,24 @@ final class Session {
     return op;
   }
 
-  /** Only a member may call this. */
-  Handle openWorker(Assignment who) throws IOException {
-    return new Handle(checked(
-        Native.openWorker(job, who.worker, Native.text(who.name), Native.text(who.process), Native.text(who.host))));
+  /**
+   * Only a member may call this. Flink may deploy an attempt while an earlier one is still closing, or has yet to
+   * start. The later attempt is the worker, and the earlier records no more.
+   */
+  Worker openWorker(Assignment who) throws IOException {
+    synchronized (latest) {
+      final Worker other = latest.get(who.worker);
+      if (other != null && other.attempt > who.attempt) {
+        return new Worker(this, who, new Handle(0));
+      }
+      if (other != null) {
+        other.end();
+      }
+      final Worker worker = new Worker(this, who, new Handle(checked(
+          Native.openWorker(job, who.worker, Native.text(who.name), Native.text(who.process), Native.text(who.host)))));
+      latest.put(who.worker, worker);
+      return worker;
+    }
   }
 
   /** Only a member may call this. */

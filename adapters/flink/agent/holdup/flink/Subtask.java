@@ -20,7 +20,6 @@ import org.apache.flink.streaming.api.operators.StreamOperator;
 import org.apache.flink.streaming.runtime.tasks.OperatorChain;
 import org.apache.flink.streaming.runtime.tasks.SourceStreamTask;
 import org.apache.flink.streaming.runtime.tasks.StreamTask;
-import org.apache.flink.streaming.runtime.tasks.mailbox.MailboxProcessor;
 
 /**
  * Turns what the hooks see of one subtask into its worker's events. A run lasts for one network buffer or one mail, and
@@ -45,8 +44,6 @@ public final class Subtask {
   private BufferWritingResultPartition[] outputs = {};
   private Barriers barriers;
   private Sources sources;
-  private int asyncSystem = Sources.NOBODY;
-  private MailboxProcessor mailbox;
   private TaskIOMetricGroup gauges;
   private Counter records = new SimpleCounter();
   private long countedRecords;
@@ -57,20 +54,22 @@ public final class Subtask {
   private boolean legacySource;
   private volatile boolean outOfBuffers;
   private TimerGauge suspendedFor;
+  private boolean yielding;
   private long watermark = Long.MIN_VALUE;
   private boolean runHasOutput;
 
+  /** Takes over a membership of the session, unless it throws. */
   Subtask(Session session, Assignment assignment) throws IOException {
     this.session = session;
     this.assignment = assignment;
-    vitals = new Vitals(session, assignment.worker);
     mainOp = session.operator(assignment.op);
     checkpointOp = session.operator("checkpoint of " + assignment.op);
     alignmentOp = session.operator("watermark alignment of " + assignment.op);
     op = mainOp;
     // Restoring takes as long as the state is large. Under a name of its own it is compared with nobody's.
     final int restoreOp = session.operator("restore of " + assignment.name);
-    worker = new Worker(session, assignment);
+    worker = session.openWorker(assignment);
+    vitals = new Vitals(worker);
     worker.run(restoreOp);
     session.sampler.watch(vitals);
   }
@@ -111,10 +110,12 @@ public final class Subtask {
     return links;
   }
 
-  /** State is restored, and processing begins. `head` is null in a subtask that had finished before the restart. */
+  /**
+   * State is restored, and processing begins, with the records that an unaligned checkpoint found in flight. `head` is
+   * null in a subtask that had finished before the restart.
+   */
   @SuppressWarnings("deprecation")
-  void begin(StreamTask<?, ?> task, MailboxProcessor loop, OperatorChain<?, ?> operators, StreamOperator<?> head) {
-    mailbox = loop;
+  void begin(StreamTask<?, ?> task, OperatorChain<?, ?> operators, StreamOperator<?> head) {
     readsOutside = inputs.length == 0 || !operators.getSourceTaskInputs().isEmpty();
     legacySource = task instanceof SourceStreamTask;
     learnChain(task, operators);
@@ -136,12 +137,8 @@ public final class Subtask {
   private void learnChain(StreamTask<?, ?> task, OperatorChain<?, ?> operators) {
     final List<StreamOperator<?>> all = new ArrayList<>();
     operators.getAllOperators().forEach(wrapper -> all.add(wrapper.getStreamOperator()));
-    final Chain chain = new Chain(task, all);
     sources = new Sources(session, all);
-    if (!chain.asynchronous().isEmpty()) {
-      asyncSystem = session.operator(chain.asynchronous());
-    }
-    vitals.begin(chain, sources, outputs.length == 0 ? null : gauges.getNumRecordsOutCounter());
+    vitals.begin(new Chain(task, all), sources, outputs.length == 0 ? null : gauges.getNumRecordsOutCounter());
   }
 
   /** The task cannot go on for now. Which of its gauges Flink is about to start says why. */
@@ -151,11 +148,8 @@ public final class Subtask {
 
   /** The thread will block on its empty mailbox. As in Flink's UI, it is busy while its state changelog catches up. */
   public void awaitMail() {
-    if (!isTraced()) {
-      return;
-    }
-    if (mailbox.isDefaultActionAvailable()) {
-      yielded();
+    if (yielding || !isTraced()) {
+      yielding = false;
     } else if (suspendedFor == gauges.getSoftBackPressuredTimePerSecond()) {
       block();
     } else if (state != State.IDLE && suspendedFor != gauges.getChangelogBusyTimeMsPerSecond()) {
@@ -164,11 +158,20 @@ public final class Subtask {
     }
   }
 
-  // An operator waits in the middle of its work. Only asynchronous I/O is known to be waiting for an outside system.
-  private void yielded() {
-    if (asyncSystem != Sources.NOBODY) {
+  /** The outside system that an asynchronous I/O operator calls. */
+  public int systemOf(StreamOperator<?> operator) {
+    return session.operator(Chain.nameOf(operator));
+  }
+
+  /**
+   * An operator will await mail in the middle of its work. Only asynchronous I/O is known to wait for an outside
+   * `system`. For any other operator that is null, and the wait is part of its run.
+   */
+  public void yields(Integer system) {
+    yielding = true;
+    if (system != null && isTraced()) {
       finishRun(State.BLOCKED);
-      worker.waitFor(op, asyncSystem);
+      worker.waitFor(op, system);
     }
   }
 
@@ -222,6 +225,13 @@ public final class Subtask {
     }
     if (isTraced()) {
       worker.run(op);
+    }
+  }
+
+  /** A buffer comes from a checkpoint. Nobody in this run has sent it. */
+  public void recovered() {
+    if (isTraced()) {
+      startRun();
     }
   }
 
@@ -296,7 +306,13 @@ public final class Subtask {
   void release() {
     if (users.decrementAndGet() == 0) {
       worker.end();
+      session.leave();
     }
+  }
+
+  /** From any thread: the job has lost this subtask, which is missing from now on however its task stops. */
+  void abandon() {
+    worker.abandon();
   }
 
   boolean isIdle() {

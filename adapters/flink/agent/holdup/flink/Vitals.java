@@ -10,8 +10,7 @@ import org.apache.flink.util.ExceptionUtils;
 
 /** What goes on beside a subtask's runs and waits. Its threads note it here, and the {@link Sampler} passes it on. */
 public final class Vitals {
-  private final Session session;
-  private final int worker;
+  private final Worker worker;
   private final Thread thread = Thread.currentThread();
   private final Map<Object, Long> uploads = new ConcurrentHashMap<>();
   private volatile Chain chain;
@@ -23,8 +22,7 @@ public final class Vitals {
   private volatile boolean watermarkAwaited;
   private volatile boolean running = true;
 
-  Vitals(Session session, int worker) {
-    this.session = session;
+  Vitals(Worker worker) {
     this.worker = worker;
   }
 
@@ -115,13 +113,13 @@ public final class Vitals {
   // Until the subtask stops it is a member of the session, which is then open.
   private synchronized void tell(int sign, long value) {
     if (!stopped) {
-      session.vital(worker, sign, value);
+      worker.vital(sign, value);
     }
   }
 
   private synchronized void tell(String frame) {
     if (!stopped) {
-      session.frame(worker, frame);
+      worker.frame(frame);
     }
   }
 }

@@ -1,20 +1,22 @@
 package holdup.flink;
 
-import java.io.IOException;
-
-/** A subtask's timeline. An event is dropped if it comes after the end, or while another thread is recording one. */
+/**
+ * The timeline of one attempt at a subtask. An event is dropped if it comes after the end, or while another thread is
+ * recording one.
+ */
 final class Worker {
   private enum Call { RUN, RECORDS, IDLE, WAIT_ON, WAIT_FOR, RECV, OUTPUT }
 
+  final int attempt;
   private final Session session;
   private final int number;
   private final Handle handle;
 
-  /** Takes over a membership of the session, unless it throws. */
-  Worker(Session session, Assignment assignment) throws IOException {
+  Worker(Session session, Assignment assignment, Handle handle) {
     this.session = session;
     number = assignment.worker;
-    handle = session.openWorker(assignment);
+    attempt = assignment.attempt;
+    this.handle = handle;
   }
 
   void run(int op) {
@@ -47,12 +49,32 @@ final class Worker {
 
   /** This goes through the calling thread's own ring, so it competes with nothing. */
   void send(long agoNs, int to, int ch, long seq) {
-    session.send(agoNs, number, to, ch, seq);
+    if (!handle.isRetired()) {
+      session.send(agoNs, number, to, ch, seq);
+    }
   }
 
-  void end() {
+  /** Only a member of the session may call this. */
+  void vital(int sign, long value) {
+    if (!handle.isRetired()) {
+      session.vital(number, sign, value);
+    }
+  }
+
+  /** Only a member of the session may call this. */
+  void frame(String text) {
+    if (!handle.isRetired()) {
+      session.frame(number, text);
+    }
+  }
+
+  /** Of this and {@link #abandon}, the first call counts. When either returns, the number is free to be opened. */
+  synchronized void end() {
     Native.end(handle.retire());
-    session.leave();
+  }
+
+  synchronized void abandon() {
+    Native.abandon(handle.retire());
   }
 
   private void record(Call call, int label, int peer, long value) {

@@ -27,12 +27,13 @@ import org.apache.flink.runtime.io.network.partition.consumer.InputChannel.Buffe
 import org.apache.flink.runtime.metrics.TimerGauge;
 import org.apache.flink.runtime.operators.coordination.CoordinatorStore;
 import org.apache.flink.runtime.source.event.WatermarkAlignmentEvent;
+import org.apache.flink.runtime.taskexecutor.JobTable;
+import org.apache.flink.runtime.taskexecutor.slot.TaskSlotTable;
 import org.apache.flink.runtime.taskmanager.Task;
 import org.apache.flink.streaming.api.operators.StreamOperator;
 import org.apache.flink.streaming.api.watermark.Watermark;
 import org.apache.flink.streaming.runtime.tasks.OperatorChain;
 import org.apache.flink.streaming.runtime.tasks.StreamTask;
-import org.apache.flink.streaming.runtime.tasks.mailbox.MailboxProcessor;
 import org.apache.flink.streaming.runtime.watermarkstatus.WatermarkStatus;
 
 /**
@@ -60,6 +61,13 @@ final class Advices {
     @OnMethodExit(suppress = Throwable.class)
     static void exit(@This Object task) {
       Hooks.constructed((Tagged) task);
+    }
+  }
+
+  interface Disconnect {
+    @OnMethodEnter(suppress = Throwable.class)
+    static void enter(@FieldValue("taskSlotTable") TaskSlotTable<Task> slots, @Argument(0) JobTable.Connection job) {
+      Hooks.disconnecting(slots.getTasks(job.getJobId()));
     }
   }
 
@@ -91,13 +99,12 @@ final class Advices {
   }
 
   interface Begin {
-    @OnMethodEnter(suppress = Throwable.class)
-    static void enter(
+    @OnMethodExit(suppress = Throwable.class)
+    static void exit(
         @This StreamTask<?, ?> task,
-        @FieldValue("mailboxProcessor") MailboxProcessor loop,
         @FieldValue("mainOperator") StreamOperator<?> head,
         @FieldValue("operatorChain") OperatorChain<?, ?> chain) {
-      Hooks.beginning(task, loop, chain, head);
+      Hooks.beginning(task, chain, head);
     }
   }
 
@@ -117,6 +124,27 @@ final class Advices {
       final Subtask subtask = Hooks.current();
       if (subtask != null) {
         subtask.awaitMail();
+      }
+    }
+  }
+
+  // Each operator has an executor of its own.
+  interface OpenAsync {
+    @OnMethodEnter(suppress = Throwable.class)
+    static void enter(@This StreamOperator<?> operator, @FieldValue("mailboxExecutor") Object executor) {
+      final Subtask subtask = Hooks.current();
+      if (subtask != null) {
+        ((Tagged) executor).holdupTag(subtask.systemOf(operator));
+      }
+    }
+  }
+
+  interface Yield {
+    @OnMethodEnter(suppress = Throwable.class)
+    static void enter(@This Object executor) {
+      final Subtask subtask = Hooks.current();
+      if (subtask != null) {
+        subtask.yields((Integer) ((Tagged) executor).holdupTag());
       }
     }
   }
@@ -168,6 +196,16 @@ final class Advices {
       final Subtask subtask = Hooks.current();
       if (subtask != null && next.isPresent()) {
         subtask.received(channel.getChannelInfo(), next.get().getSequenceNumber(), next.get().hasPriority());
+      }
+    }
+  }
+
+  interface Recover {
+    @OnMethodExit(suppress = Throwable.class)
+    static void exit(@Return Optional<BufferAndAvailability> next) {
+      final Subtask subtask = Hooks.current();
+      if (subtask != null && next.isPresent()) {
+        subtask.recovered();
       }
     }
   }

@@ -40,6 +40,7 @@ public final class Weaver {
   private static final String TASK = RUNTIME + "taskmanager.Task";
   private static final String SUBPARTITION = NETWORK + "partition.PipelinedSubpartition";
   private static final String POOL = NETWORK + "buffer.LocalBufferPool";
+  private static final String EXECUTOR = TASKS + "mailbox.MailboxExecutorImpl";
   private static final String SOURCE_METRICS = RUNTIME + "metrics.groups.InternalSourceReaderMetricGroup";
 
   private final ClassFileLocator files = new ClassFileLocator.Compound(
@@ -69,22 +70,26 @@ public final class Weaver {
   }
 
   private void plan() {
-    List.of(FACTORY, DESCRIPTOR, TASK, SUBPARTITION, POOL).forEach(this::tag);
+    List.of(FACTORY, DESCRIPTOR, TASK, SUBPARTITION, POOL, EXECUTOR).forEach(this::tag);
     hook(FACTORY, named("createDeploymentDescriptor"), "Deploy");
     hook(RUNTIME + "taskexecutor.TaskExecutor", named("submitTask"), "Submit");
+    hook(RUNTIME + "taskexecutor.TaskExecutor", named("disconnectJobManagerConnection"), "Disconnect");
     hook(TASK, isConstructor(), "Construct");
     hook(TASK, named("doRun"), "Start");
     hook(TASK, named("releaseResources"), "Release");
     hook(TASKS + "StreamTask", named("restore"), "Restore");
-    hook(TASKS + "StreamTask", named("invoke"), "Begin");
+    hook(TASKS + "StreamTask", named("restoreStateAndGates"), "Begin");
     hook(TASKS + "mailbox.GaugePeriodTimer", isConstructor(), "Suspend");
     hook(TASKS + "mailbox.TaskMailboxImpl", named("take"), "TakeMail");
     hook(TASKS + "mailbox.Mail", named("run"), "RunMail");
+    hook(STREAMING + "api.operators.async.AsyncWaitOperator", named("open"), "OpenAsync");
+    hook(EXECUTOR, named("yield"), "Yield");
     hook(SUBPARTITION, named("notifyDataAvailable"), "Offer");
     hook(SUBPARTITION, named("pollBuffer"), "Send");
     hook(SUBPARTITION, named("release"), "CloseLink");
     hook(NETWORK + "partition.consumer.LocalInputChannel", named("getNextBuffer"), "Receive");
     hook(NETWORK + "partition.consumer.RemoteInputChannel", named("getNextBuffer"), "Receive");
+    hook(NETWORK + "partition.consumer.RecoveredInputChannel", named("getNextBuffer"), "Recover");
     hook(NETWORK + "partition.BufferWritingResultPartition", named("requestNewBufferBuilderFromPool"), "BeginBuffer");
     hook(POOL, named("requestBufferBuilderBlocking"), "AwaitBuffer");
     tag(SOURCE_METRICS);

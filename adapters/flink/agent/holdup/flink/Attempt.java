@@ -1,0 +1,27 @@
+package holdup.flink;
+
+/** One deployment of a subtask on a TaskManager, which may be lost before or after its thread begins to record. */
+final class Attempt {
+  /** An encoded {@link Assignment}, the reason why there is none, or null if the JobManager has no agent. */
+  final Object orders;
+  private Subtask subtask;
+  private boolean lost;
+
+  Attempt(Object orders) {
+    this.orders = orders;
+  }
+
+  synchronized void recordedBy(Subtask recorder) {
+    subtask = recorder;
+    if (lost) {
+      subtask.abandon();
+    }
+  }
+
+  synchronized void lose() {
+    lost = true;
+    if (subtask != null) {
+      subtask.abandon();
+    }
+  }
+}

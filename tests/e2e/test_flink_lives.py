@@ -1,0 +1,145 @@
+"""What reports say of a real Flink job's subtasks as they finish, fail over, are lost and come back."""
+
+import json
+import re
+import signal
+import time
+from collections import Counter
+from itertools import dropwhile
+from pathlib import Path
+
+import pytest
+from local_cluster import Cluster, Json, wait_for
+from local_flink import Flink
+from test_flink import agent  # noqa: F401 (a fixture)
+
+pytestmark = pytest.mark.xdist_group("flink-lives")
+JOB = "shipments"
+
+
+class LoneFlink(Flink):
+    first_task_managers = 1
+
+
+def named(report: Json, prefix: str) -> list[Json]:
+    return [worker for worker in report["workers"] if worker.get("name", "").startswith(prefix)]
+
+
+def is_at_work(worker: Json) -> bool:
+    return worker.get("records", 0) > 0 and not worker.get("ended")
+
+
+def runs_beside_its_finished_backfill(report: Json) -> bool:
+    working = [w for w in named(report, "Source: parcels") if is_at_work(w)]
+    finished = [w for w in named(report, "Source: history") if w.get("ended")]
+    return bool(report["complete"]) and len(working) == len(finished) == 2
+
+
+def events_since(cluster: Cluster, since: float, trace: Path) -> list[Json]:
+    if cluster.run("export", "--job", JOB, "--from", int(since), "--out", trace).returncode != 0:
+        return []
+    return [e for e in map(json.loads, trace.read_text().splitlines()) if e.get("t", 0) > since * 1e9]
+
+
+def test_an_attempt_is_recorded_though_the_last_is_still_closing(cluster: Cluster, tmp_path: Path) -> None:
+    flink = LoneFlink(tmp_path, cluster.address, {"parallelism.default": 2, "heartbeat.timeout": "8s"})
+    flink.own_settings[1] = {"heartbeat.timeout": "5min"}
+    with flink:
+        flink.submit(JOB, "Shipments", flink.faults, "backfill")  # its finished part keeps the run the same
+        flink.set_faults(stuck_close_0=1, stuck_close_1=1)
+        cluster.wait_for_report(JOB, runs_beside_its_finished_backfill)
+
+        def scheduled() -> list[str]:
+            return re.findall(r"parcels.*_(\d)_1\) switched from CREATED to SCHEDULED", flink.log("jobmanager"))
+
+        # A slot counts as the job's until its task has closed. The one that is freed goes to the first to ask.
+        flink.task_managers[1].send_signal(signal.SIGSTOP)
+        first = int(wait_for(scheduled, "Flink to give up the TaskManager")[0])
+        flink.set_faults(**{f"stuck_close_{first}": 1})
+        flink.task_managers[1].send_signal(signal.SIGCONT)
+        subtask = f"Source: parcels -> weigh -> Sink: Writer ({first + 1}/2)"
+        wait_for(lambda: f"Received task {subtask}#1" in flink.log("tm-1"), "its next attempt")
+        back = time.time()
+        cluster.wait_for_report(JOB, lambda r: r["window"] > back and any(map(is_at_work, named(r, subtask))))
+
+        freed = f"Freeing task resources for {subtask}#0"
+        assert freed not in flink.log("tm-1")
+        flink.set_faults()
+        wait_for(lambda: freed in flink.log("tm-1"), "its first attempt to close")
+        closed = time.time()
+        cluster.wait_for_report(JOB, lambda r: r["window"] > closed + 1 and runs_beside_its_finished_backfill(r))
+
+
+def test_finished_subtasks_are_still_ended_after_a_long_failover(cluster: Cluster, tmp_path: Path) -> None:
+    delay_s = 15  # in which the generation closes, as no worker runs
+    settings = {"parallelism.default": 2, "restart-strategy.fixed-delay.delay": f"{delay_s}s"}
+    with LoneFlink(tmp_path, cluster.address, settings) as flink:
+        flink.submit(JOB, "Shipments", flink.faults, "backfill")
+        cluster.wait_for_report(JOB, runs_beside_its_finished_backfill)
+        back = time.time() + delay_s
+        flink.set_faults(failing_attempt=0)
+        cluster.wait_for_report(JOB, lambda r: r["window"] > back and runs_beside_its_finished_backfill(r), 90)
+
+
+def test_a_task_manager_that_is_told_to_stop_leaves_its_subtasks_missing(cluster: Cluster, tmp_path: Path) -> None:
+    settings = {"taskmanager.numberOfTaskSlots": 2}
+    with Flink(tmp_path, cluster.address, settings) as flink:
+        flink.submit(JOB, "Shipments", flink.faults)
+        running = time.time()
+        before = cluster.wait_for_report(JOB, lambda report: report["complete"] and report["window"] > running)
+        flink.task_managers[2].terminate()
+        flink.task_managers[2].wait(60)
+        stopped = time.time()
+        after = cluster.wait_for_report(JOB, lambda report: report["window"] > stopped)
+        lost = {worker["worker"]: "silent" for worker in before["workers"] if worker["process"] == "tm-2"}
+        assert len(lost) == 2
+        assert {worker["worker"]: worker["reason"] for worker in after["missing"]} == lost
+
+
+def test_records_that_were_in_flight_are_work_and_not_part_of_the_restore(cluster: Cluster, tmp_path: Path) -> None:
+    settings = {
+        "parallelism.default": 2,
+        "execution.checkpointing.interval": "1s",
+        "execution.checkpointing.unaligned.enabled": "true",
+    }
+    with LoneFlink(tmp_path, cluster.address, settings) as flink:
+        job_id = flink.submit(JOB, "Shipments", flink.faults, "keyed")
+        flink.set_faults(slow_subtask=0, slow_factor=25)
+
+        def in_flight_bytes() -> int:
+            latest = flink.rest(f"/jobs/{job_id}/checkpoints").get("latest", {}).get("completed") or {}
+            return int(latest.get("persisted_data", 0))
+
+        wait_for(lambda: in_flight_bytes() > 100_000, "a checkpoint with many records in flight", 90)
+        failed = time.time()
+        flink.set_faults(slow_subtask=0, slow_factor=25, failing_attempt=0)
+
+        def first_work() -> list[Json]:
+            """The straggler's events from its restore to the first records that are counted."""
+            events = [e for e in events_since(cluster, failed, tmp_path / "trace.jsonl") if e["worker"] == 2]
+            since = list(dropwhile(lambda e: not e.get("op", "").startswith("restore of"), events))
+            return next((since[:i] for i, event in enumerate(since) if event.get("records")), [])
+
+        work = wait_for(first_work, "records", 90)
+        assert [e["op"] for e in work if e["ev"] == "run"][-1] == "weigh -> Sink: Writer"
+        assert "recv" not in {e["ev"] for e in work}, "it got through the records in flight, and none was counted"
+
+
+def test_a_wait_in_a_chain_is_for_the_system_of_the_operator_that_waits(cluster: Cluster, tmp_path: Path) -> None:
+    with LoneFlink(tmp_path, cluster.address, {"parallelism.default": 1}) as flink:
+        flink.submit(JOB, "Shipments", flink.faults, "keyed", "async")
+
+        def shares(since: float) -> dict[str, float]:
+            """Of 3 s or more of the chain's time, by outside system, "run" or "wait"."""
+            events = events_since(cluster, since, tmp_path / "trace.jsonl")
+            steps = [e for e in events if e["worker"] == 1 and e["ev"] in ("run", "wait")]
+            spent: Counter[str] = Counter()
+            for step, following in zip(steps, steps[1:]):
+                spent[step.get("for", step["ev"])] += following["t"] - step["t"]
+            return {what: ns / spent.total() for what, ns in spent.items()} if spent.total() > 3e9 else {}
+
+        for slow, expected in [("customs", "customs"), ("tariff", "tariff"), ("depot", "run")]:
+            flink.set_faults(**{f"{slow}_ms": 300})
+            since = time.time() + 1
+            found = wait_for(lambda: shares(since), "the chain's events")
+            assert found.get(expected, 0) > 0.6, (slow, found)
