@@ -124,12 +124,22 @@ def test_late_receiver_is_not_woken_by_a_message_that_waited_for_it(shared_clust
     assert kinds(events, 1)[-4:] == ["wait", "run", "recv", "end"]
 
 
-@pytest.mark.parametrize("yields, ending", [("false", ["recv", "run"]), ("true", ["run", "recv"])])
-def test_large_irecv_is_probed_for_unless_that_would_yield_the_core(
-    cluster: Cluster, tmp_path: Path, yields: str, ending: list[str]
+@pytest.mark.parametrize("yields", ["false", "true"])
+def test_large_irecv_that_was_posted_first_is_woken_by_its_message(
+    cluster: Cluster, tmp_path: Path, yields: str
 ) -> None:
     _, events = record(cluster, "late_sender", tmp_path, OMPI_MCA_mpi_yield_when_idle=yields)
-    assert kinds(events, 1)[-4:] == ["wait", *ending, "end"]
+    assert kinds(events, 1)[-4:] == ["wait", "recv", "run", "end"]
+
+
+def test_late_irecv_is_not_woken_by_a_message_that_waited_for_it(shared_cluster: Cluster, tmp_path: Path) -> None:
+    _, events = record(shared_cluster, "late_irecv", tmp_path, OMPI_MCA_btl="self,tcp")
+    assert kinds(events, 1)[-4:] == ["wait", "run", "recv", "end"]
+
+
+def test_calls_from_a_global_objects_destructor_are_recorded(shared_cluster: Cluster, tmp_path: Path) -> None:
+    _, events = record(shared_cluster, "at_exit", tmp_path)
+    assert len(messages(events, "send")) == len(messages(events, "recv")) == 1
 
 
 def test_job_runs_as_before_when_nothing_can_be_recorded(tmp_path: Path) -> None:

@@ -78,6 +78,21 @@ def test_fatal_errors_end_the_program(mpi: Mpi) -> None:
         assert status != 0 or "persistent" in case
 
 
+@pytest.mark.parametrize("case", ["beside-large", "beside-large-probed"])
+def test_a_large_receive_changes_no_error_beside_it(mpi: Mpi, case: str) -> None:
+    mpi.environment["OMPI_MCA_mpi_yield_when_idle"] = "0"
+    status, output = mpi.compare("return", case)
+    assert status == 0 and output.startswith("code")
+
+
+def test_the_loaders_pending_error_is_kept(mpi: Mpi) -> None:
+    assert mpi.compare("fatal", "dlerror")[1].startswith("libabsent.so")
+
+
+def test_many_receives_take_no_quadratic_time(mpi: Mpi) -> None:
+    assert float(mpi.run(2, [ROOT / "build/mpi_errors", "fatal", "many"], recorded=True)[1]) < 1
+
+
 def test_sends_that_need_no_receive_still_need_none(mpi: Mpi) -> None:
     size = 65536 if mpi.environment["OMPI_MCA_pml"] == "ucx" else 200
     assert mpi.compare("fatal", f"send-first-{size}") == (0, "sent first\n")

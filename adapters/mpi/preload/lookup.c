@@ -1,12 +1,10 @@
 #include "lookup.h"
 
 #include <dlfcn.h>
-#include <stdbool.h>
 #include <stdlib.h>
 #include <string.h>
 
-// Then every file sees that MPI first. Otherwise MPI comes with a plugin, and another plugin may bring another.
-static bool mpi_was_linked;
+bool mpi_was_linked;
 
 __attribute__((constructor)) static void note_linked_mpi(void) {
   mpi_was_linked = dlsym(RTLD_NEXT, "MPI_Init") != NULL;

@@ -2,6 +2,10 @@
 #pragma once
 
 #include <link.h>
+#include <stdbool.h>
+
+// Then every file sees that MPI first. Otherwise MPI comes with a plugin, and another plugin may bring another.
+extern bool mpi_was_linked;
 
 // The loaded file that holds `address`, or null.
 struct link_map* file_of(const void* address);

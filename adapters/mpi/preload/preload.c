@@ -16,6 +16,10 @@
 // Open MPI 3, 4 and 5 share this name, and with it their handles and constants.
 static const char kOpenMpi[] = "libmpi.so.40";
 
+#define NAME(name) "MPI_" #name,
+static const char* const kNames[] = {HOLDUP_MPI_FUNCTIONS(NAME)};
+enum { kFunctions = sizeof kNames / sizeof *kNames };
+
 static void* open_mpi;
 static void* _Atomic recorder;
 static atomic_bool saw_init;
@@ -38,11 +42,9 @@ static void stand_aside(const void* function, const char* reason) {
 
 // A profiler's wrapper, which the recorder would bypass.
 static void* other_wrapper(const void* site) {
-#define NAME(name) "MPI_" #name,
-  static const char* const names[] = {HOLDUP_MPI_FUNCTIONS(NAME)};
-  for (size_t i = 0; i < sizeof names / sizeof *names; ++i) {
-    void* own = own_definition(names[i], site);
-    if (own != dlsym(open_mpi, names[i])) return own;
+  for (size_t i = 0; i < kFunctions; ++i) {
+    void* own = own_definition(kNames[i], site);
+    if (own != dlsym(open_mpi, kNames[i])) return own;
   }
   return NULL;
 }
@@ -62,15 +64,44 @@ static void load_recorder(const void* init, const void* site) {
 // For a program that calls MPI only if the function exists, and found this library's.
 static int no_mpi(void) { return 1; }
 
-static void* choose(const char* name, const void* site) {
+static void* search(const char* name, const void* site) {
   void* own = own_definition(name, site);
   if (own == NULL) return NULL;
   dlopen(file_of(own)->l_name, RTLD_LAZY | RTLD_NOLOAD);  // the choice is kept, so the file must stay
-  if (strncmp(name, "MPI_Init", strlen("MPI_Init")) == 0 && recorder == NULL) {
+  return recorder != NULL && own == dlsym(open_mpi, name) ? dlsym(recorder, name) : own;
+}
+
+// A search clears the error that the program may be about to ask dlerror for. So where the choices are the same for
+// all sites, they are made as MPI starts, which clears it anyway.
+static void* _Atomic for_all_sites[kFunctions];
+
+static void* choose_at_start(const char* name, const void* site) {
+  void* own = own_definition(name, site);
+  if (own != NULL && recorder == NULL) {
     saw_init = true;
     load_recorder(own, site);
   }
-  return recorder != NULL && own == dlsym(open_mpi, name) ? dlsym(recorder, name) : own;
+  for (size_t i = 0; mpi_was_linked && i < kFunctions; ++i) {
+    if (dlsym(RTLD_NEXT, kNames[i]) != NULL) for_all_sites[i] = search(kNames[i], site);
+  }
+  void* target = search(name, site);
+  dlerror();  // the program must not see these searches' failures
+  return target;
+}
+
+static void* choose(const char* name, const void* site) {
+  if (strncmp(name, "MPI_Init", strlen("MPI_Init")) == 0) return choose_at_start(name, site);
+  for (size_t i = 0; i < kFunctions; ++i) {
+    if (for_all_sites[i] != NULL && strcmp(name, kNames[i]) == 0) return for_all_sites[i];
+  }
+  const char* error = dlerror();
+  char* pending = error != NULL ? strdup(error) : NULL;
+  void* target = search(name, site);
+  dlerror();
+  // No call sets that error, but this one fails with a message that ends in it.
+  if (pending != NULL) (void)dlsym(RTLD_DEFAULT, pending);
+  free(pending);
+  return target;
 }
 
 // The choices made so far. They are only ever added to, so no call takes a lock.
@@ -90,7 +121,6 @@ void* holdup_mpi_target(const char* name, const void* site) {
     if (known->site == site && known->name == name) return known->target;
   }
   void* target = choose(name, site);
-  dlerror();  // the program must not see these searches' failures
   if (target == NULL) return (void*)no_mpi;
   struct choice* fresh = malloc(sizeof *fresh);
   if (fresh != NULL) {

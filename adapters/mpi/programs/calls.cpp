@@ -361,6 +361,32 @@ void late_receiver() {
   rendezvous();
 }
 
+void late_irecv() {
+  std::vector<int> data(kLarge);
+  MPI_Request request = MPI_REQUEST_NULL;
+  if (rank == 0) MPI_Send(data.data(), 1, MPI_INT, 1, 0, MPI_COMM_WORLD);  // which connects them
+  if (rank == 1) MPI_Recv(data.data(), 1, MPI_INT, 0, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+  MPI_Barrier(MPI_COMM_WORLD);
+  if (rank == 0) MPI_Send(data.data(), kLarge, MPI_INT, 1, 0, MPI_COMM_WORLD);
+  if (rank != 1) return;
+  std::this_thread::sleep_for(3 * kLate);
+  MPI_Irecv(data.data(), kLarge, MPI_INT, 0, 0, MPI_COMM_WORLD, &request);
+  MPI_Wait(&request, MPI_STATUS_IGNORE);
+}
+
+// It is older than the recorder, so it is destroyed after the exit handlers that the recorder has registered.
+struct LastStep {
+  ~LastStep() {
+    if (!wanted) return;
+    if (rank == 0) MPI_Send(nullptr, 0, MPI_INT, 1, 0, MPI_COMM_WORLD);
+    if (rank == 1) MPI_Recv(nullptr, 0, MPI_INT, 0, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+    MPI_Finalize();
+  }
+  bool wanted = false;
+} last_step;
+
+void at_exit() { last_step.wanted = true; }
+
 void late_sender() {
   std::vector<int> data(kLarge);
   MPI_Request request = MPI_REQUEST_NULL;
@@ -383,6 +409,8 @@ int main(int argc, char** argv) {
                                                        {"late_sender", late_sender},
                                                        {"second_thread", second_thread},
                                                        {"doubtful", doubtful},
+                                                       {"late_irecv", late_irecv},
+                                                       {"at_exit", at_exit},
                                                        {"gives_up", gives_up}};
   if (argc != 3 || !scenarios.contains(argv[1])) return 2;
   const auto scenario = scenarios.at(argv[1]);
@@ -392,5 +420,6 @@ int main(int argc, char** argv) {
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   out.open(argv[2] + ("/" + std::to_string(rank)));
   scenario();
+  if (last_step.wanted) return 0;
   MPI_Finalize();
 }

@@ -1,5 +1,6 @@
 // Fails in one way on two ranks, and prints what rank 1 saw. The library must change none of it.
 // Usage: mpi_errors return|throw|jump|fatal [CASE]
+#include <dlfcn.h>
 #include <mpi.h>
 
 #include <algorithm>
@@ -7,8 +8,10 @@
 #include <chrono>
 #include <csetjmp>
 #include <cstdio>
+#include <ctime>
 #include <functional>
 #include <string>
+#include <thread>
 #include <vector>
 
 namespace {
@@ -128,6 +131,50 @@ void send_first(int bytes) {
   if (rank == 1) std::puts("sent first");
 }
 
+// A message that is too long has been sent, and rank 1 posts a large receive before or after the one that takes it.
+void beside_large(bool probed) {
+  std::vector<char> large(4016);
+  std::array<int, 4> small{};
+  std::array<MPI_Request, 2> r{};
+  const auto receive_small = [&] { MPI_Irecv(small.data(), 2, MPI_INT, 0, 0, MPI_COMM_WORLD, r.data()); };
+  MPI_Barrier(MPI_COMM_WORLD);
+  if (rank == 0) {
+    MPI_Recv(nullptr, 0, MPI_INT, 1, 2, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+    MPI_Isend(small.data(), 4, MPI_INT, 1, 0, MPI_COMM_WORLD, r.data());
+    MPI_Isend(large.data(), std::ssize(large), MPI_CHAR, 1, 1, MPI_COMM_WORLD, &r[1]);
+  } else {
+    MPI_Send(nullptr, 0, MPI_INT, 0, 2, MPI_COMM_WORLD);
+    std::this_thread::sleep_for(300ms);
+    if (probed) MPI_Probe(0, 1, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+    if (probed) receive_small();
+    MPI_Irecv(large.data(), std::ssize(large), MPI_CHAR, 0, 1, MPI_COMM_WORLD, &r[1]);
+    if (!probed) receive_small();
+  }
+  const int code = MPI_Waitall(2, r.data(), MPI_STATUSES_IGNORE);
+  if (rank == 1) std::printf("code %d\n", code);
+  MPI_Wait(&r[1], MPI_STATUS_IGNORE);
+}
+
+void pending_dlerror() {
+  if (dlopen("libabsent.so", RTLD_NOW) != nullptr) return;
+  MPI_Barrier(MPI_COMM_WORLD);
+  const char* const why = dlerror();
+  if (rank == 1) std::puts(why != nullptr ? why : "nothing");
+}
+
+// Prints the CPU seconds of a wait for receives of two tags, which were posted in turn and are listed by tag.
+void many_receives() {
+  constexpr int kEach = 50'000;
+  std::vector<MPI_Request> r(2 * std::size_t{kEach});
+  for (int i = 0; i < 2 * kEach; ++i) {
+    MPI_Irecv(nullptr, 0, MPI_INT, rank, i % 2, MPI_COMM_WORLD, &r[i % 2 * kEach + i / 2]);
+    MPI_Send(nullptr, 0, MPI_INT, rank, i % 2, MPI_COMM_WORLD);
+  }
+  const std::clock_t before = std::clock();
+  MPI_Waitall(2 * kEach, r.data(), MPI_STATUSES_IGNORE);
+  if (rank == 1) std::printf("%f\n", static_cast<double>(std::clock() - before) / CLOCKS_PER_SEC);
+}
+
 }  // namespace
 
 int main(int argc, char** argv) {
@@ -141,5 +188,8 @@ int main(int argc, char** argv) {
   if (handling != "fatal") MPI_Comm_set_errhandler(MPI_COMM_WORLD, handler);
   for (const bool late : {false, true}) every_truncation(late);
   if (only.starts_with("send-first-")) send_first(std::stoi(only.substr(only.rfind('-') + 1)));
+  if (only.starts_with("beside-large")) beside_large(only.ends_with("probed"));
+  if (only == "dlerror") pending_dlerror();
+  if (only == "many") many_receives();
   MPI_Finalize();
 }

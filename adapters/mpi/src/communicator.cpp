@@ -30,6 +30,8 @@ std::uint64_t hash_of(const std::vector<int>& ranks) {
   return std::accumulate(ranks.begin(), ranks.end(), std::uint64_t{0}, mix);
 }
 
+std::uint64_t turn_of(const Posting& posting) { return std::get<2>(posting.place); }
+
 bool might_take(const Posting& posting, int source, int tag) {
   return (posting.source == source || posting.source == MPI_ANY_SOURCE) &&
          (posting.tag == tag || posting.tag == MPI_ANY_TAG);
@@ -80,9 +82,24 @@ Communicator::Stream& Communicator::stream(int rank, int tag) {
 
 Message Communicator::send(int rank, int tag) { return {worker(rank), channel(tag), ++stream(rank, tag).sent}; }
 
-void Communicator::withdraw(const Posting& posting) {
-  const auto found = std::ranges::find(unnumbered_, &posting, &std::shared_ptr<Posting>::get);
-  if (found != unnumbered_.end()) unnumbered_.erase(found);
+void Communicator::file(std::shared_ptr<Posting> posting, std::uint64_t turn) {
+  const Posting::Place place = posting->place = {posting->source, posting->tag, turn};
+  unnumbered_.emplace(place, std::move(posting));
+}
+
+std::vector<std::shared_ptr<Posting>> Communicator::rivals_of(const Posting& posting) const {
+  std::vector<std::shared_ptr<Posting>> rivals;
+  for (const int source : {posting.source, MPI_ANY_SOURCE}) {
+    for (const int tag : {posting.tag, MPI_ANY_TAG}) {
+      const Posting::Place end{source, tag, turn_of(posting)};
+      for (auto next = unnumbered_.lower_bound({source, tag, 0}); next != unnumbered_.end() && next->first < end;
+           ++next) {
+        rivals.push_back(next->second);
+      }
+    }
+  }
+  std::ranges::sort(rivals, {}, [](const auto& rival) { return turn_of(*rival); });
+  return rivals;
 }
 
 void Communicator::lose(const Posting& posting) {
@@ -95,8 +112,8 @@ void Communicator::lose(const Posting& posting) {
 // stream's count comes out right.
 bool Communicator::number_earlier(const Posting& posting, Stream& from) {
   bool sure = true;
-  for (auto next = unnumbered_.begin(); next != unnumbered_.end() && next->get() != &posting;) {
-    Posting& earlier = **next;
+  for (const std::shared_ptr<Posting>& rival : rivals_of(posting)) {
+    Posting& earlier = *rival;
     if (!earlier.certain() && might_take(earlier, posting.source, posting.tag)) {
       if (earlier.handle != MPI_REQUEST_NULL && is_complete(earlier.handle)) {
         earlier.learn(status_of(earlier.handle));
@@ -105,12 +122,13 @@ bool Communicator::number_earlier(const Posting& posting, Stream& from) {
         sure = false;
       }
     }
-    if (earlier.certain() && earlier.source == posting.source && earlier.tag == posting.tag) {
+    if (!earlier.certain()) continue;
+    withdraw(earlier);
+    if (earlier.source == posting.source && earlier.tag == posting.tag) {
       earlier.seq = ++from.received;
       earlier.doubted = earlier.doubted || !sure;
-      next = unnumbered_.erase(next);
     } else {
-      ++next;
+      file(rival, turn_of(earlier));
     }
   }
   for (const int source : {posting.source, MPI_ANY_SOURCE}) {

@@ -15,9 +15,10 @@
 #include <mpi.h>
 
 #include <cstdint>
-#include <deque>
+#include <map>
 #include <memory>
 #include <set>
+#include <tuple>
 #include <unordered_map>
 #include <vector>
 
@@ -30,6 +31,8 @@ struct Message {
 
 // A receive's place in the order of posting.
 struct Posting {
+  using Place = std::tuple<int, int, std::uint64_t>;  // a source, a tag, and its turn among all
+
   void learn(const MPI_Status& status);
   bool certain() const { return source != MPI_ANY_SOURCE && tag != MPI_ANY_TAG && !cancelling; }
 
@@ -38,6 +41,7 @@ struct Posting {
   MPI_Request handle = MPI_REQUEST_NULL;  // if it is safe to ask MPI about
   std::uint64_t seq = 0;
   bool doubted = false;  // it may have swapped numbers with another
+  Place place{0, 0, UINT64_MAX};
 };
 
 class Communicator {
@@ -58,8 +62,8 @@ class Communicator {
 
   Message send(int rank, int tag);
   void take_back_send(int rank, int tag) { --stream(rank, tag).sent; }
-  void post(std::shared_ptr<Posting> posting) { unnumbered_.push_back(std::move(posting)); }
-  void withdraw(const Posting& posting);
+  void post(std::shared_ptr<Posting> posting) { file(std::move(posting), ++postings_); }
+  void withdraw(const Posting& posting) { unnumbered_.erase(posting.place); }
   // A receive may or may not have taken a message, so the streams that it could take from have lost count.
   void lose(const Posting& posting);
   // For a posting that has learnt its status, or one that was never posted and so is the latest.
@@ -74,17 +78,20 @@ class Communicator {
 
   std::uint32_t channel(int tag) const;
   Stream& stream(int rank, int tag);
+  void file(std::shared_ptr<Posting> posting, std::uint64_t turn);
+  // The unnumbered that were posted before it and filed as able to take its message, in the order of posting.
+  std::vector<std::shared_ptr<Posting>> rivals_of(const Posting& posting) const;
   // Returns whether the stream's count is now sure.
   bool number_earlier(const Posting& posting, Stream& from);
   std::uint64_t child_id(std::uint64_t likeness);
 
   std::uint64_t id_;
   std::vector<int> workers_;  // by the ranks that messages are addressed to
-  std::uint64_t collectives_ = 0;
+  std::uint64_t collectives_ = 0, postings_ = 0;
   std::unordered_map<std::uint64_t, std::uint64_t> children_;  // how many of each likeness
   std::unordered_map<std::uint64_t, Stream> streams_;
-  std::deque<std::shared_ptr<Posting>> unnumbered_;  // in the order of posting
-  std::set<std::pair<int, int>> lost_;               // the sources and tags, or wildcards, that have lost count
+  std::map<Posting::Place, std::shared_ptr<Posting>> unnumbered_;
+  std::set<std::pair<int, int>> lost_;  // the sources and tags, or wildcards, that have lost count
 };
 
 // Scrambles `value` into `hash`.

@@ -36,7 +36,7 @@ class Completion {
 
   template <class Call>
   int wait_for_all(Call call) {
-    if (!own_statuses_.empty()) record([&](Rank& rank) { leave_failures_alone(rank); });
+    if (!own_statuses_.empty()) leave_failures_alone();
     return wait(call, [&](Watch& watch) {
       // A request that the library does not know may be of a kind that is freed while it looks.
       for (const bool known : {true, false}) {
@@ -74,7 +74,10 @@ class Completion {
   }
 
   void poll_failed(const Cause& cause) {
-    record([&](Rank& rank) { rank.activity.poll_failed(entered_, site_, cause); });
+    record([&](Rank& rank) {
+      rank.note_progress();
+      rank.activity.poll_failed(entered_, site_, cause);
+    });
   }
 
   // The requests at `indices` are complete, and their statuses are in the same order.
@@ -121,13 +124,12 @@ class Completion {
 
   // Whether MPI_Waitall reports a failure from before the call depends on whether it is given statuses: Open MPI 5 does
   // only if it is, and Open MPI 4, for a persistent request, only if it is not. So it gets none if the program gave
-  // none, unless the library's own look may have brought the failure forward.
-  void leave_failures_alone(const Rank& rank) {
+  // none.
+  void leave_failures_alone() {
     for (Entry& entry : entries_) {
       if (entry.handle == nullptr || !is_complete(entry.handle)) continue;
       entry.status = status_of(entry.handle);
-      const bool looked = entry.request && !entry.request->persistent && entry.request->looks_before != rank.looks;
-      if (entry.status->MPI_ERROR != MPI_SUCCESS && !looked) statuses_ = MPI_STATUSES_IGNORE;
+      if (entry.status->MPI_ERROR != MPI_SUCCESS) statuses_ = MPI_STATUSES_IGNORE;
     }
   }
 
@@ -264,7 +266,6 @@ int MPI_Cancel(MPI_Request* request) {
 int MPI_Request_free(MPI_Request* request) {
   record([&](Rank& rank) {
     if (request == nullptr) return;
-    rank.persistent_receives.erase(*request);
     const std::shared_ptr<Request> known = rank.find(*request);
     if (!known) return;
     if (known->active && known->posting && is_complete(*request)) known->posting->learn(status_of(*request));

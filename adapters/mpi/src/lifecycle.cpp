@@ -49,7 +49,10 @@ std::string job_name(const std::string& launch) {
 
 int turn() {
   if (Watch::is_on() && (recording.concurrent || Watch::is_on_this_thread())) {
-    record([](Rank& rank) { rank.watch.turn(); });
+    record([](Rank& rank) {
+      rank.note_progress();
+      rank.watch.turn();
+    });
   }
   return 0;
 }

@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <cstring>
 #include <stdexcept>
 
 namespace holdup::mpi {
@@ -15,6 +16,14 @@ struct RequestHead {
   MPI_Status status;
   std::atomic<std::uintptr_t> complete;  // 0, 1, or the address of a waiter
 };
+
+// How a component's description begins.
+struct ComponentHead {
+  char versions_project_and_type[84];
+  char name[64];
+};
+
+bool matches_in_ob1 = false;
 
 const RequestHead& head_of(MPI_Request request) { return *reinterpret_cast<const RequestHead*>(request); }
 
@@ -34,6 +43,8 @@ void look_on(int (*turn)()) {
   if (add == nullptr || !has_known_requests() || add(turn) != 0) {
     throw std::runtime_error("this Open MPI was built for debugging, or differs from releases 3 to 5");
   }
+  const auto* layer = static_cast<const ComponentHead*>(dlsym(RTLD_DEFAULT, "mca_pml_base_selected_component"));
+  matches_in_ob1 = layer != nullptr && std::strcmp(layer->name, "ob1") == 0;
 }
 
 // Open MPI settles this from the environment, its files and the number of slots. The standard way to ask, MPI_T, would
@@ -44,6 +55,10 @@ bool yields_when_idle() {
 }
 
 bool is_complete(MPI_Request request) { return head_of(request).complete.load(std::memory_order_acquire) == 1; }
+
+bool is_unmatched(MPI_Request receive) {
+  return matches_in_ob1 && !is_complete(receive) && head_of(receive).status.MPI_TAG == MPI_ANY_TAG;
+}
 
 MPI_Status status_of(MPI_Request complete) { return head_of(complete).status; }
 

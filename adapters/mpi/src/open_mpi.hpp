@@ -17,6 +17,9 @@ bool yields_when_idle();
 bool is_complete(MPI_Request request);
 MPI_Status status_of(MPI_Request complete);
 
+// Whether a receive is known not to have been offered a message yet. Only Open MPI's own matching, ob1, shows that.
+bool is_unmatched(MPI_Request receive);
+
 // Whether a call that returned `code` did nothing, because of its arguments.
 inline bool is_refusal(int code) { return code >= MPI_ERR_BUFFER && code <= MPI_ERR_ARG; }
 

@@ -37,16 +37,11 @@ struct Half {
         large(known() && is_large(count, type)) {}
   bool known() const { return request.communicator != nullptr; }
 
-  // Before a receive is posted. Returns whether it could look.
+  // Before a blocking receive is posted. It makes progress only if the receive would have too. Returns whether it
+  // looked.
   bool look_ahead(MPI_Comm comm) {
-    bool may_look = false;
-    if (!large) return false;
-    record([&](Rank& rank) {
-      may_look = rank.persistent_receives.empty();
-      ++rank.looks;
-    });
-    blocked = request.posted_first = may_look && !has_arrived(request.peer, request.tag, comm);
-    return may_look;
+    blocked = request.posted_first = large && !has_arrived(request.peer, request.tag, comm);
+    return large;
   }
 
   void start(Nanos entered) {
@@ -118,16 +113,15 @@ int blocking(Half half, MPI_Comm comm, Site site, MPI_Status* status, Call call)
 
 template <class Begin>
 int immediate(Kind kind, MPI_Comm comm, int peer, int tag, bool persistent, MPI_Request* handle, Begin begin,
-              bool posted_first = false) {
+              bool large = false) {
   const Nanos entered = now();
   const int code = begin();
   if (code != MPI_SUCCESS) return code;
   record([&](Rank& rank) {
-    if (persistent && kind == Kind::receive) rank.persistent_receives.insert(*handle);
     Request request = rank.describe(kind, comm, peer, tag);
     if (!request.communicator) return;
     request.persistent = persistent;
-    request.posted_first = posted_first;
+    if (large) rank.expect(*handle);
     Request& kept = rank.keep(*handle, std::move(request));
     rank.activity.proceed(entered);
     if (!persistent) rank.start(entered, kept, *handle);
@@ -217,11 +211,9 @@ SEND_MODE(Rsend, Irsend, Rsend_init)
 IMMEDIATE(Recv_init, void, Kind::receive, true)
 
 int MPI_Irecv(void* buf, int count, MPI_Datatype type, int source, int tag, MPI_Comm comm, MPI_Request* request) {
-  Half half(Kind::receive, comm, source, tag, count, type);
-  // This call must not give up the core, which would count as work.
-  if (!recording.yields) half.look_ahead(comm);
+  const bool large = Half(Kind::receive, comm, source, tag, count, type).large;
   const auto begin = [&] { return PMPI_Irecv(buf, count, type, source, tag, comm, request); };
-  return immediate(Kind::receive, comm, source, tag, false, request, begin, half.request.posted_first);
+  return immediate(Kind::receive, comm, source, tag, false, request, begin, large);
 }
 
 int MPI_Recv(void* buf, int count, MPI_Datatype type, int source, int tag, MPI_Comm comm, MPI_Status* status) {

@@ -83,11 +83,23 @@ void Rank::start(Nanos time, Request& request, MPI_Request handle) {
     request.posting =
         std::make_shared<Posting>(Posting{request.peer, request.tag, false, concurrent_ ? MPI_REQUEST_NULL : handle});
     request.worked_before = activity.worked(time);
-    request.looks_before = looks;
     request.communicator->post(request.posting);
   } else {
     request.round = request.communicator->next_collective();
   }
+}
+
+void Rank::expect(MPI_Request handle) {
+  fetched_.erase(handle);  // an earlier request's
+  expected_.insert(handle);
+}
+
+void Rank::note_progress() {
+  for (auto handle = fetched_.begin(); handle != fetched_.end(); handle = fetched_.erase(handle)) {
+    const std::shared_ptr<Request> request = find(*handle);
+    if (request && request->active && request->posting) request->posted_first = is_unmatched(*handle);
+  }
+  fetched_.swap(expected_);
 }
 
 void Rank::end_wait(Nanos time, Site site, const Completed& waker) {

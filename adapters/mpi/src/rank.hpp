@@ -28,7 +28,6 @@ struct Request {
   std::shared_ptr<Posting> posting;
   bool posted_first = false;  // its message is known not to have been there
   Nanos worked_before = 0;
-  std::uint64_t looks_before = 0;
 };
 
 // A request that a call has completed. Its `request` is null if the library does not know it.
@@ -58,12 +57,14 @@ class Rank {
   void complete(Nanos time, Site site, std::span<const Completed> requests);
   void forget(MPI_Request handle, Request& request);
 
+  // A large immediate receive has been posted. Looking for its message would make progress that the program did not
+  // ask for, which changes what errors Open MPI reports. So that waits for `note_progress`.
+  void expect(MPI_Request handle);
+  // For each turn of Open MPI's progress loop. Only by the second has every transport fetched what it had.
+  void note_progress();
+
   Activity activity;
   Watch watch;
-  // A look for a message makes progress. Open MPI 4 overlooks the failure of a persistent request that is complete too
-  // early, so there are no looks while one exists.
-  std::uint64_t looks = 0;
-  std::unordered_set<MPI_Request> persistent_receives;
 
  private:
   void end_wait(Nanos time, Site site, const Completed& waker);
@@ -72,6 +73,7 @@ class Rank {
   int largest_tag_ = 0;
   std::unordered_map<MPI_Comm, std::shared_ptr<Communicator>> communicators_;
   std::unordered_map<MPI_Request, std::shared_ptr<Request>> requests_;
+  std::unordered_set<MPI_Request> expected_, fetched_;
 };
 
 struct Recording {
