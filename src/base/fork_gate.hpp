@@ -10,11 +10,10 @@ namespace holdup::fork_gate {
 
 using Clock = std::chrono::steady_clock;
 
-// While it lasts, forks wait for this thread; but not past `given`, by when the thread can only be waiting for
-// something else. It waits for a fork that is under way. Only a thread's outermost counts.
+// While it lasts, forks wait for this thread. It waits for a fork that is under way. Only a thread's outermost counts.
 class Inside {
  public:
-  explicit Inside(Clock::duration given = Clock::duration::max());
+  Inside();
   Inside(const Inside&) = delete;
   ~Inside();
 
@@ -32,6 +31,10 @@ class Outside {
  private:
   const bool was_inside_;
 };
+
+// Runs work that takes locks and may then wait for long with none held, as a look-up does for a name server. Forks wait
+// for it until it is done, or is found asleep when a near server would have answered.
+void run_look_up(const std::function<void()>& work);
 
 // For the handlers of pthread_atfork, on the thread that forks. Once the gate is shut, `summon` asks the threads that
 // stay inside to step out.

@@ -220,9 +220,13 @@ void holdup_frame_at(holdup_job* job, uint32_t worker, int64_t t, const char* fr
 }
 
 void holdup_end_at(holdup_worker* worker, int64_t t) {
-  // The destructor of a static object must not hide that the process is failing.
-  if (holdup::client::exit_under_way() == holdup::client::Exit::failure) return holdup_abandon(worker);
-  if (worker != nullptr) from(worker)->leave(Worker::Life::ended, t);
+  if (worker == nullptr) return;
+  // A destructor that exit runs must not hide that the process is failing.
+  const auto leave = [worker, t] {
+    if (holdup::client::exit_under_way() == holdup::client::Exit::failure) return holdup_abandon(worker);
+    from(worker)->leave(Worker::Life::ended, t);
+  };
+  if (!holdup::client::put_off_for_exit_status(leave)) leave();
 }
 
 void holdup_relay_send_at(holdup_relay* relay, int64_t t, uint32_t sender, uint32_t to, uint32_t ch, uint64_t seq) {

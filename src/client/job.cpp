@@ -140,7 +140,7 @@ Shipper::Options Job::shipper_options(const holdup_options& options) {
 void Job::ship() try {
   pthread_setname_np(pthread_self(), kShipperName);
   runtime_.loop().after(kTellUndeliveredAfter, [this] { tell_if_undelivered(); });
-  watch_threads(true);
+  watch_threads();
   runtime_.run();
   tell_if_undelivered();
 } catch (const std::exception& error) {
@@ -158,10 +158,9 @@ void Job::tell_if_undelivered() {
 }
 
 // A process whose main thread has called pthread_exit exits, with 0, when its last thread returns.
-void Job::watch_threads(bool first) {
-  runtime_.loop().after(until_beat(runtime_.loop(), kWatchThreadsEvery - kBeat), [this, first] {
-    if (first) watch_for_exit();  // by now, a static object that holds the job or its workers is complete
-    if (!only_shippers_are_left()) return watch_threads(false);
+void Job::watch_threads() {
+  runtime_.loop().after(until_beat(runtime_.loop(), kWatchThreadsEvery - kBeat), [this] {
+    if (!only_shippers_are_left()) return watch_threads();
     pthread_sigmask(SIG_SETMASK, &opener_signals_, nullptr);
     begin_exit(kExitPatience, true);
   });
@@ -192,14 +191,36 @@ void Job::await_stop(Deadline deadline) {
 }
 
 void Job::close(Nanos patience, holdup_counters* counters) {
-  const Exit exit = exit_under_way();
-  const std::shared_ptr<Job> last_use = exit == Exit::none ? std::move(handle_) : nullptr;
-  exit == Exit::none ? begin_finish(patience, true) : begin_exit(patience, exit == Exit::success);
-  await_stop(deadline_for(patience));
+  using Clock = std::chrono::steady_clock;
+  const Deadline due = Clock::now() + std::chrono::nanoseconds(patience);
+  const auto finish = [this, due] {
+    const Nanos left = std::max<Nanos>(std::chrono::nanoseconds(due - Clock::now()).count(), 0);
+    const Exit exit = exit_under_way();
+    if (exit == Exit::none) handle_.reset();
+    exit == Exit::none ? begin_finish(left, true) : begin_exit(left, exit == Exit::success);
+    await_stop(deadline_for(left));
+  };
+  const std::shared_ptr<Job> last_use = handle_;
+  if (!put_off_for_exit_status(finish)) {
+    finish();
+  } else if (counters != nullptr) {
+    await_delivery(due);
+  }
   if (!muted_.exchange(true)) {
     const std::scoped_lock wait_for_callback(telling_);
   }
   if (counters != nullptr) *counters = roster_.counters();
+}
+
+// Of what has been recorded so far, while the workers stay open.
+void Job::await_delivery(Deadline deadline) {
+  const auto awaited = [this, recorded = roster_.counters().recorded] {
+    const holdup_counters now = roster_.counters();
+    return now.recorded - now.buffered < recorded && roster_.problem().empty();
+  };
+  while (awaited() && std::chrono::steady_clock::now() < deadline) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  }
 }
 
 void Job::step_aside() {
@@ -229,7 +250,6 @@ Worker* Job::open_worker(WorkerId id, const char* name, const char* process, con
       roster_.open_worker(id, {segment::clean_name(text(name)), place("HOLDUP_PROCESS", process, this_process.c_str()),
                                place("HOLDUP_HOST", host, machine.nodename)});
   announce_arrival();
-  if (!has_had_worker_.exchange(true)) watch_for_exit();
   return worker;
 }
 

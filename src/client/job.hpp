@@ -44,7 +44,8 @@ class Job : public std::enable_shared_from_this<Job> {
   Job(const holdup_options& options, std::optional<wire::Credentials> credentials);
   void start_thread();
   void begin_finish(Nanos patience, bool end_workers);
-  void watch_threads(bool first);
+  void await_delivery(Deadline deadline);
+  void watch_threads();
   Shipper::Options shipper_options(const holdup_options& options);
   void ship();
   void tell_if_undelivered();
@@ -56,7 +57,6 @@ class Job : public std::enable_shared_from_this<Job> {
   Notices notices_;           // belongs to the shipper's thread
   Notices operator_notices_;  // belongs to the thread that sets the next
   std::atomic<bool> told_of_operators_{false};
-  std::atomic<bool> has_had_worker_{false};
   std::atomic<bool> finishing_{false}, stopped_shipping_{false};
   std::atomic<bool> muted_{false};  // the context of `on_acknowledged` may be gone
   std::recursive_mutex telling_;    // held during that callback

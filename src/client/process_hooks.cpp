@@ -1,7 +1,9 @@
 #include "client/process_hooks.hpp"
 
+#include <dlfcn.h>
 #include <openssl/ssl.h>
 #include <pthread.h>
+#include <unwind.h>
 
 #include <cstdlib>
 #include <mutex>
@@ -17,6 +19,7 @@ namespace {
 using Clock = std::chrono::steady_clock;
 
 constexpr std::chrono::seconds kLongestForkWait{2};
+constexpr int kDeepestExit = 128;              // frames
 constexpr std::size_t kThreadsAfterName = 17;  // a place in /proc/self/stat
 
 // Nothing here is destroyed, since a job may be closed by the destructor of a static object. Nor is anything set up
@@ -24,6 +27,7 @@ constexpr std::size_t kThreadsAfterName = 17;  // a place in /proc/self/stat
 std::mutex jobs_mutex;
 std::set<Job*>* open_jobs = nullptr;
 std::atomic<Exit> exit_seen{Exit::none};
+std::vector<std::function<void()>>* awaiting_status = nullptr;  // belongs to the thread that exits
 
 // The caller may be a signal's handler, and have interrupted the thread that holds the lock.
 template <class Visit>
@@ -38,7 +42,29 @@ void for_each_job(Clock::time_point deadline, Visit visit) try {
 } catch (const std::bad_alloc&) {  // the rest are left as in a crash
 }
 
-void note_exit(int status, void* /*unused*/) { exit_seen = status == 0 ? Exit::success : Exit::failure; }
+void note_exit(int status, void* /*unused*/) {
+  exit_seen = status == 0 ? Exit::success : Exit::failure;
+  const std::unique_ptr<std::vector<std::function<void()>>> actions(std::exchange(awaiting_status, nullptr));
+  if (!actions) return;
+  for (const auto& action : *actions) action();
+}
+
+// A program's own `exit` may be only a stub that jumps there.
+const void* const kExit = dlsym(RTLD_NEXT, "exit");
+
+bool is_called_from_exit() {
+  struct Search {
+    int frames_left = kDeepestExit;
+    bool found = false;
+  } search;
+  const auto visit = [](_Unwind_Context* frame, void* given) {
+    auto& [frames_left, found] = *static_cast<Search*>(given);
+    found = kExit != nullptr && _Unwind_GetRegionStart(frame) == reinterpret_cast<std::uintptr_t>(kExit);
+    return found || --frames_left == 0 ? _URC_END_OF_STACK : _URC_NO_REASON;
+  };
+  _Unwind_Backtrace(visit, &search);
+  return search.found;
+}
 
 void finish_jobs() try {
   const auto deadline = Job::deadline_for(Job::kExitPatience);
@@ -60,12 +86,15 @@ void before_fork() {
 void after_fork_in_child() {
   fork_gate::open_in_child();
   std::construct_at(&jobs_mutex);
+  exit_seen = Exit::none;
+  awaiting_status = nullptr;
   if (open_jobs != nullptr) open_jobs->clear();  // they are the parent's
 }
 
 [[maybe_unused]] const int kForksWatched = pthread_atfork(before_fork, fork_gate::open_in_parent, after_fork_in_child);
-// As the library is loaded, so that it comes after the program's static objects, whose destructors may still record.
-[[maybe_unused]] const int kExitWatched = std::atexit(finish_jobs);
+// This comes after the destructors of the program's static objects, which may still record, even if the library was
+// loaded later than those were made.
+[[gnu::destructor]] void finish_jobs_last() { finish_jobs(); }
 
 }  // namespace
 
@@ -73,7 +102,7 @@ void follow_process(Job& job) {
   const std::scoped_lock lock(jobs_mutex);
   if (open_jobs == nullptr) {
     open_jobs = new std::set<Job*>;
-    on_exit(note_exit, nullptr);
+    on_exit(note_exit, nullptr);  // only once: a child may have inherited that list's lock from an exiting parent
   }
   open_jobs->insert(&job);
 }
@@ -92,9 +121,14 @@ void forget_job(Job& job) {
 
 Exit exit_under_way() { return exit_seen.load(std::memory_order_relaxed); }
 
-void watch_for_exit() {
-  const fork_gate::Inside inside;
+bool put_off_for_exit_status(std::function<void()> action) try {
+  if (exit_under_way() != Exit::none || !is_called_from_exit()) return false;
+  if (awaiting_status == nullptr) awaiting_status = new std::vector<std::function<void()>>;
+  awaiting_status->push_back(std::move(action));
   on_exit(note_exit, nullptr);
+  return true;
+} catch (const std::bad_alloc&) {
+  return false;
 }
 
 // A look-up's thread inherits its shipper's name.

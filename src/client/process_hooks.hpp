@@ -1,6 +1,8 @@
 // What the open jobs do when their process exits or forks.
 #pragma once
 
+#include <functional>
+
 namespace holdup::client {
 
 class Job;
@@ -14,10 +16,10 @@ void keep_openssl_for_jobs();
 void forget_job(Job& job);
 
 enum class Exit { none, success, failure };
-// Exit runs the newest handlers first, so this tells of it in the destructors of the static objects that were there at
-// the last `watch_for_exit`.
 Exit exit_under_way();
-void watch_for_exit();
+// Exit first runs the destructors of thread-local objects, and the handlers that are newer than the first job, and only
+// then tells its status. In those this returns true, and `action` is called as soon as the status is known.
+bool put_off_for_exit_status(std::function<void()> action);
 
 // Whether main has called pthread_exit, and every other thread of the program's own has finished.
 bool only_shippers_are_left();

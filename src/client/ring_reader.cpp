@@ -74,6 +74,8 @@ bool RingReader::drain(const Stamping& stamping, Nanos complete_to) {
   if (overflowing_) report_overflow();
   for (const Told& told : roster_.take_told(worker_)) add_vitals(stamping(told.time), told.vitals);
   complete_to = std::max(complete_to, advanced_to_);
+  // Or it would seem to have run on to the slice's end, beside its next life.
+  if (life_ == Worker::Life::abandoned && !worker_.paced) complete_to = std::min(complete_to, worker_.left_at.load());
   may_leave_open_slice(stamping) ? take_ended_slices(stamping, complete_to) : take_until(head_, stamping, complete_to);
   head_at_drain_ = head_;
   if (life_ == Worker::Life::abandoned) tell_of_abandoned_life(stamping);

@@ -6,7 +6,6 @@
 #include <asio/executor_work_guard.hpp>
 #include <asio/post.hpp>
 #include <asio/steady_timer.hpp>
-#include <future>
 
 #include "base/cores.hpp"
 #include "base/fork_gate.hpp"
@@ -21,8 +20,6 @@ constexpr int kMaxSurveyThreads = 4;
 constexpr int kSpareThreads = 3;
 // A CPU quota can change while a peer runs.
 constexpr Nanos kResizeEvery = 2 * kSecond;
-// One that takes longer is waiting for a name server, with no lock held.
-constexpr std::chrono::milliseconds kLongestBusyLookUp{500};
 constexpr std::array kLaneNames{"holdup-commit", "holdup-disk", "holdup-survey", "holdup-analysis"};
 
 int threads_of(Lane lane) {
@@ -133,11 +130,7 @@ void EventLoop::detach(Callback work, Callback done) {
   const std::scoped_lock lock(mailbox_->mutex);
   const std::uint64_t id = mailbox_->next_id++;
   std::thread([mailbox = mailbox_, id, work = std::move(work)] {
-    {
-      // The resolver takes its lock once more as its thread exits, so the work has a thread that ends inside the gate.
-      const fork_gate::Inside inside(kLongestBusyLookUp);
-      std::async(std::launch::async | std::launch::deferred, work).wait();
-    }
+    fork_gate::run_look_up(work);
     const std::scoped_lock finished(mailbox->mutex);
     if (mailbox->loop != nullptr) mailbox->loop->post(std::move(mailbox->waiting.extract(id).mapped()));
   }).detach();

@@ -93,6 +93,15 @@ TEST(Missing, ARestartDoesNotHideTheCrashedLifesGap) {
   EXPECT_TRUE(all[3]["complete"]);
 }
 
+TEST(Missing, ARelaysLossInAnEarlierProcessEndsNoDeadWorker) {
+  Script script = busy_workers(3);
+  script[1].silent_from = ms(500);
+  std::vector<SealedWindow> windows = script.cut(3);
+  windows[1].slices[0].push_back(segment::encode({.header = {first_slice(kFirstWindow + 1), {1, 9}},
+                                                  .events = {{.kind = Kind::lost, .value = 1}, {.kind = Kind::end}}}));
+  EXPECT_EQ(reports(windows)[2]["missing"], only(1, "silent"));
+}
+
 TEST(Missing, SilenceIsNotChargedToTheProcessThatTookOver) {
   Script script = busy_workers(3);
   script[1].names.process = "killed";

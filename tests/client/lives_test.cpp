@@ -109,6 +109,20 @@ TEST(Lives, NeverShareAnIncarnationWithinASlice) {
   }
 }
 
+TEST(AbandonedLife, IsNotCutPastItsLastMoment) {
+  constexpr Nanos kStart = 1'800'000'000 * kSecond;
+  Roster roster(1, 0);
+  client::Worker& worker = *roster.open_worker(0, {});
+  std::vector<Blob> outbox;
+  RingReader timeline(worker, roster, outbox);
+  timeline.start(1, kStart);
+  worker.record({.time = kStart, .kind = Kind::output});
+  worker.leave(client::Worker::Life::abandoned, kStart + 2 * kSliceLength - kMillisecond);
+  timeline.observe();
+  timeline.drain({.limit = kStart + kSecond}, kStart + 2 * kSliceLength);
+  EXPECT_THAT(outbox, testing::SizeIs(1));
+}
+
 TEST(RelayLosses, AreCountedInTheirOwnWindows) {
   constexpr WindowId kFirst = 1'800'000'000;
   RelayLosses losses(2);

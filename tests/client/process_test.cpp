@@ -10,6 +10,7 @@
 #include "base/fork_gate.hpp"
 #include "client/job.hpp"
 #include "client/local_peers.hpp"
+#include "wire/event_loop.hpp"
 
 namespace holdup::client::test {
 namespace {
@@ -155,6 +156,44 @@ TEST_F(Program, AStaticJobEndsWorkersThatAreStillRecording) {
   EXPECT_TRUE(has_ended(1));
 }
 
+struct Status : Program, testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(Of, Status, testing::Values(0, 3));
+
+TEST_P(Status, DecidesWhetherAThreadLocalWorkerEnds) {
+  const pid_t program = launch([&] {
+    static v1::Job job(options);
+    thread_local v1::Worker worker = job.worker(0);
+    await_contact(job.get(), worker.get());
+    leave(GetParam());
+  });
+  EXPECT_EQ(outcome(program), W_EXITCODE(GetParam(), 0));
+  EXPECT_EQ(has_ended(0), GetParam() == 0);
+}
+
+TEST_P(Status, DecidesAlsoIfALateExitHandlerCloses) {
+  const pid_t program = launch([&] {
+    static holdup_job* const job = holdup_open(&options);
+    static holdup_worker* const worker = holdup_worker_open(job, 0, nullptr, nullptr, nullptr);
+    std::thread([busy = holdup_worker_open(job, 1, nullptr, nullptr, nullptr)] {
+      for (;; std::this_thread::yield()) holdup_output(busy);
+    }).detach();
+    await_contact(job, worker);
+    pause(1500);
+    std::atexit([] {
+      holdup_output(worker);
+      holdup_end(worker);
+      holdup_counters before, after;
+      holdup_read_counters(job, &before);
+      holdup_close(job, kPatientMs, &after);
+      if (after.acknowledged + after.dropped < before.recorded) _exit(1);
+    });
+    leave(GetParam());
+  });
+  EXPECT_EQ(outcome(program), W_EXITCODE(GetParam(), 0));
+  EXPECT_EQ(has_ended(0), GetParam() == 0);
+  EXPECT_EQ(has_ended(1), GetParam() == 0);
+}
+
 TEST_F(Program, WhatAStaticObjectsDestructorRecordsIsDelivered) {
   struct Pool {
     ~Pool() {
@@ -173,6 +212,39 @@ TEST_F(Program, WhatAStaticObjectsDestructorRecordsIsDelivered) {
   EXPECT_EQ(outcome(program), 0);
   EXPECT_THAT(events_of(0), testing::SizeIs(3));
   EXPECT_TRUE(has_ended(0));
+}
+
+TEST_F(Program, AChildThatIsForkedDuringTheExitMayOpenAJob) {
+  if (kThreadSanitizer) GTEST_SKIP() << "the children could start no threads";
+  std::array<int, 2> ends{};
+  ASSERT_EQ(pipe(ends.data()), 0);
+  const Descriptor hangs(ends[0]);
+  for (int round = 0; round < 20; ++round) {
+    const pid_t program = launch([&] {
+      holdup_close(holdup_open(&options), 0, nullptr);
+      // While exit passes over these, it holds the lock of their list most of the time.
+      for (int i = 0; i < 100'000; ++i) std::atexit([] {});
+      std::latch forking(2);
+      std::thread([&] {
+        forking.arrive_and_wait();
+        std::this_thread::sleep_for(std::chrono::microseconds(300));
+        if (fork() != 0) return;
+        static const int report = ends[1];
+        signal(SIGALRM, [](int) { _exit(static_cast<int>(write(report, "!", 1))); });
+        alarm(kPatientMs / 1000);
+        v1::Job own(options);
+        own.worker(0).output();
+        own.close(0);
+        _exit(0);
+      }).detach();
+      forking.arrive_and_wait();
+      leave(0);
+    });
+    EXPECT_EQ(status_of(program), 0);
+  }
+  close(ends[1]);
+  char hung = 0;
+  EXPECT_EQ(read(hangs.number(), &hung, 1), 0);
 }
 
 TEST_F(Program, ExitsWhenItsOwnLastThreadDoes) {
@@ -212,6 +284,30 @@ TEST(ForkGate, AForkWaitsForAThreadThatIsInside) {
   const pid_t child = fork();
   if (child == 0) _exit(holding ? 1 : 0);
   EXPECT_EQ(status_of(child), 0);
+}
+
+TEST(ForkGate, AForkDoesNotWaitForANameServer) {
+  wire::EventLoop loop;
+  auto quickest = std::chrono::steady_clock::duration::max();
+  for (int turn = 0; turn < 10; ++turn) {
+    std::latch asked(1);
+    std::promise<void> answer;
+    loop.detach(
+        [&] {
+          const std::future<void> answered = answer.get_future();
+          asked.count_down();
+          answered.wait();
+        },
+        [] {});
+    asked.wait();
+    const auto before = std::chrono::steady_clock::now();
+    const pid_t child = fork();
+    if (child == 0) _exit(0);
+    quickest = std::min(quickest, std::chrono::steady_clock::now() - before);
+    answer.set_value();
+    EXPECT_EQ(status_of(child), 0);
+  }
+  EXPECT_LT(quickest, std::chrono::milliseconds(250));
 }
 
 struct Closing : LocalPeers {

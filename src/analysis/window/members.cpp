@@ -24,7 +24,9 @@ void call_roll(const WorkerFacts& worker, bool refused, Member& member) {
     if (slice.dropped && (!cut_off || slice.lost_events > 0)) member.absence = Member::Absence::dropped;
     if (slice.born && !alive) member.life = Life::alive;
     if (slice.outputs > 0) member.life = Life::marking;
-    if (slice.ended) member.life = Life::ended;
+    // A process in which the worker ended tells of a send that its relay lost. That does not end a life elsewhere.
+    const bool only_a_loss = slice.opened_unborn && slice.events == 0 && slice.lost_events > 0;
+    if (slice.ended && !(alive && only_a_loss)) member.life = Life::ended;
   }
   if (silent) member.absence = Member::Absence::silent;
 }
