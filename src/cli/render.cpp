@@ -70,7 +70,7 @@ Headline headline(const Json& report) {
             culprit_and_place(verdict) + (others > 0 ? fmt::format(", and {} more", others) : "")};
   }
   return {Style::good, "no culprit",
-          verdict.value("saturated", false) ? "the job is at its limit" : "the job keeps up with its input"};
+          verdict.value("saturated", false) ? "the job is at its limit" : "the job keeps up with what it reads"};
 }
 
 // Each of a verdict's `others` or `notes` on a line.

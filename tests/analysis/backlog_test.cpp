@@ -1,10 +1,14 @@
 // What a source's backlog tells: whether the job has less to do, or fails to do it.
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include "analysis/script.hpp"
 
 namespace holdup::analysis {
 namespace {
+
+using testing::HasSubstr;
+using testing::Not;
 
 constexpr WorkerId kReaders = 2;
 constexpr Nanos kChange = ms(8000);
@@ -20,7 +24,7 @@ struct Reading {
 
   Length gap = from(ms(10), ms(10));  // between batches of input
   Length fetch = from(ms(1), ms(1));
-  bool names_broker = false;
+  bool names_broker = false, tells_backlog = true;
 
   std::vector<Json> play(int windows) const {
     Script script(2 * kReaders);
@@ -40,7 +44,8 @@ struct Reading {
       script[source].lines.push_back({now, Kind::wait, script.op("read"), names_broker ? script.op("kafka") : 0});
       now = std::max(now, *next) + fetch(source, now);
       script.run(source, now, "read", kBatch);
-      script[source].vitals[now] = {.backlog = (std::ranges::upper_bound(arrivals, now) - next - 1) * kBatch};
+      if (tells_backlog)
+        script[source].vitals[now] = {.backlog = (std::ranges::upper_bound(arrivals, now) - next - 1) * kBatch};
       now += ms(1) / 2;
       if (free > now) {
         script[source].lines.push_back({now, Kind::wait_on, script.op("read"), worker});
@@ -94,6 +99,21 @@ TEST_P(Backlog, ASlowFetchDoesNotKeepUpWithItsInput) {
                 {{"kind", "slow_dependency"}, {"dependency", system()}, {"worker", nullptr}});
   expect_behind({.fetch = Reading::from(ms(1), ms(20), 1)},
                 {{"kind", "slow_dependency"}, {"dependency", system()}, {"worker", 1}});
+}
+
+TEST(NoBacklog, ASlowFetchGetsNoAllClear) {
+  const Json slow = Reading{.fetch = Reading::from(ms(1), ms(30)), .tells_backlog = false}.play(14).back();
+  EXPECT_THAT(slow["verdict"]["text"], Not(HasSubstr("keeps up")));
+  EXPECT_THAT(slow["verdict"]["advice"], HasSubstr("slow to fetch"));
+  const Json less = Reading{.gap = Reading::from(ms(10), ms(30))}.play(14).back();
+  EXPECT_THAT(less["verdict"]["text"], HasSubstr("keeps up"));
+}
+
+TEST(NoBacklog, AFetchThatHangsIsNotSaidToLackInput) {
+  const Json verdict = Reading{.fetch = Reading::from(ms(1), ms(20'000))}.play(14).back()["verdict"];
+  EXPECT_EQ(verdict["kind"], "starved");
+  EXPECT_THAT(verdict["text"], Not(HasSubstr("nothing to send")));
+  EXPECT_THAT(verdict["advice"], HasSubstr("stopped fetching"));
 }
 
 TEST_P(Backlog, MoreInputThanTheJobCanTakeIsHarmEvenFromItsStart) {

@@ -359,10 +359,10 @@ class Writer {
 
   Words starved() const {
     if (culprit_.worker == kNobody) {
-      return {
-          fmt::format("The job's input has stopped or collapsed: its sources have had next to nothing to send for {}.",
-                      waited()),
-          "Check what feeds the job. A restart will not help."};
+      return {fmt::format("The job's input has stopped or collapsed: its sources have given next to nothing for {}.",
+                          waited()),
+              "Check what feeds the job. A restart will not help, unless input is waiting there and the sources have "
+              "stopped fetching it."};
     }
     if (evidence_.measure == "watermark_lag_ms") {
       return {fmt::format("{} has held the watermark back for {}, and the job's outputs wait for it.",
@@ -371,11 +371,11 @@ class Writer {
                           "without it. A restart will not help.",
                           located(now_, culprit_.worker))};
     }
-    return {fmt::format("{} has had nothing to send for {}, and the job's outputs wait for it.",
+    return {fmt::format("{} has given nothing for {}, and the job's outputs wait for it.",
                         capitalised_worker(now_, culprit_.worker), waited()),
-            fmt::format(
-                "Check the input of {}. If that may be idle, let the job go on without it. A restart will not help.",
-                located(now_, culprit_.worker))};
+            fmt::format("Check the input of {}. If that may be idle, let the job go on without it. A restart will not "
+                        "help, unless input is waiting there and it has stopped fetching.",
+                        located(now_, culprit_.worker))};
   }
 
   Words catching_up() const {
@@ -407,6 +407,14 @@ class Writer {
   const Hop* victim_;
   Ratio share_;
 };
+
+bool has_source_without_backlog(const Case& now) {
+  for (WorkerId id = 0; id < now.members.size(); ++id) {
+    const Member& member = now.members[id];
+    if (member.source && !member.receives && member.is_live() && !now.seen.workers[id].vitals.backlog) return true;
+  }
+  return false;
+}
 
 std::ptrdiff_t count_missing(const Case& now) {
   return std::ranges::count_if(now.members, [](const Member& member) { return !member.is_whole(); });
@@ -504,6 +512,12 @@ Words describe_calm(const Case& now, const Verdict& verdict) {
   if (is_saturated(now)) {
     return {fmt::format("No one thing holds the job up: {}.", describe_limit(now)),
             "A restart will not help. To go faster it needs more workers or cheaper operators."};
+  }
+  if (times(verdict.symptom.throughput.value_or(kOne), kGross) <= kOne && has_source_without_backlog(now)) {
+    return {fmt::format("No fault shows in the job, but its sources give less: throughput is {} of its usual.",
+                        in_percent(*verdict.symptom.throughput)),
+            "Check whether input is piling up. Sources that tell no backlog look the same whether they have less to "
+            "read or are slow to fetch it."};
   }
   return {"Nothing holds the job up: it keeps up with its input.", "There is nothing to fix."};
 }
