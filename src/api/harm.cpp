@@ -10,6 +10,8 @@ constexpr WindowId kMostGoodPerHarmed = 4;
 }  // namespace
 
 bool HarmClock::add(const Summary& report) {
+  const bool is_harmed = report.has_fault() || report.health.is_bad() || report.is_silent;
+  if (report.window <= window_) return is_harmed;
   const bool is_restarting = report.kind == "restarting";
   // Between two generations the job was not running. Within one, it is the analyzer that was away.
   if (const WindowId gap = report.window - window_ - 1; gap > 0 && report.generation != generation_) {
@@ -21,7 +23,6 @@ bool HarmClock::add(const Summary& report) {
   was_silent_ = report.is_silent;
   was_restarting_ = is_restarting;
 
-  const bool is_harmed = report.has_fault() || report.health.is_bad() || report.is_silent;
   if (is_harmed) {
     add_harmed(1);
   } else if (report.kind != "unknown" || report.health.state == "fine") {

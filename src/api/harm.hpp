@@ -14,7 +14,7 @@ class HarmClock {
   // A job that vanished without ending counts as down for this long, and is then forgotten.
   static constexpr WindowId kDownWindows = 600;
 
-  // In window order. Returns whether the job was harmed in it.
+  // In window order; a report that it has passed is not counted again. Returns whether the job was harmed in it.
   bool add(const Summary& report);
   // The harmed seconds of the present spell; 0 if there is none. `now` is cluster time.
   WindowId seconds(Nanos now, bool is_running) const;

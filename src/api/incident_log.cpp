@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <charconv>
 #include <cmath>
 #include <map>
 #include <nlohmann/json.hpp>
@@ -46,7 +47,7 @@ void IncidentLog::add(const Summary& summary) {
 }
 
 IncidentLog::Serial IncidentLog::add_finding(const Summary& report) {
-  auto& [serial, incident, descriptions] = entry_for(report);
+  auto& [serial, first_finding, incident, descriptions] = entry_for(report);
   incident.windows.to = report.window;
   incident.last = report;
   ++incident.findings;
@@ -77,14 +78,23 @@ IncidentLog::Entry& IncidentLog::entry_for(const Summary& report) {
   }
   serial = ++last_serial_;
   Incident incident{.id = id, .windows = {report.window, report.window}};
+  // The identifier is the window in which the incident began, whose report may be gone.
+  WindowId began = report.window;
+  std::from_chars(id.data(), id.data() + id.size(), began);
+  if (began < rows_.front().window) incident.windows.from = began;
   for (auto row = rows_.end() - std::min(rows_.size(), kWindowsAtOnset); row != rows_.end(); ++row) {
     incident.window_events = std::max(incident.window_events, static_cast<std::uint64_t>(row->events));
   }
-  return entries_.emplace_back(Entry{serial, std::move(incident)});
+  return entries_.emplace_back(Entry{serial, report.window, std::move(incident)});
 }
 
 const IncidentLog::Entry& IncidentLog::entry(Serial serial) const {
   return *std::ranges::lower_bound(entries_, serial, {}, &Entry::serial);
+}
+
+bool IncidentLog::has_incident_across(WindowId window) const {
+  const auto older = std::ranges::lower_bound(entries_, window, {}, &Entry::first_finding);
+  return std::any_of(entries_.begin(), older, [&](const Entry& one) { return one.incident.windows.to >= window; });
 }
 
 void IncidentLog::forget_before(WindowId window) {

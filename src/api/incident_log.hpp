@@ -17,7 +17,7 @@ struct Incident {
   static constexpr WindowId kMaxGapWindows = 5;
 
   std::string id;
-  Windows windows;             // of its first and last finding
+  Windows windows;             // from its beginning to its last finding
   std::uint32_t findings = 0;  // reports
   bool standing = true;        // in all of them
   bool stopped = false;        // in any of them
@@ -31,7 +31,12 @@ struct Incident {
 // One job's reports, in about 60 bytes each. Not thread-safe.
 class IncidentLog {
  public:
+  explicit IncidentLog(const HarmClock& harm = {}) : harm_(harm) {}
+
   void add(const Summary& summary);  // in window order
+  // Whether an incident has findings on both sides of the start of `window`. It goes on counting those that are
+  // forgotten, where a log that is filled afresh would not.
+  bool has_incident_across(WindowId window) const;
   void forget_before(WindowId window);
   // Forgets the oldest eighth. False if it has too few reports for that.
   bool shorten();
@@ -71,6 +76,7 @@ class IncidentLog {
   };
   struct Entry {
     Serial serial = 0;
+    WindowId first_finding = 0;  // of those counted
     Incident incident;
     std::vector<Description> descriptions;
   };

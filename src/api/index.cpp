@@ -134,10 +134,11 @@ void Index::sweep() {
 }
 
 bool Index::update(const store::ReportStore::Range& range) {
-  // Earlier reports have been fetched from another peer.
-  if (!jobs_.contains(range.job) || range.first < jobs_.at(range.job).first) {
+  // Earlier reports may have been fetched from another peer, or an incident may have lost its first.
+  const bool has_all = jobs_.contains(range.job) && range.first >= jobs_.at(range.job).first;
+  if (!has_all || jobs_.at(range.job).history.has_incident_across(range.first)) {
     keep_within_memory();
-    Job loaded = load(range);
+    Job loaded = load(range, has_all ? jobs_.at(range.job).history.harm() : HarmClock());
     const std::scoped_lock lock(mutex_);
     jobs_.insert_or_assign(range.job, std::move(loaded));
     advanced_.notify_all();
@@ -163,11 +164,11 @@ bool Index::update(const store::ReportStore::Range& range) {
   return batch.size() == kReportsPerStep;
 }
 
-Index::Job Index::load(const store::ReportStore::Range& range) {
+Index::Job Index::load(const store::ReportStore::Range& range, const HarmClock& harm) {
   std::vector<std::string> names = disk_->list();
   std::ranges::sort(names);
   const std::string prefix = file_prefix(range.job);
-  Job job;
+  Job job{.history = IncidentLog(harm)};
   for (const std::string& name : names) {
     if (!name.starts_with(prefix)) continue;
     try {
@@ -178,7 +179,9 @@ Index::Job Index::load(const store::ReportStore::Range& range) {
         throw Error("it is out of sequence");
       }
       if (std::ranges::any_of(file.summaries, lacks_its_incident)) throw Error("an older release made it");
-      for (const Summary& summary : file.summaries) job.history.add(summary);
+      for (const Summary& summary : file.summaries) {
+        if (summary.window >= range.first) job.history.add(summary);
+      }
       job.files[file.summaries.back().window] = name;
     } catch (const Error& error) {
       spdlog::info("rebuilding {} from the reports: {}", name, error.what());

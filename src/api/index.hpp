@@ -50,7 +50,7 @@ class Index {
   bool update_all();
   void sweep();
   bool update(const store::ReportStore::Range& range);
-  Job load(const store::ReportStore::Range& range);
+  Job load(const store::ReportStore::Range& range, const HarmClock& harm);
   void save(const std::string& name, Job& job);
   void forget_before(Job& job, WindowId window);
   void keep_within_memory();

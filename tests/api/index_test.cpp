@@ -1,0 +1,48 @@
+#include "api/index.hpp"
+
+#include "api/fixture.hpp"
+
+namespace holdup::api {
+namespace {
+
+TEST(Index, AnIncidentThatOutlivesItsFirstReportsIsTheSameAfterARestart) {
+  const test::ScratchDirectory directory;
+  const auto disk = store::open_disk(directory.path() / "reports");
+  store::ReportStore reports(*disk, {.bytes = 64 * kKiB});
+  const auto listed = [&](Index& index) {
+    const store::ReportStore::Range range = reports.jobs().at(0);
+    Json found;
+    const auto list = [&](const IncidentLog& log) {
+      found = log.incidents_json("j", {0, kLastWindow}, 9, true)["incidents"];
+      found.at(0)["harmed"] = log.harm().seconds(0, true);
+    };
+    EXPECT_TRUE(index.read("j", range.last, kPatience, list));
+    return found.at(0);
+  };
+
+  Index running(reports, directory.path() / "running");
+  constexpr WindowId kReports = 600;
+  for (WindowId window = kStart; window < kStart + kReports; ++window) {
+    const Json verdict{{"kind", "slow_worker"},
+                       {"worker", 3},
+                       {"incident", std::to_string(kStart)},
+                       {"excess", window == kStart ? 0.9 : 0.5}};
+    reports.append(std::vector<store::Published>{
+        {"j", window, window == kStart ? 0 : window - 1,
+         store::Published::compress(make_judged(window, verdict.dump(), "slower"))}});
+    listed(running);
+  }
+  const WindowId first = reports.jobs().at(0).first;
+  ASSERT_GT(first, kStart);
+
+  Index restarted(reports, directory.path() / "restarted");
+  Json kept = listed(running), rebuilt = listed(restarted);
+  EXPECT_EQ(kept["from"], kStart);
+  EXPECT_EQ(kept["findings"], kStart + kReports - first);
+  EXPECT_EQ(kept["harmed"], kReports) << "the alert must not start again as reports age out";
+  kept.erase("harmed"), rebuilt.erase("harmed");
+  EXPECT_EQ(kept, rebuilt);
+}
+
+}  // namespace
+}  // namespace holdup::api
