@@ -20,6 +20,9 @@
 - A peer whose seat was taken anyway, as when it was paused at the time, is not ready and says why. It does not enrol again: a seat that was left is recorded as vacant for good, so
   it would need a new boot, and two live namesakes would then evict each other for ever.
 
+The check of the founders at first ran at every start. The next tester of the operator's tools pointed a removed founder's name at its successor, which then could not restart.
+It now runs only until the directory has joined a ledger (`test_a_founders_name_may_come_to_point_at_an_established_peer`).
+
 The certificate is matched by etcd's rule and not OpenSSL's, which refuses `*.example`. That would have stopped clusters that work.
 
 **Tests.** `Network.UnderAnotherNameAPeerOnlyLeadsASourceToTheCluster`, `Identities.ADirectoryDoesNotChangeItsAddress`, `Certificate.*`, and the first two tests of `tests/e2e/test_identity.py`.

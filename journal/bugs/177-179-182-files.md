@@ -9,6 +9,8 @@
 | 182 | `analyze` refused exports of large jobs, of jobs with many operators, and of one that sent to a worker it did not have. | The reader's limits for a plain trace were applied to exports. | An export may have a long first line and 65,536 operators, and the workers that its events name are not counted. |
 | new | A trace with a 128-bit trace id in an unknown field was refused. | simdjson refuses the whole line. | Such a line goes through the other JSON parser first, which makes the number a real. |
 
+That last fix brought a crash, which the next tester found: the second parser writes a line out recursively, so a huge number beside 200,000 brackets overflowed the stack. Only lines with under 1,024 brackets take that way now.
+
 For 182 the proposal was to split the previous report over several lines. That would have changed a released format, and left the exports that exist unreadable.
 `feed` now refuses an export with more operators than one process can name, where it would have dropped the names.
 

@@ -23,15 +23,8 @@ std::string awaited_workers(Services& services, const peer::JobState& job) {
                      places.empty() ? "" : fmt::format(" ({})", places));
 }
 
-// In words that follow "The next report is waiting for".
-std::string waiting_for(const Call& call, const peer::JobState& job) {
-  if (!call.status.ready) return "this peer, which is not ready: " + call.status.why_not_ready;
-  if (job.sealed > job.published) return "the peers to analyse its events";
-  std::vector<std::string> parts;
-  if (!job.waiting_for_workers.empty()) parts.push_back(awaited_workers(call.services, job));
-  if (const auto& peers = job.waiting_for_peers; !peers.empty())
-    parts.push_back(fmt::format("peer{} {}", peers.size() > 1 ? "s" : "", some_of(peers)));
-  return parts.empty() ? "the peers to collect its events" : fmt::format("{}", fmt::join(parts, " and "));
+std::string some_peers(const std::vector<std::string>& peers) {
+  return fmt::format("peer{} {}", peers.size() > 1 ? "s" : "", some_of(peers));
 }
 
 void add_answer(Json& job, const IncidentLog& history) {
@@ -49,6 +42,16 @@ void add_answer(Json& job, const IncidentLog& history) {
 }
 
 }  // namespace
+
+std::string waiting_for(const Call& call, const peer::JobState& job) {
+  if (!call.status.ready) return "this peer, which is not ready: " + call.status.why_not_ready;
+  if (job.sealed > job.published) return "the peers to analyse its events";
+  if (!job.no_room_on.empty()) return "room for its events on " + some_peers(job.no_room_on);
+  std::vector<std::string> parts;
+  if (!job.waiting_for_workers.empty()) parts.push_back(awaited_workers(call.services, job));
+  if (!job.waiting_for_peers.empty()) parts.push_back(some_peers(job.waiting_for_peers));
+  return parts.empty() ? "the peers to collect its events" : fmt::format("{}", fmt::join(parts, " and "));
+}
 
 Response get_jobs(const Call& call) {
   const Nanos now = call.status.time;

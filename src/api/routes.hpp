@@ -65,6 +65,9 @@ struct Call {
   Windows asked_and_held() const;
 };
 
+// What a job's next report lacks, in words that follow "The next report is waiting for".
+std::string waiting_for(const Call& call, const peer::JobState& job);
+
 Response get_jobs(const Call& call);
 Response get_reports(const Call& call);
 Response get_latest(const Call& call);

@@ -36,16 +36,19 @@ Json peer_json(const peer::PeerState& peer) {
           {"clock_offset_us", peer.clock_offset / kMicrosecond}};
 }
 
-Json job_json(const peer::JobState& job) {
+Json job_json(const Call& call, const peer::JobState& job) {
   const auto window = [](WindowId window) { return window == 0 ? Json() : Json(window); };
-  return {{"job", job.job},
-          {"generation", job.generation},
-          {"workers", job.workers},
-          {"running", job.running},
-          {"sealed", window(job.sealed)},
-          {"published", window(job.published)},
-          {"waiting_for_workers", job.waiting_for_workers},
-          {"waiting_for_peers", job.waiting_for_peers}};
+  Json json{{"job", job.job},
+            {"generation", job.generation},
+            {"workers", job.workers},
+            {"running", job.running},
+            {"sealed", window(job.sealed)},
+            {"published", window(job.published)},
+            {"waiting_for_workers", job.waiting_for_workers},
+            {"waiting_for_peers", job.waiting_for_peers}};
+  if (job.running && report_age(job.reported_through(), call.status.time) > kOverdueAfter)
+    json["waiting_for"] = waiting_for(call, job);
+  return json;
 }
 
 }  // namespace
@@ -54,7 +57,7 @@ Response get_status(const Call& call) {
   const peer::Status& status = call.status;
   Json peers = Json::array(), jobs = Json::array(), counters = Json::object();
   std::ranges::transform(status.peers, std::back_inserter(peers), peer_json);
-  std::ranges::transform(status.jobs, std::back_inserter(jobs), job_json);
+  for (const peer::JobState& job : status.jobs) jobs.push_back(job_json(call, job));
   for (const peer::Counter& counter : status.counters) counters[counter.name] = counter.value;
   const PinStore::Usage pins = call.services.pins.usage();
   return json_response(

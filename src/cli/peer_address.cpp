@@ -29,18 +29,22 @@ bool a_peer_answers_at(const wire::Address& address, const std::optional<wire::C
 
 }  // namespace
 
-void check_peer_address(const wire::Address& address, const std::vector<wire::Address>& founders,
-                        const std::optional<wire::Credentials>& credentials) {
+void check_spelling(const wire::Address& address, const std::vector<wire::Address>& founders) {
+  if (std::ranges::count(founders, address) > 0) return;
+  for (const wire::Address& founder : founders) {
+    if (!wire::same_place(founder, address)) continue;
+    throw Error(
+        fmt::format("--address {} is the founder {}: spell it as --founders does. If that founder has been "
+                    "removed, give three present peers as --founders",
+                    address, founder));
+  }
+}
+
+void check_peer_address(const wire::Address& address, const std::optional<wire::Credentials>& credentials) {
   const std::string host = wire::endpoint(address).host;
   if (credentials && !credentials->certificate.empty() && !wire::certificate_names(credentials->certificate, host)) {
     throw Error(fmt::format("{} does not name the host {}: use a name that was given to `holdup credentials`",
                             credentials->certificate.string(), host));
-  }
-  if (std::ranges::count(founders, address) == 0) {
-    for (const wire::Address& founder : founders) {
-      if (!wire::same_place(founder, address)) continue;
-      throw Error(fmt::format("--address {} is the founder {}: spell it as --founders does", address, founder));
-    }
   }
   if (a_peer_answers_at(address, credentials)) {
     throw Error(fmt::format("a peer is already running at {}: stop it, or give this one its own --address", address));

@@ -8,9 +8,11 @@
 
 namespace holdup::cli {
 
-// Throws Error, naming the cause, if a peer must not start at `address`: the certificate does not name its host, a
-// founder is another spelling of it, or a running peer answers there.
-void check_peer_address(const wire::Address& address, const std::vector<wire::Address>& founders,
-                        const std::optional<wire::Credentials>& credentials);
+// Throws Error if a founder is another spelling of `address`.
+void check_spelling(const wire::Address& address, const std::vector<wire::Address>& founders);
+
+// Throws Error, naming the cause, if a peer must not start at `address`: the certificate does not name its host, or a
+// running peer answers there.
+void check_peer_address(const wire::Address& address, const std::optional<wire::Credentials>& credentials);
 
 }  // namespace holdup::cli

@@ -41,7 +41,7 @@ Table jobs_table(const Json& status) {
                job.at("workers").dump(),
                job.at("running") ? "running" : "ended",
                last.is_null() ? "none" : format_duration(api::report_age(last, cluster_time(status))) + " ago",
-               {waiting_for(job), Style::warning}});
+               {job.value("waiting_for", waiting_for(job)), Style::warning}});
   }
   return table;
 }

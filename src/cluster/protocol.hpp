@@ -38,9 +38,10 @@ struct Health {
   std::optional<std::uint64_t> compared;
   bool repairing = false;  // as it sees the cluster, another failure is not safe yet
   std::string pin_trouble;
+  std::vector<StreamId> no_room_for;  // those whose sources it has lately turned away, in order
   MSGPACK_DEFINE(boot, following, accepting, current, ready, drained, archived, damaged, slow_disk, repaired, stalled,
                  most_stalled, decoding_wait, why_not_ready, drain_awaits, disk_full, engine, regained, compared,
-                 repairing, pin_trouble)
+                 repairing, pin_trouble, no_room_for)
 };
 
 // One window's analysis.

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/share.hpp"
 
@@ -13,6 +14,7 @@ constexpr std::size_t kMaxQueuedBytes = 128 * kMiB;
 // Past this a batch closes, so that one sync does not make every source wait for a whole burst.
 constexpr std::size_t kBatchBytes = 16 * kMiB;
 constexpr Nanos kWatchDiskEvery = 500 * kMillisecond;
+constexpr Nanos kTellOfNoRoomFor = 3 * kSecond;  // longer than a source waits before it tries again
 
 }  // namespace
 
@@ -34,6 +36,9 @@ wire::Task<> Committer::watch_disk() {
       }
     };
     const bool full = co_await wire::offload(context_.loop, wire::Lane::disk, look);
+    std::erase_if(no_room_at_, [&](const auto& each) { return context_.loop.now() > each.second + kTellOfNoRoomFor; });
+    const auto streams = no_room_at_ | std::views::keys;
+    context_.roll.own_health().no_room_for.assign(streams.begin(), streams.end());
     context_.roll.own_health().regained = store_.usage().regained;
     if (std::exchange(context_.roll.own_health().disk_full, full) == full) continue;
     full ? spdlog::warn("the disk is full") : spdlog::info("the disk has room again");
@@ -68,13 +73,15 @@ wire::Task<> Committer::settle(StreamId stream, SliceId end) {
   for (const wire::Promise<Appended>& done : awaited) co_await done;
 }
 
-bool Committer::has_room_for(StreamId stream, std::size_t bytes) const {
+bool Committer::has_room_for(StreamId stream, std::size_t bytes) {
   std::size_t own = 0, all = 0;
   for (const auto& batch : batches_) {
     all += batch->bytes;
     if (const auto found = batch->bytes_of.find(stream); found != batch->bytes_of.end()) own += found->second;
   }
-  return room_in_share(own, all, kMaxQueuedBytes) > 0 && own + bytes <= store_.room_for(stream);
+  const bool room = room_in_share(own, all, kMaxQueuedBytes) > 0 && own + bytes <= store_.room_for(stream);
+  if (!room) no_room_at_[stream] = context_.loop.now();
+  return room;
 }
 
 Nanos Committer::delay() const {
@@ -92,6 +99,9 @@ wire::Task<> Committer::drain() {
     const Appended result = co_await wire::offload(context_.loop, wire::Lane::commit, write);
     if (result == Appended::failed && std::exchange(context_.roll.own_health().accepting, false)) {
       spdlog::error("a write to the disk failed: this peer takes no more segments until it is restarted");
+    }
+    if (result == Appended::full && batch->origin == Origin::source) {
+      for (const auto& [stream, bytes] : batch->bytes_of) no_room_at_[stream] = context_.loop.now();
     }
     batches_.pop_front();
     const auto other = std::ranges::find_if(batches_, [&](const auto& each) { return each->origin != batch->origin; });

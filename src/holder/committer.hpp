@@ -24,7 +24,7 @@ class Committer {
   // Waits for every item now queued of the stream's slices before `end`.
   wire::Task<> settle(StreamId stream, SliceId end);
   // Whether the stream's sources may add so much and stay within its share of the store, and it has some of the queue.
-  bool has_room_for(StreamId stream, std::size_t bytes) const;
+  bool has_room_for(StreamId stream, std::size_t bytes);
   // How long the write under way has taken, or a source's oldest item has waited.
   Nanos delay() const;
 
@@ -44,6 +44,7 @@ class Committer {
   store::SegmentStore& store_;
   std::deque<std::shared_ptr<Batch>> batches_;  // the first is being written
   Nanos written_since_ = 0;
+  std::map<StreamId, Nanos> no_room_at_;  // when its sources were last turned away
   wire::Scope scope_;
 };
 

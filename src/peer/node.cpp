@@ -111,6 +111,11 @@ struct Node::Impl {
   JobState describe(const std::string& name, const cluster::Job& job) const {
     const cluster::JobRecord& record = *job.record;
     assembler::Awaited awaited = assembler.awaited(name);
+    std::vector<std::string> no_room_on;
+    for (const auto& [peer, duty] : context.ledger().peers) {
+      const auto& health = context.roll.health(peer);
+      if (health && std::ranges::binary_search(health->no_room_for, record.stream)) no_room_on.push_back(peer);
+    }
     return {.job = name,
             .generation = record.generation,
             .workers = record.workers,
@@ -119,7 +124,8 @@ struct Node::Impl {
             .published = job.head,
             .waiting_for_workers = std::move(awaited.workers),
             .waiting_for_peers = {awaited.peers.begin(), awaited.peers.end()},
-            .next = job.needed_from().value_or(0) + analysis::kHorizonWindows};
+            .next = job.needed_from().value_or(0) + analysis::kHorizonWindows,
+            .no_room_on = std::move(no_room_on)};
   }
 
   store::SegmentStore& segments;

@@ -35,7 +35,8 @@ struct JobState {
   // Why the next report is late, if it is.
   std::vector<WorkerId> waiting_for_workers;
   std::vector<std::string> waiting_for_peers;
-  WindowId next = 0;  // the window of the next report
+  WindowId next = 0;                    // the window of the next report
+  std::vector<std::string> no_room_on;  // the peers that have lately turned its events away
 
   // The window before that, which is later than `published` while a job that has begun has no report of it yet.
   WindowId reported_through() const { return std::max(published, next - 1); }

@@ -40,9 +40,9 @@ ClockWitness::ClockWitness(const Trace& trace, Pool& pool, bool with_collectives
     : trace_(trace), pool_(pool), with_collectives_(with_collectives) {
   std::uint64_t seconds = 0;
   for (const Life& life : trace.lives()) {
-    if (life.key.incarnation > 1) followers_.back().restarts = true;
     followers_.push_back({.reader = Spool::Reader(life.events), .last = life.first});
     seconds += (life.events.last() - life.first) / kSecond + 1;
+    life_counts_[life.key.worker] = life.key.incarnation;
   }
   sampling_mask_ = std::bit_floor(trace.events() / seconds / kSampledRate | 1U) - 1;
   for (WorkerId worker = 0; worker < trace.workers(); ++worker) {
@@ -126,14 +126,16 @@ void ClockWitness::sample(std::uint32_t life, const Event& event) {
   if (follower.waiting) follower.wait = event;
 }
 
-// A restart may use numbers again. So where a worker has restarted, two stamps belong together only if each lies in the
-// other's life.
+// A restart may use numbers again. Workers with equally many lives have restarted together, whatever their clocks say.
+// Otherwise two stamps belong together only if each lies in the other's life.
 bool ClockWitness::are_of_one_time(const Half& a, const Half& b) const {
+  const auto &first = trace_.lives()[a.life].key, &second = trace_.lives()[b.life].key;
+  if (life_counts_.at(first.worker) == life_counts_.at(second.worker)) return first.incarnation == second.incarnation;
   const auto lies_in = [this](const Half& stamp, std::uint32_t other) {
     const Life& life = trace_.lives()[other];
     const Nanos time = stamp.time + offsets_[stamp.life] - offsets_[other];
     return (life.key.incarnation == 1 || time >= life.first) &&
-           (!followers_[other].restarts || time <= life.events.last());
+           (life.key.incarnation == life_counts_.at(life.key.worker) || time <= life.events.last());
   };
   return lies_in(a, b.life) && lies_in(b, a.life);
 }

@@ -83,7 +83,6 @@ class ClockWitness {
     Spool::Reader reader;
     Event wait;  // the last, while it lasts
     bool waiting = false;
-    bool restarts = false;  // the worker has a later life
     Nanos last = 0, equal_stamps = 0, equal_weight = 0;
     std::vector<std::pair<Key, Half>> sends, recvs;
     std::vector<Member> collectives;
@@ -102,6 +101,7 @@ class ClockWitness {
   bool with_collectives_;
   std::uint64_t sampling_mask_ = 0;
   std::vector<std::uint32_t> sending_masks_, receiving_masks_;  // by worker: how thinly its links are sampled
+  std::map<WorkerId, std::uint64_t> life_counts_;
   std::vector<Follower> followers_;
   Nanos now_ = kUnmeasured;
   std::unordered_map<Key, Flight, KeyHash> flights_;

@@ -67,6 +67,11 @@ std::string why_not_json(std::string_view text, simdjson::error_code code) {
   return fmt::format("it is not one JSON object: {}", simdjson::error_message(code));
 }
 
+// Whether it is safe to write out again, which takes a frame of the stack for each level.
+bool is_shallow(std::string_view text) {
+  return std::cmp_less(std::ranges::count(text, '[') + std::ranges::count(text, '{'), simdjson::DEFAULT_MAX_DEPTH);
+}
+
 // The known fields of one line. A field that is null counts as absent.
 class JsonLine {
  public:
@@ -158,8 +163,8 @@ class Parser {
     element root;
     simdjson::error_code code = json_.parse(text.data(), text.size(), false).get(root);
     // simdjson refuses an integer of over 64 bits, even in a field that nobody reads. This turns it into a real.
-    const nlohmann::json widened =
-        code == simdjson::NUMBER_ERROR ? nlohmann::json::parse(text, nullptr, false) : nullptr;
+    const bool may_widen = code == simdjson::NUMBER_ERROR && is_shallow(text);
+    const nlohmann::json widened = may_widen ? nlohmann::json::parse(text, nullptr, false) : nullptr;
     if (widened.is_object()) code = json_.parse(widened.dump()).get(root);
     if (code == simdjson::EMPTY) return;
     if (code != simdjson::SUCCESS || !root.is_object()) throw Error(why_not_json(text, code));

@@ -44,6 +44,14 @@ def test_a_peer_does_not_start_under_a_wrong_address(cluster: Cluster, tmp_path:
     )
 
 
+def test_a_founders_name_may_come_to_point_at_an_established_peer(cluster: Cluster) -> None:
+    peer = cluster.peers[1]
+    founders = peer.argv.index("--founders") + 1
+    peer.argv[founders] = peer.argv[founders].replace(peer.address, peer.address.replace("127.0.0.1", "localhost"))
+    peer.restart()
+    peer.wait_ready(30)
+
+
 def test_a_peer_whose_address_another_has_taken_is_not_ready(cluster: Cluster, tmp_path: Path) -> None:
     peer = cluster.peers[1]
     peer.pause()

@@ -259,6 +259,11 @@ TEST(ClockAlignment, KeepsApartTheRoundsOfARestartThatUsesTheirNumbersAgain) {
   }
 }
 
+TEST(ClockAlignment, CorrectsARestartedWorkerWhoseClockIsOffByMoreThanItsLife) {
+  const auto behind = [](const Life& life, Nanos) { return life.key.worker == 1 ? -20 * kSecond : 0; };
+  EXPECT_LE(residue(restarted_job(1000, 4), behind, 15 * kSecond).error, kMillisecond);
+}
+
 class RecordedClocks : public testing::TestWithParam<const char*> {};
 
 TEST_P(RecordedClocks, AreLeftAloneWhenTrueAndRestoredWhenNot) {

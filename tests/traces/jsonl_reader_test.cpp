@@ -145,6 +145,8 @@ TEST(JsonlReader, PassesOverAnUnknownFieldWithAHugeNumber) {
   EXPECT_EQ(reports_of(line(0, 0, R"("run","op":"a","trace_id":)" + huge) + line(1, 0, R"("end")")),
             reports_of(line(0, 0, R"("run","op":"a")") + line(1, 0, R"("end")")));
   EXPECT_THAT(complaint(line(0, 0, R"("run","op":"a","records":)" + huge)), HasSubstr("must be a whole number"));
+  const std::string nested = std::string(200'000, '[') + std::string(200'000, ']');
+  EXPECT_THAT(complaint(line(0, 0, R"("wait","id":)" + huge + R"(,"x":)" + nested)), HasSubstr("too large"));
 }
 
 TEST(JsonlReader, ReadsEveryGzipMemberAndPassesOverNothing) {

@@ -1,0 +1,15 @@
+"""What `status` and `why` say is in the way of a late report."""
+
+from pathlib import Path
+
+from local_cluster import Cluster, wait_for
+
+
+def test_a_full_budget_is_named_and_the_workers_are_not(tmp_path: Path) -> None:
+    with Cluster(tmp_path, options=["--segment-bytes", "8MB"]) as cluster:
+        cluster.start("synth", "--virtual", "--job=j", "--workers=16", "--rate=100000")
+        wait_for(lambda: " s behind" in cluster.run("status").stdout, "the reports to fall behind")
+        for command in ("status", "why"):
+            said = " ".join(cluster.run(command).stdout.split())
+            assert "room for its events on peer" in said, said
+            assert "workers 0" not in said and "all 16 workers" not in said, said
