@@ -57,7 +57,9 @@ struct Ping : PeerRequest<64> {
     Nanos stalled_for = 0;   // all the time for which its loop has been behind
     std::set<Turn> claimed;  // for which it is waiting for answers
     std::uint64_t home = 0;  // see Ledger::home; releases that do not say send 0
-    MSGPACK_DEFINE(wall, health, stalled_for, claimed, home)
+    // Cluster time less `wall`, and how uncertain that is, if it rests on three clocks or more.
+    std::optional<std::pair<Nanos, Nanos>> correction;
+    MSGPACK_DEFINE(wall, health, stalled_for, claimed, home, correction)
   };
 };
 

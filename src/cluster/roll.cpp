@@ -57,6 +57,9 @@ Health& Roll::own_health() {
 
 wire::Task<Ping::Reply> Roll::answer(Ping request) {
   Ping::Reply reply{loop_.wall(), own_health(), stalled_for(), {claims_.begin(), claims_.end()}, mirror_.home()};
+  const auto is_read = [](const auto& each) { return each.second.clock.best().has_value(); };
+  if (const auto known = time(); known && std::ranges::count_if(neighbours_, is_read) >= 2)
+    reply.correction = {known->now - reply.wall, known->uncertainty};
   // 0.3.0 would wait for this peer to take its turns. It leaves out of its line only those that do not follow.
   if (request.engine == 0) reply.health.following = false;
   // An older release counts copies by weaker rules, or not at all, but is never Healthy while a peer is not ready.
@@ -130,6 +133,7 @@ wire::Task<> Roll::watch(wire::Address peer) {
       neighbour.health = reply->health;
       neighbour.heard_at = awake_for();
       neighbour.claimed = reply->claimed;
+      neighbour.correction = reply->correction;
       const Nanos theirs = reply->stalled_for - std::exchange(neighbour.stalled_for, reply->stalled_for);
       neighbour.note_trip(loop_.now() - sent, own_stall + std::max<Nanos>(theirs, 0));
       neighbour.clock.add(sent, loop_.now(), reply->wall);
@@ -158,10 +162,20 @@ std::optional<Roll::Time> Roll::time() const {
   }
   if (offsets.size() < 2 || 2 * offsets.size() <= neighbours_.size()) return std::nullopt;
   // Of two clocks that disagree, either may be the wrong one, and a source would believe it.
-  if (offsets.size() == 2 && std::abs(offsets.back()) > kSecond) return std::nullopt;
+  if (offsets.size() == 2 && std::abs(offsets.back()) > kSecond) return time_by_hearsay();
   // One badly measured clock can decide which is the median, so the uncertainty is that of the median itself.
   const Nanos offset = lower_median(offsets);
   return Time{loop_.wall() + offset, std::max(offset - lower_median(least), lower_median(most) - offset)};
+}
+
+std::optional<Roll::Time> Roll::time_by_hearsay() const {
+  for (const auto& [peer, neighbour] : neighbours_) {
+    const auto estimate = offset_from_own_clock(peer);
+    if (!estimate || !neighbour.correction) continue;
+    const auto [offset, uncertainty] = *neighbour.correction;
+    return Time{loop_.wall() + estimate->offset + offset, estimate->uncertainty + uncertainty};
+  }
+  return std::nullopt;
 }
 
 Nanos Roll::clock_offset(const wire::Address& peer) const {

@@ -28,7 +28,8 @@ class Roll {
 
   // What this peer tells the others. Each part of the peer keeps its own fields up to date.
   Health& own_health();
-  // The lower median of the peers' clocks, once most of them have been read. If that is only two, they must agree.
+  // The lower median of the peers' clocks, once most of them have been read. If that is only two, they must agree,
+  // or the other peer must have read a third.
   std::optional<Time> time() const;
   // How far a peer's clock is ahead of that.
   Nanos clock_offset(const wire::Address& peer) const;
@@ -81,6 +82,7 @@ class Roll {
 
     void note_trip(Nanos trip, Nanos stalls);
     wire::OffsetEstimator clock;
+    std::optional<std::pair<Nanos, Nanos>> correction;  // as in its last reply
   };
 
   void watch_new_peers();
@@ -94,6 +96,7 @@ class Roll {
   std::optional<double> usual(const wire::Address& except, Measure measure) const;
   bool slow_link(const wire::Address& peer) const;
   bool slow_machine(const wire::Address& peer) const;
+  std::optional<Time> time_by_hearsay() const;
   std::optional<wire::OffsetEstimator::Estimate> offset_from_own_clock(const wire::Address& peer) const;
 
   wire::Address self_;
