@@ -27,9 +27,9 @@ TEST(Index, AnIncidentThatOutlivesItsFirstReportsIsTheSameAfterARestart) {
                        {"worker", 3},
                        {"incident", std::to_string(kStart)},
                        {"excess", window == kStart ? 0.9 : 0.5}};
-    reports.append(std::vector<store::Published>{
-        {"j", window, window == kStart ? 0 : window - 1,
-         store::Published::compress(make_judged(window, verdict.dump(), "slower"))}});
+    reports.append(
+        std::vector<store::Published>{{"j", window, window == kStart ? 0 : window - 1,
+                                       store::Published::compress(make_judged(window, verdict.dump(), "slower"))}});
     listed(running);
   }
   const WindowId first = reports.jobs().at(0).first;
