@@ -46,9 +46,13 @@ struct WindowSpec {
   Unanalysed unanalysed = Unanalysed::no;
   // Workers, in order, whose events another launch of the job sent in vain. Some may be beyond `workers`.
   std::vector<WorkerId> refused;
+  // What the ledger knows beyond the segments and the previous report. Each list is in order.
+  std::vector<WorkerId> ended;   // before the window, perhaps in an earlier generation of the same launch
+  std::vector<WorkerId> silent;  // known to be running or about to, and without a segment in some slice
+  std::vector<WorkerId> missed;  // had events in earlier windows, which were sealed before that was known
 
   bool operator==(const WindowSpec&) const = default;
-  MSGPACK_DEFINE(job, generation, workers, window, earliest, given_up, unanalysed, refused)
+  MSGPACK_DEFINE(job, generation, workers, window, earliest, given_up, unanalysed, refused, ended, silent, missed)
 };
 
 // A window's input.

@@ -73,19 +73,22 @@ Awaited awaited(const cluster::LedgerState& ledger, const cluster::JobRecord& jo
 
   Awaited result;
   cluster::BitSet left = job.left;
-  cluster::BitSet workers;
+  cluster::BitSet workers, still_ended;
+  for (const auto& [peer, reply] : replies) still_ended |= reply.still_ended;
   for (SliceId slice = first_slice(job.next); slice < first_slice(job.next + 1); ++slice) {
     const SliceNews news(ledger, job, span, slice, replies);
     const std::optional<Nanos> grace_used = news.grace_used();
     bool incomplete = false;
     for (WorkerId worker = 0; worker < job.workers; ++worker) {
       const bool present = news.copies(worker) > 0;
-      const bool expected = present || !left.has(worker);
+      const bool gone = !present && left.has(worker);
       if (present) left.set(worker, !news.continues(worker));
-      if (!expected || !news.deliverable() || news.arrived(worker)) continue;
+      if ((gone && still_ended.has(worker)) || !news.deliverable() || news.arrived(worker)) continue;
       incomplete = true;
-      const Nanos grace = job.silent.has(worker) && !news.heard(worker) ? kShortGrace : kGrace;
-      if (grace_used && (!hurried || *grace_used < grace)) workers.set(worker, true);
+      const Nanos grace = job.silent.has(worker) && !gone && !news.heard(worker) ? kShortGrace : kGrace;
+      if (!grace_used || (hurried && *grace_used >= grace)) continue;
+      result.returns |= gone;
+      if (!gone) workers.set(worker);
     }
     if (incomplete && !grace_used) result.peers.insert(news.unanswered().begin(), news.unanswered().end());
   }

@@ -5,15 +5,16 @@
 
 namespace holdup::assembler {
 
-inline constexpr Nanos kGrace = 6 * kSecond;
+using cluster::kGrace;
 // For a worker that was silent in the last window, and has not been heard from since.
 inline constexpr Nanos kShortGrace = kSecond;
 
 struct Awaited {
   std::vector<WorkerId> workers;
   std::set<wire::Address> peers;
+  bool returns = false;  // of workers that have ended, and whose processes do not say that they still are
 
-  bool empty() const { return workers.empty() && peers.empty(); }
+  bool empty() const { return workers.empty() && peers.empty() && !returns; }
 };
 
 // Whom the job's next window is still worth waiting for, by what its holders say. Unless `hurried`, grace does not

@@ -92,6 +92,7 @@ wire::Task<std::optional<Fenced>> fence(cluster::Context& context, cluster::Ref<
   }
 
   Fenced fenced;
+  for (const auto& [peer, reply] : replies) fenced.late.insert(fenced.late.end(), reply.late.begin(), reply.late.end());
   std::vector<wire::Task<bool>> copies;  // side by side: after a holder's death they are most of the window
   for (SliceId slice = first; slice < first + kSlicesPerWindow; ++slice) {
     const Ballot result = ballot_of(slice, replies);

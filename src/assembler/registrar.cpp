@@ -6,6 +6,8 @@
 #include <algorithm>
 
 #include "analysis/cost.hpp"
+#include "assembler/latecomers.hpp"
+#include "assembler/planner.hpp"
 #include "assembler/rivals.hpp"
 #include "base/limits.hpp"
 #include "cluster/keepers.hpp"
@@ -18,12 +20,12 @@ using cluster::JobRecord;
 using cluster::Phase;
 using wire::JoinStatus;
 
-constexpr WindowId kOldestStartWindows = 60;
 constexpr std::size_t kRetiredRuns = 8, kFormerStreams = 4;
 // How long after a generation has closed for a launch the next is kept for that launch.
 constexpr WindowId kHeirWindows = 2;
 constexpr Nanos kRecordRivalsEvery = 50 * kMillisecond;
 constexpr Nanos kJoinPatience = 200 * kMillisecond;
+constexpr const char* kBeingRecorded = "the job's generation is being recorded";
 constexpr const char* kTooEarly = "the job's first window is yet to come";
 
 wire::Join::Reply refuse(std::string reason) { return {.status = JoinStatus::refused, .reason = std::move(reason)}; }
@@ -44,7 +46,7 @@ bool was_replaced(const wire::Join& request, const JobRecord& job) {
 bool can_wait(const wire::Join& request) { return request.last_window != 0; }
 
 WindowId first_wanted(const wire::Join& request, WindowId now) {
-  return std::max(request.first_window, now - kOldestStartWindows);
+  return std::max(request.first_window, now - Planner::kReachBackWindows);
 }
 
 bool majority_asks(const cluster::Job& job, const cluster::Launch& launch) {
@@ -67,6 +69,44 @@ std::vector<wire::Seat> vacant_seats(const cluster::LedgerState& ledger, WindowI
     }
   }
   return vacant;
+}
+
+// The workers that had ended in the stream which the source was in.
+cluster::BitSet ended_before(const wire::Join& request, const JobRecord& job) {
+  if (request.closed == job.stream) return job.left;
+  const auto found = job.former_left.find(request.closed);
+  return found == job.former_left.end() ? cluster::BitSet{} : found->second;
+}
+
+// The record of a generation with nothing sealed yet, once it has room for all that this source of it knows.
+JobRecord widen(const cluster::LedgerState& ledger, JobRecord job, const wire::Join& request, WindowId now) {
+  job.left |= ended_before(request, job);
+  const WindowId first = std::max({first_wanted(request, now), job.sealed + 1, ledger.expired + 1});
+  if (first >= job.first) return job;
+  // A seat in the windows that it has had all along may have taken segments before it was left.
+  const std::vector<wire::Seat> used = vacant_seats(ledger, job.first);
+  for (const wire::Seat& seat : vacant_seats(ledger, first)) {
+    if (std::ranges::count(used, seat) == 0) job.vacant.push_back(seat);
+  }
+  job.first = job.next = first;
+  return job;
+}
+
+// Touching `plan` fails any trimming of spans that was decided without this generation in view.
+ledger::Transaction open_as(const std::string& name, const cluster::Job* known, const JobRecord& record) {
+  return {{{cluster::keys::job(name), known ? known->record->revision : 0}},
+          {{cluster::keys::job(name), pack(record)}, {cluster::keys::kPlan, ""}}};
+}
+
+// The source's workers, if it has events in a sealed window of the generation that does not list them.
+cluster::BitSet missed_of(const wire::Join& request, const cluster::Job& job) {
+  cluster::BitSet missed;
+  const WindowId first = std::max({request.first_window, window_of(request.idle_before), job.record->first});
+  const WindowId last = std::min(request.last_window, job.record->sealed);
+  for (const WorkerId worker : request.hosted) {
+    if (first <= last && worker < request.workers && !is_listed(job, last, worker)) missed.set(worker);
+  }
+  return missed;
 }
 
 // Reports may outlast the ledger's memory of their job.
@@ -183,17 +223,21 @@ wire::Join::Reply Registrar::decide(const wire::Join& request, const std::option
                   .began = std::min(request.began, window_start(now + 1)),
                   .vacant = vacant_seats(ledger, first),
                   .former_streams = old.former_streams};
-  if (known) fresh.former_streams.push_back(old.stream);
+  fresh.left = ended_before(request, old);
+  fresh.former_left = old.former_left;
+  if (known) {
+    fresh.former_streams.push_back(old.stream);
+    fresh.former_left[old.stream] = old.left;
+  }
   if (fresh.former_streams.size() > kFormerStreams) fresh.former_streams.erase(fresh.former_streams.begin());
+  if (fresh.former_left.size() > kFormerStreams) fresh.former_left.erase(fresh.former_left.begin());
   std::erase(fresh.retired_runs, run_name(request.run, request.workers));
-  // Touching `plan` fails any trimming of spans that was decided without this generation in view.
-  change = {{{cluster::keys::job(request.job), known ? known->record->revision : 0}},
-            {{cluster::keys::job(request.job), pack(fresh)}, {cluster::keys::kPlan, ""}}};
+  change = open_as(request.job, known, fresh);
   if (!known && last) {
     change.writes.push_back({cluster::keys::head(request.job), pack(last->window)});
     change.writes.push_back({cluster::keys::report(request.job, last->window), pack(*last)});
   }
-  return defer("the job's generation is being recorded");
+  return defer(kBeingRecorded);
 }
 
 std::optional<wire::Join::Reply> Registrar::contend(const wire::Join& request, const cluster::Job& job,
@@ -202,6 +246,14 @@ std::optional<wire::Join::Reply> Registrar::contend(const wire::Join& request, c
   const WindowId now = context_.open_window();
   const bool replaced = was_replaced(request, old);
   if (old.phase == Phase::open && same_run(request, old) && !replaced) {
+    // Holders of an older release would never start the grace of the windows that are added.
+    if (old.is_unsealed() && !context_.roll.older_engine_at_work()) {
+      const JobRecord wider = widen(context_.ledger(), old, request, now);
+      if (wider.first != old.first || wider.left.count() != old.left.count()) {
+        change = open_as(request.job, &job, wider);
+        return defer(kBeingRecorded);
+      }
+    }
     return wire::Join::Reply{JoinStatus::joined, old.stream, first_slice(old.next)};
   }
   if (replaced && !can_wait(request)) return refuse("a later run of this job has begun");
@@ -222,7 +274,7 @@ std::optional<wire::Join::Reply> Registrar::contend(const wire::Join& request, c
       reply.reason = "the job's previous generation has the window of these events";
       return reply;
     }
-    if (!kept) reply.open_from = std::max(reply.open_from, first_slice(now - kHeirWindows));
+    reply.open_from = std::max(reply.open_from, first_slice(now - Planner::kReachBackWindows));
     reply.taken = !kept;
   } else if (old.phase == Phase::open && is_new_run) {
     change = begin_closing(context_.ledger(), request.job, retire(old, launch, first_wanted(request, now)));
@@ -231,17 +283,20 @@ std::optional<wire::Join::Reply> Registrar::contend(const wire::Join& request, c
     reply.taken = old.phase == Phase::open;
   }
   if (reply.taken) reply.reason = why_taken(request, old, earlier);
-  note_rival(request, earlier);  // even one like the old launch, as the next generation may go to another
+  note_rival(request, job, earlier);  // even one like the old launch, as the next generation may go to another
   return reply;
 }
 
-void Registrar::note_rival(const wire::Join& request, bool earlier) {
+void Registrar::note_rival(const wire::Join& request, const cluster::Job& job, bool earlier) {
   const WindowId now = context_.open_window();
   cluster::Rival rival{.launch = {request.run, request.workers},
                        .earlier = earlier,
                        .first = request.first_window,
                        .last = can_wait(request) ? std::min(request.last_window, now + 1) : now,
-                       .counted = can_wait(request)};
+                       .counted = can_wait(request),
+                       .ended = ended_before(request, *job.record)};
+  if (job.record->phase == Phase::open) rival.missed = missed_of(request, job);
+  if (rival.missed.count() > 0) rival.missed_by = job.record->next;
   for (const WorkerId worker : request.hosted) {
     if (worker < request.workers) rival.workers.set(worker);
   }

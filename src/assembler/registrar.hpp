@@ -26,7 +26,7 @@ class Registrar {
   // The reply to a source of a known job, unless it may open the next generation.
   std::optional<wire::Join::Reply> contend(const wire::Join& request, const cluster::Job& job,
                                            ledger::Transaction& change);
-  void note_rival(const wire::Join& request, bool earlier);
+  void note_rival(const wire::Join& request, const cluster::Job& job, bool earlier);
   wire::Task<> record_rivals(std::string job);
 
   cluster::Context& context_;

@@ -9,8 +9,8 @@ namespace {
 
 using cluster::Rival;
 
-constexpr std::size_t kMaxRivals = 8;
-// A launch that has had no events for this long is counted afresh.
+constexpr std::size_t kMaxRivals = 32;
+// A launch that has had no events for this long has gone.
 constexpr WindowId kRivalLapseWindows = 2;
 
 bool prevails(const Rival& rival, const cluster::JobRecord& job, std::size_t sending) {
@@ -21,27 +21,41 @@ bool prevails(const Rival& rival, const cluster::JobRecord& job, std::size_t sen
   return rival.counted ? rival.workers.count() > sending : 2 * sending <= job.workers - job.left.count();
 }
 
-}  // namespace
-
-bool add_rival(cluster::Rivals& rivals, const Rival& news) {
-  std::erase_if(rivals.list, [&](const Rival& rival) {
-    return rival.launch == news.launch && rival.last + kRivalLapseWindows < news.first;
-  });
-  const auto known = std::ranges::find(rivals.list, news.launch, &Rival::launch);
-  if (known == rivals.list.end()) {
-    if (rivals.list.size() >= kMaxRivals) rivals.list.erase(std::ranges::min_element(rivals.list, {}, &Rival::last));
-    rivals.list.push_back(news);
-    return true;
-  }
-  known->earlier |= news.earlier;
-  known->counted &= news.counted;
-  known->first = std::min(known->first, news.first);
-  known->last = std::max(known->last, news.last);
-  known->workers |= news.workers;
-  return false;
+void merge(Rival& known, const Rival& news) {
+  known.earlier |= news.earlier;
+  known.counted &= news.counted;
+  known.first = std::min(known.first, news.first);
+  known.last = std::max(known.last, news.last);
+  known.workers |= news.workers;
+  known.ended |= news.ended;
+  if (news.missed_by > known.missed_by) known.missed = {};
+  known.missed |= news.missed;
+  known.missed_by = std::max(known.missed_by, news.missed_by);
 }
 
-bool has_majority(const Rival& rival) { return rival.counted && 2 * rival.workers.count() > rival.launch.workers; }
+}  // namespace
+
+bool add_rival(cluster::Rivals& rivals, Rival news) {
+  const auto within = [&](WindowId gap) {
+    return [&news, gap](const Rival& rival) {
+      return rival.launch == news.launch && rival.last + gap >= news.first && news.last + gap >= rival.first;
+    };
+  };
+  const bool known = std::ranges::any_of(rivals.list, within(kRivalLapseWindows));
+  if (const auto met = std::ranges::find_if(rivals.list, within(1)); met != rivals.list.end()) {
+    merge(*met, news);
+  } else {
+    if (rivals.list.size() >= kMaxRivals) rivals.list.erase(std::ranges::min_element(rivals.list, {}, &Rival::last));
+    rivals.list.push_back(std::move(news));
+  }
+  return !known;
+}
+
+bool has_majority(const Rival& rival) {
+  cluster::BitSet accounted = rival.workers;
+  accounted |= rival.ended;
+  return rival.counted && rival.workers.count() + accounted.count() > rival.launch.workers;
+}
 
 bool is_sought(const cluster::Job& job) {
   const auto recent = [&](const Rival& rival) { return rival.last + 1 >= job.record->next; };
@@ -49,8 +63,14 @@ bool is_sought(const cluster::Job& job) {
 }
 
 bool awaits_rival(const cluster::Job& job) {
+  const WindowId next = job.record->next;
+  const auto has_spoken = [&](const cluster::Launch& launch) {
+    return std::ranges::any_of(job.rivals->list,
+                               [&](const Rival& each) { return each.launch == launch && each.last >= next; });
+  };
   return job.rivals && std::ranges::any_of(job.rivals->list, [&](const Rival& rival) {
-           return rival.last + 1 == job.record->next && rival.launch != job.record->launch();
+           return (rival.missed_by >= next || rival.last + 1 == next) && rival.launch != job.record->launch() &&
+                  !has_spoken(rival.launch);
          });
 }
 
@@ -70,8 +90,24 @@ void add_turned_away(const cluster::JobRecord& record, const cluster::Rivals* ri
   }
   if (rivals == nullptr) return;
   for (const Rival& rival : rivals->list) {
-    if (rival.launch != record.launch() && rival.first <= record.next && record.next <= rival.last) {
-      workers |= rival.workers;
+    if (record.next < rival.first || rival.last < record.next) continue;
+    // The job's own processes ask too, when it closes. Those that have ended and are back would not be missed.
+    for (const WorkerId worker : rival.workers.list()) {
+      const bool returned = record.phase == cluster::Phase::closing && record.successor == 0 && record.left.has(worker);
+      if (rival.launch != record.launch() || returned) workers.set(worker);
+    }
+  }
+}
+
+void add_missed(const cluster::Job& job, cluster::BitSet& workers) {
+  if (!job.rivals || job.manifests.empty()) return;
+  for (const Rival& rival : job.rivals->list) {
+    if (rival.missed_by < job.manifests.begin()->first) continue;
+    for (const WorkerId worker : rival.missed.list()) {
+      const auto told = [&](const auto& entry) {
+        return std::ranges::binary_search(entry.second->spec.missed, worker);
+      };
+      if (std::none_of(job.manifests.lower_bound(rival.missed_by), job.manifests.end(), told)) workers.set(worker);
     }
   }
 }
@@ -87,8 +123,9 @@ std::vector<std::string> describe_rivals(const cluster::LedgerState& ledger, Win
     if (!job.rivals) continue;
     for (const Rival& rival : job.rivals->list) {
       if (rival.launch == job.record->launch() || rival.last + kRivalLapseWindows < now) continue;
-      sentences.push_back(fmt::format("job '{}' has another launch, with run '{}' and {} workers", name,
-                                      rival.launch.run, rival.launch.workers));
+      std::string sentence = fmt::format("job '{}' has another launch, with run '{}' and {} workers", name,
+                                         rival.launch.run, rival.launch.workers);
+      if (std::ranges::count(sentences, sentence) == 0) sentences.push_back(std::move(sentence));
     }
   }
   return sentences;

@@ -6,17 +6,20 @@
 namespace holdup::assembler {
 
 // Adds what one source has said of its launch. Returns whether that launch is new to the list.
-bool add_rival(cluster::Rivals& rivals, const cluster::Rival& news);
-// Whether most of the launch's workers are asking to join.
+bool add_rival(cluster::Rivals& rivals, cluster::Rival news);
+// Whether most of the launch's workers that have not ended are asking to join.
 bool has_majority(const cluster::Rival& rival);
 // Whether a launch has lately had to wait for the job. Peers may then know of more than they have yet recorded.
 bool is_sought(const cluster::Job& job);
-// Whether another launch had events in the last window, and has not yet spoken of the next.
+// Whether another launch had events in the last window or has just been heard too late, and has not yet spoken of the
+// next.
 bool awaits_rival(const cluster::Job& job);
 // A launch that should have the job instead of the present one, of which `sending` workers are left; or null.
 const cluster::Rival* find_heir(const cluster::Job& job, std::size_t sending);
 // Adds the workers that have events in the record's next window, and belong to a launch that cannot deliver them.
 void add_turned_away(const cluster::JobRecord& record, const cluster::Rivals* rivals, cluster::BitSet& workers);
+// Adds the workers of launches that were heard of too late to be listed, unless a window has told of that since.
+void add_missed(const cluster::Job& job, cluster::BitSet& workers);
 // A sentence for each launch that is being refused.
 std::vector<std::string> describe_rivals(const cluster::LedgerState& ledger, WindowId now);
 

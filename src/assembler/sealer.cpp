@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "assembler/latecomers.hpp"
 #include "assembler/owners.hpp"
 #include "assembler/registrar.hpp"
 #include "assembler/rivals.hpp"
@@ -26,11 +27,8 @@ constexpr std::ptrdiff_t kMaxUnpublished = 120;
 // With this many, a report is waiting for analysis and not for the job, so a late source may as well have more time.
 constexpr std::ptrdiff_t kAnalysisBacklog = 6;
 // A process that starts late in a window is heard from only after its close. Nothing tells that one is coming, so a
-// window waits for it wherever workers have ended.
+// window waits for it wherever launches come and go.
 constexpr Nanos kGraceForReturn = 200 * kMillisecond;
-// A generation whose workers have all ended stays open this long. So does its last window while a peer is away, as the
-// next launch may have asked that peer first, and an overdue window of a job that has a second launch.
-constexpr Nanos kGraceForRelaunch = 2 * kSecond;
 
 std::ptrdiff_t unpublished(const cluster::Job& job) {
   return std::distance(job.manifests.upper_bound(job.head), job.manifests.end());
@@ -38,28 +36,46 @@ std::ptrdiff_t unpublished(const cluster::Job& job) {
 
 bool all_left(const JobRecord& job) { return job.left.count() == job.workers; }
 
-// Notes who left in the window, and who lacked a segment.
-void take_attendance(JobRecord& job, const Fenced& fenced) {
-  job.silent = {};
+// Notes who left in the window, and who runs twice as it closes. Returns who lacked a segment.
+cluster::BitSet take_attendance(JobRecord& job, const Fenced& fenced) {
+  cluster::BitSet silent;
+  std::set<segment::Key> active;
   for (const Stock& stock : fenced.slices) {
-    cluster::BitSet present;
-    cluster::BitSet continuing;
+    cluster::BitSet present, continuing, running;
+    job.twins = {};
     for (const auto& [key, entry] : stock.entries()) {
       present.set(key.worker);
-      if (!entry.final) continuing.set(key.worker);
+      if (entry.events > 0) active.insert(key);
+      if (entry.final) continue;
+      continuing.set(key.worker);
+      if (!active.contains(key)) continue;
+      if (running.has(key.worker)) job.twins.set(key.worker);
+      running.set(key.worker);
     }
     for (WorkerId worker = 0; worker < job.workers; ++worker) {
       if (present.has(worker)) {
         job.left.set(worker, !continuing.has(worker));
       } else if (!job.left.has(worker)) {
-        job.silent.set(worker);
+        silent.set(worker);
       }
     }
   }
-  job.empty_windows = fenced.empty() ? job.empty_windows + 1 : 0;
+  return silent;
 }
 
-bool is_over(const JobRecord& job) { return all_left(job) || job.empty_windows >= kSilentWindowsToClose; }
+// Whether a life began, ended or stopped in the window.
+bool has_turnover(const cluster::Manifest& manifest, const cluster::Manifest* previous, const Fenced& fenced) {
+  const auto has_end = [](const Stock& stock) {
+    return std::ranges::any_of(stock.entries(), [](const auto& entry) { return entry.second.final; });
+  };
+  return previous == nullptr || std::ranges::any_of(fenced.slices, has_end) ||
+         !std::ranges::equal(manifest.keys, previous->keys, std::equal_to<segment::Key>());
+}
+
+bool is_abandoned(const JobRecord& job) { return job.empty_windows >= kSilentWindowsToClose && !all_left(job); }
+
+// Whether its workers have all ended, and another launch is waiting for the job.
+bool is_wanted(const cluster::Job& job) { return all_left(*job.record) && find_heir(job, 0) != nullptr; }
 
 // Whether a worker has stopped without an end, and no report has said so yet.
 bool has_unreported_silence(const JobRecord& job) {
@@ -78,6 +94,14 @@ bool lost_its_holders(const cluster::LedgerState& ledger, const JobRecord& job) 
   return false;
 }
 
+// Whether a process that one holder refused, by a record that was out of date, has taken the worker over all the same.
+bool was_let_in(const JobRecord& before, const JobRecord& after, const Fenced& fenced, WorkerId worker) {
+  if (before.contested.has(worker) || worker >= before.owners.size()) return false;
+  const segment::Key heir{worker, after.owners.at(worker)};
+  return heir.incarnation != before.owners[worker] &&
+         std::ranges::all_of(fenced.slices, [&](const Stock& stock) { return stock.entries().contains(heir); });
+}
+
 // What the holders' polls of the next window say of the job as a whole.
 struct Census {
   Census(const JobRecord& job, const cluster::Replies<cluster::Poll>& replies) : left(job.left) {
@@ -88,6 +112,7 @@ struct Census {
       doubled |= reply.doubled;
       heard |= reply.heard;
       shut_out |= reply.shut_out;
+      twins |= reply.twins;
     }
     for (int slice = 0; slice < kSlicesPerWindow; ++slice) {
       cluster::BitSet present, continuing;
@@ -101,11 +126,29 @@ struct Census {
     sending = std::ranges::count_if(heard.list(), [&](WorkerId worker) { return !left.has(worker); });
   }
 
-  cluster::BitSet left, shut_out;
+  cluster::BitSet left, shut_out, twins;
   std::size_t sending = 0;  // workers
   Nanos grace_used = 0;
   bool fenced = false, doubled = false;
 };
+
+// How long the next window waits for other processes than those that have delivered it.
+Nanos grace_for_launches(const cluster::Job& known, const Census& census,
+                         const cluster::Replies<cluster::Poll>& replies) {
+  const JobRecord& job = *known.record;
+  cluster::BitSet doubles = job.twins;
+  doubles |= job.contested;
+  const auto unheard = [&](WorkerId worker) { return !census.shut_out.has(worker) && !census.twins.has(worker); };
+  if (awaits_rival(known) || std::ranges::any_of(doubles.list(), unheard)) return kGrace;
+  for (const auto& [peer, reply] : replies) {
+    if (std::ranges::any_of(reply.late, [&](const wire::Late& late) { return is_stranger(known, late); }))
+      return kGrace;
+  }
+  // Sources that waited for the generation to open come one by one, with windows that have long closed.
+  const bool young = job.next < cluster::birth_of(job.stream);
+  // A worker has arrived with either of its incarnations, and the other may be on its way.
+  return census.left.count() > 0 || young || census.doubled || is_sought(known) ? kGraceForReturn : 0;
+}
 
 }  // namespace
 
@@ -123,7 +166,7 @@ bool Sealer::due() const {
   if (!job || job->record->phase == Phase::closed) return false;
   if (unpublished(*job) >= kMaxUnpublished) return false;
   const JobRecord& record = *job->record;
-  return record.phase == Phase::closing || is_over(record) ||
+  return record.phase == Phase::closing || is_abandoned(record) || is_wanted(*job) ||
          (record.next < context_.open_window() && record.next <= context_.ledger().spans_end());
 }
 
@@ -140,16 +183,12 @@ wire::Task<> Sealer::step() {
 
 wire::Task<> Sealer::attempt(Record job) {
   const bool closing = job->phase == Phase::closing;
-  if (!closing && is_over(*job)) {
-    const bool given_time = !may_resume(*job);
-    const bool goes_on = co_await resumed(job);
-    if (!goes_on && given_time && is_current(job)) {
-      co_await context_.mirror.commit(begin_closing(context_.ledger(), name_, *job));
-    }
-    if (!goes_on || job->next >= context_.open_window()) co_return;
+  if (!closing && (is_abandoned(*job) || is_wanted(*context_.ledger().job(name_)))) {
+    const bool closed = co_await close_unless_resumed(job);
+    if (closed || !is_current(job) || job->next >= context_.open_window()) co_return;
   }
-  if (!is_current(job)) co_return;
   const cluster::Ref<wire::Span> span = context_.ledger().span_from(job->next);
+  if (!closing && !span) co_return;
   JobRecord changed = *job;
   if (closing && job->next > job->last) {
     changed.phase = Phase::closed;
@@ -160,6 +199,10 @@ wire::Task<> Sealer::attempt(Record job) {
     if (!closing) {
       const bool all_in = co_await arrived(job, span, shut_out);
       if (!all_in) co_return;
+      if (all_left(*job)) {
+        const bool closed = co_await close_unless_resumed(job);
+        if (closed) co_return;
+      }
     } else if (!job->owners.empty()) {
       const auto replies = co_await glance(job, job->next);
       shut_out = Census(*job, replies).shut_out;
@@ -173,7 +216,7 @@ wire::Task<> Sealer::attempt(Record job) {
     if (may_end) ends = co_await rest_is_empty(job);
     if (!ends) co_return;
     if (!*ends) {
-      if (awaits_heirs(*job)) co_return;
+      if (!is_current(job) || (closing && awaits_heirs(*job))) co_return;
       if (co_await context_.mirror.commit(seal(job, *fenced, shut_out))) ++context_.counters.windows_sealed;
       if (job->contested.count() == 0 && record() && record()->contested.count() > 0) {
         spdlog::warn("job {:?} has been launched twice, and the second launch is refused", name_);
@@ -208,22 +251,9 @@ wire::Task<bool> Sealer::arrived(Record job, cluster::Ref<wire::Span> span, clus
     co_await context_.mirror.commit(begin_closing(context_.ledger(), name_, retired));
     co_return false;
   }
-  const bool all_arrived = awaited_.empty() && census.grace_used >= grace_for_launches(left, census.doubled, shut_out);
+  const bool all_arrived =
+      awaited_.empty() && census.grace_used >= grace_for_launches(*context_.ledger().job(name_), census, replies);
   co_return all_arrived;
-}
-
-Nanos Sealer::grace_for_launches(std::size_t left, bool doubled, const cluster::BitSet& shut_out) const {
-  const cluster::Job& known = *context_.ledger().job(name_);
-  const JobRecord& job = *known.record;
-  if (left == job.workers && !all_peers_answer()) return kGraceForRelaunch;
-  // After an outage, a launch that was being refused may be heard well after the job itself.
-  const bool overdue = context_.open_window() > job.next + 1;
-  const auto unheard = [&](WorkerId worker) { return !shut_out.has(worker); };
-  if (overdue && (awaits_rival(known) || std::ranges::any_of(job.contested.list(), unheard))) return kGraceForRelaunch;
-  // Sources that waited for the generation to open come one by one, with windows that have long closed.
-  const bool young = job.next < cluster::birth_of(job.stream);
-  // A worker has arrived with either of its incarnations, and the other may be on its way.
-  return left > 0 || young || doubled || is_sought(known) ? kGraceForReturn : 0;
 }
 
 wire::Task<cluster::Replies<cluster::Poll>> Sealer::glance(Record job, WindowId window) {
@@ -235,33 +265,32 @@ wire::Task<cluster::Replies<cluster::Poll>> Sealer::glance(Record job, WindowId 
   co_return co_await cluster::canvass<cluster::Poll>(context_, holders, request, kPollTimeout, enough);
 }
 
-bool Sealer::all_peers_answer() const {
-  return std::ranges::all_of(context_.ledger().peers, [&](const auto& peer) {
-    return peer.second->duty == cluster::Duty::removed || context_.roll.responsive(peer.first);
-  });
-}
-
-bool Sealer::may_resume(const JobRecord& job) const {
-  return all_left(job) && context_.open_window() < job.next + kGraceForRelaunch / kWindowLength &&
-         find_heir(*context_.ledger().job(name_), 0) == nullptr;
-}
-
 wire::Task<bool> Sealer::resumed(Record job) {
-  if (!all_left(*job)) co_return false;
-  const WindowId last = std::min(context_.open_window(), job->next + kGraceForRelaunch / kWindowLength);
-  for (WindowId window = job->next; window <= last; ++window) {
+  if (known_not_empty_.first == job->stream && known_not_empty_.second >= job->next) co_return true;
+  for (WindowId window = job->next; window <= context_.open_window(); ++window) {
     const auto replies = co_await glance(job, window);
     for (const auto& [peer, reply] : replies) {
-      if (std::ranges::any_of(reply.present, [](const auto& workers) { return workers.count() > 0; })) co_return true;
+      if (std::ranges::all_of(reply.present, [](const auto& workers) { return workers.count() == 0; })) continue;
+      known_not_empty_ = {job->stream, window};
+      co_return true;
     }
   }
   co_return false;
 }
 
-// A job that is being replaced may have more launches to hear of, until the window has closed.
+wire::Task<bool> Sealer::close_unless_resumed(Record job) {
+  if (all_left(*job)) {
+    const bool goes_on = co_await resumed(job);
+    if (goes_on) co_return false;
+  }
+  if (is_current(job)) co_await context_.mirror.commit(begin_closing(context_.ledger(), name_, *job));
+  co_return true;
+}
+
+// A job that is closing may have more launches to hear of, until the window has closed.
 bool Sealer::awaits_heirs(const JobRecord& job) const {
   const auto time = context_.roll.time();
-  return job.successor != 0 && time && time->now < window_start(job.next + 1) + kGraceForReturn;
+  return !time || time->now < window_start(job.next + 1) + kGraceForReturn;
 }
 
 wire::Task<std::optional<bool>> Sealer::rest_is_empty(Record job) {
@@ -285,26 +314,20 @@ ledger::Transaction Sealer::change(const Record& from, const JobRecord& to) cons
 }
 
 ledger::Transaction Sealer::seal(const Record& job, const Fenced& fenced, const cluster::BitSet& shut_out) const {
+  const cluster::Job& known = *context_.ledger().job(name_);
+  const bool unreachable = lost_its_holders(context_.ledger(), *job);
   JobRecord sealed = *job;
-  const Handover handover = job->run.empty()
-                                ? follow_owners(sealed, fenced, shut_out, lost_its_holders(context_.ledger(), *job))
-                                : Handover{};
-  if (handover.relaunched) {
-    ++sealed.generation;
-    sealed.left = {};
-  }
+  const Handover handover = job->run.empty() ? follow_owners(sealed, fenced, shut_out, unreachable) : Handover{};
+  if (handover.relaunched) ++sealed.generation;
+  // When only the last process that was running has been started again, those that had finished still have.
+  if (handover.relaunched && all_left(*job)) sealed.left = {};
   // Look-ups stop at the generation's start, and at a hole.
-  const cluster::Job* known = context_.ledger().job(name_);
-  const bool continues =
-      known && job->next > job->first && !handover.relaunched && known->manifests.contains(job->next - 1);
-  const WindowId earliest = continues ? known->manifests.at(job->next - 1)->spec.earliest : job->next;
+  const auto previous = known.manifests.contains(job->next - 1) ? known.manifests.at(job->next - 1) : nullptr;
+  const bool continues = previous && job->next > job->first && !handover.relaunched;
+  const WindowId earliest = continues ? previous->spec.earliest : job->next;
 
   cluster::Manifest manifest{
       {name_, sealed.generation, job->workers, job->next, earliest, fenced.given_up}, job->stream, job->sealed};
-  cluster::BitSet refused = shut_out;
-  refused |= handover.doubled;
-  add_turned_away(*job, known ? known->rivals.get() : nullptr, refused);
-  manifest.spec.refused = refused.list();
   std::array<cluster::Checksums, kSlicesPerWindow> checksums;
   std::ranges::transform(fenced.slices, checksums.begin(), &Stock::checksums);
   manifest.set_segments(checksums);
@@ -312,13 +335,32 @@ ledger::Transaction Sealer::seal(const Record& job, const Fenced& fenced, const 
     for (const auto& [key, entry] : stock.entries()) manifest.events += entry.events;
   }
 
+  Latecomers latecomers(known, fenced);
+  add_missed(known, latecomers.missed);
+  manifest.spec.missed = latecomers.missed.list();
+  cluster::BitSet refused = handover.doubled;
+  for (const WorkerId worker : shut_out.list()) {
+    if (!was_let_in(*job, sealed, fenced, worker)) refused.set(worker);
+  }
+  add_turned_away(*job, known.rivals.get(), refused);
+  for (const WorkerId worker : latecomers.absent.list()) {
+    if (!sealed.left.has(worker)) refused.set(worker);
+    sealed.left.set(worker, false);
+  }
+  manifest.spec.refused = refused.list();
+  manifest.spec.ended = sealed.left.list();
+  const cluster::BitSet silent = take_attendance(sealed, fenced);
+  manifest.spec.silent = silent.list();
+  // Silence in a window that nobody could deliver to says nothing of the workers.
+  if (!unreachable) sealed.silent = silent;
+  sealed.empty_windows = !fenced.empty() ? 0 : job->empty_windows + (unreachable ? 0 : 1);
+  if (has_turnover(manifest, previous.get(), fenced)) sealed.turnover = job->next;
+
   sealed.sealed = sealed.next++;
-  take_attendance(sealed, fenced);
-  if (sealed.relaunched) sealed.left = {};
   ledger::Transaction transaction = change(job, sealed);
   // A first rival may be recorded while this is on its way. Later ones are waited for, or they could starve the seal.
-  if (known && !is_sought(*known)) {
-    transaction.conditions.push_back({cluster::keys::rivals(name_), known->rivals ? known->rivals->revision : 0});
+  if (!is_sought(known)) {
+    transaction.conditions.push_back({cluster::keys::rivals(name_), known.rivals ? known.rivals->revision : 0});
   }
   transaction.writes.push_back({cluster::keys::manifest(name_, job->next), pack(manifest)});
   return transaction;

@@ -28,13 +28,10 @@ class Sealer {
   wire::Task<bool> arrived(Record job, cluster::Ref<wire::Span> span, cluster::BitSet& shut_out);
   // Polls a window's holders, without waiting for those that are slow.
   wire::Task<cluster::Replies<cluster::Poll>> glance(Record job, WindowId window);
-  // How long the next window waits for word of other launches, when so many workers have left.
-  Nanos grace_for_launches(std::size_t left, bool doubled, const cluster::BitSet& shut_out) const;
-  bool all_peers_answer() const;
-  // Whether its workers have all ended only just now, and no other launch is waiting for the job.
-  bool may_resume(const cluster::JobRecord& job) const;
-  // Whether workers that had all ended are back in the next few windows.
+  // Whether workers that had all ended are back in some window.
   wire::Task<bool> resumed(Record job);
+  // False if the generation goes on.
+  wire::Task<bool> close_unless_resumed(Record job);
   bool awaits_heirs(const cluster::JobRecord& job) const;
   // Whether a closing generation has nothing from `job->next` on; nothing if that cannot be told yet.
   wire::Task<std::optional<bool>> rest_is_empty(Record job);

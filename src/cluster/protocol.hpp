@@ -63,6 +63,9 @@ struct Ping : PeerRequest<64> {
   };
 };
 
+// For how long after its close a window waits for a worker's segments.
+inline constexpr Nanos kGrace = 6 * kSecond;
+
 // How far a window's segments have come in.
 struct Poll : PeerRequest<65> {
   StreamId stream = 0;
@@ -78,9 +81,13 @@ struct Poll : PeerRequest<65> {
     BitSet heard;          // workers that have sent anything lately
     std::array<BitSet, kSlicesPerWindow> present;
     std::array<BitSet, kSlicesPerWindow> continuing;  // of those present, the ones that did not end there
-    BitSet shut_out;       // workers of which a second incarnation was refused, then or since
-    bool doubled = false;  // some slice has two incarnations of one worker
-    MSGPACK_DEFINE(boot, accepting, fenced, grace_used, quiet_for, heard, present, continuing, shut_out, doubled)
+    BitSet shut_out;                                  // workers of which a second incarnation was refused
+    bool doubled = false;                             // some slice has two incarnations of one worker
+    BitSet twins;                                     // workers of which the last slice has two
+    BitSet still_ended;            // workers of which the process that ran them has nothing more for this window
+    std::vector<wire::Late> late;  // for earlier windows, while this one was the next: each incarnation's newest
+    MSGPACK_DEFINE(boot, accepting, fenced, grace_used, quiet_for, heard, present, continuing, shut_out, doubled, twins,
+                   still_ended, late)
   };
 };
 
@@ -104,8 +111,9 @@ struct ListSegments : PeerRequest<66> {
     std::array<std::vector<Item>, kSlicesPerWindow> slices;
     std::array<bool, kSlicesPerWindow> intact{};  // it has lost nothing that it took during this boot
     SliceId evicted_through = 0;
-    SliceId oldest = 0;  // that it holds of any stream, or kNoSlice; 0 from releases that do not say
-    MSGPACK_DEFINE(boot, slices, intact, evicted_through, oldest)
+    SliceId oldest = 0;            // that it holds of any stream, or kNoSlice; 0 from releases that do not say
+    std::vector<wire::Late> late;  // as in Poll
+    MSGPACK_DEFINE(boot, slices, intact, evicted_through, oldest, late)
   };
 };
 

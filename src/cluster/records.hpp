@@ -15,6 +15,7 @@
 // compares against `plan` and notes where the spans end: a holder that has read a later span has read the closing too.
 #pragma once
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -81,11 +82,17 @@ struct JobRecord {
   bool owners_running = false;             // any of them, as the last sealed window closed
   bool relaunched = false;                 // the next window begins a generation
   std::vector<Incarnation> former_owners;  // by worker, of those that have ended; empty if none has
+  // These hold whatever the run.
+  std::map<StreamId, BitSet> former_left;  // `left`, as the last few streams ended
+  BitSet twins;                            // workers that two incarnations ran as the last sealed window closed
+  WindowId turnover = 0;                   // the last sealed window in which a life began, ended or stopped
   MSGPACK_DEFINE(generation, stream, run, workers, phase, first, next, sealed, last, successor, left, silent,
                  empty_windows, retired_runs, began, vacant, former_streams, heir, owners, contested, owners_running,
-                 relaunched, former_owners)
+                 relaunched, former_owners, former_left, twins, turnover)
 
   Launch launch() const { return {run, workers}; }
+  // Until its first window is sealed, a generation may still be given earlier ones.
+  bool is_unsealed() const { return sealed < first; }
   bool shuts_out(WorkerId worker, Incarnation incarnation) const {
     return contested.has(worker) && !segment::same_process(owners.at(worker), incarnation);
   }
@@ -98,7 +105,10 @@ struct Rival {
   WindowId first = 0, last = 0;  // the windows of the events that it has
   BitSet workers;                // whose events those are
   bool counted = true;           // false if its library does not say which, and so `workers` has them all
-  MSGPACK_DEFINE(launch, earlier, first, last, workers, counted)
+  BitSet ended;                  // its workers that had ended when it last had the job
+  BitSet missed;                 // its workers that had events in sealed windows, and were not listed there
+  WindowId missed_by = 0;        // the job's next window when that was found
+  MSGPACK_DEFINE(launch, earlier, first, last, workers, counted, ended, missed, missed_by)
 };
 // These are apart from the job's record, so that a thousand refused sources cannot keep a window from being sealed.
 struct Rivals {

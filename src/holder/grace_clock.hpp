@@ -35,6 +35,8 @@ class GraceClock {
   // The holder turned a segment away, or kept one waiting.
   void fell_behind(Nanos now) { behind_until_ = now + kLongestBackOff; }
   Nanos reading() const { return reading_; }
+  // Whether the holder has been away, or had not started, at some time since the window began.
+  bool was_away_since(WindowId window) const { return outage_ || window <= backlog_through_ + 1; }
 
  private:
   static constexpr Nanos kPause = 5 * kTick;

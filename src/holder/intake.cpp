@@ -65,12 +65,33 @@ void Intake::Window::add(const segment::Header& header, std::string_view segment
 
 void Intake::Stream::follow(cluster::Ref<cluster::JobRecord> latest) {
   record = std::move(latest);
+  if (std::exchange(first, record->first) != record->first) grace_begun_before = 0;
   windows.erase(windows.begin(), windows.lower_bound(record->next));
 }
 
-void Intake::Stream::hear(WorkerId worker, Nanos now) {
+void Intake::Stream::hear(WorkerId worker, Nanos until) {
   heard_until.resize(record->workers);
-  if (worker < record->workers) heard_until[worker] = now + kHeardFor;
+  if (worker < record->workers) heard_until[worker] = std::max(heard_until[worker], until);
+}
+
+// The news goes with the first window that is not fenced, so that a fence's list has all of it.
+void Intake::Stream::note_late(const wire::Late& late, Nanos now) {
+  if (late.worker >= record->workers) return;
+  // Its source sends nothing more until it has come to a window that is open.
+  hear(late.worker, now + cluster::kGrace);
+  std::map<segment::Key, wire::Late>& known = windows[std::max(record->next, window_of(fenced_before))].late;
+  const segment::Key key{late.worker, late.incarnation};
+  if (!known.contains(key) && known.size() >= 2 * std::size_t{record->workers}) return;
+  wire::Late& newest = known[key];
+  if (late.slice >= newest.slice) newest = late;
+}
+
+std::vector<wire::Late> Intake::Stream::late_for(WindowId window) const {
+  std::vector<wire::Late> list;
+  if (const auto found = windows.find(window); found != windows.end()) {
+    for (const auto& [key, late] : found->second.late) list.push_back(late);
+  }
+  return list;
 }
 
 void Intake::Stream::count_senders(Nanos now) {
@@ -106,10 +127,18 @@ PutStatus Intake::admit(StreamId id, const segment::Header& header, const Blob& 
   if (header.key.worker >= job.workers) {
     throw Error(fmt::format("worker {} is not one of the job's {}", header.key.worker, job.workers));
   }
-  stream.hear(header.key.worker, context_.loop.now());
+  stream.hear(header.key.worker, context_.loop.now() + kHeardFor);
 
   const WindowId window = window_of(header.slice);
-  if (header.slice < stream.fenced_before || window < job.next) return PutStatus::sealed;
+  // The source may have read that the generation now begins earlier.
+  if (window < job.next && job.is_unsealed() && stream.fenced_before == 0) return PutStatus::retry;
+  if (header.slice < stream.fenced_before || window < job.next) {
+    stream.hear(header.key.worker, context_.loop.now() + cluster::kGrace);
+    if (header.events > 0 || header.final) {
+      stream.note_late({header.key.worker, header.key.incarnation, header.slice, header.final}, context_.loop.now());
+    }
+    return PutStatus::sealed;
+  }
   const auto span = context_.ledger().span_from(window);
   if (!span) return PutStatus::retry;
   if (span->first > window) return PutStatus::sealed;
@@ -131,6 +160,18 @@ PutStatus Intake::admit(StreamId id, const segment::Header& header, const Blob& 
   return PutStatus::stored;
 }
 
+void Intake::take_news(const wire::Put& request) {
+  const auto found = streams_.find(request.stream);
+  if (found == streams_.end() || !found->second.record) return;
+  Stream& stream = found->second;
+  for (const wire::Late& late : request.late) stream.note_late(late, context_.loop.now());
+  for (const WorkerId worker : request.ended.workers) {
+    if (worker >= stream.record->workers) continue;
+    stream.ended_before.resize(stream.record->workers);
+    stream.ended_before[worker] = std::max(stream.ended_before[worker], request.ended.before);
+  }
+}
+
 // Only reports free room, and they come in order. A source that is ahead must leave some for those that are behind.
 bool Intake::has_room(Stream& stream, const wire::Span& span, WindowId window, std::uint64_t bytes) {
   const bool room =
@@ -144,7 +185,7 @@ bool Intake::lacks_room_for(StreamId id, const wire::Put::Offer& offer) {
   const auto found = streams_.find(id);
   if (offer.workers.empty() || found == streams_.end() || !found->second.record) return false;
   Stream& stream = found->second;
-  for (const WorkerId worker : offer.workers) stream.hear(worker, context_.loop.now());
+  for (const WorkerId worker : offer.workers) stream.hear(worker, context_.loop.now() + kHeardFor);
   const WindowId window = window_of(offer.slice);
   const auto span = context_.ledger().span_of(window);
   const bool open =
@@ -155,6 +196,7 @@ bool Intake::lacks_room_for(StreamId id, const wire::Put::Offer& offer) {
 }
 
 wire::Task<wire::Put::Reply> Intake::put(wire::Put request) {
+  take_news(request);
   wire::Put::Reply reply{.no_room = lacks_room_for(request.stream, request.offer)};
   if (reply.no_room) context_.counters.segments_deferred += request.offer.workers.size();
   std::vector<Committer::Item> items;
@@ -191,7 +233,8 @@ wire::Task<wire::Put::Reply> Intake::put(wire::Put request) {
   }
   for (const PutStatus status : reply.statuses) count(status);
   const auto found = streams_.find(request.stream);
-  if (found != streams_.end() && found->second.record && found->second.record->phase == Phase::open) {
+  if (found != streams_.end() && found->second.record && found->second.record->phase == Phase::open &&
+      !found->second.record->is_unsealed()) {
     reply.open_from = first_slice(found->second.record->next);
   }
   co_return reply;
@@ -226,15 +269,23 @@ wire::Task<cluster::Poll::Reply> Intake::poll(cluster::Poll request) {
       reply.grace_used = stream.grace.reading() - window->second.grace_from.value_or(stream.grace.reading());
       reply.quiet_for = now - window->second.arrival_at;
     }
-    // A launch that is refused later was there in this window too, though its refusals may have died with a peer.
-    for (auto later = stream.windows.lower_bound(request.window); later != stream.windows.end(); ++later) {
+    for (std::size_t worker = 0; worker < stream.ended_before.size(); ++worker) {
+      if (stream.ended_before[worker] >= first_slice(request.window + 1)) reply.still_ended.set(worker);
+    }
+    // This window's refusals may have died with a peer, and then a later one's stand for them.
+    const auto end =
+        stream.grace.was_away_since(request.window) ? stream.windows.end() : stream.windows.upper_bound(request.window);
+    for (auto later = stream.windows.lower_bound(request.window); later != end; ++later) {
       reply.shut_out |= later->second.shut_out;
     }
+    reply.late = stream.late_for(request.window);
     reply.fenced = first_slice(request.window) < stream.fenced_before;
   }
   for (int i = 0; i < kSlicesPerWindow; ++i) {
     for (const segment::Header& header : store_.list(request.stream, first_slice(request.window) + i).headers) {
-      reply.doubled |= reply.present[i].has(header.key.worker);
+      const bool twin = reply.present[i].has(header.key.worker);
+      reply.doubled |= twin;
+      if (twin && i == kSlicesPerWindow - 1) reply.twins.set(header.key.worker);
       reply.present[i].set(header.key.worker);
       if (!header.final) reply.continuing[i].set(header.key.worker);
     }
@@ -254,6 +305,7 @@ wire::Task<cluster::ListSegments::Reply> Intake::survey(cluster::ListSegments re
   cluster::ListSegments::Reply reply{.boot = context_.self.boot,
                                      .evicted_through = usage.evicted_through,
                                      .oldest = usage.oldest != 0 ? usage.oldest : store::SegmentStore::kNoSlice};
+  if (request.fence) reply.late = streams_[request.stream].late_for(request.window);
   for (int i = 0; i < kSlicesPerWindow; ++i) {
     const auto listing = store_.list(request.stream, first_slice(request.window) + i);
     reply.intact[i] = listing.intact;

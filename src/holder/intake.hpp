@@ -38,7 +38,8 @@ class Intake {
     std::uint64_t segments = 0, bytes = 0;                       // admitted
     std::map<segment::Key, std::bitset<kSlicesPerWindow>> keys;  // and the slices that have each
     std::array<Admitted, kSlicesPerWindow> slices;
-    cluster::BitSet shut_out;  // as in Poll
+    cluster::BitSet shut_out;                 // as in Poll
+    std::map<segment::Key, wire::Late> late;  // likewise
 
     // Counts a segment once. Throws Error if its slice's analysis, or the window's keys, would pass these limits.
     void add(const segment::Header& header, std::string_view segment, std::uint32_t workers, std::size_t slice_bytes,
@@ -50,13 +51,16 @@ class Intake {
     SliceId fenced_before = 0;
     ledger::Revision fenced_at = 0;
     GraceClock grace;
-    WindowId grace_begun_before = 0;
+    WindowId first = 0, grace_begun_before = 0;
     std::map<WindowId, Window> windows;  // those not yet sealed
     std::vector<Nanos> heard_until;      // by worker
+    std::vector<SliceId> ended_before;   // by worker: as far as its process has said so
     std::uint64_t senders = 0;           // workers that have neither left nor gone silent
 
     void follow(cluster::Ref<cluster::JobRecord> latest);
-    void hear(WorkerId worker, Nanos now);
+    void hear(WorkerId worker, Nanos until);
+    void note_late(const wire::Late& late, Nanos now);
+    std::vector<wire::Late> late_for(WindowId window) const;
     void count_senders(Nanos now);
     // About how much a holder, one of `seats`, has yet to take of the unsealed windows before `window`.
     std::uint64_t bytes_due_before(WindowId window, std::size_t seats) const;
@@ -67,6 +71,7 @@ class Intake {
   wire::Task<cluster::ListSegments::Reply> survey(cluster::ListSegments request);
   // `stored` means that the segment may be stored. `bytes_before` were admitted before it in its Put.
   wire::PutStatus admit(StreamId id, const segment::Header& header, const Blob& blob, std::size_t bytes_before);
+  void take_news(const wire::Put& request);
   bool has_room(Stream& stream, const wire::Span& span, WindowId window, std::uint64_t bytes);
   bool lacks_room_for(StreamId id, const wire::Put::Offer& offer);
   void note_synced(StreamId id, SliceId slice);

@@ -6,7 +6,7 @@
 
 namespace holdup::analysis {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(WindowSpec, job, generation, workers, window, earliest, given_up,
-                                                unanalysed, refused)
+                                                unanalysed, refused, ended, silent, missed)
 }
 
 namespace holdup::traces {

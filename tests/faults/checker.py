@@ -14,6 +14,7 @@ from typing import NamedTuple
 from history import History, Json, Source, of_kind
 
 GRACE_S = 6
+AWAITED_S = 9  # the limit for a report that waits out the grace for a worker to return
 REACH_BACK_S = 300  # after a longer outage, older windows get no report
 SLICES_PER_WINDOW = 10
 SLEW_S = 0.05  # how far the library may move its clock in a window
@@ -341,10 +342,18 @@ class JobCheck:
     def delays_s(self) -> dict[int, float]:
         return {window: at - (window + 1) for window, at in self.appeared.items()}
 
+    def awaits_return(self, window: int) -> bool:
+        """Whether a worker's process had ended and gone by the window's close, and no other had taken its place."""
+        return any(
+            any(source.fate == "ended" and source.until < window + 1 for source in sources)
+            and not any(source.since < window + 1 <= source.until for source in sources)
+            for sources in self.sources_of.values()
+        )
+
     def prompt(self) -> Violations:
         """Promise 5."""
         for window, delay_s in self.delays_s().items():
-            if delay_s > self.expect.within_s:
+            if delay_s > max(self.expect.within_s, AWAITED_S if self.awaits_return(window) else 0):
                 yield Violation("late", f"window {window} appeared {delay_s:.2f} s after its close")
 
     def figures(self) -> Json:

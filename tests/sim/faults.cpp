@@ -32,7 +32,7 @@ Faults::Faults(Cluster& cluster, bool singly, int pace)
       longest_(random_.between(1, 12) * kSecond * pace),
       wrong_clock_(&any_machine()) {
   std::vector<Fault> all{&Faults::kill,           &Faults::cut_power,    &Faults::crash_in_disk_call,
-                         &Faults::pause,          &Faults::starve,       &Faults::lose_disk,
+                         &Faults::pause_one,      &Faults::starve,       &Faults::lose_disk,
                          &Faults::roll_back_disk, &Faults::corrupt_file, &Faults::slow_disk,
                          &Faults::fail_sync,      &Faults::fill_disk,    &Faults::set_clock_wrong,
                          &Faults::isolate,        &Faults::slow_network, &Faults::join,
@@ -45,6 +45,11 @@ Faults::Faults(Cluster& cluster, bool singly, int pace)
                 &Faults::restart_job, &Faults::add_stray, &Faults::replace, &Faults::lose_two_for_good});
   }
   for (std::int64_t left = random_.between(1, 8); left > 0; --left) kinds_.push_back(random_.pick(all));
+  // Lives come and go beside whatever else fails.
+  for (const Fault kind :
+       {&Faults::end_source, &Faults::end_worker, &Faults::keep_late, &Faults::restart_job, &Faults::pause_all}) {
+    if (!singly && random_.one_in(5)) kinds_.push_back(kind);
+  }
 }
 
 void Faults::inject() {
@@ -153,14 +158,25 @@ Faults::Undo Faults::cut_all_power() {
   };
 }
 
-Faults::Undo Faults::pause() {
-  Machine& machine = any_machine();
+Faults::Undo Faults::pause_one() { return pause(any_machine()); }
+
+Faults::Undo Faults::pause(Machine& machine) {
   if (machine.boot() == nullptr) return nullptr;
   stage_.tell("{} is paused", machine.address);
   machine.boot()->loop.pause();
   return [this, &machine] {
     stage_.tell("{} resumes", machine.address);
     if (machine.boot() != nullptr) machine.boot()->loop.resume();
+  };
+}
+
+Faults::Undo Faults::pause_all() {
+  std::vector<Undo> resumptions;
+  for (Machine* machine : cluster_.members()) {
+    if (Undo undo = pause(*machine)) resumptions.push_back(std::move(undo));
+  }
+  return [resumptions] {
+    for (const Undo& undo : resumptions) undo();
   };
 }
 

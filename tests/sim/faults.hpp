@@ -34,6 +34,7 @@ class Faults {
   Machine& any_machine();
   Machine* expendable_machine();
   Undo restart(Machine& machine);
+  Undo pause(Machine& machine);
   void give_up_lost_peers();
   void end(std::uint64_t id);
 
@@ -41,7 +42,8 @@ class Faults {
   Undo cut_power();
   Undo crash_in_disk_call();
   Undo cut_all_power();
-  Undo pause();
+  Undo pause_one();
+  Undo pause_all();
   Undo starve();
   Undo lose_disk();
   Undo roll_back_disk();
@@ -65,6 +67,9 @@ class Faults {
   Undo duplicate_source();
   Undo restart_job();
   Undo add_stray();
+  Undo end_source();
+  Undo end_worker();
+  Undo keep_late();
 
   Undo join();
   Undo drain();

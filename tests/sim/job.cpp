@@ -6,6 +6,7 @@ namespace {
 using segment::Kind;
 
 constexpr segment::OpId kWork = 1;
+constexpr unsigned kLifeBits = 12;
 
 // A launch that begins closer than this to a window's close may be heard of only after the window has been sealed.
 constexpr Nanos kTimeToJoin = 30 * kMillisecond;
@@ -22,24 +23,47 @@ client::Courier::Options telling(Oracle& oracle, client::Courier::Options option
 }  // namespace
 
 Source::Source(Stage& stage, Oracle& oracle, const wire::Address& address, client::Courier::Options options,
-               const std::vector<WorkerId>& workers)
+               const std::vector<WorkerId>& workers, Nanos lateness)
     : loop(stage.world),
+      lateness(lateness),
       stage_(stage),
       oracle_(oracle),
       job_(options.job),
       job_workers_(options.workers),
       network_(stage.fabric, loop, address),
       courier_(loop, *this, telling(oracle, std::move(options), loop.wall())),
+      address_(address),
+      first_incarnation_(static_cast<Incarnation>(loop.random()) << kLifeBits),
       slice_(slice_at(loop.wall())) {
+  for (const WorkerId worker : workers) open(worker);
+  tick();
+}
+
+void Source::open(WorkerId worker) {
+  ending_.erase(worker);
+  if (finishing_ || cutters_.contains(worker)) return;
   const auto op_names = [](segment::OpId op) -> std::string_view { return op == kWork ? "work" : ""; };
   const auto sink = [this](Blob segment) { cut_.push_back(std::move(segment)); };
-  const auto incarnation = static_cast<Incarnation>(loop.random());
-  for (const WorkerId worker : workers) {
-    const segment::Key key{worker, incarnation};
-    cutters_.try_emplace(worker, key, segment::Names{.process = address}, slice_, op_names, sink);
-    courier_.introduce(key, {.process = address}, slice_);
+  const segment::Key key{worker, first_incarnation_ + ++lives_[worker]};
+  cutters_.try_emplace(worker, key, segment::Names{.process = address_}, slice_, op_names, sink);
+  hold_back([this, key, first = slice_] { courier_.introduce(key, {.process = address_}, first); });
+}
+
+std::vector<WorkerId> Source::running() const {
+  std::vector<WorkerId> workers;
+  for (const auto& [worker, cutter] : cutters_) {
+    if (!finishing_ && !ending_.contains(worker)) workers.push_back(worker);
   }
-  tick();
+  return workers;
+}
+
+void Source::hold_back(std::function<void()> step) {
+  ++held_back_;
+  held_until_ = std::max(held_until_, loop.now() + lateness);
+  loop.after(held_until_ - loop.now(), [this, step = std::move(step)] {
+    --held_back_;
+    step();
+  });
 }
 
 void Source::call(const wire::Address& to, wire::Frame request, Nanos timeout, Respond respond) {
@@ -53,22 +77,18 @@ void Source::record(WorkerId worker, segment::Cutter& cutter) {
   cutter.add(woken, Kind::recv, 0, (worker + job_workers_ - 1) % job_workers_, slice_ - 1);
   cutter.add(sent, Kind::send, 0, (worker + 1) % job_workers_, slice_);
   cutter.add(sent, Kind::wait, kWork, 0, 0);
-  if (finishing_) return cutter.add(sent, Kind::end, 0, 0, 0);
+  if (finishing_ || ending_.contains(worker)) return cutter.add(sent, Kind::end, 0, 0, 0);
   cutter.advance(slice_start(slice_ + 1));
 }
 
 void Source::tick() {
-  for (; slice_ < slice_at(loop.wall()) && !cutters_.empty(); ++slice_) {
+  for (; slice_ < slice_at(loop.wall()); ++slice_) {
     for (auto& [worker, cutter] : cutters_) record(worker, cutter);
-    if (finishing_) cutters_.clear();
+    std::erase_if(cutters_, [&](const auto& cutter) { return finishing_ || ending_.contains(cutter.first); });
     for (const Blob& segment : cut_) oracle_.recorded(job_, segment::peek(segment.view()));
-    ++held_back_;
-    loop.after(lateness, [this, segments = std::exchange(cut_, {})] {
-      --held_back_;
-      courier_.submit(segments);
-    });
+    if (!cut_.empty()) hold_back([this, segments = std::exchange(cut_, {})] { courier_.submit(segments); });
   }
-  if (cutters_.empty()) return;
+  if (finishing_ && cutters_.empty()) return;
   loop.after(slice_start(slice_ + 1) - loop.wall() + stage_.random.delay(kMillisecond), [this] { tick(); });
 }
 
@@ -76,8 +96,17 @@ Job::Job(Stage& stage, Oracle& oracle, std::string name, std::size_t processes, 
     : name(std::move(name)), processes(processes), stage_(stage), oracle_(oracle), seeds_(std::move(seeds)) {}
 
 void Job::begin_run() {
-  ++run_;
+  run_ = ++runs_;
   workers_ = processes.size() + stage_.random.between(1, 2);
+  launch();
+}
+
+void Job::repeat_run() {
+  run_ = stage_.random.one_in(2) ? run_ : static_cast<int>(stage_.random.between(1, runs_));
+  launch();
+}
+
+void Job::launch() {
   stage_.tell("{} begins run {} with {} workers", name, run_, workers_);
   for (std::size_t process = 0; process < processes.size(); ++process) {
     abandon(process);
@@ -91,7 +120,7 @@ void Job::start(std::size_t process) {
   std::vector<WorkerId> workers;
   for (WorkerId worker = process; worker < workers_; worker += processes.size()) workers.push_back(worker);
   const client::Courier::Options options{name, run_name(), workers_, seeds_(), buffer_bytes};
-  processes[process] = std::make_shared<Source>(stage_, oracle_, address(process), options, workers);
+  processes[process] = std::make_shared<Source>(stage_, oracle_, address(process), options, workers, lateness[process]);
 }
 
 void Job::intrude(const std::string& run) {
@@ -108,6 +137,14 @@ void Job::finish() {
   for (const auto& source : processes) {
     if (source) source->finish();
   }
+}
+
+bool Job::is_counted_in(const cluster::Manifest& manifest) const {
+  const auto counted = [&](WorkerId worker) {
+    return std::ranges::count(manifest.keys, worker, &segment::Key::worker) > 0;
+  };
+  return std::ranges::all_of(
+      processes, [&](const auto& source) { return !source || std::ranges::all_of(source->running(), counted); });
 }
 
 bool Job::done() const {

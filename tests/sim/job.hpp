@@ -11,15 +11,20 @@ namespace holdup::sim {
 class Source final : wire::Network {
  public:
   Source(Stage& stage, Oracle& oracle, const wire::Address& address, client::Courier::Options options,
-         const std::vector<WorkerId>& workers);
+         const std::vector<WorkerId>& workers, Nanos lateness = 0);
 
-  // Its workers end at their next slice.
+  // Begins a life of the worker, unless it has one.
+  void open(WorkerId worker);
+  // The worker ends at its next slice.
+  void end(WorkerId worker) { ending_.insert(worker); }
+  // All do, and the process exits once it has delivered them.
   void finish() { finishing_ = true; }
+  std::vector<WorkerId> running() const;
   bool done() const { return cutters_.empty() && held_back_ == 0 && courier_.idle(); }
   const std::string& problem() const { return courier_.problem(); }
 
   Loop loop;
-  Nanos lateness = 0;  // for how long it holds segments back
+  Nanos lateness;  // for how long it holds segments back
 
  private:
   // The courier's network, which shows the oracle what really leaves.
@@ -27,6 +32,8 @@ class Source final : wire::Network {
   void serve(Handler handler) override { network_.serve(std::move(handler)); }
 
   void tick();
+  // Steps keep their order when the lateness changes.
+  void hold_back(std::function<void()> step);
   void record(WorkerId worker, segment::Cutter& cutter);
 
   Stage& stage_;
@@ -35,10 +42,15 @@ class Source final : wire::Network {
   std::uint32_t job_workers_;
   sim::Network network_;
   client::Courier courier_;
+  wire::Address address_;
+  Incarnation first_incarnation_;
   std::map<WorkerId, segment::Cutter> cutters_;
+  std::map<WorkerId, Incarnation> lives_;  // how many each has had
+  std::set<WorkerId> ending_;
   std::vector<Blob> cut_;
   SliceId slice_;
   int held_back_ = 0;
+  Nanos held_until_ = 0;
   bool finishing_ = false;
 };
 
@@ -52,6 +64,8 @@ class Job {
   wire::Address address(std::size_t process) const { return name + "-" + std::to_string(process); }
   // Starts every process of a new run, perhaps of another size.
   void begin_run();
+  // Starts every process again under a run that the job has had, which may be the last.
+  void repeat_run();
   // Starts the process unless it is running.
   void start(std::size_t process);
   // Starts a stray that says the job has one worker more, and runs that one.
@@ -62,20 +76,26 @@ class Job {
   // Its processes end in good order, and the strays die.
   void finish();
   bool done() const;
+  // Whether the window has every worker that is running.
+  bool is_counted_in(const cluster::Manifest& manifest) const;
 
   const std::string name;
   std::vector<std::shared_ptr<Source>> processes;  // null while dead
   std::vector<std::shared_ptr<Source>> strays;
-  Nanos last_start = 0;  // of any process
+  std::vector<std::shared_ptr<Source>> exiting;  // they have ended, and may still be delivering
+  std::map<std::size_t, Nanos> lateness;         // of a process, through its restarts
+  Nanos last_start = 0;                          // of any process
   bool restarting = false;
   bool named = true;                     // each run gives a `run` of its own
   std::size_t buffer_bytes = 64 * kMiB;  // of each process
 
  private:
+  void launch();
+
   Stage& stage_;
   Oracle& oracle_;
   Seeds seeds_;
-  int run_ = 0;
+  int run_ = 0, runs_ = 0;
   std::uint32_t workers_ = 0;
 };
 

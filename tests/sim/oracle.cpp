@@ -11,6 +11,8 @@
 namespace holdup::sim {
 namespace {
 
+constexpr Nanos kClockError = 50 * kMillisecond;  // between peers
+
 template <class... Arguments>
 void require(bool condition, const std::string& job, WindowId window, fmt::format_string<Arguments...> format,
              Arguments&&... arguments) {
@@ -60,12 +62,14 @@ void Oracle::observe(const ledger::Write& write) {
   require(published.window > last && published.previous == last, published.job, published.window,
           "promise 2: a report was published again, or out of order");
   const bool complete = parse(published)["complete"];
+  require(!complete || stage_.world.now() + kClockError >= window_start(published.window + 1), published.job,
+          published.window, "promise 3: a report is complete before its window has closed");
   reports[published.window] = {published, unpack<cluster::Manifest>(published.manifest), stage_.world.now(), complete};
   stage_.tell("  {} report {}{}", published.job, Stage::since_start(published.window), complete ? "" : ", partial");
 }
 
 void Oracle::recorded(const std::string& job, const segment::Header& header) {
-  jobs_[job].recorded[{header.slice, header.key}] = header.checksum;
+  jobs_[job].recorded[{header.slice, header.key}] = header;
 }
 
 void Oracle::sent(const std::string& job, const Blob& segment) {
@@ -148,15 +152,69 @@ std::set<std::uint64_t> Oracle::listed_in(const Report& report) {
   return listed;
 }
 
+bool Oracle::includes(const Report& report, const SegmentId& id) {
+  return std::ranges::any_of(report.manifest.slice(id.first).keys,
+                             [&](const segment::Key& each) { return each == id.second; });
+}
+
+void Oracle::check_lives() const {
+  for (const auto& [name, job] : jobs_) {
+    std::map<WorkerId, std::set<Incarnation>> latest;  // that were counted in one slice
+    WindowId last = 0;
+    for (const auto& [window, report] : job.reports) {
+      if (std::exchange(last, window) != window - 1) latest.clear();
+      std::erase_if(latest,
+                    [&report = report](const auto& life) { return life.first >= report.manifest.spec.workers; });
+      const std::set<std::uint64_t> listed = listed_in(report);
+      for (SliceId slice = first_slice(window); slice < first_slice(window + 1); ++slice) {
+        std::map<WorkerId, std::set<Incarnation>> counted;
+        std::vector<segment::Key> lacking;
+        for (auto each = job.recorded.lower_bound({slice, {}});
+             each != job.recorded.end() && each->first.first == slice; ++each) {
+          const segment::Key& key = each->first.second;
+          includes(report, each->first) ? void(counted[key.worker].insert(key.incarnation)) : lacking.push_back(key);
+        }
+        for (const auto& [worker, incarnations] : counted) latest[worker] = incarnations;
+        for (const segment::Key& key : lacking) {
+          require(!latest[key.worker].contains(key.incarnation) || listed.contains(key.worker), name, window,
+                  "promise 3: worker {} was known to run, lacks slice {}, and is not listed", key.worker,
+                  slice % kSlicesPerWindow);
+        }
+      }
+    }
+  }
+}
+
+std::size_t Oracle::check_missed(const std::string& name) const {
+  const Job& job = jobs_.at(name);
+  std::set<WindowId> windows;
+  for (const auto& [id, header] : job.recorded) {
+    const WindowId window = window_of(header.slice);
+    const auto report = job.reports.find(window);
+    if (report != job.reports.end() &&
+        (includes(report->second, id) || listed_in(report->second).contains(header.key.worker)))
+      continue;
+    if (job.reports.empty() || window > job.reports.rbegin()->first) break;
+    const auto tells = [worker = header.key.worker](const auto& later) {
+      simdjson::dom::array missed;
+      if (parse(later.second.published)["missed"].get(missed) != simdjson::SUCCESS) return false;
+      return std::any_of(missed.begin(), missed.end(),
+                         [&](simdjson::dom::element each) { return std::uint64_t{each} == worker; });
+    };
+    require(std::any_of(job.reports.upper_bound(window), job.reports.end(), tells), name, window,
+            "promise 3: no report tells that worker {}'s events were missed", header.key.worker);
+    windows.insert(window);
+  }
+  return windows.size();
+}
+
 void Oracle::check_refused() const {
   for (const auto& [name, job] : jobs_) {
     for (const auto& [slice, key] : job.refused) {
       const auto report = job.reports.find(window_of(slice));
       if (report == job.reports.end()) continue;
-      const auto keys = report->second.manifest.slice(slice).keys;
-      const bool included = std::ranges::any_of(keys, [&key = key](const segment::Key& each) { return each == key; });
-      require(included || listed_in(report->second).contains(key.worker), name, window_of(slice),
-              "promise 3: worker {}'s slice {} was refused, and it is not listed", key.worker,
+      require(includes(report->second, {slice, key}) || listed_in(report->second).contains(key.worker), name,
+              window_of(slice), "promise 3: worker {}'s slice {} was refused, and it is not listed", key.worker,
               slice % kSlicesPerWindow);
     }
   }
@@ -182,8 +240,7 @@ void Oracle::check_acknowledged(const std::string& name, const Job& job) {
   for (const auto& [slice, key] : job.acknowledged) {
     const auto report = job.reports.find(window_of(slice));
     require(report != job.reports.end(), name, window_of(slice), "promise 1: acknowledged events have no report");
-    const auto keys = report->second.manifest.slice(slice).keys;
-    const bool included = std::ranges::any_of(keys, [&key = key](const segment::Key& each) { return each == key; });
+    const bool included = includes(report->second, {slice, key});
     require(included || (report->second.manifest.spec.given_up && !report->second.complete), name, window_of(slice),
             "promise 1: the report lacks worker {}'s acknowledged slice {}", key.worker, slice % kSlicesPerWindow);
   }
@@ -214,17 +271,35 @@ bool Oracle::lacks_events(const Job& job, const std::vector<Blob>& slice, Worker
     }
     real = true;
     continuing = continuing || !header.final;
-    dropped = dropped || recorded->second != header.checksum;
+    dropped = dropped || recorded->second.checksum != header.checksum;
   }
   if (!real) return life == Life::alive || (life == Life::unborn && !introduced);
   life = continuing ? Life::alive : Life::ended;
   return dropped;
 }
 
+bool Oracle::ran_since(const Job& job, Incarnation process, WindowId window) {
+  return std::any_of(job.recorded.lower_bound({first_slice(window), {}}), job.recorded.end(),
+                     [&](const auto& each) { return segment::same_process(each.first.second.incarnation, process); });
+}
+
 void Oracle::check_contents(const Job& job) {
   std::map<std::pair<std::uint32_t, WorkerId>, Life> lives;  // with the generation
+  std::map<Incarnation, std::uint32_t> generation_of;        // that last counted each process
+  std::uint32_t generation = 0;
   for (const auto& [window, report] : job.reports) {
     const analysis::SealedWindow input = input_of(job, report.manifest);
+    // A launch that goes on in another generation keeps its ends. A new launch has none.
+    const bool begins = std::exchange(generation, input.spec.generation) != input.spec.generation;
+    for (const auto& [process, earlier] : generation_of) {
+      for (WorkerId worker = 0; begins && worker < input.spec.workers; ++worker) {
+        if (lives[{earlier, worker}] == Life::ended && ran_since(job, process, window)) {
+          lives[{generation, worker}] = Life::ended;
+        }
+      }
+    }
+    for (const segment::Key& key : report.manifest.keys)
+      generation_of[segment::process_of(key.incarnation)] = generation;
     const std::set<std::uint64_t> listed = listed_in(report);
     const simdjson::dom::element json = parse(report.published);
     require(!report.complete || listed.empty(), input.spec.job, window,

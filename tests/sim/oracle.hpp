@@ -42,13 +42,19 @@ class Oracle {
   void check_reports() const;
   // Where every source reaches the cluster at once: a window's report lists each worker that had events refused in it.
   void check_refused() const;
+  // Whatever the faults: the worker of a life that reports have counted is listed wherever its events are lacking,
+  // until another life takes its place.
+  void check_lives() const;
+  // Each worker with events that are neither counted nor listed is `missed` in a later report. Returns how many
+  // windows have such events. It holds where peers do not fail, and sources go on.
+  std::size_t check_missed(const std::string& name) const;
   // Two launches that give no run are never summed in a complete report.
   void check_apart(const std::string& name) const;
 
  private:
   using SegmentId = std::pair<SliceId, segment::Key>;
   struct Job {
-    std::map<SegmentId, std::uint64_t> recorded;  // checksums
+    std::map<SegmentId, segment::Header> recorded;
     std::map<SegmentId, Blob> sent;
     std::set<SegmentId> acknowledged, refused;
     Reports reports;
@@ -63,6 +69,8 @@ class Oracle {
   // Whether the slice lacks events that the worker is known to owe. Moves `life` on to the slice's end.
   static bool lacks_events(const Job& job, const std::vector<Blob>& slice, WorkerId worker, Life& life);
   static std::set<std::uint64_t> listed_in(const Report& report);
+  static bool includes(const Report& report, const SegmentId& id);
+  static bool ran_since(const Job& job, Incarnation process, WindowId window);
   static void check_contents(const Job& job);
   static void check_replay(const Job& job);
 

@@ -130,7 +130,9 @@ Faults::Undo Faults::delay_source() {
   const Nanos lateness =
       random_.one_in(2) ? random_.between(5900, 7100) * kMillisecond : random_.between(0, 8 * kSecond);
   stage_.tell("{} is {} ms late", victim.job.address(victim.process), lateness / kMillisecond);
-  return for_a_while(victim, [lateness](Source& source, bool on) { source.lateness = on ? lateness : 0; });
+  return for_a_while(victim, [lateness, victim](Source& source, bool on) {
+    source.lateness = on ? lateness : victim.job.lateness[victim.process];
+  });
 }
 
 Faults::Undo Faults::duplicate_source() {
@@ -153,11 +155,11 @@ Faults::Undo Faults::restart_job() {
   if (how == 0) job.finish();
   if (how == 1) std::ranges::fill(job.processes, nullptr);
   if (how == 2) job.begin_run();
-  return [&job, how] {
+  return [&job, how, repeats = random_.one_in(3)] {
     job.strays.clear();
     if (how == 2) return;
     job.restarting = false;
-    job.begin_run();
+    repeats ? job.repeat_run() : job.begin_run();
   };
 }
 
@@ -173,9 +175,47 @@ Faults::Undo Faults::add_stray() {
   };
 }
 
+// It ends in good order, and is started again.
+Faults::Undo Faults::end_source() {
+  const Victim victim(cluster_);
+  if (victim.source.expired() || victim.job.restarting) return nullptr;
+  stage_.tell("{} ends", victim.job.address(victim.process));
+  victim.source.lock()->finish();
+  return [this, victim] {
+    if (victim.job.restarting || victim.job.processes[victim.process] != victim.source.lock()) return;
+    stage_.tell("{} starts again", victim.job.address(victim.process));
+    victim.job.exiting.push_back(std::move(victim.job.processes[victim.process]));
+    victim.job.start(victim.process);
+  };
+}
+
+Faults::Undo Faults::end_worker() {
+  const Victim victim(cluster_);
+  if (victim.source.expired()) return nullptr;
+  const std::vector<WorkerId> running = victim.source.lock()->running();
+  if (running.empty()) return nullptr;
+  const WorkerId worker = random_.pick(running);
+  return for_a_while(victim, [this, worker, job = victim.job.name](Source& source, bool on) {
+    stage_.tell("{}'s worker {} {}", job, worker, on ? "ends" : "opens again");
+    on ? source.end(worker) : source.open(worker);
+  });
+}
+
+// It outlasts the process's restarts. Within the grace, it also outlasts the faults.
+Faults::Undo Faults::keep_late() {
+  const Victim victim(cluster_);
+  const auto set = [this, victim](Nanos lateness) {
+    stage_.tell("{} is {} ms late from now on", victim.job.address(victim.process), lateness / kMillisecond);
+    victim.job.lateness[victim.process] = lateness;
+    if (const auto& source = victim.job.processes[victim.process]) source->lateness = lateness;
+  };
+  set(random_.between(0, 10 * kSecond));
+  return [set, victim] { set(std::min(victim.job.lateness[victim.process], 5 * kSecond)); };
+}
+
 void Faults::keep_to_launches() {
   kinds_ = {&Faults::restart_job, &Faults::restart_job, &Faults::kill_source, &Faults::duplicate_source,
-            &Faults::add_stray};
+            &Faults::add_stray,   &Faults::end_source,  &Faults::end_worker};
   longest_ = random_.between(1, 4) * kSecond;
 }
 

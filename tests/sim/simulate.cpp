@@ -58,6 +58,7 @@ class Run {
                                  [&](const Machine* machine) { return oracle_.check_archive(*machine); });
     });
     oracle_.check_reports();
+    oracle_.check_lives();
     if (launches_only_) oracle_.check_refused();
     for (const Job& job : cluster_.jobs) {
       if (launches_only_ && !job.named) oracle_.check_apart(job.name);
@@ -86,7 +87,8 @@ class Run {
   bool complete_reports_since(WindowId window) {
     return std::ranges::all_of(cluster_.jobs, [&](const Job& job) {
       const Oracle::Reports& reports = oracle_.reports(job.name);
-      return !reports.empty() && reports.rbegin()->first > window && reports.rbegin()->second.complete;
+      return !reports.empty() && reports.rbegin()->first > window && reports.rbegin()->second.complete &&
+             job.is_counted_in(reports.rbegin()->second.manifest);
     });
   }
 

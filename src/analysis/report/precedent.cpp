@@ -100,18 +100,26 @@ Precedent read(const Report& report, const WindowSpec& spec) {
   }
   past.members.resize(workers.size());
   const WindowId since = spec.window - report.at("window").get<WindowId>();
-  if (report.at("generation") != spec.generation || !same_size) {
-    const auto is_silent = [](const Report& worker) { return worker.at("reason") == "silent"; };
-    past = after_restart(std::move(past), spec, since, std::ranges::none_of(report.at("missing"), is_silent));
-    return precedent;
-  }
-  if (since != 1) break_off(past);
   const std::string lives = state.value("lives", "");
-  for (WorkerId id = 0; id < spec.workers; ++id) {
+  const auto carry = [&](WorkerId id) {
     const Report& worker = workers[id];
     past.members[id].names = {worker.value("name", ""), worker.value("process", ""), worker.value("host", "")};
     if (id < lives.size()) past.members[id].life = static_cast<Life>(lives[id]);
+  };
+  if (report.at("generation") != spec.generation || !same_size) {
+    const auto is_silent = [](const Report& worker) { return worker.at("reason") == "silent"; };
+    past = after_restart(std::move(past), spec, since, std::ranges::none_of(report.at("missing"), is_silent));
+    // A life that has not ended may have gone on into this window, until another takes its place.
+    past.members.resize(spec.workers);
+    for (WorkerId id = 0; since == 1 && id < std::min({lives.size(), workers.size(), past.members.size()}); ++id) {
+      if (!Member{.life = static_cast<Life>(lives[id])}.is_alive()) continue;
+      carry(id);
+      past.members[id].life = Life::alive;
+    }
+    return precedent;
   }
+  if (since != 1) break_off(past);
+  for (WorkerId id = 0; id < spec.workers; ++id) carry(id);
   return precedent;
 }
 

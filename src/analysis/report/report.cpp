@@ -259,6 +259,7 @@ void put_gaps(Json& report, const Case& now) {
   add_refused(missing, now.seen.spec);
   report["complete"] = missing.empty() && !now.seen.spec.given_up;
   report["missing"] = std::move(missing);
+  put_unless_empty(report, "missed", now.seen.spec.missed);
   put_unless_empty(report, "given_up", now.seen.spec.given_up);
   if (const Unanalysed why = now.seen.spec.unanalysed; why != Unanalysed::no) {
     report["unanalysed"] = why == Unanalysed::too_large ? "too_large" : "fault";

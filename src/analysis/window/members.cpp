@@ -8,8 +8,14 @@ namespace {
 // The empty segments that a new incarnation sends for the time before its birth stand for a worker that had not begun,
 // or had ended. They cannot stand for one that was alive. Nor can one of several incarnations stand for another,
 // unless the other is a launch that was `refused`.
-void call_roll(const WorkerFacts& worker, bool refused, Member& member) {
-  bool silent = false, cut_off = false;
+void call_roll(const WorkerFacts& worker, WorkerId id, const WindowSpec& spec, Member& member) {
+  const bool refused = std::ranges::binary_search(spec.refused, id);
+  bool silent = std::ranges::binary_search(spec.silent, id), cut_off = false;
+  if (std::ranges::binary_search(spec.ended, id)) {
+    member.life = Life::ended;
+  } else if (silent && member.life == Life::ended) {
+    member.life = Life::unborn;  // a new life has been heard of
+  }
   for (const WorkerSummary& slice : worker.slices) {
     const bool alive = member.is_alive();
     const bool lacking = slice.present ? slice.opened_unborn && alive : member.life != Life::ended;
@@ -80,7 +86,7 @@ std::vector<Member> update_members(const Observation& seen, std::vector<Member> 
   for (WorkerId id = 0; id < seen.workers.size(); ++id) {
     const WorkerFacts& worker = seen.workers[id];
     Member& member = members[id];
-    call_roll(worker, std::ranges::binary_search(seen.spec.refused, id), member);
+    call_roll(worker, id, seen.spec, member);
     member.names = names_of(worker, member);
   }
   number_places(members);

@@ -1,0 +1,58 @@
+#include "assembler/latecomers.hpp"
+
+#include <algorithm>
+
+namespace holdup::assembler {
+namespace {
+
+bool lists(const cluster::Manifest& manifest, WorkerId worker) {
+  return std::ranges::binary_search(manifest.spec.silent, worker) ||
+         std::ranges::binary_search(manifest.spec.refused, worker);
+}
+
+bool has_key(const cluster::Manifest& manifest, const wire::Late& late) {
+  return std::binary_search(manifest.keys.begin(), manifest.keys.end(), segment::Key{late.worker, late.incarnation},
+                            std::less<segment::Key>());
+}
+
+// If the ledger no longer has the segment's manifest, the oldest stands for it, unless lives have since begun or ended.
+bool was_missed(const cluster::Job& job, const wire::Late& late) {
+  const WindowId window = window_of(late.slice);
+  const auto found = job.manifests.lower_bound(window);
+  if (found == job.manifests.end()) return window < job.record->first;
+  if (found->first != window && window < job.record->first) return found->second->previous < window;
+  if (found->first != window && window <= job.record->turnover) return false;
+  return !has_key(*found->second, late) && !lists(*found->second, late.worker);
+}
+
+}  // namespace
+
+bool is_listed(const cluster::Job& job, WindowId window, WorkerId worker) {
+  const auto found = job.manifests.find(window);
+  return found != job.manifests.end() && lists(*found->second, worker);
+}
+
+bool is_stranger(const cluster::Job& job, const wire::Late& late) {
+  const WindowId window = window_of(late.slice);
+  const cluster::JobRecord& record = *job.record;
+  if (late.final || window < record.first || window >= record.next || record.silent.has(late.worker)) return false;
+  return std::none_of(job.manifests.lower_bound(window), job.manifests.end(),
+                      [&](const auto& entry) { return has_key(*entry.second, late); });
+}
+
+Latecomers::Latecomers(const cluster::Job& job, const Fenced& fenced) {
+  std::set<segment::Key> ended;
+  for (const wire::Late& late : fenced.late) {
+    if (late.final) ended.insert({late.worker, late.incarnation});
+  }
+  for (const wire::Late& late : fenced.late) {
+    if (was_missed(job, late)) missed.set(late.worker);
+    const segment::Key key{late.worker, late.incarnation};
+    const auto has_it = [&](const Stock& stock) { return stock.entries().contains(key); };
+    // The news may have been long on its way, and be of a life that has ended since.
+    const bool current = window_of(late.slice) > job.record->turnover && !ended.contains(key);
+    if (current && is_stranger(job, late) && std::ranges::none_of(fenced.slices, has_it)) absent.set(late.worker);
+  }
+}
+
+}  // namespace holdup::assembler

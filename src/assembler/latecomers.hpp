@@ -1,0 +1,22 @@
+// Processes that are first heard of after a window with their events has been sealed. That window's report is final,
+// so the next one to be sealed says whose events were missed, and waits for them.
+#pragma once
+
+#include "assembler/fence.hpp"
+
+namespace holdup::assembler {
+
+// Whether a manifest that the ledger still has lists the worker as lacking in the window.
+bool is_listed(const cluster::Job& job, WindowId window, WorkerId worker);
+// Whether the segment is of a running process that the job's windows know nothing of, and do not wait for.
+bool is_stranger(const cluster::Job& job, const wire::Late& late);
+
+// What late segments mean for the job's next window.
+struct Latecomers {
+  Latecomers(const cluster::Job& job, const Fenced& fenced);
+
+  cluster::BitSet missed;  // workers with events in earlier windows that neither count nor list them
+  cluster::BitSet absent;  // workers that a stranger runs, which has not delivered this window either
+};
+
+}  // namespace holdup::assembler

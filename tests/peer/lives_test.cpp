@@ -1,0 +1,267 @@
+// Workers that end, return, are late or run twice, and jobs that begin out of step, on a simulated cluster.
+#include "peer/launch_fixture.hpp"
+
+namespace holdup::peer {
+namespace {
+
+using cluster::kGrace;
+using Workers = std::vector<WorkerId>;
+
+class Lives : public Launches {
+ protected:
+  static constexpr segment::Key kSteady{0, 1};
+
+  void open_pair(const std::string& run = "1") {
+    join("a", run, 2, 0);
+    run_to(500 * kMillisecond);
+  }
+
+  // Worker 1 ends in the first window.
+  void open_with_an_end() {
+    open_pair();
+    deliver(kSteady, 0, 9);
+    deliver({1, 1}, 0, 4, true);
+    run_to(kSecond);
+  }
+
+  // Delivers each of these windows just before it closes, and stops as the last has closed.
+  void keep_running(const std::vector<segment::Key>& keys, int from, int to) {
+    for (int window = from; window <= to; ++window) {
+      run_to(window * kSecond + 950 * kMillisecond);
+      for (const segment::Key& key : keys) deliver(key, 10 * window, 10 * window + 9);
+      run_to((window + 1) * kSecond);
+    }
+  }
+
+  void tell_all(const wire::Put& request) {
+    for (const auto& [address, peer] : peers) tell(address, request);
+  }
+
+  void say_still_ended(WorkerId worker, int before_window) {
+    tell_all({.stream = record().stream, .ended = {first_slice(first + before_window), {worker}}});
+  }
+
+  // Asks as a source does, until it is let in or has tried for a while.
+  void keep_joining(wire::Join request, Nanos patience = kSecond) {
+    for (Nanos waited = 0; waited < patience; waited += 100 * kMillisecond) {
+      request.last_window = window_at(world.now());
+      const auto reply = ask("a", request, 100 * kMillisecond);
+      if (reply && reply->status == wire::JoinStatus::joined) return;
+    }
+  }
+
+  Workers listed(int window) const {
+    Workers workers;
+    for (const nlohmann::json& entry : reports.at(first + window).at("missing")) workers.push_back(entry.at("worker"));
+    return workers;
+  }
+
+  bool counts(int window, segment::Key key) const {
+    return std::ranges::any_of(manifests.at(first + window).keys,
+                               [&](const segment::Key& each) { return each == key; });
+  }
+};
+
+TEST_F(Lives, AWorkerThatEndedHasTheGraceToReturn) {
+  open_with_an_end();
+  keep_running({kSteady}, 1, 6);
+  deliver({1, 2}, 12, 19);
+  keep_running({kSteady}, 7, 8);
+  EXPECT_TRUE(counts(1, {1, 2}));
+}
+
+TEST_F(Lives, StatusDoesNotBlameAnEndedWorker) {
+  open_with_an_end();
+  keep_running({kSteady}, 1, 3);
+  ASSERT_TRUE(manifests.empty());
+  for (auto& [address, peer] : peers) EXPECT_EQ(peer.node.status().jobs.at(0).waiting_for_workers, Workers{});
+}
+
+TEST_F(Lives, NoWindowWaitsForAWorkerThatItsProcessSaysIsStillEnded) {
+  open_with_an_end();
+  say_still_ended(1, 1);
+  keep_running({kSteady}, 1, 2);
+  say_still_ended(1, 2);
+  run_to(3 * kSecond + 500 * kMillisecond);
+  EXPECT_TRUE(reports.at(first + 1).at("complete"));
+  EXPECT_FALSE(manifests.contains(first + 2));
+}
+
+TEST_F(Lives, OneThatReturnsLaterThanTheGraceIsMissedAndThenSilent) {
+  open_with_an_end();
+  keep_running({kSteady}, 1, 9);
+  ASSERT_EQ(record().next, first + 3);
+  deliver({1, 2}, 20, 20);
+  keep_running({kSteady}, 10, 12);
+  EXPECT_EQ(reports.at(first + 3).value("missed", Workers{}), Workers{1});
+  EXPECT_FALSE(reports.at(first + 4).contains("missed"));
+  for (const int window : {3, 4}) EXPECT_EQ(listed(window), Workers{1});
+  EXPECT_FALSE(reports.at(first + 4).at("workers").at(1).contains("ended"));
+}
+
+TEST_F(Lives, ACopyOfACountedSegmentThatComesLateChangesNothing) {
+  open_with_an_end();
+  keep_running({kSteady}, 1, 9);
+  deliver({1, 1}, 0, 3);
+  keep_running({kSteady}, 10, 12);
+  for (const auto& [window, report] : reports) EXPECT_TRUE(report.at("complete") && !report.contains("missed"));
+}
+
+TEST_F(Lives, ALateSecondProcessIsAwaitedOnceItHasBeenHeardOf) {
+  open_job();
+  keep_running({kSteady}, 0, 3);
+  world.run_for(100 * kMillisecond);
+  tell_all({.stream = record().stream, .late = {{0, 2, first_slice(first + 2)}}});
+  for (int window = 4; window <= 14; ++window) {
+    keep_running({kSteady}, window, window);
+    if (window >= 6) deliver({0, 2}, 10 * (window - 2), 10 * (window - 2) + 9);
+  }
+  world.run_for(500 * kMillisecond);
+  EXPECT_EQ(manifests.at(first + 4).spec.missed, Workers{0});
+  for (int window = 4; window <= 12; ++window) EXPECT_TRUE(counts(window, {0, 2})) << window;
+}
+
+TEST_F(Lives, ALateStrayIsMissedAndThenAwaited) {
+  open_job();
+  keep_running({kSteady}, 0, 3);
+  for (int window = 4; window <= 8; ++window) {
+    world.run_for(100 * kMillisecond);
+    tell("a", wire::Join{"job", "1", 2, first + window - 2, 0, world.now(), first + window - 2, {1}});
+    keep_running({kSteady}, window, window);
+  }
+  EXPECT_EQ(manifests.at(first + 4).spec.missed, Workers{1});
+  for (const int window : {4, 5}) EXPECT_EQ(manifests.at(first + window).spec.refused, Workers{1});
+}
+
+TEST_F(Lives, AStrayIsNotListedBetweenItsAppearances) {
+  open_pair();
+  for (int window = 0; window <= 2; ++window) {
+    run_to(window * kSecond + 600 * kMillisecond);
+    if (window != 1) join("a", "1", 3, 2);
+    keep_running({kSteady}, window, window);
+  }
+  deliver({1, 1}, 0, 29);
+  run_to(4 * kSecond);
+  EXPECT_EQ(manifests.at(first).spec.refused, Workers{2});
+  EXPECT_EQ(manifests.at(first + 1).spec.refused, Workers{});
+  EXPECT_EQ(manifests.at(first + 2).spec.refused, Workers{2});
+}
+
+TEST_F(Lives, ASilentWorkerWhoseSegmentWasRefusedHasTheWholeGraceAgain) {
+  open_pair();
+  keep_running({kSteady}, 0, 9);
+  ASSERT_TRUE(record().silent.has(1));
+  const int open = static_cast<int>(record().next - first) + 1;
+  world.run_for(500 * kMillisecond);
+  deliver({1, 1}, 55, 55);
+  keep_running({kSteady}, 10, 13);
+  deliver({1, 1}, 10 * open, 10 * open + 9);
+  keep_running({kSteady}, 14, 17);
+  EXPECT_TRUE(counts(open, {1, 1}));
+}
+
+TEST_F(Lives, WindowsThatNoPeerCouldTakeDoNotShortenTheGrace) {
+  open_job();
+  keep_running({kSteady}, 0, 1);
+  peers.clear();
+  run_to(20 * kSecond);
+  restart_all();
+  for (int i = 0; i < 500 && record().next <= first + 2; ++i) world.run_for(kMoment);
+  world.run_for(3 * kSecond);
+  deliver(kSteady, 100, 109);
+  world.run_for(2 * kGrace);
+  EXPECT_TRUE(counts(10, kSteady));
+}
+
+TEST_F(Lives, AClosingGenerationWaitsForItsWindowToClose) {
+  open_job();
+  deliver(kSteady, 0, 4, true);
+  // A relaunch's first segments get in just as the generation is being closed.
+  server.observer = [this, observe = server.observer](const std::vector<ledger::Write>& writes) {
+    observe(writes);
+    if (!writes.front().key.starts_with("job/")) return;
+    const auto job = unpack<cluster::JobRecord>(*writes.front().value);
+    if (job.phase == cluster::Phase::closing && job.next == first + 1) server.lagging = {"a", "b", "c"};
+  };
+  for (int ms = 0; ms < 10'000 && server.lagging.empty(); ++ms) world.run_for(kMillisecond);
+  ASSERT_EQ(window_at(world.now()), first + 8);
+  deliver({0, 2}, 80, 81);
+  world.run_for(kMoment);
+  server.lagging.clear();
+  run_to(9 * kSecond - kMoment);
+  EXPECT_FALSE(manifests.contains(first + 8));
+  run_to(10 * kSecond);
+  EXPECT_EQ(listed(8), Workers{0});
+}
+
+TEST_F(Lives, AnUnendedLifeIsListedIntoTheNextGeneration) {
+  open_job();
+  keep_running({kSteady}, 0, 1);
+  run_to(3 * kSecond + 500 * kMillisecond);
+  keep_joining({"job", "2", 1, first + 3, 0, world.now(), 0, {0}});
+  ASSERT_EQ(record().generation, 2);
+  deliver({0, 2}, 30, 49);
+  run_to(6 * kSecond);
+  EXPECT_EQ(listed(3), Workers{0}) << "the old run may have had events before the new one began";
+}
+
+TEST_F(Lives, AFinishedWorkerStaysFinishedWhenItsRunComesBack) {
+  open_with_an_end();
+  const StreamId stream = record().stream;
+  run_to(75 * kSecond);
+  ASSERT_EQ(record().phase, cluster::Phase::closed);
+  keep_joining({"job", "1", 2, first + 75, stream, window_start(first), 0, {0}});
+  keep_running({kSteady}, 75, 83);
+  EXPECT_EQ(listed(76), Workers{});
+  EXPECT_TRUE(reports.at(first + 76).at("workers").at(1).at("ended"));
+}
+
+TEST_F(Lives, ARelaunchDoesNotInheritEnds) {
+  open_with_an_end();
+  run_to(75 * kSecond);
+  keep_joining({"job", "1", 2, first + 75, 0, world.now(), 0, {0}});
+  keep_running({kSteady}, 75, 83);
+  EXPECT_EQ(listed(76), Workers{1});
+}
+
+TEST_F(Lives, AReplacedRunComesBackThoughHalfOfItHasFinished) {
+  open_with_an_end();
+  const StreamId stream = record().stream;
+  keep_joining({"job", "stray", 1, first + 1, 0, world.now(), 0, {0}}, 2 * kSecond);
+  ASSERT_EQ(record().run, "stray");
+  deliver({0, 9}, 10, 15, true);
+  keep_joining({"job", "1", 2, first + 1, stream, window_start(first), 0, {0}}, 5 * kSecond);
+  EXPECT_EQ(record().run, "1");
+  EXPECT_TRUE(record().left.has(1));
+}
+
+TEST_F(Lives, ARunThatWasUsedBeforeKeepsItsBacklog) {
+  open_job();
+  deliver(kSteady, 0, 4, true);
+  keep_joining({"job", "2", 1, first + 1, 0, world.now(), 0, {0}}, 2 * kSecond);
+  deliver({0, 2}, 10, 15, true);
+  run_to(30 * kSecond);
+  const auto reply = ask("a", wire::Join{"job", "1", 1, first + 15, 0, world.now(), first + 30, {0}}, kMoment);
+  EXPECT_LE(reply.value().open_from, first_slice(first + 15));
+}
+
+TEST_F(Lives, AGenerationBeginsAsFarBackAsSourcesBuffer) {
+  run_to(310 * kSecond);
+  keep_joining({"job", "1", 1, first + 20, 0, window_start(first + 20), 0, {0}});
+  deliver(kSteady, 200, 209);
+  world.run_for(kSecond);
+  EXPECT_TRUE(counts(20, kSteady));
+}
+
+TEST_F(Lives, TheFirstProcessToJoinDoesNotCutOffThoseThatBeganEarlier) {
+  run_to(3 * kSecond);
+  join("a", "1", 2, 1);
+  run_to(5 * kSecond);
+  keep_joining({"job", "1", 2, first, 0, window_start(first), 0, {0}});
+  deliver(kSteady, 0, 39);
+  run_to(14 * kSecond);
+  for (int window = 0; window <= 3; ++window) EXPECT_TRUE(counts(window, kSteady)) << window;
+}
+
+}  // namespace
+}  // namespace holdup::peer
