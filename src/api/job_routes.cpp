@@ -50,6 +50,7 @@ std::string waiting_for(const Call& call, const peer::JobState& job) {
   std::vector<std::string> parts;
   if (!job.waiting_for_workers.empty()) parts.push_back(awaited_workers(call.services, job));
   if (!job.waiting_for_peers.empty()) parts.push_back(some_peers(job.waiting_for_peers));
+  if (parts.empty() && job.waiting_for_returns) return "the grace in which workers that have ended may return";
   return parts.empty() ? "the peers to collect its events" : fmt::format("{}", fmt::join(parts, " and "));
 }
 

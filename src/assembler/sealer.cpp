@@ -34,8 +34,6 @@ std::ptrdiff_t unpublished(const cluster::Job& job) {
   return std::distance(job.manifests.upper_bound(job.head), job.manifests.end());
 }
 
-bool all_left(const JobRecord& job) { return job.left.count() == job.workers; }
-
 // Notes who left in the window, and who runs twice as it closes. Returns who lacked a segment.
 cluster::BitSet take_attendance(JobRecord& job, const Fenced& fenced) {
   cluster::BitSet silent;
@@ -72,10 +70,10 @@ bool has_turnover(const cluster::Manifest& manifest, const cluster::Manifest* pr
          !std::ranges::equal(manifest.keys, previous->keys, std::equal_to<segment::Key>());
 }
 
-bool is_abandoned(const JobRecord& job) { return job.empty_windows >= kSilentWindowsToClose && !all_left(job); }
+bool is_abandoned(const JobRecord& job) { return job.empty_windows >= kSilentWindowsToClose && !job.all_left(); }
 
 // Whether its workers have all ended, and another launch is waiting for the job.
-bool is_wanted(const cluster::Job& job) { return all_left(*job.record) && find_heir(job, 0) != nullptr; }
+bool is_wanted(const cluster::Job& job) { return job.record->all_left() && find_heir(job, 0) != nullptr; }
 
 // Whether a worker has stopped without an end, and no report has said so yet.
 bool has_unreported_silence(const JobRecord& job) {
@@ -199,7 +197,7 @@ wire::Task<> Sealer::attempt(Record job) {
     if (!closing) {
       const bool all_in = co_await arrived(job, span, shut_out);
       if (!all_in) co_return;
-      if (all_left(*job)) {
+      if (job->all_left()) {
         const bool closed = co_await close_unless_resumed(job);
         if (closed) co_return;
       }
@@ -211,7 +209,7 @@ wire::Task<> Sealer::attempt(Record job) {
     if (!fenced) co_return;
     // Until its successor began, a generation whose workers had not left is reported as silent.
     const bool succeeded = job->next >= job->successor + (has_unreported_silence(*job) ? 1 : 0);
-    const bool may_end = closing && fenced->empty() && shut_out.count() == 0 && (all_left(*job) || succeeded);
+    const bool may_end = closing && fenced->empty() && shut_out.count() == 0 && (job->all_left() || succeeded);
     std::optional<bool> ends = false;
     if (may_end) ends = co_await rest_is_empty(job);
     if (!ends) co_return;
@@ -279,7 +277,7 @@ wire::Task<bool> Sealer::resumed(Record job) {
 }
 
 wire::Task<bool> Sealer::close_unless_resumed(Record job) {
-  if (all_left(*job)) {
+  if (job->all_left()) {
     const bool goes_on = co_await resumed(job);
     if (goes_on) co_return false;
   }
@@ -320,7 +318,7 @@ ledger::Transaction Sealer::seal(const Record& job, const Fenced& fenced, const 
   const Handover handover = job->run.empty() ? follow_owners(sealed, fenced, shut_out, unreachable) : Handover{};
   if (handover.relaunched) ++sealed.generation;
   // When only the last process that was running has been started again, those that had finished still have.
-  if (handover.relaunched && all_left(*job)) sealed.left = {};
+  if (handover.relaunched && job->all_left()) sealed.left = {};
   // Look-ups stop at the generation's start, and at a hole.
   const auto previous = known.manifests.contains(job->next - 1) ? known.manifests.at(job->next - 1) : nullptr;
   const bool continues = previous && job->next > job->first && !handover.relaunched;

@@ -91,6 +91,7 @@ struct JobRecord {
                  relaunched, former_owners, former_left, twins, turnover)
 
   Launch launch() const { return {run, workers}; }
+  bool all_left() const { return left.count() == workers; }
   // Until its first window is sealed, a generation may still be given earlier ones.
   bool is_unsealed() const { return sealed < first; }
   bool shuts_out(WorkerId worker, Incarnation incarnation) const {

@@ -125,7 +125,8 @@ struct Node::Impl {
             .waiting_for_workers = std::move(awaited.workers),
             .waiting_for_peers = {awaited.peers.begin(), awaited.peers.end()},
             .next = job.needed_from().value_or(0) + analysis::kHorizonWindows,
-            .no_room_on = std::move(no_room_on)};
+            .no_room_on = std::move(no_room_on),
+            .waiting_for_returns = awaited.returns};
   }
 
   store::SegmentStore& segments;

@@ -37,6 +37,7 @@ struct JobState {
   std::vector<std::string> waiting_for_peers;
   WindowId next = 0;                    // the window of the next report
   std::vector<std::string> no_room_on;  // the peers that have lately turned its events away
+  bool waiting_for_returns = false;     // of workers that have ended
 
   // The window before that, which is later than `published` while a job that has begun has no report of it yet.
   WindowId reported_through() const { return std::max(published, next - 1); }

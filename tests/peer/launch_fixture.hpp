@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cluster/manifest.hpp"
+#include "cluster/records.hpp"
 #include "peer/node_fixture.hpp"
 #include "segment/cutter.hpp"
 

@@ -1,4 +1,5 @@
 // Workers that end, return, are late or run twice, and jobs that begin out of step, on a simulated cluster.
+#include "cluster/protocol.hpp"
 #include "peer/launch_fixture.hpp"
 
 namespace holdup::peer {
@@ -74,7 +75,11 @@ TEST_F(Lives, StatusDoesNotBlameAnEndedWorker) {
   open_with_an_end();
   keep_running({kSteady}, 1, 3);
   ASSERT_TRUE(manifests.empty());
-  for (auto& [address, peer] : peers) EXPECT_EQ(peer.node.status().jobs.at(0).waiting_for_workers, Workers{});
+  for (auto& [address, peer] : peers) {
+    const JobState job = peer.node.status().jobs.at(0);
+    EXPECT_EQ(job.waiting_for_workers, Workers{});
+    EXPECT_TRUE(job.waiting_for_returns);
+  }
 }
 
 TEST_F(Lives, NoWindowWaitsForAWorkerThatItsProcessSaysIsStillEnded) {
