@@ -5,11 +5,11 @@ groups:
   - name: holdup
     rules:
       # It has no label for the verdict, so one that changes its wording does not page again. The look-back carries it
-      # over a short outage of holdup itself.
+      # over a short outage of holdup itself. It is of the merged value, or a dead peer's last word would count.
       - alert: HoldupPersistentCulprit
         expr: >-
           (max by (job, job_name) (holdup_harmed_seconds)
-          or max by (job, job_name) (last_over_time(holdup_harmed_seconds[2m]))) >= 60
+          or last_over_time((max by (job, job_name) (holdup_harmed_seconds))[2m:5s])) >= 60
         labels:
           severity: critical
         annotations:

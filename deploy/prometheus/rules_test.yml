@@ -39,6 +39,16 @@ tests:
               description: It has been slower or stopped for 1m 50s. Run holdup why.
       - {eval_time: 195s, alertname: HoldupPersistentCulprit}
 
+  - name: a dead peer's last word does not page again when a scrape is missed
+    interval: 15s
+    input_series:
+      - series: holdup_harmed_seconds{instance="a",job_name="fraud"}
+        values: 65 80 stale
+      - series: holdup_harmed_seconds{instance="b",job_name="fraud"}
+        values: 65 80 95 0 0 stale 0
+    alert_rule_test:
+      - {eval_time: 75s, alertname: HoldupPersistentCulprit}
+
   - name: a job that vanished alerts, and says so
     interval: 1m
     input_series:

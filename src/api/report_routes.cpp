@@ -104,6 +104,15 @@ Response from_history(const Call& call, const std::function<Response(const Incid
   return response;
 }
 
+// In words, if the range asks for reports that the job had and this peer no longer has.
+std::optional<std::string> aged_beginning(const Call& call) {
+  const WindowId from = call.asked().from, first = call.held().from;
+  if (from == 0 || from >= first) return std::nullopt;
+  const std::vector<store::Published> oldest = call.services.backend.reports().read(call.job, first, 1);
+  if (oldest.empty() || oldest.front().previous < from) return std::nullopt;
+  return fmt::format("the reports of job '{}' before {} have aged out", call.job, utc(oldest.front().window));
+}
+
 }  // namespace
 
 Response get_reports(const Call& call) {
@@ -142,8 +151,12 @@ Response get_stream(const Call& call) {
   if (const auto held = call.services.backend.reports().range(call.job); held && call.asked().to < held->first) {
     throw Refusal(Code::gone, no_reports_then(call.job, {held->first, held->last}));
   }
-  EventStream stream{call.services,
-                     Cursor(call.services.backend.reports(), call.job, call.asked(), resumes_after(call.request)),
+  const WindowId after = resumes_after(call.request);
+  if (call.has_aged_out(call.job)) {
+    const WindowId last = std::ranges::find(call.status.jobs, call.job, &peer::JobState::job)->published;
+    if (call.asked().to <= last || (after != 0 && after < last)) throw Refusal(Code::gone, all_aged_out(call.job));
+  }
+  EventStream stream{call.services, Cursor(call.services.backend.reports(), call.job, call.asked(), after),
                      call.services.streams.take()};
   stream.cursor.fill();  // so that a gap is refused with a message
   return {.type = "text/event-stream", .stream = std::move(stream)};
@@ -153,8 +166,12 @@ Response get_timeline(const Call& call) {
   const Windows range = call.asked_and_held();
   const auto buckets =
       std::clamp<std::int64_t>(call.request.number("buckets").value_or(kDefaultBuckets), 1, kMaxBuckets);
-  return from_history(call,
-                      [&](const IncidentLog& history) { return json_response(history.timeline_json(range, buckets)); });
+  const std::optional<std::string> aged_out = aged_beginning(call);
+  return from_history(call, [&](const IncidentLog& history) {
+    Json timeline = history.timeline_json(range, buckets);
+    if (aged_out) timeline["aged_out"] = *aged_out;
+    return json_response(timeline);
+  });
 }
 
 Response get_incidents(const Call& call) {

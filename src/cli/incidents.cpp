@@ -19,8 +19,7 @@ struct Options {
 };
 
 // What the absence of incidents in a range is worth.
-std::string coverage(Cluster& cluster, const Json& job, api::Windows range) {
-  const Json timeline = cluster.get_json(api::job_path(job.at("job"), "timeline") + range_query(range) + "&buckets=1");
+std::string coverage(const Json& job, const Json& timeline) {
   if (timeline.at("buckets").empty()) return fmt::format("Job '{}' was not running then.", job.value("job", ""));
   const Json& totals = timeline.at("buckets").front();
   return fmt::format("Job '{}' had no incident in its {} reports from {} to {}; {} of them were partial.",
@@ -37,6 +36,11 @@ int run(const Options& options) {
 
   Json incidents = Json::array();
   std::string notes = jobs.empty() ? "The cluster has no jobs yet.\n" : "";
+  int code = 0;
+  const auto tell_of_aged_out = [&](const std::string& what) {
+    std::cerr << "holdup: " << printable(what) << '\n';
+    if (!options.range.from.empty()) code = kExitError;
+  };
   for (const Json& job : jobs) {
     const std::string name = job.at("job");
     if (job.at("running") && !is_current(job)) notes += render_stale(terminal, job, cluster_time(all));
@@ -53,8 +57,9 @@ int run(const Options& options) {
     for (const Json& incident : found.at("incidents")) incidents.push_back(incident);
     if (found.at("more"))
       std::cerr << printable(fmt::format("holdup: job '{}' has earlier incidents: see --limit and --to", name)) << '\n';
-    if (found.at("incidents").empty() && !options.json)
-      notes += terminal.paragraph(Style::plain, coverage(cluster, job, range));
+    const Json timeline = cluster.get_json(api::job_path(name, "timeline") + range_query(range) + "&buckets=1");
+    if (timeline.contains("aged_out")) tell_of_aged_out(timeline.at("aged_out"));
+    if (found.at("incidents").empty()) notes += terminal.paragraph(Style::plain, coverage(job, timeline));
   }
 
   std::ranges::stable_sort(incidents.get_ref<Json::array_t&>(), {},
@@ -64,7 +69,7 @@ int run(const Options& options) {
   } else {
     print((incidents.empty() ? "" : render_incidents(terminal, incidents)) + notes);
   }
-  return 0;
+  return code;
 }
 
 Command::Action setup(CLI::App& app) {

@@ -74,7 +74,7 @@ int run_peer(const Options& options) {
   // A peer that has joined a ledger under its address keeps it, wherever a founder's name has come to point.
   if (ledger::read_identity(identity_file, options.address) == ledger::LedgerId{})
     check_spelling(options.address, options.founders);
-  check_peer_address(options.address, credentials);
+  check_peer_address(options.address, options.founders, credentials);
 
   const auto lock = store::open_disk(options.directory);
   const auto segment_disk = store::open_disk(options.directory / "segments");

@@ -54,6 +54,11 @@ wire::Task<> PeerBackend::refresh_status() {
       peer.ledger_member = std::ranges::count(ledger.members, peer.address) > 0;
       addresses.push_back(peer.address);
     }
+    // A founder can die between starting its member and enrolling.
+    for (const wire::Address& member : ledger.members) {
+      if (status.ready && std::ranges::count(addresses, member) == 0)
+        status.peers.push_back({.address = member, .ledger_member = true, .silent_for = peer::kDeadAfter});
+    }
     ledger_.set_peers(std::move(addresses));
     add_refusals(status);
     {
@@ -154,11 +159,16 @@ wire::Task<std::string> PeerBackend::carry_out(peer::Order order, wire::Address 
     co_await node_.wait_for_ledger(kNewsArrivesWithin);
   }
   if (order == peer::Order::remove) co_await await_drained(address);
-  node_.check(order, address);
-  if (order == peer::Order::remove && std::ranges::count(ledger_.status().members, address) > 0) {
+  const bool unseats = order == peer::Order::remove && std::ranges::count(ledger_.status().members, address) > 0;
+  const peer::Status known = node_.status();
+  const bool is_only_a_member =
+      unseats && known.ready && std::ranges::count(known.peers, address, &peer::PeerState::address) == 0;
+  if (!is_only_a_member) node_.check(order, address);
+  if (unseats) {
     const wire::Address heir = co_await find_heir(address);
     co_await ledger_.replace_member(address, heir);
   }
+  if (is_only_a_member) co_return address + " is no longer part of the cluster.";
   co_return co_await node_.administer(order, address);
 }
 

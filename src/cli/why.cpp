@@ -70,10 +70,16 @@ Answer answer_range(const Options& options, Cluster& cluster, const Json& job, N
     warn(options, stale);
     return Answer::cannot_tell;
   }
-  const Json buckets =
-      cluster.get_json(api::job_path(name, "timeline") + range_query(range) + "&buckets=1").at("buckets");
+  const Json timeline = cluster.get_json(api::job_path(name, "timeline") + range_query(range) + "&buckets=1");
+  const Json& buckets = timeline.at("buckets");
+  const std::string aged_out = timeline.value("aged_out", "");
+  if (!aged_out.empty()) {
+    warn(options, [&](const Terminal& terminal) {
+      return terminal.paragraph(Style::warning, "Cannot tell for all of that range: " + aged_out + ".") + '\n';
+    });
+  }
   if (buckets.empty()) {
-    warn(options, [](const Terminal&) { return "Cannot tell: the job was not running then.\n"; });
+    if (aged_out.empty()) warn(options, [](const Terminal&) { return "Cannot tell: the job was not running then.\n"; });
     return Answer::cannot_tell;
   }
   const Json& totals = buckets.front();
@@ -82,11 +88,12 @@ Answer answer_range(const Options& options, Cluster& cluster, const Json& job, N
   // Reports that are overdue could hold anything, whereas a job that has ended has had its say.
   const bool overdue = unreported && job.at("running");
   if (overdue) warn(options, stale);
+  const bool in_part = overdue || !aged_out.empty();
 
   if (options.json) {
     print(line);
   } else {
-    const Terminal terminal = overdue ? Terminal{} : Terminal::standard_output();
+    const Terminal terminal = in_part ? Terminal{} : Terminal::standard_output();
     Json listed = cluster.get_json(api::job_path(name, "incidents") + range_query(range) + "&limit=10");
     settle_incidents(listed.at("incidents"), job);
     if (overdue) print("\nUntil then:\n");
@@ -99,7 +106,7 @@ Answer answer_range(const Options& options, Cluster& cluster, const Json& job, N
     if (!listed.at("incidents").empty()) print(render_incidents(terminal, listed.at("incidents")));
     if (listed.at("more")) print("`holdup incidents` lists the earlier ones too.\n");
   }
-  return overdue && answer_of(report) == Answer::all_clear ? Answer::cannot_tell : answer_of(report);
+  return in_part && answer_of(report) == Answer::all_clear ? Answer::cannot_tell : answer_of(report);
 }
 
 Answer run(const Options& options) {
@@ -124,7 +131,7 @@ Command::Action setup(CLI::App& app) {
   0  no culprit, from a complete report
   1  a finding
   2  an error
-  3  cannot tell: events are missing, or the next report is overdue
+  3  cannot tell: events are missing, the next report is overdue, or part of the range has aged out
 
 Examples:
   holdup why

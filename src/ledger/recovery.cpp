@@ -83,6 +83,14 @@ wire::Task<std::vector<wire::Address>> recover(wire::Loop& loop, wire::Network& 
   // The member that stays hears first. That proves its log is still as it said, before anything is started without it.
   const std::array<Order, kMembers> orders = plan_recovery(candidates, attempt);
   const std::size_t survivor = std::ranges::find(orders, Order::resume) - orders.begin();
+  std::vector<wire::Address> unmanned;
+  for (std::size_t i = 0; i < kMembers; ++i) {
+    if (orders[i] == Order::enlist && !halted[i]) unmanned.push_back(members[i]);
+  }
+  if (unmanned.size() == kMembers - 1) {
+    throw Error(fmt::format("a quorum needs a peer at {}: start one there with an empty directory",
+                            fmt::join(unmanned, " or ")));
+  }
   for (const Order order : {Order::stay, Order::resume, Order::found, Order::enlist}) {
     for (std::size_t i = 0; i < kMembers; ++i) {
       if (orders[i] != order || !halted[i]) continue;

@@ -42,6 +42,12 @@ TEST(JobStates, ReportsThatHaveAllAgedOutAreGone) {
   for (const char* resource : {"reports", "incidents", "latest"}) {
     EXPECT_THAT([&] { peer.get(job_path("j", resource)); }, refuses(Code::gone, "aged out")) << resource;
   }
+  const auto follow = [&](const std::string& query) {
+    peer.client().stream(job_path("j", "stream") + query, kPatience, [](std::string_view) { return false; });
+  };
+  for (const std::string& query : {fmt::format("to={}", kStart), fmt::format("after={}", kStart - 1)})
+    EXPECT_THAT([&] { follow(query); }, refuses(Code::gone, "aged out")) << query;
+  EXPECT_NO_THROW(follow(fmt::format("after={}", kStart))) << "it waits for the next run";
   EXPECT_TRUE(peer.json("/api/v1/jobs")["jobs"][0].value("aged_out", false));
 }
 

@@ -44,6 +44,30 @@ def test_a_peer_does_not_start_under_a_wrong_address(cluster: Cluster, tmp_path:
     )
 
 
+def test_a_machine_that_takes_its_own_name_for_loopback_does_not_displace_its_successor(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    if reason := why_unavailable():
+        pytest.skip(reason)
+
+    def on_machine(ip: str, directory: str) -> list[str]:
+        """The command of a peer on a machine that maps the peer's name to `ip`."""
+        (hosts := tmp_path / f"hosts-{ip}").write_text(f"{ip} localhost\n")
+        options = [f"--address=localhost:{port}", f"--founders={cluster.address}", f"--dir={tmp_path / directory}"]
+        bind = f'mount --bind {hosts} /etc/hosts && exec "$@"'
+        return ["unshare", "--mount", "sh", "-c", bind, "sh", str(BINARY), "peer", f"--listen={ip}", *options]
+
+    port = free_ports(4)
+    successor = subprocess.Popen(on_machine("127.0.0.1", "new"))
+    try:
+        wait_for(lambda: "all 4 peers are ready" in cluster.run("status").stdout, "the successor to join")
+        old = subprocess.run(on_machine("127.0.1.1", "old"), capture_output=True, text=True, timeout=20)
+        assert old.returncode == 2 and "a peer is already running at" in old.stderr, old
+    finally:
+        successor.kill()
+        successor.wait()
+
+
 def test_a_founders_name_may_come_to_point_at_an_established_peer(cluster: Cluster) -> None:
     peer = cluster.peers[1]
     founders = peer.argv.index("--founders") + 1
@@ -97,6 +121,41 @@ def test_a_host_that_is_lost_in_a_power_cut_can_be_given_up(cluster: Cluster) ->
     wait_for(lambda: cluster.run("admin", "give-up", lost.address).returncode == 0, "the order to be taken")
     cluster.start("synth", "--job=j", "--virtual", "--workers=2", "--rate=500")
     cluster.wait_for_report("j")
+
+
+def test_two_members_that_are_given_up_need_a_peer_at_one_address(cluster: Cluster) -> None:
+    def ledger() -> str:
+        return str(cluster.peers[0].get("/api/v1/status").json()["ledger"])
+
+    for peer in cluster.peers[1:]:
+        peer.kill()
+    wait_for(lambda: " and " in ledger(), "the peer to miss both")
+    orders = [cluster.start("admin", "give-up", peer.address) for peer in cluster.peers[1:]]
+    wait_for(lambda: "start one there with an empty directory" in ledger(), "the remedy to be named", 30)
+    for peer in cluster.peers[1:]:
+        peer.restart(wipe=True)
+    wait_for(lambda: ledger() == "voting", "the ledger to go on")
+    for order in orders:
+        order.wait()
+
+
+def test_a_founder_that_never_enrolled_is_missed_and_can_be_replaced(tmp_path: Path) -> None:
+    def problems() -> list[str]:
+        return list(cluster.peers[0].get("/api/v1/status").json()["problems"])
+
+    with Cluster(tmp_path, peers=4) as cluster:
+        for peer in cluster.peers:
+            peer.kill()
+        for peer in cluster.peers:
+            peer.restart(wipe=True)
+        members = [peer.directory / "ledger/etcd/member" for peer in cluster.peers[:3]]
+        wait_for(lambda: all(member.exists() for member in members), "the founding")
+        (founder := cluster.peers[2]).kill()
+        cluster.peers[0].wait_ready()
+        time.sleep(5)
+        assert f"peer {founder.address} does not answer" in problems()
+        assert cluster.run("admin", "remove", founder.address).returncode == 0
+        wait_for(lambda: not problems(), "Healthy")
 
 
 def test_a_peer_outlives_a_hang_up(cluster: Cluster) -> None:
