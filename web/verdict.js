@@ -114,7 +114,7 @@ const findingsTable = (title, findings) => html("div", {class: "findings"},
     finding.excess > 0 && percent(finding.excess),
   ])));
 
-function caveats({missing, given_up: givenUp, conflicts, verdict}) {
+function caveats({missing, missed, given_up: givenUp, conflicts, verdict}) {
   const listed = (reason, text) => {
     const workers = missing.filter(entry => entry.reason === reason).map(entry => entry.worker);
     return workers.length > 0 && `${text} ${workers.length > 1 ? "workers" : "worker"} ${someOf(workers, 12)}.`;
@@ -123,6 +123,7 @@ function caveats({missing, given_up: givenUp, conflicts, verdict}) {
     listed("silent", "Nothing came in time from"),
     listed("refused", "Another launch of the job was refused as"),
     listed("dropped", "Events were dropped by"),
+    missed && `Earlier reports missed events of ${missed.length > 1 ? "workers" : "worker"} ${someOf(missed, 12)}.`,
     givenUp && "An operator gave up storage for this window, so events may be absent.",
     conflicts && `Two processes used the same worker number: ${someOf(conflicts)}.`,
     verdict.second && `Also: ${verdict.second.text}`,

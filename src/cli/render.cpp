@@ -24,8 +24,15 @@ std::string capitalized(std::string words) {
   return words;
 }
 
+bool lacks_nothing(const Json& report) { return report.at("complete") && !report.contains("missed"); }
+
 std::string completeness(const Json& report) {
-  if (report.at("complete")) return fmt::format("complete: all {} workers", report.at("workers").size());
+  std::vector<std::string> late;
+  for (const Json& worker : report.value("missed", Json::array())) late.push_back(worker.dump());
+  const std::string missed = late.empty() ? ""
+                                          : fmt::format("; earlier reports missed events of worker{} {}",
+                                                        late.size() > 1 ? "s" : "", some_of(late));
+  if (report.at("complete")) return fmt::format("complete: all {} workers{}", report.at("workers").size(), missed);
   std::vector<std::string> missing, refused;
   for (const Json& worker : report.at("missing")) {
     if (worker.at("reason") == "refused") {
@@ -44,7 +51,7 @@ std::string completeness(const Json& report) {
                                some_of(refused)));
   }
   if (report.value("given_up", false)) gaps.emplace_back("storage was given up");
-  return fmt::format("PARTIAL: {}", fmt::join(gaps, "; "));
+  return fmt::format("PARTIAL: {}{}", fmt::join(gaps, "; "), missed);
 }
 
 struct Headline {
@@ -176,7 +183,7 @@ std::string render_line(const Terminal& terminal, const Json& report) {
           : optional(", ", share > 0 ? format_percent(share) : "", " of the path");
   return fmt::format("{}  {}  {}{}{}\n", terminal.paint(Style::dim, api::utc(report.at("window"))),
                      terminal.paint(style, fmt::format("{:<15}", label)), printable(subject), cost,
-                     report.at("complete") ? "" : "  " + terminal.paint(Style::warning, completeness(report)));
+                     lacks_nothing(report) ? "" : "  " + terminal.paint(Style::warning, completeness(report)));
 }
 
 std::string render_verdict(const Terminal& terminal, const Json& report, const std::string& when, bool is_present) {
@@ -191,7 +198,7 @@ std::string render_verdict(const Terminal& terminal, const Json& report, const s
   result +=
       terminal.paragraph(Style::dim, fmt::format("{} at {}{}{}", text(report, "job"), api::utc(report.at("window")),
                                                  optional(" (", when, ")"), lasted));
-  result += terminal.paragraph(report.at("complete") ? Style::dim : Style::warning, completeness(report));
+  result += terminal.paragraph(lacks_nothing(report) ? Style::dim : Style::warning, completeness(report));
   const std::string facts = optional("Health: ", printable(health_of(report)), "\n") +
                             optional("Lost:   ", loss_of(verdict), "\n") +
                             optional("Cause:  ", printable(cause_of(verdict)), "\n") +

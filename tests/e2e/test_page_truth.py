@@ -103,3 +103,11 @@ def test_a_relaunch_brings_back_neither_the_old_verdict_nor_its_age(cluster: Clu
     launch("--workers=3")
     wait_for(lambda: not job()["fresh"], "its last report to grow old")
     launch("--workers=2")
+
+
+def test_events_that_earlier_reports_missed_are_told_of(peer: ScriptedPeer, page: webdriver.Chrome) -> None:
+    peer.latest |= {"missed": [2, 5]}
+    page.get(peer.url)
+    sees(page, "#verdict", "Earlier reports missed events of workers 2, 5")
+    why = subprocess.run([BINARY, "why", "--cluster", peer.url], capture_output=True, text=True)
+    assert "earlier reports missed events of workers 2, 5" in " ".join(why.stdout.split()), why
