@@ -129,7 +129,15 @@ int run(int argc, char** argv) {
   app.add_option("--first-seed", random.first_seed, "The first random job's seed")->needs(jobs);
   // It tests more kinds of job, but gives each seed another one. Turn it on to check a judge on what it was not tuned
   // for; journal/random-jobs.md has the first such run.
-  app.add_flag("--wider", random.wider, "Give each random job one element of the wider grammar")->needs(jobs);
+  CLI::Option* wider = app.add_flag_callback(
+                              "--wider", [&] { random.grammar = grammar::Grammar::wider; },
+                              "Give each random job one element of the wider grammar")
+                           ->needs(jobs);
+  app.add_flag_callback(
+         "--everyday", [&] { random.grammar = grammar::Grammar::everyday; },
+         "Give each random job one element of the everyday grammar")
+      ->needs(jobs)
+      ->excludes(wider);
   app.add_option("--min-right", random.bounds.right, "Fail if fewer percent of the owed windows are right");
   app.add_option("--max-wrong", options.misaccusations, "Fail above this many wrong, stale or false windows")
       ->capture_default_str()

@@ -39,7 +39,7 @@ Json event_line(const Event& event) {
   Json line{{"t", kEpoch + event.time}, {"worker", event.worker}};
   const auto add = [&line](const Json& fields) { line.update(fields); };
   if (event.kind == Kind::run || segment::is_wait(event.kind)) {
-    add({{"ev", event.kind == Kind::run ? "run" : "wait"}, {"op", kOpNames[event.label]}});
+    add({{"ev", event.kind == Kind::run ? "run" : "wait"}, {"op", op_name(event.label)}});
   }
   if (event.kind == Kind::run && event.value > 0) add({{"records", event.value}});
   if (event.kind == Kind::wait && event.peer > 0) add({{"for", kOpNames[event.peer]}});
@@ -84,7 +84,8 @@ Json truth_file(const std::string& about, const std::vector<Interval>& intervals
 
 std::vector<Verdict> analyze(const Trial& trial) {
   traces::Trace trace;
-  for (const std::string_view op : kOpNames) trace.op(op);  // in order, so that each one's label is its Op
+  // In order, so that each one's label is its Op.
+  for (std::size_t label = 0; label < kOpNames.size() + kSmallOps; ++label) trace.op(op_name(label));
   for (WorkerId worker = 0; trial.named && worker < trial.layout.workers(); ++worker) {
     trace.name(worker, {"", trial.layout.process_name(worker), trial.layout.host_name(worker)});
   }

@@ -51,7 +51,12 @@ enum class Op : std::uint8_t {
 inline constexpr std::array<std::string_view, 17> kOpNames = {
     "",        "source", "parse",    "work", "update", "sink", "merge", "exchange", "control",
     "compact", "audit",  "snapshot", "join", "score",  "save", "load",  "postgres"};
-inline std::string name_of(Op op) { return std::string(kOpNames[static_cast<std::size_t>(op)]); }
+// Labels after those are of small operators, which are only numbered.
+inline constexpr std::uint32_t kSmallOps = 200;
+inline std::string op_name(std::size_t label) {
+  return label < kOpNames.size() ? std::string(kOpNames[label]) : "adapt-" + std::to_string(label);
+}
+inline std::string name_of(Op op) { return op_name(static_cast<std::size_t>(op)); }
 
 // `label`, `peer` and `value` mean what they do in segment::Event.
 struct Event {

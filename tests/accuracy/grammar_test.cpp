@@ -164,7 +164,7 @@ TEST(RandomJobs, NoWaitEndsWithAMessageThatWasAlreadyThere) {
 Exam owing_exam(Element element) {
   const Wanted wanted = [element](const std::string& name) { return name.ends_with(element_name(element)); };
   for (std::uint64_t seed = 0;; ++seed) {
-    const std::optional<Exam> exam = set_exam(seed, true, wanted);
+    const std::optional<Exam> exam = set_exam(seed, Grammar::wider, wanted);
     if (exam && std::ranges::any_of(exam->due, &Due::owed)) return *exam;
   }
 }

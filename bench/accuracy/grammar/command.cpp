@@ -53,7 +53,7 @@ std::string misses_of(const Exam& exam, const std::vector<Verdict>& verdicts, co
 }
 
 std::optional<Sheet> sit(std::uint64_t seed, const Request& request) try {
-  const std::optional<Exam> exam = set_exam(seed, request.wider, request.wanted);
+  const std::optional<Exam> exam = set_exam(seed, request.grammar, request.wanted);
   if (!exam) return std::nullopt;
   const std::vector<Verdict> verdicts = analyze(exam->trial);
   const Marked marked = mark(*exam, verdicts);
@@ -184,14 +184,14 @@ bool score_jobs(const Request& request, unsigned threads, bool list_misses) {
 
 void show_jobs(const Request& request) {
   for (std::uint32_t index = 0; index < request.jobs; ++index) {
-    if (const std::optional<Exam> exam = set_exam(request.first_seed + index, request.wider, request.wanted))
+    if (const std::optional<Exam> exam = set_exam(request.first_seed + index, request.grammar, request.wanted))
       show(*exam);
   }
 }
 
 void write_job(const Request& request, const std::string& directory) {
   const std::optional<Exam> exam =
-      request.jobs == 1 ? set_exam(request.first_seed, request.wider, request.wanted) : std::nullopt;
+      request.jobs == 1 ? set_exam(request.first_seed, request.grammar, request.wanted) : std::nullopt;
   if (!exam) throw Error("--write takes one job: --random 1 --first-seed SEED");
   std::vector<Interval> intervals;
   for (WindowId window = 0; window < std::ssize(exam->due); ++window) {

@@ -8,6 +8,8 @@
 
 namespace holdup::accuracy::grammar {
 
+enum class Grammar : std::uint8_t { plain, wider, everyday };
+
 struct Bounds {
   double right = 0;                 // percent of owed windows, at least
   double wrong_machine = HUGE_VAL;  // windows for each 1,000 owed
@@ -18,7 +20,7 @@ struct Bounds {
 struct Request {
   std::uint32_t jobs = 0;
   std::uint64_t first_seed = 0;
-  bool wider = false;
+  Grammar grammar = Grammar::plain;
   std::function<bool(const std::string& name)> wanted;
   Bounds bounds;
 };

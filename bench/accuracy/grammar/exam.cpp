@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "../print.hpp"
+#include "everyday.hpp"
 #include "vitals.hpp"
 
 namespace holdup::accuracy::grammar {
@@ -39,7 +40,7 @@ Chosen choose_trouble(const Plan& plan, const History& healthy, Random& random, 
 
 // Only a fault that slows the job can creep, flap or have company, and only one whose size is a factor can creep.
 bool can_have(Element element, const TroubleKind& kind, const Trouble& trouble) {
-  if (element < Element::creeping) return true;
+  if (!is_fault(element)) return true;
   const Fault& fault = trouble.faults[0];
   if (kind.course > Course::begins || fault.turn > 0 || fault.effect == Effect::lossy) return false;
   constexpr Effect kFactors[] = {Effect::slow, Effect::skew, Effect::remote, Effect::multiply};
@@ -178,21 +179,38 @@ void distort(Exam& exam, Random& random) {
   exam.plan.words.push_back(fmt::format("telemetry: {}", condition.name));
 }
 
+Element draw_element(Grammar grammar, Random& random) {
+  constexpr auto kEveryday = static_cast<std::size_t>(Element::phases);
+  if (grammar == Grammar::plain) return Element::none;
+  return static_cast<Element>(grammar == Grammar::wider ? 1 + random.below(kEveryday - 1)
+                                                        : kEveryday + random.below(kElementNames.size() - kEveryday));
+}
+
+// Seconds of healthy work before the usual few, for the element to show or to be over.
+double lead_of(Element element) {
+  constexpr Element kSlow[] = {Element::cold_worker, Element::idle_stage, Element::rare_outputs, Element::timers,
+                               Element::lost_telemetry};
+  return element == Element::ten_minutes ? 200 : std::ranges::count(kSlow, element) > 0 ? 20 : 0;
+}
+
 }  // namespace
 
 WindowId windows_for(const Plan& plan, double steps) {
   return static_cast<WindowId>(std::ceil(steps * static_cast<double>(plan.job.step) / kWindowLength));
 }
 
-std::optional<Exam> set_exam(std::uint64_t seed, bool wider, const Wanted& wanted) {
+std::optional<Exam> set_exam(std::uint64_t seed, Grammar grammar, const Wanted& wanted) {
   Random random(seed, ~2U);
-  const auto element = static_cast<Element>(wider ? 1 + random.below(kElementNames.size() - 1) : 0);
+  const auto element = draw_element(grammar, random);
   Exam exam{.seed = seed, .plan = draw_plan(random, element)};
   Plan& plan = exam.plan;
-  const bool healthy = random.chance(kHealthyChance) && element < Element::creeping;
-  const double longer = element == Element::creeping || element == Element::flapping ? 2.5 : 1;
-  const Nanos onset = span_of(plan, random.between(7, 13), 8) + random.below(kWindowLength);
-  const Nanos until = onset + span_of(plan, longer * random.between(10, 14), longer * 14);
+  const bool healthy = random.chance(kHealthyChance) && !is_fault(element);
+  add_everyday_ways(plan, random);
+  const double longer = element == Element::creeping || element == Element::flapping ? 2.5
+                        : element == Element::ten_minutes                            ? 33
+                                                                                     : 1;
+  const Nanos onset = span_of(plan, lead_of(element) + random.between(7, 13), 8) + random.below(kWindowLength);
+  const Nanos until = onset + span_of(plan, longer * random.between(10, 14), std::min(longer, 2.5) * 14);
   const WindowId graded = window_at(until + span_of(plan, 8, 8));
   const WindowId windows = graded + windows_for(plan, plan.job.in_steps ? 4 : 1);
   exam.length = window_start(windows);
@@ -202,7 +220,10 @@ std::optional<Exam> set_exam(std::uint64_t seed, bool wider, const Wanted& wante
   History history = World::simulate(plan.job, {}, seed, exam.length, healthy);
   exam.without = record_of(history, graded);
   if (!healthy) {
-    std::tie(exam.kind, exam.trouble) = choose_trouble(plan, history, random, std::bind_front(can_have, element));
+    std::tie(exam.kind, exam.trouble) =
+        choose_trouble(plan, history, random, [&](const TroubleKind& kind, const Trouble& trouble) {
+          return can_have(element, kind, trouble) && tests_element(plan, kind, trouble);
+        });
     if (!wanted(exam.name())) return std::nullopt;
     const bool standing = random.chance(kStandingChance) && exam.kind->course == Course::any && has_its_like(exam) &&
                           element < Element::creeping;
@@ -225,7 +246,11 @@ std::optional<Exam> set_exam(std::uint64_t seed, bool wider, const Wanted& wante
       .layout = plan.job.layout, .named = plan.named, .recorded = std::move(history.trace), .windows = windows};
   if (!plan.outputs) drop_outputs(exam.trial.recorded);
   if (!plan.records) drop_records(exam.trial.recorded);
-  if (random.chance(kDistortedChance)) distort(exam, random);
+  if (grammar == Grammar::everyday) {
+    add_everyday_events(exam, random);
+  } else if (random.chance(kDistortedChance)) {
+    distort(exam, random);
+  }
   return exam;
 }
 

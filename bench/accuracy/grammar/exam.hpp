@@ -1,6 +1,7 @@
 // One random job: its trace, and what is due in each window. docs/accuracy.md gives the rules.
 #pragma once
 
+#include "command.hpp"
 #include "harm.hpp"
 #include "troubles.hpp"
 
@@ -52,8 +53,8 @@ struct Exam {
 
 using Wanted = std::function<bool(const std::string& name)>;
 
-// Nothing if its name is not wanted. With `wider`, the job has one Element.
-std::optional<Exam> set_exam(std::uint64_t seed, bool wider, const Wanted& wanted);
+// Nothing if its name is not wanted. Unless the grammar is plain, the job has one Element.
+std::optional<Exam> set_exam(std::uint64_t seed, Grammar grammar, const Wanted& wanted);
 
 // Fills in `due`, `harmed` and `recovered` from the two records. The fault touched nothing after `felt_until`.
 void work_out_dues(Exam& exam, Nanos felt_until);

@@ -18,6 +18,7 @@ bool Excuses::cover(const Verdict& verdict, WindowId window) {
     return costs_a_fifth(rerun(kind, exam_.plan.job, {{Effect::remote, ~WorkerSet(), {}, Op::none, kNextToNothing}}),
                          true);
   }
+  if (exam_.plan.element == Element::far_halves && (kind == "slow_link" || kind == "slow_network")) return standing;
   if (kind == "slow_operator") {
     const auto op = std::ranges::find(kOpNames, verdict.answer.at("op")) - kOpNames.begin();
     return op > 0 && op < std::ssize(kOpNames) && cover_operator(static_cast<Op>(op), standing);

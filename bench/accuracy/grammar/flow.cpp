@@ -283,6 +283,13 @@ void draw_control(Plan& plan, Graph& graph, bool shared, Random& random) {
   if (graph.flush > 0 && graph.marks_in_flight > 0) graph.flush = std::min(graph.flush, graph.epoch / 8);
   if (graph.paced && random.chance(0.25)) graph.poll = milliseconds(random.scale(10, 40));
 
+  if (plan.element == Element::timers) {
+    // Each watermark finds the flush timer a little further on.
+    graph.epoch = 200 * kMillisecond;
+    graph.flush = milliseconds(100 + random.between(-0.3, 0.3));
+    graph.marks_in_flight = 0;
+  }
+
   constexpr std::string_view kPressures[] = {"unbounded queues", "credits", "back-pressure as waits"};
   plan.words.push_back(fmt::format("a stream {}, with {} and a watermark every {} ms",
                                    graph.paced ? "at its input's pace" : "flat out",

@@ -144,6 +144,11 @@ void draw_structure(Plan& plan, Random& random) {
       return draw_stealing(plan, random);
     case Element::feedback:
       return draw_feedback(plan, random);
+    case Element::phases:
+    case Element::far_halves:
+      return draw_rounds(plan, random);
+    case Element::timers:
+      return draw_flow(plan, random);
     case Element::hedging:
       return draw_requests(plan, random);
     default:
@@ -155,6 +160,10 @@ void draw_structure(Plan& plan, Random& random) {
 // A ramp needs input, and each spell of a fault that flaps must hold several steps.
 bool has_room(const Plan& plan) {
   if (plan.element == Element::ramp) return plan.sources().any();
+  if (plan.element == Element::phases) return !plan.outputs;
+  if (plan.element == Element::timers) return plan.paced;
+  if (plan.element == Element::far_halves)
+    return plan.job.programs.size() >= 12 && !plan.paced && plan.job.step <= 300 * kMillisecond;
   return plan.element != Element::flapping || plan.job.step <= 300 * kMillisecond;
 }
 

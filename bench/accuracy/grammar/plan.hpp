@@ -19,7 +19,7 @@ struct Role {
   WorkerSet workers() const { return ~(~WorkerSet() << width) << first; }
 };
 
-// What a job of the wider grammar has that no other has.
+// What a job of the wider or the everyday grammar has that no other has.
 enum class Element : std::uint8_t {
   none,
   pipeline,
@@ -28,12 +28,28 @@ enum class Element : std::uint8_t {
   hedging,
   warm_up,
   ramp,
-  creeping,  // this and the rest are faults
+  creeping,
   flapping,
-  two_faults
+  two_faults,
+  phases,  // this and the rest are of the everyday grammar
+  long_start,
+  cold_worker,
+  idle_stage,
+  rare_outputs,
+  recycled,
+  timers,
+  lost_telemetry,
+  many_operators,
+  far_halves,
+  ten_minutes
 };
-inline constexpr std::array<std::string_view, 10> kElementNames = {
-    "", "pipeline", "stealing", "feedback", "hedging", "warm-up", "ramp", "creeping", "flapping", "two-faults"};
+inline constexpr std::array<std::string_view, 21> kElementNames = {
+    "",           "pipeline",   "stealing",       "feedback",       "hedging",
+    "warm-up",    "ramp",       "creeping",       "flapping",       "two-faults",
+    "phases",     "long-start", "cold-worker",    "idle-stage",     "rare-outputs",
+    "recycled",   "timers",     "lost-telemetry", "many-operators", "far-halves",
+    "ten-minutes"};
+constexpr bool is_fault(Element element) { return element >= Element::creeping && element <= Element::two_faults; }
 inline std::string element_name(Element element) {
   return std::string(kElementNames[static_cast<std::size_t>(element)]);
 }
@@ -48,6 +64,7 @@ struct Plan {
   bool managed = false;                               // its runtime has a collector
   bool outputs = true, records = true, named = true;  // what its trace holds
   Element element = Element::none;
+  WorkerSet singled_out;  // by its element
   std::string family;
   std::vector<std::string> words;  // a description, in phrases
 
