@@ -35,6 +35,18 @@ inline std::int64_t quantile(std::vector<std::int64_t> values, Ratio rank) {
 }
 inline std::int64_t median(std::vector<std::int64_t> values) { return quantile(std::move(values), kOne / 2); }
 
+// The least value at or below which `rank` of the weight lies, or 0 if nothing has any.
+inline std::int64_t weighted_quantile(std::vector<std::pair<std::int64_t, Ratio>> values, Ratio rank) {
+  std::ranges::sort(values);
+  Ratio left = 0;
+  for (const auto& [value, weight] : values) left += weight;
+  left -= times(left, kOne - rank);
+  for (const auto& [value, weight] : values) {
+    if (weight > 0 && (left -= weight) <= 0) return value;
+  }
+  return 0;
+}
+
 // Of two in the middle, the lower.
 inline std::int64_t low_median(std::vector<std::int64_t> values) {
   if (values.empty()) return 0;

@@ -34,6 +34,10 @@ class LinkJudge {
       const Nanos past = now.before.usual_delay[kind];
       usual_[kind] = std::max(kMicrosecond, past == 0 || present == 0 ? past + present : std::min(past, present));
     }
+    std::vector<Nanos> firsts;
+    for (const auto& [id, link] : links_) firsts.push_back(link.first);
+    keep_first(firsts, kManyRuns, std::greater());
+    if (firsts.size() == kManyRuns) old_delay_ = firsts.back();
     for (const bool queued : {false, true}) {
       std::vector<Nanos> stops;
       stops.reserve(now.seen.workers.size());
@@ -144,6 +148,9 @@ class LinkJudge {
       link.on_path += std::clamp<Nanos>(delay * delays.queued, 0, loop.busy) / now_.span;
     }
     link.delay = std::max(delay - doubt_about(id, delay), Nanos{1});
+    // Which links wake their receivers changes with the pace of the workers.
+    if (link.usual == 0 && link.delay <= times(old_delay_, kNotable) && times(link.delay, kNotable) >= old_delay_)
+      link.usual = link.first = link.delay;
     link.age = 0;
     link.fitful = (fitful && delays.woken_most >= kScheduling) || link.worst > times(link.delay, kLinkSpread);
     link.worst = std::max(link.worst, link.fitful ? link.delay : 0);
@@ -235,6 +242,7 @@ class LinkJudge {
   std::map<int, Nanos>& pauses_;
   std::array<std::vector<Nanos>, 2> sample_;
   std::array<Nanos, 2> usual_{}, usual_stop_{};
+  Nanos old_delay_ = 0;                       // that several links have always had
   std::vector<Nanos> clock_errors_, waited_;  // by worker
 };
 

@@ -21,7 +21,7 @@ class Stall {
           (blocker(id) || seen_.workers[id].total(&WorkerSummary::sent) == 0)) {
         awaited_[last(id).peer] = std::max(awaited_[last(id).peer], blocked);
       }
-      if (now.members[id].is_live() && is_overdue(now.members[id].outputs))
+      if (now.members[id].is_live() && is_overdue(now.members[id].outputs) && now.members[id].outputs.is_steady())
         short_of_outputs_.insert(now.members[id].crew);
     }
   }
@@ -46,7 +46,10 @@ class Stall {
   }
   // Whether some worker of its crew has stopped marking outputs.
   bool misses_outputs(WorkerId id) const { return short_of_outputs_.contains(now_.members[id].crew); }
-  bool is_quiet(WorkerId id) const { return is_overdue(now_.members[id].heard); }
+  bool is_quiet(WorkerId id) const {
+    const Member& member = now_.members[id];
+    return is_overdue(member.heard) && (!member.entries.known || member.entries.since() >= kPatience);
+  }
   bool is_truant(WorkerId id) const { return std::ranges::count(now_.arrears.truants, id) > 0; }
   // It is in a collective or due in one, and so wants no message.
   bool is_elsewhere(WorkerId id) const { return last(id).activity == Doing::wait_group || is_truant(id); }
@@ -114,9 +117,11 @@ class Stall {
       const bool heard = is_heard(member) || running.contains(member.process);
       if (heard ? !(awaited && halted(id)) : !awaited && !missed) continue;
       const Nanos lacked = member.heard.known && !heard ? std::min(silence, member.heard.since()) : silence;
-      found[awaited                   ? 0
-            : member.heard_in_silence ? 2
-                                      : 1]
+      // Its last messages may have lain in a queue for a second or two.
+      const bool outlived = member.heard_in_silence && silence > symptom_.halted_for + 2 * kWindowLength;
+      found[awaited    ? 0
+            : outlived ? 2
+                       : 1]
           .push_back(root_of_waits(Trouble::silent_worker, static_cast<int>(id), kNobody, lacked));
     }
     // Telemetry that stopped long before the job did says nothing of why.
@@ -428,8 +433,8 @@ class Stall {
       return alone ? std::vector{found[0]} : found;
     const bool idle =
         now_.span == 1 && busy + blocked < times(usual_busy, kCollapsed) && flow < times(usual_flow, kAlike);
-    // Workers that wait for answers have nothing to send if one is lost.
-    if (!has_pure_sources && undelivered(false)) return {};
+    // Workers that wait for answers have nothing to send if one is lost, and may never have waited for input.
+    if (!has_pure_sources && (undelivered(false) || never_kept_up(now_))) return {};
     if (!idle && !(holds_outputs && found.size() == sources)) return {};
     return {root_of_waits(Trouble::starved, kNobody, kNobody,
                           std::max(so_far, found.empty() ? kWindowLength : found[0].evidence.value * kMillisecond))};

@@ -165,10 +165,10 @@ struct Lapse {
 
 struct Vigil {
   Lapse outputs, exchanges;
-  Nanos since_output = kMaxAmount;  // regular or not
-  std::vector<Nanos> waits;
-  int working = 0;         // workers that are mostly busy, and finish their runs
-  bool has_input = false;  // as far as is known
+  Nanos since_output = kMaxAmount;             // regular or not
+  std::vector<std::pair<Nanos, Ratio>> waits;  // each with the work that its worker usually does
+  int working = 0;                             // workers that are mostly busy, and finish their runs
+  bool has_input = false;                      // as far as is known
 };
 
 std::map<WorkerId, Vigil> keep_vigil(const Case& now) {
@@ -178,7 +178,7 @@ std::map<WorkerId, Vigil> keep_vigil(const Case& now) {
     const WorkerFacts& worker = now.seen.workers[id];
     if (!member.is_live() || !member.is_whole()) continue;
     Vigil& crew = crews[member.crew];
-    crew.waits.push_back(now.seen.waiting_for(worker));
+    crew.waits.emplace_back(now.seen.waiting_for(worker), member.usual_busy);
     crew.working += member.busy >= kFlatOut && now.seen.running_for(worker) < kPatience ? 1 : 0;
     crew.has_input |= member.receives ? worker.deficit() > 0 || now.seen.waiting_for(worker) < kPatience
                                       : worker.vitals.backlog != 0 || member.busy >= kCollapsed;
@@ -198,9 +198,10 @@ Nanos halt_of(const Case& now, const Vigil& crew) {
   // Workers need no messages if they put out results without them, or all have work.
   const bool goes_on =
       crew.since_output + now.overdue(usual) < crew.exchanges.since || crew.working == std::ssize(crew.waits);
-  return std::max({overdue(crew.since_output, crew.outputs.is_known() ? crew.outputs.usual : kMaxAmount),
-                   goes_on ? 0 : overdue(crew.exchanges.since, usual),
-                   crew.outputs.is_known() || now.before.lessons == 0 ? 0 : overdue(median(crew.waits), usual)});
+  return std::max(
+      {overdue(crew.since_output, crew.outputs.is_known() ? crew.outputs.usual : kMaxAmount),
+       goes_on ? 0 : overdue(crew.exchanges.since, usual),
+       crew.outputs.is_known() || now.before.lessons == 0 ? 0 : overdue(weighted_quantile(crew.waits, kAlike), usual)});
 }
 
 // Returns the part of the workers that have halted.
@@ -220,6 +221,11 @@ Ratio find_halted(const Case& now, Symptom& symptom) {
     halted += std::ssize(crew.waits);
   }
   symptom.stopped = 2 * halted > all;
+  if (symptom.stopped && symptom.throughput >= kFlatOut) {
+    symptom.halted.clear();
+    symptom.stopped = false;
+    return 0;
+  }
   return symptom.stopped ? kOne : ratio(halted, all);
 }
 
@@ -228,7 +234,13 @@ Ratio find_halted(const Case& now, Symptom& symptom) {
 Symptom measure_symptom(const Case& now, Past& next) {
   Symptom symptom;
   measure_speed(now, next.job, symptom);
-  if (next.phase.is_unsettled()) symptom = {.unsettled = true, .measures = std::move(symptom.measures)};
+  // Only records show that a job which sends less is still at the same work.
+  const auto counts_records = [](const auto& stage) {
+    return stage.second.counts_records && stage.second.lessons >= kTrustAfter;
+  };
+  if (next.phase.is_unsettled() && std::ranges::none_of(now.before.stages, counts_records)) {
+    symptom = {.unsettled = true, .in_doubt = symptom.slowdown >= kAlike, .measures = std::move(symptom.measures)};
+  }
   // A run may be a phase of its own.
   const bool at_work = std::ranges::any_of(now.members, [](const Member& member) { return member.busy >= kCollapsed; });
   if (symptom.unsettled && at_work && now.longest_running <= next.phase.longest * kWindowLength) return symptom;
@@ -240,14 +252,19 @@ Symptom measure_symptom(const Case& now, Past& next) {
   return symptom;
 }
 
+bool never_kept_up(const Case& now) {
+  const auto ended = now.before.job.series.find("ended");
+  return ended != now.before.job.series.end() && ended->second.trusted >= kLeastPast &&
+         median(ended->second.values) == 0;
+}
+
 void learn_symptom(const Case& now, const Symptom& symptom, bool harmed, Past& next) {
   JobPast& job = next.job;
   const bool suspicious =
       symptom.is_slower() || std::ranges::any_of(next.tracks, [](const Track& t) { return !is_standing(t.finding()); });
   job.slow_for = suspicious && !harmed ? job.slow_for + 1 : 0;
-  // The first windows of a job cannot show how long its steps are, and what it took for a step may be its start-up.
-  if (!harmed &&
-      ((now.span > job.span && next.age <= 2 * kRateSteps * now.span) || kLongestCycle * now.span < job.span)) {
+  // The first windows of a job cannot show how long its steps are.
+  if (!harmed && now.span > job.span && next.age <= 2 * kRateSteps * now.span) {
     job.series.clear();
     job.span = now.span;
   }

@@ -24,6 +24,7 @@ struct Symptom {
   bool unheard_of = false;  // its throughput is half of the least that it has had lately
   Ratio slowdown = 0;       // the part of `sure_harm` that is in throughput
   bool unsettled = false;   // it is new to its phase, so its speed says nothing
+  bool in_doubt = false;    // and that speed has halved
   std::map<std::string, std::int64_t> measures;
 
   bool is_slower() const { return harm >= beyond(kNotable, kOne); }
@@ -31,6 +32,9 @@ struct Symptom {
 
 // Brings the latest slices in `next.job` up to date.
 Symptom measure_symptom(const Case& now, Past& next);
+
+// Whether the job has a past, in all of which it had more to do than it could.
+bool never_kept_up(const Case& now);
 
 // Adds the window to the job's past. One that looks slower is trusted only once it has turned out to begin nothing.
 void learn_symptom(const Case& now, const Symptom& symptom, bool harmed, Past& next);

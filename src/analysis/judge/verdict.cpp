@@ -306,9 +306,7 @@ void count_restarts(const Case& now, Verdict& verdict) {
 // Outputs that mark progress, as watermarks do, wait in a straggler's queue while the other records go on.
 void count_deliveries(const Case& now, Verdict& verdict) {
   Symptom& symptom = verdict.symptom;
-  if (verdict.findings.empty() || verdict.findings.front().certain || !verdict.findings.front().culprit.is_accused() ||
-      !symptom.throughput)
-    return;
+
   Ratio records = 0, usual = 0;
   for (WorkerId id = 0; id < now.members.size(); ++id) {
     if (!now.members[id].outputs.known || !now.members[id].is_whole()) continue;
@@ -316,7 +314,10 @@ void count_deliveries(const Case& now, Verdict& verdict) {
     usual += now.members[id].usual_records;
   }
   const Ratio delivered = ratio(records, usual);
-  if (delivered < kAlike || times(*symptom.throughput, kOverdue) > delivered) return;
+  if (delivered >= kCollapsed && symptom.halted_for >= kWindowLength) symptom.stopped = false;
+  const bool straggles =
+      !verdict.findings.empty() && !verdict.findings.front().certain && verdict.findings.front().culprit.is_accused();
+  if (!straggles || delivered < kAlike || times(symptom.throughput.value_or(delivered), kOverdue) > delivered) return;
   symptom.throughput = delivered;
   symptom.halted.clear();
   symptom.stopped = false;
@@ -357,11 +358,16 @@ void learn(const Case& now, Verdict& verdict) {
   next.tolerated = next.harmed && is_tolerable(now, verdict, *finding) ? std::min(next.tolerated, kAcceptAfter) + 1 : 0;
   const bool accepted = next.tolerated > kAcceptAfter;
   next.stopped = finding != nullptr && finding->certain && finding->culprit.kind != Trouble::restarting && !accepted;
-  if (accepted) {
+  // What it took for a step was the job's start-up.
+  const bool started = !next.harmed && kLongestCycle * now.span < next.job.span;
+  if (accepted || started) {
     // What was usual says nothing any more.
     next.job.series.clear();
+    next.job.span = now.span;
     next.lessons = 0;
     for (auto& [op, stage] : next.stages) stage.lessons = 0;
+  }
+  if (accepted) {
     for (Member& member : next.members) member.heard = member.outputs = member.input = {};
   }
   if (is_filling(now)) {
@@ -418,7 +424,7 @@ Verdict::Health health_of(const Case& now, const Verdict& verdict) {
   using enum Verdict::Health;
   const Symptom& symptom = verdict.symptom;
   if (verdict.findings.empty()) {
-    if (now.is_blind()) return unknown;
+    if (now.is_blind() || symptom.in_doubt) return unknown;
     return !is_harm_unnamed(now, symptom) ? fine : symptom.stopped ? stopped : slower;
   }
   if (verdict.findings.front().certain &&

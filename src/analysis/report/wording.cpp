@@ -485,6 +485,12 @@ Words describe_calm(const Case& now, const Verdict& verdict) {
   }
   const std::ptrdiff_t missing = count_missing(now);
   const std::string lacking = fmt::format("{} of {} workers", missing, now.members.size());
+  if (verdict.symptom.in_doubt && !now.is_blind()) {
+    return {
+        "The job sends under half of what it did. It marks no outputs and goes through phases, so that may be a fault "
+        "or its next phase.",
+        "Restart nothing on this evidence. Marking outputs, or counting records, would tell the two apart."};
+  }
   if (verdict.health == Verdict::Health::unknown) {
     if (missing > 0) {
       return {fmt::format("Too much is missing to tell: events are lacking from {}.", lacking),

@@ -9,6 +9,8 @@ constexpr std::size_t kGroupsKept = 4, kFillersKept = 4;
 constexpr int kLongestMs = 600'000;
 // Each window in which a rhythm goes on takes this part off its usual gap.
 constexpr int kRhythmFade = 16;
+// A gap is as long as usual if it is within this part of that.
+constexpr int kLeeway = 8;
 // After this many windows of short steps, a long one before them was no step.
 constexpr int kBrisk = 5;
 // A worker is seldom woken if it takes this many times as long to come round as the job, and does that much less.
@@ -53,6 +55,7 @@ void Rhythm::add(const WorkerFacts& worker, std::initializer_list<std::int64_t W
     return std::ranges::any_of(counts, [&](auto count) { return slice.*count > 0; });
   };
   if (std::exchange(blind, !whole) && whole) gap = 0;
+  const Nanos last = usual();
   if (std::ranges::any_of(worker.slices, happened)) {
     // The time before it first happened says little, and is soon forgotten.
     usual_ms -= is_regular() ? usual_ms / kRhythmFade : usual_ms * 2 / 3;
@@ -63,6 +66,8 @@ void Rhythm::add(const WorkerFacts& worker, std::initializer_list<std::int64_t W
       if (known || slice.born) gap = std::min(gap + 1, known ? kMostSlices : kFirstSlices);
       continue;
     }
+    if (since() >= kWindowLength)
+      beats = std::abs(since() - last) <= kSliceLength + last / kLeeway ? std::min(beats + 1, kRegular) : 0;
     if (learn && whole) usual_ms = std::max(usual_ms, in_ms(since()));
     gap = 0;
     known = true;
@@ -123,19 +128,11 @@ std::set<std::string> find_fillers(const Observation& seen, std::set<std::string
 
 Nanos step_on_path(const PathFacts& path, std::span<const Member> members) {
   const std::vector<Ratio> shares = path.worker_shares(members.size());
-  std::map<Nanos, Ratio> by_step;
-  Ratio left = 0;
-  for (WorkerId id = 0; id < members.size(); ++id) {
-    if (shares[id] == 0) continue;
-    by_step[own_step(members[id])] += shares[id];
-    left += shares[id];
-  }
+  std::vector<std::pair<Nanos, Ratio>> steps;
+  steps.reserve(members.size());
+  for (WorkerId id = 0; id < members.size(); ++id) steps.emplace_back(own_step(members[id]), shares[id]);
   // The longest quarter of the path is left out.
-  left -= left / 4;
-  for (const auto& [step, share] : by_step) {
-    if ((left -= share) <= 0) return step;
-  }
-  return 0;
+  return weighted_quantile(std::move(steps), percent(75));
 }
 
 Nanos step_of(std::span<const Member> members, Nanos on_path) {

@@ -18,6 +18,7 @@ struct Rhythm {
   int usual_ms = 0;  // the longest gap that ended lately
   int windows = 0;   // in which it has happened, up to kRegular
   bool known = false;
+  int beats = 0;       // long gaps in a row that were as long as usual, up to kRegular
   bool blind = false;  // the worker's events were lacking in the last window
 
   static constexpr int kRegular = 3;
@@ -31,20 +32,26 @@ struct Rhythm {
   Nanos usual() const { return usual_ms * kMillisecond; }
   // What has happened once or twice need not happen again.
   bool is_regular() const { return windows == kRegular; }
+  // What happens seldom and at random, as alerts do, is never due.
+  bool is_steady() const { return usual() < 2 * kWindowLength || beats > 1; }
 
   // There are several for each worker, so each is packed as one number: a small one if it has never happened.
   template <class Packer>
   void msgpack_pack(Packer& packer) const {
     packer.pack(known ? static_cast<std::uint64_t>(gap) << 27U | static_cast<std::uint64_t>(usual_ms) << 7U | 64U |
-                            static_cast<std::uint64_t>(windows) << 1U | (blind ? 1U : 0U)
+                            static_cast<std::uint64_t>(beats) << 3U | static_cast<std::uint64_t>(windows) << 1U |
+                            (blind ? 1U : 0U)
                       : static_cast<std::uint64_t>(gap));
   }
   void msgpack_unpack(const msgpack::object& object) {
     const auto bits = object.as<std::uint64_t>();
     *this = bits <= kFirstSlices ? Rhythm{static_cast<int>(bits)}
                                  : Rhythm{static_cast<int>(std::min<std::uint64_t>(bits >> 27U, kMostSlices)),
-                                          static_cast<int>(bits >> 7U & 0xFFFFFU), static_cast<int>(bits >> 1U & 3U),
-                                          true, (bits & 1U) != 0};
+                                          static_cast<int>(bits >> 7U & 0xFFFFFU),
+                                          static_cast<int>(bits >> 1U & 3U),
+                                          true,
+                                          static_cast<int>(bits >> 3U & 3U),
+                                          (bits & 1U) != 0};
   }
 };
 
