@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "analysis/jobs.hpp"
+#include "analysis/numbers.hpp"
 
 namespace holdup::analysis {
 namespace {
@@ -197,6 +198,24 @@ TEST(Evidence, RecordsThatTakeUnderANanosecondStillShowTheirDifference) {
   const Json verdict = Ranks{work}.play(10).back()["verdict"];
   EXPECT_THAT(verdict["text"], HasSubstr("takes 3.0x longer"));
   EXPECT_NEAR(verdict["evidence"][0]["value"], 0.3, 0.01);
+}
+
+TEST(Health, ASerialSectionThatReturnsIsNamedAtOnce) {
+  const Ranks ranks{[](WorkerId id, Nanos now) {
+    std::vector<Piece> pieces{{"train", ms(50), 100}};
+    if (id == 0 && now > ms(10'000) && (now - ms(500)) % ms(5000) < ms(51)) pieces.push_back({"save", ms(2000)});
+    return pieces;
+  }};
+  EXPECT_THAT(answers(ranks.play(23), 20), testing::Each(testing::EndsWith(" slow_operator 0")));
+}
+
+TEST(OwnPast, InstancesThatKeepChangingPlacesAreNotSlow) {
+  const auto work = [](WorkerId id, Nanos now) {
+    const Nanos spell = (now + id * ms(700)) / ms(1100);
+    return std::vector<Piece>{{"join", ms(20), 60 + mix(id, spell) % 100}};
+  };
+  for (const std::string& answer : answers(Ranks{work, 6}.play(120), 15))
+    EXPECT_THAT(answer, Not(HasSubstr("slow_worker")));
 }
 
 }  // namespace

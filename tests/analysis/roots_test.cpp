@@ -225,5 +225,53 @@ TEST(LostEvents, NoAllClearIsGivenWithoutSomeWorkers) {
   EXPECT_THAT(answers(all, 8), ElementsAre("unknown unknown"));
 }
 
+TEST(Roots, AlertsThatComeAtRandomAreNeverDue) {
+  const Stream stream{.further = 2};
+  const WorkerId rules = stream.sink() + 1, alerts = rules + 1;
+  Script script = stream.write(60);
+  for (const Nanos time : {ms(2045), ms(4545), ms(9045), ms(12'045)}) {
+    script.run(rules, time, "read_rules", 1);
+    script.message(rules, time + kHop, alerts, time + ms(1));
+    script.wait(rules, time + kHop);
+    script.message(1, time, alerts, time + ms(1));
+    script.add(alerts, time + ms(2), Kind::output);
+    script.wait(alerts, time + ms(2));
+  }
+  EXPECT_THAT(answers(reports(script, 60), 0), ElementsAre("fine none"));
+}
+
+TEST(Roots, AJobWithoutOutputsHasNotStoppedBecauseMostWorkersSleep) {
+  const Stream stream{.further = 8, .outputs = false};
+  Script script = stream.write(20);
+  for (WorkerId id = stream.sink() + 1; id <= stream.sink() + stream.further; ++id) {
+    script.message(1, ms(5), id, ms(6));
+    script.wait(id, ms(7));
+  }
+  EXPECT_THAT(answers(reports(script, 20), 0), ElementsAre("fine none"));
+}
+
+// The source runs out of credit at once, and its timers cut the wait into short ones.
+TEST(Roots, AJobThatHangsFromItsStartIsNotFine) {
+  Script script(5);
+  for (WorkerId id = 1; id <= 3; ++id) {
+    script.message(0, ms(1), id, ms(2));
+    script.run(id, ms(2), "score", 100);
+  }
+  script.wait(4, 0);
+  for (Nanos now = 0; now < ms(20'000); now += ms(200)) {
+    script.run(0, now, "read");
+    script.add(0, now + ms(2), Kind::wait_on, 1);
+  }
+  EXPECT_THAT(answers(reports(script, 20), 10), testing::Each(testing::Not(testing::StartsWith("fine"))));
+}
+
+TEST(Roots, AStageThatHoldsTheWatermarksBackHasNotStoppedTheRecords) {
+  const Stream stream{.cost = [](WorkerId, Nanos now) { return now >= ms(10'000) ? ms(160) : ms(10); }};
+  Script script = stream.write(25);
+  std::erase_if(script[stream.sink()].lines,
+                [](const Line& line) { return line.kind == Kind::output && line.time > ms(13'000); });
+  EXPECT_THAT(answers(reports(script, 25), 13), ElementsAre("slower slow_operator score"));
+}
+
 }  // namespace
 }  // namespace holdup::analysis

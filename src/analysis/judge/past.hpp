@@ -73,6 +73,7 @@ struct Stage {
   Nanos first_run = 0;
   Ratio usual_share = 0;  // of the path
   Ratio cost_scatter = 0, load_scatter = 0;
+  Ratio unrest = 0;  // how far a typical instance's cost moves against its like's from one window to the next
   int usual_workers = 0;
   int lessons = 0, unseen = 0;  // windows
   bool counts_records = false;
@@ -81,7 +82,7 @@ struct Stage {
   std::int64_t usual_load() const { return scale(usual_busy, 1'000'000, usual_cost * usual_workers); }
   const char* cost_measure() const { return counts_records ? "ns_per_record" : "ns_per_run"; }
   MSGPACK_DEFINE(instances, usual_cost, usual_busy, usual_longest, first_cost, first_run, usual_share, cost_scatter,
-                 load_scatter, usual_workers, lessons, unseen, counts_records)
+                 load_scatter, unrest, usual_workers, lessons, unseen, counts_records)
 };
 
 struct LinkPast {

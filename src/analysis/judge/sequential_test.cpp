@@ -137,6 +137,15 @@ void weigh(const Case& now, const Symptom& symptom, const std::vector<const Find
   }
 }
 
+// The part of a machine's new excess that counts while the job shows no harm. Throughput is too noisy to bear out a
+// small one, so a link whose every message is far later than before is believed without it.
+Ratio least_credit(const Finding& suspect, const Symptom& symptom) {
+  if (suspect.culprit.in_network() && !suspect.fitful && suspect.slowness >= log_of(times(kLinkSpread, kOverdue)) &&
+      suspect.evidence.value * kMicrosecond >= kScheduling / 2)
+    return kOne;
+  return symptom.latency ? kLeastCredit : kLeastCredit / 2;
+}
+
 }  // namespace
 
 Ratio cost_of(const Finding& suspect, const Symptom& symptom) {
@@ -157,10 +166,9 @@ Ratio cost_of(const Finding& suspect, const Symptom& symptom) {
   const Ratio own = suspect.fresh + suspect.off_path;
   const Ratio borne_out = std::min(scale(harm, own, std::max(own, suspect.rival)),
                                    times(own, suspect.own_part() < kAlike ? kGross : kMostCredit));
-  return std::min(kOne,
-                  standing + std::max(borne_out, suspect.culprit.is_accused()
-                                                     ? times(fresh, symptom.latency ? kLeastCredit : kLeastCredit / 2)
-                                                     : 0));
+  return std::min(
+      kOne,
+      standing + std::max(borne_out, suspect.culprit.is_accused() ? times(fresh, least_credit(suspect, symptom)) : 0));
 }
 
 void test_suspects(const Case& now, const Symptom& symptom, const std::vector<Finding>& suspects, Past& next) {
@@ -172,7 +180,12 @@ void test_suspects(const Case& now, const Symptom& symptom, const std::vector<Fi
     if (track != tracks.end()) {
       findings[track - tracks.begin()].push_back(&suspect);
     } else if (cost_of(suspect, symptom) > kAllowance) {
-      tracks.push_back({{{0, suspect}}});
+      // What has just been a gross fault needs less evidence when it returns.
+      const Incident& last = now.before.incident;
+      const bool returns = last.began != 0 && last.finding.culprit == suspect.culprit &&
+                           suspect.culprit.kind == Trouble::slow_operator && !last.standing &&
+                           last.finding.excess >= kOne / 3;
+      tracks.push_back({{{0, suspect}}, returns ? kAlarm - kOne : 0});
       findings.push_back({&suspect});
     }
   }
@@ -184,7 +197,9 @@ void test_suspects(const Case& now, const Symptom& symptom, const std::vector<Fi
     for (const Finding& other : suspects) {
       const bool alike = other.evidence.measure == "pause_us" && finding.evidence.measure == "pause_us" &&
                          2 * other.evidence.value > finding.evidence.value;
-      if (alike && !now.before.harmed && finding.cause == Cause::unknown &&
+      const bool nobody_named = !now.before.harmed || (!now.before.incident.finding.culprit.is_accused() &&
+                                                       finding.evidence.value * kMicrosecond < kRetransmission);
+      if (alike && nobody_named && (finding.cause == Cause::unknown || finding.cause == Cause::slow_core) &&
           !now.share_a_machine(other.witness, finding.witness))
         pauses += other.excess + other.off_path;
     }

@@ -60,6 +60,20 @@ bool is_timed(const Case& now, WorkerId id) {
                                now.seen.workers[id].longest_run() > 0);
 }
 
+// The median leaves out a few instances that have a fault, and a change that all share.
+void note_unrest(const Case& now, const Stage& before, Stage& stage) {
+  std::vector<Ratio> moves;
+  for (const auto& [id, instance] : stage.instances) {
+    const auto old = before.instances.find(id);
+    if (instance.age == 0 && instance.cost > 0 && old != before.instances.end() && old->second.cost > 0)
+      moves.push_back(log_of(ratio(instance.cost, old->second.cost)));
+  }
+  if (moves.size() < kManyRuns || now.span > 1) return;
+  const Ratio shared = median(moves);
+  for (Ratio& move : moves) move = std::abs(move - shared);
+  stage.unrest += (median(std::move(moves)) - stage.unrest) / kLearning;
+}
+
 Ratio oddness(const Instance& instance) {
   return std::abs(log_of(instance.dearer.usual)) + std::abs(log_of(instance.fuller.usual)) + instance.debt +
          of_window(instance.on_path);
@@ -140,6 +154,8 @@ Like::Like(const Stage& stage)
       median_size(median(size.values)),
       median_busy(low_median(each(stage, &Instance::busy))) {
   for (const auto& [worker, instance] : stage.instances) busy += instance.busy;
+  // Instances that keep changing places differ by chance, however many their runs.
+  cost.limit = std::max(cost.limit, times(cost.typical, kOne + times(stage.unrest, kMostCredit)));
 }
 
 void measure_speeds(const Case& now, std::map<std::string, Stage>& stages) {
@@ -198,10 +214,14 @@ void measure_speeds(const Case& now, std::map<std::string, Stage>& stages) {
       const bool idle = member.is_alive() && member.busy < kCollapsed && stage.unseen == 0 &&
                         stage.lessons >= kLeastPast && now.span == 1;
       const bool stale = !now.before.incident.goes_on() &&
+                         !(now.seen.running_for(now.seen.workers[id]) > 0 &&
+                           now.seen.ops[now.seen.workers[id].last().op] == op && now.span == 1) &&
                          instance.age * kWindowLength >
                              std::max({now.overdue(), now.longest_running, idle ? kTrustAfter * kWindowLength : 0});
       if (stale || !is_timed(now, id)) instance.cost = instance.load = instance.busy = instance.on_path = 0;
     }
+    if (const auto before = now.before.stages.find(op); before != now.before.stages.end())
+      note_unrest(now, before->second, stage);
   }
 }
 

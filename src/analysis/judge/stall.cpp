@@ -15,6 +15,8 @@ class Stall {
       if (now.members[id].life != Life::unborn && !now.members[id].bystander) workers_.push_back(id);
       has_working_ |= now.members[id].is_live() && now.members[id].silent_slices == 0;
       has_ended_ |= now.members[id].life == Life::ended;
+      has_swamped_ |= now.members[id].is_live() &&
+                      now.members[id].busy >= std::max(kFlatOut, times(now.members[id].usual_busy, kMarked));
       // Timers may cut a wait into short ones.
       const Nanos blocked = std::max(blocker(id) ? waiting(id) : 0, seen_.workers[id].total(&WorkerSummary::blocked));
       if (last(id).activity == Doing::wait_on && blocked >= kPatience &&
@@ -115,13 +117,12 @@ class Stall {
       const bool awaited = waited != awaited_.end() && 2 * waited->second >= now_.step;
       // What it sent before may still be read for a while.
       const bool heard = is_heard(member) || running.contains(member.process);
-      if (heard ? !(awaited && halted(id)) : !awaited && !missed) continue;
+      const bool stopped_with_it = halted(id) && std::abs(silence - symptom_.halted_for) < kPatience;
+      if (heard ? !(awaited && halted(id)) && !stopped_with_it : !awaited && !missed) continue;
       const Nanos lacked = member.heard.known && !heard ? std::min(silence, member.heard.since()) : silence;
-      // Its last messages may have lain in a queue for a second or two.
-      const bool outlived = member.heard_in_silence && silence > symptom_.halted_for + 2 * kWindowLength;
-      found[awaited    ? 0
-            : outlived ? 2
-                       : 1]
+      found[awaited                                       ? 0
+            : member.heard_in_silence && !stopped_with_it ? 2
+                                                          : 1]
           .push_back(root_of_waits(Trouble::silent_worker, static_cast<int>(id), kNobody, lacked));
     }
     // Telemetry that stopped long before the job did says nothing of why.
@@ -410,8 +411,8 @@ class Stall {
       const bool collapsed = now_.span == 1 && member.heard.is_regular() && member.heard.usual() < kWindowLength &&
                              worker.total(&WorkerSummary::sent) * kOne < times(member.usual_sent, kCollapsed);
       const bool free = occupied(id) < kFlatOut;
-      const Nanos quiet =
-          std::max(is_quiet(id) ? member.heard.since() : 0, is_overdue(member.input) ? member.input.since() : 0);
+      const Nanos quiet = std::max(is_quiet(id) ? member.heard.since() : 0,
+                                   is_overdue(member.input) && !has_swamped_ ? member.input.since() : 0);
       if (free && (collapsed || quiet > 0))
         found.push_back(root_of_waits(Trouble::starved, static_cast<int>(id), kNobody, std::max(quiet, kPatience)));
     }
@@ -444,6 +445,7 @@ class Stall {
   const Observation& seen_;
   const Symptom& symptom_;
   bool has_working_ = false, has_ended_ = false;
+  bool has_swamped_ = false;             // a worker newly has no time to spare, so sources may be held back
   std::set<WorkerId> short_of_outputs_;  // crews
   std::vector<WorkerId> workers_;        // that have begun, bystanders aside
   std::map<WorkerId, Nanos> awaited_;    // for how long each has blocked another

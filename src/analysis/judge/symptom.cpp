@@ -155,6 +155,15 @@ void measure_speed(const Case& now, JobPast& past, Symptom& symptom) {
   symptom.slowdown = beyond(slower, kOne);
 }
 
+bool runs_nothing_new(const Case& now) {
+  return std::ranges::all_of(now.seen.workers, [&](const WorkerFacts& worker) {
+    const OpUse* use = worker.main_use();
+    if (use == nullptr) return true;
+    const auto stage = now.before.stages.find(now.seen.ops[use->op]);
+    return stage != now.before.stages.end() && stage->second.lessons >= kRateSteps;
+  });
+}
+
 // How long the workers of a crew have all gone without something, and how long is usual.
 struct Lapse {
   Nanos since = kMaxAmount, usual = kMaxAmount;
@@ -239,7 +248,9 @@ Symptom measure_symptom(const Case& now, Past& next) {
     return stage.second.counts_records && stage.second.lessons >= kTrustAfter;
   };
   if (next.phase.is_unsettled() && std::ranges::none_of(now.before.stages, counts_records)) {
-    symptom = {.unsettled = true, .in_doubt = symptom.slowdown >= kAlike, .measures = std::move(symptom.measures)};
+    symptom = {.unsettled = true,
+               .in_doubt = symptom.is_slower() && symptom.throughput.value_or(kOne) <= kAlike && runs_nothing_new(now),
+               .measures = std::move(symptom.measures)};
   }
   // A run may be a phase of its own.
   const bool at_work = std::ranges::any_of(now.members, [](const Member& member) { return member.busy >= kCollapsed; });
@@ -260,8 +271,8 @@ bool never_kept_up(const Case& now) {
 
 void learn_symptom(const Case& now, const Symptom& symptom, bool harmed, Past& next) {
   JobPast& job = next.job;
-  const bool suspicious =
-      symptom.is_slower() || std::ranges::any_of(next.tracks, [](const Track& t) { return !is_standing(t.finding()); });
+  const bool suspicious = symptom.is_slower() || symptom.in_doubt ||
+                          std::ranges::any_of(next.tracks, [](const Track& t) { return !is_standing(t.finding()); });
   job.slow_for = suspicious && !harmed ? job.slow_for + 1 : 0;
   // The first windows of a job cannot show how long its steps are.
   if (!harmed && now.span > job.span && next.age <= 2 * kRateSteps * now.span) {

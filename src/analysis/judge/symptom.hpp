@@ -24,7 +24,7 @@ struct Symptom {
   bool unheard_of = false;  // its throughput is half of the least that it has had lately
   Ratio slowdown = 0;       // the part of `sure_harm` that is in throughput
   bool unsettled = false;   // it is new to its phase, so its speed says nothing
-  bool in_doubt = false;    // and that speed has halved
+  bool in_doubt = false;    // and that speed has halved, with the same operators
   std::map<std::string, std::int64_t> measures;
 
   bool is_slower() const { return harm >= beyond(kNotable, kOne); }

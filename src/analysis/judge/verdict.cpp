@@ -160,9 +160,12 @@ std::vector<Finding> find_suspects(const Case& now, const Symptom& symptom, Past
 
 // Those that the latest window bears out come first, what is new before what stands, and any name before none.
 void take_accused(Verdict& verdict) {
+  const Symptom& symptom = verdict.symptom;
+  // Then there is nothing to explain.
+  const bool is_well = !symptom.is_slower() && symptom.throughput >= kOne && symptom.latency.value_or(kOne) <= kNotable;
   std::vector<const Track*> accused;
   for (const Track& track : verdict.next.tracks) {
-    if (track.accused) accused.push_back(&track);
+    if (track.accused && !(is_well && track.finding().culprit.kind == Trouble::unexplained)) accused.push_back(&track);
   }
   // Work that a slow network keeps from some workers goes to the others.
   const bool diverted = std::ranges::any_of(accused, [](const Track* track) {
@@ -358,16 +361,17 @@ void learn(const Case& now, Verdict& verdict) {
   next.tolerated = next.harmed && is_tolerable(now, verdict, *finding) ? std::min(next.tolerated, kAcceptAfter) + 1 : 0;
   const bool accepted = next.tolerated > kAcceptAfter;
   next.stopped = finding != nullptr && finding->certain && finding->culprit.kind != Trouble::restarting && !accepted;
-  // What it took for a step was the job's start-up.
-  const bool started = !next.harmed && kLongestCycle * now.span < next.job.span;
-  if (accepted || started) {
-    // What was usual says nothing any more.
+  // What it took for a step was the job's start-up, and means over that are far too low.
+  if (!next.harmed && kLongestCycle * now.span < next.job.span) {
     next.job.series.clear();
     next.job.span = now.span;
-    next.lessons = 0;
-    for (auto& [op, stage] : next.stages) stage.lessons = 0;
+    for (auto& [op, stage] : next.stages) stage.usual_busy = Like(stage).busy;
   }
   if (accepted) {
+    // What was usual says nothing any more.
+    next.job.series.clear();
+    next.lessons = 0;
+    for (auto& [op, stage] : next.stages) stage.lessons = 0;
     for (Member& member : next.members) member.heard = member.outputs = member.input = {};
   }
   if (is_filling(now)) {
@@ -412,19 +416,21 @@ void learn(const Case& now, Verdict& verdict) {
   next.lessons = std::min(next.lessons, kMostLessons) + 1;
 }
 
-// The job has lost half of its throughput, and no test has had the time to say why. Without outputs, it may only have
-// gone on to other work.
+// The job has lost half of its speed, and no test has had the time to say why. That has to last, unless it is new.
+// Without outputs, the job may only have gone on to other work.
 bool is_harm_unnamed(const Case& now, const Symptom& symptom) {
   const auto is_ending = [&](const WorkerFacts& worker) { return worker.ever(&WorkerSummary::ended); };
-  return now.span == 1 && symptom.since_output && symptom.unheard_of && symptom.throughput &&
-         *symptom.throughput <= kAlike && std::ranges::none_of(now.seen.workers, is_ending);
+  const bool sudden = symptom.unheard_of && symptom.throughput && *symptom.throughput <= kAlike;
+  const bool lasts = symptom.sure_harm >= kAlike && now.before.job.slow_for > 1;
+  return now.span == 1 && symptom.since_output && (sudden || lasts) &&
+         std::ranges::none_of(now.seen.workers, is_ending);
 }
 
 Verdict::Health health_of(const Case& now, const Verdict& verdict) {
   using enum Verdict::Health;
   const Symptom& symptom = verdict.symptom;
   if (verdict.findings.empty()) {
-    if (now.is_blind() || symptom.in_doubt) return unknown;
+    if (now.is_blind() || (symptom.in_doubt && now.before.job.slow_for > 0)) return unknown;
     return !is_harm_unnamed(now, symptom) ? fine : symptom.stopped ? stopped : slower;
   }
   if (verdict.findings.front().certain &&

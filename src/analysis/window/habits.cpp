@@ -27,13 +27,18 @@ void note_groups(const WorkerFacts& worker, std::vector<std::uint32_t>& groups) 
   }
 }
 
+Nanos own_step(const Member& member) { return (Nanos{member.run_ms} + member.wait_ms) * kMillisecond; }
+
 // A length stands for about two of the worker's own steps, so a long run and a long wait may end in different windows.
 // What a fault made longer is forgotten once the worker is back at its `usual` step.
 void note_lengths(const Observation& seen, const WorkerFacts& worker, Nanos usual, Member& member) {
   const Nanos longest = std::max({worker.longest_run(), worker.most(&WorkerSummary::longest_wait),
                                   seen.running_for(worker), seen.waiting_for(worker)});
   const bool brisk = 2 * longest < kWindowLength;
-  member.brisk = brisk && worker.longest_run() > 0 ? std::min(member.brisk + 1, kBrisk) : 0;
+  const bool far_shorter = 2 * kSeldom * longest < own_step(member);
+  member.brisk = worker.longest_run() > 0 && (brisk || far_shorter) ? std::min(member.brisk + 1, kBrisk)
+                 : far_shorter && longest > 0                       ? member.brisk
+                                                                    : 0;
   const bool outlived =
       member.brisk == kBrisk && std::max(member.run_ms, member.wait_ms) * kMillisecond >= kWindowLength;
   if (outlived || (brisk && longest <= 2 * usual && usual < kWindowLength)) member.run_ms = member.wait_ms = 0;
@@ -44,8 +49,6 @@ void note_lengths(const Observation& seen, const WorkerFacts& worker, Nanos usua
   follow(member.run_ms, worker.longest_run());
   follow(member.wait_ms, worker.most(&WorkerSummary::longest_wait));
 }
-
-Nanos own_step(const Member& member) { return (Nanos{member.run_ms} + member.wait_ms) * kMillisecond; }
 
 }  // namespace
 
