@@ -12,11 +12,18 @@ Incarnation Lives::draw_first() const {
   return std::max(static_cast<Incarnation>(random_()), segment::kLivesInAProcess);
 }
 
+void Lives::add(RingReader& life) {
+  std::vector<RingReader*>& present = workers_[life.worker().id].present;
+  workers_present_ += present.empty() ? 1 : 0;
+  present.push_back(&life);
+}
+
 void Lives::remove_oldest(WorkerId worker) {
   Line& line = workers_[worker];
   const RingReader& life = *line.present.front();
   if (life.started()) line.past = {life.open_slice(), life.worker().left_at, life.worker().life == Worker::Life::ended};
   line.present.erase(line.present.begin());
+  workers_present_ -= line.present.empty() ? 1 : 0;
 }
 
 Incarnation Lives::next_incarnation(WorkerId worker, SliceId slice) {

@@ -18,7 +18,8 @@ class Lives {
 
   Lives(std::uint32_t workers, std::function<std::uint64_t()> random);
 
-  void add(RingReader& life) { workers_[life.worker().id].present.push_back(&life); }
+  void add(RingReader& life);
+  std::size_t workers_present() const { return workers_present_; }
   // A life waits until those before it are done.
   bool is_oldest(const RingReader& life) const { return workers_[life.worker().id].present.front() == &life; }
   void remove_oldest(WorkerId worker);
@@ -49,6 +50,7 @@ class Lives {
 
   std::function<std::uint64_t()> random_;
   std::vector<Line> workers_;
+  std::size_t workers_present_ = 0;
   std::map<std::pair<SliceId, WorkerId>, Note> notes_;
 };
 

@@ -13,6 +13,10 @@
 #include "client/job.hpp"
 #include "client/kernel_file.hpp"
 
+// What pthread_atfork calls. With no owner, exit cannot remove the handlers in the middle of another thread's fork.
+// NOLINTNEXTLINE(bugprone-reserved-identifier,readability-identifier-naming)
+extern "C" int __register_atfork(void (*prepare)(), void (*parent)(), void (*child)(), void* owner);
+
 namespace holdup::client {
 namespace {
 
@@ -91,7 +95,8 @@ void after_fork_in_child() {
   if (open_jobs != nullptr) open_jobs->clear();  // they are the parent's
 }
 
-[[maybe_unused]] const int kForksWatched = pthread_atfork(before_fork, fork_gate::open_in_parent, after_fork_in_child);
+[[maybe_unused]] const int kForksWatched =
+    __register_atfork(before_fork, fork_gate::open_in_parent, after_fork_in_child, nullptr);
 // This comes after the destructors of the program's static objects, which may still record, even if the library was
 // loaded later than those were made.
 [[gnu::destructor]] void finish_jobs_last() { finish_jobs(); }

@@ -102,7 +102,7 @@ void Shipper::admit() {
   relays_.insert(relays_.end(), arrivals.relays.begin(), arrivals.relays.end());
   for (Worker* worker : arrivals.workers) lives_.add(timelines_.emplace_back(*worker, roster_, outbox_));
   if (options_.courier.budget_bytes == 0 && !arrivals.workers.empty()) {
-    courier_.set_budget(std::clamp(timelines_.size() * kBudgetPerWorker, kLeastBudget, kLargestBudget));
+    courier_.set_budget(std::clamp(lives_.workers_present() * kBudgetPerWorker, kLeastBudget, kLargestBudget));
   }
 }
 

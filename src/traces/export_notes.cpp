@@ -73,7 +73,12 @@ std::string clock_note(WorkerId worker, Nanos time, segment::Clock clock) {
 std::string cease_note(WorkerId worker, Nanos time) { return line(worker, {{"cease", time}}); }
 
 void apply_note(WorkerId worker, const segment::Names& names, std::string_view text, Trace& trace) try {
-  const json note = json::parse(text);
+  // Making an integer of a number that is too large for one is undefined.
+  const auto no_floats = [](int /*depth*/, json::parse_event_t /*event*/, const json& value) {
+    if (value.is_number_float()) throw Error("a number in the export's note is not an integer of 64 bits");
+    return true;
+  };
+  const json note = json::parse(text, no_floats);
   if (note.contains("version")) {
     if (const int version = note["version"]; version < 1 || version > kExportVersion) {
       throw Error(fmt::format("it is an export of version {}, and this holdup reads versions 1 to {}", version,

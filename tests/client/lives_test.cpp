@@ -109,6 +109,21 @@ TEST(Lives, NeverShareAnIncarnationWithinASlice) {
   }
 }
 
+TEST(Lives, OfOneWorkerCountOnceTowardsTheBuffer) {
+  Roster roster(1, 16);
+  std::vector<Blob> outbox;
+  std::list<RingReader> readers;
+  Lives lives(1, [] { return 0; });
+  for (int life = 0; life < 3; ++life) {
+    client::Worker& worker = *roster.open_worker(0, {});
+    worker.leave(client::Worker::Life::ended, 0);
+    lives.add(readers.emplace_back(worker, roster, outbox));
+  }
+  EXPECT_EQ(lives.workers_present(), 1);
+  for (int life = 0; life < 3; ++life) lives.remove_oldest(0);
+  EXPECT_EQ(lives.workers_present(), 0);
+}
+
 TEST(AbandonedLife, IsNotCutPastItsLastMoment) {
   constexpr Nanos kStart = 1'800'000'000 * kSecond;
   Roster roster(1, 0);
