@@ -48,6 +48,10 @@ Latecomers::Latecomers(const cluster::Job& job, const Fenced& fenced) {
   for (const wire::Late& late : fenced.late) {
     if (was_missed(job, late)) missed.set(late.worker);
     const segment::Key key{late.worker, late.incarnation};
+    if (window_of(late.slice) == job.record->next &&
+        !fenced.slices[late.slice % kSlicesPerWindow].entries().contains(key)) {
+      lacking.set(late.worker);
+    }
     const auto has_it = [&](const Stock& stock) { return stock.entries().contains(key); };
     // The news may have been long on its way, and be of a life that has ended since.
     const bool current = window_of(late.slice) > job.record->turnover && !ended.contains(key);

@@ -15,8 +15,9 @@ bool is_stranger(const cluster::Job& job, const wire::Late& late);
 struct Latecomers {
   Latecomers(const cluster::Job& job, const Fenced& fenced);
 
-  cluster::BitSet missed;  // workers with events in earlier windows that neither count nor list them
-  cluster::BitSet absent;  // workers that a stranger runs, which has not delivered this window either
+  cluster::BitSet missed;   // workers with events in earlier windows that neither count nor list them
+  cluster::BitSet absent;   // workers that a stranger runs, which has not delivered this window either
+  cluster::BitSet lacking;  // workers with a segment of this window that their source has given up
 };
 
 }  // namespace holdup::assembler

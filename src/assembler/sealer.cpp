@@ -34,14 +34,24 @@ std::ptrdiff_t unpublished(const cluster::Job& job) {
   return std::distance(job.manifests.upper_bound(job.head), job.manifests.end());
 }
 
+// A process may repeat an old end, or add one to its count of a relay's losses, when another has since run the worker.
+bool is_stale_end(const JobRecord& job, const segment::Key& key, const Stock::Entry& entry) {
+  const Incarnation runner = job.runners[key.worker];
+  return entry.final && entry.events == 0 && runner != 0 && !segment::same_process(runner, key.incarnation);
+}
+
 // Notes who left in the window, and who runs twice as it closes. Returns who lacked a segment.
 cluster::BitSet take_attendance(JobRecord& job, const Fenced& fenced) {
   cluster::BitSet silent;
   std::set<segment::Key> active;
+  job.runners.resize(job.workers);
   for (const Stock& stock : fenced.slices) {
     cluster::BitSet present, continuing, running;
     job.twins = {};
     for (const auto& [key, entry] : stock.entries()) {
+      if (is_stale_end(job, key, entry)) continue;
+      Incarnation& runner = job.runners[key.worker];
+      runner = !present.has(key.worker) || segment::same_process(runner, key.incarnation) ? key.incarnation : 0;
       present.set(key.worker);
       if (entry.events > 0) active.insert(key);
       if (entry.final) continue;
@@ -348,7 +358,8 @@ ledger::Transaction Sealer::seal(const Record& job, const Fenced& fenced, const 
   manifest.spec.refused = refused.list();
   manifest.spec.ended = sealed.left.list();
   const cluster::BitSet silent = take_attendance(sealed, fenced);
-  manifest.spec.silent = silent.list();
+  latecomers.lacking |= silent;
+  manifest.spec.silent = latecomers.lacking.list();
   // Silence in a window that nobody could deliver to says nothing of the workers.
   if (!unreachable) sealed.silent = silent;
   sealed.empty_windows = !fenced.empty() ? 0 : job->empty_windows + (unreachable ? 0 : 1);

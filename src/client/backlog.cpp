@@ -39,7 +39,8 @@ void Backlog::add(Blob segment, Parcel::Origin origin) {
   shrinkable_.insert(last->first);
 }
 
-void Backlog::trim(std::size_t budget_bytes) {
+std::vector<segment::Header> Backlog::trim(std::size_t budget_bytes) {
+  std::vector<segment::Header> gone;
   while (bytes_ > budget_bytes) {
     // Were those on their way the first to go, a small budget and a slow cluster would get nothing acknowledged.
     if (shrinkable_bytes_ > (lots_.begin()->second.in_flight() ? 0 : bytes_ / 2)) {
@@ -47,9 +48,13 @@ void Backlog::trim(std::size_t budget_bytes) {
       pin(lot);
       shrink(lot->second);
     } else {
+      for (const Parcel& parcel : lots_.begin()->second.parcels) {
+        if (!parcel.settled && parcel.origin == Parcel::Origin::cut) gone.push_back(parcel.header);
+      }
       remove(lots_.begin(), Fate::dropped);
     }
   }
+  return gone;
 }
 
 void Backlog::shrink(Lot& lot) {

@@ -59,7 +59,8 @@ class Backlog {
   explicit Backlog(OnSettled on_settled) : on_settled_(std::move(on_settled)) {}
 
   void add(Blob segment, Parcel::Origin origin = Parcel::Origin::cut);
-  void trim(std::size_t budget_bytes);
+  // Returns the headers of the cut segments that went without a note.
+  std::vector<segment::Header> trim(std::size_t budget_bytes);
   // Readies a lot to be sent to a stream, forgetting what another stream's holders said. `format` is its span's.
   void address(Lots::iterator lot, StreamId stream, int format);
   void settle(Lot& lot, Parcel& parcel, Fate fate);

@@ -85,12 +85,13 @@ void Courier::submit(std::vector<Blob> segments) {
     endings_.submitted(header);
     backlog_.add(std::move(segment));
   }
-  backlog_.trim(options_.budget_bytes);
+  for (const segment::Header& gone : backlog_.trim(options_.budget_bytes)) losses_.add_unsealed(gone);
   pump();
 }
 
 void Courier::introduce(segment::Key key, segment::Names names, SliceId first, SliceId since) {
   endings_.begin(key, names);
+  if (since != 0) losses_.note_reopened(key.worker);
   if (turned_away_ || since >= first) return;
   // A source that has yet to join may open a worker very many times, and only its latest lives can be in time.
   if (introductions_.size() >= kMaxWorkers) {
@@ -110,13 +111,14 @@ void Courier::cut_through(SliceId before) {
     busy.insert(segment::peek(end.view()).key.worker);
     backlog_.add(std::move(end), Parcel::Origin::repeated_end);
   }
+  losses_.add_workers_to(busy);
   tell_ended(busy);
   pump();
 }
 
 bool Courier::idle() const {
   const bool owes_ends = cut_before_ != 0 && endings_.any_owed();
-  return backlog_.empty() && (stream_ == 0 || (late_.empty() && !owes_ends));
+  return backlog_.empty() && (stream_ == 0 || (losses_.empty() && !owes_ends));
 }
 
 bool Courier::answering() const {
@@ -323,27 +325,18 @@ void Courier::make_introductions() {
 
 Backlog::Lots::iterator Courier::give_up_as_late(Backlog::Lots::iterator lot) {
   for (const Parcel& parcel : lot->second.parcels) {
-    if (parcel.settled || parcel.origin != Parcel::Origin::cut) continue;
-    segment::Header& newest = late_[parcel.header.key.worker];
-    if (newest.slice <= parcel.header.slice) newest = parcel.header;
+    if (!parcel.settled && parcel.origin == Parcel::Origin::cut) losses_.add_late(parcel.header);
   }
   return backlog_.remove(lot, Fate::refused);
 }
 
 void Courier::tell_late() {
-  if (late_.empty() || stream_ == 0 || loop_.now() < tell_late_at_) return;
+  if (losses_.empty() || stream_ == 0 || loop_.now() < tell_late_at_) return;
   tell_late_at_ = loop_.now() + kTellLateEvery;
-  wire::Put request{stream_};
-  for (const auto& [worker, header] : late_) {
-    if (request.late.size() == kMostOfferedWorkers) break;
-    request.late.push_back({worker, header.key.incarnation, header.slice, header.final});
-  }
-  tell(slice_at(options_.own_clock() + clock_.aim()), request, [this, told = request.late] {
-    for (const wire::Late& late : told) {
-      const auto newest = late_.find(late.worker);
-      if (newest != late_.end() && newest->second.slice == late.slice) late_.erase(newest);
-    }
-  });
+  const Losses::News news = losses_.next(kMostOfferedWorkers);
+  const bool open = first_slice(news.window) >= open_from_ && directory_.span_of(news.window) != nullptr;
+  tell(open ? news.segments.front().slice : slice_at(options_.own_clock() + clock_.aim()),
+       {.stream = stream_, .late = news.segments}, [this, news] { losses_.heard(news); });
 }
 
 void Courier::tell_ended(const std::set<WorkerId>& busy) {
@@ -482,6 +475,8 @@ void Courier::record(const Shipment& shipment, Lot& lot, const wire::Put::Reply&
       if (status == PutStatus::invalid) {
         note_refusal(reply.reason);
         endings_.accept(parcel.header);
+        if (parcel.origin == Parcel::Origin::cut && reply.reason != wire::kLaunchedTwice)
+          losses_.add_unsealed(parcel.header);
       }
       backlog_.settle(lot, parcel, Fate::refused);
     }

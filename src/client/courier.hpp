@@ -8,6 +8,7 @@
 #include "client/cluster_clock.hpp"
 #include "client/directory.hpp"
 #include "client/endings.hpp"
+#include "client/losses.hpp"
 #include "wire/loop.hpp"
 
 namespace holdup::client {
@@ -106,7 +107,7 @@ class Courier {
   std::vector<Introduction> introductions_;
   std::set<WorkerId> hosted_;
   Endings endings_;
-  std::map<WorkerId, segment::Header> late_;  // each one's newest that was given up unsent, until a holder has heard
+  Losses losses_;
 
   StreamId stream_ = 0, closed_stream_ = 0;
   SliceId open_from_ = 0, cut_before_ = 0;

@@ -13,7 +13,7 @@ Incarnation Lives::draw_first() const {
 }
 
 void Lives::add(RingReader& life) {
-  std::vector<RingReader*>& present = workers_[life.worker().id].present;
+  std::list<RingReader*>& present = workers_[life.worker().id].present;
   workers_present_ += present.empty() ? 1 : 0;
   present.push_back(&life);
 }
@@ -22,7 +22,7 @@ void Lives::remove_oldest(WorkerId worker) {
   Line& line = workers_[worker];
   const RingReader& life = *line.present.front();
   if (life.started()) line.past = {life.open_slice(), life.worker().left_at, life.worker().life == Worker::Life::ended};
-  line.present.erase(line.present.begin());
+  line.present.pop_front();
   workers_present_ -= line.present.empty() ? 1 : 0;
 }
 
@@ -48,7 +48,7 @@ bool Lives::relay(const Record& sent, const Stamping& stamping) {
   }
   if (line.past) record.time = std::max(record.time, line.past->left_at);
   const auto had_left = [&](const RingReader* life) { return life->worker().left_at < record.time; };
-  (*std::find_if_not(line.present.begin(), line.present.end() - 1, had_left))->relay(record);
+  (*std::find_if_not(line.present.begin(), std::prev(line.present.end()), had_left))->relay(record);
   return true;
 }
 

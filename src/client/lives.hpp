@@ -1,5 +1,6 @@
 #pragma once
 
+#include <list>
 #include <map>
 
 #include "client/ring_reader.hpp"
@@ -35,7 +36,7 @@ class Lives {
 
  private:
   struct Line {
-    std::vector<RingReader*> present;
+    std::list<RingReader*> present;
     std::optional<Past> past;
     std::uint64_t begun = 0;
     Incarnation first = 0;

@@ -101,7 +101,8 @@ Vitals Sampler::read_thread(Worker& worker, Subject& subject, Nanos now, bool pr
   const std::uint32_t moves = worker.thread.moves();
   if (std::exchange(subject.moves, moves) != moves && moves > 1) subject.trusted_from = now + kSettlingTime;
   const pid_t thread = worker.thread.number();
-  if (thread == 0) {
+  // A first reading gives nothing, and there may be thousands of lives that have come and gone since the last sample.
+  if (thread == 0 || (subject.is_new && worker.life != Worker::Life::open)) {
     subject.meter.reset();
     return {};
   }

@@ -86,9 +86,10 @@ struct JobRecord {
   std::map<StreamId, BitSet> former_left;  // `left`, as the last few streams ended
   BitSet twins;                            // workers that two incarnations ran as the last sealed window closed
   WindowId turnover = 0;                   // the last sealed window in which a life began, ended or stopped
+  std::vector<Incarnation> runners;        // by worker: a life in the process that ran it last; 0 if none, or several
   MSGPACK_DEFINE(generation, stream, run, workers, phase, first, next, sealed, last, successor, left, silent,
                  empty_windows, retired_runs, began, vacant, former_streams, heir, owners, contested, owners_running,
-                 relaunched, former_owners, former_left, twins, turnover)
+                 relaunched, former_owners, former_left, twins, turnover, runners)
 
   Launch launch() const { return {run, workers}; }
   bool all_left() const { return left.count() == workers; }

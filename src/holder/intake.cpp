@@ -74,12 +74,13 @@ void Intake::Stream::hear(WorkerId worker, Nanos until) {
   if (worker < record->workers) heard_until[worker] = std::max(heard_until[worker], until);
 }
 
-// The news goes with the first window that is not fenced, so that a fence's list has all of it.
+// The news goes with its own window, or the first that is not fenced, so that a fence's list has all of it.
 void Intake::Stream::note_late(const wire::Late& late, Nanos now) {
   if (late.worker >= record->workers) return;
   // Its source sends nothing more until it has come to a window that is open.
   hear(late.worker, now + cluster::kGrace);
-  std::map<segment::Key, wire::Late>& known = windows[std::max(record->next, window_of(fenced_before))].late;
+  std::map<segment::Key, wire::Late>& known =
+      windows[std::max({record->next, window_of(fenced_before), window_of(late.slice)})].late;
   const segment::Key key{late.worker, late.incarnation};
   if (!known.contains(key) && known.size() >= 2 * std::size_t{record->workers}) return;
   wire::Late& newest = known[key];
@@ -164,7 +165,9 @@ void Intake::take_news(const wire::Put& request) {
   const auto found = streams_.find(request.stream);
   if (found == streams_.end() || !found->second.record) return;
   Stream& stream = found->second;
-  for (const wire::Late& late : request.late) stream.note_late(late, context_.loop.now());
+  for (const wire::Late& late : request.late) {
+    if (window_of(late.slice) <= context_.ledger().spans_end()) stream.note_late(late, context_.loop.now());
+  }
   for (const WorkerId worker : request.ended.workers) {
     if (worker >= stream.record->workers) continue;
     stream.ended_before.resize(stream.record->workers);

@@ -100,7 +100,7 @@ enum class PutStatus : std::uint8_t {
 inline constexpr const char* kLaunchedTwice =
     "another launch of this job is running these workers: stop one, or give them different names";
 
-// A segment that came after its window had been sealed.
+// A segment that came after its window had been sealed, or that its source has given up.
 struct Late {
   WorkerId worker = 0;
   Incarnation incarnation = 0;

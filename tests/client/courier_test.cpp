@@ -455,6 +455,18 @@ TEST_F(Ending, IsVouchedForInEachLaterWindow) {
   EXPECT_LE(cluster.words.size(), 3 * 5);
 }
 
+TEST_F(Ending, OfALaterLifeThatIsRefusedAtALimitIsToldAsLost) {
+  end();
+  keep_up(1);
+  cluster.answer = [](auto&&...) { return PutStatus::invalid; };
+  courier->introduce({0, 6}, {}, ended_in + 1, ended_in + 1);
+  courier->submit({segment::encode({.header = {ended_in + 1, {0, 6}}, .events = {{0, segment::Kind::end, 0, 0, 0}}})});
+  keep_up(5);
+  const auto tells = [&](const wire::Put& word) { return !word.late.empty() && word.late[0].slice == ended_in + 1; };
+  EXPECT_TRUE(std::ranges::any_of(cluster.words, tells));
+  EXPECT_TRUE(courier->idle());
+}
+
 TEST_F(CourierTest, TellsOfWhatItGaveUpUnsent) {
   const SliceId first = slice_at(world.now());
   cluster.open_from = first + 100;

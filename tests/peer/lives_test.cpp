@@ -104,6 +104,26 @@ TEST_F(Lives, OneThatReturnsLaterThanTheGraceIsMissedAndThenSilent) {
   EXPECT_FALSE(reports.at(first + 4).at("workers").at(1).contains("ended"));
 }
 
+TEST_F(Lives, AnEndFromAnEarlierProcessDoesNotHideALaterOnesDeath) {
+  open_with_an_end();
+  keep_running({kSteady, {1, 2}}, 1, 1);
+  keep_running({kSteady}, 2, 9);
+  tell_all(
+      {record().stream,
+       {segment::encode({.header = {first_slice(first + 9) + 9, {1, 1}}, .events = {{.kind = segment::Kind::end}}})}});
+  keep_running({kSteady}, 10, 18);
+  for (const int window : {9, 10, 11}) EXPECT_EQ(listed(window), Workers{1}) << window;
+}
+
+TEST_F(Lives, OneThatItsSourceHasGivenUpIsSilentInItsOwnWindow) {
+  open_with_an_end();
+  keep_running({kSteady}, 1, 3);
+  tell_all({.stream = record().stream, .late = {{1, 2, first_slice(first + 2), true}}});
+  say_still_ended(1, 4);
+  run_to(5 * kSecond);
+  for (const int window : {1, 2, 3}) EXPECT_EQ(listed(window), window == 2 ? Workers{1} : Workers{}) << window;
+}
+
 TEST_F(Lives, ACopyOfACountedSegmentThatComesLateChangesNothing) {
   open_with_an_end();
   keep_running({kSteady}, 1, 9);
