@@ -46,7 +46,8 @@ Client::Receiver append_to(std::string& text) {
 std::unique_ptr<httplib::ClientImpl> connection_to(const std::string& url) {
   static const std::regex kUrl(R"(http(s?)://(?:\[(.+)\]|([^:]+))(?::(\d{1,5}))?)");
   std::smatch parts;
-  if (!std::regex_match(url, parts, kUrl)) throw Error(fmt::format("'{}' is not a URL of a peer", url));
+  if (!std::regex_match(url, parts, kUrl) || (parts[4].matched && std::stoi(parts[4]) > UINT16_MAX))
+    throw Error(fmt::format("'{}' is not a URL of a peer", url));
   const bool tls = parts.length(1) > 0;
   const std::string host = parts.str(2) + parts.str(3);
   const int port = parts[4].matched ? std::stoi(parts[4]) : tls ? 443 : 80;

@@ -16,6 +16,11 @@ Nanos parse_duration(std::string_view text);
 WorkerId parse_worker(std::string_view text, std::uint32_t workers);
 // Such as 0-3,7: numbers below `workers`. The result is sorted and has no repeats.
 std::vector<WorkerId> parse_workers(std::string_view text, std::uint32_t workers);
+// Without the byte-order mark that some editors put first.
+constexpr std::string_view without_mark(std::string_view text) {
+  constexpr std::string_view kMark = "\xEF\xBB\xBF";
+  return text.substr(text.starts_with(kMark) ? kMark.size() : 0);
+}
 // The pieces between separators, empty ones included. It does not throw.
 std::vector<std::string_view> split(std::string_view text, char separator);
 

@@ -59,8 +59,7 @@ Cluster::Cluster(const ClusterOptions& options) {
   if (options.addresses.find("://") == std::string::npos) {
     for (const wire::Address& peer : wire::cluster_addresses(options.addresses)) peers_.emplace_back(peer, credentials);
   } else {
-    for (const std::string_view peer : split(options.addresses, ','))
-      peers_.emplace_back(std::string(peer), credentials);
+    for (const std::string& peer : wire::items_of(options.addresses)) peers_.emplace_back(peer, credentials);
   }
 }
 

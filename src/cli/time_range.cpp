@@ -15,6 +15,8 @@ namespace {
 constexpr double kSmallestMilliseconds = 1e12;  // the year 2001; as seconds it would be far beyond kLastWindow
 
 std::optional<std::time_t> parse_date(std::string text) {
+  const bool is_compact = text.size() == 8 && text.find_first_not_of("0123456789") == text.npos;
+  if (is_compact) text.insert(6, "-").insert(4, "-");
   if (text.size() > 10 && text[10] == ' ') text[10] = 'T';
   for (const char* form : {"%FT%T", "%FT%R", "%F"}) {
     std::tm time{.tm_isdst = -1};

@@ -10,6 +10,7 @@
 
 #include "base/error.hpp"
 #include "base/hash.hpp"
+#include "base/parse.hpp"
 #include "traces/field_order.hpp"
 #include "traces/line_shapes.hpp"
 
@@ -152,8 +153,7 @@ class Parser {
     std::string_view line(start, end);
     line = line.substr(0, line.find('\n'));
     // Files that were joined together have a byte-order mark where each began.
-    constexpr std::string_view kMark = "\xEF\xBB\xBF";
-    parse_json(line.substr(line.starts_with(kMark) ? kMark.size() : 0));
+    parse_json(without_mark(line));
     return line.end() + 1;
   }
 

@@ -65,17 +65,23 @@ bool same_place(const Address& a, const Address& b) try {
   return false;  // a name that does not resolve leads nowhere
 }
 
+std::vector<std::string> items_of(std::string_view list) {
+  constexpr std::string_view kSeparators = ", \t\r\n";
+  std::vector<std::string> items;
+  for (std::size_t begin = list.find_first_not_of(kSeparators); begin != list.npos;) {
+    const std::size_t end = list.find_first_of(kSeparators, begin);
+    items.emplace_back(list.substr(begin, end - begin));
+    begin = list.find_first_not_of(kSeparators, end);
+  }
+  return items;
+}
+
 std::vector<Address> cluster_addresses(std::string_view list) {
   if (const char* variable = std::getenv("HOLDUP_CLUSTER"); list.empty() && variable != nullptr) list = variable;
   if (list.empty()) list = kDefaultCluster;
 
-  constexpr std::string_view kSeparators = ", \t\r\n";
-  std::vector<Address> addresses;
-  for (std::size_t begin = list.find_first_not_of(kSeparators); begin != list.npos;) {
-    const std::size_t end = list.find_first_of(kSeparators, begin);
-    endpoint(addresses.emplace_back(list.substr(begin, end - begin)));
-    begin = list.find_first_not_of(kSeparators, end);
-  }
+  std::vector<Address> addresses = items_of(list);
+  for (const Address& address : addresses) endpoint(address);
   if (addresses.empty()) throw Error("the list of the cluster's addresses is blank");
   return addresses;
 }

@@ -23,6 +23,8 @@ bool is_loopback(const std::string& host);
 bool is_ip_address(const std::string& host);
 // Whether two addresses resolve to one IP address and port. It may wait for DNS.
 bool same_place(const Address& a, const Address& b);
+// What lies between commas and spaces.
+std::vector<std::string> items_of(std::string_view list);
 // The addresses in `list`, or if it is empty in $HOLDUP_CLUSTER, or else the default ones. Throws Error.
 std::vector<Address> cluster_addresses(std::string_view list);
 

@@ -6,6 +6,7 @@
 #include <fstream>
 
 #include "base/error.hpp"
+#include "base/parse.hpp"
 
 namespace holdup::wire {
 namespace {
@@ -26,6 +27,7 @@ std::string read_token(const fs::path& path) {
   std::string token;
   if (readable(path).empty()) return token;
   std::ifstream(path) >> token;
+  token = std::string(without_mark(token));
   if (token.size() < kMinTokenBytes || token.size() > kMaxTokenBytes) {
     throw Error(path.string() + " must hold a token of " + std::to_string(kMinTokenBytes) + " to " +
                 std::to_string(kMaxTokenBytes) + " characters");

@@ -161,6 +161,8 @@ TEST(Credentials, TokensMayBeSavedWithAnyLineEnding) {
   const std::string token = issued.load().source_token;
   std::ofstream(issued.directory / "source.token") << token << "\r\n\r\n";
   EXPECT_EQ(issued.load().source_token, token);
+  std::ofstream(issued.directory / "source.token") << "\xEF\xBB\xBF" << token;
+  EXPECT_EQ(issued.load().source_token, token);
 }
 
 TEST(Credentials, FaultsAreNamed) {

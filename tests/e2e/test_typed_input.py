@@ -1,0 +1,16 @@
+"""Addresses and times as people type them."""
+
+from local_cluster import Cluster
+
+
+def test_urls_and_dates_mean_what_they_seem_to(cluster: Cluster) -> None:
+    first, second = (peer.url for peer in cluster.peers[:2])
+    host, _, port = first.rpartition(":")
+    cluster.start("synth", "--job=j", "--virtual", "--workers=2", "--rate=500")
+    cluster.wait_for_report("j")
+    outcomes = {
+        "a space after the comma": cluster.run("status", f"--cluster={first}, {second}").returncode == 0,
+        "a port past 65535": "is not a URL" in cluster.run("status", f"--cluster={host}:{int(port) + 65536}").stderr,
+        "a date with no dashes": cluster.run("reports", "--to=20990101").returncode == 0,
+    }
+    assert all(outcomes.values()), outcomes
