@@ -162,6 +162,22 @@ TEST(Kinds, AJobThatKeepsStartingAgainIsRestarting) {
   EXPECT_THAT(kinds, testing::ElementsAre("none", "none", "restarting"));
 }
 
+TEST(Kinds, AJobThatFinishesAndIsRunAgainIsRestartingOnlyIfItFailed) {
+  for (const bool fails : {false, true}) {
+    std::string last;
+    for (int launch = 0; launch < 5; ++launch) {
+      Script script = Scatterer().write(5);
+      for (WorkerId id = 0; id <= kShards; ++id) script.add(id, ms(5100), Kind::end);
+      if (fails) script[2].vitals[ms(5000)] = {.failures = 1};
+      std::vector<SealedWindow> windows = script.cut(6, kFirstWindow + WindowId{30} * launch);
+      for (SealedWindow& window : windows) window.spec.generation = launch + 1;
+      for (const std::string& report : report_bytes(windows, {}, last)) {
+        EXPECT_EQ(Json::parse(last = report)["verdict"]["kind"], fails && launch >= 3 ? "restarting" : "none");
+      }
+    }
+  }
+}
+
 TEST(Kinds, AJobThatIsRescaledAgainAndAgainIsNotRestarting) {
   std::string last;
   for (int launch = 0; launch < 5; ++launch) {

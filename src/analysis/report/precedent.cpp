@@ -41,10 +41,11 @@ void break_off(Past& past) {
 }
 
 // A new launch has its own workers. With as many as before, they take over their forerunners' past.
-Past after_restart(Past past, const WindowSpec& spec, WindowId since, bool ended_whole) {
-  // A job that ends whole and comes back at another size was rescaled on purpose.
-  const bool rescaled = ended_whole && past.members.size() != spec.workers && past.failure.empty();
-  const int restarts = rescaled ? 0 : since + past.since_restart <= kRestartWindows ? past.restarts + 1 : 1;
+Past after_restart(Past past, const WindowSpec& spec, WindowId since, bool ended_whole, bool finished) {
+  // A job that ended whole and without a failure had finished, or was rescaled on purpose.
+  const bool meant =
+      ended_whole && !std::exchange(past.broke, false) && (finished || past.members.size() != spec.workers);
+  const int restarts = meant ? 0 : since + past.since_restart <= kRestartWindows ? past.restarts + 1 : 1;
   if (past.members.size() != spec.workers) {
     for (auto& [op, stage] : past.stages)
       stage = {.usual_cost = stage.usual_cost, .counts_records = stage.counts_records};
@@ -107,8 +108,10 @@ Precedent read(const Report& report, const WindowSpec& spec) {
     if (id < lives.size()) past.members[id].life = static_cast<Life>(lives[id]);
   };
   if (report.at("generation") != spec.generation || !same_size) {
+    const bool finished =
+        std::ranges::all_of(workers, [](const Report& worker) { return worker.value("ended", false); });
     const auto is_silent = [](const Report& worker) { return worker.at("reason") == "silent"; };
-    past = after_restart(std::move(past), spec, since, std::ranges::none_of(report.at("missing"), is_silent));
+    past = after_restart(std::move(past), spec, since, std::ranges::none_of(report.at("missing"), is_silent), finished);
     // A life that has not ended may have gone on into this window, until another takes its place.
     past.members.resize(spec.workers);
     for (WorkerId id = 0; since == 1 && id < std::min({lives.size(), workers.size(), past.members.size()}); ++id) {
