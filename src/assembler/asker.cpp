@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "cluster/asking_order.hpp"
 #include "cluster/call_while.hpp"
 
 namespace holdup::assembler {
@@ -30,7 +31,8 @@ bool Asker::published() const {
 std::vector<wire::Address> Asker::candidates(const cluster::SliceManifest& slice) const {
   std::vector<wire::Address> peers;
   if (const auto span = context_.ledger().span_of(window_of(slice.slice))) {
-    for (const wire::Seat& seat : span->holders(slice.stream, slice.slice)) peers.push_back(seat.peer);
+    for (const wire::Seat& seat : cluster::asking_order(context_, *span, slice.stream, slice.slice))
+      peers.push_back(seat.peer);
   }
   if (std::ranges::count(peers, context_.self.peer) == 0) peers.push_back(context_.self.peer);
   std::erase_if(peers, [&](const wire::Address& peer) { return !context_.roll.health(peer); });

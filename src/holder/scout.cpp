@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "cluster/asking_order.hpp"
+
 namespace holdup::holder {
 namespace {
 
@@ -57,7 +59,7 @@ void Scout::advance(const std::string& name) {
 bool Scout::expects_question(StreamId stream, SliceId slice) const {
   const auto span = context_.ledger().span_of(window_of(slice));
   if (!span) return false;
-  const auto holders = span->holders(stream, slice);
+  const auto holders = cluster::asking_order(context_, *span, stream, slice);
   const auto* asked =
       std::ranges::find_if(holders, [&](const wire::Seat& seat) { return context_.roll.near(seat.peer); });
   return asked != holders.end() && *asked == context_.self;

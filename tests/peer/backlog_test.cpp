@@ -63,6 +63,13 @@ class Backlog : public NodeFixture, wire::Network {
     return world.now() - began;
   }
 
+  Nanos worst_lag_over(Nanos duration) {
+    Nanos worst = 0;
+    for (const Nanos end = world.now() + duration; world.now() < end; worst = std::max(worst, lag()))
+      world.run_for(100 * kMillisecond);
+    return worst;
+  }
+
   void pause_all(Nanos duration) {
     for (auto& [address, peer] : peers) peer.loop.pause();
     world.run_for(duration);
@@ -160,12 +167,32 @@ TEST_F(Backlog, ASegmentIsNotSentAgainAndAgainToPeersThatAreFull) {
 TEST_F(Backlog, APeerThatDecodesFarSlowerThanTheOthersIsPassedOver) {
   start_job();
   for (auto& [address, peer] : peers) peer.loop.survey_time = address == "a" ? 2 * kSecond : 50 * kMillisecond;
-  Nanos worst = 0;
-  for (int i = 0; i < 600; ++i) {
-    world.run_for(100 * kMillisecond);
-    worst = std::max(worst, lag());
-  }
-  EXPECT_LT(worst, kWindowLength + 3 * kSecond);
+  EXPECT_LT(worst_lag_over(60 * kSecond), kWindowLength + 3 * kSecond);
+}
+
+// Three peers that are 60% busy are two that are 90% busy, but only if those two share the work.
+TEST_F(Backlog, BothSurvivorsTakeOnALostPeersSlices) {
+  start_job();
+  for (auto& [address, peer] : peers) peer.loop.survey_time = 180 * kMillisecond;
+  fabric.set_dark("a", true);
+  peers.erase("a");
+  EXPECT_LT(worst_lag_over(60 * kSecond), kWindowLength + 3 * kSecond);
+  EXPECT_NEAR(peers.at("b").loop.surveys, peers.at("c").loop.surveys, 2 * kSlicesPerWindow);
+  fabric.set_dark("a", false);
+  start("a");
+  peers.at("a").loop.survey_time = 180 * kMillisecond;
+  EXPECT_LT(worst_lag_over(30 * kSecond), kWindowLength + 3 * kSecond);
+}
+
+// It closes no connections, and is back before a ping has failed.
+TEST_F(Backlog, QuestionsThatAPeerLostWithItsPowerArePutAgain) {
+  start_job();
+  pause_all(5 * kSecond);
+  world.run_for(3 * kSecond);
+  fabric.set_dark("a", true);
+  start("a");
+  fabric.set_dark("a", false);
+  EXPECT_LT(worst_lag_over(30 * kSecond), kWindowLength + 6 * kSecond);
 }
 
 TEST_F(Backlog, WindowsAreLeftToAnOlderEngineForAFewSecondsWhileItIsThere) {
