@@ -17,6 +17,7 @@ namespace fs = std::filesystem;
 constexpr const char* kData = "etcd";
 constexpr const char* kSocket = "client:0";  // etcd wants a socket's name to look like HOST:PORT
 constexpr const char* kLearnerMark = "learner";
+constexpr const char* kUnpromotedMark = "unpromoted";
 constexpr const char* kDamagedMark = "etcd/damaged";
 constexpr const char* kRosterFile = "roster";
 constexpr std::string_view kScheme = "https://";
@@ -110,6 +111,7 @@ LogEnd Member::log_end() const {
   if (fs::exists(options_.directory / kLearnerMark)) return {};
   LogEnd end = read_log_end(options_.directory / kData);
   end.usable &= !fs::exists(options_.directory / kDamagedMark);
+  end.unpromoted = fs::exists(options_.directory / kUnpromotedMark);
   return end;
 }
 
@@ -126,7 +128,12 @@ void Member::wipe() const {
   fs::remove_all(options_.directory / kData);
 }
 
-void Member::count_log() const {
+void Member::count_log(bool promoted) const {
+  if (promoted) {
+    fs::remove(options_.directory / kUnpromotedMark);
+  } else {
+    replace_file(options_.directory / kUnpromotedMark, "");
+  }
   fs::remove(options_.directory / kLearnerMark);
   check_call(fsync(directory_.number()), "sync " + options_.directory.string());
 }

@@ -39,7 +39,8 @@ class Member {
   bool has_snapshot() const;
   // Empties the directory, and marks what it will hold as a learner's log until `count_log`.
   void wipe() const;
-  void count_log() const;
+  // A learner's log counts from before it asks to be promoted, and is `unpromoted` until it knows that it has been.
+  void count_log(bool promoted) const;
 
   // Runs etcd on the log that is there. With none, it founds a ledger given a `founding` number, or else joins one.
   std::unique_ptr<ChildProcess> launch(const std::vector<wire::Address>& members,

@@ -36,7 +36,8 @@ std::array<Order, kMembers> plan_recovery(std::array<Candidate, kMembers> member
   discard_foreign_log(members);
   std::array<std::size_t, kMembers> rank{0, 1, 2};
   const auto merit = [&](std::size_t i) { return std::pair(members[i].log.usable, members[i].log.position()); };
-  std::ranges::stable_sort(rank, std::greater(), merit);
+  const auto worth = [&](std::size_t i) { return std::pair(merit(i), !members[i].log.unpromoted); };
+  std::ranges::stable_sort(rank, std::greater(), worth);
   const auto [first, second, third] = std::tie(members[rank[0]], members[rank[1]], members[rank[2]]);
   std::array<Order, kMembers> orders{Order::resume, Order::resume, Order::resume};
 
@@ -58,7 +59,8 @@ std::array<Order, kMembers> plan_recovery(std::array<Candidate, kMembers> member
 
   if (merit(rank[2]) == merit(rank[0])) return orders;
   std::size_t stays = 2;
-  if (third.log.usable && attempt % 2 == 1) stays = merit(rank[1]) == merit(rank[0]) && attempt % 4 == 3 ? 0 : 1;
+  const int turn = attempt + (second.log.unpromoted ? 1 : 0);
+  if (third.log.usable && turn % 2 == 1) stays = merit(rank[1]) == merit(rank[0]) && turn % 4 == 3 ? 0 : 1;
   orders[rank[stays]] = Order::stay;
   return orders;
 }

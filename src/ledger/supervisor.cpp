@@ -391,9 +391,10 @@ wire::Task<> Supervisor::seek_promotion(wire::Address sponsor) {
   if (!status) co_return co_await restart_learner();
   // It takes its id from any member's list, and one that lags may still have had the last.
   if (status->id != learner_id_) co_return co_await stop();
-  co_await on_disk(std::mem_fn(&Member::count_log));
+  co_await on_disk([](const Member& member) { member.count_log(false); });
   const PromoteLearner promote{{}, learner_id_};
   if (status->learner) co_await ask(network_, sponsor, promote, kRequestTimeout);
+  co_await on_disk([](const Member& member) { member.count_log(true); });
   stage_ = Stage::voter;
   excused_at_ = loop_.now();
   frontend_.attach();
@@ -433,7 +434,7 @@ wire::Task<Done> Supervisor::serve(Release request) {
   if (request.order == Order::stay) co_return Done{};
   if (request.order != Order::resume) {
     co_await on_disk(std::mem_fn(&Member::wipe));
-    co_await on_disk(std::mem_fn(&Member::count_log));
+    co_await on_disk([](const Member& member) { member.count_log(true); });
   }
   std::optional<std::uint64_t> founding;
   if (request.order == Order::found) founding = request.round;

@@ -20,9 +20,10 @@ struct LogEnd {
   LedgerId ledger = 0;
   std::uint64_t term = 0, index = 0;  // of the last entry that can be read
   std::uint64_t committed = 0;        // an index that is known to be committed
+  bool unpromoted = false;            // a hint that its member may still be a learner, which is no help to a quorum
 
   std::pair<std::uint64_t, std::uint64_t> position() const { return {term, index}; }
-  MSGPACK_DEFINE(usable, ledger, term, index, committed)
+  MSGPACK_DEFINE(usable, ledger, term, index, committed, unpromoted)
 };
 
 // Blocks. Throws Error if a file cannot be read.

@@ -1,15 +1,17 @@
 """Scenarios in which the whole ledger is wrong or full."""
 
+import contextlib
 import json
 import shutil
 import subprocess
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import replace
 
+from busy_faults import busy_load
 from history import Json
 from local_cluster import BINARY, wait_for
-from scenario import SAFE, scenario
+from scenario import SAFE, UNNOTICED, scenario
 from testbed import FOUNDERS, PATIENCE_S, Bed, Setup
 
 LEDGER_BYTES, FILLER_BYTES = 1 << 30, 900_000
@@ -93,3 +95,29 @@ def full_ledger(bed: Bed) -> Json:
     resumed_s = round(time.monotonic() - freed, 1)
     wait_for(lambda: not says_full(), "status to stop saying that the ledger is full", 5)
     return {"resumed_s": resumed_s}
+
+
+def remove_follower(bed: Bed, while_absent: Callable[[int], contextlib.AbstractContextManager[None]]) -> None:
+    """As early as it is allowed, when etcd's connections to that member are most likely still to be open."""
+    bed.add_peer()
+    bed.wait_ready()
+    with while_absent(victim := bed.follower()):
+        bed.gone.add(victim)
+        wait_for(lambda: not bed.try_admin("remove", victim), "the removal", PATIENCE_S)
+        bed.go_on(12)
+        bed.kill(victim)
+
+
+@scenario(UNNOTICED, Setup(hosts=True), busy_load(delay_s=0))
+def cut_off_member_removed(bed: Bed) -> None:
+    @contextlib.contextmanager
+    def cut_off(number: int) -> Iterator[None]:
+        bed.network.cut(number)
+        yield
+
+    remove_follower(bed, cut_off)
+
+
+@scenario(UNNOTICED, Setup(hosts=True), busy_load(delay_s=0))
+def paused_member_removed(bed: Bed) -> None:
+    remove_follower(bed, bed.paused)

@@ -5,6 +5,7 @@
 
 #include <random>
 
+#include "ledger/protocol.hpp"
 #include "ledger/system.hpp"
 #include "wire/address.hpp"
 
@@ -73,6 +74,13 @@ void Peer::replace_member(const wire::Address& leaving, const wire::Address& joi
 
 void Peer::set_peers(std::vector<wire::Address> peers) {
   runtime_.loop().post([this, peers = std::move(peers)] { service_->set_peers(peers); });
+}
+
+void Peer::refuse_promotions() {
+  run([this](Service& service) {
+    router_.on<PromoteLearner>([](PromoteLearner) -> wire::Task<Done> { throw Error("not now"); });
+    return status_of(service);
+  });
 }
 
 void Peer::give_up_member(const wire::Address& lost) {

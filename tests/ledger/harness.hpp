@@ -32,6 +32,8 @@ class Peer {
   void replace_member(const wire::Address& leaving, const wire::Address& joining);
   void set_peers(std::vector<wire::Address> peers);
   void give_up_member(const wire::Address& lost);
+  // It fails every request to promote a learner from now on.
+  void refuse_promotions();
   // These retry until they succeed.
   Revision put(const std::string& key, const std::string& value);
   Update read(Revision revision);

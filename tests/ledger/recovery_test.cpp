@@ -20,11 +20,12 @@ auto plan(LogEnd a, LogEnd b, LogEnd c, int attempt = 0) {
 
 TEST(Recovery, NoTwoStartedMembersCanElectWithoutTheLatestLog) {
   const std::vector<LogEnd> ends = {log_to(1, 3), log_to(2, 9), log_to(2, 50), log_to(3, 20), log_to(3, 21)};
-  for (std::size_t choice = 0; choice < ends.size() * ends.size() * ends.size() * 4; ++choice) {
-    const std::array logs = {ends[choice % 5], ends[choice / 5 % 5], ends[choice / 25 % 5]};
+  for (std::size_t choice = 0; choice < ends.size() * ends.size() * ends.size() * 4 * 8; ++choice) {
+    std::array logs = {ends[choice % 5], ends[choice / 5 % 5], ends[choice / 25 % 5]};
+    for (std::size_t i = 0; i < kMembers; ++i) logs[i].unpromoted = (choice / 500 >> i) % 2 == 1;
     const auto latest = std::ranges::max(logs, {}, &LogEnd::position).position();
     if (latest.first == 1) continue;
-    const auto orders = plan(logs[0], logs[1], logs[2], static_cast<int>(choice / 125));
+    const auto orders = plan(logs[0], logs[1], logs[2], static_cast<int>(choice / 125 % 4));
     int started_behind = 0;
     for (std::size_t i = 0; i < kMembers; ++i) started_behind += orders[i] == resume && logs[i].position() < latest;
     EXPECT_LE(started_behind, 1) << choice;
@@ -36,6 +37,14 @@ TEST(Recovery, RanksByTermAndThenTriesTheOtherPair) {
   EXPECT_THAT(plan(log_to(2, 90), log_to(3, 20), log_to(3, 10)), ElementsAre(stay, resume, resume));
   EXPECT_THAT(plan(log_to(2, 90), log_to(3, 20), log_to(3, 10), 1), ElementsAre(resume, resume, stay));
   EXPECT_THAT(plan(kEmpty, log_to(3, 20), log_to(3, 10), 1), ElementsAre(stay, resume, resume));
+}
+
+TEST(Recovery, FirstDoesWithoutAMemberThatMayBeALearner) {
+  LogEnd learner = log_to(2, 20);
+  learner.unpromoted = true;
+  EXPECT_THAT(plan(learner, log_to(2, 20), log_to(2, 10)), ElementsAre(stay, resume, resume));
+  EXPECT_THAT(plan(learner, log_to(2, 20), log_to(2, 10), 1), ElementsAre(resume, resume, stay));
+  EXPECT_THAT(plan(learner, log_to(2, 20), kEmpty), ElementsAre(resume, resume, stay));
 }
 
 TEST(Recovery, FoundsOnlyIfNobodyHasSeenAnElection) {

@@ -3,6 +3,7 @@
 
 #include <csignal>
 #include <fstream>
+#include <set>
 
 #include "ledger/harness.hpp"
 #include "ledger/system.hpp"
@@ -175,6 +176,30 @@ TEST_F(Supervision, RecoversFromCrashesInTheMiddleOfRejoining) {
   ASSERT_TRUE(eventually(has_a_learner));
   cluster.kill({0, 1, 2});
   cluster.start({0, 1, 2});
+  expect_nothing_lost({0, 1, 2});
+}
+
+// The learner's log is as late as the leader's, and later than that of the one member whose vote the leader needs.
+TEST_F(Supervision, TheFirstRoundStartsAQuorumThoughALearnerWasAboutToBePromoted) {
+  cluster.kill({0});
+  write_through(1);
+  for (const int peer : {1, 2}) cluster[peer].refuse_promotions();
+  cluster.start({0});
+  ASSERT_TRUE(cluster.comes_to_say(0, "not now"));
+  int leader = 0;
+  ASSERT_TRUE(eventually([&] { return cluster[leader = 1].status().leader || cluster[leader = 2].status().leader; }));
+  kill(cluster[3 - leader].status().pid, SIGSTOP);
+  cluster[leader].commit({{}, {{"never", std::nullopt}}});
+  cluster.kill({0, 1, 2});
+
+  cluster.start({0, 1, 2});
+  std::set<int> lives{0};
+  ASSERT_TRUE(eventually([&] {
+    const ServiceStatus status = cluster[leader].status();
+    lives.insert(status.pid);
+    return status.voting;
+  }));
+  EXPECT_EQ(lives.size() - 1, 1);
   expect_nothing_lost({0, 1, 2});
 }
 

@@ -1,0 +1,26 @@
+# The ledger stops for seconds (47, 56)
+
+**Found** in the journal: one fault in 284 of the ledger's benchmark had stopped writes for 15 s, and two other stops were suspected.
+
+## A recovery started a pair with no quorum
+
+**How it showed.** A test has the voters refuse to promote a learner, lets one follower fall behind, and restarts all three. The ledger came back after 43 s, in the fourth round.
+
+**Cause.** A learner's log must count from before it asks for its vote, since the request may succeed unheard. Such a log ranked as any other. It is often as late as the
+leader's, so the first three rounds started the learner with one voter, where both voters were needed. Each round is given 12 s or more.
+
+**Fix.** A file marks the log until the member knows that it was promoted. The mark only orders the safe pairs: each still includes a latest log. An older peer ignores the file and
+the new field of its reply, and plans as before.
+
+**Tests.** `Supervision.TheFirstRoundStartsAQuorumThoughALearnerWasAboutToBePromoted` took 47 s and failed; it now takes 5.
+`Recovery.NoTwoStartedMembersCanElectWithoutTheLatestLog` draws every placing of the marks.
+
+**Cost.** Three more syncs when a member rejoins.
+
+**Left.** By reading, a learner whose log is later than both voters' is in every safe pair, so an operator must give it up. That needs both voters to fail as it is promoted.
+We did not show that the benchmark's one stop had this cause.
+
+## Removing a member that cannot be reached
+
+It did not reproduce. `cut_off_member_removed` and `paused_member_removed` remove a follower as soon as that is allowed, under 3.6M events a second with TLS. The worst reports took 1.0 and 1.2 s,
+in one run each. A silent peer can now be removed only after 10 s, by when etcd's connections to it have probably timed out; the freeze in [slow peers](../slow-peers.md) was not played again.
