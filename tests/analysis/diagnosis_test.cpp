@@ -178,6 +178,19 @@ TEST(Kinds, AJobThatFinishesAndIsRunAgainIsRestartingOnlyIfItFailed) {
   }
 }
 
+TEST(Kinds, AWorkerThatJoinsItsLaunchLateIsNoFurtherRestart) {
+  std::string last;
+  for (WindowId launch = 0; launch < 3; ++launch) {
+    Script script(2);
+    script.run(0, 0, "work");
+    script.run(1, ms(1500), "work");
+    std::vector<SealedWindow> windows = script.cut(4, kFirstWindow + 4 * launch);
+    for (SealedWindow& window : windows) window.spec.generation = launch + 1;
+    last = report_bytes(windows, {}, last).back();
+    EXPECT_NE(Json::parse(last)["verdict"]["kind"], "restarting");
+  }
+}
+
 TEST(Kinds, AJobThatIsRescaledAgainAndAgainIsNotRestarting) {
   std::string last;
   for (int launch = 0; launch < 5; ++launch) {

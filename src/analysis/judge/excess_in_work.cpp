@@ -53,15 +53,18 @@ class WorkJudge {
   // Returns the excess that the accused instances, or else the worst, account for.
   Ratio add_instances(const std::string& op, Stage& stage, const Like& like, Ratio shared_slowness) {
     shared_slowness_ = shared_slowness;
+    like_have_time_ = times(of_window(like.median_busy), kGross) <= kOne;
     std::vector<Ratio> loops;
     for (const auto& [id, instance] : stage.instances) loops.push_back(looping(op, id));
     typical_looping_ = low_median(std::move(loops));
     Ratio explained = 0;
     for (auto& [id, instance] : stage.instances) {
+      const bool away = is_away(op, like, id);
+      if (away) instance.debt += kGross;
       if (instance.cost == 0 || like.cost.values.size() < 2) continue;
       const Ratio before = dearer_[id].finding.excess + more_[id].finding.excess;
       add_dearer(op, stage, like, id);
-      add_more(op, stage, like, id);
+      if (!away) add_more(op, stage, like, id);
       const Ratio own = dearer_[id].finding.excess + more_[id].finding.excess - before;
       explained = own > 0 && now_.accuses(PieceId(id, kNobody)) ? explained + own : std::max(explained, own);
     }
@@ -88,11 +91,15 @@ class WorkJudge {
 
  private:
   // In a long step, a walk cannot know yet who will be last. And in a job that is flat out, a worker with no time to
-  // spare sets the pace, even if its neighbours' slack hides that from this window's paths.
+  // spare sets the pace, even if its neighbours' slack hides that from this window's paths. So does one that
+  // has newly run out of time while its like have not: its queue grows, though few paths may lead through it.
   Ratio share_of(WorkerId id, const Instance& instance) const {
     const Member& member = now_.members[id];
+    const bool overrun = like_have_time_ && now_.has_past() && member.receives &&
+                         (member.usual_sent > 0 || member.outputs.known) &&
+                         times(member.usual_busy, kGross) <= member.busy;
     const bool open = now_.span > 1 || now_.seen.running_for(now_.seen.workers[id]) > kPatience ||
-                      (now_.is_flat_out() && member.feeds_outputs && member.busy >= kFlatOut);
+                      ((now_.is_flat_out() || overrun) && member.feeds_outputs && member.busy >= kFlatOut);
     return std::max(now_.of_job(instance.on_path, id), open ? of_window(instance.busy) : 0);
   }
 
@@ -187,6 +194,15 @@ class WorkJudge {
     if (!pauses && now_.has_past()) sum.finding.evidence.past = times(stage.usual_cost, instance.dearer.usual);
   }
 
+  // Its queue fills while it is frozen, or kept in one run of another operator, as when it restores its state.
+  bool is_away(const std::string& op, const Like& like, WorkerId id) const {
+    const Member& member = now_.members[id];
+    const WorkerFacts& worker = now_.seen.workers[id];
+    if (member.absence == Member::Absence::silent) return !member.heard_in_silence;
+    return like.median_busy > 0 && now_.seen.running_for(worker) >= now_.span * kWindowLength &&
+           now_.seen.ops.at(worker.last().op) != op;
+  }
+
   // A worker that fell behind later does more than its like. Under back-pressure no event shows its backlog, so
   // that is reckoned from what it missed. Returns its load, less what repays that.
   std::int64_t settle_debt(const Stage& stage, const Like& like, Instance& instance) const {
@@ -199,9 +215,12 @@ class WorkJudge {
 
     const std::int64_t due = std::max(typical, now_.before.harmed ? stage.usual_load() : 0);
     const Ratio missed = held_up ? std::max<Ratio>(usual - ratio(instance.load, slow ? due : typical), 0) : 0;
-    instance.debt += (missed - scale(repaid, like.load.typical, due)) / now_.span;
+    // Too large a debt is soon forgotten, while too small a one makes a hot key of the backlog's end.
+    instance.debt += (times(missed, kGross) - scale(repaid, like.load.typical, due)) / now_.span;
     // A backlog is worked off at once. One that does no more than its like while the job is well has none.
-    if (!held_up && load < times(usual, kNotable)) instance.debt -= instance.debt / (2 * now_.span);
+    // If it has no time to spare, they may all be catching up.
+    const int patience = of_window(instance.busy) >= kFlatOut ? kLearning : 2;
+    if (!held_up && load < times(usual, kNotable)) instance.debt -= instance.debt / (patience * now_.span);
     instance.swamped = load >= times(std::clamp(instance.fuller.usual, kOne, kMarked), repaid > 0 ? kNotable : kGross);
     return times(like.load.typical, load - repaid);
   }
@@ -271,6 +290,7 @@ class WorkJudge {
   std::int64_t live_ = 0;
   Ratio typical_busy_ = 0;
   Ratio shared_slowness_ = 0, typical_looping_ = 0;  // of the stage in hand
+  bool like_have_time_ = false;                      // likewise
 };
 
 }  // namespace

@@ -199,6 +199,16 @@ void take_accused(Verdict& verdict) {
   }
 }
 
+// A frozen process that thaws may send its empty slices in time for the last window of its silence.
+bool is_still_frozen(const Case& now) {
+  const Incident& incident = now.before.incident;
+  if (!incident.goes_on() || incident.finding.culprit.kind != Trouble::silent_worker) return false;
+  const int id = incident.finding.culprit.worker;
+  const Member& member = now.members.at(id);
+  return now.before.members[id].silent_slices > 0 && member.is_whole() && member.is_alive() &&
+         now.seen.workers[id].total(&WorkerSummary::events) == 0;
+}
+
 // A root replaces the accused, unless it is only the latest sign of one of them.
 void take_root(const Case& now, std::vector<Finding> roots, Verdict& verdict) {
   std::erase_if(roots, [&](const Finding& root) {
@@ -211,6 +221,10 @@ void take_root(const Case& now, std::vector<Finding> roots, Verdict& verdict) {
                           roots.front().evidence.value + kWindowLength / kMillisecond < last->evidence.value;
   if ((roots.empty() || came_later) && last && !verdict.symptom.halted.empty()) {
     roots = {*last};
+    roots.front().evidence.value += kWindowLength / kMillisecond;
+  }
+  if (is_still_frozen(now) && !verdict.symptom.halted.empty()) {
+    roots = {now.before.incident.finding};
     roots.front().evidence.value += kWindowLength / kMillisecond;
   }
   // A job that is ended while it has stopped did not recover.

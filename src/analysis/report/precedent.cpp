@@ -118,6 +118,7 @@ Precedent read(const Report& report, const WindowSpec& spec) {
       if (!Member{.life = static_cast<Life>(lives[id])}.is_alive()) continue;
       carry(id);
       past.members[id].life = Life::alive;
+      past.members[id].left_over = true;
     }
     return precedent;
   }

@@ -6,6 +6,7 @@
 #include "analysis/report/phrases.hpp"
 #include "analysis/report/treatment.hpp"
 #include "analysis/slice/outside.hpp"
+#include "analysis/window/fetches.hpp"
 
 namespace holdup::analysis {
 namespace {
@@ -408,10 +409,13 @@ class Writer {
   Ratio share_;
 };
 
-bool has_source_without_backlog(const Case& now) {
+// A source reads far less than it did, and tells no backlog.
+bool may_fetch_slowly(const Case& now) {
   for (WorkerId id = 0; id < now.members.size(); ++id) {
     const Member& member = now.members[id];
-    if (member.source && !member.receives && member.is_live() && !now.seen.workers[id].vitals.backlog) return true;
+    const WorkerFacts& worker = now.seen.workers[id];
+    const bool reads_less = times(records_read(worker), kGross * kOne) <= member.usual_records;
+    if (member.source && !member.receives && member.is_live() && !worker.vitals.backlog && reads_less) return true;
   }
   return false;
 }
@@ -519,7 +523,7 @@ Words describe_calm(const Case& now, const Verdict& verdict) {
     return {fmt::format("No one thing holds the job up: {}.", describe_limit(now)),
             "A restart will not help. To go faster it needs more workers or cheaper operators."};
   }
-  if (times(verdict.symptom.throughput.value_or(kOne), kGross) <= kOne && has_source_without_backlog(now)) {
+  if (times(verdict.symptom.throughput.value_or(kOne), kGross) <= kOne && may_fetch_slowly(now)) {
     return {fmt::format("No fault shows in the job, but its sources give less: throughput is {} of its usual.",
                         in_percent(*verdict.symptom.throughput)),
             "Check whether input is piling up. Sources that tell no backlog look the same whether they have less to "

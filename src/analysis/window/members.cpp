@@ -22,7 +22,8 @@ void call_roll(const WorkerFacts& worker, WorkerId id, const WindowSpec& spec, M
     const bool lost_a_twin = member.incarnations > 1 && slice.lives_in < member.incarnations && !slice.dropped;
     silent |= lacking || slice.cut_off || (lost_a_twin && !refused);
     member.incarnations = slice.lives_out;
-    member.reborn |= slice.born && slice.opened_unborn && member.life != Life::unborn;
+    member.reborn |= slice.born && slice.opened_unborn && member.life != Life::unborn && !member.left_over;
+    member.left_over &= !slice.born;
     cut_off = slice.cut_off || (cut_off && slice.events == 0);
     member.silent_slices = lacking && !slice.born ? std::min(member.silent_slices, kMostSlices) + 1 : 0;
     member.heard_in_silence = member.silent_slices > 0 &&

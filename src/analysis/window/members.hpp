@@ -17,7 +17,8 @@ struct Member : Habits {
   int silent_slices = 0;           // in a row, up to the window's end
   bool heard_in_silence = false;   // so only its telemetry had stopped
   WorkerId crew = kNoPeer;         // as `join_crews` gives it
-  MSGPACK_DEFINE(MSGPACK_BASE(Habits), incarnations, silent_slices, heard_in_silence, crew)
+  bool left_over = false;          // its life is one of the launch before, whose place has yet to be taken
+  MSGPACK_DEFINE(MSGPACK_BASE(Habits), incarnations, silent_slices, heard_in_silence, crew, left_over)
 
   Life life = Life::unborn;  // at the window's end
   segment::Names names;
