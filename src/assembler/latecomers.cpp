@@ -15,6 +15,16 @@ bool has_key(const cluster::Manifest& manifest, const wire::Late& late) {
                             std::less<segment::Key>());
 }
 
+// As a sealed window closed.
+bool had_ended(const cluster::Job& job, WindowId window, WorkerId worker) {
+  const cluster::Manifest& manifest = *job.manifests.at(window);
+  const auto next = job.manifests.upper_bound(window);
+  if (next != job.manifests.end() && next->second->stream == manifest.stream) {
+    return std::ranges::binary_search(next->second->spec.ended, worker);
+  }
+  return job.record->left_in(manifest.stream).has(worker);
+}
+
 // If the ledger no longer has the segment's manifest, the oldest stands for it, unless lives have since begun or ended.
 bool was_missed(const cluster::Job& job, const wire::Late& late) {
   const WindowId window = window_of(late.slice);
@@ -27,9 +37,26 @@ bool was_missed(const cluster::Job& job, const wire::Late& late) {
 
 }  // namespace
 
-bool is_listed(const cluster::Job& job, WindowId window, WorkerId worker) {
-  const auto found = job.manifests.find(window);
-  return found != job.manifests.end() && lists(*found->second, worker);
+cluster::BitSet missed_of(const wire::Join& request, const cluster::Job& job) {
+  cluster::BitSet missed;
+  const WindowId first = std::max(request.first_window, window_of(request.idle_before));
+  const cluster::JobRecord& record = *job.record;
+  const bool open = record.phase == cluster::Phase::open;
+  const WindowId last = std::min(request.last_window, open ? record.next - 1 : record.sealed);
+  if (first > last) return missed;
+  const auto begin = job.manifests.lower_bound(first), end = job.manifests.upper_bound(last);
+  // A source that was in the job is listed in the windows whose manifests have been trimmed.
+  const WindowId oldest = job.manifests.empty() ? record.sealed + 1 : job.manifests.begin()->first;
+  const bool unreported = std::distance(begin, end) <= last - (request.closed == 0 ? first : std::max(first, oldest));
+  for (const WorkerId worker : request.hosted) {
+    // What a source delivered to its own stream may be counted, though it was never acknowledged.
+    const auto overlooks = [&](const auto& entry) {
+      const auto& [window, manifest] = entry;
+      return !lists(*manifest, worker) && (manifest->stream != request.closed || had_ended(job, window, worker));
+    };
+    if (worker < request.workers && (unreported || std::any_of(begin, end, overlooks))) missed.set(worker);
+  }
+  return missed;
 }
 
 bool is_stranger(const cluster::Job& job, const wire::Late& late) {

@@ -6,8 +6,8 @@
 
 namespace holdup::assembler {
 
-// Whether a manifest that the ledger still has lists the worker as lacking in the window.
-bool is_listed(const cluster::Job& job, WindowId window, WorkerId worker);
+// The workers of a source that is not let in, if it has events in a sealed window that does not list them.
+cluster::BitSet missed_of(const wire::Join& request, const cluster::Job& job);
 // Whether the segment is of a running process that the job's windows know nothing of, and do not wait for.
 bool is_stranger(const cluster::Job& job, const wire::Late& late);
 

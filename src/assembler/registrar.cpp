@@ -71,16 +71,9 @@ std::vector<wire::Seat> vacant_seats(const cluster::LedgerState& ledger, WindowI
   return vacant;
 }
 
-// The workers that had ended in the stream which the source was in.
-cluster::BitSet ended_before(const wire::Join& request, const JobRecord& job) {
-  if (request.closed == job.stream) return job.left;
-  const auto found = job.former_left.find(request.closed);
-  return found == job.former_left.end() ? cluster::BitSet{} : found->second;
-}
-
 // The record of a generation with nothing sealed yet, once it has room for all that this source of it knows.
 JobRecord widen(const cluster::LedgerState& ledger, JobRecord job, const wire::Join& request, WindowId now) {
-  job.left |= ended_before(request, job);
+  job.left |= job.left_in(request.closed);
   const WindowId first = std::max({first_wanted(request, now), job.sealed + 1, ledger.expired + 1});
   if (first >= job.first) return job;
   // A seat in the windows that it has had all along may have taken segments before it was left.
@@ -96,17 +89,6 @@ JobRecord widen(const cluster::LedgerState& ledger, JobRecord job, const wire::J
 ledger::Transaction open_as(const std::string& name, const cluster::Job* known, const JobRecord& record) {
   return {{{cluster::keys::job(name), known ? known->record->revision : 0}},
           {{cluster::keys::job(name), pack(record)}, {cluster::keys::kPlan, ""}}};
-}
-
-// The source's workers, if it has events in a sealed window of the generation that does not list them.
-cluster::BitSet missed_of(const wire::Join& request, const cluster::Job& job) {
-  cluster::BitSet missed;
-  const WindowId first = std::max({request.first_window, window_of(request.idle_before), job.record->first});
-  const WindowId last = std::min(request.last_window, job.record->sealed);
-  for (const WorkerId worker : request.hosted) {
-    if (first <= last && worker < request.workers && !is_listed(job, last, worker)) missed.set(worker);
-  }
-  return missed;
 }
 
 // Reports may outlast the ledger's memory of their job.
@@ -223,7 +205,7 @@ wire::Join::Reply Registrar::decide(const wire::Join& request, const std::option
                   .began = std::min(request.began, window_start(now + 1)),
                   .vacant = vacant_seats(ledger, first),
                   .former_streams = old.former_streams};
-  fresh.left = ended_before(request, old);
+  fresh.left = old.left_in(request.closed);
   fresh.former_left = old.former_left;
   if (known) {
     fresh.former_streams.push_back(old.stream);
@@ -294,13 +276,15 @@ void Registrar::note_rival(const wire::Join& request, const cluster::Job& job, b
                        .first = request.first_window,
                        .last = can_wait(request) ? std::min(request.last_window, now + 1) : now,
                        .counted = can_wait(request),
-                       .ended = ended_before(request, *job.record)};
-  if (job.record->phase == Phase::open) rival.missed = missed_of(request, job);
+                       .ended = job.record->left_in(request.closed)};
+  rival.missed = missed_of(request, job);
   if (rival.missed.count() > 0) rival.missed_by = job.record->next;
   for (const WorkerId worker : request.hosted) {
     if (worker < request.workers) rival.workers.set(worker);
   }
   for (WorkerId worker = 0; !rival.counted && worker < request.workers; ++worker) rival.workers.set(worker);
+  rival.idle_before[request.source] = window_of(request.idle_before);
+  rival.spoken_for = rival.workers;
   const auto [pending, first] = unrecorded_.try_emplace(request.job);
   add_rival(pending->second, rival);
   if (first) scope_.spawn(record_rivals(request.job));

@@ -9,7 +9,7 @@ namespace {
 
 using cluster::Rival;
 
-constexpr std::size_t kMaxRivals = 32;
+constexpr std::size_t kMaxRivals = 32, kMaxIdleSources = 256;
 // A launch that has had no events for this long has gone.
 constexpr WindowId kRivalLapseWindows = 2;
 
@@ -28,9 +28,27 @@ void merge(Rival& known, const Rival& news) {
   known.last = std::max(known.last, news.last);
   known.workers |= news.workers;
   known.ended |= news.ended;
-  if (news.missed_by > known.missed_by) known.missed = {};
+  if (news.missed_by > known.missed_by + 1) known.missed = {};
   known.missed |= news.missed;
   known.missed_by = std::max(known.missed_by, news.missed_by);
+  known.spoken_for |= news.spoken_for;
+  for (const auto& [source, window] : news.idle_before) {
+    known.idle_before[source] = std::max(known.idle_before[source], window);
+  }
+  if (known.idle_before.size() > kMaxIdleSources) known.idle_before = {{0, 0}};
+}
+
+// Whether every worker of the launch is in a source that has said that it has no events up to the window's close.
+bool was_idle(const Rival& rival, WindowId window) {
+  return rival.spoken_for.count() == rival.launch.workers &&
+         std::ranges::all_of(rival.idle_before, [&](const auto& source) { return source.second > window; });
+}
+
+bool heir_was_idle(const cluster::JobRecord& record, const cluster::Rivals* rivals) {
+  if (rivals == nullptr) return false;
+  return std::ranges::any_of(rivals->list, [&](const Rival& rival) {
+    return rival.launch == record.heir && rival.first <= record.next && was_idle(rival, record.next);
+  });
 }
 
 }  // namespace
@@ -85,12 +103,12 @@ const Rival* find_heir(const cluster::Job& job, std::size_t sending) {
 
 void add_turned_away(const cluster::JobRecord& record, const cluster::Rivals* rivals, cluster::BitSet& workers) {
   // The heir's sources need not all have been heard from yet.
-  if (record.successor != 0 && record.next >= record.successor) {
+  if (record.successor != 0 && record.next >= record.successor && !heir_was_idle(record, rivals)) {
     for (WorkerId worker = 0; worker < record.heir.workers; ++worker) workers.set(worker);
   }
   if (rivals == nullptr) return;
   for (const Rival& rival : rivals->list) {
-    if (record.next < rival.first || rival.last < record.next) continue;
+    if (record.next < rival.first || rival.last < record.next || was_idle(rival, record.next)) continue;
     // The job's own processes ask too, when it closes. Those that have ended and are back would not be missed.
     for (const WorkerId worker : rival.workers.list()) {
       const bool returned = record.phase == cluster::Phase::closing && record.successor == 0 && record.left.has(worker);
@@ -100,9 +118,11 @@ void add_turned_away(const cluster::JobRecord& record, const cluster::Rivals* ri
 }
 
 void add_missed(const cluster::Job& job, cluster::BitSet& workers) {
-  if (!job.rivals || job.manifests.empty()) return;
+  if (!job.rivals) return;
+  // What was found before this window has been told, if the manifests that would show so are gone.
+  const WindowId oldest = job.manifests.empty() ? job.record->next : job.manifests.begin()->first;
   for (const Rival& rival : job.rivals->list) {
-    if (rival.missed_by < job.manifests.begin()->first) continue;
+    if (rival.missed_by < oldest) continue;
     for (const WorkerId worker : rival.missed.list()) {
       const auto told = [&](const auto& entry) {
         return std::ranges::binary_search(entry.second->spec.missed, worker);

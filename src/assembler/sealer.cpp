@@ -21,6 +21,9 @@ constexpr Nanos kFirstPause = 10 * kMillisecond;
 constexpr Nanos kLongestPause = 100 * kMillisecond;
 // A poll costs every holder time for each worker, and frequent ones would slow the arrivals that they wait for.
 constexpr Nanos kPausePerWorker = 20 * kMicrosecond;
+// A job of which nobody is sending has most likely died. Its windows wait out a grace, and there may be hundreds of
+// jobs.
+constexpr Nanos kDesertedPause = kShortGrace / 2;
 constexpr std::uint32_t kSilentWindowsToClose = 60;
 // Unpublished manifests stay in the ledger, so a long stall in analysis stalls sealing too.
 constexpr std::ptrdiff_t kMaxUnpublished = 120;
@@ -119,7 +122,10 @@ struct Census {
       fenced |= reply.fenced;
       doubled |= reply.doubled;
       heard |= reply.heard;
-      shut_out |= reply.shut_out;
+      shut_out.all |= reply.shut_out;
+      for (const WorkerId worker : reply.shut_out.list()) {
+        if (!reply.shut_out_idle.has(worker)) shut_out.with_events.set(worker);
+      }
       twins |= reply.twins;
     }
     for (int slice = 0; slice < kSlicesPerWindow; ++slice) {
@@ -134,7 +140,8 @@ struct Census {
     sending = std::ranges::count_if(heard.list(), [&](WorkerId worker) { return !left.has(worker); });
   }
 
-  cluster::BitSet left, shut_out, twins;
+  cluster::BitSet left, twins;
+  ShutOut shut_out;
   std::size_t sending = 0;  // workers
   Nanos grace_used = 0;
   bool fenced = false, doubled = false;
@@ -146,7 +153,7 @@ Nanos grace_for_launches(const cluster::Job& known, const Census& census,
   const JobRecord& job = *known.record;
   cluster::BitSet doubles = job.twins;
   doubles |= job.contested;
-  const auto unheard = [&](WorkerId worker) { return !census.shut_out.has(worker) && !census.twins.has(worker); };
+  const auto unheard = [&](WorkerId worker) { return !census.shut_out.all.has(worker) && !census.twins.has(worker); };
   if (awaits_rival(known) || std::ranges::any_of(doubles.list(), unheard)) return kGrace;
   for (const auto& [peer, reply] : replies) {
     if (std::ranges::any_of(reply.late, [&](const wire::Late& late) { return is_stranger(known, late); }))
@@ -183,10 +190,13 @@ wire::Task<> Sealer::step() {
   const auto unchanged = [&] { return is_current(job); };
   const Nanos first_pause = std::clamp(job->workers * kPausePerWorker, kFirstPause, kLongestPause);
   for (Nanos pause = first_pause; unchanged(); pause = std::min(pause + pause / 8, kLongestPause)) {
-    if (context_.mirror.fresh()) co_await attempt(job);
+    const bool resting = context_.loop.now() < rest_until_ && !is_sought(*context_.ledger().job(name_));
+    if (context_.mirror.fresh() && !resting) co_await attempt(job);
+    if (context_.loop.now() < rest_until_) pause = kLongestPause;
     if (unchanged()) co_await wire::sleep(context_.loop, pause);
   }
   awaited_ = {};
+  rest_until_ = 0;
 }
 
 wire::Task<> Sealer::attempt(Record job) {
@@ -203,7 +213,7 @@ wire::Task<> Sealer::attempt(Record job) {
   } else if (span->first > job->next) {
     changed.next = span->first;  // nobody took segments in a hole
   } else {
-    cluster::BitSet shut_out;
+    ShutOut shut_out;
     if (!closing) {
       const bool all_in = co_await arrived(job, span, shut_out);
       if (!all_in) co_return;
@@ -219,7 +229,8 @@ wire::Task<> Sealer::attempt(Record job) {
     if (!fenced) co_return;
     // Until its successor began, a generation whose workers had not left is reported as silent.
     const bool succeeded = job->next >= job->successor + (has_unreported_silence(*job) ? 1 : 0);
-    const bool may_end = closing && fenced->empty() && shut_out.count() == 0 && (job->all_left() || succeeded);
+    const bool may_end =
+        closing && fenced->empty() && shut_out.with_events.count() == 0 && (job->all_left() || succeeded);
     std::optional<bool> ends = false;
     if (may_end) ends = co_await rest_is_empty(job);
     if (!ends) co_return;
@@ -236,7 +247,7 @@ wire::Task<> Sealer::attempt(Record job) {
   co_await context_.mirror.commit(change(job, changed));
 }
 
-wire::Task<bool> Sealer::arrived(Record job, cluster::Ref<wire::Span> span, cluster::BitSet& shut_out) {
+wire::Task<bool> Sealer::arrived(Record job, cluster::Ref<wire::Span> span, ShutOut& shut_out) {
   const cluster::Job* known = context_.ledger().job(name_);
   const bool hurried = !known || unpublished(*known) < kAnalysisBacklog;
   const auto all_in = [&](const cluster::Replies<cluster::Poll>& replies) {
@@ -250,6 +261,7 @@ wire::Task<bool> Sealer::arrived(Record job, cluster::Ref<wire::Span> span, clus
   const Census census(*job, replies);
   shut_out = census.shut_out;
   if (census.fenced) co_return true;
+  if (census.sending == 0 && !awaited_.workers.empty()) rest_until_ = context_.loop.now() + kDesertedPause;
 
   // After an outage, the job's sources need a moment to be heard again, even if the window cannot take their events.
   const std::size_t left = census.left.count();
@@ -295,10 +307,11 @@ wire::Task<bool> Sealer::close_unless_resumed(Record job) {
   co_return true;
 }
 
-// A job that is closing may have more launches to hear of, until the window has closed.
+// A job that is closing may have more launches to hear of, until the window has closed. Its heir's sources may then
+// say that they had no events in it.
 bool Sealer::awaits_heirs(const JobRecord& job) const {
   const auto time = context_.roll.time();
-  return !time || time->now < window_start(job.next + 1) + kGraceForReturn;
+  return !time || time->now < window_start(job.next + 1) + (job.successor != 0 ? 2 : 1) * kGraceForReturn;
 }
 
 wire::Task<std::optional<bool>> Sealer::rest_is_empty(Record job) {
@@ -310,7 +323,9 @@ wire::Task<std::optional<bool>> Sealer::rest_is_empty(Record job) {
     window = std::max(window, span->first);
     const std::optional<Fenced> fenced = co_await fence(context_, job, window, span, awaited_.peers);
     if (!fenced) co_return std::nullopt;
-    if (fenced->empty()) continue;
+    cluster::Replies<cluster::Poll> replies;
+    if (job->contested.count() > 0) replies = co_await glance(job, window);
+    if (fenced->empty() && Census(*job, replies).shut_out.with_events.count() == 0) continue;
     known_not_empty_ = {job->stream, window};
     co_return false;
   }
@@ -321,11 +336,11 @@ ledger::Transaction Sealer::change(const Record& from, const JobRecord& to) cons
   return {{{cluster::keys::job(name_), from->revision}}, {{cluster::keys::job(name_), pack(to)}}};
 }
 
-ledger::Transaction Sealer::seal(const Record& job, const Fenced& fenced, const cluster::BitSet& shut_out) const {
+ledger::Transaction Sealer::seal(const Record& job, const Fenced& fenced, const ShutOut& shut_out) const {
   const cluster::Job& known = *context_.ledger().job(name_);
   const bool unreachable = lost_its_holders(context_.ledger(), *job);
   JobRecord sealed = *job;
-  const Handover handover = job->run.empty() ? follow_owners(sealed, fenced, shut_out, unreachable) : Handover{};
+  const Handover handover = job->run.empty() ? follow_owners(sealed, fenced, shut_out.all, unreachable) : Handover{};
   if (handover.relaunched) ++sealed.generation;
   // When only the last process that was running has been started again, those that had finished still have.
   if (handover.relaunched && job->all_left()) sealed.left = {};
@@ -347,7 +362,7 @@ ledger::Transaction Sealer::seal(const Record& job, const Fenced& fenced, const 
   add_missed(known, latecomers.missed);
   manifest.spec.missed = latecomers.missed.list();
   cluster::BitSet refused = handover.doubled;
-  for (const WorkerId worker : shut_out.list()) {
+  for (const WorkerId worker : shut_out.with_events.list()) {
     if (!was_let_in(*job, sealed, fenced, worker)) refused.set(worker);
   }
   add_turned_away(*job, known.rivals.get(), refused);

@@ -5,6 +5,11 @@
 
 namespace holdup::assembler {
 
+// The workers of which holders have refused a second process in a window.
+struct ShutOut {
+  cluster::BitSet all, with_events;
+};
+
 // Takes a job's record one step on: seals its next window, or closes its generation. Any number of peers may try the
 // same step at once, and the ledger takes one of them.
 class Sealer {
@@ -25,7 +30,7 @@ class Sealer {
   bool is_current(const Record& job) const;
   wire::Task<> attempt(Record job);
   // Whether an open generation's next window may be sealed. It may instead begin to close the generation for a rival.
-  wire::Task<bool> arrived(Record job, cluster::Ref<wire::Span> span, cluster::BitSet& shut_out);
+  wire::Task<bool> arrived(Record job, cluster::Ref<wire::Span> span, ShutOut& shut_out);
   // Polls a window's holders, without waiting for those that are slow.
   wire::Task<cluster::Replies<cluster::Poll>> glance(Record job, WindowId window);
   // Whether workers that had all ended are back in some window.
@@ -36,11 +41,12 @@ class Sealer {
   // Whether a closing generation has nothing from `job->next` on; nothing if that cannot be told yet.
   wire::Task<std::optional<bool>> rest_is_empty(Record job);
   ledger::Transaction change(const Record& from, const cluster::JobRecord& to) const;
-  ledger::Transaction seal(const Record& job, const Fenced& fenced, const cluster::BitSet& shut_out) const;
+  ledger::Transaction seal(const Record& job, const Fenced& fenced, const ShutOut& shut_out) const;
 
   cluster::Context& context_;
   std::string name_;
   Awaited awaited_;
+  Nanos rest_until_ = 0;  // there is no use in polling a job before then, unless another launch asks for it
   std::pair<StreamId, WindowId> known_not_empty_;  // so that each window before it need not search again
 };
 

@@ -281,6 +281,7 @@ void Courier::join() {
   std::ranges::copy_if(hosted_, std::back_inserter(request.hosted),
                        [&](WorkerId worker) { return !endings_.has_ended(worker) || busy.contains(worker); });
   request.idle_before = std::min(first_events_, cut_before_);
+  request.source = static_cast<std::uint32_t>(first_adviser_);
   ask(peers[joins_++ % peers.size()], std::move(request), kAskTimeout,
       [this, closed](const std::optional<wire::Join::Reply>& reply) {
         if (stream_ != 0 || closed != closed_stream_) return;

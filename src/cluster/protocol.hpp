@@ -86,8 +86,9 @@ struct Poll : PeerRequest<65> {
     BitSet twins;                                     // workers of which the last slice has two
     BitSet still_ended;            // workers of which the process that ran them has nothing more for this window
     std::vector<wire::Late> late;  // for earlier windows, while this one was the next: each incarnation's newest
+    BitSet shut_out_idle;          // of the `shut_out`, those whose refused segments had no events
     MSGPACK_DEFINE(boot, accepting, fenced, grace_used, quiet_for, heard, present, continuing, shut_out, doubled, twins,
-                   still_ended, late)
+                   still_ended, late, shut_out_idle)
   };
 };
 

@@ -93,6 +93,11 @@ struct JobRecord {
 
   Launch launch() const { return {run, workers}; }
   bool all_left() const { return left.count() == workers; }
+  // The workers that had ended in this stream or in one of the last few.
+  BitSet left_in(StreamId id) const {
+    if (id == stream) return left;
+    return former_left.contains(id) ? former_left.at(id) : BitSet{};
+  }
   // Until its first window is sealed, a generation may still be given earlier ones.
   bool is_unsealed() const { return sealed < first; }
   bool shuts_out(WorkerId worker, Incarnation incarnation) const {
@@ -110,7 +115,10 @@ struct Rival {
   BitSet ended;                  // its workers that had ended when it last had the job
   BitSet missed;                 // its workers that had events in sealed windows, and were not listed there
   WindowId missed_by = 0;        // the job's next window when that was found
-  MSGPACK_DEFINE(launch, earlier, first, last, workers, counted, ended, missed, missed_by)
+  // By source, the window before which it has said that it has no events; and the workers of those sources.
+  std::map<std::uint32_t, WindowId> idle_before;
+  BitSet spoken_for;
+  MSGPACK_DEFINE(launch, earlier, first, last, workers, counted, ended, missed, missed_by, idle_before, spoken_for)
 };
 // These are apart from the job's record, so that a thousand refused sources cannot keep a window from being sealed.
 struct Rivals {

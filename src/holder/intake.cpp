@@ -145,6 +145,7 @@ PutStatus Intake::admit(StreamId id, const segment::Header& header, const Blob& 
   if (span->first > window) return PutStatus::sealed;
   if (job.shuts_out(header.key.worker, header.key.incarnation)) {
     stream.windows[window].shut_out.set(header.key.worker);
+    if (header.events > 0) stream.windows[window].lost_events.set(header.key.worker);
     throw Error(wire::kLaunchedTwice);
   }
   const auto holders = span->holders(id, header.slice);
@@ -278,9 +279,12 @@ wire::Task<cluster::Poll::Reply> Intake::poll(cluster::Poll request) {
     // This window's refusals may have died with a peer, and then a later one's stand for them.
     const auto end =
         stream.grace.was_away_since(request.window) ? stream.windows.end() : stream.windows.upper_bound(request.window);
+    cluster::BitSet lost_events;
     for (auto later = stream.windows.lower_bound(request.window); later != end; ++later) {
       reply.shut_out |= later->second.shut_out;
+      lost_events |= later->second.lost_events;
     }
+    for (const WorkerId worker : reply.shut_out.list()) reply.shut_out_idle.set(worker, !lost_events.has(worker));
     reply.late = stream.late_for(request.window);
     reply.fenced = first_slice(request.window) < stream.fenced_before;
   }

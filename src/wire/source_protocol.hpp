@@ -60,7 +60,8 @@ struct Join {
   WindowId last_window = 0;      // of its newest segment. The library of 0.3 gives neither this nor the next
   std::vector<WorkerId> hosted;  // the workers that it has segments of
   SliceId idle_before = 0;       // none of its segments before this slice, cut or yet to be, holds an event
-  MSGPACK_DEFINE(job, run, workers, first_window, closed, began, last_window, hosted, idle_before)
+  std::uint32_t source = 0;      // random, and the same in each of this source's Joins
+  MSGPACK_DEFINE(job, run, workers, first_window, closed, began, last_window, hosted, idle_before, source)
 
   struct Reply {
     JoinStatus status = JoinStatus::retry;

@@ -1,4 +1,6 @@
 // Workers that end, return, are late or run twice, and jobs that begin out of step, on a simulated cluster.
+#include <gtest/gtest-spi.h>
+
 #include "cluster/protocol.hpp"
 #include "peer/launch_fixture.hpp"
 
@@ -228,6 +230,56 @@ TEST_F(Lives, AnUnendedLifeIsListedIntoTheNextGeneration) {
   deliver({0, 2}, 30, 49);
   run_to(6 * kSecond);
   EXPECT_EQ(listed(3), Workers{0}) << "the old run may have had events before the new one began";
+}
+
+TEST_F(Lives, AWorkerThatMovesToAPromptProcessKeepsTheGraceOfTheOldOne) {
+  open_job();
+  keep_running({kSteady}, 0, 1);
+  run_to(2 * kSecond + 950 * kMillisecond);
+  wire::Put introduction{record().stream};
+  for (int slice = 0; slice < 5; ++slice) {
+    introduction.blobs.push_back(segment::encode({.header = {first_slice(first + 2) + slice, {0, 2}}}));
+  }
+  tell_all(introduction);
+  deliver({0, 2}, 25, 29);
+  run_to(5 * kSecond);
+  deliver(kSteady, 20, 24, true);
+  run_to(10 * kSecond);
+  EXPECT_EQ(listed(2), Workers{0});
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(counts(2, kSteady)), "counts(2, kSteady)");
+}
+
+class Heirs : public Lives {
+ protected:
+  // Who is listed in the window of the old run's end, if the new one's sources say that they were idle for so long.
+  Workers listed_beside(const std::vector<int>& idle_slices) {
+    open_job();
+    deliver(kSteady, 0, 4, true);
+    run_to(700 * kMillisecond);
+    for (const bool closed : {false, true}) {
+      for (std::uint32_t source = 0; source < idle_slices.size(); ++source) {
+        const SliceId idle_before = first_slice(first) + (closed ? idle_slices[source] : 0);
+        tell("a", wire::Join{"job", "2", 2, first, 0, world.now(), first, {source % 2}, idle_before, source + 1});
+      }
+      world.run_for(450 * kMillisecond);
+    }
+    run_to(3 * kSecond);
+    return listed(0);
+  }
+};
+
+TEST_F(Heirs, OneWithNoEventsInTheOldRunsLastWindowIsNotListed) { EXPECT_EQ(listed_beside({10, 11}), Workers{}); }
+TEST_F(Heirs, OneWithEventsInItIs) { EXPECT_EQ(listed_beside({10, 9}), (Workers{0, 1})); }
+TEST_F(Heirs, SoIsOneOfWhichAProcessHasNotSpoken) { EXPECT_EQ(listed_beside({10}), (Workers{0, 1})); }
+TEST_F(Heirs, AnIdleProcessDoesNotSpeakForAnother) { EXPECT_EQ(listed_beside({8, 10, 10}), (Workers{0, 1})); }
+
+TEST_F(Lives, AProcessIsNotListedForTheTimeBeforeItBegan) {
+  launch_twice();
+  wire::Put request{record().stream};
+  request.blobs.push_back(segment::encode({.header = {first_slice(first + 1), {0, 3}}}));
+  tell_all(request);
+  keep_running({kSteady}, 1, 3);
+  EXPECT_EQ(manifests.at(first + 1).spec.refused, Workers{});
 }
 
 TEST_F(Lives, AFinishedWorkerStaysFinishedWhenItsRunComesBack) {
