@@ -25,7 +25,10 @@ Cluster::Cluster(Stage& stage, bool scarce) : stage(stage) {
     return addresses;
   };
   while (jobs.size() < job_count) jobs.emplace_back(stage, oracle, fmt::format("job{}", jobs.size()), processes, seeds);
-  for (Job& job : jobs) job.named = !random.one_in(3);
+  for (Job& job : jobs) {
+    job.named = !random.one_in(3);
+    job.live = !random.one_in(3);
+  }
   if (scarce && random.one_in(2)) jobs.front().buffer_bytes = random.between(8, 64) * kKiB;
 }
 

@@ -17,6 +17,8 @@ class Faults {
 
   // From now on only the jobs' launches misbehave, and often.
   void keep_to_launches();
+  // Likewise, but they may also be late.
+  void keep_to_sources();
   // Call every tick, until the faults are to end.
   void inject();
   // Ends every fault, and does what the manual tells an operator to do afterwards.

@@ -1,12 +1,13 @@
 #include "sim/job.hpp"
 
+#include "segment/incarnation.hpp"
+
 namespace holdup::sim {
 namespace {
 
 using segment::Kind;
 
 constexpr segment::OpId kWork = 1;
-constexpr unsigned kLifeBits = 12;
 
 // A launch that begins closer than this to a window's close may be heard of only after the window has been sealed.
 constexpr Nanos kTimeToJoin = 30 * kMillisecond;
@@ -15,7 +16,7 @@ client::Courier::Options telling(Oracle& oracle, client::Courier::Options option
   options.on_settled = [&oracle, began, job = options.job](const segment::Header& header, client::Fate fate) {
     if (fate == client::Fate::acknowledged) oracle.acknowledged(job, header);
     const bool in_time = window_of(header.slice) >= window_at(began + kTimeToJoin);
-    if (fate == client::Fate::refused && in_time) oracle.refused(job, header);
+    if (fate == client::Fate::refused) oracle.refused(job, header, in_time);
   };
   return options;
 }
@@ -33,7 +34,7 @@ Source::Source(Stage& stage, Oracle& oracle, const wire::Address& address, clien
       network_(stage.fabric, loop, address),
       courier_(loop, *this, telling(oracle, std::move(options), loop.wall())),
       address_(address),
-      first_incarnation_(static_cast<Incarnation>(loop.random()) << kLifeBits),
+      first_incarnation_(std::max(static_cast<Incarnation>(loop.random()), segment::kLivesInAProcess)),
       slice_(slice_at(loop.wall())) {
   for (const WorkerId worker : workers) open(worker);
   tick();
@@ -44,9 +45,18 @@ void Source::open(WorkerId worker) {
   if (finishing_ || cutters_.contains(worker)) return;
   const auto op_names = [](segment::OpId op) -> std::string_view { return op == kWork ? "work" : ""; };
   const auto sink = [this](Blob segment) { cut_.push_back(std::move(segment)); };
-  const segment::Key key{worker, first_incarnation_ + ++lives_[worker]};
+  const segment::Key key{worker, segment::later_life(first_incarnation_, lives_[worker]++)};
   cutters_.try_emplace(worker, key, segment::Names{.process = address_}, slice_, op_names, sink);
-  hold_back([this, key, first = slice_] { courier_.introduce(key, {.process = address_}, first); });
+  oracle_.opened(job_, key, slice_);
+  hold_back([this, key, first = slice_, since = cut_to_[worker]] {
+    oracle_.introduced(job_, since != 0 ? std::min(since, first) : first, slice_at(loop.wall()));
+    courier_.introduce(key, {.process = address_}, first, since);
+  });
+}
+
+void Source::abandon(WorkerId worker) {
+  ending_.erase(worker);
+  cutters_.erase(worker);
 }
 
 std::vector<WorkerId> Source::running() const {
@@ -83,12 +93,16 @@ void Source::record(WorkerId worker, segment::Cutter& cutter) {
 
 void Source::tick() {
   for (; slice_ < slice_at(loop.wall()); ++slice_) {
-    for (auto& [worker, cutter] : cutters_) record(worker, cutter);
+    for (auto& [worker, cutter] : cutters_) {
+      record(worker, cutter);
+      cut_to_[worker] = slice_ + 1;
+    }
     std::erase_if(cutters_, [&](const auto& cutter) { return finishing_ || ending_.contains(cutter.first); });
     for (const Blob& segment : cut_) oracle_.recorded(job_, segment::peek(segment.view()));
     if (!cut_.empty()) hold_back([this, segments = std::exchange(cut_, {})] { courier_.submit(segments); });
   }
   if (finishing_ && cutters_.empty()) return;
+  if (live) hold_back([this, before = slice_] { courier_.cut_through(before); });
   loop.after(slice_start(slice_ + 1) - loop.wall() + stage_.random.delay(kMillisecond), [this] { tick(); });
 }
 
@@ -121,6 +135,7 @@ void Job::start(std::size_t process) {
   for (WorkerId worker = process; worker < workers_; worker += processes.size()) workers.push_back(worker);
   const client::Courier::Options options{name, run_name(), workers_, seeds_(), buffer_bytes};
   processes[process] = std::make_shared<Source>(stage_, oracle_, address(process), options, workers, lateness[process]);
+  processes[process]->live = live;
 }
 
 void Job::intrude(const std::string& run) {

@@ -17,14 +17,17 @@ class Source final : wire::Network {
   void open(WorkerId worker);
   // The worker ends at its next slice.
   void end(WorkerId worker) { ending_.insert(worker); }
-  // All do, and the process exits once it has delivered them.
+  // The worker stops at once, with no end.
+  void abandon(WorkerId worker);
+  // All end, and the process exits once it has delivered them.
   void finish() { finishing_ = true; }
   std::vector<WorkerId> running() const;
   bool done() const { return cutters_.empty() && held_back_ == 0 && courier_.idle(); }
   const std::string& problem() const { return courier_.problem(); }
 
   Loop loop;
-  Nanos lateness;  // for how long it holds segments back
+  Nanos lateness;    // for how long it holds segments back
+  bool live = true;  // unlike a paced or an older library, it repeats lost ends and says who is still ended
 
  private:
   // The courier's network, which shows the oracle what really leaves.
@@ -46,6 +49,7 @@ class Source final : wire::Network {
   Incarnation first_incarnation_;
   std::map<WorkerId, segment::Cutter> cutters_;
   std::map<WorkerId, Incarnation> lives_;  // how many each has had
+  std::map<WorkerId, SliceId> cut_to_;     // the first slice with no segment of its last life
   std::set<WorkerId> ending_;
   std::vector<Blob> cut_;
   SliceId slice_;
@@ -87,6 +91,7 @@ class Job {
   Nanos last_start = 0;                          // of any process
   bool restarting = false;
   bool named = true;                     // each run gives a `run` of its own
+  bool live = true;                      // as in Source
   std::size_t buffer_bytes = 64 * kMiB;  // of each process
 
  private:

@@ -1,31 +1,15 @@
 #include "sim/oracle.hpp"
 
-#include <fmt/format.h>
-#include <simdjson.h>
-
 #include <algorithm>
 
 #include "cluster/records.hpp"
+#include "sim/require.hpp"
 #include "traces/analyzer.hpp"
 
 namespace holdup::sim {
 namespace {
 
 constexpr Nanos kClockError = 50 * kMillisecond;  // between peers
-
-template <class... Arguments>
-void require(bool condition, const std::string& job, WindowId window, fmt::format_string<Arguments...> format,
-             Arguments&&... arguments) {
-  if (condition) return;
-  throw Violation(fmt::format("{} ({} window {})", fmt::format(format, std::forward<Arguments>(arguments)...), job,
-                              Stage::since_start(window)));
-}
-
-// Valid until the next call.
-simdjson::dom::element parse(const store::Published& published) {
-  static simdjson::dom::parser parser;
-  return parser.parse(published.report());
-}
 
 }  // namespace
 
@@ -37,8 +21,10 @@ Oracle::Oracle(Stage& stage) : stage_(stage) {
 
 void Oracle::observe(const ledger::Write& write) {
   if (!write.value) return;
-  if (stage_.narrated && write.key.starts_with("job/")) {
+  if (write.key.starts_with("job/")) {
     const auto job = unpack<cluster::JobRecord>(*write.value);
+    // A launch that takes the job over is listed from its first window on, as its sources need not all have spoken.
+    if (job.successor != 0 && job.sealed >= job.successor) jobs_[write.key.substr(4)].claimed.insert(job.sealed);
     stage_.tell("  {} generation {} {}, next {}", write.key, job.generation,
                 std::array{"open", "closing", "closed"}.at(static_cast<std::size_t>(job.phase)),
                 Stage::since_start(job.next));
@@ -65,11 +51,25 @@ void Oracle::observe(const ledger::Write& write) {
   require(!complete || stage_.world.now() + kClockError >= window_start(published.window + 1), published.job,
           published.window, "promise 3: a report is complete before its window has closed");
   reports[published.window] = {published, unpack<cluster::Manifest>(published.manifest), stage_.world.now(), complete};
-  stage_.tell("  {} report {}{}", published.job, Stage::since_start(published.window), complete ? "" : ", partial");
+  if (!stage_.narrated) return;
+  const cluster::Manifest& manifest = reports[published.window].manifest;
+  std::string lives;
+  for (const segment::Key& key : manifest.keys) lives += fmt::format(" {}#{:x}", key.worker, key.incarnation);
+  stage_.tell("  {} report {} has{}, lacks {}, missed [{}]", published.job, Stage::since_start(published.window), lives,
+              simdjson::minify(parse(published)["missing"]), fmt::join(manifest.spec.missed, ","));
 }
 
 void Oracle::recorded(const std::string& job, const segment::Header& header) {
   jobs_[job].recorded[{header.slice, header.key}] = header;
+}
+
+void Oracle::opened(const std::string& job, segment::Key key, SliceId slice) {
+  stage_.tell("  {} opens {}#{:x}", job, key.worker, key.incarnation);
+  jobs_[job].opened[key] = slice;
+}
+
+void Oracle::introduced(const std::string& job, SliceId from, SliceId to) {
+  for (WindowId window = window_of(from); window <= window_of(to); ++window) jobs_[job].claimed.insert(window);
 }
 
 void Oracle::sent(const std::string& job, const Blob& segment) {
@@ -81,8 +81,8 @@ void Oracle::acknowledged(const std::string& job, const segment::Header& header)
   jobs_[job].acknowledged.emplace(header.slice, header.key);
 }
 
-void Oracle::refused(const std::string& job, const segment::Header& header) {
-  if (header.events > 0) jobs_[job].refused.emplace(header.slice, header.key);
+void Oracle::refused(const std::string& job, const segment::Header& header, bool in_time) {
+  if (header.events > 0) jobs_[job].refused[{header.slice, header.key}] = {stage_.world.now(), in_time};
 }
 
 bool Oracle::caught_up() const {
@@ -157,85 +157,6 @@ bool Oracle::includes(const Report& report, const SegmentId& id) {
                              [&](const segment::Key& each) { return each == id.second; });
 }
 
-void Oracle::check_lives() const {
-  for (const auto& [name, job] : jobs_) {
-    std::map<WorkerId, std::set<Incarnation>> latest;  // that were counted in one slice
-    WindowId last = 0;
-    for (const auto& [window, report] : job.reports) {
-      if (std::exchange(last, window) != window - 1) latest.clear();
-      std::erase_if(latest,
-                    [&report = report](const auto& life) { return life.first >= report.manifest.spec.workers; });
-      const std::set<std::uint64_t> listed = listed_in(report);
-      for (SliceId slice = first_slice(window); slice < first_slice(window + 1); ++slice) {
-        std::map<WorkerId, std::set<Incarnation>> counted;
-        std::vector<segment::Key> lacking;
-        for (auto each = job.recorded.lower_bound({slice, {}});
-             each != job.recorded.end() && each->first.first == slice; ++each) {
-          const segment::Key& key = each->first.second;
-          includes(report, each->first) ? void(counted[key.worker].insert(key.incarnation)) : lacking.push_back(key);
-        }
-        for (const auto& [worker, incarnations] : counted) latest[worker] = incarnations;
-        for (const segment::Key& key : lacking) {
-          require(!latest[key.worker].contains(key.incarnation) || listed.contains(key.worker), name, window,
-                  "promise 3: worker {} was known to run, lacks slice {}, and is not listed", key.worker,
-                  slice % kSlicesPerWindow);
-        }
-      }
-    }
-  }
-}
-
-std::size_t Oracle::check_missed(const std::string& name) const {
-  const Job& job = jobs_.at(name);
-  std::set<WindowId> windows;
-  for (const auto& [id, header] : job.recorded) {
-    const WindowId window = window_of(header.slice);
-    const auto report = job.reports.find(window);
-    if (report != job.reports.end() &&
-        (includes(report->second, id) || listed_in(report->second).contains(header.key.worker)))
-      continue;
-    if (job.reports.empty() || window > job.reports.rbegin()->first) break;
-    const auto tells = [worker = header.key.worker](const auto& later) {
-      simdjson::dom::array missed;
-      if (parse(later.second.published)["missed"].get(missed) != simdjson::SUCCESS) return false;
-      return std::any_of(missed.begin(), missed.end(),
-                         [&](simdjson::dom::element each) { return std::uint64_t{each} == worker; });
-    };
-    require(std::any_of(job.reports.upper_bound(window), job.reports.end(), tells), name, window,
-            "promise 3: no report tells that worker {}'s events were missed", header.key.worker);
-    windows.insert(window);
-  }
-  return windows.size();
-}
-
-void Oracle::check_refused() const {
-  for (const auto& [name, job] : jobs_) {
-    for (const auto& [slice, key] : job.refused) {
-      const auto report = job.reports.find(window_of(slice));
-      if (report == job.reports.end()) continue;
-      require(includes(report->second, {slice, key}) || listed_in(report->second).contains(key.worker), name,
-              window_of(slice), "promise 3: worker {}'s slice {} was refused, and it is not listed", key.worker,
-              slice % kSlicesPerWindow);
-    }
-  }
-}
-
-void Oracle::check_apart(const std::string& name) const {
-  for (const auto& [window, report] : jobs_.at(name).reports) {
-    std::map<WorkerId, int> doubled_slices;  // one may end and the next begin within a slice
-    const analysis::SealedWindow input = input_of(jobs_.at(name), report.manifest);
-    for (const std::vector<Blob>& slice : input.slices) {
-      std::set<WorkerId> active;
-      for (const Blob& blob : slice) {
-        const segment::Header header = segment::peek(blob.view());
-        if (header.events > 0 && !active.insert(header.key.worker).second) ++doubled_slices[header.key.worker];
-      }
-    }
-    const bool summed = std::ranges::any_of(doubled_slices, [](const auto& worker) { return worker.second > 2; });
-    require(!summed || !report.complete, name, window, "a complete report sums two launches");
-  }
-}
-
 void Oracle::check_acknowledged(const std::string& name, const Job& job) {
   for (const auto& [slice, key] : job.acknowledged) {
     const auto report = job.reports.find(window_of(slice));
@@ -260,19 +181,20 @@ analysis::SealedWindow Oracle::input_of(const Job& job, const cluster::Manifest&
 }
 
 bool Oracle::lacks_events(const Job& job, const std::vector<Blob>& slice, WorkerId worker, Life& life) {
-  bool introduced = false, real = false, continuing = false, dropped = false;
+  bool introduced = false, repeats_end = false, real = false, continuing = false, dropped = false;
   for (const Blob& blob : slice) {
     const segment::Header header = segment::peek(blob.view());
     if (header.key.worker != worker) continue;
     const auto recorded = job.recorded.find({header.slice, header.key});
     if (recorded == job.recorded.end()) {
-      introduced = true;
+      (header.final ? repeats_end : introduced) = true;
       continue;
     }
     real = true;
     continuing = continuing || !header.final;
     dropped = dropped || recorded->second.checksum != header.checksum;
   }
+  if (!real && repeats_end) life = Life::ended;
   if (!real) return life == Life::alive || (life == Life::unborn && !introduced);
   life = continuing ? Life::alive : Life::ended;
   return dropped;

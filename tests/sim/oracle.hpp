@@ -23,11 +23,15 @@ class Oracle {
   // Watches the ledger, and checks each report's place in its chain as it is committed.
   explicit Oracle(Stage& stage);
 
+  void opened(const std::string& job, segment::Key key, SliceId slice);
+  // A source that has yet to be let in may say that it has something for the slices from one to the other.
+  void introduced(const std::string& job, SliceId from, SliceId to);
   void recorded(const std::string& job, const segment::Header& header);
   // Also the notes that stand for dropped segments, and the empty ones that introduce a worker.
   void sent(const std::string& job, const Blob& segment);
   void acknowledged(const std::string& job, const segment::Header& header);
-  void refused(const std::string& job, const segment::Header& header);
+  // It is `in_time` unless its source began so late in the window that the cluster may not have heard of it.
+  void refused(const std::string& job, const segment::Header& header, bool in_time);
 
   const Reports& reports(const std::string& job) { return jobs_[job].reports; }
   // Whether each acknowledged segment's window has a report, or can no longer get one.
@@ -45,18 +49,27 @@ class Oracle {
   // Whatever the faults: the worker of a life that reports have counted is listed wherever its events are lacking,
   // until another life takes its place.
   void check_lives() const;
-  // Each worker with events that are neither counted nor listed is `missed` in a later report. Returns how many
-  // windows have such events. It holds where peers do not fail, and sources go on.
-  std::size_t check_missed(const std::string& name) const;
+  // Where peers do not fail: a worker whose refused events are neither counted nor listed is soon reported as `missed`,
+  // if its source and the reports go on. So is one whose window has no report at all.
+  void check_missed() const;
+  // No worker is listed without a cause. Peers that have been away cannot know in which windows a launch was refused.
+  void check_causes(bool peers_well) const;
   // Two launches that give no run are never summed in a complete report.
   void check_apart(const std::string& name) const;
 
  private:
   using SegmentId = std::pair<SliceId, segment::Key>;
+  struct Refusal {
+    Nanos at = 0;
+    bool in_time = false;
+  };
   struct Job {
+    std::map<segment::Key, SliceId> opened;
+    std::set<WindowId> claimed;
     std::map<SegmentId, segment::Header> recorded;
     std::map<SegmentId, Blob> sent;
-    std::set<SegmentId> acknowledged, refused;
+    std::set<SegmentId> acknowledged;
+    std::map<SegmentId, Refusal> refused;
     Reports reports;
     WindowId excused_through = 0;
   };
@@ -71,6 +84,12 @@ class Oracle {
   static std::set<std::uint64_t> listed_in(const Report& report);
   static bool includes(const Report& report, const SegmentId& id);
   static bool ran_since(const Job& job, Incarnation process, WindowId window);
+  static bool is_counted_whole(const Job& job, const SegmentId& id);
+  // Whether all that the worker recorded in the window is counted, and no life of it can be thought to lack any.
+  static bool is_accounted_for(const Job& job, WindowId window, WorkerId worker);
+  static bool has_one_process(const Job& job);
+  // Whether a launch began in the window, or any worker lost events there or ran twice.
+  static bool was_contested(const Job& job, WindowId window);
   static void check_contents(const Job& job);
   static void check_replay(const Job& job);
 

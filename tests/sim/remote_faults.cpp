@@ -195,10 +195,14 @@ Faults::Undo Faults::end_worker() {
   const std::vector<WorkerId> running = victim.source.lock()->running();
   if (running.empty()) return nullptr;
   const WorkerId worker = random_.pick(running);
-  return for_a_while(victim, [this, worker, job = victim.job.name](Source& source, bool on) {
-    stage_.tell("{}'s worker {} {}", job, worker, on ? "ends" : "opens again");
-    on ? source.end(worker) : source.open(worker);
-  });
+  const bool ends = !random_.one_in(4);
+  stage_.tell("{}'s worker {} {}", victim.job.name, worker, ends ? "ends" : "is abandoned");
+  ends ? victim.source.lock()->end(worker) : victim.source.lock()->abandon(worker);
+  return [this, victim, worker] {
+    if (victim.source.expired()) return;
+    stage_.tell("{}'s worker {} opens again", victim.job.name, worker);
+    victim.source.lock()->open(worker);
+  };
 }
 
 // It outlasts the process's restarts. Within the grace, it also outlasts the faults.
@@ -211,6 +215,13 @@ Faults::Undo Faults::keep_late() {
   };
   set(random_.between(0, 10 * kSecond));
   return [set, victim] { set(std::min(victim.job.lateness[victim.process], 5 * kSecond)); };
+}
+
+void Faults::keep_to_sources() {
+  keep_to_launches();
+  kinds_.insert(kinds_.end(), {&Faults::keep_late, &Faults::keep_late, &Faults::delay_source, &Faults::end_source,
+                               &Faults::end_worker});
+  longest_ = random_.between(1, 12) * kSecond;
 }
 
 void Faults::keep_to_launches() {

@@ -25,7 +25,8 @@ class Run {
   // Returns a fingerprint of all that happened. Throws Violation.
   std::uint64_t play() {
     if (launches_only_) faults_.keep_to_launches();
-    if (singly_ || launches_only_) await("the peers to start", [&] { return cluster_.all_ready(); });
+    if (sources_only_) faults_.keep_to_sources();
+    if (singly_ || peers_well()) await("the peers to start", [&] { return cluster_.all_ready(); });
     stage_.world.run_for(stage_.random.between(0, kSecond));
     if (singly_) stage_.world.run_for(kWindowLength - stage_.world.now() % kWindowLength);  // for a whole first window
     for (Job& job : cluster_.jobs) job.begin_run();
@@ -59,6 +60,8 @@ class Run {
     });
     oracle_.check_reports();
     oracle_.check_lives();
+    oracle_.check_causes(peers_well());
+    if (peers_well()) oracle_.check_missed();
     if (launches_only_) oracle_.check_refused();
     for (const Job& job : cluster_.jobs) {
       if (launches_only_ && !job.named) oracle_.check_apart(job.name);
@@ -67,6 +70,8 @@ class Run {
   }
 
  private:
+  bool peers_well() const { return launches_only_ || sources_only_; }
+
   void tick() {
     stage_.world.run_for(stage_.random.between(kTick / 2, 3 * kTick / 2));
     settled_ = faults_.operate();
@@ -117,9 +122,10 @@ class Run {
   Stage stage_;
   const bool singly_ = stage_.random.one_in(5);
   const bool launches_only_ = !singly_ && stage_.random.one_in(6);
+  const bool sources_only_ = !singly_ && !launches_only_ && stage_.random.one_in(6);
   // A few runs are long enough to close silent jobs, trim spans, and leave holes between them.
   const int pace_ = stage_.random.one_in(100) ? static_cast<int>(stage_.random.between(5, 40)) : 1;
-  Cluster cluster_{stage_, !singly_ && !launches_only_ && stage_.random.one_in(3)};
+  Cluster cluster_{stage_, !singly_ && !peers_well() && stage_.random.one_in(3)};
   Oracle& oracle_ = cluster_.oracle;
   Faults faults_{cluster_, singly_, pace_};
   bool settled_ = false;  // as of the last tick

@@ -1,0 +1,155 @@
+// The oracle's checks of who is listed, against the lives that sources recorded.
+#include <algorithm>
+
+#include "segment/incarnation.hpp"
+#include "sim/require.hpp"
+
+namespace holdup::sim {
+namespace {
+
+// For a source to tell the cluster of a refusal, and then for the window that takes the news to be sealed.
+constexpr Nanos kTimeToTell = kSecond;
+
+bool tells_of_missed(const Oracle::Report& report, WorkerId worker) {
+  simdjson::dom::array missed;
+  if (parse(report.published)["missed"].get(missed) != simdjson::SUCCESS) return false;
+  return std::any_of(missed.begin(), missed.end(),
+                     [&](simdjson::dom::element each) { return std::uint64_t{each} == worker; });
+}
+
+}  // namespace
+
+void Oracle::check_lives() const {
+  for (const auto& [name, job] : jobs_) {
+    std::map<WorkerId, std::set<Incarnation>> latest;  // that were counted in one slice
+    WindowId last = 0;
+    for (const auto& [window, report] : job.reports) {
+      if (std::exchange(last, window) != window - 1) latest.clear();
+      std::erase_if(latest,
+                    [&report = report](const auto& life) { return life.first >= report.manifest.spec.workers; });
+      const std::set<std::uint64_t> listed = listed_in(report);
+      for (SliceId slice = first_slice(window); slice < first_slice(window + 1); ++slice) {
+        std::map<WorkerId, std::set<Incarnation>> counted;
+        std::vector<segment::Key> lacking;
+        for (auto each = job.recorded.lower_bound({slice, {}});
+             each != job.recorded.end() && each->first.first == slice; ++each) {
+          const segment::Key& key = each->first.second;
+          includes(report, each->first) ? void(counted[key.worker].insert(key.incarnation)) : lacking.push_back(key);
+        }
+        for (const auto& [worker, incarnations] : counted) latest[worker] = incarnations;
+        for (const segment::Key& key : lacking) {
+          require(!latest[key.worker].contains(key.incarnation) || listed.contains(key.worker), name, window,
+                  "promise 3: worker {} was known to run, lacks slice {}, and is not listed", key.worker,
+                  slice % kSlicesPerWindow);
+        }
+      }
+    }
+  }
+}
+
+void Oracle::check_missed() const {
+  for (const auto& [name, job] : jobs_) {
+    for (const auto& [id, refusal] : job.refused) {
+      const WindowId window = window_of(id.first);
+      const WorkerId worker = id.second.worker;
+      const auto report = job.reports.find(window);
+      if (report != job.reports.end() && (includes(report->second, id) || listed_in(report->second).contains(worker))) {
+        continue;
+      }
+      const WindowId told_by = window_at(refusal.at + kTimeToTell) + 1;
+      const auto due = job.reports.lower_bound(told_by);
+      if (due == job.reports.end() || !ran_since(job, id.second.incarnation, told_by)) continue;
+      const auto tells = [&](const auto& later) { return tells_of_missed(later.second, worker); };
+      require(std::any_of(job.reports.upper_bound(window), std::next(due), tells), name, window,
+              "promise 3: no report tells that worker {}'s events were missed", worker);
+    }
+  }
+}
+
+void Oracle::check_causes(bool peers_well) const {
+  for (const auto& [name, job] : jobs_) {
+    for (const auto& [window, report] : job.reports) {
+      std::map<WorkerId, bool> listed;  // and whether as refused
+      for (const simdjson::dom::element entry : parse(report.published)["missing"]) {
+        listed[std::uint64_t{entry["worker"]}] = std::string_view(entry["reason"]) == "refused";
+      }
+      for (const auto& [worker, as_refused] : listed) {
+        require(as_refused ? !peers_well || was_contested(job, window) : !is_accounted_for(job, window, worker), name,
+                window, "promise 3: worker {} is listed as {} for no cause", worker,
+                as_refused ? "refused" : "lacking");
+      }
+    }
+  }
+}
+
+bool Oracle::is_counted_whole(const Job& job, const SegmentId& id) {
+  const auto report = job.reports.find(window_of(id.first));
+  return report != job.reports.end() && includes(report->second, id) &&
+         segment::peek(job.sent.at(id).view()).checksum == job.recorded.at(id).checksum;
+}
+
+bool Oracle::is_accounted_for(const Job& job, WindowId window, WorkerId worker) {
+  std::set<Incarnation> unended;
+  for (const auto& [key, slice] : job.opened) {
+    if (key.worker == worker && window_of(slice) <= window) unended.insert(key.incarnation);
+  }
+  if (unended.empty()) return false;
+  for (const auto& [id, header] : job.recorded) {
+    if (window_of(id.first) > window) break;
+    if (header.key.worker != worker) continue;
+    const bool whole = is_counted_whole(job, id);
+    if (!whole && window_of(id.first) == window) return false;
+    if (whole && header.final) unended.erase(header.key.incarnation);
+  }
+  if (unended.empty()) return has_one_process(job);
+  return unended.size() == 1 && job.recorded.contains({first_slice(window), {worker, *unended.begin()}}) &&
+         job.recorded.contains({first_slice(window + 1) - 1, {worker, *unended.begin()}});
+}
+
+// A job that has only ever had one process is the same launch in each of its generations.
+bool Oracle::has_one_process(const Job& job) {
+  const auto is_first = [&](const auto& life) {
+    return segment::same_process(life.first.incarnation, job.opened.begin()->first.incarnation);
+  };
+  return std::ranges::all_of(job.opened, is_first);
+}
+
+bool Oracle::was_contested(const Job& job, WindowId window) {
+  std::map<std::pair<SliceId, WorkerId>, int> lives;
+  for (auto each = job.recorded.lower_bound({first_slice(window) - 1, {}});
+       each != job.recorded.end() && window_of(each->first.first) <= window; ++each) {
+    if (!is_counted_whole(job, each->first) || ++lives[{each->first.first, each->first.second.worker}] > 1) return true;
+  }
+  return job.claimed.contains(window);
+}
+
+void Oracle::check_refused() const {
+  for (const auto& [name, job] : jobs_) {
+    for (const auto& [id, refusal] : job.refused) {
+      const auto& [slice, key] = id;
+      const auto report = job.reports.find(window_of(slice));
+      if (!refusal.in_time || report == job.reports.end()) continue;
+      require(includes(report->second, {slice, key}) || listed_in(report->second).contains(key.worker), name,
+              window_of(slice), "promise 3: worker {}'s slice {} was refused, and it is not listed", key.worker,
+              slice % kSlicesPerWindow);
+    }
+  }
+}
+
+void Oracle::check_apart(const std::string& name) const {
+  for (const auto& [window, report] : jobs_.at(name).reports) {
+    std::map<WorkerId, int> doubled_slices;  // one may end and the next begin within a slice
+    const analysis::SealedWindow input = input_of(jobs_.at(name), report.manifest);
+    for (const std::vector<Blob>& slice : input.slices) {
+      std::set<WorkerId> active;
+      for (const Blob& blob : slice) {
+        const segment::Header header = segment::peek(blob.view());
+        if (header.events > 0 && !active.insert(header.key.worker).second) ++doubled_slices[header.key.worker];
+      }
+    }
+    const bool summed = std::ranges::any_of(doubled_slices, [](const auto& worker) { return worker.second > 2; });
+    require(!summed || !report.complete, name, window, "a complete report sums two launches");
+  }
+}
+
+}  // namespace holdup::sim
