@@ -62,13 +62,16 @@ Response serve_own_pin(const Call& call, const PinId& id) {
   if (!file) throw Refusal(Code::not_found, "this peer has no such pinned bundle");
   return bundle_response(id.windows(), [&pins = call.services.pins, id, file, scanner = traces::BundleScanner(),
                                         offset = std::uint64_t{0}, slot = call.services.streams.take()]() mutable {
-    const Blob part = file->read(offset, kMiB);
-    offset += part.size();
-    if (part.size() == 0 ? !scanner.ended() : !scanner.scan(part.view())) {
+    try {
+      const Blob part = file->read(offset, kMiB);
+      offset += part.size();
+      if (part.size() == 0 ? !scanner.ended() : !scanner.scan(part.view()))
+        throw Error("this peer's copy of the pin is damaged");
+      return part.size() == 0 ? std::nullopt : std::optional(part);
+    } catch (const Error&) {
       pins.drop_damaged(id);
-      throw Error("this peer's copy of the pin is damaged");
+      throw;
     }
-    return part.size() == 0 ? std::nullopt : std::optional(part);
   });
 }
 

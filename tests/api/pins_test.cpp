@@ -1,5 +1,7 @@
 #include <fmt/format.h>
 
+#include <sys/stat.h>
+
 #include <fstream>
 
 #include "api/fixture.hpp"
@@ -244,6 +246,18 @@ TEST_F(AgedOut, ADamagedPinIsNeitherCopiedNorCounted) {
     for (const TestPeer* peer : {&bad, &fresh})
       EXPECT_TRUE(download(*peer, query(15, 22) + "&local=1").bytes == while_held);
   }
+}
+
+TEST_F(AgedOut, APinThatCannotBeReadIsCopiedAgain) {
+  const std::string name = PinId::of("j", {kStart + 15, kStart + 22}).file_name();
+  TestPeer bad{kGiB};
+  bad.restart([&] { ASSERT_EQ(mkfifo((bad.directory.path() / "incidents" / "bundles" / name).c_str(), S_IRWXU), 0); });
+  ASSERT_EQ(pins_on(bad), 1);
+  EXPECT_THROW(download(bad, query(15, 22) + "&local=1"), Error);
+  ASSERT_EQ(pins_on(bad), 0);
+  introduce_all({&keeper, &bad});
+  ASSERT_TRUE(eventually([&] { return pins_on(bad) == 1; }));
+  EXPECT_TRUE(download(bad, query(15, 22) + "&local=1").bytes == while_held);
 }
 
 TEST(Pinner, PeersWithNoQuotaAreNobodysKeepers) {
