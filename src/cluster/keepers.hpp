@@ -7,6 +7,8 @@ namespace holdup::cluster {
 
 inline constexpr std::uint32_t kRecallReports = 256;
 inline constexpr std::uint32_t kListedJobs = 512;
+// Work on a small job is mostly waiting for round trips and syncs.
+inline constexpr std::size_t kJobsAtOnce = 16;
 inline constexpr Nanos kRecallTimeout = 3 * kSecond;
 
 // The peers that may have reports, this one included: all but those that were removed, or given up and not seen since.

@@ -39,9 +39,14 @@ struct Health {
   bool repairing = false;  // as it sees the cluster, another failure is not safe yet
   std::string pin_trouble;
   std::vector<StreamId> no_room_for;  // those whose sources it has lately turned away, in order
+  // It has evicted the windows through this one, or soon will. 0 while it has room; omitted by earlier releases.
+  std::optional<WindowId> doomed;
+  WindowId oldest = 0;            // that it has any events of, or 0
+  bool hands_over = false;        // two others keep those for longer, so its copies of them do not count
+  bool evicted_too_soon = false;  // some, before those others had them
   MSGPACK_DEFINE(boot, following, accepting, current, ready, drained, archived, damaged, slow_disk, repaired, stalled,
                  most_stalled, decoding_wait, why_not_ready, drain_awaits, disk_full, engine, regained, compared,
-                 repairing, pin_trouble, no_room_for)
+                 repairing, pin_trouble, no_room_for, doomed, oldest, hands_over, evicted_too_soon)
 };
 
 // One window's analysis.

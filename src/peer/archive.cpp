@@ -13,8 +13,8 @@ using cluster::kRecallTimeout;
 
 constexpr std::size_t kRecallBytes = 4 * kMiB;
 constexpr Nanos kRetryPause = 250 * kMillisecond;
-// Past this its reports are stale, and the ledger must not keep them for it.
-constexpr Nanos kLongestSave = 5 * kSecond;
+// Past these its reports are stale, and the ledger must not keep them for it. A round has a sync for each job.
+constexpr Nanos kLongestSync = 5 * kSecond, kLongestRound = 20 * kSecond;
 
 // The ledger's reports that follow on from `last`.
 std::vector<store::Published> following(const cluster::Job& job, WindowId last) {
@@ -110,22 +110,27 @@ void Archive::note_evicted(const std::vector<store::ReportStore::Range>& jobs) {
 
 void Archive::fall_behind() {
   context_.roll.own_health().current = false;
-  ++lapses_;
+  note_lapse();
 }
 
 wire::Task<> Archive::watch_saves() {
-  for (;;) {
+  for (std::uint64_t syncs = 0;;) {
     co_await wire::sleep(context_.loop, kRetryPause);
-    if (stuck_on_disk()) context_.roll.own_health().current = false;
+    const std::uint64_t before = std::exchange(syncs, store_.usage().syncs);
+    if (before != syncs && syncing_since_) syncing_since_ = context_.loop.now();
+    if (stuck_on_disk() || (syncing_since_ && context_.loop.now() > round_began_ + kLongestRound)) {
+      context_.roll.own_health().current = false;
+      stalled_ = true;
+    }
   }
 }
 
-bool Archive::stuck_on_disk() const { return saving_since_ && context_.loop.now() > *saving_since_ + kLongestSave; }
+bool Archive::stuck_on_disk() const { return syncing_since_ && context_.loop.now() > *syncing_since_ + kLongestSync; }
 
 wire::Task<> Archive::keep_up() {
   cluster::Health& health = context_.roll.own_health();
   ledger::Revision compared = 0;  // every job's last report as of this revision is known to be the one held
-  for (;;) {
+  for (bool just_caught_up = false;;) {
     while (!context_.mirror.loaded()) co_await context_.mirror.changed(kSecond);
     auto mending = store_.mending();
     std::erase_if(mending, [&](const auto& job) { return context_.ledger().job(job.first) != nullptr; });
@@ -142,7 +147,8 @@ wire::Task<> Archive::keep_up() {
     const bool lacking = may_lack_forgotten_;
     const ledger::Revision revision = context_.ledger().revision;
     std::vector<store::Published> batch;
-    std::vector<std::string> behind;
+    std::map<std::string, WindowId> behind;  // with their heads
+    round_began_ = context_.loop.now();
     for (const auto& [name, job] : context_.ledger().jobs) {
       const WindowId last = last_held(name);
       if (last == job.head && job.head_revision > compared && job.reports.contains(last) && store_.range(name)) {
@@ -150,24 +156,23 @@ wire::Task<> Archive::keep_up() {
       }
       if (last >= job.head) continue;
       std::vector<store::Published> reports = following(job, last);
-      if (reports.empty()) behind.push_back(name);
+      if (reports.empty()) behind.emplace(name, job.head);
       // A job that runs again after all its reports have aged out needs the last of them to replay the next.
       if (!reports.empty() && !store_.range(name) && job.reports.contains(last)) batch.push_back(*job.reports.at(last));
       std::ranges::move(reports, std::back_inserter(batch));
     }
-    if (!behind.empty()) fall_behind();
-    for (const std::string& name : behind) {
-      std::vector<store::Published> reports = co_await recall_next(name);
-      std::ranges::move(reports, std::back_inserter(batch));
-    }
+    // The ledger keeps reports only for peers that are current, so it has dropped more while this one caught up.
+    if (!behind.empty()) just_caught_up ? note_lapse() : fall_behind();
+    const bool whole = co_await recall_missing(behind, batch);
 
     const bool stuck = batch.empty() && (lacking || !behind.empty());
-    const Nanos began = context_.loop.now();
-    saving_since_ = began;
+    syncing_since_ = context_.loop.now();
     const bool saved = co_await save(std::move(batch));
-    saving_since_.reset();
-    // After a long save, later reports are waiting.
-    health.current = saved && behind.empty() && !lacking && context_.loop.now() <= began + kLongestSave;
+    syncing_since_.reset();
+    // After a long round, later reports are waiting.
+    const bool prompt = !std::exchange(stalled_, false) && context_.loop.now() <= round_began_ + kLongestRound;
+    health.current = saved && whole && !lacking && prompt;
+    just_caught_up = health.current && !behind.empty();
     emptied_ = emptied_ && !health.current;
     if (saved) compared = revision;
     if (health.current) health.archived = revision;
@@ -177,6 +182,23 @@ wire::Task<> Archive::keep_up() {
       co_await context_.mirror.changed(kSecond);
     }
   }
+}
+
+wire::Task<bool> Archive::recall_missing(std::map<std::string, WindowId> heads, std::vector<store::Published>& batch) {
+  const auto recall_job = [&](std::string name, WindowId head) -> wire::Task<bool> {
+    std::vector<store::Published> reports = co_await recall_next(name);
+    if (reports.empty()) co_return false;
+    if (const cluster::Job* job = context_.ledger().job(name))
+      std::ranges::move(following(*job, reports.back().window), std::back_inserter(reports));
+    const bool whole = reports.back().window >= head;
+    std::ranges::move(reports, std::back_inserter(batch));
+    co_return whole;
+  };
+  std::vector<wire::Task<bool>> jobs;
+  jobs.reserve(heads.size());
+  for (const auto& [name, head] : heads) jobs.push_back(recall_job(name, head));
+  const std::vector<bool> whole = co_await wire::gather(context_.loop, std::move(jobs), cluster::kJobsAtOnce);
+  co_return std::ranges::count(whole, false) == 0;
 }
 
 wire::Task<std::vector<store::Published>> Archive::recall_next(std::string job) {

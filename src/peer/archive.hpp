@@ -26,6 +26,7 @@ class Archive {
   wire::Task<cluster::Recall::Reply> recall(cluster::Recall request);
   wire::Task<cluster::Recall::Reply> list_jobs(cluster::Recall request, cluster::Recall::Reply reply);
   void note_change();
+  void note_lapse() { ++lapses_; }
   void fall_behind();
   wire::Task<> keep_up();
   wire::Task<> watch_saves();
@@ -33,6 +34,8 @@ class Archive {
   void check_ledger();
   void refuse_for_lacking(WindowId window);
   WindowId last_held(const std::string& job) const;
+  // Adds what it can get of these jobs' next reports to the batch. Returns whether they reach those windows.
+  wire::Task<bool> recall_missing(std::map<std::string, WindowId> heads, std::vector<store::Published>& batch);
   // The job's next reports from other peers; none if the peers that may have them do not answer.
   wire::Task<std::vector<store::Published>> recall_next(std::string job);
   // Fetches what other peers have of the jobs that the ledger has forgotten. Returns whether it has all of that now.
@@ -49,7 +52,9 @@ class Archive {
   bool may_lack_forgotten_ = false;
   bool emptied_ = store_.jobs().empty();  // and it has not caught up yet
   std::uint64_t lapses_ = 0;
-  std::optional<Nanos> saving_since_;
+  Nanos round_began_ = 0;
+  std::optional<Nanos> syncing_since_;  // while it saves: when it last got any further
+  bool stalled_ = false;                // in this round
   wire::Scope scope_;
 };
 

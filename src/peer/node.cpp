@@ -12,6 +12,7 @@
 #include "holder/scout.hpp"
 #include "peer/archive.hpp"
 #include "peer/backfill.hpp"
+#include "peer/handover.hpp"
 #include "peer/membership.hpp"
 #include "peer/repair.hpp"
 #include "peer/retrieval.hpp"
@@ -149,6 +150,7 @@ struct Node::Impl {
 
   Archive archive{context, reports};
   Backfill backfill{context, reports, archive};
+  Handover handover{context, segments};
   Repair repair{context, reports};
   Membership membership{context};
   Retrieval retrieval{context, segments, exchange};

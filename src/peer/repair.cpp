@@ -1,16 +1,12 @@
 #include "peer/repair.hpp"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 #include <queue>
 
-#include "assembler/stock.hpp"
+#include "peer/doubling.hpp"
 
 namespace holdup::peer {
 namespace {
-
-using assembler::Stock;
 
 constexpr Nanos kCheckEvery = 200 * kMillisecond;
 // A restart is usually over by then, with its disk intact.
@@ -18,8 +14,6 @@ constexpr Nanos kSettleFor = 10 * kSecond;
 constexpr Nanos kRetryAfter = 3 * kSecond;
 // A pass can be long, so it is begun again only when one window has failed for this long.
 constexpr Nanos kRetryWindowFor = 10 * kSecond;
-// Copying a window up to this size is mostly waiting for syncs, which its slices share if they go side by side.
-constexpr std::uint64_t kSmallWindowEvents = 1'000'000;
 
 bool in_unsealed_span(const cluster::Context& context, const std::function<bool(const wire::Seat&)>& matches) {
   const cluster::LedgerState& ledger = context.ledger();
@@ -96,7 +90,9 @@ bool Repair::passed_somewhere() const {
 bool Repair::events_doubled() const { return passed_somewhere() && !lost_seats() && pins_doubled(); }
 
 bool Repair::under_way() const {
-  return !never_had_a_job() && !(events_doubled() && reports_compared(live_disks(context_)));
+  const Disks all = live_disks(context_);
+  const auto too_soon = [&](const LiveDisk& disk) { return context_.roll.health(disk.peer)->evicted_too_soon; };
+  return !never_had_a_job() && !(events_doubled() && reports_compared(all) && std::ranges::none_of(all, too_soon));
 }
 
 // Of the peers that count copies by these rules and are able to, a near one if there is any.
@@ -104,7 +100,7 @@ bool Repair::first_in_line() const {
   std::vector<wire::Address> line;
   for (const LiveDisk& disk : live_disks(context_)) {
     const cluster::Health health = *context_.roll.health(disk.peer);
-    if (health.compared && health.current && health.following) line.push_back(disk.peer);
+    if (health.compared && health.following) line.push_back(disk.peer);
   }
   std::ranges::stable_partition(line, [&](const wire::Address& peer) { return context_.roll.near(peer); });
   return !line.empty() && line.front() == context_.self.peer;
@@ -194,8 +190,7 @@ wire::Task<> Repair::keep_repairing() {
 wire::Task<> Repair::keep_draining() {
   for (;;) {
     co_await wire::sleep(context_.loop, kCheckEvery);
-    if (!context_.mirror.fresh() || !context_.roll.own_health().current) continue;
-    if (!draining() || still_seated() || drain_.holds()) continue;
+    if (!context_.mirror.fresh() || !draining() || still_seated() || drain_.holds()) continue;
     drain_ = begin_pass(true);
     drain_began_ = context_.ledger().revision;
     const bool needed = co_await double_needed(drain_);
@@ -205,28 +200,36 @@ wire::Task<> Repair::keep_draining() {
 }
 
 wire::Task<bool> Repair::double_needed(Pass& pass) {
-  std::vector<cluster::Ref<cluster::Manifest>> manifests;
+  using Manifests = std::vector<cluster::Ref<cluster::Manifest>>;
+  const auto double_job = [&](Manifests manifests) -> wire::Task<bool> {
+    bool all = true;
+    for (const auto& manifest : manifests) {
+      pass.review(live_disks(context_, pass.staying_only));
+      const DoublingTerms terms{.needed = true, .staying_only = pass.staying_only};
+      const Doubling outcome = co_await double_window(context_, *manifest, terms);
+      all = all && outcome != Doubling::failed;
+    }
+    co_return all;
+  };
+  std::vector<wire::Task<bool>> jobs;
   for (const auto& [name, job] : context_.ledger().jobs) {
+    Manifests manifests;
     for (const auto& [window, manifest] : job.manifests) {
       if (job.needed_from() && window >= *job.needed_from()) manifests.push_back(manifest);
     }
+    jobs.push_back(double_job(std::move(manifests)));
   }
-  bool all = true;
-  for (const auto& manifest : manifests) {
-    const Outcome outcome = co_await double_window(*manifest, pass, true);
-    all = all && outcome != Outcome::failed;
-  }
-  co_return all;
+  const std::vector<bool> doubled = co_await wire::gather(context_.loop, std::move(jobs), cluster::kJobsAtOnce);
+  co_return std::ranges::count(doubled, false) == 0;
 }
 
 // All jobs go together, newest first, so that no copy is made only to be evicted for another job's.
 wire::Task<bool> Repair::double_retained(Pass& pass) {
-  const cluster::Health& health = context_.roll.own_health();
-  for (const ledger::Revision began = context_.ledger().revision; health.archived < began;) {
-    if (!health.current) co_return false;
-    co_await wire::sleep(context_.loop, kCheckEvery);
-  }
-  // This peer may keep fewer reports than others.
+  // This peer may keep fewer reports than others, or be draining because it can save none.
+  const auto has_all_so_far = [&, began = context_.ledger().revision](const LiveDisk& disk) {
+    return context_.roll.health(disk.peer)->archived >= began;
+  };
+  while (std::ranges::none_of(live_disks(context_), has_all_so_far)) co_await wire::sleep(context_.loop, kCheckEvery);
   const auto catalog = co_await cluster::list_reports(context_, peers_of(live_disks(context_)));
   if (!catalog) co_return false;
   std::priority_queue<std::pair<WindowId, std::string>> next;
@@ -236,12 +239,15 @@ wire::Task<bool> Repair::double_retained(Pass& pass) {
   for (Nanos progress_at = context_.loop.now(); !next.empty();) {
     const auto [window, job] = next.top();
     const Nanos began = context_.loop.now();
-    const auto found = co_await find_report(job, window, catalog->at(job));
-    Outcome outcome = found ? Outcome::doubled : Outcome::failed;
-    if (found && !found->empty())
-      outcome = co_await double_window(unpack<cluster::Manifest>(found->front().manifest), pass, false);
-    if (outcome == Outcome::aged_out) break;
-    if (outcome == Outcome::failed) {
+    const auto found = co_await find_report(context_, job, window, catalog->at(job));
+    Doubling outcome = found ? Doubling::doubled : Doubling::failed;
+    pass.review(live_disks(context_, pass.staying_only));
+    if (found && !found->empty()) {
+      const auto manifest = unpack<cluster::Manifest>(found->front().manifest);
+      outcome = co_await double_window(context_, manifest, {.staying_only = pass.staying_only});
+    }
+    if (outcome == Doubling::aged_out) break;
+    if (outcome == Doubling::failed) {
       if (!pass.disks || began > progress_at + kRetryWindowFor) co_return false;
       co_await wire::sleep(context_.loop, kCheckEvery);
       continue;
@@ -253,75 +259,6 @@ wire::Task<bool> Repair::double_retained(Pass& pass) {
     progress_at = context_.loop.now();
   }
   co_return true;
-}
-
-wire::Task<std::optional<std::vector<store::Published>>> Repair::find_report(std::string job, WindowId window,
-                                                                             std::set<cluster::Holding> holdings) {
-  std::vector<wire::Address> sources;
-  for (const cluster::Holding& holding : holdings) {
-    if (holding.first <= window && window <= holding.last) sources.push_back(holding.peer);
-  }
-  std::ranges::stable_partition(sources, [&](const wire::Address& peer) { return peer == context_.self.peer; });
-  const cluster::Recall request{{}, job, window - 1, 1};
-  bool all_heard = true;
-  for (const wire::Address& source : sources) {
-    auto reply = co_await cluster::recall(context_, source, request);
-    if (reply && !reply->reports.empty() && reply->reports.front().window == window)
-      co_return std::move(reply->reports);
-    all_heard = all_heard && reply && !reply->emptied;
-  }
-  if (!all_heard) co_return std::nullopt;
-  co_return std::vector<store::Published>();
-}
-
-wire::Task<Repair::Outcome> Repair::double_window(cluster::Manifest manifest, Pass& pass, bool needed) {
-  const WindowId window = manifest.spec.window;
-  pass.review(live_disks(context_, pass.staying_only));
-  const auto listings =
-      co_await assembler::take_stock(context_, peers_of(live_disks(context_)), manifest.stream, window);
-  if (!listings) co_return Outcome::failed;
-  const auto holds_only_later = [&](const auto& listing) {
-    return window < window_of(listing.second.oldest != 0 ? listing.second.oldest : listing.second.evicted_through);
-  };
-  if (!needed && std::ranges::all_of(*listings, holds_only_later)) co_return Outcome::aged_out;
-
-  std::vector<wire::Address> targets;
-  std::set<wire::Address> leaving;
-  int staying = 0;
-  for (const auto& [peer, listing] : *listings) {
-    if (context_.ledger().peers.at(peer)->duty != cluster::Duty::active) {
-      if (pass.staying_only) leaving.insert(peer);
-      continue;
-    }
-    ++staying;
-    // A peer has no use for what is older than it has evicted, unless that was for a full disk, which must be waited
-    // out.
-    const bool full = context_.roll.health(peer).value_or(cluster::Health{}).disk_full;
-    if (needed || full || listing.evicted_through < first_slice(window)) targets.push_back(peer);
-  }
-  if (staying < 2) co_return Outcome::failed;
-  if (targets.empty()) co_return Outcome::aged_out;
-  const auto double_slice = [&](SliceId slice) -> wire::Task<bool> {
-    // Peers that drain together choose alike. Those that keep events the longest come first.
-    std::vector<wire::Address> order = targets;
-    std::ranges::rotate(order, order.begin() + slice % std::ssize(order));
-    std::ranges::stable_sort(order, {}, [&](const wire::Address& peer) { return listings->at(peer).evicted_through; });
-    const cluster::SliceManifest wanted = manifest.slice(slice);
-    Stock stock(slice, *listings);
-    stock.keep_only(wanted.keys);
-    const Stock::Doubled doubled = co_await stock.double_up(context_, manifest.stream, order, leaving);
-    // A segment that nobody listed may have its only copy on a peer that is away.
-    if (needed && stock.entries().size() < wanted.keys.size()) co_return false;
-    co_return doubled == Stock::Doubled::yes || (order.size() == 1 && stock.doubled_or_on(order.front(), leaving));
-  };
-  const SliceId at_once = manifest.events <= kSmallWindowEvents ? kSlicesPerWindow : 1;
-  for (SliceId first = first_slice(window); first < first_slice(window + 1); first += at_once) {
-    std::vector<wire::Task<bool>> copies;
-    for (SliceId slice = first; slice < first + at_once; ++slice) copies.push_back(double_slice(slice));
-    const std::vector<bool> doubled = co_await wire::gather(context_.loop, std::move(copies));
-    if (std::ranges::count(doubled, false) > 0) co_return Outcome::failed;
-  }
-  co_return Outcome::doubled;
 }
 
 }  // namespace holdup::peer

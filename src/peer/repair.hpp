@@ -28,8 +28,6 @@ class Repair {
   void note_pins_doubled(std::uint64_t lineup) { pins_doubled_ = lineup; }
 
  private:
-  enum class Outcome { doubled, aged_out, failed };
-
   // One pass over all retained windows. What it shows stays true while only new peers are added.
   struct Pass {
     std::optional<Disks> disks;  // nothing once one of them has been lost, or one that it did not hear is back
@@ -65,10 +63,6 @@ class Repair {
 
   wire::Task<bool> double_needed(Pass& pass);
   wire::Task<bool> double_retained(Pass& pass);
-  // That report alone, or none if it has aged out. Nothing if a peer that may have it does not say.
-  wire::Task<std::optional<std::vector<store::Published>>> find_report(std::string job, WindowId window,
-                                                                       std::set<cluster::Holding> holdings);
-  wire::Task<Outcome> double_window(cluster::Manifest manifest, Pass& pass, bool needed);
 
   cluster::Context& context_;
   store::ReportStore& reports_;

@@ -193,6 +193,7 @@ struct ReportStore::Impl {
     job.chunks.back().bytes += records.size();
     job.bytes += records.size();
     job.last = last;
+    ++syncs;
     if (mending.contains(first.job) && mending.at(first.job) <= last) mending.erase(first.job);
     bytes += records.size();
     return reports;
@@ -269,7 +270,7 @@ struct ReportStore::Impl {
   std::mutex disk_mutex, mutex;
   Jobs jobs;
   std::map<std::string, WindowId> mending;  // the last report that each had before it was damaged
-  std::uint64_t bytes = 0;
+  std::uint64_t bytes = 0, syncs = 0;
   WindowId evicted_through = 0;
   std::set<std::string> shortened;  // by damage, since their last append; under the first mutex
 };
@@ -364,7 +365,7 @@ void ReportStore::stop_mending(const std::string& job) {
 
 ReportStore::Usage ReportStore::usage() const {
   const std::scoped_lock lock(impl_->mutex);
-  return {impl_->bytes, impl_->retention.bytes, impl_->evicted_through};
+  return {impl_->bytes, impl_->retention.bytes, impl_->evicted_through, impl_->syncs};
 }
 
 }  // namespace holdup::store

@@ -43,6 +43,7 @@ class ReportStore {
   struct Usage {
     std::uint64_t bytes = 0, budget_bytes = 0;
     WindowId evicted_through = 0;  // the last report of any job that has been evicted altogether
+    std::uint64_t syncs = 0;       // by `append`
   };
 
   // Recovers, and syncs, each job's newest file up to the first report that is damaged; `read` checks the older ones.

@@ -135,7 +135,10 @@ std::vector<LogEntry> SegmentLog::recover() {
     const auto index = disk_.open(index_name(number_));
     index_bytes_ = index->size();
     auto entries = decode_table(index->read(0, index_bytes_).view(), number_, kIndexOffset);
-    if (!entries.empty() && bears_out(entries)) return entries;
+    if (!entries.empty() && bears_out(entries)) {
+      trim_to(entries);
+      return entries;
+    }
   } catch (const Error& error) {
     spdlog::warn("{}", error.what());
   }
@@ -184,7 +187,16 @@ void SegmentLog::write(std::span<LogEntry> entries, std::span<const Blob> segmen
 
 void SegmentLog::sync() { file_->sync(); }
 
+// A file that is nearly full keeps its blocks for the next log, which is then cheaper to write.
+void SegmentLog::trim_to(std::span<const LogEntry> entries) {
+  const std::uint64_t end = entries.empty() ? 0 : whole_blocks(entries.back().offset + entries.back().size);
+  if (end >= file_bytes_ / 8 * 7) return;
+  file_->truncate(end);
+  file_bytes_ = end;
+}
+
 void SegmentLog::finish() try {
+  trim_to(entries_);
   const std::string table = encode_table(std::exchange(entries_, {}), number_, kIndexOffset);
   index_bytes_ = table.size();
   disk_.open(index_name(number_))->write(0, std::array{std::string_view(table)});

@@ -53,7 +53,7 @@ class SegmentLog {
   // Writes a batch and sets the entries' offsets. They count only once `sync` has returned.
   void write(std::span<LogEntry> entries, std::span<const Blob> segments);
   void sync();
-  // Writes the index, if there is room for it.
+  // Gives back what it has not used of a reused file, and writes the index if there is room for it.
   void finish();
   Blob read(std::uint64_t offset, std::size_t size) const { return file_->read(offset, size); }
 
@@ -68,6 +68,7 @@ class SegmentLog {
 
  private:
   bool bears_out(std::span<const LogEntry> index) const;
+  void trim_to(std::span<const LogEntry> entries);
   std::vector<LogEntry> search() const;
 
   Disk& disk_;

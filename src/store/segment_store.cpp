@@ -8,7 +8,7 @@
 #include <set>
 
 #include "base/share.hpp"
-#include "store/segment_reads.hpp"
+#include "store/segment_index.hpp"
 
 namespace holdup::store {
 namespace {
@@ -27,28 +27,6 @@ constexpr std::uint64_t kLogsForSmallStreams = 3;
 
 constexpr SliceId kNoSlice = SegmentStore::kNoSlice;
 
-using SliceKey = std::pair<SliceId, StreamId>;
-
-struct SliceIndex {
-  std::vector<Located> segments;  // by key
-  bool intact = true;
-
-  static segment::Key key_of(const Located& each) { return each.entry.key; }
-  auto position(segment::Key key) { return std::ranges::lower_bound(segments, key, {}, key_of); }
-  // Of a key that is there twice, the later stays. Inserting one at a time would be quadratic in the workers.
-  void merge(std::vector<Located> added) {
-    std::ranges::stable_sort(added, {}, key_of);
-    const auto middle = segments.insert(segments.end(), added.begin(), added.end());
-    std::ranges::inplace_merge(segments, middle, {}, key_of);
-    const auto earlier = std::ranges::unique(segments.rbegin(), segments.rend(), {}, key_of);
-    segments.erase(segments.begin(), earlier.begin().base());
-  }
-  Located* find(segment::Key key) {
-    const auto found = position(key);
-    return found != segments.end() && found->entry.key == key ? &*found : nullptr;
-  }
-};
-
 struct Need {
   std::uint64_t bytes = 0;
   std::size_t segments = 0;
@@ -58,22 +36,6 @@ struct Need {
 // How far a batch may go past the budget, and into the disk's reserve.
 struct Overdraft {
   std::uint64_t bytes = 0, reserve_bytes = 0;
-};
-
-// One stream's part of a log.
-struct Part {
-  SliceId newest = 0;
-  std::uint64_t cost_bytes = 0;    // of the budget, in which a small segment counts for its place in the index
-  std::uint64_t copied_bytes = 0;  // of that cost; a restart forgets them
-};
-
-struct Held {
-  std::shared_ptr<SegmentLog> log;
-  std::vector<SliceKey> slices;  // in order
-  std::map<StreamId, Part> parts;
-  std::uint64_t disk_bytes = 0;  // as of the last `recount`
-
-  SliceId newest() const { return slices.empty() ? 0 : slices.back().first; }
 };
 
 // A log that is being written.
@@ -120,7 +82,9 @@ struct SegmentStore::Impl {
       part.newest = std::max(part.newest, entry.slice);
       const std::uint64_t cost = std::max<std::uint64_t>(entry.size, budget_bytes / max_segments + 1);
       part.cost_bytes += cost;
-      if (origin == Origin::copy) part.copied_bytes += cost;
+      if (origin != Origin::copy) continue;
+      part.copied_bytes += cost;
+      oldest_copied = std::min(oldest_copied, entry.slice);
     }
     for (auto& [key, list] : added) {
       SliceIndex& slice = slices[key];
@@ -146,7 +110,7 @@ struct SegmentStore::Impl {
 
   void note_free(std::uint64_t free_bytes) {
     const std::scoped_lock lock(mutex);
-    shared_bytes = std::min(budget_bytes, std::max(free_bytes + usage.bytes, reserve_bytes) - reserve_bytes);
+    usage.usable_bytes = std::min(budget_bytes, std::max(free_bytes + usage.bytes, reserve_bytes) - reserve_bytes);
   }
 
   bool is_needed(StreamId stream, const Part& part) const {
@@ -175,11 +139,9 @@ struct SegmentStore::Impl {
     needed_by.clear();
     needed_bytes = needed_copied_bytes = 0;
     for (const auto& [number, held] : logs) {
-      std::uint64_t all = 0, needed = 0;
-      for (const auto& [stream, part] : held.parts) {
-        all += part.cost_bytes;
-        needed += is_needed(stream, part) ? part.cost_bytes : 0;
-      }
+      const std::uint64_t all = held.cost_bytes();
+      std::uint64_t needed = 0;
+      for (const auto& [stream, part] : held.parts) needed += is_needed(stream, part) ? part.cost_bytes : 0;
       const auto charge = [&](std::uint64_t cost) {
         const double fraction = static_cast<double>(cost) / static_cast<double>(needed);
         return static_cast<std::uint64_t>(fraction * static_cast<double>(std::max({all, log_bytes, held.disk_bytes})));
@@ -202,7 +164,7 @@ struct SegmentStore::Impl {
   // Copies are made whatever their stream's share, so they could take the room that shares leave for a modest stream.
   // For such a one they do not count.
   std::uint64_t discount_for(StreamId stream) const {
-    return needed_bytes_of(stream) < shared_bytes / kModestStreamsInBudget ? needed_copied_bytes : 0;
+    return needed_bytes_of(stream) < usage.usable_bytes / kModestStreamsInBudget ? needed_copied_bytes : 0;
   }
 
   Overdraft overdraft_for(std::span<const LogEntry> entries, Origin origin) {
@@ -390,7 +352,7 @@ struct SegmentStore::Impl {
   // What may not be evicted. Counted once a new log is written to, and at each `protect` if it is enough to matter.
   std::map<StreamId, std::uint64_t> needed_by;
   std::uint64_t needed_bytes = 0, needed_copied_bytes = 0;
-  std::uint64_t shared_bytes = 0;  // among streams: the budget, or what the disk allows if that is less
+  SliceId oldest_copied = kNoSlice;
   RecentSegments recent;
   Usage usage;
 };
@@ -477,7 +439,7 @@ void SegmentStore::protect(std::map<StreamId, SliceId> keep_from) {
   const std::scoped_lock lock(impl_->mutex);
   if (impl_->keep_from == keep_from) return;
   impl_->keep_from = std::move(keep_from);
-  if (impl_->needed_bytes > impl_->shared_bytes / 2) impl_->count_needed();
+  if (impl_->needed_bytes > impl_->usage.usable_bytes / 2) impl_->count_needed();
 }
 
 void SegmentStore::spare(std::vector<std::pair<SliceId, SliceId>> ranges) {
@@ -489,7 +451,7 @@ std::uint64_t SegmentStore::room_for(StreamId stream) const {
   const std::scoped_lock lock(impl_->mutex);
   const std::uint64_t own = impl_->needed_bytes_of(stream), for_small = kLogsForSmallStreams * impl_->log_bytes;
   const std::uint64_t used = impl_->needed_bytes - impl_->discount_for(stream);
-  return room_in_share(own, used + (own > for_small ? for_small : 0), impl_->shared_bytes);
+  return room_in_share(own, used + (own > for_small ? for_small : 0), impl_->usage.usable_bytes);
 }
 
 bool SegmentStore::disk_is_full() const {
@@ -501,6 +463,24 @@ bool SegmentStore::disk_is_full() const {
     room += impl_->needless(held) ? held.disk_bytes : 0;
   }
   return room < impl_->reserve_bytes + impl_->log_bytes;
+}
+
+SliceId SegmentStore::doomed_through() const {
+  const std::scoped_lock lock(impl_->mutex);
+  std::multimap<SliceId, std::uint64_t, std::greater<>> by_age;
+  for (const auto& [number, held] : impl_->logs)
+    by_age.emplace(held.newest(), std::max(held.cost_bytes(), held.disk_bytes));
+  std::uint64_t bytes = std::max(impl_->usage.usable_bytes / 8, impl_->log_bytes) + impl_->log_bytes;
+  for (const auto& [newest, log_bytes] : by_age) {
+    bytes += log_bytes;
+    if (bytes > impl_->usage.usable_bytes) return newest;
+  }
+  return 0;
+}
+
+SliceId SegmentStore::take_oldest_copied() {
+  const std::scoped_lock lock(impl_->mutex);
+  return std::exchange(impl_->oldest_copied, kNoSlice);
 }
 
 SegmentStore::Usage SegmentStore::usage() const {

@@ -36,6 +36,7 @@ class SegmentStore {
   };
   struct Usage {
     std::uint64_t bytes = 0, budget_bytes = 0;
+    std::uint64_t usable_bytes = 0;   // the budget, or what the disk allowed at the last `disk_is_full` if that is less
     std::uint64_t written_bytes = 0;  // since this store was opened
     std::uint64_t damaged = 0;        // segments
     SliceId oldest = 0;               // 0 if it holds none
@@ -69,9 +70,12 @@ class SegmentStore {
   void protect(std::map<StreamId, SliceId> keep_from);
   // From now the slices in these ranges, each without its end, are evicted only when nothing else may be.
   void spare(std::vector<std::pair<SliceId, SliceId>> ranges);
-  // About how many more bytes the stream may add within its share of the budget, or of the disk as of the last
-  // `disk_is_full` if that is less. `append` does not enforce it.
+  // About how many more bytes the stream may add within its share of the usable ones. `append` does not enforce it.
   std::uint64_t room_for(StreamId stream) const;
+  // The newest slice of those that it will evict for the next eighth of its usable bytes, or next few logs; or 0.
+  SliceId doomed_through() const;
+  // The oldest slice of which it has taken a copy since the last such call, or kNoSlice.
+  SliceId take_oldest_copied();
   Usage usage() const;
   // Whether the disk lacks room, whatever the budget: for another log even after eviction, or for the ledger and
   // reports.

@@ -41,19 +41,24 @@ inline Task<> sleep(Loop& loop, Nanos delay) {
   co_await woken;
 }
 
-// Runs the tasks side by side, and returns their results in order. None may throw.
+// Runs the tasks side by side, so many at once, and returns their results in order. None may throw.
 template <class T>
-Task<std::vector<T>> gather(Loop& loop, std::vector<Task<T>> tasks) {
+Task<std::vector<T>> gather(Loop& loop, std::vector<Task<T>> tasks, std::size_t at_once = SIZE_MAX) {
   std::vector<T> results(tasks.size());
   std::size_t running = tasks.size();
   const Promise<bool> done;
-  const auto run = [&](std::size_t i, Task<T> task) -> Task<> {
-    T result = co_await task;
-    results[i] = std::move(result);
-    if (--running == 0) loop.post([done] { done.set(true); });
+  std::size_t begun = 0;
+  const auto run = [&]() -> Task<> {
+    while (begun < tasks.size()) {
+      const std::size_t i = begun++;
+      Task<T> task = std::move(tasks[i]);
+      T result = co_await task;
+      results[i] = std::move(result);
+      if (--running == 0) loop.post([done] { done.set(true); });
+    }
   };
   Scope scope;
-  for (std::size_t i = 0; i < tasks.size(); ++i) scope.spawn(run(i, std::move(tasks[i])));
+  for (std::size_t i = 0; i < at_once && begun < tasks.size(); ++i) scope.spawn(run());
   if (running > 0) co_await done;
   co_return results;
 }

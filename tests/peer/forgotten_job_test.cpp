@@ -33,9 +33,9 @@ class ForgottenJob : public NodeFixture {
     for (const char* address : addresses) peers.at(address).reports.append(reports);
   }
 
-  // Commits the job's report of that window as its last, in a generation that is closed.
-  void publish(const store::Published& report) {
-    const auto commit = [&]() -> wire::Task<> {
+  // Commits each as its job's last, in a generation that is closed.
+  void publish(const std::vector<store::Published>& reports, Nanos then = 5 * kSecond) {
+    const auto commit = [&](const store::Published& report) -> wire::Task<> {
       ledger::Transaction transaction;
       const cluster::JobRecord closed{.phase = cluster::Phase::closed};
       transaction.writes.push_back({cluster::keys::job(report.job), pack(closed)});
@@ -44,13 +44,13 @@ class ForgottenJob : public NodeFixture {
       co_await caller.ledger.commit(std::move(transaction));
     };
     wire::Scope scope;
-    scope.spawn(commit());
-    world.run_for(5 * kSecond);
+    for (const store::Published& report : reports) scope.spawn(commit(report));
+    world.run_for(then);
   }
 
   // Records the job's end, which is so long ago that the peers forget it at once.
   void forget() {
-    publish(history("old", kLast).back());
+    publish({history("old", kLast).back()});
     ASSERT_FALSE(server.contents().contains(cluster::keys::job("old")));
   }
 
@@ -142,11 +142,86 @@ TEST_F(ForgottenJob, OneThatIsRememberedRunsAgainWithTheReportThatItFollowsOnFro
   retention.windows = 100;
   for (const char* address : {"a", "b", "c"}) start(address);
   const WindowId now = window_at(world.now()), long_ago = now - 1000;
-  publish(report("nightly", long_ago, 0));
-  publish(report("other", now, 0));
+  publish({report("nightly", long_ago, 0)});
+  publish({report("other", now, 0)});
   ASSERT_FALSE(peers.at("a").reports.range("nightly"));
-  publish(report("nightly", now, long_ago));
+  publish({report("nightly", now, long_ago)});
   for (const char* address : {"a", "b", "c"}) EXPECT_EQ(held(address, "nightly"), std::pair(long_ago, now));
+}
+
+TEST_F(ForgottenJob, WaitsForTheOnlyPeerThatHasItsReportsBesideAnEmptiedOne) {
+  give({"a", "b"}, history("old", kLast));
+  peers.at("c").loop.pause();
+  forget();
+  peers.at("b").loop.pause();
+  start("a");
+  peers.at("c").loop.resume();
+  world.run_for(3 * kSecond);
+  join_at("c", "old");
+  EXPECT_EQ(continues_from("old"), std::nullopt);
+  peers.at("b").loop.resume();
+  world.run_for(3 * kSecond);
+  join_at("c", "old");
+  EXPECT_EQ(continues_from("old"), kLast);
+}
+
+TEST_F(ForgottenJob, WaitsForPeersThatWereGivenUpAndHaveReturned) {
+  for (const char* address : {"b", "c"}) {
+    const auto give_up = [&]() -> wire::Task<> { co_await peers.at("a").node.administer(Order::give_up, address); };
+    wire::Scope scope;
+    scope.spawn(give_up());
+    world.run_for(kSecond);
+    start(address);
+    world.run_for(10 * kSecond);
+  }
+  give({"a", "b", "c"}, history("old", kLast));
+  forget();
+  for (const char* address : {"b", "c"}) peers.at(address).loop.pause();
+  start("a");
+  world.run_for(10 * kSecond);
+  EXPECT_FALSE(peers.at("a").node.status().current);
+}
+
+// Many jobs that run, whose reports the ledger drops within seconds.
+class ManyJobs : public ForgottenJob {
+ protected:
+  void run_for(int seconds) {
+    for (; seconds > 0; --seconds) {
+      const WindowId window = window_at(world.now());
+      std::vector<store::Published> reports(50);
+      for (std::size_t job = 0; job < reports.size(); ++job) reports[job] = report(std::to_string(job), window, last_);
+      last_ = window;
+      peers.at("c").loop.hang_disk_for(disk_stall);
+      publish(reports, kSecond);
+    }
+  }
+
+  void expect_to_catch_up(const std::function<void(bool slow)>& hinder) {
+    run_for(5);
+    start("c");
+    hinder(true);
+    run_for(30);
+    for (int second = 0; second < 10; ++second) {
+      run_for(1);
+      ASSERT_TRUE(peers.at("c").node.status().current) << second;
+    }
+    hinder(false);
+    world.run_for(10 * kSecond);
+    EXPECT_EQ(held("c", "7"), held("a", "7"));
+  }
+
+  Nanos disk_stall = 0;  // of c, every second
+
+ private:
+  WindowId last_ = 0;
+};
+
+TEST_F(ManyJobs, APeerOnALongLinkCatchesUp) {
+  expect_to_catch_up([&](bool slow) { fabric.extra_delay["c"] = slow ? 40 * kMillisecond : 0; });
+}
+
+TEST_F(ManyJobs, APeerWithASlowDiskCatchesUp) {
+  expect_to_catch_up([&](bool slow) { disk_stall = slow ? 1200 * kMillisecond : 0; });
 }
 
 TEST_F(ForgottenJob, DoesNotKeepANewOneWaitingForADeadPeer) {

@@ -5,7 +5,9 @@
 namespace holdup::sim {
 namespace {
 
-constexpr Nanos kSavedWithin = 2 * kSecond;
+constexpr Nanos kSavedWithin = 2 * kSecond, kSavedOnASlowDiskWithin = 5 * kSecond;
+// For others to hear of an eviction.
+constexpr std::size_t kTicksOfNews = 12;
 
 bool at_budget(const Machine& machine) {
   if (machine.boot() == nullptr) return false;
@@ -20,8 +22,6 @@ SliceId let_go_by(const Machine& machine) {
   return first_slice(window_of(std::max(usage.evicted_through, usage.oldest)) + 1) - 1;
 }
 
-SliceId too_old_for(const Machine& machine) { return at_budget(machine) ? let_go_by(machine) : 0; }
-
 bool has_segment(const Machine& machine, StreamId stream, SliceId slice, const segment::Key& key) {
   return machine.boot() != nullptr &&
          std::ranges::count(machine.boot()->segments.list(stream, slice).headers, key, &segment::Header::key) > 0;
@@ -34,11 +34,28 @@ bool has_segment(const Machine& machine, StreamId stream, SliceId slice, const s
 }  // namespace
 
 void Census::observe() {
+  std::vector<SliceId> edges;
   for (const Machine* machine : cluster_.members()) {
+    Retention& kept = retention_[machine];
+    if (machine->boot() == nullptr || machine->boot()->segments.usage().evicted_through == 0) kept.too_old = 0;
     // One log that was written under a larger budget can take it far below its own.
-    if (std::exchange(was_at_budget_[machine], at_budget(*machine)) || at_budget(*machine))
-      once_too_old_ = std::max(once_too_old_, let_go_by(*machine));
+    if (std::exchange(kept.at_budget, at_budget(*machine)) || kept.at_budget) kept.too_old = let_go_by(*machine);
+    once_too_old_ = std::max(once_too_old_, kept.too_old);
+    kept.lately.push_back(kept.too_old);
+    if (kept.lately.size() > kTicksOfNews) kept.lately.pop_front();
+    edges.push_back(soon_too_old_for(*machine));
   }
+  std::ranges::sort(edges);
+  too_old_for_two_ = std::max(too_old_for_two_, edges.at(1));
+}
+
+SliceId Census::soon_too_old_for(const Machine& machine) const {
+  const SliceId edge = too_old_for(machine);
+  return edge == 0 ? 0 : std::max(edge, machine.boot()->segments.doomed_through()) + kSlicesPerWindow;
+}
+
+SliceId Census::too_old_for(const Machine& machine) const {
+  return retention_.contains(&machine) ? retention_.at(&machine).too_old : 0;
 }
 
 void Census::for_each_segment(
@@ -55,16 +72,19 @@ void Census::for_each_segment(
 
 void Census::check_healthy() const {
   const std::vector<Machine*> members = cluster_.members();
-  SliceId too_old = 0;
   for (const Machine* machine : members) {
     tell_usage(*machine);
-    too_old = std::max(too_old, too_old_for(*machine));
     check_reports(*machine);
   }
+  const auto just_evicted = [&](SliceId slice) {
+    return std::ranges::any_of(retention_, [&](const auto& each) {
+      return slice > each.second.lately.front() - kSlicesPerWindow && slice <= each.second.too_old;
+    });
+  };
   for_each_segment([&](const std::string& job, StreamId stream, SliceId slice, const segment::Key& key) {
     const auto copies = std::ranges::count_if(
         members, [&](const Machine* machine) { return has_segment(*machine, stream, slice, key); });
-    if (copies < 2 && slice > (copies == 0 ? once_too_old_ : too_old))
+    if (copies < 2 && slice > (copies == 0 ? once_too_old_ : too_old_for_two_) && !just_evicted(slice))
       break_promise(fmt::format("Healthy, with a segment on {} disks", copies), job, window_of(slice));
   });
 }
@@ -114,12 +134,16 @@ void Census::tell_usage(const Machine& machine) const {
 
 void Census::check_reports(const Machine& machine) const {
   if (machine.boot() == nullptr || machine.settings.reports.bytes < Machine::Settings{}.reports.bytes) return;
+  const bool current = machine.status() && machine.status()->current;  // a drain needs only two peers that are
   for (const Job& job : cluster_.jobs) {
     const auto held = machine.boot()->reports.range(job.name).value_or(store::ReportStore::Range{});
     for (const auto& [window, report] : cluster_.oracle.reports(job.name)) {
-      if ((window < held.first || window > held.last) &&
-          report.published_at + kSavedWithin < cluster_.stage.world.now())
-        break_promise(fmt::format("Healthy or drained, while {} lacks a report", machine.address), job.name, window);
+      const Nanos within = window > held.last && held.last != 0 ? kSavedOnASlowDiskWithin : kSavedWithin;
+      if ((window < held.first || (current && window > held.last)) &&
+          report.published_at + within < cluster_.stage.world.now())
+        break_promise(fmt::format("Healthy or drained, while {} has only the reports of windows {} to {}",
+                                  machine.address, Stage::since_start(held.first), Stage::since_start(held.last)),
+                      job.name, window);
     }
   }
 }

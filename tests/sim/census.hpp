@@ -12,7 +12,7 @@ class Census {
 
   // Call every tick. Notes what budgets have let go.
   void observe();
-  // Every segment that all peers have room for is on two disks, and every report on each disk with room for it.
+  // Every segment that two peers have room for is on two disks, and every report on each disk with room for it.
   void check_healthy() const;
   // The peers that stay have all of this one's segments and reports, twice if two of them have room.
   void check_drained(const Machine& leaving, const std::vector<Machine*>& staying) const;
@@ -20,6 +20,16 @@ class Census {
   void check_order(const Machine& machine) const;
 
  private:
+  struct Retention {
+    bool at_budget = false;
+    SliceId too_old = 0;
+    std::deque<SliceId> lately;  // what that has been
+  };
+
+  // The slices up to this one are of windows that do not fit in its budget.
+  SliceId too_old_for(const Machine& machine) const;
+  // With what it will evict next.
+  SliceId soon_too_old_for(const Machine& machine) const;
   void tell_usage(const Machine& machine) const;
   void check_reports(const Machine& machine) const;
   // Calls `visit` for each segment of each published window.
@@ -27,8 +37,9 @@ class Census {
       const std::function<void(const std::string& job, StreamId, SliceId, const segment::Key&)>& visit) const;
 
   Cluster& cluster_;
-  std::map<const Machine*, bool> was_at_budget_;
-  SliceId once_too_old_ = 0;  // for some budget
+  std::map<const Machine*, Retention> retention_;
+  SliceId once_too_old_ = 0;     // for some budget
+  SliceId too_old_for_two_ = 0;  // at some time, for all budgets but one
 };
 
 }  // namespace holdup::sim

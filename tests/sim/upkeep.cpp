@@ -13,6 +13,7 @@ constexpr Nanos kUpkeepTick = 50 * kMillisecond;
 // Pings, and a look at the disk.
 constexpr Nanos kNewsSpreadsWithin = kSecond;
 constexpr Nanos kStepWithin = 40 * kSecond;
+constexpr Nanos kSlowDisk = 600 * kMillisecond, kSlowFor = 12 * kSecond;
 constexpr std::size_t kMostMachines = 9;
 constexpr std::uint64_t kFewReportBytes = 16 * kKiB;
 
@@ -33,14 +34,17 @@ class Upkeep {
     }
     pass(random_.between(15, 45) * kSecond);
     if (cluster_.jobs.size() > 1) forget(cluster_.jobs.back());
+    if (idle_) forget(cluster_.jobs.front());
 
     std::vector<void (Upkeep::*)()> steps{&Upkeep::replace_disk,
                                           &Upkeep::replace_disk_behind_an_absence,
                                           &Upkeep::replace_disks,
                                           &Upkeep::squeeze_disk,
+                                          &Upkeep::replace_disk_over_bad_links,
                                           &Upkeep::give_up_and_return,
                                           &Upkeep::lower_and_raise_budgets,
                                           &Upkeep::drain,
+                                          &Upkeep::drain_full_disk,
                                           &Upkeep::hang_disk,
                                           &Upkeep::damage_reports};
     for (std::int64_t left = random_.between(1, 4); left > 0; --left) {
@@ -61,8 +65,16 @@ class Upkeep {
  private:
   void pass(Nanos duration) {
     for (const Nanos end = stage_.world.now() + duration; stage_.world.now() < end;) {
+      if (stage_.world.now() < slow_until_) slowed_->boot()->loop.hang_disk_for(kSlowDisk);
       stage_.world.run_for(kUpkeepTick);
       census_.observe();
+    }
+  }
+
+  void tell_hazards() {
+    for (const Machine* machine : cluster_.members()) {
+      if (const auto status = machine->status())
+        stage_.tell("{}: {}", machine->address, fmt::join(peer::hazards(*status), "; "));
     }
   }
 
@@ -72,10 +84,7 @@ class Upkeep {
     for (const Nanos deadline = stage_.world.now() + kStepWithin + (stage_.world.now() - World::kStart) / 2;
          !condition(); pass(kUpkeepTick)) {
       if (stage_.world.now() < deadline) continue;
-      for (const Machine* machine : cluster_.members()) {
-        if (const auto status = machine->status())
-          stage_.tell("{}: {}", machine->address, fmt::join(peer::hazards(*status), "; "));
-      }
+      tell_hazards();
       throw Violation(fmt::format("no progress: waited in vain for {}", what));
     }
   }
@@ -142,9 +151,17 @@ class Upkeep {
     empty(replaced);
     stage_.tell("{} is paused", other.address);
     other.boot()->loop.pause();
-    pass(random_.between(3, 20) * kSecond);
+    pass(random_.between(3, 30) * kSecond);
     stage_.tell("{} resumes", other.address);
     other.boot()->loop.resume();
+  }
+
+  void replace_disk_over_bad_links() {
+    empty(any_machine());
+    stage_.tell("calls fail now and then");
+    stage_.fabric.break_odds = random_.between(50, 300);
+    pass(random_.between(3, 15) * kSecond);
+    stage_.fabric.break_odds = 0;
   }
 
   void replace_disks() {
@@ -188,11 +205,23 @@ class Upkeep {
     await("a lower budget to be kept", [&] { return machine.boot()->segments.usage().bytes <= lowered.segment_bytes; });
     await_healthy();
     if (random_.one_in(2)) {
+      pass(random_.between(0, 20) * kSecond);
+      await_healthy();
       empty(any_machine(&machine));
       await_healthy();
     }
     stage_.tell("{} gets its budgets back", machine.address);
     restart(machine, usual);
+    // Its earlier reports then come later than its events.
+    slowed_ = &machine;
+    slow_until_ = stage_.world.now() + kSlowFor;
+    if (std::vector<Machine*> staying = cluster_.members(); staying.size() > 3 && random_.one_in(2)) {
+      Machine& leaving = any_machine(&machine);
+      std::erase(staying, &leaving);
+      retire({&leaving}, staying, {});
+    }
+    await_healthy();
+    slow_until_ = 0;
   }
 
   void drain() {
@@ -206,6 +235,11 @@ class Upkeep {
     while (staying.size() < 3) staying.push_back(added.emplace_back(&cluster_.add_machine()));
     await_healthy();
     if (staying.size() == 3) drain_one_too_many(leaving, staying);
+    retire(leaving, staying, added);
+  }
+
+  void retire(const std::vector<Machine*>& leaving, const std::vector<Machine*>& staying,
+              const std::vector<Machine*>& added) {
     for (Machine* machine : leaving) {
       order_until(peer::Order::drain, *machine, [&] { return record(*machine).duty == cluster::Duty::draining; });
     }
@@ -221,6 +255,19 @@ class Upkeep {
       machine->kill();
       machine->retired = true;
     }
+  }
+
+  void drain_full_disk() {
+    if (cluster_.machines.size() == kMostMachines) return;
+    Machine& full = any_machine();
+    cluster_.add_machine();
+    await_healthy();
+    std::vector<Machine*> staying = cluster_.members();
+    std::erase(staying, &full);
+    stage_.tell("{}'s disk is full", full.address);
+    full.disk.capacity_bytes = full.disk.used_bytes();
+    pass(random_.between(0, 5) * kSecond);
+    retire({&full}, staying, {});
   }
 
   // Orders for all of these and one more are given at once, each at another peer. Whichever is refused stays.
@@ -239,10 +286,12 @@ class Upkeep {
   void hang_disk() {
     constexpr Nanos kHangsFor = 25 * kSecond, kNoticedWithin = 12 * kSecond;
     constexpr std::ptrdiff_t kMostLedgerReports = 8;
+    if (idle_) return;  // nothing is written
     Machine& machine = any_machine();
     stage_.tell("{}'s disk hangs", machine.address);
     machine.boot()->loop.hang_disk_for(kHangsFor);
     pass(kNoticedWithin);
+    tell_hazards();
     const auto is_report = [&](const auto& entry) {
       return entry.first.starts_with("report/") && entry.first.ends_with(cluster_.jobs.front().name);
     };
@@ -274,6 +323,9 @@ class Upkeep {
   Cluster cluster_{stage_, true};
   const std::uint64_t tight_bytes_ = cluster_.settings.segment_bytes * 5 / 4;
   const Nanos disk_delay_ = random_.between(1, 5) * kMillisecond;
+  const bool idle_ = random_.one_in(4);  // all jobs end before the changes
+  Machine* slowed_ = nullptr;
+  Nanos slow_until_ = 0;
   Census census_{cluster_};
 };
 

@@ -208,6 +208,20 @@ TEST_F(Segments, ALowerBudgetFreesTheDiskWithoutAWrite) {
   EXPECT_TRUE(holds(*store, item(refused - 1, 0)));
 }
 
+TEST_F(Segments, RestartsOfAFullStoreEvictNoMoreThanItWrites) {
+  store.emplace(disk, 8 * kBudget);
+  store->protect({});
+  SliceId slice = 1;
+  for (; store->usage().evicted_through == 0; ++slice) ASSERT_EQ(append(slice), Appended::synced);
+  const SliceId kept = slice - store->usage().oldest;
+  for (int restart = 0; restart < 40; ++restart) {
+    store.emplace(disk, 8 * kBudget);
+    store->protect({});
+    ASSERT_EQ(append(slice++), Appended::synced);
+  }
+  EXPECT_GT(slice - store->usage().oldest, kept * 7 / 8);
+}
+
 TEST_F(Segments, OnlyCopiesMayOverdrawAndNotWithoutEnd) {
   SliceId slice = fill(1);
   for (; store->append(std::array{item(slice, 0)}, SegmentStore::Origin::copy) == Appended::synced; ++slice) {
