@@ -14,8 +14,12 @@ MIXED_S = 12  # longer than the grace, and than a span
 
 
 @functools.cache
+def release(format_number: int) -> Path:
+    return Path(subprocess.check_output([ROOT / "scripts/build-previous", str(format_number)], text=True).strip())
+
+
 def last_release() -> Path:
-    return Path(subprocess.check_output([ROOT / "scripts/build-previous"], text=True).strip())
+    return release(1)
 
 
 OLD = Setup(options=["--segment-bytes=3GB"], program=last_release)
@@ -91,7 +95,7 @@ def upgraded_half_way_with_peers_failing_and_rolled_back(bed: Bed) -> Json:
     for number in (0, 1):
         upgrade(bed, number)
         for victim in (2, number):
-            bed.wait_healthy(number)  # the last release says so too early
+            bed.wait_healthy()
             bed.wipe(victim)
             bed.go_on(3)
             bed.start(victim)
