@@ -4,6 +4,7 @@
 #include "analysis/cost.hpp"
 
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <malloc.h>
 
@@ -270,6 +271,16 @@ TEST(Allowance, LeavesASliceAbleToAnswer) {
   for (const Shape& shape : {Shape{"", 20, 20, 1, 20'000, kinds}, Shape{"", 2, 2, 1, 100'000, kinds}}) {
     EXPECT_EXIT(std::_Exit(answers_alike_after_being_stopped(shape) ? 0 : 1), testing::ExitedWithCode(0), "");
   }
+}
+
+// Bug 52, which is open: every stage has a row for each declared worker, so a job that runs few falls behind as if all
+// ran.
+TEST(Survey, GrowsOnlyWithTheWorkersThatRun) {
+  const auto bytes = [](std::uint32_t declared) {
+    const std::vector<Blob> segments = make_slice({"", declared, 2, 1, 100}, first_slice(kWindow));
+    return Slice(first_slice(kWindow), declared, segments).answer(first_question()).size();
+  };
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(bytes(kMaxWorkers), 100 * bytes(2)), "kMaxWorkers");
 }
 
 class Costs : public Measured, public testing::WithParamInterface<Shape> {};

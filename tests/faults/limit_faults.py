@@ -11,7 +11,7 @@ from dataclasses import replace
 import holdup
 from checker import REACH_BACK_S
 from history import History, Json, of_kind
-from load_faults import all_paused, clear_backlog
+from load_faults import all_paused, clear_backlog, confine_peers
 from local_cluster import BINARY, wait_for
 from scenario import PROMPT, SAFE, UNNOTICED, scenario
 from testbed import FOUNDERS, Bed, Setup
@@ -216,6 +216,20 @@ def more_connections_than_files_without_credentials(bed: Bed) -> None:
     finally:
         with ThreadPoolExecutor(len(crowd)) as pool:
             list(pool.map(holdup.Job.close, crowd))
+
+
+@scenario(PROMPT, alone=True, breaks="late")
+def shippers_share_the_peers_core(bed: Bed) -> None:
+    """Expected to be late (bug 57): the kernel gives each of a job's idle shippers as much time as a peer's thread."""
+    cores = os.sched_getaffinity(0)
+    confine_peers(bed, {min(cores)})
+    os.sched_setaffinity(0, {min(cores)})
+    crowd = [one_event(bed, "crowd", worker, 400) for worker in range(400)]
+    os.sched_setaffinity(0, cores)
+    time.sleep(20)
+    with ThreadPoolExecutor(len(crowd)) as pool:
+        list(pool.map(lambda handle: handle.close(0), crowd))
+    confine_peers(bed, cores)
 
 
 def uneven_processes(bed: Bed) -> None:

@@ -126,6 +126,18 @@ TEST_F(Lives, OneThatItsSourceHasGivenUpIsSilentInItsOwnWindow) {
   for (const int window : {1, 2, 3}) EXPECT_EQ(listed(window), window == 2 ? Workers{1} : Workers{}) << window;
 }
 
+// Its source counts it as refused, so a refusal need not leave any worker missing.
+TEST_F(Lives, ASegmentThatOnlyOneHolderTookIsCounted) {
+  open_pair();
+  deliver(kSteady, 0, 9);
+  deliver({1, 1}, 0, 8);
+  tell("a", wire::Put{record().stream,
+                      {segment::encode({.header = {first_slice(first) + 9, {1, 1}},
+                                        .opening = {.activity = segment::Activity::wait}})}});
+  keep_running({kSteady, {1, 1}}, 1, 8);
+  EXPECT_TRUE(reports.at(first).at("complete"));
+}
+
 TEST_F(Lives, ACopyOfACountedSegmentThatComesLateChangesNothing) {
   open_with_an_end();
   keep_running({kSteady}, 1, 9);
