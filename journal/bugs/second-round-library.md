@@ -11,6 +11,7 @@
 | So did one whose first process woke from a pause and repeated its old end. | The ledger took any end for the worker's. | A job's record has the process that ran each worker last. An end with no events from another process does not count. | `AnEndFromAnEarlierProcessDoesNotHideALaterOnesDeath` |
 | A worker that is opened for each batch stayed `ended` and unlisted when its lives were refused at a limit, or dropped whole from a full buffer. | Nothing is expected of a worker that has ended. | The source tells the holders of each such window, before it vouches for the worker, and the seal lists it. | `OneThatItsSourceHasGivenUpIsSilentInItsOwnWindow`, `OfALaterLifeThatIsRefusedAtALimitIsToldAsLost` |
 | At 60,000 openings a second the shipper stopped for good, and the process took 1.7 GB. | Sampling was quadratic in the lives that had come and gone, and each counted towards the buffer. | Those are not sampled, and a worker counts once. It now took 0.5 GB. | `OfOneWorkerCountOnceTowardsTheBuffer`; the sampling only by the script |
+| A worker that is opened for each 60 ms task was `ended` after SIGKILL. The tester of the workers' lives found this one. | An end was sent at once, and the next life only when the slice was over. | An end waits for its slice too, which costs up to 0.1 s. | `AnEndIsNotSentBeforeItsSliceIsOver` |
 | A child once spun in the fork gate. | Probably the parent's exit had removed the fork handlers in the middle of the fork. | They have no owner, so they stay. | none; it was not seen again |
 | A retry after an exception was a `conflict`. | An abandoned life's last slice was cut as if it had run on, if the slice had just ended. | It is not cut past its last moment. | `AbandonedLife.IsNotCutPastItsLastMoment` |
 

@@ -125,6 +125,7 @@ void Shipper::start(RingReader& timeline) {
 
 // The cluster's clock has jumped, so nothing that was stamped can be used.
 void Shipper::restart() {
+  release_ends();
   for (const Blob& stale : std::exchange(outbox_, {})) roster_.count(Fate::dropped, segment::peek(stale.view()).events);
   clock_ = courier_.read_clock();
   stamping_.offset = clock_.offset;
@@ -193,17 +194,35 @@ void Shipper::drain_workers() {
       if (sampler_) sampler_->forget(worker);
       roster_.retire(&worker);
     }
-    if (outbox_.size() >= kSubmitSegments) courier_.submit(std::exchange(outbox_, {}));
+    if (outbox_.size() >= kSubmitSegments) submit();
     if (loop_.now() >= turn_ends) return loop_.post([this] { drain_workers(); });
   }
   end_round();
+}
+
+// An end that came alone would hide the death of a process that had opened the worker again within the slice.
+void Shipper::submit() {
+  const SliceId open = slice_at(stamping_(complete_to_));
+  std::vector<Blob> ready;
+  for (Blob& segment : std::exchange(outbox_, {})) {
+    const segment::Header header = segment::peek(segment.view());
+    const bool early = header.final && header.slice >= open && options_.paced_from == 0 && !finishing_;
+    (early ? early_ends_ : ready).push_back(std::move(segment));
+  }
+  if (!ready.empty()) courier_.submit(std::move(ready));
+}
+
+void Shipper::release_ends() {
+  std::ranges::move(early_ends_, std::back_inserter(outbox_));
+  early_ends_.clear();
 }
 
 void Shipper::end_round() {
   const bool paced = options_.paced_from != 0;
   const SliceId open = slice_at(stamping_(complete_to_));
   lives_.cut_notes(paced || finishing_ ? std::numeric_limits<SliceId>::max() : open, outbox_);
-  if (!outbox_.empty()) courier_.submit(std::exchange(outbox_, {}));
+  release_ends();
+  submit();
   if (!paced && std::ranges::all_of(timelines_, &RingReader::started)) courier_.cut_through(open);
   if (paced) hold_back_early_workers();
   const bool silent = !courier_.answering() && courier_.problem().empty();

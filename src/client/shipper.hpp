@@ -38,6 +38,8 @@ class Shipper {
   void drain_relays();
   bool drain(RingReader& timeline);
   void drain_workers();
+  void submit();
+  void release_ends();
   void end_round();
   void hold_back_early_workers();
   bool may_sleep(Nanos length) const;
@@ -50,6 +52,7 @@ class Shipper {
   Courier courier_;
   Alarm next_round_{loop_, [this] { begin_round(); }};  // not set during a round
   std::vector<Blob> outbox_;
+  std::vector<Blob> early_ends_;  // of slices that have yet to end
   std::list<RingReader> timelines_;
   Lives lives_;
   std::vector<Relay*> relays_;

@@ -54,6 +54,26 @@ TEST_F(Reopening, KeepsTheProcessAndLeavesNoSliceUnaccountedFor) {
   EXPECT_EQ(incarnations.size(), 3);
 }
 
+TEST_F(Reopening, AnEndIsNotSentBeforeItsSliceIsOver) {
+  std::atomic<int> early = 0;
+  v1::Job job(options);
+  job.worker(0).output();
+  await_delivery(job);
+  {
+    const std::scoped_lock lock(cluster.mutex);
+    cluster.answer = [&](const auto&, const segment::Header& header) {
+      early += header.final && header.slice >= slice_at(wall_clock());
+      return wire::PutStatus::stored;
+    };
+  }
+  for (int life = 0; life < 40; ++life) {
+    job.worker(0).output();
+    pause(15);
+  }
+  EXPECT_EQ(finish(job).acknowledged, 41);
+  EXPECT_EQ(early, 0);
+}
+
 TEST_F(Reopening, ALifeThatIsAbandonedAtOnceIsStillTold) {
   v1::Job job(options);
   job.worker(0).output();

@@ -228,7 +228,7 @@ def shippers_share_the_peers_core(bed: Bed) -> None:
     os.sched_setaffinity(0, cores)
     time.sleep(20)
     with ThreadPoolExecutor(len(crowd)) as pool:
-        list(pool.map(lambda handle: handle.close(0), crowd))
+        list(pool.map(holdup.Job.close, crowd, [0] * len(crowd)))
     confine_peers(bed, cores)
 
 
