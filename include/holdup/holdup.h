@@ -38,8 +38,8 @@ typedef struct holdup_options {
   /* Called on the library's thread when a segment is on two disks. */
   void (*on_acknowledged)(void* context, uint32_t worker, int64_t window, uint64_t events);
   void* context;
-  /* For a caller that shows holdup_error and holdup_problem itself. Otherwise the library says once, on standard error,
-   * why a job cannot be opened or its events are turned away. HOLDUP_QUIET=1 does the same. */
+  /* For a caller that shows holdup_error and holdup_problem itself. Otherwise the library says on standard error, once
+   * for each reason, why a job cannot be opened or its events are turned away. HOLDUP_QUIET=1 does the same. */
   int quiet;
 } holdup_options;
 

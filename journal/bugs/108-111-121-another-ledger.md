@@ -14,7 +14,7 @@ has etcd's three seats, and strays exist only once a roster has been written. Wr
 **111.** Three replaced founders on empty disks founded a second cluster. Nothing on three empty disks tells that from a first start, so no complete fix exists short of an explicit
 order to found, for which every documented first start would wait for ever. What was done: the roster remembers the last twelve replaced members, whom the members call twice a second whatever
 their own `--founders` say; founders listen for 1 s; and a second ledger stops when the first reaches it. It does not join by itself, as that would delete what it acknowledged.
-**Left:** while no member can reach them, the three run a cluster of their own. Members replaced under an older release are called only if `--founders` still names them.
+**Left:** while no member can reach them, the three run a cluster of their own (`Identities.RetiredFoundersThatNoMemberReachesFoundNoLedger`, an expected failure). Members replaced under an older release are called only if `--founders` still names them.
 
 **Tests.** `tests/ledger/identity_test.cpp`, and `test_a_start_on_empty_directories_costs_no_history`.
 

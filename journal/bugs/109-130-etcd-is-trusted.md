@@ -10,6 +10,7 @@ Comparing the members' hashes would cover more, but of two that differ it does n
 
 A damaged leader could also send its database to a learner, which would make two bad copies of three. Waiting until the others have loaded is not enough, as damage can come after the load. So before
 it erases its own log, a rejoining member has both others read all that they hold. **Left:** damage that loses a key or changes a revision, and values that an older release wrote.
+`Supervision.AFlippedBitInADeletionBringsNoKeyBack` is the expected failure.
 
 **130.** etcd before 3.4.34 leaves deletions out of a watch that starts exactly at the compacted revision. The watch now starts one revision earlier and skips that one, so etcd cancels it instead.
 etcd 3.5 before 3.5.26 can leave promotions out of its database, from which 3.6 takes the members, and every restart here is a promotion. A 3.6 member now does not join an older one, and says what to install.

@@ -137,7 +137,7 @@ Command::Action setup(CLI::App& app) {
   app.add_option("--listen", options->bind_host, "The interface to listen on, if not the address's host");
   app.add_option("--credentials", options->credentials, "The peers' directory from `holdup credentials`");
   add_budget(app, "--memory-bytes", options->memory_bytes,
-             "Memory for it and its etcd [the cgroup's limit, or 3/4 of the machine's]", false, MemoryBudget::kLeast);
+             "Memory for it and its etcd [3/4 of the machine's, or a lower cgroup limit]", false, MemoryBudget::kLeast);
   add_budget(app, "--segment-bytes", options->segment_bytes, "Disk for raw events [8GB]", false);
   add_budget(app, "--report-bytes", options->reports.bytes, "Disk for reports [4GB]", false);
   app.add_option("--report-seconds", options->reports.windows, "How long reports are kept, in seconds or as 7d [1d]")

@@ -47,6 +47,7 @@ wire::Task<> PeerBackend::refresh_status() {
   for (;;) {
     node_.note_pins_doubled(pins_doubled_);
     peer::Status status = node_.status();
+    if (node_.is_displaced()) ledger_.stand_down();
     const ledger::ServiceStatus ledger = ledger_.status();
     status.ledger_state = ledger.state;
     std::vector<wire::Address> addresses;

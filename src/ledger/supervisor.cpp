@@ -181,12 +181,12 @@ wire::Task<> Supervisor::supervise() {
   if (process_ && process_->exit()) co_await notice_exit();
   if (frontend_.damaged()) co_await discard_damaged();
   if (!gossip_.elder().empty()) co_return co_await give_way();
-  if (frontend_.in_quorum()) co_return co_await tend();
-  if (!roster().has(options_.self)) {
+  if (frontend_.in_quorum() && !stood_down_) co_return co_await tend();
+  if (!roster().has(options_.self) || stood_down_) {
     const Turn turn(*this);
     co_await stop();
     last_exit_.clear();
-    co_return report("not a member");
+    co_return report(stood_down_ ? "stopped, as another process has its address" : "not a member");
   }
 
   Gossip::Sighting sighting = co_await gossip_.probe(roster().members);

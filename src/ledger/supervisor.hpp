@@ -24,6 +24,7 @@ class Supervisor {
   Supervisor(const ServiceOptions& options, wire::Loop& loop, wire::Network& network, wire::Router& router);
 
   ServiceStatus status() const;
+  void stand_down() { stood_down_ = true; }
   const Roster& roster() const { return gossip_.roster(); }
   LedgerId home() const { return gossip_.home(); }
   Gossip& gossip() { return gossip_; }
@@ -98,6 +99,7 @@ class Supervisor {
   Nanos resting_until_ = 0;  // the others must not count on this member before
   Nanos next_start_at_ = 0, next_tending_at_ = 0, next_handover_at_ = 0;
   std::string state_ = "starting", last_exit_, refusal_;
+  bool stood_down_ = false;
   wire::Scope scope_;
 };
 

@@ -201,6 +201,11 @@ wire::Task<> Node::wait_for_ledger(Nanos timeout) {
   while (!context.mirror.fresh() && context.loop.now() < deadline) co_await context.mirror.changed(kReviewEvery);
 }
 
+bool Node::is_displaced() const {
+  const cluster::Mirror& mirror = impl_->context.mirror;
+  return impl_->was_enrolled && mirror.fresh() && mirror.refusal().empty() && !impl_->enrolled();
+}
+
 Retrieval& Node::retrieval() { return impl_->retrieval; }
 
 void Node::note_pins_doubled(std::uint64_t lineup) { impl_->repair.note_pins_doubled(lineup); }

@@ -35,6 +35,8 @@ class Node {
 
   // The fields about the ledger's members are left empty.
   Status status();
+  // Whether the ledger has a later boot at this peer's address.
+  bool is_displaced() const;
   // Returns once it hears from the ledger, or after `timeout`.
   wire::Task<> wait_for_ledger(Nanos timeout);
   // Every pinned incident had two copies on peers that stay, as of that `Status::lineup`. A node that is never told

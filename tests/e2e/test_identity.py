@@ -84,6 +84,11 @@ def test_a_peer_whose_address_another_has_taken_is_not_ready(cluster: Cluster, t
     wait_for(lambda: (tmp_path / "copy" / "identity").exists(), "the copy to join")
     peer.resume()
     wait_for(lambda: b"another process has started with its address" in peer.get("/readyz").body, "the peer to say so")
+    time.sleep(1)
+    said_before = len((log := Path(f"{peer.directory}.log")).read_text())
+    time.sleep(13)  # a member that is out of the quorum for 10 s ejects its namesake's, and rejoins
+    assert "rejoin" not in log.read_text()[said_before:]
+    assert peer.get("/api/v1/status").json()["ledger"] == "stopped, as another process has its address"
 
 
 def test_a_start_on_empty_directories_costs_no_history(cluster: Cluster) -> None:

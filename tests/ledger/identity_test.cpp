@@ -1,5 +1,6 @@
 // A directory belongs to one address and one ledger, and a ledger's members are not what a command line says.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "ledger/harness.hpp"
 
@@ -116,6 +117,15 @@ TEST_F(Identities, RetiredFoundersOnEmptyDisksJoinTheLedgerThatReplacedThem) {
   retire_the_founders();
   cluster.start({0, 1, 2});
   for (const int peer : {0, 1, 2}) EXPECT_THAT(cluster[peer].contents(), ElementsAre(Pair("history", "real")));
+}
+
+// Expected to fail (bug 111): nothing on three empty disks tells this from a first start.
+TEST_F(Identities, RetiredFoundersThatNoMemberReachesFoundNoLedger) {
+  retire_the_founders();
+  cluster.kill({3, 4, 5});
+  cluster.start({0, 1, 2});
+  const bool founded = eventually([&] { return cluster[0].status().voting; });
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(founded), "founded");
 }
 
 TEST_F(Identities, ASecondLedgerStopsWhenTheFirstReachesIt) {

@@ -1,5 +1,6 @@
 // A member never votes on a disk that may be old or empty.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <csignal>
 #include <fstream>
@@ -148,6 +149,30 @@ TEST_P(FlippedBit, InOneDatabaseIsNeverServed) {
 }
 
 INSTANTIATE_TEST_SUITE_P(FirstOrLast, FlippedBit, testing::Values(0, 2));
+
+// Expected to fail (bug 109): only values have a checksum, and the record of a deletion has no value.
+TEST_F(Supervision, AFlippedBitInADeletionBringsNoKeyBack) {
+  const std::string key = "a key that is deleted";
+  const auto database = [&](int peer) { return cluster.directory(peer) / "etcd/member/snap/db"; };
+  const std::array<int, 2> damaged{0, 1};  // so that one of them is among the two that start
+  cluster[0].put(key, "old");
+  ASSERT_TRUE(cluster[0].commit({{}, {{key, std::nullopt}}}));
+  cluster[0].put("later", "after the deletion");
+  for (const int peer : damaged)
+    ASSERT_TRUE(eventually([&] { return read_file(database(peer)).find("after the deletion") != std::string::npos; }));
+  cluster.kill({0, 1, 2});
+  for (const int peer : damaged) {
+    std::string bytes = read_file(database(peer));
+    constexpr char kNextFieldOfAPut = 0x10;
+    for (std::size_t at = 0; (at = bytes.find(key, at)) != std::string::npos; ++at) {
+      if (bytes[at + key.size()] != kNextFieldOfAPut) bytes[at] ^= 1;
+    }
+    replace_file(database(peer), bytes);
+  }
+  cluster.start_voting({0, 1, 2});
+  const bool came_back = std::ranges::any_of(damaged, [&](int peer) { return cluster[peer].contents().contains(key); });
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(came_back), "came_back");
+}
 
 TEST_F(Supervision, GoesOnFromTheLatestOfBackupsThatWereTakenInTurn) {
   for (const int peer : {0, 1, 2}) {
