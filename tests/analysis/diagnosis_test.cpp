@@ -1,6 +1,7 @@
 // What a report says beyond who is slow: the job's health, the cause, and the incident.
 #include <gmock/gmock.h>
 
+#include "analysis/open_bugs.hpp"
 #include "analysis/scatterer.hpp"
 
 namespace holdup::analysis {
@@ -238,6 +239,16 @@ TEST(Continuity, AMildStragglerIsStillNamedAcrossAChangeOfEngine) {
   for (SealedWindow& window : rest) window.spec.earliest = rest.front().spec.window;
   for (const std::string& report : report_bytes(rest, {}, older.dump()))
     EXPECT_EQ(Json::parse(report)["verdict"]["worker"], 3);
+}
+
+TEST(Kinds, ASlowStageIsNotForgottenWhenTheEngineChanges) {
+  const auto task = [](WorkerId, Nanos now) { return Piecework{now >= ms(6000) ? ms(12) : ms(4)}; };
+  const std::vector<SealedWindow> windows = Scatterer{.task = task}.write(16).cut(16);
+  Json last = Json::parse(report_bytes({windows.begin(), windows.begin() + 10}).back());
+  ASSERT_EQ(last["verdict"]["kind"], "slow_operator");
+  last["engine"] = kEngine - 1;
+  const Json later = Json::parse(report_bytes({windows.begin() + 10, windows.end()}, {}, last.dump()).back());
+  EXPECT_OPEN_BUG(34, later["health"]["state"].get<std::string>(), testing::Ne("fine"));
 }
 
 }  // namespace

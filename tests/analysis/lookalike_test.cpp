@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "analysis/numbers.hpp"
+#include "analysis/open_bugs.hpp"
 #include "analysis/script.hpp"
 
 namespace holdup::analysis {
@@ -81,11 +82,14 @@ TEST(Lookalikes, PausesThatEveryWorkerHasAccuseNobody) {
 }
 
 TEST(Lookalikes, LongerPausesStandOutFromCommonOnes) {
-  const auto work = [](WorkerId id, Nanos now) {
-    return id == 3 && in_fault(now) && now % kSecond < ms(80) ? ms(400) : collecting_garbage(id, now);
+  const auto findings_with = [](Nanos pause) {
+    const auto work = [=](WorkerId id, Nanos now) {
+      return id == 3 && in_fault(now) && now % kSecond < ms(80) ? pause : collecting_garbage(id, now);
+    };
+    return findings_in(reports(rounds(8, 14, work), 14));
   };
-  const std::vector<Json> all = reports(rounds(8, 14, work), 14);
-  EXPECT_THAT(findings_in(all), testing::ElementsAre("slow_worker 3"));
+  EXPECT_THAT(findings_with(ms(400)), testing::ElementsAre("slow_worker 3"));
+  EXPECT_OPEN_BUG(68, findings_with(ms(200)), testing::ElementsAre("slow_worker 3"));
 }
 
 // Five of forty machines are slow by 1.2 to 1.4 times, in turns of ten seconds, and every task varies by a fifth.
@@ -112,7 +116,9 @@ TEST(Lookalikes, AStragglerStandsOutFromMildlyIllMachines) {
 TEST(Lookalikes, AStragglerThatIsANewWorkerEveryFewSecondsIsChance) {
   constexpr std::array<WorkerId, 12> kUnlucky{0, 0, 0, 1, 2, 3, 4, 4, 5, 6, 7, 7};
   const auto work = [&](WorkerId id, Nanos now) { return id == kUnlucky.at(now / kSecond) ? ms(10) : ms(5); };
-  EXPECT_THAT(findings_in(reports(rounds(8, 12, work), 12)), testing::Each("unexplained null"));
+  const std::set<std::string> findings = findings_in(reports(rounds(8, 12, work), 12));
+  EXPECT_THAT(findings, testing::Each("unexplained null"));
+  EXPECT_OPEN_BUG(68, findings, testing::IsEmpty());
 }
 
 // Each step takes between 0.5 and 1 s, evenly.

@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "analysis/open_bugs.hpp"
 #include "analysis/script.hpp"
 
 namespace holdup::analysis {
@@ -189,6 +190,7 @@ TEST(Extent, AVerySlowLinkWidensOnceTheOthersHaveHadTheirTurn) {
   job.link(1, 2, [](Nanos now) { return Trip{now >= kOnset + ms(2000) && now < kRecovery ? ms(900) : -1}; });
   job.link(0, 3);
   EXPECT_THAT(job.accused(), ElementsAre("0>2", "2"));
+  EXPECT_OPEN_BUG(32, job.accused(), ElementsAre("2"));
   EXPECT_EQ(job.verdicts()[8], "2");
 }
 
@@ -200,6 +202,7 @@ TEST(Extent, ALinkWidensOnceItsSendersOtherLinksAreUsed) {
            [](Nanos now) { return now >= kOnset && now < kOnset + ms(3000) ? Trip{-1} : slowed_by(ms(80))(now); });
   job.link(3, 1);
   EXPECT_THAT(job.accused(), ElementsAre("0", "0>1"));
+  EXPECT_OPEN_BUG(32, job.accused(), ElementsAre("0"));
   EXPECT_EQ(job.verdicts()[8], "0");
 }
 
@@ -306,6 +309,7 @@ TEST(Harm, ALateMessageOrTwoInEachWindowMayBeTheReceiver) {
     job.link(0, 1, [](Nanos now) { return Trip{now >= kOnset && now % ms(500) > ms(250) ? ms(200) : kQuick}; });
     if (!only_sender) job.link(2, 1, [](Nanos) { return Trip{kQuick, false}; });
     EXPECT_THAT(job.accused(), ElementsAre("0>1"));
+    if (only_sender) EXPECT_OPEN_BUG(32, job.accused(), ElementsAre("1"));
     EXPECT_THAT(reports(job.script, 7)[6]["verdict"]["advice"], testing::HasSubstr("whether the receiver pauses"));
   }
 }
@@ -323,6 +327,7 @@ TEST(Harm, MessagesThatAreHeldUpToOneMomentMayBeAStopOfTheirReceiver) {
     job.script.add(1, resumed + kQuick, Kind::output);
     job.script.wait(1, resumed + kQuick);
   }
+  EXPECT_OPEN_BUG(32, job.accused(), IsEmpty());
   // With one sender and no vital signs, lost packets look the same. So the verdict must leave both open.
   for (const Json& report : reports(job.script, 12)) {
     const Json& verdict = report["verdict"];

@@ -60,7 +60,7 @@ TEST_P(Recording, GetsItsVerdictInEveryWindow) {
 INSTANTIATE_TEST_SUITE_P(All, Recording,
                          testing::Values("flink-healthy", "flink-healthy-quiet", "flink-healthy-saturated",
                                          "flink-hot-key", "flink-slow-host-link", "flink-straggler", "lammps-healthy",
-                                         "lammps-skew", "lammps-slow-link", "lammps-straggler"));
+                                         "lammps-skew", "lammps-slow-link", "lammps-straggler", "slow-card-in-a-ring"));
 
 }  // namespace
 }  // namespace holdup::analysis

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "analysis/judge/past.hpp"
+#include "analysis/open_bugs.hpp"
 #include "analysis/script.hpp"
 #include "base/base64.hpp"
 #include "base/hash.hpp"
@@ -236,6 +237,7 @@ TEST(Report, ALongPathIsSummedUpAndStaysSmall) {
   EXPECT_EQ(path.size(), 32);
   EXPECT_EQ(path[0], Json({{"kind", "other"}, {"share", 0.969}}));
   EXPECT_LT(bytes.size(), 110'000);
+  EXPECT_OPEN_BUG(68, bytes.size(), testing::Lt(80'000));
 }
 
 }  // namespace

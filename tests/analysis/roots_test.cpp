@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "analysis/jobs.hpp"
+#include "analysis/open_bugs.hpp"
 
 namespace holdup::analysis {
 namespace {
@@ -271,6 +272,51 @@ TEST(Roots, AStageThatHoldsTheWatermarksBackHasNotStoppedTheRecords) {
   std::erase_if(script[stream.sink()].lines,
                 [](const Line& line) { return line.kind == Kind::output && line.time > ms(13'000); });
   EXPECT_THAT(answers(reports(script, 25), 13), ElementsAre("slower slow_operator score"));
+}
+
+// Each worker computes, sends to the next, and polls in the background until it has heard from the one before.
+TEST(Roots, ADeadLinkStopsWorkersThatNeverWait) {
+  Script script(4);
+  for (WorkerId id = 0; id < 4; ++id) {
+    const Nanos last = ms(6000) + (id + 2) % 4 * ms(20);
+    for (Nanos now = 0; now <= last; now += ms(20)) {
+      script.run(id, now, "work", 100);
+      script.message(id, now + ms(15), (id + 1) % 4, id == 1 && now >= ms(6000) ? -1 : now + ms(20) - 1);
+      for (Nanos poll = now + ms(15); poll < (now == last ? ms(14'000) : now + ms(20)); poll += ms(1))
+        script.run(id, poll, "compact");
+    }
+  }
+  const Json report = reports(script, 14).back();
+  EXPECT_EQ(report["health"]["state"], "stopped") << report["verdict"];
+  EXPECT_OPEN_BUG(37, report["verdict"].value("from", -1), 1);
+}
+
+TEST(Roots, WorkersOnTwoHostsThatFallSilentAsTheJobStopsAreBothNamed) {
+  Script script =
+      computing([](WorkerId id, Nanos now) { return id % 4 == 1 && now >= ms(6000) ? kForGood : ms(40); }).write(12);
+  for (WorkerId id = 0; id < 8; ++id) script[id].names.host = id < 4 ? "a" : "b";
+  script[1].silent_from = script[5].silent_from = ms(6100);
+  const Json verdict = reports(script, 12).back()["verdict"];
+  EXPECT_EQ(verdict["kind"], "silent_worker");
+  EXPECT_EQ(verdict["worker"].get<int>() + verdict["others"][0]["worker"].get<int>(), 6);
+}
+
+TEST(Roots, ADriverThatNeverWaitedForInputIsNotStarvedBehindItsHeartbeats) {
+  Script script(3);
+  for (Nanos now = 0; now < ms(14'000); now += now < ms(8000) ? ms(50) : ms(300)) {
+    const bool works = now < ms(8000);
+    script.run(0, now, works ? "plan" : "heartbeat");
+    for (WorkerId id = 1; id < 3; ++id) {
+      const Nanos done = now + (works ? ms(50) - kHop : 3 * kHop) - id;
+      script.message(0, now + kHop, id, now + 2 * kHop);
+      script.run(id, now + 2 * kHop, works ? "task" : "heartbeat");
+      script.message(id, done, 0, done + kHop - 3);
+      script.wait(id, done);
+    }
+    script.wait(0, now + kHop);
+    script.add(0, works ? now + ms(50) - 2 : now + 4 * kHop, works ? Kind::output : Kind::wait);
+  }
+  EXPECT_THAT(answers(reports(script, 14), 10), ElementsAre("stopped unexplained"));
 }
 
 }  // namespace

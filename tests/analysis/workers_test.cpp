@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "analysis/numbers.hpp"
+#include "analysis/open_bugs.hpp"
 #include "analysis/scatterer.hpp"
 
 namespace holdup::analysis {
@@ -18,6 +19,7 @@ using testing::IsEmpty;
 // Every finding leads to the process, and the last names the whole of it.
 void expect_process_named(const std::vector<Json>& all, const std::string& process) {
   EXPECT_EQ(culprits_in(all).back(), "slow_worker " + process);
+  EXPECT_OPEN_BUG(68, all_culprits(all), ElementsAre("slow_worker " + process));
   for (const Json& report : all) {
     if (report["verdict"]["kind"] == "none") continue;
     EXPECT_EQ(report["verdict"]["process"], process);
@@ -170,13 +172,16 @@ TEST(SlowWorkers, ASlownessThatIsNeverGoneNeedNotBeClearInEveryWindow) {
 }
 
 TEST(SlowWorkers, AnOverrunAndALateWakingOfOneSizeAreAPause) {
-  const auto stop = [](WorkerId id, Nanos now, int turn) { return id == 3 && now / ms(250) % 8 == turn ? ms(150) : 0; };
+  Nanos length = ms(150);
+  const auto stop = [&](WorkerId id, Nanos now, int turn) { return id == 3 && now / ms(250) % 8 == turn ? length : 0; };
   const Scatterer job{.task = [&](WorkerId id, Nanos now) { return Piecework{ms(80) + stop(id, now, 1)}; },
                       .oversleep = [&](WorkerId id, Nanos now) { return stop(id, now, 5); },
                       .period = ms(250)};
   const std::vector<Json> all = job.play(8);
   EXPECT_EQ(culprits_in(all).back(), "slow_worker 3");
   EXPECT_EQ(all.back()["verdict"]["evidence"][0]["measure"], "pause_us");
+  length = ms(90);
+  EXPECT_OPEN_BUG(68, culprits_in(job.play(8)).back(), "slow_worker 3");
 }
 
 TEST(SlowWorkers, RunsThatHangOneAfterTheOtherAreOneIncidentOfTheirProcess) {
@@ -193,7 +198,7 @@ TEST(SlowWorkers, ALongRunIsNoHangIfItsLikeHaveBegunLongOnesToo) {
   const auto task = [](WorkerId id, Nanos now) {
     return Piecework{now < ms(4050) ? ms(4) : id == 2 ? ms(1000) : ms(700), 0};
   };
-  EXPECT_THAT(culprits_in(Scatterer{.task = task}.play(6))[4], testing::AnyOf("", "slow_operator "));
+  EXPECT_EQ(culprits_in(Scatterer{.task = task}.play(6))[4], "");
 }
 
 TEST(SlowWorkers, OneThatAloneLeadsTimeAfterTimeIsNamedThoughOthersAreAsLongAtTimes) {
@@ -252,6 +257,7 @@ TEST(SlowWorkers, OneOddRunDoesNotRenewAnAccusationInLongSteps) {
   const std::vector<std::string> culprits = culprits_in(Scatterer{.task = task}.play(45));
   EXPECT_EQ(culprits[28], "slow_worker 3");
   EXPECT_THAT(std::vector(culprits.begin() + 35, culprits.end()), testing::Each(""));
+  EXPECT_OPEN_BUG(68, culprits[34], "");
 }
 
 TEST(SlowWorkers, PausesNeedNotFallInEveryWindow) {
@@ -274,6 +280,7 @@ TEST(SlowWorkers, OneThatCostsTheJobLessThanAFifthIsNotNamed) {
     return Scatterer{.task = [=](WorkerId id, Nanos) { return Piecework{id == 3 ? time : ms(100)}; }};
   };
   EXPECT_THAT(all_culprits(with(ms(114)).play(12)), IsEmpty());
+  EXPECT_OPEN_BUG(68, all_culprits(with(118'500 * kMicrosecond).play(12)), IsEmpty());
   EXPECT_THAT(all_culprits(with(ms(130)).play(12)), ElementsAre("slow_worker 3"));
 }
 
@@ -336,6 +343,33 @@ TEST(Stages, ASerialStageIsAFindingOnceItHoldsAThirdOfThePath) {
   const Json verdict = Scatterer{.merge = ms(3)}.play(6).back()["verdict"];
   EXPECT_EQ(verdict["kind"], "slow_operator");
   EXPECT_THAT(verdict["text"], HasSubstr("which only worker 8 runs"));
+}
+
+TEST(Skew, AStandingOneMustBeGrossIfItsWorkerHasTimeToSpare) {
+  const Scatterer job{.task = [](WorkerId id, Nanos) { return sized(id == 2 ? 160 : 100); }, .period = ms(30)};
+  EXPECT_OPEN_BUG(68, all_culprits(job.play(8)), IsEmpty());
+}
+
+TEST(Skew, MoreWorkThatNothingCountsIsNoSlowWorker) {
+  const auto task = [](WorkerId id, Nanos now) { return Piecework{id == 2 && now >= ms(5000) ? ms(12) : ms(4), 0}; };
+  const Json verdict = Scatterer{.task = task}.play(9).back()["verdict"];
+  EXPECT_EQ(verdict["worker"], 2);
+  EXPECT_EQ(verdict["restart_helps"], false);
+  EXPECT_OPEN_BUG(31, verdict["kind"].get<std::string>(), testing::Ne("slow_worker"));
+}
+
+TEST(SlowWorkers, SpellsThatPassByThemselvesStopBeingNamed) {
+  // A different process every ten seconds, for five. The last does not pass, and the one before it is gross.
+  const auto task = [](WorkerId id, Nanos now) {
+    const bool in_spell = id == now / ms(10'000) * 2 % kShards && now % ms(10'000) >= ms(5000);
+    if (now >= ms(50'000)) return Piecework{id == 7 ? ms(14) : ms(10)};
+    return Piecework{!in_spell ? ms(10) : now < ms(40'000) ? ms(14) : ms(30)};
+  };
+  const std::vector<std::string> culprits = culprits_in(Scatterer{.task = task}.play(75));
+  EXPECT_EQ(culprits[9], "slow_worker 0");
+  EXPECT_THAT(std::vector(culprits.begin() + 22, culprits.begin() + 45), testing::Each(""));
+  EXPECT_EQ(culprits[46], "slow_worker 0");
+  EXPECT_EQ(culprits[74], "slow_worker 7");
 }
 
 }  // namespace

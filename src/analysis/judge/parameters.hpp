@@ -100,6 +100,10 @@ inline constexpr Ratio kNameFade = percent(60);
 // A culprit that returns within this many windows is the same incident.
 inline constexpr int kIncidentGap = 60;
 
+// Once this many mild slownesses have passed by themselves, each within that many windows of the last, the next is
+// named only if it outlasts kLearning windows.
+inline constexpr int kSpells = 2, kSpellGap = 600;
+
 // ---- The cause ----
 
 // A vital sign is the cause if it accounts for this part of the time that a worker lost.

@@ -104,9 +104,10 @@ struct Track {
   Ratio first_excess = 0;                        // the most in the job's first steps
   int quiet = 0, usual_quiet = 0;                // windows since then, and between two such
   bool accused = false;
+  int age = 0;  // windows for which it has been, up to kLasting
 
   const Finding& finding() const { return names.at(0).second; }
-  MSGPACK_DEFINE(names, evidence, doubt, cost, last_cost, slowness, first_excess, quiet, usual_quiet, accused)
+  MSGPACK_DEFINE(names, evidence, doubt, cost, last_cost, slowness, first_excess, quiet, usual_quiet, accused, age)
 };
 
 struct RunnerUp {
@@ -171,6 +172,7 @@ struct Past {
   Ratio usual_crowding = 0;                          // the workers' time in the run queue, over their time on a core
   std::int64_t usual_read = 0;                       // records in a window, by a source that tells its backlog
   std::vector<std::pair<std::int64_t, int>> resent;  // a fading sum of retransmissions, for the workers with most
+  int spells = 0, since_spell = 0;  // mild slownesses that passed by themselves, and windows since the last
   Climb climb;
   bool input_fell = false;  // and left the work uneven
   Uploads uploads;
@@ -183,7 +185,7 @@ struct Past {
   MSGPACK_DEFINE(age, lessons, stopped, harmed, kept_up, tolerated, usual_step, path_step, unlisted_busy, unlisted_link,
                  broke, active, members, arrears, job, phase, stages, fillers, links, usual_delay, tracks, runners_up,
                  noise, pauses, root, incident, restarts, since_restart, lost, failure, usual_read, climb, input_fell,
-                 uploads, usual_crowding, resent)
+                 uploads, usual_crowding, resent, spells, since_spell)
 };
 
 }  // namespace holdup::analysis

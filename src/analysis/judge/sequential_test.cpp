@@ -137,6 +137,26 @@ void weigh(const Case& now, const Symptom& symptom, const std::vector<const Find
   }
 }
 
+// A core that is a little slow for a while, with nothing in the vital signs to act on.
+bool may_be_a_spell(const Track& track) {
+  const Finding& finding = track.finding();
+  return finding.culprit.kind == Trouble::slow_worker && finding.evidence.in_thousandths() &&
+         finding.slowness < log_of(kGross) && !is_standing(finding) && track.age < kLearning &&
+         (finding.cause == Cause::unknown || finding.cause == Cause::slow_core);
+}
+
+void count_spells(Past& next) {
+  next.since_spell = std::min(next.since_spell, kSpellGap) + 1;
+  if (next.since_spell > kSpellGap) next.spells = 0;
+  for (Track& track : next.tracks) {
+    if (!track.accused && track.age > 0 && may_be_a_spell(track)) {
+      next.spells = std::min(next.spells + 1, kSpells);
+      next.since_spell = 0;
+    }
+    track.age = track.accused ? std::min(track.age + 1, kLasting) : 0;
+  }
+}
+
 // The part of a machine's new excess that counts while the job shows no harm. Throughput is too noisy to bear out a
 // small one, so a link whose every message is far later than before is believed without it.
 Ratio least_credit(const Finding& suspect, const Symptom& symptom) {
@@ -170,6 +190,8 @@ Ratio cost_of(const Finding& suspect, const Symptom& symptom) {
       kOne,
       standing + std::max(borne_out, suspect.culprit.is_accused() ? times(fresh, least_credit(suspect, symptom)) : 0));
 }
+
+bool is_likely_to_pass(const Track& track, const Past& next) { return next.spells >= kSpells && may_be_a_spell(track); }
 
 void test_suspects(const Case& now, const Symptom& symptom, const std::vector<Finding>& suspects, Past& next) {
   note_noise(suspects, next);
@@ -205,6 +227,7 @@ void test_suspects(const Case& now, const Symptom& symptom, const std::vector<Fi
     }
     weigh(now, symptom, findings[i], std::max(pauses, noise_for(now, next, finding)), tracks[i]);
   }
+  count_spells(next);
   std::erase_if(tracks, [](const Track& track) { return track.evidence == 0 && !track.accused; });
   std::ranges::stable_sort(tracks, std::greater(), [](const Track& t) { return std::pair(t.accused, t.evidence); });
   if (tracks.size() > kTracksKept) tracks.resize(kTracksKept);

@@ -15,4 +15,7 @@ Ratio cost_of(const Finding& suspect, const Symptom& symptom);
 // Brings the tracks and the noise in `next` up to this window. `suspects` are in order of cost.
 void test_suspects(const Case& now, const Symptom& symptom, const std::vector<Finding>& suspects, Past& next);
 
+// Whether an accused worker is only mildly slow, in a job whose cores have had such spells before.
+bool is_likely_to_pass(const Track& track, const Past& next);
+
 }  // namespace holdup::analysis

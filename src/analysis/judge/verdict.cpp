@@ -165,7 +165,9 @@ void take_accused(Verdict& verdict) {
   const bool is_well = !symptom.is_slower() && symptom.throughput >= kOne && symptom.latency.value_or(kOne) <= kNotable;
   std::vector<const Track*> accused;
   for (const Track& track : verdict.next.tracks) {
-    if (track.accused && !(is_well && track.finding().culprit.kind == Trouble::unexplained)) accused.push_back(&track);
+    if (track.accused && !is_likely_to_pass(track, verdict.next) &&
+        !(is_well && track.finding().culprit.kind == Trouble::unexplained))
+      accused.push_back(&track);
   }
   // Work that a slow network keeps from some workers goes to the others.
   const bool diverted = std::ranges::any_of(accused, [](const Track* track) {
