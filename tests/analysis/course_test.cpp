@@ -1,6 +1,7 @@
 // How a verdict begins, goes on and ends: sudden and slow onsets, phases and backlogs.
 #include <gmock/gmock.h>
 
+#include "analysis/open_bugs.hpp"
 #include "analysis/scatterer.hpp"
 
 namespace holdup::analysis {
@@ -157,6 +158,21 @@ TEST(Phases, ARunThatOutlastsEveryPhaseIsOverdue) {
   const std::vector<Json> all = reports(phased(stints, [](WorkerId, Nanos) { return 1; }), 20);
   EXPECT_EQ(all[11]["verdict"]["kind"], "none");
   EXPECT_EQ(all[16]["verdict"]["op"], "save");
+}
+
+TEST(Phases, AHangInAnOperatorThatThePhaseKnowsIsNamed) {
+  const std::vector<Stint> stints{{"load", ms(30'000), ms(100)}, {"solve", ms(50'000), ms(100)}};
+  const auto slowdown = [](WorkerId, Nanos now) { return now >= ms(38'000) ? 10'000 : 1; };
+  EXPECT_EQ(reports(phased(stints, slowdown), 42).back()["verdict"]["op"], "solve");
+}
+
+TEST(Phases, AStageThatIsFarSlowerThanInItsLastTurnIsNamed) {
+  std::vector<Stint> stints;
+  for (int turn = 1; turn <= 8; ++turn)
+    stints.push_back({turn % 2 == 0 ? "solve" : "load", turn * ms(10'000), ms(100)});
+  const auto slowdown = [](WorkerId, Nanos now) { return now >= ms(40'000) ? 4 : 1; };
+  EXPECT_OPEN_BUG(21, reports(phased(stints, slowdown), 78).back()["verdict"]["kind"].get<std::string>(),
+                  "slow_operator");
 }
 
 }  // namespace

@@ -218,5 +218,49 @@ TEST(OwnPast, InstancesThatKeepChangingPlacesAreNotSlow) {
     EXPECT_THAT(answer, Not(HasSubstr("slow_worker")));
 }
 
+// All ranks save for 3 s after every 6 s of work, from `from` on. The save that begins after 60 s never ends.
+std::vector<Json> with_checkpoints(Nanos from) {
+  const Ranks ranks{[=](WorkerId, Nanos now) {
+    std::vector<Piece> pieces{{"train", ms(100), 100}};
+    if (now >= from && now % ms(9000) >= ms(5950) && now % ms(9000) < ms(7000))
+      pieces.push_back({"save", now > ms(60'000) ? kForGood : ms(3000)});
+    return pieces;
+  }};
+  return ranks.play(85);
+}
+
+TEST(Past, ACheckpointThatTheJobHasAlwaysTakenIsStandingUntilItHangs) {
+  const std::vector<Json> all = with_checkpoints(0);
+  EXPECT_THAT(answers(all, 12, 60),
+              testing::Each(testing::AnyOf(testing::EndsWith(" standing"), testing::EndsWith(" none"),
+                                           testing::EndsWith(" unknown"))));
+  EXPECT_THAT(answers(all, 82), ElementsAre("stopped slow_operator save"));
+  EXPECT_THAT(answers(with_checkpoints(ms(30'000)), 0), testing::Each(Not(testing::EndsWith(" standing"))));
+}
+
+TEST(Past, TheWaitForTheNextBatchIsLearnt) {
+  const Stream stream{.scorers = 1, .cost = [](WorkerId, Nanos) { return ms(500); }, .every = ms(5000)};
+  EXPECT_THAT(answers(stream.play(90), 40), ElementsAre("fine none"));
+}
+
+TEST(Past, RecordsThatGetDearerAsStateFillsHideNoStraggler) {
+  const auto cost = [](WorkerId id, Nanos now) {
+    return (ms(2) + std::min(ms(2), now / 30'000)) * (id == 2 && now >= ms(100'000) ? 3 : 1);
+  };
+  const std::vector<Json> all = Stream{.cost = cost}.play(110);
+  EXPECT_THAT(answers(all, 0, 100), ElementsAre("fine none"));
+  EXPECT_THAT(answers(all, 105), ElementsAre("slower slow_worker 2"));
+}
+
+TEST(Past, AFallBackOnASlowerSystemIsNoPhase) {
+  Ranks ranks{[](WorkerId, Nanos now) {
+    const bool cached = now < ms(20'000);
+    return std::vector<Piece>{{"look_up", cached ? ms(30) : ms(300), 0, cached ? "redis" : "postgres"},
+                              {"compute", ms(10)}};
+  }};
+  ranks.outputs = false;
+  EXPECT_THAT(answers(ranks.play(40), 25), ElementsAre("slower slow_dependency postgres"));
+}
+
 }  // namespace
 }  // namespace holdup::analysis

@@ -112,6 +112,8 @@ std::optional<Finding> StageExcess::against_past(const std::string& op, const Li
       stage.counts_records && stage.lessons > 0 && like.cost.typical >= times(stage.usual_cost, kMarked);
   const bool harmed = symptom_.is_slower() || (dearer && symptom_.strain >= beyond(kNotable, kOne));
   if (!finding || factor < (kOne + kNotable) / 2 || !(harmed || now_.accuses(finding->culprit))) return std::nullopt;
+  // Its first runs may have been too long to be timed before.
+  if (stage.lessons == 0 && stage.from_start) return std::nullopt;
   const Ratio share = finding->excess, part = beyond(factor, kOne);
   const Ratio lengthened = lengthening(stage, share) - explained;
   if (factor < kNotable && lengthened < kAllowance) return std::nullopt;
@@ -172,6 +174,8 @@ std::optional<Finding> StageExcess::against_youth(const std::string& op, const L
       now_.is_input(finding->witness.first, op) ||
       (!stage.counts_records && now_.keeps_up && split_op(op).system.empty()))
     return std::nullopt;
+  // Records get dearer as state fills, which does no harm while there is time to spare.
+  if (now_.keeps_up && of_window(like.typical_busy()) < kOne / 3) return std::nullopt;
   const std::int64_t cost = std::min(like.cost.typical, times(stage.usual_cost, kGross));
   const Ratio factor = std::min(ratio(cost, stage.first_cost), ratio(like.typical_run(), stage.first_run));
   const bool crept = stage.usual_cost >= times(stage.first_cost, kMarked);

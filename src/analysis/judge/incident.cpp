@@ -17,10 +17,46 @@ bool same_fault(const Case& now, const Finding& a, const Finding& b) {
          (runs_on && near_origin && now.share_a_machine(a.witness, b.witness));
 }
 
+// Returns whether the verdict is a habitual stop, and no longer than twice its usual.
+bool follow_recess(const Case& now, Verdict& verdict) {
+  Recess& recess = verdict.next.recess;
+  const Finding* finding = verdict.findings.empty() ? nullptr : &verdict.findings.front();
+  const bool stands = finding != nullptr && is_standing(*finding) && !finding->certain;
+  if (finding == nullptr || stands) {
+    if (recess.first > 0 && recess.so_far <= kMemory && (recess.length == 0 || recess.so_far <= 2 * recess.length))
+      recess.length = std::max(recess.length, recess.so_far);
+    recess.so_far = 0;
+    return false;
+  }
+  recess.so_far = std::min(recess.so_far, kMostLessons) + 1;
+  const Culprit& culprit = finding->culprit;
+  if (culprit.is_accused() || culprit.is_link() || culprit.kind == Trouble::restarting || !finding->cycle.empty() ||
+      verdict.falls_behind)
+    return false;
+  const int age = std::max(now.before.age - recess.so_far + 1, 1);
+  if (recess.first == 0) {
+    if (finding->certain || verdict.symptom.stopped)
+      recess = {.first = age, .so_far = recess.so_far, .op = finding->op};
+    return false;
+  }
+  if (recess.length == 0 || (!finding->op.empty() && !recess.op.empty() && finding->op != recess.op)) return false;
+  if (!recess.habitual) {
+    recess.habitual = recess.first <= times(age - recess.first, kGross) + 1;
+    // It came too late to be the job's way.
+    if (!recess.habitual) recess.first = kMostLessons;
+  }
+  return recess.habitual && recess.so_far <= 2 * recess.length + 1;
+}
+
 }  // namespace
 
 void follow_incident(const Case& now, Verdict& verdict) {
   Incident& incident = verdict.next.incident;
+  verdict.in_recess = follow_recess(now, verdict);
+  if (verdict.in_recess) {
+    verdict.findings.front().since_start = 0;
+    if (!incident.standing) incident = {};
+  }
   if (verdict.findings.empty()) {
     if (incident.began != 0 && ++incident.calm > kIncidentGap) incident = {};
     return;
@@ -43,7 +79,7 @@ void follow_incident(const Case& now, Verdict& verdict) {
   if (incident.began == 0 || !goes_on || newly_harmed || uncovered) {
     incident = {.began = now.seen.spec.window,
                 .finding = finding,
-                .standing = is_standing(finding) && verdict.next.phase.longest == 0};
+                .standing = verdict.in_recess || (is_standing(finding) && verdict.next.phase.longest == 0)};
   }
   if ((finding.culprit.is_accused() && !verdict.fading) || !incident.finding.culprit.is_accused())
     incident.finding = finding;

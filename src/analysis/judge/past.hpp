@@ -77,12 +77,13 @@ struct Stage {
   int usual_workers = 0;
   int lessons = 0, unseen = 0;  // windows
   bool counts_records = false;
+  bool from_start = false;  // it ran in the job's first windows, and has no past yet
 
   // A typical instance's, in the units of `Instance::load`.
   std::int64_t usual_load() const { return scale(usual_busy, 1'000'000, usual_cost * usual_workers); }
   const char* cost_measure() const { return counts_records ? "ns_per_record" : "ns_per_run"; }
   MSGPACK_DEFINE(instances, usual_cost, usual_busy, usual_longest, first_cost, first_run, usual_share, cost_scatter,
-                 load_scatter, unrest, usual_workers, lessons, unseen, counts_records)
+                 load_scatter, unrest, usual_workers, lessons, unseen, counts_records, from_start)
 };
 
 struct LinkPast {
@@ -131,6 +132,16 @@ struct Incident {
   MSGPACK_DEFINE(began, finding, origin, windows, calm, lost, standing, faded)
 };
 
+// A stop that passes by itself and names no machine, such as a checkpoint or the wait for the next batch.
+struct Recess {
+  int first = 0;               // the job's age when it first came, or 0
+  int length = 0, so_far = 0;  // windows: the most of one that passed, and of the one that goes on
+  std::string op;
+  bool habitual = false;  // it returns about as often as it first took to come, so the job has always had it
+
+  MSGPACK_DEFINE(first, length, so_far, op, habitual)
+};
+
 // The sources' backlog, since it last stopped growing.
 struct Climb {
   std::int64_t start = 0, peak = 0;
@@ -173,6 +184,7 @@ struct Past {
   std::int64_t usual_read = 0;                       // records in a window, by a source that tells its backlog
   std::vector<std::pair<std::int64_t, int>> resent;  // a fading sum of retransmissions, for the workers with most
   int spells = 0, since_spell = 0;  // mild slownesses that passed by themselves, and windows since the last
+  Recess recess;
   Climb climb;
   bool input_fell = false;  // and left the work uneven
   Uploads uploads;
@@ -185,7 +197,7 @@ struct Past {
   MSGPACK_DEFINE(age, lessons, stopped, harmed, kept_up, tolerated, usual_step, path_step, unlisted_busy, unlisted_link,
                  broke, active, members, arrears, job, phase, stages, fillers, links, usual_delay, tracks, runners_up,
                  noise, pauses, root, incident, restarts, since_restart, lost, failure, usual_read, climb, input_fell,
-                 uploads, usual_crowding, resent, spells, since_spell)
+                 uploads, usual_crowding, resent, spells, since_spell, recess)
 };
 
 }  // namespace holdup::analysis

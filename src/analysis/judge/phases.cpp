@@ -23,7 +23,11 @@ bool has_moved_on(const Case& now, const PhasePast& phase, const std::vector<Nan
     if (!now.members[id].is_live()) continue;
     const OpUse* use = now.seen.workers[id].main_use();
     ++live;
-    moved += use != nullptr && use->done_runs > 0 && share_of(use->op) <= hardly ? 1 : 0;
+    // Falling back on another outside system is no new phase.
+    moved += use != nullptr && split_op(now.seen.ops[use->op]).system.empty() && use->done_runs > 0 &&
+                     share_of(use->op) <= hardly
+                 ? 1
+                 : 0;
   }
   return 2 * moved > live && 2 * kept < kOne;
 }

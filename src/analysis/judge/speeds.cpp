@@ -182,7 +182,9 @@ void measure_speeds(const Case& now, std::map<std::string, Stage>& stages) {
       if (stage_of[use.op] == nullptr) stage_of[use.op] = &stages[seen.ops[use.op]];
       Stage& stage = *stage_of[use.op];
       stage.unseen = 0;
-      if (use.done_records > 0 && !stage.counts_records) stage = {.counts_records = true};
+      if (use.done_records > 0 && !stage.counts_records)
+        stage = {.counts_records = true, .from_start = stage.from_start};
+      stage.from_start = stage.lessons == 0 && (stage.from_start || now.before.lessons < kLeastPast);
       if (stage.lessons == 0) stage.usual_busy = now.before.unlisted_busy;
       if (use.done_runs > use.woken_runs) named[use.op] = true;
     }

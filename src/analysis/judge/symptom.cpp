@@ -243,11 +243,12 @@ Ratio find_halted(const Case& now, Symptom& symptom) {
 Symptom measure_symptom(const Case& now, Past& next) {
   Symptom symptom;
   measure_speed(now, next.job, symptom);
-  // Only records show that a job which sends less is still at the same work.
-  const auto counts_records = [](const auto& stage) {
-    return stage.second.counts_records && stage.second.lessons >= kTrustAfter;
+  // Only records, or calls to an outside system, show that a job which sends less is still at the same work.
+  const auto is_measured = [](const auto& stage) {
+    return (stage.second.counts_records || !split_op(stage.first).system.empty()) &&
+           stage.second.lessons >= kTrustAfter;
   };
-  if (next.phase.is_unsettled() && std::ranges::none_of(now.before.stages, counts_records)) {
+  if (next.phase.is_unsettled() && std::ranges::none_of(now.before.stages, is_measured)) {
     symptom = {.unsettled = true,
                .in_doubt = symptom.is_slower() && symptom.throughput.value_or(kOne) <= kAlike && runs_nothing_new(now),
                .measures = std::move(symptom.measures)};
@@ -286,7 +287,8 @@ void learn_symptom(const Case& now, const Symptom& symptom, bool harmed, Past& n
   for (const auto& [name, value] : symptom.measures) {
     Series& series = job.series[name];
     series.values.push_back(value);
-    if (!suspicious || (job.slow_for > kTrustAfter * now.span)) series.trusted = static_cast<int>(series.values.size());
+    if (!suspicious || (job.slow_for > kTrustAfter * now.span && !symptom.in_doubt))
+      series.trusted = static_cast<int>(series.values.size());
     if (series.trusted <= kMemory) continue;
     series.values.erase(series.values.begin(), series.values.end() - kMemory);
     series.trusted = kMemory;

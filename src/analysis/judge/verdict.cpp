@@ -176,12 +176,13 @@ void take_accused(Verdict& verdict) {
   std::ranges::stable_sort(accused, std::greater(), [&](const Track* track) {
     const Finding& finding = track->finding();
     const bool is_new = !is_standing(finding), named = finding.culprit.kind != Trouble::unexplained;
+    const bool crept = is_new && finding.fresh == 0 && !finding.culprit.is_accused();
     // More work is often only what another fault leaves behind.
     const bool secondary = finding.cause == Cause::more_work;
     const Ratio weight = (finding.excess + finding.off_path) / (secondary ? 2 : 1);
     const bool has_gross_cause = finding.culprit.kind == Trouble::slow_worker && finding.cause != Cause::unknown &&
                                  finding.slowness >= log_of(kGross);
-    return std::tuple(!finding.culprit.by_design, named, track->doubt < kClear / 2, is_new,
+    return std::tuple(!finding.culprit.by_design, named, track->doubt < kClear / 2, is_new, !crept,
                       diverted && finding.culprit.kind == Trouble::skew ? 0 : weight * (has_gross_cause ? 2 : 1));
   });
   if (accused.empty()) return;
@@ -211,12 +212,34 @@ bool is_still_frozen(const Case& now) {
          now.seen.workers[id].total(&WorkerSummary::events) == 0;
 }
 
+// The quiet sources have given a whole batch, though they may be quiet again by the window's end.
+bool input_came(const Case& now) {
+  const std::optional<Finding>& root = now.before.root;
+  if (!root || root->culprit.kind != Trouble::starved || root->evidence.measure != "waited_ms") return false;
+  Ratio sent = 0, usual = 0;
+  for (WorkerId id = 0; id < now.members.size(); ++id) {
+    const Member& member = now.members[id];
+    if (root->culprit.worker == kNobody ? member.receives && !member.source
+                                        : root->culprit.worker != static_cast<int>(id))
+      continue;
+    const WorkerFacts& worker = now.seen.workers[id];
+    sent += times(member.usual_records > 0 ? records_read(worker) : worker.total(&WorkerSummary::sent), kOne * kOne);
+    usual += member.usual_records > 0 ? member.usual_records : member.usual_sent;
+  }
+  return usual > 0 && sent >= usual;
+}
+
 // A root replaces the accused, unless it is only the latest sign of one of them.
 void take_root(const Case& now, std::vector<Finding> roots, Verdict& verdict) {
   std::erase_if(roots, [&](const Finding& root) {
-    return verdict.symptom.unsettled && root.culprit.kind == Trouble::slow_worker &&
+    return verdict.symptom.unsettled && !verdict.symptom.in_doubt && root.culprit.kind == Trouble::slow_worker &&
            root.evidence.value * kMillisecond <= verdict.next.phase.longest * kWindowLength;
   });
+  if (input_came(now) && (roots.empty() || roots.front().culprit.kind == Trouble::starved)) {
+    std::erase_if(verdict.findings, [](const Finding& f) { return f.culprit.kind == Trouble::unexplained; });
+    verdict.next.root.reset();
+    return;
+  }
   // A stall lasts until something moves, though workers that end or fall silent take its evidence with them.
   const std::optional<Finding>& last = now.before.root;
   const bool came_later = last && !roots.empty() && roots.front().culprit.kind == Trouble::silent_worker &&
@@ -376,7 +399,8 @@ void learn(const Case& now, Verdict& verdict) {
   next.harmed = finding != nullptr && !next.incident.standing;
   next.tolerated = next.harmed && is_tolerable(now, verdict, *finding) ? std::min(next.tolerated, kAcceptAfter) + 1 : 0;
   const bool accepted = next.tolerated > kAcceptAfter;
-  next.stopped = finding != nullptr && finding->certain && finding->culprit.kind != Trouble::restarting && !accepted;
+  next.stopped = finding != nullptr && finding->certain && finding->culprit.kind != Trouble::restarting && !accepted &&
+                 !(verdict.in_recess && finding->culprit.kind == Trouble::starved);
   // What it took for a step was the job's start-up, and means over that are far too low.
   if (!next.harmed && kLongestCycle * now.span < next.job.span) {
     next.job.series.clear();
@@ -398,7 +422,8 @@ void learn(const Case& now, Verdict& verdict) {
   const bool harmed = (next.harmed && !accepted) || now.mostly_missing();
   const bool suspect = std::ranges::any_of(next.tracks, [](const Track& t) { return !is_standing(t.finding()); });
   const bool well =
-      !harmed && (accepted || !(verdict.symptom.is_slower() || suspect) || next.job.slow_for > kTrustAfter * now.span);
+      !harmed && !verdict.symptom.in_doubt &&
+      (accepted || !(verdict.symptom.is_slower() || suspect) || next.job.slow_for > kTrustAfter * now.span);
   // A job may idle for long before its work begins.
   if (next.lessons == 0 && now.seen.total(&WorkerSummary::busy) < kWindowLength / 200) {
     next.stopped = true;

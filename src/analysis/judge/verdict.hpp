@@ -30,6 +30,7 @@ struct Verdict {
   Ratio cost = 0;                 // the part of the job's time that is lost to the findings
   bool fading = false;            // the latest window did not bear the verdict out
   bool falls_behind = false;      // its backlog keeps growing
+  bool in_recess = false;         // the finding is a stop that the job has always had
   bool abstained = false;
   Past next;
 };
