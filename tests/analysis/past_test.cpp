@@ -262,5 +262,17 @@ TEST(Past, AFallBackOnASlowerSystemIsNoPhase) {
   EXPECT_THAT(answers(ranks.play(40), 25), ElementsAre("slower slow_dependency postgres"));
 }
 
+TEST(Past, LargerBatchesThatNothingCountsBecomeTheUsual) {
+  const Stream stream{.cost = [](WorkerId, Nanos now) { return now >= ms(10'000) ? ms(120) : ms(40); },
+                      .every = ms(100)};
+  Script script = stream.write(340);
+  for (WorkerId id = 0; id <= stream.sink(); ++id) {
+    for (Line& line : script[id].lines) line.value = line.kind == Kind::run ? 0 : line.value;
+  }
+  const std::vector<Json> all = reports(script, 340);
+  EXPECT_THAT(answers(all, 20, 300), ElementsAre("slower slow_operator score"));
+  EXPECT_THAT(answers(all, 330), ElementsAre("fine none"));
+}
+
 }  // namespace
 }  // namespace holdup::analysis

@@ -381,8 +381,12 @@ bool is_tolerable(const Case& now, const Verdict& verdict, const Finding& findin
   const Symptom& symptom = verdict.symptom;
   if (!symptom.halted.empty() || verdict.falls_behind) return false;
   if (finding.culprit.kind == Trouble::unexplained) return symptom.slowdown < kAlike;
+  // Without records, longer runs may be larger ones.
+  const bool more_work =
+      finding.cause == Cause::more_work ||
+      (finding.evidence.measure == "ns_per_run" && finding.cause == Cause::unknown && symptom.throughput >= kFlatOut);
   return finding.culprit.kind == Trouble::starved ||
-         (finding.culprit.kind == Trouble::slow_operator && finding.cause == Cause::more_work && now.keeps_up);
+         (finding.culprit.kind == Trouble::slow_operator && more_work && now.keeps_up);
 }
 
 // Messages that were sent as the job began are only now arriving, so its first windows were not like the rest.
