@@ -26,6 +26,7 @@ constexpr std::uint64_t kModestStreamsInBudget = 8;
 constexpr std::uint64_t kLogsForSmallStreams = 3;
 
 constexpr SliceId kNoSlice = SegmentStore::kNoSlice;
+constexpr const char* kProbe = "probe";
 
 struct Need {
   std::uint64_t bytes = 0;
@@ -239,7 +240,19 @@ struct SegmentStore::Impl {
     }
   }
 
+  // No segment may come to show that it can write again.
+  void probe() {
+    try {
+      disk.open(kProbe)->write(0, std::array{std::string_view(std::string(kBlockBytes, '.'))});
+      over_quota = false;
+    } catch (const DiskFull&) {
+      over_quota = true;
+    }
+    disk.remove(kProbe);
+  }
+
   void tidy() {
+    if (over_quota) probe();
     while (!within_budget({}, {})) {
       const auto victim = evict({});
       if (!victim) break;

@@ -1,10 +1,16 @@
 """What a user gets of raw events that have aged out."""
 
+import contextlib
+import http.client
 import json
 import re
+import subprocess
+import time
 from pathlib import Path
+from urllib.parse import urlsplit
 
-from local_cluster import Cluster, Json, Peer, job_path, wait_for
+import pytest
+from local_cluster import BINARY, Cluster, Json, Peer, job_path, wait_for
 
 
 def pins(peer: Peer, query: str = "") -> list[Json]:
@@ -43,3 +49,20 @@ def test_an_export_names_what_it_lacks_and_a_pin_outlives_either_keeper(tmp_path
             assert export(pin["from"], pin["to"])[0] == list(range(pin["from"], pin["to"] + 1))
             keeper.restart()
             keeper.wait_ready()
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="bug 4: an export that is read slowly is overtaken by new events")
+def test_an_export_outlasts_a_slow_link(tmp_path: Path) -> None:
+    with Cluster(tmp_path / "cluster", options=["--segment-bytes=16MB"]) as cluster:
+        job = cluster.start("synth", "--job=j", "--virtual", "--workers=8", "--rate=80000", "--duration=30s")
+        wait_for(lambda: len(cluster.peers[0].reports("j")) >= 13, "a horizon")
+        last = cluster.peers[0].reports("j")[-1]["window"]
+        bundle = b""
+        with contextlib.closing(http.client.HTTPConnection(urlsplit(cluster.peers[0].url).netloc)) as link:
+            link.request("GET", job_path("j", f"bundle?from={last - 2}&to={last}"))
+            response = link.getresponse()
+            with contextlib.suppress(http.client.IncompleteRead, ConnectionError):
+                while part := response.read(1 << 14):
+                    bundle += part
+                    time.sleep(0.1 if job.poll() is None else 0)
+        assert subprocess.run([BINARY, "replay", "-"], input=bundle, capture_output=True).returncode == 0

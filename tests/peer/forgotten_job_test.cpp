@@ -129,6 +129,7 @@ TEST_F(ForgottenJob, IsNotTakenFromAPeerOfAnotherLedger) {
   forget();
   other_server.number = server.number + 1;
   start("d", &other_server);
+  world.run_for(kSecond);
   give({"d"}, history("theirs", 10));
   start("a");
   world.run_for(30 * kSecond);

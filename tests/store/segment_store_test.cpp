@@ -265,6 +265,16 @@ TEST_F(Segments, KnowsAFullDiskWithoutAWrite) {
   EXPECT_FALSE(store->disk_is_full());
 }
 
+TEST_F(Segments, KnowsWithoutAWriteThatAQuotaIsNoLongerUsedUp) {
+  disk.over_quota = true;
+  ASSERT_EQ(append(1), Appended::full);
+  store->tidy();
+  EXPECT_TRUE(store->disk_is_full());
+  disk.over_quota = false;
+  store->tidy();
+  EXPECT_FALSE(store->disk_is_full());
+}
+
 TEST_F(Segments, ASmallDiskIsFullOnlyWhileNothingMayBeEvicted) {
   disk.capacity_bytes = kBudget / 2;
   const SliceId refused = fill(1);

@@ -68,7 +68,9 @@ class Disk::Handle final : public store::File {
     if (direct_ && (offset % store::kBlockBytes != 0 || bytes.size() % store::kBlockBytes != 0)) {
       throw std::logic_error("a direct write must be whole blocks");
     }
-    const std::uint64_t most = offset + bytes.size() <= size() ? size() : size() + disk_.free_bytes();
+    const std::uint64_t most = disk_.over_quota                  ? 0
+                               : offset + bytes.size() <= size() ? size()
+                                                                 : size() + disk_.free_bytes();
     const bool fits = offset + bytes.size() <= most;
     if (!fits) bytes.resize(most - std::min(most, offset));
     if (!bytes.empty()) inode_->change({offset, std::move(bytes)});
