@@ -58,7 +58,15 @@ bool Answerer::knows(const cluster::SliceManifest& slice) const {
   return cache_.find(id_of(slice)) != nullptr || std::ranges::count(queue_, id_of(slice), &Question::id) > 0;
 }
 
+// Work that has nothing to wait for ends inside the round that started it, and must not settle that round's questions.
 void Answerer::dispatch(bool with_large) {
+  next_round_ = with_large || next_round_.value_or(false);
+  if (std::exchange(dispatching_, true)) return;
+  while (next_round_) start_waiting(*std::exchange(next_round_, std::nullopt));
+  dispatching_ = false;
+}
+
+void Answerer::start_waiting(bool with_large) {
   std::vector<Queue::iterator> waiting;
   for (auto question = queue_.begin(); question != queue_.end(); ++question) {
     const SliceCache::Entry* entry = cache_.find(question->id);

@@ -34,6 +34,7 @@ class Answerer {
 
   // Starts, or settles, every question that need not wait. Those of large slices are looked at only `with_large`.
   void dispatch(bool with_large);
+  void start_waiting(bool with_large);
   // Whether the question needed no work, and has left the queue.
   bool settle_at_once(Queue::iterator question);
   void settle(Queue::iterator question, Outcome outcome);
@@ -48,6 +49,8 @@ class Answerer {
   Exchange& exchange_;
   SliceCache cache_;
   Queue queue_;
+  bool dispatching_ = false;
+  std::optional<bool> next_round_;  // its `with_large`
   // When each slice was begun that is being loaded, or decoded for its first question.
   std::map<StreamId, std::multiset<Nanos>> surveys_;
   Nanos awake_for_ = 0;  // their clock, which leaves out pauses: one pause does not make a peer slow
