@@ -47,7 +47,8 @@ def test_it_names_a_fault_without_a_reload_and_says_when_answers_stop(cluster: C
     sees(page, "#clock", "Live")
     first.kill()
     sees(page, "h1", "This peer is not answering")
-    assert others[0].url + "/" in [link.get_attribute("href") for link in page.find_elements(By.CSS_SELECTOR, "a")]
+    links = [link.get_attribute("href") for link in page.find_elements(By.CSS_SELECTOR, "a")]
+    assert f"{others[0].url}/#{urllib.parse.urlencode({'job': MARKUP})}" in links
     assert page.execute_script("return window.neverReloaded")
 
 

@@ -91,10 +91,14 @@ def test_all_that_format_2_stored_outlives_an_upgrade_and_a_lost_disk(tmp_path: 
         return all(reply.status == 200 and not reply.json()["problems"] for reply in replies)
 
     def stored(peer: Peer) -> list[bytes]:
-        """A finished job's reports, the bundle of all its events, and its pins."""
+        """A finished job's reports, all its events as the older release reads them from a bundle, and its pins."""
         replies = [peer.get(job_path("past", resource)) for resource in ("reports", "bundle", "pins")]
         assert {reply.status for reply in replies} == {200}, replies
-        return [reply.body for reply in replies]
+        reports, bundle, pins = (reply.body for reply in replies)
+        (saved := tmp_path / "past.bundle").write_bytes(bundle)
+        subprocess.run([old, "replay", saved], check=True)
+        subprocess.run([old, "export", "--trace", saved, "--out", trace := tmp_path / "past.jsonl"], check=True)
+        return [reports, trace.read_bytes(), pins]
 
     old = release_of_format(2)
     options = ("--virtual", "--workers", 6, "--rate", 1000, "--json")
