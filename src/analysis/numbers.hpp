@@ -42,7 +42,8 @@ inline std::int64_t weighted_quantile(std::vector<std::pair<std::int64_t, Ratio>
   for (const auto& [value, weight] : values) left += weight;
   left -= times(left, kOne - rank);
   for (const auto& [value, weight] : values) {
-    if (weight > 0 && (left -= weight) <= 0) return value;
+    left -= weight;
+    if (weight > 0 && left <= 0) return value;
   }
   return 0;
 }

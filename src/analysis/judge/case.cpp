@@ -70,7 +70,7 @@ bool Case::is_blind() const {
   const auto marks_in_sight = [&](WorkerId id) {
     return marks(members[id]) && (members[id].is_whole() || seen.workers[id].total(&WorkerSummary::outputs) > 0);
   };
-  return missing_against_rest() >= 0 || 2 * path.time_in(Activity::unknown) >= kWindowLength ||
+  return std::is_gteq(missing_against_rest()) || 2 * path.time_in(Activity::unknown) >= kWindowLength ||
          (std::ranges::any_of(members, marks) &&
           std::ranges::none_of(std::views::iota(WorkerId{0}, seen.spec.workers), marks_in_sight));
 }

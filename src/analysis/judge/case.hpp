@@ -45,7 +45,7 @@ struct Case {
   bool share_a_machine(PieceId a, PieceId b) const;
   // How the number of workers whose events are lacking compares with that of the others.
   std::strong_ordering missing_against_rest() const;
-  bool mostly_missing() const { return missing_against_rest() > 0; }
+  bool mostly_missing() const { return std::is_gt(missing_against_rest()); }
   // Whether so much is lacking that a window without a finding is no all-clear: half of the workers or of the path, or
   // all the outputs.
   bool is_blind() const;

@@ -35,6 +35,7 @@ class LinkJudge {
       usual_[kind] = std::max(kMicrosecond, past == 0 || present == 0 ? past + present : std::min(past, present));
     }
     std::vector<Nanos> firsts;
+    firsts.reserve(links_.size());
     for (const auto& [id, link] : links_) firsts.push_back(link.first);
     keep_first(firsts, kManyRuns, std::greater());
     if (firsts.size() == kManyRuns) old_delay_ = firsts.back();

@@ -55,6 +55,7 @@ class WorkJudge {
     shared_slowness_ = shared_slowness;
     like_have_time_ = times(of_window(like.median_busy), kGross) <= kOne;
     std::vector<Ratio> loops;
+    loops.reserve(stage.instances.size());
     for (const auto& [id, instance] : stage.instances) loops.push_back(looping(op, id));
     typical_looping_ = low_median(std::move(loops));
     Ratio explained = 0;

@@ -114,6 +114,7 @@ Nanos longest_finished(const Case& now, const Stage& stage) {
 void keep_largest_stages(bool well, Past& next) {
   std::erase_if(next.stages, [](const auto& stage) { return stage.second.unseen > kStageForgotten; });
   std::vector<std::tuple<Nanos, int, std::string>> ranked;
+  ranked.reserve(next.stages.size());
   for (const auto& [op, stage] : next.stages)
     ranked.emplace_back(stage.usual_busy / (1 + stage.unseen / kMemory), stage.lessons, op);
   std::ranges::sort(ranked, std::greater());

@@ -5,6 +5,7 @@
 #include "analysis/judge/incident.hpp"
 #include "analysis/judge/lag.hpp"
 #include "analysis/judge/phases.hpp"
+#include "analysis/judge/restarts.hpp"
 #include "analysis/judge/sequential_test.hpp"
 #include "analysis/judge/speeds.hpp"
 #include "analysis/judge/stall.hpp"
@@ -291,58 +292,6 @@ void take_root(const Case& now, std::vector<Finding> roots, Verdict& verdict) {
   verdict.second.reset();
   verdict.fading = false;
   verdict.cost = verdict.symptom.harm.value_or(verdict.symptom.halted.empty() ? 0 : kOne);
-}
-
-// Workers that end and are replaced one by one, while the job goes on, are recycled or upgraded.
-bool starts_again(const Case& now, Verdict& verdict) {
-  std::int64_t reborn = 0, alive = 0;
-  bool& broke = verdict.next.broke;
-  for (WorkerId id = 0; id < now.members.size(); ++id) {
-    const Member& member = now.members[id];
-    reborn += member.reborn ? 1 : 0;
-    alive += member.reborn || member.is_alive() ? 1 : 0;
-    broke |= now.seen.workers[id].vitals.failures > 0 ||
-             (member.reborn && (member.absence == Member::Absence::silent || now.before.members[id].silent_slices > 0));
-  }
-  if (reborn == 0 || now.seen.spec.window == now.seen.spec.earliest) return false;
-  return std::exchange(broke, false) || 2 * reborn > alive || !verdict.symptom.halted.empty() || now.before.stopped;
-}
-
-void count_restarts(const Case& now, Verdict& verdict) {
-  Past& next = verdict.next;
-  const bool again = starts_again(now, verdict);
-  if (again && next.since_restart > 0) ++next.restarts;
-  next.since_restart = again ? 0 : std::min(next.since_restart, kRestartWindows) + 1;
-  if (next.since_restart > kRestartWindows) next.restarts = 0;
-  const bool has_come_back =
-      next.restarts < kRestarts && next.since_restart > kRateSteps &&
-      std::ranges::any_of(now.members, [](const Member& m) { return m.busy > 0 && m.is_alive(); });
-  if (!verdict.findings.empty() && verdict.findings.front().culprit.kind == Trouble::silent_worker) {
-    const segment::Names& names = now.members.at(verdict.findings.front().culprit.worker).names;
-    next.lost = {.process = names.process, .host = names.host};
-    next.failure.clear();
-  } else if (!now.before.stopped && (next.restarts == 0 || has_come_back)) {
-    next.lost = {};
-  }
-  for (WorkerId id = 0; id < now.members.size(); ++id) {
-    const Member& member = now.members[id];
-    // A process that dies leaves its workers silent, while the others end.
-    if (member.absence == Member::Absence::silent && member.silent_slices > 0 && member.is_alive() &&
-        next.lost == Culprit())
-      next.lost = {.process = member.names.process, .host = member.names.host};
-    if (now.seen.workers[id].vitals.failures > 0)
-      std::tie(next.lost, next.failure) = std::pair(Culprit(), now.seen.workers[id].vitals.frame);
-  }
-  const bool is_down = next.restarts > 0 && next.lost != Culprit() &&
-                       std::ranges::none_of(now.members, [](const Member& m) { return m.is_alive(); });
-  if (next.restarts < kRestarts && !is_down) return;
-  if (!verdict.findings.empty()) verdict.second = verdict.findings.front();
-  verdict.findings = {{.culprit = next.lost,
-                       .evidence{"restarts", next.restarts},
-                       .since_start = kOne,
-                       .certain = true,
-                       .frame = next.failure}};
-  verdict.findings.front().culprit.kind = Trouble::restarting;
 }
 
 // Outputs that mark progress, as watermarks do, wait in a straggler's queue while the other records go on.

@@ -7,6 +7,7 @@
 //   hierarchy        the smallest things that explain that excess
 //   sequential_test  whether it is more than noise, and costs enough to matter
 //   cause            why, and whether a restart helps
+//   restarts         whether the job keeps starting again
 //   lag              input that piles up, and checkpoints that are not stored
 //   incident         whether it is the fault that it was
 //
