@@ -24,3 +24,9 @@ We did not show that the benchmark's one stop had this cause.
 
 It did not reproduce. `cut_off_member_removed` and `paused_member_removed` remove a follower as soon as that is allowed, under 3.6M events a second with TLS. The worst reports took 1.0 and 1.2 s,
 in one run each. A silent peer can now be removed only after 10 s, by when etcd's connections to it have probably timed out; the freeze in [slow peers](../slow-peers.md) was not played again.
+
+## A leader on a slow or lossy link
+
+It did not reproduce, and nothing was changed for it. `slow_network` and `lossy_network` each passed their limit of 3 s five times: once alone (0.6 and 0.5 s), and with four seeds at once
+on three cores of a machine whose load average was near 300. That is too few runs to rule out the one miss in 32 that was seen before.
+With a member down, a slow leader is still left alone: that is a second failure, and the quorum needs it.

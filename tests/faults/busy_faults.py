@@ -1,6 +1,7 @@
 """Scenarios with TLS, live sources and constant exports, in which faults strike in the middle of large transfers."""
 
 import contextlib
+import os
 import time
 from collections.abc import Iterator
 
@@ -10,6 +11,7 @@ from testbed import FOUNDERS, Bed, Setup, repeating
 
 WORKERS, RATE = 24, 150_000
 PER_PROCESS = 4  # so few that the library's thread sleeps from one slice to the next
+CROWD = min(400, 32 * len(os.sched_getaffinity(0)))  # more would starve the peers, whose cores they share
 HOSTS = Setup(options=["--segment-bytes=3GB"], hosts=True)  # nothing ages out
 
 
@@ -51,6 +53,35 @@ def busy_connections_reset(bed: Bed) -> Json:
             bed.wait_ready()
             bed.go_on(2)
     return figures
+
+
+@scenario(UNNOTICED, HOSTS, busy_load(delay_s=0))
+def busy_survivors_share_a_lost_peers_work(bed: Bed) -> Json:
+    def loaded() -> list[int]:
+        return [peer.get("/api/v1/status").json()["counters"]["slices_loaded"] for peer in bed.peers[1:]]
+
+    bed.network.cut(0)
+    bed.cut_power(0)
+    bed.go_on(3)
+    before = loaded()
+    bed.go_on(15)
+    fewer, more = sorted(now - then for now, then in zip(loaded(), before))
+    bed.network.heal(0)
+    bed.start(0)
+    assert more <= 1.3 * fewer, f"one peer loaded {more} slices, and the other {fewer}"
+    return {"slices_loaded": [fewer, more]}
+
+
+def crowd(bed: Bed) -> None:
+    start = int(time.time()) + 1
+    for worker in range(CROWD):
+        bed.recorder.start_source(CROWD, range(worker, worker + 1), rate=10_000, paced_from_s=start)
+
+
+@scenario(PROMPT, HOSTS, crowd, alone=True)
+def cold_start_of_many_processes(bed: Bed) -> None:
+    """Each has one worker and makes its own connections, to peers that have served nothing yet."""
+    bed.go_on(8)
 
 
 @scenario(PROMPT, HOSTS, busy_load(delay_s=3), alone=True)

@@ -1,4 +1,6 @@
 // What a window costs behind a backlog, counted on a simulated cluster whose peers are busy for 70% of the time.
+#include <gtest/gtest-spi.h>
+
 #include "client/courier.hpp"
 #include "peer/membership.hpp"
 #include "peer/node_fixture.hpp"
@@ -132,6 +134,17 @@ TEST_F(Backlog, ALateWindowCostsNoMoreThanAFreshOne) {
   pause_all(20 * kSecond);
   EXPECT_LT(time_to_catch_up(), 50 * kSecond);
   expect_no_dearer();
+}
+
+// Bug 50, which is open. Reports come in order, so that of a fault's first window waits for all of the backlog.
+TEST_F(Backlog, AFaultThatBeginsAsAnOverloadEndsIsReportedInTenSeconds) {
+  start_job();
+  pause_all(20 * kSecond);
+  const Nanos onset = world.now();
+  while (world.now() - lag() <= onset && world.now() - onset < 60 * kSecond) world.run_for(100 * kMillisecond);
+  const Nanos delay = world.now() - onset;
+  EXPECT_LT(delay, 17 * kSecond);  // 21 windows take 14.7 s to decode
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(delay, 10 * kSecond), "delay");
 }
 
 TEST_F(Backlog, PeersThatAreAllThrottledDoNotTakeEachOthersWork) {
