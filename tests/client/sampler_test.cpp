@@ -5,8 +5,10 @@
 
 #include <fstream>
 #include <latch>
+#include <sstream>
 #include <thread>
 
+#include "base/cgroup.hpp"
 #include "base/scratch_directory.hpp"
 #include "client/roster.hpp"
 
@@ -137,6 +139,21 @@ TEST_F(Sampling, ReadsTheQuotaOfAGroupAboveInVersion2) {
   // Four threads use the quota up in 10 ms, and each then waits for 90.
   write("cg/pod/cpu.stat", "usage_usec 5\nnr_periods 9\nnr_throttled 2\nthrottled_usec 420000\n");
   EXPECT_EQ(pass(1).at(0).throttled_ns, 90 * kMillisecond);
+}
+
+// Beside version 1, which then has the CPU controller, the process's other groups are hidden from it.
+TEST_F(Sampling, ReadsThisMachinesOwnGroupOfVersion2) {
+  const std::vector<std::filesystem::path> groups = cgroup_directories("/", "");
+  std::ifstream membership("/proc/self/cgroup");
+  for (std::string line; std::getline(membership, line);) {
+    if (line.starts_with("0::")) write("proc/self/cgroup", line + "\n");
+  }
+  write("proc/self/mountinfo", (std::ostringstream() << std::ifstream("/proc/self/mountinfo").rdbuf()).str());
+  std::filesystem::create_directory_symlink("/sys", scratch.path() / "sys");
+  open();
+  begin();
+  sum_of(kSlicesPerWindow);  // a group with no quota is read only as a window ends
+  EXPECT_EQ(pass(1).at(0).throttled_ns.has_value(), !groups.empty());
 }
 
 TEST_F(Sampling, NoticesANewQuotaAndANewGroupInVersion1) {

@@ -14,7 +14,7 @@ from test_failures import acknowledged, assert_whole_chain, reports_holding
 def release_of_format(number: int) -> Path:
     built = subprocess.run([ROOT / "scripts/build-previous", str(number)], stdout=subprocess.PIPE, text=True)
     if built.returncode == 3:
-        pytest.skip("this clone does not have that release's commit")
+        pytest.skip("impossible here: this clone does not have that release's commit")
     built.check_returncode()
     return Path(built.stdout.strip())
 

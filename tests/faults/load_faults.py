@@ -216,6 +216,23 @@ def overload(bed: Bed) -> Json:
     return figures
 
 
+@scenario(AGING, BIG, heavy_load(OVERLOAD_WORKERS, buffer_bytes=128 << 20), alone=True)
+def overload_on_one_core(bed: Bed) -> Json:
+    """All three peers share one core for a minute, whatever the load needs."""
+    cores = os.sched_getaffinity(0)
+    with Samples(bed) as samples:
+        confine_peers(bed, {max(cores)})
+        time.sleep(AWAY_S)
+    behind_s = round(time.time() - bed.newest_window())
+    confine_peers(bed, cores)
+    figures = {"behind_s": behind_s, "cleared_s": seconds_to_catch_up(bed)} | samples.peaks_mb("memory")
+    bed.go_on(3)
+    reports = sorted(History.load([bed.directory]).reports.values(), key=itemgetter("window"))
+    assert reports[-1]["complete"], f"reports stay partial: {figures}"
+    assert samples.is_flat("memory"), f"memory keeps growing: {figures}"
+    return figures
+
+
 @scenario(SAFE)
 def cost_to_the_job(bed: Bed) -> Json:
     """Runs busy_job.cpp for long enough to fill its buffer."""

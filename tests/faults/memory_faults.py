@@ -10,7 +10,7 @@ import signal
 import socket
 import subprocess
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from pathlib import Path
@@ -254,9 +254,8 @@ def busy_job_and_all_peers_paused(bed: Bed) -> None:
     assert not any("unanalysed" in report for report in reports)
 
 
-@scenario(SAFE, quick=True)
-def window_crashes_the_peers_that_analyse_it(bed: Bed) -> Json:
-    """Peers that die are started again at once, as by systemd."""
+def survive_poison(bed: Bed, phases_s: Sequence[float | None]) -> Json:
+    """The poison comes at each of these times into a second, or at once. Peers that die are started again at once."""
     for number, peer in enumerate(bed.peers):
         peer.argv[1] += f":{BINARY.with_name('libfault_poison.so')}"
         bed.start(number)
@@ -274,11 +273,12 @@ def window_crashes_the_peers_that_analyse_it(bed: Bed) -> Json:
     with repeating(supervise, 0.1):
         job = open_job(bed, "poisoned", 2)
         workers = [job.worker(number) for number in range(2)]
-        time.sleep((0.25 - time.time()) % 1)  # so that the poison falls in one window
-        for name in ("poison", "harmless"):
-            for worker in workers:
-                worker.run(job.op(name))
-                worker.wait()
+        for name, phases in (("poison", phases_s), ("harmless", [None])):
+            for phase_s in phases:
+                time.sleep(0 if phase_s is None else (phase_s - time.time()) % 1)
+                for worker in workers:
+                    worker.run(job.op(name))
+                    worker.wait()
             bed.go_on(1)
         bed.go_on(2)
         reports = reported(bed, "poisoned", close(job))
@@ -286,3 +286,18 @@ def window_crashes_the_peers_that_analyse_it(bed: Bed) -> Json:
     assert any(report.get("unanalysed") == "fault" and report["events"] for report in reports)
     assert "unanalysed" not in reports[-1], "the analysis did not resume"
     return {"deaths": len(deaths)}
+
+
+@scenario(SAFE, quick=True)
+def window_crashes_the_peers_that_analyse_it(bed: Bed) -> Json:
+    return survive_poison(bed, [0.25])
+
+
+@scenario(SAFE)
+def poison_at_any_moment(bed: Bed) -> Json:
+    return survive_poison(bed, [None])
+
+
+@scenario(SAFE)
+def poison_on_both_sides_of_a_windows_close(bed: Bed) -> Json:
+    return survive_poison(bed, [0.95, 0.0])

@@ -62,11 +62,7 @@ def is_kept(bed: Bed, job: str, window: int) -> bool:
     return True
 
 
-@scenario(
-    replace(UNNOTICED, events_age_out=True),
-    Setup(options=["--segment-bytes=32MB", f"--incident-bytes={INCIDENT_BYTES}"]),
-)
-def pins_keep_to_their_quota_and_outlive_any_peer(bed: Bed) -> Json:
+def outlive_filler(bed: Bed, filler_s: int) -> Json:
     used = [0]
 
     def measure() -> None:
@@ -76,7 +72,7 @@ def pins_keep_to_their_quota_and_outlive_any_peer(bed: Bed) -> Json:
         (rare,) = run_with_incidents(bed, "rare", 1)
         onsets = run_with_incidents(bed, "flapping", INCIDENTS)
     # It gives each peer 0.77 MB a second, and must fill the whole of --segment-bytes.
-    holdup(bed, "synth", "--job=filler", "--virtual", "--workers=8", "--rate=60000", "--duration=45s")
+    holdup(bed, "synth", "--job=filler", "--virtual", "--workers=8", "--rate=60000", f"--duration={filler_s}s")
     assert not is_kept(bed, "flapping", onsets[-1] + 5), "raw events have not aged out"
 
     kept = [is_kept(bed, "flapping", onset) for onset in onsets]
@@ -93,6 +89,20 @@ def pins_keep_to_their_quota_and_outlive_any_peer(bed: Bed) -> Json:
     bed.wait_ready()
     assert is_kept(bed, "rare", rare), "a pin went with one disk"
     return {"pinned_bytes": max(used), "kept": kept}
+
+
+AGING = replace(UNNOTICED, events_age_out=True)
+SMALL = Setup(options=["--segment-bytes=32MB", f"--incident-bytes={INCIDENT_BYTES}"])
+
+
+@scenario(AGING, SMALL)
+def pins_keep_to_their_quota_and_outlive_any_peer(bed: Bed) -> Json:
+    return outlive_filler(bed, 45)
+
+
+@scenario(AGING, SMALL)
+def pins_outlive_a_shorter_filler(bed: Bed) -> Json:
+    return outlive_filler(bed, 35)
 
 
 @scenario(

@@ -4,6 +4,8 @@ import json
 import os
 import subprocess
 import sys
+from collections import Counter
+from dataclasses import dataclass
 from pathlib import Path
 
 import dues
@@ -14,6 +16,8 @@ import signs
 from faults import FAULTS
 from local_cluster import ROOT, Json
 from machines import group_path
+
+pytestmark = pytest.mark.xdist_group("incidents")
 
 BEFORE, DURING = range(100, 110), range(110, 120)
 VICTIMS = [{"worker": 4, "process": "p2", "host": "m2"}]
@@ -48,21 +52,53 @@ def test_one_bad_window_fails(tmp_path: Path, change: Json) -> None:
     assert not marks.passes(marks.grade(verdicts(THROTTLED) | {118: THROTTLED | change}, known_of(tmp_path, 50)))
 
 
-def test_real_faults_show_their_own_signs_and_are_explained(tmp_path: Path) -> None:
+@dataclass(frozen=True)
+class Benchmark:
+    done: subprocess.CompletedProcess[str]
+    out: Path
+
+    def recording(self, fault: str) -> tuple[Path, Json]:
+        folder = self.out / f"pipeline-headroom-1-{fault}"
+        return folder, json.loads((folder / "truth.json").read_text())
+
+
+@pytest.fixture(scope="module")
+def benchmark(tmp_path_factory: pytest.TempPathFactory) -> Benchmark:
     if reason := hosts.why_unavailable():
         pytest.skip(reason)
-    if len(os.sched_getaffinity(0)) < 3 or not os.access(group_path("cpu", ""), os.W_OK):
-        pytest.skip("it needs three cores, and to make cgroups")
-    options = ["--jobs=pipeline", "--loads=headroom", "--calm=8", "--seconds=7", "--attempts=1", f"--out={tmp_path}"]
+    if len(os.sched_getaffinity(0)) < 3:
+        pytest.skip("impossible here: it needs three cores")
+    if not os.access(group_path("cpu", ""), os.W_OK):
+        pytest.skip("it needs to make cgroups")
+    out = tmp_path_factory.mktemp("incidents")
+    options = ["--jobs=pipeline", "--loads=headroom", "--calm=8", "--seconds=7", "--attempts=1", f"--out={out}"]
     run = [sys.executable, str(ROOT / "bench/incidents/run.py"), *options, "--faults", *SHOWN]
-    print(subprocess.run(run, stdout=subprocess.PIPE, text=True, timeout=600).stdout)
+    done = subprocess.run(run, stdout=subprocess.PIPE, text=True, timeout=600)
+    print(done.stdout)
+    return Benchmark(done, out)
 
+
+def test_real_faults_show_their_own_signs_and_are_explained(benchmark: Benchmark) -> None:
+    total: Counter[str] = Counter()
     for fault, (sign, least) in SHOWN.items():
-        folder = tmp_path / f"pipeline-headroom-1-{fault}"
-        known = json.loads((folder / "truth.json").read_text())
+        folder, known = benchmark.recording(fault)
         shown = signs.measure(folder, known)
         assert shown[sign][0] > least > shown[sign][1], shown
         assert all(max(shown[other]) < limit for other, limit in SHOWN.values() if other != sign), shown
-        # Other tests share these cores, and may be a second fault for a window or two.
+        if not dues.disturbed(known):
+            counts = marks.grade(marks.verdicts_of(folder), known)
+            assert counts["cause"] >= counts["owed"] / 2, counts
+            total += counts
+    assert benchmark.done.stdout.endswith(f"{marks.summary(total)}\n"), "the benchmark did not finish"
+    assert benchmark.done.returncode == (0 if marks.passes(total) else 1)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="bug 70: other tests on these cores can be a second fault")
+def test_real_faults_are_explained_in_every_window(benchmark: Benchmark) -> None:
+    for fault in SHOWN:
+        folder, known = benchmark.recording(fault)
         counts = marks.grade(marks.verdicts_of(folder), known)
-        assert dues.disturbed(known) or counts["cause"] >= counts["owed"] / 2, counts
+        assert not dues.disturbed(known), known["steal"]
+        assert counts["cause"] == counts["restart"] == counts["owed"] > 0, counts
+        assert not any(counts[mistake] for mistake in marks.MISTAKES), counts
+    assert benchmark.done.returncode == 0
