@@ -17,7 +17,7 @@ A peer that is slow but answers keeps the old order, since the third holder may 
 
 **Left.** The run with 400 sources at 60M events a second was not repeated, so it may have had other causes too. Peers that are over two thirds busy cannot carry a third's work.
 
-That earlier work also saw a lost question hold a window for 30 s. A call to a peer that has restarted is no longer waited out, which `Backlog.QuestionsThatAPeerLostWithItsPowerArePutAgain` now checks.
+That earlier work also saw a lost question hold a window for 30 s. A call to a peer that has restarted is no longer waited out, which `Backlog.QuestionsThatAPeerLostWithItsPowerArePutAgain` now checks (27 s late without that rule).
 Only the simulation can lose one frame otherwise: on a real connection, questions and pings fail together.
 
 ## A fault after an overload (50): open
