@@ -74,7 +74,10 @@ Awaited awaited(const cluster::LedgerState& ledger, const cluster::JobRecord& jo
   Awaited result;
   cluster::BitSet left = job.left;
   cluster::BitSet workers, still_ended;
-  for (const auto& [peer, reply] : replies) still_ended |= reply.still_ended;
+  for (const auto& [peer, reply] : replies) {
+    still_ended |= reply.still_ended;
+    still_ended |= reply.shut_out;  // its successor is refused until this window is sealed
+  }
   for (SliceId slice = first_slice(job.next); slice < first_slice(job.next + 1); ++slice) {
     const SliceNews news(ledger, job, span, slice, replies);
     const std::optional<Nanos> grace_used = news.grace_used();

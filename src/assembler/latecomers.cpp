@@ -25,13 +25,30 @@ bool had_ended(const cluster::Job& job, WindowId window, WorkerId worker) {
   return job.record->left_in(manifest.stream).has(worker);
 }
 
-// If the ledger no longer has the segment's manifest, the oldest stands for it, unless lives have since begun or ended.
+Incarnation runner_of(const cluster::JobRecord& job, WorkerId worker) {
+  return worker < job.runners.size() ? job.runners[worker] : 0;
+}
+
+// Whether the life that last ran the worker had stopped before the segment's window.
+bool succeeds_runner(const cluster::Job& job, const wire::Late& late) {
+  const WindowId window = window_of(late.slice);
+  const wire::Late runner{late.worker, runner_of(*job.record, late.worker)};
+  return runner.incarnation != 0 && job.record->silent.has(late.worker) && window < job.record->next &&
+         (job.manifests.contains(window) || window > job.record->turnover) &&
+         std::none_of(job.manifests.lower_bound(window), job.manifests.end(),
+                      [&](const auto& entry) { return has_key(*entry.second, runner); });
+}
+
+// If the ledger no longer has the segment's manifest, the oldest stands for it. Once lives have begun or ended since,
+// it is only known that a worker that had ended in another life was not listed.
 bool was_missed(const cluster::Job& job, const wire::Late& late) {
   const WindowId window = window_of(late.slice);
   const auto found = job.manifests.lower_bound(window);
   if (found == job.manifests.end()) return window < job.record->first;
   if (found->first != window && window < job.record->first) return found->second->previous < window;
-  if (found->first != window && window <= job.record->turnover) return false;
+  if (found->first != window && window <= job.record->turnover) {
+    return job.record->left.has(late.worker) && runner_of(*job.record, late.worker) != late.incarnation;
+  }
   return !has_key(*found->second, late) && !lists(*found->second, late.worker);
 }
 
@@ -74,6 +91,7 @@ Latecomers::Latecomers(const cluster::Job& job, const Fenced& fenced) {
   }
   for (const wire::Late& late : fenced.late) {
     if (was_missed(job, late)) missed.set(late.worker);
+    if (succeeds_runner(job, late)) successors[late.worker] = late.incarnation;
     const segment::Key key{late.worker, late.incarnation};
     if (window_of(late.slice) == job.record->next &&
         !fenced.slices[late.slice % kSlicesPerWindow].entries().contains(key)) {

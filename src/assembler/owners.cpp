@@ -24,11 +24,18 @@ struct Stint {
 Incarnation process_of(const Stint& stint) { return segment::process_of(stint.incarnation); }
 
 // By worker, earliest first. A process has one place in this order for all its workers.
-std::vector<std::vector<Stint>> list_stints(const Fenced& fenced, std::uint32_t workers) {
-  std::vector<std::vector<Stint>> stints(workers);
+std::vector<std::vector<Stint>> list_stints(const Fenced& fenced, const cluster::JobRecord& job) {
+  std::vector<std::vector<Stint>> stints(job.workers);
+  std::set<segment::Key> born;
+  for (WorkerId worker = 0; worker < job.owners.size(); ++worker) born.insert({worker, job.owners[worker]});
+  for (WorkerId worker = 0; worker < job.runners.size(); ++worker) born.insert({worker, job.runners[worker]});
   std::map<Incarnation, int> first_active;
   for (int slice = 0; slice < kSlicesPerWindow; ++slice) {
     for (const auto& [key, entry] : fenced.slices[slice].entries()) {
+      if (entry.events > 0) born.insert(key);
+      // The segments that introduce a later life do not mean that its process runs the worker yet.
+      const bool known = key.worker < job.runners.size() && job.runners[key.worker] != 0;
+      if (known && !entry.final && !born.contains(key)) continue;
       std::vector<Stint>& own = stints.at(key.worker);
       auto stint = std::ranges::find(own, process_of({key.incarnation}), process_of);
       if (stint == own.end()) stint = own.insert(stint, {key.incarnation});
@@ -100,7 +107,7 @@ Handover follow_owners(cluster::JobRecord& job, const Fenced& fenced, const clus
   Handover handover{.relaunched = std::exchange(job.relaunched, false)};
   const bool had_owners = !job.owners.empty();
   const bool all_ended = had_owners && std::ranges::count(job.owners, 0) == job.workers;
-  const std::vector<std::vector<Stint>> stints = list_stints(fenced, job.workers);
+  const std::vector<std::vector<Stint>> stints = list_stints(fenced, job);
   Turnover turnover;
   job.owners.resize(job.workers);
   job.former_owners.resize(job.workers);

@@ -49,14 +49,17 @@ cluster::BitSet take_attendance(JobRecord& job, const Fenced& fenced) {
   std::set<segment::Key> active;
   job.runners.resize(job.workers);
   for (const Stock& stock : fenced.slices) {
-    cluster::BitSet present, continuing, running;
+    cluster::BitSet present, continuing, running, ran;
     job.twins = {};
     for (const auto& [key, entry] : stock.entries()) {
       if (is_stale_end(job, key, entry)) continue;
-      Incarnation& runner = job.runners[key.worker];
-      runner = !present.has(key.worker) || segment::same_process(runner, key.incarnation) ? key.incarnation : 0;
       present.set(key.worker);
-      if (entry.events > 0) active.insert(key);
+      if (entry.events > 0) {
+        Incarnation& runner = job.runners[key.worker];
+        runner = !ran.has(key.worker) || segment::same_process(runner, key.incarnation) ? key.incarnation : 0;
+        ran.set(key.worker);
+        active.insert(key);
+      }
       if (entry.final) continue;
       continuing.set(key.worker);
       if (!active.contains(key)) continue;
@@ -324,7 +327,7 @@ wire::Task<std::optional<bool>> Sealer::rest_is_empty(Record job) {
     const std::optional<Fenced> fenced = co_await fence(context_, job, window, span, awaited_.peers);
     if (!fenced) co_return std::nullopt;
     cluster::Replies<cluster::Poll> replies;
-    if (job->contested.count() > 0) replies = co_await glance(job, window);
+    if (!job->owners.empty()) replies = co_await glance(job, window);
     if (fenced->empty() && Census(*job, replies).shut_out.with_events.count() == 0) continue;
     known_not_empty_ = {job->stream, window};
     co_return false;
@@ -372,6 +375,7 @@ ledger::Transaction Sealer::seal(const Record& job, const Fenced& fenced, const 
   }
   manifest.spec.refused = refused.list();
   manifest.spec.ended = sealed.left.list();
+  for (const auto& [worker, life] : latecomers.successors) sealed.runners.at(worker) = life;
   const cluster::BitSet silent = take_attendance(sealed, fenced);
   latecomers.lacking |= silent;
   manifest.spec.silent = latecomers.lacking.list();

@@ -478,6 +478,8 @@ void Courier::record(const Shipment& shipment, Lot& lot, const wire::Put::Reply&
         endings_.accept(parcel.header);
         if (parcel.origin == Parcel::Origin::cut && reply.reason != wire::kLaunchedTwice)
           losses_.add_unsealed(parcel.header);
+      } else if (status == PutStatus::absent && parcel.origin == Parcel::Origin::cut) {
+        losses_.add_refused(parcel.header);  // a holder that says `sealed` takes note itself
       }
       backlog_.settle(lot, parcel, Fate::refused);
     }

@@ -19,7 +19,10 @@ void Losses::add_late(const segment::Header& header) {
 }
 
 void Losses::add_unsealed(const segment::Header& header) {
-  if (!reopened_.contains(header.key.worker)) return;
+  if (reopened_.contains(header.key.worker)) add_refused(header);
+}
+
+void Losses::add_refused(const segment::Header& header) {
   wire::Late& known = untold_.try_emplace({window_of(header.slice), header.key.worker}, late_of(header)).first->second;
   if (known.incarnation != header.key.incarnation) known = {known.worker, kSeveralLives, known.slice, true};
   if (untold_.size() > kMostUntold) untold_.erase(untold_.lower_bound({1, 0}));

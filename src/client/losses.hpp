@@ -17,6 +17,8 @@ class Losses {
   void note_reopened(WorkerId worker) { reopened_.insert(worker); }
   // Of a window that may still be open. It is kept only for a worker that was reopened.
   void add_unsealed(const segment::Header& header);
+  // Likewise, for any worker: it may have ended in another process.
+  void add_refused(const segment::Header& header);
 
   bool empty() const { return untold_.empty(); }
   void add_workers_to(std::set<WorkerId>& workers) const;

@@ -25,6 +25,27 @@ constexpr std::size_t most_incarnations(std::size_t workers, std::size_t seats) 
   return std::max(2 * workers, kManifestKeys / seats);
 }
 
+bool is_newcomer(const cluster::JobRecord& job, const segment::Key& key) {
+  const Incarnation runner = key.worker < job.runners.size() ? job.runners[key.worker] : 0;
+  return runner != 0 && !segment::same_process(runner, key.incarnation);
+}
+
+// A process whose workers have all ended does not join the generation in which its launch goes on. What it says of
+// those that have not run since holds there.
+void follow_ends(const cluster::LedgerState& ledger, wire::Put& request) {
+  for (const auto& [name, job] : ledger.jobs) {
+    const cluster::JobRecord& record = *job.record;
+    const auto former = record.former_left.find(request.stream);
+    if (former == record.former_left.end()) continue;
+    std::erase_if(request.ended.workers, [&](WorkerId worker) {
+      const bool ran = worker < record.runners.size() && record.runners[worker] != 0;
+      return ran || !former->second.has(worker) || !record.left.has(worker);
+    });
+    if (!request.ended.workers.empty()) request.stream = record.stream;
+    return;
+  }
+}
+
 }  // namespace
 
 Intake::Intake(cluster::Context& context, store::SegmentStore& store, Committer& committer, OnWhole on_whole)
@@ -79,9 +100,9 @@ void Intake::Stream::note_late(const wire::Late& late, Nanos now) {
   if (late.worker >= record->workers) return;
   // Its source sends nothing more until it has come to a window that is open.
   hear(late.worker, now + cluster::kGrace);
-  std::map<segment::Key, wire::Late>& known =
-      windows[std::max({record->next, window_of(fenced_before), window_of(late.slice)})].late;
-  const segment::Key key{late.worker, late.incarnation};
+  const WindowId window = std::max({record->next, window_of(fenced_before), window_of(late.slice)});
+  auto& known = windows[window].late;
+  const std::pair key{segment::Key{late.worker, late.incarnation}, window == window_of(late.slice)};
   if (!known.contains(key) && known.size() >= 2 * std::size_t{record->workers}) return;
   wire::Late& newest = known[key];
   if (late.slice >= newest.slice) newest = late;
@@ -200,6 +221,8 @@ bool Intake::lacks_room_for(StreamId id, const wire::Put::Offer& offer) {
 }
 
 wire::Task<wire::Put::Reply> Intake::put(wire::Put request) {
+  const bool only_ends = request.blobs.empty() && !request.ended.workers.empty();
+  if (only_ends && !streams_.contains(request.stream)) follow_ends(context_.ledger(), request);
   take_news(request);
   wire::Put::Reply reply{.no_room = lacks_room_for(request.stream, request.offer)};
   if (reply.no_room) context_.counters.segments_deferred += request.offer.workers.size();
@@ -288,11 +311,21 @@ wire::Task<cluster::Poll::Reply> Intake::poll(cluster::Poll request) {
     reply.late = stream.late_for(request.window);
     reply.fenced = first_slice(request.window) < stream.fenced_before;
   }
+  const auto stream = streams_.find(request.stream);
+  const cluster::JobRecord* job = stream == streams_.end() ? nullptr : stream->second.record.get();
+  std::set<segment::Key> born;
   for (int i = 0; i < kSlicesPerWindow; ++i) {
+    cluster::BitSet seen;
     for (const segment::Header& header : store_.list(request.stream, first_slice(request.window) + i).headers) {
-      const bool twin = reply.present[i].has(header.key.worker);
+      const bool twin = seen.has(header.key.worker);
+      seen.set(header.key.worker);
       reply.doubled |= twin;
       if (twin && i == kSlicesPerWindow - 1) reply.twins.set(header.key.worker);
+      // That a worker had not begun in one process says nothing of the process that ran it last.
+      if (job != nullptr && is_newcomer(*job, header.key)) {
+        if (header.events > 0) born.insert(header.key);
+        if (!header.final && !born.contains(header.key)) continue;
+      }
       reply.present[i].set(header.key.worker);
       if (!header.final) reply.continuing[i].set(header.key.worker);
     }

@@ -38,9 +38,9 @@ class Intake {
     std::uint64_t segments = 0, bytes = 0;                       // admitted
     std::map<segment::Key, std::bitset<kSlicesPerWindow>> keys;  // and the slices that have each
     std::array<Admitted, kSlicesPerWindow> slices;
-    cluster::BitSet shut_out;                 // as in Poll
-    std::map<segment::Key, wire::Late> late;  // likewise
-    cluster::BitSet lost_events;              // of the `shut_out`, those that did
+    cluster::BitSet shut_out;                                  // as in Poll
+    std::map<std::pair<segment::Key, bool>, wire::Late> late;  // likewise; true for those of this window
+    cluster::BitSet lost_events;                               // of the `shut_out`, those that did
 
     // Counts a segment once. Throws Error if its slice's analysis, or the window's keys, would pass these limits.
     void add(const segment::Header& header, std::string_view segment, std::uint32_t workers, std::size_t slice_bytes,

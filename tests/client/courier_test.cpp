@@ -478,6 +478,15 @@ TEST_F(CourierTest, TellsOfWhatItGaveUpUnsent) {
   EXPECT_EQ(cluster.words.back().late.front().slice, first + 4);
 }
 
+TEST_F(CourierTest, TellsOfWhatRestartedHoldersCouldNotTake) {
+  cluster.answer = [](auto&&...) { return PutStatus::absent; };
+  start_source();
+  run(5);
+  world.run_for(kSecond);
+  ASSERT_FALSE(cluster.words.empty());
+  EXPECT_EQ(cluster.words.back().late.size(), kWorkers);
+}
+
 TEST_F(CourierTest, MayBeDestroyedWithCallsInFlight) {
   start_source();
   run(5);

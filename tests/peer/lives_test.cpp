@@ -138,6 +138,15 @@ TEST_F(Lives, ASegmentThatOnlyOneHolderTookIsCounted) {
   EXPECT_TRUE(reports.at(first).at("complete"));
 }
 
+TEST_F(Lives, NewsOfAnOpenWindowDoesNotHideThatOfASealedOne) {
+  open_with_an_end();
+  keep_running({kSteady}, 1, 9);
+  ASSERT_EQ(record().next, first + 3);
+  tell_all({.stream = record().stream, .late = {{1, 2, first_slice(first + 2)}, {1, 2, first_slice(first + 3)}}});
+  keep_running({kSteady}, 10, 12);
+  EXPECT_EQ(manifests.at(first + 3).spec.missed, Workers{1});
+}
+
 TEST_F(Lives, ACopyOfACountedSegmentThatComesLateChangesNothing) {
   open_with_an_end();
   keep_running({kSteady}, 1, 9);
@@ -257,8 +266,58 @@ TEST_F(Lives, AWorkerThatMovesToAPromptProcessKeepsTheGraceOfTheOldOne) {
   run_to(5 * kSecond);
   deliver(kSteady, 20, 24, true);
   run_to(10 * kSecond);
-  EXPECT_EQ(listed(2), Workers{0});
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(counts(2, kSteady)), "counts(2, kSteady)");
+  EXPECT_TRUE(counts(2, kSteady));
+  EXPECT_EQ(listed(2), Workers{});
+}
+
+TEST_F(Lives, TheEndOfASuccessorWhoseEventsCameTooLateEndsTheSilence) {
+  open_pair();
+  keep_running({kSteady, {1, 1}}, 0, 0);
+  keep_running({kSteady}, 1, 11);
+  tell_all({.stream = record().stream, .late = {{1, 2, first_slice(first + 5), true}}});
+  wire::Put end{record().stream};
+  end.blobs.push_back(
+      segment::encode({.header = {first_slice(first + 12), {1, 2}}, .events = {{.kind = segment::Kind::end}}}));
+  tell_all(end);
+  keep_running({kSteady}, 12, 21);
+  EXPECT_EQ(listed(13), Workers{});
+}
+
+TEST_F(Lives, ALifeIsMissedThoughItsWindowIsLongGoneAndOthersHaveEndedSince) {
+  open_with_an_end();
+  keep_running({kSteady}, 1, 4);
+  deliver(kSteady, 50, 50, true);
+  keep_running({{0, 2}}, 5, 30);
+  ASSERT_FALSE(server.contents().contains(cluster::keys::manifest("job", first + 2)));
+  const WindowId next = record().next;
+  tell_all({.stream = record().stream, .late = {{1, 2, first_slice(first + 2), true}}});
+  keep_running({{0, 2}}, 31, 33);
+  EXPECT_EQ(manifests.at(next).spec.missed, Workers{1});
+}
+
+TEST_F(Lives, AWorkerThatWillReturnToItsProcessIsNotRunningThereMeanwhile) {
+  constexpr Incarnation kOne = 1 << 20, kOther = 2 << 20;
+  open_pair("");
+  keep_running({kSteady, {1, kOne}}, 0, 0);
+  run_to(kSecond + 950 * kMillisecond);
+  deliver({1, kOne}, 10, 10, true);
+  deliver({1, kOther}, 12, 19);
+  wire::Put introduction{record().stream};
+  for (int slice = 11; slice < 20; ++slice) {
+    introduction.blobs.push_back(segment::encode({.header = {first_slice(first) + slice, {1, kOne + 1}}}));
+  }
+  tell_all(introduction);
+  keep_running({kSteady}, 1, 1);
+  world.run_for(500 * kMillisecond);
+  EXPECT_EQ(manifests.at(first + 1).spec.refused, Workers{});
+}
+
+TEST_F(Lives, ASuccessorThatIsShutOutDoesNotWaitForItsForerunnerToReturn) {
+  launch_twice();
+  deliver(kSteady, 10, 15, true);
+  deliver({0, 2}, 10, 19);
+  run_to(2 * kSecond + 500 * kMillisecond);
+  EXPECT_FALSE(record().shuts_out(0, 2));
 }
 
 class Heirs : public Lives {
@@ -303,6 +362,39 @@ TEST_F(Lives, AFinishedWorkerStaysFinishedWhenItsRunComesBack) {
   keep_running({kSteady}, 75, 83);
   EXPECT_EQ(listed(76), Workers{});
   EXPECT_TRUE(reports.at(first + 76).at("workers").at(1).at("ended"));
+}
+
+TEST_F(Lives, AProcessThatStayedInAClosedGenerationStillSpeaksForItsEndedWorker) {
+  open_with_an_end();
+  const StreamId stream = record().stream;
+  run_to(75 * kSecond);
+  keep_joining({"job", "1", 2, first + 75, stream, window_start(first), 0, {0}});
+  tell_all({.stream = stream, .ended = {first_slice(first + 76), {1}}});
+  keep_running({kSteady}, 75, 76);
+  EXPECT_TRUE(manifests.contains(first + 75));
+}
+
+TEST_F(Lives, AJobThatHasDiedSoonStopsCostingReports) {
+  open_job();
+  keep_running({kSteady}, 0, 1);
+  run_to(75 * kSecond);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(reports.size(), 15U) << "bug 51: crashing jobs starve the others", "bug 51");
+}
+
+TEST_F(Lives, AProcessThatRestedThroughManyGenerationsBringsBackTheirEnds) {
+  open_pair();
+  const StreamId rested_in = record().stream;
+  deliver({1, 1}, 0, 4, true);
+  deliver(kSteady, 0, 4, true);
+  for (int task = 1; task <= 5; ++task) {
+    run_to(task * 10 * kSecond);
+    keep_joining({"job", "1", 2, first + task * 10, record().stream, window_start(first), 0, {0}});
+    deliver({0, static_cast<Incarnation>(task + 1)}, task * 100, task * 100 + 4, true);
+  }
+  run_to(60 * kSecond);
+  ASSERT_EQ(record().generation, 6);
+  keep_joining({"job", "1", 2, first + 60, rested_in, window_start(first), 0, {1}});
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(record().left.has(0)), "left.has(0)");
 }
 
 TEST_F(Lives, ARelaunchDoesNotInheritEnds) {
