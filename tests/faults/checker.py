@@ -7,6 +7,7 @@ import math
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
+from functools import cached_property
 from itertools import pairwise
 from operator import itemgetter
 from typing import NamedTuple
@@ -16,6 +17,7 @@ from history import History, Json, Source, of_kind
 GRACE_S = 6
 AWAITED_S = 9  # the limit for a report that waits out the grace for a worker to return
 REACH_BACK_S = 300  # after a longer outage, older windows get no report
+TOLD_WITHIN_WINDOWS = 10  # of a window that missed a worker
 SLICES_PER_WINDOW = 10
 SLEW_S = 0.05  # how far the library may move its clock in a window
 UNSETTLED_S = 1  # for how long after it opens the library is finding the time, and how far off it may be
@@ -131,11 +133,17 @@ class JobCheck:
                 yield Violation("unanalysed", f"window {window} was not analysed: {report['unanalysed']}")
             listed = {entry["worker"] for entry in report["missing"]}
             for entry in report["workers"]:
-                yield from self.worker_counted(window, entry["worker"], entry["events"], entry["worker"] in listed)
-                yield from self.slices_counted(window, entry["worker"], entry["events"], entry["worker"] in listed)
+                told = entry["worker"] in listed or self.told_later(window, entry)
+                yield from self.worker_counted(window, entry["worker"], entry["events"], told)
+                yield from self.slices_counted(window, entry["worker"], entry["events"], told)
                 yield from self.worker_listed(window, entry["worker"], entry["worker"] in listed)
         for source in self.sources:
             yield from counters_add_up(source)
+
+    def told_later(self, window: int, entry: Json) -> bool:
+        """Whether the worker had ended for all that the cluster knew, and a report soon says that it was missed."""
+        soon = (self.reports.get(later, {}) for later in range(window + 1, window + 1 + TOLD_WITHIN_WINDOWS))
+        return bool(entry.get("ended")) and any(entry["worker"] in report.get("missed", []) for report in soon)
 
     def acknowledged_reported(self) -> Violations:
         """Promise 1."""
@@ -170,9 +178,25 @@ class JobCheck:
             linked = after["previous"] == before["digest"] or (begins and not after["previous"])
             if not linked or after["generation"] < before["generation"]:
                 yield Violation("chain", f"window {after['window']} does not follow window {before['window']}")
-            skipped = active.intersection(range(before["window"] + 1, after["window"]))
-            if skipped and not begins and (skipped := skipped.difference(self.out_of_reach(after["window"]))):
-                yield Violation("skipped", f"windows {sorted(skipped)} had events, and have no report")
+            gap = range(before["window"] + 1, after["window"])
+            yield from self.not_skipped((self.owed_windows if begins else active).intersection(gap), after["window"])
+        for first in self.windows[:1]:
+            yield from self.not_skipped({window for window in self.owed_windows if window < first}, first)
+
+    @cached_property
+    def owed_windows(self) -> set[int]:
+        """Those that surely had events of a source which the cluster heard from afterwards, whatever became of them."""
+        owed: set[int] = set()
+        for source in self.sources:
+            heard = max((record["window"] for record in of_kind(source.records, "acknowledged")), default=0)
+            first = max(self.first_window[source.name], source.since + UNSETTLED_S if source.clock.apart else 0)
+            sure = (record for record in of_kind(source.records, "sent") if record["latest"] == record["window"])
+            owed.update(record["window"] for record in sure if first <= record["window"] < heard)
+        return owed
+
+    def not_skipped(self, windows: set[int], resumed: int) -> Violations:
+        if skipped := windows.difference(self.out_of_reach(resumed)):
+            yield Violation("skipped", f"windows {sorted(skipped)} had events, and have no report")
 
     def out_of_reach(self, resumed: int) -> range:
         """If five minutes with no report came before that of `resumed`: their windows that were by then too old."""
@@ -295,6 +319,8 @@ class JobCheck:
             yield Violation("unlisted", f"{where}: the next run had events in it, and the report does not list it")
         if not listed and (not sources or is_dead_in(window, sources)):
             yield Violation("unlisted", f"{where}: no process ran it, and the report does not list it")
+        if listed and not present and self.has_finished(window, worker):
+            yield Violation("wrongly-listed", f"{where} is listed, though it had finished and its launch ran on")
         if not throughout or present != throughout or self.reports[window].get("given_up"):
             return
         if listed and all_came:
@@ -303,6 +329,15 @@ class JobCheck:
             yield Violation("incomplete", f"{where} is listed, though it was alive and on time")
         if len(throughout) > 1 and all_came and worker not in self.reports[window].get("conflicts", []):
             yield Violation("conflict", f"{where}: two processes used the number, and the report does not say so")
+
+    def has_finished(self, window: int, worker: int) -> bool:
+        """Whether reports have counted the worker's end, and a process that ran beside it then is still running."""
+        sources = self.sources_of[worker]
+        launches = {(source.opened["run"], source.opened["workers"]) for source in self.sources}
+        if len(launches) > 1 or not sources or not all(s.whole and s.until < window for s in sources):
+            return False
+        end = max(source.until for source in sources)
+        return any(source.since < end and source.until >= window + 1 for source in self.sources)
 
     def on_time(self, window: int, worker: int, sources: list[Source]) -> bool:
         """One that crashed just after the window's close may have taken the last slice with it, and no other."""
@@ -318,6 +353,7 @@ class JobCheck:
             counted.update({entry["worker"]: entry["events"] for entry in report["workers"]})
         missing = [entry for report in self.reports.values() for entry in report["missing"]]
         excused = {entry["worker"] for entry in missing} | {w for window, w in self.most if window not in self.ids}
+        excused.update(worker for report in self.reports.values() for worker in report.get("missed", []))
         for worker, sent in self.sent_by.items():
             if any(source.fate == "vanished" for source in self.sources_of[worker]):
                 continue

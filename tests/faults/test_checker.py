@@ -129,6 +129,20 @@ def omit(history: History, window: int) -> None:
         record["ids"] = [served for served in record["ids"] if served != str(window)]
 
 
+def begin_generation(history: History, first: int) -> None:
+    for window in range(first, WINDOWS.stop):
+        history.reports[str(window)]["generation"] += 1
+    history.reports[str(first)]["previous"] = ""
+
+
+def miss(history: History, window: int, ended: bool) -> None:
+    """Worker 1's window is refused and not listed, and the next report says so."""
+    refuse(history, window)
+    recount(history, window, 0)
+    history.reports[str(window)]["workers"][1]["ended"] = ended
+    history.reports[str(window + 1)]["missed"] = [1]
+
+
 def other_bytes(history: History, window: int) -> str:
     history.reports["other"] = history.reports[str(window)] | {"digest": "other"}
     return "other"
@@ -209,6 +223,13 @@ DOCTORED: dict[str, tuple[str, list[Doctor]]] = {
     "chain broken": ("chain", [lambda h: h.reports["103"].update(previous="d101")]),
     "generation falls": ("chain", [lambda h: h.reports["103"].update(generation=0)]),
     "window skipped": ("skipped", [lambda h: omit(h, 102), lambda h: h.reports["103"].update(previous="d101")]),
+    "window skipped between generations": ("skipped", [lambda h: omit(h, 102), lambda h: begin_generation(h, 103)]),
+    "first windows skipped": ("skipped", [lambda h: omit(h, 100), lambda h: omit(h, 101), lambda h: omit(h, 102)]),
+    "finished and listed": (
+        "wrongly-listed",
+        [lambda h: replace_source(h, source(1, WINDOWS[:-3])), lambda h: recount(h, 104, 0, listed=True)],
+    ),
+    "known to run and only missed": ("unlisted", [lambda h: miss(h, 102, ended=False)]),
     "peer goes back": ("behind", [lambda h: observe(h, answer("a", 110, 0, [100, 101]))]),
     "answers before catching up": ("behind", [lambda h: observe(h, RESTART, answer("c", 111, 0, [100]))]),
     "denies the job": ("behind", [lambda h: observe(h, RESTART, answer("c", 111, 0, [], status=404))]),
@@ -262,6 +283,7 @@ ALLOWED: dict[str, tuple[Expect, list[Doctor]]] = {
     "honest": (STRICT, []),
     "followed": (STRICT, [lambda h: follow(h, list(h.reports))]),
     "refused and listed": (Expect(), [lambda h: refuse(h, 102), lambda h: recount(h, 102, 0, listed=True)]),
+    "thought to have ended, and missed": (Expect(), [lambda h: miss(h, 102, ended=True)]),
     "reported though not acknowledged": (STRICT, [lambda h: refuse(h, 102)]),
     "dead and listed": (
         STRICT,
