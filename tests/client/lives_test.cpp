@@ -97,6 +97,7 @@ TEST_F(Reopening, ARelayedSendGoesToTheLifeThatMadeIt) {
     relay.send(0, 1, 0, life);
     std::this_thread::sleep_for(std::chrono::microseconds(10));
   }
+  relay = v1::Relay();
   EXPECT_EQ(finish(job).acknowledged, 2 * kLives);
   EXPECT_EQ(lives_of(0), std::vector(kLives, std::vector{Kind::output, Kind::send, Kind::end}));
 }
@@ -108,6 +109,7 @@ TEST_F(Reopening, SendsForAWorkerThatIsNotOpenAreToldAsLost) {
   await_delivery(job);
   pause(kSliceLength / kMillisecond);
   for (const WorkerId sender : {0, 1}) relay.send(sender, 2, 0, 1);
+  relay = v1::Relay();
   EXPECT_EQ(finish(job).dropped, 2);
   EXPECT_THAT(lives_of(0), testing::Contains(std::vector{Kind::lost, Kind::end}));
   EXPECT_EQ(lives_of(1), std::vector<std::vector<Kind>>{{Kind::lost}});

@@ -273,16 +273,20 @@ TEST_F(Program, ExitsWhenItsOwnLastThreadDoes) {
 
 TEST(ForkGate, AForkWaitsForAThreadThatIsInside) {
   std::atomic<bool> holding = true;
-  std::latch entered(1);
+  std::latch entered(1), forked(1);
   const std::jthread thread([&] {
-    const fork_gate::Inside inside;
-    entered.count_down();
-    pause(100);
-    holding = false;
+    {
+      const fork_gate::Inside inside;
+      entered.count_down();
+      pause(100);
+      holding = false;
+    }
+    forked.wait();  // or the child would inherit a thread that has ended and was not joined
   });
   entered.wait();
   const pid_t child = fork();
   if (child == 0) _exit(holding ? 1 : 0);
+  forked.count_down();
   EXPECT_EQ(status_of(child), 0);
 }
 
