@@ -274,6 +274,12 @@ wire::Task<bool> Sealer::arrived(Record job, cluster::Ref<wire::Span> span, Shut
     co_await context_.mirror.commit(begin_closing(context_.ledger(), name_, retired));
     co_return false;
   }
+  // Holders that have all gone, or were given up, can tell of no grace.
+  const auto gone = [&](const wire::Seat& seat) {
+    return std::ranges::count(job->vacant, seat) > 0 || context_.ledger().gave_up(seat.peer, job->next);
+  };
+  const auto can_answer = [&](const wire::Seat& seat) { return holders.contains(seat.peer) && !gone(seat); };
+  if (replies.empty() && std::ranges::none_of(span->seats, can_answer)) co_return !awaits_heirs(*job);
   const bool all_arrived =
       awaited_.empty() && census.grace_used >= grace_for_launches(*context_.ledger().job(name_), census, replies);
   co_return all_arrived;

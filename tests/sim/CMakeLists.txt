@@ -21,6 +21,7 @@ else()
 endif()
 # Two once made a report late: a fetch waited out a peer that had just been cut off, or whose disk was slow.
 # In the third, a rival launch was recorded while the seal was on its way. In the last, a job that kept restarting shrank.
-foreach(seed 348605 506464 7825 4688)
+# In 1003978, a generation began in windows whose holders were all gone.
+foreach(seed 1003978 348605 506464 7825 4688)
   add_test(NAME sim_${seed} COMMAND simulate ${seed} 1)
 endforeach()
