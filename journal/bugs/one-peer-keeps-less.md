@@ -14,6 +14,7 @@ What failed on the way:
 | A mark that only rose | Simulation: repair copied old events to the peer below its mark, and they were evicted unseen. |
 | Advancing the mark while there were no heirs | Simulation: an heir's disk was full for 10 s, and what was evicted meanwhile was never copied. |
 | Always leaving such peers out of repair's targets | Simulation: two drains ended with a segment on one staying disk. Stale news of like peers was the likely cause; they are left out only while two targets remain, and the failures stopped. |
+| That exception in a handover too | Simulation: while an heir's disk was full, both handed over, and the short peer counted its own copy. A late signal of room was suspected first, and changing it made no difference. |
 
 The simulation's count was wrong too, three times: it missed evictions of one large log written under an earlier budget, took a stalled peer's lag for lost reports, and demanded second copies of events
 that had been too old for all peers but one before new ones joined.

@@ -58,6 +58,10 @@ wire::Task<Doubling> double_window(cluster::Context& context, cluster::Manifest 
       continue;
     }
     ++staying;
+    if (terms.handing_over && peer == context.self.peer) {
+      leaving.insert(peer);
+      continue;
+    }
     const cluster::Health health = context.roll.health(peer).value_or(cluster::Health{});
     if (!needed && health.hands_over && window <= health.doomed) handing_over.insert(peer);
     // A peer has no use for what is older than it has evicted, but a full disk must be waited out.

@@ -101,7 +101,7 @@ wire::Task<bool> Handover::hand_over(std::string job, std::set<cluster::Holding>
     if (!found) co_return false;
     if (found->empty() || found->front().window > aim_) break;
     const auto manifest = unpack<cluster::Manifest>(found->front().manifest);
-    const Doubling outcome = co_await double_window(context_, manifest, DoublingTerms());
+    const Doubling outcome = co_await double_window(context_, manifest, {.handing_over = true});
     if (outcome == Doubling::failed || aim_ == 0) co_return false;
     next_[job] = next = found->front().window + 1;
     co_await wire::sleep(context_.loop, context_.rest_after(context_.loop.now() - began));

@@ -25,3 +25,5 @@ endif()
 foreach(seed 1003978 348605 506464 7825 4688)
   add_test(NAME sim_${seed} COMMAND simulate ${seed} 1)
 endforeach()
+# A peer that handed over counted its own copy while an heir's disk was full.
+add_test(NAME sim_upkeep_2000020 COMMAND simulate --upkeep 2000020 1)
