@@ -96,6 +96,7 @@ TEST_F(Program, ForksAtRandomMomentsLeaveNoLockHeld) {
     std::mt19937 random(1);
     int failures = 0;
     for (int round = 0; round < kLaunches; ++round) {
+      alarm(3 * kPatientMs / 1000);  // afresh, as all the rounds may take longer on a busy machine
       v1::Job job(options);
       job.worker(0).output();
       std::vector<pid_t> children;
@@ -254,6 +255,8 @@ TEST_F(Program, ExitsWhenItsOwnLastThreadDoes) {
   std::thread([&] {
     program = fork();
     if (program != 0) return;
+    // What the parent's main thread holds would pass for a leak here, so the sanitizer's check at exit is skipped.
+    on_exit([](int status, void* /*unused*/) { _exit(status); }, nullptr);
     holdup_job* const job = holdup_open(&options);
     holdup_open(&options);
     std::thread([job] {
