@@ -87,6 +87,7 @@ class Oracle {
   static bool is_counted_whole(const Job& job, const SegmentId& id);
   // Whether all that the worker recorded in the window is counted, and no life of it can be thought to lack any.
   static bool is_accounted_for(const Job& job, WindowId window, WorkerId worker);
+  static bool is_introduced_in_part(const Job& job, WindowId window, WorkerId worker);
   static bool has_one_process(const Job& job);
   // Whether a launch began in the window, or any worker lost events there or ran twice.
   static bool was_contested(const Job& job, WindowId window);

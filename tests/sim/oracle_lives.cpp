@@ -101,9 +101,24 @@ bool Oracle::is_accounted_for(const Job& job, WindowId window, WorkerId worker) 
     if (!whole && window_of(id.first) == window) return false;
     if (whole && header.final) unended.erase(header.key.incarnation);
   }
-  if (unended.empty()) return has_one_process(job);
+  if (unended.empty()) return has_one_process(job) && !is_introduced_in_part(job, window, worker);
   return unended.size() == 1 && job.recorded.contains({first_slice(window), {worker, *unended.begin()}}) &&
          job.recorded.contains({first_slice(window + 1) - 1, {worker, *unended.begin()}});
+}
+
+// Peers that have had some of a life's introductions cannot know that those which did not come were empty too.
+bool Oracle::is_introduced_in_part(const Job& job, WindowId window, WorkerId worker) {
+  const auto is_introduced = [&](const auto& sent) {
+    const auto& [slice, key] = sent.first;
+    const auto opened = job.opened.find(key);
+    return key.worker == worker && window_of(slice) <= window && opened != job.opened.end() &&
+           window_of(opened->second) > window;
+  };
+  bool whole = true;
+  for (SliceId slice = first_slice(window); slice < first_slice(window + 1); ++slice) {
+    whole &= std::ranges::count(job.reports.at(window).manifest.slice(slice).keys, worker, &segment::Key::worker) > 0;
+  }
+  return !whole && std::ranges::any_of(job.sent, is_introduced);
 }
 
 // A job that has only ever had one process is the same launch in each of its generations.
