@@ -1,0 +1,185 @@
+"""Ordinary jobs that the judge gets wrong. Each is written as a trace, and has a control that it gets right."""
+
+import json
+import random
+import subprocess
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+from local_cluster import BINARY, Json
+
+START = 1_800_000_000
+HOP = 0.0002
+
+
+def found(reason: str) -> pytest.MarkDecorator:
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+class Trace:
+    """Times are seconds from the start."""
+
+    def __init__(self, workers: int, seconds: int) -> None:
+        self.workers, self.seconds = workers, seconds
+        self.events: list[tuple[float, int, Json]] = []
+        self.random = random.Random(1)
+        self.messages = self.rounds = 0
+
+    def about(self, length: float) -> float:
+        return length * self.random.uniform(0.95, 1.05)
+
+    def add(self, time: float, worker: int, ev: str, **fields: object) -> None:
+        if time < self.seconds:
+            self.events.append((time, worker, {"ev": ev, **fields}))
+
+    def send(self, time: float, sender: int, receiver: int) -> float:
+        """The receiver must be waiting. Returns when it wakes."""
+        self.messages += 1
+        self.add(time, sender, "send", to=receiver, ch=0, seq=self.messages)
+        self.add(time + HOP, receiver, "recv", ch=0, seq=self.messages, **{"from": sender})
+        return time + HOP
+
+    def step(self, time: float, length: float, ev: str = "run", **fields: object) -> float:
+        """All work, and meet in a barrier. Returns when that ends."""
+        self.rounds += 1
+        ends = [time + self.about(length) for _ in range(self.workers)]
+        for worker, end in enumerate(ends):
+            self.add(time, worker, ev, **fields)
+            self.add(end, worker, "wait", group=1, seq=self.rounds)
+        return max(ends) + HOP
+
+    def analyze(self, directory: Path) -> list[Json]:
+        """One report for each second."""
+        ends: list[tuple[float, int, Json]] = [(self.seconds, w, {"ev": "end"}) for w in range(self.workers)]
+        path = directory / "job.jsonl"
+        with path.open("w") as file:
+            for time, worker, fields in sorted(self.events, key=lambda event: event[0]) + ends:
+                print(json.dumps({"t": START * 10**9 + int(time * 1e9), "worker": worker, **fields}), file=file)
+        out = subprocess.run([BINARY, "analyze", path, "--json"], capture_output=True, check=True, timeout=60).stdout
+        return [json.loads(line) for line in out.splitlines()][: self.seconds]
+
+
+def harmed(reports: list[Json]) -> int:
+    return sum(report["health"]["state"] in ("slower", "stopped") for report in reports)
+
+
+def all_clear(reports: list[Json]) -> int:
+    return sum(report["health"]["state"] == "fine" and report["verdict"]["kind"] == "none" for report in reports)
+
+
+@pytest.mark.parametrize("every", [10_000, pytest.param(60, marks=found("a checkpoint that recurs is never learnt"))])
+def test_regular_checkpoints_become_usual(tmp_path: Path, every: int) -> None:
+    trace, time, steps = Trace(4, 150), 0.0, 0
+    while time < trace.seconds:
+        time = trace.step(time, 0.1, op="compute", records=100)
+        steps += 1
+        trace.add(time, 0, "run", op="apply")
+        trace.add(time, 0, "output")
+        if steps % every == 0:
+            time = trace.step(time, 3, op="checkpoint")
+    assert harmed(trace.analyze(tmp_path)[60:]) <= 5
+
+
+@pytest.mark.parametrize("period", [2, pytest.param(5, marks=found("the gap between batches is never learnt"))])
+def test_micro_batches_are_not_starved(tmp_path: Path, period: int) -> None:
+    trace = Trace(5, 120)
+    for worker in range(1, 5):
+        trace.add(0, worker, "wait", op="task")
+    for time in range(0, trace.seconds, period):
+        trace.add(time, 0, "run", op="read", records=1000)
+        for worker in range(1, 5):
+            woken = trace.send(time + 0.01, 0, worker)
+            done = woken + trace.about(0.5)
+            trace.add(woken, worker, "run", op="task", records=100)
+            trace.add(done, worker, "output")
+            trace.add(done, worker, "wait", op="task")
+        trace.add(time + 0.01, 0, "wait")
+    assert harmed(trace.analyze(tmp_path)[60:]) <= 5
+
+
+@pytest.mark.parametrize("length", [1, pytest.param(5, marks=found("the first tasks are `new to the job` for ever"))])
+def test_a_pool_may_have_long_tasks(tmp_path: Path, length: int) -> None:
+    trace, boss = Trace(4, 120), 3
+    trace.add(0, boss, "run", op="plan")
+    due = {}
+    for worker in range(boss):
+        trace.add(0, worker, "wait", op="task")
+        due[worker] = trace.send(0.001, boss, worker)
+        trace.add(due[worker], worker, "run", op="task", records=100)
+        due[worker] += trace.about(length)
+    trace.add(0.001, boss, "wait", op="merge")
+    while (time := min(due.values())) < trace.seconds:
+        worker = min(due, key=due.__getitem__)
+        merged = trace.send(time, worker, boss) + 0.00001
+        trace.add(time, worker, "wait", op="task")
+        trace.add(merged, boss, "output")
+        woken = trace.send(merged, boss, worker)
+        trace.add(merged, boss, "wait", op="merge")
+        trace.add(woken, worker, "run", op="task", records=100)
+        due[worker] = woken + trace.about(length)
+    assert harmed(trace.analyze(tmp_path)[60:]) <= 5
+
+
+def stream(seconds: int, cost: Callable[[int, float], float]) -> Trace:
+    """Worker 0 reads a batch every 20 ms, workers 1 to 4 score them in turn, and worker 5 stores them."""
+    trace = Trace(6, seconds)
+    for worker in range(1, 6):
+        trace.add(0, worker, "wait", op="store" if worker == 5 else "score")
+    for batch in range(50 * seconds):
+        time, worker = batch / 50, 1 + batch % 4
+        trace.add(time, 0, "run", op="read", records=100)
+        woken = trace.send(time + 0.0005, 0, worker)
+        trace.add(time + 0.0005, 0, "wait")
+        trace.add(woken, worker, "run", op="score", records=100)
+        done = woken + trace.about(cost(worker, time))
+        stored = trace.send(done, worker, 5) + 0.0005
+        trace.add(done, worker, "wait", op="score")
+        trace.add(stored, 5, "output")
+        trace.add(stored, 5, "wait", op="store")
+    return trace
+
+
+def filling(time: float, first: float) -> float:
+    """A batch costs 2 ms once a minute's state has built up."""
+    return first + (0.002 - first) * min(1, time / 60)
+
+
+@pytest.mark.parametrize("first", [0.002, pytest.param(0.001, marks=found("the empty state is the measure for life"))])
+def test_a_job_may_fill_its_state(tmp_path: Path, first: float) -> None:
+    assert harmed(stream(420, lambda _, time: filling(time, first)).analyze(tmp_path)[390:]) == 0
+
+
+@pytest.mark.parametrize("first", [0.002, pytest.param(0.001, marks=found("the false finding stops all learning"))])
+def test_a_straggler_is_named_once_the_state_has_filled(tmp_path: Path, first: float) -> None:
+    trace = stream(150, lambda worker, time: filling(time, first) * (3 if worker == 2 and time > 120 else 1))
+    verdicts = [report["verdict"] for report in trace.analyze(tmp_path)[130:]]
+    assert sum(v["kind"] == "slow_worker" and v.get("worker") == 2 for v in verdicts) >= 15
+
+
+@pytest.mark.parametrize("first", ["solve", pytest.param("load", marks=found("any run may be a phase of its own"))])
+def test_a_job_that_hangs_in_its_second_phase_gets_no_all_clear(tmp_path: Path, first: str) -> None:
+    trace, time = Trace(6, 80), 0.0
+    while time < trace.seconds:
+        time = trace.step(time, 0.1 if time < 48 else 1000, op=first if time < 40 else "solve")
+    assert all_clear(trace.analyze(tmp_path)[52:]) == 0
+
+
+@pytest.mark.parametrize("ops", [["solve"], pytest.param(["solve", "mesh"], marks=found("such a job never settles"))])
+def test_a_slow_stage_is_found_among_phases_that_recur(tmp_path: Path, ops: list[str]) -> None:
+    trace, time, steps = Trace(6, 100), 0.0, 0
+    while time < trace.seconds:
+        time = trace.step(time, 0.1 if time < 45 else 0.4, op=ops[steps // 100 % len(ops)])
+        steps += 1
+    assert all_clear(trace.analyze(tmp_path)[55:]) <= 5
+
+
+@pytest.mark.parametrize("then", ["redis", pytest.param("postgres", marks=found("the fall-back is taken for a phase"))])
+def test_a_slow_fall_back_gets_no_all_clear(tmp_path: Path, then: str) -> None:
+    trace, time = Trace(6, 100), 0.0
+    while time < trace.seconds:
+        system, length = ("redis", 0.03) if time < 30 else (then, 0.3)
+        for worker in range(trace.workers):
+            trace.add(time, worker, "wait", op="lookup", **{"for": system})
+        time = trace.step(time + trace.about(length), 0.01, op="compute", records=10)
+    assert all_clear(trace.analyze(tmp_path)[40:]) <= 5
