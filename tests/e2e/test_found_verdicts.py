@@ -183,3 +183,24 @@ def test_a_slow_fall_back_gets_no_all_clear(tmp_path: Path, then: str) -> None:
             trace.add(time, worker, "wait", op="lookup", **{"for": system})
         time = trace.step(time + trace.about(length), 0.01, op="compute", records=10)
     assert all_clear(trace.analyze(tmp_path)[40:]) <= 5
+
+
+@pytest.mark.parametrize("every", [15, pytest.param(35, marks=found("pauses of a lone instance become its usual"))])
+def test_pauses_of_a_stage_with_one_worker_are_named(tmp_path: Path, every: int) -> None:
+    trace, free = Trace(5, 90), [0.0] * 5
+    for batch in range(10 * trace.seconds):
+        ready = batch / 10 + 0.0003
+        trace.add(batch / 10, 0, "run", op="read")
+        for worker in range(1, 5):
+            trace.add(ready, worker - 1, "send", to=worker, ch=0, seq=batch)
+            trace.add(ready, worker - 1, "wait")
+            begin = max(ready + HOP, free[worker])
+            cpu, stop = trace.about(0.02), 0.4 * (worker == 2 and batch >= 120 and batch % every == 0)
+            trace.add(begin, worker, "recv", ch=0, seq=batch, **{"from": worker - 1})
+            trace.add(begin, worker, "run", op=f"stage{worker}")
+            trace.add(begin, worker, "vitals", cpu_ns=int(cpu * 1e9), run_queue_ns=0, stopped_ns=int(stop * 1e9))
+            ready = free[worker] = begin + cpu + stop
+        trace.add(ready, 4, "output")
+        trace.add(ready, 4, "wait")
+    verdicts = [report["verdict"] for report in trace.analyze(tmp_path)[30:]]
+    assert sum(v["kind"] == "slow_worker" and v.get("worker") == 2 for v in verdicts) >= 30
