@@ -1,4 +1,4 @@
-"""Ordinary jobs that the judge gets wrong. Each is written as a trace, and has a control that it gets right."""
+"""Ordinary jobs that are easy to judge wrongly. Each is written as a trace, in an easy form and a hard one."""
 
 import json
 import random
@@ -68,7 +68,7 @@ def all_clear(reports: list[Json]) -> int:
     return sum(report["health"]["state"] == "fine" and report["verdict"]["kind"] == "none" for report in reports)
 
 
-@pytest.mark.parametrize("every", [10_000, pytest.param(60, marks=found("a checkpoint that recurs is never learnt"))])
+@pytest.mark.parametrize("every", [10_000, 60])
 def test_regular_checkpoints_become_usual(tmp_path: Path, every: int) -> None:
     trace, time, steps = Trace(4, 150), 0.0, 0
     while time < trace.seconds:
@@ -81,7 +81,7 @@ def test_regular_checkpoints_become_usual(tmp_path: Path, every: int) -> None:
     assert harmed(trace.analyze(tmp_path)[60:]) <= 5
 
 
-@pytest.mark.parametrize("period", [2, pytest.param(5, marks=found("the gap between batches is never learnt"))])
+@pytest.mark.parametrize("period", [2, 5])
 def test_micro_batches_are_not_starved(tmp_path: Path, period: int) -> None:
     trace = Trace(5, 120)
     for worker in range(1, 5):
@@ -98,7 +98,7 @@ def test_micro_batches_are_not_starved(tmp_path: Path, period: int) -> None:
     assert harmed(trace.analyze(tmp_path)[60:]) <= 5
 
 
-@pytest.mark.parametrize("length", [1, pytest.param(5, marks=found("the first tasks are `new to the job` for ever"))])
+@pytest.mark.parametrize("length", [1, 5])
 def test_a_pool_may_have_long_tasks(tmp_path: Path, length: int) -> None:
     trace, boss = Trace(4, 120), 3
     trace.add(0, boss, "run", op="plan")
@@ -145,19 +145,19 @@ def filling(time: float, first: float) -> float:
     return first + (0.002 - first) * min(1, time / 60)
 
 
-@pytest.mark.parametrize("first", [0.002, pytest.param(0.001, marks=found("the empty state is the measure for life"))])
+@pytest.mark.parametrize("first", [0.002, 0.001])
 def test_a_job_may_fill_its_state(tmp_path: Path, first: float) -> None:
     assert harmed(stream(420, lambda _, time: filling(time, first)).analyze(tmp_path)[390:]) == 0
 
 
-@pytest.mark.parametrize("first", [0.002, pytest.param(0.001, marks=found("the false finding stops all learning"))])
+@pytest.mark.parametrize("first", [0.002, 0.001])
 def test_a_straggler_is_named_once_the_state_has_filled(tmp_path: Path, first: float) -> None:
     trace = stream(150, lambda worker, time: filling(time, first) * (3 if worker == 2 and time > 120 else 1))
     verdicts = [report["verdict"] for report in trace.analyze(tmp_path)[130:]]
     assert sum(v["kind"] == "slow_worker" and v.get("worker") == 2 for v in verdicts) >= 15
 
 
-@pytest.mark.parametrize("first", ["solve", pytest.param("load", marks=found("any run may be a phase of its own"))])
+@pytest.mark.parametrize("first", ["solve", "load"])
 def test_a_job_that_hangs_in_its_second_phase_gets_no_all_clear(tmp_path: Path, first: str) -> None:
     trace, time = Trace(6, 80), 0.0
     while time < trace.seconds:
@@ -165,7 +165,9 @@ def test_a_job_that_hangs_in_its_second_phase_gets_no_all_clear(tmp_path: Path, 
     assert all_clear(trace.analyze(tmp_path)[52:]) == 0
 
 
-@pytest.mark.parametrize("ops", [["solve"], pytest.param(["solve", "mesh"], marks=found("such a job never settles"))])
+@pytest.mark.parametrize(
+    "ops", [["solve"], pytest.param(["solve", "mesh"], marks=found("bug 21: such a job never settles"))]
+)
 def test_a_slow_stage_is_found_among_phases_that_recur(tmp_path: Path, ops: list[str]) -> None:
     trace, time, steps = Trace(6, 100), 0.0, 0
     while time < trace.seconds:
@@ -174,7 +176,7 @@ def test_a_slow_stage_is_found_among_phases_that_recur(tmp_path: Path, ops: list
     assert all_clear(trace.analyze(tmp_path)[55:]) <= 5
 
 
-@pytest.mark.parametrize("then", ["redis", pytest.param("postgres", marks=found("the fall-back is taken for a phase"))])
+@pytest.mark.parametrize("then", ["redis", "postgres"])
 def test_a_slow_fall_back_gets_no_all_clear(tmp_path: Path, then: str) -> None:
     trace, time = Trace(6, 100), 0.0
     while time < trace.seconds:
@@ -185,7 +187,7 @@ def test_a_slow_fall_back_gets_no_all_clear(tmp_path: Path, then: str) -> None:
     assert all_clear(trace.analyze(tmp_path)[40:]) <= 5
 
 
-@pytest.mark.parametrize("every", [15, pytest.param(35, marks=found("pauses of a lone instance become its usual"))])
+@pytest.mark.parametrize("every", [15, 35])
 def test_pauses_of_a_stage_with_one_worker_are_named(tmp_path: Path, every: int) -> None:
     trace, free = Trace(5, 90), [0.0] * 5
     for batch in range(10 * trace.seconds):

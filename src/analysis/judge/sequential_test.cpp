@@ -113,7 +113,7 @@ void weigh(const Case& now, const Symptom& symptom, const std::vector<const Find
       now.seen.workers.at(sum.witness.first).vitals.retransmissions > 0 && track.quiet < kRateSteps)
     evidence = std::max<Ratio>(evidence, 0);
   // A gross pause speaks for more than its own window, and the gaps between pauses are no recovery.
-  const bool fitful = sum.is_fitful();
+  const bool fitful = sum.is_fitful() || sum.cause == Cause::paused;
   if (evidence > 0) {
     if (track.evidence > 0 && fitful) track.usual_quiet = std::max(track.quiet, track.usual_quiet - 1);
     std::tie(track.last_cost, track.quiet) = std::pair(track.cost, 0);

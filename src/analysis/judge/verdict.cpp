@@ -427,6 +427,7 @@ Verdict::Health health_of(const Case& now, const Verdict& verdict) {
     if (now.is_blind() || (symptom.in_doubt && now.before.job.slow_for > 0)) return unknown;
     return !is_harm_unnamed(now, symptom) ? fine : symptom.stopped ? stopped : slower;
   }
+  if (verdict.in_recess) return fine;
   if (verdict.findings.front().certain &&
       std::ranges::none_of(now.members, [](const Member& m) { return m.is_live() && m.is_whole(); }))
     return stopped;
@@ -466,6 +467,8 @@ Verdict reach_verdict(const Case& now) {
   follow_incident(now, verdict);
   learn(now, verdict);
   verdict.health = health_of(now, verdict);
+  // A job that has ended has lost no speed.
+  if (verdict.findings.empty() && std::ranges::none_of(now.members, &Member::is_alive)) verdict.symptom.harm.reset();
   return verdict;
 }
 
