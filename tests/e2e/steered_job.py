@@ -1,0 +1,36 @@
+"""A job's process for test_found_lives.py, which obeys lines such as "open 1", "end 1" and "tasks 1" on its input."""
+
+import select
+import sys
+import time
+
+import holdup
+
+STEP_S = 0.02
+
+
+def main() -> None:
+    name, workers, run = sys.argv[1:]
+    with holdup.Job(name, int(workers), run=run) as job, open(0, "rb", buffering=0) as orders:
+        op = job.op("step")
+        running: dict[int, holdup.Worker] = {}
+        reopened: set[int] = set()  # for every step
+        while True:
+            if select.select([orders], [], [], STEP_S - time.time() % STEP_S)[0]:
+                if not (line := orders.readline()):
+                    return
+                order, number = line.split()[0], int(line.split()[1])
+                if order == b"end":
+                    running.pop(number).end()
+                else:
+                    running[number] = job.worker(number)
+                (reopened.add if order == b"tasks" else reopened.discard)(number)
+            for number in reopened:
+                running[number].end()
+                running[number] = job.worker(number)
+            for worker in running.values():
+                worker.run(op, 100)
+
+
+if __name__ == "__main__":
+    main()

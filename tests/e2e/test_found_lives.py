@@ -1,0 +1,170 @@
+"""What reports say of workers that end, reopen and move. With HOLDUP_CONTROL=1 each lacks its trigger."""
+
+import os
+import signal
+import subprocess
+import sys
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+import pytest
+from local_cluster import BINARY, ROOT, Cluster, Json
+
+BINDING = {"PYTHONPATH": str(ROOT / "adapters/python"), "HOLDUP_LIBRARY": str(BINARY.parent / "libholdup.so.0")}
+TRIGGER = "HOLDUP_CONTROL" not in os.environ
+
+
+class Process:
+    def __init__(self, cluster: Cluster, workers: int, run: str, seeds: str) -> None:
+        command = [sys.executable, str(Path(__file__).with_name("steered_job.py")), "job", str(workers), run]
+        environment = cluster.environment | BINDING | {"HOLDUP_CLUSTER": seeds}
+        self.child = subprocess.Popen(command, env=environment, stdin=subprocess.PIPE, bufsize=0)
+
+    def do(self, *orders: str) -> "Process":
+        assert self.child.stdin
+        self.child.stdin.write("".join(f"{order}\n" for order in orders).encode())
+        return self
+
+    def finish(self) -> None:
+        self.child.communicate()
+
+
+Start = Callable[..., Process]
+
+
+@pytest.fixture
+def start(cluster: Cluster) -> Iterator[Start]:
+    started: list[Process] = []
+
+    def one(workers: int = 2, run: str = "r", seeds: str = cluster.address) -> Process:
+        started.append(Process(cluster, workers, run, seeds))
+        return started[-1]
+
+    yield one
+    for process in started:
+        process.child.kill()
+        process.child.wait()
+
+
+def found(reason: str) -> pytest.MarkDecorator:
+    return pytest.mark.xfail(TRIGGER, strict=False, raises=AssertionError, reason=reason)
+
+
+def report_of(cluster: Cluster, window: int) -> Json:
+    return cluster.wait_for_report("job", lambda report: report["window"] >= window)
+
+
+def next_window(offset_s: float = 0.1) -> int:
+    """Sleeps until that far into the next window, and returns it."""
+    window = int(time.time()) + 1
+    time.sleep(window + offset_s - time.time())
+    return window
+
+
+def all_running(cluster: Cluster) -> None:
+    cluster.wait_for_report("job", lambda report: all(worker["events"] for worker in report["workers"]))
+
+
+def listed(report: Json) -> list[int]:
+    return [entry["worker"] for entry in report["missing"]]
+
+
+def test_a_killed_process_that_reopens_its_worker_for_each_task_is_silent(cluster: Cluster, start: Start) -> None:
+    start().do("open 0")
+    doomed = start().do("tasks 1" if TRIGGER else "open 1")
+    all_running(cluster)
+    window = next_window(0.39)
+    doomed.child.kill()
+    assert listed(report_of(cluster, window + 1)) == [1]
+
+
+def test_a_worker_that_returns_as_the_peers_restart_is_listed(cluster: Cluster, start: Start) -> None:
+    start().do("open 0")
+    process = start().do("open 1")
+    all_running(cluster)
+    if TRIGGER:
+        process.do("end 1")
+    next_window()
+    window = next_window(0.3)
+    for peer in cluster.peers:
+        peer.kill()
+    if TRIGGER:
+        process.do("open 1")
+    for peer in cluster.peers:
+        peer.restart()
+    report_of(cluster, window + 8)
+    report, *later = cluster.reports("job", window)
+    assert report["workers"][1]["events"] > 20 or 1 in listed(report) or any("missed" in each for each in later)
+
+
+def test_a_move_does_not_cut_the_grace_of_the_last_process(cluster: Cluster, start: Start) -> None:
+    other, slow = start().do("open 0"), start().do("open 1")
+    all_running(cluster)
+    window = next_window(0.9)
+    slow.child.send_signal(signal.SIGSTOP)
+    time.sleep(2)
+    if TRIGGER:
+        other.do("open 1")
+    time.sleep(1)
+    slow.do("end 1").child.send_signal(signal.SIGCONT)
+    assert listed(report_of(cluster, window)) == []
+
+
+def test_a_worker_may_move_and_move_back_while_reports_wait(cluster: Cluster, start: Start) -> None:
+    here, there, brief = start(3, "").do("open 0", "open 1"), start(3, ""), start(3, "").do("open 2")
+    all_running(cluster)
+    if TRIGGER:
+        brief.finish()
+    window = next_window()
+    for _ in range(2):
+        here.do("end 1")
+        time.sleep(0.3)
+        there.do("open 1")
+        time.sleep(2.2)
+        here, there = there, here
+    assert listed(report_of(cluster, window + 1)) == []
+
+
+def test_a_successor_is_let_in_once_its_forerunner_has_exited(cluster: Cluster, start: Start) -> None:
+    start(run="").do("open 0")
+    old, new = start(run="").do("open 1"), start(run="")
+    all_running(cluster)
+    if TRIGGER:
+        new.do("open 1")
+    time.sleep(3)
+    window = next_window(0.3)
+    old.finish()
+    if not TRIGGER:
+        new.do("open 1")
+    assert report_of(cluster, window + 4)["workers"][1]["events"] > 0
+
+
+def test_a_replacement_that_finished_unheard_is_not_silent_for_ever(cluster: Cluster, start: Start) -> None:
+    start().do("open 0")
+    doomed = start().do("open 1")
+    all_running(cluster)
+    doomed.child.kill()
+    report_of(cluster, int(time.time()) + 1)
+    cluster.wait_for_report("job", lambda report: report["window"] + 3 > time.time())
+    seed = cluster.peers[2]
+    seed.pause()
+    heir = start(seeds=seed.address if TRIGGER else cluster.address).do("open 1")
+    time.sleep(1)
+    heir.do("end 1")
+    time.sleep(5)
+    seed.resume()
+    assert listed(report_of(cluster, int(time.time()) + 3)) == []
+
+
+@found("the new generation reaches back over the rest, and its empty windows may be over 10 s old")
+def test_reports_after_a_rest_come_within_ten_seconds(cluster: Cluster, start: Start) -> None:
+    one, other = start().do("open 0"), start().do("open 1")
+    all_running(cluster)
+    one.do("end 0")
+    if TRIGGER:
+        other.do("end 1")
+    time.sleep(9)
+    last = cluster.reports("job")[-1]["window"]
+    one.do("open 0")
+    assert report_of(cluster, last + 1)["window"] + 1 + 10 > time.time()
