@@ -13,3 +13,6 @@
 | | A source whose clock was 1 to 2 s off dropped its backlog. | After a pause all fresh replies were slow, the offset was within their error and so taken as 0, and that was a jump. | Slow replies do not unseat an estimate that they bear out. | `IsNotUnseatedBySlowRepliesAfterAPause` |
 
 **Cost.** A holder that is slow but answering is passed over later when the third holder is slow too.
+
+**Runs.** The scripts of 154 and 156 passed ten times in a row. Before those, the one with a paused peer failed once, beside two storms of forks with 69 threads waiting for its four cores: 3 of 120
+jobs gave up in a round that took 4.7 s. That fits the documented 3 s for a cluster that takes nothing, during a starved election, but it was not traced.

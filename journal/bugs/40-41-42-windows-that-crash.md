@@ -12,7 +12,7 @@ committed with the report. It costs two more deaths of a peer, once.
 
 **Test.** `tests/peer/undecodable_test.cpp`. No such segment is known, so the test writes the record by crashing a process of its own.
 
-`scripts/fuzz` had no seeds with vital signs, outside systems or segments of version 1, and now does. Two runs of ten minutes on each target found one fault: a number of over
+`scripts/fuzz` had no seeds with vital signs, outside systems or segments of version 1, and now does. Ten minutes on each target, on a busy machine where the engine got only 6,355 inputs, found one fault: a number of over
 64 bits in an export's note was converted to an integer, which is undefined. It is now refused, and is in `tests/data/findings/trace`.
 
 ## 41: several deaths before a window is barred (open)
