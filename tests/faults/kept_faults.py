@@ -1,7 +1,7 @@
 """Each documented way to change the cluster ends with Healthy, one lost disk, and a comparison of what was stored.
 
 The checker does that for the recorded job, which runs throughout. Here a job that has ended and had an incident is
-compared too: its reports on every peer, its export and its pin, byte for byte.
+compared too: its reports on every peer, its exported events and its pin, byte for byte.
 """
 
 import contextlib
@@ -29,7 +29,8 @@ def own_pins(bed: Bed, number: int) -> set[bytes]:
 
 
 def stored(bed: Bed) -> dict[str, object]:
-    export = holdup(bed, "export", f"--job={JOB}", "--from=1", "--out=-")
+    # Its events, since a later release may describe a window with more fields.
+    export = holdup(bed, "export", f"--job={JOB}", "--from=1", "--format=jsonl", "--out=-")
     assert export.returncode == 0, export.stderr.decode()
     return {
         "reports": {tuple(bed.peers[number].report_lines(JOB)) for number in bed.present()},
