@@ -17,19 +17,25 @@ A tester then found [six more](bugs/judge-second-round.md), which the grammar st
 
 ## Against 5e0184b
 
-Each pair ran once, on seeds that nothing was tuned on. Engine 5 is 8b0d2b3; three small changes came after it.
+Each pair ran once, on seeds that nothing was tuned on unless the row says so. Engine 5 is 8b0d2b3; three small changes came after it.
 
 | set | engine | right | wrong machine | other wrong | false `none` | false findings |
 |---|---|---|---|---|---|---|
 | 2,000 random jobs from 4,000,000 | 4 | 96.4% | 155 | 166 | 66 | 94 |
 | | 5 | 97.6% | 103 | 146 | 57 | 57 |
+| 330 everyday jobs from 5,000,000 | 4 | 90.3% | 11 | 150 | 335 | 574 |
+| | 5 | 98.7% | 3 | 20 | 27 | 37 |
+| 1,000 wider jobs from 2,500,000, whose misses were read | 4 | 95.2% | 114 | 165 | 26 | 30 |
+| | 5 | 96.9% | 59 | 121 | 7 | 21 |
+| the held-out shapes, three rounds | 4 | 96.6% | | 22 | | 1 |
+| | 5 | 96.8% | | 14 | | 3 |
 | the suite, round 9000 | 4 | 96.4% | | 198 | | 4 |
 | | 5 | 96.9% | | 117 | | 1 |
 | 57 recordings, which were tuned on | 4 | 1,575 of 1,794 | | 67 | 53 | 153 |
 | | 5 | 1,748 | | 11 | 23 | 15 |
 
-The aim was to halve the wrong machines, false all-clears and false findings, and to bring the suite to 99.6%. Random jobs miss the first, and the suite the second.
-The suite's silent windows rose from 247 to 250. Two recordings got worse in one count: the SQL hot key has 15 windows of `none` for 7, with 3 wrong for 14, and LAMMPS on slow cores has 8 false findings for 7.
+The aim was to halve the wrong machines, false all-clears and false findings, and to bring the suite to 99.6%. Everyday jobs meet the first, plain random jobs miss it, and the suite misses the second.
+The suite's silent windows rose from 247 to 250, and the held-out shapes' false findings from 1 to 3. Two recordings got worse in one count: the SQL hot key has 15 windows of `none` for 7, with 3 wrong for 14, and LAMMPS on slow cores has 8 false findings for 7.
 Two reports of those runs contradicted themselves, both "No worker is running" beside a harm, which was then mended.
 
 Twenty minutes of healthy Flink, LAMMPS and `hpcc` on cores of their own were not run.

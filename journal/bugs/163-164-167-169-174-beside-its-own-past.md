@@ -13,7 +13,9 @@
 
 "0.0x longer" for records of under a nanosecond, and "1.0x the runs" in long steps, came from whole numbers in the evidence. It now keeps thousandths.
 
-**Tests.** `OwnPast.*`, `Evidence.*`, `Past.MoreSlowLinksThanItHoldsAreNotNew`, `Lookalikes.*MildlyIll*` and `SlowWorkers.SpellsThatPassByThemselvesStopBeingNamed`, which is restored as it was for engine 3.
+**Tests.** `OwnPast.*`, the recording `slow-card-in-a-ring`, `Evidence.*`, `Past.MoreSlowLinksThanItHoldsAreNotNew`, `Lookalikes.*MildlyIll*` and `SlowWorkers.SpellsThatPassByThemselvesStopBeingNamed`, which is restored as it was for engine 3.
+
+The command of 174 then gave no further culprit and no pause in 70 reports, in one run.
 
 **What stays.** The recorded SQL hot key is still not named: 3 windows accuse a worker, 3 name the stage, and 15 say `none`, where 5e0184b had 14 wrong and 7 `none`. All six instances are fully busy, and the job reads
 more records after the onset than before, so its known answer may be unfair. Four times the unrest, in place of three, also lost a real noisy neighbour in four windows.
