@@ -27,3 +27,10 @@ foreach(seed 1003978 348605 506464 7825 4688)
 endforeach()
 # A peer that handed over counted its own copy while an heir's disk was full.
 add_test(NAME sim_upkeep_2000020 COMMAND simulate --upkeep 2000020 1)
+# Expected to fail, though not strictly, since any change gives a seed another story. In the first, Healthy comes with
+# the oldest window on one disk, after a hung disk. In the second, a drain leaves old events in logs with newer ones.
+foreach(seed 3007300 3007411)
+  add_test(NAME sim_upkeep_open_${seed} COMMAND simulate --upkeep ${seed} 1)
+  set_tests_properties(sim_upkeep_open_${seed} PROPERTIES PASS_REGULAR_EXPRESSION
+    "with a segment on 1 disks;older segments of;1 of 1 seeds passed")
+endforeach()
