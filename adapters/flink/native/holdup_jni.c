@@ -8,7 +8,6 @@ SAME_SIGN(BACKLOG);
 SAME_SIGN(RECORDS_OUT);
 SAME_SIGN(WATERMARK_MS);
 SAME_SIGN(UPLOAD_NS);
-SAME_SIGN(FAILURES);
 
 /* Longer than any name that the library keeps whole, so it is the library that cuts or refuses one. */
 enum { kTextBytes = 2048 };
@@ -87,6 +86,13 @@ NATIVE(void, vital, jlong job, jint worker, jint sign, jlong value) {
 }
 NATIVE(void, frame, jlong job, jint worker, jbyteArray text) {
   holdup_frame((holdup_job*)job, worker, from_java(env, text).bytes);
+}
+/* With one stamp, the count and its frame are in one slice. */
+NATIVE(void, failure, jlong job, jint worker, jbyteArray text) {
+  const Text frame = from_java(env, text);
+  const int64_t now = holdup_now((holdup_job*)job);
+  holdup_frame_at((holdup_job*)job, worker, now, frame.bytes);
+  holdup_vital_at((holdup_job*)job, worker, now, HOLDUP_FAILURES, 1);
 }
 
 NATIVE(jlong, openRelay, jlong job) { return (jlong)holdup_relay_open((holdup_job*)job); }

@@ -15,7 +15,6 @@ final class Native {
   static final int RECORDS_OUT = 11;
   static final int WATERMARK_MS = 12;
   static final int UPLOAD_NS = 13;
-  static final int FAILURES = 14;
 
   private static boolean loaded;
 
@@ -86,6 +85,8 @@ final class Native {
   static native void abandon(long worker);
 
   static native void vital(long job, int worker, int sign, long value);
+
+  static native void failure(long job, int worker, byte[] text);
 
   static native void frame(long job, int worker, byte[] text);
 

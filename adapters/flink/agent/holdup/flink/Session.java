@@ -106,6 +106,11 @@ final class Session {
     Native.frame(job, worker, Native.text(text));
   }
 
+  /** Only a member may call this. */
+  void failure(int worker, String text) {
+    Native.failure(job, worker, Native.text(text));
+  }
+
   /** From any thread, at any time. */
   void send(long agoNs, int from, int to, int ch, long seq) {
     Handle relay = relays.get(Thread.currentThread());

@@ -91,8 +91,7 @@ public final class Vitals {
     try {
       tellCounts();
       if (failure != null && ExceptionUtils.findThrowable(failure, TransportException.class).isEmpty()) {
-        tell(Native.FAILURES, 1);
-        tell(describe(failure));
+        worker.failure(describe(failure));
       }
     } finally {
       stopped = true;

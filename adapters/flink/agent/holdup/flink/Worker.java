@@ -68,6 +68,13 @@ final class Worker {
     }
   }
 
+  /** Only a member of the session may call this. */
+  void failure(String text) {
+    if (!handle.isRetired()) {
+      session.failure(number, text);
+    }
+  }
+
   /** Of this and {@link #abandon}, the first call counts. When either returns, the number is free to be opened. */
   synchronized void end() {
     Native.end(handle.retire());
