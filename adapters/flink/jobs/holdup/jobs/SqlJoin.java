@@ -28,7 +28,8 @@ public final class SqlJoin {
         + " 'fields.region.min' = '0', 'fields.region.max' = '999')");
     tables.executeSql("CREATE TABLE revenue (region INT, total INT) WITH ('connector' = 'blackhole')");
     tables.executeSql("INSERT INTO revenue SELECT region, SUM(taxed(amount, region))"
-        + " FROM (SELECT buyer(customer) AS buyer_id, amount FROM orders) JOIN customers ON buyer_id = id"
+        + " FROM (SELECT /*+ STATE_TTL('o' = '5min', 'c' = '1d') */ amount, region"
+        + " FROM (SELECT buyer(customer) AS buyer_id, amount FROM orders) o JOIN customers c ON buyer_id = id)"
         + " GROUP BY region");
   }
 

@@ -1,0 +1,67 @@
+#!/usr/bin/env python3
+"""Runs four healthy Flink jobs side by side, then gives each a straggler. It prints one JSON object a job and phase."""
+
+import argparse
+import json
+import subprocess
+import sys
+import tempfile
+import time
+from collections import Counter
+from pathlib import Path
+
+sys.path[:0] = [str(Path(__file__).resolve().parents[2] / directory) for directory in ("tests/e2e", "adapters/flink")]
+from local_cluster import ROOT, Cluster  # noqa: E402
+from local_flink import Flink  # noqa: E402
+from watch import HEALTHY, Watch  # noqa: E402
+
+FAULT_S = 25
+# Each job's class, a word from the name of the vertex that can be slowed, and its arguments.
+JOBS = {
+    "fraud": ["FraudScoring", "enrich"],
+    "shipments": ["Shipments", "weigh", "keyed"],
+    "sql-join": ["SqlJoin", "Join"],
+    "sql-windows": ["SqlWindows", "Join"],
+}
+
+
+def soak(cluster: Cluster, flink: Flink, minutes: float, directory: Path) -> None:
+    watches, stragglers = {}, {}
+    for name, (main, word, *arguments) in JOBS.items():
+        watches[name] = Watch(cluster, name)
+        watches[name].phase("healthy", HEALTHY)
+        vertices = flink.vertices(flink.submit(name, main, flink.faults, *arguments))
+        (stragglers[name],) = [f"{vertex['name']} (2/4)" for vertex in vertices if word in vertex["name"]]
+    time.sleep(60 * minutes)
+    onset = time.time()
+    flink.set_faults(slow_subtask=1)
+    for name, watch in watches.items():
+        watch.phase("straggler", {"kind": "slow_worker", "name": stragglers[name]})
+    time.sleep(FAULT_S)
+    for watch in watches.values():
+        watch.phase("over", HEALTHY)
+    for name, watch in watches.items():
+        healthy, straggler, _ = watch.grades()
+        before = [report for report in cluster.reports(name, 0) if report["window"] + 1 <= onset]
+        healthy["health"] = Counter(report["health"]["state"] for report in before)
+        healthy["restart_helps"] = sum(report["verdict"].get("restart_helps", False) for report in before)
+        for grade in healthy, straggler:
+            print(json.dumps({"job": name} | grade), flush=True)
+        cluster.run("export", "--job", name, "--format", "bundle", "--out", directory / f"{name}.bundle")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--minutes", type=float, default=20, help="for how long the jobs are healthy")
+    parser.add_argument("--keep", type=Path, help="a new directory in which to keep logs and events")
+    arguments = parser.parse_args()
+    subprocess.run([ROOT / "adapters/flink/build"], check=True)
+    with tempfile.TemporaryDirectory(prefix="holdup-flink-") as scratch:
+        directory = arguments.keep or Path(scratch)
+        with Cluster(directory / "cluster") as cluster:
+            with Flink(directory / "flink", cluster.address, {"taskmanager.numberOfTaskSlots": 8}) as flink:
+                soak(cluster, flink, arguments.minutes, directory)
+
+
+if __name__ == "__main__":
+    main()
