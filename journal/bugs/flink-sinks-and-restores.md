@@ -10,3 +10,14 @@
 **Tests.** The last two of `tests/e2e/test_flink_lives.py`. Both fail with the agent of 5e0184b.
 
 **Cost.** One more hook for each yield and each recovered buffer. Nothing is done for each record.
+
+## The judge's part
+
+With the agent mended, a live run of each case still had the wrong verdict.
+
+| how it showed | cause | fix |
+|---|---|---|
+| The slow sink drew `slow_link` in 25 of 36 reports. | An overrun asynchronous chain has a run for each answer, and was taken for background work. Its queued messages then timed their links. | A worker that used to wait does not make its operator background work. |
+| A restored straggler, 20 times slower, was `none` for 8 reports. | It had received nothing and marked no output since the restart, so it was a bystander. | Outputs from before the restart count, and an overrun worker need not have received. |
+
+Both recordings are now right throughout. The tests are in `FallingBehind.*`. A restored straggler that is no sink, and sends nothing meanwhile, is still missed; its test is expected to fail.

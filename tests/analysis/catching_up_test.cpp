@@ -1,5 +1,6 @@
 // A worker that could not work for a while has a queue to work off, which is no hot key.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "analysis/jobs.hpp"
 
@@ -65,6 +66,41 @@ TEST(CatchingUp, AHotKeyIsNamedOnceTheQueueIsWorkedOff) {
 TEST(FallingBehind, AStragglerThatFewPathsLeadThroughIsNamed) {
   const auto cost = [](WorkerId id, Nanos now) { return id == 2 && now >= ms(8000) ? ms(40) : ms(25) / 2; };
   EXPECT_THAT(answers(Stream{.cost = cost, .every = ms(5)}.play(18), 11), ElementsAre("slower slow_worker 2"));
+}
+
+// After a restart worker 1 is ten times slower, and has only the records that it restored.
+std::set<std::string> with_restored_records(bool marked_outputs) {
+  Script before = Stream{}.write(12);
+  for (Nanos now = ms(5); marked_outputs && now < 12 * kSecond; now += ms(80)) before.add(1, now, Kind::output);
+  Script after = Stream{.key = [](WorkerId batch, Nanos) { return 1 + batch % 3; }}.write(6);
+  for (Nanos now = 0; now < 6 * kSecond; now += ms(100)) after.run(1, now + 1, "score", 100);
+  std::vector<SealedWindow> windows = after.cut(6, kFirstWindow + 14);
+  for (SealedWindow& window : windows) window.spec.generation = 2;
+  const Json last = Json::parse(report_bytes(windows, {}, report_bytes(before.cut(12)).back()).back());
+  return answers(std::vector<Json>(1, last), 0);
+}
+
+TEST(FallingBehind, ASinkIsNamedWhileItWorksThroughWhatItRestored) {
+  EXPECT_THAT(with_restored_records(true), ElementsAre(HasSubstr("slow_worker 1")));
+}
+
+// Expected to fail (bug 29): with no messages and no outputs, it is taken for no part of the job.
+TEST(FallingBehind, AWorkerThatSendsNothingIsNamedWhileItWorksThroughWhatItRestored) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(with_restored_records(false), ElementsAre(HasSubstr("slow_worker 1"))), "none");
+}
+
+// As an asynchronous operator does, which has a run for each answer that it gets.
+TEST(FallingBehind, AStageThatIsOverrunAndWorksInManyRunsIsNoBackgroundWork) {
+  Script script =
+      Stream{.cost = [](WorkerId, Nanos now) { return now < ms(8000) ? ms(10) : ms(200); }, .every = ms(50)}.write(20);
+  for (WorkerId id = 1; id <= 4; ++id) {
+    for (const Line& line : std::vector(script[id].lines)) {
+      if (line.kind != Kind::run || line.time < ms(8000)) continue;
+      for (Nanos part = ms(10); part < ms(200); part += ms(10)) script.run(id, line.time + part, "score");
+      script.run(id, line.time + ms(200) + id + 1, "score");  // after its send
+    }
+  }
+  EXPECT_THAT(answers(reports(script, 20), 11), ElementsAre("slower slow_operator score"));
 }
 
 }  // namespace

@@ -16,7 +16,7 @@ Nanos follow_path_step(Nanos now, Nanos before) { return now == 0 ? before : std
 Case::Case(const Observation& observation, const Past& past)
     : seen(observation),
       before(past),
-      fillers(find_fillers(seen, past.fillers)),
+      fillers(find_fillers(seen, past.members, past.fillers)),
       members(update_habits(seen, fillers, !past.stopped, past.harmed ? past.usual_step : 0,
                             update_members(seen, past.members))),
       arrears(carry_arrears(seen, past.arrears)),

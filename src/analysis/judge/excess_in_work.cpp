@@ -96,8 +96,8 @@ class WorkJudge {
   // has newly run out of time while its like have not: its queue grows, though few paths may lead through it.
   Ratio share_of(WorkerId id, const Instance& instance) const {
     const Member& member = now_.members[id];
-    const bool overrun = like_have_time_ && now_.has_past() && member.receives &&
-                         (member.usual_sent > 0 || member.outputs.known) &&
+    const bool overrun = like_have_time_ && now_.has_past() && !member.entries.known &&
+                         member.usual_sent + member.usual_outputs > 0 &&
                          times(member.usual_busy, kGross) <= member.busy;
     const bool open = now_.span > 1 || now_.seen.running_for(now_.seen.workers[id]) > kPatience ||
                       ((now_.is_flat_out() || overrun) && member.feeds_outputs && member.busy >= kFlatOut);

@@ -15,6 +15,8 @@ constexpr int kLeeway = 8;
 constexpr int kBrisk = 5;
 // A worker is seldom woken if it takes this many times as long to come round as the job, and does that much less.
 constexpr int kSeldom = 8;
+// A worker that fills its waits is usually busier than this, until its background work is known for that.
+constexpr Ratio kNeverIdle = percent(90);
 
 int in_ms(Nanos time) { return static_cast<int>(std::clamp<Nanos>(time / kMillisecond, 0, kLongestMs)); }
 
@@ -107,11 +109,14 @@ std::vector<Member> update_habits(const Observation& seen, const std::set<std::s
   return members;
 }
 
-std::set<std::string> find_fillers(const Observation& seen, std::set<std::string> fillers) {
+std::set<std::string> find_fillers(const Observation& seen, std::span<const Member> before,
+                                   std::set<std::string> fillers) {
   const std::vector<int> instances = seen.instances();
   std::vector<int> votes(seen.ops.size());
   std::vector<bool> ended_by_message(seen.ops.size());
-  for (const WorkerFacts& worker : seen.workers) {
+  for (WorkerId id = 0; id < seen.workers.size(); ++id) {
+    const WorkerFacts& worker = seen.workers[id];
+    const bool used_to_wait = before[id].usual_busy > 0 && before[id].usual_busy < kNeverIdle;
     const Nanos accounted =
         worker.total(&WorkerSummary::busy) + worker.total(&WorkerSummary::blocked) + worker.total(&WorkerSummary::idle);
     const bool awaits =
@@ -119,7 +124,7 @@ std::set<std::string> find_fillers(const Observation& seen, std::set<std::string
     for (const OpUse& use : worker.uses) {
       const bool fills = 2 * use.looping > use.busy && of_window(accounted) >= percent(99);
       votes[use.op] += fills ? 1 : -1;
-      if (fills && awaits) ended_by_message[use.op] = true;
+      if (fills && awaits && !used_to_wait) ended_by_message[use.op] = true;
     }
   }
   for (OpId op = 0; op < votes.size(); ++op) {

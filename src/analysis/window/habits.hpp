@@ -78,8 +78,9 @@ struct Habits {
 };
 
 // Workers may fill their waits with background work, which they run again and again until a message comes. An operator
-// is taken for that if most of those who run it never wait for a message.
-std::set<std::string> find_fillers(const Observation& seen, std::set<std::string> fillers);
+// is taken for that if most of those who run it never wait for a message. One that used to wait has only got behind.
+std::set<std::string> find_fillers(const Observation& seen, std::span<const Member> before,
+                                   std::set<std::string> fillers);
 
 // Adds the window to the habits of `members`, as `update_members` gave them. Gaps that end in it become usual only with
 // `learn`.

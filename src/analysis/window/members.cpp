@@ -70,7 +70,8 @@ void rank_crews(const Observation& seen, std::vector<Member>& members) {
   std::vector<bool> marks(crews.size());
   for (WorkerId id = 0; id < crews.size(); ++id) {
     ++sizes[crews[id]];
-    if (members[id].outputs.known || seen.workers[id].total(&WorkerSummary::outputs) > 0) marks[crews[id]] = true;
+    const bool has_marked = members[id].outputs.known || members[id].usual_outputs > 0;  // perhaps before a restart
+    if (has_marked || seen.workers[id].total(&WorkerSummary::outputs) > 0) marks[crews[id]] = true;
   }
   const bool any_marks = std::ranges::count(marks, true) > 0;
   const int largest = std::ranges::max(sizes);
