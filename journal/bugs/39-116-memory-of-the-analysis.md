@@ -40,3 +40,6 @@ A cgroup's limit is still read only at the start. A peer that is killed after it
 
 Jobs with megabytes of operators' names are refused somewhat sooner, and windows of up to a few thousand workers reserve 10 KiB more for each. Every
 allocation of the analysis asks for its block's size. The engine's speed was not measured again.
+
+**Afterwards.** CI found the estimate for long names of outside systems too low: 86 MiB against 84, where the same case alone takes 71. A new test before it had freed a large block, which raises glibc's threshold for
+`mmap`, so growing strings stayed in the heap. A peer that has run for a while is in that state too, so the estimate was raised, from four to five bytes for a byte of a name, and the test's order was left.

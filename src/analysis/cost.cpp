@@ -22,7 +22,7 @@ constexpr std::size_t kPerOperator = 200;       // one worker's totals
 constexpr std::size_t kPerScratchEvent = 192;   // of the worker being decoded
 constexpr std::size_t kPerRestartedEvent = 64;  // whose incarnations are first joined
 // Names that differ are copied into the survey, up to the most that an answer may hold.
-constexpr std::size_t kPerSurveyedNameByte = 4, kMaxSurveyedNameBytes = kMaxFrameBytes / 2;
+constexpr std::size_t kPerSurveyedNameByte = 5, kMaxSurveyedNameBytes = kMaxFrameBytes / 2;
 
 // For a window.
 constexpr std::size_t kWindowBytes = 512 * kKiB;

@@ -3,6 +3,8 @@
 
 #include <gmock/gmock.h>
 
+#include <random>
+
 #include "base/limits.hpp"
 #include "client/local_peers.hpp"
 #include "segment/incarnation.hpp"

@@ -109,7 +109,8 @@ std::string ring(std::uint8_t pause, std::uint8_t rounds) {
 // What only segments of version 2 hold: vital signs, and waits for an outside system.
 std::string signs_and_systems() {
   std::string steps;
-  for (std::uint8_t sign = 0; sign < segment::kSigns.size(); ++sign) {
+  for (std::size_t index = 0; index < segment::kSigns.size(); ++index) {
+    const auto sign = static_cast<std::uint8_t>(index);
     const auto worker = static_cast<std::uint8_t>(sign % kWorkers);
     steps += raw_bytes(Step{worker, kVitalStep, 0, sign, sign, 218});
     steps += raw_bytes(Step{worker, static_cast<std::uint8_t>(Kind::wait), 20, 1, 3, 0});
