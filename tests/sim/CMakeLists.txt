@@ -27,10 +27,18 @@ foreach(seed 1003978 348605 506464 7825 4688)
 endforeach()
 # A peer that handed over counted its own copy while an heir's disk was full.
 add_test(NAME sim_upkeep_2000020 COMMAND simulate --upkeep 2000020 1)
-# Expected to fail, though not strictly, since any change gives a seed another story. In the first, Healthy comes with
-# the oldest window on one disk, after a hung disk. In the second, a drain leaves old events in logs with newer ones.
-foreach(seed 3007300 3007411)
-  add_test(NAME sim_upkeep_open_${seed} COMMAND simulate --upkeep ${seed} 1)
-  set_tests_properties(sim_upkeep_open_${seed} PROPERTIES PASS_REGULAR_EXPRESSION
-    "with a segment on 1 disks;older segments of;1 of 1 seeds passed")
-endforeach()
+
+# Expected failures: each passes for as long as its seed shows its bug. A change can give a seed another story, and then
+# another seed must be found.
+function(open_seed seed shown)
+  if(NOT HOLDUP_SANITIZE)
+    add_test(NAME sim_open_${seed} COMMAND simulate ${ARGN} ${seed} 1)
+    set_tests_properties(sim_open_${seed} PROPERTIES PASS_REGULAR_EXPRESSION ${shown})
+  endif()
+endfunction()
+open_seed(1005563 "is missing and not listed")
+open_seed(1006159 "is missing and not listed")
+open_seed(1006030 "events were missed")
+open_seed(1002316 "made a report partial")
+open_seed(3007300 "with a segment on 1 disks" --upkeep)
+open_seed(3007411 "older segments of" --upkeep)
