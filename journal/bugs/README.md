@@ -7,7 +7,7 @@ The testers are models. The README's known issues name the expected failure of e
 
 | bug | what is left | file |
 |---|---|---|
-| new | Four seeds of about 6,900 break promise 3 or make a report partial. Nobody has read them yet. Three may be false `complete` reports, so they come first. | `tests/sim/CMakeLists.txt` |
+| new | Four seeds of about 6,900 break promise 3 or make a report partial. They have bursts of launches and strays, or faults in a row, and are not diagnosed. Three may be false `complete` reports, so they come first. | `tests/sim/CMakeLists.txt` |
 | new | Two seeds of 11,375 of `simulate --upkeep`: Healthy with one copy of the oldest window, and a drain that evicts out of order. Not diagnosed. | the same |
 | new | A process that rests through five generations; late reports after a rest. | [133](133-135-136-140-141-lives-across-generations.md) |
 | 111, 1 | Retired founders that no member reaches. No complete fix exists. | [108](108-111-121-another-ledger.md) |
