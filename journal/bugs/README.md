@@ -9,6 +9,7 @@ The testers are models. The README's known issues name the expected failure of e
 |---|---|---|
 | new | Four seeds of about 6,900 break promise 3 or make a report partial. They have bursts of launches and strays, or faults in a row, and are not diagnosed. Three may be false `complete` reports, so they come first. | `tests/sim/CMakeLists.txt` |
 | new | Two seeds of 11,375 of `simulate --upkeep`: Healthy with one copy of the oldest window, and a drain that evicts out of order. Not diagnosed. | the same |
+| new | Beside a peer of 5e0184b, a small peer hands nothing over, and all say Healthy. `Handover::has_heirs` counts only peers that send `doomed`. Found last, by a tester of the storage fixes; no fix has been tried. | [one peer keeps less](one-peer-keeps-less.md) |
 | new | A process that rests through five generations; late reports after a rest. | [133](133-135-136-140-141-lives-across-generations.md) |
 | 111, 1 | Retired founders that no member reaches. No complete fix exists. | [108](108-111-121-another-ledger.md) |
 | 109 | Damage that spares the ledger's values. | [109](109-130-etcd-is-trusted.md) |
@@ -68,5 +69,6 @@ Its fixes were ported where they applied. [Its journal](../unlanded) also mentio
 - A bad value in a running member's database goes unseen under Healthy. A pin whose version byte is damaged is copied unchecked.
 - A rank that exits cleanly and returns every 3 s gets an all-clear. A micro-batch source with a backlog draws "Fetches are slow".
 - A relaunch 24 to 30 s after a harmed run may end the alert and raise it again. Reports do not age out while no job runs.
+- Any failed read deletes a pin, so a passing error could delete its last copy. A peer that wrongly finds its seat taken stops its member until it is restarted. An older peer tells nobody the time, so 44 may remain in a mixed cluster.
 - Sources give up a handshake after 2 s and dial again at once, which may keep a busy peer from finishing any.
 - Fork handlers of a program's own allocator, a `dlopen` constructor that calls MPI, and MPI sessions from several threads have not been tried.

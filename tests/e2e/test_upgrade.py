@@ -129,3 +129,35 @@ def test_all_that_format_2_stored_outlives_an_upgrade_and_a_lost_disk(tmp_path: 
         for name, job in jobs.items():
             assert_whole_chain(reports_holding(cluster.peers[0], name, acknowledged(job)))
         assert stored(cluster.peers[0]) == before
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a peer hands nothing over to one of an older release")
+def test_healthy_beside_an_older_peer_means_two_copies_of_what_a_small_peer_evicts(tmp_path: Path) -> None:
+    def wait_healthy() -> None:
+        wait_for(lambda: cluster.run("status").stdout.startswith("Healthy"), "Healthy")
+
+    def oldest_kept() -> float:
+        status = small.get("/api/v1/status").json()
+        return float(status["time_ms"] / 1000 - status["retained_seconds"]) if status["segments"]["bytes"] else 0
+
+    def first_windows() -> int:
+        return cluster.peers[0].get(job_path("j", f"bundle?from={began}&to={began + 3}")).status
+
+    with Cluster(tmp_path / "cluster", binary=release_of_format(2)) as cluster:
+        small, lost = cluster.peers[1:]
+        small.argv.append("--segment-bytes=12MB")
+        for peer in (small, lost):
+            switch(peer, BINARY)
+            peer.wait_ready()
+        wait_healthy()
+        job = cluster.start("synth", "--job=j", "--virtual", "--workers=4", "--rate=100000")
+        began: int = cluster.wait_for_report("j")["window"]
+        wait_for(lambda: oldest_kept() > began + 6, "the small peer to evict the first windows", 120)
+        job.send_signal(signal.SIGINT)
+        job.wait()
+        wait_healthy()
+        wait_for(lambda: first_windows() == 200, "the first windows to be there before the loss")
+        lost.restart(wipe=True)
+        lost.wait_ready()
+        wait_healthy()
+        assert first_windows() == 200
