@@ -28,7 +28,8 @@ These are open and have no expected failure yet.
 |---|---|
 | 21, 27 | Healthy `hpcc` and LAMMPS still drew findings in one short run on crowded cores. They have not been run on quiet ones. Four healthy Flink jobs advised a restart in 8 reports of 4,960, on shared cores. |
 | 33 | A slow fetch without `pendingRecords`. It needs a new measurement. |
-| 164, 169, 173 | Their traces are 16 of 17, 0 of 21 and 9 of 15 right. The known answers of the last two are disputed. |
+| 164, 169, 173 | Their traces are 16 of 17, 0 of 21 and 9 of 15 right. The known answer of 169 is disputed, and that of 173 is unfair in its six wrong windows. |
+| new | [Six checks](checks-that-became-weaker.md) are weaker than they should be. |
 | 69 | Known answers that were widened have not been narrowed again. |
 | 74 | `overload_on_one_core` failed at its 240 workers on three crowded cores, and has not been played on a whole machine. |
 | new | At 2.5 times the limit on openings, a process's last two reports, which are partial, omit a reopened worker. `holdup_close` can overrun by 0.5 s. |
