@@ -55,16 +55,31 @@ function(holdup_compile_together target)
   endif()
 endfunction()
 
-# holdup_test(NAME LIBRARY...): the GoogleTest program NAME_test, from every .cpp file in this directory.
+# holdup_test(NAME LIBRARY... [SHARDS COUNT]): the GoogleTest program NAME_test, from every .cpp file in this directory.
 function(holdup_test name)
+  cmake_parse_arguments(PARSE_ARGV 1 test "" SHARDS "")
   file(GLOB sources CONFIGURE_DEPENDS *.cpp)
   add_executable(${name}_test ${sources})
   holdup_compile_together(${name}_test)
   target_compile_options(${name}_test PRIVATE -O1)
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_compile_definitions(${name}_test PRIVATE HOLDUP_TEST_DATA="${PROJECT_SOURCE_DIR}/tests/data")
-  target_link_libraries(${name}_test PRIVATE GTest::gmock_main ${ARGN})
-  add_test(NAME ${name} COMMAND ${name}_test)
+  target_link_libraries(${name}_test PRIVATE GTest::gmock_main ${test_UNPARSED_ARGUMENTS})
+  if(test_SHARDS)
+    holdup_test_shards(${name} ${test_SHARDS} ${name}_test)
+  else()
+    add_test(NAME ${name} COMMAND ${name}_test)
+  endif()
+endfunction()
+
+# Divides the cases of a GoogleTest command among the tests NAME_0, NAME_1 and so on, which can run side by side.
+function(holdup_test_shards name count)
+  math(EXPR last "${count} - 1")
+  foreach(shard RANGE ${last})
+    add_test(NAME ${name}_${shard} COMMAND ${ARGN})
+    set_tests_properties(${name}_${shard} PROPERTIES SKIP_RETURN_CODE 77
+                         ENVIRONMENT "GTEST_TOTAL_SHARDS=${count};GTEST_SHARD_INDEX=${shard}")
+  endforeach()
 endfunction()
 
 # Adds every directory directly under `parent` that has a CMakeLists.txt.

@@ -1,1 +1,1 @@
-holdup_test(peer holdup_peer holdup_client holdup_sim_parts)
+holdup_test(peer holdup_peer holdup_client holdup_sim_parts SHARDS 2)
