@@ -57,7 +57,7 @@ traces::Input download(const Options& options, std::string& warnings) {
   const Json job = options.job.empty() || std::ranges::any_of(jobs.at("jobs"), is_named)
                        ? Cluster::choose_job(jobs, options.job)
                        : Json{{"job", options.job}, {"first", nullptr}};
-  const api::Windows asked = options.range.windows(cluster_time(jobs));
+  const api::Windows asked = options.range.windows(cluster_time(jobs), job);
   traces::ScratchFile file;
   const api::Windows served = download_bundle(cluster, job.at("job"), asked, file);
   if (options.range.given()) warnings = left_out(asked, job, served);

@@ -31,7 +31,6 @@ int run(const Options& options) {
   Cluster cluster(options.cluster);
   const Json all = cluster.jobs();
   const Json jobs = options.job.empty() ? all.at("jobs") : Json::array({Cluster::choose_job(all, options.job)});
-  const api::Windows range = options.range.windows(cluster_time(all));
   const Terminal terminal = Terminal::standard_output();
 
   Json incidents = Json::array();
@@ -43,6 +42,7 @@ int run(const Options& options) {
   };
   for (const Json& job : jobs) {
     const std::string name = job.at("job");
+    const api::Windows range = options.range.windows(cluster_time(all), job);
     if (job.at("running") && !is_current(job)) notes += render_stale(terminal, job, cluster_time(all));
     std::string lacking = job.value("aged_out", false) ? api::all_aged_out(name) : "";
     if (!job.at("last").is_null() && !range.overlaps({job.at("first"), job.at("last")})) {

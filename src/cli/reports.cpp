@@ -94,7 +94,7 @@ class Printer {
 int print_published(const Options& options, Cluster& cluster) {
   const Json jobs = cluster.jobs();
   const Json job = Cluster::choose_job(jobs, options.job);
-  const api::Windows range = options.range.windows(cluster_time(jobs));
+  const api::Windows range = options.range.windows(cluster_time(jobs), job);
   if (job.value("aged_out", false)) throw Error(printable(api::all_aged_out(job.at("job"))));
   if (job.at("last").is_null()) return 0;
   const api::Windows held{job.at("first"), job.at("last")};
@@ -119,10 +119,12 @@ int print_published(const Options& options, Cluster& cluster) {
 // Outlasts the loss of any peer, or for a while of all.
 int follow(const Options& options, Cluster& cluster) {
   Json jobs = cluster.jobs();
-  const api::Windows range = options.range.windows(cluster_time(jobs));
   std::vector<std::string> names;
   for (const Json& job : jobs.at("jobs")) names.push_back(job.at("job"));
-  if (options.job.empty() ? names.empty() : std::ranges::count(names, options.job) == 0) {
+  const bool has_begun = options.job.empty() ? !names.empty() : std::ranges::count(names, options.job) > 0;
+  const api::Windows range =
+      options.range.windows(cluster_time(jobs), has_begun ? Cluster::choose_job(jobs, options.job) : Json::object());
+  if (!has_begun) {
     std::cerr << "holdup: "
               << printable(options.job.empty() ? "the cluster has no jobs yet" : api::no_such_job(options.job, names))
               << "; waiting for it to begin\n";

@@ -4,6 +4,7 @@
 
 #include <chrono>
 #include <ctime>
+#include <nlohmann/json.hpp>
 #include <optional>
 
 #include "base/error.hpp"
@@ -45,9 +46,11 @@ void TimeRange::add_to(CLI::App& app) {
   app.add_option("--to", to, "The last window, which is included")->type_name("TIME")->excludes(recent);
 }
 
-api::Windows TimeRange::windows(Nanos now) const {
+api::Windows TimeRange::windows(Nanos now, const api::Json& job) const {
   api::Windows range{0, api::kLastWindow};
-  if (!last.empty()) range.from = std::max<WindowId>(0, window_at(now - parse_duration(last)));
+  const bool is_live = job.value("running", false) && job.value("fresh", false);
+  const Nanos end = is_live ? window_start(job.at("last").get<WindowId>() + 1) : now;
+  if (!last.empty()) range.from = std::max<WindowId>(0, window_at(end - parse_duration(last)));
   if (!from.empty()) range.from = parse_time(from, now);
   if (!to.empty()) range.to = parse_time(to, now);
   if (range.from > range.to) throw Error("--from is later than --to");

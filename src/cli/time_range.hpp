@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "api/http.hpp"
 #include "api/windows.hpp"
 #include "cli/command.hpp"
 
@@ -14,7 +15,8 @@ struct TimeRange {
   void add_to(CLI::App& app);
   bool given() const { return !last.empty() || !from.empty() || !to.empty(); }
   // `now` is cluster time. An end that was not given is 0 or api::kLastWindow. Throws Error.
-  api::Windows windows(Nanos now) const;
+  // --last counts back from the newest report of `job` if it runs and that is fresh: reports trail the clock.
+  api::Windows windows(Nanos now, const api::Json& job) const;
 };
 
 // The window that holds a time given as Unix seconds or milliseconds, as an ISO 8601 date and time (local unless it

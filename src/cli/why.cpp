@@ -62,7 +62,7 @@ Answer answer_now(const Options& options, Cluster& cluster, const Json& job, Nan
 // Shows the range's most telling report: the peak of its longest incident, or else one that is not complete.
 Answer answer_range(const Options& options, Cluster& cluster, const Json& job, Nanos now) {
   const std::string name = job.at("job");
-  const api::Windows range = options.range.windows(now);
+  const api::Windows range = options.range.windows(now, job);
   const bool unreported = !is_current(job) && (job.at("last").is_null() || job.at("last") < range.to);
   const auto stale = [&](const Terminal& terminal) { return render_stale(terminal, job, now); };
   if (job.at("last").is_null() || (job.at("last") < range.from && range.from <= window_at(now))) {

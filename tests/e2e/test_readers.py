@@ -71,3 +71,18 @@ def test_a_job_whose_reports_have_all_aged_out_is_not_an_empty_one() -> None:
                 [BINARY, command, "--cluster", peer.url, "--job", JOB], capture_output=True, text=True
             )
             assert done.returncode == code and "have aged out" in done.stdout + done.stderr
+
+
+def test_the_last_seconds_of_a_job_whose_reports_come_late_are_its_newest_reports(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    cluster.start("synth", *TINY_JOB, "--delay=4s")
+    first = cluster.wait_for_report("j")["window"]
+    newest = cluster.wait_for_report("j", lambda report: report["window"] > first + 1)["window"]
+
+    done = cluster.run("reports", "--last=2s", "--json")
+    windows = [json.loads(line)["window"] for line in done.stdout.splitlines()]
+    assert done.returncode == 0 and len(windows) == 2 and windows[-1] >= newest, done.stderr
+    for command in (("incidents", "--job=j"), ("export", "--out", tmp_path / "j.bundle")):
+        done = cluster.run(*command, "--last=2s")
+        assert done.returncode == 0, done.stderr
