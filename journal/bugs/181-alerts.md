@@ -15,3 +15,9 @@ after the look-back. So the scrape job's name must begin with `holdup`, as in th
 **Tests.** `tests/api/metrics_test.cpp`, `JobStates.AFirstReportThatNeverComesIsLate`, and "clusters are judged apart" in `rules_test.yml`.
 
 **Cost.** Alerts gain the label `job`.
+
+## A relaunch just inside the spell
+
+**Found by** reading the first fix above, as a lead. A run that began 24 to 30 s after a harmed one ended the alert, because harm aged until its first report came, and then raised it again, because that
+report counts the gap only to its own window. The harm now ages until the new run's first window. A second or so remains, before the peers hear of the launch.
+`Metrics.ASpellThatANewRunWillContinueDoesNotEndBeforeItsFirstReport` failed first. The older test beside it now gives its new run a first window, as a real peer does.

@@ -149,10 +149,11 @@ void add_job(Exposition& out, const Call& call, const store::ReportStore::Range&
       range.job, std::max(range.first, range.last - 1), kScrapePatience, [&](const IncidentLog& history) {
         // A peer that is cut off would hold the alert for ever.
         if (status.ready) {
-          // A new run that has no report yet says nothing about the harm of the last.
+          // The harm of the last run ages until a new one begins, as that one's first report will count it.
           const bool goes_on = is_running && state->generation == history.latest().generation;
+          const Nanos idle_until = is_running ? window_start(state->reported_through() + 1) : status.time;
           out.gauge("harmed_seconds", "For how long the job has been harmed in its present spell of trouble, or 0.",
-                    history.harm().seconds(status.time, goes_on), {{"job_name", range.job}});
+                    history.harm().seconds(idle_until, goes_on), {{"job_name", range.job}});
           out.gauge("silent", "1 if every worker has gone silent without ending.", history.latest().is_silent,
                     {{"job_name", range.job}});
         }
