@@ -52,4 +52,24 @@ std::string op_phrase(std::string_view op) {
   return fmt::format("wait for {}", system);
 }
 
+std::string where_time_went(const Case& now) {
+  std::map<std::string, Nanos> times;
+  for (const auto& [account, charge] : now.path.charges) {
+    constexpr std::array kNames{
+        "",        "messages in flight", "messages not yet sent", "collectives", "waiting for input", "missing events",
+        "the rest"};
+    times[account.activity == Activity::run ? op_phrase(now.seen.ops.at(account.object))
+                                            : kNames.at(static_cast<std::size_t>(account.activity))] += charge.time;
+  }
+  std::vector<std::pair<Nanos, std::string>> ranked;
+  ranked.reserve(times.size());
+  for (const auto& [name, time] : times) ranked.emplace_back(time, name);
+  keep_first(ranked, 3, std::greater());
+  std::vector<std::string> parts;
+  for (const auto& [time, name] : ranked) {
+    if (of_window(time) >= percent(5)) parts.push_back(fmt::format("{} ({})", name, in_percent(of_window(time))));
+  }
+  return parts.empty() ? "many small things" : fmt::format("{}", fmt::join(parts, ", "));
+}
+
 }  // namespace holdup::analysis

@@ -19,5 +19,7 @@ std::string place_of(const Case& now, int worker);
 std::string located(const Case& now, int worker);
 // The operator, or "work" if it has no name; for an outside wait, "wait for postgres".
 std::string op_phrase(std::string_view op);
+// The largest parts of the path: by operator, and all links together.
+std::string where_time_went(const Case& now);
 
 }  // namespace holdup::analysis

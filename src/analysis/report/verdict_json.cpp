@@ -1,6 +1,7 @@
 #include "analysis/report/verdict_json.hpp"
 
 #include "analysis/judge/cause.hpp"
+#include "analysis/report/calm.hpp"
 #include "analysis/slice/outside.hpp"
 
 namespace holdup::analysis {

@@ -1,0 +1,123 @@
+#include "analysis/report/calm.hpp"
+
+#include <fmt/format.h>
+
+#include "analysis/report/phrases.hpp"
+#include "analysis/window/fetches.hpp"
+
+namespace holdup::analysis {
+namespace {
+
+// A source reads far less than it did, and tells no backlog.
+bool may_fetch_slowly(const Case& now) {
+  for (WorkerId id = 0; id < now.members.size(); ++id) {
+    const Member& member = now.members[id];
+    const WorkerFacts& worker = now.seen.workers[id];
+    const bool reads_less = times(records_read(worker), kGross * kOne) <= member.usual_records;
+    if (member.source && !member.receives && member.is_live() && !worker.vitals.backlog && reads_less) return true;
+  }
+  return false;
+}
+
+std::ptrdiff_t count_missing(const Case& now) {
+  return std::ranges::count_if(now.members, [](const Member& member) { return !member.is_whole(); });
+}
+
+// Which workers have no time to spare.
+std::string describe_limit(const Case& now) {
+  std::map<OpId, int> full;
+  int live = 0, all_full = 0;
+  for (WorkerId id = 0; id < now.members.size(); ++id) {
+    const WorkerFacts& worker = now.seen.workers[id];
+    if (!now.members[id].is_live() || worker.main_use() == nullptr) continue;
+    ++live;
+    if (of_window(worker.total(&WorkerSummary::busy)) < percent(75)) continue;
+    ++all_full;
+    ++full[worker.main_use()->op];
+  }
+  if (4 * all_full >= 3 * live && all_full > 0) return "it is evenly at its limit";
+  if (full.empty())
+    return fmt::format("it goes as fast as its steps allow, with its critical path in {}", where_time_went(now));
+  const auto [op, workers] = *std::ranges::max_element(full, {}, [](const auto& entry) { return entry.second; });
+  return fmt::format("it is at the limit of its {} stage", op_phrase(now.seen.ops[op]));
+}
+
+}  // namespace
+
+bool is_saturated(const Case& now) {
+  Nanos reading = 0;  // on the path
+  for (const auto& [account, charge] : now.path.charges) {
+    if (account.activity == Activity::run && now.is_input(account.subject, now.seen.ops.at(account.object)))
+      reading += charge.time;
+  }
+  if (2 * reading > now.active) return false;
+  std::map<OpId, std::vector<Ratio>> stages;
+  for (WorkerId id = 0; id < now.members.size(); ++id) {
+    const OpUse* use = now.seen.workers[id].main_use();
+    if (use != nullptr && now.members[id].is_live()) stages[use->op].push_back(now.members[id].busy);
+  }
+  const auto is_full = [](const auto& stage) { return stage.second.size() > 1 && median(stage.second) >= kFlatOut; };
+  return now.is_flat_out() || std::ranges::any_of(stages, is_full);
+}
+
+bool is_unknown(const Verdict& verdict) { return verdict.health != Verdict::Health::fine; }
+
+Words describe_calm(const Case& now, const Verdict& verdict) {
+  if (now.seen.spec.unanalysed == Unanalysed::too_large) {
+    return {"This window was too large for holdup to analyse. Its events are only counted.",
+            "Restart nothing on this evidence. Give holdup's peers more memory, or record fewer events or names."};
+  }
+  if (now.seen.spec.unanalysed == Unanalysed::fault) {
+    return {"holdup could not analyse this window, through a fault of its own. Its events are only counted.",
+            "Restart nothing on this evidence. Export the window, and send it with a bug report."};
+  }
+  if (verdict.abstained) {
+    return {"holdup could not judge this window, through a fault of its own. The path is as measured.",
+            "Restart nothing on this evidence. Export the window, and send it with a bug report."};
+  }
+  const std::ptrdiff_t missing = count_missing(now);
+  const std::string lacking = fmt::format("{} of {} workers", missing, now.members.size());
+  if (verdict.symptom.in_doubt && !now.is_blind()) {
+    return {
+        "The job sends under half of what it did. It marks no outputs and goes through phases, so that may be a fault "
+        "or its next phase.",
+        "Restart nothing on this evidence. Marking outputs, or counting records, would tell the two apart."};
+  }
+  if (verdict.health == Verdict::Health::unknown) {
+    if (missing > 0) {
+      return {fmt::format("Too much is missing to tell: events are lacking from {}.", lacking),
+              "Restart nothing on this evidence. Check that the missing workers are running and can reach holdup."};
+    }
+    return {"Too much is missing to tell: the critical path leads to messages whose sends were not recorded.",
+            "Restart nothing on this evidence. Check that each send and its receive record the same channel and seq."};
+  }
+  const std::string caveat =
+      missing > 0 ? fmt::format(" Events are lacking from {}, so this may not be the whole story.", lacking) : "";
+  if (std::ranges::none_of(now.members, &Member::is_alive))
+    return {"No worker is running." + caveat, "There is nothing to fix."};
+  if (is_unknown(verdict) || verdict.symptom.harm >= kAlike) {
+    return {fmt::format("{} Nothing is known to be the cause yet.{}", describe_symptom(verdict), caveat),
+            "Wait for the next report before you act."};
+  }
+  if (verdict.next.climb.is_rising()) {
+    return {"The job's backlog is growing, and it is too soon to say whether that will last." + caveat,
+            "Wait for the next report before you act."};
+  }
+  if (missing > 0 || !now.seen.spec.refused.empty() || now.seen.spec.given_up) {
+    return {"No fault shows in the events that arrived." + caveat,
+            "Find out why events are missing, before you take this for an all-clear."};
+  }
+  if (is_saturated(now)) {
+    return {fmt::format("No one thing holds the job up: {}.", describe_limit(now)),
+            "A restart will not help. To go faster it needs more workers or cheaper operators."};
+  }
+  if (times(verdict.symptom.throughput.value_or(kOne), kGross) <= kOne && may_fetch_slowly(now)) {
+    return {fmt::format("No fault shows in the job, but its sources give less: throughput is {} of its usual.",
+                        in_percent(*verdict.symptom.throughput)),
+            "Check whether input is piling up. Sources that tell no backlog look the same whether they have less to "
+            "read or are slow to fetch it."};
+  }
+  return {"Nothing holds the job up: it keeps up with its input.", "There is nothing to fix."};
+}
+
+}  // namespace holdup::analysis

@@ -1,0 +1,74 @@
+#include "analysis/report/teller.hpp"
+#include "analysis/slice/outside.hpp"
+
+namespace holdup::analysis {
+namespace {
+
+class LagTeller : Teller {
+ public:
+  explicit LagTeller(const Teller& teller) : Teller(teller) {}
+
+  Words write() const {
+    if (evidence_.measure == "backlog_growth") return backlog();
+    if (evidence_.measure == "upload_ms") return upload();
+    if (evidence_.measure == "behind_ms") return catching_up();
+    return {fmt::format("{} No one thing accounts for it. Its time goes to {}.", describe_symptom(verdict_),
+                        where_time_went(now_)),
+            "Restart nothing on this evidence. Look for what all workers share: a deploy, the input, a collector "
+            "or a service."};
+  }
+
+ private:
+  Words backlog() const {
+    const std::string grows =
+        fmt::format("The job is falling behind its input: its backlog grows by {} records a second{}.", evidence_.value,
+                    evidence_.typical > 0 ? fmt::format(", while it reads {}", evidence_.typical) : "");
+    if (culprit_.kind == Trouble::starved) {
+      return {fmt::format("{} {} reads nothing, though it has the most to read.", grows,
+                          capitalised_worker(now_, culprit_.worker)),
+              fmt::format(
+                  "Check why {} has stopped fetching: its connection, its partitions, and the system that feeds it.",
+                  located(now_, culprit_.worker))};
+    }
+    const std::string_view system = split_op(finding_.op).system;
+    if (!system.empty() && now_.seen.workers.at(finding_.witness.first).vitals.backlog) {
+      return {fmt::format("{} {} for {} most of the time, though there is more to read.", grows,
+                          culprit_.worker == kNobody ? "Its sources wait"
+                                                     : capitalised_worker(now_, culprit_.worker) + " waits",
+                          system),
+              "Fetches are slow: check the system that feeds the job, and the way to it. A restart will not help."};
+    }
+    if (finding_.op.empty()) {
+      return {fmt::format("{} Its time goes to {}.", grows, where_time_went(now_)),
+              "Give it more workers, or less input. A restart will not help."};
+    }
+    return {fmt::format("{} Its {} is the limit{}.", grows, op(), on_path(",")),
+            system.empty()
+                ? fmt::format("Give the {} stage more workers, or make it cheaper. A restart will not help.", op())
+                : fmt::format("Make fewer or quicker calls to {}, or more at once. A restart will not help.", system)};
+  }
+
+  Words upload() const {
+    const std::string who = culprit_.worker == kNobody
+                                ? fmt::format("{} workers have been storing their parts", finding_.members)
+                                : capitalised_worker(now_, culprit_.worker) + " has been storing its part";
+    return {
+        fmt::format("{} of a checkpoint for {}{}.", who, waited(),
+                    evidence_.typical == 0
+                        ? ""
+                        : fmt::format(", where {} is usual", duration(evidence_.typical * kMillisecond))),
+        "Check the checkpoint storage, and the way to it. A restart now would go back to the last whole checkpoint."};
+  }
+
+  Words catching_up() const {
+    return {fmt::format("{} {} is working off a backlog, from when it fell behind.", describe_symptom(verdict_),
+                        capitalised_worker(now_, finding_.witness.first)),
+            "Let it catch up. A restart would only add to the backlog."};
+  }
+};
+
+}  // namespace
+
+Words tell_of_lag(const Teller& teller) { return LagTeller(teller).write(); }
+
+}  // namespace holdup::analysis

@@ -1,0 +1,63 @@
+#include "analysis/report/teller.hpp"
+
+namespace holdup::analysis {
+namespace {
+
+constexpr const char* kMayBePauses = "The messages are not all equally late, so check too whether the receiver pauses.";
+
+class NetworkTeller : Teller {
+ public:
+  explicit NetworkTeller(const Teller& teller) : Teller(teller) {}
+
+  Words write() const { return culprit_.kind == Trouble::slow_link ? slow_link() : slow_network(); }
+
+ private:
+  std::string delays() const {
+    return fmt::format("take {}{}, against {} on other links{}.{}", duration(evidence_.value * kMicrosecond),
+                       finding_.fitful ? " on average" : "", duration(evidence_.typical * kMicrosecond),
+                       on_path(", and are"),
+                       finding_.direction_unsure ? " The clocks show only the round trip, so the direction is unsure."
+                       : finding_.both_ways      ? " The way back is slow too."
+                                                 : "");
+  }
+  std::string network_hint(const char* otherwise) const {
+    const bool counted = now_.seen.workers.at(finding_.witness.first).vitals.retransmissions.has_value();
+    if (finding_.cause == Cause::packet_loss)
+      return counted ? "It is losing packets." : fmt::format("The delays are those of lost packets. {}", kMayBePauses);
+    return finding_.fitful || finding_.cause == Cause::unknown ? kMayBePauses : otherwise;
+  }
+
+  Words slow_link() const {
+    const bool hosts = culprit_.worker == kNobody;
+    return {fmt::format("Messages from {} to {} {}", hosts ? culprit_.host : name(culprit_.worker),
+                        hosts ? culprit_.to_host : name(culprit_.to), delays()),
+            fmt::format("Check the network from {} to {}. {}", hosts ? culprit_.host : located(now_, culprit_.worker),
+                        hosts ? culprit_.to_host : located(now_, culprit_.to),
+                        network_hint("Neither end is slow, so a restart is unlikely to help."))};
+  }
+
+  Words slow_network() const {
+    if (culprit_.is_everywhere()) {
+      return {fmt::format("Messages are slow on all of the job's links: the worst take {}{}.",
+                          duration(evidence_.value * kMicrosecond), on_path(", and they are")),
+              "No one machine is at fault, so a restart will not help. Check what the links share: the network, a "
+              "proxy, or the engine's buffering."};
+    }
+    const bool host = culprit_.worker == kNobody;
+    const std::string who = host ? culprit_.host : name(culprit_.worker);
+    return {evidence_.measure == "retransmissions"
+                ? fmt::format("Collectives take long after all have entered, and {} sent {} packets again in a second.",
+                              who, evidence_.value)
+                : fmt::format("Messages on {} link{} of {} {}", finding_.members, finding_.members == 1 ? "" : "s", who,
+                              delays()),
+            fmt::format("Check the network card and switch port of {}. {}",
+                        host ? culprit_.host : located(now_, culprit_.worker),
+                        network_hint("A restart helps only if it moves the work to another host."))};
+  }
+};
+
+}  // namespace
+
+Words tell_of_network(const Teller& teller) { return NetworkTeller(teller).write(); }
+
+}  // namespace holdup::analysis

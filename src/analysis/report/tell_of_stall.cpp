@@ -1,0 +1,109 @@
+#include "analysis/report/teller.hpp"
+
+namespace holdup::analysis {
+namespace {
+
+class StallTeller : Teller {
+ public:
+  explicit StallTeller(const Teller& teller) : Teller(teller) {}
+
+  Words write() const {
+    if (culprit_.kind == Trouble::silent_worker) return silent_worker();
+    if (culprit_.kind == Trouble::starved) return starved();
+    return culprit_.kind == Trouble::restarting ? restarting() : stalled();
+  }
+
+ private:
+  Words silent_worker() const {
+    return {fmt::format("{} has sent neither events nor messages for {}, and the job waits for it.",
+                        capitalised_worker(now_, culprit_.worker), waited()),
+            fmt::format("Check whether {} is frozen, dead or cut off, and restart it if so.", runner())};
+  }
+
+  Words stalled() const {
+    if (!finding_.cycle.empty()) {
+      std::vector<std::string> names;
+      names.reserve(finding_.cycle.size());
+      for (const int worker : finding_.cycle) names.push_back(name(worker));
+      return {
+          fmt::format("The job is deadlocked: {} have waited on one another for {}.", fmt::join(names, ", "), waited()),
+          "No one machine is at fault. Take stack dumps of these workers, then restart the whole job."};
+    }
+    if (culprit_.worker == kNobody) {
+      return {
+          fmt::format(
+              "The job is stalled: its workers have all been in collectives for {}, and that of group {} does not end.",
+              waited(), finding_.detail.at(0)),
+          "Take stack dumps of the members, and check that all made the same call. If so, check the network between "
+          "them."};
+    }
+    if (culprit_.to == kNobody && finding_.detail.empty()) {
+      return {
+          fmt::format("The job is stalled: for {}, workers have waited on {}, which has ended.", waited(),
+                      name(culprit_.worker)),
+          fmt::format("Find why {} ended early. The others are only waiting for it.", located(now_, culprit_.worker))};
+    }
+    if (culprit_.to == kNobody) {
+      const WorkerSummary& last = now_.seen.workers.at(culprit_.worker).last();
+      const std::string did = now_.members.at(culprit_.worker).life == Life::ended ? "ended without entering"
+                              : last.activity == segment::Activity::wait_group
+                                  ? fmt::format("has not entered: it is in one of group {}", last.peer)
+                                  : "has not entered";
+      return {fmt::format("The job is stalled: for {}, the members of group {} have waited in a collective that {} {}.",
+                          waited(), finding_.detail.at(0), name(culprit_.worker), did),
+              fmt::format("Find why {} skipped it, as when it has fewer batches or took another branch. The others are "
+                          "only waiting for it.",
+                          located(now_, culprit_.worker))};
+    }
+    const std::string what = finding_.detail.empty()
+                                 ? "messages"
+                                 : fmt::format("message {} on channel {}", finding_.detail.at(1), finding_.detail[0]);
+    return {
+        fmt::format("{}: for {}, {} has not received {} from {}.",
+                    verdict_.symptom.stopped ? "The job is stalled" : "Part of the job is cut off", waited(),
+                    name(culprit_.to), what, name(culprit_.worker)),
+        fmt::format("Check the connection from {} to {}.", located(now_, culprit_.worker), located(now_, culprit_.to))};
+  }
+
+  Words starved() const {
+    if (culprit_.worker == kNobody) {
+      return {fmt::format("The job's input has stopped or collapsed: its sources have given next to nothing for {}.",
+                          waited()),
+              "Check what feeds the job. A restart will not help, unless input is waiting there and the sources have "
+              "stopped fetching it."};
+    }
+    if (evidence_.measure == "watermark_lag_ms") {
+      return {fmt::format("{} has held the watermark back for {}, and the job's outputs wait for it.",
+                          capitalised_worker(now_, culprit_.worker), waited()),
+              fmt::format("Look for a quiet partition among those that {} reads. If one may be idle, let the job go on "
+                          "without it. A restart will not help.",
+                          located(now_, culprit_.worker))};
+    }
+    return {fmt::format("{} has given nothing for {}, and the job's outputs wait for it.",
+                        capitalised_worker(now_, culprit_.worker), waited()),
+            fmt::format("Check the input of {}. If that may be idle, let the job go on without it. A restart will not "
+                        "help, unless input is waiting there and it has stopped fetching.",
+                        located(now_, culprit_.worker))};
+  }
+
+  Words restarting() const {
+    const std::string lost = place(culprit_.process, culprit_.host);
+    if (evidence_.value < kRestarts) {
+      return {fmt::format("The job lost {}, and has not come back.", lost),
+              fmt::format("Bring {} back, or give the job another place to run.", lost)};
+    }
+    return {fmt::format("The job keeps starting again: it has done so {} times in a row, less than a minute apart.{}",
+                        evidence_.value,
+                        !lost.empty()            ? fmt::format(" It lost {}.", lost)
+                        : finding_.frame.empty() ? ""
+                                                 : fmt::format(" It failed with {}.", finding_.frame)),
+            fmt::format("Find the failure in the job's logs{}. Another restart will not help.",
+                        lost.empty() ? "" : ", first in those of " + lost)};
+  }
+};
+
+}  // namespace
+
+Words tell_of_stall(const Teller& teller) { return StallTeller(teller).write(); }
+
+}  // namespace holdup::analysis

@@ -1,0 +1,160 @@
+#include "analysis/judge/cause.hpp"
+#include "analysis/report/teller.hpp"
+#include "analysis/slice/outside.hpp"
+
+namespace holdup::analysis {
+namespace {
+
+std::string the_others(int like) { return like == 1 ? "the other one" : fmt::format("the other {}", like); }
+
+class WorkTeller : Teller {
+ public:
+  WorkTeller(const Teller& teller, std::span<const Hop> chain)
+      : Teller(teller), victim_(chain.size() > 1 ? &chain[chain.size() - 2] : nullptr) {}
+
+  Words write() const {
+    if (culprit_.kind == Trouble::skew) return skew();
+    if (culprit_.kind == Trouble::slow_operator) return slow_operator();
+    if (culprit_.kind == Trouble::slow_dependency) return slow_dependency();
+    return {culprit_.worker == kNobody ? slow_place() : with_victim(slowness()), treatment() + spare_victim()};
+  }
+
+ private:
+  // The victim leads when it accounts for much of the culprit's share. Otherwise the culprit does.
+  std::string with_victim(const std::string& fault) const {
+    const std::string culprit = capitalised_worker(now_, culprit_.worker);
+    // An engine's name for a worker often holds its operator's.
+    const bool named_by_op = culprit.starts_with(op());
+    const std::string alone =
+        named_by_op ? fmt::format("{} {}.", culprit, fault) : fmt::format("{}'s {} {}.", culprit, op(), fault);
+    const std::string plain = share_ < kLeastTold ? alone
+                                                  : fmt::format("{}{}: {} {}.", culprit, on_path(" is"),
+                                                                named_by_op ? "it" : "its " + op(), fault);
+    if (victim_ == nullptr) return plain + in_frame();
+    const std::string_view waiter = split_op(now_.seen.ops.at(victim_->op)).op;
+    const bool has_name = !now_.members.at(victim_->worker).names.worker.empty();
+    const std::string who = capitalised_worker(now_, static_cast<int>(victim_->worker)) +
+                            (has_name || waiter.empty() ? "" : fmt::format("'s {} operator", waiter));
+    if (finding_.certain || 2 * victim_->share < share_ || victim_->share < kLeastTold) {
+      return fmt::format("{}{} {} is blocked on messages from {}.", plain, in_frame(), who, name(culprit_.worker));
+    }
+    return fmt::format("{}, blocked on messages from {}, is on {} of the critical path. {}{}", who,
+                       name(culprit_.worker), in_percent(victim_->share), alone, in_frame());
+  }
+
+  std::string spare_victim() const {
+    return victim_ == nullptr
+               ? ""
+               : fmt::format(" Leave {} alone: it is only waiting.", name(static_cast<int>(victim_->worker)));
+  }
+
+  // What the deciding evidence says of the culprit's speed.
+  std::string slowness() const {
+    const auto usual = [&](Nanos unit) {
+      return evidence_.typical == 0 ? "" : fmt::format(", where {} is usual", duration(evidence_.typical * unit));
+    };
+    if (evidence_.measure == "running_ms")
+      return fmt::format("has not returned for {}{}", waited(), usual(kMillisecond));
+    if (evidence_.measure == "pause_us")
+      return fmt::format("stops for {} at a time{}", duration(evidence_.value * kMicrosecond), usual(kMicrosecond));
+    if (evidence_.measure == "busy_percent") {
+      return finding_.members == 1 && evidence_.value < 80
+                 ? "runs while the others wait"
+                 : fmt::format("takes {}% of its workers' time, while no other worker is more than {}% busy",
+                               evidence_.value, evidence_.typical);
+    }
+    if (evidence_.measure == "work_percent") {
+      return evidence_.past == 0
+                 ? (split_op(finding_.op).system.empty() ? "is new to the job" : "used not to be needed")
+                 : fmt::format("takes {} its usual time for each of the job's results",
+                               factor(evidence_.value, evidence_.past));
+    }
+    const char* unit = !split_op(finding_.op).system.empty()  ? "call"
+                       : evidence_.measure == "ns_per_record" ? "record"
+                                                              : "run";
+    if (evidence_.like == 0)
+      return fmt::format("takes {} longer per {} than it used to", factor(evidence_.value, evidence_.past), unit);
+    return fmt::format("takes {} longer per {} than {}", factor(evidence_.value, evidence_.typical), unit,
+                       culprit_.worker == kNobody ? "elsewhere" : the_others(evidence_.like));
+  }
+
+  std::string treatment() const { return treatment_of(now_, finding_, verdict_.next.incident.windows); }
+
+  std::string slow_place() const {
+    return fmt::format("The workers of {} are slow{}. Their {} {}.{}", place(culprit_.process, culprit_.host),
+                       on_path(", and are"), op(), slowness(), in_frame());
+  }
+
+  Words skew() const {
+    return {with_victim(evidence_.typical <= 1
+                            ? fmt::format("gets {} {} a second, while most of {} get none", evidence_.value / 1000,
+                                          evidence_.measure, the_others(evidence_.like))
+                            : fmt::format("gets {} the {} of {}", factor(evidence_.value, evidence_.typical),
+                                          evidence_.measure, the_others(evidence_.like))),
+            fmt::format(
+                "A restart will not help: the work would come back. Look for a hot key or an uneven partition on {}.{}",
+                located(now_, culprit_.worker), spare_victim())};
+  }
+
+  // More work is traced upstream, to the stage whose own work has not grown but whose output has.
+  Words slow_operator() const {
+    const std::string alone =
+        finding_.members == 1 ? fmt::format(", which only {} runs,", name(finding_.witness.first)) : "";
+    const std::string grew =
+        finding_.grew_in.empty()
+            ? ""
+            : fmt::format(" If its input has grown, that begins with what {} puts out.", op_phrase(finding_.grew_in));
+    const std::string text = fmt::format("The {} stage{} is the limit{}: it {}.{}{}", op(), alone, on_path(","),
+                                         slowness(), grew, in_frame());
+    if (finding_.cause != Cause::unknown && finding_.cause != Cause::more_work && finding_.members == 1)
+      return {text, treatment()};
+    if (finding_.members == 1) {
+      return {text,
+              fmt::format("Make {} cheaper, check what it calls, or share it among several workers. {} {}.", op(),
+                          restart_helps(finding_, 0)
+                              ? "With one instance, an operator and its machine look alike, so you may also restart"
+                              : "If it used to be quicker, check",
+                          runner())};
+    }
+    if (finding_.cause == Cause::blocked || finding_.certain) {
+      return {text,
+              fmt::format(
+                  "No one machine is at fault, so a restart will not help. Check what the {} stage calls or waits for.",
+                  op())};
+    }
+    if (culprit_.by_design) {
+      return {text,
+              fmt::format("Nothing has got worse. To go faster, give the {} stage more workers, or make it cheaper.",
+                          op())};
+    }
+    return {text, fmt::format("No one machine is at fault, so a restart will not help. Look for a change in the code "
+                              "or the input of the {} stage, or give it more workers.",
+                              op())};
+  }
+
+  Words slow_dependency() const {
+    const auto [waiter, system] = split_op(finding_.op);
+    if (evidence_.measure == "retrying_ms") {
+      return {fmt::format("The job is held up by {}: for {}, {} has gone on calling it, and has neither taken its "
+                          "input nor put anything out.",
+                          system, waited(), name(culprit_.worker)),
+              fmt::format("Check {}, and the connections to it from {}. Restarting the job's workers will not help.",
+                          system, runner())};
+    }
+    const std::string whose = culprit_.worker != kNobody ? " in " + located(now_, culprit_.worker)
+                              : culprit_.op.empty()      ? " in " + runner()
+                                                         : "";
+    return {fmt::format("The job is held up by {}{}: {} {}{} {}.", system, on_path(","),
+                        waiter.empty() ? "the" : fmt::format("{}'s", waiter), op(), whose, slowness()),
+            fmt::format("Check {}{}. Restarting the job's workers will not help.", system,
+                        whose.empty() ? "" : ", and the connections to it from " + runner())};
+  }
+
+  const Hop* victim_;
+};
+
+}  // namespace
+
+Words tell_of_work(const Teller& teller, std::span<const Hop> chain) { return WorkTeller(teller, chain).write(); }
+
+}  // namespace holdup::analysis
