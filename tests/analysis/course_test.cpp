@@ -1,7 +1,6 @@
 // How a verdict begins, goes on and ends: sudden and slow onsets, phases and backlogs.
 #include <gmock/gmock.h>
 
-#include "analysis/open_bugs.hpp"
 #include "analysis/scatterer.hpp"
 
 namespace holdup::analysis {
@@ -168,11 +167,20 @@ TEST(Phases, AHangInAnOperatorThatThePhaseKnowsIsNamed) {
 
 TEST(Phases, AStageThatIsFarSlowerThanInItsLastTurnIsNamed) {
   std::vector<Stint> stints;
-  for (int turn = 1; turn <= 8; ++turn)
+  for (int turn = 1; turn <= 6; ++turn)
     stints.push_back({turn % 2 == 0 ? "solve" : "load", turn * ms(10'000), ms(100)});
   const auto slowdown = [](WorkerId, Nanos now) { return now >= ms(40'000) ? 4 : 1; };
-  EXPECT_OPEN_BUG(21, reports(phased(stints, slowdown), 78).back()["verdict"]["kind"].get<std::string>(),
-                  "slow_operator");
+  const std::vector<Json> all = reports(phased(stints, slowdown), 58);
+  EXPECT_EQ(all[47]["verdict"]["op"], "load");
+  EXPECT_EQ(all[57]["verdict"]["op"], "solve");
+  EXPECT_EQ(all[57]["verdict"]["kind"], "slow_operator");
+}
+
+TEST(Phases, TurnsThatWereNeverAlikeAreNoMeasure) {
+  std::vector<Stint> stints;
+  for (int turn = 1; turn <= 6; ++turn)
+    stints.push_back({turn % 2 == 0 ? "solve" : "load", turn * ms(6000), ms(5) << turn});
+  EXPECT_THAT(all_culprits(reports(phased(stints, [](WorkerId, Nanos) { return 1; }), 36)), IsEmpty());
 }
 
 }  // namespace

@@ -13,10 +13,6 @@ START = 1_800_000_000
 HOP = 0.0002
 
 
-def found(reason: str) -> pytest.MarkDecorator:
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
 class Trace:
     """Times are seconds from the start."""
 
@@ -165,9 +161,7 @@ def test_a_job_that_hangs_in_its_second_phase_gets_no_all_clear(tmp_path: Path, 
     assert all_clear(trace.analyze(tmp_path)[52:]) == 0
 
 
-@pytest.mark.parametrize(
-    "ops", [["solve"], pytest.param(["solve", "mesh"], marks=found("bug 21: such a job never settles"))]
-)
+@pytest.mark.parametrize("ops", [["solve"], ["solve", "mesh"]])
 def test_a_slow_stage_is_found_among_phases_that_recur(tmp_path: Path, ops: list[str]) -> None:
     trace, time, steps = Trace(6, 100), 0.0, 0
     while time < trace.seconds:

@@ -19,6 +19,7 @@ class StageExcess {
   // `explained` is the excess that single instances account for.
   std::optional<Finding> against_past(const std::string& op, const Like& like, Ratio explained) const;
   std::optional<Finding> against_youth(const std::string& op, const Like& like, Ratio explained) const;
+  std::optional<Finding> against_last_turn(const std::string& op, const Like& like, Ratio explained) const;
   std::optional<Finding> as_limit(const std::string& op, Ratio explained) const;
 
  private:

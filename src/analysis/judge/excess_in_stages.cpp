@@ -9,6 +9,13 @@ Ratio growth_of(const Stage& stage) {
   return ratio(busy, stage.usual_busy + 1);
 }
 
+// Cuts a stage's outline down to what it costs by being dearer, where the job's past cannot bear that out.
+std::optional<Finding> without_symptom(Finding stage, Ratio factor, Ratio explained) {
+  stage.excess = stage.since_start = std::min(stage.excess - explained, times(stage.excess, beyond(factor, kNotable)));
+  stage.slowness = log_of(factor);
+  return stage.excess > 0 ? std::optional(stage) : std::nullopt;
+}
+
 }  // namespace
 
 // The job's progress is that of the steady stage which has grown least.
@@ -180,11 +187,18 @@ std::optional<Finding> StageExcess::against_youth(const std::string& op, const L
   const Ratio factor = std::min(ratio(cost, stage.first_cost), ratio(like.typical_run(), stage.first_run));
   const bool crept = stage.usual_cost >= times(stage.first_cost, kMarked);
   if (!crept || factor < (now_.accuses(finding->culprit) ? kNotable : kGross)) return std::nullopt;
-  finding->excess = finding->since_start =
-      std::min(finding->excess - explained, times(finding->excess, beyond(factor, kNotable)));
-  finding->slowness = log_of(factor);
   finding->evidence = {.measure = stage.cost_measure(), .value = like.cost.typical, .past = stage.first_cost};
-  return finding->excess > 0 ? finding : std::nullopt;
+  return without_symptom(*finding, factor, explained);
+}
+
+// A new phase has no symptom either.
+std::optional<Finding> StageExcess::against_last_turn(const std::string& op, const Like& like, Ratio explained) const {
+  const Stage& stage = stages_.at(op);
+  std::optional<Finding> finding = stage.repeats ? outline(op) : std::nullopt;
+  const Ratio factor = ratio(like.cost.typical, stage.turn_cost);
+  if (!finding || factor < (now_.accuses(finding->culprit) ? kGross : kOverdue)) return std::nullopt;
+  finding->evidence = {.measure = stage.cost_measure(), .value = like.cost.typical, .past = stage.turn_cost};
+  return without_symptom(*finding, factor, explained);
 }
 
 // A job that is flat out may always have been held to one stage's pace: by workers that have no time to spare while the

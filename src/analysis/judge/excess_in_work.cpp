@@ -304,10 +304,11 @@ WorkExcess excess_in_work(const Case& now, const Symptom& symptom, std::map<std:
     if (now.fillers.contains(op)) continue;
     const Like like(stage);
     const Ratio explained = workers.add_instances(op, stage, like, wholes.shared_slowness(stage, like));
-    const std::optional<Finding> worse = wholes.against_past(op, like, explained);
-    const std::optional<Finding> crept = wholes.against_youth(op, like, explained);
-    for (const std::optional<Finding>& whole :
-         {crept && (!worse || crept->excess > worse->excess) ? crept : worse, wholes.as_limit(op, explained)}) {
+    const std::optional<Finding> worse =
+        std::ranges::max({wholes.against_past(op, like, explained), wholes.against_youth(op, like, explained),
+                          wholes.against_last_turn(op, like, explained)},
+                         {}, [](const std::optional<Finding>& finding) { return finding ? finding->excess : -1; });
+    for (const std::optional<Finding>& whole : {worse, wholes.as_limit(op, explained)}) {
       if (whole) excess.stages.push_back(*whole);
     }
   }

@@ -71,6 +71,9 @@ struct Stage {
   // Its cost and its runs' length when it was young. These do not follow a change that comes slowly.
   std::int64_t first_cost = 0;
   Nanos first_run = 0;
+  // Its cost in its last turn, in a program whose phases recur; and whether the turn before had the same.
+  std::int64_t turn_cost = 0;
+  bool repeats = false;
   Ratio usual_share = 0;  // of the path
   Ratio cost_scatter = 0, load_scatter = 0;
   Ratio unrest = 0;  // how far a typical instance's cost moves against its like's from one window to the next
@@ -83,7 +86,7 @@ struct Stage {
   std::int64_t usual_load() const { return scale(usual_busy, 1'000'000, usual_cost * usual_workers); }
   const char* cost_measure() const { return counts_records ? "ns_per_record" : "ns_per_run"; }
   MSGPACK_DEFINE(instances, usual_cost, usual_busy, usual_longest, first_cost, first_run, usual_share, cost_scatter,
-                 load_scatter, unrest, usual_workers, lessons, unseen, counts_records, from_start)
+                 load_scatter, unrest, usual_workers, lessons, unseen, counts_records, from_start, turn_cost, repeats)
 };
 
 struct LinkPast {

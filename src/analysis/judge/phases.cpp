@@ -45,6 +45,19 @@ void learn_shares(const Case& now, const std::vector<Nanos>& busy, PhasePast& ph
   phase.shares = {ranked.begin(), ranked.end()};
 }
 
+// An operator may do other work in another phase. It is held to its last turn only once it has had two alike.
+void end_turns(const PhasePast& phase, std::map<std::string, Stage>& stages) {
+  for (auto& [op, stage] : stages) {
+    const auto share = phase.shares.find(op);
+    if (share != phase.shares.end() && share->second >= kAllowance && stage.lessons >= kRateSteps) {
+      const auto [less, more] = std::minmax(stage.usual_cost, stage.turn_cost);
+      stage.repeats = more <= times(less, kNotable);
+      stage.turn_cost = stage.usual_cost;
+    }
+    stage.lessons = stage.usual_busy = 0;
+  }
+}
+
 }  // namespace
 
 void follow_phase(const Case& now, Past& next) {
@@ -61,9 +74,9 @@ void follow_phase(const Case& now, Past& next) {
   // The parts of one long step are no phases.
   const bool repeated = phase.is_unsettled() || phase.age * kWindowLength >= kManyRuns * now.step;
   if (phase.age > 0 && repeated && has_moved_on(now, phase, busy)) {
+    end_turns(phase, next.stages);
     phase = {.longest = std::clamp(phase.age, phase.longest, kMemory)};
     next.job = {.span = next.job.span};
-    for (auto& [op, stage] : next.stages) stage.lessons = stage.usual_busy = 0;
   }
   learn_shares(now, busy, phase);
 }
