@@ -44,9 +44,10 @@ struct Health {
   WindowId oldest = 0;            // that it has any events of, or 0
   bool hands_over = false;        // two others keep those for longer, so its copies of them do not count
   bool evicted_too_soon = false;  // some, before those others had them
+  std::set<wire::Address> wards;  // peers of earlier releases, for which it hands over. None of their copies count.
   MSGPACK_DEFINE(boot, following, accepting, current, ready, drained, archived, damaged, slow_disk, repaired, stalled,
                  most_stalled, decoding_wait, why_not_ready, drain_awaits, disk_full, engine, regained, compared,
-                 repairing, pin_trouble, no_room_for, doomed, oldest, hands_over, evicted_too_soon)
+                 repairing, pin_trouble, no_room_for, doomed, oldest, hands_over, evicted_too_soon, wards)
 };
 
 // One window's analysis.
@@ -119,7 +120,8 @@ struct ListSegments : PeerRequest<66> {
     SliceId evicted_through = 0;
     SliceId oldest = 0;            // that it holds of any stream, or kNoSlice; 0 from releases that do not say
     std::vector<wire::Late> late;  // as in Poll
-    MSGPACK_DEFINE(boot, slices, intact, evicted_through, oldest, late)
+    WindowId handed_over = 0;      // Health::doomed if it hands over: two that do must not count on each other
+    MSGPACK_DEFINE(boot, slices, intact, evicted_through, oldest, late, handed_over)
   };
 };
 

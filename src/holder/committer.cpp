@@ -47,8 +47,12 @@ wire::Task<> Committer::watch_disk() {
 
 wire::Promise<Committer::Appended> Committer::append(std::vector<Item> items, Origin origin) {
   const bool idle = batches_.empty();
-  const auto same_origin = [&](const std::shared_ptr<Batch>& each) { return each->origin == origin; };
-  auto last = std::find_if(batches_.rbegin(), batches_.rend(), same_origin);
+  const auto alike = [&](const std::shared_ptr<Batch>& each) {
+    if (each->origin != origin || origin == Origin::source || items.empty() || each->items.empty())
+      return each->origin == origin;
+    return store::SegmentStore::of_like_age(each->items.front().header.slice, items.front().header.slice);
+  };
+  auto last = std::find_if(batches_.rbegin(), batches_.rend(), alike);
   if (last == batches_.rend() || *last == batches_.front() || (*last)->bytes >= kBatchBytes) {
     batches_.push_back(std::make_shared<Batch>(Batch{.opened_at = context_.loop.now(), .origin = origin}));
     last = batches_.rbegin();

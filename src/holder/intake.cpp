@@ -345,6 +345,7 @@ wire::Task<cluster::ListSegments::Reply> Intake::survey(cluster::ListSegments re
   cluster::ListSegments::Reply reply{.boot = context_.self.boot,
                                      .evicted_through = usage.evicted_through,
                                      .oldest = usage.oldest != 0 ? usage.oldest : store::SegmentStore::kNoSlice};
+  if (const cluster::Health& own = context_.roll.own_health(); own.hands_over) reply.handed_over = *own.doomed;
   if (request.fence) reply.late = streams_[request.stream].late_for(request.window);
   for (int i = 0; i < kSlicesPerWindow; ++i) {
     const auto listing = store_.list(request.stream, first_slice(request.window) + i);

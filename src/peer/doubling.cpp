@@ -13,6 +13,11 @@ using assembler::Stock;
 // Copying a window up to this size is mostly waiting for syncs, which its slices share if they go side by side.
 constexpr std::uint64_t kSmallWindowEvents = 1'000'000;
 
+bool is_ward(const cluster::Context& context, const wire::Address& peer) {
+  return std::ranges::any_of(live_disks(context),
+                             [&](const LiveDisk& disk) { return context.roll.health(disk.peer)->wards.contains(peer); });
+}
+
 }  // namespace
 
 wire::Task<std::optional<std::vector<store::Published>>> find_report(cluster::Context& context, std::string job,
@@ -58,12 +63,12 @@ wire::Task<Doubling> double_window(cluster::Context& context, cluster::Manifest 
       continue;
     }
     ++staying;
-    if (terms.handing_over && peer == context.self.peer) {
+    if (peer == terms.handing_over) {
       leaving.insert(peer);
       continue;
     }
     const cluster::Health health = context.roll.health(peer).value_or(cluster::Health{});
-    if (!needed && health.hands_over && window <= health.doomed) handing_over.insert(peer);
+    if (!needed && (window <= listing.handed_over || is_ward(context, peer))) handing_over.insert(peer);
     // A peer has no use for what is older than it has evicted, but a full disk must be waited out.
     if (needed || health.disk_full || listing.evicted_through < first_slice(window)) targets.push_back(peer);
   }

@@ -10,7 +10,7 @@ enum class Doubling { doubled, aged_out, failed };
 struct DoublingTerms {
   bool needed = false;        // by a report to come, so every segment must be found, and every peer must take it
   bool staying_only = false;  // a draining peer's copy does not count
-  bool handing_over = false;  // nor does this peer's own
+  wire::Address handing_over;  // nor does this peer's
 };
 
 // Sees that each of its segments that any live peer has is on two, of those that would keep it.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "assembler/stock.hpp"
 #include "peer/disks.hpp"
 #include "peer/doubling.hpp"
 
@@ -9,44 +10,52 @@ namespace holdup::peer {
 namespace {
 
 constexpr Nanos kHandoverCheckEvery = 200 * kMillisecond;
+constexpr WindowId kNoWindow = std::numeric_limits<WindowId>::max();
 
 }  // namespace
 
-Handover::Handover(cluster::Context& context, store::SegmentStore& store) : context_(context), store_(store) {
+Handover::Handover(cluster::Context& context, store::SegmentStore& store)
+    : context_(context), store_(store), own_(context, context.self.peer) {
   scope_.spawn(keep_reviewing());
-  scope_.spawn(keep_handing_over());
+  scope_.spawn(keep_asking_older_peers());
 }
 
-Handover::Edge Handover::edge() const {
-  const store::SegmentStore::Usage usage = store_.usage();
-  Edge edge{window_of(usage.evicted_through), window_of(usage.oldest), window_of(store_.doomed_through())};
+Handover::Edge Handover::edge(WindowId evicted, WindowId oldest, WindowId doomed) const {
   for (const auto& [name, job] : context_.ledger().jobs) {
     // Later windows may not have their reports on the peers' disks yet.
-    if (const auto needed = job.needed_from())
-      edge.doomed = std::min(edge.doomed, *needed + analysis::kHorizonWindows / 2);
+    if (const auto needed = job.needed_from()) doomed = std::min(doomed, *needed + analysis::kHorizonWindows / 2);
   }
-  edge.doomed = std::max(edge.doomed, edge.evicted);
-  return edge;
+  return {evicted, oldest, std::max(doomed, evicted)};
+}
+
+// It tells only what it has evicted. An eighth of the rest is taken to go next.
+Handover::Edge Handover::edge_of_older(const wire::Address& peer) const {
+  const WindowId evicted = evicted_by_older_.contains(peer) ? evicted_by_older_.at(peer) : 0;
+  if (evicted == 0) return {};
+  WindowId newest = std::max(evicted, context_.ledger().expired);
+  for (const auto& [name, job] : context_.ledger().jobs) newest = std::max(newest, job.head);
+  return edge(evicted, evicted, evicted + (newest - evicted) / 8 + 1);
 }
 
 // Peers with like budgets evict the same windows at about the same time, and are not each other's heirs. Once it
 // has begun it goes on for a smaller difference, so as not to start over with each log.
-bool Handover::has_heirs(const Edge& own) const {
+bool Handover::has_heirs(const wire::Address& peer, const Edge& its, bool had) const {
   const Disks staying = live_disks(context_, true);
-  const WindowId bound = context_.roll.own_health().hands_over ? own.doomed : std::max(own.evicted, own.oldest);
+  const WindowId bound = had ? its.doomed : std::max(its.evicted, its.oldest);
   const auto outlasts = [&](const LiveDisk& disk) {
     const cluster::Health theirs = *context_.roll.health(disk.peer);
-    return disk.peer != context_.self.peer && theirs.doomed &&
-           (theirs.disk_full || *theirs.doomed < bound);  // a full disk is waited out
+    const WindowId doomed = theirs.doomed ? *theirs.doomed : edge_of_older(disk.peer).doomed;
+    return disk.peer != peer && (theirs.disk_full || doomed < bound);  // a full disk is waited out
   };
-  return own.doomed != 0 && peers_of(staying).contains(context_.self.peer) &&
-         std::ranges::count_if(staying, outlasts) >= 2;
+  return its.doomed != 0 && peers_of(staying).contains(peer) && std::ranges::count_if(staying, outlasts) >= 2;
 }
 
 WindowId Handover::gone_everywhere() const {
   WindowId oldest = std::max<WindowId>(context_.open_window(), 1);
   for (const LiveDisk& disk : live_disks(context_)) {
-    if (const WindowId theirs = context_.roll.health(disk.peer)->oldest; theirs != 0) oldest = std::min(oldest, theirs);
+    const cluster::Health theirs = *context_.roll.health(disk.peer);
+    if (!theirs.doomed) oldest = std::min(oldest, std::max<WindowId>(edge_of_older(disk.peer).oldest, 1));
+    if (theirs.oldest != 0) oldest = std::min(oldest, theirs.oldest);
   }
   return oldest - 1;
 }
@@ -54,37 +63,78 @@ WindowId Handover::gone_everywhere() const {
 wire::Task<> Handover::keep_reviewing() {
   cluster::Health& health = context_.roll.own_health();
   for (;;) {
-    const Edge own = edge();
+    const store::SegmentStore::Usage usage = store_.usage();
+    const Edge own = edge(window_of(usage.evicted_through), window_of(usage.oldest), window_of(store_.doomed_through()));
     health.doomed = own.doomed;
     health.oldest = own.oldest;
-    health.hands_over = has_heirs(own);
-    // Repair counts on this peer for what it does not hand over, and may copy to it before it hears that it does.
-    const WindowId copied = window_of(store_.take_oldest_copied());
-    const WindowId relied_on_after = health.hands_over ? std::min(own.doomed, copied - 1) : 0;
-    if (relied_on_after < std::max(settled_, aim_)) start_after(std::min(settled_, relied_on_after));
-    settled_ = std::max(settled_, gone_everywhere());
-    health.evicted_too_soon = health.hands_over && settled_ < own.evicted;
+    health.hands_over = has_heirs(context_.self.peer, own, health.hands_over);
+    own_.review(own, health.hands_over, window_of(store_.take_oldest_copied()), gone_everywhere());
+    health.evicted_too_soon = own_.evicted_too_soon();
+    review_wards();
     co_await wire::sleep(context_.loop, kHandoverCheckEvery);
   }
 }
 
-void Handover::start_after(WindowId window) {
+void Handover::review_wards() {
+  cluster::Health& health = context_.roll.own_health();
+  const bool guardian = std::ranges::none_of(live_disks(context_), [&](const LiveDisk& disk) {
+    return disk.peer < context_.self.peer && context_.roll.health(disk.peer)->doomed;
+  });
+  std::erase_if(of_older_, [&](const auto& each) { return !guardian || !evicted_by_older_.contains(each.first); });
+  health.wards.clear();
+  if (!guardian) return;
+  for (const auto& [peer, evicted] : evicted_by_older_) {
+    Estate& estate = of_older_.try_emplace(peer, context_, peer).first->second;
+    const Edge its = edge_of_older(peer);
+    estate.review(its, has_heirs(peer, its, estate.has_heirs()), kNoWindow, gone_everywhere());
+    if (estate.has_heirs()) health.wards.insert(peer);
+    health.evicted_too_soon |= estate.evicted_too_soon();
+  }
+}
+
+wire::Task<> Handover::keep_asking_older_peers() {
+  for (;;) {
+    co_await wire::sleep(context_.loop, kHandoverCheckEvery);
+    std::set<wire::Address> older = peers_of(live_disks(context_));
+    std::erase_if(older, [&](const wire::Address& peer) { return context_.roll.health(peer)->doomed.has_value(); });
+    std::erase_if(evicted_by_older_, [&](const auto& each) { return !older.contains(each.first); });
+    if (older.empty()) continue;
+    const auto listings = co_await assembler::take_stock(context_, older, 0, 0);
+    if (!listings) continue;
+    for (const auto& [peer, listing] : *listings) evicted_by_older_[peer] = window_of(listing.evicted_through);
+  }
+}
+
+Handover::Estate::Estate(cluster::Context& context, wire::Address owner) : context_(context), owner_(std::move(owner)) {
+  scope_.spawn(keep_handing_over());
+}
+
+void Handover::Estate::review(const Edge& edge, bool has_heirs, WindowId copied, WindowId gone) {
+  edge_ = edge;
+  has_heirs_ = has_heirs;
+  // Repair counts on the owner for what it does not hand over, and may copy to it before it hears that it does.
+  const WindowId relied_on_after = has_heirs ? std::min(edge.doomed, copied - 1) : 0;
+  if (relied_on_after < std::max(settled_, aim_)) start_after(std::min(settled_, relied_on_after));
+  settled_ = std::max(settled_, gone);
+}
+
+void Handover::Estate::start_after(WindowId window) {
   settled_ = window;
   aim_ = 0;
   next_.clear();
 }
 
-wire::Task<> Handover::keep_handing_over() {
-  for (const cluster::Health& health = context_.roll.own_health();;) {
+wire::Task<> Handover::Estate::keep_handing_over() {
+  for (;;) {
     co_await wire::sleep(context_.loop, kHandoverCheckEvery);
-    if (!health.hands_over || health.doomed <= settled_) continue;
-    aim_ = health.doomed.value_or(0);
+    if (!has_heirs_ || edge_.doomed <= settled_) continue;
+    aim_ = edge_.doomed;
     const bool done = co_await hand_over();
     if (done && aim_ != 0) start_after(aim_);
   }
 }
 
-wire::Task<bool> Handover::hand_over() {
+wire::Task<bool> Handover::Estate::hand_over() {
   const auto catalog = co_await cluster::list_reports(context_, peers_of(live_disks(context_)));
   if (!catalog) co_return false;
   std::vector<wire::Task<bool>> jobs;
@@ -93,7 +143,7 @@ wire::Task<bool> Handover::hand_over() {
   co_return std::ranges::count(done, false) == 0;
 }
 
-wire::Task<bool> Handover::hand_over(std::string job, std::set<cluster::Holding> holdings) {
+wire::Task<bool> Handover::Estate::hand_over(std::string job, std::set<cluster::Holding> holdings) {
   WindowId next = std::max({settled_ + 1, holdings.begin()->first, next_.contains(job) ? next_.at(job) : 0});
   while (next <= aim_) {
     const Nanos began = context_.loop.now();
@@ -101,7 +151,8 @@ wire::Task<bool> Handover::hand_over(std::string job, std::set<cluster::Holding>
     if (!found) co_return false;
     if (found->empty() || found->front().window > aim_) break;
     const auto manifest = unpack<cluster::Manifest>(found->front().manifest);
-    const Doubling outcome = co_await double_window(context_, manifest, {.handing_over = true});
+    const DoublingTerms terms{.handing_over = owner_};
+    const Doubling outcome = co_await double_window(context_, manifest, terms);
     if (outcome == Doubling::failed || aim_ == 0) co_return false;
     next_[job] = next = found->front().window + 1;
     co_await wire::sleep(context_.loop, context_.rest_after(context_.loop.now() - began));

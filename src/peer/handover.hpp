@@ -7,33 +7,58 @@ namespace holdup::peer {
 
 // A peer that keeps raw events for a shorter time than two others do, for its budget or for its disk, has them copied
 // to those before it evicts them. Otherwise the older events would have one copy, in a cluster that is Healthy.
+// Peers of earlier releases do not, so the first peer that does sees to theirs too.
 class Handover {
  public:
   Handover(cluster::Context& context, store::SegmentStore& store);
 
  private:
-  // Where this peer's store ends.
+  // Where a store ends.
   struct Edge {
     WindowId evicted = 0;  // through this window
     WindowId oldest = 0;   // that it has; 0 if there is none
     WindowId doomed = 0;   // the windows through this one are evicted, or soon will be; 0 while it has room
   };
+  // Copies the windows of one peer, oldest first, so that they do not rest on it.
+  class Estate {
+   public:
+    Estate(cluster::Context& context, wire::Address owner);
 
-  Edge edge() const;
-  bool has_heirs(const Edge& own) const;
+    // `copied` is the oldest window of which the owner has taken a copy since the last review.
+    void review(const Edge& edge, bool has_heirs, WindowId copied, WindowId gone);
+    bool has_heirs() const { return has_heirs_; }
+    bool evicted_too_soon() const { return has_heirs_ && settled_ < edge_.evicted; }
+
+   private:
+    void start_after(WindowId window);
+    wire::Task<> keep_handing_over();
+    wire::Task<bool> hand_over();
+    wire::Task<bool> hand_over(std::string job, std::set<cluster::Holding> holdings);
+
+    cluster::Context& context_;
+    const wire::Address owner_;
+    Edge edge_;
+    bool has_heirs_ = false;
+    WindowId settled_ = 0;                  // no copy of a window up to this one rests on the owner
+    WindowId aim_ = 0;                      // the last window of the round that is under way; 0 calls that off
+    std::map<std::string, WindowId> next_;  // where each job has got to in it
+    wire::Scope scope_;
+  };
+
+  Edge edge(WindowId evicted, WindowId oldest, WindowId doomed) const;
+  Edge edge_of_older(const wire::Address& peer) const;
+  bool has_heirs(const wire::Address& peer, const Edge& its, bool had) const;
   // The last window that no live peer has any events of, nor of an earlier one.
   WindowId gone_everywhere() const;
   wire::Task<> keep_reviewing();
-  void start_after(WindowId window);
-  wire::Task<> keep_handing_over();
-  wire::Task<bool> hand_over();
-  wire::Task<bool> hand_over(std::string job, std::set<cluster::Holding> holdings);
+  void review_wards();
+  wire::Task<> keep_asking_older_peers();
 
   cluster::Context& context_;
   store::SegmentStore& store_;
-  WindowId settled_ = 0;                  // no copy of a window up to this one rests on this peer
-  WindowId aim_ = 0;                      // the last window of the round that is under way; 0 calls that off
-  std::map<std::string, WindowId> next_;  // where each job has got to in it
+  Estate own_;
+  std::map<wire::Address, WindowId> evicted_by_older_;  // of the live peers whose Health has no `doomed`
+  std::map<wire::Address, Estate> of_older_;
   wire::Scope scope_;
 };
 

@@ -244,7 +244,8 @@ wire::Task<bool> Repair::double_retained(Pass& pass) {
     pass.review(live_disks(context_, pass.staying_only));
     if (found && !found->empty()) {
       const auto manifest = unpack<cluster::Manifest>(found->front().manifest);
-      outcome = co_await double_window(context_, manifest, {.staying_only = pass.staying_only});
+      const DoublingTerms terms{.staying_only = pass.staying_only};
+      outcome = co_await double_window(context_, manifest, terms);
     }
     if (outcome == Doubling::aged_out) break;
     if (outcome == Doubling::failed) {

@@ -25,6 +25,9 @@ constexpr std::uint64_t kModestStreamsInBudget = 8;
 // logs than this leave as many free.
 constexpr std::uint64_t kLogsForSmallStreams = 3;
 
+// Repair, drains and handovers may each be copying events of another age.
+constexpr std::size_t kLogsForOldCopies = 3;
+
 constexpr SliceId kNoSlice = SegmentStore::kNoSlice;
 constexpr const char* kProbe = "probe";
 
@@ -44,6 +47,8 @@ struct Writer {
   std::shared_ptr<SegmentLog> log;
   std::uint64_t bytes = 0;  // that it may grow to
   bool overdrawn = false;   // it is only for batches that may overdraw
+  SliceId slice = 0;        // of its last batch
+  bool in_use = false;      // since the last log of fresh segments was begun
 };
 
 }  // namespace
@@ -125,7 +130,7 @@ struct SegmentStore::Impl {
   }
 
   bool evictable(const Held& held, const Need& need) const {
-    return held.log != fresh.log && held.log != old.log && held.newest() < need.older_than && needless(held);
+    return held.log != fresh.log && held.newest() < need.older_than && needless(held);
   }
 
   bool spared(const Held& held) const {
@@ -194,7 +199,10 @@ struct SegmentStore::Impl {
       if (slice->second.segments.empty()) slices.erase(slice);
     }
     overshot |= victim->first < first_own_number && victim->second.disk_bytes > budget_bytes / 4;
-    usage.bytes -= victim->second.log->disk_bytes();
+    usage.bytes -= victim->second.disk_bytes;
+    for (Writer& writer : old) {
+      if (writer.log == victim->second.log) writer.log = nullptr;
+    }
     return logs.extract(victim).mapped().log;
   }
 
@@ -272,7 +280,9 @@ struct SegmentStore::Impl {
                       writer.log->appended() + batch.segments <= log_segments;
     if (fits && (!writer.overdrawn || overdraft.bytes > 0)) return true;
     if (!fits) finish_log(writer);
-    finish_log(old);  // or it would stay open, and unevictable, for ever
+    for (Writer& other : old) {
+      if (&writer == &fresh && !std::exchange(other.in_use, false)) finish_log(other);
+    }
 
     const Need need{std::max(batch.bytes, log_bytes), std::max(batch.segments, log_segments), batch.older_than};
     std::shared_ptr<SegmentLog> spare;
@@ -297,13 +307,17 @@ struct SegmentStore::Impl {
   Writer& writer_for(std::span<const LogEntry> entries, Origin origin) {
     const std::scoped_lock lock(mutex);
     const auto needed = [this](const LogEntry& entry) { return is_needed(entry.stream, {entry.slice}); };
-    return origin == Origin::copy && std::ranges::none_of(entries, needed) ? old : fresh;
+    if (origin == Origin::source || std::ranges::any_of(entries, needed)) return fresh;
+    const auto unfitness = [slice = entries.front().slice](const Writer& writer) {
+      return std::pair(writer.log ? (of_like_age(writer.slice, slice) ? 0 : 2) : 1, std::abs(writer.slice - slice));
+    };
+    return *std::ranges::min_element(old, {}, unfitness);
   }
 
   Appended append(std::span<LogEntry> entries, std::span<const Blob> bytes, Origin origin) {
     const std::uint64_t size = SegmentLog::batch_bytes(entries);
     Writer& writer = writer_for(entries, origin);
-    const bool needless = &writer == &old;
+    const bool needless = &writer != &fresh;
     const SliceId newest = std::ranges::max(entries, {}, &LogEntry::slice).slice;
     try {
       const Need need{size, entries.size(), needless ? newest : kNoSlice};
@@ -313,6 +327,8 @@ struct SegmentStore::Impl {
         return Appended::full;
       }
       writer.log->write(entries, bytes);
+      writer.slice = newest;
+      writer.in_use = true;
     } catch (const DiskFull&) {
       finish_log(writer);
       over_quota = disk.free_bytes() >= size + reserve_bytes;
@@ -348,7 +364,8 @@ struct SegmentStore::Impl {
   const std::size_t max_segments, log_segments;
 
   std::mutex writing;  // guards these, and is held across the disk
-  Writer fresh, old;   // the second takes copies that no report to come needs
+  Writer fresh;
+  std::array<Writer, kLogsForOldCopies> old;  // for copies that no report to come needs
   std::uint64_t next_number = 1, first_own_number = 1;
   Appended last_result = Appended::synced;
   std::optional<std::uint64_t> squeezed_to;  // the least capacity since the disk, and not the budget, ran short

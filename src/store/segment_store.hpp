@@ -55,6 +55,8 @@ class SegmentStore {
   SegmentStore(Disk& disk, std::uint64_t budget_bytes) : SegmentStore(disk, budget_bytes, Memory{}) {}
   ~SegmentStore();
 
+  // Copies that are not must not share an `append`, since a log is evicted whole.
+  static bool of_like_age(SliceId one, SliceId other) { return std::abs(one - other) <= 3 * kSlicesPerWindow; }
   // Writes the items that it does not hold yet, with one sync. One thread at a time.
   Appended append(std::span<const Item> items, Origin origin = Origin::source);
   // Evicts what is over the budget, and takes old copies again if there is room for them.

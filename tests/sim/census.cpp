@@ -40,7 +40,6 @@ void Census::observe() {
     if (machine->boot() == nullptr || machine->boot()->segments.usage().evicted_through == 0) kept.too_old = 0;
     // One log that was written under a larger budget can take it far below its own.
     if (std::exchange(kept.at_budget, at_budget(*machine)) || kept.at_budget) kept.too_old = let_go_by(*machine);
-    once_too_old_ = std::max(once_too_old_, kept.too_old);
     kept.lately.push_back(kept.too_old);
     if (kept.lately.size() > kTicksOfNews) kept.lately.pop_front();
     edges.push_back(soon_too_old_for(*machine));
@@ -74,7 +73,7 @@ void Census::check_healthy() const {
   const std::vector<Machine*> members = cluster_.members();
   for (const Machine* machine : members) {
     tell_usage(*machine);
-    check_reports(*machine);
+    check_reports(*machine, false);
   }
   const auto just_evicted = [&](SliceId slice) {
     return std::ranges::any_of(retention_, [&](const auto& each) {
@@ -84,7 +83,7 @@ void Census::check_healthy() const {
   for_each_segment([&](const std::string& job, StreamId stream, SliceId slice, const segment::Key& key) {
     const auto copies = std::ranges::count_if(
         members, [&](const Machine* machine) { return has_segment(*machine, stream, slice, key); });
-    if (copies < 2 && slice > (copies == 0 ? once_too_old_ : too_old_for_two_) && !just_evicted(slice))
+    if (copies < 2 && slice > too_old_for_two_ && (copies == 0 || !just_evicted(slice)))
       break_promise(fmt::format("Healthy, with a segment on {} disks", copies), job, window_of(slice));
   });
 }
@@ -93,7 +92,7 @@ void Census::check_drained(const Machine& leaving, const std::vector<Machine*>& 
   tell_usage(leaving);
   for (const Machine* machine : staying) {
     tell_usage(*machine);
-    check_reports(*machine);
+    check_reports(*machine, true);
   }
   for_each_segment([&](const std::string& job, StreamId stream, SliceId slice, const segment::Key& key) {
     if (!has_segment(leaving, stream, slice, key)) return;
@@ -132,13 +131,13 @@ void Census::tell_usage(const Machine& machine) const {
                       usage.bytes, usage.budget_bytes, since_start(usage.oldest), since_start(usage.evicted_through));
 }
 
-void Census::check_reports(const Machine& machine) const {
+void Census::check_reports(const Machine& machine, bool may_lag) const {
   if (machine.boot() == nullptr || machine.settings.reports.bytes < Machine::Settings{}.reports.bytes) return;
-  const bool current = machine.status() && machine.status()->current;  // a drain needs only two peers that are
+  const bool current = !may_lag || (machine.status() && machine.status()->current);
   for (const Job& job : cluster_.jobs) {
     const auto held = machine.boot()->reports.range(job.name).value_or(store::ReportStore::Range{});
     for (const auto& [window, report] : cluster_.oracle.reports(job.name)) {
-      const Nanos within = window > held.last && held.last != 0 ? kSavedOnASlowDiskWithin : kSavedWithin;
+      const Nanos within = &machine == slowed && window > held.last && held.last != 0 ? kSavedOnASlowDiskWithin : kSavedWithin;
       if ((window < held.first || (current && window > held.last)) &&
           report.published_at + within < cluster_.stage.world.now())
         break_promise(fmt::format("Healthy or drained, while {} has only the reports of windows {} to {}",

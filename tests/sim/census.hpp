@@ -19,6 +19,8 @@ class Census {
   // No store has evicted events while it keeps many older ones.
   void check_order(const Machine& machine) const;
 
+  const Machine* slowed = nullptr;  // whose disk takes long over each call
+
  private:
   struct Retention {
     bool at_budget = false;
@@ -31,14 +33,14 @@ class Census {
   // With what it will evict next.
   SliceId soon_too_old_for(const Machine& machine) const;
   void tell_usage(const Machine& machine) const;
-  void check_reports(const Machine& machine) const;
+  // A drain needs only two peers that are current, so the others `may_lag`.
+  void check_reports(const Machine& machine, bool may_lag) const;
   // Calls `visit` for each segment of each published window.
   void for_each_segment(
       const std::function<void(const std::string& job, StreamId, SliceId, const segment::Key&)>& visit) const;
 
   Cluster& cluster_;
   std::map<const Machine*, Retention> retention_;
-  SliceId once_too_old_ = 0;     // for some budget
   SliceId too_old_for_two_ = 0;  // at some time, for all budgets but one
 };
 

@@ -213,7 +213,7 @@ class Upkeep {
     stage_.tell("{} gets its budgets back", machine.address);
     restart(machine, usual);
     // Its earlier reports then come later than its events.
-    slowed_ = &machine;
+    census_.slowed = slowed_ = &machine;
     slow_until_ = stage_.world.now() + kSlowFor;
     if (std::vector<Machine*> staying = cluster_.members(); staying.size() > 3 && random_.one_in(2)) {
       Machine& leaving = any_machine(&machine);
@@ -222,6 +222,7 @@ class Upkeep {
     }
     await_healthy();
     slow_until_ = 0;
+    census_.slowed = nullptr;
   }
 
   void drain() {
