@@ -18,8 +18,9 @@ wire::Task<std::optional<cluster::Copy::Reply>> copy_to(cluster::Context& contex
       [&roll = context.roll, target, patient] { return patient ? roll.responsive(target) : roll.quick(target); });
 }
 
-bool short_of_copies(const Stock::Entry& entry, const std::set<wire::Address>& leaving) {
-  return std::ranges::count_if(entry.peers, [&](const wire::Address& peer) { return !leaving.contains(peer); }) < 2;
+bool short_of_copies(const Stock::Entry& entry, const std::set<wire::Address>& leaving, int copies = 2) {
+  const auto counts = [&](const wire::Address& peer) { return !leaving.contains(peer); };
+  return std::ranges::count_if(entry.peers, counts) < copies;
 }
 
 }  // namespace
@@ -59,14 +60,14 @@ bool Stock::doubled_or_on(const wire::Address& peer, const std::set<wire::Addres
 }
 
 wire::Task<Stock::Doubled> Stock::double_up(cluster::Context& context, StreamId stream,
-                                            std::vector<wire::Address> targets, std::set<wire::Address> leaving) {
+                                            std::vector<wire::Address> targets, std::set<wire::Address> leaving, int copies) {
   Doubled failure = Doubled::no_room;
   for (const bool patient : {false, true}) {
     failure = Doubled::no_room;
     for (const wire::Address& target : targets) {
       cluster::Copy request{{}, stream, slice_};
       for (const auto& [key, entry] : entries_) {
-        if (!short_of_copies(entry, leaving) || std::ranges::count(entry.peers, target) > 0) continue;
+        if (!short_of_copies(entry, leaving, copies) || std::ranges::count(entry.peers, target) > 0) continue;
         request.keys.push_back({key});
         request.bytes += kKiB + entry.events * cluster::kUsualEventBytes;
       }
@@ -79,7 +80,7 @@ wire::Task<Stock::Doubled> Stock::double_up(cluster::Context& context, StreamId 
       }
     }
   }
-  co_return std::ranges::any_of(entries_, [&](const auto& entry) { return short_of_copies(entry.second, leaving); })
+  co_return std::ranges::any_of(entries_, [&](const auto& entry) { return short_of_copies(entry.second, leaving, copies); })
       ? failure
       : Doubled::yes;
 }

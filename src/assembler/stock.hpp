@@ -33,7 +33,7 @@ class Stock {
   };
   // Has `targets`, in their order, take copies until every segment is on two disks, not counting those `leaving`.
   wire::Task<Doubled> double_up(cluster::Context& context, StreamId stream, std::vector<wire::Address> targets,
-                                std::set<wire::Address> leaving = {});
+                                std::set<wire::Address> leaving = {}, int copies = 2);
 
  private:
   SliceId slice_ = 0;

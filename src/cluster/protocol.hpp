@@ -121,7 +121,8 @@ struct ListSegments : PeerRequest<66> {
     SliceId oldest = 0;            // that it holds of any stream, or kNoSlice; 0 from releases that do not say
     std::vector<wire::Late> late;  // as in Poll
     WindowId handed_over = 0;      // Health::doomed if it hands over: two that do must not count on each other
-    MSGPACK_DEFINE(boot, slices, intact, evicted_through, oldest, late, handed_over)
+    bool filling = false;          // more copies would soon make it evict
+    MSGPACK_DEFINE(boot, slices, intact, evicted_through, oldest, late, handed_over, filling)
   };
 };
 

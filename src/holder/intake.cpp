@@ -346,6 +346,7 @@ wire::Task<cluster::ListSegments::Reply> Intake::survey(cluster::ListSegments re
                                      .evicted_through = usage.evicted_through,
                                      .oldest = usage.oldest != 0 ? usage.oldest : store::SegmentStore::kNoSlice};
   if (const cluster::Health& own = context_.roll.own_health(); own.hands_over) reply.handed_over = *own.doomed;
+  reply.filling = usage.bytes > usage.usable_bytes / 3 * 2;
   if (request.fence) reply.late = streams_[request.stream].late_for(request.window);
   for (int i = 0; i < kSlicesPerWindow; ++i) {
     const auto listing = store_.list(request.stream, first_slice(request.window) + i);

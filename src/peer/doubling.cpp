@@ -75,7 +75,7 @@ wire::Task<Doubling> double_window(cluster::Context& context, cluster::Manifest 
   if (staying < 2) co_return Doubling::failed;
   if (targets.empty()) co_return Doubling::aged_out;
   const auto hands_over = [&](const wire::Address& peer) { return handing_over.contains(peer); };
-  if (std::ssize(targets) - std::ranges::count_if(targets, hands_over) >= 2) {
+  if (std::ssize(targets) - std::ranges::count_if(targets, hands_over) >= terms.copies) {
     std::erase_if(targets, hands_over);
     leaving.merge(handing_over);
   }
@@ -83,11 +83,14 @@ wire::Task<Doubling> double_window(cluster::Context& context, cluster::Manifest 
     // Peers that drain together choose alike. Those that keep events the longest come first.
     std::vector<wire::Address> order = targets;
     std::ranges::rotate(order, order.begin() + slice % std::ssize(order));
-    std::ranges::stable_sort(order, {}, [&](const wire::Address& peer) { return listings->at(peer).evicted_through; });
+    std::ranges::stable_sort(order, {}, [&](const wire::Address& peer) {
+      const cluster::ListSegments::Reply& its = listings->at(peer);
+      return std::max(its.evicted_through, its.filling ? its.oldest : 0);
+    });
     const cluster::SliceManifest wanted = manifest.slice(slice);
     Stock stock(slice, *listings);
     stock.keep_only(wanted.keys);
-    const Stock::Doubled doubled = co_await stock.double_up(context, manifest.stream, order, leaving);
+    const Stock::Doubled doubled = co_await stock.double_up(context, manifest.stream, order, leaving, terms.copies);
     // A segment that nobody listed may have its only copy on a peer that is away.
     if (needed && stock.entries().size() < wanted.keys.size()) co_return false;
     co_return doubled == Stock::Doubled::yes || (order.size() == 1 && stock.doubled_or_on(order.front(), leaving));

@@ -11,6 +11,7 @@ struct DoublingTerms {
   bool needed = false;        // by a report to come, so every segment must be found, and every peer must take it
   bool staying_only = false;  // a draining peer's copy does not count
   wire::Address handing_over;  // nor does this peer's
+  int copies = 2;
 };
 
 // Sees that each of its segments that any live peer has is on two, of those that would keep it.

@@ -4,7 +4,6 @@
 
 #include "assembler/stock.hpp"
 #include "peer/disks.hpp"
-#include "peer/doubling.hpp"
 
 namespace holdup::peer {
 namespace {
@@ -39,15 +38,32 @@ Handover::Edge Handover::edge_of_older(const wire::Address& peer) const {
 
 // Peers with like budgets evict the same windows at about the same time, and are not each other's heirs. Once it
 // has begun it goes on for a smaller difference, so as not to start over with each log.
-bool Handover::has_heirs(const wire::Address& peer, const Edge& its, bool had) const {
-  const Disks staying = live_disks(context_, true);
-  const WindowId bound = had ? its.doomed : std::max(its.evicted, its.oldest);
-  const auto outlasts = [&](const LiveDisk& disk) {
-    const cluster::Health theirs = *context_.roll.health(disk.peer);
-    const WindowId doomed = theirs.doomed ? *theirs.doomed : edge_of_older(disk.peer).doomed;
-    return disk.peer != peer && (theirs.disk_full || doomed < bound);  // a full disk is waited out
-  };
-  return its.doomed != 0 && peers_of(staying).contains(peer) && std::ranges::count_if(staying, outlasts) >= 2;
+bool Handover::has_heirs(const Estate& estate, const Edge& its) const {
+  const WindowId bound = estate.has_heirs ? its.doomed : std::max(its.evicted, its.oldest);
+  bool staying = false;
+  int outlasting = 0, silent = 0;
+  for (const auto& [peer, record] : context_.ledger().peers) {
+    if (record->duty != cluster::Duty::active) continue;
+    const auto theirs = context_.roll.health(peer);
+    if (peer == estate.owner) {
+      staying = true;
+    } else if (!theirs) {
+      ++silent;
+    } else if (theirs->disk_full || theirs->doomed.value_or(edge_of_older(peer).doomed) < bound) {
+      ++outlasting;  // a full disk is waited out
+    }
+  }
+  return its.doomed != 0 && staying && outlasting >= 1 && outlasting + silent >= 2;
+}
+
+bool Handover::review(Estate& estate, const Edge& its, WindowId copied) const {
+  estate.has_heirs = has_heirs(estate, its);
+  const WindowId doomed = estate.has_heirs ? its.doomed : 0;
+  // Repair counts on the owner for what it does not hand over, and may copy to it before it hears that it does.
+  const WindowId relied_on_after = std::min(doomed, copied - 1);
+  estate.doubling.direct(doomed, gone_everywhere(), relied_on_after);
+  estate.rescue.direct(doomed, std::max(estate.doubling.settled(), its.oldest - 1), relied_on_after);
+  return estate.has_heirs && estate.doubling.settled() < its.evicted;
 }
 
 WindowId Handover::gone_everywhere() const {
@@ -67,9 +83,8 @@ wire::Task<> Handover::keep_reviewing() {
     const Edge own = edge(window_of(usage.evicted_through), window_of(usage.oldest), window_of(store_.doomed_through()));
     health.doomed = own.doomed;
     health.oldest = own.oldest;
-    health.hands_over = has_heirs(context_.self.peer, own, health.hands_over);
-    own_.review(own, health.hands_over, window_of(store_.take_oldest_copied()), gone_everywhere());
-    health.evicted_too_soon = own_.evicted_too_soon();
+    health.evicted_too_soon = review(own_, own, window_of(store_.take_oldest_copied()));
+    health.hands_over = own_.has_heirs;
     review_wards();
     co_await wire::sleep(context_.loop, kHandoverCheckEvery);
   }
@@ -85,10 +100,8 @@ void Handover::review_wards() {
   if (!guardian) return;
   for (const auto& [peer, evicted] : evicted_by_older_) {
     Estate& estate = of_older_.try_emplace(peer, context_, peer).first->second;
-    const Edge its = edge_of_older(peer);
-    estate.review(its, has_heirs(peer, its, estate.has_heirs()), kNoWindow, gone_everywhere());
-    if (estate.has_heirs()) health.wards.insert(peer);
-    health.evicted_too_soon |= estate.evicted_too_soon();
+    health.evicted_too_soon |= review(estate, edge_of_older(peer), kNoWindow);
+    if (estate.has_heirs) health.wards.insert(peer);
   }
 }
 
@@ -105,36 +118,34 @@ wire::Task<> Handover::keep_asking_older_peers() {
   }
 }
 
-Handover::Estate::Estate(cluster::Context& context, wire::Address owner) : context_(context), owner_(std::move(owner)) {
+Handover::Walk::Walk(cluster::Context& context, wire::Address owner, int copies)
+    : context_(context), terms_{.handing_over = std::move(owner), .copies = copies} {
   scope_.spawn(keep_handing_over());
 }
 
-void Handover::Estate::review(const Edge& edge, bool has_heirs, WindowId copied, WindowId gone) {
-  edge_ = edge;
-  has_heirs_ = has_heirs;
-  // Repair counts on the owner for what it does not hand over, and may copy to it before it hears that it does.
-  const WindowId relied_on_after = has_heirs ? std::min(edge.doomed, copied - 1) : 0;
+void Handover::Walk::direct(WindowId doomed, WindowId skipped, WindowId relied_on_after) {
+  doomed_ = doomed;
   if (relied_on_after < std::max(settled_, aim_)) start_after(std::min(settled_, relied_on_after));
-  settled_ = std::max(settled_, gone);
+  settled_ = std::max(settled_, skipped);
 }
 
-void Handover::Estate::start_after(WindowId window) {
+void Handover::Walk::start_after(WindowId window) {
   settled_ = window;
   aim_ = 0;
   next_.clear();
 }
 
-wire::Task<> Handover::Estate::keep_handing_over() {
+wire::Task<> Handover::Walk::keep_handing_over() {
   for (;;) {
     co_await wire::sleep(context_.loop, kHandoverCheckEvery);
-    if (!has_heirs_ || edge_.doomed <= settled_) continue;
-    aim_ = edge_.doomed;
+    if (doomed_ <= settled_) continue;
+    aim_ = doomed_;
     const bool done = co_await hand_over();
     if (done && aim_ != 0) start_after(aim_);
   }
 }
 
-wire::Task<bool> Handover::Estate::hand_over() {
+wire::Task<bool> Handover::Walk::hand_over() {
   const auto catalog = co_await cluster::list_reports(context_, peers_of(live_disks(context_)));
   if (!catalog) co_return false;
   std::vector<wire::Task<bool>> jobs;
@@ -143,7 +154,7 @@ wire::Task<bool> Handover::Estate::hand_over() {
   co_return std::ranges::count(done, false) == 0;
 }
 
-wire::Task<bool> Handover::Estate::hand_over(std::string job, std::set<cluster::Holding> holdings) {
+wire::Task<bool> Handover::Walk::hand_over(std::string job, std::set<cluster::Holding> holdings) {
   WindowId next = std::max({settled_ + 1, holdings.begin()->first, next_.contains(job) ? next_.at(job) : 0});
   while (next <= aim_) {
     const Nanos began = context_.loop.now();
@@ -151,8 +162,7 @@ wire::Task<bool> Handover::Estate::hand_over(std::string job, std::set<cluster::
     if (!found) co_return false;
     if (found->empty() || found->front().window > aim_) break;
     const auto manifest = unpack<cluster::Manifest>(found->front().manifest);
-    const DoublingTerms terms{.handing_over = owner_};
-    const Doubling outcome = co_await double_window(context_, manifest, terms);
+    const Doubling outcome = co_await double_window(context_, manifest, terms_);
     if (outcome == Doubling::failed || aim_ == 0) co_return false;
     next_[job] = next = found->front().window + 1;
     co_await wire::sleep(context_.loop, context_.rest_after(context_.loop.now() - began));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/keepers.hpp"
+#include "peer/doubling.hpp"
 #include "store/segment_store.hpp"
 
 namespace holdup::peer {
@@ -19,15 +20,14 @@ class Handover {
     WindowId oldest = 0;   // that it has; 0 if there is none
     WindowId doomed = 0;   // the windows through this one are evicted, or soon will be; 0 while it has room
   };
-  // Copies the windows of one peer, oldest first, so that they do not rest on it.
-  class Estate {
+  // Goes through the windows that one peer is about to evict, oldest first, and has so many other peers keep each.
+  class Walk {
    public:
-    Estate(cluster::Context& context, wire::Address owner);
+    Walk(cluster::Context& context, wire::Address owner, int copies);
 
-    // `copied` is the oldest window of which the owner has taken a copy since the last review.
-    void review(const Edge& edge, bool has_heirs, WindowId copied, WindowId gone);
-    bool has_heirs() const { return has_heirs_; }
-    bool evicted_too_soon() const { return has_heirs_ && settled_ < edge_.evicted; }
+    // It is to reach `doomed`, need not go through `skipped`, and goes back to what follows `relied_on_after`.
+    void direct(WindowId doomed, WindowId skipped, WindowId relied_on_after);
+    WindowId settled() const { return settled_; }
 
    private:
     void start_after(WindowId window);
@@ -36,18 +36,28 @@ class Handover {
     wire::Task<bool> hand_over(std::string job, std::set<cluster::Holding> holdings);
 
     cluster::Context& context_;
-    const wire::Address owner_;
-    Edge edge_;
-    bool has_heirs_ = false;
+    const DoublingTerms terms_;
+    WindowId doomed_ = 0;
     WindowId settled_ = 0;                  // no copy of a window up to this one rests on the owner
     WindowId aim_ = 0;                      // the last window of the round that is under way; 0 calls that off
     std::map<std::string, WindowId> next_;  // where each job has got to in it
     wire::Scope scope_;
   };
+  struct Estate {
+    Estate(cluster::Context& context, const wire::Address& peer)
+        : owner(peer), doubling(context, peer, 2), rescue(context, peer, 1) {}
+
+    const wire::Address owner;
+    // The first may wait for an heir. Eviction does not, and the owner's copy may be the last.
+    Walk doubling, rescue;
+    bool has_heirs = false;
+  };
 
   Edge edge(WindowId evicted, WindowId oldest, WindowId doomed) const;
   Edge edge_of_older(const wire::Address& peer) const;
-  bool has_heirs(const wire::Address& peer, const Edge& its, bool had) const;
+  bool has_heirs(const Estate& estate, const Edge& its) const;
+  // `copied` is the oldest window of which the owner has lately taken a copy. Returns whether it has evicted too soon.
+  bool review(Estate& estate, const Edge& its, WindowId copied) const;
   // The last window that no live peer has any events of, nor of an earlier one.
   WindowId gone_everywhere() const;
   wire::Task<> keep_reviewing();
