@@ -60,7 +60,8 @@ bool Stock::doubled_or_on(const wire::Address& peer, const std::set<wire::Addres
 }
 
 wire::Task<Stock::Doubled> Stock::double_up(cluster::Context& context, StreamId stream,
-                                            std::vector<wire::Address> targets, std::set<wire::Address> leaving, int copies) {
+                                            std::vector<wire::Address> targets, std::set<wire::Address> leaving,
+                                            int copies) {
   Doubled failure = Doubled::no_room;
   for (const bool patient : {false, true}) {
     failure = Doubled::no_room;
@@ -80,7 +81,8 @@ wire::Task<Stock::Doubled> Stock::double_up(cluster::Context& context, StreamId 
       }
     }
   }
-  co_return std::ranges::any_of(entries_, [&](const auto& entry) { return short_of_copies(entry.second, leaving, copies); })
+  co_return std::ranges::any_of(entries_,
+                                [&](const auto& entry) { return short_of_copies(entry.second, leaving, copies); })
       ? failure
       : Doubled::yes;
 }

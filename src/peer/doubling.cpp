@@ -14,8 +14,8 @@ using assembler::Stock;
 constexpr std::uint64_t kSmallWindowEvents = 1'000'000;
 
 bool is_ward(const cluster::Context& context, const wire::Address& peer) {
-  return std::ranges::any_of(live_disks(context),
-                             [&](const LiveDisk& disk) { return context.roll.health(disk.peer)->wards.contains(peer); });
+  return std::ranges::any_of(
+      live_disks(context), [&](const LiveDisk& disk) { return context.roll.health(disk.peer)->wards.contains(peer); });
 }
 
 }  // namespace
@@ -44,10 +44,19 @@ wire::Task<std::optional<std::vector<store::Published>>> find_report(cluster::Co
   co_return std::vector<store::Published>();
 }
 
+std::set<wire::Address> peers_to_ask(const cluster::Context& context, const DoublingTerms& terms) {
+  std::set<wire::Address> peers = peers_of(live_disks(context));
+  std::erase_if(peers, [&](const wire::Address& peer) {
+    return terms.rescue && peer != terms.handing_over && !context.roll.responsive(peer);
+  });
+  return peers;
+}
+
 wire::Task<Doubling> double_window(cluster::Context& context, cluster::Manifest manifest, DoublingTerms terms) {
   const WindowId window = manifest.spec.window;
   const bool needed = terms.needed;
-  const auto listings = co_await assembler::take_stock(context, peers_of(live_disks(context)), manifest.stream, window);
+  const int wanted_copies = terms.rescue ? 1 : 2;
+  const auto listings = co_await assembler::take_stock(context, peers_to_ask(context, terms), manifest.stream, window);
   if (!listings) co_return Doubling::failed;
   const auto holds_only_later = [&](const auto& listing) {
     return window < window_of(listing.second.oldest != 0 ? listing.second.oldest : listing.second.evicted_through);
@@ -75,7 +84,7 @@ wire::Task<Doubling> double_window(cluster::Context& context, cluster::Manifest 
   if (staying < 2) co_return Doubling::failed;
   if (targets.empty()) co_return Doubling::aged_out;
   const auto hands_over = [&](const wire::Address& peer) { return handing_over.contains(peer); };
-  if (std::ssize(targets) - std::ranges::count_if(targets, hands_over) >= terms.copies) {
+  if (std::ssize(targets) - std::ranges::count_if(targets, hands_over) >= wanted_copies) {
     std::erase_if(targets, hands_over);
     leaving.merge(handing_over);
   }
@@ -90,7 +99,7 @@ wire::Task<Doubling> double_window(cluster::Context& context, cluster::Manifest 
     const cluster::SliceManifest wanted = manifest.slice(slice);
     Stock stock(slice, *listings);
     stock.keep_only(wanted.keys);
-    const Stock::Doubled doubled = co_await stock.double_up(context, manifest.stream, order, leaving, terms.copies);
+    const Stock::Doubled doubled = co_await stock.double_up(context, manifest.stream, order, leaving, wanted_copies);
     // A segment that nobody listed may have its only copy on a peer that is away.
     if (needed && stock.entries().size() < wanted.keys.size()) co_return false;
     co_return doubled == Stock::Doubled::yes || (order.size() == 1 && stock.doubled_or_on(order.front(), leaving));

@@ -8,11 +8,13 @@ namespace holdup::peer {
 enum class Doubling { doubled, aged_out, failed };
 
 struct DoublingTerms {
-  bool needed = false;        // by a report to come, so every segment must be found, and every peer must take it
-  bool staying_only = false;  // a draining peer's copy does not count
+  bool needed = false;         // by a report to come, so every segment must be found, and every peer must take it
+  bool staying_only = false;   // a draining peer's copy does not count
   wire::Address handing_over;  // nor does this peer's
-  int copies = 2;
+  bool rescue = false;         // one copy is enough, and only the peers that answer promptly are asked
 };
+
+std::set<wire::Address> peers_to_ask(const cluster::Context& context, const DoublingTerms& terms);
 
 // Sees that each of its segments that any live peer has is on two, of those that would keep it.
 wire::Task<Doubling> double_window(cluster::Context& context, cluster::Manifest manifest, DoublingTerms terms);

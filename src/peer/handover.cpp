@@ -80,7 +80,8 @@ wire::Task<> Handover::keep_reviewing() {
   cluster::Health& health = context_.roll.own_health();
   for (;;) {
     const store::SegmentStore::Usage usage = store_.usage();
-    const Edge own = edge(window_of(usage.evicted_through), window_of(usage.oldest), window_of(store_.doomed_through()));
+    const Edge own =
+        edge(window_of(usage.evicted_through), window_of(usage.oldest), window_of(store_.doomed_through()));
     health.doomed = own.doomed;
     health.oldest = own.oldest;
     health.evicted_too_soon = review(own_, own, window_of(store_.take_oldest_copied()));
@@ -118,15 +119,18 @@ wire::Task<> Handover::keep_asking_older_peers() {
   }
 }
 
-Handover::Walk::Walk(cluster::Context& context, wire::Address owner, int copies)
-    : context_(context), terms_{.handing_over = std::move(owner), .copies = copies} {
-  scope_.spawn(keep_handing_over());
-}
+Handover::Walk::Walk(cluster::Context& context, DoublingTerms terms) : context_(context), terms_(std::move(terms)) {}
 
 void Handover::Walk::direct(WindowId doomed, WindowId skipped, WindowId relied_on_after) {
-  doomed_ = doomed;
   if (relied_on_after < std::max(settled_, aim_)) start_after(std::min(settled_, relied_on_after));
   settled_ = std::max(settled_, skipped);
+  // A round that waits for a peer which is no longer asked is begun again.
+  std::set<wire::Address> peers = peers_to_ask(context_, terms_);
+  if (doomed <= settled_ || (!asked_.empty() && std::ranges::includes(peers, asked_))) return;
+  round_.emplace();
+  asked_ = std::move(peers);
+  aim_ = doomed;
+  round_->spawn(play_round());
 }
 
 void Handover::Walk::start_after(WindowId window) {
@@ -135,18 +139,14 @@ void Handover::Walk::start_after(WindowId window) {
   next_.clear();
 }
 
-wire::Task<> Handover::Walk::keep_handing_over() {
-  for (;;) {
-    co_await wire::sleep(context_.loop, kHandoverCheckEvery);
-    if (doomed_ <= settled_) continue;
-    aim_ = doomed_;
-    const bool done = co_await hand_over();
-    if (done && aim_ != 0) start_after(aim_);
-  }
+wire::Task<> Handover::Walk::play_round() {
+  const bool done = co_await hand_over();
+  if (done && aim_ != 0) start_after(std::max(settled_, aim_));
+  asked_.clear();
 }
 
 wire::Task<bool> Handover::Walk::hand_over() {
-  const auto catalog = co_await cluster::list_reports(context_, peers_of(live_disks(context_)));
+  const auto catalog = co_await cluster::list_reports(context_, asked_);
   if (!catalog) co_return false;
   std::vector<wire::Task<bool>> jobs;
   for (const auto& [job, holdings] : *catalog) jobs.push_back(hand_over(job, holdings));

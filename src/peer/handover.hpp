@@ -20,10 +20,10 @@ class Handover {
     WindowId oldest = 0;   // that it has; 0 if there is none
     WindowId doomed = 0;   // the windows through this one are evicted, or soon will be; 0 while it has room
   };
-  // Goes through the windows that one peer is about to evict, oldest first, and has so many other peers keep each.
+  // Goes through the windows that one peer is about to evict, oldest first, and has other peers keep each.
   class Walk {
    public:
-    Walk(cluster::Context& context, wire::Address owner, int copies);
+    Walk(cluster::Context& context, DoublingTerms terms);
 
     // It is to reach `doomed`, need not go through `skipped`, and goes back to what follows `relied_on_after`.
     void direct(WindowId doomed, WindowId skipped, WindowId relied_on_after);
@@ -31,21 +31,23 @@ class Handover {
 
    private:
     void start_after(WindowId window);
-    wire::Task<> keep_handing_over();
+    wire::Task<> play_round();
     wire::Task<bool> hand_over();
     wire::Task<bool> hand_over(std::string job, std::set<cluster::Holding> holdings);
 
     cluster::Context& context_;
     const DoublingTerms terms_;
-    WindowId doomed_ = 0;
+    std::set<wire::Address> asked_;         // by the round that is under way, if one is
     WindowId settled_ = 0;                  // no copy of a window up to this one rests on the owner
     WindowId aim_ = 0;                      // the last window of the round that is under way; 0 calls that off
     std::map<std::string, WindowId> next_;  // where each job has got to in it
-    wire::Scope scope_;
+    std::optional<wire::Scope> round_;
   };
   struct Estate {
     Estate(cluster::Context& context, const wire::Address& peer)
-        : owner(peer), doubling(context, peer, 2), rescue(context, peer, 1) {}
+        : owner(peer),
+          doubling(context, {.handing_over = peer}),
+          rescue(context, {.handing_over = peer, .rescue = true}) {}
 
     const wire::Address owner;
     // The first may wait for an heir. Eviction does not, and the owner's copy may be the last.

@@ -131,8 +131,8 @@ def test_all_that_format_2_stored_outlives_an_upgrade_and_a_lost_disk(tmp_path: 
         assert stored(cluster.peers[0]) == before
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a peer hands nothing over to one of an older release")
-def test_healthy_beside_an_older_peer_means_two_copies_of_what_a_small_peer_evicts(tmp_path: Path) -> None:
+@pytest.mark.parametrize("older", ["heir", "small"])
+def test_healthy_beside_an_older_peer_means_two_copies_of_what_a_small_peer_evicts(tmp_path: Path, older: str) -> None:
     def wait_healthy() -> None:
         wait_for(lambda: cluster.run("status").stdout.startswith("Healthy"), "Healthy")
 
@@ -144,10 +144,10 @@ def test_healthy_beside_an_older_peer_means_two_copies_of_what_a_small_peer_evic
         return cluster.peers[0].get(job_path("j", f"bundle?from={began}&to={began + 3}")).status
 
     with Cluster(tmp_path / "cluster", binary=release_of_format(2)) as cluster:
-        small, lost = cluster.peers[1:]
+        heir, small, lost = cluster.peers
         small.argv.append("--segment-bytes=12MB")
-        for peer in (small, lost):
-            switch(peer, BINARY)
+        for peer in (heir, small, lost):
+            switch(peer, release_of_format(2) if peer is {"heir": heir, "small": small}[older] else BINARY)
             peer.wait_ready()
         wait_healthy()
         job = cluster.start("synth", "--job=j", "--virtual", "--workers=4", "--rate=100000")

@@ -137,7 +137,8 @@ void Census::check_reports(const Machine& machine, bool may_lag) const {
   for (const Job& job : cluster_.jobs) {
     const auto held = machine.boot()->reports.range(job.name).value_or(store::ReportStore::Range{});
     for (const auto& [window, report] : cluster_.oracle.reports(job.name)) {
-      const Nanos within = &machine == slowed && window > held.last && held.last != 0 ? kSavedOnASlowDiskWithin : kSavedWithin;
+      const Nanos within =
+          &machine == slowed && window > held.last && held.last != 0 ? kSavedOnASlowDiskWithin : kSavedWithin;
       if ((window < held.first || (current && window > held.last)) &&
           report.published_at + within < cluster_.stage.world.now())
         break_promise(fmt::format("Healthy or drained, while {} has only the reports of windows {} to {}",

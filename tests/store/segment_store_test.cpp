@@ -157,6 +157,22 @@ TEST_F(Segments, RepairOfOldWindowsLeavesRoomForFreshSegments) {
   store.emplace(disk, 4 * kBudget);
   EXPECT_TRUE(holds(*store, item(10'000, 0)) && holds(*store, item(10'063, 0)) && holds(*store, item(1000, 11)));
   EXPECT_FALSE(holds(*store, item(937, 11))) << "an older copy took a newer one's place";
+  // These copies and the fresh segments, at a block for each append, are seven eighths of the budget.
+  for (SliceId slice = 969; slice <= 1000; ++slice) EXPECT_EQ(store->list(kStream, slice).headers.size(), 12);
+  for (SliceId slice = 10'000; slice < 10'064; ++slice) EXPECT_TRUE(holds(*store, item(slice, 0)));
+}
+
+TEST_F(Segments, CopiesOfUnlikeAgeThatComeInTurnAreEvictedByAge) {
+  store.emplace(disk, 8 * kBudget);
+  store->protect({{kStream, 10'000}});
+  for (SliceId round = 0; round < 100; ++round) {
+    for (const SliceId slice : {100 + round, 1000 - round})
+      ASSERT_EQ(store->append(std::array{item(slice, 0)}, SegmentStore::Origin::copy), Appended::synced);
+  }
+  for (SliceId fresh = 10'000; store->usage().evicted_through < 190; ++fresh) {
+    ASSERT_EQ(append(fresh), Appended::synced);
+    ASSERT_LT(store->usage().evicted_through, 900);
+  }
 }
 
 TEST_F(Segments, EvictsTheOldestEventsWhateverTheOrderOfWriting) {
