@@ -1,5 +1,8 @@
 #!/usr/bin/env python3
-"""Runs four healthy Flink jobs side by side, then gives each a straggler. It prints one JSON object a job and phase."""
+"""Runs four healthy Flink jobs side by side, then gives each a straggler. It prints one JSON object a job and phase.
+
+It exits with 1 if a restart was advised, an alert would have paged, or a straggler was not named within ten seconds.
+"""
 
 import argparse
 import json
@@ -7,13 +10,12 @@ import subprocess
 import sys
 import tempfile
 import time
-from collections import Counter
 from pathlib import Path
 
 sys.path[:0] = [str(Path(__file__).resolve().parents[2] / directory) for directory in ("tests/e2e", "adapters/flink")]
 from local_cluster import ROOT, Cluster  # noqa: E402
 from local_flink import Flink  # noqa: E402
-from watch import HEALTHY, Watch  # noqa: E402
+from watch import HEALTHY, Pager, Watch, soak_passes  # noqa: E402
 
 FAULT_S = 25
 # Each job's class, a word from the name of the vertex that can be slowed, and its arguments.
@@ -25,15 +27,15 @@ JOBS = {
 }
 
 
-def soak(cluster: Cluster, flink: Flink, minutes: float, directory: Path) -> None:
-    watches, stragglers = {}, {}
+def soak(cluster: Cluster, flink: Flink, minutes: float, directory: Path) -> bool:
+    watches, stragglers, pager = {}, {}, Pager(cluster)
     for name, (main, word, *arguments) in JOBS.items():
         watches[name] = Watch(cluster, name)
         watches[name].phase("healthy", HEALTHY)
         vertices = flink.vertices(flink.submit(name, main, flink.faults, *arguments))
         (stragglers[name],) = [f"{vertex['name']} (2/4)" for vertex in vertices if word in vertex["name"]]
     time.sleep(60 * minutes)
-    onset = time.time()
+    most_harmed_s, passed = dict(pager.most_harmed_s), True
     flink.set_faults(slow_subtask=1)
     for name, watch in watches.items():
         watch.phase("straggler", {"kind": "slow_worker", "name": stragglers[name]})
@@ -42,12 +44,12 @@ def soak(cluster: Cluster, flink: Flink, minutes: float, directory: Path) -> Non
         watch.phase("over", HEALTHY)
     for name, watch in watches.items():
         healthy, straggler, _ = watch.grades()
-        before = [report for report in cluster.reports(name, 0) if report["window"] + 1 <= onset]
-        healthy["health"] = Counter(report["health"]["state"] for report in before)
-        healthy["restart_helps"] = sum(report["verdict"].get("restart_helps", False) for report in before)
+        healthy["most_harmed_s"] = most_harmed_s[name]
+        passed &= soak_passes(healthy, straggler)
         for grade in healthy, straggler:
             print(json.dumps({"job": name} | grade), flush=True)
         cluster.run("export", "--job", name, "--format", "bundle", "--out", directory / f"{name}.bundle")
+    return passed
 
 
 def main() -> None:
@@ -60,7 +62,7 @@ def main() -> None:
         directory = arguments.keep or Path(scratch)
         with Cluster(directory / "cluster") as cluster:
             with Flink(directory / "flink", cluster.address, {"taskmanager.numberOfTaskSlots": 8}) as flink:
-                soak(cluster, flink, arguments.minutes, directory)
+                sys.exit(not soak(cluster, flink, arguments.minutes, directory))
 
 
 if __name__ == "__main__":

@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import subprocess
 import threading
 import time
@@ -57,11 +58,36 @@ class Watch:
             "load_average": round(load),
             "generations": sorted({report["generation"] for _, report in seen}),
             "verdicts": dict(Counter(judged)),
+            "health": dict(Counter(report["health"]["state"] for _, report in seen)),
+            "restarts_advised": sum(report["verdict"].get("restart_helps", False) for _, report in seen),
             "first_right_s": delay([at for (at, _), result in zip(seen, judged) if result == "right"]),
             "lasting_right_s": delay([at for at, _ in seen[settled:]]),
             "first_complete_s": delay([at for at, report in seen if report["complete"]]),
             "wrong": [f"{report['window']}: {report['verdict']['text']}" for report in wrong[:4]],
         }
+
+
+class Pager:
+    """Keeps each job's highest `holdup_harmed_seconds`, on which the alert rules page."""
+
+    PAGES_AT_S = 60
+
+    def __init__(self, cluster: Cluster) -> None:
+        self.most_harmed_s: dict[str, int] = {}
+        threading.Thread(target=self._scrape, args=[cluster], daemon=True).start()
+
+    def _scrape(self, cluster: Cluster) -> None:
+        while True:
+            metrics = cluster.peers[0].get("/metrics").body.decode()
+            for job, seconds in re.findall(r'^holdup_harmed_seconds{job_name="(.*)"} (\d+)', metrics, re.MULTILINE):
+                self.most_harmed_s[job] = max(self.most_harmed_s.get(job, 0), int(seconds))
+            time.sleep(1)
+
+
+def soak_passes(healthy: Json, straggler: Json) -> bool:
+    """No restart was advised, nothing paged, and the straggler was named within ten seconds."""
+    named = straggler["first_right_s"] is not None and straggler["first_right_s"] <= 10
+    return named and healthy["restarts_advised"] == 0 and healthy["most_harmed_s"] < Pager.PAGES_AT_S
 
 
 def judge(report: Json, truth: Json) -> str:
