@@ -2,11 +2,13 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "analysis/script.hpp"
+#include "analysis/jobs.hpp"
+#include "analysis/open_bugs.hpp"
 
 namespace holdup::analysis {
 namespace {
 
+using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::Not;
 
@@ -109,6 +111,14 @@ TEST(NoBacklog, ASlowFetchGetsNoAllClear) {
   EXPECT_THAT(less["verdict"]["text"], HasSubstr("keeps up"));
 }
 
+TEST(NoBacklog, ASlowFetchThatHasBecomeUsualIsNotSaidToKeepUpWithItsInput) {
+  const Json verdict =
+      Reading{.fetch = Reading::from(ms(1), ms(30)), .tells_backlog = false}.play(60).back()["verdict"];
+  EXPECT_THAT(verdict["text"], Not(HasSubstr("keeps up with its input")));
+  EXPECT_THAT(verdict["advice"], HasSubstr("slow to fetch"));
+  EXPECT_OPEN_BUG(33, verdict["kind"], testing::Eq("slow_dependency"));
+}
+
 TEST(NoBacklog, AFetchThatHangsIsNotSaidToLackInput) {
   const Json verdict = Reading{.fetch = Reading::from(ms(1), ms(20'000))}.play(14).back()["verdict"];
   EXPECT_EQ(verdict["kind"], "starved");
@@ -126,6 +136,19 @@ TEST_P(Backlog, MoreInputThanTheJobCanTakeIsHarmEvenFromItsStart) {
 TEST_P(Backlog, ABurstThatIsWorkedOffIsNoLastingHarm) {
   const Json last = play({.gap = [](WorkerId, Nanos now) { return now / ms(4000) == 1 ? ms(5) : ms(10); }}).back();
   EXPECT_EQ(last["verdict"]["kind"], "none") << last["verdict"];
+}
+
+// The source takes all that has come every ten seconds, until it hangs after its batch at 60 s.
+TEST(Batches, ABacklogThatIsTakenAllAtOnceIsNoHarm) {
+  constexpr Nanos kEvery = ms(10'000), kLast = ms(60'000);
+  Script script =
+      jobs::Stream{.scorers = 1, .cost = [](WorkerId, Nanos) { return ms(500); }, .every = kEvery}.write(65);
+  for (Nanos now = ms(50); now < ms(95'000); now += ms(200))
+    script[0].vitals[now] = {.backlog = (now < kLast ? now % kEvery : now - kLast) / ms(100)};
+  const std::vector<Json> all = reports(script, 95);
+  EXPECT_THAT(jobs::answers(all, 20, 70), ElementsAre("fine none"));
+  EXPECT_THAT(all[58]["verdict"]["text"], HasSubstr("in batches"));
+  EXPECT_THAT(jobs::answers(all, 85), ElementsAre("stopped starved 0"));
 }
 
 }  // namespace

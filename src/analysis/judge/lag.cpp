@@ -37,11 +37,24 @@ Intake intake_of(const Case& now) {
 // counted, only time can show that, and sooner if the sources never rest.
 bool climbs(const Case& now, const Intake& intake, Climb& climb) {
   const int sources = static_cast<int>(intake.sources.size());
-  if (intake.backlog > climb.peak && sources == climb.sources) {
-    climb = {climb.start, intake.backlog, std::min(climb.peaks, kMostLessons) + 1, 0, sources};
-  } else if (++climb.since_peak > kRateSteps * now.span || intake.backlog <= climb.start || sources != climb.sources) {
-    climb = {.start = intake.backlog, .peak = intake.backlog, .sources = sources};
+  const bool taken = climb.unread && climb.peaks > 0 && intake.backlog < climb.peak &&
+                     intake.backlog <= climb.start + (climb.peak - climb.start) / climb.peaks;
+  if (taken) {
+    climb.batch = climb.peak;
+  } else if (intake.read > 0) {
+    climb.batch -= climb.batch / kLearning;
   }
+  climb.unread &= intake.read == 0;
+  if (intake.backlog > climb.peak && sources == climb.sources) {
+    climb.peak = intake.backlog;
+    climb.peaks = std::min(climb.peaks, kMostLessons) + 1;
+    climb.since_peak = 0;
+  } else if (++climb.since_peak > kRateSteps * now.span || intake.backlog <= climb.start || sources != climb.sources ||
+             taken) {
+    climb = {.start = intake.backlog, .peak = intake.backlog, .sources = sources, .batch = climb.batch};
+  }
+  // A job that has yet to begin may be waiting for its first batch.
+  if (climb.is_next_batch() || (climb.unread && now.before.lessons == 0 && climb.peaks < kMemory)) return false;
   const bool beyond_doubt =
       intake.read > 0 ? climb.peak - climb.start >= scale(intake.read, now.overdue(), kWindowLength)
                       : climb.peaks >= (intake.rests ? 2 * kTrustAfter : kRateSteps) * now.span || now.before.stopped;
@@ -55,7 +68,7 @@ std::optional<std::string> slow_fetch_of(const Case& now, WorkerId source) {
   const auto mostly = [&](Nanos time) { return of_window(time - time_stopped(worker, true).value_or(0)) >= kAlike; };
   if (const OpUse* use = worker.main_use(); use != nullptr && is_outside(now.seen.ops[use->op]) && mostly(use->busy))
     return now.seen.ops[use->op];
-  const bool open = worker.last().activity == segment::Activity::wait && worker.total(&WorkerSummary::events) == 0;
+  const bool open = worker.last().activity == segment::Activity::wait && now.seen.waiting_for(worker) >= kWindowLength;
   if (!open && !mostly(worker.total(&WorkerSummary::idle))) return std::nullopt;
   return join_op(split_op(now.seen.ops.at(worker.last().op)).op, kInput);
 }

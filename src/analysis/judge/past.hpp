@@ -150,9 +150,12 @@ struct Climb {
   std::int64_t start = 0, peak = 0;
   int peaks = 0, since_peak = 0;  // windows
   int sources = 0;
+  bool unread = true;      // they have read none of it
+  std::int64_t batch = 0;  // the last backlog that they left unread, and then took all at once
 
   bool is_rising() const { return peaks > kRateSteps && since_peak == 0; }
-  MSGPACK_DEFINE(start, peak, peaks, since_peak, sources)
+  bool is_next_batch() const { return unread && peak <= times(batch, kOverdue); }
+  MSGPACK_DEFINE(start, peak, peaks, since_peak, sources, unread, batch)
 };
 
 // How long the slowest worker takes to store its part of a checkpoint.

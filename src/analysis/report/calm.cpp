@@ -8,15 +8,15 @@
 namespace holdup::analysis {
 namespace {
 
-// A source reads far less than it did, and tells no backlog.
-bool may_fetch_slowly(const Case& now) {
+// A source that tells no backlog looks the same whether it has little to read or is slow to fetch it.
+std::vector<WorkerId> sources_without_backlog(const Case& now) {
+  std::vector<WorkerId> sources;
   for (WorkerId id = 0; id < now.members.size(); ++id) {
     const Member& member = now.members[id];
-    const WorkerFacts& worker = now.seen.workers[id];
-    const bool reads_less = times(records_read(worker), kGross * kOne) <= member.usual_records;
-    if (member.source && !member.receives && member.is_live() && !worker.vitals.backlog && reads_less) return true;
+    if (member.source && !member.receives && member.is_live() && !now.seen.workers[id].vitals.backlog)
+      sources.push_back(id);
   }
-  return false;
+  return sources;
 }
 
 std::ptrdiff_t count_missing(const Case& now) {
@@ -99,7 +99,7 @@ Words describe_calm(const Case& now, const Verdict& verdict) {
     return {fmt::format("{} Nothing is known to be the cause yet.{}", describe_symptom(verdict), caveat),
             "Wait for the next report before you act."};
   }
-  if (verdict.next.climb.is_rising()) {
+  if (verdict.next.climb.is_rising() && !verdict.next.climb.is_next_batch()) {
     return {"The job's backlog is growing, and it is too soon to say whether that will last." + caveat,
             "Wait for the next report before you act."};
   }
@@ -111,11 +111,22 @@ Words describe_calm(const Case& now, const Verdict& verdict) {
     return {fmt::format("No one thing holds the job up: {}.", describe_limit(now)),
             "A restart will not help. To go faster it needs more workers or cheaper operators."};
   }
-  if (times(verdict.symptom.throughput.value_or(kOne), kGross) <= kOne && may_fetch_slowly(now)) {
+  if (verdict.next.climb.is_rising())
+    return {"The job reads its input in batches, and is waiting for the next.", "Leave it as it is."};
+  const std::vector<WorkerId> untold = sources_without_backlog(now);
+  const auto reads_less = [&](WorkerId id) {
+    return times(records_read(now.seen.workers[id]), kGross * kOne) <= now.members[id].usual_records;
+  };
+  if (times(verdict.symptom.throughput.value_or(kOne), kGross) <= kOne && std::ranges::any_of(untold, reads_less)) {
     return {fmt::format("No fault shows in the job, but its sources give less: throughput is {} of its usual.",
                         in_percent(*verdict.symptom.throughput)),
             "Check whether input is piling up. Sources that tell no backlog look the same whether they have less to "
             "read or are slow to fetch it."};
+  }
+  if (!untold.empty()) {
+    return {"Nothing holds the job up: it keeps up with what its sources give.",
+            "There is nothing to fix, unless input is piling up. Its sources tell no backlog, so one that is slow to "
+            "fetch would not show."};
   }
   return {"Nothing holds the job up: it keeps up with its input.", "There is nothing to fix."};
 }
