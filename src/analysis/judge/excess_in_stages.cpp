@@ -37,11 +37,11 @@ bool StageExcess::is_steady(const Stage& stage) const {
 }
 
 // How many times dearer the stage's work is than usual, or, if that is more, how much more of it there is for the job's
-// progress. A job that keeps up, or has halted, has more only if the stage is busier too.
+// progress. A job that waits for input, or has halted, has more only if the stage is busier too.
 Ratio StageExcess::factor_of(const Stage& stage, const Like& like, Nanos busy) const {
   const Ratio dearer = stage.lessons > 0 ? ratio(like.cost.typical, stage.usual_cost) : kOne;
   const Ratio growth = ratio(busy, stage.usual_busy + 1);
-  const bool by_progress = is_steady(stage) && (progress_ > kOne || (!now_.keeps_up && symptom_.halted.empty()));
+  const bool by_progress = is_steady(stage) && (progress_ > kOne || (now_.is_flat_out() && symptom_.halted.empty()));
   const Ratio more = by_progress ? ratio(growth, progress_ + 1) : growth;
   return std::max(dearer, more >= kMarked ? more : kOne);
 }
