@@ -315,9 +315,10 @@ void learn_crowding(const Case& now, Past& next) {
 bool restart_helps(const Finding& finding, int windows) {
   switch (finding.cause) {
     case Cause::cpu_contention:
-    case Cause::garbage_collection:
     case Cause::paused:
       return true;
+    case Cause::garbage_collection:
+      return finding.cause_part >= kLeastActive;  // a healthy heap takes a few percent too
     case Cause::slow_core:
       return windows >= kLasting;
     case Cause::unknown:

@@ -108,10 +108,12 @@ struct Track {
   Ratio first_excess = 0;                        // the most in the job's first steps
   int quiet = 0, usual_quiet = 0;                // windows since then, and between two such
   bool accused = false;
-  int age = 0;  // windows for which it has been, up to kLasting
+  int age = 0;        // windows for which it has been, up to kLasting
+  int borne_out = 0;  // windows that gave evidence, likewise
 
   const Finding& finding() const { return names.at(0).second; }
-  MSGPACK_DEFINE(names, evidence, doubt, cost, last_cost, slowness, first_excess, quiet, usual_quiet, accused, age)
+  MSGPACK_DEFINE(names, evidence, doubt, cost, last_cost, slowness, first_excess, quiet, usual_quiet, accused, age,
+                 borne_out)
 };
 
 struct RunnerUp {

@@ -75,6 +75,12 @@ void vote(const Case& now, const std::vector<const Finding*>& findings, Track& t
   if (track.names.size() > kNamesKept) track.names.resize(kNamesKept);
 }
 
+bool is_restless(const Case& now, const Finding& finding) {
+  const auto stage = now.before.stages.find(finding.op);
+  return now.span == 1 && finding.culprit.kind == Trouble::slow_worker && finding.evidence.measure == "ns_per_record" &&
+         stage != now.before.stages.end() && stage->second.unrest >= log_of(kNotable);
+}
+
 void weigh(const Case& now, const Symptom& symptom, const std::vector<const Finding*>& findings, Ratio noise,
            Track& track) {
   Finding sum = track.finding();
@@ -106,8 +112,9 @@ void weigh(const Case& now, const Symptom& symptom, const std::vector<const Find
       evidence = std::min<Ratio>(evidence, 0);
   }
   // In a new phase, runs that nothing counts may differ by design. Unless a vital sign says why, that has to last.
-  if (symptom.unsettled && !track.accused && sum.cause_part < kAllowance && sum.evidence.measure != "ns_per_record")
-    evidence = std::min(evidence, kOne / kRateSteps);
+  // So has a difference between instances that keep changing places, as when timers do work that no record counts.
+  const bool by_chance = (symptom.unsettled && sum.evidence.measure != "ns_per_record") || is_restless(now, sum);
+  if (by_chance && !track.accused && sum.cause_part < kAllowance) evidence = std::min(evidence, kOne / kRateSteps);
   // Losses strike only now and then, but the sender's count of them goes on.
   if (sum.cause == Cause::packet_loss && sum.culprit.in_network() &&
       now.seen.workers.at(sum.witness.first).vitals.retransmissions > 0 && track.quiet < kRateSteps)
@@ -115,6 +122,7 @@ void weigh(const Case& now, const Symptom& symptom, const std::vector<const Find
   // A gross pause speaks for more than its own window, and the gaps between pauses are no recovery.
   const bool fitful = sum.is_fitful() || sum.cause == Cause::paused;
   if (evidence > 0) {
+    track.borne_out = std::min(track.borne_out + 1, kLasting);
     if (track.evidence > 0 && fitful) track.usual_quiet = std::max(track.quiet, track.usual_quiet - 1);
     std::tie(track.last_cost, track.quiet) = std::pair(track.cost, 0);
   } else if (++track.quiet <= track.usual_quiet && track.accused) {

@@ -2,6 +2,8 @@
 
 #include <numeric>
 
+#include "analysis/window/fetches.hpp"
+
 namespace holdup::analysis {
 namespace {
 
@@ -92,6 +94,18 @@ bool is_as_busy_as_usual(const Case& now) {
   });
 }
 
+// What the sources read, times the usual; or 0 if they count no records.
+Ratio intake_of_sources(const Case& now) {
+  Ratio read = 0, usual = 0;
+  for (WorkerId id = 0; id < now.members.size(); ++id) {
+    const Member& member = now.members[id];
+    if (member.receives || !member.is_live() || !member.is_whole()) continue;
+    read += times(records_read(now.seen.workers[id]), kOne * kOne);
+    usual += member.usual_records;
+  }
+  return usual == 0 ? 0 : ratio(read, usual);
+}
+
 void measure_speed(const Case& now, JobPast& past, Symptom& symptom) {
   count_slices(
       now, [](const WorkerSummary& slice) { return slice.outputs; }, &Member::usual_outputs, past.outputs);
@@ -109,6 +123,9 @@ void measure_speed(const Case& now, JobPast& past, Symptom& symptom) {
   const std::int64_t all_busy = recent_mean(now, horizon, past.busy);
   const Change busy = all_busy < 0 ? Change() : against_past(now, symptom, "busy", all_busy).value_or(Change());
 
+  const Ratio intake = intake_of_sources(now);
+  const bool same_work = intake >= kFlatOut && busy.factor >= kFlatOut && is_as_busy_as_usual(now);
+
   Ratio slower = 0, rarer = 0, load = kOne;
   for (const auto& [name, slices] : {std::pair("messages", &past.messages), {"outputs", &past.outputs}}) {
     std::int64_t rate = recent_mean(now, horizon, *slices);
@@ -118,9 +135,12 @@ void measure_speed(const Case& now, JobPast& past, Symptom& symptom) {
       rate = std::max(rate, std::reduce(slices->end() - step, slices->end()) / (step + 1));
     }
     if (rate < 0 || (rate == 0 && !now.before.job.series.contains(name))) continue;
-    const auto change = against_past(now, symptom, name, rate);
-    const auto pace = against_past(now, symptom, name + std::string(" pace"), scale(at_work, kOne * kOne, rate + 1));
+    auto change = against_past(now, symptom, name, rate);
+    auto pace = against_past(now, symptom, name + std::string(" pace"), scale(at_work, kOne * kOne, rate + 1));
     if (!change || !pace) continue;
+    // Watermarks and buffers merge or not with the phase of their timers, though the same records go through.
+    if (same_work && change->factor < kFlatOut && change->factor >= kCollapsed)
+      change = pace = Change{.factor = std::min(intake, kOne)};
     symptom.throughput = std::min(symptom.throughput.value_or(kMaxAmount), change->factor);
     load = std::max(load, change->factor);
     // Less input leaves the sources idle, and the rest less busy.

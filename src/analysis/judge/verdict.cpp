@@ -190,7 +190,8 @@ void take_accused(Verdict& verdict) {
   verdict.cost = accused.front()->cost;
   verdict.fading = accused.front()->cost < kAllowance / 2;
   for (const Track* track : accused) {
-    const Finding& finding = track->finding();
+    Finding finding = track->finding();
+    finding.borne_out = track->borne_out;
     if (track != accused.front() && (track->doubt > 0 || finding.culprit.kind == Trouble::unexplained)) continue;
     if (verdict.findings.empty() || finding.culprit.kind == verdict.findings.front().culprit.kind) {
       verdict.findings.push_back(finding);

@@ -40,8 +40,8 @@ std::string treatment_of(const Case& now, const Finding& finding, int windows) {
       return fmt::format("Find what stops {}: the whole process stood still for {} of the time. Moving it may help.",
                          who, part);
     case Cause::garbage_collection:
-      return fmt::format(
-          "Check the heap of {}: its collector paused it for {} of the time. A restart helps for a while.", who, part);
+      return fmt::format("Check the heap of {}: its collector paused it for {} of the time. {}", who, part,
+                         restart ? "A restart helps for a while." : "That is too little for a restart to help.");
     case Cause::more_work:
       return fmt::format(
           "Look at how the work is divided: {} is on a core all that time, so it most likely has more to do. A "

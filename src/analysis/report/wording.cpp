@@ -1,4 +1,5 @@
 #include "analysis/report/wording.hpp"
+#include "analysis/judge/cause.hpp"
 
 #include "analysis/report/teller.hpp"
 
@@ -29,13 +30,18 @@ Words tell(const Teller& teller, const Finding& finding, std::span<const Hop> ch
 
 }  // namespace
 
+bool may_be_over(const Case& now, const Verdict& verdict, const Finding& finding) {
+  return &finding == verdict.findings.data() && verdict.fading && verdict.next.incident.windows > 2 && now.span == 1 &&
+         !verdict.symptom.is_slower();
+}
+
 Words describe(const Case& now, const Verdict& verdict, const Finding& finding, std::span<const Hop> chain) {
   Words words = tell({now, verdict, finding}, finding, chain);
-  const bool is_verdict = !verdict.findings.empty() && &finding == verdict.findings.data();
-  if (is_verdict && verdict.fading && verdict.next.incident.windows > 2 && now.span == 1 &&
-      !verdict.symptom.is_slower()) {
+  if (may_be_over(now, verdict, finding)) {
     words.text = "This may be over, since the latest window did not show it. " + words.text;
     words.advice = "Wait for the next report before you act.";
+  } else if (finding.may_pass() && restart_helps(finding, verdict.next.incident.windows)) {
+    words.advice = "This may pass by itself, so act only if it lasts. " + words.advice;
   }
   return words;
 }

@@ -10,6 +10,8 @@ struct Words {
   std::string text, advice;
 };
 
+// Whether it is the verdict, and the latest window did not show it.
+bool may_be_over(const Case& now, const Verdict& verdict, const Finding& finding);
 // `chain` ends at the finding, or is empty.
 Words describe(const Case& now, const Verdict& verdict, const Finding& finding, std::span<const Hop> chain = {});
 std::string describe_symptom(const Verdict& verdict);
