@@ -1,0 +1,58 @@
+// What a healthy job has now and then, and is no reason to restart anything.
+#include <gmock/gmock.h>
+
+#include "analysis/jobs.hpp"
+
+namespace holdup::analysis {
+namespace {
+
+using namespace jobs;
+using testing::Contains;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+// Rank 3's collector takes two thirds of its time for so long.
+std::vector<Json> with_collections(Nanos length) {
+  const auto collects = [=](Nanos now) { return now >= ms(8000) && now < ms(8000) + length; };
+  Script script =
+      computing([=](WorkerId id, Nanos now) { return id == 3 && collects(now) ? ms(30) : ms(10); }).write(20);
+  for (Nanos now = ms(8000); collects(now); now += kSliceLength) script[3].vitals[now] = {.runtime_pause_ns = ms(63)};
+  return reports(script, 20);
+}
+
+std::ptrdiff_t restarts_advised(std::span<const Json> all) {
+  return std::ranges::count_if(all, [](const Json& report) { return report["verdict"].value("restart_helps", false); });
+}
+
+TEST(Passing, TwoSecondsOfCollectionsAreNamedButNeedNoRestart) {
+  const std::vector<Json> all = with_collections(ms(2000));
+  EXPECT_THAT(answers(all, 0), Contains("slower slow_worker 3"));
+  EXPECT_THAT(all[9]["verdict"]["advice"], HasSubstr("only if it lasts"));
+  EXPECT_EQ(restarts_advised(all), 0);
+}
+
+TEST(Passing, ARestartIsAdvisedFromTheThirdSecondUntilTheFaultMayBeOver) {
+  const std::vector<Json> all = with_collections(ms(5900));
+  EXPECT_EQ(restarts_advised(std::span(all).subspan(10, 4)), 4);
+  EXPECT_THAT(all[14]["verdict"]["text"], HasSubstr("may be over"));
+  EXPECT_EQ(restarts_advised(all), 4);
+}
+
+// A source flushes a buffer every 100 ms. At first each holds a watermark, and later every third.
+TEST(Passing, FewerWatermarksAmongTheSameRecordsAreNoHarm) {
+  Script script(2);
+  for (Nanos now = 0; now < ms(30'000); now += ms(100)) {
+    script.run(0, now, "read", 100);
+    script.message(0, now + ms(1), 1, now + ms(1) + kHop);
+    script.wait(0, now + ms(1));
+    script.run(1, now + ms(1) + kHop, "score", 100);
+    if (now < ms(20'000) || now % ms(300) == 0) script.add(1, now + ms(10), Kind::output);
+    script.wait(1, now + ms(20));
+  }
+  const std::vector<Json> all = reports(script, 30);
+  EXPECT_THAT(answers(all, 0), ElementsAre("fine none"));
+  for (const Json& report : std::span(all).subspan(20)) EXPECT_GE(report["health"]["throughput"], 0.9);
+}
+
+}  // namespace
+}  // namespace holdup::analysis

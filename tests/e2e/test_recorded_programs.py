@@ -1,0 +1,37 @@
+"""Recordings of real programs that are easy to judge wrongly."""
+
+import functools
+import json
+import subprocess
+
+import pytest
+from local_cluster import BINARY, ROOT, Json
+from watch import ACCUSATIONS
+
+
+@functools.cache
+def verdicts_of(name: str) -> list[Json]:
+    """One for each second."""
+    (recording,) = (ROOT / "tests/data/traces" / name).glob("trace.*")
+    out = subprocess.run([BINARY, "analyze", recording, "--json"], capture_output=True, check=True, timeout=120).stdout
+    return [json.loads(line)["verdict"] for line in out.splitlines()]
+
+
+def test_fewer_watermarks_are_not_more_work_for_each() -> None:
+    """The healthy job SqlWindows, whose timers drift until half as many watermarks come out."""
+    assert {verdict["kind"] for verdict in verdicts_of("flink-sql-windows")} == {"none"}
+
+
+# An interval join in Flink SQL, flat out on three TaskManagers. Its timers do much of its work, which no record counts.
+# From the tenth second, 60% of one input have a key that matches nothing, and go to worker 15.
+def test_no_machine_is_accused_beside_a_hot_key_in_sql() -> None:
+    for verdict in verdicts_of("flink-sql-hot-key"):
+        assert verdict["kind"] not in ACCUSATIONS or (verdict["kind"], verdict["worker"]) == ("skew", 15), verdict
+        assert not verdict.get("restart_helps"), verdict
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 169: its records are cheap, and all are flat out")
+def test_a_hot_key_in_sql_is_named() -> None:
+    assert {(verdict["kind"], verdict.get("worker")) for verdict in verdicts_of("flink-sql-hot-key")[13:]} == {
+        ("skew", 15)
+    }
