@@ -69,6 +69,6 @@ export const causeOf = ({cause}) => cause && (CAUSES[cause] || capital(cause.rep
 export function restartAdvice({kind, cause, restart_helps: helps}) {
   if (helps) return "May help";
   if (kind === "restarting") return null;
-  return kind === "unexplained" || (kind === "slow_worker" && cause === "unknown") ? "Not known to help"
-    : "Will not help";
+  const mayPass = ["unknown", "cpu_contention", "paused", "garbage_collection"].includes(cause);
+  return kind === "unexplained" || (kind === "slow_worker" && mayPass) ? "Not known to help" : "Will not help";
 }

@@ -63,7 +63,9 @@ IncidentLog::Serial IncidentLog::add_finding(const Summary& report) {
       descriptions.erase(std::ranges::min_element(descriptions, {}, &Description::findings));
     same = descriptions.emplace(descriptions.end());
   }
-  if (same->findings++ == 0 || weight_of(report) > weight_of(same->peak)) same->peak = report;
+  // A restart is advised only once a fault has lasted, and its first report may be its worst.
+  const auto rank = [](const Summary& one) { return std::pair(one.restart_helps, weight_of(one)); };
+  if (same->findings++ == 0 || rank(report) > rank(same->peak)) same->peak = report;
   const Summary& peak = std::ranges::max_element(descriptions | std::views::reverse, {}, &Description::findings)->peak;
   if (peak.window != incident.peak.window) incident.peak = peak;
   return serial;

@@ -55,12 +55,13 @@ struct Summary {
   float excess = 0;
   std::int64_t lost_ms = -1;    // negative if it does not say
   std::vector<Summary> second;  // this report as its second finding sees it, if there is one
+  bool restart_helps = false;
 
   // Whether it has a finding that has not been so since the job began.
   bool has_fault() const { return (is_finding(kind) && !standing) || (!second.empty() && second[0].has_fault()); }
 
   MSGPACK_DEFINE(window, generation, workers, missing, events, complete, shares, kind, share, culprit, verdict, health,
-                 is_silent, incident, standing, excess, lost_ms, second)
+                 is_silent, incident, standing, excess, lost_ms, second, restart_helps)
 };
 
 // Throws if `report` is not one.

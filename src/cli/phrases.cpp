@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 #include "api/summary.hpp"
 #include "cli/terminal.hpp"
@@ -93,7 +94,8 @@ std::string restart_advice(const Json& finding) {
   const std::string kind = finding.at("kind");
   if (finding.value("restart_helps", false)) return "may help";
   if (kind == "restarting") return "";
-  const bool is_unsure = kind == "unexplained" || (kind == "slow_worker" && text(finding, "cause") == "unknown");
+  const std::set<std::string> may_pass{"unknown", "cpu_contention", "paused", "garbage_collection"};
+  const bool is_unsure = kind == "unexplained" || (kind == "slow_worker" && may_pass.contains(text(finding, "cause")));
   return is_unsure ? "is not known to help" : "will not help";
 }
 

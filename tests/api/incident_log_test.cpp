@@ -74,6 +74,14 @@ TEST(IncidentLog, TheMostTellingReportIsThePeakOfTheLongestIncident) {
   EXPECT_EQ(history.timeline_json({1, 4}, 1)["buckets"][0]["window"], 2);
 }
 
+TEST(IncidentLog, ThePeakIsAReportThatAdvisesARestartIfOneDoes) {
+  IncidentLog log;
+  const std::string fault = R"({"incident":"a","kind":"slow_worker","host":"h",)";
+  log.add(summarize(make_judged(1, fault + R"("excess":0.6,"restart_helps":false})", "slower")));
+  log.add(summarize(make_judged(2, fault + R"("excess":0.5,"restart_helps":true})", "slower")));
+  EXPECT_EQ(log.timeline_json({1, 2}, 1)["buckets"][0]["window"], 2);
+}
+
 Json all_incidents(const IncidentLog& log) { return log.incidents_json("j", {0, kLastWindow}, 100, true)["incidents"]; }
 
 TEST(IncidentLog, OneIdentifierIsOneIncidentThroughRewordingGapsAndRestarts) {

@@ -88,7 +88,7 @@ struct Finding {
   // The part of its excess that the job would gain without it.
   Ratio own_part() const { return kOne - std::min(kOne, ratio(next_in_line, excess + 1)); }
   // One collection, or one rival's short turn, can give the two windows of evidence that accuse.
-  bool may_pass() const { return !certain && borne_out < 3; }
+  bool may_pass() const { return !certain && cause != Cause::unknown && borne_out < 3; }
   bool is_fitful() const { return fitful || evidence.measure == "pause_us"; }
   bool overlaps(const Finding& other) const {
     return culprit == other.culprit || std::ranges::find_first_of(pieces, other.pieces) != pieces.end();
