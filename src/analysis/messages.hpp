@@ -124,6 +124,9 @@ struct OpUse {
   std::int64_t woken_runs = 0;
 };
 
+// A survey holds at most this many, shared out among the workers.
+inline constexpr std::size_t kMaxUses = 65536;
+
 // The delays of a link's waking receives, which are the link's own, and of a sample of the others, which include
 // queueing at the receiver.
 struct LinkDelays {

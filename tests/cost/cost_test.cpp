@@ -9,6 +9,7 @@
 #include <malloc.h>
 
 #include <fstream>
+#include <numeric>
 #include <random>
 #include <thread>
 
@@ -106,6 +107,7 @@ std::vector<std::string> later_questions(const Shape& shape, const Survey& surve
   Audit audit;
   WalkOrder walk{.lanes = std::vector<Lane>(2)};
   walk.ops.resize(survey.ops.size());
+  std::iota(walk.ops.begin(), walk.ops.end(), 0);
   for (WorkerId worker = 0; worker < shape.running; ++worker) {
     for (std::uint64_t seq = 0; seq < std::min(100U, 3200 / shape.running); ++seq) {
       look_up.earlier.push_back({worker, 0, seq});
@@ -135,6 +137,20 @@ bool slice_fits(const Shape& shape) {
     }
   });
   return within("a slice", load.bytes + taken, slice_peak_bytes(shape.declared, load));
+}
+
+// As a holder reckons, which counts capacity too. Work that outgrows the peak is done again, slice after slice.
+bool slice_is_not_stopped(const Shape& shape) {
+  const std::vector<Blob> segments = make_slice(shape, first_slice(kWindow));
+  const std::size_t peak = slice_peak_bytes(shape.declared, load_of(segments));
+  Slice slice(first_slice(kWindow), shape.declared, segments);
+  const auto answer = [&](const std::string& question) {
+    return Allowance(peak - slice.memory_bytes()).spend([&] { return slice.answer(question); });
+  };
+  const std::string survey = answer(first_question());
+  if (survey.size() > kMaxFrameBytes / 2) return true;
+  for (const std::string& question : later_questions(shape, unpack<Survey>(survey))) answer(question);
+  return true;
 }
 
 // The answers are worked out first, so that only the inquiry is measured.
@@ -197,6 +213,7 @@ const std::vector<Shape> kShapes{
     {"own_operators", 100, 100, 1, 4096, {Kind::run}, 4096, 8, 0, false, true},
     {"own_long_operators", 4, 4, 1, 4000, {Kind::run}, 4000, 1024, 0, false, true},
     {"many_operators", 100, 100, 1, 4096, {Kind::run}, 4096},
+    {"many_workers_and_operators", 400, 400, 1, 2500, {Kind::run}, 2500},
     {"long_operators", 16, 16, 1, 4096, {Kind::run}, 4096, 1024},
     {"many_incarnations", 1, 1, 1000, 1000},
     {"window_mostly_absent", 16'384, 2, 1, 100, {Kind::run, Kind::send, Kind::wait, Kind::recv}, 1, 8, 0, true},
@@ -271,6 +288,22 @@ TEST(Allowance, LeavesASliceAbleToAnswer) {
   for (const Shape& shape : {Shape{"", 20, 20, 1, 20'000, kinds}, Shape{"", 2, 2, 1, 100'000, kinds}}) {
     EXPECT_EXIT(std::_Exit(answers_alike_after_being_stopped(shape) ? 0 : 1), testing::ExitedWithCode(0), "");
   }
+}
+
+TEST_F(Measured, NoWorkIsStoppedForItsOperators) {
+  for (const Shape& shape : kShapes) {
+    if (shape.operators < 1000 || shape.name_bytes > 8) continue;
+    EXPECT_EXIT(std::_Exit(slice_is_not_stopped(shape) ? 0 : 1), testing::ExitedWithCode(0), "") << shape.name;
+  }
+}
+
+TEST_F(Measured, AWalkThatIsStoppedLeavesItsSliceDecoded) {
+  const Shape shape{"", 100, 100, 1, 15'000};
+  Slice slice(first_slice(kWindow), shape.declared, make_slice(shape, first_slice(kWindow)));
+  const std::string walk = later_questions(shape, unpack<Survey>(slice.answer(first_question())))[2];
+  const std::size_t decoded = slice.memory_bytes();
+  std::thread([&] { EXPECT_THROW(Allowance(0).spend([&] { return slice.answer(walk); }), Outgrown); }).join();
+  EXPECT_EQ(slice.memory_bytes(), decoded);
 }
 
 // Bug 52, which is open: every stage has a row for each declared worker, so a job that runs few falls behind as if all

@@ -3,8 +3,10 @@
 #include <atomic>
 #include <future>
 #include <map>
+#include <memory_resource>
 #include <mutex>
 #include <optional>
+#include <unordered_map>
 
 #include "analysis/allowance.hpp"
 #include "analysis/cost.hpp"
@@ -18,9 +20,7 @@
 namespace holdup::analysis {
 namespace {
 
-// A survey holds at most this many uses of operators, shared out among the workers.
-constexpr std::size_t kMaxUses = 65536;
-// And this many bytes of their names.
+// A survey holds at most this many bytes of its workers' names.
 constexpr std::size_t kMaxNamesBytes = 3 * kMiB;
 // And this many of its outputs, which are the latest of each worker.
 constexpr std::size_t kMaxOutputs = 16384;
@@ -32,6 +32,18 @@ constexpr std::size_t kKeptBytes = 4 * kMiB;
 // work is done on a thread that then ends.
 constexpr std::size_t kKeptScratchEvents = 40'000;
 
+// Returns each name once, with its number. Workers mostly share their operators, so there may be far fewer than uses.
+std::vector<std::pair<std::string_view, OpId>> number_as_they_come(std::span<const Timeline> lines, OpNumbers& into) {
+  std::pmr::monotonic_buffer_resource memory;
+  std::pmr::unordered_map<std::string_view, OpId> seen(&memory);
+  seen.emplace("", 0);
+  for (const Timeline& line : lines) {
+    std::ranges::transform(line.ops, into.emplace_back(line.ops.size()).begin(),
+                           [&](const std::string& op) { return seen.try_emplace(op, seen.size()).first->second; });
+  }
+  return {seen.begin(), seen.end()};
+}
+
 // What has been decoded of a slice, and the answers that come from it.
 struct Decoded {
   SliceId id;
@@ -39,7 +51,7 @@ struct Decoded {
   Arena arena;
   std::vector<Timeline> lines = std::vector<Timeline>(segments.size());
   std::size_t line_bytes = 0;
-  OpNumbers ops;
+  OpNumbers ops;  // empty until every timeline has been built
 
   std::size_t memory_bytes() const { return arena.memory_bytes() + line_bytes; }
 
@@ -53,15 +65,21 @@ struct Decoded {
   }
 
   std::vector<std::string> number_ops() {
-    std::vector<std::string_view> names{""};
-    for (const Timeline& line : lines) names.insert(names.end(), line.ops.begin(), line.ops.end());
-    std::ranges::sort(names);
-    names.erase(std::unique(names.begin(), names.end()), names.end());
-    for (const Timeline& line : lines) {
-      std::vector<OpId>& numbers = ops.emplace_back();
-      for (const std::string& op : line.ops) numbers.push_back(std::ranges::lower_bound(names, op) - names.begin());
+    OpNumbers numbered;
+    std::vector<std::pair<std::string_view, OpId>> sorted = number_as_they_come(lines, numbered);
+    std::ranges::sort(sorted);
+    std::vector<std::string> names;
+    std::vector<OpId> ranks(sorted.size());
+    names.reserve(sorted.size());
+    for (const auto& [name, number] : sorted) {
+      ranks[number] = names.size();
+      names.emplace_back(name);
     }
-    return {names.begin(), names.end()};
+    for (std::vector<OpId>& numbers : numbered) {
+      for (OpId& number : numbers) number = ranks[number];
+    }
+    ops = std::move(numbered);
+    return names;
   }
 
   void summarize(WorkerId worker, const Traffic& traffic, Survey& into) const {
@@ -149,6 +167,7 @@ struct Slice::Impl {
   std::string survey;  // packed, or empty
 
   Decoded& decode() { return decoded ? *decoded : decoded.emplace(id, segments); }
+  void count_bytes() { derived_bytes = survey.size() + (decoded ? decoded->memory_bytes() : 0); }
 
   std::string answer(Topic topic, std::string_view body) {
     switch (topic) {
@@ -206,11 +225,11 @@ std::string Slice::answer(std::string_view question) {
   try {
     reply = impl_->most_events > kKeptScratchEvents ? std::async(std::launch::async, work_apart).get() : work();
   } catch (const std::exception&) {
-    impl_->decoded.reset();  // it may be half built
-    impl_->derived_bytes = impl_->survey.size();
+    if (impl_->decoded && impl_->decoded->ops.empty()) impl_->decoded.reset();  // it may be half built
+    impl_->count_bytes();
     throw;
   }
-  impl_->derived_bytes = impl_->survey.size() + (impl_->decoded ? impl_->decoded->memory_bytes() : 0);
+  impl_->count_bytes();
   return reply;
 }
 

@@ -105,39 +105,78 @@ template <class Key, class Sum>
 using Sums = std::pmr::unordered_map<Key, Sum, KeyHash>;
 constexpr std::size_t kFirstBuckets = 128, kFirstSumsBytes = 16 * kKiB;
 
+// The largest charges, which are all that a tally holds.
+class LargestCharges {
+ public:
+  // Once for each account.
+  void offer(Charge charge, Fine time) {
+    charge.time = rounded(time);
+    if (charge.time > 0 || charge.slowest_delay > 0) charges_.push_back(charge);
+    if (charges_.size() == 2 * kMaxCharges) {
+      std::ranges::nth_element(charges_, charges_.begin() + kMaxCharges, larger);
+      charges_.resize(kMaxCharges);
+    }
+  }
+  Records<Charge> take() && {
+    keep_first(charges_, kMaxCharges, larger);
+    return std::move(charges_);
+  }
+
+ private:
+  static bool larger(const Charge& a, const Charge& b) {
+    return std::tie(b.time, a.account) < std::tie(a.time, b.account);
+  }
+
+  Records<Charge> charges_;
+};
+
+// One worker at a time, since workers times operators can be millions.
+void charge_runs(std::vector<const Piece*> pieces, const Earnings& earnings, std::span<const Timeline> lines,
+                 const OpNumbers& ops, LargestCharges& charges) {
+  const auto worker_of = [](const Piece* piece) { return piece->charge.account.subject; };
+  std::ranges::sort(pieces, {}, worker_of);
+  std::pmr::unsynchronized_pool_resource memory;
+  for (auto piece = pieces.begin(); piece != pieces.end();) {
+    const WorkerId worker = worker_of(*piece);
+    std::pmr::unordered_map<OpId, Fine> times(&memory);
+    for (; piece != pieces.end() && worker_of(*piece) == worker; ++piece) {
+      Fine earned = earnings.until((*piece)->begin);
+      for_each_run(lines[worker], (*piece)->begin, (*piece)->end, [&](OpId op, Offset /*begin*/, Offset end) {
+        const Fine before = std::exchange(earned, earnings.until(end));
+        times[ops[worker][op]] += (earned - before) * (*piece)->votes;
+      });
+    }
+    for (const auto& [op, time] : times) charges.offer({.account{Activity::run, worker, op}}, time);
+  }
+}
+
 Records<Charge> charge(const Paths& paths, const Earnings& earnings, std::span<const Timeline> lines,
-                       const OpNumbers& ops, std::pmr::memory_resource& memory) {
+                       const OpNumbers& ops) {
+  std::pmr::monotonic_buffer_resource memory(kFirstSumsBytes);
   Sums<Account, std::pair<Charge, Fine>> accounts(kFirstBuckets, &memory);
+  std::vector<const Piece*> runs;
   for (const Piece& piece : paths.pieces) {
-    const Account& account = piece.charge.account;
-    if (account.activity != Activity::run) {
-      auto& [sum, time] = accounts[account];
-      add_charge(sum, piece.charge);
-      time += earnings.between(piece.begin, piece.end, piece.votes);
+    if (piece.charge.account.activity == Activity::run) {
+      runs.push_back(&piece);
       continue;
     }
-    Fine earned = earnings.until(piece.begin);
-    for_each_run(lines[account.subject], piece.begin, piece.end, [&](OpId op, Offset /*begin*/, Offset end) {
-      const Fine before = std::exchange(earned, earnings.until(end));
-      accounts[{Activity::run, account.subject, ops[account.subject][op]}].second += (earned - before) * piece.votes;
-    });
+    auto& [sum, time] = accounts[piece.charge.account];
+    add_charge(sum, piece.charge);
+    time += earnings.between(piece.begin, piece.end, piece.votes);
   }
   accounts[{Activity::input}].second = static_cast<Fine>(earnings.idle()) << kFraction;
 
-  Records<Charge> charges;
-  charges.reserve(accounts.size());
+  LargestCharges charges;
   for (auto& [account, entry] : accounts) {
     entry.first.account = account;
-    entry.first.time = rounded(entry.second);
-    if (entry.first.time > 0 || entry.first.slowest_delay > 0) charges.push_back(entry.first);
+    charges.offer(entry.first, entry.second);
   }
-  keep_first(charges, kMaxCharges, [](const Charge& a, const Charge& b) {
-    return std::tie(b.time, a.account) < std::tie(a.time, b.account);
-  });
-  return charges;
+  charge_runs(std::move(runs), earnings, lines, ops, charges);
+  return std::move(charges).take();
 }
 
-Records<Blocking> charge_blocked(const Paths& paths, const Earnings& earnings, std::pmr::memory_resource& memory) {
+Records<Blocking> charge_blocked(const Paths& paths, const Earnings& earnings) {
+  std::pmr::monotonic_buffer_resource memory(kFirstSumsBytes);
   Sums<std::tuple<std::uint64_t, WorkerId, WorkerId>, Fine> times(kFirstBuckets, &memory);
   for (const auto& [victim, begin, end, votes] : paths.blocked) {
     times[{victim.op, victim.worker, victim.on}] += earnings.between(begin, end, votes);
@@ -232,8 +271,7 @@ void coarsen(std::vector<Step>& steps, std::size_t count) {
 Tally tally(const Paths& paths, std::span<const Timeline> lines, const OpNumbers& ops) {
   const std::vector<Bound> bounds = bounds_of(paths.pieces);
   const Earnings earnings(paths.pieces, bounds);
-  std::pmr::monotonic_buffer_resource memory(kFirstSumsBytes);
-  Tally result{charge(paths, earnings, lines, ops, memory), charge_blocked(paths, earnings, memory),
+  Tally result{charge(paths, earnings, lines, ops), charge_blocked(paths, earnings),
                heaviest_path(paths.pieces, bounds)};
   join_equal_neighbours(result.steps);
   for (Step& step : result.steps) {
