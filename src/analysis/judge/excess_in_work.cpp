@@ -229,8 +229,9 @@ class WorkJudge {
   // The part of its time in the operator that went to runs that touch no message.
   Ratio looping(const std::string& op, WorkerId id) const {
     const std::vector<OpUse>& uses = now_.seen.workers[id].uses;
-    const auto use = std::ranges::find_if(uses, [&](const OpUse& one) { return now_.seen.ops[one.op] == op; });
-    return use == uses.end() ? 0 : ratio(use->looping, use->busy);
+    const auto name = [&](const OpUse& one) -> const std::string& { return now_.seen.ops[one.op]; };
+    const auto use = std::ranges::lower_bound(uses, op, {}, name);
+    return use == uses.end() || name(*use) != op ? 0 : ratio(use->looping, use->busy);
   }
 
   void add_more(const std::string& op, Stage& stage, const Like& like, WorkerId id) {
