@@ -59,7 +59,7 @@ HOLDUP_API holdup_job* holdup_open(const holdup_options* options);
 HOLDUP_API const char* holdup_error(void);
 /* Ends the workers that are still open (a paced job abandons them), and frees every handle; no thread may be recording.
  * Waits up to `flush_ms` for acknowledgements, but not for a cluster that does not answer or has been taking nothing.
- * Cutting the last events may take 0.5 s more, and a call of `on_acknowledged` that is under way is waited for.
+ * Past that time it waits only for a call of `on_acknowledged` that is under way, so that its context may then go.
  * `counters` may be null. A process that exits with a job open waits up to 2 s; if its status is 0 the workers end. */
 HOLDUP_API void holdup_close(holdup_job* job, uint32_t flush_ms, holdup_counters* counters);
 HOLDUP_API void holdup_read_counters(holdup_job* job, holdup_counters* counters);

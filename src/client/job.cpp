@@ -19,7 +19,7 @@ namespace {
 
 constexpr std::uint32_t kLeastRingEvents = 16, kLargestRingEvents = 1U << 24U;
 constexpr Nanos kTellUndeliveredAfter = 10 * kSecond;
-constexpr Nanos kStopMargin = 500 * kMillisecond;  // for the shipper's last round, once its patience has run out
+constexpr Nanos kWindDown = 50 * kMillisecond;  // of a close's time, for the shipper's last round
 constexpr Nanos kWatchThreadsEvery = kSecond;
 constexpr Nanos kLatestPacedStart = 4'000'000'000 * kSecond;
 
@@ -72,8 +72,6 @@ class BlockedSignals {
   sigset_t before_{};
 };
 
-thread_local const Job* shipping_for = nullptr;
-
 }  // namespace
 
 Job::Job(const holdup_options& options, std::optional<wire::Credentials> credentials)
@@ -106,17 +104,17 @@ Job* Job::open(const holdup_options& options) {
 void Job::start_thread() {
   const BlockedSignals blocked;
   opener_signals_ = blocked.before();
-  thread_ = std::thread([this, kept = shared_from_this()] {
-    shipping_for = this;
-    {
-      const fork_gate::Inside inside;
-      ship();
-      if (uses_tls_) OPENSSL_thread_stop();  // or it would take OpenSSL's locks as the thread exits
-    }
+  const auto work = [this] {
+    const fork_gate::Inside inside;
+    ship();
     stopped_shipping_ = true;
-    stopping_.set_value();
+  };
+  thread_->start(work, [kept = shared_from_this(), uses_tls = uses_tls_]() mutable {
+    const fork_gate::Inside inside;
+    const CleaningUp awaited_by_exit;
+    kept.reset();
+    if (uses_tls) OPENSSL_thread_stop();  // or it would take OpenSSL's locks as the thread exits
   });
-  thread_released_ = false;
 }
 
 Shipper::Options Job::shipper_options(const holdup_options& options) {
@@ -129,8 +127,10 @@ Shipper::Options Job::shipper_options(const holdup_options& options) {
                               context = options.context](const segment::Header& header) {
       const fork_gate::Outside outside;  // the callback may fork, or wait for a thread that does
       const std::scoped_lock lock(telling_);
+      if (closed_) return;
       if (!muted_ && exit_under_way() == Exit::none)
         tell(context, header.key.worker, window_of(header.slice), header.events);
+      roster_.count(Fate::acknowledged, header.events);
     };
   }
   return result;
@@ -162,51 +162,60 @@ void Job::watch_threads() {
   runtime_.loop().after(until_beat(runtime_.loop(), kWatchThreadsEvery - kBeat), [this] {
     if (!only_shippers_are_left()) return watch_threads();
     pthread_sigmask(SIG_SETMASK, &opener_signals_, nullptr);
-    begin_exit(kExitPatience, true);
+    begin_exit(Clock::now() + kExitPatience, true);
   });
 }
 
-void Job::begin_finish(Nanos patience, bool end_workers) {
+void Job::begin_finish(Deadline due, bool end_workers) {
   if (finishing_.exchange(true)) return;
+  const Nanos left = std::max<Nanos>(std::chrono::nanoseconds(due - Clock::now()).count(), 0);
+  const Shipper::Finish finish{roster_.clock().now(), left - std::min(left / 10, kWindDown), end_workers};
   try {
-    runtime_.loop().post([=, this] { shipper_.finish(patience, end_workers, [this] { runtime_.stop(); }); });
+    runtime_.loop().post([finish, this] { shipper_.finish(finish, [this] { runtime_.stop(); }); });
   } catch (const std::bad_alloc&) {
     runtime_.stop();
   }
 }
 
-void Job::begin_exit(Nanos patience, bool succeeded) {
+void Job::begin_exit(Deadline due, bool succeeded) {
   muted_ = true;
   roster_.keep_recorders();
-  begin_finish(patience, succeeded);
+  begin_finish(due, succeeded);
 }
 
-Job::Deadline Job::deadline_for(Nanos patience) {
-  return std::chrono::steady_clock::now() + std::chrono::nanoseconds(patience + kStopMargin);
-}
+void Job::await_stop(Deadline due) { thread_->join_by(due); }
 
-void Job::await_stop(Deadline deadline) {
-  const bool stopped = shipping_for != this && stopped_.wait_until(deadline) == std::future_status::ready;
-  if (!thread_released_.exchange(true)) stopped ? thread_.join() : thread_.detach();
-}
-
+// Neither the last events' cutting nor the freeing of large buffers may keep the caller past its time, so the thread
+// does both.
 void Job::close(Nanos patience, holdup_counters* counters) {
-  using Clock = std::chrono::steady_clock;
   const Deadline due = Clock::now() + std::chrono::nanoseconds(patience);
-  const auto finish = [this, due] {
-    const Nanos left = std::max<Nanos>(std::chrono::nanoseconds(due - Clock::now()).count(), 0);
-    const Exit exit = exit_under_way();
-    if (exit == Exit::none) handle_.reset();
-    exit == Exit::none ? begin_finish(left, true) : begin_exit(left, exit == Exit::success);
-    await_stop(deadline_for(left));
+  const auto finish_at_exit = [this, due] {
+    begin_exit(due, exit_under_way() == Exit::success);
+    await_stop(due);
   };
-  const std::shared_ptr<Job> last_use = handle_;
-  if (!put_off_for_exit_status(finish)) {
-    finish();
-  } else if (counters != nullptr) {
-    await_delivery(due);
+  if (put_off_for_exit_status(finish_at_exit)) {
+    if (counters != nullptr) await_delivery(due);
+    return take_leave(counters);
   }
-  if (!muted_.exchange(true)) {
+  if (exit_under_way() != Exit::none) {
+    finish_at_exit();
+    return take_leave(counters);
+  }
+  const std::shared_ptr<ShipperThread> thread = thread_;
+  {
+    const std::unique_lock held = thread->hold();
+    const std::shared_ptr<Job> last_use = std::move(handle_);
+    begin_finish(due, true);
+    thread->await_work(due);
+    take_leave(counters);
+  }
+  thread->join_by(due);
+}
+
+// The counters agree with what `on_acknowledged` has been told, also if the thread goes on.
+void Job::take_leave(holdup_counters* counters) {
+  if (!muted_) {
+    closed_ = true;
     const std::scoped_lock wait_for_callback(telling_);
   }
   if (counters != nullptr) *counters = roster_.counters();
@@ -218,7 +227,7 @@ void Job::await_delivery(Deadline deadline) {
     const holdup_counters now = roster_.counters();
     return now.recorded - now.buffered < recorded && roster_.problem().empty();
   };
-  while (awaited() && std::chrono::steady_clock::now() < deadline) {
+  while (awaited() && Clock::now() < deadline) {
     std::this_thread::sleep_for(std::chrono::milliseconds(1));
   }
 }

@@ -3,12 +3,11 @@
 #include <sys/types.h>
 
 #include <csignal>
-#include <future>
 #include <mutex>
-#include <thread>
 
 #include "client/notices.hpp"
 #include "client/shipper.hpp"
+#include "client/shipper_thread.hpp"
 #include "wire/runtime.hpp"
 
 namespace holdup::client {
@@ -16,8 +15,9 @@ namespace holdup::client {
 // What a holdup_job is: a roster, and the thread that ships its events. Thread-safe.
 class Job : public std::enable_shared_from_this<Job> {
  public:
-  using Deadline = std::chrono::steady_clock::time_point;
-  static constexpr Nanos kExitPatience = 2 * kSecond;
+  using Clock = std::chrono::steady_clock;
+  using Deadline = Clock::time_point;
+  static constexpr std::chrono::seconds kExitPatience{2};
 
   // It lasts until `close`. Throws Error if the options are invalid.
   static Job* open(const holdup_options& options);
@@ -26,10 +26,8 @@ class Job : public std::enable_shared_from_this<Job> {
 
   // The process is exiting, and its other threads may still be recording. Unless it `succeeded`, the open workers get
   // no end, so that the reports show the failure.
-  void begin_exit(Nanos patience, bool succeeded);
-  // For a thread that was told just now to finish with this patience, and may be stuck.
-  static Deadline deadline_for(Nanos patience);
-  void await_stop(Deadline deadline);
+  void begin_exit(Deadline due, bool succeeded);
+  void await_stop(Deadline due);
   // Has the thread step outside the fork gate.
   void step_aside();
   // A child of fork has the job's memory but not its thread, and perhaps a held lock, so it must leave the job alone.
@@ -43,7 +41,8 @@ class Job : public std::enable_shared_from_this<Job> {
  private:
   Job(const holdup_options& options, std::optional<wire::Credentials> credentials);
   void start_thread();
-  void begin_finish(Nanos patience, bool end_workers);
+  void begin_finish(Deadline due, bool end_workers);
+  void take_leave(holdup_counters* counters);
   void await_delivery(Deadline deadline);
   void watch_threads();
   Shipper::Options shipper_options(const holdup_options& options);
@@ -58,16 +57,13 @@ class Job : public std::enable_shared_from_this<Job> {
   Notices operator_notices_;  // belongs to the thread that sets the next
   std::atomic<bool> told_of_operators_{false};
   std::atomic<bool> finishing_{false}, stopped_shipping_{false};
-  std::atomic<bool> muted_{false};  // the context of `on_acknowledged` may be gone
-  std::recursive_mutex telling_;    // held during that callback
+  std::atomic<bool> muted_{false}, closed_{false};  // after either, the context of `on_acknowledged` may be gone
+  std::recursive_mutex telling_;                    // held during that callback
   sigset_t opener_signals_{};
-  std::promise<void> stopping_;
-  std::shared_future<void> stopped_ = stopping_.get_future();
   const bool uses_tls_;
   wire::Runtime runtime_;
   Shipper shipper_;
-  std::thread thread_;  // belongs to whoever sets the next
-  std::atomic<bool> thread_released_{true};
+  const std::shared_ptr<ShipperThread> thread_ = std::make_shared<ShipperThread>();
   std::shared_ptr<Job> handle_;  // the thread has another, so that a close need not wait for it
 };
 

@@ -31,6 +31,7 @@ constexpr std::size_t kThreadsAfterName = 17;  // a place in /proc/self/stat
 std::mutex jobs_mutex;
 std::set<Job*>* open_jobs = nullptr;
 std::atomic<Exit> exit_seen{Exit::none};
+std::atomic<int> cleaning_up{0};
 std::vector<std::function<void()>>* awaiting_status = nullptr;  // belongs to the thread that exits
 
 // The caller may be a signal's handler, and have interrupted the thread that holds the lock.
@@ -71,12 +72,13 @@ bool is_called_from_exit() {
 }
 
 void finish_jobs() try {
-  const auto deadline = Job::deadline_for(Job::kExitPatience);
+  const auto deadline = Clock::now() + Job::kExitPatience;
   std::vector<std::shared_ptr<Job>> jobs;
   for_each_job(deadline, [&](Job& job) { jobs.push_back(job.weak_from_this().lock()); });
   std::erase(jobs, nullptr);
-  for (const auto& job : jobs) job->begin_exit(Job::kExitPatience, exit_seen != Exit::failure);
+  for (const auto& job : jobs) job->begin_exit(deadline, exit_seen != Exit::failure);
   for (const auto& job : jobs) job->await_stop(deadline);
+  while (cleaning_up > 0 && Clock::now() < deadline) std::this_thread::sleep_for(std::chrono::microseconds(100));
 } catch (const std::exception&) {  // out of memory: the workers are reported as silent
 }
 
@@ -92,6 +94,7 @@ void after_fork_in_child() {
   std::construct_at(&jobs_mutex);
   exit_seen = Exit::none;
   awaiting_status = nullptr;
+  cleaning_up = 0;
   if (open_jobs != nullptr) open_jobs->clear();  // they are the parent's
 }
 
@@ -123,6 +126,10 @@ void forget_job(Job& job) {
   const std::scoped_lock lock(jobs_mutex);
   if (open_jobs != nullptr) open_jobs->erase(&job);
 }
+
+CleaningUp::CleaningUp() { ++cleaning_up; }
+
+CleaningUp::~CleaningUp() { --cleaning_up; }
 
 Exit exit_under_way() { return exit_seen.load(std::memory_order_relaxed); }
 

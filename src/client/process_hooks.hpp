@@ -15,6 +15,13 @@ void keep_openssl_for_jobs();
 // Before the job is destroyed.
 void forget_job(Job& job);
 
+// An exit waits for this too, since a thread that a close has left behind may be freeing its job. Inside the fork gate.
+struct CleaningUp {
+  CleaningUp();
+  CleaningUp(const CleaningUp&) = delete;
+  ~CleaningUp();
+};
+
 enum class Exit { none, success, failure };
 Exit exit_under_way();
 // Exit first runs the destructors of thread-local objects, and the handlers that are newer than the first job, and only

@@ -31,21 +31,20 @@ Courier::Options Shipper::courier_options() {
   Courier::Options options = options_.courier;
   options.own_clock = [this] { return roster_.clock().kernel_now(); };
   options.on_settled = [this](const segment::Header& header, Fate fate) {
-    if (fate == Fate::acknowledged && options_.on_acknowledged) {
-      const Nanos called_at = roster_.clock().now();
-      options_.on_acknowledged(header);
-      if (sampler_) sampler_->note_lateness(called_at - roster_.clock().now());
-    }
-    roster_.count(fate, header.events);
+    if (fate != Fate::acknowledged || !options_.on_acknowledged) return roster_.count(fate, header.events);
+    const Nanos called_at = roster_.clock().now();
+    options_.on_acknowledged(header);
+    if (sampler_) sampler_->note_lateness(called_at - roster_.clock().now());
   };
   if (options_.paced_from == 0) options.on_clock_jump = [this] { restart(); };
   return options;
 }
 
-void Shipper::finish(Nanos patience, bool end_workers, std::function<void()> done) {
-  end_workers_ = end_workers && options_.paced_from == 0;
+void Shipper::finish(Finish finish, std::function<void()> done) {
+  end_workers_ = finish.end_workers && options_.paced_from == 0;
   on_finished_ = std::move(done);
-  finish_by_ = loop_.now() + patience;
+  left_at_ = finish.asked_at;
+  finish_by_ = loop_.now() + finish.patience - (roster_.clock().now() - left_at_);
   if (next_round_.is_set()) next_round_.ring_within(0);
 }
 
@@ -65,7 +64,7 @@ void Shipper::begin_round() {
   for (RingReader& timeline : timelines_) {
     Worker& worker = timeline.worker();
     if (finishing_ && worker.life == Worker::Life::open) {
-      worker.leave(end_workers_ ? Worker::Life::ended : Worker::Life::abandoned, now);
+      worker.leave(end_workers_ ? Worker::Life::ended : Worker::Life::abandoned, left_at_);
     }
     fill = std::max(fill, static_cast<double>(timeline.observe()) / worker.ring.capacity());
   }

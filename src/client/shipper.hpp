@@ -16,7 +16,12 @@ class Shipper {
   struct Options {
     Courier::Options courier;  // a budget of 0 follows the number of open workers
     Nanos paced_from = 0;
-    std::function<void(const segment::Header&)> on_acknowledged;
+    std::function<void(const segment::Header&)> on_acknowledged;  // if there is one, it does the counting
+  };
+  struct Finish {
+    Nanos asked_at = 0;  // by the roster's clock
+    Nanos patience = 0;  // from then
+    bool end_workers = true;
   };
 
   Shipper(wire::Loop& loop, wire::Network& network, Roster& roster, Options options);
@@ -24,7 +29,7 @@ class Shipper {
   // Ends the open workers, or abandons them if they are paced or it is not to `end_workers`. Calls `done` when nothing
   // is left to deliver, `patience` has passed, or the cluster does not answer. What is recorded from now on may be
   // lost.
-  void finish(Nanos patience, bool end_workers, std::function<void()> done);
+  void finish(Finish finish, std::function<void()> done);
   // A worker or relay has been opened, whose ring may not last until the next cut.
   void expect_arrival();
 
@@ -73,7 +78,7 @@ class Shipper {
   bool stamping_begun_ = false;
 
   std::function<void()> on_finished_;
-  Nanos finish_by_ = 0;
+  Nanos left_at_ = 0, finish_by_ = 0;
   bool end_workers_ = true;
 };
 

@@ -321,6 +321,41 @@ struct Closing : LocalPeers {
   Closing() { start_peers(); }
 };
 
+// The quickest of several counts, as the machine may be busy.
+TEST_F(Closing, TakesNoLongerThanItIsTold) {
+  auto quickest = std::chrono::steady_clock::duration::max();
+  for (int turn = 0; turn < 5; ++turn) {
+    v1::Job job(options);
+    job.worker(0).output();
+    auto* const stuck = reinterpret_cast<Job*>(job.get());
+    const std::weak_ptr<Job> memory = stuck->weak_from_this();
+    ASSERT_TRUE(eventually([&] { return job.counters().acknowledged == 1; }));
+    fork_gate::shut([&] { stuck->step_aside(); }, fork_gate::Clock::time_point::max());
+    const auto before = std::chrono::steady_clock::now();
+    job.close(20);
+    quickest = std::min(quickest, std::chrono::steady_clock::now() - before);
+    fork_gate::open_in_parent();
+    EXPECT_TRUE(eventually([&] { return memory.expired(); }));
+  }
+  EXPECT_LT(quickest, std::chrono::milliseconds(200));
+}
+
+TEST_F(Closing, CountsWhatItsCallbackWasTold) {
+  std::uint64_t told = 0;
+  options.context = &told;
+  options.on_acknowledged = [](void* sum, std::uint32_t, std::int64_t, std::uint64_t events) {
+    pause(1);
+    *static_cast<std::uint64_t*>(sum) += events;
+  };
+  for (std::uint32_t flush_ms = 0; flush_ms < 12; ++flush_ms) {
+    told = 0;
+    v1::Job job(options);
+    for (WorkerId worker = 0; worker < options.workers; ++worker) job.worker(worker).output();
+    const holdup_counters counters = job.close(flush_ms);
+    EXPECT_EQ(counters.acknowledged, told);
+  }
+}
+
 TEST_F(Closing, DoesNotWaitForAStuckShipper) {
   v1::Job job(options);
   job.worker(0).output();

@@ -146,7 +146,7 @@ TEST_F(Sleeping, EndsForClosing) {
   Roster roster(8, 0);
   run(roster, [&](Shipper& shipper) {
     if (!asleep()) return false;
-    shipper.finish(0, true, [] {});
+    shipper.finish({roster.clock().now()}, [] {});
     return true;
   });
   EXPECT_EQ(loop.timers.back().delay, 0);
