@@ -16,6 +16,9 @@ constexpr std::size_t kMaxCalls = 16384;
 // A call that times out drops the connection only after this much silence, so that one impatient call does not fail
 // the patient ones beside it, nor cut short a handshake over a long way.
 constexpr Nanos kMaxSilence = 2 * kSecond;
+// A peer may have a long queue of handshakes, and would finish none if all callers kept joining it again. So each that
+// is given up doubles the patience for the next, to just under the peer's own.
+constexpr Nanos kMaxHandshakeSilence = 8 * kSecond;
 constexpr Nanos kNextAddressAfter = 250 * kMillisecond;  // as RFC 8305 advises
 constexpr Nanos kShortestPause = 125 * kMillisecond, kLongestPause = 4 * kSecond;
 
@@ -118,9 +121,12 @@ class Dialer::Line final : public Connection {
     if (!call) return;
     withdraw(id);
     dialer_.fail(address_, std::move(call.mapped().respond), "no answer in time");
-    if ((socket().is_open() || !connecting_.empty()) && silent_since_ && loop_.now() - *silent_since_ >= kMaxSilence) {
-      close("it has stopped answering");
-    }
+    if (!silent_since_ || (!socket().is_open() && connecting_.empty())) return;
+    const bool shaking_hands = socket().is_open() && !greeted();
+    const Nanos patience = shaking_hands ? std::max(kMaxSilence, dialer_.handshake_patience_[address_]) : kMaxSilence;
+    if (loop_.now() - *silent_since_ < patience) return;
+    if (shaking_hands) dialer_.handshake_patience_[address_] = std::min(2 * patience, kMaxHandshakeSilence);
+    close("it has stopped answering");
   }
 
   bool on_header(const FrameHeader& header) override {
@@ -133,6 +139,7 @@ class Dialer::Line final : public Connection {
       refused_ = frame.type == kFailureType;
       distrust_ = refused_ && frame.head.ends_with(kWrongToken);
       dialer_.greeted_ |= !refused_;
+      dialer_.handshake_patience_.erase(address_);
       return refused_ ? close(frame.head) : set_greeted();
     }
     const auto call = calls_.extract(id);

@@ -34,7 +34,8 @@ class Dialer {
   // The ledger has connections of its own, so that it never waits behind segments or answers.
   std::map<std::pair<Address, bool>, std::shared_ptr<Line>> lines_;
   std::map<Address, Rebuff> rebuffs_;
-  bool greeted_ = false;  // by any peer, ever
+  std::map<Address, Nanos> handshake_patience_;  // for peers whose last handshake was given up
+  bool greeted_ = false;                         // by any peer, ever
 };
 
 }  // namespace holdup::wire

@@ -9,6 +9,7 @@
 #include <future>
 #include <thread>
 
+#include "base/descriptor.hpp"
 #include "base/scratch_directory.hpp"
 #include "wire/address.hpp"
 #include "wire/issuer.hpp"
@@ -34,6 +35,8 @@ class RawSocket {
     getsockname(descriptor_, generic(local), &size);
     return "127.0.0.1:" + std::to_string(ntohs(local.sin_port));
   }
+
+  Descriptor accept() const { return Descriptor(accept4(descriptor_, nullptr, nullptr, SOCK_CLOEXEC)); }
 
   // Sends the bytes, and returns all that comes back until the other side closes.
   std::string exchange(const Address& to, std::string_view bytes) const {

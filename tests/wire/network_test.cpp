@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <poll.h>
 
 #include <atomic>
 
@@ -101,6 +102,22 @@ TEST(Network, APausedPeerHoldsNoMemoryAndIsDropped) {
   EXPECT_EQ(bytes.use_count(), 1);
   client.call(address, kPing, kSecond);
   EXPECT_THAT(patient.get().head, HasSubstr("stopped answering"));
+}
+
+// As when thousands start at once. If each gave up and queued again, the peer would never finish a handshake.
+TEST(Network, ACallerOutwaitsAPeersQueueOfHandshakes) {
+  const RawSocket busy;
+  const Address address = busy.listen();
+  Process source;
+  const std::jthread calling([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) source.call(address, {kSourceRequest}, 50 * kMillisecond);
+  });
+  const auto is_still_there_in_its_turn = [&] {
+    const Descriptor caller = busy.accept();
+    pollfd hang_up{caller.number(), POLLRDHUP};
+    return poll(&hang_up, 1, 2500) == 0;
+  };
+  EXPECT_TRUE(is_still_there_in_its_turn() || is_still_there_in_its_turn() || is_still_there_in_its_turn());
 }
 
 TEST(Network, TheLedgerDoesNotQueueBehindBulkData) {
