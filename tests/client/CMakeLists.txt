@@ -2,4 +2,3 @@ holdup_test(client holdup_client holdup_sim_parts)
 
 add_test(NAME client_exports COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check-exports $<TARGET_FILE:holdup_shared>
                                      ${PROJECT_SOURCE_DIR}/include/holdup/holdup.h)
-target_compile_options(client_test PRIVATE ${HOLDUP_ASIO_OPTIONS})

@@ -1,0 +1,3 @@
+// The parts of Asio that are not templates.
+#include <asio/impl/src.hpp>
+#include <asio/ssl/impl/src.hpp>
