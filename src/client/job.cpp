@@ -89,6 +89,8 @@ Job::Job(const holdup_options& options, std::optional<wire::Credentials> credent
 }
 
 Job* Job::open(const holdup_options& options) {
+  watch_forks_first();
+  const ForkPutOff put_off;
   const fork_gate::Inside inside;
   const std::shared_ptr<Job> job(new Job(options, credentials_of(checked(options))), [](Job* done) {
     const fork_gate::Inside destroying;
@@ -107,7 +109,6 @@ void Job::start_thread() {
   const auto work = [this] {
     const fork_gate::Inside inside;
     ship();
-    stopped_shipping_ = true;
   };
   thread_->start(work, [kept = shared_from_this(), uses_tls = uses_tls_]() mutable {
     const fork_gate::Inside inside;
@@ -189,6 +190,7 @@ void Job::await_stop(Deadline due) { thread_->join_by(due); }
 // does both.
 void Job::close(Nanos patience, holdup_counters* counters) {
   const Deadline due = Clock::now() + std::chrono::nanoseconds(patience);
+  const ForkPutOff put_off;
   const auto finish_at_exit = [this, due] {
     begin_exit(due, exit_under_way() == Exit::success);
     await_stop(due);
@@ -230,10 +232,6 @@ void Job::await_delivery(Deadline deadline) {
   while (awaited() && Clock::now() < deadline) {
     std::this_thread::sleep_for(std::chrono::milliseconds(1));
   }
-}
-
-void Job::step_aside() {
-  if (!stopped_shipping_) runtime_.loop().post([] { const fork_gate::Outside outside; });
 }
 
 segment::OpId Job::add_operator(const char* name) {

@@ -29,7 +29,7 @@ class Job : public std::enable_shared_from_this<Job> {
   void begin_exit(Deadline due, bool succeeded);
   void await_stop(Deadline due);
   // Has the thread step outside the fork gate.
-  void step_aside();
+  void step_aside() { runtime_.step_aside(); }
   // A child of fork has the job's memory but not its thread, and perhaps a held lock, so it must leave the job alone.
   bool forked() const;
   // Throws Error if there are too many, and tells the user the first time.
@@ -56,7 +56,7 @@ class Job : public std::enable_shared_from_this<Job> {
   Notices notices_;           // belongs to the shipper's thread
   Notices operator_notices_;  // belongs to the thread that sets the next
   std::atomic<bool> told_of_operators_{false};
-  std::atomic<bool> finishing_{false}, stopped_shipping_{false};
+  std::atomic<bool> finishing_{false};
   std::atomic<bool> muted_{false}, closed_{false};  // after either, the context of `on_acknowledged` may be gone
   std::recursive_mutex telling_;                    // held during that callback
   sigset_t opener_signals_{};

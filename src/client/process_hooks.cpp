@@ -29,7 +29,7 @@ constexpr std::size_t kThreadsAfterName = 17;  // a place in /proc/self/stat
 // Nothing here is destroyed, since a job may be closed by the destructor of a static object. Nor is anything set up
 // behind a guard, which a fork could catch.
 std::mutex jobs_mutex;
-std::set<Job*>* open_jobs = nullptr;
+std::set<Job*>*open_jobs = nullptr, *parents_jobs = nullptr;
 std::atomic<Exit> exit_seen{Exit::none};
 std::atomic<int> cleaning_up{0};
 std::vector<std::function<void()>>* awaiting_status = nullptr;  // belongs to the thread that exits
@@ -82,33 +82,57 @@ void finish_jobs() try {
 } catch (const std::exception&) {  // out of memory: the workers are reported as silent
 }
 
+// The handlers are registered twice, and the first to run acts. The program's allocator may be locked meanwhile, so
+// they neither take nor free memory.
+thread_local bool is_forking = false;
+
 void before_fork() {
+  if (std::exchange(is_forking, true)) return;
   const auto deadline = Clock::now() + kLongestForkWait;
   const auto summon = [&] { for_each_job(deadline, [](Job& job) { job.step_aside(); }); };
   fork_gate::shut(summon, deadline);
 }
 
+void after_fork_in_parent() {
+  if (std::exchange(is_forking, false)) fork_gate::open_in_parent();
+}
+
 // The list changes only inside the gate, but another fork may have been reading it.
 void after_fork_in_child() {
+  if (!std::exchange(is_forking, false)) return;
   fork_gate::open_in_child();
   std::construct_at(&jobs_mutex);
   exit_seen = Exit::none;
   awaiting_status = nullptr;
   cleaning_up = 0;
-  if (open_jobs != nullptr) open_jobs->clear();  // they are the parent's
+  if (open_jobs != nullptr) parents_jobs->merge(*open_jobs);
 }
 
-[[maybe_unused]] const int kForksWatched =
-    __register_atfork(before_fork, fork_gate::open_in_parent, after_fork_in_child, nullptr);
+int watch_forks() { return __register_atfork(before_fork, after_fork_in_parent, after_fork_in_child, nullptr); }
+
+// So early that no fork can catch the first job's opening.
+[[maybe_unused]] const int kForksWatched = watch_forks();
 // This comes after the destructors of the program's static objects, which may still record, even if the library was
 // loaded later than those were made.
 [[gnu::destructor]] void finish_jobs_last() { finish_jobs(); }
 
 }  // namespace
 
+void watch_forks_first() {
+  static std::atomic<bool> asked{false};
+  if (!asked.exchange(true)) watch_forks();
+}
+
+ForkPutOff::ForkPutOff() : was_forking_(is_forking) { after_fork_in_parent(); }
+
+ForkPutOff::~ForkPutOff() {
+  if (was_forking_) before_fork();
+}
+
 void follow_process(Job& job) {
   const std::scoped_lock lock(jobs_mutex);
   if (open_jobs == nullptr) {
+    parents_jobs = new std::set<Job*>;
     open_jobs = new std::set<Job*>;
     on_exit(note_exit, nullptr);  // only once: a child may have inherited that list's lock from an exiting parent
   }

@@ -7,6 +7,20 @@ namespace holdup::client {
 
 class Job;
 
+// Outside the fork gate. A fork will stop the jobs' threads before it runs the handlers that the program has registered
+// so far. Those may lock its allocator, without which a thread could not get to where it may stop.
+void watch_forks_first();
+// While it lasts the jobs' threads run, even if this thread is in one of those handlers.
+class ForkPutOff {
+ public:
+  ForkPutOff();
+  ForkPutOff(const ForkPutOff&) = delete;
+  ~ForkPutOff();
+
+ private:
+  const bool was_forking_;
+};
+
 // When the process calls exit, or returns from main, the job delivers what it has recorded. A fork waits until its
 // thread holds no lock.
 void follow_process(Job& job);

@@ -109,7 +109,7 @@ void EventLoop::serve(Lane lane, const std::stop_token& stop) {
     chosen = pool.next();
     return chosen != pool.backlogs.end();
   };
-  while (pool.wake.wait(lock, stop, choose) && !io_.stopped()) {
+  while (pool.wake.wait(lock, stop, choose) && !stopped_) {
     WorkQueue::Backlog& backlog = chosen->second;
     auto [work, done] = std::move(backlog.queue.front());
     backlog.queue.pop_front();
@@ -139,7 +139,11 @@ void EventLoop::detach(Callback work, Callback done) {
 
 void EventLoop::run() {
   const auto keep_running = asio::make_work_guard(io_);
-  io_.run();
+  while (!stopped_) {
+    io_.run();
+    io_.restart();
+    const fork_gate::Outside outside;
+  }
   for (WorkQueue& pool : pools_) pool.threads.clear();
 }
 

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <asio/io_context.hpp>
+#include <atomic>
 #include <condition_variable>
 #include <deque>
 #include <map>
@@ -32,7 +33,12 @@ class EventLoop final : public Loop {
 
   asio::io_context& io() { return io_; }
   void run();
-  void stop() { io_.stop(); }
+  void stop() {
+    stopped_ = true;
+    io_.stop();
+  }
+  // Has the loop's thread step outside the fork gate. From any thread, and with no allocation.
+  void step_aside() { io_.stop(); }
 
  private:
   // The queue is as long as its callers let it be: each awaits its work.
@@ -62,6 +68,7 @@ class EventLoop final : public Loop {
   void serve(Lane lane, const std::stop_token& stop);
 
   asio::io_context io_{1};
+  std::atomic<bool> stopped_{false};
   std::mt19937_64 random_;
   std::shared_ptr<Mailbox> mailbox_;
   std::array<WorkQueue, 4> pools_;

@@ -65,5 +65,6 @@ void Runtime::on_distrust(std::function<void(const std::string&)> tell) { impl_-
 
 void Runtime::run() { impl_->loop.run(); }
 void Runtime::stop() { impl_->loop.stop(); }
+void Runtime::step_aside() { impl_->loop.step_aside(); }
 
 }  // namespace holdup::wire

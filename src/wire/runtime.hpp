@@ -45,6 +45,8 @@ class Runtime {
   void run();
   // From any thread.
   void stop();
+  // Has the loop's thread step outside the fork gate. From any thread, and with no allocation.
+  void step_aside();
 
  private:
   struct Impl;

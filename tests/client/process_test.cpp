@@ -248,6 +248,29 @@ TEST_F(Program, AChildThatIsForkedDuringTheExitMayOpenAJob) {
   EXPECT_EQ(read(hangs.number(), &hung, 1), 0);
 }
 
+TEST_F(Program, ItsForkHandlersMayCloseAndOpenJobs) {
+  if (kThreadSanitizer) GTEST_SKIP() << "the child could start no threads";
+  const pid_t program = launch([&] {
+    static const holdup_options given = options;
+    static holdup_job* job = nullptr;
+    static holdup_counters closed;
+    const auto open = [] {
+      job = holdup_open(&given);
+      await_contact(job, holdup_worker_open(job, closed.recorded, nullptr, nullptr, nullptr));
+    };
+    const auto close = [] {
+      holdup_output(holdup_worker_open(job, 7, nullptr, nullptr, nullptr));
+      holdup_close(job, kPatientMs, &closed);
+    };
+    pthread_atfork(close, nullptr, open);
+    open();
+    const pid_t child = fork();
+    _exit(child == 0 || (status_of(child) == 0 && closed.acknowledged == 2) ? 0 : 1);
+  });
+  EXPECT_EQ(outcome(program), 0);
+  EXPECT_THAT(events_of(2), testing::SizeIs(1));
+}
+
 TEST_F(Program, ExitsWhenItsOwnLastThreadDoes) {
   if (kThreadSanitizer) GTEST_SKIP() << "the sanitizer's thread would outlast the program";
   pid_t program = 0;

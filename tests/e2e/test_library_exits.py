@@ -145,3 +145,16 @@ print(job.close().acknowledged)
     mount = 'mount --bind "$0" /etc/hosts && exec "$@"'
     command = ["unshare", "--mount", "sh", "-c", mount, str(hosts), sys.executable, "-c", program]
     assert subprocess.check_output(command, env=environment(shared_cluster), text=True, timeout=30) == "1\n"
+
+
+@pytest.mark.parametrize("registered, forks", [("before", 1000), ("after", 5)])
+def test_a_fork_gets_past_an_allocator_that_locks_itself(
+    shared_cluster: Cluster, tmp_path: Path, registered: str, forks: int
+) -> None:
+    program, library = tmp_path / "program", ROOT / "build/libholdup.so.0"
+    source = ROOT / "tests/data/client/own_allocator.c"
+    link = [str(library), f"-Wl,-rpath,{library.parent}"]
+    subprocess.run(["gcc", "-O1", f"-I{ROOT}/include", str(source), *link, "-o", str(program)], check=True)
+    command = ["timeout", "-s", "KILL", "60", str(program), registered, str(forks)]
+    slow_forks = int(subprocess.check_output(command, env=shared_cluster.environment))
+    assert slow_forks == 0 or registered == "after"
