@@ -43,8 +43,11 @@ export function incidentsCard(view) {
     html("nav", {class: "choices", "aria-label": "Pages of incidents"},
       here.until && html("a", {href: link({until: undefined})}, "Newest"), older && html("a", {href: older}, "Older")));
   if (!incidents) return [title, html("p", {class: "muted"}, incidentsError ? incidentsError.message : "Loading…")];
-  if (list.length === 0) return [title, html("p", {class: "muted"}, `None since ${zoned(job.first)}.`)];
-  return [title, html("ol", {class: "incidents scroll"}, list.map(incident => incidentItem(incident, view)))];
+  const note = incidents.aged_out && !more ? `Cannot tell of older ones: ${incidents.aged_out}.`
+    : list.length === 0 && `None since ${zoned(job.first)}.`;
+  return [title,
+    list.length > 0 && html("ol", {class: "incidents scroll"}, list.map(incident => incidentItem(incident, view))),
+    note && html("p", {class: "muted"}, note)].filter(Boolean);
 }
 
 function peerState({live, ready, accepting, disk_full: diskFull, draining, drained}) {

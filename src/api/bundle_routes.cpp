@@ -61,7 +61,7 @@ Response serve_own_pin(const Call& call, const PinId& id) {
   const std::shared_ptr<store::File> file = call.services.pins.open(id);
   if (!file) throw Refusal(Code::not_found, "this peer has no such pinned bundle");
   return bundle_response(id.windows(), [&pins = call.services.pins, id, file, scanner = traces::BundleScanner(),
-                                        offset = std::uint64_t{0}, slot = call.services.streams.take()]() mutable {
+                                        offset = std::uint64_t{0}, slot = call.services.downloads.take()]() mutable {
     try {
       const Blob part = file->read(offset, kMiB);
       offset += part.size();
@@ -80,7 +80,7 @@ Response serve_pin(const Call& call, const Pinned& pin) {
   if (pin.peer == call.status.self) return serve_own_pin(call, PinId::of(call.job, pin.windows));
   return bundle_response(pin.windows,
                          pushed_stream([peer = Client(pin.peer, call.services.credentials), job = call.job,
-                                        windows = pin.windows, slot = call.services.streams.take()](
+                                        windows = pin.windows, slot = call.services.downloads.take()](
                                            const traces::ByteSink& sink) { read_pin(peer, job, windows, sink); }));
 }
 

@@ -109,7 +109,7 @@ void IncidentLog::forget_before(WindowId window) {
 
 bool IncidentLog::shorten() {
   const std::size_t count = rows_.size() / 8;
-  if (count > 0) forget_before(rows_[count].window);
+  if (count > 0) forget_before(whole_from_ = rows_[count].window);
   return count > 0;
 }
 
@@ -132,7 +132,8 @@ std::optional<Incident> IncidentLog::first_incident_from(WindowId onset) const {
   return found == entries_.end() ? std::nullopt : std::optional(found->incident);
 }
 
-std::string IncidentLog::incidents_text(const std::string& job, Windows range, std::size_t limit, bool is_live) const {
+std::string IncidentLog::incidents_text(const std::string& job, Windows range, std::size_t limit, bool is_live,
+                                        const std::optional<std::string>& aged_out) const {
   std::string text = R"({"incidents":[)";
   std::size_t found = 0;
   for (const Entry& one : entries_ | std::views::reverse) {
@@ -161,7 +162,9 @@ std::string IncidentLog::incidents_text(const std::string& job, Windows range, s
     if (incident.lost_ms) item["lost_ms"] = *incident.lost_ms;
     text.append(found > 1 ? "," : "").append(item.dump(-1, ' ', false, Json::error_handler_t::replace));
   }
-  text += fmt::format("],\"more\":{}}}\n", found > limit);
+  text += fmt::format(R"(],"more":{})", found > limit);
+  if (aged_out) text += R"(,"aged_out":)" + Json(*aged_out).dump(-1, ' ', false, Json::error_handler_t::replace);
+  text += "}\n";
   return text;
 }
 

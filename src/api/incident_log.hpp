@@ -40,7 +40,8 @@ class IncidentLog {
   void forget_before(WindowId window);
   // Forgets the oldest eighth. False if it has too few reports for that.
   bool shorten();
-  std::size_t memory_bytes() const;  // roughly
+  WindowId whole_from() const { return whole_from_; }  // what `shorten` has left; 0 if it took nothing
+  std::size_t memory_bytes() const;                    // roughly
 
   const Summary& latest() const { return latest_; }  // its window is 0 if nothing was added
   // The last window in which any worker was heard from; 0 if none.
@@ -53,7 +54,8 @@ class IncidentLog {
   // The bodies of the routes `timeline` and `incidents`. No incident is ongoing unless the job `is_live`.
   Json timeline_json(Windows range, std::int64_t max_buckets) const;
   // A line of JSON. It is written an incident at a time, as the tree of a long list takes many times its size.
-  std::string incidents_text(const std::string& job, Windows range, std::size_t limit, bool is_live) const;
+  std::string incidents_text(const std::string& job, Windows range, std::size_t limit, bool is_live,
+                             const std::optional<std::string>& aged_out = {}) const;
   Json incidents_json(const std::string& job, Windows range, std::size_t limit, bool is_live) const;
 
  private:
@@ -88,6 +90,7 @@ class IncidentLog {
   Json bucket_json(Rows::const_iterator begin, Rows::const_iterator end) const;
 
   Rows rows_;
+  WindowId whole_from_ = 0;
   std::deque<Entry> entries_;                     // by serial, and so by first window
   std::unordered_map<std::string, Serial> keys_;  // by identifier, or else by generation, kind and culprit
   Serial last_serial_ = 0;

@@ -74,7 +74,7 @@ Response get_jobs(const Call& call) {
   for (peer::JobState state : call.status.jobs) {
     Json& job = entry(state.job);
     const bool has_no_report_of_its_own = state.reported_through() > state.published;
-    if (call.has_aged_out(state.job)) job["aged_out"] = true;
+    if (call.has_aged_out(state.job)) job.update({{"aged_out", true}, {"aged_out_through", state.published}});
     if (state.running && (has_no_report_of_its_own || !on_time.contains(state.job))) {
       job["starting"] = has_no_report_of_its_own && report_age(state.next, now) <= kOverdueAfter;
       if (call.status.ready && state.sealed <= state.published && !job["last"].is_null())

@@ -113,6 +113,14 @@ std::optional<std::string> aged_beginning(const Call& call) {
   return fmt::format("the reports of job '{}' before {} have aged out", call.job, utc(oldest.front().window));
 }
 
+// The same for the job's history, which also loses its oldest when memory is short.
+std::optional<std::string> lacking_in(const IncidentLog& history, const std::string& job, Windows range,
+                                      const std::optional<std::string>& aged_out) {
+  if (range.from >= history.whole_from()) return aged_out;
+  return fmt::format("the timeline of job '{}' before {} has aged out of the peer's memory", job,
+                     utc(history.whole_from()));
+}
+
 }  // namespace
 
 Response get_reports(const Call& call) {
@@ -126,7 +134,7 @@ Response get_reports(const Call& call) {
   if (asked.to < held.from) throw Refusal(Code::gone, no_reports_then(call.job, held));
   response.stream = [cursor = Cursor(reports, call.job, {asked.from, std::min(asked.to, held.to)}, 0), left, &reports,
                      &memory = call.services.memory,
-                     slot = call.services.streams.take()]() mutable -> std::optional<Blob> {
+                     slot = call.services.downloads.take()]() mutable -> std::optional<Blob> {
     if (left == 0 || cursor.done()) return std::nullopt;
     if (!cursor.fill()) {
       if (cursor.done()) return std::nullopt;
@@ -169,7 +177,7 @@ Response get_timeline(const Call& call) {
   const std::optional<std::string> aged_out = aged_beginning(call);
   return from_history(call, [&](const IncidentLog& history) {
     Json timeline = history.timeline_json(range, buckets);
-    if (aged_out) timeline["aged_out"] = *aged_out;
+    if (const auto lacking = lacking_in(history, call.job, range, aged_out)) timeline["aged_out"] = *lacking;
     return json_response(timeline);
   });
 }
@@ -178,8 +186,11 @@ Response get_incidents(const Call& call) {
   const Windows range = call.asked_and_held();
   const auto limit = std::min(call.request.number("limit").value_or(kDefaultIncidents), kMaxIncidents);
   const bool is_live = !call.has_ended(call.job) && is_fresh(call.held().to, call.status.time);
+  const std::optional<std::string> aged_out = aged_beginning(call);
   return from_history(call, [&](const IncidentLog& history) {
-    return Response{.type = "application/json", .body = history.incidents_text(call.job, range, limit, is_live)};
+    const auto lacking = lacking_in(history, call.job, range, aged_out);
+    return Response{.type = "application/json",
+                    .body = history.incidents_text(call.job, range, limit, is_live, lacking)};
   });
 }
 

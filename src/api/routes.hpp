@@ -39,7 +39,8 @@ struct Services {
   std::optional<wire::Credentials> credentials;
   std::stop_token stopping;
   ReaderMemory& memory;
-  Slots streams{128, "long responses"};
+  Slots streams{128, "streams of reports"};  // which are held for ever, so nothing else may depend on them
+  Slots downloads{128, "lists of reports and pinned bundles"};
   Slots bundles{2, "bundles of raw events"};  // each holds a whole window in memory
   Lookout lookout{credentials};
   Places places;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <iostream>
 
 #include "api/words.hpp"
 #include "base/parse.hpp"
@@ -52,6 +53,13 @@ void ClusterOptions::add_to(CLI::App& app) {
 
 void add_job_option(CLI::App& app, std::string& job) {
   app.add_option("--job", job, "The job (default: the only one, or the only one that is running)")->type_name("JOB");
+}
+
+bool tell_if_cut_off(const Json& jobs, const Json& job, api::Windows range) {
+  const Json last = job.value("last", Json());
+  if (jobs.value("ready", false) || (!last.is_null() && last >= range.to)) return false;
+  std::cerr << "holdup: the peer that answered is not ready, and may lack later reports; see `holdup status`\n";
+  return true;
 }
 
 Cluster::Cluster(const ClusterOptions& options) {

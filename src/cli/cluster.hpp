@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "api/client.hpp"
+#include "api/windows.hpp"
 #include "base/units.hpp"
 #include "cli/command.hpp"
 
@@ -56,6 +57,10 @@ class Cluster {
 
 // The time in a body of /api/v1/jobs or /api/v1/status.
 inline Nanos cluster_time(const Json& body) { return body.at("time_ms").get<Nanos>() * kMillisecond; }
+
+// Whether the peer that gave `jobs` has lost the ledger, and `range` goes past its last report of `job`, which is then
+// not the last that there is. If so, it says that on standard error.
+bool tell_if_cut_off(const Json& jobs, const Json& job, api::Windows range);
 
 // Declares --job, which may be left out when only one job could be meant.
 void add_job_option(CLI::App& app, std::string& job);

@@ -58,6 +58,7 @@ traces::Input download(const Options& options, std::string& warnings) {
                        ? Cluster::choose_job(jobs, options.job)
                        : Json{{"job", options.job}, {"first", nullptr}};
   const api::Windows asked = options.range.windows(cluster_time(jobs), job);
+  tell_if_cut_off(jobs, job, asked);
   traces::ScratchFile file;
   const api::Windows served = download_bundle(cluster, job.at("job"), asked, file);
   if (options.range.given()) warnings = left_out(asked, job, served);

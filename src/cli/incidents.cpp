@@ -27,6 +27,17 @@ std::string coverage(const Json& job, const Json& timeline) {
                      api::utc(totals.at("to")), totals.value("partial", 0));
 }
 
+// In words, if a job that has no report in `range` may have had some; or empty.
+std::string aged_out_of(Cluster& cluster, const Json& job, api::Windows range) {
+  const std::string name = job.at("job");
+  if (job.value("aged_out", false))
+    return range.from <= job.value("aged_out_through", api::kLastWindow) ? api::all_aged_out(name) : "";
+  if (job.at("first") < range.from) return "";
+  const api::Windows until_first{std::max<WindowId>(range.from, 1), job.at("first")};
+  return cluster.get_json(api::job_path(name, "timeline") + range_query(until_first) + "&buckets=1")
+      .value("aged_out", "");
+}
+
 int run(const Options& options) {
   Cluster cluster(options.cluster);
   const Json all = cluster.jobs();
@@ -35,7 +46,11 @@ int run(const Options& options) {
 
   Json incidents = Json::array();
   std::string notes = jobs.empty() ? "The cluster has no jobs yet.\n" : "";
-  int code = 0;
+  const auto is_unheard = [&](const Json& job) {
+    return tell_if_cut_off(all, job, options.range.windows(cluster_time(all), job));
+  };
+  const bool is_cut_off = jobs.empty() ? is_unheard(Json::object()) : std::ranges::any_of(jobs, is_unheard);
+  int code = is_cut_off && options.range.given() ? kExitError : 0;
   const auto tell_of_aged_out = [&](const std::string& what) {
     std::cerr << "holdup: " << printable(what) << '\n';
     if (!options.range.from.empty()) code = kExitError;
@@ -43,13 +58,19 @@ int run(const Options& options) {
   for (const Json& job : jobs) {
     const std::string name = job.at("job");
     const api::Windows range = options.range.windows(cluster_time(all), job);
-    if (job.at("running") && !is_current(job)) notes += render_stale(terminal, job, cluster_time(all));
+    if (job.at("running") && !is_current(job)) {
+      notes += render_stale(terminal, job, cluster_time(all));
+      if (options.json) std::cerr << render_stale({}, job, cluster_time(all));
+    }
     std::string lacking = job.value("aged_out", false) ? api::all_aged_out(name) : "";
     if (!job.at("last").is_null() && !range.overlaps({job.at("first"), job.at("last")})) {
       lacking = api::no_reports_then(name, {job.at("first"), job.at("last")});
     }
     if (!lacking.empty() && !options.job.empty()) throw Error(printable(lacking));
-    if (!lacking.empty()) notes += terminal.paragraph(Style::dim, lacking);
+    if (!lacking.empty()) {
+      notes += terminal.paragraph(Style::dim, lacking);
+      if (const std::string lost = aged_out_of(cluster, job, range); !lost.empty()) tell_of_aged_out(lost);
+    }
     if (!lacking.empty() || job.at("last").is_null()) continue;
     Json found = cluster.get_json(
         fmt::format("{}{}&limit={}", api::job_path(name, "incidents"), range_query(range), options.limit));
@@ -59,7 +80,9 @@ int run(const Options& options) {
       std::cerr << printable(fmt::format("holdup: job '{}' has earlier incidents: see --limit and --to", name)) << '\n';
     const Json timeline = cluster.get_json(api::job_path(name, "timeline") + range_query(range) + "&buckets=1");
     if (timeline.contains("aged_out")) tell_of_aged_out(timeline.at("aged_out"));
-    if (found.at("incidents").empty()) notes += terminal.paragraph(Style::plain, coverage(job, timeline));
+    const bool is_forgotten = timeline.contains("aged_out") && timeline.at("buckets").empty();
+    if (found.at("incidents").empty() && !is_forgotten)
+      notes += terminal.paragraph(Style::plain, coverage(job, timeline));
   }
 
   std::ranges::stable_sort(incidents.get_ref<Json::array_t&>(), {},

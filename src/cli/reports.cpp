@@ -90,25 +90,26 @@ class Printer {
   std::chrono::steady_clock::time_point heard_ = std::chrono::steady_clock::now();
 };
 
-// Returns the exit code, which is an error if reports from a given time on are lacking.
+// Returns the exit code, which is an error if reports of the range that was asked for may be lacking.
 int print_published(const Options& options, Cluster& cluster) {
   const Json jobs = cluster.jobs();
   const Json job = Cluster::choose_job(jobs, options.job);
   const api::Windows range = options.range.windows(cluster_time(jobs), job);
+  int code = tell_if_cut_off(jobs, job, range) && options.range.given() ? kExitError : 0;
   if (job.value("aged_out", false)) throw Error(printable(api::all_aged_out(job.at("job"))));
-  if (job.at("last").is_null()) return 0;
+  if (job.at("last").is_null()) return code;
   const api::Windows held{job.at("first"), job.at("last")};
   if (!range.overlaps(held)) throw Error(printable(api::no_reports_then(job.at("job"), held)));
   Printer printer(options, job.at("job"), {range.from, std::min(range.to, held.to)});
   // Peers hang up on a reader that pauses, as a pager does, so it tries for as long as it gets anywhere.
-  for (int code = 0;;) {
+  for (;;) {
     const WindowId printed = printer.printed();
     try {
       cluster.with_peer([&](const api::Client& peer) { printer.read_from(peer); });
       return code;
     } catch (const api::Unreachable&) {
       if (printer.skip_aged_beginning()) {
-        code = options.range.from.empty() ? 0 : kExitError;
+        if (!options.range.from.empty()) code = kExitError;
       } else if (printer.printed() == printed) {
         throw;
       }

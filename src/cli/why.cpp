@@ -116,8 +116,12 @@ Answer run(const Options& options) {
     warn(options, [](const Terminal&) { return "Cannot tell: the cluster has no jobs yet.\n"; });
     return Answer::cannot_tell;
   }
-  return (options.range.given() ? answer_range : answer_now)(options, cluster, Cluster::choose_job(jobs, options.job),
-                                                             cluster_time(jobs));
+  const Json job = Cluster::choose_job(jobs, options.job);
+  const Nanos now = cluster_time(jobs);
+  const bool is_cut_off = tell_if_cut_off(jobs, job, options.range.windows(now, job));
+  if (!options.range.given()) return answer_now(options, cluster, job, now);
+  const Answer answer = answer_range(options, cluster, job, now);
+  return is_cut_off && answer == Answer::all_clear ? Answer::cannot_tell : answer;
 }
 
 Command::Action setup(CLI::App& app) {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <malloc.h>
 #include <sys/socket.h>
+#include <latch>
 
 #include <list>
 
@@ -89,6 +90,38 @@ TEST(Readers, ThatDoNotReadALongListHoldNoMoreThanTheirPart) {
   }));
   EXPECT_LT(held_for(peer, path, 20), kSmallPeer.readers);
   EXPECT_THAT(peer.get("/metrics"), testing::HasSubstr("holdup_ready 1"));
+}
+
+TEST(Readers, FollowersLeaveRoomForListsAndPins) {
+  TestPeer peer;
+  peer.publish("j", "..");
+  constexpr int kMostFollowers = 128;
+  std::latch following(kMostFollowers);
+  std::vector<std::jthread> followers;
+  followers.reserve(kMostFollowers);
+  for (int count = 0; count < kMostFollowers; ++count) {
+    followers.emplace_back([&](const std::stop_token& stop) {
+      const auto go_on = [&](std::string_view) { return !stop.stop_requested(); };
+      peer.client().stream(job_path("j", "stream"), kPatience, go_on, [&](const auto&) { following.count_down(); });
+    });
+  }
+  following.wait();
+  EXPECT_THAT([&] { peer.get(job_path("j", "stream")); }, refuses(Code::too_many_requests));
+  EXPECT_NO_THROW(peer.get(job_path("j", "reports")));
+  for (std::jthread& follower : followers) follower.request_stop();
+}
+
+TEST(Readers, AreToldOfATimelineThatLostItsBeginningForWantOfMemory) {
+  TestPeer peer(0, {.timelines = 16 * kKiB});
+  peer.publish("j", "333" + std::string(600, '.'));
+  const auto told = [&](const char* route, const std::string& query) {
+    return peer.json(job_path("j", route) + query).value("aged_out", "");
+  };
+  for (const char* route : {"timeline", "incidents"}) {
+    EXPECT_THAT(told(route, ""), testing::HasSubstr("memory"));
+    EXPECT_THAT(told(route, fmt::format("from={}&to={}", kStart, kStart + 9)), testing::HasSubstr("memory"));
+    EXPECT_EQ(told(route, fmt::format("from={}", kStart + 590)), "");
+  }
 }
 
 }  // namespace

@@ -18,3 +18,13 @@ def test_a_range_that_begins_among_aged_out_reports_gets_no_all_clear(tmp_path: 
         assert why.returncode in (1, 3) and "aged out" in " ".join(why.stdout.split()), why
         assert incidents.returncode == 2 and "aged out" in incidents.stderr, incidents
         assert "aged out" not in cluster.run("why", "--job=j", "--last=2s").stdout
+
+        of_all_jobs = cluster.run("incidents", "--json", "--from", began, "--to", began)
+        assert of_all_jobs.returncode == 2 and "aged out" in of_all_jobs.stderr, of_all_jobs
+
+
+def test_a_job_that_began_after_a_range_has_lost_none_of_it(cluster: Cluster) -> None:
+    cluster.start("synth", "--virtual", "--job=j", "--workers=2", "--rate=300")
+    began = cluster.wait_for_report("j")["window"]
+    done = cluster.run("incidents", "--json", "--from", began - 20, "--to", began - 10)
+    assert (done.returncode, done.stdout) == (0, "") and "aged out" not in done.stderr

@@ -7,7 +7,7 @@ import time
 from pathlib import Path
 
 from local_cluster import BINARY, ROOT, Cluster, make_credentials, wait_for
-from scripted_peer import JOB, ScriptedPeer
+from scripted_peer import JOB, NOW, ScriptedPeer
 
 TINY_JOB = ("--job=j", "--virtual", "--workers=2", "--rate=500")
 
@@ -86,3 +86,33 @@ def test_the_last_seconds_of_a_job_whose_reports_come_late_are_its_newest_report
     for command in (("incidents", "--job=j"), ("export", "--out", tmp_path / "j.bundle")):
         done = cluster.run(*command, "--last=2s")
         assert done.returncode == 0, done.stderr
+
+
+def test_a_peer_that_has_lost_the_ledger_vouches_only_for_the_reports_that_it_has(cluster: Cluster) -> None:
+    alone, *others = cluster.peers
+    cluster.run("synth", *TINY_JOB, "--duration=4s").check_returncode()
+    wait_for(lambda: [job["running"] for job in alone.get("/api/v1/jobs").json()["jobs"]] == [False], "the job's end")
+    clear = next(report["window"] for report in alone.reports("j") if report["verdict"]["kind"] == "none")
+    for peer in others:
+        peer.kill()
+    wait_for(lambda: alone.get("/readyz").status == 503, "the peer to miss the ledger")
+
+    for command, code in (("why", 3), ("incidents", 2), ("reports", 2)):
+        done = cluster.run(command, "--from", clear)
+        assert done.returncode == code and "not ready" in done.stderr, done
+        done = cluster.run(command, "--from", clear, "--to", clear)
+        assert (done.returncode, done.stderr) == (0, ""), done
+
+
+def test_incidents_as_json_tells_of_overdue_reports_and_of_a_job_that_aged_out_in_its_range() -> None:
+    with ScriptedPeer() as peer:
+
+        def incidents(*options: str) -> subprocess.CompletedProcess[str]:
+            command = [str(BINARY), "incidents", "--json", "--cluster", peer.url, *options]
+            return subprocess.run(command, capture_output=True, text=True)
+
+        peer.job |= {"overdue": True, "waiting_for": "the peers"}
+        assert "waiting for the peers" in incidents().stderr
+        gone = {"running": False, "fresh": False, "first": None, "last": None}
+        peer.job |= gone | {"aged_out": True, "aged_out_through": NOW - 100}
+        assert [incidents("--from", str(NOW - ago)).returncode for ago in (100, 99)] == [2, 0]
