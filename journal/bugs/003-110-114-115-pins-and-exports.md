@@ -9,7 +9,7 @@ A new tester of the core got round that with a file that gives EIO, which was ne
 **114.** Keepers were chosen without regard to quotas. Peers with none are now passed over, and the next two step in if no pin turns up in 40 s. An onset whose events are out of reach is tried
 again for an hour, and a pin keeps to one engine, since no release replays two.
 
-**3.** Pins were written at the lowest priority, so on busy cores their events aged out first. They now keep to their pace of 100 MiB a second at the usual priority. No test shows this, and the measurement was not repeated.
+**3.** Pins were written at the lowest priority, so on busy cores their events aged out first. They now keep to their pace of 100 MiB a second at the usual priority. `Pinner.WritesAtThePriorityOfTheRestOfThePeer` fails with the old priority. The measurement was not repeated.
 
 **115.** A bundle took its horizon from its first window, and one that was given up has none. It now has what the later ones look back at.
 
