@@ -92,7 +92,10 @@ wire::Task<std::optional<Fenced>> fence(cluster::Context& context, cluster::Ref<
   }
 
   Fenced fenced;
-  for (const auto& [peer, reply] : replies) fenced.late.insert(fenced.late.end(), reply.late.begin(), reply.late.end());
+  for (const auto& [peer, reply] : replies) {
+    fenced.late.insert(fenced.late.end(), reply.late.begin(), reply.late.end());
+    fenced.births.insert(reply.births.begin(), reply.births.end());
+  }
   std::vector<wire::Task<bool>> copies;  // side by side: after a holder's death they are most of the window
   for (SliceId slice = first; slice < first + kSlicesPerWindow; ++slice) {
     const Ballot result = ballot_of(slice, replies);
@@ -102,6 +105,14 @@ wire::Task<std::optional<Fenced>> fence(cluster::Context& context, cluster::Ref<
   }
   const std::vector<bool> secured = co_await wire::gather(context.loop, std::move(copies));
   if (std::ranges::count(secured, false) > 0) co_return std::nullopt;
+  // One holder may have refused, by a record that was out of date, what the others took.
+  for (const auto& [peer, reply] : replies) {
+    for (const auto& [key, slices] : reply.shut_out) {
+      for (int i = 0; i < kSlicesPerWindow; ++i) {
+        if ((slices >> i & 1) != 0 && !fenced.slices[i].entries().contains(key)) fenced.shut_out.set(key.worker);
+      }
+    }
+  }
   co_return fenced;
 }
 

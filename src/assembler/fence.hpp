@@ -7,8 +7,10 @@ namespace holdup::assembler {
 // Every segment of a window that was, or ever will be, acknowledged; and perhaps some that were not.
 struct Fenced {
   std::array<Stock, kSlicesPerWindow> slices;
-  bool given_up = false;         // unless this is set: it rests on an operator's word
-  std::vector<wire::Late> late;  // for earlier windows, while this one was the next
+  bool given_up = false;                   // unless this is set: it rests on an operator's word
+  std::vector<wire::Late> late;            // for earlier windows, while this one was the next
+  std::map<segment::Key, SliceId> births;  // of lives that have been introduced
+  cluster::BitSet shut_out;                // workers of which a second process's events were refused
 
   // Whether it is known that nothing was acknowledged.
   bool empty() const;

@@ -39,17 +39,28 @@ bool succeeds_runner(const cluster::Job& job, const wire::Late& late) {
                       [&](const auto& entry) { return has_key(*entry.second, runner); });
 }
 
-// If the ledger no longer has the segment's manifest, the oldest stands for it. Once lives have begun or ended since,
-// it is only known that a worker that had ended in another life was not listed.
-bool was_missed(const cluster::Job& job, const wire::Late& late) {
-  const WindowId window = window_of(late.slice);
+// If the ledger no longer has the window's manifest, the oldest stands for it. Once lives have begun or ended since,
+// it is only known that the worker's last life was listed, and that a silent worker is.
+bool was_missed_in(const cluster::Job& job, const wire::Late& late, WindowId window) {
+  const cluster::JobRecord& record = *job.record;
   const auto found = job.manifests.lower_bound(window);
-  if (found == job.manifests.end()) return window < job.record->first;
-  if (found->first != window && window < job.record->first) return found->second->previous < window;
-  if (found->first != window && window <= job.record->turnover) {
-    return job.record->left.has(late.worker) && runner_of(*job.record, late.worker) != late.incarnation;
+  const bool kept = found != job.manifests.end() && found->first == window;
+  if (!kept && window < record.first) return true;
+  if (found == job.manifests.end()) return window > record.sealed && window < record.next;
+  if (!kept && found->second->previous < window) return true;  // it is in a hole
+  if (!kept && window <= record.turnover) {
+    return runner_of(record, late.worker) != late.incarnation && !record.silent.has(late.worker);
   }
   return !has_key(*found->second, late) && !lists(*found->second, late.worker);
+}
+
+bool was_missed(const cluster::Job& job, const wire::Late& late) {
+  const WindowId first = window_of(late.slice - late.earlier);
+  const WindowId oldest = job.manifests.empty() ? job.record->next : job.manifests.begin()->first;
+  for (WindowId window = first; window <= window_of(late.slice); window = std::max(window + 1, oldest - 1)) {
+    if (was_missed_in(job, late, window)) return true;
+  }
+  return false;
 }
 
 }  // namespace
@@ -62,9 +73,10 @@ cluster::BitSet missed_of(const wire::Join& request, const cluster::Job& job) {
   const WindowId last = std::min(request.last_window, open ? record.next - 1 : record.sealed);
   if (first > last) return missed;
   const auto begin = job.manifests.lower_bound(first), end = job.manifests.upper_bound(last);
-  // A source that was in the job is listed in the windows whose manifests have been trimmed.
+  // A source is listed in those windows of its own stream whose manifests have been trimmed.
   const WindowId oldest = job.manifests.empty() ? record.sealed + 1 : job.manifests.begin()->first;
-  const bool unreported = std::distance(begin, end) <= last - (request.closed == 0 ? first : std::max(first, oldest));
+  const WindowId doubtful = std::max(first, std::min(oldest, record.end_of(request.closed).sealed + 1));
+  const bool unreported = std::distance(begin, end) <= last - doubtful;
   for (const WorkerId worker : request.hosted) {
     // What a source delivered to its own stream may be counted, though it was never acknowledged.
     const auto overlooks = [&](const auto& entry) {
@@ -93,9 +105,9 @@ Latecomers::Latecomers(const cluster::Job& job, const Fenced& fenced) {
     if (was_missed(job, late)) missed.set(late.worker);
     if (succeeds_runner(job, late)) successors[late.worker] = late.incarnation;
     const segment::Key key{late.worker, late.incarnation};
-    if (window_of(late.slice) == job.record->next &&
-        !fenced.slices[late.slice % kSlicesPerWindow].entries().contains(key)) {
-      lacking.set(late.worker);
+    const SliceId last = std::min(late.slice, first_slice(job.record->next + 1) - 1);
+    for (SliceId slice = std::max(late.slice - late.earlier, first_slice(job.record->next)); slice <= last; ++slice) {
+      if (!fenced.slices[slice % kSlicesPerWindow].entries().contains(key)) lacking.set(late.worker);
     }
     const auto has_it = [&](const Stock& stock) { return stock.entries().contains(key); };
     // The news may have been long on its way, and be of a life that has ended since.

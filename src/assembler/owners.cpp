@@ -35,7 +35,7 @@ std::vector<std::vector<Stint>> list_stints(const Fenced& fenced, const cluster:
       if (entry.events > 0) born.insert(key);
       // The segments that introduce a later life do not mean that its process runs the worker yet.
       const bool known = key.worker < job.runners.size() && job.runners[key.worker] != 0;
-      if (known && !entry.final && !born.contains(key)) continue;
+      if ((known || fenced.births.contains(key)) && !entry.final && !born.contains(key)) continue;
       std::vector<Stint>& own = stints.at(key.worker);
       auto stint = std::ranges::find(own, process_of({key.incarnation}), process_of);
       if (stint == own.end()) stint = own.insert(stint, {key.incarnation});
@@ -53,22 +53,23 @@ std::vector<std::vector<Stint>> list_stints(const Fenced& fenced, const cluster:
   return stints;
 }
 
-// One may end and the next begin within a slice.
+// One may end and the next begin within a slice, and a worker may move many times in a window.
 bool overlap(const std::vector<Stint>& stints) {
-  unsigned seen = 0;
+  unsigned active = 0, going_on = 0;
   return std::ranges::any_of(stints, [&](const Stint& stint) {
-    return std::popcount(std::exchange(seen, seen | stint.active) & stint.active) > 1;
+    const unsigned own = stint.active & stint.continuing;
+    const bool side_by_side = (std::exchange(going_on, going_on | own) & own) != 0;
+    return std::popcount(std::exchange(active, active | stint.active) & stint.active) > 1 && side_by_side;
   });
 }
 
 // What a window did to a job's owners.
 struct Turnover {
-  bool survived = false;  // some owner from before it is still running
-  bool replaced = false;  // some owner fell silent, and another has its number
-  bool born = false;
-  bool returned = false;  // some worker is back in the process in which it ended
-  bool brief = false;     // some newcomer has already ended
-  bool running = false;   // some owner, old or new
+  bool survived = false;            // some owner from before it is still running
+  std::set<Incarnation> replaced;   // processes that fell silent, and of which another has a number
+  std::set<Incarnation> newcomers;  // processes in which a worker has begun
+  bool brief = false;               // some newcomer has already ended
+  bool running = false;             // some owner, old or new
 };
 
 // Returns whether the worker ran twice at once.
@@ -83,9 +84,8 @@ bool follow_owner(Incarnation& owner, Incarnation& former, std::vector<Stint> st
   }
   if (own.ended()) former = std::exchange(owner, 0);
   if (stints.empty()) return false;
-  turnover.born = true;
-  turnover.returned |= former != 0 && std::ranges::count(stints, process_of({former}), process_of) > 0;
-  turnover.replaced |= owner != 0;
+  for (const Stint& stint : stints) turnover.newcomers.insert(process_of(stint));
+  if (owner != 0) turnover.replaced.insert(segment::process_of(owner));
   const auto heir = std::ranges::find_if(stints, &Stint::running);
   if (heir == stints.end()) {
     const Stint& last = stints.back();
@@ -111,6 +111,7 @@ Handover follow_owners(cluster::JobRecord& job, const Fenced& fenced, const clus
   Turnover turnover;
   job.owners.resize(job.workers);
   job.former_owners.resize(job.workers);
+  const std::vector<Incarnation> ended_in = job.former_owners;
   const cluster::BitSet contested = std::exchange(job.contested, {});
   for (WorkerId worker = 0; worker < job.workers; ++worker) {
     Incarnation& owner = job.owners[worker];
@@ -121,14 +122,22 @@ Handover follow_owners(cluster::JobRecord& job, const Fenced& fenced, const clus
     if (wanted && std::ranges::any_of(stints[worker], holds)) job.contested.set(worker);
     if (unreachable && contested.has(worker) && owner != 0) job.contested.set(worker);
   }
-  if (!had_owners && !turnover.born) job.owners.clear();
+  const bool born = !turnover.newcomers.empty();
+  const bool returned = std::ranges::any_of(
+      ended_in, [&](Incarnation life) { return life != 0 && turnover.newcomers.contains(segment::process_of(life)); });
+  if (!had_owners && !born) job.owners.clear();
   if (std::ranges::count(job.former_owners, 0) == job.workers) job.former_owners.clear();
 
   // The window in which a launch died is its own, so that its generation's last report tells of that.
   const bool shared = std::exchange(job.owners_running, turnover.running);
-  if (turnover.replaced && !turnover.survived && shared) {
+  const bool all_replaced = !turnover.replaced.empty() && !turnover.survived;
+  for (WorkerId worker = 0; all_replaced && worker < job.workers; ++worker) {
+    if (ended_in[worker] != 0 && turnover.replaced.contains(segment::process_of(ended_in[worker])))
+      handover.owed.set(worker);
+  }
+  if (all_replaced && shared) {
     job.relaunched = turnover.running && !turnover.brief;  // the next generation would never see a brief one end
-  } else if ((turnover.replaced && !turnover.survived) || (all_ended && turnover.born && !turnover.returned)) {
+  } else if (all_replaced || (all_ended && born && !returned)) {
     handover.relaunched = true;
   }
   return handover;

@@ -12,6 +12,7 @@ namespace holdup::assembler {
 struct Handover {
   bool relaunched = false;  // this window begins a generation
   cluster::BitSet doubled;  // workers that ran twice at once in it
+  cluster::BitSet owed;     // workers that had ended in a process which this relaunch replaces, and so must run again
 };
 
 // Moves the record's owners on through its next window. Holders have refused a second incarnation of the `shut_out`.

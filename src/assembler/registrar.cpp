@@ -206,13 +206,17 @@ wire::Join::Reply Registrar::decide(const wire::Join& request, const std::option
                   .vacant = vacant_seats(ledger, first),
                   .former_streams = old.former_streams};
   fresh.left = old.left_in(request.closed);
-  fresh.former_left = old.former_left;
+  if (old.follows(request.closed)) {
+    fresh.origin = old.origin != 0 ? old.origin : old.stream;
+    fresh.former_owners = old.former_owners;
+  }
+  fresh.former_ends = old.former_ends;
   if (known) {
     fresh.former_streams.push_back(old.stream);
-    fresh.former_left[old.stream] = old.left;
+    fresh.former_ends[old.stream] = {old.left, old.sealed};
   }
   if (fresh.former_streams.size() > kFormerStreams) fresh.former_streams.erase(fresh.former_streams.begin());
-  if (fresh.former_left.size() > kFormerStreams) fresh.former_left.erase(fresh.former_left.begin());
+  if (fresh.former_ends.size() > kFormerStreams) fresh.former_ends.erase(fresh.former_ends.begin());
   std::erase(fresh.retired_runs, run_name(request.run, request.workers));
   change = open_as(request.job, known, fresh);
   if (!known && last) {
@@ -276,7 +280,8 @@ void Registrar::note_rival(const wire::Join& request, const cluster::Job& job, b
                        .first = request.first_window,
                        .last = can_wait(request) ? std::min(request.last_window, now + 1) : now,
                        .counted = can_wait(request),
-                       .ended = job.record->left_in(request.closed)};
+                       .ended = job.record->left_in(request.closed),
+                       .asked = now};
   rival.missed = missed_of(request, job);
   if (rival.missed.count() > 0) rival.missed_by = job.record->next;
   for (const WorkerId worker : request.hosted) {
@@ -285,6 +290,10 @@ void Registrar::note_rival(const wire::Join& request, const cluster::Job& job, b
   for (WorkerId worker = 0; !rival.counted && worker < request.workers; ++worker) rival.workers.set(worker);
   rival.idle_before[request.source] = window_of(request.idle_before);
   rival.spoken_for = rival.workers;
+  if (job.record->phase == Phase::closing) {
+    rival.closing = job.record->stream;
+    rival.asked_then[rival.last] = rival.workers;
+  }
   const auto [pending, first] = unrecorded_.try_emplace(request.job);
   add_rival(pending->second, rival);
   if (first) scope_.spawn(record_rivals(request.job));

@@ -9,7 +9,7 @@ namespace {
 
 using cluster::Rival;
 
-constexpr std::size_t kMaxRivals = 32, kMaxIdleSources = 256;
+constexpr std::size_t kMaxRivals = 32, kMaxIdleSources = 256, kMaxLasts = 4;
 // A launch that has had no events for this long has gone.
 constexpr WindowId kRivalLapseWindows = 2;
 
@@ -26,12 +26,19 @@ void merge(Rival& known, const Rival& news) {
   known.counted &= news.counted;
   known.first = std::min(known.first, news.first);
   known.last = std::max(known.last, news.last);
+  known.asked = std::max(known.asked, news.asked);
   known.workers |= news.workers;
   known.ended |= news.ended;
   if (news.missed_by > known.missed_by + 1) known.missed = {};
   known.missed |= news.missed;
   known.missed_by = std::max(known.missed_by, news.missed_by);
   known.spoken_for |= news.spoken_for;
+  if (news.closing != 0 && std::exchange(known.closing, news.closing) != news.closing) known.asked_then = {};
+  for (const auto& [last, workers] : news.asked_then) known.asked_then[last] |= workers;
+  while (known.asked_then.size() > kMaxLasts) {
+    const auto oldest = known.asked_then.extract(known.asked_then.begin());
+    known.asked_then.begin()->second |= oldest.mapped();
+  }
   for (const auto& [source, window] : news.idle_before) {
     known.idle_before[source] = std::max(known.idle_before[source], window);
   }
@@ -95,13 +102,15 @@ bool awaits_rival(const cluster::Job& job) {
 const Rival* find_heir(const cluster::Job& job, std::size_t sending) {
   if (!job.rivals) return nullptr;
   const auto heir = std::ranges::find_if(job.rivals->list, [&](const Rival& rival) {
-    return rival.launch != job.record->launch() && rival.last >= job.record->next &&
-           prevails(rival, *job.record, sending);
+    // The windows of a job that has died are sealed before a late launch's events for them come.
+    const WindowId last = sending == 0 ? std::max(rival.last, rival.asked) : rival.last;
+    return rival.launch != job.record->launch() && last >= job.record->next && prevails(rival, *job.record, sending);
   });
   return heir == job.rivals->list.end() ? nullptr : &*heir;
 }
 
-void add_turned_away(const cluster::JobRecord& record, const cluster::Rivals* rivals, cluster::BitSet& workers) {
+void add_turned_away(const cluster::JobRecord& record, const cluster::Rivals* rivals, const cluster::BitSet& ended,
+                     cluster::BitSet& workers) {
   // The heir's sources need not all have been heard from yet.
   if (record.successor != 0 && record.next >= record.successor && !heir_was_idle(record, rivals)) {
     for (WorkerId worker = 0; worker < record.heir.workers; ++worker) workers.set(worker);
@@ -109,10 +118,13 @@ void add_turned_away(const cluster::JobRecord& record, const cluster::Rivals* ri
   if (rivals == nullptr) return;
   for (const Rival& rival : rivals->list) {
     if (record.next < rival.first || rival.last < record.next || was_idle(rival, record.next)) continue;
+    if (rival.launch != record.launch()) workers |= rival.workers;
+    if (rival.closing != record.stream) continue;
     // The job's own processes ask too, when it closes. Those that have ended and are back would not be missed.
-    for (const WorkerId worker : rival.workers.list()) {
-      const bool returned = record.phase == cluster::Phase::closing && record.successor == 0 && record.left.has(worker);
-      if (rival.launch != record.launch() || returned) workers.set(worker);
+    for (auto asked = rival.asked_then.lower_bound(record.next); asked != rival.asked_then.end(); ++asked) {
+      for (const WorkerId worker : asked->second.list()) {
+        if (ended.has(worker)) workers.set(worker);
+      }
     }
   }
 }

@@ -25,6 +25,9 @@ constexpr Nanos kPausePerWorker = 20 * kMicrosecond;
 // jobs.
 constexpr Nanos kDesertedPause = kShortGrace / 2;
 constexpr std::uint32_t kSilentWindowsToClose = 60;
+// A dead job's windows cost about as much as a live one's, so when many have died they are closed sooner.
+constexpr std::ptrdiff_t kManyDeadJobs = 16;
+constexpr std::uint32_t kSilentWindowsAmongMany = 5;
 // Unpublished manifests stay in the ledger, so a long stall in analysis stalls sealing too.
 constexpr std::ptrdiff_t kMaxUnpublished = 120;
 // With this many, a report is waiting for analysis and not for the job, so a late source may as well have more time.
@@ -48,17 +51,29 @@ cluster::BitSet take_attendance(JobRecord& job, const Fenced& fenced) {
   cluster::BitSet silent;
   std::set<segment::Key> active;
   job.runners.resize(job.workers);
-  for (const Stock& stock : fenced.slices) {
+  for (const auto& [key, birth] : fenced.births) {
+    if (!job.left.has(key.worker) || birth < first_slice(job.next)) continue;
+    SliceId& earliest = job.returns.try_emplace(key.worker, birth).first->second;
+    earliest = std::min(earliest, birth);
+  }
+  for (SliceId slice = first_slice(job.next); slice < first_slice(job.next + 1); ++slice) {
     cluster::BitSet present, continuing, running, ran;
     job.twins = {};
-    for (const auto& [key, entry] : stock.entries()) {
+    for (const auto& [key, entry] : fenced.slices[slice % kSlicesPerWindow].entries()) {
       if (is_stale_end(job, key, entry)) continue;
       present.set(key.worker);
       if (entry.events > 0) {
         Incarnation& runner = job.runners[key.worker];
-        runner = !ran.has(key.worker) || segment::same_process(runner, key.incarnation) ? key.incarnation : 0;
+        const bool alone = !ran.has(key.worker) || segment::same_process(runner, key.incarnation);
+        const bool other_goes_on = running.has(key.worker);
+        if (alone || (!entry.final && !other_goes_on)) {
+          runner = key.incarnation;
+        } else if (entry.final != other_goes_on) {
+          runner = 0;  // both have ended, or both go on
+        }
         ran.set(key.worker);
         active.insert(key);
+        job.returns.erase(key.worker);
       }
       if (entry.final) continue;
       continuing.set(key.worker);
@@ -66,10 +81,14 @@ cluster::BitSet take_attendance(JobRecord& job, const Fenced& fenced) {
       if (running.has(key.worker)) job.twins.set(key.worker);
       running.set(key.worker);
     }
+    std::erase_if(job.returns, [&](const auto& entry) {
+      if (entry.second <= slice) job.left.set(entry.first, false);
+      return entry.second <= slice;
+    });
     for (WorkerId worker = 0; worker < job.workers; ++worker) {
       if (present.has(worker)) {
         job.left.set(worker, !continuing.has(worker));
-      } else if (!job.left.has(worker)) {
+      } else if (!job.left.has(worker) && !job.returns.contains(worker)) {
         silent.set(worker);
       }
     }
@@ -86,7 +105,13 @@ bool has_turnover(const cluster::Manifest& manifest, const cluster::Manifest* pr
          !std::ranges::equal(manifest.keys, previous->keys, std::equal_to<segment::Key>());
 }
 
-bool is_abandoned(const JobRecord& job) { return job.empty_windows >= kSilentWindowsToClose && !job.all_left(); }
+bool is_abandoned(const cluster::LedgerState& ledger, const JobRecord& job) {
+  if (job.empty_windows < kSilentWindowsAmongMany || job.all_left()) return false;
+  const auto is_dead = [](const auto& other) {
+    return other.second.record->phase == Phase::open && other.second.record->empty_windows > 0;
+  };
+  return job.empty_windows >= kSilentWindowsToClose || std::ranges::count_if(ledger.jobs, is_dead) > kManyDeadJobs;
+}
 
 // Whether its workers have all ended, and another launch is waiting for the job.
 bool is_wanted(const cluster::Job& job) { return job.record->all_left() && find_heir(job, 0) != nullptr; }
@@ -108,12 +133,10 @@ bool lost_its_holders(const cluster::LedgerState& ledger, const JobRecord& job) 
   return false;
 }
 
-// Whether a process that one holder refused, by a record that was out of date, has taken the worker over all the same.
-bool was_let_in(const JobRecord& before, const JobRecord& after, const Fenced& fenced, WorkerId worker) {
-  if (before.contested.has(worker) || worker >= before.owners.size()) return false;
-  const segment::Key heir{worker, after.owners.at(worker)};
-  return heir.incarnation != before.owners[worker] &&
-         std::ranges::all_of(fenced.slices, [&](const Stock& stock) { return stock.entries().contains(heir); });
+bool any_present(const cluster::Replies<cluster::Poll>& replies) {
+  return std::ranges::any_of(replies, [](const auto& reply) {
+    return std::ranges::any_of(reply.second.present, [](const auto& workers) { return workers.count() > 0; });
+  });
 }
 
 // What the holders' polls of the next window say of the job as a whole.
@@ -184,7 +207,7 @@ bool Sealer::due() const {
   if (!job || job->record->phase == Phase::closed) return false;
   if (unpublished(*job) >= kMaxUnpublished) return false;
   const JobRecord& record = *job->record;
-  return record.phase == Phase::closing || is_abandoned(record) || is_wanted(*job) ||
+  return record.phase == Phase::closing || is_abandoned(context_.ledger(), record) || is_wanted(*job) ||
          (record.next < context_.open_window() && record.next <= context_.ledger().spans_end());
 }
 
@@ -204,7 +227,7 @@ wire::Task<> Sealer::step() {
 
 wire::Task<> Sealer::attempt(Record job) {
   const bool closing = job->phase == Phase::closing;
-  if (!closing && (is_abandoned(*job) || is_wanted(*context_.ledger().job(name_)))) {
+  if (!closing && (is_abandoned(context_.ledger(), *job) || is_wanted(*context_.ledger().job(name_)))) {
     const bool closed = co_await close_unless_resumed(job);
     if (closed || !is_current(job) || job->next >= context_.open_window()) co_return;
   }
@@ -224,12 +247,18 @@ wire::Task<> Sealer::attempt(Record job) {
         const bool closed = co_await close_unless_resumed(job);
         if (closed) co_return;
       }
-    } else if (!job->owners.empty()) {
+    } else if (job->successor == 0) {
+      const bool reopens = co_await reopen_if_resumed(job);
+      if (reopens) co_return;
+    }
+    if (closing && job->contested.count() > 0) {
       const auto replies = co_await glance(job, job->next);
       shut_out = Census(*job, replies).shut_out;
     }
     const std::optional<Fenced> fenced = co_await fence(context_, job, job->next, span, awaited_.peers);
     if (!fenced) co_return;
+    shut_out.all |= fenced->shut_out;
+    shut_out.with_events |= fenced->shut_out;
     // Until its successor began, a generation whose workers had not left is reported as silent.
     const bool succeeded = job->next >= job->successor + (has_unreported_silence(*job) ? 1 : 0);
     const bool may_end =
@@ -290,7 +319,10 @@ wire::Task<cluster::Replies<cluster::Poll>> Sealer::glance(Record job, WindowId 
   if (!span) co_return cluster::Replies<cluster::Poll>{};
   const cluster::Poll request{{}, job->stream, window};
   const auto holders = holders_of(*span, job->stream, window);
-  const auto enough = [](const cluster::Replies<cluster::Poll>& replies) { return !replies.empty(); };
+  const auto enough = [&](const cluster::Replies<cluster::Poll>& replies) {
+    return std::ranges::all_of(
+        holders, [&](const wire::Address& peer) { return replies.contains(peer) || !context_.roll.responsive(peer); });
+  };
   co_return co_await cluster::canvass<cluster::Poll>(context_, holders, request, kPollTimeout, enough);
 }
 
@@ -298,11 +330,28 @@ wire::Task<bool> Sealer::resumed(Record job) {
   if (known_not_empty_.first == job->stream && known_not_empty_.second >= job->next) co_return true;
   for (WindowId window = job->next; window <= context_.open_window(); ++window) {
     const auto replies = co_await glance(job, window);
-    for (const auto& [peer, reply] : replies) {
-      if (std::ranges::all_of(reply.present, [](const auto& workers) { return workers.count() == 0; })) continue;
-      known_not_empty_ = {job->stream, window};
-      co_return true;
-    }
+    if (!any_present(replies)) continue;
+    known_not_empty_ = {job->stream, window};
+    co_return true;
+  }
+  co_return false;
+}
+
+wire::Task<bool> Sealer::reopen_if_resumed(Record job) {
+  for (WindowId window = job->next; window <= std::min(job->last, context_.open_window()); ++window) {
+    const auto replies = co_await glance(job, window);
+    const auto says = [&](bool cluster::Poll::Reply::*flag) {
+      return std::ranges::any_of(replies, [&](const auto& reply) { return reply.second.*flag; });
+    };
+    if (says(&cluster::Poll::Reply::fenced)) break;
+    if (says(&cluster::Poll::Reply::open)) co_return true;
+    if (!any_present(replies)) continue;
+    JobRecord open = *job;
+    open.phase = Phase::open;
+    open.empty_windows = 0;
+    known_not_empty_ = {job->stream, window};
+    co_await context_.mirror.commit(change(job, open));
+    co_return true;
   }
   co_return false;
 }
@@ -332,9 +381,7 @@ wire::Task<std::optional<bool>> Sealer::rest_is_empty(Record job) {
     window = std::max(window, span->first);
     const std::optional<Fenced> fenced = co_await fence(context_, job, window, span, awaited_.peers);
     if (!fenced) co_return std::nullopt;
-    cluster::Replies<cluster::Poll> replies;
-    if (!job->owners.empty()) replies = co_await glance(job, window);
-    if (fenced->empty() && Census(*job, replies).shut_out.with_events.count() == 0) continue;
+    if (fenced->empty() && fenced->shut_out.count() == 0) continue;
     known_not_empty_ = {job->stream, window};
     co_return false;
   }
@@ -353,6 +400,7 @@ ledger::Transaction Sealer::seal(const Record& job, const Fenced& fenced, const 
   if (handover.relaunched) ++sealed.generation;
   // When only the last process that was running has been started again, those that had finished still have.
   if (handover.relaunched && job->all_left()) sealed.left = {};
+  for (const WorkerId worker : handover.owed.list()) sealed.left.set(worker, false);
   // Look-ups stop at the generation's start, and at a hole.
   const auto previous = known.manifests.contains(job->next - 1) ? known.manifests.at(job->next - 1) : nullptr;
   const bool continues = previous && job->next > job->first && !handover.relaunched;
@@ -371,18 +419,18 @@ ledger::Transaction Sealer::seal(const Record& job, const Fenced& fenced, const 
   add_missed(known, latecomers.missed);
   manifest.spec.missed = latecomers.missed.list();
   cluster::BitSet refused = handover.doubled;
-  for (const WorkerId worker : shut_out.with_events.list()) {
-    if (!was_let_in(*job, sealed, fenced, worker)) refused.set(worker);
-  }
-  add_turned_away(*job, known.rivals.get(), refused);
+  refused |= shut_out.with_events;
   for (const WorkerId worker : latecomers.absent.list()) {
     if (!sealed.left.has(worker)) refused.set(worker);
     sealed.left.set(worker, false);
   }
-  manifest.spec.refused = refused.list();
   manifest.spec.ended = sealed.left.list();
   for (const auto& [worker, life] : latecomers.successors) sealed.runners.at(worker) = life;
   const cluster::BitSet silent = take_attendance(sealed, fenced);
+  cluster::BitSet ended = job->left;
+  ended |= sealed.left;
+  add_turned_away(*job, known.rivals.get(), ended, refused);
+  manifest.spec.refused = refused.list();
   latecomers.lacking |= silent;
   manifest.spec.silent = latecomers.lacking.list();
   // Silence in a window that nobody could deliver to says nothing of the workers.

@@ -31,12 +31,15 @@ class Sealer {
   wire::Task<> attempt(Record job);
   // Whether an open generation's next window may be sealed. It may instead begin to close the generation for a rival.
   wire::Task<bool> arrived(Record job, cluster::Ref<wire::Span> span, ShutOut& shut_out);
-  // Polls a window's holders, without waiting for those that are slow.
+  // Polls a window's holders, without waiting for those that do not answer pings.
   wire::Task<cluster::Replies<cluster::Poll>> glance(Record job, WindowId window);
   // Whether workers that had all ended are back in some window.
   wire::Task<bool> resumed(Record job);
   // False if the generation goes on.
   wire::Task<bool> close_unless_resumed(Record job);
+  // Opens a closing generation again if its workers came back just as it began to close, since the rest of their window
+  // would be lost. False if it is to go on closing.
+  wire::Task<bool> reopen_if_resumed(Record job);
   bool awaits_heirs(const cluster::JobRecord& job) const;
   // Whether a closing generation has nothing from `job->next` on; nothing if that cannot be told yet.
   wire::Task<std::optional<bool>> rest_is_empty(Record job);

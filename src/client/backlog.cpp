@@ -26,13 +26,13 @@ Blob gap_note(const Blob& original) {
 
 }  // namespace
 
-void Backlog::add(Blob segment, Parcel::Origin origin) {
+void Backlog::add(Blob segment, Parcel::Origin origin, std::uint8_t begins_in) {
   const segment::Header header = segment::peek(segment.view());
   auto last = lots_.lower_bound({header.slice + 1, 0});
   const bool joins = last != lots_.begin() && (--last)->first.first == header.slice &&
                      shrinkable_.contains(last->first) && last->second.bytes < kFullLotBytes;
   if (!joins) last = lots_.try_emplace({header.slice, next_serial_++}).first;
-  const std::size_t bytes = cost(last->second.parcels.emplace_back(std::move(segment), header, origin));
+  const std::size_t bytes = cost(last->second.parcels.emplace_back(std::move(segment), header, origin, begins_in));
   last->second.bytes += bytes;
   bytes_ += bytes;
   shrinkable_bytes_ += bytes;
@@ -120,6 +120,14 @@ void Backlog::withdraw(Parcel::Origin origin) {
     }
     lot = lot->second.bytes == 0 ? lots_.erase(lot) : std::next(lot);
   }
+}
+
+SliceId Backlog::first_lived() const {
+  const auto lived = [](const Parcel& parcel) { return parcel.origin != Parcel::Origin::introduction; };
+  for (const auto& [id, lot] : lots_) {
+    if (std::ranges::any_of(lot.parcels, lived)) return id.first;
+  }
+  return lots_.rbegin()->first.first + 1;
 }
 
 std::set<WorkerId> Backlog::workers() const {

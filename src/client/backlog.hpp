@@ -23,6 +23,7 @@ struct Parcel {
   Blob bytes;
   segment::Header header;
   Origin origin = Origin::cut;
+  std::uint8_t begins_in = 0;          // of an introduction: how many slices later its life does
   std::uint8_t stored = 0, never = 0;  // a bit for each holder
   bool settled = false;
 
@@ -58,7 +59,7 @@ class Backlog {
 
   explicit Backlog(OnSettled on_settled) : on_settled_(std::move(on_settled)) {}
 
-  void add(Blob segment, Parcel::Origin origin = Parcel::Origin::cut);
+  void add(Blob segment, Parcel::Origin origin = Parcel::Origin::cut, std::uint8_t begins_in = 0);
   // Returns the headers of the cut segments that went without a note.
   std::vector<segment::Header> trim(std::size_t budget_bytes);
   // Readies a lot to be sent to a stream, forgetting what another stream's holders said. `format` is its span's.
@@ -68,6 +69,8 @@ class Backlog {
   Lots::iterator remove(Lots::iterator lot, Fate fate);
   void clear(Fate fate);
   void withdraw(Parcel::Origin origin);
+  // The oldest slice with more than introductions, or else the one after the last. It must not be empty.
+  SliceId first_lived() const;
   // That have a segment in it.
   std::set<WorkerId> workers() const;
 

@@ -24,7 +24,7 @@ constexpr Nanos kStalledAfter = 2 * kSecond;
 constexpr Nanos kStuckAfter = 3 * kSecond;  // longer than a cluster takes to start, or to close a generation
 constexpr int kWorthACopy = 3;              // times as quick as a holder that is slow, but is answering
 constexpr std::size_t kAdvisers = 3;
-constexpr std::size_t kMostOfferedWorkers = 4096;  // so that the request's head stays small
+constexpr std::size_t kMostOfferedWorkers = 4096, kMostLate = 2048;  // so that holders take the request's head
 constexpr SliceId kMaxUnbornSlices = 10 * kSlicesPerWindow;
 constexpr Nanos kTellLateEvery = 100 * kMillisecond;
 // A stream that has seemed closed for this many windows is told of ended workers only once in as many.
@@ -60,6 +60,7 @@ Courier::Courier(wire::Loop& loop, wire::Network& network, Options options)
       backlog_([this](const segment::Header& header, Fate fate) {
         if (fate == Fate::acknowledged) {
           problem_.clear();
+          losses_.note_acknowledged(header);
           endings_.accept(header);
         }
         if (fate != Fate::dropped) progress_at_ = loop_.now();
@@ -91,7 +92,6 @@ void Courier::submit(std::vector<Blob> segments) {
 
 void Courier::introduce(segment::Key key, segment::Names names, SliceId first, SliceId since) {
   endings_.begin(key, names);
-  if (since != 0) losses_.note_reopened(key.worker);
   if (turned_away_ || since >= first) return;
   // A source that has yet to join may open a worker very many times, and only its latest lives can be in time.
   if (introductions_.size() >= kMaxWorkers) {
@@ -118,7 +118,7 @@ void Courier::cut_through(SliceId before) {
 
 bool Courier::idle() const {
   const bool owes_ends = cut_before_ != 0 && endings_.any_owed();
-  return backlog_.empty() && (stream_ == 0 || (losses_.empty() && !owes_ends));
+  return backlog_.empty() && (stream_ == 0 || (losses_.all_told() && !owes_ends));
 }
 
 bool Courier::answering() const {
@@ -250,12 +250,15 @@ void Courier::locate(const wire::Address& peer) {
 
 void Courier::on_located(WindowId from, const std::vector<wire::Span>& spans) {
   directory_.learn(spans);
+  if (!spans.empty() && spans.back().first > latest_span_.first) {
+    if (std::exchange(latest_span_, spans.back()).seats != spans.back().seats) losses_.tell_again();
+  }
   for (const wire::Span& span : spans) {
     const Backlog::LotId hole_end{first_slice(span.first), 0};
     auto lot = backlog_.lots().lower_bound({first_slice(from), 0});
     while (lot != backlog_.lots().end() && lot->first < hole_end) {
       problem_ = "the cluster was not running when the events happened";
-      lot = backlog_.remove(lot, Fate::refused);
+      lot = give_up_as_late(lot);
     }
     from = span.last + 1;
   }
@@ -272,11 +275,11 @@ void Courier::join() {
   const StreamId closed = closed_stream_;
   // A worker's first events may be from a window that closed while the clock was being asked for.
   const WindowId first = window_of(backlog_.empty() ? std::ranges::min(introductions_, {}, &Introduction::first).first
-                                                    : backlog_.lots().begin()->first.first);
+                                                    : backlog_.first_lived());
   const Nanos began = options_.own_clock() + clock_.aim() - (loop_.now() - created_at_);
   wire::Join request{options_.job, options_.run, options_.workers, first, closed, began};
   request.last_window =
-      backlog_.empty() ? std::max(first, current_window()) : window_of(backlog_.lots().rbegin()->first.first);
+      std::max(first, backlog_.empty() ? current_window() : window_of(backlog_.lots().rbegin()->first.first));
   const std::set<WorkerId> busy = endings_.any() ? backlog_.workers() : std::set<WorkerId>();
   std::ranges::copy_if(hosted_, std::back_inserter(request.hosted),
                        [&](WorkerId worker) { return !endings_.has_ended(worker) || busy.contains(worker); });
@@ -305,6 +308,7 @@ void Courier::on_joined(const wire::Join::Reply& reply) {
   stream_ = reply.stream;
   open_from_ = reply.open_from;
   shut_since_.reset();
+  losses_.tell_again();
   make_introductions();
 }
 
@@ -319,7 +323,7 @@ void Courier::make_introductions() {
     const SliceId from = std::max({open_from_, worker.since, worker.first - kMaxUnbornSlices});
     for (unborn.header.slice = from; unborn.header.slice < worker.first; ++unborn.header.slice) {
       if (backlog_.empty()) progress_at_ = loop_.now();
-      backlog_.add(segment::encode(unborn), Parcel::Origin::introduction);
+      backlog_.add(segment::encode(unborn), Parcel::Origin::introduction, worker.first - unborn.header.slice);
     }
   }
 }
@@ -332,12 +336,18 @@ Backlog::Lots::iterator Courier::give_up_as_late(Backlog::Lots::iterator lot) {
 }
 
 void Courier::tell_late() {
-  if (losses_.empty() || stream_ == 0 || loop_.now() < tell_late_at_) return;
+  if (losses_.all_told() || stream_ == 0 || loop_.now() < tell_late_at_) return;
   tell_late_at_ = loop_.now() + kTellLateEvery;
-  const Losses::News news = losses_.next(kMostOfferedWorkers);
+  const Losses::News news = losses_.next(kMostLate);
   const bool open = first_slice(news.window) >= open_from_ && directory_.span_of(news.window) != nullptr;
+  // Any fence hears from one of two holders. They may have fenced the first window that is open.
+  const auto heard = [this, news, holders = std::make_shared<int>(0)] {
+    if (++*holders != kCopies) return;
+    losses_.heard(news, (open_from_ != 0 ? window_of(open_from_) : current_window()) + 1);
+    if (news.window != 0) tell_late_at_ = 0;  // an outage may have left news of many windows
+  };
   tell(open ? news.segments.front().slice : slice_at(options_.own_clock() + clock_.aim()),
-       {.stream = stream_, .late = news.segments}, [this, news] { losses_.heard(news); });
+       {.stream = stream_, .late = news.segments}, heard);
 }
 
 void Courier::tell_ended(const std::set<WorkerId>& busy) {
@@ -345,7 +355,7 @@ void Courier::tell_ended(const std::set<WorkerId>& busy) {
   const bool shut = shut_since_ && loop_.now() - *shut_since_ >= kShutWindows * kWindowLength;
   if ((shut && window % kShutWindows != 0) || directory_.span_of(window - 1) == nullptr) return;
   wire::Put request{stream_};
-  request.ended = {first_slice(window), endings_.vouch_for(first_slice(window), busy)};
+  request.ended = {first_slice(window), endings_.vouch_for(first_slice(window), busy), options_.job};
   if (!request.ended.workers.empty()) tell(first_slice(window) - 1, request, [] {});
 }
 
@@ -358,13 +368,14 @@ void Courier::tell(SliceId slice, const wire::Put& request, const std::function<
         [this, done, stream = stream_](const std::optional<wire::Put::Reply>& reply) {
           if (!reply || stream != stream_) return;
           hear_open_from(reply->open_from);
-          done();
+          if (!reply->behind) done();
         });
   }
 }
 
 void Courier::hear_open_from(SliceId open_from) {
   open_from_ = std::max(open_from_, open_from);
+  losses_.forget_sealed(window_of(open_from));
   shut_since_ = open_from == 0 ? std::optional(shut_since_.value_or(loop_.now())) : std::nullopt;
 }
 
@@ -409,7 +420,7 @@ void Courier::dispatch(Backlog::Lots::iterator lot, const wire::Span& span) {
 void Courier::put(Backlog::Lots::iterator lot, int holder, const wire::Address& peer) {
   const bool offering = directory_.peer(peer).wants_offer();
   Shipment shipment{lot->first, stream_, holder, peer, loop_.now(), offering ? 0 : lot->second.bytes};
-  wire::Put request{stream_};
+  wire::Put request{.stream = stream_, .shut_out_since = std::min(shut_out_since_, lot->first.first)};
   for (std::size_t i = 0; i < lot->second.parcels.size(); ++i) {
     const Parcel& parcel = lot->second.parcels[i];
     if (!parcel.owed_to(holder)) continue;
@@ -420,6 +431,9 @@ void Courier::put(Backlog::Lots::iterator lot, int holder, const wire::Address& 
     } else {
       shipment.parcels.push_back(i);
       request.blobs.push_back(parcel.bytes);
+      if (parcel.begins_in == 0) continue;
+      request.begins_in.resize(request.blobs.size());
+      request.begins_in.back() = parcel.begins_in;
     }
   }
   lot->second.attempts[holder].state = AttemptState::in_flight;
@@ -470,16 +484,17 @@ void Courier::record(const Shipment& shipment, Lot& lot, const wire::Put::Reply&
     if (parcel.settled) continue;
     if (status == PutStatus::stored) parcel.stored |= bit;
     if (status == PutStatus::absent || status == PutStatus::sealed || status == PutStatus::invalid) parcel.never |= bit;
+    const bool shut_out = status == PutStatus::invalid && reply.reason == wire::kLaunchedTwice;
+    if (shut_out && parcel.header.events > 0) shut_out_since_ = std::min(shut_out_since_, parcel.header.slice);
     if (std::popcount(parcel.stored) >= kCopies) backlog_.settle(lot, parcel, Fate::acknowledged);
     if (std::popcount(parcel.never) >= kCopies) {
       problem_ = "its holders no longer take events for that window";
       if (status == PutStatus::invalid) {
         note_refusal(reply.reason);
         endings_.accept(parcel.header);
-        if (parcel.origin == Parcel::Origin::cut && reply.reason != wire::kLaunchedTwice)
-          losses_.add_unsealed(parcel.header);
-      } else if (status == PutStatus::absent && parcel.origin == Parcel::Origin::cut) {
-        losses_.add_refused(parcel.header);  // a holder that says `sealed` takes note itself
+        if (parcel.origin == Parcel::Origin::cut && !shut_out) losses_.add_unsealed(parcel.header);
+      } else if (parcel.origin == Parcel::Origin::cut) {
+        status == PutStatus::sealed ? losses_.add_late(parcel.header) : losses_.add_refused(parcel.header);
       }
       backlog_.settle(lot, parcel, Fate::refused);
     }

@@ -108,10 +108,11 @@ class Courier {
   std::set<WorkerId> hosted_;
   Endings endings_;
   Losses losses_;
+  wire::Span latest_span_;
 
   StreamId stream_ = 0, closed_stream_ = 0;
   SliceId open_from_ = 0, cut_before_ = 0;
-  SliceId first_events_ = std::numeric_limits<SliceId>::max();
+  SliceId first_events_ = std::numeric_limits<SliceId>::max(), shut_out_since_ = first_events_;
   std::optional<Nanos> shut_since_;  // every answer since has said that the stream is not open
   bool submitted_ = false;           // anything, ever
   bool turned_away_ = false;         // for good

@@ -3,9 +3,10 @@
 namespace holdup::client {
 namespace {
 
-constexpr std::size_t kMostUntold = 65536;
-// No life has it. One segment cannot stand for several lives, as a holder may have just that one.
-constexpr Incarnation kSeveralLives = 0;
+constexpr std::size_t kMostKept = 65536;
+// What stands for the window in the places of a worker's late segments. Its latest life may still be running, and so
+// is kept apart.
+constexpr WindowId kLatestLife = 0, kEarlierLives = 1;
 
 wire::Late late_of(const segment::Header& header) {
   return {header.key.worker, header.key.incarnation, header.slice, header.final};
@@ -13,19 +14,33 @@ wire::Late late_of(const segment::Header& header) {
 
 }  // namespace
 
-void Losses::add_late(const segment::Header& header) {
-  wire::Late& newest = untold_[{0, header.key.worker}];
-  if (newest.slice <= header.slice) newest = late_of(header);
+void Losses::add(Place place, const wire::Late& late) {
+  const auto [known, fresh] = untold_.try_emplace(place, late);
+  if (fresh) return;
+  if (place.first != kLatestLife || known->second.incarnation == late.incarnation) return known->second.add(late);
+  const wire::Late earlier = late.slice < known->second.slice ? late : std::exchange(known->second, late);
+  untold_.try_emplace({kEarlierLives, late.worker}, earlier).first->second.add(earlier);
+}
+
+void Losses::add_late(const segment::Header& header) { add({kLatestLife, header.key.worker}, late_of(header)); }
+
+void Losses::note_acknowledged(const segment::Header& header) {
+  auto& [life, since] = known_[header.key.worker];
+  if (header.events == 0 || life == header.key.incarnation || header.slice < since) return;
+  life = header.key.incarnation;
+  since = header.slice;
 }
 
 void Losses::add_unsealed(const segment::Header& header) {
-  if (reopened_.contains(header.key.worker)) add_refused(header);
+  const auto [life, since] = known_[header.key.worker];
+  if (life != header.key.incarnation || header.slice < since) add_refused(header);
 }
 
 void Losses::add_refused(const segment::Header& header) {
-  wire::Late& known = untold_.try_emplace({window_of(header.slice), header.key.worker}, late_of(header)).first->second;
-  if (known.incarnation != header.key.incarnation) known = {known.worker, kSeveralLives, known.slice, true};
-  if (untold_.size() > kMostUntold) untold_.erase(untold_.lower_bound({1, 0}));
+  add({window_of(header.slice), header.key.worker}, late_of(header));
+  if (untold_.size() <= kMostKept) return;
+  const auto oldest = untold_.extract(untold_.lower_bound({kEarlierLives + 1, 0}));
+  add({kEarlierLives, oldest.key().second}, oldest.mapped());
 }
 
 void Losses::add_workers_to(std::set<WorkerId>& workers) const {
@@ -41,12 +56,19 @@ Losses::News Losses::next(std::size_t most) const {
   return news;
 }
 
-void Losses::heard(const News& news) {
+void Losses::heard(const News& news, WindowId due) {
   for (const wire::Late& late : news.segments) {
     const auto known = untold_.find({news.window, late.worker});
-    if (known == untold_.end() || known->second.slice != late.slice) continue;
-    if (known->second.incarnation == late.incarnation) untold_.erase(known);
+    if (known == untold_.end() || known->second != late) continue;
+    if (told_.size() < kMostKept) told_.emplace(std::max(due, window_of(late.slice)), *known);
+    untold_.erase(known);
   }
+}
+
+void Losses::forget_sealed(WindowId open_window) { told_.erase(told_.begin(), told_.lower_bound(open_window)); }
+
+void Losses::tell_again() {
+  for (const auto& [due, entry] : std::exchange(told_, {})) add(entry.first, entry.second);
 }
 
 }  // namespace holdup::client

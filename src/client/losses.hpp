@@ -8,32 +8,41 @@
 
 namespace holdup::client {
 
-// The segments that a source has given up and the cluster could not miss by itself, until a holder has heard of them.
+// The segments that a source has given up and the cluster could not miss by itself. Holders keep that news in memory
+// until they seal a window with it, so it is kept here for as long.
 class Losses {
  public:
-  // Of a sealed window. Only each worker's newest is kept.
+  // Of a sealed window.
   void add_late(const segment::Header& header);
-  // The cluster expects nothing of a worker that has ended, so it would not miss a later life.
-  void note_reopened(WorkerId worker) { reopened_.insert(worker); }
-  // Of a window that may still be open. It is kept only for a worker that was reopened.
+  // The cluster expects nothing of a worker that has ended, so it misses only the segments of a life that it knows.
+  void note_acknowledged(const segment::Header& header);
+  // Of a window that may still be open. It is kept unless its life is known.
   void add_unsealed(const segment::Header& header);
-  // Likewise, for any worker: it may have ended in another process.
+  // Likewise, for any life.
   void add_refused(const segment::Header& header);
 
-  bool empty() const { return untold_.empty(); }
+  bool all_told() const { return untold_.empty(); }
   void add_workers_to(std::set<WorkerId>& workers) const;
 
   struct News {
-    WindowId window = 0;  // 0 for the sealed ones
+    WindowId window = 0;  // long past for the sealed ones
     std::vector<wire::Late> segments;
   };
-  // The oldest, which are all of one window.
+  // The oldest that are untold, which are all of one window.
   News next(std::size_t most) const;
-  void heard(const News& news);
+  // Enough holders have the news, and will pass it on by the seal of the window `due`.
+  void heard(const News& news, WindowId due);
+  void forget_sealed(WindowId open_window);
+  // Those who heard may have forgotten.
+  void tell_again();
 
  private:
-  std::set<WorkerId> reopened_;
-  std::map<std::pair<WindowId, WorkerId>, wire::Late> untold_;
+  using Place = std::pair<WindowId, WorkerId>;
+  void add(Place place, const wire::Late& late);
+
+  std::map<WorkerId, std::pair<Incarnation, SliceId>> known_;  // each worker's latest life that is, and since when
+  std::map<Place, wire::Late> untold_;
+  std::multimap<WindowId, std::pair<Place, wire::Late>> told_;  // by the window that is due
 };
 
 }  // namespace holdup::client

@@ -91,10 +91,11 @@ struct Poll : PeerRequest<65> {
     bool doubled = false;                             // some slice has two incarnations of one worker
     BitSet twins;                                     // workers of which the last slice has two
     BitSet still_ended;            // workers of which the process that ran them has nothing more for this window
-    std::vector<wire::Late> late;  // for earlier windows, while this one was the next: each incarnation's newest
-    BitSet shut_out_idle;          // of the `shut_out`, those whose refused segments had no events
+    std::vector<wire::Late> late;  // for earlier windows, while this one was the next
+    BitSet shut_out_idle;          // of the `shut_out`, those that need no listing unless the fence says so
+    bool open = false;             // it is following the ledger, and has not read that the generation is closing
     MSGPACK_DEFINE(boot, accepting, fenced, grace_used, quiet_for, heard, present, continuing, shut_out, doubled, twins,
-                   still_ended, late, shut_out_idle)
+                   still_ended, late, shut_out_idle, open)
   };
 };
 
@@ -122,7 +123,10 @@ struct ListSegments : PeerRequest<66> {
     std::vector<wire::Late> late;  // as in Poll
     WindowId handed_over = 0;      // Health::doomed if it hands over: two that do must not count on each other
     bool filling = false;          // more copies would soon make it evict
-    MSGPACK_DEFINE(boot, slices, intact, evicted_through, oldest, late, handed_over, filling)
+    std::vector<std::pair<SegmentKey, SliceId>> births;  // of lives that have been introduced
+    // Lives whose events it has refused as another launch's, each with a bit for each slice.
+    std::vector<std::pair<SegmentKey, std::uint16_t>> shut_out;
+    MSGPACK_DEFINE(boot, slices, intact, evicted_through, oldest, late, handed_over, filling, births, shut_out)
   };
 };
 

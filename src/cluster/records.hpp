@@ -55,6 +55,13 @@ struct Launch {
   MSGPACK_DEFINE(run, workers)
 };
 
+// A job's `left` and `sealed`, as one of its streams ended.
+struct StreamEnd {
+  BitSet left;
+  WindowId sealed = 0;
+  MSGPACK_DEFINE(left, sealed)
+};
+
 // A job's latest generation.
 struct JobRecord {
   std::uint32_t generation = 0;
@@ -83,21 +90,27 @@ struct JobRecord {
   bool relaunched = false;                 // the next window begins a generation
   std::vector<Incarnation> former_owners;  // by worker, of those that have ended; empty if none has
   // These hold whatever the run.
-  std::map<StreamId, BitSet> former_left;  // `left`, as the last few streams ended
-  BitSet twins;                            // workers that two incarnations ran as the last sealed window closed
-  WindowId turnover = 0;                   // the last sealed window in which a life began, ended or stopped
-  std::vector<Incarnation> runners;        // by worker: a life in the process that ran it last; 0 if none, or several
+  std::map<StreamId, StreamEnd> former_ends;  // of the last few
+  BitSet twins;                               // workers that two incarnations ran as the last sealed window closed
+  WindowId turnover = 0;                      // the last sealed window in which a life began, ended or stopped
+  std::vector<Incarnation> runners;  // by worker: a life in the process that ran it last; 0 if none, or several
+  // Workers that had ended, and the slice in which a new life has said that it begins. They lack nothing before that.
+  std::map<WorkerId, SliceId> returns;
+  StreamId origin = 0;  // its launch has gone on through all of the job's streams since this one
   MSGPACK_DEFINE(generation, stream, run, workers, phase, first, next, sealed, last, successor, left, silent,
                  empty_windows, retired_runs, began, vacant, former_streams, heir, owners, contested, owners_running,
-                 relaunched, former_owners, former_left, twins, turnover, runners)
+                 relaunched, former_owners, former_ends, twins, turnover, runners, returns, origin)
 
   Launch launch() const { return {run, workers}; }
   bool all_left() const { return left.count() == workers; }
-  // The workers that had ended in this stream or in one of the last few.
-  BitSet left_in(StreamId id) const {
-    if (id == stream) return left;
-    return former_left.contains(id) ? former_left.at(id) : BitSet{};
+  // Whether a source that was in that stream of the job is of this generation's launch.
+  bool follows(StreamId id) const { return id == stream || (origin != 0 && origin <= id && id < stream); }
+  // How far the launch that had the stream has come, as far as that is known.
+  StreamEnd end_of(StreamId id) const {
+    if (former_ends.contains(id)) return former_ends.at(id);
+    return follows(id) ? StreamEnd{left, sealed} : StreamEnd{};
   }
+  BitSet left_in(StreamId id) const { return end_of(id).left; }
   // Until its first window is sealed, a generation may still be given earlier ones.
   bool is_unsealed() const { return sealed < first; }
   bool shuts_out(WorkerId worker, Incarnation incarnation) const {
@@ -118,7 +131,12 @@ struct Rival {
   // By source, the window before which it has said that it has no events; and the workers of those sources.
   std::map<std::uint32_t, WindowId> idle_before;
   BitSet spoken_for;
-  MSGPACK_DEFINE(launch, earlier, first, last, workers, counted, ended, missed, missed_by, idle_before, spoken_for)
+  // The last generation that was closing when it asked, and the workers that it asked for, by their sources' `last`.
+  StreamId closing = 0;
+  std::map<WindowId, BitSet> asked_then;
+  WindowId asked = 0;  // when it last did
+  MSGPACK_DEFINE(launch, earlier, first, last, workers, counted, ended, missed, missed_by, idle_before, spoken_for,
+                 closing, asked_then, asked)
 };
 // These are apart from the job's record, so that a thousand refused sources cannot keep a window from being sealed.
 struct Rivals {

@@ -14,6 +14,7 @@ using wire::PutStatus;
 
 constexpr Nanos kHeardFor = 2 * kSecond;
 constexpr Nanos kSlowCommit = 500 * kMillisecond;
+constexpr std::size_t kLivesNoted = 4;  // for each worker, in the mean
 // A stream this old that a fresh mirror lacks has been replaced. Calling one closed by mistake costs only a Join.
 constexpr WindowId kStreamNewsWindows = 3;
 // A slice is sealed with what any of its holders took, and when they refuse some, they do not refuse the same.
@@ -25,25 +26,23 @@ constexpr std::size_t most_incarnations(std::size_t workers, std::size_t seats) 
   return std::max(2 * workers, kManifestKeys / seats);
 }
 
-bool is_newcomer(const cluster::JobRecord& job, const segment::Key& key) {
-  const Incarnation runner = key.worker < job.runners.size() ? job.runners[key.worker] : 0;
-  return runner != 0 && !segment::same_process(runner, key.incarnation);
+// Past a bound on what is noted, a worker's lives are taken together.
+segment::Key noted_as(segment::Key key, std::size_t noted, const cluster::JobRecord& job) {
+  return noted < kLivesNoted * job.workers ? key : segment::Key{key.worker, wire::Late::kSeveralLives};
 }
 
 // A process whose workers have all ended does not join the generation in which its launch goes on. What it says of
 // those that have not run since holds there.
 void follow_ends(const cluster::LedgerState& ledger, wire::Put& request) {
-  for (const auto& [name, job] : ledger.jobs) {
-    const cluster::JobRecord& record = *job.record;
-    const auto former = record.former_left.find(request.stream);
-    if (former == record.former_left.end()) continue;
-    std::erase_if(request.ended.workers, [&](WorkerId worker) {
-      const bool ran = worker < record.runners.size() && record.runners[worker] != 0;
-      return ran || !former->second.has(worker) || !record.left.has(worker);
-    });
-    if (!request.ended.workers.empty()) request.stream = record.stream;
-    return;
-  }
+  const cluster::Job* job = ledger.job(request.ended.job);
+  if (job == nullptr) return;
+  const cluster::JobRecord& record = *job->record;
+  const cluster::BitSet ended = record.left_in(request.stream);
+  std::erase_if(request.ended.workers, [&](WorkerId worker) {
+    const bool ran = worker < record.runners.size() && record.runners[worker] != 0;
+    return ran || !ended.has(worker) || !record.left.has(worker);
+  });
+  if (!request.ended.workers.empty()) request.stream = record.stream;
 }
 
 }  // namespace
@@ -86,6 +85,7 @@ void Intake::Window::add(const segment::Header& header, std::string_view segment
 
 void Intake::Stream::follow(cluster::Ref<cluster::JobRecord> latest) {
   record = std::move(latest);
+  std::erase_if(births, [&](const auto& birth) { return birth.second < first_slice(record->next); });
   if (std::exchange(first, record->first) != record->first) grace_begun_before = 0;
   windows.erase(windows.begin(), windows.lower_bound(record->next));
 }
@@ -96,16 +96,20 @@ void Intake::Stream::hear(WorkerId worker, Nanos until) {
 }
 
 // The news goes with its own window, or the first that is not fenced, so that a fence's list has all of it.
-void Intake::Stream::note_late(const wire::Late& late, Nanos now) {
+void Intake::Stream::note_late(const wire::Late& late, const cluster::LedgerState& ledger, Nanos now) {
   if (late.worker >= record->workers) return;
   // Its source sends nothing more until it has come to a window that is open.
   hear(late.worker, now + cluster::kGrace);
-  const WindowId window = std::max({record->next, window_of(fenced_before), window_of(late.slice)});
+  WindowId window = std::max({record->next, window_of(fenced_before), window_of(late.slice)});
+  if (const auto span = ledger.span_from(window)) window = std::max(window, span->first);  // a hole is never fenced
   auto& known = windows[window].late;
-  const std::pair key{segment::Key{late.worker, late.incarnation}, window == window_of(late.slice)};
-  if (!known.contains(key) && known.size() >= 2 * std::size_t{record->workers}) return;
-  wire::Late& newest = known[key];
-  if (late.slice >= newest.slice) newest = late;
+  std::pair key{segment::Key{late.worker, late.incarnation}, window == window_of(late.slice)};
+  if (!known.contains(key)) key.first = noted_as(key.first, known.size(), *record);
+  known.try_emplace(key, wire::Late{late.worker, key.first.incarnation, late.slice}).first->second.add(late);
+}
+
+void Intake::Stream::note_birth(segment::Key key, SliceId slice) {
+  if (key.worker < record->workers && births.size() < kLivesNoted * record->workers) births[key] = slice;
 }
 
 std::vector<wire::Late> Intake::Stream::late_for(WindowId window) const {
@@ -136,13 +140,17 @@ std::uint64_t Intake::Stream::bytes_due_before(WindowId window, std::size_t seat
   return segments == 0 ? 0 : due * (bytes / segments);
 }
 
-PutStatus Intake::admit(StreamId id, const segment::Header& header, const Blob& blob, std::size_t bytes_before) {
+bool Intake::is_gone(StreamId id) const {
+  const bool old = context_.mirror.fresh() && cluster::birth_of(id) + kStreamNewsWindows < context_.open_window();
+  return old || context_.ledger().superseded(id);
+}
+
+PutStatus Intake::admit(const wire::Put& request, const segment::Header& header, const Blob& blob,
+                        std::size_t bytes_before) {
   if (!context_.mirror.loaded()) return PutStatus::retry;
+  const StreamId id = request.stream;
   const auto found = streams_.find(id);
-  if (found == streams_.end() || !found->second.record) {
-    const bool gone = context_.mirror.fresh() && cluster::birth_of(id) + kStreamNewsWindows < context_.open_window();
-    return gone || context_.ledger().superseded(id) ? PutStatus::closed : PutStatus::retry;
-  }
+  if (found == streams_.end() || !found->second.record) return is_gone(id) ? PutStatus::closed : PutStatus::retry;
   Stream& stream = found->second;
   const cluster::JobRecord& job = *stream.record;
   if (job.phase != Phase::open) return PutStatus::closed;
@@ -157,7 +165,8 @@ PutStatus Intake::admit(StreamId id, const segment::Header& header, const Blob& 
   if (header.slice < stream.fenced_before || window < job.next) {
     stream.hear(header.key.worker, context_.loop.now() + cluster::kGrace);
     if (header.events > 0 || header.final) {
-      stream.note_late({header.key.worker, header.key.incarnation, header.slice, header.final}, context_.loop.now());
+      stream.note_late({header.key.worker, header.key.incarnation, header.slice, header.final}, context_.ledger(),
+                       context_.loop.now());
     }
     return PutStatus::sealed;
   }
@@ -165,8 +174,13 @@ PutStatus Intake::admit(StreamId id, const segment::Header& header, const Blob& 
   if (!span) return PutStatus::retry;
   if (span->first > window) return PutStatus::sealed;
   if (job.shuts_out(header.key.worker, header.key.incarnation)) {
-    stream.windows[window].shut_out.set(header.key.worker);
-    if (header.events > 0) stream.windows[window].lost_events.set(header.key.worker);
+    Window& refused = stream.windows[window];
+    refused.shut_out.set(header.key.worker);
+    if (header.events > 0) {
+      refused.lost_events[noted_as(header.key, refused.lost_events.size(), job)] |= 1U
+                                                                                    << header.slice % kSlicesPerWindow;
+      refused.shut_out_since = std::min(refused.shut_out_since, request.shut_out_since);
+    }
     throw Error(wire::kLaunchedTwice);
   }
   const auto holders = span->holders(id, header.slice);
@@ -183,18 +197,21 @@ PutStatus Intake::admit(StreamId id, const segment::Header& header, const Blob& 
   return PutStatus::stored;
 }
 
-void Intake::take_news(const wire::Put& request) {
+bool Intake::take_news(const wire::Put& request) {
   const auto found = streams_.find(request.stream);
-  if (found == streams_.end() || !found->second.record) return;
+  if (found == streams_.end() || !found->second.record) return is_gone(request.stream);
   Stream& stream = found->second;
   for (const wire::Late& late : request.late) {
-    if (window_of(late.slice) <= context_.ledger().spans_end()) stream.note_late(late, context_.loop.now());
+    const bool sound = late.earlier >= 0 && late.earlier <= late.slice;
+    if (sound && window_of(late.slice) <= context_.ledger().spans_end())
+      stream.note_late(late, context_.ledger(), context_.loop.now());
   }
   for (const WorkerId worker : request.ended.workers) {
     if (worker >= stream.record->workers) continue;
     stream.ended_before.resize(stream.record->workers);
     stream.ended_before[worker] = std::max(stream.ended_before[worker], request.ended.before);
   }
+  return true;
 }
 
 // Only reports free room, and they come in order. A source that is ahead must leave some for those that are behind.
@@ -223,8 +240,8 @@ bool Intake::lacks_room_for(StreamId id, const wire::Put::Offer& offer) {
 wire::Task<wire::Put::Reply> Intake::put(wire::Put request) {
   const bool only_ends = request.blobs.empty() && !request.ended.workers.empty();
   if (only_ends && !streams_.contains(request.stream)) follow_ends(context_.ledger(), request);
-  take_news(request);
-  wire::Put::Reply reply{.no_room = lacks_room_for(request.stream, request.offer)};
+  const bool noted = take_news(request);
+  wire::Put::Reply reply{.no_room = lacks_room_for(request.stream, request.offer), .behind = !noted};
   if (reply.no_room) context_.counters.segments_deferred += request.offer.workers.size();
   std::vector<Committer::Item> items;
   std::vector<SliceId> slices;  // of the items
@@ -233,8 +250,12 @@ wire::Task<wire::Put::Reply> Intake::put(wire::Put request) {
   for (const Blob& blob : request.blobs) {
     try {
       const segment::Header header = segment::verify(blob.view());
-      reply.statuses.push_back(admit(request.stream, header, blob, bytes));
+      const std::size_t place = reply.statuses.size();
+      reply.statuses.push_back(admit(request, header, blob, bytes));
       if (reply.statuses.back() != PutStatus::stored) continue;
+      if (place < request.begins_in.size() && request.begins_in[place] > 0) {
+        streams_.at(request.stream).note_birth(header.key, header.slice + request.begins_in[place]);
+      }
       items.push_back({request.stream, header, blob});
       slices.push_back(header.slice);
       events += header.events;
@@ -285,8 +306,15 @@ void Intake::count(PutStatus status) {
 }
 
 wire::Task<cluster::Poll::Reply> Intake::poll(cluster::Poll request) {
-  const Nanos now = context_.loop.now();
   cluster::Poll::Reply reply{.boot = context_.self.boot, .accepting = context_.roll.own_health().accepting};
+  std::vector<Incarnation> runners;
+  if (const auto found = streams_.find(request.stream); found != streams_.end() && found->second.record) {
+    const cluster::JobRecord& job = *found->second.record;
+    runners = job.runners;
+    reply.open = job.phase == Phase::open && context_.mirror.fresh();
+    if (job.phase == Phase::closing) co_await committer_.settle(request.stream, first_slice(request.window + 1));
+  }
+  const Nanos now = context_.loop.now();
   if (const auto found = streams_.find(request.stream); found != streams_.end()) {
     const Stream& stream = found->second;
     for (std::size_t worker = 0; worker < stream.heard_until.size(); ++worker) {
@@ -305,14 +333,13 @@ wire::Task<cluster::Poll::Reply> Intake::poll(cluster::Poll request) {
     cluster::BitSet lost_events;
     for (auto later = stream.windows.lower_bound(request.window); later != end; ++later) {
       reply.shut_out |= later->second.shut_out;
-      lost_events |= later->second.lost_events;
+      if (later->first == request.window || window_of(later->second.shut_out_since) > request.window) continue;
+      for (const auto& [key, slices] : later->second.lost_events) lost_events.set(key.worker);
     }
     for (const WorkerId worker : reply.shut_out.list()) reply.shut_out_idle.set(worker, !lost_events.has(worker));
     reply.late = stream.late_for(request.window);
     reply.fenced = first_slice(request.window) < stream.fenced_before;
   }
-  const auto stream = streams_.find(request.stream);
-  const cluster::JobRecord* job = stream == streams_.end() ? nullptr : stream->second.record.get();
   std::set<segment::Key> born;
   for (int i = 0; i < kSlicesPerWindow; ++i) {
     cluster::BitSet seen;
@@ -322,10 +349,11 @@ wire::Task<cluster::Poll::Reply> Intake::poll(cluster::Poll request) {
       reply.doubled |= twin;
       if (twin && i == kSlicesPerWindow - 1) reply.twins.set(header.key.worker);
       // That a worker had not begun in one process says nothing of the process that ran it last.
-      if (job != nullptr && is_newcomer(*job, header.key)) {
-        if (header.events > 0) born.insert(header.key);
-        if (!header.final && !born.contains(header.key)) continue;
-      }
+      if (header.key.worker >= runners.size()) runners.resize(header.key.worker + 1);
+      Incarnation& runner = runners[header.key.worker];
+      if (header.events > 0) born.insert({header.key.worker, runner = header.key.incarnation});
+      const bool newcomer = runner != 0 && !segment::same_process(runner, header.key.incarnation);
+      if (newcomer && !header.final && !born.contains(header.key)) continue;
       reply.present[i].set(header.key.worker);
       if (!header.final) reply.continuing[i].set(header.key.worker);
     }
@@ -347,7 +375,14 @@ wire::Task<cluster::ListSegments::Reply> Intake::survey(cluster::ListSegments re
                                      .oldest = usage.oldest != 0 ? usage.oldest : store::SegmentStore::kNoSlice};
   if (const cluster::Health& own = context_.roll.own_health(); own.hands_over) reply.handed_over = *own.doomed;
   reply.filling = usage.bytes > usage.usable_bytes / 3 * 2;
-  if (request.fence) reply.late = streams_[request.stream].late_for(request.window);
+  if (request.fence) {
+    const Stream& stream = streams_[request.stream];
+    reply.late = stream.late_for(request.window);
+    if (const auto window = stream.windows.find(request.window); window != stream.windows.end()) {
+      for (const auto& [key, slices] : window->second.lost_events) reply.shut_out.push_back({{key}, slices});
+    }
+    for (const auto& [key, slice] : stream.births) reply.births.push_back({{key}, slice});
+  }
   for (int i = 0; i < kSlicesPerWindow; ++i) {
     const auto listing = store_.list(request.stream, first_slice(request.window) + i);
     reply.intact[i] = listing.intact;

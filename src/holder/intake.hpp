@@ -38,9 +38,10 @@ class Intake {
     std::uint64_t segments = 0, bytes = 0;                       // admitted
     std::map<segment::Key, std::bitset<kSlicesPerWindow>> keys;  // and the slices that have each
     std::array<Admitted, kSlicesPerWindow> slices;
-    cluster::BitSet shut_out;                                  // as in Poll
-    std::map<std::pair<segment::Key, bool>, wire::Late> late;  // likewise; true for those of this window
-    cluster::BitSet lost_events;                               // of the `shut_out`, those that did
+    cluster::BitSet shut_out;                                      // as in Poll
+    std::map<std::pair<segment::Key, bool>, wire::Late> late;      // likewise; true for those of this window
+    std::map<segment::Key, std::uint16_t> lost_events;             // to that; as in ListSegments
+    SliceId shut_out_since = std::numeric_limits<SliceId>::max();  // as in their Puts
 
     // Counts a segment once. Throws Error if its slice's analysis, or the window's keys, would pass these limits.
     void add(const segment::Header& header, std::string_view segment, std::uint32_t workers, std::size_t slice_bytes,
@@ -53,14 +54,16 @@ class Intake {
     ledger::Revision fenced_at = 0;
     GraceClock grace;
     WindowId first = 0, grace_begun_before = 0;
-    std::map<WindowId, Window> windows;  // those not yet sealed
-    std::vector<Nanos> heard_until;      // by worker
-    std::vector<SliceId> ended_before;   // by worker: as far as its process has said so
-    std::uint64_t senders = 0;           // workers that have neither left nor gone silent
+    std::map<WindowId, Window> windows;      // those not yet sealed
+    std::vector<Nanos> heard_until;          // by worker
+    std::vector<SliceId> ended_before;       // by worker: as far as its process has said so
+    std::map<segment::Key, SliceId> births;  // of the lives that were introduced and begin in no sealed window
+    std::uint64_t senders = 0;               // workers that have neither left nor gone silent
 
     void follow(cluster::Ref<cluster::JobRecord> latest);
     void hear(WorkerId worker, Nanos until);
-    void note_late(const wire::Late& late, Nanos now);
+    void note_late(const wire::Late& late, const cluster::LedgerState& ledger, Nanos now);
+    void note_birth(segment::Key key, SliceId slice);
     std::vector<wire::Late> late_for(WindowId window) const;
     void count_senders(Nanos now);
     // About how much a holder, one of `seats`, has yet to take of the unsealed windows before `window`.
@@ -71,8 +74,12 @@ class Intake {
   wire::Task<cluster::Poll::Reply> poll(cluster::Poll request);
   wire::Task<cluster::ListSegments::Reply> survey(cluster::ListSegments request);
   // `stored` means that the segment may be stored. `bytes_before` were admitted before it in its Put.
-  wire::PutStatus admit(StreamId id, const segment::Header& header, const Blob& blob, std::size_t bytes_before);
-  void take_news(const wire::Put& request);
+  wire::PutStatus admit(const wire::Put& request, const segment::Header& header, const Blob& blob,
+                        std::size_t bytes_before);
+  // Whether a stream that it does not follow will never be followed.
+  bool is_gone(StreamId id) const;
+  // False if it has to be told again.
+  bool take_news(const wire::Put& request);
   bool has_room(Stream& stream, const wire::Span& span, WindowId window, std::uint64_t bytes);
   bool lacks_room_for(StreamId id, const wire::Put::Offer& offer);
   void note_synced(StreamId id, SliceId slice);

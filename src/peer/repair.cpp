@@ -136,7 +136,7 @@ wire::Task<> Repair::recover() {
   for (bool doubled = false; !doubled;) {
     co_await wire::sleep(context_.loop, kCheckEvery);
     if (!context_.mirror.fresh() || context_.open_window() == 0 || !context_.ledger().occupied(context_.self)) continue;
-    if (!never_had_a_job() && lost_seats()) continue;
+    if (lost_seats()) continue;
     Pass pass{live_disks(context_)};
     doubled = co_await double_needed(pass);
   }

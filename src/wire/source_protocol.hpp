@@ -4,6 +4,7 @@
 // slice's holders. A segment is acknowledged once two of them have answered `stored`.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <string>
 #include <vector>
@@ -103,11 +104,25 @@ inline constexpr const char* kLaunchedTwice =
 
 // A segment that came after its window had been sealed, or that its source has given up.
 struct Late {
+  // No life has it. One segment cannot stand for several lives, as a holder may have just that one.
+  static constexpr Incarnation kSeveralLives = 0;
+
   WorkerId worker = 0;
   Incarnation incarnation = 0;
   SliceId slice = 0;
   bool final = false;
-  MSGPACK_DEFINE(worker, incarnation, slice, final)
+  SliceId earlier = 0;  // it also stands for the segments of so many slices before
+  MSGPACK_DEFINE(worker, incarnation, slice, final, earlier)
+
+  bool operator==(const Late&) const = default;
+  // Makes it stand for more of its worker's segments.
+  void add(const Late& other) {
+    const SliceId first = std::min(slice - earlier, other.slice - other.earlier);
+    if (other.incarnation != incarnation) incarnation = kSeveralLives;
+    final = final || other.final || incarnation == kSeveralLives;
+    slice = std::max(slice, other.slice);
+    earlier = slice - first;
+  }
 };
 
 struct Put {
@@ -122,23 +137,28 @@ struct Put {
     std::vector<WorkerId> workers;
     MSGPACK_DEFINE(slice, bytes, workers)
   } offer;
-  // Of the segments that the source has given up unsent, each incarnation's newest. Any holder passes these on.
+  // The segments that the source has given up. Any holder passes these on.
   std::vector<Late> late;
   // Workers that this source ran, and of which it has nothing more to deliver before a slice. Without this word, a
   // window waits out the grace for an ended worker's return.
   struct Ended {
     SliceId before = 0;
     std::vector<WorkerId> workers;
-    MSGPACK_DEFINE(before, workers)
+    std::string job;  // whose launch may have gone on in another stream
+    MSGPACK_DEFINE(before, workers, job)
   } ended;
-  MSGPACK_DEFINE(stream, offer, late, ended)
+  // For each segment that introduces a life, in how many slices that begins. For the others, 0 or nothing.
+  std::vector<std::uint8_t> begins_in;
+  SliceId shut_out_since = 0;  // no earlier slice of this source has been refused as another launch's
+  MSGPACK_DEFINE(stream, offer, late, ended, begins_in, shut_out_since)
 
   struct Reply {
     std::vector<PutStatus> statuses;  // one for each segment
     SliceId open_from = 0;            // earlier slices are sealed: do not send them
     std::string reason;               // for the first that is `invalid`
     bool no_room = false;             // for the offer
-    MSGPACK_DEFINE(statuses, open_from, reason, no_room)
+    bool behind = false;              // it has yet to read the job, and so has not taken note of what was `late`
+    MSGPACK_DEFINE(statuses, open_from, reason, no_room, behind)
   };
 };
 

@@ -54,7 +54,7 @@ TEST_F(Ending, IsNotRepeatedOnceTheWorkerIsBack) {
   courier->introduce({0, 6}, {}, ended_in + 1, ended_in + 1);
   keep_up(30);
   EXPECT_EQ(stored_ends(), 0);
-  EXPECT_THAT(cluster.words, testing::IsEmpty());
+  for (const wire::Put& word : cluster.words) EXPECT_THAT(word.ended.workers, testing::IsEmpty());
 }
 
 TEST_F(Ending, AloneNeverBeginsAGeneration) {
@@ -65,6 +65,41 @@ TEST_F(Ending, AloneNeverBeginsAGeneration) {
   keep_up(30);
   EXPECT_EQ(cluster.joins.size(), 1);
   EXPECT_TRUE(courier->idle());
+}
+
+TEST_F(Ending, OfLivesThatAreGivenUpIsToldForEachOfTheirWindows) {
+  cluster.answer = [](auto&&...) { return PutStatus::sealed; };
+  const auto lived = [](SliceId slice, Incarnation life) {
+    return segment::encode({.header = {slice, {0, life}}, .events = {{0, segment::Kind::end, 0, 0, 0}}});
+  };
+  courier->submit({lived(ended_in - 2, 3), lived(ended_in - 1, 4), lived(ended_in, 5)});
+  world.run_for(kSecond);
+  std::set<SliceId> told;
+  for (const wire::Put& word : cluster.words) {
+    for (const wire::Late& late : word.late) told.insert({late.slice - late.earlier, late.slice});
+  }
+  EXPECT_THAT(told, testing::ElementsAre(ended_in - 2, ended_in - 1, ended_in));
+}
+
+TEST_F(Ending, ThatWasLostIsToldAgainToTheNextGeneration) {
+  seal_its_slice();
+  end();
+  world.run_for(kSliceLength);
+  cluster.stream = 2;
+  courier->submit({segment::encode({.header = {ended_in + 1, {1, 5}}})});
+  world.run_for(kSecond);
+  EXPECT_TRUE(
+      std::ranges::any_of(cluster.words, [](const wire::Put& word) { return word.stream == 2 && !word.late.empty(); }));
+}
+
+TEST_F(Ending, AndARestDoNotMakeTheNextGenerationReachBack) {
+  end();
+  keep_up(50);
+  cluster.stream = 2;
+  const SliceId back_in = slice_at(world.now());
+  courier->introduce({0, 6}, {}, back_in, ended_in + 1);
+  world.run_for(kSecond);
+  EXPECT_EQ(cluster.joins.back().first_window, window_of(back_in));
 }
 
 TEST_F(Ending, IsVouchedForInEachLaterWindow) {

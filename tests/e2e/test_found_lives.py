@@ -47,10 +47,6 @@ def start(cluster: Cluster) -> Iterator[Start]:
         process.child.wait()
 
 
-def found(reason: str) -> pytest.MarkDecorator:
-    return pytest.mark.xfail(TRIGGER, strict=False, raises=AssertionError, reason=reason)
-
-
 def report_of(cluster: Cluster, window: int) -> Json:
     return cluster.wait_for_report("job", lambda report: report["window"] >= window)
 
@@ -157,7 +153,6 @@ def test_a_replacement_that_finished_unheard_is_not_silent_for_ever(cluster: Clu
     assert listed(report_of(cluster, int(time.time()) + 3)) == []
 
 
-@found("the new generation reaches back over the rest, and its empty windows may be over 10 s old")
 def test_reports_after_a_rest_come_within_ten_seconds(cluster: Cluster, start: Start) -> None:
     one, other = start().do("open 0"), start().do("open 1")
     all_running(cluster)

@@ -1,69 +1,10 @@
 // Workers that end, return, are late or run twice, and jobs that begin out of step, on a simulated cluster.
-#include <gtest/gtest-spi.h>
-
-#include "cluster/protocol.hpp"
-#include "peer/launch_fixture.hpp"
+#include "peer/lives_fixture.hpp"
 
 namespace holdup::peer {
 namespace {
 
 using cluster::kGrace;
-using Workers = std::vector<WorkerId>;
-
-class Lives : public Launches {
- protected:
-  static constexpr segment::Key kSteady{0, 1};
-
-  void open_pair(const std::string& run = "1") {
-    join("a", run, 2, 0);
-    run_to(500 * kMillisecond);
-  }
-
-  // Worker 1 ends in the first window.
-  void open_with_an_end() {
-    open_pair();
-    deliver(kSteady, 0, 9);
-    deliver({1, 1}, 0, 4, true);
-    run_to(kSecond);
-  }
-
-  // Delivers each of these windows just before it closes, and stops as the last has closed.
-  void keep_running(const std::vector<segment::Key>& keys, int from, int to) {
-    for (int window = from; window <= to; ++window) {
-      run_to(window * kSecond + 950 * kMillisecond);
-      for (const segment::Key& key : keys) deliver(key, 10 * window, 10 * window + 9);
-      run_to((window + 1) * kSecond);
-    }
-  }
-
-  void tell_all(const wire::Put& request) {
-    for (const auto& [address, peer] : peers) tell(address, request);
-  }
-
-  void say_still_ended(WorkerId worker, int before_window) {
-    tell_all({.stream = record().stream, .ended = {first_slice(first + before_window), {worker}}});
-  }
-
-  // Asks as a source does, until it is let in or has tried for a while.
-  void keep_joining(wire::Join request, Nanos patience = kSecond) {
-    for (Nanos waited = 0; waited < patience; waited += 100 * kMillisecond) {
-      request.last_window = window_at(world.now());
-      const auto reply = ask("a", request, 100 * kMillisecond);
-      if (reply && reply->status == wire::JoinStatus::joined) return;
-    }
-  }
-
-  Workers listed(int window) const {
-    Workers workers;
-    for (const nlohmann::json& entry : reports.at(first + window).at("missing")) workers.push_back(entry.at("worker"));
-    return workers;
-  }
-
-  bool counts(int window, segment::Key key) const {
-    return std::ranges::any_of(manifests.at(first + window).keys,
-                               [&](const segment::Key& each) { return each == key; });
-  }
-};
 
 TEST_F(Lives, AWorkerThatEndedHasTheGraceToReturn) {
   open_with_an_end();
@@ -224,7 +165,17 @@ TEST_F(Lives, WindowsThatNoPeerCouldTakeDoNotShortenTheGrace) {
 TEST_F(Lives, AClosingGenerationWaitsForItsWindowToClose) {
   open_job();
   deliver(kSteady, 0, 4, true);
-  // A relaunch's first segments get in just as the generation is being closed.
+  join("a", "2", 1, 0);
+  run_to(kSecond - kMoment);
+  ASSERT_EQ(record().phase, cluster::Phase::closing);
+  EXPECT_TRUE(manifests.empty());
+  run_to(2 * kSecond);
+  EXPECT_EQ(listed(0), Workers{0});
+}
+
+TEST_F(Lives, AWorkerThatReturnsJustAsItsGenerationClosesLosesNothing) {
+  open_job();
+  deliver(kSteady, 0, 4, true);
   server.observer = [this, observe = server.observer](const std::vector<ledger::Write>& writes) {
     observe(writes);
     if (!writes.front().key.starts_with("job/")) return;
@@ -238,8 +189,10 @@ TEST_F(Lives, AClosingGenerationWaitsForItsWindowToClose) {
   server.lagging.clear();
   run_to(9 * kSecond - kMoment);
   EXPECT_FALSE(manifests.contains(first + 8));
-  run_to(10 * kSecond);
-  EXPECT_EQ(listed(8), Workers{0});
+  deliver({0, 2}, 82, 89);
+  run_to(16 * kSecond);
+  EXPECT_EQ(listed(8), Workers{});
+  EXPECT_EQ(reports.at(first + 8).at("events"), 10);
 }
 
 TEST_F(Lives, AnUnendedLifeIsListedIntoTheNextGeneration) {
@@ -369,16 +322,30 @@ TEST_F(Lives, AProcessThatStayedInAClosedGenerationStillSpeaksForItsEndedWorker)
   const StreamId stream = record().stream;
   run_to(75 * kSecond);
   keep_joining({"job", "1", 2, first + 75, stream, window_start(first), 0, {0}});
-  tell_all({.stream = stream, .ended = {first_slice(first + 76), {1}}});
+  tell_all({.stream = stream, .ended = {first_slice(first + 76), {1}, "job"}});
   keep_running({kSteady}, 75, 76);
   EXPECT_TRUE(manifests.contains(first + 75));
 }
 
-TEST_F(Lives, AJobThatHasDiedSoonStopsCostingReports) {
+TEST_F(Lives, AJobThatHasDiedAmongManySoonStopsCostingReports) {
+  open_job();
+  for (int other = 0; other < 20; ++other) {
+    tell("a", wire::Join{"dead" + std::to_string(other), "1", 1, first, 0, world.now(), first, {0}});
+  }
+  keep_running({kSteady}, 0, 1);
+  run_to(75 * kSecond);
+  int whole_minutes = 0;
+  for (const auto& [key, stored] : server.contents()) {
+    if (key.starts_with("job/")) whole_minutes += unpack<cluster::JobRecord>(*stored.value).sealed >= first + 15;
+  }
+  EXPECT_LE(whole_minutes, 16);
+}
+
+TEST_F(Lives, AJobThatHasDiedAloneIsReportedForAMinute) {
   open_job();
   keep_running({kSteady}, 0, 1);
   run_to(75 * kSecond);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(reports.size(), 15U) << "bug 51: crashing jobs starve the others", "bug 51");
+  EXPECT_EQ(reports.size(), 62U);
 }
 
 TEST_F(Lives, AProcessThatRestedThroughManyGenerationsBringsBackTheirEnds) {
@@ -394,7 +361,7 @@ TEST_F(Lives, AProcessThatRestedThroughManyGenerationsBringsBackTheirEnds) {
   run_to(60 * kSecond);
   ASSERT_EQ(record().generation, 6);
   keep_joining({"job", "1", 2, first + 60, rested_in, window_start(first), 0, {1}});
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(record().left.has(0)), "left.has(0)");
+  EXPECT_TRUE(record().left.has(0));
 }
 
 TEST_F(Lives, ARelaunchDoesNotInheritEnds) {

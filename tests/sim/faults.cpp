@@ -30,6 +30,7 @@ Faults::Faults(Cluster& cluster, bool singly, int pace)
       singly_(singly),
       odds_(random_.between(3, 20) * pace),
       longest_(random_.between(1, 12) * kSecond * pace),
+      pace_(pace),
       wrong_clock_(&any_machine()) {
   std::vector<Fault> all{&Faults::kill,           &Faults::cut_power,    &Faults::crash_in_disk_call,
                          &Faults::pause_one,      &Faults::starve,       &Faults::lose_disk,

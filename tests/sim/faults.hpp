@@ -19,6 +19,8 @@ class Faults {
   void keep_to_launches();
   // Likewise, but they may also be late.
   void keep_to_sources();
+  // From now on workers end and return, sources are late within the grace, and the whole cluster is away at times.
+  void keep_to_lives();
   // Call every tick, until the faults are to end.
   void inject();
   // Ends every fault, and does what the manual tells an operator to do afterwards.
@@ -39,6 +41,7 @@ class Faults {
   Undo pause(Machine& machine);
   void give_up_lost_peers();
   void end(std::uint64_t id);
+  void keep_to_some_of(const std::vector<Fault>& kinds);
 
   Undo kill();
   Undo cut_power();
@@ -85,6 +88,8 @@ class Faults {
   std::vector<Fault> kinds_;
   std::uint64_t odds_;
   Nanos longest_;
+  int pace_;
+  bool gentle_ = false;  // no worker is abandoned, and none is later than the grace
   std::map<std::uint64_t, Undo> active_;
   std::uint64_t started_ = 0;
 

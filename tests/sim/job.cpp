@@ -49,7 +49,7 @@ void Source::open(WorkerId worker) {
   cutters_.try_emplace(worker, key, segment::Names{.process = address_}, slice_, op_names, sink);
   oracle_.opened(job_, key, slice_);
   hold_back([this, key, first = slice_, since = cut_to_[worker]] {
-    oracle_.introduced(job_, since != 0 ? std::min(since, first) : first, slice_at(loop.wall()));
+    oracle_.introduced(job_, first, slice_at(loop.wall()));
     courier_.introduce(key, {.process = address_}, first, since);
   });
 }
@@ -77,7 +77,11 @@ void Source::hold_back(std::function<void()> step) {
 }
 
 void Source::call(const wire::Address& to, wire::Frame request, Nanos timeout, Respond respond) {
-  for (const Blob& segment : request.blobs) oracle_.sent(job_, segment);
+  for (const Blob& segment : request.blobs) oracle_.sent(job_, unpack<wire::Put>(request.head).stream, segment);
+  if (request.type == wire::Join::kType) {
+    const auto join = unpack<wire::Join>(request.head);
+    if (join.closed != 0) oracle_.introduced(job_, first_slice(join.first_window), first_slice(join.last_window));
+  }
   network_.call(to, std::move(request), timeout, std::move(respond));
 }
 
@@ -109,10 +113,15 @@ void Source::tick() {
 Job::Job(Stage& stage, Oracle& oracle, std::string name, std::size_t processes, Seeds seeds)
     : name(std::move(name)), processes(processes), stage_(stage), oracle_(oracle), seeds_(std::move(seeds)) {}
 
-void Job::begin_run() {
+void Job::begin_run(Nanos spread) {
   run_ = ++runs_;
   workers_ = processes.size() + stage_.random.between(1, 2);
-  launch();
+  if (spread == 0) return launch();
+  for (std::size_t process = 0; process < processes.size(); ++process) {
+    stage_.world.after(stage_.random.between(0, spread), [this, process] {
+      if (!restarting) start(process);
+    });
+  }
 }
 
 void Job::repeat_run() {

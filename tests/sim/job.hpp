@@ -66,8 +66,8 @@ class Job {
   Job(Stage& stage, Oracle& oracle, std::string name, std::size_t processes, Seeds seeds);
 
   wire::Address address(std::size_t process) const { return name + "-" + std::to_string(process); }
-  // Starts every process of a new run, perhaps of another size.
-  void begin_run();
+  // Starts every process of a new run, perhaps of another size, each at some time within `spread`.
+  void begin_run(Nanos spread = 0);
   // Starts every process again under a run that the job has had, which may be the last.
   void repeat_run();
   // Starts the process unless it is running.

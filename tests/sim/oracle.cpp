@@ -23,6 +23,7 @@ void Oracle::observe(const ledger::Write& write) {
   if (!write.value) return;
   if (write.key.starts_with("job/")) {
     const auto job = unpack<cluster::JobRecord>(*write.value);
+    if (job.sealed != 0) jobs_[write.key.substr(4)].sealed_at.try_emplace(job.sealed, stage_.world.now());
     // A launch that takes the job over is listed from its first window on, as its sources need not all have spoken.
     if (job.successor != 0 && job.sealed >= job.successor) jobs_[write.key.substr(4)].claimed.insert(job.sealed);
     stage_.tell("  {} generation {} {}, next {}", write.key, job.generation,
@@ -72,8 +73,9 @@ void Oracle::introduced(const std::string& job, SliceId from, SliceId to) {
   for (WindowId window = window_of(from); window <= window_of(to); ++window) jobs_[job].claimed.insert(window);
 }
 
-void Oracle::sent(const std::string& job, const Blob& segment) {
+void Oracle::sent(const std::string& job, StreamId stream, const Blob& segment) {
   const segment::Header header = segment::peek(segment.view());
+  jobs_[job].first_stream.try_emplace(segment::process_of(header.key.incarnation), stream);
   jobs_[job].sent[{header.slice, header.key}] = segment;
 }
 
@@ -180,13 +182,33 @@ analysis::SealedWindow Oracle::input_of(const Job& job, const cluster::Manifest&
   return window;
 }
 
-bool Oracle::lacks_events(const Job& job, const std::vector<Blob>& slice, WorkerId worker, Life& life) {
+bool Oracle::is_heard_in(const Report& report, const segment::Key& life) {
+  return std::ranges::any_of(report.manifest.keys, [&](const segment::Key& key) {
+    return segment::same_process(key.incarnation, life.incarnation);
+  });
+}
+
+bool Oracle::has_ended(const Job& job, const SegmentId& id) {
+  return std::any_of(job.recorded.begin(), job.recorded.lower_bound(id),
+                     [&](const auto& each) { return each.first.second == id.second && each.second.final; });
+}
+
+bool Oracle::may_go_on(const Job& job, WindowId window) {
+  const cluster::Manifest& manifest = job.reports.at(window).manifest;
+  return job.reports.at(manifest.previous).manifest.stream == manifest.stream ||
+         std::ranges::any_of(job.first_stream, [&](const auto& process) {
+           return process.second < manifest.stream && ran_since(job, process.first, window);
+         });
+}
+
+bool Oracle::lacks_events(const Job& job, SliceId id, const std::vector<Blob>& slice, WorkerId worker, Life& life) {
   bool introduced = false, repeats_end = false, real = false, continuing = false, dropped = false;
   for (const Blob& blob : slice) {
     const segment::Header header = segment::peek(blob.view());
     if (header.key.worker != worker) continue;
     const auto recorded = job.recorded.find({header.slice, header.key});
     if (recorded == job.recorded.end()) {
+      if (header.final && !has_ended(job, {header.slice, header.key})) throw Violation("promise 3: an end was made up");
       (header.final ? repeats_end : introduced) = true;
       continue;
     }
@@ -195,6 +217,10 @@ bool Oracle::lacks_events(const Job& job, const std::vector<Blob>& slice, Worker
     dropped = dropped || recorded->second.checksum != header.checksum;
   }
   if (!real && repeats_end) life = Life::ended;
+  if (!real && life == Life::presumed && !introduced) {
+    return std::any_of(job.recorded.lower_bound({id, {worker, 0}}), job.recorded.lower_bound({id, {worker + 1, 0}}),
+                       [&](const auto& lost) { return is_heard_in(job.reports.at(window_of(id)), lost.first.second); });
+  }
   if (!real) return life == Life::alive || (life == Life::unborn && !introduced);
   life = continuing ? Life::alive : Life::ended;
   return dropped;
@@ -212,7 +238,13 @@ void Oracle::check_contents(const Job& job) {
   for (const auto& [window, report] : job.reports) {
     const analysis::SealedWindow input = input_of(job, report.manifest);
     // A launch that goes on in another generation keeps its ends. A new launch has none.
-    const bool begins = std::exchange(generation, input.spec.generation) != input.spec.generation;
+    const std::uint32_t before = std::exchange(generation, input.spec.generation);
+    const bool begins = before != generation;
+    for (WorkerId worker = 0; begins && before != 0 && worker < input.spec.workers; ++worker) {
+      const Life life = lives[{before, worker}];
+      if ((life == Life::ended || life == Life::presumed) && may_go_on(job, window))
+        lives[{generation, worker}] = Life::presumed;
+    }
     for (const auto& [process, earlier] : generation_of) {
       for (WorkerId worker = 0; begins && worker < input.spec.workers; ++worker) {
         if (lives[{earlier, worker}] == Life::ended && ran_since(job, process, window)) {
@@ -229,8 +261,8 @@ void Oracle::check_contents(const Job& job) {
 
     for (WorkerId worker = 0; worker < input.spec.workers; ++worker) {
       std::uint64_t events = 0;
-      for (const std::vector<Blob>& slice : input.slices) {
-        const bool lacking = lacks_events(job, slice, worker, lives[{input.spec.generation, worker}]);
+      for (SliceId id = first_slice(window); const std::vector<Blob>& slice : input.slices) {
+        const bool lacking = lacks_events(job, id++, slice, worker, lives[{input.spec.generation, worker}]);
         require(!lacking || listed.contains(worker), input.spec.job, window,
                 "promise 3: worker {} is missing and not listed", worker);
         for (const Blob& blob : slice) {

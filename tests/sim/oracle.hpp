@@ -24,11 +24,12 @@ class Oracle {
   explicit Oracle(Stage& stage);
 
   void opened(const std::string& job, segment::Key key, SliceId slice);
-  // A source that has yet to be let in may say that it has something for the slices from one to the other.
+  // A source that has yet to be let in, or to be let in again, may say that it has something for the slices from one to
+  // the other.
   void introduced(const std::string& job, SliceId from, SliceId to);
   void recorded(const std::string& job, const segment::Header& header);
   // Also the notes that stand for dropped segments, and the empty ones that introduce a worker.
-  void sent(const std::string& job, const Blob& segment);
+  void sent(const std::string& job, StreamId stream, const Blob& segment);
   void acknowledged(const std::string& job, const segment::Header& header);
   // It is `in_time` unless its source began so late in the window that the cluster may not have heard of it.
   void refused(const std::string& job, const segment::Header& header, bool in_time);
@@ -49,11 +50,14 @@ class Oracle {
   // Whatever the faults: the worker of a life that reports have counted is listed wherever its events are lacking,
   // until another life takes its place.
   void check_lives() const;
-  // Where peers do not fail: a worker whose refused events are neither counted nor listed is soon reported as `missed`,
-  // if its source and the reports go on. So is one whose window has no report at all.
-  void check_missed() const;
-  // No worker is listed without a cause. Peers that have been away cannot know in which windows a launch was refused.
-  void check_causes(bool peers_well) const;
+  // A worker whose lost events are neither counted nor listed is soon reported as `missed`, if its source and the
+  // reports go on. So is one whose refused events' window has no report at all. Peers fail no more from `well_since`.
+  void check_missed(Nanos well_since) const;
+  // Where there is one launch, no peer restarts and no source is later than the grace: no events are refused, but those
+  // of a worker that was already listed or that another process has introduced, and those that are too old to be taken.
+  void check_grace() const;
+  // No worker is listed without a cause.
+  void check_causes() const;
   // Two launches that give no run are never summed in a complete report.
   void check_apart(const std::string& name) const;
 
@@ -66,6 +70,8 @@ class Oracle {
   struct Job {
     std::map<segment::Key, SliceId> opened;
     std::set<WindowId> claimed;
+    std::map<WindowId, Nanos> sealed_at;
+    std::map<Incarnation, StreamId> first_stream;  // by process
     std::map<SegmentId, segment::Header> recorded;
     std::map<SegmentId, Blob> sent;
     std::set<SegmentId> acknowledged;
@@ -74,13 +80,19 @@ class Oracle {
     WindowId excused_through = 0;
   };
 
-  enum class Life { unborn, alive, ended };
+  // One that is `presumed` had ended in the generation before, which the cluster cannot tell from its own launch.
+  enum class Life { unborn, alive, ended, presumed };
 
   void observe(const ledger::Write& write);
   static analysis::SealedWindow input_of(const Job& job, const cluster::Manifest& manifest);
   static void check_acknowledged(const std::string& name, const Job& job);
   // Whether the slice lacks events that the worker is known to owe. Moves `life` on to the slice's end.
-  static bool lacks_events(const Job& job, const std::vector<Blob>& slice, WorkerId worker, Life& life);
+  static bool lacks_events(const Job& job, SliceId id, const std::vector<Blob>& slice, WorkerId worker, Life& life);
+  // Whether the report has anything of the life's process.
+  static bool is_heard_in(const Report& report, const segment::Key& life);
+  static bool has_ended(const Job& job, const SegmentId& id);
+  // Whether the window's generation has the stream of the one before, or a process that sent to an earlier stream.
+  static bool may_go_on(const Job& job, WindowId window);
   static std::set<std::uint64_t> listed_in(const Report& report);
   static bool includes(const Report& report, const SegmentId& id);
   static bool ran_since(const Job& job, Incarnation process, WindowId window);

@@ -9,6 +9,8 @@ namespace {
 
 // For a source to tell the cluster of a refusal, and then for the window that takes the news to be sealed.
 constexpr Nanos kTimeToTell = kSecond;
+constexpr Nanos kLatest = 11 * kSecond;  // that a source hands a window's segments over
+constexpr Nanos kReach = 295 * kSecond;
 
 bool tells_of_missed(const Oracle::Report& report, WorkerId worker) {
   simdjson::dom::array missed;
@@ -37,6 +39,11 @@ void Oracle::check_lives() const {
           includes(report, each->first) ? void(counted[key.worker].insert(key.incarnation)) : lacking.push_back(key);
         }
         for (const auto& [worker, incarnations] : counted) latest[worker] = incarnations;
+        // All that is counted of a successor may be its repeated end.
+        for (const segment::Key& key : report.manifest.slice(slice).keys) {
+          const auto earlier = [&](Incarnation life) { return job.opened.at({key.worker, life}) < job.opened.at(key); };
+          if (!counted.contains(key.worker) && has_ended(job, {slice, key})) std::erase_if(latest[key.worker], earlier);
+        }
         for (const segment::Key& key : lacking) {
           require(!latest[key.worker].contains(key.incarnation) || listed.contains(key.worker), name, window,
                   "promise 3: worker {} was known to run, lacks slice {}, and is not listed", key.worker,
@@ -47,16 +54,19 @@ void Oracle::check_lives() const {
   }
 }
 
-void Oracle::check_missed() const {
+void Oracle::check_missed(Nanos well_since) const {
   for (const auto& [name, job] : jobs_) {
-    for (const auto& [id, refusal] : job.refused) {
+    for (const auto& [id, header] : job.recorded) {
+      const auto refusal = job.refused.find(id);
       const WindowId window = window_of(id.first);
       const WorkerId worker = id.second.worker;
       const auto report = job.reports.find(window);
-      if (report != job.reports.end() && (includes(report->second, id) || listed_in(report->second).contains(worker))) {
+      if (report == job.reports.end() ? refusal == job.refused.end()
+                                      : includes(report->second, id) || listed_in(report->second).contains(worker)) {
         continue;
       }
-      const WindowId told_by = window_at(refusal.at + kTimeToTell) + 1;
+      const Nanos lost_at = refusal != job.refused.end() ? refusal->second.at : window_start(window) + kLatest;
+      const WindowId told_by = window_at(std::max(lost_at, well_since) + kTimeToTell) + 1;
       const auto due = job.reports.lower_bound(told_by);
       if (due == job.reports.end() || !ran_since(job, id.second.incarnation, told_by)) continue;
       const auto tells = [&](const auto& later) { return tells_of_missed(later.second, worker); };
@@ -66,7 +76,29 @@ void Oracle::check_missed() const {
   }
 }
 
-void Oracle::check_causes(bool peers_well) const {
+void Oracle::check_grace() const {
+  for (const auto& [name, job] : jobs_) {
+    for (const auto& [id, refusal] : job.refused) {
+      const WindowId window = window_of(id.first);
+      const auto before = job.reports.find(window - 1);
+      const bool listed = before != job.reports.end() && listed_in(before->second).contains(id.second.worker);
+      const auto report = job.reports.find(window);
+      // Its own segment may be counted unacknowledged, or a process that was heard sooner may have spoken for the
+      // worker or begun the generation.
+      const bool spoken_for =
+          report != job.reports.end() &&
+          std::ranges::count(report->second.manifest.slice(id.first).keys, id.second.worker, &segment::Key::worker) > 0;
+      const auto later = job.sealed_at.upper_bound(window);
+      const bool passed_over =
+          report == job.reports.end() && later != job.sealed_at.end() && later->second <= refusal.at;
+      require(listed || spoken_for || passed_over || refusal.at > window_start(window) + kReach, name, window,
+              "promise 3: worker {}'s slice {} was refused within the grace", id.second.worker,
+              id.first % kSlicesPerWindow);
+    }
+  }
+}
+
+void Oracle::check_causes() const {
   for (const auto& [name, job] : jobs_) {
     for (const auto& [window, report] : job.reports) {
       std::map<WorkerId, bool> listed;  // and whether as refused
@@ -74,9 +106,8 @@ void Oracle::check_causes(bool peers_well) const {
         listed[std::uint64_t{entry["worker"]}] = std::string_view(entry["reason"]) == "refused";
       }
       for (const auto& [worker, as_refused] : listed) {
-        require(as_refused ? !peers_well || was_contested(job, window) : !is_accounted_for(job, window, worker), name,
-                window, "promise 3: worker {} is listed as {} for no cause", worker,
-                as_refused ? "refused" : "lacking");
+        require(as_refused ? was_contested(job, window) : !is_accounted_for(job, window, worker), name, window,
+                "promise 3: worker {} is listed as {} for no cause", worker, as_refused ? "refused" : "lacking");
       }
     }
   }

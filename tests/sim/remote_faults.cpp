@@ -4,6 +4,8 @@
 namespace holdup::sim {
 namespace {
 
+constexpr Nanos kWithinGrace = 5 * kSecond;
+
 using Links = std::vector<std::pair<wire::Address, wire::Address>>;
 
 std::vector<wire::Address> all_addresses(const Cluster& cluster) {
@@ -195,7 +197,7 @@ Faults::Undo Faults::end_worker() {
   const std::vector<WorkerId> running = victim.source.lock()->running();
   if (running.empty()) return nullptr;
   const WorkerId worker = random_.pick(running);
-  const bool ends = !random_.one_in(4);
+  const bool ends = gentle_ || !random_.one_in(4);
   stage_.tell("{}'s worker {} {}", victim.job.name, worker, ends ? "ends" : "is abandoned");
   ends ? victim.source.lock()->end(worker) : victim.source.lock()->abandon(worker);
   return [this, victim, worker] {
@@ -213,8 +215,26 @@ Faults::Undo Faults::keep_late() {
     victim.job.lateness[victim.process] = lateness;
     if (const auto& source = victim.job.processes[victim.process]) source->lateness = lateness;
   };
-  set(random_.between(0, 10 * kSecond));
-  return [set, victim] { set(std::min(victim.job.lateness[victim.process], 5 * kSecond)); };
+  set(random_.between(0, gentle_ ? kWithinGrace : 10 * kSecond));
+  return [set, victim] { set(std::min(victim.job.lateness[victim.process], kWithinGrace)); };
+}
+
+// Each trouble shows best where there are few others.
+void Faults::keep_to_some_of(const std::vector<Fault>& kinds) {
+  kinds_ = kinds;
+  if (random_.one_in(2)) kinds_ = {random_.pick(kinds), random_.pick(kinds)};
+}
+
+void Faults::keep_to_lives() {
+  gentle_ = true;
+  keep_to_some_of({&Faults::end_source, &Faults::end_source, &Faults::end_worker, &Faults::end_worker,
+                   &Faults::keep_late, &Faults::pause_all, &Faults::stop_ledger});
+  longest_ = random_.between(1, 12) * kSecond * pace_;
+  for (Job& job : cluster_.jobs) {
+    for (std::size_t process = 0; process < job.processes.size(); ++process) {
+      if (random_.one_in(2)) job.lateness[process] = random_.between(0, kWithinGrace);
+    }
+  }
 }
 
 void Faults::keep_to_sources() {
@@ -225,8 +245,8 @@ void Faults::keep_to_sources() {
 }
 
 void Faults::keep_to_launches() {
-  kinds_ = {&Faults::restart_job, &Faults::restart_job, &Faults::kill_source, &Faults::duplicate_source,
-            &Faults::add_stray,   &Faults::end_source,  &Faults::end_worker};
+  keep_to_some_of({&Faults::restart_job, &Faults::restart_job, &Faults::kill_source, &Faults::duplicate_source,
+                   &Faults::add_stray, &Faults::end_source, &Faults::end_worker});
   longest_ = random_.between(1, 4) * kSecond;
 }
 

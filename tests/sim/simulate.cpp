@@ -15,6 +15,7 @@ namespace holdup::sim {
 namespace {
 
 constexpr Nanos kTick = 100 * kMillisecond;
+constexpr Nanos kStagger = 3 * kSecond;  // of a job's processes' starts
 constexpr Nanos kRecoverWithin = 40 * kSecond;
 constexpr Nanos kPromptWithin = 3 * kSecond;  // of a window's close, while one peer at a time fails
 
@@ -26,10 +27,12 @@ class Run {
   std::uint64_t play() {
     if (launches_only_) faults_.keep_to_launches();
     if (sources_only_) faults_.keep_to_sources();
-    if (singly_ || peers_well()) await("the peers to start", [&] { return cluster_.all_ready(); });
+    if (lives_only_) faults_.keep_to_lives();
+    if (singly_ || peers_well() || lives_only_) await("the peers to start", [&] { return cluster_.all_ready(); });
     stage_.world.run_for(stage_.random.between(0, kSecond));
     if (singly_) stage_.world.run_for(kWindowLength - stage_.world.now() % kWindowLength);  // for a whole first window
-    for (Job& job : cluster_.jobs) job.begin_run();
+    const bool staggered = !singly_ && !launches_only_ && stage_.random.one_in(lives_only_ ? 2 : 5);
+    for (Job& job : cluster_.jobs) job.begin_run(staggered ? kStagger : 0);
     for (const Nanos end = stage_.world.now() + stage_.random.between(4, 20) * kSecond * pace_;
          stage_.world.now() < end;) {
       faults_.inject();
@@ -41,11 +44,13 @@ class Run {
     // A drain copies all that the peer has kept, so it alone is held to a pace: twice that at which the events came.
     const Nanos drained_by = stage_.world.now() + kRecoverWithin + (stage_.world.now() - World::kStart) / 2;
     await("the peers to be ready", [&] { return (settled_ || faults_.only_draining()) && cluster_.all_ready(); });
+    const Nanos well_since = peers_well() ? 0 : stage_.world.now();
     await("a complete report", [&] { return complete_reports_since(healed); });
     await(
         "the drain", [&] { return settled_ && cluster_.all_ready(); }, drained_by - stage_.world.now());
     await("a complete report", [&] { return complete_reports_since(healed); });
     if (singly_) check_undisturbed();
+    await("sources to tell of their losses", [&] { return singly_ || stage_.world.now() > well_since + 3 * kSecond; });
 
     for (Job& job : cluster_.jobs) job.finish();
     // A source cannot learn the fate of its last segments from holders that were given up, and exits without.
@@ -60,8 +65,9 @@ class Run {
     });
     oracle_.check_reports();
     oracle_.check_lives();
-    oracle_.check_causes(peers_well());
-    if (peers_well()) oracle_.check_missed();
+    oracle_.check_causes();
+    oracle_.check_missed(well_since);
+    if (lives_only_) oracle_.check_grace();
     if (launches_only_) oracle_.check_refused();
     for (const Job& job : cluster_.jobs) {
       if (launches_only_ && !job.named) oracle_.check_apart(job.name);
@@ -123,9 +129,10 @@ class Run {
   const bool singly_ = stage_.random.one_in(5);
   const bool launches_only_ = !singly_ && stage_.random.one_in(6);
   const bool sources_only_ = !singly_ && !launches_only_ && stage_.random.one_in(6);
+  const bool lives_only_ = !singly_ && !peers_well() && stage_.random.one_in(5);
   // A few runs are long enough to close silent jobs, trim spans, and leave holes between them.
-  const int pace_ = stage_.random.one_in(100) ? static_cast<int>(stage_.random.between(5, 40)) : 1;
-  Cluster cluster_{stage_, !singly_ && !peers_well() && stage_.random.one_in(3)};
+  const int pace_ = stage_.random.one_in(lives_only_ ? 20 : 100) ? static_cast<int>(stage_.random.between(5, 40)) : 1;
+  Cluster cluster_{stage_, !singly_ && !peers_well() && !lives_only_ && stage_.random.one_in(3)};
   Oracle& oracle_ = cluster_.oracle;
   Faults faults_{cluster_, singly_, pace_};
   bool settled_ = false;  // as of the last tick

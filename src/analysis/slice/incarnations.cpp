@@ -141,7 +141,7 @@ EventColumns join_lives(std::span<const Blob> segments, Segment& into, WorkerSum
   }
   summary.born |= !opens_unborn(into) || events->size() > 0;
   if (segments.size() == 1) count_life(into, summary.born, summary);
-  summary.opened_unborn = opens_unborn(into);
+  summary.opened_unborn = opens_unborn(into) && summary.lives_in == 0;
   summary.dropped |= into.opening.activity == segment::Activity::lost;
   summary.clock_offset = into.clock.offset;
   summary.clock_uncertainty = std::clamp<Nanos>(into.clock.uncertainty, 0, kMaxAmount);

@@ -20,7 +20,9 @@ void call_roll(const WorkerFacts& worker, WorkerId id, const WindowSpec& spec, M
     const bool alive = member.is_alive();
     const bool lacking = slice.present ? slice.opened_unborn && alive : member.life != Life::ended;
     const bool lost_a_twin = member.incarnations > 1 && slice.lives_in < member.incarnations && !slice.dropped;
-    silent |= lacking || slice.cut_off || (lost_a_twin && !refused);
+    const bool lacks_birth = slice.present && !slice.opened_unborn && member.life == Life::ended && !slice.dropped &&
+                             &slice != &worker.slices.front();
+    silent |= lacking || lacks_birth || slice.cut_off || (lost_a_twin && !refused);
     member.incarnations = slice.lives_out;
     member.reborn |= slice.born && slice.opened_unborn && member.life != Life::unborn && !member.left_over;
     member.left_over &= !slice.born;

@@ -1,0 +1,161 @@
+// Workers that come back, move or are replaced, and news of what they lost, on a simulated cluster.
+#include "peer/lives_fixture.hpp"
+
+namespace holdup::peer {
+namespace {
+
+constexpr Incarnation kOne = 1 << 20, kOther = 2 << 20, kThird = 3 << 20;
+
+class Returns : public Lives {
+ protected:
+  // Says for the slices from `from` to `to` that the life begins in `birth`.
+  void introduce(segment::Key key, int from, int to, int birth) {
+    wire::Put request{record().stream};
+    for (int slice = from; slice <= to; ++slice) {
+      request.blobs.push_back(segment::encode({.header = {first_slice(first) + slice, key}}));
+      request.begins_in.push_back(birth - slice);
+    }
+    tell_all(request);
+  }
+
+  Workers missed() const {
+    Workers workers;
+    for (const auto& [window, manifest] : manifests)
+      std::ranges::copy(manifest.spec.missed, std::back_inserter(workers));
+    return workers;
+  }
+};
+
+TEST_F(Returns, AWorkerLacksNothingBeforeItsReturnThoughFewOfItsIntroductionsCame) {
+  open_with_an_end();
+  keep_running({kSteady}, 1, 2);
+  introduce({1, 2}, 10, 13, 35);
+  keep_running({kSteady}, 3, 11);
+  EXPECT_EQ(listed(1), Workers{});
+  EXPECT_EQ(listed(2), Workers{});
+  EXPECT_EQ(listed(3), Workers{1});
+}
+
+TEST_F(Returns, ALifeWhoseFirstSlicesWereLostIsListed) {
+  open_with_an_end();
+  keep_running({kSteady}, 1, 1);
+  wire::Put unheard{record().stream};
+  unheard.blobs.push_back(segment::encode(
+      {.header = {first_slice(first + 1) + 9, {1, 2}}, .opening = {.activity = segment::Activity::wait}}));
+  tell_all(unheard);
+  keep_running({kSteady}, 2, 8);
+  EXPECT_EQ(listed(1), Workers{1});
+}
+
+TEST_F(Returns, AWorkerMayMoveManyTimesInAWindow) {
+  join("a", "", 1, 0);
+  run_to(950 * kMillisecond);
+  deliver({0, kOne}, 0, 3, true);
+  deliver({0, kOther}, 3, 6, true);
+  deliver({0, kOne + 1}, 6, 9, true);
+  deliver({0, kOther + 1}, 9, 9);
+  run_to(kSecond + 950 * kMillisecond);
+  deliver({0, kOther + 1}, 10, 19);
+  introduce({0, kOne + 2}, 10, 19, 22);
+  run_to(3 * kSecond);
+  for (const int window : {0, 1}) EXPECT_EQ(listed(window), Workers{}) << window;
+}
+
+TEST_F(Returns, AnOwnersWholeWindowDoesNotHideAnotherProcessesRefusedEvents) {
+  launch_twice();
+  deliver({0, 1}, 10, 10, true);
+  deliver({0, kOther}, 12, 13, true);
+  run_to(2 * kSecond + 500 * kMillisecond);
+  EXPECT_EQ(listed(1), Workers{0});
+}
+
+TEST_F(Returns, ARelaunchOwesTheWorkersThatHadEndedInTheProcessesThatItReplaces) {
+  join("a", "", 3, 0);
+  run_to(950 * kMillisecond);
+  deliver({0, kOne}, 0, 9);
+  deliver({1, kOne}, 0, 4, true);
+  deliver({2, kOther}, 0, 4, true);
+  run_to(2 * kSecond);
+  keep_running({{0, kThird}}, 2, 11);
+  EXPECT_EQ(listed(4), Workers{1});
+}
+
+TEST_F(Returns, AProcessThatRestedIsNoRelaunchWhenItOpensAnotherWorker) {
+  open_pair("");
+  deliver({0, kOne}, 0, 4, true);
+  deliver({1, kOne}, 0, 4, true);
+  run_to(10 * kSecond);
+  keep_joining({"job", "", 2, first + 10, record().stream, window_start(first), 0, {1}});
+  deliver({1, kOne + 1}, 100, 104, true);
+  keep_running({{0, kOne + 1}}, 11, 20);
+  EXPECT_EQ(listed(12), Workers{});
+}
+
+TEST_F(Returns, OneThatAsksWhileTheJobClosesForAnotherLaunchIsListed) {
+  open_pair();
+  deliver(kSteady, 0, 9);
+  deliver({1, 1}, 0, 4, true);
+  join("a", "2", 1, 0);
+  run_to(900 * kMillisecond);
+  join("a", "1", 2, 1);
+  run_to(2 * kSecond);
+  EXPECT_EQ(listed(0), (Workers{0, 1}));
+}
+
+TEST_F(Returns, AnEarlierWindowsLossIsMissedThoughTheLastOneListsIt) {
+  open_with_an_end();
+  keep_running({kSteady}, 1, 9);
+  ASSERT_EQ(record().next, first + 3);
+  tell_all({.stream = record().stream, .late = {{1, 2, first_slice(first + 3), true, kSlicesPerWindow}}});
+  keep_running({kSteady}, 10, 12);
+  EXPECT_EQ(listed(3), Workers{1});
+  EXPECT_EQ(missed(), Workers{1});
+}
+
+TEST_F(Returns, AFloodOfOneWorkersLostLivesDoesNotHideAnothers) {
+  open_with_an_end();
+  keep_running({kSteady}, 1, 3);
+  wire::Put news{record().stream};
+  for (Incarnation life = 2; life < 100; ++life) news.late.push_back({0, life, first_slice(first + 2), true});
+  news.late.push_back({1, 2, first_slice(first + 2), true});
+  tell_all(news);
+  keep_running({kSteady}, 4, 10);
+  EXPECT_EQ(listed(2), (Workers{0, 1}));
+}
+
+TEST_F(Returns, AReplacedRunThatIsLateComesBackInPlaceOfADeadStray) {
+  open_job();
+  const StreamId stream = record().stream;
+  keep_joining({"job", "stray", 1, first, 0, world.now(), 0, {0}}, 2 * kSecond);
+  ASSERT_EQ(record().run, "stray");
+  for (int second = 12; second < 20 && record().run != "1"; ++second) {
+    run_to(second * kSecond);
+    const WindowId late = first + second - 5;
+    tell("a", wire::Join{"job", "1", 1, late, stream, window_start(first), late, {0}});
+  }
+  EXPECT_EQ(record().run, "1");
+}
+
+TEST_F(Returns, ALaunchIsNotListedAfterAnOutageForWindowsBeforeItWasShutOut) {
+  launch_twice();
+  pause_all_until(4 * kSecond);
+  world.run_for(500 * kMillisecond);
+  deliver({0, 1}, 10, 39);
+  segment::Segment refused{.header = {first_slice(first + 3), {0, kOther}}, .events = {{.kind = segment::Kind::wait}}};
+  tell_all({.stream = record().stream, .blobs = {segment::encode(refused)}, .shut_out_since = refused.header.slice});
+  run_to(10 * kSecond);
+  EXPECT_EQ(manifests.at(first + 1).spec.refused, Workers{});
+  EXPECT_EQ(manifests.at(first + 2).spec.refused, Workers{});
+  EXPECT_EQ(manifests.at(first + 3).spec.refused, Workers{0});
+}
+
+TEST_F(Returns, APeerThatRestartsBeforeAnyJobIsNotReadyWhileWindowsNameItsOldBoot) {
+  start("b");
+  run_to(900 * kMillisecond);
+  EXPECT_FALSE(peers.at("b").node.status().ready);
+  run_to(4 * kSecond);
+  EXPECT_TRUE(peers.at("b").node.status().ready);
+}
+
+}  // namespace
+}  // namespace holdup::peer
