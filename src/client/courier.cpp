@@ -284,6 +284,10 @@ void Courier::join() {
   std::ranges::copy_if(hosted_, std::back_inserter(request.hosted),
                        [&](WorkerId worker) { return !endings_.has_ended(worker) || busy.contains(worker); });
   request.idle_before = std::min(first_events_, cut_before_);
+  const auto known = [&](const Parcel& parcel) { return parcel.settled || losses_.is_of_known_life(parcel.header); };
+  request.lives_known = closed != 0 && std::ranges::all_of(backlog_.lots(), [&](const auto& lot) {
+                          return std::ranges::all_of(lot.second.parcels, known);
+                        });
   request.source = static_cast<std::uint32_t>(first_adviser_);
   ask(peers[joins_++ % peers.size()], std::move(request), kAskTimeout,
       [this, closed](const std::optional<wire::Join::Reply>& reply) {

@@ -31,9 +31,13 @@ void Losses::note_acknowledged(const segment::Header& header) {
   since = header.slice;
 }
 
+bool Losses::is_of_known_life(const segment::Header& header) const {
+  const auto known = known_.find(header.key.worker);
+  return known != known_.end() && known->second.first == header.key.incarnation && known->second.second <= header.slice;
+}
+
 void Losses::add_unsealed(const segment::Header& header) {
-  const auto [life, since] = known_[header.key.worker];
-  if (life != header.key.incarnation || header.slice < since) add_refused(header);
+  if (!is_of_known_life(header)) add_refused(header);
 }
 
 void Losses::add_refused(const segment::Header& header) {

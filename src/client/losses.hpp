@@ -16,6 +16,7 @@ class Losses {
   void add_late(const segment::Header& header);
   // The cluster expects nothing of a worker that has ended, so it misses only the segments of a life that it knows.
   void note_acknowledged(const segment::Header& header);
+  bool is_of_known_life(const segment::Header& header) const;
   // Of a window that may still be open. It is kept unless its life is known.
   void add_unsealed(const segment::Header& header);
   // Likewise, for any life.

@@ -62,7 +62,8 @@ struct Join {
   std::vector<WorkerId> hosted;  // the workers that it has segments of
   SliceId idle_before = 0;       // none of its segments before this slice, cut or yet to be, holds an event
   std::uint32_t source = 0;      // random, and the same in each of this source's Joins
-  MSGPACK_DEFINE(job, run, workers, first_window, closed, began, last_window, hosted, idle_before, source)
+  bool lives_known = false;      // each life that it has segments of has had events acknowledged
+  MSGPACK_DEFINE(job, run, workers, first_window, closed, began, last_window, hosted, idle_before, source, lives_known)
 
   struct Reply {
     JoinStatus status = JoinStatus::retry;

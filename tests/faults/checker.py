@@ -17,7 +17,6 @@ from history import History, Json, Source, of_kind
 GRACE_S = 6
 AWAITED_S = 9  # the limit for a report that waits out the grace for a worker to return
 REACH_BACK_S = 300  # after a longer outage, older windows get no report
-TOLD_WITHIN_WINDOWS = 10  # of a window that missed a worker
 SLICES_PER_WINDOW = 10
 SLEW_S = 0.05  # how far the library may move its clock in a window
 UNSETTLED_S = 1  # for how long after it opens the library is finding the time, and how far off it may be
@@ -141,9 +140,26 @@ class JobCheck:
             yield from counters_add_up(source)
 
     def told_later(self, window: int, entry: Json) -> bool:
-        """Whether the worker had ended for all that the cluster knew, and a report soon says that it was missed."""
-        soon = (self.reports.get(later, {}) for later in range(window + 1, window + 1 + TOLD_WITHIN_WINDOWS))
-        return bool(entry.get("ended")) and any(entry["worker"] in report.get("missed", []) for report in soon)
+        """Whether only processes that nobody had heard of ran the worker, and a report says so once one is heard.
+
+        A source does not record when it was heard. It was by the time that it had a segment acknowledged, and windows
+        wait for it from the report that tells of it, so that report is no later than its first window that counts.
+        """
+        if not entry.get("ended"):
+            return False
+        worker = entry["worker"]
+        cut_off = [source for source in self.running(window, worker)[0] if not source.whole]
+        firsts = [self.first_acknowledged(source, worker) for source in cut_off]
+        if not firsts or min(firsts) <= window:
+            return False
+        later = self.windows[bisect.bisect_right(self.windows, window) :]
+        listing = (each for each in later if any(m["worker"] == worker for m in self.reports[each]["missing"]))
+        heard = min(*firsts, next(listing, math.inf))
+        return any(worker in self.reports[each].get("missed", []) for each in later if each <= heard)
+
+    def first_acknowledged(self, source: Source, worker: int) -> float:
+        records = of_kind(source.records, "acknowledged")
+        return min((r["window"] for r in records if r["worker"] == worker and r["events"]), default=math.inf)
 
     def acknowledged_reported(self) -> Violations:
         """Promise 1."""
@@ -353,11 +369,14 @@ class JobCheck:
             counted.update({entry["worker"]: entry["events"] for entry in report["workers"]})
         missing = [entry for report in self.reports.values() for entry in report["missing"]]
         excused = {entry["worker"] for entry in missing} | {w for window, w in self.most if window not in self.ids}
-        excused.update(worker for report in self.reports.values() for worker in report.get("missed", []))
+        missed = self.forfeited.copy()
+        for window, report in self.reports.items():
+            told = (entry["worker"] for entry in report["workers"] if self.told_later(window, entry))
+            missed.update({worker: self.most[window, worker] for worker in told})
         for worker, sent in self.sent_by.items():
             if any(source.fate == "vanished" for source in self.sources_of[worker]):
                 continue
-            if counted[worker] > sent or (counted[worker] < sent - self.forfeited[worker] and worker not in excused):
+            if counted[worker] > sent or (counted[worker] < sent - missed[worker] and worker not in excused):
                 yield Violation("total", f"worker {worker} sent {sent} events, and the reports count {counted[worker]}")
         closed = [counters for source in self.sources for counters in of_kind(source.records, "closed")]
         said = sum(entry.get("events", 0) for entry in missing)
@@ -379,11 +398,11 @@ class JobCheck:
         return {window: at - (window + 1) for window, at in self.appeared.items()}
 
     def awaits_return(self, window: int) -> bool:
-        """Whether a worker's process had ended and gone by the window's close, and no other had taken its place."""
+        """Whether one of the report's workers was in a process that had ended by the close, and in none since."""
         return any(
             any(source.fate == "ended" and source.until < window + 1 for source in sources)
             and not any(source.since < window + 1 <= source.until for source in sources)
-            for sources in self.sources_of.values()
+            for sources in (self.sources_of[entry["worker"]] for entry in self.reports[window]["workers"])
         )
 
     def prompt(self) -> Violations:

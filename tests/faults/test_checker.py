@@ -143,6 +143,34 @@ def miss(history: History, window: int, ended: bool) -> None:
     history.reports[str(window + 1)]["missed"] = [1]
 
 
+def come_back_unheard(history: History, told_in: int) -> None:
+    """Worker 1 ends, and the first window of its next process is refused while its report says that it has ended."""
+    restart(history, 102, run="")
+    history.reports["102"]["workers"][1]["ended"] = True
+    history.reports[str(told_in)]["missed"] = [1]
+
+
+def delay(history: History, window: int, delay_s: float) -> None:
+    omit(history, window)
+    observe(history, answer("a", window + 1 + delay_s, window, [window]))
+    last(history, "replayed")["ids"] = list(history.reports)
+
+
+def finish_early(history: History) -> None:
+    """Worker 1's process ends before the last window."""
+    replace_source(history, source(1, WINDOWS[:-1]))
+    recount(history, 105, 0)
+
+
+def shrink(history: History) -> None:
+    """The last window is a smaller launch's, which has no worker 1."""
+    finish_early(history)
+    history.sources[0] = source(0, WINDOWS[:-1])
+    history.sources.append(source(0, WINDOWS[-1:]))
+    history.sources[-1].opened["workers"] = 1
+    history.reports["105"]["workers"].pop()
+
+
 def other_bytes(history: History, window: int) -> str:
     history.reports["other"] = history.reports[str(window)] | {"digest": "other"}
     return "other"
@@ -230,6 +258,9 @@ DOCTORED: dict[str, tuple[str, list[Doctor]]] = {
         [lambda h: replace_source(h, source(1, WINDOWS[:-3])), lambda h: recount(h, 104, 0, listed=True)],
     ),
     "known to run and only missed": ("unlisted", [lambda h: miss(h, 102, ended=False)]),
+    "heard of before it was missed": ("unlisted", [lambda h: miss(h, 102, ended=True)]),
+    "missed only after it was counted": ("total", [lambda h: come_back_unheard(h, told_in=104)]),
+    "missed once and short again": ("total", [lambda h: come_back_unheard(h, 103), lambda h: recount(h, 104, 1)]),
     "peer goes back": ("behind", [lambda h: observe(h, answer("a", 110, 0, [100, 101]))]),
     "answers before catching up": ("behind", [lambda h: observe(h, RESTART, answer("c", 111, 0, [100]))]),
     "denies the job": ("behind", [lambda h: observe(h, RESTART, answer("c", 111, 0, [], status=404))]),
@@ -270,6 +301,12 @@ DOCTORED: dict[str, tuple[str, list[Doctor]]] = {
     "complete though missing": ("malformed", [lambda h: h.reports["102"]["missing"].append(dict(worker=1))]),
     "worker left out": ("malformed", [lambda h: h.reports["102"].update(workers=[], events=0)]),
     "late": ("late", [lambda h: omit(h, 105), lambda h: observe(h, answer("a", 109.5, 105, [105]))]),
+    "late though it waits for a return": ("late", [finish_early, lambda h: delay(h, 105, 9.3)]),
+    "late after a replacement": (
+        "late",
+        [lambda h: replace_source(h, source(1, WINDOWS[:2]), source(1, WINDOWS[2:])), lambda h: delay(h, 105, 3.3)],
+    ),
+    "late after a smaller relaunch": ("late", [shrink, lambda h: delay(h, 105, 3.3)]),
     "counters off by one": ("counters", [lambda h: last(h, "closed").update(dropped=1)]),
     "counters miss events": ("counters", [lambda h: last(h, "closed").update(recorded=0, acknowledged=0)]),
     "close hangs": ("counters", [lambda h: h.sources[1].records.pop()]),
@@ -283,7 +320,8 @@ ALLOWED: dict[str, tuple[Expect, list[Doctor]]] = {
     "honest": (STRICT, []),
     "followed": (STRICT, [lambda h: follow(h, list(h.reports))]),
     "refused and listed": (Expect(), [lambda h: refuse(h, 102), lambda h: recount(h, 102, 0, listed=True)]),
-    "thought to have ended, and missed": (Expect(), [lambda h: miss(h, 102, ended=True)]),
+    "thought to have ended, and missed": (Expect(), [lambda h: come_back_unheard(h, told_in=103)]),
+    "waits for a return": (STRICT, [finish_early, lambda h: delay(h, 105, 8.9)]),
     "reported though not acknowledged": (STRICT, [lambda h: refuse(h, 102)]),
     "dead and listed": (
         STRICT,
@@ -326,6 +364,12 @@ def broken_rules(expect: Expect, steps: list[Doctor]) -> set[str]:
 def test_a_broken_promise_is_found(name: str, offset_s: float) -> None:
     rule, steps = DOCTORED[name]
     assert rule in broken_rules(STRICT, [*steps, lambda h: measure(h, offset_s)] if offset_s else steps)
+
+
+@pytest.mark.parametrize("steps, limit_s", [([], 3), ([finish_early], 9), ([shrink], 3)])
+def test_the_limits_on_delay_are_sharp(steps: list[Doctor], limit_s: float) -> None:
+    assert "late" in broken_rules(STRICT, [*steps, lambda h: delay(h, 105, limit_s + 0.1)])
+    assert "late" not in broken_rules(STRICT, [*steps, lambda h: delay(h, 105, limit_s - 0.1)])
 
 
 @pytest.mark.parametrize("name", ALLOWED)

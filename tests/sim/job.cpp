@@ -80,7 +80,8 @@ void Source::call(const wire::Address& to, wire::Frame request, Nanos timeout, R
   for (const Blob& segment : request.blobs) oracle_.sent(job_, unpack<wire::Put>(request.head).stream, segment);
   if (request.type == wire::Join::kType) {
     const auto join = unpack<wire::Join>(request.head);
-    if (join.closed != 0) oracle_.introduced(job_, first_slice(join.first_window), first_slice(join.last_window));
+    if (join.closed != 0 && !join.lives_known)
+      oracle_.introduced(job_, first_slice(join.first_window), first_slice(join.last_window));
   }
   network_.call(to, std::move(request), timeout, std::move(respond));
 }
