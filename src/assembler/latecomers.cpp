@@ -15,6 +15,19 @@ bool has_key(const cluster::Manifest& manifest, const wire::Late& late) {
                             std::less<segment::Key>());
 }
 
+// Whether it has all of the segments that are in its window.
+bool counts(const cluster::Manifest& manifest, const wire::Late& late) {
+  const auto key = std::lower_bound(manifest.keys.begin(), manifest.keys.end(),
+                                    segment::Key{late.worker, late.incarnation}, std::less<segment::Key>());
+  for (int i = 0; i < kSlicesPerWindow; ++i) {
+    const SliceId slice = first_slice(manifest.spec.window) + i;
+    if (slice >= late.slice - late.earlier && slice <= late.slice &&
+        !manifest.members[i].has(key - manifest.keys.begin()))
+      return false;
+  }
+  return has_key(manifest, late);
+}
+
 // As a sealed window closed.
 bool had_ended(const cluster::Job& job, WindowId window, WorkerId worker) {
   const cluster::Manifest& manifest = *job.manifests.at(window);
@@ -51,7 +64,7 @@ bool was_missed_in(const cluster::Job& job, const wire::Late& late, WindowId win
   if (!kept && window <= record.turnover) {
     return runner_of(record, late.worker) != late.incarnation && !record.silent.has(late.worker);
   }
-  return !has_key(*found->second, late) && !lists(*found->second, late.worker);
+  return !counts(*found->second, late) && !lists(*found->second, late.worker);
 }
 
 bool was_missed(const cluster::Job& job, const wire::Late& late) {

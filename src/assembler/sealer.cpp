@@ -135,7 +135,8 @@ bool lost_its_holders(const cluster::LedgerState& ledger, const JobRecord& job) 
 
 bool any_present(const cluster::Replies<cluster::Poll>& replies) {
   return std::ranges::any_of(replies, [](const auto& reply) {
-    return std::ranges::any_of(reply.second.present, [](const auto& workers) { return workers.count() > 0; });
+    return reply.second.any_stored ||
+           std::ranges::any_of(reply.second.present, [](const auto& workers) { return workers.count() > 0; });
   });
 }
 

@@ -106,7 +106,8 @@ void Courier::introduce(segment::Key key, segment::Names names, SliceId first, S
 void Courier::cut_through(SliceId before) {
   if (std::exchange(cut_before_, before) == before || stream_ == 0 || !endings_.any() || directory_.all_down()) return;
   std::set<WorkerId> busy = backlog_.workers();
-  for (Blob& end : endings_.repeat(before - 1, busy)) {
+  const SliceId oldest = backlog_.empty() ? before - 1 : std::min(before - 1, backlog_.lots().begin()->first.first);
+  for (Blob& end : endings_.repeat(oldest, busy)) {
     if (backlog_.empty()) progress_at_ = loop_.now();
     busy.insert(segment::peek(end.view()).key.worker);
     backlog_.add(std::move(end), Parcel::Origin::repeated_end);

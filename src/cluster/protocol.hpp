@@ -94,8 +94,9 @@ struct Poll : PeerRequest<65> {
     std::vector<wire::Late> late;  // for earlier windows, while this one was the next
     BitSet shut_out_idle;          // of the `shut_out`, those that need no listing unless the fence says so
     bool open = false;             // it is following the ledger, and has not read that the generation is closing
+    bool any_stored = false;       // if only introductions that do not count as `present`
     MSGPACK_DEFINE(boot, accepting, fenced, grace_used, quiet_for, heard, present, continuing, shut_out, doubled, twins,
-                   still_ended, late, shut_out_idle, open)
+                   still_ended, late, shut_out_idle, open, any_stored)
   };
 };
 

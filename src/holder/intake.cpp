@@ -346,6 +346,7 @@ wire::Task<cluster::Poll::Reply> Intake::poll(cluster::Poll request) {
     for (const segment::Header& header : store_.list(request.stream, first_slice(request.window) + i).headers) {
       const bool twin = seen.has(header.key.worker);
       seen.set(header.key.worker);
+      reply.any_stored = true;
       reply.doubled |= twin;
       if (twin && i == kSlicesPerWindow - 1) reply.twins.set(header.key.worker);
       // That a worker had not begun in one process says nothing of the process that ran it last.

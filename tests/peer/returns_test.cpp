@@ -112,6 +112,15 @@ TEST_F(Returns, AnEarlierWindowsLossIsMissedThoughTheLastOneListsIt) {
   EXPECT_EQ(missed(), Workers{1});
 }
 
+TEST_F(Returns, ASecondProcessesLostSliceIsMissedThoughItsIntroductionsWereCounted) {
+  open_job();
+  introduce({0, kOther}, 0, 8, 9);
+  keep_running({kSteady}, 0, 1);
+  deliver({0, kOther}, 9, 9, true);
+  keep_running({kSteady}, 2, 3);
+  EXPECT_EQ(missed(), Workers{0});
+}
+
 TEST_F(Returns, AFloodOfOneWorkersLostLivesDoesNotHideAnothers) {
   open_with_an_end();
   keep_running({kSteady}, 1, 3);

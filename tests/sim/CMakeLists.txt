@@ -27,14 +27,3 @@ foreach(seed 1003978 348605 506464 7825 4688)
 endforeach()
 # A peer that handed over counted its own copy while an heir's disk was full.
 add_test(NAME sim_upkeep_2000020 COMMAND simulate --upkeep 2000020 1)
-
-# Expected failures: each passes for as long as its seed shows its bug. A change can give a seed another story, and then
-# another seed must be found.
-function(open_seed seed shown)
-  if(NOT HOLDUP_SANITIZE)
-    add_test(NAME sim_open_${seed} COMMAND simulate ${ARGN} ${seed} 1)
-    set_tests_properties(sim_open_${seed} PROPERTIES PASS_REGULAR_EXPRESSION ${shown})
-  endif()
-endfunction()
-open_seed(3007300 "with a segment on 1 disks" --upkeep)
-open_seed(3007411 "older segments of" --upkeep)

@@ -241,8 +241,10 @@ void Oracle::check_contents(const Job& job) {
     const std::uint32_t before = std::exchange(generation, input.spec.generation);
     const bool begins = before != generation;
     for (WorkerId worker = 0; begins && before != 0 && worker < input.spec.workers; ++worker) {
-      const Life life = lives[{before, worker}];
-      if ((life == Life::ended || life == Life::presumed) && may_go_on(job, window))
+      const auto has_ended_in = [&](const auto& life) {
+        return life.first.second == worker && life.second == Life::ended;
+      };
+      if (std::ranges::any_of(lives, has_ended_in) && may_go_on(job, window))
         lives[{generation, worker}] = Life::presumed;
     }
     for (const auto& [process, earlier] : generation_of) {

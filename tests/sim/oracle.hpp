@@ -80,7 +80,7 @@ class Oracle {
     WindowId excused_through = 0;
   };
 
-  // One that is `presumed` had ended in the generation before, which the cluster cannot tell from its own launch.
+  // One that is `presumed` had ended in an earlier generation, which the cluster cannot tell from its own launch.
   enum class Life { unborn, alive, ended, presumed };
 
   void observe(const ledger::Write& write);
