@@ -183,6 +183,13 @@ class WorkJudge {
       contrast.other = kOne;
       contrast.hidden = std::min(kOffPath, ratio(2 * (run - like.longest.typical), instance.busy));
     }
+    // Runs of very unlike lengths, or of a new phase, are no unit of work. Then a worker has lost only what it is
+    // busier than the rest.
+    if (!stage.counts_records && (symptom_.unsettled || like.longest.typical > kManyRuns * like.typical_run() ||
+                                  (!pauses && instance.longest > kManyRuns * instance.cost / 1000))) {
+      const Ratio busy = of_window(instance.busy), lost = times(now_.members[id].busy - typical_busy_, kGross);
+      contrast.factor = std::min(contrast.factor, ratio(busy, std::max<Ratio>(busy - lost, 1)));
+    }
     if (contrast.factor <= kOne) return;
 
     // The same work may be cut into fewer runs, as by a rank with fewer neighbours.

@@ -24,7 +24,7 @@ bool has_moved_on(const Case& now, const PhasePast& phase, const std::vector<Nan
     const OpUse* use = now.seen.workers[id].main_use();
     ++live;
     // Falling back on another outside system is no new phase.
-    moved += use != nullptr && split_op(now.seen.ops[use->op]).system.empty() && use->done_runs > 0 &&
+    moved += use != nullptr && split_op(now.seen.ops[use->op]).system.empty() && (use->done_runs > 0 || phase.longest > 0) &&
                      share_of(use->op) <= hardly
                  ? 1
                  : 0;
@@ -78,7 +78,16 @@ void follow_phase(const Case& now, Past& next) {
     phase = {.longest = std::clamp(phase.age, phase.longest, kMemory)};
     next.job = {.span = next.job.span};
   }
-  learn_shares(now, busy, phase);
+  // A phase that is one long run has not repeated anything yet.
+  if (!phase.is_unsettled() || phase.age == 0 || now.seen.total(&WorkerSummary::events) > 0)
+    learn_shares(now, busy, phase);
+}
+
+Nanos longest_phase(const Case& now, const PhasePast& phase, WorkerId id) {
+  const WorkerFacts& worker = now.seen.workers.at(id);
+  if (worker.vitals.cpu_ns < kWindowLength / kLearning) return phase.longest * kWindowLength;
+  return std::clamp(now.before.age * kWindowLength - now.seen.running_for(worker), 2 * kMemory * kWindowLength,
+                    kAcceptAfter * kWindowLength);
 }
 
 }  // namespace holdup::analysis

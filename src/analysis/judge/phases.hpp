@@ -11,4 +11,7 @@ namespace holdup::analysis {
 // Brings `next.phase` up to this window. A new phase also ends what was usual for the job as a whole.
 void follow_phase(const Case& now, Past& next);
 
+// For how long the worker's present run may be a phase of its own. Work that is seen to be on a core gets longer.
+Nanos longest_phase(const Case& now, const PhasePast& phase, WorkerId id);
+
 }  // namespace holdup::analysis

@@ -1,7 +1,9 @@
 #include "analysis/judge/symptom.hpp"
 
 #include <numeric>
+#include <ranges>
 
+#include "analysis/judge/phases.hpp"
 #include "analysis/window/fetches.hpp"
 
 namespace holdup::analysis {
@@ -272,10 +274,17 @@ Symptom measure_symptom(const Case& now, Past& next) {
     symptom = {.unsettled = true,
                .in_doubt = symptom.is_slower() && symptom.throughput.value_or(kOne) <= kAlike && runs_nothing_new(now),
                .measures = std::move(symptom.measures)};
+    symptom.runs_are_phases = !symptom.in_doubt;
+    symptom.in_doubt |= now.longest_running > next.phase.longest * kWindowLength;
   }
   // A run may be a phase of its own.
   const bool at_work = std::ranges::any_of(now.members, [](const Member& member) { return member.busy >= kCollapsed; });
-  if (symptom.unsettled && at_work && now.longest_running <= next.phase.longest * kWindowLength) return symptom;
+  const auto may_be_a_phase = [&](WorkerId id) {
+    return now.seen.running_for(now.seen.workers[id]) <= longest_phase(now, next.phase, id);
+  };
+  if (symptom.unsettled && at_work &&
+      std::ranges::all_of(std::views::iota(WorkerId{0}, now.seen.spec.workers), may_be_a_phase))
+    return symptom;
   if (const Ratio halted = find_halted(now, symptom); halted > 0 && now.has_past()) {
     // Even a small part that has halted is beyond doubt.
     const Ratio harm = std::max({halted, kAlike, symptom.harm.value_or(0)});

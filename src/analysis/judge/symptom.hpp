@@ -25,6 +25,7 @@ struct Symptom {
   Ratio slowdown = 0;       // the part of `sure_harm` that is in throughput
   bool unsettled = false;   // it is new to its phase, so its speed says nothing
   bool in_doubt = false;    // and that speed has halved, with the same operators
+  bool runs_are_phases = false;  // so a long run may be the whole of one
   std::map<std::string, std::int64_t> measures;
 
   bool is_slower() const { return harm >= beyond(kNotable, kOne); }

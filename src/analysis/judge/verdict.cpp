@@ -234,8 +234,8 @@ bool input_came(const Case& now) {
 // A root replaces the accused, unless it is only the latest sign of one of them.
 void take_root(const Case& now, std::vector<Finding> roots, Verdict& verdict) {
   std::erase_if(roots, [&](const Finding& root) {
-    return verdict.symptom.unsettled && !verdict.symptom.in_doubt && root.culprit.kind == Trouble::slow_worker &&
-           root.evidence.value * kMillisecond <= verdict.next.phase.longest * kWindowLength;
+    return verdict.symptom.runs_are_phases && root.culprit.kind == Trouble::slow_worker &&
+           root.evidence.value * kMillisecond <= longest_phase(now, verdict.next.phase, root.witness.first);
   });
   if (input_came(now) && (roots.empty() || roots.front().culprit.kind == Trouble::starved)) {
     std::erase_if(verdict.findings, [](const Finding& f) { return f.culprit.kind == Trouble::unexplained; });
@@ -375,8 +375,10 @@ void learn(const Case& now, Verdict& verdict) {
   }
   const bool harmed = (next.harmed && !accepted) || now.mostly_missing();
   const bool suspect = std::ranges::any_of(next.tracks, [](const Track& t) { return !is_standing(t.finding()); });
+  // A phase may be one long run, whose length is not known until it ends.
+  const bool mid_run = verdict.symptom.unsettled && now.seen.total(&WorkerSummary::events) == 0;
   const bool well =
-      !harmed && !verdict.symptom.in_doubt &&
+      !harmed && !verdict.symptom.in_doubt && !mid_run &&
       (accepted || !(verdict.symptom.is_slower() || suspect) || next.job.slow_for > kTrustAfter * now.span);
   // A job may idle for long before its work begins.
   if (next.lessons == 0 && now.seen.total(&WorkerSummary::busy) < kWindowLength / 200) {
