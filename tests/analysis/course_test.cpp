@@ -159,6 +159,37 @@ TEST(Phases, ARunThatOutlastsEveryPhaseIsOverdue) {
   EXPECT_EQ(all[16]["verdict"]["op"], "save");
 }
 
+// After two short phases all ranks compute for 40 s with no call, and then one does alone. Rank 1 has rivals for its
+// core from `crowded_from`.
+std::vector<Json> with_long_runs(Nanos crowded_from) {
+  const std::vector<Stint> stints{{"scatter", ms(8000), ms(5)},
+                                  {"transpose", ms(12'000), ms(30)},
+                                  {"multiply", ms(52'000), ms(40'000)},
+                                  {"check", ms(70'000), ms(20'000), 3}};
+  Script script = phased(stints, [](WorkerId, Nanos) { return 1; });
+  for (WorkerId id = 0; id < 4; ++id) {
+    for (Nanos now = 0; now < ms(70'000); now += kSliceLength) {
+      const Nanos queued = id == 1 && now >= crowded_from ? ms(75) : 0;
+      script[id].vitals[now] = {.cpu_ns = kSliceLength - queued, .run_queue_ns = queued};
+    }
+  }
+  return reports(script, 70);
+}
+
+TEST(Phases, ALongRunOnACoreMayBeOne) {
+  const std::vector<Json> all = with_long_runs(ms(70'000));
+  for (const Json& report : all) EXPECT_THAT(report["verdict"]["kind"], testing::AnyOf("none", "unknown"));
+  EXPECT_EQ(all[40]["verdict"]["kind"], "unknown");
+}
+
+TEST(Phases, ARankThatLosesItsCoreIsNamedBeforeItsLongRunEnds) {
+  const std::vector<Json> all = with_long_runs(ms(30'000));
+  for (const Json& report : std::span(all).subspan(34, 18)) {
+    EXPECT_EQ(report["verdict"].value("worker", -1), 1) << report["verdict"];
+    EXPECT_EQ(report["verdict"].value("cause", ""), "cpu_contention");
+  }
+}
+
 TEST(Phases, AHangInAnOperatorThatThePhaseKnowsIsNamed) {
   const std::vector<Stint> stints{{"load", ms(30'000), ms(100)}, {"solve", ms(50'000), ms(100)}};
   const auto slowdown = [](WorkerId, Nanos now) { return now >= ms(38'000) ? 10'000 : 1; };

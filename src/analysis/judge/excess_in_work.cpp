@@ -88,6 +88,7 @@ class WorkJudge {
       finding.members = 1;
     }
     if (now_.has_past()) add_stops(excess.dearer);
+    if (symptom_.unsettled) add_lost_cores(excess.dearer);
   }
 
  private:
@@ -289,6 +290,25 @@ class WorkJudge {
       const Ratio slowness = -log_of(kOne - of_window(std::min(stop, kPatience)));
       worker.slowness = std::max(worker.slowness, slowness);
       worker.fresh_slowness = std::max(worker.fresh_slowness, slowness);
+      worker.weight = kOne;
+    }
+  }
+
+  // A new phase has no usual runs, and its first may take long to end. Only a wait for a core shows meanwhile.
+  void add_lost_cores(std::vector<Witness>& workers) const {
+    const auto queued = [](const WorkerFacts& worker) { return worker.vitals.run_queue_ns.value_or(0); };
+    std::vector<Nanos> all(now_.seen.workers.size());
+    std::ranges::transform(now_.seen.workers, all.begin(), queued);
+    const Nanos typical = low_median(all);
+    for (Witness& worker : workers) {
+      const Member& member = now_.members[worker.id.first];
+      const Nanos lost = times(all[worker.id.first] - times(typical, kOverdue), member.busy);
+      if (of_window(lost) < kExplains || !member.is_live()) continue;
+      Finding& finding = worker.as_pausing(now_, lost);
+      for (const auto field : {&Finding::excess, &Finding::fresh, &Finding::since_start})
+        finding.*field = std::max(finding.*field, of_window(lost));
+      worker.slowness = worker.fresh_slowness =
+          std::max(worker.slowness, -log_of(kOne - of_window(std::min(lost, kPatience))));
       worker.weight = kOne;
     }
   }

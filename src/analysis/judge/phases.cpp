@@ -24,8 +24,8 @@ bool has_moved_on(const Case& now, const PhasePast& phase, const std::vector<Nan
     const OpUse* use = now.seen.workers[id].main_use();
     ++live;
     // Falling back on another outside system is no new phase.
-    moved += use != nullptr && split_op(now.seen.ops[use->op]).system.empty() && (use->done_runs > 0 || phase.longest > 0) &&
-                     share_of(use->op) <= hardly
+    moved += use != nullptr && split_op(now.seen.ops[use->op]).system.empty() &&
+                     (use->done_runs > 0 || phase.longest > 0) && share_of(use->op) <= hardly
                  ? 1
                  : 0;
   }

@@ -131,11 +131,13 @@ void weigh(const Case& now, const Symptom& symptom, const std::vector<const Find
     evidence = std::max(evidence, -kOne / 4);
   }
   track.slowness = sum.slowness;
+  // In a new phase the step may be one long run of the last. A vital sign is measured anew in each window.
+  const int span = symptom.unsettled && sum.cause_part >= kExplains ? 1 : now.span;
   track.evidence = std::clamp<Ratio>(
-      track.evidence + scale(evidence, kWindowLength,
-                             std::clamp(times(now.step, kGross), kWindowLength, 2 * now.span * kWindowLength)),
+      track.evidence +
+          scale(evidence, kWindowLength, std::clamp(times(now.step, kGross), kWindowLength, 2 * span * kWindowLength)),
       0, 2 * kAlarm);
-  track.doubt = std::max<Ratio>(0, track.doubt - evidence / now.span);
+  track.doubt = std::max<Ratio>(0, track.doubt - evidence / span);
   if (!track.accused && track.evidence >= kAlarm) {
     track.accused = true;
     track.doubt = 0;

@@ -20,11 +20,11 @@ struct Symptom {
   Ratio strain = 0;           // the same, without allowing for a rise in the load
   std::set<WorkerId> halted;  // the crews whose outputs, messages or waits are overdue
   Nanos halted_for = 0;
-  bool stopped = false;     // those crews are most of the job
-  bool unheard_of = false;  // its throughput is half of the least that it has had lately
-  Ratio slowdown = 0;       // the part of `sure_harm` that is in throughput
-  bool unsettled = false;   // it is new to its phase, so its speed says nothing
-  bool in_doubt = false;    // and that speed has halved, with the same operators
+  bool stopped = false;          // those crews are most of the job
+  bool unheard_of = false;       // its throughput is half of the least that it has had lately
+  Ratio slowdown = 0;            // the part of `sure_harm` that is in throughput
+  bool unsettled = false;        // it is new to its phase, so its speed says nothing
+  bool in_doubt = false;         // and that speed has halved, with the same operators
   bool runs_are_phases = false;  // so a long run may be the whole of one
   std::map<std::string, std::int64_t> measures;
 
