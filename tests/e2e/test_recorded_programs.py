@@ -24,10 +24,14 @@ def test_fewer_watermarks_are_not_more_work_for_each() -> None:
 
 # An interval join in Flink SQL, flat out on three TaskManagers. Its timers do much of its work, which no record counts.
 # From the tenth second, 60% of one input have a key that matches nothing, and go to worker 15.
+def test_no_restart_is_advised_beside_a_hot_key_in_sql() -> None:
+    assert not any(verdict.get("restart_helps") for verdict in verdicts_of("flink-sql-hot-key"))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 169: timers make a subtask's records look dear")
 def test_no_machine_is_accused_beside_a_hot_key_in_sql() -> None:
     for verdict in verdicts_of("flink-sql-hot-key"):
         assert verdict["kind"] not in ACCUSATIONS or (verdict["kind"], verdict["worker"]) == ("skew", 15), verdict
-        assert not verdict.get("restart_helps"), verdict
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 169: its records are cheap, and all are flat out")

@@ -160,6 +160,7 @@ class WorkJudge {
 
     if (stage.lessons >= kTrustAfter * now_.span)
       contrast.factor = beside_own_past(contrast.factor, instance.cost, like.cost, stage.usual_cost, instance.dearer);
+    if (contrast.factor <= stage.by_chance()) contrast.factor = kOne;
     const bool no_busier = is_no_busier(instance, like);
 
     // Fewer records in a run that takes no longer cost nothing, unless the job needed more.

@@ -73,7 +73,7 @@ struct Finding {
   Ratio next_in_line = 0;       // the excess of mild suspects on other machines, which would take a mild one's place
   Ratio rival = 0;              // the largest new excess of any suspect, which has first claim to the job's harm
   Ratio slowness = 0;           // the logarithm of how much longer than expected it takes
-  int borne_out = 0;            // windows that gave its test evidence
+  bool may_pass = false;        // it is too young for a restart
   bool certain = false;         // it is the root of waits that are overdue, and needs no test
   bool fitful = false;          // only some of a link's messages are late
   bool on_one_machine = false;  // all of a stage's instances are
@@ -87,8 +87,6 @@ struct Finding {
 
   // The part of its excess that the job would gain without it.
   Ratio own_part() const { return kOne - std::min(kOne, ratio(next_in_line, excess + 1)); }
-  // One collection, or one rival's short turn, can give the two windows of evidence that accuse.
-  bool may_pass() const { return !certain && cause != Cause::unknown && borne_out < 3; }
   bool is_fitful() const { return fitful || evidence.measure == "pause_us"; }
   bool overlaps(const Finding& other) const {
     return culprit == other.culprit || std::ranges::find_first_of(pieces, other.pieces) != pieces.end();

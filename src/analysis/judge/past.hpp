@@ -84,6 +84,8 @@ struct Stage {
 
   // A typical instance's, in the units of `Instance::load`.
   std::int64_t usual_load() const { return scale(usual_busy, 1'000'000, usual_cost * usual_workers); }
+  // How many times dearer an instance may be, as they keep changing places.
+  Ratio by_chance() const { return kOne + times(unrest, kMostCredit); }
   const char* cost_measure() const { return counts_records ? "ns_per_record" : "ns_per_run"; }
   MSGPACK_DEFINE(instances, usual_cost, usual_busy, usual_longest, first_cost, first_run, usual_share, cost_scatter,
                  load_scatter, unrest, usual_workers, lessons, unseen, counts_records, from_start, turn_cost, repeats)

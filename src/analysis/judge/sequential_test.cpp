@@ -75,12 +75,6 @@ void vote(const Case& now, const std::vector<const Finding*>& findings, Track& t
   if (track.names.size() > kNamesKept) track.names.resize(kNamesKept);
 }
 
-bool is_restless(const Case& now, const Finding& finding) {
-  const auto stage = now.before.stages.find(finding.op);
-  return now.span == 1 && finding.culprit.kind == Trouble::slow_worker && finding.evidence.measure == "ns_per_record" &&
-         stage != now.before.stages.end() && stage->second.unrest >= log_of(kNotable);
-}
-
 void weigh(const Case& now, const Symptom& symptom, const std::vector<const Finding*>& findings, Ratio noise,
            Track& track) {
   Finding sum = track.finding();
@@ -112,9 +106,8 @@ void weigh(const Case& now, const Symptom& symptom, const std::vector<const Find
       evidence = std::min<Ratio>(evidence, 0);
   }
   // In a new phase, runs that nothing counts may differ by design. Unless a vital sign says why, that has to last.
-  // So has a difference between instances that keep changing places, as when timers do work that no record counts.
-  const bool by_chance = (symptom.unsettled && sum.evidence.measure != "ns_per_record") || is_restless(now, sum);
-  if (by_chance && !track.accused && sum.cause_part < kAllowance) evidence = std::min(evidence, kOne / kRateSteps);
+  if (symptom.unsettled && !track.accused && sum.cause_part < kAllowance && sum.evidence.measure != "ns_per_record")
+    evidence = std::min(evidence, kOne / kRateSteps);
   // Losses strike only now and then, but the sender's count of them goes on.
   if (sum.cause == Cause::packet_loss && sum.culprit.in_network() &&
       now.seen.workers.at(sum.witness.first).vitals.retransmissions > 0 && track.quiet < kRateSteps)
@@ -199,6 +192,15 @@ Ratio cost_of(const Finding& suspect, const Symptom& symptom) {
   return std::min(
       kOne,
       standing + std::max(borne_out, suspect.culprit.is_accused() ? times(fresh, least_credit(suspect, symptom)) : 0));
+}
+
+// One collection, or a rival's short turn, can give the two windows of evidence that accuse. Instances that keep
+// changing places, as when timers do work that no record counts, give more by chance.
+bool may_pass(const Case& now, const Track& track) {
+  if (track.finding().cause != Cause::unknown) return track.borne_out < kRateSteps;
+  const auto stage = now.before.stages.find(track.finding().op);
+  return now.span == 1 && stage != now.before.stages.end() && stage->second.unrest >= log_of(kNotable) &&
+         track.borne_out < kTrustAfter;
 }
 
 bool is_likely_to_pass(const Track& track, const Past& next) { return next.spells >= kSpells && may_be_a_spell(track); }

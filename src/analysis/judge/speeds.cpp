@@ -156,7 +156,7 @@ Like::Like(const Stage& stage)
       median_busy(low_median(each(stage, &Instance::busy))) {
   for (const auto& [worker, instance] : stage.instances) busy += instance.busy;
   // Instances that keep changing places differ by chance, however many their runs.
-  cost.limit = std::max(cost.limit, times(cost.typical, kOne + times(stage.unrest, kMostCredit)));
+  cost.limit = std::max(cost.limit, times(cost.typical, stage.by_chance()));
 }
 
 void measure_speeds(const Case& now, std::map<std::string, Stage>& stages) {

@@ -126,7 +126,9 @@ void measure_speed(const Case& now, JobPast& past, Symptom& symptom) {
   const Change busy = all_busy < 0 ? Change() : against_past(now, symptom, "busy", all_busy).value_or(Change());
 
   const Ratio intake = intake_of_sources(now);
-  const bool same_work = intake >= kFlatOut && busy.factor >= kFlatOut && is_as_busy_as_usual(now);
+  // A worker that has no time to spare can be no busier, whatever befalls it.
+  const bool same_work = intake >= kFlatOut && busy.factor >= kFlatOut && is_as_busy_as_usual(now) &&
+                         std::ranges::max(now.members, {}, &Member::busy).busy < kFlatOut;
 
   Ratio slower = 0, rarer = 0, load = kOne;
   for (const auto& [name, slices] : {std::pair("messages", &past.messages), {"outputs", &past.outputs}}) {

@@ -160,7 +160,7 @@ std::vector<Finding> find_suspects(const Case& now, const Symptom& symptom, Past
 }
 
 // Those that the latest window bears out come first, what is new before what stands, and any name before none.
-void take_accused(Verdict& verdict) {
+void take_accused(const Case& now, Verdict& verdict) {
   const Symptom& symptom = verdict.symptom;
   // Then there is nothing to explain.
   const bool is_well = !symptom.is_slower() && symptom.throughput >= kOne && symptom.latency.value_or(kOne) <= kNotable;
@@ -191,7 +191,7 @@ void take_accused(Verdict& verdict) {
   verdict.fading = accused.front()->cost < kAllowance / 2;
   for (const Track* track : accused) {
     Finding finding = track->finding();
-    finding.borne_out = track->borne_out;
+    finding.may_pass = may_pass(now, *track);
     if (track != accused.front() && (track->doubt > 0 || finding.culprit.kind == Trouble::unexplained)) continue;
     if (verdict.findings.empty() || finding.culprit.kind == verdict.findings.front().culprit.kind) {
       verdict.findings.push_back(finding);
@@ -454,7 +454,7 @@ Verdict reach_verdict(const Case& now) {
   verdict.symptom = measure_symptom(now, next);
   const std::vector<Finding> suspects = find_suspects(now, verdict.symptom, next);
   test_suspects(now, verdict.symptom, suspects, next);
-  if (!now.mostly_missing()) take_accused(verdict);
+  if (!now.mostly_missing()) take_accused(now, verdict);
   take_root(now, find_root(now, verdict.symptom), verdict);
   count_restarts(now, verdict);
   if (verdict.findings.size() > kMostListed) verdict.findings.resize(kMostListed);

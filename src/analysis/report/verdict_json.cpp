@@ -89,7 +89,7 @@ Json finding_json(const Case& now, const Verdict& verdict, const Finding& findin
   Json json = brief_json(now, finding, words);
   json["advice"] = words.advice;
   json["restart_helps"] =
-      restart_helps(finding, incident.windows) && !finding.may_pass() && !may_be_over(now, verdict, finding);
+      restart_helps(finding, incident.windows) && !finding.may_pass && !may_be_over(now, verdict, finding);
   json["share"] = decimal(share_of(now, finding));
   json["incident"] = std::to_string(incident.began);
   json["standing"] = is_verdict ? incident.standing : is_standing(finding);

@@ -40,7 +40,7 @@ Words describe(const Case& now, const Verdict& verdict, const Finding& finding, 
   if (may_be_over(now, verdict, finding)) {
     words.text = "This may be over, since the latest window did not show it. " + words.text;
     words.advice = "Wait for the next report before you act.";
-  } else if (finding.may_pass() && restart_helps(finding, verdict.next.incident.windows)) {
+  } else if (finding.may_pass && restart_helps(finding, verdict.next.incident.windows)) {
     words.advice = "This may pass by itself, so act only if it lasts. " + words.advice;
   }
   return words;
