@@ -1,6 +1,5 @@
 // A worker that could not work for a while has a queue to work off, which is no hot key.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "analysis/jobs.hpp"
 
@@ -63,6 +62,27 @@ TEST(CatchingUp, AHotKeyIsNamedOnceTheQueueIsWorkedOff) {
               ElementsAre("slower skew 2"));
 }
 
+TEST(CatchingUp, AHotKeyIsNotNamedOnceOnlyItsQueueIsLeft) {
+  const auto key = [](WorkerId batch, Nanos now) {
+    return now >= ms(8000) && now < ms(16'000) && batch % 5 > 0 ? 1 : batch;
+  };
+  const std::vector<Json> all = Stream{.cost = [](WorkerId, Nanos) { return ms(45); }, .key = key}.play(40);
+  EXPECT_THAT(answers(all, 11, 16), ElementsAre("slower skew 2"));
+  EXPECT_THAT(answers(all, 18), Not(Contains(HasSubstr("skew"))));
+  EXPECT_THAT(all[24]["verdict"]["text"], HasSubstr("Worker 2 is working off a backlog"));
+  EXPECT_THAT(answers(all, 39), ElementsAre("fine none"));
+}
+
+TEST(CatchingUp, AThawedWorkerNeedsNoRestart) {
+  Script script = Stream{.cost = with_worker_2_away}.write(26);
+  script[2].vitals[kAwayFrom + kAwayFor - ms(50)] = {.stopped_ns = kAwayFor};
+  const std::vector<Json> all = play_frozen(script, 2, 26);
+  for (const Json& report : std::span(all).subspan(16)) {
+    EXPECT_EQ(report["verdict"].value("worker", 2), 2);
+    EXPECT_FALSE(report["verdict"].value("restart_helps", false)) << report["verdict"];
+  }
+}
+
 TEST(FallingBehind, AStragglerThatFewPathsLeadThroughIsNamed) {
   const auto cost = [](WorkerId id, Nanos now) { return id == 2 && now >= ms(8000) ? ms(40) : ms(25) / 2; };
   EXPECT_THAT(answers(Stream{.cost = cost, .every = ms(5)}.play(18), 11), ElementsAre("slower slow_worker 2"));
@@ -84,9 +104,8 @@ TEST(FallingBehind, ASinkIsNamedWhileItWorksThroughWhatItRestored) {
   EXPECT_THAT(with_restored_records(true), ElementsAre(HasSubstr("slow_worker 1")));
 }
 
-// Expected to fail (bug 29): with no messages and no outputs, it is taken for no part of the job.
 TEST(FallingBehind, AWorkerThatSendsNothingIsNamedWhileItWorksThroughWhatItRestored) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(with_restored_records(false), ElementsAre(HasSubstr("slow_worker 1"))), "none");
+  EXPECT_THAT(with_restored_records(false), ElementsAre(HasSubstr("slow_worker 1")));
 }
 
 // As an asynchronous operator does, which has a run for each answer that it gets.

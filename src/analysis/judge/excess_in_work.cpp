@@ -213,10 +213,21 @@ class WorkJudge {
            now_.seen.ops.at(worker.last().op) != op;
   }
 
+  // The messages that it was sent, as a part of those that it took; or 1 if that says nothing.
+  Ratio part_arriving(WorkerId id) const {
+    const WorkerFacts& worker = now_.seen.workers[id];
+    const std::int64_t taken = worker.total(&WorkerSummary::received);
+    if (now_.span > 1 || taken < kLearning || now_.members[id].busy < kFlatOut || !all_whole_) return kOne;
+    return ratio(worker.total(&WorkerSummary::addressed), taken);
+  }
+
   // A worker that fell behind later does more than its like. Under back-pressure no event shows its backlog, so
   // that is reckoned from what it missed. Returns its load, less what repays that.
-  std::int64_t settle_debt(const Stage& stage, const Like& like, Instance& instance) const {
+  std::int64_t settle_debt(const Stage& stage, const Like& like, WorkerId id, Instance& instance) const {
     const Ratio load = ratio(instance.load, like.load.typical), usual = std::min(kOne, instance.fuller.usual);
+    // A hot key leaves a queue too, which shows where the worker takes far more messages than it is sent.
+    if (const Ratio arriving = part_arriving(id); times(arriving, kMarked) <= kOne && now_.before.harmed)
+      instance.debt = std::max(instance.debt, times(load - times(load, arriving), kGross));
     const bool slow = instance.cost > like.cost.limit;
     const Ratio repaid = std::clamp<Ratio>(load - usual, 0, std::max<Ratio>(0, instance.debt) * now_.span);
     const bool held_up = now_.before.harmed || symptom_.is_slower() || slow;
@@ -245,7 +256,7 @@ class WorkJudge {
 
   void add_more(const std::string& op, Stage& stage, const Like& like, WorkerId id) {
     Instance& instance = stage.instances.at(id);
-    Ratio factor = times(like.load.factor(settle_debt(stage, like, instance)),
+    Ratio factor = times(like.load.factor(settle_debt(stage, like, id, instance)),
                          std::min(kOne, ratio(instance.cost, like.cost.typical)));
     // Under back-pressure, an instance with too much to do takes work from the others.
     if (now_.keeps_up && now_.members[id].busy < kFlatOut && stage.lessons >= kLeastPast &&
@@ -317,6 +328,7 @@ class WorkJudge {
   const Case& now_;
   const Symptom& symptom_;
   std::vector<Sum> dearer_{now_.members.size()}, more_{now_.members.size()};
+  const bool all_whole_ = std::ranges::all_of(now_.members, &Member::is_whole);
   std::int64_t live_ = 0;
   Ratio typical_busy_ = 0;
   Ratio shared_slowness_ = 0, typical_looping_ = 0;  // of the stage in hand

@@ -79,8 +79,10 @@ void rank_crews(const Observation& seen, std::vector<Member>& members) {
   const int largest = std::ranges::max(sizes);
   for (WorkerId id = 0; id < crews.size(); ++id) {
     const WorkerId crew = members[id].crew = crews[id];
-    members[id].feeds_outputs = !any_marks || marks[crew];
-    members[id].bystander = !marks[crew] && sizes[crew] <= kTiny && 2 * sizes[crew] <= largest && largest > kTiny;
+    // One that sent before a restart may first have its restored records to work through.
+    const bool matters = marks[crew] || (sizes[crew] == 1 && members[id].usual_sent > 0 && !members[id].heard.known);
+    members[id].feeds_outputs = !any_marks || matters;
+    members[id].bystander = !matters && sizes[crew] <= kTiny && 2 * sizes[crew] <= largest && largest > kTiny;
   }
 }
 
