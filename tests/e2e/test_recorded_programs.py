@@ -31,7 +31,7 @@ def test_no_restart_is_advised_beside_a_hot_key_in_sql() -> None:
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 169: timers make a subtask's records look dear")
 def test_no_machine_is_accused_beside_a_hot_key_in_sql() -> None:
     for verdict in verdicts_of("flink-sql-hot-key"):
-        assert verdict["kind"] not in ACCUSATIONS or (verdict["kind"], verdict["worker"]) == ("skew", 15), verdict
+        assert verdict["kind"] not in ACCUSATIONS or (verdict["kind"], verdict.get("worker")) == ("skew", 15), verdict
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 169: its records are cheap, and all are flat out")
@@ -39,3 +39,13 @@ def test_a_hot_key_in_sql_is_named() -> None:
     assert {(verdict["kind"], verdict.get("worker")) for verdict in verdicts_of("flink-sql-hot-key")[13:]} == {
         ("skew", 15)
     }
+
+
+# Healthy hpcc on four cores of its own, in HPL. Its ranks poll between pieces of work, so their runs are far from alike.
+def test_a_rank_that_is_no_busier_is_not_slow() -> None:
+    assert {verdict["kind"] for verdict in verdicts_of("hpcc-solve-end")} == {"none"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 21: a rank is the busiest for a few steps")
+def test_no_rank_of_healthy_hpcc_is_accused() -> None:
+    assert not any(verdict["kind"] in ACCUSATIONS for verdict in verdicts_of("hpcc-solve"))

@@ -105,10 +105,14 @@ void find_in_worker(const Case& now, Finding& finding) {
     finding.cause_part = std::min(kOne, of_window(*own[kContention]));
     return;
   }
-  // It was on a core all that time.
   if (!own.back()) return;
   if (finding.certain) {
     finding.cause = Cause::stuck;
+  } else if (const Nanos half = times(time_lost(worker, evidence), kAlike);
+             finding.culprit.is_accused() && worker.vitals.cpu_ns < half && own.back() >= half) {
+    // Its like are blocked as long, for more records. It had too little of a core to have lost the time there.
+    finding.cause = Cause::blocked;
+    finding.cause_part = std::min(kOne, of_window(*own.back()));
   } else if (evidence.measure == "ns_per_record" && finding.culprit.is_accused()) {
     finding.cause = Cause::slow_core;
   } else if (evidence.measure == "ns_per_run" && finding.culprit.is_accused() &&
