@@ -181,6 +181,8 @@ std::optional<Finding> StageExcess::against_youth(const std::string& op, const L
       now_.is_input(finding->witness.first, op) ||
       (!stage.counts_records && now_.keeps_up && split_op(op).system.empty()))
     return std::nullopt;
+  // How a phase cuts its work into runs may change as it goes on.
+  if (!stage.counts_records && now_.before.phase.longest > 0 && like.has_uneven_runs()) return std::nullopt;
   // Records get dearer as state fills, which does no harm while there is time to spare.
   if (now_.keeps_up && of_window(like.typical_busy()) < kOne / 3) return std::nullopt;
   const std::int64_t cost = std::min(like.cost.typical, times(stage.usual_cost, kGross));

@@ -185,10 +185,11 @@ class WorkJudge {
       contrast.other = kOne;
       contrast.hidden = std::min(kOffPath, ratio(2 * (run - like.longest.typical), instance.busy));
     }
-    // Runs of very unlike lengths, or of a new phase, are no unit of work. Then a worker has lost only what it is
-    // busier than the rest.
-    if (!stage.counts_records && (symptom_.unsettled || like.longest.typical > kManyRuns * like.typical_run() ||
-                                  (!pauses && instance.longest > kManyRuns * instance.cost / 1000))) {
+    // Runs of very unlike lengths are no unit of work, nor is one that may be a whole phase. Then a worker has lost
+    // only what it is busier than the rest.
+    const bool uneven = like.has_uneven_runs() || (!pauses && instance.longest > kManyRuns * instance.cost / 1000);
+    const bool mid_phase = symptom_.unsettled && now_.seen.running_for(now_.seen.workers[id]) >= kWindowLength;
+    if (!stage.counts_records && (uneven || mid_phase)) {
       const Ratio busy = of_window(instance.busy), lost = times(now_.members[id].busy - typical_busy_, kGross);
       contrast.factor = std::min(contrast.factor, ratio(busy, std::max<Ratio>(busy - lost, 1)));
     }

@@ -27,6 +27,7 @@ struct Like {
     return std::min(scale(load.typical, cost.typical, 1'000'000), scale(busy, 1, std::ssize(cost.values)));
   }
   Nanos typical_run() const { return scale(size.typical, cost.typical, 1'000'000); }
+  bool has_uneven_runs() const { return longest.typical > kManyRuns * typical_run(); }
 
   std::int64_t runs = 0;  // of a typical instance in a window
   Norm cost, size, longest, load;
