@@ -16,5 +16,12 @@ in a stage that had become dearer as a whole. So it must send or mark outputs, a
 
 **Tests.** `CatchingUp.*`, `FallingBehind.*` and `Kinds.AWorkerThatJoinsItsLaunchLateIsNoFurtherRestart`. All but the one for a later hot key failed before.
 
-**What stays.** A thawed process is `slow_worker` with the cause `paused` for two reports. A hot key stays the verdict until its queue is worked off, which took up to 11 s.
-While the SQL join's straggler catches up, the reports name nothing. A hot key that begins on a worker with a backlog is named only when the debt is paid.
+## The rest
+
+| how it showed | cause | fix | test |
+|---|---|---|---|
+| A hot key stayed the verdict until its queue was gone: 17 s in a made-up job. | Its worker took more records than its like, though it was no longer sent more. | One that is flat out, and takes far more messages than it is sent, is working off a backlog. | `CatchingUp.AHotKeyIsNotNamedOnceOnlyItsQueueIsLeft` |
+| After an unaligned restore, a straggler that sends nothing meanwhile was not named. | With no messages yet, it was taken for no part of the job. | One that sent before the restart is part of it. | `FallingBehind.AWorkerThatSendsNothing*`, which was an expected failure |
+| A thawed process was to be restarted, for two reports. | The one long pause counted as a fault that lasts. | It is still named, with the cause `paused`, but no restart is advised. | `CatchingUp.AThawedWorkerNeedsNoRestart` |
+
+**What stays.** While the SQL join's straggler catches up, the reports name nothing. A hot key that begins on a worker with a backlog is named only when the debt is paid.

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "analysis/jobs.hpp"
+#include "analysis/judge/cause.hpp"
 
 namespace holdup::analysis {
 namespace {
@@ -36,6 +37,11 @@ TEST(Passing, ARestartIsAdvisedFromTheThirdSecondUntilTheFaultMayBeOver) {
   EXPECT_EQ(restarts_advised(std::span(all).subspan(10, 4)), 4);
   EXPECT_THAT(all[14]["verdict"]["text"], HasSubstr("may be over"));
   EXPECT_EQ(restarts_advised(all), 4);
+}
+
+TEST(Passing, ACollectorThatTakesAFewPercentNeedsNoRestart) {
+  EXPECT_FALSE(restart_helps({.cause = Cause::garbage_collection, .cause_part = percent(2)}, kLasting));
+  EXPECT_TRUE(restart_helps({.cause = Cause::garbage_collection, .cause_part = percent(20)}, kLasting));
 }
 
 // A source flushes a buffer every 100 ms. At first each holds a watermark, and later every third.

@@ -1,0 +1,48 @@
+# 21, 27 and 169: real programs, healthy for twenty minutes
+
+**Found by** running `bench/flink/soak.py` and `bench/mpi/soak.py` on five cores that nothing else used. The machine's other cores were busy. Each run was recorded, and replayed after each change.
+So the figures "after" are of the recordings that the fixes were made on.
+
+## Flink
+
+Four jobs gave 4,867 healthy reports. 47 had a finding, and 9 advised a restart. Afterwards 6 have a finding, and none advises one.
+
+| how it showed | cause | fix | test |
+|---|---|---|---|
+| A TaskManager was accused for 9 s of pauses of 14 to 21 ms, with a restart advised. | Throughput was the rate of watermarks. They merge or not with the phase of two timers, so it moved between a third and all of its usual. Any small pause was credited with that harm. | If the sources read as much as ever, and nobody is busier or flat out, fewer outputs or messages are no harm. | `Passing.FewerWatermarks*` |
+| The SQL join "takes 1.9x its usual time for each result", in 34 reports. | The same rate. Its legacy sources count no records, and its paths outlast a window so often that it did not count as keeping up. | Work is set against results only in a job that is flat out. | `test_fewer_watermarks_are_not_more_work_for_each` |
+| One collection of 190 ms advised a restart. | It spanned the two windows that accuse. | A cause that may pass needs a third window before a restart is advised. None is advised for a collector that takes under 5%, or in a report that says "this may be over". | `Passing.*Restart*`, `IncidentLog.ThePeakIs*` |
+| A straggler that sleeps had a `slow_core` in 7 reports of 66, with a restart advised. | Its like slept as long while they caught up, so no sign stood out, and the core was the fallback. | A worker that is hardly on a core did not lose its time there. | `Causes.AWorkerThatIsHardlyOnACore*` |
+
+**Cost.** The first report of a rival, a pause or a collection has `restart_helps` false. On 1,000 random jobs that field went from 99.9% right to 99.8%.
+
+**What stays.** The one collection is still named for two reports, which is true. Four reports of the SQL windows are `unexplained`, at 1.5 times the usual latency.
+
+## hpcc
+
+Seven launches gave 1,200 healthy reports. 335 had a finding, and the alert would have paged. Afterwards 17 have one, and no spell is over 7 s.
+
+| how it showed | cause | fix | test |
+|---|---|---|---|
+| All ranks were `stuck` in DGEMM, which makes no MPI call for 20 s. | The run was learnt while it lasted, so the phase seemed to know the operator, and to have halved its rate. | A window without events teaches a new phase nothing. In a program of phases, a run on a core may be one: for a minute, or as long as the job had run, up to five. Beyond its longest phase so far the verdict is `unknown`. | `Phases.ALongRunOnACoreMayBeOne` |
+| In HPL a rank took "471x longer per run". | Ranks poll between pieces of work, so some have hundreds of runs where others have one. | With uneven runs and no records, a worker has lost only what it is busier than the rest. Such a stage is not held to its youth in a program of phases. | `test_a_rank_that_is_no_busier_is_not_slow` |
+| A rank with rivals could not be named within a long run. | Nothing is timed until a run ends, and the long run then became the step. | In a new phase, a wait for a core counts by itself, window by window. | `Phases.ARankThatLosesItsCore*` |
+
+With three rivals for one rank's core throughout a launch, that rank is named in 154 windows of 155.
+
+**Cost.** In a program of phases, a loop that never ends in an operator that is new to the phase is named after one to five minutes. Until then it is `unknown`.
+
+**What failed.** Letting a phase begin with a run that has not ended, and no more, made it worse: the long run became the step, and an accusation then lasted 50 s.
+Capping every worker of a new phase by its busy time lost half of a recorded training straggler's windows, as a full pipeline keeps all ranks busy. No simulated job showed that.
+
+**What stays.** In HPL the busiest rank is still accused for a few seconds, with the cause `more_work` and no restart: `test_no_rank_of_healthy_hpcc_is_accused`.
+
+## The hot key in SQL (169)
+
+The recording is of an interval join that is flat out before and after its hot key. Its timers do much of its work, and no record counts that, so a subtask's time for a record moves severalfold from second to second.
+It advised restarting a healthy TaskManager in 6 reports, and now does in none: where instances keep changing places, a restart needs six windows of evidence.
+
+Waiting as long before *naming* one removed the accusations too. But in a recording of the same job with a real rival, it cut the right windows from 15 of 21 to 10 or 3, so it was undone.
+
+Two owed windows still accuse a subtask, and the key is not named. Its records match nothing and are cheap, and the job reads more with it than before, so it may well cost nothing.
+Both are expected failures in `tests/e2e/test_recorded_programs.py`.
