@@ -41,7 +41,7 @@ def test_a_hot_key_in_sql_is_named() -> None:
     }
 
 
-# Healthy hpcc on four cores of its own, in HPL. Its ranks poll between pieces of work, so their runs are far from alike.
+# Healthy hpcc on four cores of its own, in HPL. Its ranks poll between pieces of work, so their runs are unlike.
 def test_a_rank_that_is_no_busier_is_not_slow() -> None:
     assert {verdict["kind"] for verdict in verdicts_of("hpcc-solve-end")} == {"none"}
 
