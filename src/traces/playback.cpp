@@ -13,13 +13,20 @@ namespace {
 using analysis::SealedWindow;
 using segment::Kind;
 
-Nanos corrected_first(const Life& life) {
-  const auto after = std::ranges::upper_bound(life.stretches, life.first, {}, &Stretch::from);
-  return std::max(life.not_before, life.first + (after == life.stretches.begin() ? 0 : std::prev(after)->clock.offset));
+Nanos corrected(const Life& life, Nanos time) {
+  const auto after = std::ranges::upper_bound(life.stretches, time, {}, &Stretch::from);
+  return std::max(life.not_before, time + (after == life.stretches.begin() ? 0 : std::prev(after)->clock.offset));
 }
+Nanos corrected_first(const Life& life) { return corrected(life, life.first); }
 
+// As from the client library, a life that follows an end is waiting from the slice after that end.
 Nanos beginning(const Trace& trace, const Life& life, WindowId first) {
-  return trace.is_export() || life.key.incarnation > 1 ? corrected_first(life) : window_start(first);
+  const Nanos born = corrected_first(life);
+  if (trace.is_export()) return born;
+  if (life.key.incarnation == 1) return window_start(first);
+  const Life& previous = *std::prev(&life);
+  if (!previous.ended) return born;
+  return std::min(born, slice_start(slice_at(corrected(previous, previous.events.last())) + 1));
 }
 
 // Cuts one life into segments.
