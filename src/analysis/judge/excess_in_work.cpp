@@ -218,7 +218,9 @@ class WorkJudge {
   Ratio part_arriving(WorkerId id) const {
     const WorkerFacts& worker = now_.seen.workers[id];
     const std::int64_t taken = worker.total(&WorkerSummary::received);
-    if (now_.span > 1 || taken < kLearning || now_.members[id].busy < kFlatOut || !all_whole_) return kOne;
+    const Member& member = now_.members[id];
+    const bool overrun = member.usual_busy > 0 && member.usual_busy < kFlatOut && member.busy >= kFlatOut;
+    if (now_.span > 1 || taken < kLearning || !overrun || !all_whole_) return kOne;
     return ratio(worker.total(&WorkerSummary::addressed), taken);
   }
 
