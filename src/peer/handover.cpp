@@ -1,9 +1,9 @@
 #include "peer/handover.hpp"
 
 #include <algorithm>
+#include <numeric>
 
 #include "assembler/stock.hpp"
-#include "peer/disks.hpp"
 
 namespace holdup::peer {
 namespace {
@@ -19,27 +19,34 @@ Handover::Handover(cluster::Context& context, store::SegmentStore& store)
   scope_.spawn(keep_asking_older_peers());
 }
 
-Handover::Edge Handover::edge(WindowId evicted, WindowId oldest, WindowId doomed) const {
+WindowId Handover::last_published() const {
+  WindowId last = context_.ledger().expired;
+  for (const auto& [name, job] : context_.ledger().jobs) last = std::max(last, job.head);
   for (const auto& [name, job] : context_.ledger().jobs) {
     // Later windows may not have their reports on the peers' disks yet.
-    if (const auto needed = job.needed_from()) doomed = std::min(doomed, *needed + analysis::kHorizonWindows / 2);
+    if (const auto needed = job.needed_from()) last = std::min(last, *needed + analysis::kHorizonWindows / 2);
   }
-  return {evicted, oldest, std::max(doomed, evicted)};
+  return last;
+}
+
+Handover::Edge Handover::edge() const {
+  const store::SegmentStore::Usage usage = store_.usage();
+  const WindowId evicted = window_of(usage.evicted_through);
+  const WindowId doomed = std::max(evicted, std::min(window_of(store_.doomed_through()), last_published()));
+  return {evicted, window_of(usage.oldest), std::clamp(window_of(store_.next_to_go()), evicted, doomed), doomed};
 }
 
 // It tells only what it has evicted. An eighth of the rest is taken to go next.
 Handover::Edge Handover::edge_of_older(const wire::Address& peer) const {
   const WindowId evicted = evicted_by_older_.contains(peer) ? evicted_by_older_.at(peer) : 0;
   if (evicted == 0) return {};
-  WindowId newest = std::max(evicted, context_.ledger().expired);
-  for (const auto& [name, job] : context_.ledger().jobs) newest = std::max(newest, job.head);
-  return edge(evicted, evicted, evicted + (newest - evicted) / 8 + 1);
+  return {evicted, evicted, evicted, evicted + std::max<WindowId>(last_published() - evicted + 7, 0) / 8};
 }
 
 // Peers with like budgets evict the same windows at about the same time, and are not each other's heirs. Once it
 // has begun it goes on for a smaller difference, so as not to start over with each log.
 bool Handover::has_heirs(const Estate& estate, const Edge& its) const {
-  const WindowId bound = estate.has_heirs ? its.doomed : std::max(its.evicted, its.oldest);
+  const WindowId bound = estate.has_heirs ? its.doomed : its.next;
   bool staying = false;
   int outlasting = 0, silent = 0;
   for (const auto& [peer, record] : context_.ledger().peers) {
@@ -62,7 +69,11 @@ bool Handover::review(Estate& estate, const Edge& its, WindowId copied) const {
   // Repair counts on the owner for what it does not hand over, and may copy to it before it hears that it does.
   const WindowId relied_on_after = std::min(doomed, copied - 1);
   estate.doubling.direct(doomed, gone_everywhere(), relied_on_after);
-  estate.rescue.direct(doomed, std::max(estate.doubling.settled(), its.oldest - 1), relied_on_after);
+  // A rescue copies nothing until a disk is lost, so it can afford to be far ahead. It then begins again.
+  const Disks had = std::exchange(estate.disks, live_disks(context_));
+  const WindowId halfway = doomed == 0 ? 0 : std::max(doomed, std::midpoint(doomed, last_published()));
+  estate.rescue.direct(halfway, std::max(estate.doubling.settled(), its.oldest - 1),
+                       doomed != 0 && std::ranges::includes(estate.disks, had) ? kNoWindow : 0);
   return estate.has_heirs && estate.doubling.settled() < its.evicted;
 }
 
@@ -79,9 +90,7 @@ WindowId Handover::gone_everywhere() const {
 wire::Task<> Handover::keep_reviewing() {
   cluster::Health& health = context_.roll.own_health();
   for (;;) {
-    const store::SegmentStore::Usage usage = store_.usage();
-    const Edge own =
-        edge(window_of(usage.evicted_through), window_of(usage.oldest), window_of(store_.doomed_through()));
+    const Edge own = edge();
     health.doomed = own.doomed;
     health.oldest = own.oldest;
     health.evicted_too_soon = review(own_, own, window_of(store_.take_oldest_copied()));

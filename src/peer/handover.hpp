@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/keepers.hpp"
+#include "peer/disks.hpp"
 #include "peer/doubling.hpp"
 #include "store/segment_store.hpp"
 
@@ -18,6 +19,7 @@ class Handover {
   struct Edge {
     WindowId evicted = 0;  // through this window
     WindowId oldest = 0;   // that it has; 0 if there is none
+    WindowId next = 0;     // its next eviction goes through this one
     WindowId doomed = 0;   // the windows through this one are evicted, or soon will be; 0 while it has room
   };
   // Goes through the windows that one peer is about to evict, oldest first, and has other peers keep each.
@@ -53,9 +55,12 @@ class Handover {
     // The first may wait for an heir. Eviction does not, and the owner's copy may be the last.
     Walk doubling, rescue;
     bool has_heirs = false;
+    Disks disks;  // as of the last review
   };
 
-  Edge edge(WindowId evicted, WindowId oldest, WindowId doomed) const;
+  // The latest window that may be handed over.
+  WindowId last_published() const;
+  Edge edge() const;
   Edge edge_of_older(const wire::Address& peer) const;
   bool has_heirs(const Estate& estate, const Edge& its) const;
   // `copied` is the oldest window of which the owner has lately taken a copy. Returns whether it has evicted too soon.

@@ -508,6 +508,13 @@ SliceId SegmentStore::doomed_through() const {
   return 0;
 }
 
+SliceId SegmentStore::next_to_go() const {
+  const std::scoped_lock lock(impl_->mutex);
+  SliceId least = kNoSlice;
+  for (const auto& [number, held] : impl_->logs) least = held.slices.empty() ? least : std::min(least, held.newest());
+  return least == kNoSlice ? 0 : least;
+}
+
 SliceId SegmentStore::take_oldest_copied() {
   const std::scoped_lock lock(impl_->mutex);
   return std::exchange(impl_->oldest_copied, kNoSlice);

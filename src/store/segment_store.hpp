@@ -76,6 +76,8 @@ class SegmentStore {
   std::uint64_t room_for(StreamId stream) const;
   // The newest slice of those that it will evict for the next eighth of its usable bytes, or next few logs; or 0.
   SliceId doomed_through() const;
+  // The newest slice of the log that it will evict first, or 0.
+  SliceId next_to_go() const;
   // The oldest slice of which it has taken a copy since the last such call, or kNoSlice.
   SliceId take_oldest_copied();
   Usage usage() const;

@@ -133,13 +133,15 @@ void Census::tell_usage(const Machine& machine) const {
 
 void Census::check_reports(const Machine& machine, bool may_lag) const {
   if (machine.boot() == nullptr || machine.settings.reports.bytes < Machine::Settings{}.reports.bytes) return;
+  const store::ReportStore::Usage usage = machine.boot()->reports.usage();
+  const bool has_room = usage.bytes < usage.budget_bytes / 8 * 7;  // the longest runs fill it
   const bool current = !may_lag || (machine.status() && machine.status()->current);
   for (const Job& job : cluster_.jobs) {
     const auto held = machine.boot()->reports.range(job.name).value_or(store::ReportStore::Range{});
     for (const auto& [window, report] : cluster_.oracle.reports(job.name)) {
       const Nanos within =
           &machine == slowed && window > held.last && held.last != 0 ? kSavedOnASlowDiskWithin : kSavedWithin;
-      if ((window < held.first || (current && window > held.last)) &&
+      if (((has_room && window < held.first) || (current && window > held.last)) &&
           report.published_at + within < cluster_.stage.world.now())
         break_promise(fmt::format("Healthy or drained, while {} has only the reports of windows {} to {}",
                                   machine.address, Stage::since_start(held.first), Stage::since_start(held.last)),
