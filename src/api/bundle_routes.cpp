@@ -60,16 +60,12 @@ Response bundle_response(Windows windows, Response::Stream stream) {
 Response serve_own_pin(const Call& call, const PinId& id) {
   const std::shared_ptr<store::File> file = call.services.pins.open(id);
   if (!file) throw Refusal(Code::not_found, "this peer has no such pinned bundle");
-  return bundle_response(id.windows(), [&pins = call.services.pins, id, file, scanner = traces::BundleScanner(),
-                                        offset = std::uint64_t{0}, slot = call.services.downloads.take()]() mutable {
+  return bundle_response(id.windows(), [&pins = call.services.pins, id, reader = PinReader(file),
+                                        slot = call.services.downloads.take()]() mutable {
     try {
-      const Blob part = file->read(offset, kMiB);
-      offset += part.size();
-      if (part.size() == 0 ? !scanner.ended() : !scanner.scan(part.view()))
-        throw Error("this peer's copy of the pin is damaged");
-      return part.size() == 0 ? std::nullopt : std::optional(part);
+      return reader.next();
     } catch (const Error&) {
-      pins.drop_damaged(id);
+      pins.set_aside(id);
       throw;
     }
   });

@@ -17,6 +17,14 @@ constexpr std::uint64_t kSpareDiskBytes = 64 * kMiB;
 
 }  // namespace
 
+std::optional<Blob> PinReader::next() {
+  const Blob part = file_->read(offset_, kMiB);
+  offset_ += part.size();
+  if (part.size() == 0 ? !scanner_.ended() : !scanner_.scan(part.view()))
+    throw Error("this peer's copy of the pin is damaged");
+  return part.size() == 0 ? std::nullopt : std::optional(part);
+}
+
 PinStore::PinStore(const std::filesystem::path& directory, std::uint64_t budget_bytes)
     : disk_(store::open_disk(directory)), budget_bytes_(budget_bytes), shelf_(budget_bytes) {
   for (const std::string& name : disk_->list()) {
@@ -54,15 +62,23 @@ void PinStore::add(PinId id, const std::function<void(const traces::ByteSink&)>&
   }
   const std::scoped_lock lock(mutex_);
   shelf_.put(pin);
+  aside_.erase(id);
 }
 
 void PinStore::make_room(const std::optional<Pin>& added) {
-  for (const PinId& id : shelf().surplus(added)) {
-    std::unique_lock lock(mutex_);
-    shelf_.remove(id);
-    lock.unlock();
-    disk_->remove(id.file_name());
-  }
+  std::unique_lock lock(mutex_);
+  std::vector<PinId> victims = shelf_.surplus(added);
+  for (const PinId& id : victims) shelf_.remove(id);
+  std::uint64_t bytes = shelf_.bytes() + (added ? added->bytes : 0);
+  std::erase_if(aside_, [&](const auto& pin) {
+    if (added && added->id == pin.first) return false;
+    const bool fits = bytes + pin.second <= budget_bytes_;
+    if (fits) bytes += pin.second;
+    if (!fits) victims.push_back(pin.first);
+    return !fits;
+  });
+  lock.unlock();
+  for (const PinId& id : victims) disk_->remove(id.file_name());
 }
 
 std::vector<PinStore::Bundle> PinStore::list(const std::string& job) const {
@@ -80,12 +96,37 @@ std::shared_ptr<store::File> PinStore::open(PinId id) const {
   return shelf_.pins().contains(id) ? disk_->open(id.file_name()) : nullptr;
 }
 
-void PinStore::drop_damaged(PinId id) {
-  spdlog::warn("the pin {} is damaged on this disk", id.file_name());
+void PinStore::set_aside(PinId id) {
   const std::scoped_lock lock(mutex_);
-  disk_->remove(id.file_name());
+  if (!shelf_.pins().contains(id)) return;
+  spdlog::warn("the pin {} is damaged on this disk, or cannot be read", id.file_name());
+  aside_[id] = shelf_.pins().at(id);
   shelf_.remove(id);
   ++damaged_;
+}
+
+bool PinStore::is_sound(PinId id) const try {
+  for (PinReader reader(disk_->open(id.file_name())); reader.next();) {
+  }
+  return true;
+} catch (const Error&) {
+  return false;
+}
+
+bool PinStore::reexamine() {
+  bool any = false;
+  std::unique_lock lock(mutex_);
+  const std::map<PinId, std::uint64_t> pins = aside_;
+  lock.unlock();
+  for (const auto& [id, bytes] : pins) {
+    if (!is_sound(id)) continue;
+    spdlog::info("the pin {} is sound after all", id.file_name());
+    const std::scoped_lock again(mutex_);
+    aside_.erase(id);
+    shelf_.put({id, bytes});
+    any = true;
+  }
+  return any;
 }
 
 PinShelf PinStore::shelf() const {

@@ -28,6 +28,7 @@ constexpr auto kAwaitedListPeriod = 5s;
 constexpr auto kStepInAfter = 40s;
 constexpr WindowId kAwaitedWindows = 300;
 constexpr auto kOutlastOutage = 1h;
+constexpr auto kReexamineAtLeastEvery = 10min;
 constexpr auto kCopyTurn = 2s;  // after which new onsets come first again
 constexpr std::uint64_t kBytesPerSecond = 100 * kMiB;
 // A fault begins a few windows before its verdict.
@@ -61,7 +62,7 @@ Pinner::Pinner(Backend& backend, Index& index, PinStore& store, std::optional<wi
 void Pinner::run(const std::stop_token& stop) {
   std::map<std::string, Progress> progress;
   std::uint64_t lineup = 0, damaged = 0;
-  Clock::time_point listed_at;
+  Clock::time_point listed_at, lost_at, reexamined_at;
   Clock::time_point list_at = Clock::now(), all_there_at = Clock::now();
   while (!stop.stop_requested()) {
     std::map<std::string, Progress> still_held;
@@ -70,12 +71,18 @@ void Pinner::run(const std::stop_token& stop) {
     }
     progress = std::move(still_held);
 
+    const bool lost_one = damaged != store_.usage().damaged;
+    damaged = store_.usage().damaged;
+    if (lost_one) reexamined_at = lost_at = Clock::now();
+    if (Clock::now() >= reexamined_at + std::clamp<Clock::duration>(reexamined_at - lost_at, 1s, kReexamineAtLeastEvery)) {
+      if (store_.reexamine()) list_at = Clock::now();
+      reexamined_at = Clock::now();
+    }
+
     const peer::Status status = backend_.status();
     const bool all_there = std::ranges::all_of(status.peers, &peer::PeerState::live);
     if (all_there) all_there_at = Clock::now();
     if (std::exchange(lineup, status.lineup) != status.lineup) list_at = Clock::now();
-    const bool lost_one = damaged != store_.usage().damaged;
-    damaged = store_.usage().damaged;
     const bool trouble_elsewhere = std::ranges::any_of(status.peers, [&](const peer::PeerState& peer) {
       return peer.address != status.self && !peer.pin_trouble.empty();
     });

@@ -1,6 +1,7 @@
 #include <semaphore.h>
 #include <spdlog/spdlog.h>
 
+#include <atomic>
 #include <csignal>
 #include <limits>
 #include <thread>
@@ -60,12 +61,14 @@ MemoryBudget choose_budget(std::uint64_t asked) {
   return budget;
 }
 
-int run_peer(const Options& options) {
-  if (options.founders.size() < 3) throw Error("--founders must name at least three peers");
-  start_logging(options.address);
-  catch_interrupts();
-  const MemoryBudget memory = choose_budget(options.memory_bytes);
-  const HeapTrimmer trimmer(memory);
+// Returns whether another boot is to follow.
+bool run_boot(const Options& options, const MemoryBudget& memory) {
+  std::atomic<bool> again = false;
+  const auto start_again = [&again] {
+    spdlog::warn("no other process has this peer's address any more, so it starts again");
+    again = true;
+    sem_post(&interrupted);
+  };
   const auto credentials = wire::Credentials::load(options.credentials);
   const wire::Endpoint http = wire::endpoint(options.address, wire::Port::http);
   const std::string bind_host = options.bind_host.empty() ? http.host : options.bind_host;
@@ -98,7 +101,8 @@ int run_peer(const Options& options) {
                    .memory = memory,
                    .crash_file = options.directory / "crashes-v1",
                    .member_trouble = member_trouble,
-                   .ledger_refusal = [&ledger] { return ledger->status().refusal; }},
+                   .ledger_refusal = [&ledger] { return ledger->status().refusal; },
+                   .start_again = start_again},
                   runtime.loop(), runtime.network(), router, *ledger, segments, reports);
   PeerBackend backend(runtime, node, *ledger, reports);
 
@@ -108,6 +112,17 @@ int run_peer(const Options& options) {
       backend);
   spdlog::info("serving on port {}, and HTTP on port {}", wire::endpoint(options.address).port, http.port);
   while (sem_wait(&interrupted) != 0) {
+  }
+  return again;
+}
+
+int run_peer(const Options& options) {
+  if (options.founders.size() < 3) throw Error("--founders must name at least three peers");
+  start_logging(options.address);
+  catch_interrupts();
+  const MemoryBudget memory = choose_budget(options.memory_bytes);
+  const HeapTrimmer trimmer(memory);
+  while (run_boot(options, memory)) {
   }
   return 0;
 }

@@ -55,7 +55,8 @@ using Turn = std::pair<StreamId, WindowId>;
 
 struct Ping : PeerRequest<64> {
   int engine = 0;  // the caller's, as in Health
-  MSGPACK_DEFINE(engine)
+  wire::Seat from;  // earlier releases do not say
+  MSGPACK_DEFINE(engine, from)
 
   struct Reply {
     Nanos wall = 0;
@@ -65,7 +66,8 @@ struct Ping : PeerRequest<64> {
     std::uint64_t home = 0;  // see Ledger::home; releases that do not say send 0
     // Cluster time less `wall`, and how uncertain that is, if it rests on three clocks or more.
     std::optional<std::pair<Nanos, Nanos>> correction;
-    MSGPACK_DEFINE(wall, health, stalled_for, claimed, home, correction)
+    Nanos sole_for = 0;  // for how long the caller has surely been the only process to ping under its address
+    MSGPACK_DEFINE(wall, health, stalled_for, claimed, home, correction, sole_for)
   };
 };
 

@@ -60,6 +60,11 @@ wire::Task<Ping::Reply> Roll::answer(Ping request) {
   const auto is_read = [](const auto& each) { return each.second.clock.best().has_value(); };
   if (const auto known = time(); known && std::ranges::count_if(neighbours_, is_read) >= 2)
     reply.correction = {known->now - reply.wall, known->uncertainty};
+  pinged_at_ = loop_.now();
+  if (request.from.boot == 0) pinged_anonymously_at_ = loop_.now();
+  auto& [boot, since] = callers_[request.from.peer];
+  if (std::exchange(boot, request.from.boot) != request.from.boot) since = loop_.now();
+  reply.sole_for = loop_.now() - std::max(since, pinged_anonymously_at_);
   // 0.3.0 would wait for this peer to take its turns. It leaves out of its line only those that do not follow.
   if (request.engine == 0) reply.health.following = false;
   // An older release counts copies by weaker rules, or not at all, but is never Healthy while a peer is not ready.
@@ -117,7 +122,8 @@ wire::Task<> Roll::watch(wire::Address peer) {
     const Nanos sent = loop_.now();
     neighbour.stalled_at_ping = stalled_for();
     neighbour.ping_sent = sent;
-    const auto reply = co_await wire::call(network_, peer, Ping{{}, own_.engine}, kPingTimeout);
+    const Ping ping{{}, own_.engine, {self_, own_.boot}};
+    const auto reply = co_await wire::call(network_, peer, ping, kPingTimeout);
     neighbour.ping_sent.reset();
     const Nanos own_stall = stalled_for() - neighbour.stalled_at_ping;
     if (!reply && own_stall > kPingTimeout / 2) continue;  // the reply may be waiting to be read
@@ -133,14 +139,29 @@ wire::Task<> Roll::watch(wire::Address peer) {
       neighbour.health = reply->health;
       neighbour.heard_at = awake_for();
       neighbour.claimed = reply->claimed;
-      neighbour.correction = reply->correction;
+      neighbour.sole_for = reply->sole_for;
+      if (reply->health.compared) neighbour.correction = reply->correction;
       const Nanos theirs = reply->stalled_for - std::exchange(neighbour.stalled_for, reply->stalled_for);
       neighbour.note_trip(loop_.now() - sent, own_stall + std::max<Nanos>(theirs, 0));
       neighbour.clock.add(sent, loop_.now(), reply->wall);
+      if (!reply->health.compared) co_await ask_time_of_older(peer, neighbour);
     }
     co_await wire::sleep(loop_, std::max(kLeastInterval, kIntervalPerPeer * std::ssize(neighbours_)));
   }
   neighbours_.erase(peer);
+}
+
+// It tells the time only to sources. If its clock and this peer's disagree, it has one only by having read a third.
+wire::Task<> Roll::ask_time_of_older(wire::Address peer, Neighbour& neighbour) {
+  const auto estimate = offset_from_own_clock(peer);
+  if (!estimate || std::abs(estimate->offset) <= kSecond) co_return;
+  const Nanos sent = loop_.now();
+  const wire::Locate request{std::numeric_limits<WindowId>::max()};
+  const auto reply = co_await wire::call(network_, peer, request, kOverdueAfter);
+  neighbour.correction.reset();
+  if (!reply || reply->time == 0) co_return;
+  const Nanos flight = (loop_.now() - sent) / 2;
+  neighbour.correction = {reply->time + flight - loop_.wall() - estimate->offset, reply->uncertainty + flight};
 }
 
 std::optional<wire::OffsetEstimator::Estimate> Roll::offset_from_own_clock(const wire::Address& peer) const {
@@ -198,6 +219,13 @@ std::optional<Health> Roll::health(const wire::Address& peer) const {
 bool Roll::foreign(const wire::Address& peer) const {
   const auto found = neighbours_.find(peer);
   return found != neighbours_.end() && found->second.foreign;
+}
+
+bool Roll::sole_at_address(Nanos time) const {
+  const auto live = [](const auto& each) { return each.second.health.has_value(); };
+  const auto doubts = [&](const auto& each) { return live(each) && each.second.sole_for < time; };
+  return loop_.now() < pinged_at_ + kPingTimeout && std::ranges::any_of(neighbours_, live) &&
+         std::ranges::none_of(neighbours_, doubts);
 }
 
 Nanos Roll::silent_for(const wire::Address& peer) const {

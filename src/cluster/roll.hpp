@@ -38,6 +38,8 @@ class Roll {
   std::optional<Health> health(const wire::Address& peer) const;
   // Whether a peer of another ledger answers at that address. It is not live.
   bool foreign(const wire::Address& peer) const;
+  // Whether calls to this peer's address reach it, and no other process has been heard under that for so long.
+  bool sole_at_address(Nanos time) const;
   // For how long this peer has tried in vain to hear from it; 0 while it is live.
   Nanos silent_for(const wire::Address& peer) const;
   // How long a ping may take. It is longer while most peers are slow or busy, since turning from one to another only
@@ -68,6 +70,7 @@ class Roll {
   struct Neighbour {
     std::optional<Health> health;
     bool foreign = false;
+    Nanos sole_for = 0;              // as in its last reply
     Nanos heard_at = 0;              // by `awake_for`; at first, when pings began
     std::optional<Nanos> ping_sent;  // while one is unanswered
     Nanos stalled_at_ping = 0;       // this peer's own `stalled_for` then
@@ -88,6 +91,7 @@ class Roll {
   void watch_new_peers();
   wire::Task<> watch(wire::Address peer);
   wire::Task<Ping::Reply> answer(Ping request);
+  wire::Task<> ask_time_of_older(wire::Address peer, Neighbour& neighbour);
   wire::Task<> measure_stalls();
   Nanos stalled_for() const;
   Nanos awake_for() const { return loop_.now() - stalled_for(); }
@@ -106,6 +110,8 @@ class Roll {
   Health own_;
   Nanos stalled_for_ = 0, probe_due_at_ = 0;
   Nanos out_of_touch_at_ = 0;  // with the ledger, when it last was
+  Nanos pinged_at_ = 0, pinged_anonymously_at_ = 0;
+  std::map<wire::Address, std::pair<std::uint64_t, Nanos>> callers_;  // the boot that last pinged, and since when
   std::multiset<Turn> claims_;
   std::map<wire::Address, Neighbour> neighbours_;
   wire::Scope scope_;

@@ -43,7 +43,7 @@ class Service : public Ledger {
   virtual ServiceStatus status() const = 0;
   // Names the cluster's peers. The members tell them the roster, so that one that lost its disk needs no founder.
   virtual void set_peers(std::vector<wire::Address> peers) = 0;
-  // Stops this peer's member for good, as another process has its address and they would eject each other in turn.
+  // Stops this peer's member for this boot, as another process has its address and each would eject the other's.
   virtual void stand_down() = 0;
   // Throws Error, saying why, unless that peer could run a member now.
   virtual wire::Task<> check_heir(wire::Address peer) = 0;

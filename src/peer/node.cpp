@@ -21,6 +21,7 @@ namespace holdup::peer {
 namespace {
 
 constexpr Nanos kReviewEvery = 250 * kMillisecond;
+constexpr Nanos kNamesakeGoneAfter = 10 * kSecond;
 constexpr std::size_t kPaceSamples = 60 * kSecond / kReviewEvery;
 
 std::vector<Counter> name_counters(const cluster::Counters& counters, std::uint64_t damaged) {
@@ -56,6 +57,7 @@ struct Node::Impl {
         padder(context, ledger) {
     context.mirror.on_change([this] { was_enrolled |= enrolled(); });
     scope.spawn(review());
+    scope.spawn(await_vacancy(options.start_again));
   }
 
   bool enrolled() const {
@@ -63,12 +65,21 @@ struct Node::Impl {
     return own != context.ledger().peers.end() && own->second->boot == context.self.boot;
   }
 
+  bool displaced() const { return was_enrolled && context.mirror.loaded() && !enrolled(); }
+
+  wire::Task<> await_vacancy(std::function<void()> start_again) {
+    while (!displaced()) co_await wire::sleep(context.loop, kSecond);
+    co_await wire::sleep(context.loop, kNamesakeGoneAfter);
+    while (!displaced() || !context.roll.sole_at_address(kNamesakeGoneAfter)) co_await wire::sleep(context.loop, kSecond);
+    start_again();
+  }
+
   std::string why_not_ready() {
     if (!context.mirror.refusal().empty()) return context.mirror.refusal();
     if (const std::string reason = ledger_refusal(); !reason.empty()) return "refusing the ledger: " + reason;
     if (!context.mirror.fresh()) return "it cannot reach the ledger";
     if (!enrolled()) {
-      return was_enrolled ? "another process has started with its address: stop that one, and restart this peer"
+      return was_enrolled ? "another process has started with its address: stop one of the two"
                           : "it is joining the cluster";
     }
     if (const std::string state = member_trouble(); !state.empty()) return "its ledger member does not vote: " + state;
@@ -201,10 +212,7 @@ wire::Task<> Node::wait_for_ledger(Nanos timeout) {
   while (!context.mirror.fresh() && context.loop.now() < deadline) co_await context.mirror.changed(kReviewEvery);
 }
 
-bool Node::is_displaced() const {
-  const cluster::Mirror& mirror = impl_->context.mirror;
-  return impl_->was_enrolled && mirror.fresh() && mirror.refusal().empty() && !impl_->enrolled();
-}
+bool Node::is_displaced() const { return impl_->context.mirror.fresh() && impl_->displaced(); }
 
 Retrieval& Node::retrieval() { return impl_->retrieval; }
 

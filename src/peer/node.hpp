@@ -27,6 +27,8 @@ class Node {
     std::function<std::string()> member_trouble = [] { return ""; };
     // Why this peer takes no part in the ledger that it has found, if it does not.
     std::function<std::string()> ledger_refusal = [] { return ""; };
+    // Called once if its seat was taken, and whatever took it has gone. Only a new boot can enrol again.
+    std::function<void()> start_again = [] {};
   };
 
   Node(Options options, wire::Loop& loop, wire::Network& network, wire::Router& router, ledger::Ledger& ledger,

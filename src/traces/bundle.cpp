@@ -42,16 +42,18 @@ bool BundleScanner::scan(std::string_view bytes) {
   constexpr std::size_t kOpeningBytes = kBundleMagic.size() + sizeof kBundleVersion;
   if (offset_ == 0 && rest.size() >= kOpeningBytes) {
     if (!rest.starts_with(kBundleMagic)) return false;
-    other_version_ = from_raw<std::uint32_t>(rest.substr(kBundleMagic.size())) != kBundleVersion;
-    if (other_version_) return true;
+    const auto version = from_raw<std::uint32_t>(rest.substr(kBundleMagic.size()));
+    if (version == 0 || version > UINT8_MAX) return false;
+    names_other_version_ = version != kBundleVersion;
     pass(kOpeningBytes);
   }
   while (offset_ > 0 && rest.size() >= sizeof(RecordHead)) {
     const auto head = from_raw<RecordHead>(rest);
-    if (head.size > kMaxFrameBytes) return false;
+    if (head.size > kMaxFrameBytes) return other_version_ = names_other_version_;
     if (rest.size() < sizeof head + head.size) break;
     const std::string_view payload = rest.substr(sizeof head, head.size);
-    if (chained(checksum_, head.type, payload) != head.checksum) return false;
+    if (chained(checksum_, head.type, payload) != head.checksum) return other_version_ = names_other_version_;
+    if (names_other_version_) return false;
     if (head.type == BundleRecord::horizon || head.type == BundleRecord::segment) {
       const SliceId slice = segment::verify(payload).slice;
       if (slice > mark_.slice) mark_ = {offset_, slice, checksum_};

@@ -48,8 +48,9 @@ class BundleScanner {
 
   // False if a record is damaged, or does not follow from the one before.
   bool scan(std::string_view bytes);
-  // Whether the bytes so far are a whole bundle. Those of another version pass unchecked.
-  bool ended() const { return other_version_ || (ended_ && unscanned_.empty()); }
+  // Whether the bytes so far are a whole bundle. Those of a later version pass unchecked, unless their first record is
+  // sound in this one: it is then the version that is damaged. So a later version must seed its checksums otherwise.
+  bool ended() const { return names_other_version_ || (ended_ && unscanned_.empty()); }
   // The latest so far.
   const BundleMark& mark() const { return mark_; }
 
@@ -57,7 +58,8 @@ class BundleScanner {
   BundleMark mark_;
   std::uint64_t offset_ = 0, checksum_ = 0;  // as of the first byte of `unscanned_`
   std::string unscanned_;
-  bool ended_ = false, other_version_ = false;
+  bool ended_ = false;
+  bool names_other_version_ = false, other_version_ = false;  // the second once the first record bears that out
 };
 
 // Not thread-safe. What the sink or the loader throws is passed on, and the bundle then has no end.

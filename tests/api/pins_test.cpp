@@ -36,6 +36,19 @@ TEST(PinStore, AJobThatFlapsEvictsItsOwnOldest) {
   EXPECT_EQ(reopened.usage().bytes, 300);
 }
 
+TEST(PinStore, OneThatIsSetAsideStaysUntilTheQuotaNeedsItsRoom) {
+  const test::ScratchDirectory directory;
+  PinStore store(directory.path(), 250);
+  const auto file = directory.path() / PinId::of("j", {1, 1}).file_name();
+  add(store, "j", 1, 100);
+  store.set_aside(PinId::of("j", {1, 1}));
+  add(store, "j", 2, 100);
+  EXPECT_TRUE(std::filesystem::exists(file));
+  add(store, "j", 3, 100);
+  EXPECT_FALSE(std::filesystem::exists(file));
+  EXPECT_EQ(held(store, "j"), (std::vector<WindowId>{2, 3}));
+}
+
 TEST(PinStore, KeepsNothingOfABundleThatFails) {
   const test::ScratchDirectory directory;
   PinStore store(directory.path(), 100);
@@ -226,13 +239,11 @@ std::size_t pins_on(const TestPeer& peer) { return peer.json("/api/v1/pins")["pi
 
 TEST_F(AgedOut, ADamagedPinIsNeitherCopiedNorCounted) {
   const std::string name = PinId::of("j", {kStart + 15, kStart + 22}).file_name();
-  for (const bool cut_short : {false, true}) {
-    std::string damaged = while_held;
-    if (cut_short) {
-      damaged.pop_back();
-    } else {
-      damaged[damaged.size() / 2] ^= 1;
-    }
+  std::array<std::string, 3> forms{while_held, while_held, while_held};
+  forms[0].pop_back();
+  forms[1][while_held.size() / 2] ^= 1;
+  forms[2][traces::kBundleMagic.size()] ^= 2;  // its version
+  for (const std::string& damaged : forms) {
     TestPeer bad{kGiB}, fresh{kGiB};
     bad.restart([&] { std::ofstream(bad.directory.path() / "incidents" / "bundles" / name) << damaged; });
     ASSERT_EQ(pins_on(bad), 1);
@@ -258,6 +269,16 @@ TEST_F(AgedOut, APinThatCannotBeReadIsCopiedAgain) {
   introduce_all({&keeper, &bad});
   ASSERT_TRUE(eventually([&] { return pins_on(bad) == 1; }));
   EXPECT_TRUE(download(bad, query(15, 22) + "&local=1").bytes == while_held);
+}
+
+TEST_F(AgedOut, TheLastCopyOfAPinOutlastsAFaultThatPasses) {
+  const auto path = keeper.directory.path() / "incidents" / "bundles" / PinId::of("j", {kStart + 15, kStart + 22}).file_name();
+  const auto write_first_byte = [&](char byte) { std::fstream(path, std::ios::in | std::ios::out).put(byte); };
+  write_first_byte('x');
+  EXPECT_THROW(download(keeper, query(15, 22) + "&local=1"), Error);
+  write_first_byte(while_held[0]);
+  ASSERT_TRUE(eventually([&] { return pins_on(keeper) == 1; }));
+  EXPECT_TRUE(download(keeper, query(15, 22) + "&local=1").bytes == while_held);
 }
 
 TEST(Pinner, PeersWithNoQuotaAreNobodysKeepers) {

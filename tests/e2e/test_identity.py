@@ -76,11 +76,11 @@ def test_a_founders_name_may_come_to_point_at_an_established_peer(cluster: Clust
     peer.wait_ready(30)
 
 
-def test_a_peer_whose_address_another_has_taken_is_not_ready(cluster: Cluster, tmp_path: Path) -> None:
+def test_a_peer_whose_address_another_has_taken_is_not_ready_until_that_has_gone(cluster: Cluster, tmp_path: Path) -> None:
     peer = cluster.peers[1]
     peer.pause()
     copy = [word if word != str(peer.directory) else str(tmp_path / "copy") for word in peer.argv]
-    cluster.start(*copy[1:], "--listen=127.0.0.2")
+    namesake = cluster.start(*copy[1:], "--listen=127.0.0.2")
     wait_for(lambda: (tmp_path / "copy" / "identity").exists(), "the copy to join")
     peer.resume()
     wait_for(lambda: b"another process has started with its address" in peer.get("/readyz").body, "the peer to say so")
@@ -89,6 +89,8 @@ def test_a_peer_whose_address_another_has_taken_is_not_ready(cluster: Cluster, t
     time.sleep(13)  # a member that is out of the quorum for 10 s ejects its namesake's, and rejoins
     assert "rejoin" not in log.read_text()[said_before:]
     assert peer.get("/api/v1/status").json()["ledger"] == "stopped, as another process has its address"
+    namesake.kill()
+    wait_for(lambda: cluster.run("status").stdout.startswith("Healthy"), "the peer to take its address back", 60)
 
 
 def test_a_start_on_empty_directories_costs_no_history(cluster: Cluster) -> None:
