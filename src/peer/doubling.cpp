@@ -77,7 +77,8 @@ wire::Task<Doubling> double_window(cluster::Context& context, cluster::Manifest 
       continue;
     }
     const cluster::Health health = context.roll.health(peer).value_or(cluster::Health{});
-    if (!needed && (window <= listing.handed_over || is_ward(context, peer))) handing_over.insert(peer);
+    const bool let_go = terms.rescue ? listing.handed_over != 0 : window <= listing.handed_over;  // it looks ahead
+    if (!needed && (let_go || is_ward(context, peer))) handing_over.insert(peer);
     // A peer has no use for what is older than it has evicted, but a full disk must be waited out.
     if (needed || health.disk_full || listing.evicted_through < first_slice(window)) targets.push_back(peer);
   }

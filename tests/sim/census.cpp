@@ -22,6 +22,17 @@ SliceId let_go_by(const Machine& machine) {
   return first_slice(window_of(std::max(usage.evicted_through, usage.oldest)) + 1) - 1;
 }
 
+bool squeezed(const Machine& machine) {
+  if (machine.boot() == nullptr) return false;
+  const store::SegmentStore::Usage usage = machine.boot()->segments.usage();
+  return usage.usable_bytes < usage.budget_bytes && usage.bytes >= usage.usable_bytes / 8 * 7;
+}
+
+// With what it will evict next.
+SliceId soon_too_old_for(const Machine& machine, SliceId edge) {
+  return edge == 0 ? 0 : std::max(edge, machine.boot()->segments.doomed_through()) + kSlicesPerWindow;
+}
+
 bool has_segment(const Machine& machine, StreamId stream, SliceId slice, const segment::Key& key) {
   return machine.boot() != nullptr &&
          std::ranges::count(machine.boot()->segments.list(stream, slice).headers, key, &segment::Header::key) > 0;
@@ -42,15 +53,10 @@ void Census::observe() {
     if (std::exchange(kept.at_budget, at_budget(*machine)) || kept.at_budget) kept.too_old = let_go_by(*machine);
     kept.lately.push_back(kept.too_old);
     if (kept.lately.size() > kTicksOfNews) kept.lately.pop_front();
-    edges.push_back(soon_too_old_for(*machine));
+    edges.push_back(soon_too_old_for(*machine, squeezed(*machine) ? let_go_by(*machine) : kept.too_old));
   }
   std::ranges::sort(edges);
   too_old_for_two_ = std::max(too_old_for_two_, edges.at(1));
-}
-
-SliceId Census::soon_too_old_for(const Machine& machine) const {
-  const SliceId edge = too_old_for(machine);
-  return edge == 0 ? 0 : std::max(edge, machine.boot()->segments.doomed_through()) + kSlicesPerWindow;
 }
 
 SliceId Census::too_old_for(const Machine& machine) const {

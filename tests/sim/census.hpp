@@ -30,8 +30,6 @@ class Census {
 
   // The slices up to this one are of windows that do not fit in its budget.
   SliceId too_old_for(const Machine& machine) const;
-  // With what it will evict next.
-  SliceId soon_too_old_for(const Machine& machine) const;
   void tell_usage(const Machine& machine) const;
   // A drain needs only two peers that are current, so the others `may_lag`.
   void check_reports(const Machine& machine, bool may_lag) const;
@@ -41,7 +39,7 @@ class Census {
 
   Cluster& cluster_;
   std::map<const Machine*, Retention> retention_;
-  SliceId too_old_for_two_ = 0;  // at some time, for all budgets but one
+  SliceId too_old_for_two_ = 0;  // at some time, for the budgets or disks of all peers but one
 };
 
 }  // namespace holdup::sim
