@@ -31,6 +31,7 @@ class ChangeLog {
   explicit ChangeLog(Limits limits) : limits_(limits) {}
 
   Revision revision() const { return revision_; }
+  const Contents& contents() const { return contents_; }
   // A snapshot, or what follows `revision()`.
   void apply(Update update);
   // The first transactions that follow `after`, which must not be past `revision()`. Nothing if they are forgotten.

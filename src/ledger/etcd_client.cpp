@@ -15,11 +15,15 @@ using Json = simdjson::dom::element;
 
 constexpr char kDataPrefix = 'd';
 constexpr const char* kDataEnd = "e";
+constexpr char kWitnessPrefix = 'p';
+constexpr const char* kListKey = "q";  // of the last transaction's keys
 constexpr const char* kRosterKey = "r";
 constexpr const char* kRosterEnd = "s";
-constexpr int kPageKeys = 64;
+constexpr int kPageKeys = 64, kPageKeysWithoutValues = 4096;
 constexpr int kHttpOk = 200;
 constexpr std::string_view kChecksumMark = "\xC1xxh3-64";  // its first byte begins no MessagePack value
+
+using KeyList = std::vector<std::pair<std::uint64_t, bool>>;  // each one's hash, and whether it was put or deleted
 
 // The gateway leaves out a field that is empty, zero or false, and spells bytes in base64 and numbers as strings.
 template <class T>
@@ -53,24 +57,31 @@ std::string trailer(std::string_view key, std::string_view value) {
   return fmt::format("{}{:016x}", kChecksumMark, hash(value, hash(key)));
 }
 
-// Nothing if the value is damaged.
-std::optional<Write> checked_write_of(Json pair) {
-  const std::string key = bytes_of(pair, "key");
+Write write_of(Json pair) {
+  std::string key = bytes_of(pair, "key");
   std::string value = bytes_of(pair, "value");
   static const std::size_t kTrailerBytes = trailer("", "").size();
   const std::string_view whole = value;
   const std::size_t size = whole.size() - kTrailerBytes;
   if (whole.size() >= kTrailerBytes && whole.substr(size).starts_with(kChecksumMark)) {
-    if (whole.substr(size) != trailer(key, whole.substr(0, size))) return std::nullopt;
+    if (whole.substr(size) != trailer(key, whole.substr(0, size)))
+      throw Damaged("a value in etcd's database does not match its checksum");
     value.resize(size);
   }
-  return Write{key.substr(1), std::move(value), Revision(number_of(pair, "mod_revision"))};
+  return Write{std::move(key), std::move(value), Revision(number_of(pair, "mod_revision"))};
 }
 
-Write write_of(Json pair) {
-  std::optional<Write> write = checked_write_of(pair);
-  if (!write) throw Damaged("a value in etcd's database does not match its checksum");
-  return std::move(*write);
+Write without_prefix(Write write) {
+  write.key.erase(0, 1);
+  return write;
+}
+
+bool is_data(const Write& write) { return write.key.starts_with(kDataPrefix); }
+
+KeyList keys_of(const std::vector<Write>& writes) {
+  KeyList list;
+  for (const Write& write : writes) list.emplace_back(hash(write.key), write.value.has_value());
+  return list;
 }
 
 std::string condition(std::string_view key, Revision revision) {
@@ -83,17 +94,15 @@ std::string operation(std::string_view key, const std::optional<std::string>& va
                      to_base64(*value + trailer(key, *value)));
 }
 
-// Of the events after `seen`; nothing if one is damaged. A reply's own revision may be ahead of its events, while the
-// watch is catching up.
-std::optional<Update> update_of(Json result, Revision seen) {
+// Of the events after `seen`. A reply's own revision may be ahead of its events, while the watch is catching up.
+Update update_of(Json result, Revision seen) {
   Update update;
   for (const Json event : list_of(result, "events")) {
-    std::optional<Write> write = checked_write_of(event["kv"]);
-    if (!write) return std::nullopt;
-    if (write->revision <= seen) continue;
-    update.revision = write->revision;
-    if (field_of<std::string_view>(event, "type") == "DELETE") write->value.reset();
-    if (bytes_of(event["kv"], "key").starts_with(kDataPrefix)) update.writes.push_back(std::move(*write));
+    Write write = write_of(event["kv"]);
+    if (write.revision <= seen) continue;
+    update.revision = write.revision;
+    if (field_of<std::string_view>(event, "type") == "DELETE") write.value.reset();
+    update.writes.push_back(std::move(write));
   }
   return update;
 }
@@ -136,6 +145,7 @@ struct EtcdClient::Gateway {
     if (status == kHttpOk) return;
     std::string_view reason;
     if (parser.parse(refusal)["message"].get(reason) != simdjson::SUCCESS) reason = refusal;
+    if (reason.ends_with("has been compacted")) throw Compacted(std::string(reason));
     throw Error(fmt::format("etcd refused with status {}: {}", status, reason));
   }
 
@@ -182,6 +192,7 @@ std::optional<Revision> EtcdClient::commit(const Transaction& transaction) const
   for (const auto& [key, revision] : transaction.conditions)
     conditions.push_back(condition(kDataPrefix + key, revision));
   for (const Write& write : transaction.writes) operations.push_back(operation(kDataPrefix + write.key, write.value));
+  if (!operations.empty()) operations.push_back(operation(kListKey, pack(keys_of(transaction.writes))));
   return Gateway(*this).transact(conditions, operations);
 }
 
@@ -193,15 +204,61 @@ bool EtcdClient::write_roster(const Roster& roster) const {
       .has_value();
 }
 
-Revision EtcdClient::scan(const std::function<void(Write)>& take) const {
+void EtcdClient::write_witness(const wire::Address& member, const Witness& witness) const {
+  Gateway(*this).transact({}, {operation(kWitnessPrefix + member, pack(witness))});
+}
+
+std::optional<Witness> EtcdClient::read_witness(const wire::Address& member) const {
   Gateway gateway(*this);
-  Revision revision = 0;
+  const Json reply = gateway.call("kv/range", fmt::format(R"({{"key":"{}"}})", to_base64(kWitnessPrefix + member)));
+  const std::vector<Json> found = list_of(reply, "kvs");
+  if (found.empty()) return std::nullopt;
+  return unpack<Witness>(write_of(found.front()).value.value_or(""));
+}
+
+EtcdClient::Outline EtcdClient::outline(Revision revision) const {
+  Outline outline;
+  const auto note = [&outline](const Write& write) { outline.keys[hash(write.key.substr(1))] = write.revision; };
+  outline.revision = scan(revision, true, note);
+  return outline;
+}
+
+// A transaction of an earlier release has no list, and is taken as it is stored.
+void EtcdClient::retrace(Outline& outline, Revision to) const {
+  const auto follow = [&](Update update) {
+    std::map<Revision, KeyList> stored, listed;
+    for (const Write& write : update.writes) {
+      KeyList& keys = stored[write.revision];
+      if (is_data(write)) keys.emplace_back(hash(write.key.substr(1)), write.value.has_value());
+      if (write.key == kListKey) listed[write.revision] = unpack<KeyList>(write.value.value_or(""));
+    }
+    listed.merge(stored);
+    for (const auto& [revision, keys] : listed) {
+      if (outline.revision == to) break;
+      if (revision != ++outline.revision) throw Damaged("a transaction is missing from etcd's database");
+      for (const auto& [key_hash, put] : keys) {
+        outline.keys[key_hash] = revision;
+        if (!put) outline.keys.erase(key_hash);
+      }
+    }
+    return outline.revision < to;
+  };
+  if (outline.revision < to) watch_all(outline.revision, follow);
+  if (outline.revision < to) throw Error("etcd does not answer");
+}
+
+Revision EtcdClient::scan(const std::function<void(Write)>& take) const {
+  return scan(0, false, [&take](Write write) { take(without_prefix(std::move(write))); });
+}
+
+Revision EtcdClient::scan(Revision revision, bool keys_only, const std::function<void(Write)>& take) const {
+  Gateway gateway(*this);
   std::optional<std::uint64_t> keys;  // each page counts those from its own first on
   std::uint64_t taken = 0;
   for (std::string from(1, kDataPrefix);;) {
     const Json reply =
-        gateway.call("kv/range", fmt::format(R"({{"key":"{}","range_end":"{}","limit":{},"revision":"{}"}})",
-                                             to_base64(from), to_base64(kDataEnd), kPageKeys, revision));
+        gateway.call("kv/range", fmt::format(R"({{"key":"{}","range_end":"{}","limit":{},"revision":"{}","keys_only":{}}})",
+                                             to_base64(from), to_base64(kDataEnd), keys_only ? kPageKeysWithoutValues : kPageKeys, revision, keys_only));
     if (revision == 0) revision = revision_of(reply);
     if (!keys) keys = number_of(reply, "count");
     const std::vector<Json> page = list_of(reply, "kvs");
@@ -220,31 +277,45 @@ Update EtcdClient::snapshot() const {
   return update;
 }
 
+void EtcdClient::watch(Revision revision, const std::function<bool(Update)>& deliver) const {
+  watch_all(revision, [&deliver](Update update) {
+    std::erase_if(update.writes, std::not_fn(is_data));
+    for (Write& write : update.writes) write = without_prefix(std::move(write));
+    return deliver(std::move(update));
+  });
+}
+
 // Before 3.4.34 and 3.5.16, a watch that starts at the compacted revision leaves out its deletions, and says nothing.
 // So this one starts at a revision that is not needed.
-void EtcdClient::watch(Revision revision, const std::function<bool(Update)>& deliver) const {
+void EtcdClient::watch_all(Revision revision, const std::function<bool(Update)>& deliver) const {
   const std::string request =
       fmt::format(R"({{"create_request":{{"key":"{}","range_end":"{}","start_revision":"{}"}}}})",
                   to_base64({&kDataPrefix, 1}), to_base64(kRosterEnd), revision);
   Gateway gateway(*this);
   std::string line;
-  bool cancelled = false;
-  gateway.send("POST", "/v3/watch", request, [&](std::string_view rest) {
+  std::exception_ptr failure;  // httplib must be left to close its connection
+  const auto receive = [&](std::string_view rest) {
     for (std::size_t end = 0; (end = rest.find('\n')) != std::string_view::npos; rest.remove_prefix(end + 1)) {
       line += rest.substr(0, end);
       Json result;
-      cancelled =
-          gateway.parser.parse(line)["result"].get(result) != simdjson::SUCCESS || field_of<bool>(result, "canceled");
-      std::optional<Update> update = cancelled ? std::nullopt : update_of(result, revision);
-      cancelled = !update;
-      if (cancelled) return false;
+      if (gateway.parser.parse(line)["result"].get(result) != simdjson::SUCCESS) throw Error("etcd ended the watch");
+      if (field_of<bool>(result, "canceled")) throw Compacted("etcd cancelled the watch");
+      Update update = update_of(result, revision);
       line.clear();
-      if (update->revision != 0 && !deliver(std::move(*update))) return false;
+      if (update.revision != 0 && !deliver(std::move(update))) return false;
     }
     line += rest;
     return true;
+  };
+  gateway.send("POST", "/v3/watch", request, [&](std::string_view part) {
+    try {
+      return receive(part);
+    } catch (const std::exception&) {
+      failure = std::current_exception();
+      return false;
+    }
   });
-  if (cancelled) throw Error("etcd cancelled the watch, or sent a damaged value");
+  if (failure) std::rethrow_exception(failure);
 }
 
 std::vector<EtcdClient::Member> EtcdClient::members() const {

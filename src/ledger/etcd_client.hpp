@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <functional>
+#include <map>
 
 #include "ledger/etcd_version.hpp"
 #include "ledger/roster.hpp"
@@ -14,14 +15,32 @@ class Damaged : public Error {
   using Error::Error;
 };
 
+// The member has dropped the history that was asked for.
+class Compacted : public Error {
+ public:
+  using Error::Error;
+};
+
+// See audit.hpp.
+struct Witness {
+  Revision revision = 0;
+  std::uint64_t digest = 0;
+  MSGPACK_DEFINE(revision, digest)
+};
+
 // Blocking calls to the JSON gateway of the etcd member on this machine. They throw Error, at the latest when the
-// member has been silent for `timeout`. The ledger's keys and the roster are kept apart, each under a prefix.
+// member has been silent for `timeout`. The ledger's keys, the roster and the audit's are kept apart by prefixes.
 class EtcdClient {
  public:
   struct Head {
     Revision revision = 0;
     Roster roster;  // without members while they are still the founders
     std::uint64_t term = 0;
+  };
+  // When each key was last written, by its hash.
+  struct Outline {
+    Revision revision = 0;
+    std::map<std::uint64_t, Revision> keys;
   };
   struct Member {
     MemberId id = 0;
@@ -50,6 +69,13 @@ class EtcdClient {
   // Delivers what follows `revision`, until `deliver` returns false or there is silence. Throws if that is compacted.
   void watch(Revision revision, const std::function<bool(Update)>& deliver) const;
 
+  void write_witness(const wire::Address& member, const Witness& witness) const;
+  std::optional<Witness> read_witness(const wire::Address& member) const;
+  // As of that revision, or of now for 0.
+  Outline outline(Revision revision) const;
+  // Brings it to a later revision, by what each transaction says that it wrote. Throws Damaged if one is missing.
+  void retrace(Outline& outline, Revision to) const;
+
   // The version that the members have agreed on, if they have yet.
   EtcdVersion ledger_version() const;
   std::vector<Member> members() const;
@@ -65,6 +91,10 @@ class EtcdClient {
 
  private:
   struct Gateway;
+  // These pass on keys with their prefixes.
+  Revision scan(Revision revision, bool keys_only, const std::function<void(Write)>& take) const;
+  void watch_all(Revision revision, const std::function<bool(Update)>& deliver) const;
+
   std::string socket_;
   std::chrono::nanoseconds timeout_;
 };

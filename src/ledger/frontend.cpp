@@ -4,6 +4,8 @@
 
 #include <atomic>
 
+#include "ledger/audit.hpp"
+
 namespace holdup::ledger {
 namespace {
 
@@ -26,7 +28,7 @@ struct Frontend::Attachment {
   std::atomic<int> undelivered = 0;
 };
 
-Frontend::Frontend(wire::Loop& loop, EtcdThreads& etcd) : loop_(loop), etcd_(etcd) {}
+Frontend::Frontend(wire::Address self, wire::Loop& loop, EtcdThreads& etcd) : self_(std::move(self)), loop_(loop), etcd_(etcd) {}
 
 Frontend::~Frontend() { detach(); }
 
@@ -35,6 +37,7 @@ void Frontend::attach() {
   scope_.emplace();
   scope_->spawn(keep_confirming());
   scope_->spawn(keep_watching());
+  scope_->spawn(keep_witnessing());
 }
 
 void Frontend::detach() {
@@ -89,6 +92,8 @@ wire::Task<> Frontend::keep_watching() {
     if (!in_quorum()) continue;
     try {
       if (!loaded) {
+        auto check = [self = self_](const EtcdClient& client) { audit(client, self); };
+        co_await etcd_.run(kInspectTimeout, std::move(check));
         Update snapshot = co_await etcd_.run(kSnapshotTimeout, std::mem_fn(&EtcdClient::snapshot));
         history_.apply(std::move(snapshot));
         wake_readers();
@@ -101,6 +106,22 @@ wire::Task<> Frontend::keep_watching() {
       spdlog::debug("ledger: reading the member afresh: {}", error.what());
       loaded = false;
     }
+  }
+}
+
+wire::Task<> Frontend::keep_witnessing() {
+  for (;;) {
+    co_await wire::sleep(loop_, kRetryAfter);
+    if (!has_loaded() || !in_quorum() || damaged_) continue;
+    auto write = [self = self_, witness = witness_of(history_)](const EtcdClient& client) {
+      client.write_witness(self, witness);
+    };
+    try {
+      co_await etcd_.run(kCallTimeout, std::move(write));
+    } catch (const Error& error) {
+      spdlog::debug("ledger: cannot write this member's witness: {}", error.what());
+    }
+    co_await wire::sleep(loop_, kWitnessEvery);
   }
 }
 
@@ -190,7 +211,8 @@ wire::Task<ReadPage::Reply> Frontend::serve(ReadPage request) {
 wire::Task<Inspect::Reply> Frontend::serve(Inspect /*request*/) {
   const std::shared_ptr<Attachment> attachment = attachment_;
   Inspect::Reply reply;
-  auto inspect = [](const EtcdClient& client) {
+  auto inspect = [self = self_](const EtcdClient& client) {
+    audit(client, self);
     client.scan([](const Write& /*sound*/) {});
     return client.status().program;
   };

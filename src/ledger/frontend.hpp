@@ -13,7 +13,7 @@ inline constexpr Nanos kInspectTimeout = 5 * kSecond;
 // the loop's thread.
 class Frontend {
  public:
-  Frontend(wire::Loop& loop, EtcdThreads& etcd);
+  Frontend(wire::Address self, wire::Loop& loop, EtcdThreads& etcd);
   ~Frontend();
 
   // The member has begun to run as a voter, or has stopped.
@@ -25,7 +25,7 @@ class Frontend {
   bool in_quorum() const;
   // Whether it has read the member's contents. It can tell only of the changes since then.
   bool has_loaded() const { return history_.revision() != 0; }
-  // Whether it has found that this run of the member holds a wrong value.
+  // Whether it has found that this run of the member holds what was never written.
   bool damaged() const { return damaged_; }
   Nanos promptly_confirmed_at() const { return promptly_confirmed_at_; }
   const Pace& pace() const { return pace_; }
@@ -41,6 +41,7 @@ class Frontend {
   wire::Task<> keep_confirming();
   wire::Task<> keep_watching();
   wire::Task<> watch();
+  wire::Task<> keep_witnessing();
   wire::Task<Revision> read_revision();
   // Whether the history reaches `revision` within a short wait.
   wire::Task<bool> reach(Revision revision);
@@ -48,6 +49,7 @@ class Frontend {
   void wake_readers();
   void require_current() const;
 
+  const wire::Address self_;
   wire::Loop& loop_;
   Nanos promptly_confirmed_at_ = 0;
   EtcdThreads& etcd_;

@@ -24,6 +24,8 @@ constexpr Nanos kElectionTakes = 1800 * kMillisecond;  // with its last heartbea
 constexpr Nanos kAskAliveAfter = 250 * kMillisecond, kAliveFor = 500 * kMillisecond;
 constexpr Nanos kNewsTakes = 300 * kMillisecond;  // to go round the three members
 constexpr Nanos kLongestRest = 30 * kSecond;
+constexpr Nanos kInspectEvery = 10 * kSecond;
+constexpr int kInspectingPart = 50;  // of the time, at most
 constexpr int kStartsBeforeDamaged = 2;
 constexpr Nanos kListenBeforeFounding = kSecond;  // for a ledger that has replaced this peer
 
@@ -72,7 +74,7 @@ Supervisor::Supervisor(const ServiceOptions& options, wire::Loop& loop, wire::Ne
       network_(network),
       member_(std::make_shared<Member>(options)),
       etcd_(loop, member_->socket()),
-      frontend_(loop, etcd_),
+      frontend_(options.self, loop, etcd_),
       office_([this] { return roster(); }, etcd_, router),
       saved_roster_(member_->saved_roster()),
       saved_home_(read_identity(options.identity_file, options.self)),
@@ -90,6 +92,7 @@ Supervisor::Supervisor(const ServiceOptions& options, wire::Loop& loop, wire::Ne
   router.on<CheckRunnable>([this](CheckRunnable request) { return serve(request); });
   scope_.spawn(keep_supervising());
   scope_.spawn(keep_checking_alive());
+  scope_.spawn(keep_inspecting());
   scope_.spawn(step_aside_when_unfit());
 }
 
@@ -150,6 +153,20 @@ wire::Task<> Supervisor::keep_checking_alive() {
     } catch (const Error& error) {
       spdlog::debug("ledger: the member does not answer: {}", error.what());
     }
+  }
+}
+
+// The database is otherwise read only by the next start, or by a member that copies it.
+wire::Task<> Supervisor::keep_inspecting() {
+  for (Nanos took = 0;;) {
+    co_await wire::sleep(loop_, std::max(kInspectEvery, took * kInspectingPart));
+    const Nanos began = loop_.now();
+    try {
+      if (frontend_.in_quorum() && links_.spare()) co_await frontend_.serve(Inspect{});
+    } catch (const std::exception& error) {
+      spdlog::debug("ledger: cannot inspect the member: {}", error.what());
+    }
+    took = loop_.now() - began;
   }
 }
 

@@ -42,6 +42,7 @@ class Supervisor {
   wire::Task<> tend();
   wire::Task<> defragment(bool urgent);
   wire::Task<> keep_checking_alive();
+  wire::Task<> keep_inspecting();
   wire::Task<> restart_learner();
   wire::Task<> hand_over_if_sluggish();
   wire::Task<> step_aside_when_unfit();

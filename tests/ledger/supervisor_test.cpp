@@ -1,11 +1,11 @@
 // A member never votes on a disk that may be old or empty.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <csignal>
 #include <fstream>
 #include <set>
 
+#include "ledger/audit.hpp"
 #include "ledger/harness.hpp"
 #include "ledger/system.hpp"
 #include "ledger/wal.hpp"
@@ -133,46 +133,80 @@ TEST_F(Supervision, RecoversWhenTheLatestLogHasADamagedDatabase) {
   expect_nothing_lost({0, 1, 2});
 }
 
-class FlippedBit : public Supervision, public testing::WithParamInterface<int> {};
+class FlippedBit : public Supervision, public testing::WithParamInterface<int> {
+ protected:
+  static constexpr char kNextFieldOfAPut = 0x10;  // after its key; then come its revisions
+  static constexpr std::size_t kToModRevision = 3;
+
+  void await_saved() {
+    write_through(0, 1);
+    const std::string last = "value of " + std::to_string(committed.size() - 1);
+    ASSERT_TRUE(eventually([&] { return read_file(database).find(last) != std::string::npos; }));
+  }
+
+  // `place` is given where the text ends and the byte there, and says which byte to damage, if any.
+  void flip(const std::string& text, const std::function<std::optional<std::size_t>(std::size_t, char)>& place) {
+    const std::string bytes = read_file(database);
+    std::fstream file(database);
+    int flipped = 0;
+    for (std::size_t at = 0; (at = bytes.find(text, at)) != std::string::npos; ++at) {
+      const auto byte = place(at + text.size(), bytes[at + text.size()]);
+      if (byte && file.seekp(static_cast<std::streamoff>(*byte)).put(static_cast<char>(bytes[*byte] ^ 1))) ++flipped;
+    }
+    ASSERT_GT(flipped, 0);
+  }
+
+  void restart_all_and_compare() {
+    cluster.start({0, 1, 2});
+    for (const int peer : {0, 1, 2}) EXPECT_EQ(cluster[peer].contents(), committed) << "at peer " << peer;
+    expect_nothing_lost({0, 1, 2});
+  }
+
+  const std::filesystem::path database = cluster.directory(GetParam()) / "etcd/member/snap/db";
+};
 
 TEST_P(FlippedBit, InOneDatabaseIsNeverServed) {
-  const std::filesystem::path database = cluster.directory(GetParam()) / "etcd/member/snap/db";
-  const std::string& value = committed.at("3");
-  ASSERT_TRUE(eventually([&] { return read_file(database).find(committed.at("4")) != std::string::npos; }));
+  await_saved();
   cluster.kill({0, 1, 2});
-  std::string bytes = read_file(database);
-  for (std::size_t at = 0; (at = bytes.find(value, at)) != std::string::npos;) bytes[at] ^= 1;
-  replace_file(database, bytes);
-  cluster.start({0, 1, 2});
-  for (const int peer : {0, 1, 2}) EXPECT_EQ(cluster[peer].contents(), committed) << "at peer " << peer;
-  expect_nothing_lost({0, 1, 2});
+  flip(committed.at("3"), [](std::size_t end, char) { return end - 1; });
+  restart_all_and_compare();
+}
+
+TEST_P(FlippedBit, InADeletionBringsNoKeyBack) {
+  const std::string key = "a key that is deleted";
+  cluster[0].put(key, "old");
+  ASSERT_TRUE(cluster[0].commit({{}, {{key, std::nullopt}}}));
+  await_saved();
+  cluster.kill({0, 1, 2});
+  flip(key, [](std::size_t end, char next) { return next == kNextFieldOfAPut ? std::nullopt : std::optional(end - 1); });
+  restart_all_and_compare();
+}
+
+TEST_P(FlippedBit, InARevisionFailsNoCondition) {
+  const std::string key = "a key that is old";
+  const std::optional<Revision> written = cluster[0].commit({{}, {{key, committed[key] = "its value"}}});
+  ASSERT_TRUE(written);
+  std::this_thread::sleep_for(std::chrono::nanoseconds(kWitnessEvery + kSecond / 2));
+  await_saved();
+  cluster.kill({0, 1, 2});
+  flip(key, [](std::size_t end, char) { return end + kToModRevision; });
+  restart_all_and_compare();
+  EXPECT_TRUE(cluster[GetParam()].commit({{{key, *written}}, {{key, "another"}}}));
 }
 
 INSTANTIATE_TEST_SUITE_P(FirstOrLast, FlippedBit, testing::Values(0, 2));
 
-// Expected to fail (bug 109): only values have a checksum, and the record of a deletion has no value.
-TEST_F(Supervision, AFlippedBitInADeletionBringsNoKeyBack) {
-  const std::string key = "a key that is deleted";
-  const auto database = [&](int peer) { return cluster.directory(peer) / "etcd/member/snap/db"; };
-  const std::array<int, 2> damaged{0, 1};  // so that one of them is among the two that start
-  cluster[0].put(key, "old");
-  ASSERT_TRUE(cluster[0].commit({{}, {{key, std::nullopt}}}));
-  cluster[0].put("later", "after the deletion");
-  for (const int peer : damaged)
-    ASSERT_TRUE(eventually([&] { return read_file(database(peer)).find("after the deletion") != std::string::npos; }));
-  cluster.kill({0, 1, 2});
-  for (const int peer : damaged) {
-    std::string bytes = read_file(database(peer));
-    constexpr char kNextFieldOfAPut = 0x10;
-    for (std::size_t at = 0; (at = bytes.find(key, at)) != std::string::npos; ++at) {
-      if (bytes[at + key.size()] != kNextFieldOfAPut) bytes[at] ^= 1;
-    }
-    replace_file(database(peer), bytes);
-  }
-  cluster.start_voting({0, 1, 2});
-  const bool came_back = std::ranges::any_of(damaged, [&](int peer) { return cluster[peer].contents().contains(key); });
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(came_back), "came_back");
+class FlippedBitWhileRunning : public FlippedBit {};
+
+TEST_P(FlippedBitWhileRunning, IsFoundAndMended) {
+  await_saved();
+  const int pid = cluster[GetParam()].status().pid;
+  flip(committed.at("3"), [](std::size_t end, char) { return end - 1; });
+  ASSERT_TRUE(eventually([&] { return cluster[GetParam()].status().pid != pid; }));
+  expect_nothing_lost({0, 1, 2});
 }
+
+INSTANTIATE_TEST_SUITE_P(Second, FlippedBitWhileRunning, testing::Values(1));
 
 TEST_F(Supervision, GoesOnFromTheLatestOfBackupsThatWereTakenInTurn) {
   for (const int peer : {0, 1, 2}) {
