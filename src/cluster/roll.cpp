@@ -115,7 +115,7 @@ void Roll::Neighbour::note_trip(Nanos trip, Nanos stalls) {
 wire::Task<> Roll::watch(wire::Address peer) {
   Neighbour& neighbour = neighbours_[peer];
   const auto& peers = mirror_.state().peers;
-  bool first = true;
+  bool first = true, excused = false;
   neighbour.heard_at = awake_for();
   neighbour.older_until = awake_for() + kOlderEngineMemory / 2;
   while (peers.contains(peer) && peers.at(peer)->duty != Duty::removed) {
@@ -126,7 +126,9 @@ wire::Task<> Roll::watch(wire::Address peer) {
     const auto reply = co_await wire::call(network_, peer, ping, kPingTimeout);
     neighbour.ping_sent.reset();
     const Nanos own_stall = stalled_for() - neighbour.stalled_at_ping;
-    if (!reply && own_stall > kPingTimeout / 2) continue;  // the reply may be waiting to be read
+    // The reply may be waiting to be read. A starved peer stalls in every ping, so that excuses only one in a row.
+    excused = !excused && !reply && own_stall > kPingTimeout / 2;
+    if (excused) continue;
     neighbour.health.reset();
     if (std::exchange(first, false)) neighbour.older_until = 0;
     neighbour.foreign = reply && mirror_.is_foreign(reply->home);

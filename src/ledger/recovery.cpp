@@ -19,6 +19,10 @@ void discard_foreign_log(std::array<Candidate, kMembers>& members) {
   }
 }
 
+bool has_all_committed(const LogEnd& log, const LogEnd& by) {
+  return log.usable && log.ledger == by.ledger && log.term == by.term && log.index >= by.committed;
+}
+
 void require_home(const Candidate& member, LedgerId ledger) {
   if (member.home == 0 || member.home == ledger) return;
   throw Error(fmt::format("the directory of {} belongs to a ledger whose logs are missing", member.peer));
@@ -34,6 +38,7 @@ std::array<Order, kMembers> plan_recovery(std::array<Candidate, kMembers> member
   }
 
   discard_foreign_log(members);
+  for (Candidate& member : members) member.log.usable &= !(member.given_up && member.log.unpromoted);
   std::array<std::size_t, kMembers> rank{0, 1, 2};
   const auto merit = [&](std::size_t i) { return std::pair(members[i].log.usable, members[i].log.position()); };
   const auto worth = [&](std::size_t i) { return std::pair(merit(i), !members[i].log.unpromoted); };
@@ -42,7 +47,13 @@ std::array<Order, kMembers> plan_recovery(std::array<Candidate, kMembers> member
   std::array<Order, kMembers> orders{Order::resume, Order::resume, Order::resume};
 
   if (!first.log.usable) throw Error("no member's log can be read");
-  if (second.given_up && third.given_up && (!second.log.usable || attempt >= kPairs)) {
+  // A leader sends entries before it has synced them, so a learner can be ahead of both voters, and help neither.
+  const bool learner_ahead = first.log.unpromoted && has_all_committed(second.log, first.log);
+  if (learner_ahead && has_all_committed(third.log, first.log)) {
+    if (attempt % (2 * kPairs) == kPairs) orders[rank[0]] = Order::stay;
+    if (orders[rank[0]] == Order::stay) return orders;
+  } else if (second.given_up && third.given_up && (!second.log.usable || attempt >= kPairs)) {
+    if (learner_ahead) throw Error(fmt::format("{} may be only a learner, so it must be given up too", first.peer));
     require_home(second, first.log.ledger);
     require_home(third, first.log.ledger);
     orders[rank[1]] = orders[rank[2]] = Order::enlist;

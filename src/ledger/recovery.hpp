@@ -3,6 +3,9 @@
 // Any one disk may be old or empty without showing it. Each committed entry is then still on one of the other two, and
 // so in the log that ends latest. Raft never elects a member whose log ends before its voter's, so a pair that includes
 // the latest log is safe to start. Three are not: the other two could elect each other.
+//
+// The exception is a latest log that may be a learner's. Once both its pairs have failed, the other two start if each
+// has all that it knows to be committed. An old disk would have to lack only the last moments to pass for that.
 #pragma once
 
 #include <array>

@@ -22,10 +22,6 @@ Handover::Handover(cluster::Context& context, store::SegmentStore& store)
 WindowId Handover::last_published() const {
   WindowId last = context_.ledger().expired;
   for (const auto& [name, job] : context_.ledger().jobs) last = std::max(last, job.head);
-  for (const auto& [name, job] : context_.ledger().jobs) {
-    // Later windows may not have their reports on the peers' disks yet.
-    if (const auto needed = job.needed_from()) last = std::min(last, *needed + analysis::kHorizonWindows / 2);
-  }
   return last;
 }
 
@@ -72,9 +68,9 @@ bool Handover::review(Estate& estate, const Edge& its, WindowId copied) const {
   // A rescue copies nothing until a disk is lost, so it can afford to be far ahead. It then begins again.
   const Disks had = std::exchange(estate.disks, live_disks(context_));
   const WindowId halfway = doomed == 0 ? 0 : std::max(doomed, std::midpoint(doomed, last_published()));
-  estate.rescue.direct(halfway, std::max(estate.doubling.settled(), its.oldest - 1),
+  estate.rescue.direct(halfway, std::max<WindowId>(its.oldest - 1, 0),
                        doomed != 0 && std::ranges::includes(estate.disks, had) ? kNoWindow : 0);
-  return estate.has_heirs && estate.doubling.settled() < its.evicted;
+  return estate.has_heirs && !estate.doubling.has_passed(its.evicted);
 }
 
 WindowId Handover::gone_everywhere() const {
@@ -128,54 +124,78 @@ wire::Task<> Handover::keep_asking_older_peers() {
   }
 }
 
+Handover::Estate::Estate(cluster::Context& context, const wire::Address& peer)
+    : owner(peer),
+      doubling(context, {.staying_only = true, .handing_over = peer}),
+      rescue(context, {.staying_only = true, .handing_over = peer, .rescue = true}) {}
+
 Handover::Walk::Walk(cluster::Context& context, DoublingTerms terms) : context_(context), terms_(std::move(terms)) {}
 
-void Handover::Walk::direct(WindowId doomed, WindowId skipped, WindowId relied_on_after) {
-  if (relied_on_after < std::max(settled_, aim_)) start_after(std::min(settled_, relied_on_after));
-  settled_ = std::max(settled_, skipped);
+void Handover::Walk::direct(WindowId aim, WindowId skipped, WindowId relied_on_after) {
+  skipped_ = skipped;
+  if (relied_on_after < aim_) {
+    round_.reset();
+    asked_.clear();
+    aim_ = relied_on_after;
+    reached_ = std::min(reached_, aim_);
+    for (auto& [job, next] : next_) next = std::min(next, aim_ + 1);
+  }
+  const auto has_news = [&](const auto& job) { return next_of(job.first) <= std::min(aim, job.second.head); };
+  if (aim <= std::max(reached_, skipped_) && std::ranges::none_of(context_.ledger().jobs, has_news)) return;
   // A round that waits for a peer which is no longer asked is begun again.
   std::set<wire::Address> peers = peers_to_ask(context_, terms_);
-  if (doomed <= settled_ || (!asked_.empty() && std::ranges::includes(peers, asked_))) return;
+  if (!asked_.empty() && std::ranges::includes(peers, asked_)) return;
   round_.emplace();
   asked_ = std::move(peers);
-  aim_ = doomed;
-  round_->spawn(play_round());
+  aim_ = std::max(aim_, aim);
+  round_->spawn(play_round(aim));
 }
 
-void Handover::Walk::start_after(WindowId window) {
-  settled_ = window;
-  aim_ = 0;
-  next_.clear();
+bool Handover::Walk::has_passed(WindowId window) const {
+  const auto is_behind = [&](const auto& job) {
+    return std::max(next_of(job.first), job.second.record->first) <= std::min(window, job.second.head);
+  };
+  return window <= std::max(reached_, skipped_) && std::ranges::none_of(context_.ledger().jobs, is_behind);
 }
 
-wire::Task<> Handover::Walk::play_round() {
-  const bool done = co_await hand_over();
-  if (done && aim_ != 0) start_after(std::max(settled_, aim_));
+WindowId Handover::Walk::next_of(const std::string& job) const {
+  return std::max(skipped_ + 1, next_.contains(job) ? next_.at(job) : 0);
+}
+
+wire::Task<> Handover::Walk::play_round(WindowId aim) {
+  ledger::Revision archived = 0;
+  for (const wire::Address& peer : asked_) archived = std::max(archived, context_.roll.health(peer)->archived);
+  std::map<std::string, WindowId> saved;  // each job's last report, if the catalog must know of it
+  for (const auto& [name, job] : context_.ledger().jobs) saved[name] = job.head_revision <= archived ? job.head : 0;
+  if (auto catalog = co_await cluster::list_reports(context_, asked_)) {
+    for (const auto& [job, holdings] : *catalog) saved.try_emplace(job);
+    std::erase_if(next_, [&](const auto& job) { return !saved.contains(job.first); });
+    std::vector<wire::Task<bool>> jobs;
+    jobs.reserve(saved.size());
+    for (const auto& [job, last] : saved) jobs.push_back(hand_over(job, (*catalog)[job], aim, last));
+    const std::vector<bool> done = co_await wire::gather(context_.loop, std::move(jobs), cluster::kJobsAtOnce);
+    if (std::ranges::count(done, false) == 0) reached_ = std::max(reached_, aim);
+  }
   asked_.clear();
 }
 
-wire::Task<bool> Handover::Walk::hand_over() {
-  const auto catalog = co_await cluster::list_reports(context_, asked_);
-  if (!catalog) co_return false;
-  std::vector<wire::Task<bool>> jobs;
-  for (const auto& [job, holdings] : *catalog) jobs.push_back(hand_over(job, holdings));
-  const std::vector<bool> done = co_await wire::gather(context_.loop, std::move(jobs), cluster::kJobsAtOnce);
-  co_return std::ranges::count(done, false) == 0;
-}
-
-wire::Task<bool> Handover::Walk::hand_over(std::string job, std::set<cluster::Holding> holdings) {
-  WindowId next = std::max({settled_ + 1, holdings.begin()->first, next_.contains(job) ? next_.at(job) : 0});
-  while (next <= aim_) {
+wire::Task<bool> Handover::Walk::hand_over(std::string job, std::set<cluster::Holding> holdings, WindowId aim,
+                                           WindowId saved) {
+  while (!holdings.empty()) {
+    const WindowId next = std::max(next_of(job), holdings.begin()->first);
+    if (next > aim) break;
     const Nanos began = context_.loop.now();
     const auto found = co_await find_report(context_, job, next, holdings);
     if (!found) co_return false;
-    if (found->empty() || found->front().window > aim_) break;
+    if (found->empty() || found->front().window > aim) break;
     const auto manifest = unpack<cluster::Manifest>(found->front().manifest);
     const Doubling outcome = co_await double_window(context_, manifest, terms_);
-    if (outcome == Doubling::failed || aim_ == 0) co_return false;
-    next_[job] = next = found->front().window + 1;
+    if (outcome == Doubling::failed) co_return false;
+    next_[job] = found->front().window + 1;
     co_await wire::sleep(context_.loop, context_.rest_after(context_.loop.now() - began));
   }
+  for (const cluster::Holding& holding : holdings) saved = std::max(saved, holding.last);
+  next_[job] = std::max(next_[job], std::min(aim, saved) + 1);
   co_return true;
 }
 

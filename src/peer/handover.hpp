@@ -27,29 +27,26 @@ class Handover {
    public:
     Walk(cluster::Context& context, DoublingTerms terms);
 
-    // It is to reach `doomed`, need not go through `skipped`, and goes back to what follows `relied_on_after`.
-    void direct(WindowId doomed, WindowId skipped, WindowId relied_on_after);
-    WindowId settled() const { return settled_; }
+    // It is to reach `aim`, need not go through `skipped`, and goes back to what follows `relied_on_after`.
+    void direct(WindowId aim, WindowId skipped, WindowId relied_on_after);
+    // Whether no published window up to this one rests on the owner.
+    bool has_passed(WindowId window) const;
 
    private:
-    void start_after(WindowId window);
-    wire::Task<> play_round();
-    wire::Task<bool> hand_over();
-    wire::Task<bool> hand_over(std::string job, std::set<cluster::Holding> holdings);
+    WindowId next_of(const std::string& job) const;
+    wire::Task<> play_round(WindowId aim);
+    wire::Task<bool> hand_over(std::string job, std::set<cluster::Holding> holdings, WindowId aim, WindowId saved);
 
     cluster::Context& context_;
     const DoublingTerms terms_;
+    WindowId skipped_ = 0;
+    WindowId reached_ = 0, aim_ = 0;        // by the last round that was finished, and by any since
+    std::map<std::string, WindowId> next_;  // for each job, as one with a backlog publishes old windows late
     std::set<wire::Address> asked_;         // by the round that is under way, if one is
-    WindowId settled_ = 0;                  // no copy of a window up to this one rests on the owner
-    WindowId aim_ = 0;                      // the last window of the round that is under way; 0 calls that off
-    std::map<std::string, WindowId> next_;  // where each job has got to in it
     std::optional<wire::Scope> round_;
   };
   struct Estate {
-    Estate(cluster::Context& context, const wire::Address& peer)
-        : owner(peer),
-          doubling(context, {.handing_over = peer}),
-          rescue(context, {.handing_over = peer, .rescue = true}) {}
+    Estate(cluster::Context& context, const wire::Address& peer);
 
     const wire::Address owner;
     // The first may wait for an heir. Eviction does not, and the owner's copy may be the last.
@@ -58,7 +55,6 @@ class Handover {
     Disks disks;  // as of the last review
   };
 
-  // The latest window that may be handed over.
   WindowId last_published() const;
   Edge edge() const;
   Edge edge_of_older(const wire::Address& peer) const;

@@ -22,7 +22,10 @@ TEST(Recovery, NoTwoStartedMembersCanElectWithoutTheLatestLog) {
   const std::vector<LogEnd> ends = {log_to(1, 3), log_to(2, 9), log_to(2, 50), log_to(3, 20), log_to(3, 21)};
   for (std::size_t choice = 0; choice < ends.size() * ends.size() * ends.size() * 4 * 8; ++choice) {
     std::array logs = {ends[choice % 5], ends[choice / 5 % 5], ends[choice / 25 % 5]};
-    for (std::size_t i = 0; i < kMembers; ++i) logs[i].unpromoted = (choice / 500 >> i) % 2 == 1;
+    for (std::size_t i = 0; i < kMembers; ++i) {
+      logs[i].unpromoted = (choice / 500 >> i) % 2 == 1;
+      logs[i].committed = logs[i].index;
+    }
     const auto latest = std::ranges::max(logs, {}, &LogEnd::position).position();
     if (latest.first == 1) continue;
     const auto orders = plan(logs[0], logs[1], logs[2], static_cast<int>(choice / 125 % 4));
@@ -45,6 +48,25 @@ TEST(Recovery, FirstDoesWithoutAMemberThatMayBeALearner) {
   EXPECT_THAT(plan(learner, log_to(2, 20), log_to(2, 10)), ElementsAre(stay, resume, resume));
   EXPECT_THAT(plan(learner, log_to(2, 20), log_to(2, 10), 1), ElementsAre(resume, resume, stay));
   EXPECT_THAT(plan(learner, log_to(2, 20), kEmpty), ElementsAre(resume, resume, stay));
+}
+
+TEST(Recovery, DoesWithoutALearnerThatIsAheadOnlyByWhatWasNotCommitted) {
+  const LogEnd learner{true, 7, 2, 22, 20, true};
+  EXPECT_THAT(plan(learner, log_to(2, 21), log_to(2, 20), 2), ElementsAre(stay, resume, resume));
+  for (int attempt = 0; attempt < 8; ++attempt) {
+    EXPECT_EQ(plan(learner, log_to(2, 21), log_to(2, 19), attempt)[0], resume) << "the last may be an old disk";
+    EXPECT_THAT(plan_recovery({{{"a:1", learner}, {"b:1", log_to(2, 21), true}, {"c:1", log_to(2, 20), true}}}, attempt),
+                testing::Not(testing::Contains(enlist)));
+  }
+}
+
+TEST(Recovery, ErasesNoVotersLogForALearners) {
+  const auto with_learner = [](bool given_up) {
+    const LogEnd learner{true, 7, 2, 22, 20, true};
+    return plan_recovery({{{"a:1", learner, given_up}, {"b:1", log_to(2, 21), true}, {"c:1", kEmpty, true}}}, 2);
+  };
+  EXPECT_THAT([&] { with_learner(false); }, ThrowsMessage<Error>(HasSubstr("a:1 may be only a learner")));
+  EXPECT_THAT(with_learner(true), ElementsAre(enlist, resume, enlist));
 }
 
 TEST(Recovery, FoundsOnlyIfNobodyHasSeenAnElection) {

@@ -75,6 +75,13 @@ TEST_F(RollTest, OfTwoClocksAPeerOfAnEarlierReleaseTellsWhichIsRight) {
   }
 }
 
+TEST_F(RollTest, AStarvedPeerNoticesASilentOne) {
+  peers[2].loop.pause();
+  starve(1, 5 * kSecond);
+  EXPECT_FALSE(peers[0].context.roll.health("c"));
+  EXPECT_TRUE(peers[0].context.roll.health("b"));
+}
+
 TEST_F(RollTest, NobodyIsPassedOverWhenAllAreStarved) {
   starve(3, 3 * kSecond);
   for (const char* address : {"a", "b", "c"}) EXPECT_EQ(find_near(address), 3) << address;

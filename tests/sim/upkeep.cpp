@@ -46,6 +46,7 @@ class Upkeep {
                                           &Upkeep::drain,
                                           &Upkeep::drain_full_disk,
                                           &Upkeep::hang_disk,
+                                          &Upkeep::deliver_backlog,
                                           &Upkeep::damage_reports};
     for (std::int64_t left = random_.between(1, 4); left > 0; --left) {
       (this->*random_.pick(steps))();
@@ -252,6 +253,11 @@ class Upkeep {
       });
       census_.check_drained(*machine, staying);
       for (const Machine* each : added) census_.check_order(*each);
+      if (leaving.size() == 1 && random_.one_in(3)) {  // the operator is in no hurry
+        pass(random_.between(5, 20) * kSecond);
+        await_healthy();
+        census_.check_drained(*machine, staying);
+      }
       order_until(peer::Order::remove, *machine, [&] { return record(*machine).duty == cluster::Duty::removed; });
       machine->kill();
       machine->retired = true;
@@ -301,6 +307,21 @@ class Upkeep {
     if (std::ranges::count_if(stage_.ledger.contents(), is_report) > kMostLedgerReports)
       throw Violation("promise of copies: a hung disk keeps the ledger from being trimmed");
     pass(kHangsFor - kNoticedWithin);
+  }
+
+  // The second job runs again, and nothing of it arrives until it has ended.
+  void deliver_backlog() {
+    if (cluster_.jobs.size() == 1) return;
+    Job& job = cluster_.jobs.back();
+    const Nanos lateness = random_.between(20, 45) * kSecond;
+    for (std::size_t i = 0; i < job.processes.size(); ++i) job.lateness[i] = lateness;
+    job.live = false;
+    job.begin_run();
+    pass(random_.between(3, 15) * kSecond);
+    job.finish();
+    pass(lateness);
+    await("a backlog to be delivered", [&] { return job.done() && cluster_.oracle.caught_up(); });
+    forget(job);
   }
 
   void damage_reports() {
