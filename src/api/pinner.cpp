@@ -74,7 +74,8 @@ void Pinner::run(const std::stop_token& stop) {
     const bool lost_one = damaged != store_.usage().damaged;
     damaged = store_.usage().damaged;
     if (lost_one) reexamined_at = lost_at = Clock::now();
-    if (Clock::now() >= reexamined_at + std::clamp<Clock::duration>(reexamined_at - lost_at, 1s, kReexamineAtLeastEvery)) {
+    if (Clock::now() >=
+        reexamined_at + std::clamp<Clock::duration>(reexamined_at - lost_at, 1s, kReexamineAtLeastEvery)) {
       if (store_.reexamine()) list_at = Clock::now();
       reexamined_at = Clock::now();
     }

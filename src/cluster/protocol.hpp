@@ -54,7 +54,7 @@ struct Health {
 using Turn = std::pair<StreamId, WindowId>;
 
 struct Ping : PeerRequest<64> {
-  int engine = 0;  // the caller's, as in Health
+  int engine = 0;   // the caller's, as in Health
   wire::Seat from;  // earlier releases do not say
   MSGPACK_DEFINE(engine, from)
 

@@ -7,9 +7,7 @@
 namespace holdup::ledger {
 namespace {
 
-std::uint64_t digest_of(std::uint64_t key_hash, Revision revision) {
-  return hash(pack(revision), key_hash);
-}
+std::uint64_t digest_of(std::uint64_t key_hash, Revision revision) { return hash(pack(revision), key_hash); }
 
 }  // namespace
 

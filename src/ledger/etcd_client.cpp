@@ -256,9 +256,10 @@ Revision EtcdClient::scan(Revision revision, bool keys_only, const std::function
   std::optional<std::uint64_t> keys;  // each page counts those from its own first on
   std::uint64_t taken = 0;
   for (std::string from(1, kDataPrefix);;) {
-    const Json reply =
-        gateway.call("kv/range", fmt::format(R"({{"key":"{}","range_end":"{}","limit":{},"revision":"{}","keys_only":{}}})",
-                                             to_base64(from), to_base64(kDataEnd), keys_only ? kPageKeysWithoutValues : kPageKeys, revision, keys_only));
+    const Json reply = gateway.call(
+        "kv/range",
+        fmt::format(R"({{"key":"{}","range_end":"{}","limit":{},"revision":"{}","keys_only":{}}})", to_base64(from),
+                    to_base64(kDataEnd), keys_only ? kPageKeysWithoutValues : kPageKeys, revision, keys_only));
     if (revision == 0) revision = revision_of(reply);
     if (!keys) keys = number_of(reply, "count");
     const std::vector<Json> page = list_of(reply, "kvs");

@@ -28,7 +28,8 @@ struct Frontend::Attachment {
   std::atomic<int> undelivered = 0;
 };
 
-Frontend::Frontend(wire::Address self, wire::Loop& loop, EtcdThreads& etcd) : self_(std::move(self)), loop_(loop), etcd_(etcd) {}
+Frontend::Frontend(wire::Address self, wire::Loop& loop, EtcdThreads& etcd)
+    : self_(std::move(self)), loop_(loop), etcd_(etcd) {}
 
 Frontend::~Frontend() { detach(); }
 

@@ -41,7 +41,7 @@ Handover::Edge Handover::edge_of_older(const wire::Address& peer) const {
 
 // Peers with like budgets evict the same windows at about the same time, and are not each other's heirs. Once it
 // has begun it goes on for a smaller difference, so as not to start over with each log.
-bool Handover::has_heirs(const Estate& estate, const Edge& its) const {
+int Handover::count_heirs(const Estate& estate, const Edge& its) const {
   const WindowId bound = estate.has_heirs ? its.doomed : its.next;
   bool staying = false;
   int outlasting = 0, silent = 0;
@@ -56,20 +56,21 @@ bool Handover::has_heirs(const Estate& estate, const Edge& its) const {
       ++outlasting;  // a full disk is waited out
     }
   }
-  return its.doomed != 0 && staying && outlasting >= 1 && outlasting + silent >= 2;
+  return its.doomed != 0 && staying && outlasting > 0 ? outlasting + silent : 0;
 }
 
 bool Handover::review(Estate& estate, const Edge& its, WindowId copied) const {
-  estate.has_heirs = has_heirs(estate, its);
+  const int heirs = count_heirs(estate, its);
+  const bool had_heirs = std::exchange(estate.has_heirs, heirs >= 2);
   const WindowId doomed = estate.has_heirs ? its.doomed : 0;
   // Repair counts on the owner for what it does not hand over, and may copy to it before it hears that it does.
   const WindowId relied_on_after = std::min(doomed, copied - 1);
   estate.doubling.direct(doomed, gone_everywhere(), relied_on_after);
-  // A rescue copies nothing until a disk is lost, so it can afford to be far ahead. It then begins again.
+  // A rescue has little to copy until a disk is lost, so it can afford to be far ahead, and to have just one heir.
   const Disks had = std::exchange(estate.disks, live_disks(context_));
-  const WindowId halfway = doomed == 0 ? 0 : std::max(doomed, std::midpoint(doomed, last_published()));
-  estate.rescue.direct(halfway, std::max<WindowId>(its.oldest - 1, 0),
-                       doomed != 0 && std::ranges::includes(estate.disks, had) ? kNoWindow : 0);
+  const WindowId halfway = heirs == 0 ? 0 : std::max(its.doomed, std::midpoint(its.doomed, last_published()));
+  const bool outdated = (estate.has_heirs && !had_heirs) || !std::ranges::includes(estate.disks, had);
+  estate.rescue.direct(halfway, std::max<WindowId>(its.oldest - 1, 0), outdated ? 0 : kNoWindow);
   return estate.has_heirs && !estate.doubling.has_passed(its.evicted);
 }
 

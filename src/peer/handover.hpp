@@ -51,14 +51,15 @@ class Handover {
     const wire::Address owner;
     // The first may wait for an heir. Eviction does not, and the owner's copy may be the last.
     Walk doubling, rescue;
-    bool has_heirs = false;
-    Disks disks;  // as of the last review
+    bool has_heirs = false;  // two
+    Disks disks;             // as of the last review
   };
 
   WindowId last_published() const;
   Edge edge() const;
   Edge edge_of_older(const wire::Address& peer) const;
-  bool has_heirs(const Estate& estate, const Edge& its) const;
+  // The peers that keep events for longer. Silent ones count too, if any other does.
+  int count_heirs(const Estate& estate, const Edge& its) const;
   // `copied` is the oldest window of which the owner has lately taken a copy. Returns whether it has evicted too soon.
   bool review(Estate& estate, const Edge& its, WindowId copied) const;
   // The last window that no live peer has any events of, nor of an earlier one.

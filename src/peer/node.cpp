@@ -70,7 +70,8 @@ struct Node::Impl {
   wire::Task<> await_vacancy(std::function<void()> start_again) {
     while (!displaced()) co_await wire::sleep(context.loop, kSecond);
     co_await wire::sleep(context.loop, kNamesakeGoneAfter);
-    while (!displaced() || !context.roll.sole_at_address(kNamesakeGoneAfter)) co_await wire::sleep(context.loop, kSecond);
+    while (!displaced() || !context.roll.sole_at_address(kNamesakeGoneAfter))
+      co_await wire::sleep(context.loop, kSecond);
     start_again();
   }
 

@@ -272,7 +272,8 @@ TEST_F(AgedOut, APinThatCannotBeReadIsCopiedAgain) {
 }
 
 TEST_F(AgedOut, TheLastCopyOfAPinOutlastsAFaultThatPasses) {
-  const auto path = keeper.directory.path() / "incidents" / "bundles" / PinId::of("j", {kStart + 15, kStart + 22}).file_name();
+  const auto path =
+      keeper.directory.path() / "incidents" / "bundles" / PinId::of("j", {kStart + 15, kStart + 22}).file_name();
   const auto write_first_byte = [&](char byte) { std::fstream(path, std::ios::in | std::ios::out).put(byte); };
   write_first_byte('x');
   EXPECT_THROW(download(keeper, query(15, 22) + "&local=1"), Error);

@@ -55,8 +55,9 @@ TEST(Recovery, DoesWithoutALearnerThatIsAheadOnlyByWhatWasNotCommitted) {
   EXPECT_THAT(plan(learner, log_to(2, 21), log_to(2, 20), 2), ElementsAre(stay, resume, resume));
   for (int attempt = 0; attempt < 8; ++attempt) {
     EXPECT_EQ(plan(learner, log_to(2, 21), log_to(2, 19), attempt)[0], resume) << "the last may be an old disk";
-    EXPECT_THAT(plan_recovery({{{"a:1", learner}, {"b:1", log_to(2, 21), true}, {"c:1", log_to(2, 20), true}}}, attempt),
-                testing::Not(testing::Contains(enlist)));
+    EXPECT_THAT(
+        plan_recovery({{{"a:1", learner}, {"b:1", log_to(2, 21), true}, {"c:1", log_to(2, 20), true}}}, attempt),
+        testing::Not(testing::Contains(enlist)));
   }
 }
 

@@ -178,7 +178,8 @@ TEST_P(FlippedBit, InADeletionBringsNoKeyBack) {
   ASSERT_TRUE(cluster[0].commit({{}, {{key, std::nullopt}}}));
   await_saved();
   cluster.kill({0, 1, 2});
-  flip(key, [](std::size_t end, char next) { return next == kNextFieldOfAPut ? std::nullopt : std::optional(end - 1); });
+  flip(key,
+       [](std::size_t end, char next) { return next == kNextFieldOfAPut ? std::nullopt : std::optional(end - 1); });
   restart_all_and_compare();
 }
 

@@ -18,18 +18,22 @@ Cluster::Cluster(Stage& stage, bool scarce) : stage(stage) {
   if (scarce) settings.segment_bytes = kScarceBytesPerSource * job_count * processes;
 
   while (std::ssize(machines) < peers) add_machine();
+  while (jobs.size() < job_count) add_job(processes);
+  for (Job& job : jobs) {
+    job.named = !random.one_in(3);
+    job.live = !random.one_in(3);
+  }
+  if (scarce && random.one_in(2)) jobs.front().buffer_bytes = random.between(8, 64) * kKiB;
+}
+
+Job& Cluster::add_job(std::size_t processes) {
   const auto seeds = [this] {
     std::vector<wire::Address> addresses;
     addresses.reserve(machines.size());
     for (const Machine& machine : machines) addresses.push_back(machine.address);
     return addresses;
   };
-  while (jobs.size() < job_count) jobs.emplace_back(stage, oracle, fmt::format("job{}", jobs.size()), processes, seeds);
-  for (Job& job : jobs) {
-    job.named = !random.one_in(3);
-    job.live = !random.one_in(3);
-  }
-  if (scarce && random.one_in(2)) jobs.front().buffer_bytes = random.between(8, 64) * kKiB;
+  return jobs.emplace_back(stage, oracle, fmt::format("job{}", jobs.size()), processes, seeds);
 }
 
 Machine& Cluster::add_machine() {

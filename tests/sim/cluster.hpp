@@ -11,6 +11,7 @@ struct Cluster {
   // With `scarce`, the peers' disks hold little more than the analysis needs, and a job's buffers may be small.
   Cluster(Stage& stage, bool scarce);
 
+  Job& add_job(std::size_t processes);
   Machine& add_machine();
   // Those that are not retired.
   std::vector<Machine*> members();

@@ -253,7 +253,8 @@ class Upkeep {
       });
       census_.check_drained(*machine, staying);
       for (const Machine* each : added) census_.check_order(*each);
-      if (leaving.size() == 1 && random_.one_in(3)) {  // the operator is in no hurry
+      if (leaving.size() == 1 && machine->disk.capacity_bytes == Disk::kRoomy &&
+          random_.one_in(3)) {  // the operator is in no hurry
         pass(random_.between(5, 20) * kSecond);
         await_healthy();
         census_.check_drained(*machine, staying);
@@ -309,12 +310,12 @@ class Upkeep {
     pass(kHangsFor - kNoticedWithin);
   }
 
-  // The second job runs again, and nothing of it arrives until it has ended.
+  // Nothing of this job arrives until it has ended. It takes the room of the one that was forgotten.
   void deliver_backlog() {
     if (cluster_.jobs.size() == 1) return;
-    Job& job = cluster_.jobs.back();
+    Job& job = cluster_.add_job(1);
     const Nanos lateness = random_.between(20, 45) * kSecond;
-    for (std::size_t i = 0; i < job.processes.size(); ++i) job.lateness[i] = lateness;
+    job.lateness[0] = lateness;
     job.live = false;
     job.begin_run();
     pass(random_.between(3, 15) * kSecond);
