@@ -13,7 +13,7 @@ using cluster::kRecallTimeout;
 
 constexpr std::size_t kRecallBytes = 4 * kMiB;
 constexpr Nanos kRetryPause = 250 * kMillisecond;
-// Past these its reports are stale, and the ledger must not keep them for it. A round has a sync for each job.
+// Past these its reports are stale, and the ledger must not keep them for it.
 constexpr Nanos kLongestSync = 5 * kSecond, kLongestRound = 20 * kSecond;
 
 // The ledger's reports that follow on from `last`.

@@ -8,6 +8,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <future>
 
 #include "base/descriptor.hpp"
 #include "base/units.hpp"
@@ -136,6 +137,14 @@ class PosixDisk final : public Disk {
     struct statvfs status {};
     checked(fstatvfs(lock_.number(), &status), "examine", path_);
     return status.f_bavail * status.f_frsize;
+  }
+
+  void overlap(std::span<const std::function<void()>> steps) override {
+    if (steps.empty()) return;
+    std::vector<std::future<void>> others;
+    for (const std::function<void()>& step : steps.subspan(1)) others.push_back(std::async(std::cref(step)));
+    steps.front()();
+    for (std::future<void>& other : others) other.get();
   }
 
  private:

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <span>
 #include <string>
@@ -52,6 +53,8 @@ class Disk {
   virtual void rename(const std::string& from, const std::string& to) = 0;
   virtual void remove(const std::string& name) = 0;  // if it exists
   virtual std::uint64_t free_bytes() const = 0;
+  // Runs steps that mostly wait for syncs, so that they wait together. They must not throw.
+  virtual void overlap(std::span<const std::function<void()>> steps) = 0;
 };
 
 // Creates the directory, private to this user, and locks it while the result lives. Throws Error if it is locked.

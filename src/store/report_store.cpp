@@ -27,6 +27,8 @@ constexpr FileKind kReportFiles{"reports", 1};
 constexpr const char* kUnfinishedChunk = "unfinished-reports";
 constexpr std::uint64_t kMaxChunkBytes = 512 * kKiB;
 constexpr std::uint64_t kMinChunksInBudget = 64;
+// Each job has files of its own. Synced in turn, many jobs' would take a slow disk longer than a report can wait.
+constexpr std::size_t kSyncsAtOnce = 64;
 // A job whose last report is this far behind the newest is taken to have ended.
 constexpr WindowId kEndedAfterWindows = 600;
 
@@ -59,6 +61,15 @@ struct Job {
 
   // No report of the oldest chunk is later than this.
   WindowId oldest_chunk_end() const { return chunks.size() > 1 ? chunks[1].first - 1 : last; }
+};
+
+// Reports that are to be added to the end of one chunk.
+struct Piece {
+  std::string job;
+  Chunk chunk;  // with no bytes if it is new
+  std::string records;
+  WindowId last = 0;
+  std::exception_ptr failure;
 };
 
 std::string group_of(const std::string& job) { return fmt::format("{:016x}{:016x}", hash(job, 1), hash(job, 2)); }
@@ -157,46 +168,68 @@ struct ReportStore::Impl {
     if (job->second.chunks.empty()) jobs.erase(job);
   }
 
-  // Syncs as many of one job's reports as follow each other and go in one chunk. Returns the rest.
-  std::span<const Published* const> append_some(std::span<const Published* const> reports) {
+  // Takes as many of one job's reports as follow each other and go in one chunk.
+  std::optional<Piece> take_piece(std::span<const Published* const>& reports) {
     const Published& first = *reports.front();
     if (shortened.erase(first.job) != 0 && first.previous > (jobs.contains(first.job) ? jobs.at(first.job).last : 0)) {
       throw Error("the reports before these were found damaged, and must be fetched first");
     }
-    if (jobs.contains(first.job) && first.window <= jobs.at(first.job).last) return reports.subspan(1);
+    if (jobs.contains(first.job) && first.window <= jobs.at(first.job).last) {
+      reports = reports.subspan(1);
+      return std::nullopt;
+    }
     while (jobs.contains(first.job) && jobs.at(first.job).last != first.previous)
       drop_oldest_chunk(jobs.find(first.job));
 
     const bool extends = jobs.contains(first.job) && jobs.at(first.job).chunks.back().bytes < chunk_bytes;
-    const Chunk chunk = extends ? jobs.at(first.job).chunks.back() : Chunk{first.window};
-    std::string records;
-    WindowId last = 0;
+    Piece piece{first.job, extends ? jobs.at(first.job).chunks.back() : Chunk{first.window}};
     do {
-      encode(*reports.front(), records);
-      last = reports.front()->window;
+      encode(*reports.front(), piece.records);
+      piece.last = reports.front()->window;
       reports = reports.subspan(1);
-    } while (!reports.empty() && reports.front()->previous == last && chunk.bytes + records.size() < chunk_bytes);
+    } while (!reports.empty() && reports.front()->previous == piece.last &&
+             piece.chunk.bytes + piece.records.size() < chunk_bytes);
+    return piece;
+  }
 
-    // After a failure the same bytes are written again, so nothing rests on a sync that follows a failed one.
-    const std::string name = chunk_name(group_of(first.job), chunk.first);
+  // After a failure the same bytes are written again, so nothing rests on a sync that follows a failed one.
+  void write(Piece& piece) try {
+    const std::string name = chunk_name(group_of(piece.job), piece.chunk.first);
     try {
       const auto file = disk.open(name);
-      file->write(chunk.bytes, std::array{std::string_view(records)});
+      file->write(piece.chunk.bytes, std::array{std::string_view(piece.records)});
       file->sync();
     } catch (const Error&) {
-      if (!extends) disk.remove(name);
+      if (piece.chunk.bytes == 0) disk.remove(name);
       throw;
     }
     const std::scoped_lock lock(mutex);
-    Job& job = jobs[first.job];
-    if (!extends) job.chunks.push_back(chunk);
-    job.chunks.back().bytes += records.size();
-    job.bytes += records.size();
-    job.last = last;
+    Job& job = jobs[piece.job];
+    if (piece.chunk.bytes == 0) job.chunks.push_back(piece.chunk);
+    job.chunks.back().bytes += piece.records.size();
+    job.bytes += piece.records.size();
+    job.last = piece.last;
     ++syncs;
-    if (mending.contains(first.job) && mending.at(first.job) <= last) mending.erase(first.job);
-    bytes += records.size();
-    return reports;
+    if (mending.contains(piece.job) && mending.at(piece.job) <= piece.last) mending.erase(piece.job);
+    bytes += piece.records.size();
+  } catch (...) {
+    piece.failure = std::current_exception();
+  }
+
+  // Syncs a piece of each of the first few lists, and puts what is left of those last.
+  void append_some(std::deque<std::span<const Published* const>>& lists) {
+    std::vector<Piece> pieces;
+    for (std::size_t left = std::min(lists.size(), kSyncsAtOnce); left > 0; --left, lists.pop_front()) {
+      if (auto piece = take_piece(lists.front())) pieces.push_back(std::move(*piece));
+      if (!lists.front().empty()) lists.push_back(lists.front());
+    }
+    std::vector<std::function<void()>> steps;
+    steps.reserve(pieces.size());
+    for (Piece& piece : pieces) steps.emplace_back([this, &piece] { write(piece); });
+    disk.overlap(steps);
+    for (const Piece& piece : pieces) {
+      if (piece.failure) std::rethrow_exception(piece.failure);
+    }
   }
 
   // Syncs the last of the reports as a chunk before the job's first. Returns the rest.
@@ -293,9 +326,11 @@ ReportStore::~ReportStore() = default;
 std::vector<ReportStore::Range> ReportStore::append(std::span<const Published> reports) {
   std::map<std::string_view, std::vector<const Published*>> by_job;
   for (const Published& report : reports) by_job[report.job].push_back(&report);
-  for (const auto& [job, list] : by_job) {
+  std::deque<std::span<const Published* const>> lists;
+  for (const auto& [job, list] : by_job) lists.emplace_back(list);
+  while (!lists.empty()) {
     const std::scoped_lock lock(impl_->disk_mutex);
-    for (std::span<const Published* const> left = list; !left.empty();) left = impl_->append_some(left);
+    impl_->append_some(lists);
   }
   const std::scoped_lock lock(impl_->disk_mutex);
   return impl_->evict();

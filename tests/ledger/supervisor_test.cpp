@@ -263,6 +263,28 @@ TEST_F(Supervision, TheFirstRoundStartsAQuorumThoughALearnerWasAboutToBePromoted
   expect_nothing_lost({0, 1, 2});
 }
 
+// The leader has sent the learner an entry, and loses power before it has synced that itself.
+TEST_F(Supervision, RecoversThoughALearnerIsAheadOfBothVoters) {
+  cluster.kill({0});
+  write_through(1);
+  for (const int peer : {1, 2}) cluster[peer].refuse_promotions();
+  cluster.start({0});
+  ASSERT_TRUE(cluster.comes_to_say(0, "not now"));
+  int leader = 0;
+  ASSERT_TRUE(eventually([&] { return cluster[leader = 1].status().leader || cluster[leader = 2].status().leader; }));
+  const auto end_of = [&](int peer) { return read_log_end(cluster.directory(peer) / "etcd").position(); };
+  kill(cluster[3 - leader].status().pid, SIGSTOP);
+  cluster[leader].commit({{}, {{"never", std::nullopt}}});
+  cluster.kill({0, 1, 2});
+  const std::filesystem::path log = cluster.directory(leader) / "etcd/member" / kFirstLog;
+  for (std::size_t size = read_file(log).find_last_not_of('\0'); end_of(leader) >= end_of(0); size -= 64)
+    std::filesystem::resize_file(log, size);
+  ASSERT_LT(end_of(3 - leader), end_of(0));
+
+  cluster.start({0, 1, 2});
+  expect_nothing_lost({0, 1, 2});
+}
+
 TEST_F(Supervision, GoesThroughOthersWhileAMemberIsHungOrDead) {
   const int victim = cluster.leader();
   const int pid = cluster[victim].status().pid;

@@ -18,6 +18,42 @@ class RealDisk : public testing::Test {
   std::unique_ptr<Disk> disk = open_disk(path);
 };
 
+// Each file's opening waits, for a second at most, until several are being opened.
+class GatheringDisk final : public Disk {
+ public:
+  static constexpr int kWanted = 16;
+
+  explicit GatheringDisk(Disk& real) : real_(real) {}
+
+  std::shared_ptr<File> open(const std::string& name, Access access) override {
+    if (++opening_ >= kWanted) gathered = true;
+    for (int waits = 0; waits < 1000 && !gathered; ++waits) std::this_thread::sleep_for(std::chrono::milliseconds(1));
+    --opening_;
+    return real_.open(name, access);
+  }
+  std::vector<std::string> list() const override { return real_.list(); }
+  void rename(const std::string& from, const std::string& to) override { real_.rename(from, to); }
+  void remove(const std::string& name) override { real_.remove(name); }
+  std::uint64_t free_bytes() const override { return real_.free_bytes(); }
+  void overlap(std::span<const std::function<void()>> steps) override { real_.overlap(steps); }
+
+  std::atomic<bool> gathered = false;
+
+ private:
+  Disk& real_;
+  std::atomic<int> opening_ = 0;
+};
+
+TEST_F(RealDisk, SyncsTheReportsOfManyJobsSideBySide) {
+  GatheringDisk slow(*disk);
+  std::vector<Published> batch;
+  for (int job = 0; job < 70; ++job) std::ranges::move(reports(std::to_string(job), 1, 3), std::back_inserter(batch));
+  ReportStore(slow, {}).append(batch);
+  EXPECT_TRUE(slow.gathered);
+  const std::vector<ReportStore::Range> held = ReportStore(*disk, {}).jobs();
+  EXPECT_EQ(std::ranges::count(held, 3, &ReportStore::Range::last), 70);
+}
+
 TEST_F(RealDisk, IsPrivateAndLocked) {
   disk->open("file");
   EXPECT_EQ(fs::status(path).permissions(), fs::perms::owner_all);

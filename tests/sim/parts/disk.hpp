@@ -23,6 +23,9 @@ class Disk final : public store::Disk {
   void rename(const std::string& from, const std::string& to) override;
   void remove(const std::string& name) override;
   std::uint64_t free_bytes() const override;
+  void overlap(std::span<const std::function<void()>> steps) override {
+    for (const std::function<void()>& step : steps) step();
+  }
 
   // Each sector that was not synced survives or not, by chance.
   void cut_power();

@@ -1,0 +1,57 @@
+"""Backups that were taken one peer at a time, in any order, are restored as the manual says."""
+
+import shutil
+import subprocess
+from pathlib import Path
+
+from local_cluster import Cluster, Peer, job_path, wait_for
+
+
+def test_peers_that_were_copied_after_the_members_keep_their_events(tmp_path: Path) -> None:
+    def run_job(name: str, *options: str) -> None:
+        cluster.run("synth", f"--job={name}", "--virtual", "--workers=4", "--rate=500", "--duration=4s", *options)
+
+    def back_up(peers: list[Peer]) -> None:
+        for peer in peers:
+            peer.kill()
+        for peer in peers:
+            subprocess.run(["cp", "-a", peer.directory, f"{peer.directory}.old"], check=True)
+            peer.restart()
+        wait_healthy()
+
+    def wait_healthy() -> None:
+        wait_for(lambda: cluster.run("status").stdout.startswith("Healthy"), "Healthy", 90)
+
+    def export() -> str:
+        done = cluster.run("export", "--job=j", "--from", first, "--to", last, "--format=jsonl", "--out=-")
+        assert done.returncode == 0, done.stderr
+        return done.stdout
+
+    with Cluster(tmp_path / "cluster", peers=5) as cluster:
+        members, others = cluster.peers[:3], cluster.peers[3:]
+        run_job("j")
+        last: int = cluster.wait_for_report("j", lambda report: report["workers"][0].get("ended"))["window"]
+        first: int = cluster.reports("j")[0]["window"]
+        history, events = cluster.reports("j"), export()
+        back_up(members)
+        run_job("j", "--fault=straggler:worker=1,factor=6")
+        wait_for(lambda: all(peer.reports("j", last + 1) for peer in others), "reports that the members' copies lack")
+        back_up(others)
+
+        for peer in cluster.peers:
+            peer.kill()
+        for peer in cluster.peers:
+            shutil.rmtree(peer.directory)
+            shutil.move(f"{peer.directory}.old", peer.directory)
+            peer.restart()
+        for peer in others:
+            wait_for(lambda: b"it has lost writes" in peer.get("/readyz").body, "the refusal")
+            peer.kill()
+            for name in ("reports", "incidents/summaries"):
+                shutil.rmtree(peer.directory / name)
+            peer.restart()
+        wait_healthy()
+        assert export() == events
+        for peer in cluster.peers:
+            assert peer.reports("j") == history
+            assert peer.get(job_path("j", "incidents")).json()["incidents"] == []
