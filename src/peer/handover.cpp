@@ -42,7 +42,8 @@ Handover::Edge Handover::edge_of_older(const wire::Address& peer) const {
 // Peers with like budgets evict the same windows at about the same time, and are not each other's heirs. Once it
 // has begun it goes on for a smaller difference, so as not to start over with each log.
 int Handover::count_heirs(const Estate& estate, const Edge& its) const {
-  const WindowId bound = estate.has_heirs ? its.doomed : its.next;
+  const WindowId usual_lead = (last_published() - its.oldest) / 8;  // a large log can make that of `doomed` far more
+  const WindowId bound = estate.has_heirs ? its.doomed : std::max(its.next, its.doomed - usual_lead - 1);
   bool staying = false;
   int outlasting = 0, silent = 0;
   for (const auto& [peer, record] : context_.ledger().peers) {
@@ -71,7 +72,9 @@ bool Handover::review(Estate& estate, const Edge& its, WindowId copied) const {
   const WindowId halfway = heirs == 0 ? 0 : std::max(its.doomed, std::midpoint(its.doomed, last_published()));
   const bool outdated = (estate.has_heirs && !had_heirs) || !std::ranges::includes(estate.disks, had);
   estate.rescue.direct(halfway, std::max<WindowId>(its.oldest - 1, 0), outdated ? 0 : kNoWindow);
-  return estate.has_heirs && !estate.doubling.has_passed(its.evicted);
+  // Once it has fallen behind it must get well ahead, or the next evictions would outrun a rescue.
+  const WindowId due = estate.behind ? std::midpoint(its.next, its.doomed) : its.evicted;
+  return estate.behind = estate.has_heirs && !estate.doubling.has_passed(due);
 }
 
 WindowId Handover::gone_everywhere() const {

@@ -52,7 +52,8 @@ class Handover {
     // The first may wait for an heir. Eviction does not, and the owner's copy may be the last.
     Walk doubling, rescue;
     bool has_heirs = false;  // two
-    Disks disks;             // as of the last review
+    bool behind = false;
+    Disks disks;  // as of the last review
   };
 
   WindowId last_published() const;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "cluster/records.hpp"
+
 namespace holdup::sim {
 namespace {
 
@@ -33,6 +35,12 @@ SliceId soon_too_old_for(const Machine& machine, SliceId edge) {
   return edge == 0 ? 0 : std::max(edge, machine.boot()->segments.doomed_through()) + kSlicesPerWindow;
 }
 
+bool is_draining(const Stage& stage, const Machine& machine) {
+  const auto record = stage.ledger.contents().find(cluster::keys::peer(machine.address));
+  return record != stage.ledger.contents().end() &&
+         unpack<cluster::PeerRecord>(*record->second.value).duty != cluster::Duty::active;
+}
+
 bool has_segment(const Machine& machine, StreamId stream, SliceId slice, const segment::Key& key) {
   return machine.boot() != nullptr &&
          std::ranges::count(machine.boot()->segments.list(stream, slice).headers, key, &segment::Header::key) > 0;
@@ -53,6 +61,7 @@ void Census::observe() {
     if (std::exchange(kept.at_budget, at_budget(*machine)) || kept.at_budget) kept.too_old = let_go_by(*machine);
     kept.lately.push_back(kept.too_old);
     if (kept.lately.size() > kTicksOfNews) kept.lately.pop_front();
+    if (is_draining(cluster_.stage, *machine)) continue;  // it takes no copies
     edges.push_back(soon_too_old_for(*machine, squeezed(*machine) ? let_go_by(*machine) : kept.too_old));
   }
   std::ranges::sort(edges);
