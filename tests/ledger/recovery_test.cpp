@@ -24,7 +24,7 @@ TEST(Recovery, NoTwoStartedMembersCanElectWithoutTheLatestLog) {
     std::array logs = {ends[choice % 5], ends[choice / 5 % 5], ends[choice / 25 % 5]};
     for (std::size_t i = 0; i < kMembers; ++i) {
       logs[i].unpromoted = (choice / 500 >> i) % 2 == 1;
-      logs[i].committed = logs[i].index;
+      logs[i].committed = std::min(logs[i].index, logs[i].term == 2 ? 20UL : 21UL);
     }
     const auto latest = std::ranges::max(logs, {}, &LogEnd::position).position();
     if (latest.first == 1) continue;
