@@ -4,7 +4,9 @@
 The first fixes were made in a sitting whose notes were lost. This is written from its commits, so its wrong guesses are not known.
 
 **110.** A file's name counted as a copy, so a drain spread a damaged pin and let the sound one go. Now the source drops a pin that fails its checksums, and the copier refuses it and tries another source.
-A new tester of the core got round that with a file that gives EIO, which was never dropped. Any error in reading now drops it. An error that would have passed so costs a copy, until it is made again.
+A new tester of the core got round that with a file that gives EIO, which was never dropped. Dropping it on any error was the first fix, and the next tester lost a pin by it: one keeper's disk was gone, and the other's reads failed for a moment.
+Such a pin is now only set aside. It counts as no copy, is read again after 1 s and then ever more rarely, and its file goes only for a sound copy or for the quota (`TheLastCopyOfAPinOutlastsAFaultThatPasses`).
+The same tester flipped a bit of a pin's version, and it was copied unchecked as one of a later release. A file whose first record is sound in this version is now damaged if it names another.
 
 **114.** Keepers were chosen without regard to quotas. Peers with none are now passed over, and the next two step in if no pin turns up in 40 s. An onset whose events are out of reach is tried
 again for an hour, and a pin keeps to one engine, since no release replays two.

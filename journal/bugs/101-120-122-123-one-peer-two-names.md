@@ -27,6 +27,8 @@ The same tester got round the check for a namesake. Debian maps a machine's own 
 A starting peer now also asks a ready founder whether it hears from that address, and waits up to 6 s for it to miss the last boot. A quick restart pays one round of pings for that, about 0.2 s.
 The test is `test_a_machine_that_takes_its_own_name_for_loopback_does_not_displace_its_successor`.
 A replaced machine that had only been frozen makes no such check as it thaws, so a peer that finds its seat taken now also stops its ledger member.
+That cost a voter until someone restarted it, even if the namesake had run for a second. Pings now name the caller's boot. Once every live peer has heard no other under that address for 10 s, and calls to the address
+reach this peer, it starts a new boot by itself. Being reached was not enough, as a namesake that nobody reaches still ejects its member. Older peers' pings name nobody, so beside them it waits for an operator as before.
 
 The tester of the core found 120's two voters by another way: a founder that died between starting its member and enrolling was in no list of peers, so nobody missed it, and `admin remove` did not know it.
 `status` now lists every member of the ledger, and such a one can be removed. Enrolling it on its behalf would have meant guessing which format it can read.

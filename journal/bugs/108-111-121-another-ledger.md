@@ -16,6 +16,19 @@ order to found, for which every documented first start would wait for ever. What
 their own `--founders` say; founders listen for 1 s; and a second ledger stops when the first reaches it. It does not join by itself, as that would delete what it acknowledged.
 **Left:** while no member can reach them, the three run a cluster of their own (`Identities.RetiredFoundersThatNoMemberReachesFoundNoLedger`, an expected failure). Members replaced under an older release are called only if `--founders` still names them.
 
+**Why no fix is possible.** Take two histories. In one, three peers start for the first time, as the manual says. In the other, the same three have been replaced and emptied, and no message from the members reaches them.
+Each peer has the same command line, credentials and empty directory in both, and hears only the other two, who are in the same position. So any program does the same in both, for any length of time.
+It must found a ledger in the first, or no cluster would ever start, and so it founds one in the second. Only a further input tells them apart, and each candidate fails:
+
+| input | why not |
+|---|---|
+| An order or option to found | Every first start by the released manuals would wait for ever. An option would stay in the unit file, and be there in the second history too. |
+| A mark outside the directory | A machine that is installed afresh has none, and a container never has. It would also refuse a cluster that is started afresh on purpose. |
+| A job that knows the old ledger | A job that starts later knows nothing, and must be served in the first history. |
+| A longer wait | The members can be away for longer. |
+
+What can be promised is what is done: the second cluster stops at the first contact, and nothing of the first is changed.
+
 **Tests.** `tests/ledger/identity_test.cpp`, and `test_a_start_on_empty_directories_costs_no_history`.
 
 **Cost.** A cluster's first start takes 1 s longer. A peer that outlives all three members' disks must be emptied, even if it has no reports.

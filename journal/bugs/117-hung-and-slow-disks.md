@@ -17,3 +17,12 @@ Keeping the ledger's reports in the laggard's memory was considered; it needs a 
 **Tests.** `ManyJobs.*`, and the steps of `simulate --upkeep` with a hung and a full disk. All four scripts pass. The simulated disk has no time for each sync, so only the tester's script shows the case of 56 jobs.
 
 **Cost.** A ready peer with a slow disk may serve reports that are up to two rounds old.
+
+**Many jobs.** Each job's reports were synced in turn, so all peers answered 503 once jobs times sync time passed 20 s. Up to 64 jobs are now synced side by side (`RealDisk.SyncsTheReportsOfManyJobsSideBySide`).
+One `syncfs` would also have waited for pins and raw events, and a shared log would be a new format. A disk that serves syncs strictly one at a time gains nothing.
+
+**Starved peers.** A new tester of the core let two peers run for 30 ms in every 100, and they never noticed that the third's host had gone: a failed ping was ignored if the caller had stalled for 1 s in it, as they always had.
+That now excuses one ping in a row (`RollTest.AStarvedPeerNoticesASilentOne`).
+
+**Two leads that are no defects.** Healthy takes a few milliseconds for each retained window after a restart, because it counts that window's copies. Reports do not wait for it, and a summary in place of the count is what 104 was.
+Reports age by the newest report and not by the clock, so none goes while no job runs. Going by the clock would delete a last run's results over a weekend, or by a wrong clock, and the released versions kept them. The manual now says both.

@@ -11,4 +11,8 @@ since two old disks are more than one failure. The manual has a section on backu
 
 The test first restarted each peer so soon that the others were still electing. That is a recovery, which keeps the ids, and the restore then worked by itself.
 
+The manual at first said to copy a member last, since another peer with a later copy refuses the ledger and had to be emptied. Two such peers took raw events with them. All that is wrong with one is its
+reports of the lost time, so the remedy is now to delete only its reports, and the order does not matter (`test_backups.py`). It stays an operator's step. The peer cannot tell a restore from a ledger that lost writes by accident,
+when its reports are the only copies of published ones. Taking a give-up for that word was rejected, as one may have been given for a mere absence.
+
 **Cost.** None.

@@ -8,6 +8,9 @@
 
 **Fix.** A ping's reply says how far cluster time is from the replier's clock, but only if that rests on three clocks. A peer with two readings that disagree takes that. Hearsay is never passed on, so two peers cannot confirm each other.
 
+An older peer sends no such number, but tells sources its time, and has none unless two clocks agree. So a peer whose clock disagrees with an older one's asks it as a source would (`RollTest.OfTwoClocks...`).
+With one of three members down, a second that restarts has no ledger anyway, so all this helps where a link is cut or there are more peers.
+
 **Left.** If both have started since the third went down, nothing tells which clock is right, and both wait. That is three faults at once.
 
 **Tests.** `Either/WrongClock.*`.

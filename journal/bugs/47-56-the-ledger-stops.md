@@ -17,7 +17,12 @@ the new field of its reply, and plans as before.
 
 **Cost.** Three more syncs when a member rejoins.
 
-**Left.** By reading, a learner whose log is later than both voters' is in every safe pair, so an operator must give it up. That needs both voters to fail as it is promoted.
+**A learner that is ahead of both voters** was left at first, as it seemed that an operator could give it up. A new tester of the core cut the power of both voters at a promotion. The leader had sent an entry before syncing it,
+so the learner was in every safe pair, and none could elect. Giving up the learner did nothing. Giving up the voters, as `status` advised, erased their sound logs for one that could not lead.
+
+After both pairs have failed, the voters now start without it, if each has all that the learner knows to be committed. That is unsafe only if the learner had just been promoted and a voter's disk came back
+short by the last few milliseconds. Reading the promotion from the log would not tell that case apart either. No usable log is erased for a learner's, and one that is given up counts as empty.
+The tests are `Supervision.RecoversThoughALearnerIsAheadOfBothVoters` and two of `Recovery.*`. Such a recovery takes about 25 s.
 We did not show that the benchmark's one stop had this cause.
 
 ## Removing a member that cannot be reached

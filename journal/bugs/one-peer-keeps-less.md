@@ -23,5 +23,4 @@ that had been too old for all peers but one before new ones joined.
 
 **Cost.** The two larger peers store up to half as much again, and keep that much less far back. It was not tried at high event rates, where copying may not keep up and the cluster would stay Degraded.
 
-**Left.** Of 11,375 fresh seeds of upkeep on the final rules, two failed, and neither was diagnosed. In 3007300 two like peers had just evicted the oldest window after a third's disk had hung, and Healthy
-came with a segment of it on one disk. In 3007411 a drain left a peer with 26% of its segments older than what it had evicted, against the check's 25%. Both are kept as expected failures.
+What two seeds and a later tester still found is in [the sequel](handover-second-round.md).
