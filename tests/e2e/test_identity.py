@@ -76,7 +76,9 @@ def test_a_founders_name_may_come_to_point_at_an_established_peer(cluster: Clust
     peer.wait_ready(30)
 
 
-def test_a_peer_whose_address_another_has_taken_is_not_ready_until_that_has_gone(cluster: Cluster, tmp_path: Path) -> None:
+def test_a_peer_whose_address_another_has_taken_is_not_ready_until_that_has_gone(
+    cluster: Cluster, tmp_path: Path
+) -> None:
     peer = cluster.peers[1]
     peer.pause()
     copy = [word if word != str(peer.directory) else str(tmp_path / "copy") for word in peer.argv]
