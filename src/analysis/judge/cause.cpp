@@ -13,10 +13,6 @@ constexpr std::size_t rank_of(Cause cause) { return std::ranges::find(kCauses, c
 constexpr std::size_t kPaused = rank_of(Cause::paused), kContention = rank_of(Cause::cpu_contention);
 using Losses = std::array<std::optional<Nanos>, kCauses.size()>;
 
-bool loses_packets(const segment::Vitals& signs) {
-  return signs.retransmissions > 3 && ratio(*signs.retransmissions, signs.tcp_segments.value_or(0)) >= percent(1) / 4;
-}
-
 // The time that each cause took from the worker in this window.
 Losses losses_of(const WorkerFacts& worker) {
   const segment::Vitals& signs = worker.vitals;
@@ -205,6 +201,10 @@ bool an_end_lacks_cpu(const Case& now, const Finding& finding) {
 }
 
 }  // namespace
+
+bool loses_packets(const segment::Vitals& signs) {
+  return signs.retransmissions > 3 && ratio(*signs.retransmissions, signs.tcp_segments.value_or(0)) >= percent(1) / 4;
+}
 
 std::optional<Nanos> time_stopped(const WorkerFacts& worker, bool or_queued) {
   const segment::Vitals& signs = worker.vitals;

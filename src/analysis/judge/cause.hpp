@@ -5,6 +5,8 @@
 
 namespace holdup::analysis {
 
+bool loses_packets(const segment::Vitals& signs);
+
 // For how long its process was stopped or throttled, and with `or_queued` its thread also waited for a core. Nothing
 // if that is not known.
 std::optional<Nanos> time_stopped(const WorkerFacts& worker, bool or_queued);

@@ -214,7 +214,7 @@ class LinkJudge {
     if (const std::optional<Nanos> stopped = time_stopped(now_.seen.workers[end], end == id.second)) {
       return std::clamp<Ratio>(
           ratio(*stopped - usual_stop_[end == id.second ? 1 : 0] * (link.delay < kScheduling ? 0 : 1),
-                std::max(link.delay, waited_[id.second])),
+                std::max(link.delay, std::min(waited_[id.second], kWindowLength))),
           0, kOne);
     }
     const auto delays = now_.seen.links.find(id);

@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "analysis/judge/cause.hpp"
+
 namespace holdup::analysis {
 namespace {
 
@@ -71,9 +73,16 @@ std::vector<Whole> wholes_of(const Case& now, PieceId piece) {
 
 Ratio weight_of(const Finding& finding) { return finding.excess + finding.off_path; }
 
-void absorb(Finding& whole, const Finding& part) {
+// Workers that are slow side by side cost the job little more than the slowest would if it had all of the path.
+Ratio most_lost_to(const Finding& finding) {
+  const Evidence& evidence = finding.evidence;
+  if (!evidence.measure.starts_with("ns_")) return kOne;
+  return std::clamp(times(beyond(evidence.value, evidence.typical), kGross), std::min(finding.excess, kOne), kOne);
+}
+
+void absorb(Finding& whole, const Finding& part, Ratio most) {
   for (const auto field : {&Finding::excess, &Finding::fresh, &Finding::since_start, &Finding::off_path}) {
-    whole.*field = std::min(kOne, whole.*field + part.*field);
+    whole.*field = std::min(most, whole.*field + part.*field);
   }
 }
 
@@ -103,9 +112,14 @@ std::vector<Finding> explain(const Case& now, const std::vector<Witness>& pieces
     const auto shares_it = [&](const Witness* other) {
       if (other->at_most > 0)
         return other->streams && other->at_most >= delay && other->at_most <= times(delay, kNotable);
-      return other == &seed || other->*slowness >= times(std::abs(seed.*slowness), kAlike);
+      // One that was timed as the fault began has some of it in its usual.
+      const bool as_slow =
+          other->slowness + log_of(kNotable) >= seed.slowness && other->fresh_slowness >= log_of(kOverdue);
+      return other == &seed || as_slow || other->*slowness >= times(std::abs(seed.*slowness), kAlike);
     };
     // A fault that strikes now and then spares most pieces, so they count for little against it.
+    const bool fitful =
+        finding.fitful || (seed.id.second != kNobody && loses_packets(now.seen.workers[seed.id.first].vitals));
     const auto fit = [&](const Whole& whole) {
       Ratio sum = 0, quick = 0;
       for (const Witness* other : left) {
@@ -113,7 +127,7 @@ std::vector<Finding> explain(const Case& now, const std::vector<Witness>& pieces
         if (shares_it(other)) {
           sum += other->weight;
         } else if (times(other->at_most, kNotable) < delay || other->at_most == 0) {
-          quick += other->weight / (finding.fitful ? 4 : 1);
+          quick += other->weight / (fitful ? 4 : 1);
         }
       }
       // Two ends that are slow at once are two faults, as long as some links are quick.
@@ -134,9 +148,13 @@ std::vector<Finding> explain(const Case& now, const std::vector<Witness>& pieces
     finding.both_ways = whole.both_ways;
     finding.culprit = whole.culprit;
     finding.slowness = seed.slowness;
+    Ratio most = most_lost_to(finding);
     std::erase_if(left, [&](const Witness* other) {
       if (!whole.covers(now, other->id) || !shares_it(other)) return false;
-      if (other != &seed && other->finding) absorb(finding, *other->finding);
+      if (other != &seed && other->finding) {
+        most = std::max(most, most_lost_to(*other->finding));
+        absorb(finding, *other->finding, most);
+      }
       if (++finding.members <= static_cast<int>(kPiecesKept)) finding.pieces.push_back(other->id);
       return true;
     });

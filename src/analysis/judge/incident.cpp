@@ -74,8 +74,9 @@ void follow_incident(const Case& now, Verdict& verdict) {
   const bool newly_harmed = incident.standing && !is_standing(finding) &&
                             (is_other || verdict.symptom.is_slower() || finding.certain || verdict.falls_behind);
   // A standing finding that an incident had hidden is no part of it.
-  const bool uncovered = is_standing(finding) && !incident.standing && !incident.finding.overlaps(finding) &&
-                         !(finding.culprit.is_accused() && incident.finding.culprit.is_accused() && is_it(finding));
+  const bool uncovered =
+      is_standing(finding) && !incident.standing && !incident.finding.overlaps(finding) &&
+      !(finding.culprit.is_accused() && incident.finding.culprit.is_accused() && !is_other && is_it(finding));
   if (incident.began == 0 || !goes_on || newly_harmed || uncovered) {
     incident = {.began = now.seen.spec.window,
                 .finding = finding,

@@ -65,7 +65,9 @@ void vote(const Case& now, const std::vector<const Finding*>& findings, Track& t
     if (name == track.names.end()) name = track.names.emplace(name, 0, *finding);
     // The findings come in order of cost, and the first describes its culprit.
     const bool leads = *std::ranges::find(findings, finding->culprit, &Finding::culprit) == finding;
-    Finding latest = leads ? *finding : name->second;
+    // What is left of a fault that has ended may be a trifle in some other operator.
+    const bool trifle = finding->op != name->second.op && finding->excess + finding->off_path < kAllowance / 2;
+    Finding latest = leads && !trifle ? *finding : name->second;
     if (latest.cause == Cause::unknown)
       std::tie(latest.cause, latest.cause_part) = std::tie(name->second.cause, name->second.cause_part);
     discount_start(now, track, latest);
@@ -73,6 +75,12 @@ void vote(const Case& now, const std::vector<const Finding*>& findings, Track& t
   }
   std::ranges::stable_sort(track.names, std::greater(), [](const auto& name) { return name.first; });
   if (track.names.size() > kNamesKept) track.names.resize(kNamesKept);
+}
+
+// Runs may be longer because they are larger, which records rule out.
+bool is_clearly_dearer(const Finding& suspect) {
+  const std::string& measure = suspect.evidence.measure;
+  return measure.starts_with("ns_") && suspect.slowness >= log_of(measure == "ns_per_record" ? kMarked : kGross);
 }
 
 void weigh(const Case& now, const Symptom& symptom, const std::vector<const Finding*>& findings, Ratio noise,
@@ -90,9 +98,10 @@ void weigh(const Case& now, const Symptom& symptom, const std::vector<const Find
   }
   // The symptom is needed to begin an accusation, and the suspect's own recovery ends it.
   track.cost =
-      std::max(cost_of(sum, symptom), track.accused && (sum.culprit.is_accused() || sum.slowness >= log_of(kGross))
-                                          ? times(times(sum.fresh + sum.off_path, sum.own_part()), kGross)
-                                          : 0);
+      std::max(cost_of(sum, symptom),
+               track.accused && (sum.culprit.is_accused() || sum.slowness >= log_of(kGross) || is_clearly_dearer(sum))
+                   ? times(times(sum.fresh + sum.off_path, sum.own_part()), kGross)
+                   : 0);
   track.cost = std::min(track.cost, kOne);
   const bool named = sum.culprit.kind != Trouble::unexplained;
   Ratio odds = ratio(track.cost, named ? kAllowance : kAllowanceUnexplained);
@@ -105,6 +114,12 @@ void weigh(const Case& now, const Symptom& symptom, const std::vector<const Find
     if (times(sum.slowness, kNotable) < track.slowness && sum.evidence.measure != "pause_us")
       evidence = std::min<Ratio>(evidence, 0);
   }
+  // While a backlog is worked off, the harm is that of the fault that left it. All are flat out, and unevenly so.
+  const bool catches_up = now.before.harmed && symptom.throughput >= kGross && symptom.is_slower();
+  if (catches_up && !track.accused &&
+      (sum.culprit.kind == Trouble::skew ||
+       (sum.culprit.kind == Trouble::slow_worker && sum.slowness < log_of(kGross))))
+    evidence = std::min<Ratio>(evidence, 0);
   // In a new phase, runs that nothing counts may differ by design. Unless a vital sign says why, that has to last.
   if (symptom.unsettled && !track.accused && sum.cause_part < kAllowance && sum.evidence.measure != "ns_per_record")
     evidence = std::min(evidence, kOne / kRateSteps);
@@ -180,12 +195,10 @@ Ratio cost_of(const Finding& suspect, const Symptom& symptom) {
   if (suspect.culprit.kind == Trouble::unexplained) return std::min(suspect.fresh, symptom.sure_harm);
   if (!symptom.harm) return std::min(kOne, standing + times(fresh, kStandingCredit));
   // A machine that stands out, or work that is clearly dearer, is a second measurement beside the harm.
-  const std::string& measure = suspect.evidence.measure;
-  const bool dearer =
-      measure.starts_with("ns_") && suspect.slowness >= log_of(measure == "ns_per_record" ? kMarked : kGross);
-  const Ratio harm = dearer && measure == "ns_per_record"     ? symptom.strain
-                     : dearer || suspect.culprit.is_accused() ? *symptom.harm
-                                                              : symptom.sure_harm;
+  const bool dearer = is_clearly_dearer(suspect);
+  const Ratio harm = dearer && suspect.evidence.measure == "ns_per_record" ? symptom.strain
+                     : dearer || suspect.culprit.is_accused()              ? *symptom.harm
+                                                                           : symptom.sure_harm;
   const Ratio own = suspect.fresh + suspect.off_path;
   const Ratio borne_out = std::min(scale(harm, own, std::max(own, suspect.rival)),
                                    times(own, suspect.own_part() < kAlike ? kGross : kMostCredit));

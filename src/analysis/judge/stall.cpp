@@ -15,8 +15,9 @@ class Stall {
       if (now.members[id].life != Life::unborn && !now.members[id].bystander) workers_.push_back(id);
       has_working_ |= now.members[id].is_live() && now.members[id].silent_slices == 0;
       has_ended_ |= now.members[id].life == Life::ended;
-      has_swamped_ |= now.members[id].is_live() &&
-                      now.members[id].busy >= std::max(kFlatOut, times(now.members[id].usual_busy, kMarked));
+      if (now.members[id].is_live() &&
+          now.members[id].busy >= std::max(kFlatOut, times(now.members[id].usual_busy, kMarked)))
+        swamped_.push_back(id);
       // Timers may cut a wait into short ones.
       const Nanos blocked = std::max(blocker(id) ? waiting(id) : 0, seen_.workers[id].total(&WorkerSummary::blocked));
       if (last(id).activity == Doing::wait_on && blocked >= kPatience &&
@@ -193,7 +194,8 @@ class Stall {
     const std::vector<std::uint32_t>&senders = now_.members[lost->from].groups,
           &receivers = now_.members[lost->to].groups;
     const bool same_team = std::ranges::find_first_of(senders, receivers) != senders.end();
-    return same_team || lost->passed_over || lost->awaited ? std::vector<Finding>() : std::vector{first};
+    return same_team || lost->passed_over || lost->awaited || lost->cut_off ? std::vector<Finding>()
+                                                                            : std::vector{first};
   }
 
   // Every member is in a collective, and none ends. The fewest that are in another than the rest are the odd ones.
@@ -269,13 +271,19 @@ class Stall {
     return flight >= kPatience / 2 && still < times(flight, kOverdue);
   }
 
-  // Whether all that is lacked was sent from this message's host to others.
-  bool leaves_one_host(const Undelivered& message) const {
-    const int host = now_.members.at(message.from).host;
-    return host != kNobody && std::ranges::all_of(now_.arrears.messages, [&](const Undelivered& other) {
-             return other.age < kPatience ||
-                    (now_.members[other.from].host == host && now_.members[other.to].host != host);
-           });
+  // Whether all that is lacked was to leave this message's host; or to enter or leave that of one of its ends.
+  bool crosses_one_border(const Undelivered& message) const {
+    return std::ranges::any_of(std::array{message.from, message.to}, [&](WorkerId end) {
+      const int host = now_.members.at(end).host;
+      bool leaves = false;
+      for (const Undelivered& other : now_.arrears.messages) {
+        if (other.age < kPatience) continue;
+        const bool from = now_.members[other.from].host == host;
+        if (from == (now_.members[other.to].host == host)) return false;
+        leaves |= from;
+      }
+      return host != kNobody && leaves;
+    });
   }
 
   // It has waited far longer than it usually does, though all that it may be waiting for was sent.
@@ -296,7 +304,7 @@ class Stall {
       return other.from == message.from && other.to != message.to && other.age >= kPatience;
     };
     const bool singled_out = (message.alone && std::ranges::none_of(now_.arrears.messages, held_too)) ||
-                             leaves_one_host(message) || is_cut_off(message.from);
+                             crosses_one_border(message) || is_cut_off(message.from);
     const bool has_time =
         waiting(message.to) >= now_.overdue() || (message.passed_over && occupied(message.to) < kFlatOut);
     // A link that has not been seen to deliver gets twice as long.
@@ -319,6 +327,11 @@ class Stall {
       if (has_no_time || now_.members.at(m.to).bystander || is_elsewhere(m.to)) continue;
       const bool its_turn = m.next_in_line || m.in_mid_channel || m.awaited || m.cut_off || (m.passed_over && m.alone);
       if (m.age < time_to_arrive(m) || may_resume() || (in_line && (!its_turn || m.overtaken))) break;
+      // Messages also lie unread while their receivers wait for a worker that is behind.
+      const auto holds_back = [&](WorkerId id) {
+        return id != m.to && now_.members[id].crew == now_.members[m.to].crew;
+      };
+      if (!m.awaited && !m.cut_off && !m.piles_up && std::ranges::any_of(swamped_, holds_back)) continue;
       return halted(m.to) || (in_line && starves(m)) ? &m : nullptr;
     }
     return nullptr;
@@ -412,7 +425,7 @@ class Stall {
                              worker.total(&WorkerSummary::sent) * kOne < times(member.usual_sent, kCollapsed);
       const bool free = occupied(id) < kFlatOut;
       const Nanos quiet = std::max(is_quiet(id) ? member.heard.since() : 0,
-                                   is_overdue(member.input) && !has_swamped_ ? member.input.since() : 0);
+                                   is_overdue(member.input) && swamped_.empty() ? member.input.since() : 0);
       if (free && (collapsed || quiet > 0))
         found.push_back(root_of_waits(Trouble::starved, static_cast<int>(id), kNobody, std::max(quiet, kPatience)));
     }
@@ -432,8 +445,10 @@ class Stall {
     if (!found.empty()) found[0].evidence.value = std::max(found[0].evidence.value, so_far / kMillisecond);
     if (holds_outputs && (sources == 1 || alone || 2 * found.size() <= sources))
       return alone ? std::vector{found[0]} : found;
-    const bool idle =
-        now_.span == 1 && busy + blocked < times(usual_busy, kCollapsed) && flow < times(usual_flow, kAlike);
+    // Timers keep workers busy without input, and what is not counted as records keeps messages flowing.
+    const bool dry = now_.before.kept_up && swamped_.empty() && flow < times(usual_flow, kCollapsed);
+    const bool idle = now_.span == 1 && busy + blocked < times(usual_busy, dry ? kAlike : kCollapsed) &&
+                      flow < times(usual_flow, kAlike);
     // Workers that wait for answers have nothing to send if one is lost, and may never have waited for input.
     if (!has_pure_sources && (undelivered(false) || never_kept_up(now_))) return {};
     if (!idle && !(holds_outputs && found.size() == sources)) return {};
@@ -445,7 +460,7 @@ class Stall {
   const Observation& seen_;
   const Symptom& symptom_;
   bool has_working_ = false, has_ended_ = false;
-  bool has_swamped_ = false;             // a worker newly has no time to spare, so sources may be held back
+  std::vector<WorkerId> swamped_;        // they newly have no time to spare, so others may be held back
   std::set<WorkerId> short_of_outputs_;  // crews
   std::vector<WorkerId> workers_;        // that have begun, bystanders aside
   std::map<WorkerId, Nanos> awaited_;    // for how long each has blocked another

@@ -30,7 +30,7 @@ std::int64_t recent_mean(const Case& now, Nanos horizon, std::vector<std::int64_
   const std::int64_t wanted = horizon / kSliceLength;
   if (std::ssize(slices) > wanted) slices.erase(slices.begin(), slices.end() - wanted);
   const std::int64_t size = std::ssize(slices);
-  if ((size < std::min(wanted, kRateSteps * now.step / kSliceLength) - kSlicesPerWindow * now.span &&
+  if ((size < std::clamp(kRateSteps * now.step / kSliceLength, 2 * wanted / 3, wanted) - kSlicesPerWindow * now.span &&
        !now.before.harmed && now.before.job.slow_for == 0) ||
       size == 0)
     return -1;
@@ -306,8 +306,12 @@ void learn_symptom(const Case& now, const Symptom& symptom, bool harmed, Past& n
   const bool suspicious = symptom.is_slower() || symptom.in_doubt ||
                           std::ranges::any_of(next.tracks, [](const Track& t) { return !is_standing(t.finding()); });
   job.slow_for = suspicious && !harmed ? job.slow_for + 1 : 0;
-  // The first windows of a job cannot show how long its steps are.
-  if (!harmed && now.span > job.span && next.age <= 2 * kRateSteps * now.span) {
+  // The first windows of a job cannot show how long its steps are. Later, a suspect may have made them longer.
+  const bool lengthened = std::ranges::any_of(next.tracks, [](const Track& track) {
+    const Finding& finding = track.finding();
+    return !is_standing(finding) && finding.slowness >= log_of(kMarked) && finding.cause != Cause::more_work;
+  });
+  if (!harmed && !lengthened && now.span > job.span && next.age <= 2 * kRateSteps * now.span) {
     job.series.clear();
     job.span = now.span;
   }

@@ -56,7 +56,7 @@ bool credit_diversion(const Stage& stage, const Finding& skew, std::vector<Findi
   };
   const auto link = std::ranges::find_if(links, [&](const Finding& late) {
     const auto [from, to] = late.witness;
-    return late.evidence.value * kMicrosecond >= kScheduling && !late.fitful &&
+    return late.evidence.value * kMicrosecond >= (late.fitful ? kLongPause : kScheduling) &&
            is_standing(late) == is_standing(skew) && from != skew.witness.first && to != skew.witness.first &&
            (is_spared(from) || is_spared(to));
   });
@@ -99,7 +99,9 @@ void set_side_by_side(const Case& now, std::vector<Finding>& suspects) {
     if (!is_mild(suspect)) continue;
     int others = 0;
     for (const Finding& other : suspects) {
-      if (!is_mild(other) || now.share_a_machine(place_of(other), place_of(suspect))) continue;
+      // Loads differ for a while as a slowness spreads, so they are no crowd for it to be lost in.
+      const bool follows = other.culprit.kind == Trouble::skew && suspect.culprit.kind != Trouble::skew;
+      if (!is_mild(other) || follows || now.share_a_machine(place_of(other), place_of(suspect))) continue;
       suspect.next_in_line += other.excess;
       ++others;
     }
@@ -228,7 +230,9 @@ bool input_came(const Case& now) {
     sent += times(member.usual_records > 0 ? records_read(worker) : worker.total(&WorkerSummary::sent), kOne * kOne);
     usual += member.usual_records > 0 ? member.usual_records : member.usual_sent;
   }
-  return usual > 0 && sent >= usual;
+  // Workers that have other stages too send without input.
+  const bool has_outputs = std::ranges::any_of(now.members, [](const Member& m) { return m.outputs.known; });
+  return usual > 0 && sent >= usual && (!has_outputs || now.seen.total(&WorkerSummary::outputs) > 0);
 }
 
 // A root replaces the accused, unless it is only the latest sign of one of them.

@@ -154,12 +154,13 @@ Nanos step_of(std::span<const Member> members, Nanos on_path) {
     work += work_of(member);
     if (member.outputs.is_regular()) cycle = std::min(cycle, member.outputs.usual() + kSliceLength);
   }
-  const Nanos longest = kSeldom * std::max(on_path, cycle == kMaxAmount ? kSliceLength : cycle);
+  const Nanos round = std::max(on_path, cycle == kMaxAmount ? kSliceLength : cycle);
   std::vector<Nanos> steps;
   for (const Member* member : present) {
     // Without outputs, the path may be that of any chatty pair.
-    const bool needless = cycle != kMaxAmount || kSeldom * work_of(*member) * std::ssize(present) < work;
-    if (own_step(*member) <= longest || !needless) steps.push_back(own_step(*member));
+    const bool idles = kSeldom * work_of(*member) * std::ssize(present) < work;
+    const bool seldom = own_step(*member) > (idles ? std::max(kWindowLength, 2 * round) : kSeldom * round);
+    if (!seldom || (!idles && cycle == kMaxAmount)) steps.push_back(own_step(*member));
   }
   return steps.empty() ? on_path : median(std::move(steps));
 }

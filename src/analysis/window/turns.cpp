@@ -1,6 +1,7 @@
 #include "analysis/window/turns.hpp"
 
 #include <span>
+#include <utility>
 
 namespace holdup::analysis {
 namespace {
@@ -31,6 +32,7 @@ std::optional<Turn> sequel_of(std::span<const Turn> turns, std::span<const Turn>
 
 void Turns::add(const segment::Event& event) {
   const bool message = segment::is_message(event.kind);
+  unblocked |= std::exchange(blocked, event.kind == segment::Kind::wait_on) && event.kind == segment::Kind::recv;
   if (message || event.kind == segment::Kind::wait_group)
     turns.push_back({static_cast<std::uint32_t>(event.kind), message ? event.label : 0, event.peer});
 }
@@ -43,6 +45,7 @@ void Turns::keep_last(std::size_t most) {
 
 void Turns::append(const Turns& later) {
   if (!later.whole) turns.clear();
+  unblocked |= later.unblocked;
   turns.insert(turns.end(), later.turns.begin(), later.turns.end());
   keep_last(kTurnsKept);
 }

@@ -25,12 +25,14 @@ struct Turns {
   WorkerId worker = 0;
   bool whole = true;  // the slice has no earlier ones
   Records<Turn> turns;
+  bool blocked = false;    // its last event began a wait on a worker
+  bool unblocked = false;  // a message has ended such a wait
 
   void add(const segment::Event& event);
   void keep_last(std::size_t most);
   // Appends those of the next slice.
   void append(const Turns& later);
-  MSGPACK_DEFINE(worker, whole, turns)
+  MSGPACK_DEFINE(worker, whole, turns, unblocked)
 };
 
 // Its next receive or entry, or with `or_send` its next turn of any kind. Nothing if its past does not tell.

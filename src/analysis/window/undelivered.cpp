@@ -18,24 +18,32 @@ bool is_idle(const Observation& seen, const WorkerFacts& worker) {
   return worker.last().activity == segment::Activity::wait && seen.waiting_for(worker) >= kLongWait;
 }
 
-void keep_likeliest(std::vector<Undelivered>& messages) {
-  // Messages also pile up before a worker that waits for credit, as those behind a dead link soon do.
-  Nanos first_lost = 0, first_awaited = 0;
-  std::map<WorkerId, Nanos> first_lost_from;
+// No one sign tells the lost message, so each adds to its odds. journal/bugs/23-which-message-was-lost.md says how the
+// weights were found.
+void keep_likeliest(const Observation& seen, std::vector<Undelivered>& messages) {
+  const auto wait_of = [&](const Undelivered& m) { return seen.waiting_for(seen.workers.at(m.to)); };
+  Nanos oldest_due = 0, longest_wait = 0;
   for (const Undelivered& m : messages) {
-    if (!m.next_in_line || !m.passed_over || m.overtaken || m.unwanted) continue;
-    first_lost = std::max(first_lost, m.age);
-    if (m.awaited) first_awaited = std::max(first_awaited, m.age);
-    first_lost_from[m.from] = std::max(first_lost_from[m.from], m.age);
+    if (m.age < kLongWait) continue;
+    longest_wait = std::max(longest_wait, wait_of(m));
+    if ((m.next_in_line || m.awaited || m.cut_off) && !m.overtaken && !m.unwanted)
+      oldest_due = std::max(oldest_due, m.age);
   }
   const auto rank = [&](const Undelivered& m) {
-    const auto own = first_lost_from.find(m.to);
-    const bool follows = m.age < std::max(first_awaited, first_lost - (m.piles_up ? 0 : kLongWait)) ||
-                         (own != first_lost_from.end() && m.age < own->second - kSliceLength);
-    const int wanted = follows ? 0 : m.cut_off ? 2 : m.awaited ? 1 : 0;
-    const int signs = (m.next_in_line ? 1 : 0) + (m.passed_over || m.in_mid_channel ? 1 : 0);
-    return std::tuple(m.age < kLongWait, m.overtaken, m.unwanted, -wanted, wanted == 2 ? 0 : -signs, -m.age, m.from,
-                      m.to, m.ch);
+    const std::string& host = seen.workers.at(m.from).names.host;
+    int odds = 0;
+    for (const auto& [shows, weight] :
+         {std::pair(m.passed_over, 7),
+          {m.next_in_line, 5},
+          {m.awaited, 5},
+          {m.age >= oldest_due, 4},
+          {wait_of(m) == longest_wait, 3},
+          {m.unwanted, -4},
+          // Messages also pile up before a worker that waits for credit, as those behind a dead link soon do.
+          {m.piles_up, -4},
+          {!host.empty() && host == seen.workers[m.to].names.host, -3}})
+      odds += shows ? weight : 0;
+    return std::tuple(m.age < kLongWait, m.overtaken, -odds, -m.age, m.from, m.to, m.ch);
   };
   keep_first(messages, kMaxUndelivered, [&](const Undelivered& a, const Undelivered& b) { return rank(a) < rank(b); });
 }
@@ -192,13 +200,15 @@ Arrears close_audit(const Observation& seen, const std::vector<Question>& questi
   Arrears arrears;
   std::map<WorkerId, std::optional<Turn>> next;
   for (const auto& [id, past] : pasts) {
+    // A wait of a kind that no message has ever ended is no part of its round.
+    if (is_blocked(seen.workers[id]) && !past.unblocked) continue;
     const std::optional<Turn>& turn = next[id] = next_turn(past.turns, is_blocked(seen.workers[id]));
     if (turn && turn->is(segment::Kind::wait_group) && is_idle(seen, seen.workers[id]) &&
         arrears.truants.size() < kMaxDue)
       arrears.truants.push_back(id);
   }
   for (const auto& [to, inbox] : inboxes) read_inbox(seen, to, inbox, next[to], arrears);
-  keep_likeliest(arrears.messages);
+  keep_likeliest(seen, arrears.messages);
   return arrears;
 }
 
@@ -232,7 +242,7 @@ Arrears carry_arrears(const Observation& seen, const Arrears& before) {
       *found = old;
     }
   }
-  keep_likeliest(arrears.messages);
+  keep_likeliest(seen, arrears.messages);
 
   // Only the turns of workers that others have waited on longest are kept.
   std::vector<std::pair<Nanos, WorkerId>> waits;
