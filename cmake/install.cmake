@@ -29,6 +29,7 @@ install(TARGETS holdup)
 install(FILES deploy/holdup.service DESTINATION lib/systemd/system)
 install(FILES deploy/peer.toml deploy/prometheus/rules.yml DESTINATION ${shared_files})
 install(DIRECTORY docs/ TYPE DOC)
+install(FILES CHANGELOG.md TYPE DOC)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_CONTACT "holdup")

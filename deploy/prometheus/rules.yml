@@ -20,7 +20,8 @@ groups:
             {{- with label "host" . }} on {{ . }}{{ end }}{{ end }}
             {{- else }}{{ if printf "holdup_silent{job=%q,job_name=%q} == 1" $labels.job $labels.job_name | query -}}
             : no worker is sending events{{ end }}{{ end }}
-          description: "It has been slower or stopped for {{ $value | humanizeDuration }}. Run holdup why."
+          description: >-
+            It has been slower or stopped for {{ $value | humanizeDuration }}. Run holdup why, with its name as --job.
 
       - alert: HoldupMissingWorkers
         expr: max by (job, job_name) (holdup_missing_workers) > 0

@@ -22,21 +22,21 @@ tests:
           - exp_labels: {severity: critical, job_name: fraud}
             exp_annotations:
               summary: "fraud is held up: slow_worker, worker 37 on rack4-12"
-              description: It has been slower or stopped for 1m 5s. Run holdup why.
+              description: It has been slower or stopped for 1m 5s. Run holdup why, with its name as --job.
       - eval_time: 105s
         alertname: HoldupPersistentCulprit
         exp_alerts:
           - exp_labels: {severity: critical, job_name: fraud}
             exp_annotations:
               summary: "fraud is held up: starved, the input"
-              description: It has been slower or stopped for 1m 50s. Run holdup why.
+              description: It has been slower or stopped for 1m 50s. Run holdup why, with its name as --job.
       - eval_time: 150s  # no peer answers
         alertname: HoldupPersistentCulprit
         exp_alerts:
           - exp_labels: {severity: critical, job_name: fraud}
             exp_annotations:
               summary: fraud is held up
-              description: It has been slower or stopped for 1m 50s. Run holdup why.
+              description: It has been slower or stopped for 1m 50s. Run holdup why, with its name as --job.
       - {eval_time: 195s, alertname: HoldupPersistentCulprit}
 
   - name: a dead peer's last word does not page again when a scrape is missed
@@ -61,7 +61,7 @@ tests:
           - exp_labels: {severity: critical, job_name: a "b"}
             exp_annotations:
               summary: 'a "b" is held up: no worker is sending events'
-              description: It has been slower or stopped for 1m 0s. Run holdup why.
+              description: It has been slower or stopped for 1m 0s. Run holdup why, with its name as --job.
 
   - name: a standing finding never alerts
     interval: 1m

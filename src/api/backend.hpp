@@ -1,6 +1,7 @@
 #pragma once
 
 #include "analysis/engine.hpp"
+#include "api/holes.hpp"
 #include "peer/retrieval_types.hpp"
 #include "peer/status.hpp"
 #include "store/report_store.hpp"
@@ -28,6 +29,8 @@ class Backend {
   virtual void note_pin_trouble(const std::string& trouble) = 0;
   // Returns what was done, in words. Throws Error if it was refused.
   virtual std::string administer(peer::Order order, const std::string& peer) = 0;
+
+  Holes holes;
 };
 
 }  // namespace holdup::api

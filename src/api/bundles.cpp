@@ -32,7 +32,12 @@ class HeldSlices {
       backend_.hold(id_, slice, end_);
     }
     const store::Published report = first_from(backend_, job_, window_of(slice));
-    return report.window == window_of(slice) ? backend_.load(report, slice, purpose_) : std::vector<Blob>{};
+    try {
+      return report.window == window_of(slice) ? backend_.load(report, slice, purpose_) : std::vector<Blob>{};
+    } catch (const Error&) {
+      backend_.holes.note(report.window);
+      throw;
+    }
   }
   void release() { backend_.hold(id_, 0, 0); }
 
@@ -104,22 +109,23 @@ void export_bundle(Backend& backend, const std::string& job, Windows range, trac
   write_from(backend, job, range, Keep::whole_horizon, peer::Purpose::user, from, std::move(sink));
 }
 
-// Raw events age out oldest first, but for those that are held. So it is enough to try the two ends of the horizon, and
-// the windows that the peers evicted last.
+// Raw events age out oldest first, but for those that are held. So it is enough to try the two ends of the horizon, the
+// windows that the peers evicted last, and the known holes.
 bool can_export(Backend& backend, const std::string& job, Windows range, SliceId slice) {
   try {
     const store::Published first = first_from(backend, job, std::max(range.from, window_of(slice)));
     if (slice == 0) report_before(backend, first);
     const SliceId horizon = std::max(horizon_of(backend, first, range.to), slice);
     const WindowId oldest = window_of(horizon);
-    const auto coverage = [&](WindowId window, SliceId from) {
-      return backend.coverage(first_from(backend, job, window), from);
-    };
-    const peer::Coverage of_oldest = coverage(oldest, horizon);
-    std::set<WindowId> others = of_oldest.evicted_through;
-    others.insert(first.window);
+    const peer::Coverage of_oldest = backend.coverage(first_from(backend, job, oldest), horizon);
+    std::set<WindowId> others{first.window};
+    // An empty beginning is whole, however much has been evicted since.
+    for (const WindowId window : of_oldest.evicted_through) others.insert(std::min(window, range.to));
+    for (const WindowId window : backend.holes.windows()) others.insert(window);
     return of_oldest.whole && std::ranges::all_of(others, [&](WindowId window) {
-             return window <= oldest || window > range.to || coverage(window, 0).whole;
+             if (window <= oldest || window > range.to) return true;
+             const store::Published report = first_from(backend, job, window);
+             return report.window > range.to || backend.coverage(report, 0).whole;
            });
   } catch (const Error&) {
     return false;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "api/reader_turn.hpp"
 #include "base/parse.hpp"
 
 namespace holdup::api {
@@ -56,8 +57,7 @@ bool accepts_gzip(const Request& request) {
 }  // namespace
 
 Response compressed(const Request& request, Response response) {
-  const bool is_worth_it =
-      response.stream ? response.type == "application/x-ndjson" : response.body.size() >= kLeastBytes;
+  const bool is_worth_it = response.stream ? response.type.ends_with("json") : response.body.size() >= kLeastBytes;
   if (!is_worth_it || !accepts_gzip(request)) return response;
   response.headers.insert({{"Content-Encoding", "gzip"}, {"Vary", "Accept-Encoding"}});
   if (!response.stream) {
@@ -69,6 +69,7 @@ Response compressed(const Request& request, Response response) {
     if (!gzip) return std::nullopt;
     const std::optional<Blob> part = plain();
     if (!part) return Blob(std::exchange(gzip, nullptr)->add("", true));
+    const auto turn = reader_turn();
     // The plain part stays too, as it is what counts against the readers' memory.
     const auto both = std::make_shared<std::pair<Blob, std::string>>(*part, gzip->add(part->view(), false));
     return Blob(both, both->second);

@@ -33,7 +33,8 @@ void IncidentLog::add(const Summary& summary) {
           .share = summary.share,
           .events = static_cast<float>(summary.events),
           .kind = kind == kVerdictKinds.end() ? kUnknown : static_cast<std::uint8_t>(kind - kVerdictKinds.begin()),
-          .complete = summary.complete});
+          .complete = summary.complete,
+          .goes_on = summary.generation == latest_.generation});
   if (is_finding(summary.kind)) {
     row.incident = add_finding(summary);
     row.weight = weight_of(summary);
@@ -124,6 +125,16 @@ std::vector<Incident> IncidentLog::incidents(Windows range, std::size_t limit) c
     if (one->incident.windows.overlaps(range)) found.push_back(one->incident);
   }
   return found;
+}
+
+std::optional<Windows> IncidentLog::first_unreported(Windows range) const {
+  auto row = std::ranges::upper_bound(rows_, range.from, {}, &Row::window);
+  for (row += row == rows_.begin() && !rows_.empty() ? 1 : 0; row != rows_.end(); ++row) {
+    const Windows between{std::prev(row)->window + 1, row->window - 1};
+    if (between.from > range.to) break;
+    if (row->goes_on && between.from <= between.to) return between;
+  }
+  return std::nullopt;
 }
 
 std::optional<Incident> IncidentLog::first_incident_from(WindowId onset) const {

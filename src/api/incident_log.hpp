@@ -49,6 +49,8 @@ class IncidentLog {
   const HarmClock& harm() const { return harm_; }
   // The newest `limit` incidents that overlap `range`, newest first.
   std::vector<Incident> incidents(Windows range, std::size_t limit) const;
+  // The first windows without reports within a generation that overlap `range`: the cluster was down for them.
+  std::optional<Windows> first_unreported(Windows range) const;
   std::optional<Incident> first_incident_from(WindowId onset) const;
 
   // The bodies of the routes `timeline` and `incidents`. No incident is ongoing unless the job `is_live`.
@@ -68,6 +70,7 @@ class IncidentLog {
     float share = 0, weight = 0, events = 0;
     std::uint8_t kind = 0;  // in kVerdictKinds
     bool complete = false, harmed = false;
+    bool goes_on = false;  // in the generation of the row before
   };
   using Rows = std::deque<Row>;
 

@@ -1,5 +1,7 @@
 #include "api/reader_memory.hpp"
 
+#include "api/reader_turn.hpp"
+
 namespace holdup::api {
 namespace {
 
@@ -48,6 +50,7 @@ Blob ReaderMemory::text_of(store::ReportStore& reports, store::Published report,
   }
   const auto held = std::make_shared<std::pair<std::shared_ptr<void>, std::string>>(std::move(*room), "");
   std::string& text = held->second;
+  const auto turn = reader_turn();
   text.reserve(bytes);
   text.append(before).append(report.report()).append(after);
   return {held, text};

@@ -178,6 +178,10 @@ Response get_timeline(const Call& call) {
   return from_history(call, [&](const IncidentLog& history) {
     Json timeline = history.timeline_json(range, buckets);
     if (const auto lacking = lacking_in(history, call.job, range, aged_out)) timeline["aged_out"] = *lacking;
+    if (const std::optional<Windows> missed = history.first_unreported(range)) {
+      timeline["unreported"] =
+          fmt::format("job '{}' has no reports {}, when the cluster was down", call.job, describe(*missed));
+    }
     return json_response(timeline);
   });
 }

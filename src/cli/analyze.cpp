@@ -44,14 +44,15 @@ class Account {
     if (reports_ == 0) return "It holds no windows.\n";
     constexpr std::size_t kMaxIncidents = 100;
     const Json report = Json::parse(page_.most_telling());
-    const Json incidents =
-        page_.history().incidents_json(report.at("job"), {0, api::kLastWindow}, kMaxIncidents, false)["incidents"];
+    const Json listed = page_.history().incidents_json(report.at("job"), {0, api::kLastWindow}, kMaxIncidents, false);
+    const Json& incidents = listed.at("incidents");
     const std::string totals =
         fmt::format("{} reports {}: {} with a finding, {} partial.", reports_,
                     api::describe({first_, page_.history().latest().window}), findings_, partial_);
     return '\n' + render_verdict(terminal_, report, "the most telling window") + render_evidence(terminal_, report) +
            (explains_ ? render_explanation(terminal_, report) : "") + '\n' + terminal_.paragraph(Style::plain, totals) +
-           (incidents.empty() ? "" : render_incidents(terminal_, incidents));
+           (incidents.empty() ? "" : render_incidents(terminal_, incidents)) +
+           (listed.at("more") ? "These are only the latest incidents; the lines above have the earlier ones.\n" : "");
   }
 
  private:

@@ -62,6 +62,11 @@ inline Nanos cluster_time(const Json& body) { return body.at("time_ms").get<Nano
 // not the last that there is. If so, it says that on standard error.
 bool tell_if_cut_off(const Json& jobs, const Json& job, api::Windows range);
 
+// In words, which reports of its range a body of /timeline does not cover; or empty.
+inline std::string lacking_in(const Json& timeline) {
+  return timeline.value("aged_out", timeline.value("unreported", ""));
+}
+
 // Declares --job, which may be left out when only one job could be meant.
 void add_job_option(CLI::App& app, std::string& job);
 

@@ -20,7 +20,8 @@ struct Options {
 
 // What the absence of incidents in a range is worth.
 std::string coverage(const Json& job, const Json& timeline) {
-  if (timeline.at("buckets").empty()) return fmt::format("Job '{}' was not running then.", job.value("job", ""));
+  if (timeline.at("buckets").empty())
+    return fmt::format("Job '{}' was not running then, or the cluster was down.", job.value("job", ""));
   const Json& totals = timeline.at("buckets").front();
   return fmt::format("Job '{}' had no incident in its {} reports from {} to {}; {} of them were partial.",
                      job.value("job", ""), totals.value("reports", 0), api::utc(totals.at("from")),
@@ -51,7 +52,7 @@ int run(const Options& options) {
   };
   const bool is_cut_off = jobs.empty() ? is_unheard(Json::object()) : std::ranges::any_of(jobs, is_unheard);
   int code = is_cut_off && options.range.given() ? kExitError : 0;
-  const auto tell_of_aged_out = [&](const std::string& what) {
+  const auto tell_of_lack = [&](const std::string& what) {
     std::cerr << "holdup: " << printable(what) << '\n';
     if (!options.range.from.empty()) code = kExitError;
   };
@@ -69,7 +70,7 @@ int run(const Options& options) {
     if (!lacking.empty() && !options.job.empty()) throw Error(printable(lacking));
     if (!lacking.empty()) {
       notes += terminal.paragraph(Style::dim, lacking);
-      if (const std::string lost = aged_out_of(cluster, job, range); !lost.empty()) tell_of_aged_out(lost);
+      if (const std::string lost = aged_out_of(cluster, job, range); !lost.empty()) tell_of_lack(lost);
     }
     if (!lacking.empty() || job.at("last").is_null()) continue;
     Json found = cluster.get_json(
@@ -79,8 +80,8 @@ int run(const Options& options) {
     if (found.at("more"))
       std::cerr << printable(fmt::format("holdup: job '{}' has earlier incidents: see --limit and --to", name)) << '\n';
     const Json timeline = cluster.get_json(api::job_path(name, "timeline") + range_query(range) + "&buckets=1");
-    if (timeline.contains("aged_out")) tell_of_aged_out(timeline.at("aged_out"));
-    const bool is_forgotten = timeline.contains("aged_out") && timeline.at("buckets").empty();
+    if (!lacking_in(timeline).empty()) tell_of_lack(lacking_in(timeline));
+    const bool is_forgotten = !lacking_in(timeline).empty() && timeline.at("buckets").empty();
     if (found.at("incidents").empty() && !is_forgotten)
       notes += terminal.paragraph(Style::plain, coverage(job, timeline));
   }

@@ -106,6 +106,7 @@ int print_published(const Options& options, Cluster& cluster) {
     const WindowId printed = printer.printed();
     try {
       cluster.with_peer([&](const api::Client& peer) { printer.read_from(peer); });
+      if (printer.printed() == 0) throw Error(printable(api::no_reports_then(job.at("job"), held)));
       return code;
     } catch (const api::Unreachable&) {
       if (printer.skip_aged_beginning()) {

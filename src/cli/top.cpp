@@ -7,6 +7,7 @@
 #include <array>
 #include <csignal>
 
+#include "api/harm.hpp"
 #include "api/summary.hpp"
 #include "base/descriptor.hpp"
 #include "base/parse.hpp"
@@ -107,18 +108,20 @@ std::string recent_past(const Terminal& terminal, Cluster& cluster, const Json& 
 }
 
 // What is wrong with a job, in a word or two; empty if nothing is.
-std::string trouble_of(const Json& job) {
+std::string trouble_of(const Json& job, Nanos now) {
+  if (job.value("silent", false) && window_at(now) - job.at("last").get<WindowId>() < api::HarmClock::kDownWindows)
+    return "silent";
   if (!job.at("running") || job.value("starting", false) || job.at("last").is_null()) return "";
   if (!is_current(job)) return "overdue";
   if (const std::string kind = job.value("kind", "none"); api::is_finding(kind)) return spaced(kind);
   return job.value("complete", true) ? "" : "partial";
 }
 
-std::string others_in_trouble(const Terminal& terminal, const Json& jobs, std::ptrdiff_t shown) {
+std::string others_in_trouble(const Terminal& terminal, const Json& jobs, std::ptrdiff_t shown, Nanos now) {
   std::vector<std::string> others;
   for (const Json& job : jobs) {
-    if (&job != &jobs[shown] && !trouble_of(job).empty())
-      others.push_back(fmt::format("{} ({})", text(job, "job"), trouble_of(job)));
+    if (&job != &jobs[shown] && !trouble_of(job, now).empty())
+      others.push_back(fmt::format("{} ({})", text(job, "job"), trouble_of(job, now)));
   }
   return others.empty() ? "" : terminal.paragraph(Style::warning, "Other jobs in trouble: " + api::some_of(others));
 }
@@ -151,13 +154,13 @@ class View {
       const Json jobs = cluster_.jobs();
       const Json status = cluster_.status();
       const Json& list = jobs.at("jobs");
-      const std::ptrdiff_t index = choose(list, step);
+      const std::ptrdiff_t index = choose(list, step, cluster_time(jobs));
       std::string text =
           terminal.paint(Style::dim,
                          fmt::format("holdup top   job {} of {}   {} peers   n: next job   p: previous   q: quit",
                                      index + 1, list.size(), status.at("peers").size())) +
           '\n';
-      std::string notices = others_in_trouble(terminal, list, index);
+      std::string notices = others_in_trouble(terminal, list, index, cluster_time(jobs));
       for (const Json& problem : status.at("problems"))
         notices += terminal.paragraph(Style::warning, "Degraded: " + problem.get<std::string>());
       if (list.empty())
@@ -170,12 +173,12 @@ class View {
 
  private:
   // The index of the job to show, or -1. It is first the one in trouble, if there is one, and then stays put.
-  std::ptrdiff_t choose(const Json& jobs, int step) {
+  std::ptrdiff_t choose(const Json& jobs, int step, Nanos now) {
     if (jobs.empty()) return -1;
     const auto rank = [&](const Json& job) {
       return std::tuple(job.at("job") == job_,
                         job.at("fresh") && api::is_finding(job.value("kind", "none")) && !job.value("standing", false),
-                        !trouble_of(job).empty(), job.value("running", false), job.at("last"));
+                        !trouble_of(job, now).empty(), job.value("running", false), job.at("last"));
     };
     const auto best =
         std::max_element(jobs.begin(), jobs.end(), [&](const Json& a, const Json& b) { return rank(a) < rank(b); });

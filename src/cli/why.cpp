@@ -72,14 +72,16 @@ Answer answer_range(const Options& options, Cluster& cluster, const Json& job, N
   }
   const Json timeline = cluster.get_json(api::job_path(name, "timeline") + range_query(range) + "&buckets=1");
   const Json& buckets = timeline.at("buckets");
-  const std::string aged_out = timeline.value("aged_out", "");
-  if (!aged_out.empty()) {
+  const std::string lacking = lacking_in(timeline);
+  if (!lacking.empty()) {
     warn(options, [&](const Terminal& terminal) {
-      return terminal.paragraph(Style::warning, "Cannot tell for all of that range: " + aged_out + ".") + '\n';
+      return terminal.paragraph(Style::warning, "Cannot tell for all of that range: " + lacking + ".") + '\n';
     });
   }
   if (buckets.empty()) {
-    if (aged_out.empty()) warn(options, [](const Terminal&) { return "Cannot tell: the job was not running then.\n"; });
+    if (lacking.empty())
+      warn(options,
+           [](const Terminal&) { return "Cannot tell: the job was not running then, or the cluster was down.\n"; });
     return Answer::cannot_tell;
   }
   const Json& totals = buckets.front();
@@ -88,7 +90,7 @@ Answer answer_range(const Options& options, Cluster& cluster, const Json& job, N
   // Reports that are overdue could hold anything, whereas a job that has ended has had its say.
   const bool overdue = unreported && job.at("running");
   if (overdue) warn(options, stale);
-  const bool in_part = overdue || !aged_out.empty();
+  const bool in_part = overdue || !lacking.empty();
 
   if (options.json) {
     print(line);
@@ -135,7 +137,7 @@ Command::Action setup(CLI::App& app) {
   0  no culprit, from a complete report
   1  a finding
   2  an error
-  3  cannot tell: events are missing, the next report is overdue, or part of the range has aged out
+  3  cannot tell: events are missing, the next report is overdue, or reports of the range are lacking
 
 Examples:
   holdup why

@@ -98,6 +98,10 @@ class WindowCutter {
 
   bool done() const { return unborn_.empty() && living_.empty(); }
   WindowId next() const { return next_; }
+  // Passes over the windows before `wanted` in which nobody lives.
+  void skip_towards(WindowId wanted) {
+    if (living_.empty()) next_ = std::max(next_, unborn_.empty() ? wanted : std::min(wanted, unborn_.begin()->first));
+  }
   SealedWindow cut() {
     for (; !unborn_.empty() && unborn_.begin()->first == next_; unborn_.erase(unborn_.begin())) {
       living_.push_back(std::make_unique<LifeCutter>(trace_, *unborn_.begin()->second, first_));
@@ -143,6 +147,7 @@ class TraceWindows {
       if (i == 0 || specs[i].generation != specs[i - 1].generation) cutter.emplace(trace_, specs[i].generation, pool_);
       SealedWindow sealed;
       while (cutter->next() <= specs[i].window) {
+        cutter->skip_towards(specs[i].window);
         sealed = cutter->cut();
         const WindowId before = specs[0].window - sealed.spec.window;
         if (i == 0 && before > 0 && before <= analysis::kHorizonWindows) horizon_[sealed.spec.window] = sealed;

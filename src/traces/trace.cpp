@@ -88,7 +88,7 @@ void Trace::add(const Event& event) {
 
 void Trace::close() {
   if (is_export_ ? windows_.empty() : lives_.empty()) throw Error("it has no events");
-  refuse_gaps();
+  is_export_ ? refuse_lives_beyond_windows() : refuse_gaps();
   // Names that follow a worker's last `end` can only be meant for the life that it ended.
   for (const Worker& worker : workers_) {
     if (worker.life != kNoLife && !worker.is_renamed) lives_[worker.life].names = worker.names;
@@ -112,13 +112,10 @@ void Trace::begin_export(std::string previous_report) {
 void Trace::add_window(const analysis::WindowSpec& spec) {
   check_window(spec, windows_.empty() ? nullptr : &windows_.back());
   if (!windows_.empty() && windows_.back().generation != spec.generation) {
-    refuse_gaps();
-    minutes_.clear();
     latest_lives_.clear();
     workers_.assign(workers_.size(), {});
   }
   count_worker(spec.workers - 1);
-  minutes_.try_emplace(window_start(spec.window) / kMinute, Event{window_start(spec.window)});
   windows_.push_back(spec);
 }
 
@@ -151,6 +148,16 @@ void Trace::refuse_gaps() const {
         "correct those times, or split the trace there",
         (after.time - before.time) / kMinute, before.worker, before.time, after.worker, after.time,
         kMaxTraceGap / kMinute));
+  }
+}
+
+// An export has gaps where its job or cluster was down, but no life goes on through one.
+void Trace::refuse_lives_beyond_windows() const {
+  for (const Life& life : lives_) {
+    if (life.events.last() - life.first <= std::ssize(windows_) * kWindowLength + kMaxTraceGap) continue;
+    throw Error(
+        fmt::format("worker {} lives from t={} to t={}, far longer than the export's windows; correct those times",
+                    life.key.worker, life.first, life.events.last()));
   }
 }
 

@@ -96,6 +96,7 @@ class Trace {
   void count_worker(WorkerId worker);
   Life& add_life(segment::Key key, Nanos first);
   void refuse_gaps() const;
+  void refuse_lives_beyond_windows() const;
 
   std::unique_ptr<ScratchFile> scratch_ = std::make_unique<ScratchFile>();
   std::vector<std::string> op_names_{""};

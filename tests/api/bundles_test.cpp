@@ -71,6 +71,22 @@ TEST_F(Export, DoesNotBeginBeforeEventsThatWereEvictedOutOfTurn) {
   EXPECT_GT(std::stoll(served), kStart + 14 + analysis::kHorizonWindows);
 }
 
+TEST_F(Export, DoesNotTakeAnEmptyBeginningForAWholeRange) {
+  ASSERT_TRUE(eventually([&] { return !peer.json(job_path("j", "pins"))["pins"].empty(); }));
+  peer.backend.empty_before = kStart + 17;
+  peer.backend.oldest_events = kStart + 35;
+  EXPECT_TRUE(get(16, 22) == get(20, 22));  // the pin
+}
+
+TEST_F(Export, BeginsAfterAHoleOnceItHasRunIntoIt) {
+  ASSERT_TRUE(eventually([&] { return !peer.json(job_path("j", "pins"))["pins"].empty(); }));
+  peer.backend.is_lost = [](WindowId window) { return window == kStart + 5 || window == kStart + 6; };
+  const auto ignore = [](std::string_view) { return true; };
+  const auto served = [&] { return peer.client().stream(job_path("j", "bundle"), kPatience, ignore); };
+  EXPECT_THROW(served(), Unreachable);
+  EXPECT_GT(std::stoll(served().at("holdup-windows")), kStart + 6 + analysis::kHorizonWindows);
+}
+
 TEST_F(Export, ThroughANewPeerHasAllThatTheClusterHas) {
   peer.backend.oldest_events = kStart + 4;
   peer.backend.change([](peer::Status& status) { status.retained = kSecond; });

@@ -111,6 +111,17 @@ TEST(Readers, FollowersLeaveRoomForListsAndPins) {
   for (std::jthread& follower : followers) follower.request_stop();
 }
 
+TEST(Readers, AreToldOfWindowsThatGotNoReportWhileTheJobRan) {
+  TestPeer peer;
+  peer.publish("j", "...   ...");
+  const auto told = [&](WindowId from, WindowId to) {
+    return peer.json(fmt::format("{}from={}&to={}", job_path("j", "timeline"), kStart + from, kStart + to))
+        .contains("unreported");
+  };
+  EXPECT_TRUE(told(0, 8) && told(0, 3) && told(4, 4) && told(5, 8));
+  EXPECT_FALSE(told(0, 2) || told(6, 8));
+}
+
 TEST(Readers, AreToldOfATimelineThatLostItsBeginningForWantOfMemory) {
   TestPeer peer(0, {.timelines = 16 * kKiB});
   peer.publish("j", "333" + std::string(600, '.'));

@@ -27,11 +27,12 @@ class StoredBackend : public api::Backend {
     return spec;
   }
   std::vector<Blob> load(const store::Published& report, SliceId slice, peer::Purpose /*purpose*/) override {
-    if (report.window < oldest_events) throw Error("aged out");
+    if (report.window < oldest_events || is_lost(report.window)) throw Error("aged out");
     return segments_of(slice);
   }
   peer::Coverage coverage(const store::Published& report, SliceId /*from*/) override {
-    return {report.window >= oldest_events && report.window != evicted, {oldest_events - 1, evicted}};
+    const bool is_kept = report.window >= oldest_events && report.window != evicted && !is_lost(report.window);
+    return {is_kept || report.window < empty_before, {oldest_events - 1, evicted}};
   }
   void hold(std::uint64_t /*id*/, SliceId first, SliceId end) override {
     const std::scoped_lock lock(mutex_);
@@ -62,7 +63,9 @@ class StoredBackend : public api::Backend {
 
   std::atomic<WindowId> oldest_events = 0, given_up = 0;
   std::atomic<std::uint64_t> pins_doubled = 0;
-  std::atomic<WindowId> evicted = 0;  // out of turn, as older ones were held
+  std::atomic<WindowId> evicted = 0;       // out of turn, as older ones were held
+  std::atomic<WindowId> empty_before = 0;  // such windows lack nothing, whatever has been evicted
+  std::function<bool(WindowId)> is_lost = [](WindowId) { return false; };  // with disks, and so known to no peer
   std::function<std::vector<Blob>(SliceId)> segments_of = [](SliceId) { return std::vector<Blob>(); };
 
  private:

@@ -1,9 +1,10 @@
-"""`feed` and `analyze` give one analysis of a worker that ends and comes back."""
+"""Traces and exports in which a worker ends and comes back."""
 
 import json
+import subprocess
 from pathlib import Path
 
-from local_cluster import Cluster, Json
+from local_cluster import BINARY, Cluster, Json
 
 START_NS = 1_800_000_000 * 10**9
 
@@ -31,3 +32,21 @@ def test_the_time_between_two_lives_is_not_unknown(cluster: Cluster, tmp_path: P
     cluster.wait_for_report("j", lambda report: report["window"] == last)
     for field in ("path", "workers"):
         assert [report[field] for report in cluster.reports("j")] == [report[field] for report in analysed]
+
+
+def test_an_export_across_hours_in_which_the_cluster_was_down_is_read_back() -> None:
+    def exported(start_ns: int) -> list[str]:
+        trace = [{"t": start_ns, "ev": "run", "op": "a"}, {"t": start_ns + 300 * 10**6, "ev": "end"}]
+        text = "".join(json.dumps({"worker": 0} | event) + "\n" for event in trace)
+        command = [str(BINARY), "export", "--trace=-", "--format=jsonl", "--out=-"]
+        return subprocess.check_output(command, input=text, text=True).splitlines(keepends=True)
+
+    later_s = 400 * 24 * 3600
+    joined = "".join(exported(START_NS) + exported(START_NS + later_s * 10**9)[1:])
+    lines = subprocess.check_output(
+        [BINARY, "analyze", "-", "--json"], input=joined, text=True, timeout=10
+    ).splitlines()
+    assert [(one["window"] - START_NS // 10**9, one["events"]) for one in map(json.loads, lines)] == [
+        (0, 1),
+        (later_s, 1),
+    ]

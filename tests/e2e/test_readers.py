@@ -7,7 +7,7 @@ import time
 from pathlib import Path
 
 from local_cluster import BINARY, ROOT, Cluster, make_credentials, wait_for
-from scripted_peer import JOB, NOW, ScriptedPeer
+from scripted_peer import JOB, NOW, ScriptedPeer, report
 
 TINY_JOB = ("--job=j", "--virtual", "--workers=2", "--rate=500")
 
@@ -78,7 +78,7 @@ def test_the_last_seconds_of_a_job_whose_reports_come_late_are_its_newest_report
 ) -> None:
     cluster.start("synth", *TINY_JOB, "--delay=4s")
     first = cluster.wait_for_report("j")["window"]
-    newest = cluster.wait_for_report("j", lambda report: report["window"] > first + 1)["window"]
+    newest = cluster.wait_for_report("j", lambda one: one["window"] > first + 1)["window"]
 
     done = cluster.run("reports", "--last=2s", "--json")
     windows = [json.loads(line)["window"] for line in done.stdout.splitlines()]
@@ -92,7 +92,7 @@ def test_a_peer_that_has_lost_the_ledger_vouches_only_for_the_reports_that_it_ha
     alone, *others = cluster.peers
     cluster.run("synth", *TINY_JOB, "--duration=4s").check_returncode()
     wait_for(lambda: [job["running"] for job in alone.get("/api/v1/jobs").json()["jobs"]] == [False], "the job's end")
-    clear = next(report["window"] for report in alone.reports("j") if report["verdict"]["kind"] == "none")
+    clear = next(one["window"] for one in alone.reports("j") if one["verdict"]["kind"] == "none")
     for peer in others:
         peer.kill()
     wait_for(lambda: alone.get("/readyz").status == 503, "the peer to miss the ledger")
@@ -116,3 +116,30 @@ def test_incidents_as_json_tells_of_overdue_reports_and_of_a_job_that_aged_out_i
         gone = {"running": False, "fresh": False, "first": None, "last": None}
         peer.job |= gone | {"aged_out": True, "aged_out_through": NOW - 100}
         assert [incidents("--from", str(NOW - ago)).returncode for ago in (100, 99)] == [2, 0]
+
+
+def test_a_range_with_minutes_that_the_cluster_missed_gets_no_all_clear() -> None:
+    with ScriptedPeer() as peer:
+        peer.latest = report({"kind": "none", "text": "No culprit."})
+        totals = {"from": NOW - 900, "to": NOW - 1, "window": NOW - 1, "reports": 800}
+        peer.status = {"buckets": [totals], "unreported": "some windows have no report"}
+        for command, code in (("why", 3), ("incidents", 2)):
+            arguments = [str(BINARY), command, "--cluster", peer.url, "--from", str(NOW - 900)]
+            done = subprocess.run(arguments, capture_output=True, text=True)
+            assert done.returncode == code and "some windows have no report" in done.stdout + done.stderr, done
+
+
+def test_top_names_a_job_that_crashed_for_as_long_as_it_pages() -> None:
+    with ScriptedPeer() as peer:
+        peer.latest = report({"kind": "none", "text": "No culprit."})
+        peer.job["job"] = "runs"
+        for ago, is_named in ((100, True), (700, False)):
+            crashed = {
+                "running": False,
+                "fresh": False,
+                "last": NOW - ago,
+                "silent": True,
+                "last_heard": NOW - ago - 60,
+            }
+            peer.other_jobs = [peer.job | crashed | {"job": "crashed"}]
+            assert ("crashed" in subprocess.check_output([BINARY, "top", "--cluster", peer.url], text=True)) == is_named
