@@ -17,7 +17,7 @@ constexpr Nanos kRetryPause = 100 * kMillisecond;
 constexpr Nanos kLongestIdleLease = kSecond;
 // Time for the next two in line to step in.
 constexpr Nanos kLeaveToLargerPeer = 3 * kSecond;
-// etcd takes 1.5 MiB in a request, with its keys.
+// The members of earlier releases take 1.5 MiB in a request, with its keys. Only a manifest can need more.
 constexpr std::size_t kMaxRecordBytes = 1500 * kKiB;
 
 }  // namespace
@@ -179,7 +179,8 @@ wire::Task<> Publisher::publish() {
                                  store::Published::compress(report), pack(manifest), reach});
   };
   std::string record = co_await compute(std::move(write));
-  if (record.size() > kMaxRecordBytes) throw cluster::Unable{Unanalysed::too_large};
+  if (record.size() > kMaxRecordBytes && spec_.unanalysed == Unanalysed::no)
+    throw cluster::Unable{Unanalysed::too_large};
   transaction.writes.push_back({cluster::keys::report(name_, window_), std::move(record)});
   if (!pending() || !co_await context_.mirror.commit(std::move(transaction))) co_return;
   ++context_.counters.reports_published;

@@ -292,7 +292,7 @@ void Registrar::note_rival(const wire::Join& request, const cluster::Job& job, b
   rival.spoken_for = rival.workers;
   if (job.record->phase == Phase::closing && !(request.closed == job.record->stream && request.lives_known)) {
     rival.closing = job.record->stream;
-    rival.asked_then[rival.last] = rival.workers;
+    rival.asked_then[{rival.first, rival.last}] = rival.workers;
   }
   const auto [pending, first] = unrecorded_.try_emplace(request.job);
   add_rival(pending->second, rival);

@@ -9,7 +9,7 @@ namespace {
 
 using cluster::Rival;
 
-constexpr std::size_t kMaxRivals = 32, kMaxIdleSources = 256, kMaxLasts = 4;
+constexpr std::size_t kMaxRivals = 32, kMaxIdleSources = 256, kMaxRanges = 8;
 // A launch that has had no events for this long has gone.
 constexpr WindowId kRivalLapseWindows = 2;
 
@@ -34,10 +34,11 @@ void merge(Rival& known, const Rival& news) {
   known.missed_by = std::max(known.missed_by, news.missed_by);
   known.spoken_for |= news.spoken_for;
   if (news.closing != 0 && std::exchange(known.closing, news.closing) != news.closing) known.asked_then = {};
-  for (const auto& [last, workers] : news.asked_then) known.asked_then[last] |= workers;
-  while (known.asked_then.size() > kMaxLasts) {
-    const auto oldest = known.asked_then.extract(known.asked_then.begin());
-    known.asked_then.begin()->second |= oldest.mapped();
+  auto& ranges = known.asked_then;
+  for (const auto& [range, workers] : news.asked_then) ranges[range] |= workers;
+  while (ranges.size() > kMaxRanges) {
+    const auto one = ranges.extract(ranges.begin()), other = ranges.extract(ranges.begin());
+    (ranges[{one.key().first, std::max(one.key().second, other.key().second)}] |= one.mapped()) |= other.mapped();
   }
   for (const auto& [source, window] : news.idle_before) {
     known.idle_before[source] = std::max(known.idle_before[source], window);
@@ -121,8 +122,9 @@ void add_turned_away(const cluster::JobRecord& record, const cluster::Rivals* ri
     if (rival.launch != record.launch()) workers |= rival.workers;
     if (rival.closing != record.stream) continue;
     // The job's own processes ask too, when it closes. Those that have ended and are back would not be missed.
-    for (auto asked = rival.asked_then.lower_bound(record.next); asked != rival.asked_then.end(); ++asked) {
-      for (const WorkerId worker : asked->second.list()) {
+    for (const auto& [range, asked] : rival.asked_then) {
+      if (record.next < range.first || range.second < record.next) continue;
+      for (const WorkerId worker : asked.list()) {
         if (ended.has(worker)) workers.set(worker);
       }
     }

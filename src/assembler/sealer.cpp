@@ -30,6 +30,7 @@ constexpr std::ptrdiff_t kManyDeadJobs = 16;
 constexpr std::uint32_t kSilentWindowsAmongMany = 5;
 // Unpublished manifests stay in the ledger, so a long stall in analysis stalls sealing too.
 constexpr std::ptrdiff_t kMaxUnpublished = 120;
+constexpr std::size_t kMaxUnpublishedKeys = kMaxUnpublished * kMaxWorkers;
 // With this many, a report is waiting for analysis and not for the job, so a late source may as well have more time.
 constexpr std::ptrdiff_t kAnalysisBacklog = 6;
 // A process that starts late in a window is heard from only after its close. Nothing tells that one is coming, so a
@@ -206,7 +207,10 @@ bool Sealer::is_current(const Record& job) const { return record() && record()->
 bool Sealer::due() const {
   const cluster::Job* job = context_.ledger().job(name_);
   if (!job || job->record->phase == Phase::closed) return false;
-  if (unpublished(*job) >= kMaxUnpublished) return false;
+  std::size_t keys = 0;
+  for (auto each = job->manifests.upper_bound(job->head); each != job->manifests.end(); ++each)
+    keys += each->second->keys.size();
+  if (unpublished(*job) >= kMaxUnpublished || keys >= kMaxUnpublishedKeys) return false;
   const JobRecord& record = *job->record;
   return record.phase == Phase::closing || is_abandoned(context_.ledger(), record) || is_wanted(*job) ||
          (record.next < context_.open_window() && record.next <= context_.ledger().spans_end());

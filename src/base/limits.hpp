@@ -11,6 +11,8 @@ inline constexpr std::size_t kMaxNameBytes = 1024;             // a job, operato
 inline constexpr std::uint32_t kMaxSegmentEvents = 1U << 20U;  // ten million a second from one worker
 inline constexpr std::uint64_t kMaxSliceEvents = 1U << 25U;    // of one job, which the analysis decodes all at once
 inline constexpr std::size_t kMaxSegmentBytes = 16 * kMiB;
+// Room for the manifest of the most lives that holders admit. etcd cannot read an entry of 10 MiB back from its log.
+inline constexpr std::size_t kMaxTransactionBytes = 9 * kMiB;
 inline constexpr std::size_t kMaxFrameBytes = 32 * kMiB;
 
 }  // namespace holdup

@@ -131,9 +131,9 @@ struct Rival {
   // By source, the window before which it has said that it has no events; and the workers of those sources.
   std::map<std::uint32_t, WindowId> idle_before;
   BitSet spoken_for;
-  // The last generation that was closing when it asked, and the workers that it asked for, by their sources' `last`.
+  // The last generation that was closing when it asked, and the workers that it asked for, by their sources' windows.
   StreamId closing = 0;
-  std::map<WindowId, BitSet> asked_then;
+  std::map<std::pair<WindowId, WindowId>, BitSet> asked_then;
   WindowId asked = 0;  // when it last did
   MSGPACK_DEFINE(launch, earlier, first, last, workers, counted, ended, missed, missed_by, idle_before, spoken_for,
                  closing, asked_then, asked)

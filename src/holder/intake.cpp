@@ -19,7 +19,7 @@ constexpr std::size_t kLivesNoted = 4;  // for each worker, in the mean
 constexpr WindowId kStreamNewsWindows = 3;
 // A slice is sealed with what any of its holders took, and when they refuse some, they do not refuse the same.
 constexpr std::size_t with_room_for_union(std::size_t slice_bytes) { return slice_bytes / 3 * 2; }
-// A window's manifest lists the incarnations that any holder took, and must fit in one ledger transaction with the
+// A window's manifest lists the incarnations that any holder took, and should leave room in the ledger for the
 // report. But every job may restart within a window.
 constexpr std::size_t most_incarnations(std::size_t workers, std::size_t seats) {
   constexpr std::size_t kManifestKeys = 72'000;

@@ -6,6 +6,7 @@
 
 #include <sstream>
 
+#include "base/limits.hpp"
 #include "ledger/checked_file.hpp"
 #include "wire/address.hpp"
 
@@ -156,8 +157,8 @@ std::unique_ptr<ChildProcess> Member::launch(const std::vector<wire::Address>& m
       // It refuses any change for 5 s after a member connects. A stopped member's removal proves a quorum by
       // committing.
       "--strict-reconfig-check=false", "--auto-compaction-mode=periodic", "--auto-compaction-retention=5s",
-      "--snapshot-count=500", "--max-wals=1", fmt::format("--quota-backend-bytes={}", kQuotaBytes), "--logger=zap",
-      "--log-level=warn"};
+      "--snapshot-count=500", "--max-wals=1", fmt::format("--quota-backend-bytes={}", kQuotaBytes),
+      fmt::format("--max-request-bytes={}", kMaxTransactionBytes), "--logger=zap", "--log-level=warn"};
   const EtcdVersion version = check_program();  // it may have been replaced since the peer started
   std::ranges::copy(tls_flags(options_.credentials, version), std::back_inserter(argv));
   if (version < EtcdVersion{3, 8, 0}) argv.emplace_back("--max-snapshots=2");  // 3.8 drops the flag

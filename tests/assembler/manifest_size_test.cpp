@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <random>
@@ -9,17 +8,19 @@
 namespace holdup::assembler {
 namespace {
 
-// Each holder admits its own share of new lives, so on many peers all of these can be acknowledged.
+// Each holder admits its own share of new lives, twice the job's workers, so on many peers each slice can have that.
+// What two holders refuse goes to the third, which takes as much again.
 TEST(Manifest, OfTheMostWorkersRestartingInEverySliceFitsTheLedger) {
-  constexpr std::size_t kLedgerRequestBytes = 1536 * kKiB;
+  constexpr std::size_t kLivesInASlice = 4, kCountedReportBytes = kMiB;
   std::mt19937 random(1);
   std::array<cluster::Checksums, kSlicesPerWindow> slices;
   for (cluster::Checksums& slice : slices) {
-    for (WorkerId worker = 0; worker < kMaxWorkers; ++worker) slice[{worker, static_cast<Incarnation>(random())}] = 0;
+    for (WorkerId life = 0; life < kLivesInASlice * kMaxWorkers; ++life)
+      slice[{static_cast<WorkerId>(life % kMaxWorkers), static_cast<Incarnation>(random())}] = 0;
   }
   cluster::Manifest manifest;
   manifest.set_segments(slices);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(pack(manifest).size(), kLedgerRequestBytes), "kLedgerRequestBytes");
+  EXPECT_LT(pack(manifest).size() + kCountedReportBytes, kMaxTransactionBytes);
 }
 
 }  // namespace

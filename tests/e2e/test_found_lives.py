@@ -13,6 +13,7 @@ from local_cluster import BINARY, ROOT, Cluster, Json
 
 BINDING = {"PYTHONPATH": str(ROOT / "adapters/python"), "HOLDUP_LIBRARY": str(BINARY.parent / "libholdup.so.0")}
 TRIGGER = "HOLDUP_CONTROL" not in os.environ
+AWAITED_S = 9  # the limit for a report that waits out the grace for a worker to return
 
 
 class Process:
@@ -163,3 +164,48 @@ def test_reports_after_a_rest_come_within_ten_seconds(cluster: Cluster, start: S
     last = cluster.reports("job")[-1]["window"]
     one.do("open 0")
     assert report_of(cluster, last + 1)["window"] + 1 + 10 > time.time()
+
+
+def test_a_worker_may_move_between_a_pools_processes_several_times_a_second(cluster: Cluster, start: Start) -> None:
+    start(run="").do("open 0")
+    here, there = start(run="").do("open 1"), start(run="")
+    all_running(cluster)
+    window = next_window()
+    for _ in range(16):
+        here.do("end 1")
+        time.sleep(0.03)
+        there.do("open 1")
+        time.sleep(0.2 if TRIGGER else 1)
+        here, there = there, here
+    assert [listed(report_of(cluster, each)) for each in range(window, window + 4)] == [[]] * 4
+
+
+@pytest.mark.parametrize("returns", [False, True])
+def test_a_jobs_last_report_waits_the_grace_and_no_longer(cluster: Cluster, start: Start, returns: bool) -> None:
+    """The two cases are the same to the cluster for 4 s after the window's close."""
+    old, seed = start(1).do("open 0"), cluster.peers[2]
+    all_running(cluster)
+    seed.pause()
+    new = start(1, seeds=seed.address)
+    window = next_window()
+    old.finish()
+    if returns:
+        new.do("open 0")
+    time.sleep(window + 5 - time.time())
+    seed.resume()
+    report = report_of(cluster, window)
+    assert time.time() < window + 1 + AWAITED_S and report["complete"]
+    assert report["workers"][0].get("ended", False) != returns
+
+
+def test_a_replaced_run_with_a_finished_process_has_reports_again(cluster: Cluster, start: Start) -> None:
+    start().do("open 0")
+    finished = start().do("open 1")
+    all_running(cluster)
+    finished.finish()
+    stray = start(run="stray").do("open 0", "open 1")
+    cluster.wait_for_report("job", lambda report: report["generation"] == 2)
+    stray.finish()
+    window = next_window() + 8
+    report = report_of(cluster, window)
+    assert time.time() < window + 1 + AWAITED_S and report["complete"] and report["workers"][0]["events"] > 0

@@ -75,6 +75,17 @@ TEST(Service, SendsASnapshotLargerThanAFrameWhileItChanges) {
   EXPECT_EQ(update->writes[1].value, filler);
 }
 
+TEST(Service, KeepsAManifestOfMegabytesThroughARestart) {
+  Cluster cluster;
+  cluster.start_voting({0, 1, 2});
+  const std::string manifest(kMaxTransactionBytes / 3, 'x');
+  const Revision revision = cluster[0].put("manifest", manifest);
+  EXPECT_TRUE(writes_until(cluster[1], revision - 1, revision).at(0).value == manifest);
+  cluster.kill({2});
+  cluster.start_voting({2});
+  EXPECT_TRUE(cluster[2].contents().at("manifest") == manifest);
+}
+
 // Into a second file, and so far that a new member gets a snapshot in place of entries.
 TEST(Service, ReadsTheEndOfALogThatBeginsWithASnapshot) {
   Cluster cluster;

@@ -21,6 +21,14 @@ TEST_F(CopyTest, DoesNotWaitOutASourceThatWasJustCutOff) {
   EXPECT_TRUE(copies_from("c", kSecond));
 }
 
+TEST_F(CopyTest, DoesNotWaitOutASourceWhoseDiskIsSlow) {
+  peers.at("b").loop.disk_delay = 3 * kSecond;
+  const store::SegmentStore::Item item = store::test::item(8, 0);
+  peers.at("c").segments.append({&item, 1}, store::SegmentStore::Origin::copy);
+  ask("b", cluster::Copy{{}, item.stream, item.header.slice, {{item.header.key}}}, 900 * kMillisecond);
+  EXPECT_TRUE(copies_from("c", kSecond));
+}
+
 TEST_F(CopyTest, ComesBackToASlowSourceIfNoOtherHasTheSegment) {
   fabric.cut("a", "b");
   world.after(kSecond, [this] { fabric.mend("a", "b"); });

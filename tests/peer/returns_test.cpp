@@ -102,6 +102,19 @@ TEST_F(Returns, OneThatAsksWhileTheJobClosesForAnotherLaunchIsListed) {
   EXPECT_EQ(listed(0), (Workers{0, 1}));
 }
 
+TEST_F(Returns, AFirstRivalThatIsRecordedWhileTheSealIsOnItsWayIsListed) {
+  open_job();
+  keep_running({kSteady}, 0, 0);
+  run_to(kSecond + 900 * kMillisecond);
+  deliver(kSteady, 10, 19);
+  server.lagging = {"a", "b", "c"};
+  join("a", "1", 2, 1);
+  run_to(2 * kSecond + 300 * kMillisecond);
+  server.lagging.clear();
+  run_to(4 * kSecond);
+  EXPECT_EQ(listed(1), Workers{1});
+}
+
 TEST_F(Returns, AnEarlierWindowsLossIsMissedThoughTheLastOneListsIt) {
   open_with_an_end();
   keep_running({kSteady}, 1, 9);

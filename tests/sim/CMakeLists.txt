@@ -19,11 +19,5 @@ else()
   add_test(NAME sim COMMAND simulate 1 200)
   add_test(NAME sim_upkeep COMMAND simulate --upkeep 1 60)
 endif()
-# Two once made a report late: a fetch waited out a peer that had just been cut off, or whose disk was slow.
-# In the third, a rival launch was recorded while the seal was on its way. In the last, a job that kept restarting shrank.
-# In 1003978, a generation began in windows whose holders were all gone.
-foreach(seed 1003978 348605 506464 7825 4688)
-  add_test(NAME sim_${seed} COMMAND simulate ${seed} 1)
-endforeach()
 # A peer that handed over counted its own copy while an heir's disk was full.
 add_test(NAME sim_upkeep_2000020 COMMAND simulate --upkeep 2000020 1)

@@ -47,8 +47,8 @@ Faults::Faults(Cluster& cluster, bool singly, int pace)
   }
   for (std::int64_t left = random_.between(1, 8); left > 0; --left) kinds_.push_back(random_.pick(all));
   // Lives come and go beside whatever else fails.
-  for (const Fault kind :
-       {&Faults::end_source, &Faults::end_worker, &Faults::keep_late, &Faults::restart_job, &Faults::pause_all}) {
+  for (const Fault kind : {&Faults::end_source, &Faults::end_worker, &Faults::finish_worker, &Faults::keep_late,
+                           &Faults::restart_job, &Faults::pause_all}) {
     if (!singly && random_.one_in(5)) kinds_.push_back(kind);
   }
 }

@@ -21,6 +21,8 @@ class Faults {
   void keep_to_sources();
   // From now on workers end and return, sources are late within the grace, and the whole cluster is away at times.
   void keep_to_lives();
+  // From now on lives come and go often, beside one kind of trouble that takes news of them away.
+  void keep_to_lost_news();
   // Call every tick, until the faults are to end.
   void inject();
   // Ends every fault, and does what the manual tells an operator to do afterwards.
@@ -74,6 +76,7 @@ class Faults {
   Undo add_stray();
   Undo end_source();
   Undo end_worker();
+  Undo finish_worker();
   Undo keep_late();
 
   Undo join();

@@ -207,6 +207,17 @@ Faults::Undo Faults::end_worker() {
   };
 }
 
+// For good, while its process runs on. An older library would never make up for an end that is lost.
+Faults::Undo Faults::finish_worker() {
+  const Victim victim(cluster_);
+  if (victim.source.expired() || !victim.job.live) return nullptr;
+  const std::vector<WorkerId> running = victim.source.lock()->running();
+  if (running.size() < 2) return nullptr;
+  stage_.tell("{}'s worker {} finishes", victim.job.name, running.back());
+  victim.source.lock()->end(running.back());
+  return nullptr;
+}
+
 // It outlasts the process's restarts. Within the grace, it also outlasts the faults.
 Faults::Undo Faults::keep_late() {
   const Victim victim(cluster_);
@@ -235,6 +246,16 @@ void Faults::keep_to_lives() {
       if (random_.one_in(2)) job.lateness[process] = random_.between(0, kWithinGrace);
     }
   }
+}
+
+void Faults::keep_to_lost_news() {
+  const std::vector lives{&Faults::end_worker, &Faults::end_worker, &Faults::end_source, &Faults::finish_worker,
+                          &Faults::duplicate_source};
+  const std::vector troubles{&Faults::cut_all_power, &Faults::cut_all_power, &Faults::add_stray, &Faults::restart_job,
+                             &Faults::pause_source};
+  kinds_ = {random_.pick(lives), random_.pick(lives), random_.pick(troubles)};
+  if (random_.one_in(2)) kinds_.push_back(&Faults::keep_late);
+  odds_ = random_.between(2, 8) * pace_;
 }
 
 void Faults::keep_to_sources() {

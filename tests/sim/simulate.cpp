@@ -28,6 +28,7 @@ class Run {
     if (launches_only_) faults_.keep_to_launches();
     if (sources_only_) faults_.keep_to_sources();
     if (lives_only_) faults_.keep_to_lives();
+    if (!singly_ && !peers_well() && !lives_only_ && stage_.random.one_in(4)) faults_.keep_to_lost_news();
     if (singly_ || peers_well() || lives_only_) await("the peers to start", [&] { return cluster_.all_ready(); });
     stage_.world.run_for(stage_.random.between(0, kSecond));
     if (singly_) stage_.world.run_for(kWindowLength - stage_.world.now() % kWindowLength);  // for a whole first window
