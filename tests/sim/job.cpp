@@ -146,6 +146,7 @@ void Job::start(std::size_t process) {
   const client::Courier::Options options{name, run_name(), workers_, seeds_(), buffer_bytes};
   processes[process] = std::make_shared<Source>(stage_, oracle_, address(process), options, workers, lateness[process]);
   processes[process]->live = live;
+  processes[process]->twin = !strays.empty();
 }
 
 void Job::intrude(const std::string& run) {

@@ -26,8 +26,9 @@ class Source final : wire::Network {
   const std::string& problem() const { return courier_.problem(); }
 
   Loop loop;
-  Nanos lateness;    // for how long it holds segments back
-  bool live = true;  // unlike a paced or an older library, it repeats lost ends and says who is still ended
+  Nanos lateness;     // for how long it holds segments back
+  bool live = true;   // unlike a paced or an older library, it repeats lost ends and says who is still ended
+  bool twin = false;  // it began beside an earlier copy, which may outlive its workers and then die with no end
 
  private:
   // The courier's network, which shows the oracle what really leaves.

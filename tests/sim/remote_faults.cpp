@@ -210,7 +210,7 @@ Faults::Undo Faults::end_worker() {
 // For good, while its process runs on. An older library would never make up for an end that is lost.
 Faults::Undo Faults::finish_worker() {
   const Victim victim(cluster_);
-  if (victim.source.expired() || !victim.job.live) return nullptr;
+  if (victim.source.expired() || !victim.job.live || victim.source.lock()->twin) return nullptr;
   const std::vector<WorkerId> running = victim.source.lock()->running();
   if (running.size() < 2) return nullptr;
   stage_.tell("{}'s worker {} finishes", victim.job.name, running.back());
