@@ -15,6 +15,7 @@
 
 - After an outage, or while a generation closes for an heir that has died, a launch may be listed for windows in which it lost nothing. The peers cannot know, and leaving it out could be a false `complete`.
 - Likewise, a worker that reopens while peers fail may be `silent` for a window before its return, if only some of its introductions got in. The simulation's first demand for a cause called that wrong, and now allows it.
+  Both were later [fixed](lives-second-round.md) for the present library, but for the heir.
 - 11 and 12 need an order among launches that nobody supplies. Both kinds of window list the workers. 13 was fixed in the library.
 - 17: with two holders gone, no one is left who knows whether the other had stored a segment.
 - 72 was not reproduced, and its message is lost. The rule that failed needs a listing for a second that one launch ran throughout, which takes a clock estimate over 0.15 s behind. The tester's 677 launches showed only the listing of bug 9.

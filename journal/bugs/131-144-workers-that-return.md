@@ -25,12 +25,10 @@ cannot tell them apart, the second must get a `complete` report within 10 s, and
 | After all workers had rested for 9 s, reports were 6.3 s late for good. | The idle process spoke of its ended worker only to the closed generation. | Holders apply that to the generation that inherited the end. |
 | An ended worker that returned as all peers restarted lost 2 s of events with no word. | The source told nobody of segments that holders refused as no longer theirs. | It tells of those too. |
 
-Still open: the ledger keeps the ends of four generations, so a process that rests through more brings none back, and the others' finished workers are `silent`. Its test is expected to fail.
-
 **Tests.** `tests/peer/lives_test.cpp`; the simulation's `check_lives` and `check_missed`; the scenarios `lives_come_and_go_while_peers_fail` and its twin with no `run`.
 Of nine rules taken out one at a time, the simulation noticed three within 500 seeds, and the unit tests five more. The ninth, a new generation's inherited ends, is made good by the next Join.
 Of 6,875 fresh seeds, six failed. Two pass since. Seeds 1005563, 1006159 (an ended worker is not listed where the oracle wants it, among many launches with no `run`), 1006030 (no `missed`) and 1002316
-(a partial first report after two faults in a row) still failed at 94cc8eb, and are not explained.
+(a partial first report after two faults in a row) still failed at 94cc8eb. [The second round](lives-second-round.md) explains them.
 
 **Cost.** Where nobody speaks for an ended worker (its process has exited, is paced, or has an older library), every report comes about 6.3 s after its close. So does a job's last one, and the one in which a crashed worker is replaced.
 With nine fed workers of which one had finished, a threefold straggler was named 8.1 to 8.5 s after its onset, against 3.1 to 3.9 s with none finished (three onsets each, on a busy machine).

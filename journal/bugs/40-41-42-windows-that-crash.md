@@ -20,8 +20,15 @@ committed with the report. It costs two more deaths of a peer, once.
 Barring after one crash would halve them, but a crash in the analysis may come from damage done elsewhere in the process, and a report that says `fault` is for good.
 The real fix is to analyse in a child process, which there was no time for. `CrashRecords.CostAPeerOneDeathAtMost` shows it.
 
-## 42: a manifest that etcd refuses (open)
+## 42: a manifest that etcd refuses
 
 16,384 workers that all restart in every slice make a manifest of 1.7 MB, and on many peers each holder admits its share. A holder cannot refuse this alone: a job of that size
-may rightly start within one slice, and it does not see the other nine. Packing the keys tighter gives 1.0 MB, but each slice admits twice the job. It needs a manifest in
-several records, which is a new format. `Manifest.OfTheMostWorkersRestartingInEverySliceFitsTheLedger` shows it. The mirror's size with hundreds of large jobs was not looked into.
+may rightly start within one slice, and it does not see the other nine. Packing the keys tighter gives 1.0 MB, but each slice admits twice the job.
+
+**Fix.** A manifest in several records was thought to be needed. But the limit of 1.5 MiB is only etcd's default, and peers start etcd themselves. They now allow 9 MiB, and the most that holders admit
+makes 6.7 MB. Such a window's events are only counted. Sealing pauses while a job's unpublished manifests have two million keys.
+
+**Tests.** `Manifest.OfTheMostWorkersRestartingInEverySliceFitsTheLedger`, and `Service.KeepsAManifestOfMegabytesThroughARestart` on real members. No such job was run.
+
+**Cost.** It holds once all members are upgraded. On crowded cores a commit of 9 MiB timed out once before it got through, and other jobs' commits wait behind it.
+The mirror's size with hundreds of large jobs was not looked into.

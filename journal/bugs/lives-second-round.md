@@ -1,0 +1,65 @@
+# Lives, second round: four open seeds, and what a stricter simulation and the testers then found
+
+## The four seeds
+
+Each was a fault of the product. None was a false `complete`: two reports that were already partial left a worker out, one lost window was never told, and one peer was ready too soon.
+
+| seed | cause | fix | test in `tests/peer/returns_test.cpp` |
+|---|---|---|---|
+| 1005563 | A job was closing for another launch when its own launch began again. A worker that had ended was asked for, and not listed, as that rule held only with no heir. | It holds for every closing generation. | `OneThatAsksWhileTheJobClosesForAnotherLaunchIsListed` |
+| 1006159 | A relaunch with no `run` kept the ends of the very processes that it replaced. And a life whose first slices were lost passed for one that began late. | Those ends are dropped. A life that is first seen already running is listed. | `ARelaunchOwesTheWorkers…`, `ALifeWhoseFirstSlicesWereLostIsListed` |
+| 1006030 | A source told only of its newest lost segment, whose window listed the worker. The earlier ones had no report. | The news is a range, and each window in it is looked at. | `AnEarlierWindowsLossIsMissed…` |
+| 1002316 | In a cluster that had never had a job, a restarted peer was ready while a window still named its old boot. | It waits for that window. | `APeerThatRestartsBeforeAnyJob…` |
+
+A change of the product changes a seed's story, so their passing proves little; the scripted tests do.
+
+## Found by testers
+
+| what showed | cause | fix |
+|---|---|---|
+| The tester of the ways in: a process pool with no `run` lost a third of its events as "another launch". | Two hand-overs in a second looked like an overlap. And after one in a window's last slice, nobody was the worker's last process, so introductions counted as running. | Two processes overlap only if both go on past the same slice. The one that goes on is the last. |
+| There, a `complete` report lacked events. | A refusal was forgiven if any new owner had the whole window. And one that came between the poll and the fence was never heard. | The fence lists the refused segments, and each that is not sealed lists its worker. |
+| The same tester: a batch that began as the rest before it was sealed lost its second. | Its first segments gave the window to the closing generation. | Once holders have read the closing, the sealer looks again, and reopens if any got in. |
+| The same: a finished worker was `silent` for good after a rest. | The next generation forgot in which processes workers had ended, and took a return for a relaunch. | It inherits them, and a return in any of them is no relaunch. |
+| The same, as a lead: an end that was lost in a long outage left its worker `silent` through the backlog. | It was repeated in the present slice. | It is repeated where the backlog begins. This has no test of its own. |
+| The tester of the storage: a worker that reopened as a window was sealed was `silent` in it. | Only some of its introductions got in. | Each says when its life begins, and the record keeps that. |
+
+## Found by the simulation
+
+It now demands `missed` and a cause for `refused` also while peers fail, and that nothing is refused within the grace.
+
+| what showed | cause | fix |
+|---|---|---|
+| A launch was `refused` for windows before it began. | After an outage, later refusals stood for earlier windows. | A source says since when it has been shut out. |
+| A late run was shut out for a minute by a dead stray. | The stray's windows were sealed before the run's events for them came. | Where nobody is sending, it counts when a launch asked. |
+| No `missed` after an outage of over 300 s, or for windows between generations. | The news was filed under a window in the hole. Trimmed windows of other generations were taken to have listed it. | It goes to the next window with a span. Only a source's own stream counts. |
+| No `missed` for a second process's first slice. | Its introductions passed for that slice. | The slice itself is looked up. |
+| A worker that ran twice was `silent` with all its events there. | The shorter life was followed, and it opened unborn. | Not if another life runs into the slice. |
+
+By reading: news of losses lived only in the memory of whichever holder answered first. Two must now have it, and it is told again if the holders or the stream change before it is sealed. A holder dropped what
+was past its bound, and now folds it. News of over 3,400 workers was too large for a holder to take at all.
+
+## Rests
+
+A process that rested through more than four generations brought no ends back. The record now has the first stream of its launch, which stands for all since. And a generation after a rest began with the
+introductions that covered the rest, so its first reports were empty and over 10 s old. It now begins where the life does.
+
+## Two scripts that cannot pass
+
+`replaced_run_never_returns.py` (141) wants a report 5 to 6 s after its close, for a job of which a finished process has exited. `relay_and_reopen_false_conflict.py` (145) wants a job's last report 1 to 2 s after
+its close. In both, take a second run that is the same, except that the exited process is started again within that window and is heard 5.9 s after the close. That is within the grace, so its events must be counted: refusing them
+under `complete` is bug 131. Until then the cluster cannot tell the runs apart, and reports are final, so neither may have its report sooner. Nobody is left to say that the worker is still ended.
+
+The strongest rule is therefore the grace and no more. `test_a_jobs_last_report_waits_the_grace_and_no_longer` plays both runs, and demands a complete report within 9 s that counts the return.
+`test_a_replaced_run_with_a_finished_process_has_reports_again` is 141's script with that limit. On simulated time, `AnEndedJobsLastWindowIsSealedAfterTheGrace…` allows 6.5 s.
+
+What is left under ten seconds is 3.7 s, for any outage or election that falls into the wait. The grace clock stops then, as a returning source could not deliver either.
+
+## Costs
+
+Messages and records have more appended fields. A source keeps its news until the seal. Closing a generation takes one more round of polls. A peer that restarts in a cluster with no job is ready up to 2 s later.
+
+## Wrong guesses
+
+Listing every ended worker in a window that nobody could deliver to would have mended 1006159 too, but calls finished workers silent in every outage. Listing all whom a closing job's own processes ask for
+gave a false `refused` in one seed of 700: for ends that were stored and not yet acknowledged, and for one source's workers in another's windows. Now only lives that the cluster may not know count, each in its own windows.
