@@ -3,6 +3,7 @@
 
 #include "analysis/jobs.hpp"
 #include "analysis/judge/cause.hpp"
+#include "analysis/open_bugs.hpp"
 
 namespace holdup::analysis {
 namespace {
@@ -42,6 +43,18 @@ TEST(Passing, ARestartIsAdvisedFromTheThirdSecondUntilTheFaultMayBeOver) {
 TEST(Passing, ACollectorThatTakesAFewPercentNeedsNoRestart) {
   EXPECT_FALSE(restart_helps({.cause = Cause::garbage_collection, .cause_part = percent(2)}, kLasting));
   EXPECT_TRUE(restart_helps({.cause = Cause::garbage_collection, .cause_part = percent(20)}, kLasting));
+}
+
+// One rank's core is always slow, and another's every 12 s. From 100 s rank 0 is slower than any has been.
+TEST(Passing, ASlowCoreThatWandersIsPartOfTheUsual) {
+  const auto cost = [](WorkerId id, Nanos now) {
+    return id == 0 && now >= ms(100'000) ? ms(19) : id == now / ms(12'000) % 8 ? ms(31) / 2 : ms(10);
+  };
+  const std::vector<Json> all = computing(cost).play(115);
+  EXPECT_THAT(answers(all, 30, 100), ElementsAre("fine none"));
+  EXPECT_THAT(answers(all, 110), ElementsAre("slower slow_worker 0"));
+  // Until two have passed, they are accused.
+  EXPECT_OPEN_BUG(27, answers(all, 0, 30), ElementsAre("fine none"));
 }
 
 // A source flushes a buffer every 100 ms. At first each holds a watermark, and later every third.

@@ -169,6 +169,14 @@ struct Uploads {
   MSGPACK_DEFINE(usual, open)
 };
 
+// Virtual cores are slow in turn, as other work comes to their siblings and goes.
+struct Wander {
+  int last = kNobody;  // the worker whose mild slowness passed last
+  int left = 0;        // windows for which that is taken to go on, once two workers have had one
+
+  MSGPACK_DEFINE(last, left)
+};
+
 struct Past {
   int age = 0, lessons = 0;              // windows that were seen, and learnt from, up to a bound
   bool stopped = false, harmed = false;  // in the last window
@@ -194,6 +202,7 @@ struct Past {
   std::int64_t usual_read = 0;                       // records in a window, by a source that tells its backlog
   std::vector<std::pair<std::int64_t, int>> resent;  // a fading sum of retransmissions, for the workers with most
   int spells = 0, since_spell = 0;  // mild slownesses that passed by themselves, and windows since the last
+  Wander wander;
   Recess recess;
   Climb climb;
   bool input_fell = false;  // and left the work uneven
@@ -207,7 +216,7 @@ struct Past {
   MSGPACK_DEFINE(age, lessons, stopped, harmed, kept_up, tolerated, usual_step, path_step, unlisted_busy, unlisted_link,
                  broke, active, members, arrears, job, phase, stages, fillers, links, usual_delay, tracks, runners_up,
                  noise, pauses, root, incident, restarts, since_restart, lost, failure, usual_read, climb, input_fell,
-                 uploads, usual_crowding, resent, spells, since_spell, recess)
+                 uploads, usual_crowding, resent, spells, since_spell, wander, recess)
 };
 
 }  // namespace holdup::analysis

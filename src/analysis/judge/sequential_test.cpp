@@ -156,11 +156,24 @@ void weigh(const Case& now, const Symptom& symptom, const std::vector<const Find
 }
 
 // A core that is a little slow for a while, with nothing in the vital signs to act on.
-bool may_be_a_spell(const Track& track) {
-  const Finding& finding = track.finding();
+bool may_be_its_core(const Finding& finding) {
   return finding.culprit.kind == Trouble::slow_worker && finding.evidence.in_thousandths() &&
-         finding.slowness < log_of(kGross) && !is_standing(finding) && track.age < kLearning &&
+         finding.slowness < log_of(kSlowestCore) &&
          (finding.cause == Cause::unknown || finding.cause == Cause::slow_core);
+}
+bool may_be_a_spell(const Track& track) {
+  return may_be_its_core(track.finding()) && track.finding().slowness < log_of(kGross) &&
+         !is_standing(track.finding()) && track.age < kLearning;
+}
+
+void follow_wander(Past& next) {
+  Wander& wander = next.wander;
+  wander.left = std::max(wander.left, 1) - 1;
+  for (const Track& track : next.tracks) {
+    if (track.accused || track.evidence > 0 || track.borne_out < 2 || !may_be_its_core(track.finding())) continue;
+    const int worker = track.finding().witness.first;
+    if (const int last = std::exchange(wander.last, worker); last != kNobody && last != worker) wander.left = kSpellGap;
+  }
 }
 
 void count_spells(Past& next) {
@@ -216,7 +229,12 @@ bool may_pass(const Case& now, const Track& track) {
          track.borne_out < kTrustAfter;
 }
 
-bool is_likely_to_pass(const Track& track, const Past& next) { return next.spells >= kSpells && may_be_a_spell(track); }
+bool is_likely_to_pass(const Track& track, const Symptom& symptom, const Past& next) {
+  // Where some core is always slow, the job's usual has that in it.
+  const bool as_usual = next.wander.left > 0 && !symptom.latency && symptom.throughput && !symptom.is_slower();
+  return (as_usual && track.borne_out < kLasting && may_be_its_core(track.finding())) ||
+         (next.spells >= kSpells && may_be_a_spell(track));
+}
 
 void test_suspects(const Case& now, const Symptom& symptom, const std::vector<Finding>& suspects, Past& next) {
   note_noise(suspects, next);
@@ -253,6 +271,7 @@ void test_suspects(const Case& now, const Symptom& symptom, const std::vector<Fi
     weigh(now, symptom, findings[i], std::max(pauses, noise_for(now, next, finding)), tracks[i]);
   }
   count_spells(next);
+  follow_wander(next);
   std::erase_if(tracks, [](const Track& track) { return track.evidence == 0 && !track.accused; });
   std::ranges::stable_sort(tracks, std::greater(), [](const Track& t) { return std::pair(t.accused, t.evidence); });
   if (tracks.size() > kTracksKept) tracks.resize(kTracksKept);

@@ -16,7 +16,7 @@ Ratio cost_of(const Finding& suspect, const Symptom& symptom);
 void test_suspects(const Case& now, const Symptom& symptom, const std::vector<Finding>& suspects, Past& next);
 
 // Whether an accused worker is only mildly slow, in a job whose cores have had such spells before.
-bool is_likely_to_pass(const Track& track, const Past& next);
+bool is_likely_to_pass(const Track& track, const Symptom& symptom, const Past& next);
 // Whether it is too soon to advise a restart.
 bool may_pass(const Case& now, const Track& track);
 

@@ -168,7 +168,7 @@ void take_accused(const Case& now, Verdict& verdict) {
   const bool is_well = !symptom.is_slower() && symptom.throughput >= kOne && symptom.latency.value_or(kOne) <= kNotable;
   std::vector<const Track*> accused;
   for (const Track& track : verdict.next.tracks) {
-    if (track.accused && !is_likely_to_pass(track, verdict.next) &&
+    if (track.accused && !is_likely_to_pass(track, symptom, verdict.next) &&
         !(is_well && track.finding().culprit.kind == Trouble::unexplained))
       accused.push_back(&track);
   }
