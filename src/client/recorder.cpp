@@ -4,6 +4,11 @@ namespace holdup::client {
 
 void Worker::note_thread() { thread.become_caller(); }
 
+void Worker::end_lapsed_wait() {
+  lapse.check(
+      [this](const Lapse::Run& run) { store(run.since, {.label = run.op, .kind = segment::Kind::run}, false); });
+}
+
 void Worker::drop(Nanos time, segment::Kind kind, std::uint64_t value) {
   const bool counted = segment::is_counted(kind);
   if (counted) dropped.add(1);

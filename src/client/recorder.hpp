@@ -1,6 +1,7 @@
 // What the job's threads write and the shipper reads.
 #pragma once
 
+#include "client/lapse.hpp"
 #include "client/local_clock.hpp"
 #include "client/record.hpp"
 #include "client/recording_thread.hpp"
@@ -34,6 +35,8 @@ struct Worker : Recorder {
   [[gnu::always_inline]] void record(const Record& record) { store(PackedRecord::bound(record.time, origin), record); }
   [[gnu::always_inline]] void record_now(const Record& untimed) { store(clock.now(), untimed); }
   std::size_t room() { return held_back ? 0 : std::max<std::size_t>(ring.room(), 1) - 1; }
+  // For the shipper.
+  void end_lapsed_wait();
   // The producer's last act.
   void leave(Life how, Nanos time) {
     left_at.store(time, std::memory_order_relaxed);
@@ -55,15 +58,16 @@ struct Worker : Recorder {
   std::vector<Told> told;                    // under the roster's lock
   std::atomic<bool> was_told{false};
   std::atomic<bool> held_back{false};  // it has run so far ahead that the buffer is filling
+  Lapse lapse;
 
  private:
   // The ring's last place is kept for the note that it has filled up, which gives the gap its true start.
-  [[gnu::always_inline]] void store(Nanos time, const Record& record) {
+  [[gnu::always_inline]] void store(Nanos time, const Record& record, bool own = true) {
     if (segment::is_counted(record.kind)) recorded.add(1);
     if (!ring.push({time - origin, record}, 1)) [[unlikely]] {
       return drop(time, record.kind, record.value);
     }
-    if (!thread.is_caller()) [[unlikely]] {
+    if (own && !thread.is_caller()) [[unlikely]] {
       note_thread();
     }
   }

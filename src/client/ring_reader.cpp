@@ -45,6 +45,7 @@ void RingReader::count_dropped(std::uint64_t events) {
 }
 
 std::size_t RingReader::observe() {
+  worker_.end_lapsed_wait();
   life_ = worker_.life.load(std::memory_order_acquire);
   advanced_to_ = worker_.advanced_to.load(std::memory_order_acquire);
   head_ = worker_.ring.head();

@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <set>
@@ -90,6 +91,19 @@ TEST(Walk, ACollectiveLeadsToItsLastMember) {
   const Json path = reports(script, 1)[0]["path"];
   EXPECT_DOUBLE_EQ(share_of(path, {{"worker", 1}, {"op", "step"}}), 0.59);
   EXPECT_DOUBLE_EQ(share_of(path, {{"kind", "collective"}, {"group", 4}}), 0.02);
+}
+
+// Bug 19, which is open. As in a broadcast: worker 0 is the root, 1 waits for it, and 2 enters after 1 has left.
+TEST(Walk, ARootedCollectiveLeadsToTheMemberThatWasNeeded) {
+  Script script(3);
+  for (WorkerId worker = 0; worker < 3; ++worker) {
+    script.run(worker, 0, "step");
+    script.add(worker, std::array{ms(520), ms(100), ms(590)}[worker], Kind::wait_group, 4, 9);
+    script.run(worker, worker == 2 ? ms(591) : ms(521), "next");
+  }
+  script.add(1, ms(999), Kind::output);
+  const double root = share_of(reports(script, 1)[0]["path"], {{"worker", 0}, {"op", "step"}});
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(root, 0.5), "root");
 }
 
 TEST(Walk, AFlightIsFollowedAcrossWindowsAndPastItsSendersEnd) {

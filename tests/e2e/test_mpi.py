@@ -97,7 +97,6 @@ def test_a_receive_whose_number_is_in_doubt_matches_no_send(shared_cluster: Clus
     assert len(sends) == 5 and set(sends) & set(messages(events, "recv")) == {sends[-1]}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing tells the library that the loop has ended")
 def test_a_polling_loop_that_gives_up_stops_waiting(shared_cluster: Cluster, tmp_path: Path) -> None:
     _, events = record(shared_cluster, "gives_up", tmp_path)
     own = [event for event in events if event["worker"] == 0 and "t" in event]

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 from conda_forge import conda
-from local_cluster import ROOT, Cluster, wait_for
+from local_cluster import ROOT, Cluster, Json, wait_for
 from local_mpi import LIBRARY, SETTINGS, build, recording
 
 pytestmark = pytest.mark.xdist_group("mpi")
@@ -59,12 +59,11 @@ class Bench:
         with_library = recording(self.job, self.cluster.address) | {"LD_PRELOAD": str(library)}
         results = [
             subprocess.run(
-                list(map(str, [*launcher, "-n", 2, *command])),
+                list(map(str, ["timeout", "-k", 5, 100, *launcher, "-n", 2, *command])),
                 env=os.environ | SETTINGS | ON_THIS_MACHINE | environment,
                 cwd=self.directory,
                 capture_output=True,
                 text=True,
-                timeout=120,
             )
             for environment in [dict[str, str](), with_library]
         ]
@@ -73,18 +72,21 @@ class Bench:
         assert sorted(plain.stdout.splitlines()) == sorted(preloaded.stdout.splitlines())
         return plain.stdout, "\n".join(line for line in preloaded.stderr.splitlines() if line.startswith("holdup:"))
 
-    def assert_recorded(self, said: str) -> None:
-        assert said == f"holdup: recording 2 ranks as job {self.job}"
+    def events(self) -> list[Json]:
         trace = self.directory / "trace.jsonl"
 
-        def kinds() -> list[str] | None:
+        def whole() -> list[Json] | None:
             exported = (
                 self.cluster.run("export", "--job", self.job, "--format", "jsonl", "--out", trace).returncode == 0
             )
-            found = [json.loads(line)["ev"] for line in trace.read_text().splitlines()] if exported else []
-            return found if found.count("end") == 2 else None
+            found = list(map(json.loads, trace.read_text().splitlines())) if exported else []
+            return found if sum(event["ev"] == "end" for event in found) == 2 else None
 
-        found = wait_for(kinds, "the job's events")
+        return wait_for(whole, "the job's events")
+
+    def assert_recorded(self, said: str) -> None:
+        assert said == f"holdup: recording 2 ranks as job {self.job}"
+        found = [event["ev"] for event in self.events()]
         assert found.count("send") == found.count("recv") >= 2
 
 
@@ -151,6 +153,37 @@ def test_fortran_is_told_that_it_is_not_recorded(bench: Bench) -> None:
     bench.compile("mpif90.openmpi", "barrier.f90", "-o", "barrier")
     output, said = bench.run(OPEN_MPI, "./barrier")
     assert output == "done\n" * 2 and said.count("Fortran cannot be seen") == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 19: a send from Fortran is not counted")
+def test_a_tag_that_fortran_shares_matches_no_wrong_send(bench: Bench) -> None:
+    bench.compile("mpif90.openmpi", "send.f90")
+    bench.compile("mpicc.openmpi", "mixed.c", "-o", "mixed", "-lsend")
+    bench.run(OPEN_MPI, "./mixed")
+    events = bench.events()
+    (send,) = (event for event in events if event["ev"] == "send" and event["worker"] == 0)
+    taken = [
+        event["t"] for event in events if event["ev"] == "recv" and event["worker"] == 1 and event["seq"] == send["seq"]
+    ]
+    assert all(time > send["t"] - 100_000_000 for time in taken)
+
+
+@pytest.mark.parametrize("how", ["linked", "loaded"])
+def test_a_plugins_constructor_may_wait_for_a_thread_that_calls_mpi(bench: Bench, how: str) -> None:
+    bench.compile("mpicc.openmpi", "constructor.c")
+    bench.compile("mpicc.openmpi", "constructor.c", "-DPROGRAM", "-o", "program")
+    loading = [PYTHON, "-c", "import ctypes; ctypes.CDLL('./libconstructor.so').finish()"]
+    output, said = bench.run(OPEN_MPI, *(["./program"] if how == "linked" else loading))
+    assert sorted(output.splitlines()) == ["got 0", "got 1"]
+    bench.assert_recorded(said)
+
+
+def test_threads_may_use_sessions_beside_a_world_of_one_thread(bench: Bench) -> None:
+    prefix = conda("openmpi5", "mpi4py", "openmpi=5")
+    mpi = [f"-I{prefix}/include", f"-L{prefix}/lib", f"-Wl,-rpath,{prefix}/lib", "-lmpi"]
+    bench.compile("gcc", "sessions.c", "-o", "sessions", *mpi)
+    output, said = bench.run([prefix / "bin/mpirun", *OPEN_MPI[1:]], "./sessions")
+    assert len(output.splitlines()) == 8 and said.startswith("holdup: recording")
 
 
 def test_job_runs_without_the_recorder(bench: Bench) -> None:

@@ -71,8 +71,9 @@ static void* search(const char* name, const void* site) {
   return recorder != NULL && own == dlsym(open_mpi, name) ? dlsym(recorder, name) : own;
 }
 
-// A search clears the error that the program may be about to ask dlerror for. So where the choices are the same for
-// all sites, they are made as MPI starts, which clears it anyway.
+// A search clears the error that the program may be about to ask dlerror for. It also waits for any library that is
+// being loaded, whose constructor may be waiting for this thread. So the choices are made as MPI starts, which does
+// both anyway. They hold for all sites if MPI was linked, or while the process has no other.
 static void* _Atomic for_all_sites[kFunctions];
 
 static void* choose_at_start(const char* name, const void* site) {
@@ -81,8 +82,8 @@ static void* choose_at_start(const char* name, const void* site) {
     saw_init = true;
     load_recorder(own, site);
   }
-  for (size_t i = 0; mpi_was_linked && i < kFunctions; ++i) {
-    if (dlsym(RTLD_NEXT, kNames[i]) != NULL) for_all_sites[i] = search(kNames[i], site);
+  for (size_t i = 0; own != NULL && i < kFunctions; ++i) {
+    if (!mpi_was_linked || dlsym(RTLD_NEXT, kNames[i]) != NULL) for_all_sites[i] = search(kNames[i], site);
   }
   void* target = search(name, site);
   dlerror();  // the program must not see these searches' failures
@@ -92,7 +93,9 @@ static void* choose_at_start(const char* name, const void* site) {
 static void* choose(const char* name, const void* site) {
   if (strncmp(name, "MPI_Init", strlen("MPI_Init")) == 0) return choose_at_start(name, site);
   for (size_t i = 0; i < kFunctions; ++i) {
-    if (for_all_sites[i] != NULL && strcmp(name, kNames[i]) == 0) return for_all_sites[i];
+    if (for_all_sites[i] == NULL || strcmp(name, kNames[i]) != 0) continue;
+    const int own_definitions = recorder != NULL ? 2 : 1;
+    if (mpi_was_linked || count_definitions(name) == own_definitions + 1) return for_all_sites[i];
   }
   const char* error = dlerror();
   char* pending = error != NULL ? strdup(error) : NULL;

@@ -2,6 +2,15 @@
 
 namespace holdup::mpi {
 
+void Activity::lend_until_work() {
+  lapse().lend(polling_.cpu_clock(), polling_.cpu_when_given_up(), {polling_.last_left(), sites_.op(poll_site_)});
+}
+
+void Activity::note_lapse() {
+  wake(polling_.last_left());
+  polling_.drop();
+}
+
 void Activity::note_call() {
   if (!lead_.calls()) return;
   polling_.drop();
@@ -9,7 +18,7 @@ void Activity::note_call() {
 }
 
 void Activity::send(Nanos time, const Message& message) {
-  if (concurrent_ && !waiting_ && lead_.sends(time)) polling_.drop();
+  if (is_concurrent() && !waiting_ && lead_.sends(time)) polling_.drop();
   holdup_send_at(worker_, time, message.peer, message.ch, message.seq);
 }
 

@@ -5,8 +5,10 @@
 #include <pthread.h>
 
 #include "call_sites.hpp"
+#include "client/recorder.hpp"
 #include "communicator.hpp"
 #include "lead_thread.hpp"
+#include "open_mpi.hpp"
 #include "polling.hpp"
 
 namespace holdup::mpi {
@@ -21,27 +23,29 @@ struct Cause {
   std::uint64_t seq = 0;
 };
 
-// Not thread-safe. With `concurrent`, calls of other threads than the lead add messages, but no waits or runs.
+// Not thread-safe. Where they may be concurrent, calls of other threads than the lead add messages, but no waits or
+// runs.
 class Activity {
  public:
   // `alone` is a communicator of this rank only.
-  Activity(holdup_job* job, holdup_worker* worker, std::shared_ptr<Communicator> alone, bool concurrent,
-           bool polls_yield)
-      : job_(job),
-        worker_(worker),
-        sites_(job),
-        alone_(std::move(alone)),
-        concurrent_(concurrent),
-        polling_(polls_yield) {}
+  Activity(holdup_job* job, holdup_worker* worker, std::shared_ptr<Communicator> alone, bool polls_yield)
+      : job_(job), worker_(worker), sites_(job), alone_(std::move(alone)), polling_(polls_yield) {}
 
   Nanos now() const { return holdup_now(job_); }
-  bool follows_thread(pthread_t thread = pthread_self()) const { return !concurrent_ || lead_.is(thread); }
+  bool follows_thread(pthread_t thread = pthread_self()) const { return !is_concurrent() || lead_.is(thread); }
   bool waiting() const { return waiting_ && follows_thread(); }
   bool polling() const { return polling_.active(); }
   Nanos waiting_since() const { return waiting_since_; }
   // Only differences mean anything: how long the rank was not waiting between two times.
   Nanos worked(Nanos time) const { return (waiting_ ? waiting_since_ : time) - waited_; }
 
+  // Before and after all else that a call does here, so that the wait of a polling loop ends if that gives up.
+  void take_back_worker() {
+    if (lapse().take_back()) note_lapse();
+  }
+  void lend_worker() {
+    if (waiting_ && polling_.active()) lend_until_work();
+  }
   // For every call, where they may be concurrent.
   void note_call();
   void send(Nanos time, const Message& message);
@@ -62,6 +66,9 @@ class Activity {
   void proceed(Nanos entered);
 
  private:
+  client::Lapse& lapse() { return reinterpret_cast<client::Worker*>(worker_)->lapse; }
+  void lend_until_work();
+  void note_lapse();
   void wake(Nanos time);
   void apply(const std::optional<Polling::Stretch>& stretch);
 
@@ -69,7 +76,6 @@ class Activity {
   holdup_worker* worker_;
   CallSites sites_;
   std::shared_ptr<Communicator> alone_;
-  bool concurrent_;
   LeadThread lead_;
 
   bool waiting_ = false;

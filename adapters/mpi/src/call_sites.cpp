@@ -1,13 +1,15 @@
 #include "call_sites.hpp"
 
 #include <cxxabi.h>
-#include <dlfcn.h>
 #include <link.h>
 #include <unwind.h>
 
+#include <cerrno>
 #include <cstring>
 #include <fstream>
 #include <memory>
+#include <optional>
+#include <span>
 #include <sstream>
 #include <string>
 #include <vector>
@@ -26,15 +28,15 @@ std::vector<Entry> read_table(std::ifstream& file, std::uint64_t offset, std::ui
   return table;
 }
 
-// dladdr knows only exported symbols, which leaves out nearly all of a program's own functions. libelf is not used,
-// since it would bring the system's zlib into a program that may have its own.
-std::string local_symbol(const char* path, std::uintptr_t address) {
+// libelf is not used, since it would bring the system's zlib into a program that may have its own.
+std::string symbol_at(const char* path, std::uintptr_t address) {
   std::ifstream file(path, std::ios::binary);
   const auto header = read_table<Elf64_Ehdr>(file, 0, 1);
   if (header.empty()) return "";
   const auto sections = read_table<Elf64_Shdr>(file, header[0].e_shoff, header[0].e_shnum);
   for (const Elf64_Shdr& section : sections) {
-    if (section.sh_type != SHT_SYMTAB || section.sh_link >= sections.size()) continue;
+    if ((section.sh_type != SHT_DYNSYM && section.sh_type != SHT_SYMTAB) || section.sh_link >= sections.size())
+      continue;
     for (const auto& symbol : read_table<Elf64_Sym>(file, section.sh_offset, section.sh_size / sizeof(Elf64_Sym))) {
       if (ELF64_ST_TYPE(symbol.st_info) != STT_FUNC || address - symbol.st_value >= symbol.st_size) continue;
       std::string name;
@@ -62,20 +64,33 @@ std::string readable(std::string symbol) {
   return text.get();
 }
 
-std::string name_of(Site site) {
-  const char* call = static_cast<const char*>(site) - 1;
-  Dl_info found;
-  link_map* module = nullptr;
-  if (dladdr1(call, &found, reinterpret_cast<void**>(&module), RTLD_DL_LINKMAP) == 0) return "generated code";
-  if (found.dli_sname != nullptr) return readable(found.dli_sname);
+// dladdr would wait for any library that is being loaded, whose constructor may be waiting for this thread.
+std::optional<dl_phdr_info> file_of(std::uintptr_t address) {
+  using Search = std::pair<std::uintptr_t, std::optional<dl_phdr_info>>;
+  Search search{address, std::nullopt};
+  const auto visit = [](dl_phdr_info* file, std::size_t /*size*/, void* given) {
+    auto& [wanted, found] = *static_cast<Search*>(given);
+    for (const Elf64_Phdr& part : std::span(file->dlpi_phdr, file->dlpi_phnum)) {
+      if (part.p_type == PT_LOAD && wanted - file->dlpi_addr - part.p_vaddr < part.p_memsz) found = *file;
+    }
+    return found ? 1 : 0;
+  };
+  dl_iterate_phdr(visit, &search);
+  return search.second;
+}
 
-  const auto in_file = [&](const void* address) { return reinterpret_cast<std::uintptr_t>(address) - module->l_addr; };
-  const std::string symbol = local_symbol(*module->l_name != 0 ? module->l_name : "/proc/self/exe", in_file(call));
+std::string name_of(Site site) {
+  const std::uintptr_t call = reinterpret_cast<std::uintptr_t>(site) - 1;
+  const std::optional<dl_phdr_info> file = file_of(call);
+  if (!file) return "generated code";
+  const bool is_program = *file->dlpi_name == 0;
+  const std::string symbol = symbol_at(is_program ? "/proc/self/exe" : file->dlpi_name, call - file->dlpi_addr);
   if (!symbol.empty()) return readable(symbol);
 
-  const void* function = _Unwind_FindEnclosingFunction(const_cast<void*>(site));
+  const auto function = reinterpret_cast<std::uintptr_t>(_Unwind_FindEnclosingFunction(const_cast<void*>(site)));
   std::ostringstream name;
-  name << basename(found.dli_fname) << "+0x" << std::hex << in_file(function != nullptr ? function : call);
+  name << (is_program ? program_invocation_short_name : basename(file->dlpi_name)) << "+0x" << std::hex
+       << (function != 0 ? function : call) - file->dlpi_addr;
   return name.str();
 }
 

@@ -48,7 +48,7 @@ std::string job_name(const std::string& launch) {
 }
 
 int turn() {
-  if (Watch::is_on() && (recording.concurrent || Watch::is_on_this_thread())) {
+  if (Watch::is_on() && (is_concurrent() || Watch::is_on_this_thread())) {
     record([](Rank& rank) {
       rank.note_progress();
       rank.watch.turn();
@@ -58,12 +58,10 @@ int turn() {
 }
 
 void join(Site site) {
-  int number = 0, size = 0, threads = 0;
+  int number = 0, size = 0;
   PMPI_Comm_rank(MPI_COMM_WORLD, &number);
   PMPI_Comm_size(MPI_COMM_WORLD, &size);
-  PMPI_Query_thread(&threads);
   speaks = number == 0;
-  recording.concurrent = threads == MPI_THREAD_MULTIPLE;
   recording.yields = yields_when_idle();
   look_on(turn);
 
@@ -78,7 +76,7 @@ void join(Site site) {
     return;
   }
   if (speaks) std::fprintf(stderr, "holdup: recording %d ranks as job %s\n", size, name.c_str());
-  recording.rank = new Rank(recording.job, recording.worker, recording.concurrent);
+  recording.rank = new Rank(recording.job, recording.worker);
   record([&](Rank& rank) { rank.activity.run(now(), site); });
 }
 
@@ -111,7 +109,10 @@ int MPI_Init_thread(int* argc, char*** argv, int required, int* provided) {
 }
 
 int MPI_Finalize() {
-  if (const std::unique_ptr<Rank> rank{recording.rank.exchange(nullptr)}) holdup_end(recording.worker);
+  if (const std::unique_ptr<Rank> rank{recording.rank.exchange(nullptr)}) {
+    rank->activity.take_back_worker();
+    holdup_end(recording.worker);
+  }
   const int code = PMPI_Finalize();
   leave();
   return code;

@@ -40,7 +40,8 @@ bool has_known_requests() {
 
 void look_on(int (*turn)()) {
   const auto add = reinterpret_cast<int (*)(int (*)())>(dlsym(RTLD_DEFAULT, "opal_progress_register"));
-  if (add == nullptr || !has_known_requests() || add(turn) != 0) {
+  uses_threads = static_cast<const bool*>(dlsym(RTLD_DEFAULT, "opal_uses_threads"));
+  if (add == nullptr || uses_threads == nullptr || !has_known_requests() || add(turn) != 0) {
     throw std::runtime_error("this Open MPI was built for debugging, or differs from releases 3 to 5");
   }
   const auto* layer = static_cast<const ComponentHead*>(dlsym(RTLD_DEFAULT, "mca_pml_base_selected_component"));

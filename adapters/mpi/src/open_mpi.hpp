@@ -10,6 +10,10 @@ namespace holdup::mpi {
 // std::runtime_error if this Open MPI is not built as the functions below expect.
 void look_on(int (*turn)());
 
+// Whether several threads may be in MPI at once. Opening a session can make it so at any time.
+inline const volatile bool* uses_threads = nullptr;
+inline bool is_concurrent() { return uses_threads != nullptr && *uses_threads; }
+
 // Whether a turn that finds nothing gives up the core.
 bool yields_when_idle();
 

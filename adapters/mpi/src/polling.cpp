@@ -1,5 +1,6 @@
 #include "polling.hpp"
 
+#include <pthread.h>
 #include <sys/resource.h>
 
 #include <algorithm>
@@ -13,6 +14,7 @@ constexpr Nanos kEmptyLoop = 250;      // the most that a loop with no work spen
 constexpr Nanos kCpuToSleep = 50'000;  // the most CPU time that sleeping and waking take
 // A rank that loses its core for this long is not ready for its message, and the delay is its own, not the link's.
 constexpr Nanos kPreempted = 500'000;
+constexpr Nanos kGivenUp = 20'000'000;  // of CPU time, whose count may lag by a tick
 
 Nanos nanos(const timeval& time) { return time.tv_sec * 1'000'000'000 + time.tv_usec * 1000; }
 
@@ -45,6 +47,8 @@ std::optional<Polling::Stretch> Polling::end(Nanos entered) {
   return last;
 }
 
+Nanos Polling::cpu_when_given_up() const { return judged_cpu_ + kGivenUp; }
+
 std::optional<Polling::Stretch> Polling::judge(Nanos now) {
   const Nanos length = now - since_;
   if (length < kStretch) return std::nullopt;
@@ -55,6 +59,8 @@ std::optional<Polling::Stretch> Polling::judge(Nanos now) {
   const Stretch stretch{since_, slept || (spun && (polls_yield_ || length < kPreempted))};
   expect_gaps_ = !spun;
   before_ = used;
+  judged_cpu_ = used.cpu;
+  pthread_getcpuclockid(pthread_self(), &cpu_clock_);
   since_ = now;
   between_polls_ = 0;
   polls_ = 1;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <ctime>
 #include <optional>
 
 namespace holdup::mpi {
@@ -26,6 +27,11 @@ class Polling {
   // Ends it unjudged, for another thread.
   void drop() { polls_ = 0; }
 
+  // Of the last poll. If its thread's CPU time gets that far before the next, the loop is no longer waiting.
+  Nanos last_left() const { return last_left_; }
+  clockid_t cpu_clock() const { return cpu_clock_; }
+  Nanos cpu_when_given_up() const;
+
  private:
   struct Usage {
     Nanos cpu = 0;
@@ -40,7 +46,8 @@ class Polling {
   Nanos since_ = 0, between_polls_ = 0;
   std::optional<Usage> before_;
 
-  Nanos last_left_ = 0;
+  clockid_t cpu_clock_{};
+  Nanos last_left_ = 0, judged_cpu_ = 0;
   bool expect_gaps_ = false;
   bool polls_yield_;
 };

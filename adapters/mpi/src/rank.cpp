@@ -26,10 +26,9 @@ Cause Request::cause() const {
   return communicator->has(rank) ? Cause{Cause::Kind::worker, communicator->worker(rank)} : Cause{};
 }
 
-Rank::Rank(holdup_job* job, holdup_worker* worker, bool concurrent)
-    : activity(job, worker, Communicator::predefined(MPI_COMM_SELF)->duplicate(), concurrent, recording.yields),
-      watch(activity, recording.yields),
-      concurrent_(concurrent) {
+Rank::Rank(holdup_job* job, holdup_worker* worker)
+    : activity(job, worker, Communicator::predefined(MPI_COMM_SELF)->duplicate(), recording.yields),
+      watch(activity, recording.yields) {
   for (MPI_Comm handle : {MPI_COMM_WORLD, MPI_COMM_SELF}) name(handle, Communicator::predefined(handle));
   int* largest_tag = nullptr;
   int found = 0;
@@ -80,8 +79,8 @@ void Rank::start(Nanos time, Request& request, MPI_Request handle) {
     activity.send(time, request.communicator->send(request.peer, request.tag));
   } else if (request.kind == Kind::receive) {
     // Another thread could free the request while this one asks about it.
-    request.posting =
-        std::make_shared<Posting>(Posting{request.peer, request.tag, false, concurrent_ ? MPI_REQUEST_NULL : handle});
+    request.posting = std::make_shared<Posting>(
+        Posting{request.peer, request.tag, false, is_concurrent() ? MPI_REQUEST_NULL : handle});
     request.worked_before = activity.worked(time);
     request.communicator->post(request.posting);
   } else {

@@ -40,7 +40,7 @@ struct Completed {
 // Reached only through `record`.
 class Rank {
  public:
-  Rank(holdup_job* job, holdup_worker* worker, bool concurrent);
+  Rank(holdup_job* job, holdup_worker* worker);
 
   // Null for one that was not made through this library.
   const std::shared_ptr<Communicator>& communicator(MPI_Comm handle) const;
@@ -69,7 +69,6 @@ class Rank {
  private:
   void end_wait(Nanos time, Site site, const Completed& waker);
 
-  bool concurrent_;
   int largest_tag_ = 0;
   std::unordered_map<MPI_Comm, std::shared_ptr<Communicator>> communicators_;
   std::unordered_map<MPI_Request, std::shared_ptr<Request>> requests_;
@@ -80,9 +79,8 @@ struct Recording {
   std::atomic<Rank*> rank = nullptr;
   holdup_job* job = nullptr;
   holdup_worker* worker = nullptr;
-  bool concurrent = false;  // MPI_THREAD_MULTIPLE, without which the program keeps its calls apart
-  bool yields = false;      // a look that finds nothing gives up the core
-  std::mutex mutex;
+  bool yields = false;  // a look that finds nothing gives up the core
+  std::mutex mutex;     // unless the program keeps its calls apart
 };
 inline Recording recording;
 
@@ -91,12 +89,14 @@ inline Recording recording;
 template <class Action>
 bool record(Action&& action) noexcept {
   std::unique_lock lock(recording.mutex, std::defer_lock);
-  if (recording.concurrent) lock.lock();
+  if (is_concurrent()) lock.lock();
   Rank* rank = recording.rank.load(std::memory_order_relaxed);
   if (rank == nullptr) return false;
   try {
-    if (recording.concurrent) rank->activity.note_call();
+    rank->activity.take_back_worker();
+    if (lock) rank->activity.note_call();
     action(*rank);
+    rank->activity.lend_worker();
     return true;
   } catch (const std::exception&) {
     recording.rank = nullptr;
