@@ -7,11 +7,16 @@ that has ended, ignore every call.
 
 from __future__ import annotations
 
+import atexit
+import contextlib
 import ctypes
+import errno
 import functools
 import os
 import shutil
 import sys
+import threading
+import time
 from collections.abc import Callable, Iterator
 from ctypes import c_char_p, c_size_t, c_uint32, c_uint64, c_void_p
 from pathlib import Path
@@ -21,6 +26,7 @@ Operator = NewType("Operator", int)
 NO_OP = Operator(0)
 _SONAME = "libholdup.so.0"
 _FLUSH_S = 2
+_UNWINDING_S = 5
 _LONGEST_FLUSH_MS = 2**32 - 1
 
 
@@ -49,7 +55,6 @@ class _Options(ctypes.Structure):
 
 _RawCounters = c_uint64 * len(Counters._fields)
 _SIGNATURES: dict[str, tuple[type | None, list[type]]] = {
-    "open": (c_void_p, [c_void_p]),
     "error": (c_char_p, []),
     "read_counters": (None, [c_void_p, c_void_p]),
     "problem": (c_size_t, [c_void_p, c_char_p, c_size_t]),
@@ -125,7 +130,21 @@ def _is_failure(error: BaseException | None) -> bool:
     return isinstance(error, (Exception, KeyboardInterrupt))
 
 
+def _is_exiting() -> bool:
+    """In an exit handler, which cannot see the status."""
+    return threading.current_thread() is threading.main_thread() and not threading.main_thread().is_alive()
+
+
 _open_jobs: set[Job] = set()
+_jobs_in_doubt: set[Job] = set()
+
+
+@atexit.register
+def _leave_doubts_to_the_exit_status() -> None:
+    interrupted = isinstance(getattr(sys, "last_value", None), KeyboardInterrupt)  # it will die of the signal
+    for job in list(_jobs_in_doubt):
+        if job._reopen_doubtful() and interrupted:
+            job._close(_FLUSH_S, failed=True)
 
 
 def _is_child_of_multiprocessing() -> bool:
@@ -176,8 +195,9 @@ class Worker:
     block, the worker is reported as silent, as after a crash.
     """
 
-    def __init__(self, library: Any, handle: int | None, siblings: set[Worker]) -> None:
+    def __init__(self, library: Any, handle: int | None, siblings: set[Worker], doubt: Callable[[], None]) -> None:
         self._c = library
+        self._doubt = doubt
         self._owned = _Handle(handle)
         self._handle = self._owned.for_use
         self._siblings = siblings
@@ -187,7 +207,7 @@ class Worker:
         return self
 
     def __exit__(self, _type: object, error: BaseException | None, _traceback: object) -> None:
-        self._leave(_is_failure(error))
+        self._leave(_is_failure(error), doubtful=error is not None and not isinstance(error, SystemExit))
 
     def run(self, op: Operator, records: int = 0) -> None:
         self._c.holdup_run(self._handle, op, records)
@@ -226,17 +246,20 @@ class Worker:
     def end(self) -> None:
         self._leave(failed=False)
 
-    def _leave(self, failed: bool) -> None:
+    def _leave(self, failed: bool, doubtful: bool = False) -> None:
         if self._owned.claim():
             (self._c.holdup_abandon if failed else self._c.holdup_end)(self._owned.for_release)
             self._siblings.discard(self)
+            if not failed and (doubtful or _is_exiting()):
+                self._doubt()
 
 
 class Job:
     """This process's part of a job of `workers` workers. The end of a `with` block closes it, and so
     does the end of the process. After an exception or a failing exit, its open workers are reported as silent.
 
-    It raises ValueError for invalid options, and does not wait for a cluster. After a fork, open it again.
+    It raises ValueError for invalid options, but with malformed addresses or credentials it only records nothing. It
+    does not wait for a cluster. After a fork, open it again.
     """
 
     def __init__(
@@ -254,13 +277,25 @@ class Job:
         self._c: Any = _TurnedOff() if turned_off else _library()
         self._process = os.getpid()
         self._workers: set[Worker] = set()
+        self._doubtful: dict[int, tuple[float, tuple[str | None, ...]]] = {}
+        self._bad_settings = ""
         places = _text(run), _text(cluster), _text(credentials)
         options = _Options(ctypes.sizeof(_Options), _text(name), workers, *places, buffer_bytes, ring_events)
-        self._owned = _Handle(_checked(self._c.holdup_open(ctypes.byref(options))))
+        self._owned = _Handle(None if turned_off else self._open(options))
         self._handle = self._owned.for_use
         if self._handle and _is_child_of_multiprocessing():
             _open_jobs.add(self)
             _close_jobs_at_os_exit()
+
+    def _open(self, options: _Options) -> int | None:
+        call = ctypes.PyDLL(self._c._name, use_errno=True).holdup_open
+        call.restype = c_void_p
+        ctypes.set_errno(0)
+        handle = call(ctypes.byref(options))
+        if handle is not None or ctypes.get_errno() != errno.EDESTADDRREQ:
+            return _checked(handle)
+        self._bad_settings = os.fsdecode(self._c.holdup_error())
+        return None
 
     def __enter__(self) -> Job:
         return self
@@ -275,13 +310,29 @@ class Job:
     def worker(
         self, number: int, name: str | None = None, process: str | None = None, host: str | None = None
     ) -> Worker:
+        def doubt() -> None:
+            self._doubtful[number] = time.monotonic(), (name, process, host)
+            _jobs_in_doubt.add(self)
+
         if self._process != os.getpid():
-            return Worker(self._c, None, self._workers)
+            return Worker(self._c, None, self._workers, doubt)
+        self._doubtful.pop(number, None)
         handle = self._c.holdup_worker_open(self._handle, number, _text(name), _text(process), _text(host))
-        worker = Worker(self._c, _checked(handle), self._workers)
+        worker = Worker(self._c, _checked(handle), self._workers, doubt)
         if not self._handle:  # it may have been closed before it knew of this worker
             worker._owned.clear()
         return worker
+
+    def _reopen_doubtful(self) -> bool:
+        """A failure unwinds by cancelling tasks and closing generators, which is how they end cleanly too. So workers that
+        have just ended that way, or in an exit handler, are opened again, and share the fate of the job.
+        """
+        since, reopened = time.monotonic() - _UNWINDING_S, False
+        for number, (ended, names) in list(self._doubtful.items()):
+            if ended > since:
+                with contextlib.suppress(ValueError):  # another thread has opened it
+                    reopened |= bool(self.worker(number, *names)._handle)
+        return reopened
 
     def counters(self) -> Counters:
         counters = _RawCounters()
@@ -294,19 +345,29 @@ class Job:
             return "the job was opened before a fork: open it again in this process"
         text = ctypes.create_string_buffer(1024)
         self._c.holdup_problem(self._handle, text, len(text))
-        return os.fsdecode(text.value)
+        return os.fsdecode(text.value) or self._bad_settings
 
     def close(self, flush_s: float = _FLUSH_S) -> Counters:
         """Ends the open workers, and waits up to `flush_s` for acknowledgements while other threads run on."""
-        return self._close(flush_s, failed=False)
+        if not _is_exiting():
+            return self._close(flush_s, failed=False)
+        recorded, due = self.counters().recorded, time.monotonic() + flush_s
+        while (now := self.counters()).recorded - now.buffered < recorded and not self.problem():
+            if time.monotonic() >= due:
+                break
+            time.sleep(0.001)
+        return now  # the library does the rest once it knows the status
 
     def _close(self, flush_s: float, failed: bool) -> Counters:
         flush_ms = c_uint32(int(min(max(flush_s * 1000, 0), _LONGEST_FLUSH_MS)))
         counters = _RawCounters()
+        if failed:
+            self._reopen_doubtful()
         if self._owned.claim() and self._owned.for_release:
             for worker in list(self._workers):
                 worker._leave(failed)
                 worker._owned.clear()  # another thread may be about to end it
             ctypes.CDLL(self._c._name).holdup_close(self._owned.for_release, flush_ms, counters)
         _open_jobs.discard(self)
+        _jobs_in_doubt.discard(self)
         return Counters(*counters)

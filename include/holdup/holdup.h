@@ -52,7 +52,8 @@ typedef struct holdup_counters {
   uint64_t buffered;
 } holdup_counters;
 
-/* Returns at once, whether or not a cluster answers. Null if turned off, or if the options are invalid. */
+/* Returns at once, whether or not a cluster answers. Null if turned off, or if the options are invalid.
+ * errno is then EDESTADDRREQ if the fault is in the cluster's addresses or the credentials. */
 HOLDUP_API holdup_job* holdup_open(const holdup_options* options);
 /* Why this thread's last holdup_open or holdup_worker_open returned null, or holdup_operator no operator; empty if the
  * library is turned off. */

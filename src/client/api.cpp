@@ -1,4 +1,5 @@
 // The C interface. No exception leaves this file.
+#include <cerrno>
 #include <cstdio>
 #include <cstring>
 
@@ -65,6 +66,7 @@ Job* open_job(const holdup_options* given) {
     return Job::open(options);
   } catch (const holdup::Error& error) {
     holdup::client::Notices("not recording", options.quiet != 0).tell("", error.what());
+    errno = dynamic_cast<const holdup::client::BadSettings*>(&error) != nullptr ? EDESTADDRREQ : EINVAL;
     throw;
   }
 }

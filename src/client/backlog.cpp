@@ -111,6 +111,20 @@ void Backlog::clear(Fate fate) {
   while (!empty()) remove(lots_.begin(), fate);
 }
 
+void Backlog::move_by(SliceId slices, Nanos uncertainty) {
+  shrinkable_.clear();
+  bytes_ = shrinkable_bytes_ = 0;
+  segment::Segment moved;
+  for (Lots stale = std::exchange(lots_, {}); !stale.empty(); stale.erase(stale.begin())) {
+    for (const Parcel& parcel : stale.begin()->second.parcels) {
+      segment::decode(parcel.bytes.view(), moved);
+      segment::move_by(moved, slices);
+      moved.clock.uncertainty = uncertainty;
+      add(segment::encode(moved));
+    }
+  }
+}
+
 void Backlog::withdraw(Parcel::Origin origin) {
   for (auto lot = lots_.begin(); lot != lots_.end();) {
     for (Parcel& parcel : lot->second.parcels) {

@@ -68,6 +68,8 @@ class Backlog {
   // Settles what is left of a lot, and returns the next.
   Lots::iterator remove(Lots::iterator lot, Fate fate);
   void clear(Fate fate);
+  // Restamps its segments, none of which has been sent, and gives them this uncertainty.
+  void move_by(SliceId slices, Nanos uncertainty);
   void withdraw(Parcel::Origin origin);
   // The oldest slice with more than introductions, or else the one after the last. It must not be empty.
   SliceId first_lived() const;

@@ -12,6 +12,8 @@ using AttemptState = Lot::Attempt::State;
 using wire::kCopies;
 using wire::PutStatus;
 
+// When no holder has had room for so many, the rest of the backlog is left for later.
+constexpr int kMostWaitingLots = 64;
 constexpr Nanos kAskTimeout = 2 * kSecond, kPutTimeout = 5 * kSecond;
 constexpr Nanos kLocateEvery = 500 * kMillisecond, kUrgentLocateEvery = 100 * kMillisecond;
 constexpr Nanos kProbeEvery = 250 * kMillisecond;
@@ -77,8 +79,13 @@ Courier::Courier(wire::Loop& loop, wire::Network& network, Options options)
 }
 
 void Courier::submit(std::vector<Blob> segments) {
+  take(std::move(segments));
+  pump();
+}
+
+void Courier::take(std::vector<Blob> segments) {
   if (backlog_.empty()) progress_at_ = loop_.now();
-  submitted_ = true;
+  submitted_ |= !segments.empty();
   for (Blob& segment : segments) {
     const segment::Header header = segment::peek(segment.view());
     hosted_.insert(header.key.worker);
@@ -87,7 +94,6 @@ void Courier::submit(std::vector<Blob> segments) {
     backlog_.add(std::move(segment));
   }
   for (const segment::Header& gone : backlog_.trim(options_.budget_bytes)) losses_.add_unsealed(gone);
-  pump();
 }
 
 void Courier::introduce(segment::Key key, segment::Names names, SliceId first, SliceId since) {
@@ -101,6 +107,24 @@ void Courier::introduce(segment::Key key, segment::Names names, SliceId first, S
   introductions_.push_back({key, std::move(names), first, since});
   hosted_.insert(key.worker);
   stream_ != 0 ? make_introductions() : join();
+}
+
+bool Courier::restamp(SliceId slices, std::vector<Blob> more) {
+  take(std::move(more));
+  const bool unsent = stream_ == 0 && closed_stream_ == 0;
+  if (!unsent) {
+    backlog_.clear(Fate::dropped);
+    introductions_.clear();
+  }
+  backlog_.move_by(slices, read_clock().uncertainty + kSliceLength);
+  for (Introduction& life : introductions_) {
+    life.first += slices;
+    if (life.since != 0) life.since += slices;
+  }
+  endings_.move_by(slices);
+  if (first_events_ != std::numeric_limits<SliceId>::max()) first_events_ += slices;
+  if (cut_before_ != 0) cut_before_ += slices;
+  return unsent;
 }
 
 void Courier::cut_through(SliceId before) {
@@ -197,7 +221,8 @@ bool Courier::calm() {
 
 void Courier::dispatch_all() {
   if (stream_ == 0) return join();
-  for (auto lot = backlog_.lots().begin(); lot != backlog_.lots().end();) {
+  int waiting = 0;
+  for (auto lot = backlog_.lots().begin(); lot != backlog_.lots().end() && waiting < kMostWaitingLots;) {
     const SliceId slice = lot->first.first;
     // A reply that is still on its way may yet acknowledge a slice that has since been sealed.
     if (slice < open_from_ && !lot->second.in_flight()) {
@@ -208,6 +233,7 @@ void Courier::dispatch_all() {
     if (window_of(slice) > directory_.last_window()) break;  // an outage may have left hours of them
     const wire::Span* span = directory_.span_of(window_of(slice));
     if (slice >= open_from_ && span != nullptr) dispatch(lot, *span);
+    waiting += span != nullptr && lot->second.stream == 0 ? 1 : 0;
     ++lot;
   }
 }
@@ -235,14 +261,14 @@ std::optional<WindowId> Courier::first_window_without_span() {
 void Courier::locate(const wire::Address& peer) {
   const WindowId from = std::min(first_window_without_span().value_or(current_window()), current_window());
   const Nanos sent = options_.own_clock();
+  const bool had_met = directory_.peer(peer).met;
   directory_.peer(peer).asked_at = loop_.now();
   ask(peer, wire::Locate{from}, kAskTimeout, [=, this](const std::optional<wire::Locate::Reply>& reply) {
     if (!reply || reply->time == 0) return;
-    // The first round trip includes the handshake, all on the way out, which would put the clock ahead.
+    // The first round trips include the handshake, all on the way out, which would put the clock ahead.
     if (!std::exchange(directory_.peer(peer).met, true)) return locate(peer);
+    if (!had_met) return;
     if (clock_.observe(peer, sent, options_.own_clock(), reply->time, reply->uncertainty) && options_.on_clock_jump) {
-      backlog_.clear(Fate::dropped);
-      introductions_.clear();
       options_.on_clock_jump();
     }
     on_located(from, reply->spans);

@@ -26,7 +26,7 @@ class Courier {
     Backlog::OnSettled on_settled;  // must not call the courier
     // The clock that `read_clock` corrects; by default the loop's wall clock.
     std::function<Nanos()> own_clock;
-    // For a source that stamps by `read_clock`: that has jumped, so the backlog was dropped. Start new incarnations.
+    // For a source that stamps by `read_clock`: that has jumped, so it must call `restamp`.
     std::function<void()> on_clock_jump;
     // Events are being refused for a reason that the job's user has to mend. It must not call the courier.
     std::function<void(const std::string& reason)> on_refusal;
@@ -43,6 +43,9 @@ class Courier {
   // From a source that keeps up with the clock: it has submitted all that it will have of the slices before this one.
   // Ends that were lost are then repeated, and holders are told that the ended workers have not come back.
   void cut_through(SliceId before);
+  // Moves what has been submitted, and `more`, to so many slices later. If some may have reached the cluster under
+  // their old times, it drops all and returns false; new incarnations must then begin.
+  bool restamp(SliceId slices, std::vector<Blob> more);
   void set_budget(std::size_t bytes) { options_.budget_bytes = bytes; }
 
   segment::Clock read_clock() { return clock_.read(options_.own_clock()); }
@@ -71,6 +74,7 @@ class Courier {
   // Calls `done` with the reply or with nothing, unless the courier is gone by then.
   template <class Request, class Done>
   void ask(const wire::Address& peer, Request request, Nanos timeout, Done done);
+  void take(std::vector<Blob> segments);
   void tick();
   void pump();
   void dispatch_all();

@@ -21,6 +21,10 @@ void Endings::accept(const segment::Header& header) {
   if (ends_latest_life(header) && has_ended(header.key.worker)) ended_[header.key.worker].owed = false;
 }
 
+void Endings::move_by(SliceId slices) {
+  for (auto& [worker, end] : ended_) end = {.said_in = end.said_in + slices, .owed = end.owed};
+}
+
 bool Endings::any_owed() const {
   return std::ranges::any_of(ended_, [](const auto& entry) { return entry.second.owed; });
 }

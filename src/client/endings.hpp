@@ -15,6 +15,8 @@ class Endings {
   void submitted(const segment::Header& header);
   // The segment is on two disks, or there is no use in sending its like again.
   void accept(const segment::Header& header);
+  // The clock has jumped.
+  void move_by(SliceId slices);
 
   bool any() const { return !ended_.empty(); }
   bool has_ended(WorkerId worker) const { return ended_.contains(worker); }

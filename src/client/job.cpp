@@ -88,11 +88,13 @@ Job::Job(const holdup_options& options, std::optional<wire::Credentials> credent
       [this](const std::string& reason) { notices_.tell("credentials", reason + "; check HOLDUP_CREDENTIALS"); });
 }
 
-Job* Job::open(const holdup_options& options) {
+Job* Job::open(const holdup_options& options) { return open_checked(checked(options)); }
+
+Job* Job::open_checked(const holdup_options& options) try {
   watch_forks_first();
   const ForkPutOff put_off;
   const fork_gate::Inside inside;
-  const std::shared_ptr<Job> job(new Job(options, credentials_of(checked(options))), [](Job* done) {
+  const std::shared_ptr<Job> job(new Job(options, credentials_of(options)), [](Job* done) {
     const fork_gate::Inside destroying;
     forget_job(*done);
     delete done;
@@ -101,6 +103,8 @@ Job* Job::open(const holdup_options& options) {
   job->start_thread();
   job->handle_ = job;
   return job.get();
+} catch (const Error& error) {
+  throw BadSettings(error.what());
 }
 
 void Job::start_thread() {

@@ -5,12 +5,18 @@
 #include <csignal>
 #include <mutex>
 
+#include "base/error.hpp"
 #include "client/notices.hpp"
 #include "client/shipper.hpp"
 #include "client/shipper_thread.hpp"
 #include "wire/runtime.hpp"
 
 namespace holdup::client {
+
+// The fault is in where the job runs, and not in its code.
+struct BadSettings : Error {
+  using Error::Error;
+};
 
 // What a holdup_job is: a roster, and the thread that ships its events. Thread-safe.
 class Job : public std::enable_shared_from_this<Job> {
@@ -40,6 +46,7 @@ class Job : public std::enable_shared_from_this<Job> {
 
  private:
   Job(const holdup_options& options, std::optional<wire::Credentials> credentials);
+  static Job* open_checked(const holdup_options& options);
   void start_thread();
   void begin_finish(Deadline due, bool end_workers);
   void take_leave(holdup_counters* counters);

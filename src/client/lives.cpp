@@ -36,6 +36,14 @@ Incarnation Lives::next_incarnation(WorkerId worker, SliceId slice) {
   return segment::later_life(line.first, line.begun++);
 }
 
+void Lives::move_by(SliceId slices) {
+  for (Line& line : workers_) {
+    if (line.past) line.past->cut_to += slices;
+    line.round_from += slices;
+  }
+  for (const auto& [place, note] : std::exchange(notes_, {})) notes_[{place.first + slices, place.second}] = note;
+}
+
 bool Lives::relay(const Record& sent, const Stamping& stamping) {
   Record record = sent;
   if (record.sender >= workers_.size()) return false;

@@ -27,6 +27,8 @@ class Lives {
   const std::optional<Past>& past(WorkerId worker) const { return workers_[worker].past; }
   // For a life that begins in this slice.
   Incarnation next_incarnation(WorkerId worker, SliceId slice);
+  // The clock has jumped.
+  void move_by(SliceId slices);
 
   // Gives a relay's send, or the `lost` that stands for some, to the life that was open at its time. Returns false if
   // the worker has none, and then counts it towards a note.

@@ -39,6 +39,12 @@ void RingReader::start(Incarnation incarnation, Nanos time) {
   if (again) cutter_->add(0, Kind::lost, 0, 0, lost);
 }
 
+void RingReader::move_by(SliceId slices) {
+  cutter_->move_by(slices);
+  open_slice_ += slices;
+  cut_to_ = 0;
+}
+
 void RingReader::count_dropped(std::uint64_t events) {
   uncut_ -= events;
   roster_.count(Fate::dropped, events);

@@ -36,6 +36,8 @@ class RingReader {
 
   // Begins an incarnation. If there was one before, the events that it had not cut are dropped.
   void start(Incarnation incarnation, Nanos time);
+  // The clock has jumped since it was started.
+  void move_by(SliceId slices);
   bool started() const { return cutter_.has_value(); }
   SliceId open_slice() const { return open_slice_; }
   void set_clock(segment::Clock clock) { cutter_->set_clock(clock); }

@@ -36,7 +36,7 @@ Courier::Options Shipper::courier_options() {
     options_.on_acknowledged(header);
     if (sampler_) sampler_->note_lateness(called_at - roster_.clock().now());
   };
-  if (options_.paced_from == 0) options.on_clock_jump = [this] { restart(); };
+  if (options_.paced_from == 0) options.on_clock_jump = [this] { follow_jump(); };
   return options;
 }
 
@@ -122,19 +122,22 @@ void Shipper::start(RingReader& timeline) {
   courier_.introduce(key, worker.names, slice_at(time), past ? past->cut_to : 0);
 }
 
-// The cluster's clock has jumped, so nothing that was stamped can be used.
-void Shipper::restart() {
+// The cluster's clock has jumped. What was stamped moves by whole slices, and never to later than it happened.
+void Shipper::follow_jump() {
   release_ends();
-  for (const Blob& stale : std::exchange(outbox_, {})) roster_.count(Fate::dropped, segment::peek(stale.view()).events);
   clock_ = courier_.read_clock();
-  stamping_.offset = clock_.offset;
-  const Nanos oldest_in_rings = stamping_(complete_to_ - kSliceLength);
+  const Nanos step = clock_.offset - std::exchange(stamping_.offset, clock_.offset);
+  const SliceId slices = step / kSliceLength - (step < 0 ? 1 : 0);
+  const bool kept = courier_.restamp(slices, std::exchange(outbox_, {}));
+  lives_.move_by(slices);
   for (RingReader& timeline : timelines_) {
     if (!timeline.started()) continue;
+    timeline.move_by(slices);
+    if (kept) continue;
     const Worker& worker = timeline.worker();
-    const SliceId first = slice_at(oldest_in_rings);
+    const SliceId first = timeline.open_slice();
     const segment::Key key{worker.id, lives_.next_incarnation(worker.id, first)};
-    timeline.start(key.incarnation, oldest_in_rings);
+    timeline.start(key.incarnation, slice_start(first));
     courier_.introduce(key, worker.names, first, first);
   }
 }

@@ -38,7 +38,7 @@ class Shipper {
   void begin_round();
   void admit();
   void start(RingReader& timeline);
-  void restart();
+  void follow_jump();
   void sample();
   void drain_relays();
   bool drain(RingReader& timeline);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <span>
+#include <utility>
 
 #include "base/limits.hpp"
 
@@ -165,6 +166,14 @@ void Cutter::take_back(Room room) {
 
 void Cutter::add_vitals(Nanos time, const Vitals& vitals) {
   (time < impl_->start + kSliceLength ? impl_->open.vitals : impl_->later_vitals[slice_at(time)]).add(vitals);
+}
+
+void Cutter::move_by(SliceId slices) {
+  segment::move_by(impl_->open, slices);
+  segment::move_by(impl_->state, slices);
+  impl_->start += slices * kSliceLength;
+  impl_->latest += slices * kSliceLength;
+  for (auto& [slice, vitals] : std::exchange(impl_->later_vitals, {})) impl_->later_vitals[slice + slices] = vitals;
 }
 
 void Cutter::advance(Nanos time) { impl_->advance(time); }

@@ -139,6 +139,18 @@ Blob to_version_1(std::string_view bytes) {
   return encode_as(1, segment, segment.events);
 }
 
+void move_by(State& state, SliceId slices) {
+  for (Nanos* time : {&state.since, &state.period_since}) {
+    if (*time != 0) *time += slices * kSliceLength;
+  }
+}
+
+void move_by(Segment& segment, SliceId slices) {
+  segment.header.slice += slices;
+  segment.clock.offset += slices * kSliceLength;
+  move_by(segment.opening, slices);
+}
+
 Header verify(std::string_view bytes) {
   checked_preamble(bytes);
   const Header header = peek(bytes);

@@ -181,6 +181,23 @@ TEST_F(CourierTest, GivesUpEvenNotesInALongOutageAndThenCatchesUp) {
   EXPECT_EQ(cluster.durable(0).back().header.events, kEventsPerSegment);
 }
 
+// The time is taken from the job's cores.
+TEST_F(CourierTest, CatchesUpInTimeThatIsLinearInItsBacklog) {
+  const auto cpu_to_deliver = [](int slices) {
+    Scene scene;
+    scene.start_source();
+    std::vector<Blob> backlog;
+    for (int age = slices; age > 0; --age)
+      backlog.push_back(segment::encode({.header = {slice_at(scene.world.now()) - age}}));
+    scene.courier->submit(std::move(backlog));
+    const std::clock_t before = std::clock();
+    scene.settle();
+    EXPECT_EQ(scene.cluster.offered.size(), slices);
+    return std::clock() - before;
+  };
+  EXPECT_LT(cpu_to_deliver(8000), 4 * 16 * cpu_to_deliver(500));
+}
+
 TEST_F(CourierTest, FillsInTheOpenSlicesBeforeAWorkersFirst) {
   const SliceId first = slice_at(world.now());
   cluster.open_from = first - 15;

@@ -106,15 +106,57 @@ TEST_F(Harmless, WhenTheClockIsAnHourOffAndTheClusterStartsLate) {
     const Nanos after = cluster.time();
     worker.end();
     const holdup_counters counters = finish(job);
-    EXPECT_EQ(counters.acknowledged, 1);
-    EXPECT_EQ(counters.dropped, 1);
+    EXPECT_EQ(counters.acknowledged, 2);
     const std::vector<Timed> events = events_of(0);
     ASSERT_EQ(events.size(), 3);
-    EXPECT_EQ(events[0].kind, segment::Kind::lost);
+    EXPECT_EQ(events[0].kind, segment::Kind::output);
     const Nanos uncertainty = cluster.durable(0).back().clock.uncertainty + kMillisecond;
     EXPECT_GT(events[1].time, before - uncertainty);
     EXPECT_LT(events[1].time, after + uncertainty);
   }
+}
+
+TEST_F(Harmless, AWorkerThatEndedByAWrongClockIsToldOfInTheRightWindow) {
+  for (const Nanos offset : {kHour, -kHour}) {
+    cluster.time = [offset] { return wall_clock() + offset; };
+    cluster.open_from = 0;
+    cluster.offered.clear();
+    v1::Job job(options);
+    const Nanos before = cluster.time();
+    job.worker(0).output();
+    const Nanos after = cluster.time();
+    pause(700);
+    start_peers();
+    EXPECT_EQ(finish(job).acknowledged, 1);
+    const std::vector<Timed> events = events_of(0);
+    ASSERT_GE(events.size(), 2);
+    const Nanos uncertainty = cluster.durable(0).front().clock.uncertainty + kMillisecond;
+    EXPECT_GT(events[0].time, before - uncertainty);
+    EXPECT_LT(events[0].time, after + uncertainty);
+    EXPECT_EQ(events[1].kind, segment::Kind::end);
+  }
+}
+
+TEST_F(Harmless, WhenTheClustersTimeJumps) {
+  std::atomic<Nanos> offset = 0;
+  std::atomic<WindowId> newest = 0;
+  cluster.time = [&] { return wall_clock() + offset; };
+  options.context = &newest;
+  options.on_acknowledged = [](void* into, std::uint32_t, std::int64_t window, std::uint64_t) {
+    *static_cast<std::atomic<WindowId>*>(into) = window;
+  };
+  start_peers();
+  v1::Job job(options);
+  v1::Worker worker = job.worker(0);
+  worker.output();
+  ASSERT_TRUE(eventually([&] { return job.counters().acknowledged == 1; }));
+  offset = kHour;
+  ASSERT_TRUE(eventually([&] { return newest > window_at(wall_clock() + kHour / 2); }));
+  worker.end();
+  finish(job);
+  const std::vector<Timed> events = events_of(0);
+  EXPECT_EQ(std::ranges::count(events, segment::Kind::lost, &Timed::kind), 1);
+  EXPECT_GT(events.back().time, wall_clock() + kHour / 2);
 }
 
 TEST_F(Harmless, InAChildOfFork) {

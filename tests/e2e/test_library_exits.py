@@ -1,9 +1,11 @@
 """What the Python binding reports as a program fails or closes, and a cluster's name that has a dead address."""
 
+import itertools
 import os
 import socket
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from types import FrameType
 from typing import Any
@@ -156,5 +158,79 @@ def test_a_fork_gets_past_an_allocator_that_locks_itself(
     link = [str(library), f"-Wl,-rpath,{library.parent}"]
     subprocess.run(["gcc", "-O1", f"-I{ROOT}/include", str(source), *link, "-o", str(program)], check=True)
     command = ["timeout", "-s", "KILL", "60", str(program), registered, str(forks)]
-    slow_forks = int(subprocess.check_output(command, env=shared_cluster.environment))
-    assert slow_forks == 0 or registered == "after"
+    slow_forks, undelivered = map(int, subprocess.check_output(command, env=shared_cluster.environment).split())
+    assert slow_forks == undelivered == 0 or registered == "after"
+
+
+PRELUDE = """
+import asyncio, atexit, os, signal, sys, time
+import holdup
+
+signal.signal(signal.SIGINT, signal.default_int_handler)  # a shell may have had it ignored
+job = holdup.Job(sys.argv[1], 1)
+FAILS = sys.argv[2] == "fails"
+
+def work(worker):
+    for _ in range(150):
+        worker.output()
+        time.sleep(0.01)
+    print(int(time.time()), flush=True)
+
+async def task():
+    with job.worker(0) as worker:
+        work(worker)
+        await asyncio.sleep(60)
+
+async def beside_a_task(then):
+    running = asyncio.create_task(task())
+    await asyncio.sleep(0)
+    await then()
+
+async def divide():
+    1 / (not FAILS)
+
+async def interrupt():
+    if FAILS:
+        os.kill(os.getpid(), signal.SIGINT)
+        await asyncio.sleep(60)
+
+def source():
+    with job.worker(0) as worker:
+        work(worker)
+        yield
+"""
+UNWINDINGS = {
+    "close": "atexit.register(job.close); work(job.worker(0)); sys.exit(3 * FAILS)",
+    "end": "worker = job.worker(0); atexit.register(worker.end); work(worker); 1 / (not FAILS)",
+    "task": "asyncio.run(beside_a_task(divide))",
+    "interrupt": "asyncio.run(beside_a_task(interrupt))",
+    "generator": "for _ in source(): 1 / (not FAILS); break",
+    "generator-in-job": "with job:\n for _ in source(): 1 / (not FAILS); break",
+}
+
+
+def test_what_unwinds_a_failing_python_process_is_no_clean_end(shared_cluster: Cluster) -> None:
+    def is_silent(case: tuple[str, str]) -> bool:
+        name = "-".join(case)
+        command = [sys.executable, "-c", PRELUDE + UNWINDINGS[case[0]], name, case[1]]
+        done = subprocess.run(command, env=environment(shared_cluster), capture_output=True, text=True, timeout=60)
+        assert (done.returncode != 0) == (case[1] == "fails"), done.stderr
+        if done.returncode != 0:
+            later = shared_cluster.wait_for_report(name, lambda report: report["window"] > int(done.stdout) + 1)
+            return bool(later["missing"])
+        return not shared_cluster.wait_for_report(name, lambda report: report["workers"][0].get("ended"))
+
+    cases = list(itertools.product(UNWINDINGS, ["fails", "succeeds"]))
+    with ThreadPoolExecutor(len(cases)) as pool:
+        assert list(pool.map(is_silent, cases)) == [ending == "fails" for _, ending in cases]
+
+
+@pytest.mark.parametrize("variable, value", [("HOLDUP_CREDENTIALS", "/absent"), ("HOLDUP_CLUSTER", "host:port")])
+def test_a_python_job_runs_on_with_a_malformed_setting(
+    monkeypatch: pytest.MonkeyPatch, variable: str, value: str
+) -> None:
+    monkeypatch.setenv("HOLDUP_LIBRARY", str(LIBRARY))
+    monkeypatch.setenv(variable, value)
+    with holdup.Job("job", 1) as job, job.worker(0) as worker:
+        worker.run(job.op("step"))
+        assert value in job.problem()

@@ -1,5 +1,6 @@
 // A program whose allocator is locked across a fork, as jemalloc and tcmalloc are. It registers those handlers "before"
-// or "after" it opens a job, but in either case after the library was loaded. Prints how many forks took over a second.
+// or "after" it opens a job, but in either case after the library was loaded. Prints how many forks took over a second,
+// and how many events were not delivered.
 #include <holdup/holdup.h>
 #include <pthread.h>
 #include <stdio.h>
@@ -55,6 +56,5 @@ int main(int argc, char** argv) {
   }
   holdup_counters counters;
   holdup_close(job, 20000, &counters);
-  printf("%d\n", slow);
-  return counters.acknowledged == counters.recorded ? 0 : 1;
+  printf("%d %d\n", slow, (int)(counters.recorded - counters.acknowledged));
 }
