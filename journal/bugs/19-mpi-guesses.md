@@ -11,9 +11,23 @@ It was a documented limit, found by reading.
 
 **Test.** `test_a_receive_whose_number_is_in_doubt_matches_no_send`. **Cost.** A program with a new tag for each step has a channel for each.
 
+## A polling loop that gives up
+
+It makes no call, so the rank seemed to wait until its next one. Between polls the rank now lends its worker to the shipper, which records the run once the thread has used 20 ms of CPU (`lapse.hpp`).
+A thread of the adapter's own would have needed a lock in every call, which a signal's handler could meet. `test_a_polling_loop_that_gives_up_stops_waiting` had been an expected failure.
+A loop that gives up and then sleeps cannot be told from one that sleeps between polls. **Cost:** a load in each call, and an atomic exchange in each poll of a waiting loop.
+
+## Two leads that were real
+
+| how it showed | cause | fix | test |
+|---|---|---|---|
+| A plugin whose constructor waits for a thread that calls MPI hung for ever. | `dladdr` and `dlsym` wait for the loader's lock, which the constructor holds. | Sites are named from `dl_iterate_phdr` and the file. Targets are chosen as MPI starts, and hold while no other file defines the function. | `test_a_plugins_constructor_may_wait_for_a_thread_that_calls_mpi` |
+| Threads that used sessions beside a world of one thread crashed the rank. | The adapter took no lock, going by the level of `MPI_Init`. | It follows Open MPI's own flag, which a session sets. | `test_threads_may_use_sessions_beside_a_world_of_one_thread` |
+
+Wrapping `MPI_Session_init` would have made it seem to exist in Open MPI 4. In a process with two MPIs, a site's first call still asks the loader.
+
 ## Open
 
-- A polling loop that gives up seems to wait until the rank's next call. Nothing runs in the library meanwhile, and not recording the wait would hide every hang in
-  such a loop. `test_a_polling_loop_that_gives_up_stops_waiting` shows it.
-- A long wait in a rooted collective leads to the member that entered last. Who was needed depends on Open MPI's tree.
-- Calls from Fortran are not seen, so a tag that both languages use is misnumbered.
+- A long wait in a rooted collective leads to the member that entered last, even after the waiter had left, if that was in the same slice (`Walk.ARootedCollectiveLeadsToTheMemberThatWasNeeded`).
+  A wait on the root would be wrong when Open MPI's tree has a late member in between. The walk could pass over late entries, but it takes those for skewed clocks, and would need every entry indexed.
+- Calls from Fortran are not seen, so a tag that both languages use is misnumbered (`test_a_tag_that_fortran_shares_matches_no_wrong_send`). It needs wrappers for the Fortran bindings.
