@@ -324,8 +324,8 @@ class Job:
         return worker
 
     def _reopen_doubtful(self) -> bool:
-        """A failure unwinds by cancelling tasks and closing generators, which is how they end cleanly too. So workers that
-        have just ended that way, or in an exit handler, are opened again, and share the fate of the job.
+        """A failure unwinds by cancelling tasks and closing generators, which is how they end cleanly too. So workers
+        that have just ended that way, or in an exit handler, are opened again, and share the fate of the job.
         """
         since, reopened = time.monotonic() - _UNWINDING_S, False
         for number, (ended, names) in list(self._doubtful.items()):
