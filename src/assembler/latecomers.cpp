@@ -15,6 +15,10 @@ bool has_key(const cluster::Manifest& manifest, const wire::Late& late) {
                             std::less<segment::Key>());
 }
 
+bool is_in(const Fenced& fenced, segment::Key life) {
+  return std::ranges::any_of(fenced.slices, [&](const Stock& stock) { return stock.entries().contains(life); });
+}
+
 // Whether it has all of the segments that are in its window.
 bool counts(const cluster::Manifest& manifest, const wire::Late& late) {
   const auto key = std::lower_bound(manifest.keys.begin(), manifest.keys.end(),
@@ -43,9 +47,14 @@ Incarnation runner_of(const cluster::JobRecord& job, WorkerId worker) {
 }
 
 // Whether the life that last ran the worker had stopped before the segment's window.
-bool succeeds_runner(const cluster::Job& job, const wire::Late& late) {
+bool succeeds_runner(const cluster::Job& job, const Fenced& fenced, const wire::Late& late) {
   const WindowId window = window_of(late.slice);
   const wire::Late runner{late.worker, runner_of(*job.record, late.worker)};
+  if (window == job.record->next) {
+    const bool stopped = job.record->left.has(late.worker) || job.record->silent.has(late.worker) ||
+                         job.record->returns.contains(late.worker);
+    return stopped && runner.incarnation != 0 && !is_in(fenced, {runner.worker, runner.incarnation});
+  }
   return runner.incarnation != 0 && job.record->silent.has(late.worker) && window < job.record->next &&
          (job.manifests.contains(window) || window > job.record->turnover) &&
          std::none_of(job.manifests.lower_bound(window), job.manifests.end(),
@@ -116,16 +125,15 @@ Latecomers::Latecomers(const cluster::Job& job, const Fenced& fenced) {
   }
   for (const wire::Late& late : fenced.late) {
     if (was_missed(job, late)) missed.set(late.worker);
-    if (succeeds_runner(job, late)) successors[late.worker] = late.incarnation;
+    if (succeeds_runner(job, fenced, late)) successors[late.worker] = late.incarnation;
     const segment::Key key{late.worker, late.incarnation};
     const SliceId last = std::min(late.slice, first_slice(job.record->next + 1) - 1);
     for (SliceId slice = std::max(late.slice - late.earlier, first_slice(job.record->next)); slice <= last; ++slice) {
       if (!fenced.slices[slice % kSlicesPerWindow].entries().contains(key)) lacking.set(late.worker);
     }
-    const auto has_it = [&](const Stock& stock) { return stock.entries().contains(key); };
     // The news may have been long on its way, and be of a life that has ended since.
     const bool current = window_of(late.slice) > job.record->turnover && !ended.contains(key);
-    if (current && is_stranger(job, late) && std::ranges::none_of(fenced.slices, has_it)) absent.set(late.worker);
+    if (current && is_stranger(job, late) && !is_in(fenced, key)) absent.set(late.worker);
   }
 }
 

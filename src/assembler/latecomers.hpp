@@ -18,7 +18,7 @@ struct Latecomers {
   cluster::BitSet missed;   // workers with events in earlier windows that neither count nor list them
   cluster::BitSet absent;   // workers that a stranger runs, which has not delivered this window either
   cluster::BitSet lacking;  // workers with a segment of this window that their source has given up
-  std::map<WorkerId, Incarnation> successors;  // lives that ran a silent worker after the last that was counted
+  std::map<WorkerId, Incarnation> successors;  // lives that ran a worker after the last that was counted
 };
 
 }  // namespace holdup::assembler

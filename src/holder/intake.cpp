@@ -160,14 +160,16 @@ PutStatus Intake::admit(const wire::Put& request, const segment::Header& header,
   stream.hear(header.key.worker, context_.loop.now() + kHeardFor);
 
   const WindowId window = window_of(header.slice);
+  const auto note_refused = [&] {
+    if (header.events == 0 && !header.final) return;
+    stream.note_late({header.key.worker, header.key.incarnation, header.slice, header.final}, context_.ledger(),
+                     context_.loop.now());
+  };
   // The source may have read that the generation now begins earlier.
   if (window < job.next && job.is_unsealed() && stream.fenced_before == 0) return PutStatus::retry;
   if (header.slice < stream.fenced_before || window < job.next) {
     stream.hear(header.key.worker, context_.loop.now() + cluster::kGrace);
-    if (header.events > 0 || header.final) {
-      stream.note_late({header.key.worker, header.key.incarnation, header.slice, header.final}, context_.ledger(),
-                       context_.loop.now());
-    }
+    note_refused();
     return PutStatus::sealed;
   }
   const auto span = context_.ledger().span_from(window);
@@ -190,8 +192,13 @@ PutStatus Intake::admit(const wire::Put& request, const segment::Header& header,
   }
   if (!has_room(stream, *span, window, bytes_before + blob.size())) return PutStatus::retry;
   Window& admitted = stream.windows[window];
-  admitted.add(header, blob.view(), job.workers, with_room_for_union(context_.memory.slices),
-               most_incarnations(job.workers, span->seats.size()));
+  try {
+    admitted.add(header, blob.view(), job.workers, with_room_for_union(context_.memory.slices),
+                 most_incarnations(job.workers, span->seats.size()));
+  } catch (const Error&) {
+    note_refused();  // the worker's other lives may fill the slice
+    throw;
+  }
   ++admitted.slices[header.slice % kSlicesPerWindow].syncing;
   admitted.arrival_at = context_.loop.now();
   return PutStatus::stored;

@@ -134,6 +134,32 @@ TEST_F(Returns, ASecondProcessesLostSliceIsMissedThoughItsIntroductionsWereCount
   EXPECT_EQ(missed(), Workers{0});
 }
 
+TEST_F(Returns, AWorkerThatIsOpenedMoreOftenThanTheLimitIsListed) {
+  open_job();
+  deliver(kSteady, 0, 8, true);
+  wire::Put request{record().stream};
+  for (Incarnation life = 2; life < 24'010; ++life) {
+    request.blobs.push_back(
+        segment::encode({.header = {first_slice(first) + 9, {0, life}}, .events = {{1, segment::Kind::end}}}));
+  }
+  tell_all(request);
+  run_to(10 * kSecond);
+  EXPECT_EQ(manifests.at(first).spec.silent, Workers{0});
+}
+
+TEST_F(Returns, TheEndOfASuccessorWhoseEventsWereDroppedEndsTheSilence) {
+  open_with_an_end();
+  keep_running({kSteady}, 1, 2);
+  introduce({1, kOther}, 10, 21, 22);
+  tell_all({.stream = record().stream, .late = {{1, kOther, first_slice(first + 2) + 5, true, 3}}});
+  tell_all(
+      {record().stream,
+       {segment::encode({.header = {first_slice(first + 3), {1, kOther}}, .events = {{.kind = segment::Kind::end}}})}});
+  keep_running({kSteady}, 3, 12);
+  EXPECT_EQ(listed(2), Workers{1});
+  EXPECT_EQ(listed(4), Workers{});
+}
+
 TEST_F(Returns, AFloodOfOneWorkersLostLivesDoesNotHideAnothers) {
   open_with_an_end();
   keep_running({kSteady}, 1, 3);

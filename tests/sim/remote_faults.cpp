@@ -207,10 +207,12 @@ Faults::Undo Faults::end_worker() {
   };
 }
 
-// For good, while its process runs on. An older library would never make up for an end that is lost.
+// For good, while its process runs on. An older library would never make up for an end that is lost, and none does
+// for one that was acknowledged and then given up with its holders.
 Faults::Undo Faults::finish_worker() {
   const Victim victim(cluster_);
   if (victim.source.expired() || !victim.job.live || victim.source.lock()->twin) return nullptr;
+  if (std::ranges::count(kinds_, &Faults::lose_two_for_good) > 0) return nullptr;
   const std::vector<WorkerId> running = victim.source.lock()->running();
   if (running.size() < 2) return nullptr;
   stage_.tell("{}'s worker {} finishes", victim.job.name, running.back());
