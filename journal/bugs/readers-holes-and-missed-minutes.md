@@ -7,6 +7,7 @@
 | Twenty readers of `/reports` on each peer put reports 28 s behind. | Each connection has a thread that unpacks and compresses, so readers took nearly all of the cores from the analysis. | Readers do that work in turn, and so take one core of a peer at most. |
 | `export` failed after 30 s with "no peer can answer", if its range began while a crashed job was silent. | Empty windows are whole whatever has been evicted, and evictions later than the range were not looked at. | The range's last window is then tried. The export gets the pin. |
 | The same, after two lost disks were given up. | No peer knows what went with a disk, so every try ran into the same hole. | A peer remembers the last eight windows that failed to load, and asks about them too. The command's next try begins after the hole. |
+| `export` of a crashed job, with `--last` or no range, gave 48 empty windows and not its pinned incident. The tester of these fixes found that. | Its silent minute never ages out, and so counted as the end of the range that is left. | What is left must have events to be preferred to a pin. `Export.OfACrashedJobIsItsPinOnceOnlyItsSilenceIsLeft` failed first. |
 | For minutes in which the cluster was down, `why` and `incidents` said that the job was not running, and `why` could exit 0 across them. `reports` printed nothing, and exited 0. | Timelines did not mark a gap within a generation. | The timeline gives `unreported`. The commands treat that as they do what has aged out, and `reports` of an empty range is an error. |
 | `analyze` refused an export that spanned such a gap of over an hour. | The guard against mistyped times applied to exports. | An export's gaps are skipped. A life that is far longer than its windows is refused in their place. |
 | `top` left out a crashed job that was still paging, and the alert's `holdup why` answered for another job. | Only running jobs were in trouble. | `top` names it for the ten minutes that it pages. The alert says to give `--job`. |

@@ -7,6 +7,7 @@
 #include <sstream>
 
 #include "api/bundles.hpp"
+#include "api/index.hpp"
 #include "api/pushed_stream.hpp"
 #include "api/remote_pins.hpp"
 #include "api/routes.hpp"
@@ -16,6 +17,7 @@ namespace holdup::api {
 namespace {
 
 constexpr std::size_t kMaxPinsInMessage = 5;
+constexpr std::chrono::seconds kSilencePatience{1};
 
 struct Pinned : PinStore::Bundle {
   std::string peer;
@@ -132,6 +134,14 @@ Response serve_rest(const Call& call, traces::BundleMark from, std::shared_ptr<v
   return response;
 }
 
+// The last minute of a job that crashed has no events, and so none that could age out.
+bool is_all_silence(const Call& call, Windows windows) {
+  WindowId last_heard = kLastWindow;
+  call.services.index.read(call.job, windows.to, kSilencePatience,
+                           [&](const IncidentLog& history) { last_heard = history.last_heard(); });
+  return windows.from > last_heard;
+}
+
 Refusal aged_out(const Call& call, Windows held, const std::vector<Pinned>& pins) {
   const std::optional<WindowId> first = first_replayable(call.services.backend, call.job, held);
   std::string message =
@@ -177,8 +187,10 @@ Response get_bundle(const Call& call) {
       held && asked.overlaps({held->first, held->last})) {
     const Windows wanted = call.asked_and_held();
     if (const auto first = first_replayable(call.services.backend, call.job, wanted)) live = {*first, wanted.to};
-    if (live && (asked.from == 0 || live == wanted)) return serve_live(call, *live, std::move(slot));
+    if (live == wanted) return serve_live(call, wanted, std::move(slot));
   }
+  const bool has_events = live && !is_all_silence(call, *live);
+  if (has_events && asked.from == 0) return serve_live(call, *live, std::move(slot));
 
   // A pin stands in for a range that it begins, or that has nothing else left.
   const std::vector<Pinned> pins = pinned(call);
@@ -188,7 +200,7 @@ Response get_bundle(const Call& call) {
   const auto best = std::ranges::max_element(pins.rbegin(), pins.rend(), {}, [&](const Pinned& pin) {
     return std::pair(pin.windows.covers({asked.from, asked.from}), overlap(pin));
   });
-  if (best != pins.rend() && overlap(*best) > 0 && (!live || best->windows.from <= asked.from))
+  if (best != pins.rend() && overlap(*best) > 0 && (!has_events || best->windows.from <= asked.from))
     return serve_pin(call, *best);
   // More would age out while the user asked again.
   if (live) return serve_live(call, *live, std::move(slot));

@@ -78,6 +78,21 @@ TEST_F(Export, DoesNotTakeAnEmptyBeginningForAWholeRange) {
   EXPECT_TRUE(get(16, 22) == get(20, 22));  // the pin
 }
 
+TEST_F(Export, OfACrashedJobIsItsPinOnceOnlyItsSilenceIsLeft) {
+  ASSERT_TRUE(eventually([&] { return !peer.json(job_path("j", "pins"))["pins"].empty(); }));
+  const Json silent{{"events", 0}, {"complete", false}, {"missing", {{{"worker", 0}, {"reason", "silent"}}}}};
+  std::vector<store::Published> silence;
+  for (WindowId window = kStart + 40; window < kStart + 70; ++window) {
+    const std::string report = make_judged(window, R"({"kind":"unknown"})", "unknown", silent);
+    silence.push_back({"j", window, window - 1, store::Published::compress(report)});
+  }
+  peer.backend.reports().append(silence);
+  peer.backend.oldest_events = kStart + 40;
+  EXPECT_TRUE(peer.get(job_path("j", "bundle")) == get(20, 22));
+  EXPECT_TRUE(get(-100, 69) == get(20, 22));
+  EXPECT_FALSE(get(60, 69) == get(20, 22));
+}
+
 TEST_F(Export, BeginsAfterAHoleOnceItHasRunIntoIt) {
   ASSERT_TRUE(eventually([&] { return !peer.json(job_path("j", "pins"))["pins"].empty(); }));
   peer.backend.is_lost = [](WindowId window) { return window == kStart + 5 || window == kStart + 6; };
