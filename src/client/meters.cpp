@@ -31,6 +31,16 @@ double cores_throttled(const fs::path& group, Nanos throttled_in_a_period) {
   return std::max(1.0, static_cast<double>(throttled_in_a_period + *quota) / static_cast<double>(*period));
 }
 
+// Each protocol has a line of names, and then one of their values.
+Sign counter_in(std::string_view text, std::string_view protocol, std::string_view name) {
+  text.remove_prefix(std::min(text.find(protocol), text.size()));
+  std::string_view names = take_line(text);
+  for (std::size_t place = 0; !names.empty(); ++place) {
+    if (take_word(names) == name) return number_at(take_line(text), place);
+  }
+  return {};
+}
+
 }  // namespace
 
 pid_t this_thread_number() {
@@ -105,7 +115,8 @@ Sign QuotaMeter::read(Group& group) {
   return static_cast<Nanos>(static_cast<double>(*time) / cores_throttled(group.path, in_a_period));
 }
 
-MachineMeter::MachineMeter(const fs::path& root) : stat_(root / "proc/stat"), snmp_(root / "proc/self/net/snmp") {}
+MachineMeter::MachineMeter(const fs::path& root)
+    : stat_(root / "proc/stat"), snmp_(root / "proc/self/net/snmp"), netstat_(root / "proc/self/net/netstat") {}
 
 void MachineMeter::read() {
   read_steal();
@@ -125,18 +136,12 @@ void MachineMeter::read_steal() {
 }
 
 void MachineMeter::read_tcp() {
-  std::string_view text = snmp_.read();
-  text.remove_prefix(std::min(text.find("Tcp:"), text.size()));
-  const std::string_view names = take_line(text), values = take_line(text);
-  const auto named = [&](std::string_view name) -> Sign {
-    std::size_t place = 0;
-    for (std::string_view rest = names; !rest.empty(); ++place) {
-      if (take_word(rest) == name) return number_at(values, place);
-    }
-    return {};
-  };
-  tcp_segments_.update(named("OutSegs"));
-  retransmissions_.update(named("RetransSegs"));
+  const std::string_view snmp = snmp_.read();
+  tcp_segments_.update(counter_in(snmp, "Tcp:", "OutSegs"));
+  retransmissions_.update(counter_in(snmp, "Tcp:", "RetransSegs"));
+  // A receiver that lacks CPU acknowledges late, so TCP sends again what had arrived. It then reports the duplicate.
+  const Sign needless = duplicates_(counter_in(netstat_.read(), "TcpExt:", "TCPDSACKRecv"));
+  if (Sign& lost = retransmissions_.gained) *lost -= std::min(*lost, needless.value_or(0));
 }
 
 Sign MachineMeter::mean_steal(const cpu_set_t& cores) const {

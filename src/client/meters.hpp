@@ -98,9 +98,10 @@ class MachineMeter {
   void read_steal();
   void read_tcp();
 
-  KernelFile stat_, snmp_;
+  KernelFile stat_, snmp_, netstat_;
   std::vector<Counter> steal_;  // by core
   Counter tcp_segments_, retransmissions_;
+  Gain duplicates_;
 };
 
 }  // namespace holdup::client

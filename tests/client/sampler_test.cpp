@@ -199,6 +199,22 @@ TEST_F(Sampling, ReadsTheMachineInEachWindowsLastSlice) {
   EXPECT_EQ(last.retransmissions, 40);
 }
 
+TEST_F(Sampling, WhatWasSentAgainThoughItHadArrivedIsNoLoss) {
+  const auto set = [&](int sent_again, int duplicates) {
+    write("proc/self/net/snmp", "Tcp: OutSegs RetransSegs\nTcp: 1000 " + std::to_string(sent_again) + "\n");
+    write("proc/self/net/netstat",
+          "TcpExt: TCPDSACKRecvSegs TCPDSACKRecv\nTcpExt: 0 " + std::to_string(duplicates) + "\n");
+  };
+  set(5, 5);
+  MachineMeter meter(scratch.path());
+  meter.read();
+  for (const auto& [sent_again, duplicates, lost] : {std::array{45, 35, 10}, {50, 45, 0}}) {
+    set(sent_again, duplicates);
+    meter.read();
+    EXPECT_EQ(meter.retransmissions(), lost);
+  }
+}
+
 TEST_F(Sampling, PutsAStopInTheSlicesThatItFilled) {
   open();
   begin();
