@@ -232,7 +232,8 @@ bool may_pass(const Case& now, const Track& track) {
 bool is_likely_to_pass(const Track& track, const Symptom& symptom, const Past& next) {
   // Where some core is always slow, the job's usual has that in it.
   const bool as_usual = next.wander.left > 0 && !symptom.latency && symptom.throughput && !symptom.is_slower();
-  return (as_usual && track.borne_out < kLasting && may_be_its_core(track.finding())) ||
+  return (as_usual && track.finding().culprit.worker != kNobody && track.borne_out < kLasting &&
+          may_be_its_core(track.finding())) ||
          (next.spells >= kSpells && may_be_a_spell(track));
 }
 
