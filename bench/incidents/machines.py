@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from hosts import Network
-from local_cluster import wait_for
+from local_cluster import cpu_seconds, wait_for
 
 CGROUPS = Path("/sys/fs/cgroup")
 UNIFIED = (CGROUPS / "cgroup.controllers").exists()
@@ -51,12 +51,14 @@ class Machine:
         # A virtual machine may take milliseconds to wake an idle core, which would be a fault of its own.
         idle = group_path("cpu", f"{cgroup_prefix}-idle")
         (idle / "cpu.idle").write_text("1")
+        self._spinners: list[subprocess.Popen[bytes]] = []
         self._spin_in(idle)
         self._rival = group_path("cpu", f"{cgroup_prefix}-rival")
 
     def _spin_in(self, group: Path) -> subprocess.Popen[bytes]:
         script = f"echo 0 >{group}/cgroup.procs; while :; do :; done"
-        return subprocess.Popen(["taskset", "-c", str(self.core), "sh", "-ec", script])
+        self._spinners.append(subprocess.Popen(["taskset", "-c", str(self.core), "sh", "-ec", script]))
+        return self._spinners[-1]
 
     def start_rival(self, weight: float) -> subprocess.Popen[bytes]:
         """It competes for the core, with `weight` times the machine's own claim to it."""
@@ -76,10 +78,11 @@ class Machine:
                 os.kill(int(pid), number)
 
     def cpu_seconds(self) -> float:
-        ticks = 0
-        for pid in (self._cpu / "cgroup.procs").read_text().split():
-            ticks += sum(map(int, Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[11:13]))
-        return ticks / os.sysconf("SC_CLK_TCK")
+        return sum(cpu_seconds(int(pid)) for pid in (self._cpu / "cgroup.procs").read_text().split())
+
+    def own_seconds(self) -> float:
+        """Of its core's time. The core is never idle, so the rest went to work that is no part of the benchmark."""
+        return self.cpu_seconds() + sum(cpu_seconds(one.pid) for one in self._spinners if one.poll() is None)
 
     def steal_seconds(self) -> float:
         lines = map(str.split, Path("/proc/stat").read_text().splitlines())

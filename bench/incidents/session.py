@@ -39,9 +39,11 @@ class Session:
     def suffer(self, name: str) -> tuple[Path, Json]:
         fault, victim = FAULTS[name], self._launch.random.choice(self._lab.machines)
         self._steal = 0
+        began, own = time.time(), self._own_seconds()
         before = self._watch(self._plan.calm_s)
         with fault.inject(self._lab, victim, self._launch.random) as strength:
             during = self._watch(self._plan.fault_s + 1)[1:]
+            used = min(now - then for now, then in zip(self._own_seconds(), own)) / (time.time() - began)
         if not fault.fatal:
             self._recover(before)
         self._progress.refresh()
@@ -51,6 +53,7 @@ class Session:
             "about": f"{self._launch.job}, {name} on {victim.name}: {strength}",
             "victims": [row["worker"] for row in victims],
             "steal": round(self._steal, 2),
+            "strangers": None if fault.fatal else round(1 - used, 2),  # the most that other work had of a core
             **dues.work_out(fault, victims, self._progress, before, during),
         }
         folder = self._plan.out / f"{self._launch.job}-{name}"
@@ -58,6 +61,9 @@ class Session:
         self._export(range(before.start, during.stop), folder / BUNDLE)
         (folder / "truth.json").write_text(json.dumps(known) + "\n")
         return folder, known
+
+    def _own_seconds(self) -> list[float]:
+        return [machine.own_seconds() for machine in self._lab.machines]
 
     def _watch(self, count: int) -> range:
         stolen = [machine.steal_seconds() for machine in self._lab.machines]

@@ -24,6 +24,7 @@ VICTIMS = [{"worker": 4, "process": "p2", "host": "m2"}]
 THROTTLED = {"kind": "slow_worker", "process": "p2", "cause": "cpu_quota", "restart_helps": False, "incident": "a"}
 # Each fault's own sign, and the least that it shows.
 SHOWN = {"quota": ("throttled_ns", 20), "pauses": ("stopped_ns", 30)}
+MOST_STRANGERS = 0.03  # of a core, the hypervisor's part included
 
 
 def known_of(directory: Path, records_in_fault: int) -> Json:
@@ -93,12 +94,20 @@ def test_real_faults_show_their_own_signs_and_are_explained(benchmark: Benchmark
     assert benchmark.done.returncode == (0 if marks.passes(total) else 1)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="bug 70: other tests on these cores can be a second fault")
 def test_real_faults_are_explained_in_every_window(benchmark: Benchmark) -> None:
+    """Other work on the machines' cores would be a second fault, so scripts/test runs this by itself."""
+    if (taken := max(benchmark.recording(fault)[1]["strangers"] for fault in SHOWN)) > MOST_STRANGERS:
+        pytest.skip(f"impossible here: other work took {taken:.0%} of a core")
     for fault in SHOWN:
         folder, known = benchmark.recording(fault)
         counts = marks.grade(marks.verdicts_of(folder), known)
-        assert not dues.disturbed(known), known["steal"]
         assert counts["cause"] == counts["restart"] == counts["owed"] > 0, counts
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="bug 70: a stranger's 40 ms on a core is named, though none is due")
+def test_real_faults_draw_no_mistake_in_any_window(benchmark: Benchmark) -> None:
+    for fault in SHOWN:
+        folder, known = benchmark.recording(fault)
+        counts = marks.grade(marks.verdicts_of(folder), known)
         assert not any(counts[mistake] for mistake in marks.MISTAKES), counts
     assert benchmark.done.returncode == 0
