@@ -100,7 +100,7 @@ class Flink:
     def __enter__(self) -> Flink:
         with contextlib.ExitStack() as undo:
             undo.push(self)
-            self._start("jobmanager", "runtime.entrypoint.StandaloneSessionClusterEntrypoint", {})
+            self.job_manager = self._start("jobmanager", "runtime.entrypoint.StandaloneSessionClusterEntrypoint", {})
             wait_for(lambda: self.rest("/overview"), "Flink's JobManager", 120)
             for number in range(1, self.first_task_managers + 1):
                 self.start_task_manager(number)

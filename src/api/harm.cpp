@@ -15,12 +15,12 @@ bool HarmClock::add(const Summary& report) {
   const bool is_restarting = report.kind == "restarting";
   // Between two generations the job was not running. Within one, it is the analyzer that was away.
   if (const WindowId gap = report.window - window_ - 1; gap > 0 && report.generation != generation_) {
-    const bool was_down = (was_silent_ || is_restarting) && gap <= kDownWindows;
-    was_down ? add_harmed(gap) : add_good(gap);
+    const bool is_harm = (was_down_ || is_restarting) && gap <= kDownWindows;
+    is_harm ? add_harmed(gap) : add_good(gap);
   }
   window_ = report.window;
   generation_ = report.generation;
-  was_silent_ = report.is_silent;
+  was_down_ = report.is_silent || (is_restarting && report.health.state == "stopped");
   was_restarting_ = is_restarting;
 
   if (is_harmed) {
@@ -34,8 +34,8 @@ bool HarmClock::add(const Summary& report) {
 WindowId HarmClock::seconds(Nanos now, bool is_running) const {
   if (is_running) return harmed_;
   const WindowId gone_for = std::max<WindowId>(window_at(now) - window_ - 1, 0);
-  if (gone_for > (was_silent_ || was_restarting_ ? kDownWindows : kRecoveryWindows - good_in_a_row_)) return 0;
-  return harmed_ + (was_silent_ ? gone_for : 0);
+  if (gone_for > (was_down_ || was_restarting_ ? kDownWindows : kRecoveryWindows - good_in_a_row_)) return 0;
+  return harmed_ + (was_down_ ? gone_for : 0);
 }
 
 void HarmClock::add_harmed(WindowId windows) {

@@ -173,9 +173,29 @@ TEST(Kinds, AJobThatFinishesAndIsRunAgainIsRestartingOnlyIfItFailed) {
       std::vector<SealedWindow> windows = script.cut(6, kFirstWindow + WindowId{30} * launch);
       for (SealedWindow& window : windows) window.spec.generation = launch + 1;
       for (const std::string& report : report_bytes(windows, {}, last)) {
-        EXPECT_EQ(Json::parse(last = report)["verdict"]["kind"], fails && launch >= 3 ? "restarting" : "none");
+        const Json parsed = Json::parse(last = report);
+        const bool is_down = parsed["window"] == windows.back().spec.window;
+        EXPECT_EQ(parsed["verdict"]["kind"], fails && (launch >= 3 || is_down) ? "restarting" : "none");
       }
     }
+  }
+}
+
+// As under Flink's default back-off, which grows to a minute.
+TEST(Kinds, AJobThatFailsAgainAfterEachLongWaitIsRestarting) {
+  std::string last;
+  for (int launch = 0; launch < 6; ++launch) {
+    Script script = Scatterer().write(2);
+    for (WorkerId id = 0; id <= kShards; ++id) script.add(id, ms(2100), Kind::end);
+    script[2].vitals[ms(2000)] = {.frame = "Poison at score"};
+    script[2].vitals[ms(2000)].failures = 1;
+    std::vector<SealedWindow> windows = script.cut(3, kFirstWindow + WindowId{70} * launch);
+    for (SealedWindow& window : windows) window.spec.generation = launch + 1;
+    const std::vector<std::string> all = report_bytes(windows, {}, last);
+    EXPECT_EQ(Json::parse(all.front())["verdict"]["kind"], launch >= 3 ? "restarting" : "none");
+    const Json down = Json::parse(last = all.back());
+    EXPECT_EQ(down["health"]["state"], "stopped");
+    EXPECT_THAT(down["verdict"]["text"], testing::HasSubstr("failed with Poison at score"));
   }
 }
 

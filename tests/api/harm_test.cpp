@@ -5,7 +5,8 @@ namespace holdup::api {
 namespace {
 
 // A letter a window: '.' fine, 'x' a fault whose wording and identifier change every time, 'h' slower with no finding,
-// 's' a standing finding, '?' unknown, '_' every worker silent, 'r' restarting, and ' ' none, between generations.
+// 's' a standing finding, '?' unknown, '_' every worker silent, 'r' restarting, 'f' failed and down, and ' ' none,
+// between generations.
 IncidentLog log_of(const std::string& story) {
   IncidentLog log;
   int generation = 1;
@@ -15,7 +16,8 @@ IncidentLog log_of(const std::string& story) {
     std::string state = letter == 'x' || letter == 'h' ? "slower" : "fine";
     if (letter == 'x') verdict = {{"kind", kVerdictKinds[2 + window % 8]}, {"incident", std::to_string(window)}};
     if (letter == 's') verdict = {{"kind", "skew"}, {"incident", "s"}, {"standing", true}};
-    if (letter == 'r') verdict = {{"kind", "restarting"}, {"incident", "r"}};
+    if (letter == 'f') state = "stopped";
+    if (letter == 'r' || letter == 'f') verdict = {{"kind", "restarting"}, {"incident", "r"}};
     if (letter == '?' || letter == '_') verdict["kind"] = state = "unknown";
     if (letter == '_') more.update({{"events", 0}, {"missing", {{{"worker", 0}, {"reason", "silent"}}}}});
     if (letter != ' ') log.add(summarize(make_judged(window, verdict.dump(), state, more)));
@@ -54,6 +56,11 @@ TEST(HarmClock, TheTimeBetweenTheLivesOfARestartingJobCounts) {
   EXPECT_EQ(harmed(loop), 83);
   EXPECT_EQ(harmed_after_end(loop, 100), 83);
   EXPECT_EQ(harmed(run_of(60, "x") + run_of(40, " ") + "."), 0);
+}
+
+TEST(HarmClock, AJobThatFailedIsDownUntilItIsBack) {
+  EXPECT_EQ(harmed_after_end("...f", 100), 101);
+  EXPECT_EQ(harmed("...f" + run_of(70, " ") + "."), 71);
 }
 
 TEST(HarmClock, AJobThatVanishedIsDownButOneThatEndedIsNot) {

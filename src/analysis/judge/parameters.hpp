@@ -50,6 +50,8 @@ inline constexpr Ratio kCollapsed = percent(12);
 // The job keeps restarting if it has done so this often, each within that many windows of the last.
 inline constexpr int kRestarts = 3;
 inline constexpr int kRestartWindows = 60;
+// After a failure an engine backs off, and up to this many windows of that do not count among them.
+inline constexpr int kLongestBackOffWindows = 600;
 
 // ---- Excess ----
 

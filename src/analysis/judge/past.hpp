@@ -210,13 +210,14 @@ struct Past {
   Incident incident;
   int restarts = 0, since_restart = 0;
   bool broke = false;   // a worker has failed, and none has begun again since
+  int failed_for = 0;   // windows for which that may yet bring the job down
   Culprit lost;         // the process that fell silent last
   std::string failure;  // or where a worker last failed
 
   MSGPACK_DEFINE(age, lessons, stopped, harmed, kept_up, tolerated, usual_step, path_step, unlisted_busy, unlisted_link,
-                 broke, active, members, arrears, job, phase, stages, fillers, links, usual_delay, tracks, runners_up,
-                 noise, pauses, root, incident, restarts, since_restart, lost, failure, usual_read, climb, input_fell,
-                 uploads, usual_crowding, resent, spells, since_spell, wander, recess)
+                 broke, failed_for, active, members, arrears, job, phase, stages, fillers, links, usual_delay, tracks,
+                 runners_up, noise, pauses, root, incident, restarts, since_restart, lost, failure, usual_read, climb,
+                 input_fell, uploads, usual_crowding, resent, spells, since_spell, wander, recess)
 };
 
 }  // namespace holdup::analysis

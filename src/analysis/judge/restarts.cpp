@@ -23,6 +23,7 @@ bool starts_again(const Case& now, Verdict& verdict) {
 void count_restarts(const Case& now, Verdict& verdict) {
   Past& next = verdict.next;
   const bool again = starts_again(now, verdict);
+  next.failed_for = again ? 0 : std::max(next.failed_for, 1) - 1;
   if (again && next.since_restart > 0) ++next.restarts;
   next.since_restart = again ? 0 : std::min(next.since_restart, kRestartWindows) + 1;
   if (next.since_restart > kRestartWindows) next.restarts = 0;
@@ -42,10 +43,12 @@ void count_restarts(const Case& now, Verdict& verdict) {
     if (member.absence == Member::Absence::silent && member.silent_slices > 0 && member.is_alive() &&
         next.lost == Culprit())
       next.lost = {.process = member.names.process, .host = member.names.host};
-    if (now.seen.workers[id].vitals.failures > 0)
+    if (now.seen.workers[id].vitals.failures > 0) {
       std::tie(next.lost, next.failure) = std::pair(Culprit(), now.seen.workers[id].vitals.frame);
+      next.failed_for = next.broke ? kRestartWindows : 0;
+    }
   }
-  const bool is_down = next.restarts > 0 && next.lost != Culprit() &&
+  const bool is_down = (next.failed_for > 0 || (next.restarts > 0 && next.lost != Culprit())) &&
                        std::ranges::none_of(now.members, [](const Member& m) { return m.is_alive(); });
   if (next.restarts < kRestarts && !is_down) return;
   if (!verdict.findings.empty()) verdict.second = verdict.findings.front();

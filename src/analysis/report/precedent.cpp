@@ -45,7 +45,9 @@ Past after_restart(Past past, const WindowSpec& spec, WindowId since, bool ended
   // A job that ended whole and without a failure had finished, or was rescaled on purpose.
   const bool meant =
       ended_whole && !std::exchange(past.broke, false) && (finished || past.members.size() != spec.workers);
-  const int restarts = meant ? 0 : since + past.since_restart <= kRestartWindows ? past.restarts + 1 : 1;
+  const bool backed_off = std::exchange(past.failed_for, 0) > 0 && since <= kLongestBackOffWindows;
+  const bool in_a_row = (backed_off ? 0 : since) + past.since_restart <= kRestartWindows;
+  const int restarts = meant ? 0 : in_a_row ? past.restarts + 1 : 1;
   if (past.members.size() != spec.workers) {
     for (auto& [op, stage] : past.stages)
       stage = {.usual_cost = stage.usual_cost, .counts_records = stage.counts_records};

@@ -88,11 +88,16 @@ class StallTeller : Teller {
 
   Words restarting() const {
     const std::string lost = place(culprit_.process, culprit_.host);
+    if (evidence_.value < kRestarts && lost.empty()) {
+      return {fmt::format("The job failed{}, and has not come back.",
+                          finding_.frame.empty() ? "" : " with " + finding_.frame),
+              "Find the failure in the job's logs. If nothing restarts the job, it stays down."};
+    }
     if (evidence_.value < kRestarts) {
       return {fmt::format("The job lost {}, and has not come back.", lost),
               fmt::format("Bring {} back, or give the job another place to run.", lost)};
     }
-    return {fmt::format("The job keeps starting again: it has done so {} times in a row, less than a minute apart.{}",
+    return {fmt::format("The job keeps starting again: it has done so {} times in a row, each time within a minute.{}",
                         evidence_.value,
                         !lost.empty()            ? fmt::format(" It lost {}.", lost)
                         : finding_.frame.empty() ? ""
