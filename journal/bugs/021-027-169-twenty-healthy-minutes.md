@@ -37,6 +37,17 @@ Capping every worker of a new phase by its busy time lost half of a recorded tra
 
 **What stays.** In HPL the busiest rank is still accused for a few seconds, with the cause `more_work` and no restart: `test_no_rank_of_healthy_hpcc_is_accused`.
 
+## LAMMPS
+
+The cores are virtual, and share their hardware with the busy ones. So a rank was really 1.4 to 2 times slower, on a core all the time, and which one changed every few seconds.
+
+In the first eight minutes the job kept its speed, as some rank was always the slow one. Yet 70 of those 480 reports had a finding, most with the usual throughput beside it.
+**Fix.** Once such a slowness has passed from two workers, the next is named only if the job is slower than usual, or after 20 windows of evidence. That leaves 11. Test: `Passing.ASlowCoreThatWanders*`.
+
+**The run still fails the check.** The machine's load average rose from 114 to 179, and from the ninth minute the job lost a fifth to a third of its steps for most of the rest. 414 of those 720 reports have a finding, mostly of the whole stage.
+The alert would page, and three reports advise moving a rank that waited for its core for 15% of the time. The slowdown is real, but nothing in the job could mend it. No run on a quiet machine was made.
+The straggler was named after 2.4 s.
+
 ## The hot key in SQL (169)
 
 The recording is of an interval join that is flat out before and after its hot key. Its timers do much of its work, and no record counts that, so a subtask's time for a record moves severalfold from second to second.

@@ -24,4 +24,6 @@ in a stage that had become dearer as a whole. So it must send or mark outputs, a
 | After an unaligned restore, a straggler that sends nothing meanwhile was not named. | With no messages yet, it was taken for no part of the job. | One that sent before the restart is part of it. | `FallingBehind.AWorkerThatSendsNothing*`, which was an expected failure |
 | A thawed process was to be restarted, for two reports. | The one long pause counted as a fault that lasts. | It is still named, with the cause `paused`, but no restart is advised. | `CatchingUp.AThawedWorkerNeedsNoRestart` |
 
-**What stays.** While the SQL join's straggler catches up, the reports name nothing. A hot key that begins on a worker with a backlog is named only when the debt is paid.
+**What stays.** The first fix does not reach Flink, where the queue is upstream and a buffer is sent only when its reader has room. There a hot key outlasted its fault by 7 s, and in the SQL join by over 14:
+`CatchingUp.AHotKeyIsNotNamedOnceOnlyAQueueAtItsSenderIsLeft` is the expected failure. A straggler in the SQL join was named for 6 s after it had recovered.
+A hot key that begins on a worker with a backlog is named only when the debt is paid.

@@ -8,6 +8,10 @@ The test now demands that the benchmark finishes, and that its exit code agrees 
 undisturbed cores, at least one owed window for each fault, the right cause in all of them, no mistake and exit code 0. Other tests on the same cores are real faults too, so it is a
 non-strict expected failure. It passed in its one run, and the benchmark got 8 windows of 8 in another, both on a busy machine.
 
+Since then that test has been split. `scripts/test` runs these tests by themselves, and the right cause and advice in every owed window is a test that must pass. It is skipped if other work took over 3% of a machine's core,
+which the benchmark now measures. Five runs had all 40 owed windows right. In one of them a stranger held a core for 39 ms, and the worker that it delayed was named in a window that was owed `none`.
+No total can rule that out, so "no mistake in any window, and exit code 0" stays a non-strict expected failure: `test_real_faults_draw_no_mistake_in_any_window`.
+
 ## Scenarios that had been retimed (74)
 
 | first form | now | result |

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "analysis/jobs.hpp"
+#include "analysis/open_bugs.hpp"
 
 namespace holdup::analysis {
 namespace {
@@ -62,11 +63,28 @@ TEST(CatchingUp, AHotKeyIsNamedOnceTheQueueIsWorkedOff) {
               ElementsAre("slower skew 2"));
 }
 
-TEST(CatchingUp, AHotKeyIsNotNamedOnceOnlyItsQueueIsLeft) {
+Script with_a_passing_hot_key() {
   const auto key = [](WorkerId batch, Nanos now) {
     return now >= ms(8000) && now < ms(16'000) && batch % 5 > 0 ? 1 : batch;
   };
-  const std::vector<Json> all = Stream{.cost = [](WorkerId, Nanos) { return ms(45); }, .key = key}.play(40);
+  return Stream{.cost = [](WorkerId, Nanos) { return ms(45); }, .key = key}.write(40);
+}
+
+// As under Flink's back-pressure, where a buffer is sent only when its reader has room.
+TEST(CatchingUp, AHotKeyIsNotNamedOnceOnlyAQueueAtItsSenderIsLeft) {
+  Script script = with_a_passing_hot_key();
+  std::map<std::uint64_t, Nanos> taken;
+  for (const Line& line : script[2].lines) {
+    if (line.kind == Kind::recv) taken[line.value] = line.time;
+  }
+  for (Line& line : script[0].lines) {
+    if (line.kind == Kind::send && line.peer == 2 && taken.contains(line.value)) line.time = taken[line.value] - kHop;
+  }
+  EXPECT_OPEN_BUG(28, answers(reports(script, 40), 19), Not(Contains(HasSubstr("skew"))));
+}
+
+TEST(CatchingUp, AHotKeyIsNotNamedOnceOnlyItsQueueIsLeft) {
+  const std::vector<Json> all = reports(with_a_passing_hot_key(), 40);
   EXPECT_THAT(answers(all, 11, 16), ElementsAre("slower skew 2"));
   EXPECT_THAT(answers(all, 18), Not(Contains(HasSubstr("skew"))));
   EXPECT_THAT(all[24]["verdict"]["text"], HasSubstr("Worker 2 is working off a backlog"));
