@@ -50,12 +50,7 @@ Incarnation runner_of(const cluster::JobRecord& job, WorkerId worker) {
 bool succeeds_runner(const cluster::Job& job, const Fenced& fenced, const wire::Late& late) {
   const WindowId window = window_of(late.slice);
   const wire::Late runner{late.worker, runner_of(*job.record, late.worker)};
-  if (window == job.record->next) {
-    const bool stopped = job.record->left.has(late.worker) || job.record->silent.has(late.worker) ||
-                         job.record->returns.contains(late.worker);
-    return stopped && runner.incarnation != 0 && !is_in(fenced, {runner.worker, runner.incarnation});
-  }
-  return runner.incarnation != 0 && job.record->silent.has(late.worker) && window < job.record->next &&
+  return runner.incarnation != 0 && window <= job.record->next && !is_in(fenced, {runner.worker, runner.incarnation}) &&
          (job.manifests.contains(window) || window > job.record->turnover) &&
          std::none_of(job.manifests.lower_bound(window), job.manifests.end(),
                       [&](const auto& entry) { return has_key(*entry.second, runner); });

@@ -287,6 +287,9 @@ void Registrar::note_rival(const wire::Join& request, const cluster::Job& job, b
   for (const WorkerId worker : request.hosted) {
     if (worker < request.workers) rival.workers.set(worker);
   }
+  for (const WorkerId worker : request.ended) {
+    if (worker < request.workers) rival.ended.set(worker);
+  }
   for (WorkerId worker = 0; !rival.counted && worker < request.workers; ++worker) rival.workers.set(worker);
   rival.idle_before[request.source] = window_of(request.idle_before);
   rival.spoken_for = rival.workers;

@@ -308,8 +308,8 @@ void Courier::join() {
   request.last_window =
       std::max(first, backlog_.empty() ? current_window() : window_of(backlog_.lots().rbegin()->first.first));
   const std::set<WorkerId> busy = endings_.any() ? backlog_.workers() : std::set<WorkerId>();
-  std::ranges::copy_if(hosted_, std::back_inserter(request.hosted),
-                       [&](WorkerId worker) { return !endings_.has_ended(worker) || busy.contains(worker); });
+  std::ranges::partition_copy(hosted_, std::back_inserter(request.hosted), std::back_inserter(request.ended),
+                              [&](WorkerId worker) { return !endings_.has_ended(worker) || busy.contains(worker); });
   request.idle_before = std::min(first_events_, cut_before_);
   const auto known = [&](const Parcel& parcel) { return parcel.settled || losses_.is_of_known_life(parcel.header); };
   request.lives_known = closed != 0 && std::ranges::all_of(backlog_.lots(), [&](const auto& lot) {

@@ -125,7 +125,7 @@ struct Rival {
   WindowId first = 0, last = 0;  // the windows of the events that it has
   BitSet workers;                // whose events those are
   bool counted = true;           // false if its library does not say which, and so `workers` has them all
-  BitSet ended;                  // its workers that had ended when it last had the job
+  BitSet ended;                  // its workers that had ended when it last had the job, or have since
   BitSet missed;                 // its workers that had events in sealed windows, and were not listed there
   WindowId missed_by = 0;        // the job's next window when that was found
   // By source, the window before which it has said that it has no events; and the workers of those sources.

@@ -63,7 +63,9 @@ struct Join {
   SliceId idle_before = 0;       // none of its segments before this slice, cut or yet to be, holds an event
   std::uint32_t source = 0;      // random, and the same in each of this source's Joins
   bool lives_known = false;      // each life that it has segments of has had events acknowledged
-  MSGPACK_DEFINE(job, run, workers, first_window, closed, began, last_window, hosted, idle_before, source, lives_known)
+  std::vector<WorkerId> ended;   // those that it ran, and that are not `hosted` as they have ended
+  MSGPACK_DEFINE(job, run, workers, first_window, closed, began, last_window, hosted, idle_before, source, lives_known,
+                 ended)
 
   struct Reply {
     JoinStatus status = JoinStatus::retry;

@@ -184,6 +184,18 @@ TEST_F(Returns, AReplacedRunThatIsLateComesBackInPlaceOfADeadStray) {
   EXPECT_EQ(record().run, "1");
 }
 
+TEST_F(Returns, AReplacedRunComesBackThoughMostOfItFinishedWhileItWasAway) {
+  join("a", "1", 3, 0);
+  run_to(500 * kMillisecond);
+  const StreamId stream = record().stream;
+  keep_joining({"job", "stray", 1, first, 0, world.now(), 0, {0}}, 2 * kSecond);
+  ASSERT_EQ(record().run, "stray");
+  wire::Join request{"job", "1", 3, first + 1, stream, window_start(first), 0, {0}};
+  request.ended = {1, 2};
+  keep_joining(request, 12 * kSecond);
+  EXPECT_EQ(record().run, "1");
+}
+
 TEST_F(Returns, ALaunchIsNotListedAfterAnOutageForWindowsBeforeItWasShutOut) {
   launch_twice();
   pause_all_until(4 * kSecond);
