@@ -34,10 +34,22 @@ It now demands `missed` and a cause for `refused` also while peers fail, and tha
 | A late run was shut out for a minute by a dead stray. | The stray's windows were sealed before the run's events for them came. | Where nobody is sending, it counts when a launch asked. |
 | No `missed` after an outage of over 300 s, or for windows between generations. | The news was filed under a window in the hole. Trimmed windows of other generations were taken to have listed it. | It goes to the next window with a span. Only a source's own stream counts. |
 | No `missed` for a second process's first slice. | Its introductions passed for that slice. | The slice itself is looked up. |
+| A replaced run stayed out behind a dead stray, as most of its workers had finished while it was away. | Only ends that the cluster had counted made its majority. | Its Join names those that have ended. |
+| A finished worker was `silent` for good, if it had moved to another process and none of its events there were counted. | Its repeated end passed for a stale one, unless the record had the worker as silent, which an outage prevents. | News of a lost life makes it the last whenever the one before has nothing since. |
 | A worker that ran twice was `silent` with all its events there. | The shorter life was followed, and it opened unborn. | Not if another life runs into the slice. |
 
 By reading: news of losses lived only in the memory of whichever holder answered first. Two must now have it, and it is told again if the holders or the stream change before it is sealed. A holder dropped what
 was past its bound, and now folds it. News of over 3,400 workers was too large for a holder to take at all.
+
+Left out of the draw: a worker that finishes beside a second copy, or whose acknowledged end is given up with two holders. Both stay `silent`.
+
+## Past the limit on openings
+
+The tester of the library opened one worker 60,000 times a second. On a rerun four reports were `complete` without a third of its events: other lives filled every slice, so the window was sealed before the
+source could tell of those that were refused. The holder now notes such a refusal itself (`AWorkerThatIsOpenedMoreOftenThanTheLimitIsListed`), and the next run had no such report.
+
+The script still exits 1. The library falls more than the grace behind, so partial reports call the worker ended. `missed` follows, but not for the last two windows before the exit. To the cluster that run is the same as one
+in which the worker had finished, and listing it there would be bug 140.
 
 ## Rests
 
