@@ -14,7 +14,9 @@
 | `analyze` listed 100 incidents of 138 in silence. `/latest` was not compressed above 32 KiB. The package lacked the changelog. | Oversights. | Each is mended. |
 
 **Weighed and left.** A low priority for readers would have let one sleep with the report store's lock. Asking about every window before an export would hold back its first byte for seconds, in a long range.
-So a browser's first download over an unknown hole still breaks off, and `export` gives up after three holes. A gap across which the generation changed cannot be told from a job that was not running; the words now allow for both.
+So a browser's first download over an unknown hole still breaks off, and `export` gives up after three holes. A run that lay wholly in an outage cannot be told from none; the words now allow for both.
+The first fix looked only within a generation. Its tester then showed an all-clear for a job that began in the outage, so a first report with `missed` now marks the gap before it too
+(`Readers.AreToldOfARunThatBeganBeforeItsFirstReport`). `reports` still prints across such a gap without a word.
 
 **Tests,** each seen to fail first: `test_many_readers_of_a_history_take_little_more_than_one_core`, `Export.DoesNotTakeAnEmptyBeginningForAWholeRange`, `Export.BeginsAfterAHoleOnceItHasRunIntoIt`,
 `Readers.AreToldOfWindowsThatGotNoReportWhileTheJobRan`, `test_a_range_with_minutes_that_the_cluster_missed_gets_no_all_clear`, `test_an_export_across_hours_in_which_the_cluster_was_down_is_read_back`

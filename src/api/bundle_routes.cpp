@@ -85,7 +85,7 @@ Response serve_pin(const Call& call, const Pinned& pin) {
 // It is written as the client reads it.
 Response serve_live(const Call& call, Windows windows, std::shared_ptr<void> slot, traces::BundleMark from = {}) {
   if (call.services.backend.reports().read(call.job, windows.from, 1).at(0).window > windows.to) {
-    throw Refusal(Code::not_found, fmt::format("job '{}' was not running then", call.job));
+    throw Refusal(Code::not_found, fmt::format("job '{}' was not running then, or the cluster was down", call.job));
   }
   return bundle_response(
       windows, pushed_stream([&backend = call.services.backend, job = call.job, windows, from, slot = std::move(slot)](

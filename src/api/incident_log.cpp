@@ -34,7 +34,7 @@ void IncidentLog::add(const Summary& summary) {
           .events = static_cast<float>(summary.events),
           .kind = kind == kVerdictKinds.end() ? kUnknown : static_cast<std::uint8_t>(kind - kVerdictKinds.begin()),
           .complete = summary.complete,
-          .goes_on = summary.generation == latest_.generation});
+          .goes_on = summary.generation == latest_.generation || summary.tells_of_missed});
   if (is_finding(summary.kind)) {
     row.incident = add_finding(summary);
     row.weight = weight_of(summary);
@@ -128,9 +128,8 @@ std::vector<Incident> IncidentLog::incidents(Windows range, std::size_t limit) c
 }
 
 std::optional<Windows> IncidentLog::first_unreported(Windows range) const {
-  auto row = std::ranges::upper_bound(rows_, range.from, {}, &Row::window);
-  for (row += row == rows_.begin() && !rows_.empty() ? 1 : 0; row != rows_.end(); ++row) {
-    const Windows between{std::prev(row)->window + 1, row->window - 1};
+  for (auto row = std::ranges::upper_bound(rows_, range.from, {}, &Row::window); row != rows_.end(); ++row) {
+    const Windows between{row == rows_.begin() ? range.from : std::prev(row)->window + 1, row->window - 1};
     if (between.from > range.to) break;
     if (row->goes_on && between.from <= between.to) return between;
   }

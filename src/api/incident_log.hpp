@@ -49,7 +49,7 @@ class IncidentLog {
   const HarmClock& harm() const { return harm_; }
   // The newest `limit` incidents that overlap `range`, newest first.
   std::vector<Incident> incidents(Windows range, std::size_t limit) const;
-  // The first windows without reports within a generation that overlap `range`: the cluster was down for them.
+  // The first gap in the reports that overlaps `range`, and in which the job ran: the cluster was down or out of reach.
   std::optional<Windows> first_unreported(Windows range) const;
   std::optional<Incident> first_incident_from(WindowId onset) const;
 
@@ -70,7 +70,7 @@ class IncidentLog {
     float share = 0, weight = 0, events = 0;
     std::uint8_t kind = 0;  // in kVerdictKinds
     bool complete = false, harmed = false;
-    bool goes_on = false;  // in the generation of the row before
+    bool goes_on = false;  // the job ran just before this window
   };
   using Rows = std::deque<Row>;
 

@@ -178,9 +178,10 @@ Response get_timeline(const Call& call) {
   return from_history(call, [&](const IncidentLog& history) {
     Json timeline = history.timeline_json(range, buckets);
     if (const auto lacking = lacking_in(history, call.job, range, aged_out)) timeline["aged_out"] = *lacking;
-    if (const std::optional<Windows> missed = history.first_unreported(range)) {
-      timeline["unreported"] =
-          fmt::format("job '{}' has no reports {}, when the cluster was down", call.job, describe(*missed));
+    const Windows asked = call.asked().from == 0 ? range : call.asked();
+    if (const auto missed = history.first_unreported(asked); missed && !timeline.contains("aged_out")) {
+      timeline["unreported"] = fmt::format("job '{}' has no reports {}, when the cluster was down or out of its reach",
+                                           call.job, describe(*missed));
     }
     return json_response(timeline);
   });

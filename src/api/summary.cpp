@@ -82,6 +82,7 @@ Summary summarize(const std::string& report) {
       .kind = std::string(verdict["kind"].get_string().value()),
       .health = health_of(root),
   };
+  summary.tells_of_missed = root["missed"].is_array();
   summary.is_silent = summary.events == 0 && all_are_silent(root);
   for (const simdjson::dom::element activity : root["path"].get_array()) {
     const auto* kind = std::find(kPathKinds.begin(), kPathKinds.end() - 1, activity["kind"].get_string().value());

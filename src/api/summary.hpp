@@ -57,11 +57,13 @@ struct Summary {
   std::vector<Summary> second;  // this report as its second finding sees it, if there is one
   bool restart_helps = false;
 
+  bool tells_of_missed = false;  // events of earlier windows
+
   // Whether it has a finding that has not been so since the job began.
   bool has_fault() const { return (is_finding(kind) && !standing) || (!second.empty() && second[0].has_fault()); }
 
   MSGPACK_DEFINE(window, generation, workers, missing, events, complete, shares, kind, share, culprit, verdict, health,
-                 is_silent, incident, standing, excess, lost_ms, second, restart_helps)
+                 is_silent, incident, standing, excess, lost_ms, second, restart_helps, tells_of_missed)
 };
 
 // Throws if `report` is not one.

@@ -122,6 +122,26 @@ TEST(Readers, AreToldOfWindowsThatGotNoReportWhileTheJobRan) {
   EXPECT_FALSE(told(0, 2) || told(6, 8));
 }
 
+TEST(Readers, AreToldOfARunThatBeganBeforeItsFirstReport) {
+  TestPeer peer;
+  const auto first_of_run = [](int generation, WindowId window, WindowId previous, const Json& more) {
+    Json fields = more;
+    fields["generation"] = generation;
+    const std::string report = make_judged(kStart + window, R"({"kind":"none"})", "fine", fields);
+    return store::Published{"j", kStart + window, previous, store::Published::compress(report)};
+  };
+  const Json missed{{"missed", {0}}};
+  peer.backend.reports().append(std::vector{first_of_run(1, 0, 0, missed), first_of_run(2, 10, kStart, Json::object()),
+                                            first_of_run(3, 20, kStart + 10, missed)});
+  const auto told = [&](WindowId from, WindowId to) {
+    return peer.json(fmt::format("{}from={}&to={}", job_path("j", "timeline"), kStart + from, kStart + to))
+        .contains("unreported");
+  };
+  EXPECT_TRUE(told(-5, 0));
+  EXPECT_FALSE(told(0, 10));
+  EXPECT_TRUE(told(15, 20));
+}
+
 TEST(Readers, AreToldOfATimelineThatLostItsBeginningForWantOfMemory) {
   TestPeer peer(0, {.timelines = 16 * kKiB});
   peer.publish("j", "333" + std::string(600, '.'));
