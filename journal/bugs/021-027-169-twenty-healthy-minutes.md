@@ -20,20 +20,22 @@ Four jobs gave 4,867 healthy reports. 47 had a finding, and 9 advised a restart.
 
 ## hpcc
 
-Seven launches gave 1,200 healthy reports. 335 had a finding, and the alert would have paged. Afterwards 17 have one, and no spell is over 7 s.
+Seven launches gave 1,200 healthy reports. 335 had a finding, and the alert would have paged. Afterwards 25 have one, and no spell is over 7 s.
 
 | how it showed | cause | fix | test |
 |---|---|---|---|
 | All ranks were `stuck` in DGEMM, which makes no MPI call for 20 s. | The run was learnt while it lasted, so the phase seemed to know the operator, and to have halved its rate. | A window without events teaches a new phase nothing. In a program of phases, a run on a core may be one: for a minute, or as long as the job had run, up to five. Beyond its longest phase so far the verdict is `unknown`. | `Phases.ALongRunOnACoreMayBeOne` |
-| In HPL a rank took "471x longer per run". | Ranks poll between pieces of work, so some have hundreds of runs where others have one. | With uneven runs and no records, a worker has lost only what it is busier than the rest. Such a stage is not held to its youth in a program of phases. | `test_a_rank_that_is_no_busier_is_not_slow` |
-| A rank with rivals could not be named within a long run. | Nothing is timed until a run ends, and the long run then became the step. | In a new phase, a wait for a core counts by itself, window by window. | `Phases.ARankThatLosesItsCore*` |
+| In HPL a rank took "471x longer per run". | Ranks poll between pieces of work, so some have hundreds of runs where others have one. | In a program of phases, with uneven runs and no records, a worker on a core has lost only what it is busier than the rest. Such a stage is not held to its youth. | `Passing.UnevenRuns*` |
+| A rank with rivals could not be named within a long run. | Nothing is timed until a run ends, and the long run then became the step. | In a new phase, a wait for a core within a long run counts by itself, window by window. | `Phases.ARankThatLosesItsCore*` |
 
-With three rivals for one rank's core throughout a launch, that rank is named in 154 windows of 155.
+With three rivals for one rank's core throughout a launch, that rank is named in 153 windows of 155.
 
 **Cost.** In a program of phases, a loop that never ends in an operator that is new to the phase is named after one to five minutes. Until then it is `unknown`.
 
 **What failed.** Letting a phase begin with a run that has not ended, and no more, made it worse: the long run became the step, and an accusation then lasted 50 s.
 Capping every worker of a new phase by its busy time lost half of a recorded training straggler's windows, as a full pipeline keeps all ranks busy. No simulated job showed that.
+The tester of the verdicts found two more. The cap applied to any job with uneven runs, which hid the straggler of a task farm, where all are always busy. And any wait for a core counted in a new phase,
+which accused a rank that was never last (`Phases.ARankThatSharesItsCore*`). Both rules are narrower now. A farm that has had another phase still hides a worker that is slow while on a core.
 
 **What stays.** In HPL the busiest rank is still accused for a few seconds, with the cause `more_work` and no restart: `test_no_rank_of_healthy_hpcc_is_accused`.
 

@@ -190,6 +190,17 @@ TEST(Phases, ARankThatLosesItsCoreIsNamedBeforeItsLongRunEnds) {
   }
 }
 
+TEST(Phases, ARankThatSharesItsCoreAndIsNeverLastIsNotAccused) {
+  const std::vector<Stint> stints{{"scatter", ms(8000), ms(20)}, {"solve", ms(30'000), ms(20)}};
+  Script script = phased(stints, [](WorkerId id, Nanos) { return id == 3 ? 4 : 5; });
+  for (WorkerId id = 0; id < 4; ++id) {
+    const Nanos queued = id == 3 ? ms(50) : 0;
+    for (Nanos now = 0; now < ms(30'000); now += kSliceLength)
+      script[id].vitals[now] = {.cpu_ns = kSliceLength - queued, .run_queue_ns = queued};
+  }
+  EXPECT_THAT(all_culprits(reports(script, 29)), IsEmpty());
+}
+
 TEST(Phases, AHangInAnOperatorThatThePhaseKnowsIsNamed) {
   const std::vector<Stint> stints{{"load", ms(30'000), ms(100)}, {"solve", ms(50'000), ms(100)}};
   const auto slowdown = [](WorkerId, Nanos now) { return now >= ms(38'000) ? 10'000 : 1; };

@@ -57,6 +57,26 @@ TEST(Passing, ASlowCoreThatWandersIsPartOfTheUsual) {
   EXPECT_OPEN_BUG(27, answers(all, 0, 30), ElementsAre("fine none"));
 }
 
+// Four workers that never wait take tasks, of which every tenth is long. From 20 s those of worker 2 take 4 times as
+// long.
+std::set<std::string> with_uneven_tasks(bool after_a_phase) {
+  Script script(4);
+  for (WorkerId id = 0; id < 4; ++id) {
+    for (Nanos now = 0, task = 0; now < ms(30'000); ++task) {
+      script.run(id, now, after_a_phase && now < ms(6000) ? "load" : "task");
+      now += (task % 10 == 0 ? ms(20) : ms(1)) * (id == 2 && now >= ms(20'000) ? 4 : 1);
+    }
+    for (Nanos now = 0; now < ms(30'000); now += kSliceLength)
+      script[id].vitals[now] = {.cpu_ns = kSliceLength, .run_queue_ns = 0};
+  }
+  return answers(reports(script, 29), 26);
+}
+
+TEST(Passing, UnevenRunsExcuseAWorkerOnACoreOnlyInAProgramOfPhases) {
+  EXPECT_THAT(with_uneven_tasks(false), ElementsAre(HasSubstr("slow_worker 2")));
+  EXPECT_THAT(with_uneven_tasks(true), ElementsAre("fine none"));
+}
+
 // A source flushes a buffer every 100 ms. At first each holds a watermark, and later every third.
 TEST(Passing, FewerWatermarksAmongTheSameRecordsAreNoHarm) {
   Script script(2);

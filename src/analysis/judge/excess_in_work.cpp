@@ -185,11 +185,14 @@ class WorkJudge {
       contrast.other = kOne;
       contrast.hidden = std::min(kOffPath, ratio(2 * (run - like.longest.typical), instance.busy));
     }
-    // Runs of very unlike lengths are no unit of work, nor is one that may be a whole phase. Then a worker has lost
-    // only what it is busier than the rest.
+    // In a program of phases, runs of very unlike lengths are no unit of work, nor is one that may be a whole phase.
+    // A worker that is seen to be on a core has then lost only what it is busier than the rest.
+    const WorkerFacts& worker = now_.seen.workers[id];
+    const bool by_design =
+        now_.before.phase.longest > 0 && worker.vitals.cpu_ns >= times(worker.total(&WorkerSummary::busy), kFlatOut);
     const bool uneven = like.has_uneven_runs() || (!pauses && instance.longest > kManyRuns * instance.cost / 1000);
-    const bool mid_phase = symptom_.unsettled && now_.seen.running_for(now_.seen.workers[id]) >= kWindowLength;
-    if (!stage.counts_records && (uneven || mid_phase)) {
+    const bool mid_phase = symptom_.unsettled && now_.seen.running_for(worker) >= kWindowLength;
+    if (by_design && !stage.counts_records && (uneven || mid_phase)) {
       const Ratio busy = of_window(instance.busy), lost = times(now_.members[id].busy - typical_busy_, kGross);
       contrast.factor = std::min(contrast.factor, ratio(busy, std::max<Ratio>(busy - lost, 1)));
     }
@@ -318,7 +321,8 @@ class WorkJudge {
     for (Witness& worker : workers) {
       const Member& member = now_.members[worker.id.first];
       const Nanos lost = times(all[worker.id.first] - times(typical, kOverdue), member.busy);
-      if (of_window(lost) < kExplains || !member.is_live()) continue;
+      const bool mid_run = now_.seen.running_for(now_.seen.workers[worker.id.first]) >= kWindowLength;
+      if (of_window(lost) < kExplains || !member.is_live() || !mid_run) continue;
       Finding& finding = worker.as_pausing(now_, lost);
       for (const auto field : {&Finding::excess, &Finding::fresh, &Finding::since_start})
         finding.*field = std::max(finding.*field, of_window(lost));
