@@ -8,17 +8,23 @@ All three were documented limits, found by reading.
 
 **Fix.** The census has its own entry in the record of crashes. When that bars it, the window is counted from its segments' headers. That was once turned
 down because headers do not say who dropped events. So it vouches for nobody: every worker is listed as having dropped some, as for a malformed segment. The choice is
-committed with the report. It costs two more deaths of a peer, once.
+committed with the report. It costs one more death of a peer, once.
 
 **Test.** `tests/peer/undecodable_test.cpp`. No such segment is known, so the test writes the record by crashing a process of its own.
 
 `scripts/fuzz` had no seeds with vital signs, outside systems or segments of version 1, and now does. Ten minutes on each target, on a busy machine where the engine got only 6,355 inputs, found one fault: a number of over
 64 bits in an export's note was converted to an integer, which is undefined. It is now refused, and is in `tests/data/findings/trace`.
 
-## 41: several deaths before a window is barred (open)
+## 41: several deaths before a window is barred
 
-Barring after one crash would halve them, but a crash in the analysis may come from damage done elsewhere in the process, and a report that says `fault` is for good.
-The real fix is to analyse in a child process, which there was no time for. `CrashRecords.CostAPeerOneDeathAtMost` shows it.
+Barring after one crash would be wrong: it may come from damage done elsewhere in the process, and a report that says `fault` is for good.
+
+**Fix.** After one crash each step on that window is first rehearsed in a forked child, while no other analysis runs. A child that crashes leaves the same note as the peer would have,
+so the window is barred with the peer alive. `CrashRecords.CostAPeerOneDeathAtMost` had been an expected failure.
+
+**Cost.** A fork and twice the work for each step of a suspect window, during which that peer analyses nothing else.
+
+**Left.** The first death remains, and a job that goes on poisoning windows costs one more before each longer bar. Only doing all analysis in another process would spare those.
 
 ## 42: a manifest that etcd refuses
 

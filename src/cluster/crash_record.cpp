@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
 
 #include <algorithm>
 #include <array>
@@ -15,6 +17,8 @@ constexpr std::uint64_t kDeathsToBar = 2;
 // A death this far from the last one's windows has nothing to do with them.
 constexpr WindowId kProbationWindows = 60;
 constexpr std::uint64_t kBarredBitsPerDeath = 4, kMostBarredBits = 16;
+// The child may have inherited a lock. One that is given up proves nothing.
+constexpr unsigned kLongestRehearsalSeconds = 10;
 
 }  // namespace
 
@@ -22,15 +26,21 @@ CrashRecord::CrashRecord(const std::filesystem::path& path) {
   if (path.empty()) return;
   file_ = Descriptor(
       check_call(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR), "open " + path.string()));
+  read_note();
+}
+
+void CrashRecord::read_note() {
+  const std::scoped_lock lock(mutex_);
+  streams_.clear();
   std::array<Entry, kMaxStreams + 1> entries;
-  check_call(pread(file_.number(), entries.data(), sizeof entries, 0), "read " + path.string());
+  check_call(pread(file_.number(), entries.data(), sizeof entries, 0), "read the record of crashes");
   std::ranges::copy_if(entries, std::back_inserter(streams_), [](const Entry& entry) { return entry.deaths > 0; });
   if (entries.back().stream != 0) count_death(entries.back());
   streams_.resize(std::min(streams_.size(), kMaxStreams));
   entries = {};
   std::ranges::copy(streams_, entries.begin());
   // This also reserves the room for a crash's note. A peer whose disk has failed can still analyse.
-  if (pwrite(file_.number(), entries.data(), sizeof entries, 0) < 0) spdlog::warn("cannot write {}", path.string());
+  if (pwrite(file_.number(), entries.data(), sizeof entries, 0) < 0) spdlog::warn("cannot write the record of crashes");
 }
 
 void CrashRecord::count_death(const Entry& under_way) {
@@ -47,9 +57,8 @@ void CrashRecord::count_death(const Entry& under_way) {
         now.first = std::min(now.first, before->first);
         now.last += WindowId{1} << std::min(kBarredBitsPerDeath * (before->deaths - 1), kMostBarredBits);
       }
-      spdlog::error(
-          "this peer has crashed {} times while it analysed one job, and will not analyse its windows {} to {}",
-          now.deaths, now.first, now.last);
+      spdlog::error("the analysis of one job has crashed {} times, and this peer will not analyse its windows {} to {}",
+                    now.deaths, now.first, now.last);
     } else if (within(kProbationWindows)) {  // or it could die of two windows in turn
       now = {now.stream, std::min(now.first, before->first), std::max(now.last, before->last), 1};
     }
@@ -59,6 +68,7 @@ void CrashRecord::count_death(const Entry& under_way) {
 }
 
 std::uint64_t CrashRecord::deaths_in(StreamId stream, WindowId window) const {
+  const std::scoped_lock lock(mutex_);
   const auto entry = std::ranges::find(streams_, stream, &Entry::stream);
   return entry != streams_.end() && window >= entry->first && window <= entry->last ? entry->deaths : 0;
 }
@@ -66,13 +76,33 @@ std::uint64_t CrashRecord::deaths_in(StreamId stream, WindowId window) const {
 bool CrashRecord::bars(StreamId stream, WindowId window) const { return deaths_in(stream, window) >= kDeathsToBar; }
 
 CrashRecord::Attempt::Attempt(CrashRecord& record, StreamId stream, WindowId window)
-    : alone_(record.running_, std::defer_lock),
+    : record_(record),
+      alone_(record.running_, std::defer_lock),
       with_others_(record.running_, std::defer_lock),
       entry_{stream, window, window},
       note_{record.file_.number(), kMaxStreams * sizeof(Entry), raw_bytes(entry_)},
       last_words_(record.file_ ? &note_ : nullptr) {
   const std::scoped_lock turn(record.turnstile_);
   record.deaths_in(stream, window) == 1 ? alone_.lock() : with_others_.lock();
+}
+
+// The child leaves the same note as this process would have.
+bool CrashRecord::Attempt::clears(const std::function<void()>& step) {
+  const auto barred = [this] { return record_.bars(entry_.stream, entry_.first); };
+  if (!alone_ || barred()) return !barred();
+  const pid_t child = fork();
+  if (child == 0) {
+    prctl(PR_SET_PDEATHSIG, SIGKILL);
+    alarm(kLongestRehearsalSeconds);
+    try {
+      step();
+    } catch (...) {  // this process will meet the same
+    }
+    _exit(0);
+  }
+  if (child > 0) TEMP_FAILURE_RETRY(waitpid(child, nullptr, 0));
+  record_.read_note();
+  return !barred();
 }
 
 }  // namespace holdup::cluster

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <mutex>
 #include <shared_mutex>
 #include <vector>
@@ -13,8 +14,9 @@ namespace holdup::cluster {
 
 // Keeps input that crashes the analysis from doing so at every boot. A thread that crashes notes in a file which window
 // it was working on. A peer that is killed notes nothing, as that is no window's doing. After one crash the window is a
-// suspect, and is worked on with nothing else running. A second bars it. If the job then crashes the peer again, 16
-// windows are barred, then 256, and so on. The file is never synced, as a power cut proves nothing. Thread-safe.
+// suspect: each step on it is first rehearsed in a child process, with nothing else running. A second crash, usually
+// the child's, bars it. If the job then crashes the peer again, 16 windows are barred, then 256, and so on. The file is
+// never synced, as a power cut proves nothing. Thread-safe.
 class CrashRecord {
   struct Entry {
     StreamId stream = 0;
@@ -34,7 +36,11 @@ class CrashRecord {
     Attempt(CrashRecord& record, StreamId stream, WindowId window);
     Attempt(const Attempt&) = delete;
 
+    // Whether the step may be taken in this process.
+    bool clears(const std::function<void()>& step);
+
    private:
+    CrashRecord& record_;
     std::unique_lock<std::shared_mutex> alone_;
     std::shared_lock<std::shared_mutex> with_others_;
     const Entry entry_;
@@ -45,11 +51,14 @@ class CrashRecord {
  private:
   static constexpr std::size_t kMaxStreams = 64;
 
+  // Counts the note that a crash has left, if there is one.
+  void read_note();
   void count_death(const Entry& under_way);
   std::uint64_t deaths_in(StreamId stream, WindowId window) const;
 
   Descriptor file_;             // kMaxStreams of Entry for the streams, then one for a crash
-  std::vector<Entry> streams_;  // constant after the constructor, the latest first
+  mutable std::mutex mutex_;    // guards the next
+  std::vector<Entry> streams_;  // the latest first
   std::mutex turnstile_;        // lets a suspect in while other work keeps coming
   std::shared_mutex running_;
 };

@@ -18,8 +18,8 @@ struct Unable {
 // other failure would, and so would a crash: those throw Unable.
 template <class Step>
 auto attempt(CrashRecord& crashes, StreamId stream, WindowId window, const Step& step) try {
-  if (crashes.bars(stream, window)) throw Unable{analysis::Unanalysed::fault};
-  const CrashRecord::Attempt noted(crashes, stream, window);
+  CrashRecord::Attempt noted(crashes, stream, window);
+  if (!noted.clears(std::cref(step))) throw Unable{analysis::Unanalysed::fault};
   return step();
 } catch (const Error&) {
   throw;

@@ -1,6 +1,5 @@
 #include "cluster/crash_record.hpp"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
@@ -9,6 +8,7 @@
 #include <thread>
 
 #include "base/scratch_directory.hpp"
+#include "cluster/inability.hpp"
 
 namespace holdup::cluster {
 namespace {
@@ -71,10 +71,33 @@ TEST_F(CrashRecords, BarAWindowAtItsSecondDeathAndMoreAfterThat) {
   EXPECT_TRUE(bars(374));
 }
 
-// The analysis runs in the peer's own process, so each holder must die of a window twice to be sure of it.
 TEST_F(CrashRecords, CostAPeerOneDeathAtMost) {
   die_in(100);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(bars(100)), "bars(100)");
+  // The next boot meets the window again.
+  const auto survives = [&] {
+    prctl(PR_SET_DUMPABLE, 0);
+    std::signal(SIGABRT, SIG_DFL);
+    CrashRecord record(file);
+    try {
+      attempt(record, kStream, 100, [] { std::abort(); });
+    } catch (const Unable&) {
+      _exit(0);
+    }
+  };
+  const pid_t boot = fork();
+  if (boot == 0) survives();
+  int status = -1;
+  waitpid(boot, &status, 0);
+  EXPECT_EQ(status, 0);
+  EXPECT_TRUE(bars(100));
+}
+
+TEST_F(CrashRecords, LetASuspectThatIsInnocentBeAnalysed) {
+  die_in(100);
+  CrashRecord record(file);
+  int steps = 0;
+  EXPECT_EQ(attempt(record, kStream, 100, [&] { return ++steps; }), 1);
+  EXPECT_FALSE(record.bars(kStream, 100));
 }
 
 TEST_F(CrashRecords, DoNotBlameAWindowForSignalsFromOutside) {
