@@ -4,6 +4,7 @@
 #define HOLDUP_HOLDUP_HPP
 
 #include <cstdint>
+#include <exception>
 #include <memory>
 
 #include "holdup.h"
@@ -14,7 +15,8 @@ inline namespace v1 {
 
 using Operator = holdup_op;
 
-// Ends the worker when it is destroyed, which must be before its job is.
+// Ends the worker when it is destroyed, which must be before its job is. If an exception destroys it, the worker is
+// reported as silent, as after a crash.
 class Worker {
  public:
   explicit Worker(holdup_worker* handle = nullptr) : handle_(handle) {}
@@ -30,14 +32,24 @@ class Worker {
   void output() { holdup_output(get()); }
   void backlog(std::uint64_t records) { holdup_backlog(get(), records); }
   void lost(std::uint64_t events) { holdup_lost(get(), events); }
-  void end() { handle_.reset(); }
+  void end() { holdup_end(handle_.release()); }
 
   holdup_worker* get() const { return handle_.get(); }  // for the _at calls
   explicit operator bool() const { return handle_ != nullptr; }
 
  private:
   struct End {
-    void operator()(holdup_worker* worker) const { holdup_end(worker); }
+    End() : exceptions_before(exceptions()) {}
+    void operator()(holdup_worker* worker) const {
+      exceptions() > exceptions_before ? holdup_abandon(worker) : holdup_end(worker);
+    }
+#ifdef __cpp_lib_uncaught_exceptions
+    static int exceptions() { return std::uncaught_exceptions(); }
+#else
+    static int exceptions() { return std::uncaught_exception() ? 1 : 0; }
+#endif
+
+    int exceptions_before;
   };
   std::unique_ptr<holdup_worker, End> handle_;
 };

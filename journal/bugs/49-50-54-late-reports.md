@@ -41,3 +41,16 @@ which take 14.7 s at 70%. Only a faster engine or shedding would help. The run a
 
 In the last, 400 processes that wake every 10 ms shared three cores with the peers, which could not even reach each other until those ended. So it says little about separate machines.
 It leaves a lead: a source gives up a handshake after 2 s of silence and dials again at once, so a peer that has over 2 s of handshakes queued may do them again and again. That was not shown.
+
+## Many jobs with an incident each, and the scout
+
+Both come from [work that was set aside](../unlanded). These are single runs on five cores of a machine whose load average was about 170.
+
+| load | result |
+|---|---|
+| 48 small jobs, each with a straggler from the same second | Reports stayed within a second. The peers went from 1.0 to 1.6 cores during the incidents. Each of 1,872 windows was analysed once, and there were 10.2 loads of slices for each. |
+| 128 such jobs | They fell behind before any fault, and without one too: the peers got under two cores. The loop's profile was flat, with a tenth for sending and about as much for the scout's polling. |
+| Six jobs of 2.4M events a second on 512 MB peers, paused for 10 s | They caught up within 12 s. 1,903 slices were loaded for 1,380, so 38% twice, and 144 windows were analysed for 138. |
+
+So an incident makes a small job about half as dear again, and 256 of them need more than the 6.7 cores that they had. That was not run, nor shown to be the pins.
+Slices are loaded again when memory is short, by a bounded share; how much of that is the scout's doing was not separated. No work was found that never ends, and nothing was changed.

@@ -18,7 +18,7 @@ No total can rule that out, so "no mistake in any window, and exit code 0" stays
 |---|---|---|
 | The poison comes at any moment | `poison_at_any_moment`; `poison_on_both_sides_of_a_windows_close` is its worst case | Both passed once, with 4 and 7 deaths of the 9 allowed. |
 | The pins' filler runs for 35 s | `pins_outlive_a_shorter_filler` | It passed once. It barely fills the budget, so "raw events have not aged out" would be a fault of its set-up. |
-| The overloaded peers share one core | `overload_on_one_core` | With 130 workers it fell 39 s behind, kept under 600 MB and caught up in 26 s. With its own 240, three busy cores could not catch up even unconfined, so it failed; it needs a larger machine. |
+| The overloaded peers share one core | `overload_on_one_core` | With 130 workers it fell 39 s behind, kept under 600 MB and caught up in 26 s. With its own 240, three busy cores could not catch up even unconfined, so it failed. On five cores it passed once: 24 s behind, caught up in 6.3 s, 836 MB, nothing dropped. Its 36M events a second need about 1.5 cores for the peers, beside the sources' own. |
 
 The last keeps its demands on the product: flat memory, catching up, and whole reports afterwards. It no longer demands that events are dropped, which depends on the machine; `overload` does.
 

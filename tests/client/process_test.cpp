@@ -363,6 +363,20 @@ TEST_F(Closing, TakesNoLongerThanItIsTold) {
   EXPECT_LT(quickest, std::chrono::milliseconds(200));
 }
 
+TEST_F(Closing, AWorkerThatAnExceptionDestroysDoesNotEnd) {
+  v1::Job job(options);
+  const auto fail = [&] {
+    v1::Worker worker = job.worker(0);
+    worker.output();
+    throw std::runtime_error("a bad record");
+  };
+  EXPECT_THROW(fail(), std::runtime_error);
+  job.worker(1).output();
+  finish(job);
+  EXPECT_THAT(events_of(0), testing::Each(testing::Field(&Timed::kind, testing::Ne(segment::Kind::end))));
+  EXPECT_EQ(events_of(1).back().kind, segment::Kind::end);
+}
+
 TEST_F(Closing, CountsWhatItsCallbackWasTold) {
   std::uint64_t told = 0;
   options.context = &told;

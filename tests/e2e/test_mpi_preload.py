@@ -186,6 +186,22 @@ def test_threads_may_use_sessions_beside_a_world_of_one_thread(bench: Bench) -> 
     assert len(output.splitlines()) == 8 and said.startswith("holdup: recording")
 
 
+def has_ended(report: Json) -> bool:
+    return any(worker.get("ended") for worker in report["workers"])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="mpi4py calls MPI_Finalize before the status is known")
+def test_ranks_that_all_raise_do_not_end_cleanly(bench: Bench) -> None:
+    command = [*OPEN_MPI, "-n", "2", PYTHON, "-c", "from mpi4py import MPI; MPI.COMM_WORLD.Barrier(); 1 / 0"]
+    environment = os.environ | SETTINGS | ON_THIS_MACHINE | recording(bench.job, bench.cluster.address)
+    subprocess.run(command, env=environment, capture_output=True, check=False, timeout=120)
+    first = bench.cluster.wait_for_report(bench.job, lambda report: report["missing"] or has_ended(report))
+    later = bench.cluster.wait_for_report(
+        bench.job, lambda report: has_ended(report) or report["window"] > first["window"] + 1
+    )
+    assert not has_ended(later)
+
+
 def test_job_runs_without_the_recorder(bench: Bench) -> None:
     alone = Path(shutil.copy(LIBRARY, bench.directory))
     _, said = bench.run(OPEN_MPI, *solver_command(bench, "mpicc.openmpi", "linked"), library=alone)

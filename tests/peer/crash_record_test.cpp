@@ -29,6 +29,7 @@ void be_sent(int signal) {
 class CrashRecords : public testing::Test {
  protected:
   static constexpr StreamId kStream = 7;
+  static constexpr int kGivesUp = 3;
 
   // One boot, in a process of its own, which must die of `step` in the midst of the window. Returns the signal.
   int die_in(WindowId window, const std::function<void()>& step = std::abort) {
@@ -45,6 +46,22 @@ class CrashRecords : public testing::Test {
     waitpid(child, &status, 0);
     EXPECT_TRUE(WIFSIGNALED(status));
     return WTERMSIG(status);
+  }
+  // Returns its status.
+  int next_boot_attempts(WindowId window, const std::function<void()>& step) {
+    const pid_t child = fork();
+    if (child == 0) try {
+        prctl(PR_SET_DUMPABLE, 0);
+        std::signal(SIGABRT, SIG_DFL);
+        CrashRecord record(file);
+        attempt(record, kStream, window, step);
+        _exit(0);
+      } catch (const Unable&) {
+        _exit(kGivesUp);
+      }
+    int status = -1;
+    waitpid(child, &status, 0);
+    return status;
   }
   bool is_blamed_for(const std::function<void()>& step, int signal) {
     std::filesystem::remove(file);
@@ -73,31 +90,14 @@ TEST_F(CrashRecords, BarAWindowAtItsSecondDeathAndMoreAfterThat) {
 
 TEST_F(CrashRecords, CostAPeerOneDeathAtMost) {
   die_in(100);
-  // The next boot meets the window again.
-  const auto survives = [&] {
-    prctl(PR_SET_DUMPABLE, 0);
-    std::signal(SIGABRT, SIG_DFL);
-    CrashRecord record(file);
-    try {
-      attempt(record, kStream, 100, [] { std::abort(); });
-    } catch (const Unable&) {
-      _exit(0);
-    }
-  };
-  const pid_t boot = fork();
-  if (boot == 0) survives();
-  int status = -1;
-  waitpid(boot, &status, 0);
-  EXPECT_EQ(status, 0);
+  EXPECT_EQ(next_boot_attempts(100, std::abort), W_EXITCODE(kGivesUp, 0));
   EXPECT_TRUE(bars(100));
 }
 
 TEST_F(CrashRecords, LetASuspectThatIsInnocentBeAnalysed) {
   die_in(100);
-  CrashRecord record(file);
-  int steps = 0;
-  EXPECT_EQ(attempt(record, kStream, 100, [&] { return ++steps; }), 1);
-  EXPECT_FALSE(record.bars(kStream, 100));
+  EXPECT_EQ(next_boot_attempts(100, [] {}), 0);
+  EXPECT_FALSE(bars(100));
 }
 
 TEST_F(CrashRecords, DoNotBlameAWindowForSignalsFromOutside) {
