@@ -140,10 +140,11 @@ _jobs_in_doubt: set[Job] = set()
 
 
 @atexit.register
-def _leave_doubts_to_the_exit_status() -> None:
-    interrupted = isinstance(getattr(sys, "last_value", None), KeyboardInterrupt)  # it will die of the signal
-    for job in list(_jobs_in_doubt):
-        if job._reopen_doubtful() and interrupted:
+def _reopen_doubtful_after_a_traceback() -> None:
+    """Never at a clean exit, since the workers may have gone on in other processes."""
+    error = getattr(sys, "last_value", None)
+    for job in list(_jobs_in_doubt) if error is not None else []:
+        if job._reopen_doubtful() and isinstance(error, KeyboardInterrupt):  # it will die of the signal
             job._close(_FLUSH_S, failed=True)
 
 

@@ -8,7 +8,7 @@ The first three were known, from the tester of the library and from reading. The
 | A program whose allocator locks itself for a fork hung for ever in its first one. | Its handler ran before the library's, which allocated. | The handlers take and free nothing, and are registered again at the first opening, so that they run first. The program's own handlers may still open and close jobs. | `test_a_fork_gets_past_an_allocator_that_locks_itself`, `ItsForkHandlersMayCloseAndOpenJobs` |
 | A peer with over 2 s of handshakes queued could finish none. Shown only with a stand-in for the peer. | Each caller gave up after 2 s and joined the queue again. | Each handshake that is given up doubles the patience, to 8 s. | `ACallerOutwaitsAPeersQueueOfHandshakes` |
 | With a host's clock an hour off and a slow first answer, `complete` reports lacked events, and a finished worker was `silent` for an hour. | At the jump the backlog was dropped with no word to the cluster, and the ends kept their old times. | Nothing had been sent yet, so the backlog, the open slices and the ends are moved by whole slices. Replies to requests that waited for the connection no longer set the clock. | `AWorkerThatEndedByAWrongClockIsToldOfInTheRightWindow` |
-| A Python process that died with a traceback read as a clean end. | Its exit handlers cannot see the status, and a crash unwinds by cancelling tasks and closing generators. | A close in an exit handler only waits for delivery. A worker that ended in one of those ways in the last 5 s is opened again at the exit, where the status decides. | `test_what_unwinds_a_failing_python_process_is_no_clean_end` |
+| A Python process that died with a traceback read as a clean end. | Its exit handlers cannot see the status, and a crash unwinds by cancelling tasks and closing generators. | A close in an exit handler only waits for delivery. A worker that ended in one of those ways in the last 5 s is opened again after a traceback. At first it was at every exit, which a tester showed to cause false conflicts with the worker's next process. | `test_what_unwinds_a_failing_python_process_is_no_clean_end` |
 | So did a C++ program that caught an exception in `main` and returned 1. A later tester found this one. | `holdup::Worker` ended as the stack unwound. | It is abandoned then. Programs get this when they are rebuilt. | `AWorkerThatAnExceptionDestroysDoesNotEnd` |
 | A malformed `HOLDUP_CREDENTIALS` or `HOLDUP_CLUSTER` ended a Python job. | `Job()` raised for every failure to open. | `errno` tells those apart. The job runs on, and `problem()` says why. | `test_a_python_job_runs_on_with_a_malformed_setting` |
 | A small job took a fifth of a core to catch up after an outage. 16,000 slices took 47 s of CPU. | The courier looked through its whole backlog at each reply. | It stops after 64 for which no holder has room. | `CatchesUpInTimeThatIsLinearInItsBacklog` |

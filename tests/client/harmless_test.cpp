@@ -130,7 +130,10 @@ TEST_F(Harmless, AWorkerThatEndedByAWrongClockIsToldOfInTheRightWindow) {
     EXPECT_EQ(finish(job).acknowledged, 1);
     const std::vector<Timed> events = events_of(0);
     ASSERT_GE(events.size(), 2);
-    const Nanos uncertainty = cluster.durable(0).front().clock.uncertainty + kMillisecond;
+    Nanos uncertainty = 0;
+    for (const segment::Segment& segment : cluster.durable(0))
+      uncertainty = std::max(uncertainty, segment.clock.uncertainty);
+    uncertainty += kSliceLength;  // by which they may have been moved too far back
     EXPECT_GT(events[0].time, before - uncertainty);
     EXPECT_LT(events[0].time, after + uncertainty);
     EXPECT_EQ(events[1].kind, segment::Kind::end);

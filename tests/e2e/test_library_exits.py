@@ -234,3 +234,10 @@ def test_a_python_job_runs_on_with_a_malformed_setting(
     with holdup.Job("job", 1) as job, job.worker(0) as worker:
         worker.run(job.op("step"))
         assert value in job.problem()
+
+
+def test_a_clean_exit_opens_no_worker_again(shared_cluster: Cluster) -> None:
+    """It may have gone on in another process. This handler runs after the binding's, and would find the worker open."""
+    last_handler = "import atexit; atexit.register(lambda: print(bool(job.worker(0))))"
+    command = [sys.executable, "-c", last_handler + PRELUDE + UNWINDINGS["generator"], "clean-exit", "succeeds"]
+    assert subprocess.check_output(command, env=environment(shared_cluster), text=True, timeout=60).endswith("True\n")
