@@ -59,6 +59,7 @@ static void* find_anywhere(const char* name) {
 }
 
 // The loader has relocated these entries, unless they are read-only.
+// NOLINTBEGIN(performance-no-int-to-ptr): ELF gives addresses as numbers
 static const void* table_of(const struct dl_phdr_info* file, ElfW(Sxword) tag) {
   for (const ElfW(Phdr)* part = file->dlpi_phdr; part < file->dlpi_phdr + file->dlpi_phnum; ++part) {
     if (part->p_type != PT_DYNAMIC) continue;
@@ -69,6 +70,7 @@ static const void* table_of(const struct dl_phdr_info* file, ElfW(Sxword) tag) {
   }
   return NULL;
 }
+// NOLINTEND(performance-no-int-to-ptr)
 
 static bool defines(const struct dl_phdr_info* file, const char* name) {
   const ElfW(Sym)* symbols = table_of(file, DT_SYMTAB);
