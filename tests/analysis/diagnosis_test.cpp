@@ -199,6 +199,32 @@ TEST(Kinds, AJobThatFailsAgainAfterEachLongWaitIsRestarting) {
   }
 }
 
+TEST(Kinds, WorkersThatAreOpenedForEachTaskAreNotRestarting) {
+  Script script(2);
+  for (Nanos start = 0; start < ms(9000); start += ms(2300)) {
+    for (WorkerId id = 0; id < 2; ++id) {
+      const std::size_t life = start == 0 ? id : script.add_incarnation(id);
+      script.run(life, start, "work", 1);
+      script.add(life, start + ms(2000), Kind::end);
+    }
+  }
+  for (const Json& report : reports(script, 9)) EXPECT_NE(report["verdict"]["kind"], "restarting");
+}
+
+TEST(Kinds, AWorkerThatFinishedEarlierDoesNotMakeALossOfEventsAFault) {
+  Script script(3);
+  for (WorkerId id = 0; id < 3; ++id) {
+    for (Nanos now = 0; now < ms(id == 2 ? 2000 : 9000); now += ms(100)) {
+      script.run(id, now, "score", 10);
+      script.add(id, now + ms(20), Kind::output);
+      script.wait(id, now + ms(20));
+    }
+  }
+  script.add(2, ms(2000), Kind::end);
+  script[0].silent_from = script[1].silent_from = ms(5000);
+  EXPECT_EQ(reports(script, 9).back()["verdict"]["kind"], "unknown");
+}
+
 TEST(Kinds, AWorkerThatJoinsItsLaunchLateIsNoFurtherRestart) {
   std::string last;
   for (WindowId launch = 0; launch < 3; ++launch) {

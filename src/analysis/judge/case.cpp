@@ -11,6 +11,19 @@ namespace {
 // A path that lies on no worker says nothing.
 Nanos follow_path_step(Nanos now, Nanos before) { return now == 0 ? before : std::max(now, before / 2); }
 
+int slices_since_end(const Observation& seen, const Past& past) {
+  int since = std::min(past.since_end, kMostSlices) + kSlicesPerWindow;
+  for (WorkerId id = 0; id < seen.workers.size(); ++id) {
+    if (past.members[id].is_alive() && std::ranges::binary_search(seen.spec.ended, id))
+      since = std::min(since, kSlicesPerWindow);
+    for (int slice = 0; slice < kSlicesPerWindow; ++slice) {
+      const WorkerSummary& summary = seen.workers[id].slices[slice];
+      if (summary.ended && summary.events > 0) since = std::min(since, kSlicesPerWindow - 1 - slice);
+    }
+  }
+  return since;
+}
+
 }  // namespace
 
 Case::Case(const Observation& observation, const Past& past)
@@ -25,7 +38,8 @@ Case::Case(const Observation& observation, const Past& past)
       path_step(follow_path_step(step_on_path(path, members), past.path_step)),
       step(step_of(members, path_step)),
       span(windows_in(step)),
-      active(smooth(past.active, time_at_work(path, members))) {
+      active(smooth(past.active, time_at_work(path, members))),
+      since_end(slices_since_end(seen, past)) {
   for (const WorkerFacts& worker : seen.workers) longest_running = std::max(longest_running, seen.running_for(worker));
   for (const Member& member : members) on_one_host &= member.host <= 0;
   const PathFacts& first = seen.lanes[0];

@@ -208,6 +208,7 @@ struct Past {
   bool input_fell = false;  // and left the work uneven
   Uploads uploads;
   Incident incident;
+  int since_end = kMostSlices;  // slices since a worker last ended
   int restarts = 0, since_restart = 0;
   bool broke = false;   // a worker has failed, and none has begun again since
   int failed_for = 0;   // windows for which that may yet bring the job down
@@ -217,7 +218,7 @@ struct Past {
   MSGPACK_DEFINE(age, lessons, stopped, harmed, kept_up, tolerated, usual_step, path_step, unlisted_busy, unlisted_link,
                  broke, failed_for, active, members, arrears, job, phase, stages, fillers, links, usual_delay, tracks,
                  runners_up, noise, pauses, root, incident, restarts, since_restart, lost, failure, usual_read, climb,
-                 input_fell, uploads, usual_crowding, resent, spells, since_spell, wander, recess)
+                 input_fell, uploads, usual_crowding, resent, spells, since_spell, wander, recess, since_end)
 };
 
 }  // namespace holdup::analysis

@@ -3,19 +3,18 @@
 namespace holdup::analysis {
 namespace {
 
-// Workers that end and are replaced one by one, while the job goes on, are recycled or upgraded.
+// Workers that end cleanly and begin again, with no harm to the job, are recycled or have their next task.
 bool starts_again(const Case& now, Verdict& verdict) {
-  std::int64_t reborn = 0, alive = 0;
+  bool reborn = false;
   bool& broke = verdict.next.broke;
   for (WorkerId id = 0; id < now.members.size(); ++id) {
     const Member& member = now.members[id];
-    reborn += member.reborn ? 1 : 0;
-    alive += member.reborn || member.is_alive() ? 1 : 0;
+    reborn |= member.reborn;
     broke |= now.seen.workers[id].vitals.failures > 0 ||
              (member.reborn && (member.absence == Member::Absence::silent || now.before.members[id].silent_slices > 0));
   }
-  if (reborn == 0 || now.seen.spec.window == now.seen.spec.earliest) return false;
-  return std::exchange(broke, false) || 2 * reborn > alive || !verdict.symptom.halted.empty() || now.before.stopped;
+  if (!reborn || now.seen.spec.window == now.seen.spec.earliest) return false;
+  return std::exchange(broke, false) || !verdict.symptom.halted.empty() || (now.before.stopped && now.before.harmed);
 }
 
 }  // namespace

@@ -14,7 +14,6 @@ class Stall {
     for (WorkerId id = 0; id < now.members.size(); ++id) {
       if (now.members[id].life != Life::unborn && !now.members[id].bystander) workers_.push_back(id);
       has_working_ |= now.members[id].is_live() && now.members[id].silent_slices == 0;
-      has_ended_ |= now.members[id].life == Life::ended;
       if (now.members[id].is_live() &&
           now.members[id].busy >= std::max(kFlatOut, times(now.members[id].usual_busy, kMarked)))
         swamped_.push_back(id);
@@ -108,8 +107,8 @@ class Stall {
       const Member& member = now_.members[id];
       const Nanos silence = member.silent_slices * kSliceLength;
       if (silence < kPatience) continue;
-      // When a process dies, its engine may end the others.
-      const bool ended_the_rest = !has_working_ && has_ended_ && !member.heard_in_silence &&
+      // When a process dies, its engine may end the others. One that had finished before says nothing.
+      const bool ended_the_rest = !has_working_ && now_.since_end <= member.silent_slices && !member.heard_in_silence &&
                                   (now_.before.stopped || silence < kRateSteps * kWindowLength);
       const bool missed =
           ended_the_rest || halted(id) || misses_outputs(id) ||
@@ -459,7 +458,7 @@ class Stall {
   const Case& now_;
   const Observation& seen_;
   const Symptom& symptom_;
-  bool has_working_ = false, has_ended_ = false;
+  bool has_working_ = false;
   std::vector<WorkerId> swamped_;        // they newly have no time to spare, so others may be held back
   std::set<WorkerId> short_of_outputs_;  // crews
   std::vector<WorkerId> workers_;        // that have begun, bystanders aside

@@ -453,6 +453,7 @@ Verdict reach_verdict(const Case& now) {
   next.fillers = now.fillers;
   next.active = now.active;
   next.path_step = now.path_step;
+  next.since_end = now.since_end;
   next.kept_up = now.keeps_up;
   follow_phase(now, next);
   verdict.symptom = measure_symptom(now, next);
