@@ -1,7 +1,6 @@
 // What a report says beyond who is slow: the job's health, the cause, and the incident.
 #include <gmock/gmock.h>
 
-#include "analysis/open_bugs.hpp"
 #include "analysis/scatterer.hpp"
 
 namespace holdup::analysis {
@@ -293,8 +292,11 @@ TEST(Kinds, ASlowStageIsNotForgottenWhenTheEngineChanges) {
   Json last = Json::parse(report_bytes({windows.begin(), windows.begin() + 10}).back());
   ASSERT_EQ(last["verdict"]["kind"], "slow_operator");
   last["engine"] = kEngine - 1;
-  const Json later = Json::parse(report_bytes({windows.begin() + 10, windows.end()}, {}, last.dump()).back());
-  EXPECT_OPEN_BUG(34, later["health"]["state"].get<std::string>(), testing::Ne("fine"));
+  for (const std::string& bytes : report_bytes({windows.begin() + 10, windows.end()}, {}, last.dump())) {
+    const Json later = Json::parse(bytes);
+    EXPECT_EQ(later["health"]["state"], "slower");
+    EXPECT_EQ(later["verdict"]["op"], last["verdict"]["op"]);
+  }
 }
 
 }  // namespace

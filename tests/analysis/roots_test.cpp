@@ -2,7 +2,6 @@
 #include <gmock/gmock.h>
 
 #include "analysis/jobs.hpp"
-#include "analysis/open_bugs.hpp"
 
 namespace holdup::analysis {
 namespace {
@@ -288,7 +287,7 @@ TEST(Roots, ADeadLinkStopsWorkersThatNeverWait) {
   }
   const Json report = reports(script, 14).back();
   EXPECT_EQ(report["health"]["state"], "stopped") << report["verdict"];
-  EXPECT_OPEN_BUG(37, report["verdict"].value("from", -1), 1);
+  EXPECT_EQ(report["verdict"].value("from", -1), 1);
 }
 
 TEST(Roots, WorkersOnTwoHostsThatFallSilentAsTheJobStopsAreBothNamed) {

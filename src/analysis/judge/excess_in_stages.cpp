@@ -193,12 +193,13 @@ std::optional<Finding> StageExcess::against_youth(const std::string& op, const L
   return without_symptom(*finding, factor, explained);
 }
 
-// A new phase has no symptom either.
+// A new phase has no symptom either, nor has a job that another engine has handed over.
 std::optional<Finding> StageExcess::against_last_turn(const std::string& op, const Like& like, Ratio explained) const {
   const Stage& stage = stages_.at(op);
-  std::optional<Finding> finding = stage.repeats ? outline(op) : std::nullopt;
+  std::optional<Finding> finding = stage.repeats && stage.lessons < kMemory ? outline(op) : std::nullopt;
   const Ratio factor = ratio(like.cost.typical, stage.turn_cost);
-  if (!finding || factor < (now_.accuses(finding->culprit) ? kGross : kOverdue)) return std::nullopt;
+  if (!finding || factor < (symptom_.unsettled && !now_.accuses(finding->culprit) ? kOverdue : kGross))
+    return std::nullopt;
   finding->evidence = {.measure = stage.cost_measure(), .value = like.cost.typical, .past = stage.turn_cost};
   return without_symptom(*finding, factor, explained);
 }

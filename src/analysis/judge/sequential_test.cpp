@@ -129,6 +129,7 @@ void weigh(const Case& now, const Symptom& symptom, const std::vector<const Find
     evidence = std::max<Ratio>(evidence, 0);
   // A gross pause speaks for more than its own window, and the gaps between pauses are no recovery.
   const bool fitful = sum.is_fitful() || sum.cause == Cause::paused;
+  if (now.before.recess.habitual && !sum.culprit.is_accused()) track.usual_quiet = 0;
   if (evidence > 0) {
     track.borne_out = std::min(track.borne_out + 1, kLasting);
     if (track.evidence > 0 && fitful) track.usual_quiet = std::max(track.quiet, track.usual_quiet - 1);
@@ -246,12 +247,13 @@ void test_suspects(const Case& now, const Symptom& symptom, const std::vector<Fi
     if (track != tracks.end()) {
       findings[track - tracks.begin()].push_back(&suspect);
     } else if (cost_of(suspect, symptom) > kAllowance) {
-      // What has just been a gross fault needs less evidence when it returns.
+      // What has just been a gross fault needs less evidence when it returns, and then the like gap is no recovery.
       const Incident& last = now.before.incident;
       const bool returns = last.began != 0 && last.finding.culprit == suspect.culprit &&
                            suspect.culprit.kind == Trouble::slow_operator && !last.standing &&
                            last.finding.excess >= kOne / 3;
       tracks.push_back({{{0, suspect}}, returns ? kAlarm - kOne : 0});
+      if (returns && last.calm <= kRateSteps) tracks.back().usual_quiet = last.calm + 1;
       findings.push_back({&suspect});
     }
   }

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "analysis/judge/case.hpp"
+#include "analysis/slice/outside.hpp"
 #include "base/base64.hpp"
 
 namespace holdup::analysis {
@@ -65,13 +66,31 @@ Past after_restart(Past past, const WindowSpec& spec, WindowId since, bool ended
   return past;
 }
 
-// Another engine's state means nothing here, but its rows show which worker was slow. That counts as one step's
-// evidence.
+// A stage that had become slow is held to the cost that it was compared with.
+void carry_slow_stage(const Report& verdict, Past& past) {
+  const bool outside = verdict.at("kind") == "slow_dependency";
+  if ((!outside && verdict.at("kind") != "slow_operator") || verdict.value("standing", false)) return;
+  const std::string own = verdict.value("op", ""), op = outside ? join_op(own, verdict.value("dependency", "")) : own;
+  for (const Report& evidence : verdict.value("evidence", Report::array())) {
+    const std::string measure = evidence.value("measure", "");
+    const double cost = 1000 * evidence.value("past", 0.0);
+    if (!measure.starts_with("ns_") || cost < 1 || cost > static_cast<double>(kMaxAmount)) continue;
+    past.stages[op] = {
+        .turn_cost = static_cast<std::int64_t>(cost), .repeats = true, .counts_records = measure == "ns_per_record"};
+    const Finding suspect{.culprit{.kind = outside ? Trouble::slow_dependency : Trouble::slow_operator, .op = op},
+                          .op = op};
+    past.tracks.push_back({{{0, suspect}}, kOne});
+  }
+}
+
+// Another engine's state means nothing here, but its report shows which worker or stage was slow. That counts as one
+// step's evidence.
 Past from_rows(const Report& report) {
   const Report& workers = report.at("workers");
   const auto share = [](const Report& worker) { return worker.value("share", 0.0); };
   Past past;
   if (workers.empty()) return past;
+  carry_slow_stage(report.at("verdict"), past);
   const Report& heaviest = *std::ranges::max_element(workers, {}, share);
   std::vector<std::int64_t> like;
   for (const Report& worker : workers) {

@@ -16,9 +16,15 @@ constexpr int kWiderWindows = 6;
 // Above this many events in a window, earlier windows are audited only if much of the job has stopped.
 constexpr std::int64_t kLargeWindow = 2'000'000;
 
+// It goes round and round in runs that touch no message, as one does that fills its waits.
+bool polls(const WorkerFacts& worker) {
+  const auto loops = [](const OpUse& use) { return use.looping >= kSliceLength && 2 * use.looping > use.busy; };
+  return worker.last().sent + worker.last().received == 0 && std::ranges::any_of(worker.uses, loops);
+}
+
 // It has time to spare, yet takes fewer messages than it is sent.
 bool short_of_messages(const Observation& seen, const WorkerFacts& worker) {
-  if (seen.waiting_for(worker) >= kLongWait) return worker.deficit() > 0;
+  if (seen.waiting_for(worker) >= kLongWait || polls(worker)) return worker.deficit() > 0;
   const Nanos occupied = worker.total(&WorkerSummary::busy) + worker.total(&WorkerSummary::blocked);
   return occupied < times(kWindowLength, percent(90)) &&
          worker.deficit() >= 8 + worker.total(&WorkerSummary::addressed) / 50;
