@@ -140,11 +140,8 @@ MaybeInjection between_hosts(const Site& site) {
   return on_network(site, Effect::delay, layout.host_of(*site.feeder), layout.host_of(site.victim));
 }
 
-// It is also the member that never enters its collective.
 MaybeInjection frozen(const Site& site) {
-  Injection injection{{Effect::freeze, only(site.victim)}, 0, 0, {on_worker("silent_worker", site.victim)}};
-  if (site.healthy.in_collectives[site.victim]) injection.right.push_back(on_worker("stalled", site.victim));
-  return injection;
+  return Injection{{Effect::freeze, only(site.victim)}, 0, 0, {on_worker("silent_worker", site.victim)}};
 }
 
 MaybeInjection dead_link(const Site& site) {

@@ -104,8 +104,7 @@ Performance under(const Exam& exam, const std::vector<Fault>& faults) {
   return heeded(exam.plan, mean(record_of(history, seen.end), seen));
 }
 
-// A fault of another kind, on other hosts. One that costs under a fifth, and under half as much as the other, is only a
-// near answer.
+// A fault of another kind, on other hosts. One that costs under half as much as the other is only a near answer.
 void add_second(Exam& exam, const History& healthy, double aim, Random& random) {
   Trouble& first = exam.trouble;
   WorkerSet taken;
@@ -126,9 +125,8 @@ void add_second(Exam& exam, const History& healthy, double aim, Random& random) 
     return std::clamp(std::max(harm(alone, neither), harm(both, other)), 1.0, kTwofold) - 1;
   };
   const double first_excess = excess(with_first, with_second), second_excess = excess(with_second, with_first);
-  const auto is_minor = [](double own, double other) { return own < kFifth - 1 && 2 * own < other; };
-  if (is_minor(first_excess, second_excess)) add(first.tolerated, std::exchange(first.right, {}));
-  add(is_minor(second_excess, first_excess) ? first.tolerated : first.right, second.right);
+  if (2 * first_excess < second_excess) add(first.tolerated, std::exchange(first.right, {}));
+  add(2 * second_excess < first_excess ? first.tolerated : first.right, second.right);
   add(first.tolerated, second.tolerated);
   first.culprits |= second.culprits;
   exam.plan.words.push_back(fmt::format("a second fault: {}", kind->name));
