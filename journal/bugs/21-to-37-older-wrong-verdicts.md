@@ -11,7 +11,7 @@
 
 The first fix of 21 gave false all-clears: 42 windows of `none` at twofold harm in 45 jobs of the everyday grammar. The exceptions for records and for a halved rate came from that.
 
-Following waits to a lost message has a cost. Two workers that are deadlocked while a message between them is unread are called a dead link (seed 2000590).
+[The lost message](23-which-message-was-lost.md) and [other causes](22-34-173-causes-of-wrong-verdicts.md) have the later fixes.
 
 ## Still open
 
@@ -21,13 +21,10 @@ Each has an expected failure: `accuracy_open_*` in `bench/accuracy/CMakeLists.tx
 |---|---|---|
 | 22, 30, 67 | The goals of [accuracy](../../docs/accuracy.md) are missed, and the suite is not back at 99.6%. | Most misses are mild standing faults and the extent of a network fault. A lower allowance buys the first with false findings. |
 | 21, 27 | Healthy `hpcc` on two ranks still had a rank accused in 44 of 175 windows, and LAMMPS in 21 of 43 outside its faults. | Measured once, before the rule on spells, at a load average of 170 to 400 with builds on the ranks' cores. Some were real waits for a core, and some are `hpcc`'s runs on one rank. No run on quiet cores was made. |
-| 37 | A dead link among workers that never wait is `unexplained`. | No long wait starts an audit. Two silent workers are now tested, and named. |
-| 23 | Some dead links still name a victim. | Several messages are unread, and the oldest is not the lost one. |
 | 26 | Hedged requests hide slow hosts. | The path avoids them, as the hedge was meant to. |
 | 31 | More work that nothing counts is `slow_worker`. | Without records the two look alike. No restart is advised. |
 | 32 | A slow network is first named as one link, and a receiver that stops as a link. | Waiting for the other links would cost two windows of every link's fault. |
-| 34 | A change of engine loses the past, and with it a finding about a whole stage. | Another engine's state cannot be read. |
 | 36 | A clock that steps can give the wrong extent to a network fault. | Not worked on. |
 | 68 | Most of the eased unit tests fail in their strict form, which now stands beside each. Two are restored. | They are the trade that engine 4 made. |
 
-35 needs hundreds of machines, and was not run again. 69 is about known answers that were widened; none was changed in this round, and none was narrowed again.
+35 needs hundreds of machines, and was not run again. Of the known answers that were widened (69), two are narrowed again.

@@ -14,4 +14,5 @@
 
 The tester's own cases are in `tests/e2e/test_found_verdicts.py`.
 
-**Still open.** In a program whose phases recur and count no records, a stage that becomes four times slower is not named, as each turn starts its past afresh (`Phases.AStageThatIsFarSlower*`).
+A stage that became four times slower among recurring phases was missed, as each turn began its past afresh. A stage whose last two turns cost the same is now held to them
+(`Phases.AStageThatIsFarSlower*`, `test_a_slow_stage_is_found_among_phases_that_recur`). One turn is not enough, or a sweep of sizes would be a fault (`Phases.TurnsThatWereNeverAlike*`).

@@ -209,14 +209,17 @@ TEST(Causes, AWorkerThatIsHardlyOnACoreHasNoSlowOne) {
   const auto task = [](WorkerId id, Nanos now) {
     return id == 3 && now >= ms(6000) ? Piecework{ms(5), 30} : Piecework();
   };
-  Script script = Scatterer{.task = task}.write(12);
-  for (WorkerId id = 0; id < kShards; ++id) {
-    for (Nanos time = 0; time < ms(12'000); time += kSliceLength)
-      script[id].vitals[time] = {.cpu_ns = ms(2), .run_queue_ns = 0};
+  // Nor does it lack one because its like do.
+  for (const Nanos queued : {Nanos{0}, ms(3)}) {
+    Script script = Scatterer{.task = task}.write(12);
+    for (WorkerId id = 0; id < kShards; ++id) {
+      for (Nanos time = 0; time < ms(12'000); time += kSliceLength)
+        script[id].vitals[time] = {.cpu_ns = ms(2), .run_queue_ns = id == 3 ? 0 : queued};
+    }
+    const Json verdict = reports(script, 12).back()["verdict"];
+    EXPECT_EQ(verdict["worker"], 3);
+    EXPECT_EQ(verdict["cause"], "blocked") << queued;
   }
-  const Json verdict = reports(script, 12).back()["verdict"];
-  EXPECT_EQ(verdict["worker"], 3);
-  EXPECT_EQ(verdict["cause"], "blocked");
 }
 
 TEST(Causes, ASlowCoreIsWorthLeavingOnceItHasLasted) {

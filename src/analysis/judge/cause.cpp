@@ -97,7 +97,7 @@ void find_in_worker(const Case& now, Finding& finding) {
     finding.cause_part = std::min(kOne, of_window(*own[i]));
     return;
   }
-  if (crowded && !finding.certain) {
+  if (crowded && !finding.certain && 2 * *own[kContention] >= like[kContention]) {
     finding.cause_part = std::min(kOne, of_window(*own[kContention]));
     return;
   }
