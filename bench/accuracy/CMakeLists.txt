@@ -14,7 +14,7 @@ if(NOT HOLDUP_SANITIZE)
   add_test(NAME accuracy_quick COMMAND accuracy --failures /w4, --min-right 98 --max-wrong 16)
   # In long steps: a stop that looks like one late message, and a slow network that looks like a dead link.
   add_test(NAME accuracy_long_steps COMMAND accuracy --first-round 1000 --rounds 104 "/(4e761e31|86f48950)"
-           --min-right 100 --max-wrong 2)
+           --min-right 100 --max-wrong 1)
   add_test(NAME accuracy_random COMMAND accuracy --random 200 --failures
            --min-right 97.5 --max-wrong-machine 0 --max-false-none 0 --max-false-per-hour 4)
 
@@ -51,5 +51,5 @@ if(NOT HOLDUP_SANITIZE)
   open_bug(30_wrong_cause " cause. " --random 1 --first-seed 2001712)
   open_bug(36_clock_step "wrong from window [0-9]+ .slow_link" /b26f683c)
   open_bug(67_quick "wrong from" /w4,)
-  open_bug(67_long_steps "wrong from" --first-round 1000 --rounds 104 "/(4e761e31|86f48950)")
+  open_bug(67_long_steps "stale from" --first-round 1000 --rounds 104 "/(4e761e31|86f48950)")
 endif()
