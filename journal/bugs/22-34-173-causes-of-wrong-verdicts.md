@@ -15,10 +15,15 @@ The gains are in windows of those jobs, which were tuned on. [Accuracy](../../do
 | A slow network stayed one link. | Links timed at the onset had learnt some of the fault, and no longer seemed alike. | A link that is as slow, and twice its usual, shares the fault. | 21 wrong windows of the suite | none of its own |
 | A fading accusation moved to a trifling operator. | The latest window always described it. | Not with under half of the allowance. | about 10 of the suite | none of its own |
 | 34: a slow stage read `fine` after a change of engine. | The past is another engine's. | The stage is held to the cost in the last verdict's evidence, from 1.5 times on. | | `Kinds.ASlowStageIsNotForgotten*` |
-| 173: `none` between one rank's saves. | Each return was released at once. | The gap before a return is bridged from then on, unless the stop is habitual. | its trace 13 of 15, from 9 | none of its own |
+| 173: `none` between one rank's saves. | Each return was released at once. | The gap before a return is bridged from then on, unless the stop is habitual. | its trace 13 of 15, from 9; costs about 18 stale windows | none of its own |
 | Workers opened for each task were `restarting`, and paged. | Most workers beginning again counted, however they had ended. | It takes a failure, a silence or a halt. | | `Kinds.WorkersThatAreOpenedForEachTask*` |
 | With one finished worker, a loss of telemetry advised a restart. | Any ended worker showed that an engine had ended the rest. | It must have ended since the silence began. | | `Kinds.AWorkerThatFinishedEarlier*` |
 | A blocked worker was told to get more cores. | Only its like's waits for a core were looked at. | It must wait half as long itself. | | `Causes.AWorkerThatIsHardlyOnACore*` |
+| A program of phases whose batches grew had a stage "new to the job", and paged. | The phase that had just ended still counted as measured. | Only the new one does, and a stage that had a turn is not new. | | `test_batches_may_grow_*` |
+| Once a worker had finished, a stall never ended in a job without messages. | It seemed to have been ended while stopped. | Runs that finish are a recovery. | | `test_a_stall_ends_*` |
+| A job that finished during a cut had "lost its process". | Its repeated end counted as a new life. | A new life must work, or stay. | | `Kinds.AnEndThatIsToldAgain*` |
+| A cut behind the sources was blamed on the input. | They sent nothing. | A source that reads half of its usual is not quiet. The verdict is `unexplained`. | | `test_a_source_that_reads_*` |
+| A second outage was `fine`. | Any stop that recurred was a habit. | Not an unexplained one of over 8 s. Two long lacks of input still are. | | `test_a_second_outage_*` |
 
 ## Tried and dropped
 

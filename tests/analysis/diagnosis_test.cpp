@@ -224,6 +224,15 @@ TEST(Kinds, AWorkerThatFinishedEarlierDoesNotMakeALossOfEventsAFault) {
   EXPECT_EQ(reports(script, 9).back()["verdict"]["kind"], "unknown");
 }
 
+TEST(Kinds, AnEndThatIsToldAgainAfterACutIsNoRestart) {
+  Script script(1);
+  script[0].names = {"", "python3", "vm"};
+  script.run(0, 0, "work");
+  script[0].silent_from = ms(3000);
+  script.add(script.add_incarnation(0), ms(8500), Kind::end);
+  EXPECT_NE(reports(script, 10).back()["verdict"]["kind"], "restarting");
+}
+
 TEST(Kinds, AWorkerThatJoinsItsLaunchLateIsNoFurtherRestart) {
   std::string last;
   for (WindowId launch = 0; launch < 3; ++launch) {

@@ -200,3 +200,51 @@ def test_pauses_of_a_stage_with_one_worker_are_named(tmp_path: Path, every: int)
         trace.add(ready, 4, "wait")
     verdicts = [report["verdict"] for report in trace.analyze(tmp_path)[30:]]
     assert sum(v["kind"] == "slow_worker" and v.get("worker") == 2 for v in verdicts) >= 30
+
+
+def test_batches_may_grow_from_round_to_round(tmp_path: Path) -> None:
+    for start in 0.0, 0.3, 0.6:
+        trace, time = Trace(4, 60), start
+        for size, op in (1, "assemble"), (1, "solve"), (3, "assemble"):
+            for _ in range(200):
+                time = trace.step(time, 0.1 * size, op=op, records=10 * size)
+        assert harmed(trace.analyze(tmp_path)) == 0, start
+
+
+def test_a_stall_ends_though_a_worker_has_finished(tmp_path: Path) -> None:
+    trace = Trace(4, 30)
+    for worker in range(3):
+        for tick in [*range(300), *range(380, 600)]:
+            trace.add(tick / 20, worker, "run", op="resize", records=10)
+    for tick in range(100):
+        trace.add(tick / 20, 3, "run", op="resize", records=10)
+    trace.add(5, 3, "end")
+    reports = trace.analyze(tmp_path)
+    assert harmed(reports[15:19]) > 0
+    assert harmed(reports[23:]) == 0
+
+
+def cut_stream(seconds: int, cuts: list[range]) -> Trace:
+    """A source that goes on reading, and sends nothing during the cuts."""
+    trace = Trace(2, seconds)
+    for tick in range(seconds * 20):
+        time = tick / 20
+        trace.add(time, 0, "run", op="read", records=10)
+        if not any(int(time) in cut for cut in cuts):
+            woken = trace.send(time + 0.01, 0, 1)
+            trace.add(woken, 1, "run", op="write", records=10)
+            trace.add(woken + 0.01, 1, "output")
+            trace.add(woken + 0.01, 1, "wait")
+        trace.add(time + 0.01, 0, "wait")
+    return trace
+
+
+def test_a_source_that_reads_as_ever_is_not_starved(tmp_path: Path) -> None:
+    reports = cut_stream(25, [range(15, 25)]).analyze(tmp_path)[18:]
+    assert harmed(reports) == len(reports)
+    assert "starved" not in {report["verdict"]["kind"] for report in reports}
+
+
+def test_a_second_outage_is_no_habit(tmp_path: Path) -> None:
+    reports = cut_stream(70, [range(20, 35), range(50, 70)]).analyze(tmp_path)[53:]
+    assert harmed(reports) == len(reports)

@@ -119,8 +119,8 @@ std::optional<Finding> StageExcess::against_past(const std::string& op, const Li
       stage.counts_records && stage.lessons > 0 && like.cost.typical >= times(stage.usual_cost, kMarked);
   const bool harmed = symptom_.is_slower() || (dearer && symptom_.strain >= beyond(kNotable, kOne));
   if (!finding || factor < (kOne + kNotable) / 2 || !(harmed || now_.accuses(finding->culprit))) return std::nullopt;
-  // Its first runs may have been too long to be timed before.
-  if (stage.lessons == 0 && stage.from_start) return std::nullopt;
+  // Its first runs may have been too long to be timed before. Nor is one new that had a turn in an earlier phase.
+  if (stage.lessons == 0 && (stage.from_start || stage.turn_cost > 0)) return std::nullopt;
   const Ratio share = finding->excess, part = beyond(factor, kOne);
   const Ratio lengthened = lengthening(stage, share) - explained;
   if (factor < kNotable && lengthened < kAllowance) return std::nullopt;

@@ -40,6 +40,8 @@ bool follow_recess(const Case& now, Verdict& verdict) {
     return false;
   }
   if (recess.length == 0 || (!finding->op.empty() && !recess.op.empty() && finding->op != recess.op)) return false;
+  // A long stop in which no operator works and input does not lack is an outage, however often it comes.
+  if (culprit.kind == Trouble::unexplained && recess.op.empty() && recess.length > kLearning) return false;
   if (!recess.habitual) {
     recess.habitual = recess.first <= times(age - recess.first, kGross) + 1;
     // It came too late to be the job's way.

@@ -9,7 +9,8 @@ bool starts_again(const Case& now, Verdict& verdict) {
   bool& broke = verdict.next.broke;
   for (WorkerId id = 0; id < now.members.size(); ++id) {
     const Member& member = now.members[id];
-    reborn |= member.reborn;
+    // An end that is told again after a cut looks like a life of one event.
+    reborn |= member.reborn && (member.is_alive() || now.seen.workers[id].total(&WorkerSummary::busy) > 0);
     broke |= now.seen.workers[id].vitals.failures > 0 ||
              (member.reborn && (member.absence == Member::Absence::silent || now.before.members[id].silent_slices > 0));
   }

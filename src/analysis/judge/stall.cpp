@@ -425,7 +425,9 @@ class Stall {
       const bool free = occupied(id) < kFlatOut;
       const Nanos quiet = std::max(is_quiet(id) ? member.heard.since() : 0,
                                    is_overdue(member.input) && swamped_.empty() ? member.input.since() : 0);
-      if (free && (collapsed || quiet > 0))
+      const bool reads = !member.receives && member.usual_records > 0 &&
+                         2 * times(records_read(worker), kOne * kOne) >= member.usual_records;
+      if (free && !reads && (collapsed || quiet > 0))
         found.push_back(root_of_waits(Trouble::starved, static_cast<int>(id), kNobody, std::max(quiet, kPatience)));
     }
     if (sources == 0 || !now_.has_past()) return {};

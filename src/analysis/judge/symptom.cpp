@@ -272,7 +272,7 @@ Symptom measure_symptom(const Case& now, Past& next) {
     return (stage.second.counts_records || !split_op(stage.first).system.empty()) &&
            stage.second.lessons >= kTrustAfter;
   };
-  if (next.phase.is_unsettled() && std::ranges::none_of(now.before.stages, is_measured)) {
+  if (next.phase.is_unsettled() && std::ranges::none_of(next.stages, is_measured)) {
     symptom = {.unsettled = true,
                .in_doubt = symptom.is_slower() && symptom.throughput.value_or(kOne) <= kAlike && runs_nothing_new(now),
                .measures = std::move(symptom.measures)};

@@ -261,6 +261,8 @@ void take_root(const Case& now, std::vector<Finding> roots, Verdict& verdict) {
   // A job that is ended while it has stopped did not recover.
   if (now.before.stopped && now.before.harmed && now.before.incident.finding.certain &&
       std::ranges::any_of(now.members, [](const Member& m) { return m.life == Life::ended; }) &&
+      std::ranges::none_of(now.seen.workers,
+                           [](const WorkerFacts& w) { return w.longest_run() > 0 && !w.last().ended; }) &&
       now.seen.total(&WorkerSummary::outputs) + now.seen.total(&WorkerSummary::sent) +
               now.seen.total(&WorkerSummary::entries) ==
           0 &&
