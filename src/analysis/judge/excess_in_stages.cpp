@@ -198,7 +198,7 @@ std::optional<Finding> StageExcess::against_last_turn(const std::string& op, con
   const Stage& stage = stages_.at(op);
   std::optional<Finding> finding = stage.repeats && stage.lessons < kMemory ? outline(op) : std::nullopt;
   const Ratio factor = ratio(like.cost.typical, stage.turn_cost);
-  if (!finding || factor < (symptom_.unsettled && !now_.accuses(finding->culprit) ? kOverdue : kGross))
+  if (!finding || factor < (now_.has_past() && !now_.accuses(finding->culprit) ? kOverdue : kGross))
     return std::nullopt;
   finding->evidence = {.measure = stage.cost_measure(), .value = like.cost.typical, .past = stage.turn_cost};
   return without_symptom(*finding, factor, explained);
