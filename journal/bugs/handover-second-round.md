@@ -23,6 +23,7 @@ What failed on the way:
 | A rescue that asked all live peers | It stalled for 4 s when one went silent, which is all the lead that a simulated store has. |
 | A rescue of only the oldest eighth | 4 seeds in 3,400 still lost the race. It now covers the older half, and begins again when a disk is lost. |
 | That, with the handover's own rule for whose copy counts | 11 seeds in 2,000: looking further ahead, two rescues counted on each other. |
+| Letting the handover go on beside a silent heir | One seed in 1,700: it took one copy for enough, and the heir was back before repair had missed it. |
 | A rescue only where there are two heirs | The second heir appeared a second before the eviction. |
 
 Refusing new events until the rescue is done would make the loss impossible. It was not tried: while a peer is down it would stop reports to save events that are about to age out.

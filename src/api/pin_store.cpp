@@ -69,6 +69,7 @@ void PinStore::make_room(const std::optional<Pin>& added) {
   std::unique_lock lock(mutex_);
   std::vector<PinId> victims = shelf_.surplus(added);
   for (const PinId& id : victims) shelf_.remove(id);
+  evicted_ += victims.size();
   std::uint64_t bytes = shelf_.bytes() + (added ? added->bytes : 0);
   std::erase_if(aside_, [&](const auto& pin) {
     if (added && added->id == pin.first) return false;
@@ -136,7 +137,7 @@ PinShelf PinStore::shelf() const {
 
 PinStore::Usage PinStore::usage() const {
   const std::scoped_lock lock(mutex_);
-  return {shelf_.bytes(), budget_bytes_, shelf_.pins().size(), damaged_};
+  return {shelf_.bytes(), budget_bytes_, shelf_.pins().size(), damaged_, evicted_};
 }
 
 }  // namespace holdup::api

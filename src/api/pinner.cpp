@@ -61,7 +61,8 @@ Pinner::Pinner(Backend& backend, Index& index, PinStore& store, std::optional<wi
 
 void Pinner::run(const std::stop_token& stop) {
   std::map<std::string, Progress> progress;
-  std::uint64_t lineup = 0, damaged = 0;
+  std::uint64_t lineup = 0;
+  PinStore::Usage usage;
   Clock::time_point listed_at, lost_at, reexamined_at;
   Clock::time_point list_at = Clock::now(), all_there_at = Clock::now();
   while (!stop.stop_requested()) {
@@ -71,9 +72,9 @@ void Pinner::run(const std::stop_token& stop) {
     }
     progress = std::move(still_held);
 
-    const bool lost_one = damaged != store_.usage().damaged;
-    damaged = store_.usage().damaged;
-    if (lost_one) reexamined_at = lost_at = Clock::now();
+    const PinStore::Usage before = std::exchange(usage, store_.usage());
+    const bool lost_one = usage.damaged != before.damaged || usage.evicted != before.evicted;
+    if (usage.damaged != before.damaged) reexamined_at = lost_at = Clock::now();
     if (Clock::now() >=
         reexamined_at + std::clamp<Clock::duration>(reexamined_at - lost_at, 1s, kReexamineAtLeastEvery)) {
       if (store_.reexamine()) list_at = Clock::now();

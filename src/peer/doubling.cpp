@@ -83,6 +83,10 @@ wire::Task<Doubling> double_window(cluster::Context& context, cluster::Manifest 
     if (needed || health.disk_full || listing.evicted_through < first_slice(window)) targets.push_back(peer);
   }
   if (staying < 2) co_return Doubling::failed;
+  const auto is_active = [](const auto& peer) { return peer.second->duty == cluster::Duty::active; };
+  const bool all_heard = staying == std::ranges::count_if(context.ledger().peers, is_active);
+  // A pass of repair is repeated when a silent peer returns, but a handover is not.
+  if (!terms.handing_over.empty() && std::ssize(targets) < wanted_copies && !all_heard) co_return Doubling::failed;
   if (targets.empty()) co_return Doubling::aged_out;
   const auto hands_over = [&](const wire::Address& peer) { return handing_over.contains(peer); };
   if (std::ssize(targets) - std::ranges::count_if(targets, hands_over) >= wanted_copies) {
