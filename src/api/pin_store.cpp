@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <ranges>
 #include <utility>
 
 #include "base/error.hpp"
@@ -116,18 +117,20 @@ bool PinStore::is_sound(PinId id) const try {
 
 bool PinStore::reexamine() {
   bool any = false;
-  std::unique_lock lock(mutex_);
-  const std::map<PinId, std::uint64_t> pins = aside_;
-  lock.unlock();
-  for (const auto& [id, bytes] : pins) {
+  for (const PinId& id : aside()) {
     if (!is_sound(id)) continue;
     spdlog::info("the pin {} is sound after all", id.file_name());
-    const std::scoped_lock again(mutex_);
-    aside_.erase(id);
-    shelf_.put({id, bytes});
+    const std::scoped_lock lock(mutex_);
+    shelf_.put({id, aside_.extract(id).mapped()});
     any = true;
   }
   return any;
+}
+
+std::vector<PinId> PinStore::aside() const {
+  const std::scoped_lock lock(mutex_);
+  const auto ids = std::views::keys(aside_);
+  return {ids.begin(), ids.end()};
 }
 
 PinShelf PinStore::shelf() const {

@@ -50,6 +50,7 @@ class PinStore {
   void set_aside(PinId id);
   // Reads those that are set aside, and takes back the sound ones. Returns whether any was. As `add`, on one thread.
   bool reexamine();
+  std::vector<PinId> aside() const;
   PinShelf shelf() const;
   Usage usage() const;
 

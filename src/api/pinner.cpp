@@ -28,7 +28,9 @@ constexpr auto kAwaitedListPeriod = 5s;
 constexpr auto kStepInAfter = 40s;
 constexpr WindowId kAwaitedWindows = 300;
 constexpr auto kOutlastOutage = 1h;
-constexpr auto kReexamineAtLeastEvery = 10min;
+constexpr int kReexaminingPart = 100;  // of the time, at most
+// A pin whose last copy has not been readable for this long is taken to be lost, so that Healthy can come.
+constexpr auto kLostAfter = 60s;
 constexpr auto kCopyTurn = 2s;  // after which new onsets come first again
 constexpr std::uint64_t kBytesPerSecond = 100 * kMiB;
 // A fault begins a few windows before its verdict.
@@ -63,7 +65,7 @@ void Pinner::run(const std::stop_token& stop) {
   std::map<std::string, Progress> progress;
   std::uint64_t lineup = 0;
   PinStore::Usage usage;
-  Clock::time_point listed_at, lost_at, reexamined_at;
+  Clock::time_point listed_at, reexamine_at;
   Clock::time_point list_at = Clock::now(), all_there_at = Clock::now();
   while (!stop.stop_requested()) {
     std::map<std::string, Progress> still_held;
@@ -73,12 +75,11 @@ void Pinner::run(const std::stop_token& stop) {
     progress = std::move(still_held);
 
     const PinStore::Usage before = std::exchange(usage, store_.usage());
-    const bool lost_one = usage.damaged != before.damaged || usage.evicted != before.evicted;
-    if (usage.damaged != before.damaged) reexamined_at = lost_at = Clock::now();
-    if (Clock::now() >=
-        reexamined_at + std::clamp<Clock::duration>(reexamined_at - lost_at, 1s, kReexamineAtLeastEvery)) {
-      if (store_.reexamine()) list_at = Clock::now();
-      reexamined_at = Clock::now();
+    bool changed = usage.damaged != before.damaged || usage.evicted != before.evicted;
+    if (usage.damaged != before.damaged) set_aside_at_ = Clock::now();
+    if (const Clock::time_point began = Clock::now(); began >= reexamine_at) {
+      changed |= store_.reexamine();
+      reexamine_at = Clock::now() + std::max<Clock::duration>(1s, (Clock::now() - began) * kReexaminingPart);
     }
 
     const peer::Status status = backend_.status();
@@ -88,7 +89,7 @@ void Pinner::run(const std::stop_token& stop) {
     const bool trouble_elsewhere = std::ranges::any_of(status.peers, [&](const peer::PeerState& peer) {
       return peer.address != status.self && !peer.pin_trouble.empty();
     });
-    if (lost_one || ((trouble_elsewhere || !awaited_.empty()) && Clock::now() >= listed_at + kAwaitedListPeriod))
+    if (changed || ((trouble_elsewhere || !awaited_.empty()) && Clock::now() >= listed_at + kAwaitedListPeriod))
       list_at = std::min(list_at, Clock::now());
     if (Clock::now() >= list_at) {
       listed_at = Clock::now();
@@ -98,7 +99,7 @@ void Pinner::run(const std::stop_token& stop) {
         backend_.note_pins_doubled(lineup);
         backend_.note_pin_trouble("");
         list_at = Clock::now() + kListPeriod;
-      } else if (lost_one ||
+      } else if (changed ||
                  Clock::now() > list_at + kCopyAfterLoss) {  // before that, a keeper may just be writing its copy
         backend_.note_pins_doubled(0);
         backend_.note_pin_trouble(copy_failure_.empty() ? "knows of pins that lack a second copy"
@@ -245,6 +246,11 @@ bool Pinner::copy_missing(const peer::Status& status, bool may_copy, const std::
     if (!may_copy || copy.target != status.self || Clock::now() > deadline || !store_.shelf().would_keep(copy.pin))
       continue;
     if (std::string reason = make_copy(copy, stop); !reason.empty()) failure = std::move(reason);
+  }
+  for (const PinId& id : store_.aside()) {
+    const auto has_it = [&](const PeerShelf& each) { return each.shelf.covers(id); };
+    if (Clock::now() < set_aside_at_ + kLostAfter && std::ranges::none_of(shelves_, has_it))
+      failure = fmt::format("its {} is damaged or cannot be read, and no other peer has it", id.file_name());
   }
   if (std::exchange(copy_failure_, failure) != failure && !failure.empty())
     spdlog::warn("cannot copy pins: {}", failure);

@@ -72,6 +72,7 @@ class Pinner {
   std::atomic<std::uint64_t> failures_ = 0;
   std::vector<PeerShelf> shelves_;  // as last listed
   std::vector<Awaited> awaited_;
+  std::chrono::steady_clock::time_point set_aside_at_;  // when a pin last was
   std::string copy_failure_;
   std::mutex mutex_;
   std::condition_variable_any stopped_;

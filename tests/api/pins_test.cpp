@@ -277,6 +277,7 @@ TEST_F(AgedOut, TheLastCopyOfAPinOutlastsAFaultThatPasses) {
   const auto write_first_byte = [&](char byte) { std::fstream(path, std::ios::in | std::ios::out).put(byte); };
   write_first_byte('x');
   EXPECT_THROW(download(keeper, query(15, 22) + "&local=1"), Error);
+  ASSERT_TRUE(eventually([&] { return keeper.backend.pin_trouble().ends_with("no other peer has it"); }));
   write_first_byte(while_held[0]);
   ASSERT_TRUE(eventually([&] { return pins_on(keeper) == 1; }));
   EXPECT_TRUE(download(keeper, query(15, 22) + "&local=1").bytes == while_held);
