@@ -29,7 +29,7 @@ What failed on the way:
 Refusing new events until the rescue is done would make the loss impossible. It was not tried: while a peer is down it would stop reports to save events that are about to age out.
 So a disk that is lost while eviction outruns copying can still cost the oldest events.
 
-The census was wrong three times: it took a squeezed disk and a draining peer for peers with room, and did not expect the longest runs to fill their 4 MiB for reports.
+The census was wrong three times: it took a squeezed disk and a draining peer for peers with room, and did not expect the longest runs to fill their 4 MiB for reports, after which nobody repairs those windows.
 
 **Tests.** `simulate --upkeep`, which now also delivers backlogs and leaves drained peers running, and its mutants. `Segments.CopiesOfUnlikeAgeThatComeInTurnAreEvictedByAge`.
 `test_healthy_beside_an_older_peer_means_two_copies_of_what_a_small_peer_evicts`, with the older peer as the heir and as the small one.

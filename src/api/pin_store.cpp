@@ -12,9 +12,12 @@ namespace holdup::api {
 namespace {
 
 constexpr const char* kUnfinished = "unfinished";
+constexpr const char* kAsideSuffix = ".aside";
 // Syncing as it goes keeps a pile of dirty pages from getting in the way of the syncs that acknowledge events.
 constexpr std::size_t kSyncEveryBytes = 4 * kMiB;
 constexpr std::uint64_t kSpareDiskBytes = 64 * kMiB;
+
+std::string aside_name(const PinId& id) { return id.file_name() + kAsideSuffix; }
 
 }  // namespace
 
@@ -31,6 +34,13 @@ PinStore::PinStore(const std::filesystem::path& directory, std::uint64_t budget_
   for (const std::string& name : disk_->list()) {
     if (name == kUnfinished) disk_->remove(name);
     if (const auto id = PinId::parse(name)) shelf_.put({*id, disk_->open(name)->size()});
+    const auto id = PinId::parse(name.substr(0, name.rfind('.')));
+    if (!id || name != aside_name(*id)) continue;
+    if (shelf_.pins().contains(*id)) {  // the list is in order
+      disk_->remove(name);
+    } else {
+      aside_[*id] = disk_->open(name)->size();
+    }
   }
   make_room(std::nullopt);
 }
@@ -63,24 +73,27 @@ void PinStore::add(PinId id, const std::function<void(const traces::ByteSink&)>&
   }
   const std::scoped_lock lock(mutex_);
   shelf_.put(pin);
-  aside_.erase(id);
+  if (aside_.erase(id) != 0) disk_->remove(aside_name(id));
 }
 
 void PinStore::make_room(const std::optional<Pin>& added) {
   std::unique_lock lock(mutex_);
-  std::vector<PinId> victims = shelf_.surplus(added);
-  for (const PinId& id : victims) shelf_.remove(id);
+  std::vector<std::string> victims;
+  for (const PinId& id : shelf_.surplus(added)) {
+    shelf_.remove(id);
+    victims.push_back(id.file_name());
+  }
   evicted_ += victims.size();
   std::uint64_t bytes = shelf_.bytes() + (added ? added->bytes : 0);
   std::erase_if(aside_, [&](const auto& pin) {
     if (added && added->id == pin.first) return false;
     const bool fits = bytes + pin.second <= budget_bytes_;
     if (fits) bytes += pin.second;
-    if (!fits) victims.push_back(pin.first);
+    if (!fits) victims.push_back(aside_name(pin.first));
     return !fits;
   });
   lock.unlock();
-  for (const PinId& id : victims) disk_->remove(id.file_name());
+  for (const std::string& name : victims) disk_->remove(name);
 }
 
 std::vector<PinStore::Bundle> PinStore::list(const std::string& job) const {
@@ -105,11 +118,16 @@ void PinStore::set_aside(PinId id) {
   aside_[id] = shelf_.pins().at(id);
   shelf_.remove(id);
   ++damaged_;
+  disk_->rename(id.file_name(), aside_name(id));
 }
 
-bool PinStore::is_sound(PinId id) const try {
-  for (PinReader reader(disk_->open(id.file_name())); reader.next();) {
+bool PinStore::take_back(PinId id) try {
+  for (PinReader reader(disk_->open(aside_name(id))); reader.next();) {
   }
+  const std::scoped_lock lock(mutex_);
+  disk_->rename(aside_name(id), id.file_name());
+  shelf_.put({id, aside_.extract(id).mapped()});
+  spdlog::info("the pin {} is sound after all", id.file_name());
   return true;
 } catch (const Error&) {
   return false;
@@ -117,13 +135,7 @@ bool PinStore::is_sound(PinId id) const try {
 
 bool PinStore::reexamine() {
   bool any = false;
-  for (const PinId& id : aside()) {
-    if (!is_sound(id)) continue;
-    spdlog::info("the pin {} is sound after all", id.file_name());
-    const std::scoped_lock lock(mutex_);
-    shelf_.put({id, aside_.extract(id).mapped()});
-    any = true;
-  }
+  for (const PinId& id : aside()) any |= take_back(id);
   return any;
 }
 

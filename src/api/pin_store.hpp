@@ -45,8 +45,8 @@ class PinStore {
   std::vector<Bundle> list(const std::string& job) const;  // oldest first
   // Null if there is no such bundle. The file stays readable if it is evicted.
   std::shared_ptr<store::File> open(PinId id) const;
-  // It then no longer counts as a copy. The fault may pass, and it may be the last copy, so its file stays until
-  // another takes its place or the quota needs the room.
+  // It then no longer counts as a copy. The fault may pass, and it may be the last copy, so its file stays, renamed,
+  // until another takes its place or the quota needs the room.
   void set_aside(PinId id);
   // Reads those that are set aside, and takes back the sound ones. Returns whether any was. As `add`, on one thread.
   bool reexamine();
@@ -56,7 +56,7 @@ class PinStore {
 
  private:
   void make_room(const std::optional<Pin>& added);
-  bool is_sound(PinId id) const;
+  bool take_back(PinId id);
 
   const std::unique_ptr<store::Disk> disk_;
   const std::uint64_t budget_bytes_;

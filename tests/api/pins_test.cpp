@@ -39,7 +39,7 @@ TEST(PinStore, AJobThatFlapsEvictsItsOwnOldest) {
 TEST(PinStore, OneThatIsSetAsideStaysUntilTheQuotaNeedsItsRoom) {
   const test::ScratchDirectory directory;
   PinStore store(directory.path(), 250);
-  const auto file = directory.path() / PinId::of("j", {1, 1}).file_name();
+  const auto file = directory.path() / (PinId::of("j", {1, 1}).file_name() + ".aside");
   add(store, "j", 1, 100);
   store.set_aside(PinId::of("j", {1, 1}));
   add(store, "j", 2, 100);
@@ -274,10 +274,13 @@ TEST_F(AgedOut, APinThatCannotBeReadIsCopiedAgain) {
 TEST_F(AgedOut, TheLastCopyOfAPinOutlastsAFaultThatPasses) {
   const auto path =
       keeper.directory.path() / "incidents" / "bundles" / PinId::of("j", {kStart + 15, kStart + 22}).file_name();
-  const auto write_first_byte = [&](char byte) { std::fstream(path, std::ios::in | std::ios::out).put(byte); };
+  std::fstream file(path, std::ios::in | std::ios::out);
+  const auto write_first_byte = [&](char byte) { file.seekp(0).put(byte).flush(); };
   write_first_byte('x');
   EXPECT_THROW(download(keeper, query(15, 22) + "&local=1"), Error);
   ASSERT_TRUE(eventually([&] { return keeper.backend.pin_trouble().ends_with("no other peer has it"); }));
+  keeper.restart([] {});
+  EXPECT_EQ(pins_on(keeper), 0);
   write_first_byte(while_held[0]);
   ASSERT_TRUE(eventually([&] { return pins_on(keeper) == 1; }));
   EXPECT_TRUE(download(keeper, query(15, 22) + "&local=1").bytes == while_held);

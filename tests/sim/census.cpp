@@ -74,8 +74,15 @@ SliceId Census::too_old_for(const Machine& machine) const {
 
 void Census::for_each_segment(
     const std::function<void(const std::string& job, StreamId, SliceId, const segment::Key&)>& visit) const {
+  const std::vector<Machine*> members = cluster_.members();
   for (const Job& job : cluster_.jobs) {
     for (const auto& [window, report] : cluster_.oracle.reports(job.name)) {
+      // Events are of no use without their report, and `check_reports` sees to those.
+      const auto has_report = [&, window = window](const Machine* machine) {
+        const auto held = machine->boot() != nullptr ? machine->boot()->reports.range(job.name) : std::nullopt;
+        return held && held->first <= window;
+      };
+      if (std::ranges::none_of(members, has_report)) continue;
       for (SliceId slice = first_slice(window); slice < first_slice(window + 1); ++slice) {
         for (const segment::Key& key : report.manifest.slice(slice).keys)
           visit(job.name, report.manifest.stream, slice, key);
