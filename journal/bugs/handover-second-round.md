@@ -31,6 +31,9 @@ So a disk that is lost while eviction outruns copying can still cost the oldest 
 
 The census was wrong three times: it took a squeezed disk and a draining peer for peers with room, and did not expect the longest runs to fill their 4 MiB for reports, after which nobody repairs those windows.
 
+**Left.** Of 4,300 fresh seeds on these rules, one lost events: while one of four like peers had a hung disk, two others evicted a window that the fourth would have kept a few seconds longer than its oldest eighth.
+It was not diagnosed. The seed told another story after the next change to the simulation, so no expected failure shows it.
+
 **Tests.** `simulate --upkeep`, which now also delivers backlogs and leaves drained peers running, and its mutants. `Segments.CopiesOfUnlikeAgeThatComeInTurnAreEvictedByAge`.
 `test_healthy_beside_an_older_peer_means_two_copies_of_what_a_small_peer_evicts`, with the older peer as the heir and as the small one.
 
