@@ -17,6 +17,7 @@ from history import History, Json, Source, of_kind
 GRACE_S = 6
 AWAITED_S = 9  # the limit for a report that waits out the grace for a worker to return
 REACH_BACK_S = 300  # after a longer outage, older windows get no report
+TOLD_WITHIN_WINDOWS = 10  # of a window that missed a process which is never counted or listed
 SLICES_PER_WINDOW = 10
 SLEW_S = 0.05  # how far the library may move its clock in a window
 UNSETTLED_S = 1  # for how long after it opens the library is finding the time, and how far off it may be
@@ -155,6 +156,7 @@ class JobCheck:
         later = self.windows[bisect.bisect_right(self.windows, window) :]
         listing = (each for each in later if any(m["worker"] == worker for m in self.reports[each]["missing"]))
         heard = min(*firsts, next(listing, math.inf))
+        heard = window + TOLD_WITHIN_WINDOWS if heard == math.inf else heard
         return any(worker in self.reports[each].get("missed", []) for each in later if each <= heard)
 
     def first_acknowledged(self, source: Source, worker: int) -> float:

@@ -334,10 +334,13 @@ TEST_F(Lives, AJobThatHasDiedAmongManySoonStopsCostingReports) {
   }
   keep_running({kSteady}, 0, 1);
   run_to(75 * kSecond);
-  int whole_minutes = 0;
+  int jobs = 0, whole_minutes = 0;
   for (const auto& [key, stored] : server.contents()) {
-    if (key.starts_with("job/")) whole_minutes += unpack<cluster::JobRecord>(*stored.value).sealed >= first + 15;
+    if (!key.starts_with("job/")) continue;
+    ++jobs;
+    whole_minutes += unpack<cluster::JobRecord>(*stored.value).sealed >= first + 15;
   }
+  EXPECT_EQ(jobs, 21);
   EXPECT_LE(whole_minutes, 16);
 }
 

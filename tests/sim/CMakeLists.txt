@@ -13,10 +13,10 @@ target_link_libraries(holdup_sim PUBLIC holdup_sim_parts holdup_client holdup_pe
 add_executable(simulate simulate.cpp)
 target_link_libraries(simulate PRIVATE holdup_sim)
 if(HOLDUP_SANITIZE)
-  add_test(NAME sim COMMAND simulate 1 10)
+  add_test(NAME sim COMMAND simulate 1 17)
   add_test(NAME sim_upkeep COMMAND simulate --upkeep 1 2)
 else()
-  add_test(NAME sim COMMAND simulate 1 200)
+  add_test(NAME sim COMMAND simulate 1 335)
   add_test(NAME sim_upkeep COMMAND simulate --upkeep 1 60)
 endif()
 # A peer that handed over counted its own copy while an heir's disk was full.

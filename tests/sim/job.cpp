@@ -77,9 +77,10 @@ void Source::hold_back(std::function<void()> step) {
 }
 
 void Source::call(const wire::Address& to, wire::Frame request, Nanos timeout, Respond respond) {
-  for (const Blob& segment : request.blobs) oracle_.sent(job_, unpack<wire::Put>(request.head).stream, segment);
+  for (const Blob& segment : request.blobs) oracle_.sent(job_, segment);
   if (request.type == wire::Join::kType) {
     const auto join = unpack<wire::Join>(request.head);
+    if (join.closed != 0) oracle_.rejoined(job_);
     if (join.closed != 0 && !join.lives_known)
       oracle_.introduced(job_, first_slice(join.first_window), first_slice(join.last_window));
   }

@@ -10,6 +10,7 @@ namespace holdup::sim {
 namespace {
 
 constexpr Nanos kClockError = 50 * kMillisecond;  // between peers
+constexpr Nanos kLongestJoin = 15 * kSecond;      // that a paused peer may keep one waiting
 
 }  // namespace
 
@@ -73,9 +74,10 @@ void Oracle::introduced(const std::string& job, SliceId from, SliceId to) {
   for (WindowId window = window_of(from); window <= window_of(to); ++window) jobs_[job].claimed.insert(window);
 }
 
-void Oracle::sent(const std::string& job, StreamId stream, const Blob& segment) {
+void Oracle::rejoined(const std::string& job) { jobs_[job].rejoined.insert(stage_.world.now()); }
+
+void Oracle::sent(const std::string& job, const Blob& segment) {
   const segment::Header header = segment::peek(segment.view());
-  jobs_[job].first_stream.try_emplace(segment::process_of(header.key.incarnation), stream);
   jobs_[job].sent[{header.slice, header.key}] = segment;
 }
 
@@ -195,10 +197,11 @@ bool Oracle::has_ended(const Job& job, const SegmentId& id) {
 
 bool Oracle::may_go_on(const Job& job, WindowId window) {
   const cluster::Manifest& manifest = job.reports.at(window).manifest;
+  const auto in_time = [&](Nanos at) {
+    return at + kLongestJoin >= window_start(cluster::birth_of(manifest.stream)) && at <= job.sealed_at.at(window);
+  };
   return job.reports.at(manifest.previous).manifest.stream == manifest.stream ||
-         std::ranges::any_of(job.first_stream, [&](const auto& process) {
-           return process.second < manifest.stream && ran_since(job, process.first, window);
-         });
+         std::ranges::any_of(job.rejoined, in_time);
 }
 
 bool Oracle::lacks_events(const Job& job, SliceId id, const std::vector<Blob>& slice, WorkerId worker, Life& life) {
@@ -241,10 +244,11 @@ void Oracle::check_contents(const Job& job) {
     const std::uint32_t before = std::exchange(generation, input.spec.generation);
     const bool begins = before != generation;
     for (WorkerId worker = 0; begins && before != 0 && worker < input.spec.workers; ++worker) {
-      const auto has_ended_in = [&](const auto& life) {
-        return life.first.second == worker && life.second == Life::ended;
-      };
-      if (std::ranges::any_of(lives, has_ended_in) && may_go_on(job, window))
+      Life latest = Life::unborn;
+      for (const auto& [whose, life] : lives) {
+        if (whose.second == worker && life != Life::unborn) latest = life;
+      }
+      if (latest != Life::unborn && latest != Life::alive && may_go_on(job, window))
         lives[{generation, worker}] = Life::presumed;
     }
     for (const auto& [process, earlier] : generation_of) {

@@ -27,9 +27,11 @@ class Oracle {
   // A source that has yet to be let in, or to be let in again, may say that it has something for the slices from one to
   // the other.
   void introduced(const std::string& job, SliceId from, SliceId to);
+  // A source whose stream has closed asks to go on.
+  void rejoined(const std::string& job);
   void recorded(const std::string& job, const segment::Header& header);
   // Also the notes that stand for dropped segments, and the empty ones that introduce a worker.
-  void sent(const std::string& job, StreamId stream, const Blob& segment);
+  void sent(const std::string& job, const Blob& segment);
   void acknowledged(const std::string& job, const segment::Header& header);
   // It is `in_time` unless its source began so late in the window that the cluster may not have heard of it.
   void refused(const std::string& job, const segment::Header& header, bool in_time);
@@ -71,7 +73,7 @@ class Oracle {
     std::map<segment::Key, SliceId> opened;
     std::set<WindowId> claimed;
     std::map<WindowId, Nanos> sealed_at;
-    std::map<Incarnation, StreamId> first_stream;  // by process
+    std::set<Nanos> rejoined;
     std::map<SegmentId, segment::Header> recorded;
     std::map<SegmentId, Blob> sent;
     std::set<SegmentId> acknowledged;
@@ -80,7 +82,8 @@ class Oracle {
     WindowId excused_through = 0;
   };
 
-  // One that is `presumed` had ended in an earlier generation, which the cluster cannot tell from its own launch.
+  // One that is `presumed` had ended when last seen, in an earlier generation that the cluster cannot tell from its own
+  // launch.
   enum class Life { unborn, alive, ended, presumed };
 
   void observe(const ledger::Write& write);
@@ -91,7 +94,7 @@ class Oracle {
   // Whether the report has anything of the life's process.
   static bool is_heard_in(const Report& report, const segment::Key& life);
   static bool has_ended(const Job& job, const SegmentId& id);
-  // Whether the window's generation has the stream of the one before, or a process that sent to an earlier stream.
+  // Whether the window's generation has the stream of the one before, or a source of an earlier stream asked for it.
   static bool may_go_on(const Job& job, WindowId window);
   static std::set<std::uint64_t> listed_in(const Report& report);
   static bool includes(const Report& report, const SegmentId& id);
