@@ -120,7 +120,7 @@ Latecomers::Latecomers(const cluster::Job& job, const Fenced& fenced) {
   }
   for (const wire::Late& late : fenced.late) {
     if (was_missed(job, late)) missed.set(late.worker);
-    if (succeeds_runner(job, fenced, late)) successors[late.worker] = late.incarnation;
+    if (succeeds_runner(job, fenced, late)) successors.push_back(late);
     const segment::Key key{late.worker, late.incarnation};
     const SliceId last = std::min(late.slice, first_slice(job.record->next + 1) - 1);
     for (SliceId slice = std::max(late.slice - late.earlier, first_slice(job.record->next)); slice <= last; ++slice) {

@@ -15,10 +15,10 @@ bool is_stranger(const cluster::Job& job, const wire::Late& late);
 struct Latecomers {
   Latecomers(const cluster::Job& job, const Fenced& fenced);
 
-  cluster::BitSet missed;   // workers with events in earlier windows that neither count nor list them
-  cluster::BitSet absent;   // workers that a stranger runs, which has not delivered this window either
-  cluster::BitSet lacking;  // workers with a segment of this window that their source has given up
-  std::map<WorkerId, Incarnation> successors;  // lives that ran a worker after the last that was counted
+  cluster::BitSet missed;              // workers with events in earlier windows that neither count nor list them
+  cluster::BitSet absent;              // workers that a stranger runs, which has not delivered this window either
+  cluster::BitSet lacking;             // workers with a segment of this window that their source has given up
+  std::vector<wire::Late> successors;  // lives that ran a worker after the last that was counted
 };
 
 }  // namespace holdup::assembler

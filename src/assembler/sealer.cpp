@@ -75,6 +75,7 @@ cluster::BitSet take_attendance(JobRecord& job, const Fenced& fenced) {
         ran.set(key.worker);
         active.insert(key);
         job.returns.erase(key.worker);
+        job.unseen.erase(key.worker);
       }
       if (entry.final) continue;
       continuing.set(key.worker);
@@ -430,7 +431,11 @@ ledger::Transaction Sealer::seal(const Record& job, const Fenced& fenced, const 
     sealed.left.set(worker, false);
   }
   manifest.spec.ended = sealed.left.list();
-  for (const auto& [worker, life] : latecomers.successors) sealed.runners.at(worker) = life;
+  for (const wire::Late& late : latecomers.successors) {
+    if (late.incarnation == sealed.runners.at(late.worker) || late.slice < sealed.unseen[late.worker]) continue;
+    sealed.runners[late.worker] = late.incarnation;
+    sealed.unseen[late.worker] = late.slice;
+  }
   const cluster::BitSet silent = take_attendance(sealed, fenced);
   cluster::BitSet ended = job->left;
   ended |= sealed.left;

@@ -63,6 +63,8 @@ Courier::Courier(wire::Loop& loop, wire::Network& network, Options options)
         if (fate == Fate::acknowledged) {
           problem_.clear();
           losses_.note_acknowledged(header);
+          const auto shut_out = shut_out_since_.find(header.key.worker);
+          if (shut_out != shut_out_since_.end() && shut_out->second < header.slice) shut_out_since_.erase(shut_out);
           endings_.accept(header);
         }
         if (fate != Fate::dropped) progress_at_ = loop_.now();
@@ -451,7 +453,8 @@ void Courier::dispatch(Backlog::Lots::iterator lot, const wire::Span& span) {
 void Courier::put(Backlog::Lots::iterator lot, int holder, const wire::Address& peer) {
   const bool offering = directory_.peer(peer).wants_offer();
   Shipment shipment{lot->first, stream_, holder, peer, loop_.now(), offering ? 0 : lot->second.bytes};
-  wire::Put request{.stream = stream_, .shut_out_since = std::min(shut_out_since_, lot->first.first)};
+  wire::Put request{.stream = stream_, .shut_out_since = lot->first.first};
+  for (const auto& [worker, since] : shut_out_since_) request.shut_out_since = std::min(request.shut_out_since, since);
   for (std::size_t i = 0; i < lot->second.parcels.size(); ++i) {
     const Parcel& parcel = lot->second.parcels[i];
     if (!parcel.owed_to(holder)) continue;
@@ -515,13 +518,14 @@ void Courier::record(const Shipment& shipment, Lot& lot, const wire::Put::Reply&
     if (parcel.settled) continue;
     if (status == PutStatus::stored) parcel.stored |= bit;
     if (status == PutStatus::absent || status == PutStatus::sealed || status == PutStatus::invalid) parcel.never |= bit;
-    const bool shut_out = status == PutStatus::invalid && reply.reason == wire::kLaunchedTwice;
-    if (shut_out && parcel.header.events > 0) shut_out_since_ = std::min(shut_out_since_, parcel.header.slice);
     if (std::popcount(parcel.stored) >= kCopies) backlog_.settle(lot, parcel, Fate::acknowledged);
     if (std::popcount(parcel.never) >= kCopies) {
       problem_ = "its holders no longer take events for that window";
       if (status == PutStatus::invalid) {
         note_refusal(reply.reason);
+        const bool shut_out = reply.reason == wire::kLaunchedTwice;
+        if (shut_out && parcel.header.events > 0)
+          shut_out_since_.try_emplace(parcel.header.key.worker, parcel.header.slice);
         endings_.accept(parcel.header);
         if (parcel.origin == Parcel::Origin::cut && !shut_out) losses_.add_unsealed(parcel.header);
       } else if (parcel.origin == Parcel::Origin::cut) {

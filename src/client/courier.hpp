@@ -116,10 +116,11 @@ class Courier {
 
   StreamId stream_ = 0, closed_stream_ = 0;
   SliceId open_from_ = 0, cut_before_ = 0;
-  SliceId first_events_ = std::numeric_limits<SliceId>::max(), shut_out_since_ = first_events_;
-  std::optional<Nanos> shut_since_;  // every answer since has said that the stream is not open
-  bool submitted_ = false;           // anything, ever
-  bool turned_away_ = false;         // for good
+  SliceId first_events_ = std::numeric_limits<SliceId>::max();
+  std::map<WorkerId, SliceId> shut_out_since_;  // of the workers that are being refused as another launch's
+  std::optional<Nanos> shut_since_;             // every answer since has said that the stream is not open
+  bool submitted_ = false;                      // anything, ever
+  bool turned_away_ = false;                    // for good
   Nanos created_at_ = loop_.now();
   Nanos join_at_ = 0, locate_at_ = 0, progress_at_ = created_at_, tell_late_at_ = 0;
   std::uint64_t first_adviser_, joins_ = 0, locates_ = 0;

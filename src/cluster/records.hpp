@@ -96,10 +96,11 @@ struct JobRecord {
   std::vector<Incarnation> runners;  // by worker: a life in the process that ran it last; 0 if none, or several
   // Workers that had ended, and the slice in which a new life has said that it begins. They lack nothing before that.
   std::map<WorkerId, SliceId> returns;
-  StreamId origin = 0;  // its launch has gone on through all of the job's streams since this one
+  std::map<WorkerId, SliceId> unseen;  // the `runners` that are known only by lost segments, and the last of those
+  StreamId origin = 0;                 // its launch has gone on through all of the job's streams since this one
   MSGPACK_DEFINE(generation, stream, run, workers, phase, first, next, sealed, last, successor, left, silent,
                  empty_windows, retired_runs, began, vacant, former_streams, heir, owners, contested, owners_running,
-                 relaunched, former_owners, former_ends, twins, turnover, runners, returns, origin)
+                 relaunched, former_owners, former_ends, twins, turnover, runners, returns, origin, unseen)
 
   Launch launch() const { return {run, workers}; }
   bool all_left() const { return left.count() == workers; }

@@ -152,7 +152,7 @@ struct Put {
   } ended;
   // For each segment that introduces a life, in how many slices that begins. For the others, 0 or nothing.
   std::vector<std::uint8_t> begins_in;
-  SliceId shut_out_since = 0;  // no earlier slice of this source has been refused as another launch's
+  SliceId shut_out_since = 0;  // the slice from which its workers have been refused as another launch's, or this one
   MSGPACK_DEFINE(stream, offer, late, ended, begins_in, shut_out_since)
 
   struct Reply {

@@ -166,7 +166,16 @@ bool Oracle::was_contested(const Job& job, WindowId window) {
        each != job.recorded.end() && window_of(each->first.first) <= window; ++each) {
     if (!is_counted_whole(job, each->first) || ++lives[{each->first.first, each->first.second.worker}] > 1) return true;
   }
-  return job.claimed.contains(window);
+  // A process that was heard of too late is taken to run on, until news of its end has come too.
+  const auto still_late = [&](const auto& refused) {
+    const auto& [id, refusal] = refused;
+    const auto ends = [&id = id](const auto& each) { return each.first.second == id.second && each.second.final; };
+    const auto end = std::ranges::find_if(job.recorded, ends);
+    const auto told = end == job.recorded.end() ? job.refused.end() : job.refused.find(end->first);
+    return window_of(id.first) < window && refusal.at <= job.sealed_at.at(window) && told != job.refused.end() &&
+           told->second.at + kTimeToTell > job.sealed_at.at(window);
+  };
+  return job.claimed.contains(window) || std::ranges::any_of(job.refused, still_late);
 }
 
 void Oracle::check_refused() const {
