@@ -67,6 +67,17 @@ The strongest rule is therefore the grace and no more. `test_a_jobs_last_report_
 
 What is left under ten seconds is 3.7 s, for any outage or election that falls into the wait. The grace clock stops then, as a returning source could not deliver either.
 
+## Seeds and mutants
+
+Each long run found something, and each fix restarted the count. The last finished stretch was 11,750 fresh seeds with four failures. One was the oracle's, which had not allowed for a late process that is taken to run on.
+One is fixed: of two lost lives, the earlier could become the worker's last. Two are open, as expected failures:
+
+- 7002974: a launch is `refused` in windows that count all its events, after a second copy of it has died and a peer has lost its disk. Two guesses at the cause were wrong.
+- 7004567: two peers are lost for good before a job's first window, and the others are paused. After the give-ups no second window is sealed. It is not diagnosed.
+
+Within 700 seeds the simulation noticed seven rules that were taken out: the grace of an ended worker, the news of late segments, lives that outlast a generation, an earlier first window, the gaps between a rival's
+appearances, refusals that cost no events, and since when a launch is shut out. It missed six, and the hunt for the rest was cut short. Scripted tests were seen to notice thirteen, five of those six among them.
+
 ## Costs
 
 Messages and records have more appended fields. A source keeps its news until the seal. Closing a generation takes one more round of polls. A peer that restarts in a cluster with no job is ready up to 2 s later.

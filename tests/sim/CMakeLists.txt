@@ -21,3 +21,11 @@ else()
 endif()
 # A peer that handed over counted its own copy while an heir's disk was full.
 add_test(NAME sim_upkeep_2000020 COMMAND simulate --upkeep 2000020 1)
+
+# Expected failures. They are not strict, as almost any change gives a seed another story.
+function(open_seed_of_lives seed shown)
+  add_test(NAME sim_open_${seed} COMMAND simulate ${seed} 1)
+  set_tests_properties(sim_open_${seed} PROPERTIES PASS_REGULAR_EXPRESSION "${shown}|1 of 1 seeds passed")
+endfunction()
+open_seed_of_lives(7002974 "listed as refused for no cause")
+open_seed_of_lives(7004567 "waited in vain for the peers to be ready")
