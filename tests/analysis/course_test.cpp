@@ -209,13 +209,14 @@ TEST(Phases, AHangInAnOperatorThatThePhaseKnowsIsNamed) {
 
 TEST(Phases, AStageThatIsFarSlowerThanInItsLastTurnIsNamed) {
   std::vector<Stint> stints;
-  for (int turn = 1; turn <= 6; ++turn)
+  for (int turn = 1; turn <= 8; ++turn)
     stints.push_back({turn % 2 == 0 ? "solve" : "load", turn * ms(10'000), ms(100)});
   const auto slowdown = [](WorkerId, Nanos now) { return now >= ms(40'000) ? 4 : 1; };
-  const std::vector<Json> all = reports(phased(stints, slowdown), 58);
+  const std::vector<Json> all = reports(phased(stints, slowdown), 78);
   EXPECT_EQ(all[47]["verdict"]["op"], "load");
   EXPECT_EQ(all[57]["verdict"]["op"], "solve");
   EXPECT_EQ(all[57]["verdict"]["kind"], "slow_operator");
+  EXPECT_EQ(all[77]["verdict"]["kind"], "slow_operator");
 }
 
 TEST(Phases, TurnsThatWereNeverAlikeAreNoMeasure) {
