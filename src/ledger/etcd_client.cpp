@@ -192,7 +192,10 @@ std::optional<Revision> EtcdClient::commit(const Transaction& transaction) const
   for (const auto& [key, revision] : transaction.conditions)
     conditions.push_back(condition(kDataPrefix + key, revision));
   for (const Write& write : transaction.writes) operations.push_back(operation(kDataPrefix + write.key, write.value));
-  if (!operations.empty()) operations.push_back(operation(kListKey, pack(keys_of(transaction.writes))));
+  // A full ledger refuses any put, and only deletions can make room.
+  const bool puts = std::ranges::any_of(transaction.writes, [](const Write& write) { return write.value.has_value(); });
+  if (!operations.empty() && (puts || !status().alarmed))
+    operations.push_back(operation(kListKey, pack(keys_of(transaction.writes))));
   return Gateway(*this).transact(conditions, operations);
 }
 

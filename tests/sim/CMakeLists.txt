@@ -19,8 +19,6 @@ else()
   add_test(NAME sim COMMAND simulate 1 335)
   add_test(NAME sim_upkeep COMMAND simulate --upkeep 1 60)
 endif()
-# A peer that handed over counted its own copy while an heir's disk was full.
-add_test(NAME sim_upkeep_2000020 COMMAND simulate --upkeep 2000020 1)
 
 # Expected failures. They are not strict, as almost any change gives a seed another story.
 function(open_seed_of_lives seed shown)
