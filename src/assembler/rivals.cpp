@@ -120,6 +120,11 @@ void add_turned_away(const cluster::JobRecord& record, const cluster::Rivals* ri
   for (const Rival& rival : rivals->list) {
     if (record.next < rival.first || rival.last < record.next || was_idle(rival, record.next)) continue;
     if (rival.launch != record.launch()) workers |= rival.workers;
+    // One that asked before the generation opened may never have got in.
+    for (const WorkerId worker : rival.workers.list()) {
+      const bool unseen = rival.last <= cluster::birth_of(record.stream);
+      if (unseen && record.phase == cluster::Phase::closing && ended.has(worker)) workers.set(worker);
+    }
     if (rival.closing != record.stream) continue;
     // The job's own processes ask too, when it closes. Those that have ended and are back would not be missed.
     for (const auto& [range, asked] : rival.asked_then) {
