@@ -75,13 +75,13 @@ One is fixed: of two lost lives, the earlier could become the worker's last. Two
 - 7002974: a launch is `refused` in windows that count all its events, after a second copy of it has died and a peer has lost its disk. Two guesses at the cause were wrong.
 - 7004567: two peers are lost for good before a job's first window, and the others are paused. After the give-ups no second window is sealed. It is not diagnosed.
 
-A further 11,300 failed seven more:
+A further 14,600 failed seven more:
 
 - 8007015 is a false `complete`. A process asked to join while its job was closed, and the next generation opened and closed again without it, in a burst of launches with no `run`. Its ended workers are
   now listed there. The price is a false `refused` for a launch that got in and ended at once. Only the seed tests it.
 - 8007078: a brief life is lost among power cuts, in reports that are partial, and is neither listed nor `missed`. It is not diagnosed.
 - 8002103: a worker's end is given up with two holders, and the next report calls it ended, which it is. The oracle may be at fault.
-- 8008787 and 8010624 lack a `missed`, 8008959 never has a complete report again, and in 8011000 a peer lacks a report. There was no time to read them. The first two may be false `complete` reports.
+- 8008787 and 8010624 lack a `missed`, 8008959 never has a complete report again, and in 8011000 a peer lacks a report. They are not diagnosed. The report of the first is partial, and the window of the second has none.
 
 Within 700 seeds the simulation noticed seven rules that were taken out: the grace of an ended worker, the news of late segments, lives that outlast a generation, an earlier first window, the gaps between a rival's
 appearances, refusals that cost no events, and since when a launch is shut out. It missed six, and the hunt for the rest was cut short. Scripted tests were seen to notice thirteen, five of those six among them.
