@@ -7,33 +7,32 @@ The testers are models. The README's known issues name the expected failure of e
 
 | bug | what is left | file |
 |---|---|---|
-| new | Four seeds of about 6,900 break promise 3 or make a report partial. They have bursts of launches and strays, or faults in a row, and are not diagnosed. Three may be false `complete` reports, so they come first. | `tests/sim/CMakeLists.txt` |
-| new | Two seeds of 11,375 of `simulate --upkeep`: Healthy with one copy of the oldest window, and a drain that evicts out of order. Not diagnosed. | the same |
-| new | Beside a peer of 5e0184b, a small peer hands nothing over, and all say Healthy. `Handover::has_heirs` counts only peers that send `doomed`. Found last, by a tester of the storage fixes; no fix has been tried. | [one peer keeps less](one-peer-keeps-less.md) |
-| new | A process that rests through five generations; late reports after a rest. | [133](133-135-136-140-141-lives-across-generations.md) |
-| 111, 1 | Retired founders that no member reaches. No complete fix exists. | [108](108-111-121-another-ledger.md) |
-| 109 | Damage that spares the ledger's values. | [109](109-130-etcd-is-trusted.md) |
-| 4 | A slow export is overtaken. | [4](004-exports-overtaken.md) |
-| 19 | An MPI polling loop that gives up. Rooted collectives and tags shared with Fortran have no test. | [19](19-mpi-guesses.md) |
-| 41, 42 | Two deaths for a window that crashes the analysis; a manifest that etcd refuses. | [41](40-41-42-windows-that-crash.md) |
-| 50, 51, 52, 57 | Late reports. | [50](49-50-54-late-reports.md), [51](051-crashing-jobs.md), [52](52-57-73-late-or-unclear.md) |
-| 21, 22, 23, 26, 30, 31, 32, 34, 36, 37, 67, 68 | Wrong or missing verdicts, and the tests that were eased for them. | [21](21-to-37-older-wrong-verdicts.md) |
-| new | Made worse by fixes: a stage that slows among recurring phases is missed, and a deadlock with an unread message is called a dead link. | [second round](judge-second-round.md) |
-| 28, 29 | A restored straggler that sends nothing. A thaw's two reports, and a hot key that outlasts its fault, have no test. | [28](028-029-catching-up.md) |
-| 70 | The test of real faults still passes with half of its windows. The strict one stands beside it. | [70](70-74-76-weakened-tests.md) |
+| new | Eight seeds of about 27,000 fail, from two runs. Three lose events with no `missed`, one has a false `refused`, one a worker that is not listed, two stop or stay partial, and in one a peer lacks a report. The last three come first. Later changes may have given them other stories. | `tests/sim/CMakeLists.txt`, [lives](lives-second-round.md) |
+| 111, 1 | Retired founders that no member reaches. No fix is possible. | [108](108-111-121-another-ledger.md) |
+| 4 | A slow export is overtaken. No fix is possible for every reader. | [4](004-exports-overtaken.md) |
+| new | A stopped JobManager, mpi4py ranks that all raise, and `sys.exit(3)` through a generator look like clean ends. No fix was tried for the first two. | [Flink](failed-jobs-and-needless-resends.md), [library](third-round-library.md) |
+| 19 | Rooted collectives, and tags shared with Fortran. | [19](19-mpi-guesses.md) |
+| 50, 52, 57 | Late reports. | [50](49-50-54-late-reports.md), [52](52-57-73-late-or-unclear.md) |
+| 22, 26, 30, 31, 32, 36, 67, 68 | Wrong or missing verdicts, and the tests that were eased for them. | [21](21-to-37-older-wrong-verdicts.md), [22](22-34-173-causes-of-wrong-verdicts.md) |
+| 21, 27, 169 | Short accusations in `hpcc`; LAMMPS pages on virtual cores beside busy ones; a hot key in SQL. | [twenty minutes](021-027-169-twenty-healthy-minutes.md) |
+| 28, 33 | A hot key outlasts its fault in Flink. A slow fetch without `pendingRecords` needs a new measurement. | [28](028-029-catching-up.md), [33](033-fetches-that-cannot-be-seen.md) |
+| new | Made worse by a fix: a job that never reads its input is `fine` for 32 s. | [batches](batches-taken-for-a-backlog.md) |
+| 70 | Other work on the cores can draw a finding in the test of real faults, which is skipped if that takes 3% of a core. | [70](70-74-76-weakened-tests.md) |
 
 These are open and have no expected failure yet.
 
 | bug | what is left |
 |---|---|
-| 21, 27 | Healthy `hpcc` and LAMMPS still drew findings in one short run on crowded cores. They have not been run on quiet ones. Four healthy Flink jobs advised a restart in 8 reports of 4,960, on shared cores. |
-| 33 | A slow fetch without `pendingRecords`. It needs a new measurement. |
-| 164, 169, 173 | Their traces are 16 of 17, 0 of 21 and 9 of 15 right. The known answer of 169 is disputed, and that of 173 is unfair in its six wrong windows. |
-| new | [Six checks](checks-that-became-weaker.md) are weaker than they should be. |
-| 69 | Known answers that were widened have not been narrowed again. |
-| 74 | `overload_on_one_core` failed at its 240 workers on three crowded cores, and has not been played on a whole machine. |
-| new | At 2.5 times the limit on openings, a process's last two reports, which are partial, omit a reopened worker. `holdup_close` can overrun by 0.5 s. |
-| new | Healthy takes 5 to 7 ms for each retained window after a restart. All peers answer 503 if their jobs times their sync time passes 20 s. |
+| new | Upkeep seed 303381 showed two peers evicting a window early while a disk hung. It passes on later code, which gives it another story, and is not diagnosed. |
+| new | Perhaps made worse by fixes: healthy `hpcc` is `starved` for two windows as it ends; a task farm that has had another phase hides a slow worker. |
+| new | A cut between TaskManagers can be `skew` or `none`. Everyday seeds 7200107 and 7200136 are wrong for over 300 windows. Seed 4003428 has a cut-off host's direction wrong. |
+| 156 | Its script with a paused peer failed in two runs of six on starved cores. One of four lost jobs gave no reason. |
+| 164, 169, 173 | Their traces are 16 of 17, 0 of 21 and 13 of 15 right. The known answer of 169 is disputed. |
+| 69 | Four known answers that were widened still stand. |
+| new | At 2.5 times the limit on openings, a process's last two reports, which are partial, omit a reopened worker. |
+
+Five of the first testers' scripts do not pass as written, because they look for a job's last report before the grace for returning workers is over: `replaced_run_never_returns`, `relay_and_reopen_false_conflict`,
+`cut_off_peer_pages_lag`, `damage_in_forgotten_job` and `one_give_up_loses_forgotten_jobs`. [The journal](131-144-workers-that-return.md) shows why no shorter wait is possible. `documented_firewall` uses the old manual's ports.
 
 ## Not reproduced
 
@@ -58,18 +57,18 @@ Its fixes were ported where they applied. [Its journal](../unlanded) also mentio
 | A lost peer's slices all go to one survivor; a lost question holds a window for 30 s. | Fixed with 49. |
 | A mildly ill machine takes the verdict. | Fixed; shown only by unit tests. |
 | A saturating hot key flickers. | It is named sooner; the flicker was not checked. |
-| Engines alternate beside a slow old peer, or one that returns gives a false `none`. | Open, as 34. |
-| `--last` counts from the clock, so an export is empty while reports are late. | Not tried. |
-| Readers make reports late; 256 jobs with an incident each are 15 to 21 s late; the scout surveys ahead for many large jobs. | Not tried. |
+| Engines alternate beside a slow old peer, or one that returns gives a false `none`. | A slow stage now outlasts a change of engine (34). |
+| `--last` counts from the clock, so an export is empty while reports are late. | [Fixed](last-seconds-are-empty.md). |
+| Readers make reports late. | [Fixed](readers-holes-and-missed-minutes.md). |
+| 256 jobs with an incident each are 15 to 21 s late; the scout surveys ahead for many large jobs. | 48 such jobs were on time, and 256 were not run. Six large jobs on small peers loaded 38% of their slices twice. |
 
 ## Leads
 
-- A worker that reopens just as a window is sealed seems to be listed as `silent`.
-- The wait for an exited process leaves little room: a report took 9.7 s with an emptied peer.
-- A job of 400 workers with 4,000 operators outgrew its estimate slice after slice, and had no report for a minute.
-- A bad value in a running member's database goes unseen under Healthy. A pin whose version byte is damaged is copied unchecked.
-- A rank that exits cleanly and returns every 3 s gets an all-clear. A micro-batch source with a backlog draws "Fetches are slow".
-- A relaunch 24 to 30 s after a harmed run may end the alert and raise it again. Reports do not age out while no job runs.
-- Any failed read deletes a pin, so a passing error could delete its last copy. A peer that wrongly finds its seat taken stops its member until it is restarted. An older peer tells nobody the time, so 44 may remain in a mixed cluster.
-- Sources give up a handshake after 2 s and dial again at once, which may keep a busy peer from finishing any.
-- Fork handlers of a program's own allocator, a `dlopen` constructor that calls MPI, and MPI sessions from several threads have not been tried.
+- The wait for an exited process leaves little room: a report took 9.7 s with an emptied peer. One took 12.7 s on crowded cores, with one peer paused and another lost.
+- A job of 400 workers with 4,000 operators is analysed in 3 to 8 s a window, and has not been shown to keep up.
+- 42 and 51 are fixed only as far as scripted tests show. The last fix of a false `complete` can list a launch that got in and ended at once as `refused`.
+- The check of a member's database reads every value each 10 s; members came and went on saturated cores while the ledger held hundreds of MB.
+- A passing read error hides a segment until the next restart. Handover was not tried at high rates. A displaced peer that is first in the roster may block a recovery.
+- A relaunch just after an outage once made ten earlier reports `silent`. One window of a backlog was all `silent` on saturated cores.
+- A rank that exits cleanly and returns every 3 s gets an all-clear. When all ranks spin from a phase's start, the verdict is `unknown` for a minute. A mild straggler is missed when every worker's cost wanders.
+- `why` over a range and `analyze` of its export can choose different windows. `incidents/summaries` is outside the disk budgets. Compressing timelines and checking pins are outside the readers' turn.

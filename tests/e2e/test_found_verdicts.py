@@ -248,3 +248,12 @@ def test_a_source_that_reads_as_ever_is_not_starved(tmp_path: Path) -> None:
 def test_a_second_outage_is_no_habit(tmp_path: Path) -> None:
     reports = cut_stream(70, [range(20, 35), range(50, 70)]).analyze(tmp_path)[53:]
     assert harmed(reports) == len(reports)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its backlog is taken for a first batch building up")
+def test_a_job_that_never_reads_its_input_gets_no_all_clear_after_ten_seconds(tmp_path: Path) -> None:
+    trace = Trace(1, 30)
+    trace.add(0, 0, "wait", op="read")
+    for tick in range(trace.seconds * 5):
+        trace.add(tick / 5, 0, "backlog", records=200 * tick)
+    assert all_clear(trace.analyze(tmp_path)[11:]) == 0
