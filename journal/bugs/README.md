@@ -8,6 +8,8 @@ The testers are models. The README's known issues name the expected failure of e
 | bug | what is left | file |
 |---|---|---|
 | new | Eight seeds of about 27,000 fail, from two runs. Three lose events with no `missed`, one has a false `refused`, one a worker that is not listed, two stop or stay partial, and in one a peer lacks a report. The last three come first. Later changes may have given them other stories. | `tests/sim/CMakeLists.txt`, [lives](lives-second-round.md) |
+| new | A store that is too small for the horizon stops its job's reports: they wait for room that only a report frees. No fix was tried. | [handover among equals](handover-among-equals.md) |
+| new | Made worse by a fix: a task farm that has had another phase hides a slow worker. | [twenty minutes](021-027-169-twenty-healthy-minutes.md) |
 | 111, 1 | Retired founders that no member reaches. No fix is possible. | [108](108-111-121-another-ledger.md) |
 | 4 | A slow export is overtaken. No fix is possible for every reader. | [4](004-exports-overtaken.md) |
 | new | A stopped JobManager, mpi4py ranks that all raise, and `sys.exit(3)` through a generator look like clean ends. No fix was tried for the first two. | [Flink](failed-jobs-and-needless-resends.md), [library](third-round-library.md) |
@@ -24,7 +26,8 @@ These are open and have no expected failure yet.
 | bug | what is left |
 |---|---|
 | new | Upkeep seed 303381 showed two peers evicting a window early while a disk hung. It passes on later code, which gives it another story, and is not diagnosed. |
-| new | Perhaps made worse by fixes: healthy `hpcc` is `starved` for two windows as it ends; a task farm that has had another phase hides a slow worker. |
+| new | Perhaps made worse by a fix: healthy `hpcc` is `starved` for two windows as it ends. |
+| new | The oracle's `may_go_on` is weaker than it should be: it accepts any Join from a closed stream, even a refused one. It should count only one that was answered with this stream. |
 | new | A cut between TaskManagers can be `skew` or `none`. Everyday seeds 7200107 and 7200136 are wrong for over 300 windows. Seed 4003428 has a cut-off host's direction wrong. |
 | 156 | Its script with a paused peer failed in two runs of six on starved cores. One of four lost jobs gave no reason. |
 | 164, 169, 173 | Their traces are 16 of 17, 0 of 21 and 13 of 15 right. The known answer of 169 is disputed. |

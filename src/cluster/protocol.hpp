@@ -129,7 +129,8 @@ struct ListSegments : PeerRequest<66> {
     std::vector<std::pair<SegmentKey, SliceId>> births;  // of lives that have been introduced
     // Lives whose events it has refused as another launch's, each with a bit for each slice.
     std::vector<std::pair<SegmentKey, std::uint16_t>> shut_out;
-    MSGPACK_DEFINE(boot, slices, intact, evicted_through, oldest, late, handed_over, filling, births, shut_out)
+    bool crowded = false;  // over half of its store holds events that reports to come need
+    MSGPACK_DEFINE(boot, slices, intact, evicted_through, oldest, late, handed_over, filling, births, shut_out, crowded)
   };
 };
 

@@ -382,6 +382,7 @@ wire::Task<cluster::ListSegments::Reply> Intake::survey(cluster::ListSegments re
                                      .evicted_through = usage.evicted_through,
                                      .oldest = usage.oldest != 0 ? usage.oldest : store::SegmentStore::kNoSlice};
   if (const cluster::Health& own = context_.roll.own_health(); own.hands_over) reply.handed_over = *own.doomed;
+  reply.crowded = usage.needed_bytes > usage.usable_bytes / 2;
   reply.filling = usage.bytes > usage.usable_bytes / 3 * 2;
   if (request.fence) {
     const Stream& stream = streams_[request.stream];

@@ -523,6 +523,7 @@ SliceId SegmentStore::take_oldest_copied() {
 SegmentStore::Usage SegmentStore::usage() const {
   const std::scoped_lock lock(impl_->mutex);
   Usage usage = impl_->usage;
+  usage.needed_bytes = impl_->needed_bytes;
   if (!impl_->slices.empty()) usage.oldest = impl_->slices.begin()->first.first;
   return usage;
 }

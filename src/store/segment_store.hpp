@@ -43,6 +43,7 @@ class SegmentStore {
     SliceId evicted_through = 0;      // the newest slice of which anything has been evicted, or refused as too old
     std::uint64_t regained = 0;       // how often it has had ample room again for what it had evicted
     bool failed = false;
+    std::uint64_t needed_bytes = 0;  // of the logs that reports to come need
   };
   struct Memory {
     static constexpr std::size_t kBytesPerSegment = 100;  // in the index, so their number has a budget too

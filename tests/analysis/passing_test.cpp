@@ -72,9 +72,9 @@ std::set<std::string> with_uneven_tasks(bool after_a_phase) {
   return answers(reports(script, 29), 26);
 }
 
-TEST(Passing, UnevenRunsExcuseAWorkerOnACoreOnlyInAProgramOfPhases) {
+TEST(Passing, UnevenRunsDoNotExcuseASlowWorker) {
   EXPECT_THAT(with_uneven_tasks(false), ElementsAre(HasSubstr("slow_worker 2")));
-  EXPECT_THAT(with_uneven_tasks(true), ElementsAre("fine none"));
+  EXPECT_OPEN_BUG(21, with_uneven_tasks(true), ElementsAre(HasSubstr("slow_worker 2")));
 }
 
 // A source flushes a buffer every 100 ms. At first each holds a watermark, and later every third.

@@ -20,6 +20,11 @@ constexpr bool kThreadSanitizer = true;  // which has a thread of its own, and l
 #else
 constexpr bool kThreadSanitizer = false;
 #endif
+#ifdef __SANITIZE_ADDRESS__
+constexpr bool kAddressSanitizer = true;  // whose allocator a fork can catch locked by a thread that is ending
+#else
+constexpr bool kAddressSanitizer = false;
+#endif
 
 int status_of(pid_t child) {
   int status = -1;
@@ -222,7 +227,7 @@ TEST_F(Program, AChildThatIsForkedDuringTheExitMayOpenAJob) {
   const Descriptor hangs(ends[0]);
   for (int round = 0; round < 20; ++round) {
     const pid_t program = launch([&] {
-      holdup_close(holdup_open(&options), 0, nullptr);
+      holdup_close(holdup_open(&options), kAddressSanitizer ? kPatientMs : 0, nullptr);
       // While exit passes over these, it holds the lock of their list most of the time.
       for (int i = 0; i < 100'000; ++i) std::atexit([] {});
       std::latch forking(2);

@@ -45,3 +45,7 @@ def test_a_hot_key_in_sql_is_named() -> None:
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 21: a rank is the busiest for a few steps")
 def test_no_rank_of_healthy_hpcc_is_accused() -> None:
     assert not any(verdict["kind"] in ACCUSATIONS for verdict in verdicts_of("hpcc-solve"))
+
+
+def test_a_rank_that_is_no_busier_is_not_slow() -> None:
+    assert {verdict["kind"] for verdict in verdicts_of("hpcc-solve-end")} == {"none"}

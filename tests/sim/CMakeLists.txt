@@ -21,10 +21,10 @@ else()
 endif()
 add_test(NAME sim_8007015 COMMAND simulate 8007015 1)
 
-# Expected failures. They are not strict, as almost any change gives a seed another story.
+# Expected failures. A change can give a seed another story, and then its bug needs a new seed.
 function(open_seed_of_lives seed shown)
   add_test(NAME sim_open_${seed} COMMAND simulate ${seed} 1)
-  set_tests_properties(sim_open_${seed} PROPERTIES PASS_REGULAR_EXPRESSION "${shown}|1 of 1 seeds passed")
+  set_tests_properties(sim_open_${seed} PROPERTIES PASS_REGULAR_EXPRESSION ${shown})
 endfunction()
 open_seed_of_lives(7002974 "listed as refused for no cause")
 open_seed_of_lives(8002103 "is missing and not listed")

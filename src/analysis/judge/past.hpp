@@ -216,9 +216,9 @@ struct Past {
   std::string failure;  // or where a worker last failed
 
   MSGPACK_DEFINE(age, lessons, stopped, harmed, kept_up, tolerated, usual_step, path_step, unlisted_busy, unlisted_link,
-                 broke, failed_for, active, members, arrears, job, phase, stages, fillers, links, usual_delay, tracks,
-                 runners_up, noise, pauses, root, incident, restarts, since_restart, lost, failure, usual_read, climb,
-                 input_fell, uploads, usual_crowding, resent, spells, since_spell, wander, recess, since_end)
+                 broke, active, members, arrears, job, phase, stages, fillers, links, usual_delay, tracks, runners_up,
+                 noise, pauses, root, incident, restarts, since_restart, lost, failure, usual_read, climb, input_fell,
+                 uploads, usual_crowding, resent, spells, since_spell, wander, recess, since_end, failed_for)
 };
 
 }  // namespace holdup::analysis
