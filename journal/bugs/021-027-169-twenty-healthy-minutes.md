@@ -25,7 +25,7 @@ Seven launches gave 1,200 healthy reports. 335 had a finding, and the alert woul
 | how it showed | cause | fix | test |
 |---|---|---|---|
 | All ranks were `stuck` in DGEMM, which makes no MPI call for 20 s. | The run was learnt while it lasted, so the phase seemed to know the operator, and to have halved its rate. | A window without events teaches a new phase nothing. In a program of phases, a run on a core may be one: for a minute, or as long as the job had run, up to five. Beyond its longest phase so far the verdict is `unknown`. | `Phases.ALongRunOnACoreMayBeOne` |
-| In HPL a rank took "471x longer per run". | Ranks poll between pieces of work, so some have hundreds of runs where others have one. | In a program of phases, with uneven runs and no records, a worker on a core has lost only what it is busier than the rest. Such a stage is not held to its youth. | `Passing.UnevenRuns*` |
+| In HPL a rank took "471x longer per run". | Ranks poll between pieces of work, so some have hundreds of runs where others have one. | In a program of phases, with uneven runs and no records, a worker on a core has lost only what it is busier than the rest. Such a stage is not held to its youth. | `test_a_rank_that_is_no_busier_is_not_slow`, on a recording of that soak |
 | A rank with rivals could not be named within a long run. | Nothing is timed until a run ends, and the long run then became the step. | In a new phase, a wait for a core within a long run counts by itself, window by window. | `Phases.ARankThatLosesItsCore*` |
 
 With three rivals for one rank's core throughout a launch, that rank is named in 153 windows of 155.

@@ -13,8 +13,9 @@ The first attempt held back only the windows that the sender knew to be needed, 
 and took `Backlog.ASegmentIsNotSentAgainAndAgainToPeersThatAreFull` to 90.9 s against its limit of 90. That time varies from 64 to 91 s with the moment at which the job starts, whichever the fix, so the limit has little room.
 
 **Test.** The test that found it. With the fix, six runs of its job were whole, with no copy made and never Degraded, and 200 seeds of upkeep passed. No tester has tried it.
+A model that read the fix found that with four peers, two that hand over could count on each other once a crowded heir was left out. Crowded peers are now left out after those two. That has no test.
 
-**Cost.** One more field in a listing. A small peer's last copies are not saved to peers that are themselves crowded, as in a long backlog.
+**Cost.** One more field in a listing. A small peer's last copies are not saved to peers that are themselves crowded, as in a long backlog. Beside an heir that holds under about 30 s, a smaller peer can keep the cluster Degraded while the job runs.
 
 **Left.** The wait itself can still last as long as the job, with a store that cannot hold the horizon. Letting the oldest open window pass the share would end it, but could take the room that is kept for small jobs.
 `test_a_store_that_is_too_small_still_lets_reports_go_on` is expected to fail.
@@ -23,4 +24,4 @@ and took `Backlog.ASegmentIsNotSentAgainAndAgainToPeersThatAreFull` to 90.9 s ag
 
 - A new field in the middle of the judge's past made three recorded exports unreadable. It is now at the end, where the others were added.
 - `Program.AChildThatIsForkedDuringTheExitMayOpenAJob` hung about once in 60 runs under ASan. A debugger showed the child waiting for ASan's own allocator, which has no fork handlers in GCC 12.
-  `holdup_close(0)` no longer waits for its thread, which was probably ending at that moment. Under ASan alone, the test's close now waits for it, as every close once did.
+  `holdup_close(0)` no longer waits for its thread, which was probably ending at that moment. Under ASan alone, the test's close now waits for it, as every close once did. It then passed 240 runs, and a second model accepted the change.

@@ -87,16 +87,16 @@ wire::Task<Doubling> double_window(cluster::Context& context, cluster::Manifest 
   const bool all_heard = staying == std::ranges::count_if(context.ledger().peers, is_active);
   // A pass of repair is repeated when a silent peer returns, but a handover is not.
   if (!terms.handing_over.empty() && std::ssize(targets) < wanted_copies && !all_heard) co_return Doubling::failed;
-  // A crowded store would soon evict the copy, or keep it in the room that its reports are waiting for.
-  if (!terms.handing_over.empty()) {
-    const auto is_crowded = [&](const wire::Address& peer) { return listings->at(peer).crowded; };
-    if (std::erase_if(targets, is_crowded) > 0 && std::ssize(targets) < wanted_copies) co_return Doubling::failed;
-  }
   if (targets.empty()) co_return Doubling::aged_out;
   const auto hands_over = [&](const wire::Address& peer) { return handing_over.contains(peer); };
   if (std::ssize(targets) - std::ranges::count_if(targets, hands_over) >= wanted_copies) {
     std::erase_if(targets, hands_over);
     leaving.merge(handing_over);
+  }
+  // A crowded store would soon evict the copy, or keep it in the room that its reports are waiting for.
+  if (!terms.handing_over.empty()) {
+    const auto is_crowded = [&](const wire::Address& peer) { return listings->at(peer).crowded; };
+    if (std::erase_if(targets, is_crowded) > 0 && std::ssize(targets) < wanted_copies) co_return Doubling::failed;
   }
   const auto double_slice = [&](SliceId slice) -> wire::Task<bool> {
     // Peers that drain together choose alike. Those that keep events the longest come first.
