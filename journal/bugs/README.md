@@ -71,6 +71,7 @@ Its fixes were ported where they applied. [Its journal](../unlanded) also mentio
 - A job of 400 workers with 4,000 operators is analysed in 3 to 8 s a window, and has not been shown to keep up.
 - 42 and 51 are fixed only as far as scripted tests show. The last fix of a false `complete` can list a launch that got in and ended at once as `refused`.
 - The check of a member's database reads every value each 10 s; members came and went on saturated cores while the ledger held hundreds of MB.
+- A pin that a peer evicts for its quota may have one copy for up to 60 s, under Healthy.
 - A passing read error hides a segment until the next restart. Handover was not tried at high rates. A displaced peer that is first in the roster may block a recovery.
 - A relaunch just after an outage once made ten earlier reports `silent`. One window of a backlog was all `silent` on saturated cores.
 - A rank that exits cleanly and returns every 3 s gets an all-clear. When all ranks spin from a phase's start, the verdict is `unknown` for a minute. A mild straggler is missed when every worker's cost wanders.

@@ -83,7 +83,6 @@ void PinStore::make_room(const std::optional<Pin>& added) {
     shelf_.remove(id);
     victims.push_back(id.file_name());
   }
-  evicted_ += victims.size();
   std::uint64_t bytes = shelf_.bytes() + (added ? added->bytes : 0);
   std::erase_if(aside_, [&](const auto& pin) {
     if (added && added->id == pin.first) return false;
@@ -152,7 +151,7 @@ PinShelf PinStore::shelf() const {
 
 PinStore::Usage PinStore::usage() const {
   const std::scoped_lock lock(mutex_);
-  return {shelf_.bytes(), budget_bytes_, shelf_.pins().size(), damaged_, evicted_};
+  return {shelf_.bytes(), budget_bytes_, shelf_.pins().size(), damaged_};
 }
 
 }  // namespace holdup::api

@@ -29,7 +29,6 @@ class PinStore {
   struct Usage {
     std::uint64_t bytes = 0, budget_bytes = 0, bundles = 0;
     std::uint64_t damaged = 0;  // how often a bundle was set aside
-    std::uint64_t evicted = 0;  // bundles
   };
 
   struct Bundle {
@@ -63,7 +62,7 @@ class PinStore {
   mutable std::mutex mutex_;
   PinShelf shelf_;
   std::map<PinId, std::uint64_t> aside_;  // with their bytes
-  std::uint64_t damaged_ = 0, evicted_ = 0;
+  std::uint64_t damaged_ = 0;
 };
 
 }  // namespace holdup::api

@@ -75,7 +75,7 @@ void Pinner::run(const std::stop_token& stop) {
     progress = std::move(still_held);
 
     const PinStore::Usage before = std::exchange(usage, store_.usage());
-    bool changed = usage.damaged != before.damaged || usage.evicted != before.evicted;
+    bool changed = usage.damaged != before.damaged;
     if (usage.damaged != before.damaged) set_aside_at_ = Clock::now();
     if (const Clock::time_point began = Clock::now(); began >= reexamine_at) {
       changed |= store_.reexamine();
