@@ -104,15 +104,33 @@ TEST(Missing, ARelaysLossInAnEarlierProcessEndsNoDeadWorker) {
 }
 
 TEST(Missing, SilenceIsNotChargedToTheProcessThatTookOver) {
+  for (Nanos birth = ms(3000); birth < ms(4000); birth += ms(50)) {
+    SCOPED_TRACE(birth);
+    Script script = busy_workers(3);
+    script[1].names.process = "killed";
+    script[1].silent_from = ms(1500);
+    const std::size_t heir = script.add_incarnation(1);
+    script[heir].names.process = "relaunched";
+    script.run(heir, birth, "op");
+    const std::vector<Json> all = reports(script, 5);
+    for (int window = 0; window < 4; ++window) EXPECT_EQ(all[window]["workers"][1]["process"], "killed") << window;
+    EXPECT_EQ(all[4]["workers"][1]["process"], "relaunched");
+  }
+}
+
+TEST(Missing, SilenceIsNotChargedToAProcessThatHadEnded) {
   Script script = busy_workers(3);
-  script[1].names.process = "killed";
-  script[1].silent_from = ms(1500);
+  script[1].names.process = "ended";
+  script.add(1, ms(1500), Kind::end);
   const std::size_t heir = script.add_incarnation(1);
-  script[heir].names.process = "relaunched";
+  script[heir].names.process = "killed";
   script.run(heir, ms(3300), "op");
+  script[heir].silent_from = ms(3700);
   const std::vector<Json> all = reports(script, 5);
-  for (int window = 0; window < 4; ++window) EXPECT_EQ(all[window]["workers"][1]["process"], "killed") << window;
-  EXPECT_EQ(all[4]["workers"][1]["process"], "relaunched");
+  for (const int window : {3, 4}) {
+    EXPECT_EQ(all[window]["missing"], only(1, "silent"));
+    EXPECT_EQ(all[window]["workers"][1]["process"], "killed") << window;
+  }
 }
 
 TEST(Missing, AnotherLaunchsRefusedWorkersAreListedAndDoNotCloudTheVerdict) {

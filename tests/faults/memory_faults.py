@@ -282,7 +282,9 @@ def survive_poison(bed: Bed, phases_s: Sequence[float | None]) -> Json:
             bed.go_on(1)
         bed.go_on(2)
         reports = reported(bed, "poisoned", close(job))
-    assert 2 <= len(deaths) <= 3 * len(bed.peers), f"peers died {len(deaths)} times"
+    assert deaths, "the poison killed no peer"
+    # A window costs a peer one death at most, and a poison that comes late may fall into one window more.
+    assert max(map(deaths.count, deaths)) <= len(phases_s) + 1, f"these peers died, in turn: {deaths}"
     assert any(report.get("unanalysed") == "fault" and report["events"] for report in reports)
     assert "unanalysed" not in reports[-1], "the analysis did not resume"
     return {"deaths": len(deaths)}

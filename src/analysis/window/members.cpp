@@ -41,15 +41,14 @@ void call_roll(const WorkerFacts& worker, WorkerId id, const WindowSpec& spec, M
 }
 
 // Silence belongs to the process that fell silent, and not to one that has since taken its place.
-const segment::Names& names_of(const WorkerFacts& worker, const Member& member) {
+const segment::Names& names_of(const WorkerFacts& worker, const Member& member, bool was_alive) {
   const segment::Names none;
   const segment::Names& before = member.names;
   if (member.absence != Member::Absence::silent) {
     return worker.names == none && !worker.ever(&WorkerSummary::born) ? before : worker.names;
   }
   if (worker.opening_names != none) return worker.opening_names;
-  const bool was_running = member.life != Life::unborn && !worker.slices.front().born;
-  return before != none && (was_running || worker.names == none) ? before : worker.names;
+  return before != none && (was_alive || worker.names == none) ? before : worker.names;
 }
 
 void number_places(std::vector<Member>& members) {
@@ -92,8 +91,9 @@ std::vector<Member> update_members(const Observation& seen, std::vector<Member> 
   for (WorkerId id = 0; id < seen.workers.size(); ++id) {
     const WorkerFacts& worker = seen.workers[id];
     Member& member = members[id];
+    const bool was_alive = member.is_alive();
     call_roll(worker, id, seen.spec, member);
-    member.names = names_of(worker, member);
+    member.names = names_of(worker, member, was_alive);
   }
   number_places(members);
   rank_crews(seen, members);
