@@ -151,5 +151,36 @@ TEST(Batches, ABacklogThatIsTakenAllAtOnceIsNoHarm) {
   EXPECT_THAT(jobs::answers(all, 85), ElementsAre("stopped starved 0"));
 }
 
+// The source waits from its start while its backlog grows, and takes all of it every `period`.
+std::vector<Json> with_first_batch_after(Nanos period, int windows) {
+  Script script(2);
+  for (const WorkerId id : {0, 1}) script.wait(id, 0);
+  for (Nanos now = period; now < windows * kSecond; now += period) {
+    script.run(0, now, "read", 100);
+    script.message(0, now + ms(1), 1, now + ms(2));
+    script.wait(0, now + ms(1));
+    script.run(1, now + ms(2), "score", 100);
+    script.add(1, now + ms(500), Kind::output);
+    script.wait(1, now + ms(500));
+  }
+  for (Nanos now = ms(50); now < windows * kSecond; now += ms(200))
+    script[0].vitals[now] = {.backlog = now % period / ms(100)};
+  return reports(script, windows);
+}
+
+TEST(Batches, AJobThatNeverReadsItsInputGetsNoAllClear) {
+  const std::vector<Json> all = with_first_batch_after(jobs::kForGood, 20);
+  EXPECT_THAT(jobs::answers(all, 4, 12), ElementsAre("unknown unknown"));
+  EXPECT_THAT(all[8]["verdict"]["text"], HasSubstr("backlog is growing"));
+  EXPECT_THAT(jobs::answers(all, 12), ElementsAre(HasSubstr("slower")));
+}
+
+TEST(Batches, ALateFirstBatchLeavesNoFinding) {
+  for (const int period : {10, 20, 30}) {
+    const std::vector<Json> all = with_first_batch_after(period * kSecond, 6 * period);
+    EXPECT_THAT(jobs::answers(all, 3 * period), testing::Each(testing::StartsWith("fine"))) << period;
+  }
+}
+
 }  // namespace
 }  // namespace holdup::analysis

@@ -73,10 +73,8 @@ std::set<std::string> with_uneven_tasks(bool after_a_phase) {
 }
 
 TEST(Passing, UnevenRunsDoNotExcuseASlowWorker) {
-  EXPECT_THAT(with_uneven_tasks(false), ElementsAre(HasSubstr("slow_worker 2")));
-  const auto among_phases = with_uneven_tasks(true);
-  EXPECT_THAT(among_phases, testing::Each(testing::AnyOf("fine none", HasSubstr("slow_worker 2"))));
-  EXPECT_OPEN_BUG(21, among_phases, ElementsAre(HasSubstr("slow_worker 2")));
+  for (const bool after_a_phase : {false, true})
+    EXPECT_THAT(with_uneven_tasks(after_a_phase), ElementsAre(HasSubstr("slow_worker 2"))) << after_a_phase;
 }
 
 // A source flushes a buffer every 100 ms. At first each holds a watermark, and later every third.

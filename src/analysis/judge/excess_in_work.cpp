@@ -185,14 +185,15 @@ class WorkJudge {
       contrast.other = kOne;
       contrast.hidden = std::min(kOffPath, ratio(2 * (run - like.longest.typical), instance.busy));
     }
-    // In a program of phases, runs of very unlike lengths are no unit of work, nor is one that may be a whole phase.
+    // In a program of phases, runs of very unlike lengths are no unit of work until their means have proved alike. Nor
+    // is one that may be a whole phase.
     // A worker that is seen to be on a core has then lost only what it is busier than the rest.
     const WorkerFacts& worker = now_.seen.workers[id];
     const bool by_design =
         now_.before.phase.longest > 0 && worker.vitals.cpu_ns >= times(worker.total(&WorkerSummary::busy), kFlatOut);
     const bool uneven = like.has_uneven_runs() || (!pauses && instance.longest > kManyRuns * instance.cost / 1000);
     const bool mid_phase = symptom_.unsettled && now_.seen.running_for(worker) >= kWindowLength;
-    if (by_design && !stage.counts_records && (uneven || mid_phase)) {
+    if (by_design && !stage.counts_records && ((uneven && !stage.has_even_costs()) || mid_phase)) {
       const Ratio busy = of_window(instance.busy), lost = times(now_.members[id].busy - typical_busy_, kGross);
       contrast.factor = std::min(contrast.factor, ratio(busy, std::max<Ratio>(busy - lost, 1)));
     }

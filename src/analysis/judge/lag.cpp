@@ -12,6 +12,11 @@ constexpr std::string_view kInput = "input";
 
 bool is_outside(std::string_view op) { return !split_op(op).system.empty(); }
 
+// Time in a wait is counted only once that ends.
+bool is_long_idle(const Case& now, const WorkerFacts& worker) {
+  return worker.last().activity == segment::Activity::wait && now.seen.waiting_for(worker) >= kWindowLength;
+}
+
 struct Intake {
   std::int64_t backlog = 0, read = 0;
   bool rests = false;             // a source has had time to spare
@@ -25,7 +30,7 @@ Intake intake_of(const Case& now) {
     if (!worker.vitals.backlog || !now.members[id].is_live()) continue;
     intake.backlog = bounded(intake.backlog + *worker.vitals.backlog);
     intake.read = bounded(intake.read + records_read(worker));
-    intake.rests |= of_window(worker.total(&WorkerSummary::idle)) >= kCollapsed;
+    intake.rests |= of_window(worker.total(&WorkerSummary::idle)) >= kCollapsed || is_long_idle(now, worker);
     intake.sources.push_back(id);
   }
   std::ranges::stable_sort(intake.sources, std::greater(),
@@ -53,11 +58,11 @@ bool climbs(const Case& now, const Intake& intake, Climb& climb) {
              taken) {
     climb = {.start = intake.backlog, .peak = intake.backlog, .sources = sources, .batch = climb.batch};
   }
-  // A job that has yet to begin may be waiting for its first batch.
-  if (climb.is_next_batch() || (climb.unread && now.before.lessons == 0 && climb.peaks < kMemory)) return false;
-  const bool beyond_doubt =
-      intake.read > 0 ? climb.peak - climb.start >= scale(intake.read, now.overdue(), kWindowLength)
-                      : climb.peaks >= (intake.rests ? 2 * kTrustAfter : kRateSteps) * now.span || now.before.stopped;
+  if (climb.is_next_batch()) return false;
+  const bool beyond_doubt = intake.read > 0
+                                ? climb.peak - climb.start >= scale(intake.read, now.overdue(), kWindowLength)
+                                : climb.peaks >= (intake.rests ? 2 * kTrustAfter : kRateSteps) * now.span ||
+                                      (now.before.stopped && now.before.harmed);
   return beyond_doubt && climb.peaks >= kRateSteps && climb.since_peak <= now.span;
 }
 
@@ -68,8 +73,7 @@ std::optional<std::string> slow_fetch_of(const Case& now, WorkerId source) {
   const auto mostly = [&](Nanos time) { return of_window(time - time_stopped(worker, true).value_or(0)) >= kAlike; };
   if (const OpUse* use = worker.main_use(); use != nullptr && is_outside(now.seen.ops[use->op]) && mostly(use->busy))
     return now.seen.ops[use->op];
-  const bool open = worker.last().activity == segment::Activity::wait && now.seen.waiting_for(worker) >= kWindowLength;
-  if (!open && !mostly(worker.total(&WorkerSummary::idle))) return std::nullopt;
+  if (!is_long_idle(now, worker) && !mostly(worker.total(&WorkerSummary::idle))) return std::nullopt;
   return join_op(split_op(now.seen.ops.at(worker.last().op)).op, kInput);
 }
 

@@ -86,6 +86,8 @@ struct Stage {
   std::int64_t usual_load() const { return scale(usual_busy, 1'000'000, usual_cost * usual_workers); }
   // How many times dearer an instance may be, as they keep changing places.
   Ratio by_chance() const { return kOne + times(unrest, kMostCredit); }
+  // Its instances have cost about the same for a while.
+  bool has_even_costs() const { return lessons >= kTrustAfter && cost_scatter + unrest < kNotable - kOne; }
   const char* cost_measure() const { return counts_records ? "ns_per_record" : "ns_per_run"; }
   MSGPACK_DEFINE(instances, usual_cost, usual_busy, usual_longest, first_cost, first_run, usual_share, cost_scatter,
                  load_scatter, unrest, usual_workers, lessons, unseen, counts_records, from_start, turn_cost, repeats)
@@ -159,6 +161,8 @@ struct Climb {
 
   bool is_rising() const { return peaks > kRateSteps && since_peak == 0; }
   bool is_next_batch() const { return unread && peak <= times(batch, kOverdue); }
+  // It may be a first batch, or a source that hangs.
+  bool is_in_doubt() const { return is_rising() && unread && !is_next_batch(); }
   MSGPACK_DEFINE(start, peak, peaks, since_peak, sources, unread, batch)
 };
 

@@ -433,7 +433,8 @@ Verdict::Health health_of(const Case& now, const Verdict& verdict) {
   using enum Verdict::Health;
   const Symptom& symptom = verdict.symptom;
   if (verdict.findings.empty()) {
-    if (now.is_blind() || (symptom.in_doubt && now.before.job.slow_for > 0)) return unknown;
+    if (now.is_blind() || verdict.next.climb.is_in_doubt() || (symptom.in_doubt && now.before.job.slow_for > 0))
+      return unknown;
     return !is_harm_unnamed(now, symptom) ? fine : symptom.stopped ? stopped : slower;
   }
   if (verdict.in_recess) return fine;

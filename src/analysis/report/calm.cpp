@@ -83,7 +83,7 @@ Words describe_calm(const Case& now, const Verdict& verdict) {
         "or its next phase.",
         "Restart nothing on this evidence. Marking outputs, or counting records, would tell the two apart."};
   }
-  if (verdict.health == Verdict::Health::unknown) {
+  if (now.is_blind()) {
     if (missing > 0) {
       return {fmt::format("Too much is missing to tell: events are lacking from {}.", lacking),
               "Restart nothing on this evidence. Check that the missing workers are running and can reach holdup."};
@@ -95,7 +95,7 @@ Words describe_calm(const Case& now, const Verdict& verdict) {
       missing > 0 ? fmt::format(" Events are lacking from {}, so this may not be the whole story.", lacking) : "";
   if (std::ranges::none_of(now.members, &Member::is_alive))
     return {"No worker is running." + caveat, "There is nothing to fix."};
-  if (is_unknown(verdict) || verdict.symptom.harm >= kAlike) {
+  if ((is_unknown(verdict) && verdict.health != Verdict::Health::unknown) || verdict.symptom.harm >= kAlike) {
     return {fmt::format("{} Nothing is known to be the cause yet.{}", describe_symptom(verdict), caveat),
             "Wait for the next report before you act."};
   }
