@@ -4,8 +4,10 @@
 
 #include <algorithm>
 #include <asio/io_context.hpp>
+#include <fstream>
 
 #include "base/error.hpp"
+#include "base/parse.hpp"
 
 namespace holdup::wire {
 namespace {
@@ -87,6 +89,12 @@ asio::ssl::context calling_tls(const Credentials& credentials) {
 asio::ssl::context serving_tls(const Credentials& credentials) {
   if (credentials.certificate.empty() || credentials.key.empty() || credentials.peer_token.empty()) {
     throw Error("these credentials are not a peer's: they lack peer.pem, peer.key or peer.token");
+  }
+  // OpenSSL would skip the mark, but the peer's etcd reads the same files, and finds nothing behind one.
+  for (const std::filesystem::path& path : {credentials.authority, credentials.certificate, credentials.key}) {
+    std::string word;
+    std::ifstream(path) >> word;
+    if (word != without_mark(word)) throw Error(path.string() + " begins with a byte-order mark; save it without one");
   }
   asio::ssl::context tls = new_tls();
   std::error_code error;

@@ -165,6 +165,18 @@ TEST(Credentials, TokensMayBeSavedWithAnyLineEnding) {
   EXPECT_EQ(issued.load().source_token, token);
 }
 
+TEST(Credentials, APeerRefusesAFileThatItsLedgerMemberCouldNotRead) {
+  for (const char* name : {"ca.pem", "peer.pem", "peer.key"}) {
+    const IssuedCredentials issued;
+    std::ostringstream text;
+    text << "\xEF\xBB\xBF" << std::ifstream(issued.directory / name).rdbuf();
+    std::ofstream(issued.directory / name) << text.str();
+    EXPECT_THAT([&] { Runtime(issued.load()).listen(free_address()); },
+                ThrowsMessage<Error>(HasSubstr(std::string(name) + " begins with a byte-order mark")));
+    EXPECT_NO_THROW(Runtime{issued.load()});
+  }
+}
+
 TEST(Credentials, FaultsAreNamed) {
   const IssuedCredentials issued;
   EXPECT_THAT([&] { Credentials::load(issued.directory / "absent"); }, ThrowsMessage<Error>(HasSubstr("lacks ca.pem")));

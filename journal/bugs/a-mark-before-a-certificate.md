@@ -1,0 +1,14 @@
+# A byte-order mark before a peer's certificate
+
+**Found by** the tester of files and answers, who saved `ca.pem`, `peer.pem` and `peer.key` as some editors do.
+
+**How it showed.** The peer started, lost its vote in the ledger and restarted etcd for ever. No message named the file.
+
+**Cause.** Two readers share these files. OpenSSL skips the mark, so the peer's own check passed. Go's reader wants `-----BEGIN` at the start of a line, so etcd found nothing.
+
+**Fix.** A peer refuses such a file by name before it starts its member. Jobs and readers use only OpenSSL, and still accept a mark in `ca.pem`.
+Giving etcd clean copies would have put the key in the data directory, and so in backups.
+
+**Test.** `Credentials.APeerRefusesAFileThatItsLedgerMemberCouldNotRead`, seen failing. In the tester's script the peer now exits with that message, and comes back whole with the clean file.
+
+**Cost.** None.
