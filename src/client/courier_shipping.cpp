@@ -1,0 +1,199 @@
+// The courier gets each lot onto two holders.
+#include <bit>
+
+#include "client/courier_asking.hpp"
+
+namespace holdup::client {
+namespace {
+
+using AttemptState = Lot::Attempt::State;
+using wire::kCopies;
+using wire::PutStatus;
+
+// When no holder has had room for so many, the rest of the backlog is left for later.
+constexpr int kMostWaitingLots = 64;
+// Peers back off, and lots do not, so that the oldest lot is the first to be offered when there is room again.
+constexpr Nanos kRetryAfter = 50 * kMillisecond;
+constexpr Nanos kHopelessAfter = 800 * kMillisecond;  // past slow; then even a slow third holder is worth trying
+constexpr int kWorthACopy = 3;                        // times as quick as a holder that is slow, but is answering
+constexpr std::size_t kMostOfferedWorkers = 4096;     // so that holders take the request's head
+
+// What a holder has done with the parcels that are not yet settled.
+AttemptState standing(const Lot& lot, int holder) {
+  AttemptState state = AttemptState::stored;
+  for (const Parcel& parcel : lot.parcels) {
+    if (parcel.owed_to(holder)) return AttemptState::unsent;
+    if (!parcel.settled && (parcel.never >> holder & 1) != 0) state = AttemptState::never;
+  }
+  return state;
+}
+
+}  // namespace
+
+// One Put.
+struct Courier::Shipment {
+  Backlog::LotId lot;
+  StreamId stream = 0;
+  int holder = 0;
+  wire::Address peer;
+  Nanos sent_at = 0;
+  std::size_t bytes = 0;
+  std::vector<std::size_t> parcels;  // none for an offer
+};
+
+// Whether nothing can fall due before the next cut, but for the next `locate`.
+bool Courier::calm() {
+  const auto on_its_way = [sent_after =
+                               loop_.now() + kLongestSleep - Directory::kSoonestSlow](const Lot::Attempt& attempt) {
+    return attempt.state == AttemptState::stored ||
+           (attempt.state == AttemptState::in_flight && attempt.at > sent_after);
+  };
+  const auto fresh = [&](const auto& lot) { return std::ranges::count_if(lot.second.attempts, on_its_way) >= kCopies; };
+  return stream_ != 0 && std::ranges::all_of(backlog_.lots(), fresh) &&
+         std::ranges::none_of(directory_.peers(), [](const auto& peer) { return peer.second.down; });
+}
+
+void Courier::dispatch_all() {
+  if (stream_ == 0) return join();
+  int waiting = 0;
+  for (auto lot = backlog_.lots().begin(); lot != backlog_.lots().end() && waiting < kMostWaitingLots;) {
+    const SliceId slice = lot->first.first;
+    // A reply that is still on its way may yet acknowledge a slice that has since been sealed.
+    if (slice < open_from_ && !lot->second.in_flight()) {
+      problem_ = "its windows were sealed before the events arrived";
+      lot = give_up_as_late(lot);
+      continue;
+    }
+    if (window_of(slice) > directory_.last_window()) break;  // an outage may have left hours of them
+    const wire::Span* span = directory_.span_of(window_of(slice));
+    if (slice >= open_from_ && span != nullptr) dispatch(lot, *span);
+    waiting += span != nullptr && lot->second.stream == 0 ? 1 : 0;
+    ++lot;
+  }
+}
+
+// Keeps two holders storing the lot or about to, preferring those that have been quick.
+void Courier::dispatch(Backlog::Lots::iterator lot, const wire::Span& span) {
+  const Nanos now = loop_.now(), slow_after = directory_.slow_after();
+  if (lot->second.stream != 0) backlog_.address(lot, stream_, span.segment_format);
+  const std::array<wire::Seat, 3> holders = span.holders(stream_, lot->first.first);
+  Nanos spare_delay = std::numeric_limits<Nanos>::max() / kWorthACopy;
+  for (int holder = 0; holder < 3; ++holder) {
+    if (lot->second.attempts[holder].state != AttemptState::unsent) continue;
+    spare_delay = std::min(spare_delay, directory_.peer(holders[holder].peer).delay(now));
+  }
+  for (const bool slow : {false, true}) {
+    const Nanos patience = slow_after + (slow ? kHopelessAfter : 0);
+    int copies = 0;
+    for (int holder = 0; holder < 3; ++holder) {
+      const Lot::Attempt& attempt = lot->second.attempts[holder];
+      const PeerHealth& peer = directory_.peer(holders[holder].peer);
+      const bool queued = slow && attempt.state == AttemptState::unsent && now >= attempt.at && !peer.down &&
+                          !peer.slow(now, slow_after);
+      // When all are slow for one reason, such as the source's own link, a third copy would only keep them so.
+      const bool working = now - peer.returned_at() <= patience && now - attempt.at <= kWorthACopy * spare_delay;
+      copies += attempt.state == AttemptState::stored || queued ||
+                (attempt.state == AttemptState::in_flight && (now - attempt.at <= patience || working));
+    }
+    for (int holder = 0; holder < 3 && copies < kCopies; ++holder) {
+      const Lot::Attempt& attempt = lot->second.attempts[holder];
+      const PeerHealth& peer = directory_.peer(holders[holder].peer);
+      if (attempt.state != AttemptState::unsent || now < attempt.at || peer.down || peer.slow(now, slow_after) != slow)
+        continue;
+      const bool sending = peer.has_room(now);
+      if (sending) {
+        backlog_.address(lot, stream_, span.segment_format);
+        put(lot, holder, holders[holder].peer);
+      }
+      copies += sending || !slow;  // a quick holder will soon have room
+    }
+  }
+}
+
+void Courier::put(Backlog::Lots::iterator lot, int holder, const wire::Address& peer) {
+  const bool offering = directory_.peer(peer).wants_offer();
+  Shipment shipment{lot->first, stream_, holder, peer, loop_.now(), offering ? 0 : lot->second.bytes};
+  wire::Put request{.stream = stream_, .shut_out_since = lot->first.first};
+  for (const auto& [worker, since] : shut_out_since_) request.shut_out_since = std::min(request.shut_out_since, since);
+  for (std::size_t i = 0; i < lot->second.parcels.size(); ++i) {
+    const Parcel& parcel = lot->second.parcels[i];
+    if (!parcel.owed_to(holder)) continue;
+    if (offering) {
+      request.offer.slice = parcel.header.slice;
+      if (request.offer.workers.empty()) request.offer.bytes = parcel.bytes.size();
+      if (request.offer.workers.size() < kMostOfferedWorkers) request.offer.workers.push_back(parcel.header.key.worker);
+    } else {
+      shipment.parcels.push_back(i);
+      request.blobs.push_back(parcel.bytes);
+      if (parcel.begins_in == 0) continue;
+      request.begins_in.resize(request.blobs.size());
+      request.begins_in.back() = parcel.begins_in;
+    }
+  }
+  lot->second.attempts[holder].state = AttemptState::in_flight;
+  lot->second.attempts[holder].at = shipment.sent_at;
+  directory_.peer(peer).put_sent(shipment.sent_at, shipment.bytes);
+  ask(peer, std::move(request), kPutTimeout, [this, shipment](const auto& reply) { on_put(shipment, reply); });
+}
+
+void Courier::on_put(const Shipment& shipment, const std::optional<wire::Put::Reply>& reply) {
+  const bool answered = reply && reply->statuses.size() == shipment.parcels.size();
+  const auto says = [&](PutStatus status) { return answered && std::ranges::count(reply->statuses, status) > 0; };
+  const bool full = says(PutStatus::retry) || (answered && reply->no_room);
+  const bool offer_accepted = shipment.bytes == 0 && answered && !full;
+  if (offer_accepted) {
+    directory_.peer(shipment.peer).offer_accepted(shipment.sent_at);
+  } else {
+    directory_.put_returned(shipment.peer, shipment.sent_at, loop_.now(), shipment.bytes, full || !answered);
+  }
+  if (full) problem_ = shipment.peer + " is busy or full";
+  if (answered && shipment.stream == stream_) {
+    hear_open_from(reply->open_from);
+    if (says(PutStatus::closed)) {
+      closed_stream_ = std::exchange(stream_, 0);
+      backlog_.withdraw(Parcel::Origin::repeated_end);  // which alone must not begin a generation
+    }
+  }
+
+  const auto lot = backlog_.lots().find(shipment.lot);
+  if (lot == backlog_.lots().end() || lot->second.stream != shipment.stream) return;
+  if (answered) record(shipment, lot->second, *reply);
+  if (lot->second.bytes == 0) {
+    backlog_.lots().erase(lot);
+    return;
+  }
+  for (int holder = 0; holder < 3; ++holder) {
+    Lot::Attempt& attempt = lot->second.attempts[holder];
+    if (holder == shipment.holder) attempt.at = loop_.now() + (offer_accepted ? 0 : kRetryAfter);
+    if (holder == shipment.holder || attempt.state != AttemptState::in_flight)
+      attempt.state = standing(lot->second, holder);
+  }
+}
+
+void Courier::record(const Shipment& shipment, Lot& lot, const wire::Put::Reply& reply) {
+  const auto bit = static_cast<std::uint8_t>(1U << shipment.holder);
+  for (std::size_t i = 0; i < shipment.parcels.size(); ++i) {
+    Parcel& parcel = lot.parcels[shipment.parcels[i]];
+    const PutStatus status = reply.statuses[i];
+    if (parcel.settled) continue;
+    if (status == PutStatus::stored) parcel.stored |= bit;
+    if (status == PutStatus::absent || status == PutStatus::sealed || status == PutStatus::invalid) parcel.never |= bit;
+    if (std::popcount(parcel.stored) >= kCopies) backlog_.settle(lot, parcel, Fate::acknowledged);
+    if (std::popcount(parcel.never) >= kCopies) {
+      problem_ = "its holders no longer take events for that window";
+      if (status == PutStatus::invalid) {
+        note_refusal(reply.reason);
+        const bool shut_out = reply.reason == wire::kLaunchedTwice;
+        if (shut_out && parcel.header.events > 0)
+          shut_out_since_.try_emplace(parcel.header.key.worker, parcel.header.slice);
+        endings_.accept(parcel.header);
+        if (parcel.origin == Parcel::Origin::cut && !shut_out) losses_.add_unsealed(parcel.header);
+      } else if (parcel.origin == Parcel::Origin::cut) {
+        status == PutStatus::sealed ? losses_.add_late(parcel.header) : losses_.add_refused(parcel.header);
+      }
+      backlog_.settle(lot, parcel, Fate::refused);
+    }
+  }
+}
+
+}  // namespace holdup::client
