@@ -6,17 +6,15 @@ It exits with 1 if a restart was advised, an alert would have paged, or the rank
 
 import argparse
 import json
-import os
 import subprocess
 import sys
-import tempfile
 import time
 from pathlib import Path
 
 sys.path[:0] = [str(Path(__file__).resolve().parents[2] / directory) for directory in ("tests/e2e", "adapters/mpi")]
 from local_cluster import Cluster  # noqa: E402
-from local_mpi import Job, build, lammps, recording  # noqa: E402
-from scenes import prepare_hpcc  # noqa: E402
+from local_mpi import Job, lammps, recording  # noqa: E402
+from scenes import prepare_hpcc, staged  # noqa: E402
 from watch import HEALTHY, Pager, Watch, soak_passes  # noqa: E402
 
 FAULT_S = 25
@@ -50,18 +48,8 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("program", choices=["lammps", "hpcc"])
     parser.add_argument("--minutes", type=float, default=20, help="for how long it is healthy")
-    parser.add_argument("--ranks", type=int, default=4, help="an even number; they get the last cores")
-    parser.add_argument("--keep", type=Path, help="a new directory in which to keep logs and events")
-    arguments = parser.parse_args()
-    cores = sorted(os.sched_getaffinity(0))
-    if len(cores) <= arguments.ranks:
-        parser.error(f"each rank needs a core and the analyzer one more, and there are {len(cores)}")
-    build("holdup", packages=["mpi-jobs", "mpi-bench"])
-    os.sched_setaffinity(0, cores[: -arguments.ranks])
-    with tempfile.TemporaryDirectory(prefix="holdup-mpi-") as scratch:
-        directory = arguments.keep or Path(scratch)
-        with Cluster(directory / "cluster") as cluster:
-            sys.exit(not soak(cluster, arguments.program, cores[-arguments.ranks :], arguments.minutes, directory))
+    with staged(parser) as (arguments, cores, directory), Cluster(directory / "cluster") as cluster:
+        sys.exit(not soak(cluster, arguments.program, cores, arguments.minutes, directory))
 
 
 if __name__ == "__main__":

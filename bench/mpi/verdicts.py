@@ -11,16 +11,15 @@ import os
 import signal
 import subprocess
 import sys
-import tempfile
 from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
 sys.path[:0] = [str(Path(__file__).resolve().parents[2] / directory) for directory in ("tests/e2e", "adapters/mpi")]
 from local_cluster import Cluster  # noqa: E402
-from local_mpi import Job, build, lammps, recording  # noqa: E402
+from local_mpi import Job, lammps, recording  # noqa: E402
 from matching import match  # noqa: E402
-from scenes import prepare_hpcc, throttled  # noqa: E402
+from scenes import prepare_hpcc, staged, throttled  # noqa: E402
 from watch import HEALTHY, Watch  # noqa: E402
 
 JOB = "bench"
@@ -119,19 +118,11 @@ def run(name: str, directory: Path, cores: list[int]) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("scenarios", nargs="*", help=f"any of {', '.join(SCENARIOS)}; by default all")
-    parser.add_argument("--ranks", type=int, default=4, help="an even number; they get the last cores")
-    parser.add_argument("--keep", type=Path, help="a new directory in which to keep reports and events")
-    arguments = parser.parse_args()
-    if unknown := set(arguments.scenarios) - set(SCENARIOS):
-        parser.error(f"no such scenario: {', '.join(unknown)}")
-    cores = sorted(os.sched_getaffinity(0))
-    if len(cores) <= arguments.ranks:
-        parser.error(f"each rank needs a core and the analyzer one more, and there are {len(cores)}")
-    build("holdup", packages=["mpi-jobs", "mpi-bench"])
-    os.sched_setaffinity(0, cores[: -arguments.ranks])
-    with tempfile.TemporaryDirectory(prefix="holdup-mpi-") as scratch:
+    with staged(parser) as (arguments, cores, directory):
+        if unknown := set(arguments.scenarios) - set(SCENARIOS):
+            parser.error(f"no such scenario: {', '.join(unknown)}")
         for name in arguments.scenarios or SCENARIOS:
-            run(name, (arguments.keep or Path(scratch)) / name, cores[-arguments.ranks :])
+            run(name, directory / name, cores)
 
 
 if __name__ == "__main__":

@@ -6,10 +6,15 @@ import java.io.Serializable;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
+import org.apache.flink.streaming.api.functions.async.AsyncFunction;
+import org.apache.flink.streaming.api.functions.async.ResultFuture;
 
 /** The trouble that a running job is told to have, by a properties file. Each subtask has its own copy. */
 final class Faults implements Serializable {
@@ -52,6 +57,24 @@ final class Faults implements Serializable {
       LockSupport.parkNanos(owedNs);
       owedNs = Math.max(owedNs - (System.nanoTime() - began), -20 * MILLISECOND);
     }
+  }
+
+  /** Stands for a request to `system`, which takes as long as the setting of its name with "_ms" says. */
+  CompletableFuture<Void> answer(String system, int leastMs) {
+    return new CompletableFuture<Void>()
+        .completeOnTimeout(null, Math.max(get(system + "_ms"), leastMs), TimeUnit.MILLISECONDS);
+  }
+
+  /** Passes each record on when `system` has answered. */
+  AsyncFunction<Long, Long> call(String system, int leastMs) {
+    return new AsyncFunction<>() {
+      private static final long serialVersionUID = 1;
+
+      @Override
+      public void asyncInvoke(Long record, ResultFuture<Long> result) {
+        answer(system, leastMs).thenRun(() -> result.complete(List.of(record)));
+      }
+    };
   }
 
   private void refresh() {

@@ -3,15 +3,11 @@ package holdup.jobs;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import org.apache.flink.api.common.eventtime.WatermarkStrategy;
-import org.apache.flink.api.common.functions.RichFlatMapFunction;
-import org.apache.flink.api.common.functions.RichFunction;
-import org.apache.flink.api.common.functions.RichMapFunction;
 import org.apache.flink.api.common.typeinfo.Types;
 import org.apache.flink.runtime.checkpoint.CheckpointOptions;
 import org.apache.flink.runtime.state.CheckpointStreamFactory;
@@ -19,8 +15,6 @@ import org.apache.flink.runtime.state.SnapshotResult;
 import org.apache.flink.streaming.api.datastream.AsyncDataStream;
 import org.apache.flink.streaming.api.datastream.DataStream;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
-import org.apache.flink.streaming.api.functions.async.AsyncFunction;
-import org.apache.flink.streaming.api.functions.async.ResultFuture;
 import org.apache.flink.streaming.api.functions.sink.v2.DiscardingSink;
 import org.apache.flink.streaming.api.operators.OperatorSnapshotFutures;
 import org.apache.flink.streaming.api.operators.StreamMap;
@@ -48,12 +42,12 @@ public final class Orders {
     final DataStream<Long> scored = env
         .fromSource(new Topic(faults, Integer.parseInt(arguments[1])), watermarks, "orders", Types.LONG)
         .keyBy(order -> order % 1009)
-        .map(new Validate(faults)).name("validate")
-        .flatMap(new Expand(faults)).name("expand")
-        .map(new LookUp(faults)).name("look up")
+        .map(new Validate().troubledBy(faults)).name("validate")
+        .flatMap((Long order, Collector<Long> out) -> expand(order, faults, out), Types.LONG).name("expand")
+        .map(new LookUp().troubledBy(faults)).name("look up")
         .map(order -> hash(order, faults.get("dear_score") > 0 ? 2_000_000 : 2_000)).name("score")
         .rebalance();
-    AsyncDataStream.unorderedWait(scored, new Stock(faults), 1, TimeUnit.MINUTES, 100).name("stock")
+    AsyncDataStream.unorderedWait(scored, faults.call("stock", 2), 1, TimeUnit.MINUTES, 100).name("stock")
         .keyBy(order -> order % 101).window(TumblingEventTimeWindows.of(Duration.ofSeconds(1)))
         .reduce(Long::sum).name("totals")
         .transform("archive", Types.LONG, new Archive(faults))
@@ -65,24 +59,21 @@ public final class Orders {
     return FlatOut.hash(order, rounds) >>> 1;
   }
 
-  private static int subtask(RichFunction function) {
-    return function.getRuntimeContext().getTaskInfo().getIndexOfThisSubtask();
+  private static void expand(long order, Faults faults, Collector<Long> out) {
+    for (int item = Math.max(faults.get("items"), 1); item > 0; item--) {
+      out.collect(order + item);
+    }
   }
 
-  private static final class Validate extends RichMapFunction<Long, Long> {
+  private static final class Validate extends Step {
     private static final long serialVersionUID = 1;
     private static final Pattern BACKTRACKS = Pattern.compile("(.*a){12}b");
     private static final int LEAK_BYTES = 1 << 16;
-    private final Faults faults;
     private final ArrayList<byte[]> leak = new ArrayList<>();
-
-    Validate(Faults faults) {
-      this.faults = faults;
-    }
 
     @Override
     public Long map(Long order) {
-      final int subtask = subtask(this);
+      final int subtask = subtask();
       if (faults.get("failing_subtask") == subtask) {
         throw new IllegalArgumentException("order " + order + " is malformed");
       }
@@ -110,50 +101,13 @@ public final class Orders {
     }
   }
 
-  private static final class Expand extends RichFlatMapFunction<Long, Long> {
+  private static final class LookUp extends Step {
     private static final long serialVersionUID = 1;
-    private final Faults faults;
-
-    Expand(Faults faults) {
-      this.faults = faults;
-    }
-
-    @Override
-    public void flatMap(Long order, Collector<Long> out) {
-      for (int item = Math.max(faults.get("items"), 1); item > 0; item--) {
-        out.collect(order + item);
-      }
-    }
-  }
-
-  private static final class LookUp extends RichMapFunction<Long, Long> {
-    private static final long serialVersionUID = 1;
-    private final Faults faults;
-
-    LookUp(Faults faults) {
-      this.faults = faults;
-    }
 
     @Override
     public Long map(Long order) {
-      faults.lookUp(subtask(this), faults.get("slow_database") > 0 ? 2_400_000 : 400_000);
+      faults.lookUp(subtask(), faults.get("slow_database") > 0 ? 2_400_000 : 400_000);
       return order;
-    }
-  }
-
-  private static final class Stock implements AsyncFunction<Long, Long> {
-    private static final long serialVersionUID = 1;
-    private final Faults faults;
-
-    Stock(Faults faults) {
-      this.faults = faults;
-    }
-
-    @Override
-    public void asyncInvoke(Long order, ResultFuture<Long> result) {
-      new CompletableFuture<List<Long>>()
-          .completeOnTimeout(List.of(order), Math.max(faults.get("stock_ms"), 2), TimeUnit.MILLISECONDS)
-          .thenAccept(result::complete);
     }
   }
 

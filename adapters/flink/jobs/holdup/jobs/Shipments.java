@@ -2,11 +2,9 @@ package holdup.jobs;
 
 import java.io.IOException;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.flink.api.common.eventtime.WatermarkStrategy;
-import org.apache.flink.api.common.functions.RichMapFunction;
 import org.apache.flink.api.common.operators.MailboxExecutor;
 import org.apache.flink.api.common.typeinfo.Types;
 import org.apache.flink.api.connector.sink2.Sink;
@@ -16,8 +14,6 @@ import org.apache.flink.connector.datagen.source.DataGeneratorSource;
 import org.apache.flink.streaming.api.datastream.AsyncDataStream;
 import org.apache.flink.streaming.api.datastream.DataStream;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
-import org.apache.flink.streaming.api.functions.async.AsyncFunction;
-import org.apache.flink.streaming.api.functions.async.ResultFuture;
 import org.apache.flink.streaming.api.functions.sink.v2.DiscardingSink;
 
 /**
@@ -49,7 +45,7 @@ public final class Shipments {
             .withTimestampAssigner((parcel, previous) -> System.currentTimeMillis()),
         "parcels");
     final DataStream<Long> weighed = (shape.contains("keyed") ? parcels.keyBy(parcel -> parcel % 1009) : parcels)
-        .map(new Weigh(faults)).name("weigh");
+        .map(new Weigh().troubledBy(faults)).name("weigh");
     if (shape.contains("async")) {
       call(call(weighed, "customs", faults), "tariff", faults).sinkTo(new Depot(faults)).name("depot");
     } else {
@@ -59,55 +55,28 @@ public final class Shipments {
   }
 
   private static DataStream<Long> call(DataStream<Long> parcels, String name, Faults faults) {
-    return AsyncDataStream.unorderedWait(parcels, new Call(name, faults), 10, TimeUnit.MINUTES, 20).name(name);
+    return AsyncDataStream.unorderedWait(parcels, faults.call(name, 1), 10, TimeUnit.MINUTES, 20).name(name);
   }
 
-  private static CompletableFuture<Void> answer(String system, Faults faults) {
-    return new CompletableFuture<Void>()
-        .completeOnTimeout(null, Math.max(faults.get(system + "_ms"), 1), TimeUnit.MILLISECONDS);
-  }
-
-  private static final class Weigh extends RichMapFunction<Long, Long> {
+  private static final class Weigh extends Step {
     private static final long serialVersionUID = 1;
-    private final Faults faults;
-
-    Weigh(Faults faults) {
-      this.faults = faults;
-    }
 
     @Override
     public Long map(Long parcel) throws IOException {
-      final var task = getRuntimeContext().getTaskInfo();
-      if (faults.get("failing_attempt") == task.getAttemptNumber()) {
+      if (faults.get("failing_attempt") == getRuntimeContext().getTaskInfo().getAttemptNumber()) {
         throw new IOException("the scales do not answer");
       }
-      faults.lookUp(task.getIndexOfThisSubtask(), WEIGH_NS);
+      faults.lookUp(subtask(), WEIGH_NS);
       return parcel;
     }
 
     // As a client does that flushes to its server, it ignores Flink's interrupts.
     @Override
     public void close() {
-      while (faults.get("stuck_close_" + getRuntimeContext().getTaskInfo().getIndexOfThisSubtask()) > 0) {
+      while (faults.get("stuck_close_" + subtask()) > 0) {
         Thread.interrupted();
         LockSupport.parkNanos(50_000_000);
       }
-    }
-  }
-
-  private static final class Call implements AsyncFunction<Long, Long> {
-    private static final long serialVersionUID = 1;
-    private final String system;
-    private final Faults faults;
-
-    Call(String system, Faults faults) {
-      this.system = system;
-      this.faults = faults;
-    }
-
-    @Override
-    public void asyncInvoke(Long parcel, ResultFuture<Long> result) {
-      answer(system, faults).thenRun(() -> result.complete(List.of(parcel)));
     }
   }
 
@@ -133,7 +102,7 @@ public final class Shipments {
             mailbox.yield();
           }
           inFlight++;
-          answer("depot", faults).thenRun(() -> mailbox.execute(() -> inFlight--, "stored"));
+          faults.answer("depot", 1).thenRun(() -> mailbox.execute(() -> inFlight--, "stored"));
         }
 
         @Override
