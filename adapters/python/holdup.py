@@ -8,7 +8,6 @@ that has ended, ignore every call.
 from __future__ import annotations
 
 import atexit
-import contextlib
 import ctypes
 import errno
 import functools
@@ -18,7 +17,7 @@ import sys
 import threading
 import time
 from collections.abc import Callable, Iterator
-from ctypes import c_char_p, c_size_t, c_uint32, c_uint64, c_void_p
+from ctypes import c_char_p, c_int, c_size_t, c_uint32, c_uint64, c_void_p
 from pathlib import Path
 from typing import Any, NamedTuple, NewType, NoReturn
 
@@ -26,7 +25,6 @@ Operator = NewType("Operator", int)
 NO_OP = Operator(0)
 _SONAME = "libholdup.so.0"
 _FLUSH_S = 2
-_UNWINDING_S = 5
 _LONGEST_FLUSH_MS = 2**32 - 1
 
 
@@ -73,6 +71,8 @@ _SIGNATURES: dict[str, tuple[type | None, list[type]]] = {
     "lost": (None, [c_void_p, c_uint64]),
     "end": (None, [c_void_p]),
     "abandon": (None, [c_void_p]),
+    "end_in_doubt": (None, [c_void_p, c_void_p]),
+    "withdraw_ends": (c_int, [c_void_p]),
 }
 
 
@@ -140,12 +140,12 @@ _jobs_in_doubt: set[Job] = set()
 
 
 @atexit.register
-def _reopen_doubtful_after_a_traceback() -> None:
-    """Never at a clean exit, since the workers may have gone on in other processes."""
-    error = getattr(sys, "last_value", None)
-    for job in list(_jobs_in_doubt) if error is not None else []:
-        if job._reopen_doubtful() and isinstance(error, KeyboardInterrupt):  # it will die of the signal
-            job._close(_FLUSH_S, failed=True)
+def _withdraw_ends_after_an_interrupt() -> None:
+    """Python then dies of the signal, so the library sees no exit."""
+    if isinstance(getattr(sys, "last_value", None), KeyboardInterrupt):
+        for job in list(_jobs_in_doubt):
+            if job._c.holdup_withdraw_ends(job._handle):
+                job._close(_FLUSH_S, failed=True)
 
 
 def _is_child_of_multiprocessing() -> bool:
@@ -196,13 +196,12 @@ class Worker:
     block, the worker is reported as silent, as after a crash.
     """
 
-    def __init__(self, library: Any, handle: int | None, siblings: set[Worker], doubt: Callable[[], None]) -> None:
-        self._c = library
-        self._doubt = doubt
+    def __init__(self, job: Job, handle: int | None) -> None:
+        self._c = job._c
+        self._job = job
         self._owned = _Handle(handle)
         self._handle = self._owned.for_use
-        self._siblings = siblings
-        siblings.add(self)
+        job._workers.add(self)
 
     def __enter__(self) -> Worker:
         return self
@@ -248,11 +247,15 @@ class Worker:
         self._leave(failed=False)
 
     def _leave(self, failed: bool, doubtful: bool = False) -> None:
-        if self._owned.claim():
+        """A failure unwinds by cancelling tasks and closing generators, which is how they end cleanly too."""
+        if not self._owned.claim():
+            return
+        if not failed and (doubtful or _is_exiting()) and self._job._handle:
+            _jobs_in_doubt.add(self._job)
+            self._c.holdup_end_in_doubt(self._job._handle, self._owned.for_release)
+        else:
             (self._c.holdup_abandon if failed else self._c.holdup_end)(self._owned.for_release)
-            self._siblings.discard(self)
-            if not failed and (doubtful or _is_exiting()):
-                self._doubt()
+        self._job._workers.discard(self)
 
 
 class Job:
@@ -278,7 +281,6 @@ class Job:
         self._c: Any = _TurnedOff() if turned_off else _library()
         self._process = os.getpid()
         self._workers: set[Worker] = set()
-        self._doubtful: dict[int, tuple[float, tuple[str | None, ...]]] = {}
         self._bad_settings = ""
         places = _text(run), _text(cluster), _text(credentials)
         options = _Options(ctypes.sizeof(_Options), _text(name), workers, *places, buffer_bytes, ring_events)
@@ -311,29 +313,13 @@ class Job:
     def worker(
         self, number: int, name: str | None = None, process: str | None = None, host: str | None = None
     ) -> Worker:
-        def doubt() -> None:
-            self._doubtful[number] = time.monotonic(), (name, process, host)
-            _jobs_in_doubt.add(self)
-
         if self._process != os.getpid():
-            return Worker(self._c, None, self._workers, doubt)
-        self._doubtful.pop(number, None)
+            return Worker(self, None)
         handle = self._c.holdup_worker_open(self._handle, number, _text(name), _text(process), _text(host))
-        worker = Worker(self._c, _checked(handle), self._workers, doubt)
+        worker = Worker(self, _checked(handle))
         if not self._handle:  # it may have been closed before it knew of this worker
             worker._owned.clear()
         return worker
-
-    def _reopen_doubtful(self) -> bool:
-        """A failure unwinds by cancelling tasks and closing generators, which is how they end cleanly too. So workers
-        that have just ended that way, or in an exit handler, are opened again, and share the fate of the job.
-        """
-        since, reopened = time.monotonic() - _UNWINDING_S, False
-        for number, (ended, names) in list(self._doubtful.items()):
-            if ended > since:
-                with contextlib.suppress(ValueError):  # another thread has opened it
-                    reopened |= bool(self.worker(number, *names)._handle)
-        return reopened
 
     def counters(self) -> Counters:
         counters = _RawCounters()
@@ -363,7 +349,7 @@ class Job:
         flush_ms = c_uint32(int(min(max(flush_s * 1000, 0), _LONGEST_FLUSH_MS)))
         counters = _RawCounters()
         if failed:
-            self._reopen_doubtful()
+            self._c.holdup_withdraw_ends(self._handle)
         if self._owned.claim() and self._owned.for_release:
             for worker in list(self._workers):
                 worker._leave(failed)

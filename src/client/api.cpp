@@ -152,6 +152,15 @@ void holdup_abandon(holdup_worker* worker) {
     from(worker)->leave(Worker::Life::abandoned, from(worker)->paced ? 0 : from(worker)->clock.now());
 }
 
+void holdup_end_in_doubt(holdup_job* job, holdup_worker* worker) {
+  with_job(job, [&](Job& open) { return worker != nullptr && open.roster().doubt_end(*from(worker)); });
+  holdup_end(worker);
+}
+
+int holdup_withdraw_ends(holdup_job* job) {
+  return with_job(job, [](Job& open) { return open.roster().withdraw_ends() ? 1 : 0; });
+}
+
 void holdup_vital(holdup_job* job, uint32_t worker, uint32_t sign, uint64_t value) {
   holdup_vital_at(job, worker, holdup_now(job), sign, value);
 }

@@ -176,7 +176,10 @@ void Job::begin_finish(Deadline due, bool end_workers) {
   const Nanos left = std::max<Nanos>(std::chrono::nanoseconds(due - Clock::now()).count(), 0);
   const Shipper::Finish finish{roster_.clock().now(), left - std::min(left / 10, kWindDown), end_workers};
   try {
-    runtime_.loop().post([finish, this] { shipper_.finish(finish, [this] { runtime_.stop(); }); });
+    runtime_.loop().post([finish, this] {
+      if (!finish.end_workers) roster_.withdraw_ends();
+      shipper_.finish(finish, [this] { runtime_.stop(); });
+    });
   } catch (const std::bad_alloc&) {
     runtime_.stop();
   }

@@ -57,6 +57,7 @@ Worker* Roster::open_worker(WorkerId id, segment::Names names) {
   recorders_[worker.get()] = worker;
   arrivals_.workers.push_back(worker.get());
   latest_[id] = worker;
+  doubts_.erase(id);
   return worker.get();
 }
 
@@ -81,6 +82,29 @@ void Roster::retire(const Recorder* recorder) {
   retired_.dropped += recorder->dropped.read();
   freed_after_unlocking = std::move(recorders_.extract(recorder).mapped());
   if (keeping_) kept_.push_back(freed_after_unlocking);
+}
+
+bool Roster::doubt_end(const Worker& worker) {
+  const std::scoped_lock lock(mutex_);
+  if (!paced_) doubts_[worker.id] = {clock_.now(), worker.names};
+  return !paced_;
+}
+
+bool Roster::withdraw_ends() {
+  std::unique_lock lock(mutex_);
+  std::map<WorkerId, Doubt> doubts = std::exchange(doubts_, {});
+  lock.unlock();
+  bool any = false;
+  for (auto& [id, doubt] : doubts) {
+    if (clock_.now() - doubt.since > kLongestUnwinding) continue;
+    try {
+      Worker* const again = open_worker(id, std::move(doubt.names));
+      again->leave(Worker::Life::abandoned, clock_.now());
+      any = true;
+    } catch (const Error&) {  // another thread has opened it, so it shares the job's fate
+    }
+  }
+  return any;
 }
 
 bool Roster::tell(WorkerId id, Told told) {

@@ -12,6 +12,9 @@
 
 namespace holdup::client {
 
+// How long a failure may take from its first effects to the end of its process.
+inline constexpr Nanos kLongestUnwinding = 5 * kSecond;
+
 // A job's operators, workers, relays and counters in this process: all that its threads share with the shipper, apart
 // from the rings themselves. Thread-safe; its lock is never held for long, and recording never takes it.
 class Roster {
@@ -37,6 +40,11 @@ class Roster {
   // From now on none is freed before the roster is, since threads may record into one that the shipper has retired.
   void keep_recorders() { keeping_ = true; }
 
+  // The worker is about to end, perhaps because its process is failing. Returns whether that is kept in mind.
+  bool doubt_end(const Worker& worker);
+  // It is failing. Those that have just ended so get a life that is abandoned at once. Returns whether any did.
+  bool withdraw_ends();
+
   // Returns whether the worker is open, and so was told.
   bool tell(WorkerId id, Told told);
   std::vector<Told> take_told(Worker& worker);
@@ -50,6 +58,11 @@ class Roster {
   LocalClock& clock() { return clock_; }
 
  private:
+  struct Doubt {
+    Nanos since = 0;
+    segment::Names names;
+  };
+
   alignas(kCacheLineBytes) LocalClock clock_;
   const std::size_t ring_events_;
   const Nanos start_;
@@ -64,6 +77,7 @@ class Roster {
   std::map<std::string_view, segment::OpId> operator_ids_{{"", 0}};
   std::map<const Recorder*, std::shared_ptr<Recorder>> recorders_;
   std::vector<std::weak_ptr<Worker>> latest_;  // by number
+  std::map<WorkerId, Doubt> doubts_;
   std::atomic<bool> keeping_{false};
   std::vector<std::shared_ptr<Recorder>> kept_;
   std::optional<RelayLosses> relay_losses_;  // from the first relay on

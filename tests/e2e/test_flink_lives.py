@@ -96,9 +96,8 @@ def test_a_task_manager_that_is_told_to_stop_leaves_its_subtasks_missing(cluster
         assert {worker["worker"]: worker["reason"] for worker in after["missing"]} == lost
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a JobManager that stops cancels its tasks before it disconnects")
 def test_a_job_manager_that_is_told_to_stop_ends_no_job(cluster: Cluster, tmp_path: Path) -> None:
-    """If it disconnects first, by chance, the subtasks are missing as they should be."""
+    """It cancels the tasks, as for a user, and mostly does so before it disconnects."""
     with LoneFlink(tmp_path, cluster.address) as flink:
         flink.submit(JOB, "Shipments", flink.faults)
         running = time.time()
@@ -107,7 +106,7 @@ def test_a_job_manager_that_is_told_to_stop_ends_no_job(cluster: Cluster, tmp_pa
         last = cluster.wait_for_report(
             JOB, lambda report: report["missing"] or all(worker.get("ended") for worker in report["workers"])
         )
-        assert last["missing"], "the job seems to have ended"
+        assert not any(worker.get("ended") for worker in last["workers"]), "the job seems to have ended"
 
 
 def test_records_that_were_in_flight_are_work_and_not_part_of_the_restore(cluster: Cluster, tmp_path: Path) -> None:

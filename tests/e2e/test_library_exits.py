@@ -205,6 +205,10 @@ UNWINDINGS = {
     "task": "asyncio.run(beside_a_task(divide))",
     "interrupt": "asyncio.run(beside_a_task(interrupt))",
     "generator": "for _ in source(): 1 / (not FAILS); break",
+    "exit-in-generator": "for _ in source(): sys.exit(3 * FAILS)",
+    "exit-after-end": "worker = job.worker(0); atexit.register(worker.end); work(worker); sys.exit(3 * FAILS)",
+    "exit-in-task": "async def leave(): raise SystemExit(3 * FAILS)\nasyncio.run(beside_a_task(leave))",
+    "generator-left-open": "left = source(); next(left); sys.exit(3 * FAILS)",
     "generator-in-job": "with job:\n for _ in source(): 1 / (not FAILS); break",
 }
 
@@ -241,13 +245,3 @@ def test_a_clean_exit_opens_no_worker_again(shared_cluster: Cluster) -> None:
     last_handler = "import atexit; atexit.register(lambda: print(bool(job.worker(0))))"
     command = [sys.executable, "-c", last_handler + PRELUDE + UNWINDINGS["generator"], "clean-exit", "succeeds"]
     assert subprocess.check_output(command, env=environment(shared_cluster), text=True, timeout=60).endswith("True\n")
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Python does not tell an exit handler the status")
-def test_a_failing_exit_that_closes_a_generator_is_no_clean_end(shared_cluster: Cluster) -> None:
-    command = [sys.executable, "-c", PRELUDE + "for _ in source(): sys.exit(3)", "exits", "fails"]
-    subprocess.run(command, env=environment(shared_cluster), capture_output=True, timeout=60)
-    last = shared_cluster.wait_for_report(
-        "exits", lambda report: report["missing"] or report["workers"][0].get("ended")
-    )
-    assert last["missing"]

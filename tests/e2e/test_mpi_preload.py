@@ -4,6 +4,7 @@ import json
 import os
 import shutil
 import subprocess
+import time
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -186,20 +187,31 @@ def test_threads_may_use_sessions_beside_a_world_of_one_thread(bench: Bench) -> 
     assert len(output.splitlines()) == 8 and said.startswith("holdup: recording")
 
 
-def has_ended(report: Json) -> bool:
-    return any(worker.get("ended") for worker in report["workers"])
+FINALIZINGS = {
+    "all-raise": "1 / 0",
+    "one-fails": "sys.exit(3 * MPI.COMM_WORLD.rank)",
+    "fails-after-it": "MPI.Finalize(); time.sleep(2); sys.exit(3)",
+    "in-an-exit-handler": "ctypes.CDLL(None).on_exit(ctypes.CDLL(None).MPI_Finalize, None); ctypes.CDLL(None).exit(3)",
+    "succeeds": "",
+    "child-fails": "MPI.Finalize(); os.wait() if os.fork() else sys.exit(3)",
+    "leaves-at-once": "MPI.Finalize(); os._exit(0)",
+}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="mpi4py calls MPI_Finalize before the status is known")
-def test_ranks_that_all_raise_do_not_end_cleanly(bench: Bench) -> None:
-    command = [*OPEN_MPI, "-n", "2", PYTHON, "-c", "from mpi4py import MPI; MPI.COMM_WORLD.Barrier(); 1 / 0"]
+@pytest.mark.parametrize("how", FINALIZINGS)
+def test_a_job_that_finalizes_has_ended_only_if_it_succeeds(bench: Bench, how: str) -> None:
+    script = "import ctypes, os, sys, time; from mpi4py import MPI; MPI.COMM_WORLD.Barrier(); " + FINALIZINGS[how]
     environment = os.environ | SETTINGS | ON_THIS_MACHINE | recording(bench.job, bench.cluster.address)
-    subprocess.run(command, env=environment, capture_output=True, check=False, timeout=120)
-    first = bench.cluster.wait_for_report(bench.job, lambda report: report["missing"] or has_ended(report))
-    later = bench.cluster.wait_for_report(
-        bench.job, lambda report: has_ended(report) or report["window"] > first["window"] + 1
+    done = subprocess.run(
+        [*OPEN_MPI, "-n", "2", PYTHON, "-c", script], env=environment, capture_output=True, check=False, timeout=120
     )
-    assert not has_ended(later)
+    assert (done.returncode == 0) == (how in ("succeeds", "child-fails", "leaves-at-once")), done.stderr
+    if done.returncode != 0:
+        over = time.time()
+        assert bench.cluster.wait_for_report(bench.job, lambda report: report["window"] > over)["missing"]
+    else:
+        assert [event["ev"] for event in bench.events()][-1] == "end"
+        assert not bench.cluster.wait_for_report(bench.job, lambda report: True)["missing"]
 
 
 def test_job_runs_without_the_recorder(bench: Bench) -> None:

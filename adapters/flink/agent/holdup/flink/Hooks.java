@@ -56,7 +56,7 @@ public final class Hooks {
   }
 
   /**
-   * A TaskManager stops, or has lost a job's JobManager, and will fail that job's `tasks`. They are given up all at
+   * A TaskManager stops, or is losing a job's JobManager, and will stop that job's `tasks`. They are given up all at
    * once, since the first to fail may cancel its readers.
    */
   public static void disconnecting(Iterator<Task> tasks) {

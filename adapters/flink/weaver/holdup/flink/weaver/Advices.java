@@ -20,6 +20,7 @@ import org.apache.flink.runtime.checkpoint.channel.InputChannelInfo;
 import org.apache.flink.runtime.deployment.TaskDeploymentDescriptor;
 import org.apache.flink.runtime.execution.ExecutionState;
 import org.apache.flink.runtime.executiongraph.Execution;
+import org.apache.flink.runtime.executiongraph.ExecutionAttemptID;
 import org.apache.flink.runtime.io.network.api.CheckpointBarrier;
 import org.apache.flink.runtime.io.network.partition.ResultSubpartition.BufferAndBacklog;
 import org.apache.flink.runtime.io.network.partition.consumer.InputChannel;
@@ -68,6 +69,24 @@ final class Advices {
     @OnMethodEnter(suppress = Throwable.class)
     static void enter(@FieldValue("taskSlotTable") TaskSlotTable<Task> slots, @Argument(0) JobTable.Connection job) {
       Hooks.disconnecting(slots.getTasks(job.getJobId()));
+    }
+  }
+
+  // A JobManager that stops or loses its leadership cancels its tasks as a user would. The request holds only this id.
+  interface GiveUp {
+    @OnMethodEnter(suppress = Throwable.class)
+    static void enter(@This Execution execution) {
+      ((Tagged) execution.getAttemptId()).holdupTag(Boolean.TRUE);
+    }
+  }
+
+  interface Cancel {
+    @OnMethodEnter(suppress = Throwable.class)
+    static void enter(@FieldValue("taskSlotTable") TaskSlotTable<Task> slots, @Argument(0) ExecutionAttemptID id) {
+      final Task task = slots.getTask(id);
+      if (task != null && ((Tagged) id).holdupTag() != null) {
+        Hooks.disconnecting(slots.getTasks(task.getJobID()));
+      }
     }
   }
 

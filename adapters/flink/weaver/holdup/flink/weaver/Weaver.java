@@ -37,6 +37,7 @@ public final class Weaver {
   private static final String TASKS = STREAMING + "runtime.tasks.";
   private static final String FACTORY = RUNTIME + "deployment.TaskDeploymentDescriptorFactory";
   private static final String DESCRIPTOR = RUNTIME + "deployment.TaskDeploymentDescriptor";
+  private static final String ATTEMPT_ID = RUNTIME + "executiongraph.ExecutionAttemptID";
   private static final String TASK = RUNTIME + "taskmanager.Task";
   private static final String SUBPARTITION = NETWORK + "partition.PipelinedSubpartition";
   private static final String POOL = NETWORK + "buffer.LocalBufferPool";
@@ -70,10 +71,12 @@ public final class Weaver {
   }
 
   private void plan() {
-    List.of(FACTORY, DESCRIPTOR, TASK, SUBPARTITION, POOL, EXECUTOR).forEach(this::tag);
+    List.of(FACTORY, DESCRIPTOR, ATTEMPT_ID, TASK, SUBPARTITION, POOL, EXECUTOR).forEach(this::tag);
     hook(FACTORY, named("createDeploymentDescriptor"), "Deploy");
     hook(RUNTIME + "taskexecutor.TaskExecutor", named("submitTask"), "Submit");
     hook(RUNTIME + "taskexecutor.TaskExecutor", named("disconnectJobManagerConnection"), "Disconnect");
+    hook(RUNTIME + "executiongraph.Execution", named("suspend"), "GiveUp");
+    hook(RUNTIME + "taskexecutor.TaskExecutor", named("cancelTask"), "Cancel");
     hook(TASK, isConstructor(), "Construct");
     hook(TASK, named("doRun"), "Start");
     hook(TASK, named("releaseResources"), "Release");
