@@ -217,12 +217,17 @@ class Reference {
     }
   }
 
-  std::optional<Spot> after_collective(const segment::State& wait) {
+  std::optional<Spot> after_collective(Spot waiting) {
+    const segment::State& wait = state(waiting);
     std::optional<Spot> last;
     for_each_line(Kind::wait_group, [&](Spot spot, const Line& entry) {
       const bool ours = entry.peer == wait.peer && entry.value == wait.value && slice_at(entry.time) <= slice_at(now_);
       if (ours && (!last || entry.time > line(*last).time)) last = spot;
     });
+    if (line(*last).time > now_ + kMillisecond) {
+      victim_ = nullptr;
+      return to_work(waiting, unknown(waiting.worker));
+    }
     spend({{"kind", "collective"}, {"group", wait.peer}}, line(*last).time, false);
     victim_["on"] = last->worker;
     return enter(*last);
@@ -242,7 +247,7 @@ class Reference {
       return enter(*send);
     }
     if (wait.activity == segment::Activity::wait_on) return after_wait_on(waiting);
-    if (wait.activity == segment::Activity::wait_group) return after_collective(wait);
+    if (wait.activity == segment::Activity::wait_group) return after_collective(waiting);
     return wait.activity == segment::Activity::lost ? to_work(waiting, {}) : std::nullopt;
   }
 

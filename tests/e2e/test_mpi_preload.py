@@ -156,17 +156,26 @@ def test_fortran_is_told_that_it_is_not_recorded(bench: Bench) -> None:
     assert output == "done\n" * 2 and said.count("Fortran cannot be seen") == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 19: a send from Fortran is not counted")
-def test_a_tag_that_fortran_shares_matches_no_wrong_send(bench: Bench) -> None:
-    bench.compile("mpif90.openmpi", "send.f90")
+@pytest.mark.parametrize("bindings", ["mpi", "mpi_f08"])
+@pytest.mark.parametrize("version", [4, 5])
+def test_a_tag_that_fortran_shares_matches_no_wrong_send(bench: Bench, bindings: str, version: int) -> None:
+    """Open MPI 5 runs what was built for 4."""
+    bench.compile("mpif90.openmpi", "send.f90", "-cpp", f"-DBINDINGS={bindings}")
     bench.compile("mpicc.openmpi", "mixed.c", "-o", "mixed", "-lsend")
-    bench.run(OPEN_MPI, "./mixed")
+    if version == 4:
+        bench.run(OPEN_MPI, "./mixed")
+    else:
+        prefix = conda("openmpi5", "mpi4py", "openmpi=5")
+        bench.run([prefix / "bin/mpirun", *OPEN_MPI[1:]], "env", f"LD_LIBRARY_PATH={prefix}/lib", "./mixed")
     events = bench.events()
-    (send,) = (event for event in events if event["ev"] == "send" and event["worker"] == 0)
-    taken = [
-        event["t"] for event in events if event["ev"] == "recv" and event["worker"] == 1 and event["seq"] == send["seq"]
-    ]
-    assert all(time > send["t"] - 100_000_000 for time in taken)
+
+    def of(worker: int, kind: str) -> list[Json]:
+        return [event for event in events if event["worker"] == worker and event["ev"] == kind]
+
+    (sent,) = of(0, "send")  # the one before Fortran's
+    assert [(taken["ch"], taken["seq"]) for taken in of(1, "recv")] == [(sent["ch"], sent["seq"] + i) for i in range(3)]
+    assert not of(0, "recv")
+    assert [[wait["seq"] for wait in of(rank, "wait") if "group" in wait] for rank in (0, 1)] == [[2], [1, 2]]
 
 
 @pytest.mark.parametrize("how", ["linked", "loaded"])

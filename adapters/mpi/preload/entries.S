@@ -68,5 +68,7 @@ dispatch:
 
 #define ENTRY(name) entry MPI_##name;
 HOLDUP_MPI_FUNCTIONS(ENTRY)
+#define WHOLE_ENTRY(name) entry name;
+HOLDUP_FORTRAN_SIGN(WHOLE_ENTRY)
 
   .section .note.GNU-stack, "", %progbits

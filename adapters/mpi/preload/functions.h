@@ -17,3 +17,6 @@
   X(Scatterv) X(Send) X(Send_init) X(Sendrecv) X(Sendrecv_replace) X(Ssend) X(Ssend_init) X(Start) X(Startall) \
   X(Test) X(Testall) X(Testany) X(Testsome) X(Wait) X(Waitall) X(Waitany) X(Waitsome)
 // clang-format on
+
+// And this one, which Open MPI's Fortran bindings call just before they use a communicator.
+#define HOLDUP_FORTRAN_SIGN(X) X(PMPI_Comm_f2c)

@@ -17,7 +17,8 @@
 static const char kOpenMpi[] = "libmpi.so.40";
 
 #define NAME(name) "MPI_" #name,
-static const char* const kNames[] = {HOLDUP_MPI_FUNCTIONS(NAME)};
+#define WHOLE_NAME(name) #name,
+static const char* const kNames[] = {HOLDUP_MPI_FUNCTIONS(NAME) HOLDUP_FORTRAN_SIGN(WHOLE_NAME)};
 enum { kFunctions = sizeof kNames / sizeof *kNames };
 
 static void* open_mpi;

@@ -19,7 +19,7 @@ void Activity::note_call() {
 
 void Activity::send(Nanos time, const Message& message) {
   if (is_concurrent() && !waiting_ && lead_.sends(time)) polling_.drop();
-  holdup_send_at(worker_, time, message.peer, message.ch, message.seq);
+  if (message.seq != 0) holdup_send_at(worker_, time, message.peer, message.ch, message.seq);
 }
 
 void Activity::take(Nanos time, const Message& message) {

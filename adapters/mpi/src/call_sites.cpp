@@ -79,6 +79,8 @@ std::optional<dl_phdr_info> file_of(std::uintptr_t address) {
   return search.second;
 }
 
+}  // namespace
+
 std::string name_of(Site site) {
   const std::uintptr_t call = reinterpret_cast<std::uintptr_t>(site) - 1;
   const std::optional<dl_phdr_info> file = file_of(call);
@@ -93,8 +95,6 @@ std::string name_of(Site site) {
        << (function != 0 ? function : call) - file->dlpi_addr;
   return name.str();
 }
-
-}  // namespace
 
 holdup_op CallSites::op(Site site) {
   if (site == last_site_) return last_op_;

@@ -3,6 +3,7 @@
 
 #include <holdup/holdup.h>
 
+#include <string>
 #include <unordered_map>
 
 namespace holdup::mpi {
@@ -11,7 +12,10 @@ namespace holdup::mpi {
 using Site = const void*;
 #define HOLDUP_CALL_SITE __builtin_return_address(0)
 
-// Not thread-safe. The first use of a site may read its file's symbol table.
+// Of the function that holds it. This may read its file's symbol table.
+std::string name_of(Site site);
+
+// Not thread-safe.
 class CallSites {
  public:
   explicit CallSites(holdup_job* job) : job_(job) {}

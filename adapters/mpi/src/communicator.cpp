@@ -80,7 +80,10 @@ Communicator::Stream& Communicator::stream(int rank, int tag) {
   return streams_[std::uint64_t{kStreamsPerPeer} * rank + tag % kStreamsPerPeer];
 }
 
-Message Communicator::send(int rank, int tag) { return {worker(rank), channel(tag), ++stream(rank, tag).sent}; }
+Message Communicator::send(int rank, int tag) {
+  const std::uint64_t seq = ++stream(rank, tag).sent;
+  return {worker(rank), channel(tag), counted_ ? seq : 0};
+}
 
 void Communicator::file(std::shared_ptr<Posting> posting, std::uint64_t turn) {
   const Posting::Place place = posting->place = {posting->source, posting->tag, turn};
@@ -111,7 +114,7 @@ void Communicator::lose(const Posting& posting) {
 // wildcard whose data is still on the way, MPI cannot say with what. Two messages may then swap numbers, but the
 // stream's count comes out right.
 bool Communicator::number_earlier(const Posting& posting, Stream& from) {
-  bool sure = true;
+  bool sure = counted_;
   for (const std::shared_ptr<Posting>& rival : rivals_of(posting)) {
     Posting& earlier = *rival;
     if (!earlier.certain() && might_take(earlier, posting.source, posting.tag)) {

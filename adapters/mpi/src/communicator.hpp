@@ -66,6 +66,8 @@ class Communicator {
   void withdraw(const Posting& posting) { unnumbered_.erase(posting.place); }
   // A receive may or may not have taken a message, so the streams that it could take from have lost count.
   void lose(const Posting& posting);
+  // Messages pass that are not counted. From now on none is recorded, in either direction.
+  void lose_all() { counted_ = false; }
   // For a posting that has learnt its status, or one that was never posted and so is the latest.
   Message receive(Posting& posting);
   // The message that a probe has found. Its receive then has nothing to record.
@@ -86,6 +88,7 @@ class Communicator {
   std::uint64_t child_id(std::uint64_t likeness);
 
   std::uint64_t id_;
+  bool counted_ = true;
   std::vector<int> workers_;  // by the ranks that messages are addressed to
   std::uint64_t collectives_ = 0, postings_ = 0;
   std::unordered_map<std::uint64_t, std::uint64_t> children_;  // how many of each likeness

@@ -19,6 +19,7 @@ using Goal = Leg::Goal;
 constexpr int kMaxInstantHops = 256;
 // How far a wait on a worker that waits on another is followed.
 constexpr int kMaxWaitChain = 16;
+constexpr Nanos kUnstatedClockError = kMillisecond;
 
 // Paths that never merge would visit every wait of every worker. After this many hops in a slice a path is quick: its
 // further hops count against an allowance, which is a number for the slice and one more for so many of its waits.
@@ -184,7 +185,7 @@ class Walker {
 
   void pursue(const Leg& leg, Offset now) {
     if (leg.goal == Goal::send) return seek_send(leg, graph_.send_of(leg.message), now);
-    if (leg.goal == Goal::entry) return seek_entry(leg, now);
+    if (leg.goal == Goal::entry) return seek_entry(leg, graph_.last_entry(leg.account.subject, leg.message.seq), now);
     seek_work(leg, graph_.line(leg.message.from).phase_before(now), now);
   }
 
@@ -224,8 +225,7 @@ class Walker {
     reach(leg, *send, now, charge(leg, now, send->offset, slowest));
   }
 
-  void seek_entry(Leg leg, Offset now) {
-    const std::optional<Place> last = graph_.last_entry(leg.account.subject, leg.message.seq);
+  void seek_entry(Leg leg, const std::optional<Place>& last, Offset now) {
     if (!last) return carry(leg, now);
     leg.victim.on = last->worker;
     reach(leg, *last, now, charge(leg, now, last->offset));
@@ -286,7 +286,7 @@ class Walker {
     } else if (wait.reason == Reason::on) {
       follow_wait(place, votes, victim);
     } else if (wait.reason == Reason::group) {
-      seek_entry({Goal::entry, {Activity::collective, wait.peer}, {.seq = wait.seq}, 0, votes, victim}, place.offset);
+      follow_group(place, wait, votes, victim);
     } else if (wait.reason == Reason::gap) {
       seek_work(into_gap(place.worker), place.phase - 1, place.offset);
     }
@@ -295,6 +295,17 @@ class Walker {
   // Charges the victim's wait to `account`, and goes on from where the wait began.
   void stay(const Place& place, Account account, std::int64_t votes, const Victim& victim) {
     seek_work(to_work_of(place.worker, account, votes, victim), place.phase - 1, place.offset);
+  }
+
+  // A member that entered after the victim had left was not needed, as in a broadcast. Nothing says who was.
+  void follow_group(const Place& place, const Wait& wait, std::int64_t votes, const Victim& victim) {
+    const std::optional<Place> last = graph_.last_entry(wait.peer, wait.seq);
+    const auto error_of = [&](const Place& at) { return graph_.line(at.worker).summary.clock_uncertainty; };
+    if (last && last->offset > place.offset + error_of(place) + error_of(*last) + kUnstatedClockError) {
+      return stay(place, {Activity::unknown, place.worker}, votes, {});
+    }
+    seek_entry({Goal::entry, {Activity::collective, wait.peer}, {.seq = wait.seq}, 0, votes, victim}, last,
+               place.offset);
   }
 
   void follow_message(const Place& place, const Wait& wait, std::int64_t votes, const Victim& victim) {

@@ -1,0 +1,52 @@
+// Open MPI's Fortran bindings go straight to PMPI, but first have their communicator's handle translated. That shows
+// which call is about to be made unseen, and on what, though not with which peer or tag.
+#include <dlfcn.h>
+
+#include <algorithm>
+#include <array>
+#include <cctype>
+#include <string_view>
+
+#include "rank.hpp"
+
+using namespace holdup::mpi;
+
+namespace {
+
+enum class Unseen : std::uint8_t { nothing, message, collective };
+
+// A binding has many names, such as MPI_ISEND, pmpi_isend__ and ompi_isend_f.
+Unseen unseen_in(std::string binding) {
+  std::ranges::transform(binding, binding.begin(), [](unsigned char c) { return std::tolower(c); });
+  const auto has = [&](std::string_view part) { return binding.find(part) != std::string::npos; };
+  constexpr std::array kMessages{"send", "recv", "mprobe"};
+  constexpr std::array kCollectives{"barrier",  "bcast",       "reduce",       "scan",       "gather",
+                                    "scatter",  "alltoall",    "dup",          "split",      "merge",
+                                    "cart_sub", "cart_create", "graph_create", "comm_create"};
+  if (!has("mpi_")) return Unseen::nothing;
+  if (std::ranges::any_of(kMessages, has)) return Unseen::message;
+  constexpr std::array kNotCounted{"_init", "create_group", "intercomm_create"};
+  return std::ranges::any_of(kCollectives, has) && std::ranges::none_of(kNotCounted, has) ? Unseen::collective
+                                                                                          : Unseen::nothing;
+}
+
+// Looked up as the recorder is loaded, since a later search could wait for the loader.
+const auto kTranslate = reinterpret_cast<MPI_Comm (*)(MPI_Fint)>(dlsym(RTLD_NEXT, "PMPI_Comm_f2c"));
+
+}  // namespace
+
+MPI_Comm PMPI_Comm_f2c(MPI_Fint comm) {
+  const Site site = HOLDUP_CALL_SITE;
+  MPI_Comm handle = kTranslate(comm);
+  record([&](Rank& rank) {
+    static auto& bindings = *new std::unordered_map<Site, Unseen>;  // an exit handler may call MPI
+    const std::shared_ptr<Communicator>& communicator = rank.communicator(handle);
+    if (!communicator) return;
+    const auto [binding, fresh] = bindings.try_emplace(site);
+    if (fresh) binding->second = unseen_in(name_of(site));
+    if (binding->second == Unseen::message) communicator->lose_all();
+    // Other members may make the same call from C.
+    if (binding->second == Unseen::collective) communicator->next_collective();
+  });
+  return handle;
+}
