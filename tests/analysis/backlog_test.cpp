@@ -26,7 +26,7 @@ struct Reading {
 
   Length gap = from(ms(10), ms(10));  // between batches of input
   Length fetch = from(ms(1), ms(1));
-  bool names_broker = false, tells_backlog = true;
+  bool names_broker = false, tells_backlog = true, tells_watermark = false;
 
   std::vector<Json> play(int windows) const {
     Script script(2 * kReaders);
@@ -48,6 +48,7 @@ struct Reading {
       script.run(source, now, "read", kBatch);
       if (tells_backlog)
         script[source].vitals[now] = {.backlog = (std::ranges::upper_bound(arrivals, now) - next - 1) * kBatch};
+      if (tells_watermark) script[source].vitals[now].watermark_ms = *next / ms(200) * 200;
       now += ms(1) / 2;
       if (free > now) {
         script[source].lines.push_back({now, Kind::wait_on, script.op("read"), worker});
@@ -117,6 +118,27 @@ TEST(NoBacklog, ASlowFetchThatHasBecomeUsualIsNotSaidToKeepUpWithItsInput) {
   EXPECT_THAT(verdict["text"], Not(HasSubstr("keeps up with its input")));
   EXPECT_THAT(verdict["advice"], HasSubstr("slow to fetch"));
   EXPECT_OPEN_BUG(33, verdict["kind"], testing::Eq("slow_dependency"));
+}
+
+TEST(NoBacklog, ASlowFetchShowsInTheWatermark) {
+  for (const auto only : {std::optional<WorkerId>(), std::optional<WorkerId>(1)}) {
+    const std::vector<Json> all =
+        Reading{.fetch = Reading::from(ms(1), ms(30), only), .tells_backlog = false, .tells_watermark = true}.play(80);
+    for (const Json& report : std::span(all).subspan(15)) {
+      EXPECT_EQ(report["health"]["state"], "slower");
+      ASSERT_EQ(report["verdict"]["kind"], "slow_dependency") << report["window"] << report["verdict"];
+      EXPECT_EQ(report["verdict"].value("worker", Json()), only ? Json(*only) : Json());
+      EXPECT_EQ(report["verdict"]["restart_helps"], false);
+      EXPECT_THAT(report["verdict"]["text"], HasSubstr("falling behind its input"));
+    }
+  }
+}
+
+TEST(NoBacklog, LessInputKeepsTheWatermarkFresh) {
+  for (const Nanos gap : {ms(30), ms(700), ms(1100), ms(1900), ms(5000)}) {
+    const Reading job{.gap = Reading::from(ms(10), gap), .tells_backlog = false, .tells_watermark = true};
+    for (const Json& report : job.play(40)) EXPECT_NE(report["verdict"]["kind"], "slow_dependency") << gap;
+  }
 }
 
 TEST(NoBacklog, AFetchThatHangsIsNotSaidToLackInput) {

@@ -125,6 +125,52 @@ void excuse_less_input(const Case& now, const Intake& intake, Verdict& verdict) 
   verdict.cost = 0;
 }
 
+void name_as_lag(Finding finding, Ratio cost, Verdict& verdict) {
+  finding.excess = finding.fresh = finding.since_start = verdict.cost = cost;
+  verdict.findings = {finding};
+  verdict.second.reset();
+  verdict.fading = false;
+}
+
+// Whether a slow fetch would bring it about.
+bool gives_way_to_a_fetch(const Finding& named) {
+  return named.cause == Cause::more_work || named.culprit.kind == Trouble::starved;
+}
+
+// With less input the records are still fresh, and with a slow fetch they get ever older. A watermark that all but
+// stands may only be waiting for a quiet partition.
+void take_event_time(const Case& now, Verdict& verdict) {
+  std::vector<std::pair<std::int64_t, WorkerId>> marks;
+  for (const WorkerId id : sources_without_backlog(now)) {
+    if (const segment::Sign mark = now.seen.workers[id].vitals.watermark_ms) marks.emplace_back(*mark, id);
+  }
+  if (marks.empty()) return;
+  std::ranges::sort(marks);
+  const auto [mark_ms, worst] = marks.front();
+  constexpr std::int64_t kWindowMs = kWindowLength / kMillisecond;
+  EventTime& time = verdict.next.event_time;
+  const std::int64_t advance = mark_ms - std::exchange(time.mark_ms, mark_ms);
+  const bool slow = advance < scale(kWindowMs, kOne, kNotable);
+  const std::optional<std::string> fetch = slow_fetch_of(now, worst);
+  const bool slips = slow && advance >= times(kWindowMs, kCollapsed) && fetch && time.paced >= kRateSteps;
+  if (!slow && advance <= times(kWindowMs, kGross)) time.paced = std::min(time.paced + 1, kRateSteps);
+  time.slipping = slips ? std::min(time.slipping + 1, kMostLessons) : 0;
+  time.lost_ms = slips ? bounded(time.lost_ms + kWindowMs - advance) : 0;
+  if (time.slipping < kTrustAfter || verdict.falls_behind) return;
+  if (!verdict.findings.empty() && !gives_way_to_a_fetch(verdict.findings.front())) return;
+  const bool alone = marks.size() > 1 && 2 * (marks[1].first - mark_ms) > time.lost_ms;
+  Finding finding{.culprit{Trouble::slow_dependency, static_cast<int>(worst)},
+                  .witness{worst, kNobody},
+                  .op = *fetch,
+                  .evidence{"event_time_lost_ms", time.lost_ms, 0},
+                  .members = static_cast<int>(marks.size()),
+                  .cause = Cause::blocked};
+  if (!alone) finding.culprit = {.kind = Trouble::slow_dependency, .op = finding.op};
+  finding.pieces = {finding.witness};
+  verdict.falls_behind = true;
+  name_as_lag(finding, beyond(kWindowMs, advance), verdict);
+}
+
 void take_backlog(const Case& now, Verdict& verdict) {
   const Intake intake = intake_of(now);
   Climb& climb = verdict.next.climb;
@@ -137,7 +183,7 @@ void take_backlog(const Case& now, Verdict& verdict) {
   const std::optional<std::string> slow_fetch = slow_fetch_of(now, intake.sources.front());
   if (!verdict.findings.empty()) {
     const Finding& named = verdict.findings.front();
-    const bool follows = slow_fetch && (named.cause == Cause::more_work || named.culprit.kind == Trouble::starved);
+    const bool follows = slow_fetch && gives_way_to_a_fetch(named);
     // A fetch is first timed when its source falls behind, for whatever reason.
     const bool new_fetch = is_outside(named.op) && named.evidence.measure == "work_percent" &&
                            named.evidence.past == 0 && std::ranges::count(intake.sources, named.witness.first) > 0;
@@ -146,11 +192,7 @@ void take_backlog(const Case& now, Verdict& verdict) {
   Finding finding = explain_backlog(now, intake, slow_fetch).value_or(Finding());
   const std::int64_t growth = (climb.peak - climb.start) / climb.peaks;
   finding.evidence = {"backlog_growth", growth, intake.read};
-  finding.excess = finding.fresh = finding.since_start = verdict.cost =
-      intake.read > 0 ? beyond(intake.read + growth, intake.read) : 0;
-  verdict.findings = {finding};
-  verdict.second.reset();
-  verdict.fading = false;
+  name_as_lag(finding, intake.read > 0 ? beyond(intake.read + growth, intake.read) : 0, verdict);
 }
 
 // Large state takes long to store. So an upload is overdue only beside those before it, and until then one that lags
@@ -194,9 +236,20 @@ void take_upload(const Case& now, Verdict& verdict) {
 
 }  // namespace
 
+std::vector<WorkerId> sources_without_backlog(const Case& now) {
+  std::vector<WorkerId> sources;
+  for (WorkerId id = 0; id < now.members.size(); ++id) {
+    const Member& member = now.members[id];
+    if (member.source && !member.receives && member.is_live() && !now.seen.workers[id].vitals.backlog)
+      sources.push_back(id);
+  }
+  return sources;
+}
+
 void take_lags(const Case& now, Verdict& verdict) {
   if (now.mostly_missing()) return;
   take_backlog(now, verdict);
+  take_event_time(now, verdict);
   take_upload(now, verdict);
 }
 

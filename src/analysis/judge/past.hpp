@@ -166,6 +166,14 @@ struct Climb {
   MSGPACK_DEFINE(start, peak, peaks, since_peak, sources, unread, batch)
 };
 
+// The lowest watermark of the sources that tell no backlog.
+struct EventTime {
+  std::int64_t mark_ms = 0, lost_ms = 0;
+  int paced = 0, slipping = 0;  // windows in which it went at the clock's pace; and in a row in which it went slower
+
+  MSGPACK_DEFINE(mark_ms, lost_ms, paced, slipping)
+};
+
 // How long the slowest worker takes to store its part of a checkpoint.
 struct Uploads {
   Nanos usual = 0, open = 0;
@@ -209,6 +217,7 @@ struct Past {
   Wander wander;
   Recess recess;
   Climb climb;
+  EventTime event_time;
   bool input_fell = false;  // and left the work uneven
   Uploads uploads;
   Incident incident;
@@ -222,7 +231,8 @@ struct Past {
   MSGPACK_DEFINE(age, lessons, stopped, harmed, kept_up, tolerated, usual_step, path_step, unlisted_busy, unlisted_link,
                  broke, active, members, arrears, job, phase, stages, fillers, links, usual_delay, tracks, runners_up,
                  noise, pauses, root, incident, restarts, since_restart, lost, failure, usual_read, climb, input_fell,
-                 uploads, usual_crowding, resent, spells, since_spell, wander, recess, since_end, failed_for)
+                 uploads, usual_crowding, resent, spells, since_spell, wander, recess, since_end, failed_for,
+                 event_time)
 };
 
 }  // namespace holdup::analysis

@@ -2,22 +2,12 @@
 
 #include <fmt/format.h>
 
+#include "analysis/judge/lag.hpp"
 #include "analysis/report/phrases.hpp"
 #include "analysis/window/fetches.hpp"
 
 namespace holdup::analysis {
 namespace {
-
-// A source that tells no backlog looks the same whether it has little to read or is slow to fetch it.
-std::vector<WorkerId> sources_without_backlog(const Case& now) {
-  std::vector<WorkerId> sources;
-  for (WorkerId id = 0; id < now.members.size(); ++id) {
-    const Member& member = now.members[id];
-    if (member.source && !member.receives && member.is_live() && !now.seen.workers[id].vitals.backlog)
-      sources.push_back(id);
-  }
-  return sources;
-}
 
 std::ptrdiff_t count_missing(const Case& now) {
   return std::ranges::count_if(now.members, [](const Member& member) { return !member.is_whole(); });

@@ -4,12 +4,16 @@
 namespace holdup::analysis {
 namespace {
 
+constexpr const char* kCheckFetches =
+    "Fetches are slow: check the system that feeds the job, and the way to it. A restart will not help.";
+
 class LagTeller : Teller {
  public:
   explicit LagTeller(const Teller& teller) : Teller(teller) {}
 
   Words write() const {
     if (evidence_.measure == "backlog_growth") return backlog();
+    if (evidence_.measure == "event_time_lost_ms") return event_time();
     if (evidence_.measure == "upload_ms") return upload();
     if (evidence_.measure == "behind_ms") return catching_up();
     return {fmt::format("{} No one thing accounts for it. Its time goes to {}.", describe_symptom(verdict_),
@@ -19,6 +23,10 @@ class LagTeller : Teller {
   }
 
  private:
+  std::string sources_wait() const {
+    return culprit_.worker == kNobody ? "Its sources wait" : capitalised_worker(now_, culprit_.worker) + " waits";
+  }
+
   Words backlog() const {
     const std::string grows =
         fmt::format("The job is falling behind its input: its backlog grows by {} records a second{}.", evidence_.value,
@@ -32,11 +40,9 @@ class LagTeller : Teller {
     }
     const std::string_view system = split_op(finding_.op).system;
     if (!system.empty() && now_.seen.workers.at(finding_.witness.first).vitals.backlog) {
-      return {fmt::format("{} {} for {} most of the time, though there is more to read.", grows,
-                          culprit_.worker == kNobody ? "Its sources wait"
-                                                     : capitalised_worker(now_, culprit_.worker) + " waits",
-                          system),
-              "Fetches are slow: check the system that feeds the job, and the way to it. A restart will not help."};
+      return {
+          fmt::format("{} {} for {} most of the time, though there is more to read.", grows, sources_wait(), system),
+          kCheckFetches};
     }
     if (finding_.op.empty()) {
       return {fmt::format("{} Its time goes to {}.", grows, where_time_went(now_)),
@@ -46,6 +52,14 @@ class LagTeller : Teller {
             system.empty()
                 ? fmt::format("Give the {} stage more workers, or make it cheaper. A restart will not help.", op())
                 : fmt::format("Make fewer or quicker calls to {}, or more at once. A restart will not help.", system)};
+  }
+
+  Words event_time() const {
+    return {
+        fmt::format(
+            "The job is falling behind its input: its watermark has lost {} on the clock. {} for {} most of the time.",
+            duration(evidence_.value * kMillisecond), sources_wait(), split_op(finding_.op).system),
+        kCheckFetches};
   }
 
   Words upload() const {
