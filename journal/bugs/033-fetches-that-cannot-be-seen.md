@@ -12,6 +12,15 @@
 
 **Tests.** `NoBacklog.*`, which failed before.
 
-**What stays.** The kinds are still `none` and `starved`. Only a new measurement could tell the two cases apart: a fetcher sits in `fetch()` either way, and a legacy source's thread
-in `run()`. `NoBacklog.ASlowFetchThatHasBecomeUsual*` holds the expected failure. An overdue checkpoint became a finding with the work on backlogs;
-a job's very first is still only a note, as there is nothing to compare it with.
+## The verdict
+
+Words alone left the verdict `none` and the job `fine`. One sign that is already recorded tells the two cases apart: with less input the records are still fresh, and with a slow fetch they get ever older.
+A source that tells no backlog is now a `slow_dependency` if it mostly waits while its watermark, which had kept pace with the clock, goes slower for six windows in a row. That lasts as long as the fault, since nothing is learnt from it.
+
+A watermark that moves at under an eighth of the clock's pace does not count. That is also how a topic looks whose partitions have gone quiet.
+
+**Tests.** `NoBacklog.ASlowFetchShowsInTheWatermark` and `LessInputKeepsTheWatermarkFresh`. **Cost.** One more field in the saved past.
+
+**What stays.** With neither a backlog nor a watermark, a fetch of 30 ms and a gap of 30 ms in the input give the same events: a wait, and then a run of as many records. No judge can tell them apart.
+`NoBacklog.ASlowFetchThatHasBecomeUsual*` holds the expected failure. A fetch that hangs is `starved`, whose words allow for both causes.
+An overdue checkpoint became a finding with the work on backlogs; a job's very first is still only a note, as there is nothing to compare it with.

@@ -26,8 +26,23 @@ A loop that gives up and then sleeps cannot be told from one that sleeps between
 
 Wrapping `MPI_Session_init` would have made it seem to exist in Open MPI 4. In a process with two MPIs, a site's first call still asks the loader.
 
-## Open
+## Rooted collectives
 
-- A long wait in a rooted collective leads to the member that entered last, even after the waiter had left, if that was in the same slice (`Walk.ARootedCollectiveLeadsToTheMemberThatWasNeeded`).
-  A wait on the root would be wrong when Open MPI's tree has a late member in between. The walk could pass over late entries, but it takes those for skewed clocks, and would need every entry indexed.
-- Calls from Fortran are not seen, so a tag that both languages use is misnumbered (`test_a_tag_that_fortran_shares_matches_no_wrong_send`). It needs wrappers for the Fortran bindings.
+A wait led to the member that entered last, even if that was after the waiter had left, as a broadcast allows. The walk took such an entry for a skewed clock.
+It now does so only within the two clocks' stated uncertainty and a millisecond. Beyond that the wait is `unknown`, and the path goes on with the waiter's own work.
+
+The expected failure asked for the root. That would be another guess: Open MPI's tree may have a late member between the root and the waiter, and no event says so.
+**Test.** `Walk.ARootedCollectiveLeadsToNoMemberThatWasNotNeeded`. My first version subtracted unsigned offsets, and made most waits `unknown`. Only the comparison with the plain walk caught it.
+
+**Left.** A member that was not needed, but entered between the needed one and the waiter's leaving, still gets the path. It was later than the needed one.
+
+## Calls from Fortran
+
+Open MPI's bindings go straight to PMPI, so a stream that both languages used was misnumbered, and so were collectives that only some members called from Fortran.
+Each binding first calls `PMPI_Comm_f2c`. The library now defines that one function, and its caller's name says what is about to happen on which communicator.
+A collective is counted. After a send or a receive, whose tag cannot be seen, the rank records no more messages on that communicator, only waits on its peers.
+
+Two simpler ideas were dropped. Doubting every program that has the bindings loaded would hit those that only link a Fortran solver. Doubting at every translation would hit those whose Fortran only asks for its rank.
+
+**Test.** `test_a_tag_that_fortran_shares_matches_no_wrong_send`, with `mpi` and `mpi_f08` on Open MPI 4 and 5. It had been an expected failure.
+**Cost.** Links on such a communicator are no longer timed, even if the languages keep their tags apart. A rank that never uses it from Fortran sees `unknown` behind the others' messages.

@@ -19,5 +19,4 @@ For the wrong clock I first began a new life after the moved segments, which lef
 Events stamped by a wrong clock are up to 0.1 s early, and say so.
 
 **Left.** A close waits for a running `on_acknowledged`, whose context it must not outlive. An allocator that registers its handlers after the first job is open can make a fork wait 2 s.
-A Python job whose own `with` block is cancelled has ended before the process fails. So has an MPI rank that fails after `MPI_Finalize`, which mpi4py calls at any exit
-(`test_ranks_that_all_raise_do_not_end_cleanly`): the job is closed there, and programs may go on for long.
+More failures that read as clean ends are in [their own entry](failures-that-looked-like-ends.md).
