@@ -250,10 +250,88 @@ def test_a_second_outage_is_no_habit(tmp_path: Path) -> None:
     assert harmed(reports) == len(reports)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its backlog is taken for a first batch building up")
 def test_a_job_that_never_reads_its_input_gets_no_all_clear_after_ten_seconds(tmp_path: Path) -> None:
     trace = Trace(1, 30)
     trace.add(0, 0, "wait", op="read")
     for tick in range(trace.seconds * 5):
         trace.add(tick / 5, 0, "backlog", records=200 * tick)
     assert all_clear(trace.analyze(tmp_path)[11:]) == 0
+
+
+@pytest.mark.parametrize("spread", [0.05, 1.0])
+def test_a_task_farm_with_unlike_tasks_is_healthy(tmp_path: Path, spread: float) -> None:
+    trace, free = Trace(5, 300), {worker: 0.0 for worker in range(4)}
+    while min(free.values()) < trace.seconds:
+        worker = min(free, key=free.__getitem__)
+        time = free[worker]
+        for _ in range(1 + int(25 * trace.random.lognormvariate(-spread * spread / 2, spread))):
+            trace.add(time, worker, "run", op="item", records=1)
+            time += trace.about(0.02)
+        arrival = trace.send(time, worker, 4)
+        trace.add(time, worker, "wait", op="item")
+        trace.add(arrival, 4, "run", op="merge")
+        trace.add(arrival + 1e-6, 4, "output")
+        free[worker] = trace.send(arrival + 1e-6, 4, worker)
+        trace.add(arrival + 1e-6, 4, "wait", op="merge")
+    assert harmed(trace.analyze(tmp_path)) < 30
+
+
+@pytest.mark.parametrize("failures", [0, 1])
+def test_a_job_that_outlives_a_failed_task_has_finished(tmp_path: Path, failures: int) -> None:
+    trace, time = Trace(4, 31), 0.0
+    while time < 30.4:
+        time = trace.step(time, 0.05, op="task", records=10)
+    trace.add(10, 1, "vitals", failures=failures)
+    for worker in range(4):
+        trace.add(30.5, worker, "end")
+    assert harmed(trace.analyze(tmp_path)) == 0
+
+
+@pytest.mark.parametrize("onset", [700, 600])
+def test_records_that_get_dearer_as_a_phase_returns_are_found(tmp_path: Path, onset: int) -> None:
+    trace, time = Trace(4, 100), 0.0
+    for step in range(900):
+        time = trace.step(time, 0.3 if step >= onset else 0.1, op=("mesh", "solve")[step // 300 % 2], records=10)
+    assert harmed(trace.analyze(tmp_path)[75:]) > 15
+
+
+@pytest.mark.parametrize("every", [0, 3])
+def test_mail_that_is_read_now_and_then_is_no_slow_network(tmp_path: Path, every: int) -> None:
+    """Workers that never wait send their neighbour a result about once a second."""
+    trace = Trace(4, 60)
+    for worker in range(4):
+        sender, reading = (worker - 1) % 4, trace.random.uniform(0, every)
+        sends = [second + trace.random.uniform(0, 0.9) for second in range(trace.seconds)]
+        for seq, time in enumerate(sends):
+            trace.add(time, sender, "send", to=worker, ch=0, seq=seq)
+        time, taken = 0.0, 0
+        while time < trace.seconds:
+            trace.add(time, worker, "run", op="search", records=10)
+            time += trace.about(0.01)
+            if time > reading:
+                reading = time + every
+                while taken < len(sends) and sends[taken] < time:
+                    trace.add(time, worker, "recv", ch=0, seq=taken, **{"from": sender})
+                    trace.add(time, worker, "run", op="merge")
+                    time, taken = time + 1e-5, taken + 1
+    assert all_clear(trace.analyze(tmp_path)) == trace.seconds
+
+
+def test_workers_that_are_cut_off_make_no_hot_key_of_the_one_that_is_left(tmp_path: Path) -> None:
+    """From 20 s the source can send only to worker 1, and sets the others' batches aside."""
+    trace = Trace(5, 40)
+    for worker in range(1, 5):
+        trace.add(0, worker, "wait", op="score")
+    for batch in range(100 * trace.seconds):
+        time, worker = batch / 100, 1 + batch % 4
+        trace.add(time, 0, "run", op="read", records=100)
+        if time < 20 or worker == 1:
+            woken = trace.send(time + 0.001, 0, worker)
+            trace.add(woken, worker, "run", op="score", records=100)
+            if time < 20:
+                trace.add(woken + 0.02, worker, "output")
+            trace.add(woken + 0.02, worker, "wait", op="score")
+        trace.add(time + 0.001, 0, "wait", op="read")
+    reports = trace.analyze(tmp_path)[23:]
+    assert all_clear(reports) == 0
+    assert "skew" not in {report["verdict"]["kind"] for report in reports}

@@ -127,8 +127,10 @@ class LinkJudge {
   void time(PieceId id, const LinkDelays& delays) {
     const auto ends_loop = [&](const WorkerSummary& slice) { return slice.awaited == delays.from; };
     const WorkerFacts& receiver = now_.seen.workers[delays.to];
-    const bool polled =
-        delays.woken == 0 && now_.members[delays.to].filling > 0 && std::ranges::any_of(receiver.slices, ends_loop);
+    // One that takes old and new messages together has not been looking for them.
+    const bool piled_up = delays.queued_most > times(delays.least, kNotable) + kPatience / 2;
+    const bool polled = delays.woken == 0 && !piled_up && now_.members[delays.to].filling > 0 &&
+                        std::ranges::any_of(receiver.slices, ends_loop);
     const auto known = links_.find(id);
     if (delays.woken == 0 && !polled) {
       const bool quicker = known == links_.end() || known->second.delay == 0

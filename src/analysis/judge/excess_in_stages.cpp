@@ -9,6 +9,20 @@ Ratio growth_of(const Stage& stage) {
   return ratio(busy, stage.usual_busy + 1);
 }
 
+// Results that come at random fall short of their usual rate by chance. Slower windows are not learnt, so the faster
+// ones tell how far.
+Ratio throughput_beyond_chance(const Case& now, Ratio throughput) {
+  Ratio spread = kOne;
+  for (const char* name : {"outputs", "messages"}) {
+    const auto series = now.before.job.series.find(name);
+    if (series == now.before.job.series.end() || series->second.trusted < kTrustAfter) continue;
+    const std::vector<std::int64_t>& rates = series->second.values;
+    spread = std::max(spread, ratio(quantile(rates, percent(90)), median(rates) + 1));
+  }
+  if (spread < kNotable) return throughput;
+  return std::max(throughput, std::min(kOne, times(throughput, times(spread, spread))));
+}
+
 // Cuts a stage's outline down to what it costs by being dearer, where the job's past cannot bear that out.
 std::optional<Finding> without_symptom(Finding stage, Ratio factor, Ratio explained) {
   stage.excess = stage.since_start = std::min(stage.excess - explained, times(stage.excess, beyond(factor, kNotable)));
@@ -28,7 +42,7 @@ StageExcess::StageExcess(const Case& now, const Symptom& symptom, const std::map
     if (is_steady(stage) && stage.usual_busy > times(all, percent(2))) growths.push_back(growth_of(stage));
   }
   progress_ = growths.size() < 2 ? symptom.throughput.value_or(kOne) : std::ranges::min(growths);
-  if (!now.keeps_up) progress_ = std::max(progress_, symptom.throughput.value_or(0));
+  if (!now.keeps_up) progress_ = std::max(progress_, throughput_beyond_chance(now, symptom.throughput.value_or(0)));
 }
 
 // It runs in nearly every window, unlike a checkpoint.
@@ -196,7 +210,9 @@ std::optional<Finding> StageExcess::against_youth(const std::string& op, const L
 // A new phase has no symptom either, nor has a job that another engine has handed over.
 std::optional<Finding> StageExcess::against_last_turn(const std::string& op, const Like& like, Ratio explained) const {
   const Stage& stage = stages_.at(op);
-  std::optional<Finding> finding = stage.repeats && stage.lessons < kMemory ? outline(op) : std::nullopt;
+  // A record is the same work in every turn. A run is known to be only once two turns were alike.
+  const bool comparable = stage.repeats || (stage.counts_records && stage.turn_cost > 0);
+  std::optional<Finding> finding = comparable && stage.lessons < kMemory ? outline(op) : std::nullopt;
   const Ratio factor = ratio(like.cost.typical, stage.turn_cost);
   if (!finding || factor < (now_.has_past() && !now_.accuses(finding->culprit) ? kOverdue : kGross))
     return std::nullopt;

@@ -24,6 +24,13 @@ void count_restarts(const Case& now, Verdict& verdict) {
   Past& next = verdict.next;
   const bool again = starts_again(now, verdict);
   next.failed_for = again ? 0 : std::max(next.failed_for, 1) - 1;
+  // A failure that ends no worker and halts nothing has been outlived.
+  if (const int since = kRestartWindows - next.failed_for;
+      next.failed_for > 0 && since >= kRateSteps && now.since_end > (since + 1) * kSlicesPerWindow &&
+      verdict.symptom.halted.empty() && std::ranges::all_of(now.members, &Member::is_whole)) {
+    next.failed_for = 0;
+    next.broke = false;
+  }
   if (again && next.since_restart > 0) ++next.restarts;
   next.since_restart = again ? 0 : std::min(next.since_restart, kRestartWindows) + 1;
   if (next.since_restart > kRestartWindows) next.restarts = 0;

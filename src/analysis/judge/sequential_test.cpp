@@ -251,7 +251,7 @@ void test_suspects(const Case& now, const Symptom& symptom, const std::vector<Fi
       const Incident& last = now.before.incident;
       const bool returns = last.began != 0 && last.finding.culprit == suspect.culprit &&
                            suspect.culprit.kind == Trouble::slow_operator && !last.standing &&
-                           last.finding.excess >= kOne / 3;
+                           suspect.cause != Cause::more_work && last.finding.excess >= kOne / 3;
       tracks.push_back({{{0, suspect}}, returns ? kAlarm - kOne : 0});
       if (returns && last.calm <= kRateSteps) tracks.back().usual_quiet = last.calm + 1;
       findings.push_back({&suspect});
