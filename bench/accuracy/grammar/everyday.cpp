@@ -18,6 +18,17 @@ void add_sleepers(Plan& plan, std::size_t count) {
   for (; count > 0; --count) plan.singled_out.set(plan.job.add_apart(absorb));
 }
 
+// The job gets next to no input for some seconds; or, if it takes none, all of its workers stand still.
+void add_outage(Plan& plan, Random& random) {
+  const Nanos from = plan.outage_from = milliseconds(random.between(6000, 12'000));
+  const Nanos until = plan.outage_until = from + milliseconds(random.between(3000, 14'000));
+  const Fault stop{Effect::stop, ~WorkerSet(), {}, Op::none,           static_cast<double>(until - from),
+                   from,         until,        0,  2 * (until - from), Why::paused};
+  plan.job.quirks.push_back(
+      plan.sources().any() ? Fault{Effect::input, plan.sources(), {}, Op::none, 0.001, from, until} : stop);
+  plan.words.push_back(fmt::format("an outage from {} s to {} s", from / kSecond, until / kSecond));
+}
+
 // The receiver wakes for one message, works for a millisecond, and may put a result out.
 void wake(Trace& trace, WorkerId from, WorkerId to, Nanos time, std::uint32_t seq, bool puts_out) {
   const Nanos woken = time + 200 * kMicrosecond, done = woken + kMillisecond;
@@ -142,6 +153,13 @@ void add_everyday_ways(Plan& plan, Random& random) {
       plan.job.step += static_cast<Nanos>(delay);
       return plan.words.push_back(fmt::format("its halves are {:.0f} ms apart", delay / kMillisecond));
     }
+    case Element::past_outage:
+      return add_outage(plan, random);
+    case Element::thin_partition: {
+      plan.singled_out = only(random.one_of(members(plan.sources())));
+      const Nanos from = milliseconds(random.between(6000, 15'000));
+      return plan.job.quirks.push_back({Effect::input, plan.singled_out, {}, Op::none, random.between(0.2, 0.5), from});
+    }
     default:
       return;
   }
@@ -153,6 +171,7 @@ bool tests_element(const Plan& plan, const TroubleKind& kind, const Trouble& tro
   switch (plan.element) {
     case Element::idle_stage:
     case Element::rare_outputs:
+    case Element::thin_partition:
       return (trouble.culprits & plan.singled_out).none();
     case Element::cold_worker:
       return slows && (fault.workers & plan.singled_out).any();
@@ -176,6 +195,10 @@ void add_everyday_events(Exam& exam, Random& random) {
   }
   if (element == Element::idle_stage || element == Element::rare_outputs)
     wake_sleepers(exam, element == Element::rare_outputs, random);
+  if (element == Element::one_message) {
+    for (WorkerId id = 1; id < exam.plan.job.layout.workers(); ++id)
+      wake(exam.trial.recorded, 0, id, -10 * kMillisecond, 1, false);
+  }
   if (element == Element::recycled) recycle(exam, random);
   if (element == Element::lost_telemetry) lose_telemetry(exam, random);
   std::ranges::stable_sort(exam.trial.recorded, {}, &Event::time);

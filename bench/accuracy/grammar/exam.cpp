@@ -177,17 +177,21 @@ void distort(Exam& exam, Random& random) {
   exam.plan.words.push_back(fmt::format("telemetry: {}", condition.name));
 }
 
-Element draw_element(Grammar grammar, Random& random) {
+// The elements from `one_message` on are drawn from a stream of their own, so that the other seeds keep their jobs.
+Element draw_element(Grammar grammar, std::uint64_t seed, Random& random) {
   constexpr auto kEveryday = static_cast<std::size_t>(Element::phases);
+  constexpr auto kApart = static_cast<std::size_t>(Element::one_message);
   if (grammar == Grammar::plain) return Element::none;
-  return static_cast<Element>(grammar == Grammar::wider ? 1 + random.below(kEveryday - 1)
-                                                        : kEveryday + random.below(kElementNames.size() - kEveryday));
+  if (grammar == Grammar::wider) return static_cast<Element>(1 + random.below(kEveryday - 1));
+  const std::size_t any = kEveryday + Random(seed, ~3U).below(kElementNames.size() - kEveryday);
+  return static_cast<Element>(any >= kApart ? any : kEveryday + random.below(kApart - kEveryday));
 }
 
 // Seconds of healthy work before the usual few, for the element to show or to be over.
 double lead_of(Element element) {
-  constexpr Element kSlow[] = {Element::cold_worker, Element::idle_stage, Element::rare_outputs, Element::timers,
-                               Element::lost_telemetry};
+  constexpr Element kSlow[] = {Element::cold_worker, Element::idle_stage,     Element::rare_outputs,
+                               Element::timers,      Element::lost_telemetry, Element::thin_partition};
+  if (element == Element::past_outage) return 35;
   return element == Element::ten_minutes ? 200 : std::ranges::count(kSlow, element) > 0 ? 20 : 0;
 }
 
@@ -199,7 +203,7 @@ WindowId windows_for(const Plan& plan, double steps) {
 
 std::optional<Exam> set_exam(std::uint64_t seed, Grammar grammar, const Wanted& wanted) {
   Random random(seed, ~2U);
-  const auto element = draw_element(grammar, random);
+  const auto element = draw_element(grammar, seed, random);
   Exam exam{.seed = seed, .plan = draw_plan(random, element)};
   Plan& plan = exam.plan;
   const bool healthy = random.chance(kHealthyChance) && !is_fault(element);

@@ -146,8 +146,10 @@ void draw_structure(Plan& plan, Random& random) {
       return draw_feedback(plan, random);
     case Element::phases:
     case Element::far_halves:
+    case Element::one_message:
       return draw_rounds(plan, random);
     case Element::timers:
+    case Element::thin_partition:
       return draw_flow(plan, random);
     case Element::hedging:
       return draw_requests(plan, random);
@@ -162,6 +164,8 @@ bool has_room(const Plan& plan) {
   if (plan.element == Element::ramp) return plan.sources().any();
   if (plan.element == Element::phases) return !plan.outputs;
   if (plan.element == Element::timers) return plan.paced;
+  if (plan.element == Element::one_message) return plan.collectives;
+  if (plan.element == Element::thin_partition) return plan.paced && plan.sources().count() > 1;
   if (plan.element == Element::far_halves)
     return plan.job.programs.size() >= 12 && !plan.paced && plan.job.step <= 300 * kMillisecond;
   return plan.element != Element::flapping || plan.job.step <= 300 * kMillisecond;

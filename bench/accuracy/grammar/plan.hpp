@@ -41,14 +41,35 @@ enum class Element : std::uint8_t {
   lost_telemetry,
   many_operators,
   far_halves,
-  ten_minutes
+  ten_minutes,
+  one_message,
+  past_outage,
+  thin_partition
 };
-inline constexpr std::array<std::string_view, 21> kElementNames = {
-    "",           "pipeline",   "stealing",       "feedback",       "hedging",
-    "warm-up",    "ramp",       "creeping",       "flapping",       "two-faults",
-    "phases",     "long-start", "cold-worker",    "idle-stage",     "rare-outputs",
-    "recycled",   "timers",     "lost-telemetry", "many-operators", "far-halves",
-    "ten-minutes"};
+inline constexpr std::array<std::string_view, 24> kElementNames = {"",
+                                                                   "pipeline",
+                                                                   "stealing",
+                                                                   "feedback",
+                                                                   "hedging",
+                                                                   "warm-up",
+                                                                   "ramp",
+                                                                   "creeping",
+                                                                   "flapping",
+                                                                   "two-faults",
+                                                                   "phases",
+                                                                   "long-start",
+                                                                   "cold-worker",
+                                                                   "idle-stage",
+                                                                   "rare-outputs",
+                                                                   "recycled",
+                                                                   "timers",
+                                                                   "lost-telemetry",
+                                                                   "many-operators",
+                                                                   "far-halves",
+                                                                   "ten-minutes",
+                                                                   "one-message",
+                                                                   "past-outage",
+                                                                   "thin-partition"};
 constexpr bool is_fault(Element element) { return element >= Element::creeping && element <= Element::two_faults; }
 inline std::string element_name(Element element) {
   return std::string(kElementNames[static_cast<std::size_t>(element)]);
@@ -65,6 +86,7 @@ struct Plan {
   bool outputs = true, records = true, named = true;  // what its trace holds
   Element element = Element::none;
   WorkerSet singled_out;  // by its element
+  Nanos outage_from = 0, outage_until = 0;
   std::string family;
   std::vector<std::string> words;  // a description, in phrases
 
