@@ -17,7 +17,8 @@ constexpr Nanos kWorthTrying = 3 * kSecond;
 constexpr Nanos kCallTimeout = 800 * kMillisecond;
 constexpr Nanos kReaderWait = 250 * kMillisecond;
 constexpr Nanos kWatchSilence = 1500 * kMillisecond;
-constexpr Nanos kSnapshotTimeout = 30 * kSecond;
+// Reading a whole member has no other limit. One that was given up would go on, and slow the next.
+constexpr Nanos kScanSilence = 30 * kSecond;
 constexpr int kMaxUndeliveredUpdates = 256;
 
 }  // namespace
@@ -94,8 +95,8 @@ wire::Task<> Frontend::keep_watching() {
     try {
       if (!loaded) {
         auto check = [self = self_](const EtcdClient& client) { audit(client, self); };
-        co_await etcd_.run(kInspectTimeout, std::move(check));
-        Update snapshot = co_await etcd_.run(kSnapshotTimeout, std::mem_fn(&EtcdClient::snapshot));
+        co_await etcd_.stream(kScanSilence, std::move(check));
+        Update snapshot = co_await etcd_.stream(kScanSilence, std::mem_fn(&EtcdClient::snapshot));
         history_.apply(std::move(snapshot));
         wake_readers();
         loaded = true;
@@ -210,6 +211,12 @@ wire::Task<ReadPage::Reply> Frontend::serve(ReadPage request) {
 }
 
 wire::Task<Inspect::Reply> Frontend::serve(Inspect /*request*/) {
+  for (const Nanos deadline = loop_.now() + kInspectTimeout; !inspection_.expired();) {
+    if (loop_.now() >= deadline) throw Error("this peer's ledger member is still being inspected");
+    co_await wire::sleep(loop_, kRetryAfter);
+  }
+  const auto under_way = std::make_shared<bool>();
+  inspection_ = under_way;
   const std::shared_ptr<Attachment> attachment = attachment_;
   Inspect::Reply reply;
   auto inspect = [self = self_](const EtcdClient& client) {
@@ -218,7 +225,7 @@ wire::Task<Inspect::Reply> Frontend::serve(Inspect /*request*/) {
     return client.status().program;
   };
   try {
-    reply.program = co_await etcd_.run(kInspectTimeout, std::move(inspect));
+    reply.program = co_await etcd_.stream(kScanSilence, std::move(inspect));
   } catch (const Damaged&) {
     reply.damaged = true;
     damaged_ |= attachment && !attachment->ended;

@@ -63,6 +63,7 @@ class Frontend {
   std::map<std::uint64_t, wire::Promise<bool>> commits_;  // in progress
   std::uint64_t next_commit_ = 0;
   std::shared_ptr<Attachment> attachment_;
+  std::weak_ptr<bool> inspection_;  // lives while one is under way
   std::optional<wire::Scope> scope_;
 };
 

@@ -1,13 +1,11 @@
 #include "ledger/etcd_client.hpp"
 
 #include <gmock/gmock.h>
-#include <httplib.h>
 
 #include <deque>
 
-#include "base/scratch_directory.hpp"
 #include "ledger/change_log.hpp"
-#include "ledger/harness.hpp"
+#include "ledger/fake_gateway.hpp"
 #include "ledger/member.hpp"
 
 namespace holdup::ledger::test {
@@ -20,31 +18,20 @@ class ScriptedEtcd : public testing::Test {
  protected:
   using Reply = std::pair<int, std::string>;
 
-  ScriptedEtcd() {
-    server_.set_address_family(AF_UNIX).Post(".*", [this](const httplib::Request&, httplib::Response& response) {
-      const std::scoped_lock lock(mutex_);
-      std::tie(response.status, response.body) = replies_.front();
-      if (replies_.size() > 1) replies_.pop_front();
-    });
-    EXPECT_TRUE(server_.bind_to_port(socket_, 80));
-    thread_ = std::jthread([this] { server_.listen_after_bind(); });
-    EXPECT_TRUE(eventually([this] { return server_.is_running(); }));
-  }
-  ~ScriptedEtcd() override { server_.stop(); }
-
   EtcdClient replying(std::deque<Reply> replies) {
     const std::scoped_lock lock(mutex_);
     replies_ = std::move(replies);
-    return {socket_, std::chrono::seconds(20)};
+    return {gateway_.socket(), std::chrono::seconds(20)};
   }
 
  private:
-  holdup::test::ScratchDirectory directory_;
-  std::string socket_ = directory_.path() / "s";
   std::mutex mutex_;
   std::deque<Reply> replies_;
-  httplib::Server server_;
-  std::jthread thread_;
+  FakeGateway gateway_{[this](const httplib::Request&, httplib::Response& response) {
+    const std::scoped_lock lock(mutex_);
+    std::tie(response.status, response.body) = replies_.front();
+    if (replies_.size() > 1) replies_.pop_front();
+  }};
 };
 
 constexpr const char* kOldRefusal = R"({"error":"etcdserver: no leader","message":"etcdserver: no leader","code":14})";
