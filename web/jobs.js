@@ -4,7 +4,7 @@ import {html} from "./dom.js";
 import {isWithinJob, linkToJob} from "./place.js";
 import {KINDS, count, isFinding, toneOf} from "./words.js";
 
-// A job that vanished without ending is in trouble for as long as its alert fires.
+// A job that failed, or vanished without ending, is in trouble for as long as its alert fires.
 const DOWN_SECONDS = 600;
 
 // Whether the job's latest report may stand for the present.
@@ -13,6 +13,7 @@ export const isCurrent = job => Boolean(job && job.running && job.fresh && !job.
 // {tone, label, detail} if the job is in trouble now.
 export function troubleOf(job, now) {
   if (job.silent && (job.running || now - job.last < DOWN_SECONDS)) return {tone: "bad", label: "No events"};
+  if (job.failed && !job.running && now - job.last < DOWN_SECONDS) return {tone: "bad", label: "Failed"};
   if (!job.running || job.starting || job.last === null) return null;
   if (!isCurrent(job)) return {tone: "warn", label: "Report overdue"};
   if (job.kind && isFinding(job.kind)) {

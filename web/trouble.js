@@ -67,6 +67,10 @@ function endedTrouble(view) {
     const title = `The job went silent ${ago(job.last_heard, now)}`;
     return {...trouble("Gone", title, silence(view), lastLink(job.last_heard)), tone: "bad"};
   }
+  if (job.failed) {
+    return {...trouble("Failed", "The job failed, and has not come back",
+      `Reports stopped ${ago(job.last, now)}.`, lastLink(job.last)), tone: "bad"};
+  }
   const said = report && report.window === job.last && summary(report);
   return {...trouble("Ended", `The job ended ${ago(job.last, now)}`,
     [html("a", {href: link({job: job.job, at: job.last})}, `Its last report, of ${zoned(job.last)},`),

@@ -12,3 +12,5 @@ Giving etcd clean copies would have put the key in the data directory, and so in
 **Test.** `Credentials.APeerRefusesAFileThatItsLedgerMemberCouldNotRead`, seen failing. In the tester's script the peer now exits with that message, and comes back whole with the clean file.
 
 **Cost.** None.
+
+The same tester saved a token as UTF-16. It was taken for a wrong token, and is now refused by name (`Credentials.FaultsAreNamed`, seen failing). A trace in xz, bzip2 or zip is still refused, now with the words that only gzip is read.

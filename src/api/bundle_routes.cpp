@@ -136,10 +136,10 @@ Response serve_rest(const Call& call, traces::BundleMark from, std::shared_ptr<v
 
 // The last minute of a job that crashed has no events, and so none that could age out.
 bool is_all_silence(const Call& call, Windows windows) {
-  WindowId last_heard = kLastWindow;
+  bool is_silence = false;
   call.services.index.read(call.job, windows.to, kSilencePatience,
-                           [&](const IncidentLog& history) { last_heard = history.last_heard(); });
-  return windows.from > last_heard;
+                           [&](const IncidentLog& history) { is_silence = history.has_no_events(windows); });
+  return is_silence;
 }
 
 Refusal aged_out(const Call& call, Windows held, const std::vector<Pinned>& pins) {

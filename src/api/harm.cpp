@@ -20,7 +20,7 @@ bool HarmClock::add(const Summary& report) {
   }
   window_ = report.window;
   generation_ = report.generation;
-  was_down_ = report.is_silent || (is_restarting && report.health.state == "stopped");
+  was_down_ = report.is_silent || report.has_failed();
   was_restarting_ = is_restarting;
 
   if (is_harmed) {

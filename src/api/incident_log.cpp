@@ -200,6 +200,13 @@ const IncidentLog::Row& IncidentLog::most_telling(Rows::const_iterator begin, Ro
   });
 }
 
+bool IncidentLog::has_no_events(Windows range) const {
+  if (rows_.empty() || rows_.front().window > range.from) return false;
+  return std::none_of(std::ranges::lower_bound(rows_, range.from, {}, &Row::window),
+                      std::ranges::upper_bound(rows_, range.to, {}, &Row::window),
+                      [](const Row& row) { return row.events > 0; });
+}
+
 Json IncidentLog::bucket_json(Rows::const_iterator begin, Rows::const_iterator end) const {
   std::array<double, kPathKinds.size()> shares{};
   int findings = 0, harmed = 0, unknown = 0, partial = 0;

@@ -46,6 +46,8 @@ class IncidentLog {
   const Summary& latest() const { return latest_; }  // its window is 0 if nothing was added
   // The last window in which any worker was heard from; 0 if none.
   WindowId last_heard() const { return last_heard_; }
+  // Whether it has the reports of that range, and none of them counts an event.
+  bool has_no_events(Windows range) const;
   const HarmClock& harm() const { return harm_; }
   // The newest `limit` incidents that overlap `range`, newest first.
   std::vector<Incident> incidents(Windows range, std::size_t limit) const;

@@ -34,7 +34,8 @@ void add_answer(Json& job, const IncidentLog& history) {
               {"kind", latest.kind},
               {"complete", latest.complete},
               {"missing", latest.missing},
-              {"silent", latest.is_silent}});
+              {"silent", latest.is_silent},
+              {"failed", latest.has_failed()}});
   if (history.last_heard() != 0) job["last_heard"] = history.last_heard();
   if (!latest.health.state.empty()) job["health"] = latest.health.state;
   if (!is_finding(latest.kind)) return;

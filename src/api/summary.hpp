@@ -61,6 +61,8 @@ struct Summary {
 
   // Whether it has a finding that has not been so since the job began.
   bool has_fault() const { return (is_finding(kind) && !standing) || (!second.empty() && second[0].has_fault()); }
+  // Whether the job is down after a failure.
+  bool has_failed() const { return kind == "restarting" && health.state == "stopped"; }
 
   MSGPACK_DEFINE(window, generation, workers, missing, events, complete, shares, kind, share, culprit, verdict, health,
                  is_silent, incident, standing, excess, lost_ms, second, restart_helps, tells_of_missed)

@@ -313,8 +313,9 @@ std::string waiting_for(const Json& job) {
 std::string render_latest(const Terminal& terminal, const Json& job, const Json& report, Nanos now) {
   const Nanos age = std::max(api::report_age(report.at("window"), now), Nanos{0});
   const bool vanished = has_vanished(job);
-  const std::string when = fmt::format("{:.1f} s ago{}", static_cast<double>(age) / kSecond,
-                                       job.at("running") || vanished ? "" : "; the job has ended");
+  const std::string when =
+      fmt::format("{:.1f} s ago{}", static_cast<double>(age) / kSecond,
+                  job.at("running") || vanished || job.value("failed", false) ? "" : "; the job has ended");
   return render_verdict(terminal, report, when, job.at("running")) +
          (vanished ? terminal.paragraph(Style::warning, silence(job, now)) : "");
 }
@@ -327,8 +328,9 @@ std::string render_stale(const Terminal& terminal, const Json& job, Nanos now) {
                                : fmt::format("the last report of job '{}' is {} old", name,
                                              format_duration(api::report_age(job.at("last"), now)));
   if (!job.at("running")) {
+    const char* end = job.value("failed", false) ? "The job failed, and has not come back." : "The job has ended.";
     return terminal.paragraph(Style::warning, "Cannot tell: " + last) +
-           terminal.paragraph(Style::plain, has_vanished(job) ? silence(job, now) : "The job has ended.");
+           terminal.paragraph(Style::plain, has_vanished(job) ? silence(job, now) : end);
   }
   const std::string waiting = job.value("waiting_for", waiting_for(job));
   return terminal.paragraph(Style::warning, "Cannot tell: the next report is waiting for " +

@@ -109,8 +109,10 @@ std::string recent_past(const Terminal& terminal, Cluster& cluster, const Json& 
 
 // What is wrong with a job, in a word or two; empty if nothing is.
 std::string trouble_of(const Json& job, Nanos now) {
-  if (job.value("silent", false) && window_at(now) - job.at("last").get<WindowId>() < api::HarmClock::kDownWindows)
-    return "silent";
+  for (const char* down : {"silent", "failed"}) {
+    if (job.value(down, false) && window_at(now) - job.at("last").get<WindowId>() < api::HarmClock::kDownWindows)
+      return down;
+  }
   if (!job.at("running") || job.value("starting", false) || job.at("last").is_null()) return "";
   if (!is_current(job)) return "overdue";
   if (const std::string kind = job.value("kind", "none"); api::is_finding(kind)) return spaced(kind);

@@ -59,7 +59,7 @@ std::string_view unit_of(double time) {
 std::string why_not_json(std::string_view text, simdjson::error_code code) {
   constexpr std::string_view kSpace = " \t\r";
   const std::size_t first = text.find_first_not_of(kSpace), last = text.find_last_not_of(kSpace);
-  if (code == simdjson::UTF8_ERROR || text.find('\0') != text.npos) return "it is not UTF-8 text";
+  if (code == simdjson::UTF8_ERROR || text.find('\0') != text.npos) return "it is not UTF-8 text, plain or in gzip";
   if (text.find("}\r{") != text.npos) return "its lines end in a bare carriage return, and must end in a line feed";
   if (text[first] == '[') return "it begins an array, but a trace has one object on each line, as `jq -c '.[]'` writes";
   if (text[first] != '{') return "it does not begin with {, and a trace has only JSON objects, one on each line";

@@ -28,6 +28,7 @@ std::string read_token(const fs::path& path) {
   if (readable(path).empty()) return token;
   std::ifstream(path) >> token;
   token = std::string(without_mark(token));
+  if (token.find('\0') != token.npos) throw Error(path.string() + " is not UTF-8 text");
   if (token.size() < kMinTokenBytes || token.size() > kMaxTokenBytes) {
     throw Error(path.string() + " must hold a token of " + std::to_string(kMinTokenBytes) + " to " +
                 std::to_string(kMaxTokenBytes) + " characters");

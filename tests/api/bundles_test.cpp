@@ -91,6 +91,10 @@ TEST_F(Export, OfACrashedJobIsItsPinOnceOnlyItsSilenceIsLeft) {
   EXPECT_TRUE(peer.get(job_path("j", "bundle")) == get(20, 22));
   EXPECT_TRUE(get(-100, 69) == get(20, 22));
   EXPECT_FALSE(get(60, 69) == get(20, 22));
+
+  peer.publish("j", "....");  // it is started again
+  EXPECT_FALSE(get(-100, 73) == get(20, 22));
+  EXPECT_TRUE(get(-100, 69) == get(20, 22));
 }
 
 TEST_F(Export, BeginsAfterAHoleOnceItHasRunIntoIt) {

@@ -30,6 +30,16 @@ TEST(Routes, ServeReportsByteForByteFromAnyWindow) {
   EXPECT_EQ(peer.get(job_path("j", "latest")), lines("j", kStart + 20, "3"));
 }
 
+TEST(Routes, TheListOfJobsSaysWhichAreDownAfterAFailure) {
+  for (const std::string state : {"stopped", "fine"}) {
+    TestPeer peer;
+    const std::string report = make_judged(kStart, R"({"kind":"restarting","incident":"r"})", state);
+    peer.backend.reports().append(std::array{store::Published{"j", kStart, 0, store::Published::compress(report)}});
+    ASSERT_TRUE(eventually([&] { return peer.json("/api/v1/jobs")["jobs"][0].contains("kind"); }));
+    EXPECT_EQ(peer.json("/api/v1/jobs")["jobs"][0]["failed"], state == "stopped");
+  }
+}
+
 TEST(Routes, APathInAPeersUrlIsKept) {
   const TestPeer peer;
   const auto get = [&](const std::string& rest) {

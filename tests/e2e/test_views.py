@@ -180,6 +180,15 @@ def test_a_crashed_job_died_when_it_was_last_heard(peer: ScriptedPeer, page: web
     sees(page, "#verdict", "went silent without ending at")
 
 
+def test_a_job_that_failed_and_is_down_is_not_said_to_have_ended(peer: ScriptedPeer, page: webdriver.Chrome) -> None:
+    peer.job |= {"running": False, "fresh": False, "failed": True, "last": NOW - 30}
+    assert "The job failed, and has not come back." in why(peer).stdout
+    page.get(peer.url)
+    sees(page, "#verdict .bad h1", "The job failed, and has not come back")
+    page.get(f"{peer.url}/#job=another")
+    sees(page, "#jobs", "Failed")
+
+
 def test_every_job_in_trouble_shows_on_every_view(cluster: Cluster, page: webdriver.Chrome) -> None:
     cluster.start("synth", "--job", "calm", *SMALL_JOB)
     page.get(cluster.peers[0].url)

@@ -184,6 +184,8 @@ TEST(Credentials, FaultsAreNamed) {
   EXPECT_THAT([&] { Runtime(issued.load()).listen(free_address()); }, ThrowsMessage<Error>(HasSubstr("not a peer's")));
   std::ofstream(issued.directory / "peer.token") << "short";
   EXPECT_THAT([&] { issued.load(); }, ThrowsMessage<Error>(HasSubstr("peer.token must hold")));
+  std::ofstream(issued.directory / "peer.token") << "\xFF\xFE" << std::string("t\0o\0k\0e\0n\0t\0o\0k\0e\0n\0", 20);
+  EXPECT_THAT([&] { issued.load(); }, ThrowsMessage<Error>(HasSubstr("peer.token is not UTF-8 text")));
   EXPECT_THAT([] { issue_credentials({"a,IP:10.0.0.1"}); }, ThrowsMessage<Error>(HasSubstr("not a host name")));
 }
 
