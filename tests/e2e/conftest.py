@@ -1,6 +1,7 @@
 # Selenium has few annotations.
 # mypy: allow-untyped-calls
 
+import shutil
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -8,6 +9,15 @@ import pytest
 from browser import chromium
 from local_cluster import Cluster
 from selenium import webdriver
+
+
+@pytest.fixture
+def tmp_path(tmp_path: Path, request: pytest.FixtureRequest) -> Iterator[Path]:
+    """Keeps only the files of a test that fails, as each cluster leaves 400 MB."""
+    failures = request.session.testsfailed
+    yield tmp_path
+    if request.session.testsfailed == failures:
+        shutil.rmtree(tmp_path, ignore_errors=True)
 
 
 @pytest.fixture
