@@ -34,28 +34,35 @@ class Supervisor {
   wire::Task<> settle(LedgerId ledger, wire::Address at);
 
  private:
+  static constexpr Nanos kStep = 50 * kMillisecond;
+  static constexpr Nanos kStatusTimeout = kSecond;
+  static constexpr Nanos kRequestTimeout = 1500 * kMillisecond;
+  static constexpr Nanos kTendEvery = kSecond;
+
   enum class Stage { stopped, learner, voter };
   class Turn;
 
   wire::Task<> keep_supervising();
   wire::Task<> supervise();
+  wire::Task<> restart_learner();
+  wire::Task<> rejoin(wire::Address sponsor);
+  wire::Task<> check_fit_to_copy(ListMembers::Reply survey);
+  wire::Task<> seek_promotion(wire::Address sponsor);
+  MemberStatus standing() const;
+  void report(std::string state);
+
+  // In supervisor_tending.cpp.
   wire::Task<> tend();
   wire::Task<> defragment(bool urgent);
   wire::Task<> keep_checking_alive();
   wire::Task<> keep_inspecting();
-  wire::Task<> restart_learner();
   wire::Task<> hand_over_if_sluggish();
   wire::Task<> step_aside_when_unfit();
   wire::Task<> pause_for_election();
   // Clears `leader_` if it succeeds in time.
   wire::Task<> hand_over(wire::Address heir, Nanos timeout);
-  wire::Task<> rejoin(wire::Address sponsor);
-  wire::Task<> check_fit_to_copy(ListMembers::Reply survey);
-  wire::Task<> seek_promotion(wire::Address sponsor);
-  MemberStatus standing() const;
   std::vector<wire::Address> fellow_voters() const;
   bool able_to_vote() const;
-  void report(std::string state);
 
   wire::Task<Halt::Reply> serve(Halt request);
   wire::Task<Done> serve(Release request);

@@ -51,4 +51,6 @@ struct Held {
   }
 };
 
+using Logs = std::map<std::uint64_t, Held>;  // by number
+
 }  // namespace holdup::store

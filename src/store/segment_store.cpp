@@ -7,8 +7,7 @@
 #include <mutex>
 #include <set>
 
-#include "base/share.hpp"
-#include "store/segment_index.hpp"
+#include "store/segment_shares.hpp"
 
 namespace holdup::store {
 namespace {
@@ -19,11 +18,6 @@ constexpr std::uint64_t kMaxLogsInBudget = 1024;
 constexpr std::uint64_t kUsualLogBytes = 64 * kMiB;
 // Left free for the ledger and the reports, without which nothing is published and so nothing can be evicted.
 constexpr std::uint64_t kMaxReserveBytes = 512 * kMiB;
-// A stream that needs less than this part of the budget is modest.
-constexpr std::uint64_t kModestStreamsInBudget = 8;
-// A small stream's events may lie in two logs, and a large one may just have begun a third. So streams that need more
-// logs than this leave as many free.
-constexpr std::uint64_t kLogsForSmallStreams = 3;
 
 // Repair, drains and handovers may each be copying events of another age.
 constexpr std::size_t kLogsForOldCopies = 3;
@@ -119,18 +113,8 @@ struct SegmentStore::Impl {
     usage.usable_bytes = std::min(budget_bytes, std::max(free_bytes + usage.bytes, reserve_bytes) - reserve_bytes);
   }
 
-  bool is_needed(StreamId stream, const Part& part) const {
-    if (!keep_from) return true;
-    const auto kept = keep_from->find(stream);
-    return kept != keep_from->end() && part.newest >= kept->second;
-  }
-
-  bool needless(const Held& held) const {
-    return std::ranges::none_of(held.parts, [&](const auto& each) { return is_needed(each.first, each.second); });
-  }
-
   bool evictable(const Held& held, const Need& need) const {
-    return held.log != fresh.log && held.newest() < need.older_than && needless(held);
+    return held.log != fresh.log && held.newest() < need.older_than && shares.needless(held);
   }
 
   bool spared(const Held& held) const {
@@ -140,44 +124,12 @@ struct SegmentStore::Impl {
     });
   }
 
-  // A whole log is charged to the streams that need it, by their parts. Under the mutex.
-  void count_needed() {
-    needed_by.clear();
-    needed_bytes = needed_copied_bytes = 0;
-    for (const auto& [number, held] : logs) {
-      const std::uint64_t all = held.cost_bytes();
-      std::uint64_t needed = 0;
-      for (const auto& [stream, part] : held.parts) needed += is_needed(stream, part) ? part.cost_bytes : 0;
-      const auto charge = [&](std::uint64_t cost) {
-        const double fraction = static_cast<double>(cost) / static_cast<double>(needed);
-        return static_cast<std::uint64_t>(fraction * static_cast<double>(std::max({all, log_bytes, held.disk_bytes})));
-      };
-      for (const auto& [stream, part] : held.parts) {
-        if (!is_needed(stream, part)) continue;
-        needed_by[stream] += charge(part.cost_bytes);
-        needed_bytes += charge(part.cost_bytes);
-        needed_copied_bytes += charge(part.copied_bytes);
-      }
-    }
-  }
-
-  // Under the mutex, as is the next.
-  std::uint64_t needed_bytes_of(StreamId stream) const {
-    const auto own = needed_by.find(stream);
-    return own == needed_by.end() ? 0 : own->second;
-  }
-
-  // Copies are made whatever their stream's share, so they could take the room that shares leave for a modest stream.
-  // For such a one they do not count.
-  std::uint64_t discount_for(StreamId stream) const {
-    return needed_bytes_of(stream) < usage.usable_bytes / kModestStreamsInBudget ? needed_copied_bytes : 0;
-  }
-
   Overdraft overdraft_for(std::span<const LogEntry> entries, Origin origin) {
     if (origin == Origin::copy) return {budget_bytes / 2, reserve_bytes / 2};
     std::uint64_t bytes = budget_bytes / 2;
     const std::scoped_lock lock(mutex);
-    for (const LogEntry& entry : entries) bytes = std::min(bytes, discount_for(entry.stream));
+    for (const LogEntry& entry : entries)
+      bytes = std::min(bytes, shares.discount_for(entry.stream, usage.usable_bytes));
     return {bytes};
   }
 
@@ -306,7 +258,7 @@ struct SegmentStore::Impl {
   // leave nothing to evict, and the peer would turn fresh segments away.
   Writer& writer_for(std::span<const LogEntry> entries, Origin origin) {
     const std::scoped_lock lock(mutex);
-    const auto needed = [this](const LogEntry& entry) { return is_needed(entry.stream, {entry.slice}); };
+    const auto needed = [this](const LogEntry& entry) { return shares.is_needed(entry.stream, entry.slice); };
     if (origin == Origin::source || std::ranges::any_of(entries, needed)) return fresh;
     const auto unfitness = [slice = entries.front().slice](const Writer& writer) {
       return std::pair(writer.log ? (of_like_age(writer.slice, slice) ? 0 : 2) : 1, std::abs(writer.slice - slice));
@@ -341,7 +293,7 @@ struct SegmentStore::Impl {
     const std::scoped_lock lock(mutex);
     for (std::size_t i = 0; i < entries.size(); ++i) recent.add({entries[i], active->number()}, bytes[i]);
     usage.written_bytes += size;
-    if (active->appended() == entries.size()) count_needed();  // a log's first batch decides its size
+    if (active->appended() == entries.size()) shares.count(logs);  // a log's first batch decides its size
     return Appended::synced;
   }
 
@@ -374,14 +326,11 @@ struct SegmentStore::Impl {
   std::atomic<bool> over_quota = false;  // the last write found no room, though the disk shows some
 
   std::mutex mutex;  // guards the rest, and is never held across the disk
-  std::map<std::uint64_t, Held> logs;
+  Logs logs;
   std::map<SliceKey, SliceIndex> slices;
   std::size_t segments = 0;
-  std::optional<std::map<StreamId, SliceId>> keep_from;
   std::vector<std::pair<SliceId, SliceId>> spared_ranges;
-  // What may not be evicted. Counted once a new log is written to, and at each `protect` if it is enough to matter.
-  std::map<StreamId, std::uint64_t> needed_by;
-  std::uint64_t needed_bytes = 0, needed_copied_bytes = 0;
+  Shares shares{log_bytes};  // counted once a new log is written to, and at each `protect` if it is enough to matter
   SliceId oldest_copied = kNoSlice;
   RecentSegments recent;
   Usage usage;
@@ -467,9 +416,9 @@ std::vector<Blob> SegmentStore::read(StreamId stream, SliceId slice, std::span<c
 
 void SegmentStore::protect(std::map<StreamId, SliceId> keep_from) {
   const std::scoped_lock lock(impl_->mutex);
-  if (impl_->keep_from == keep_from) return;
-  impl_->keep_from = std::move(keep_from);
-  if (impl_->needed_bytes > impl_->usage.usable_bytes / 2) impl_->count_needed();
+  Shares& shares = impl_->shares;
+  if (shares.protect(std::move(keep_from)) && shares.needed_bytes() > impl_->usage.usable_bytes / 2)
+    shares.count(impl_->logs);
 }
 
 void SegmentStore::spare(std::vector<std::pair<SliceId, SliceId>> ranges) {
@@ -479,9 +428,7 @@ void SegmentStore::spare(std::vector<std::pair<SliceId, SliceId>> ranges) {
 
 std::uint64_t SegmentStore::room_for(StreamId stream) const {
   const std::scoped_lock lock(impl_->mutex);
-  const std::uint64_t own = impl_->needed_bytes_of(stream), for_small = kLogsForSmallStreams * impl_->log_bytes;
-  const std::uint64_t used = impl_->needed_bytes - impl_->discount_for(stream);
-  return room_in_share(own, used + (own > for_small ? for_small : 0), impl_->usage.usable_bytes);
+  return impl_->shares.room_for(stream, impl_->usage.usable_bytes);
 }
 
 bool SegmentStore::disk_is_full() const {
@@ -490,7 +437,7 @@ bool SegmentStore::disk_is_full() const {
   if (room < impl_->reserve_bytes / 2 || impl_->over_quota) return true;
   const std::scoped_lock lock(impl_->mutex);
   for (const auto& [number, held] : impl_->logs) {
-    room += impl_->needless(held) ? held.disk_bytes : 0;
+    room += impl_->shares.needless(held) ? held.disk_bytes : 0;
   }
   return room < impl_->reserve_bytes + impl_->log_bytes;
 }
@@ -523,7 +470,7 @@ SliceId SegmentStore::take_oldest_copied() {
 SegmentStore::Usage SegmentStore::usage() const {
   const std::scoped_lock lock(impl_->mutex);
   Usage usage = impl_->usage;
-  usage.needed_bytes = impl_->needed_bytes;
+  usage.needed_bytes = impl_->shares.needed_bytes();
   if (!impl_->slices.empty()) usage.oldest = impl_->slices.begin()->first.first;
   return usage;
 }

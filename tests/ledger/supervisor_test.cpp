@@ -63,6 +63,19 @@ class Supervision : public testing::Test {
     return {leader, stale, lagging};
   }
 
+  // Peer 0 is the learner. The leader has sent it an entry that the third member lacks.
+  void cut_power_beside_a_learner(int& leader) {
+    cluster.kill({0});
+    write_through(1);
+    for (const int peer : {1, 2}) cluster[peer].refuse_promotions();
+    cluster.start({0});
+    ASSERT_TRUE(cluster.comes_to_say(0, "not now"));
+    ASSERT_TRUE(eventually([&] { return cluster[leader = 1].status().leader || cluster[leader = 2].status().leader; }));
+    kill(cluster[3 - leader].status().pid, SIGSTOP);
+    cluster[leader].commit({{}, {{"never", std::nullopt}}});
+    cluster.kill({0, 1, 2});
+  }
+
   void overwrite(int peer, const std::string& file, std::streamoff offset, std::size_t size) const {
     std::fstream stream(cluster.directory(peer) / "etcd/member" / file);
     ASSERT_TRUE(stream.seekp(offset) << std::string(size, '\x55'));
@@ -241,16 +254,8 @@ TEST_F(Supervision, RecoversFromCrashesInTheMiddleOfRejoining) {
 
 // The learner's log is as late as the leader's, and later than that of the one member whose vote the leader needs.
 TEST_F(Supervision, TheFirstRoundStartsAQuorumThoughALearnerWasAboutToBePromoted) {
-  cluster.kill({0});
-  write_through(1);
-  for (const int peer : {1, 2}) cluster[peer].refuse_promotions();
-  cluster.start({0});
-  ASSERT_TRUE(cluster.comes_to_say(0, "not now"));
   int leader = 0;
-  ASSERT_TRUE(eventually([&] { return cluster[leader = 1].status().leader || cluster[leader = 2].status().leader; }));
-  kill(cluster[3 - leader].status().pid, SIGSTOP);
-  cluster[leader].commit({{}, {{"never", std::nullopt}}});
-  cluster.kill({0, 1, 2});
+  ASSERT_NO_FATAL_FAILURE(cut_power_beside_a_learner(leader));
 
   cluster.start({0, 1, 2});
   std::set<int> lives{0};
@@ -265,17 +270,9 @@ TEST_F(Supervision, TheFirstRoundStartsAQuorumThoughALearnerWasAboutToBePromoted
 
 // The leader has sent the learner an entry, and loses power before it has synced that itself.
 TEST_F(Supervision, RecoversThoughALearnerIsAheadOfBothVoters) {
-  cluster.kill({0});
-  write_through(1);
-  for (const int peer : {1, 2}) cluster[peer].refuse_promotions();
-  cluster.start({0});
-  ASSERT_TRUE(cluster.comes_to_say(0, "not now"));
   int leader = 0;
-  ASSERT_TRUE(eventually([&] { return cluster[leader = 1].status().leader || cluster[leader = 2].status().leader; }));
+  ASSERT_NO_FATAL_FAILURE(cut_power_beside_a_learner(leader));
   const auto end_of = [&](int peer) { return read_log_end(cluster.directory(peer) / "etcd").position(); };
-  kill(cluster[3 - leader].status().pid, SIGSTOP);
-  cluster[leader].commit({{}, {{"never", std::nullopt}}});
-  cluster.kill({0, 1, 2});
   const std::filesystem::path log = cluster.directory(leader) / "etcd/member" / kFirstLog;
   for (std::size_t size = read_file(log).find_last_not_of('\0'); end_of(leader) >= end_of(0); size -= 64)
     std::filesystem::resize_file(log, size);

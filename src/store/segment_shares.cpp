@@ -1,0 +1,68 @@
+#include "store/segment_shares.hpp"
+
+#include "base/share.hpp"
+
+namespace holdup::store {
+namespace {
+
+// A stream that needs less than this part of the budget is modest.
+constexpr std::uint64_t kModestStreamsInBudget = 8;
+// A small stream's events may lie in two logs, and a large one may just have begun a third. So streams that need more
+// logs than this leave as many free.
+constexpr std::uint64_t kLogsForSmallStreams = 3;
+
+}  // namespace
+
+bool Shares::protect(std::map<StreamId, SliceId> keep_from) {
+  if (keep_from_ == keep_from) return false;
+  keep_from_ = std::move(keep_from);
+  return true;
+}
+
+bool Shares::is_needed(StreamId stream, SliceId slice) const {
+  if (!keep_from_) return true;
+  const auto kept = keep_from_->find(stream);
+  return kept != keep_from_->end() && slice >= kept->second;
+}
+
+bool Shares::needless(const Held& held) const {
+  return std::ranges::none_of(held.parts, [&](const auto& each) { return is_needed(each.first, each.second.newest); });
+}
+
+// A whole log is charged to the streams that need it, by their parts.
+void Shares::count(const Logs& logs) {
+  needed_by_.clear();
+  needed_bytes_ = needed_copied_bytes_ = 0;
+  for (const auto& [number, held] : logs) {
+    const std::uint64_t whole = std::max({held.cost_bytes(), log_bytes_, held.disk_bytes});
+    std::uint64_t needed = 0;
+    for (const auto& [stream, part] : held.parts) needed += is_needed(stream, part.newest) ? part.cost_bytes : 0;
+    const auto charge = [&](std::uint64_t cost) {
+      const double fraction = static_cast<double>(cost) / static_cast<double>(needed);
+      return static_cast<std::uint64_t>(fraction * static_cast<double>(whole));
+    };
+    for (const auto& [stream, part] : held.parts) {
+      if (!is_needed(stream, part.newest)) continue;
+      needed_by_[stream] += charge(part.cost_bytes);
+      needed_bytes_ += charge(part.cost_bytes);
+      needed_copied_bytes_ += charge(part.copied_bytes);
+    }
+  }
+}
+
+std::uint64_t Shares::needed_bytes_of(StreamId stream) const {
+  const auto own = needed_by_.find(stream);
+  return own == needed_by_.end() ? 0 : own->second;
+}
+
+std::uint64_t Shares::discount_for(StreamId stream, std::uint64_t usable_bytes) const {
+  return needed_bytes_of(stream) < usable_bytes / kModestStreamsInBudget ? needed_copied_bytes_ : 0;
+}
+
+std::uint64_t Shares::room_for(StreamId stream, std::uint64_t usable_bytes) const {
+  const std::uint64_t own = needed_bytes_of(stream), for_small = kLogsForSmallStreams * log_bytes_;
+  const std::uint64_t used = needed_bytes_ - discount_for(stream, usable_bytes);
+  return room_in_share(own, used + (own > for_small ? for_small : 0), usable_bytes);
+}
+
+}  // namespace holdup::store

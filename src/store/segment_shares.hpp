@@ -1,0 +1,36 @@
+#pragma once
+
+#include <optional>
+
+#include "store/segment_index.hpp"
+
+namespace holdup::store {
+
+// Which segments the reports to come need, and how much more each stream may add to those. Not thread-safe.
+class Shares {
+ public:
+  explicit Shares(std::uint64_t log_bytes) : log_bytes_(log_bytes) {}
+
+  // Returns whether that is a change. Everything is needed before the first call.
+  bool protect(std::map<StreamId, SliceId> keep_from);
+  bool is_needed(StreamId stream, SliceId slice) const;
+  bool needless(const Held& held) const;
+
+  // The calls below go by the last `count`.
+  void count(const Logs& logs);
+  std::uint64_t needed_bytes() const { return needed_bytes_; }
+  // Copies are made whatever their stream's share, so they could take the room that shares leave for a modest stream.
+  // For such a one they do not count.
+  std::uint64_t discount_for(StreamId stream, std::uint64_t usable_bytes) const;
+  std::uint64_t room_for(StreamId stream, std::uint64_t usable_bytes) const;
+
+ private:
+  std::uint64_t needed_bytes_of(StreamId stream) const;
+
+  const std::uint64_t log_bytes_;
+  std::optional<std::map<StreamId, SliceId>> keep_from_;
+  std::map<StreamId, std::uint64_t> needed_by_;
+  std::uint64_t needed_bytes_ = 0, needed_copied_bytes_ = 0;
+};
+
+}  // namespace holdup::store
