@@ -9,7 +9,7 @@ Such a pin is now only set aside. It counts as no copy, is read again for a hund
 Reading it ever more rarely came first, and the tester's script then got Healthy and a failed export 12 s before the pin was back. If no other peer has it, the cluster is now also Degraded for a minute.
 It was also set aside in memory only, and the next tester found it counted again after a restart. Its file is now renamed.
 The first saw by reading that a peer which evicts a pin told nobody for up to 60 s. Counting the copies at once was tried, and undone: a peer evicts just as the other keeper is writing the same new pin, so a third peer copied it,
-and `test_the_latest_pins_outlive_every_disk` failed in CI. The lead stands; three tries did not show it.
+and `test_the_latest_pins_outlive_every_disk` failed in CI. [Pins at their quota](pins-at-their-quota.md) has the fix.
 The same tester flipped a bit of a pin's version, and it was copied unchecked as one of a later release. A file whose first record is sound in this version is now damaged if it names another.
 
 **114.** Keepers were chosen without regard to quotas. Peers with none are now passed over, and the next two step in if no pin turns up in 40 s. An onset whose events are out of reach is tried

@@ -19,6 +19,26 @@ std::vector<Pin> oldest_first(const std::map<PinId, std::uint64_t>& pins) {
   return sorted;
 }
 
+std::vector<Pin> by_rank(const std::vector<PeerShelf>& peers) {
+  std::map<PinId, std::uint64_t> all, depths;
+  for (const PeerShelf& peer : peers) all.insert(peer.shelf.pins().begin(), peer.shelf.pins().end());
+  std::vector<Pin> pins = oldest_first(all);
+  std::ranges::reverse(pins);
+  std::map<std::uint64_t, std::uint64_t> job_bytes;
+  for (const Pin& pin : pins) depths[pin.id] = job_bytes[pin.id.job_hash] += pin.bytes;
+  std::ranges::stable_sort(pins, {}, [&](const Pin& pin) { return depths.at(pin.id); });
+  return pins;
+}
+
+// Unless it would evict one of those.
+bool put_sparing(PinShelf& shelf, const Pin& pin, const std::set<PinId>& spared) {
+  const std::vector<PinId> victims = shelf.surplus(pin);
+  if (std::ranges::any_of(victims, [&](const PinId& id) { return spared.contains(id); })) return false;
+  for (const PinId& id : victims) shelf.remove(id);
+  shelf.put(pin);
+  return true;
+}
+
 }  // namespace
 
 PinId PinId::of(const std::string& job, Windows windows) { return {hash(job), windows.from, windows.to}; }
@@ -72,18 +92,15 @@ bool PinShelf::would_keep(const Pin& pin) const {
   return pin.bytes <= budget_bytes_ && std::ranges::count(surplus(pin), pin.id) == 0;
 }
 
-std::vector<PinCopy> plan_pin_copies(const std::vector<PeerShelf>& peers) {
-  std::map<PinId, std::uint64_t> all;
-  for (const PeerShelf& peer : peers) all.insert(peer.shelf.pins().begin(), peer.shelf.pins().end());
-  std::vector<Pin> pins = oldest_first(all);
-  std::ranges::reverse(pins);
-
+std::vector<PinCopy> plan_pin_copies(std::vector<PeerShelf> peers) {
   std::vector<PinCopy> plan;
   std::set<std::pair<const PeerShelf*, std::uint64_t>> full;  // peers with no room for a job's older pins
-  for (const Pin& pin : pins) {
-    std::vector<const PeerShelf*> sources, targets;
+  std::set<PinId> so_far;
+  for (const Pin& pin : by_rank(peers)) {
+    so_far.insert(pin.id);
+    std::vector<PeerShelf*> sources, targets;
     int copies = 0;
-    for (const PeerShelf& peer : peers) {
+    for (PeerShelf& peer : peers) {
       if (peer.shelf.pins().contains(pin.id)) sources.push_back(&peer);
       if (!peer.staying) continue;
       if (peer.shelf.covers(pin.id)) {
@@ -94,9 +111,9 @@ std::vector<PinCopy> plan_pin_copies(const std::vector<PeerShelf>& peers) {
     }
     std::ranges::sort(targets, {},
                       [&](const PeerShelf* peer) { return hash(peer->peer, pin.id.job_hash + pin.id.from); });
-    for (const PeerShelf* target : targets) {
-      if (copies >= kPinCopies) break;
-      if (full.contains({target, pin.id.job_hash}) || !target->shelf.would_keep(pin)) {
+    for (PeerShelf* target : targets) {
+      if (copies >= kPinCopies || sources.empty()) break;
+      if (full.contains({target, pin.id.job_hash}) || !put_sparing(target->shelf, pin, so_far)) {
         full.emplace(target, pin.id.job_hash);
       } else {
         plan.push_back({pin, sources[copies++ % sources.size()]->peer, target->peer});

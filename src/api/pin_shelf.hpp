@@ -63,8 +63,9 @@ struct PinCopy {
   std::string source, target;
 };
 
-// The copies that would put every pin on two peers that stay, newest first, as far as those peers' quotas would keep
-// it. Peers that see the same shelves make the same plan.
-std::vector<PinCopy> plan_pin_copies(const std::vector<PeerShelf>& peers);
+// The copies that would put every pin on two peers that stay, as far as those peers' quotas would keep it. Pins rank by
+// their bytes and those of their job's later ones, and a copy evicts only what ranks after it, so that copying comes to
+// an end. Peers that see the same shelves make the same plan.
+std::vector<PinCopy> plan_pin_copies(std::vector<PeerShelf> peers);
 
 }  // namespace holdup::api

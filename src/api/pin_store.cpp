@@ -82,6 +82,7 @@ void PinStore::make_room(const std::optional<Pin>& added) {
   for (const PinId& id : shelf_.surplus(added)) {
     shelf_.remove(id);
     victims.push_back(id.file_name());
+    evicted_.insert(id);
   }
   std::uint64_t bytes = shelf_.bytes() + (added ? added->bytes : 0);
   std::erase_if(aside_, [&](const auto& pin) {
@@ -147,6 +148,11 @@ std::vector<PinId> PinStore::aside() const {
 PinShelf PinStore::shelf() const {
   const std::scoped_lock lock(mutex_);
   return shelf_;
+}
+
+std::set<PinId> PinStore::take_evicted() {
+  const std::scoped_lock lock(mutex_);
+  return std::exchange(evicted_, {});
 }
 
 PinStore::Usage PinStore::usage() const {

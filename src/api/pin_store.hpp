@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <mutex>
+#include <set>
 #include <vector>
 
 #include "api/pin_shelf.hpp"
@@ -51,6 +52,8 @@ class PinStore {
   bool reexamine();
   std::vector<PinId> aside() const;
   PinShelf shelf() const;
+  // Those that have made way for others since the last such call.
+  std::set<PinId> take_evicted();
   Usage usage() const;
 
  private:
@@ -62,6 +65,7 @@ class PinStore {
   mutable std::mutex mutex_;
   PinShelf shelf_;
   std::map<PinId, std::uint64_t> aside_;  // with their bytes
+  std::set<PinId> evicted_;
   std::uint64_t damaged_ = 0;
 };
 

@@ -21,6 +21,7 @@ constexpr int kMaxTries = 4;
 constexpr auto kPinPeriod = 500ms;
 // A restart is usually over by then, with its disk intact.
 constexpr auto kCopyAfterLoss = 10s;
+constexpr Nanos kKeepersTake = 8 * kSecond;  // as a rule, from a pin's last window
 constexpr auto kListPeriod = 60s;
 // While an onset that others were to pin is on no shelf.
 constexpr auto kAwaitedListPeriod = 5s;
@@ -89,17 +90,19 @@ void Pinner::run(const std::stop_token& stop) {
     const bool trouble_elsewhere = std::ranges::any_of(status.peers, [&](const peer::PeerState& peer) {
       return peer.address != status.self && !peer.pin_trouble.empty();
     });
-    if (changed || ((trouble_elsewhere || !awaited_.empty()) && Clock::now() >= listed_at + kAwaitedListPeriod))
+    evicted_.merge(store_.take_evicted());
+    if (changed || !evicted_.empty() ||
+        ((trouble_elsewhere || !awaited_.empty()) && Clock::now() >= listed_at + kAwaitedListPeriod))
       list_at = std::min(list_at, Clock::now());
     if (Clock::now() >= list_at) {
       listed_at = Clock::now();
-      const bool may_copy = all_there || Clock::now() >= all_there_at + kCopyAfterLoss;
-      const bool doubled = copy_missing(status, may_copy, stop);
+      const Copying after_loss = Clock::now() >= all_there_at + kCopyAfterLoss ? Copying::all : Copying::nothing;
+      const bool doubled = copy_missing(status, all_there ? Copying::all_but_the_latest : after_loss, stop);
       if (doubled) {
         backend_.note_pins_doubled(lineup);
         backend_.note_pin_trouble("");
         list_at = Clock::now() + kListPeriod;
-      } else if (changed ||
+      } else if (changed || !evicted_.empty() ||
                  Clock::now() > list_at + kCopyAfterLoss) {  // before that, a keeper may just be writing its copy
         backend_.note_pins_doubled(0);
         backend_.note_pin_trouble(copy_failure_.empty() ? "knows of pins that lack a second copy"
@@ -139,7 +142,7 @@ void Pinner::visit(const store::ReportStore::Range& job, Progress& progress, con
       }
     }
   } catch (const std::exception& error) {
-    copy_missing(status, true, stop);
+    copy_missing(status, Copying::all, stop);
     if (++progress.tries < kMaxTries || holds(job.job, {onset, onset}) || stop.stop_requested()) return;
     if (disturbed(backend_.status())) {
       awaited_.push_back({job.job, onset, planned, Clock::now()});
@@ -224,7 +227,7 @@ bool Pinner::holds(const std::string& job, Windows windows) const {
   return store_.shelf().covers(PinId::of(job, windows));
 }
 
-bool Pinner::copy_missing(const peer::Status& status, bool may_copy, const std::stop_token& stop) {
+bool Pinner::copy_missing(const peer::Status& status, Copying copying, const std::stop_token& stop) {
   std::string failure;
   shelves_ = {{status.self, store_.shelf()}};
   for (const peer::PeerState& peer : status.peers) {
@@ -241,9 +244,17 @@ bool Pinner::copy_missing(const peer::Status& status, bool may_copy, const std::
     }
   }
   const std::vector<PinCopy> plan = failure.empty() ? plan_pin_copies(shelves_) : std::vector<PinCopy>();
+  const auto is_planned = [&](const PinId& id) {
+    return std::ranges::count(plan, id, [](const PinCopy& copy) { return copy.pin.id; }) > 0;
+  };
+  if (failure.empty()) std::erase_if(evicted_, std::not_fn(is_planned));
   const Clock::time_point deadline = Clock::now() + kCopyTurn;
   for (const PinCopy& copy : plan) {
-    if (!may_copy || copy.target != status.self || Clock::now() > deadline || !store_.shelf().would_keep(copy.pin))
+    // Its other keeper may still be writing it, and a third copy would evict a pin for nothing.
+    if (copying == Copying::all_but_the_latest && std::abs(report_age(copy.pin.id.to, status.time)) < kKeepersTake)
+      continue;
+    if (copying == Copying::nothing || copy.target != status.self || Clock::now() > deadline ||
+        !store_.shelf().would_keep(copy.pin))
       continue;
     if (std::string reason = make_copy(copy, stop); !reason.empty()) failure = std::move(reason);
   }

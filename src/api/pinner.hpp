@@ -32,6 +32,7 @@ class Pinner {
     Windows windows;
     Keep keep;
   };
+  enum class Copying { nothing, all_but_the_latest, all };
   struct Progress {
     WindowId next = 0;  // onsets before this have been dealt with
     int tries = 0;      // at the next onset
@@ -56,8 +57,8 @@ class Pinner {
   void give_up(const std::string& job, WindowId onset, const std::exception& error);
   Plan plan(const Incident& incident, bool smallest) const;
   bool holds(const std::string& job, Windows windows) const;
-  // Makes some of this peer's share of the missing copies, if it `may_copy`. Returns whether none was missing anywhere.
-  bool copy_missing(const peer::Status& status, bool may_copy, const std::stop_token& stop);
+  // Makes some of this peer's share of the missing copies. Returns whether none was missing anywhere.
+  bool copy_missing(const peer::Status& status, Copying copying, const std::stop_token& stop);
   // From any peer whose copy is sound. Returns why it could not.
   std::string make_copy(const PinCopy& copy, const std::stop_token& stop);
   std::optional<Incident> first_incident(const store::ReportStore::Range& job, WindowId from);
@@ -71,6 +72,7 @@ class Pinner {
   const std::optional<wire::Credentials> credentials_;
   std::atomic<std::uint64_t> failures_ = 0;
   std::vector<PeerShelf> shelves_;  // as last listed
+  std::set<PinId> evicted_;         // from here, and not yet known to have their copies
   std::vector<Awaited> awaited_;
   std::chrono::steady_clock::time_point set_aside_at_;  // when a pin last was
   std::string copy_failure_;

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include <fstream>
+#include <random>
 
 #include "api/fixture.hpp"
 #include "api/pinner.hpp"
@@ -141,6 +142,43 @@ TEST(PinCopies, NothingIsCopiedOnlyToBeEvicted) {
   EXPECT_THAT(planned({shelf_of("a", {{1, 1}, {2, 2}, {3, 3}}, true), shelf_of("b", {{2, 2}}, true, 100),
                        shelf_of("c", {}, true, 0)}),
               ElementsAre("3 to b"));
+}
+
+// As the peers do, each by itself. Returns how many rounds had copies to make.
+int copy_until_done(std::vector<PeerShelf>& peers, int most_rounds) {
+  int rounds = 0;
+  for (std::vector<PinCopy> plan; rounds < most_rounds && !(plan = plan_pin_copies(peers)).empty(); ++rounds) {
+    for (const PinCopy& copy : plan) {
+      PinShelf& shelf = std::ranges::find(peers, copy.target, &PeerShelf::peer)->shelf;
+      if (!shelf.would_keep(copy.pin)) continue;
+      for (const PinId& id : shelf.surplus(copy.pin)) shelf.remove(id);
+      shelf.put(copy.pin);
+    }
+  }
+  return rounds;
+}
+
+TEST(PinCopies, PinsOfSeveralJobsDoNotChaseEachOtherRoundFullShelves) {
+  std::mt19937 random(1);
+  std::vector<PeerShelf> peers{shelf_of("a", {}, true, 1500), shelf_of("b", {}, true, 1500),
+                               shelf_of("c", {}, true, 1500)};
+  for (WindowId window = 1; window < 2000; ++window) {
+    const Pin pin{PinId::of(std::to_string(random() % 6), {window, window}), 60 + random() % 80};
+    const std::size_t left_out = random() % 3;
+    for (const std::size_t keeper : {left_out + 1, left_out + 2}) {
+      PinShelf& shelf = peers[keeper % 3].shelf;
+      for (const PinId& id : shelf.surplus(pin)) shelf.remove(id);
+      shelf.put(pin);
+    }
+    ASSERT_LE(copy_until_done(peers, 100), 3) << window;
+  }
+}
+
+TEST(PinCopies, AQuietJobsOldPinIsCopiedToAShelfThatAnotherJobFills) {
+  std::vector<PeerShelf> peers{shelf_of("a", {{8, 8}, {9, 9}}, true, 300),
+                               shelf_of("b", {{7, 7}, {8, 8}, {9, 9}}, true, 300)};
+  peers[0].shelf.put({PinId::of("quiet", {1, 1}), 100});
+  EXPECT_THAT(planned(peers), ElementsAre("1 to b"));
 }
 
 struct Download {
@@ -293,6 +331,26 @@ TEST(Pinner, PeersWithNoQuotaAreNobodysKeepers) {
   constexpr std::size_t kJobs = 12;
   for (std::size_t job = 0; job < kJobs; ++job) willing.publish(std::to_string(job), "......33333.....");
   EXPECT_TRUE(eventually([&] { return pins_on(willing) == kJobs; }));
+}
+
+TEST_F(AgedOut, APinThatAQuotaEvictsIsCopiedToAPeerWithRoom) {
+  TestPeer small{while_held.size()}, roomy{kGiB};
+  introduce_all({&keeper, &small});
+  ASSERT_TRUE(eventually([&] { return pins_on(small) == 1; }));
+  introduce_all({&keeper, &small, &roomy});
+  small.backend.change([](peer::Status& status) { status.lineup = 8; });
+  ASSERT_TRUE(eventually([&] { return small.backend.pins_doubled == 8; }));
+  ASSERT_TRUE(eventually([&] { return roomy.backend.pins_doubled == 7; }));
+
+  std::string job = "k";
+  while (!is_keeper(small.backend.status(), job, kStart + 40)) job += "k";
+  small.publish(job, std::string(40, '.') + "33333" + std::string(20, '.'));
+  ASSERT_TRUE(eventually([&] { return !small.backend.pin_trouble().empty(); }));
+  EXPECT_EQ(small.backend.pins_doubled, 0);
+  for (TestPeer* peer : {&keeper, &roomy})
+    peer->backend.change([&](peer::Status& status) { status.peers[1].pin_trouble = small.backend.pin_trouble(); });
+  EXPECT_TRUE(eventually([&] { return small.backend.pins_doubled == 8; }));
+  EXPECT_TRUE(download(roomy, query(15, 22) + "&local=1").bytes == while_held);
 }
 
 TEST(Pinner, StepsInForKeepersThatHaveDied) {
