@@ -15,7 +15,7 @@ That left damage that loses a key, brings one back or changes a revision. A dige
 every 2 s: a digest of the keys and revisions that its watch has shown it. Each transaction also writes the list of its own keys, since a flipped bit can turn one deletion into another that is just as plausible.
 A member checks that its database leads from its last witness, by those lists, to what it holds. It believes only its own witness: one shared digest, once wrong, would have condemned all three.
 
-The list at first went with deletions too. The next tester saw that a full ledger, which refuses any put, could then never be trimmed. They now go without it while the ledger is full.
+The list at first went with deletions too. The next tester saw that a full ledger, which refuses any put, could then never be trimmed. They now go without it while the ledger is full (`RealEtcd.AFullLedgerTakesDeletions`).
 Two damaged databases are two failures: both count as empty, and the operator must give them up. No test shows that.
 
 A new tester of the core showed that a bit which flips in a running member stayed unseen under Healthy, until one lost disk needed two give-ups. Each member now reads its database every 10 s, for a fiftieth of the time at most,

@@ -85,6 +85,34 @@ TEST(RealEtcd, AWatchFromBeforeACompactionMissesNoDeletion) {
   EXPECT_THAT(contents, testing::ElementsAre(testing::Key("later")));
 }
 
+TEST(RealEtcd, AFullLedgerTakesDeletions) {
+  Cluster cluster;
+  cluster.start_voting({0, 1, 2});
+  const Member member(cluster.options(0));
+  const EtcdClient client(member.socket(), std::chrono::seconds(20));
+  httplib::Client gateway(member.socket());
+  gateway.set_address_family(AF_UNIX);
+  const auto raise_alarm = [&] {
+    const std::string alarm = R"({"action":"ACTIVATE","alarm":"NOSPACE","memberID":"1"})";
+    return gateway.Post("/v3/maintenance/alarm", {{"Host", "etcd"}}, alarm, "application/json") &&
+           client.status().alarmed;
+  };
+  // The supervisors soon lift an alarm that has no cause, so only a deletion between two refusals counts.
+  const auto refuses_puts = [&] {
+    try {
+      client.commit({{}, {{"more", "value"}}});
+      return false;
+    } catch (const Error& error) {
+      return std::string_view(error.what()).find("space exceeded") != std::string_view::npos;
+    }
+  };
+  EXPECT_TRUE(eventually([&] {
+    cluster[0].put("key", "value");
+    return raise_alarm() && refuses_puts() && client.commit({{}, {{"key", std::nullopt}}}) && refuses_puts();
+  }));
+  EXPECT_FALSE(cluster[0].contents().contains("key"));
+}
+
 TEST(RealEtcd, ItsRefusalsAreErrors) {
   Cluster cluster;
   cluster.start_voting({0, 1, 2});
