@@ -15,7 +15,9 @@ MIXED_S = 12  # longer than the grace, and than a span
 
 @functools.cache
 def release(format_number: int) -> Path:
-    return Path(subprocess.check_output([ROOT / "scripts/build-previous", str(format_number)], text=True).strip())
+    """Optimised, as it was released. Otherwise it is late with these loads before any upgrade has begun."""
+    command = [str(ROOT / "scripts/build-previous"), str(format_number), "Release"]
+    return Path(subprocess.check_output(command, text=True).strip())
 
 
 def last_release() -> Path:
