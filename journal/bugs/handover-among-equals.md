@@ -8,17 +8,18 @@ The first guess, a full disk or a killed job, was wrong: `status` said that the 
 **Cause.** The first peer to near its limit takes the others for heirs, as they have evicted nothing yet, and so does each of them a moment later. The oldest eighth of so small a store reaches into the
 windows that reports still need. Copies of those cannot be evicted, and used up the job's share. A report then waits for room, and only a report frees any.
 
-**Fix.** A peer says in its listing whether over half of its store is needed. Such a peer takes no copies from a handover, which waits and tries again.
-The first attempt held back only the windows that the sender knew to be needed, and two runs of eight still stopped. A margin of two windows mended that, but left the useless copying of older ones,
-and took `Backlog.ASegmentIsNotSentAgainAndAgainToPeersThatAreFull` to 90.9 s against its limit of 90. That time varies from 64 to 91 s with the moment at which the job starts, whichever the fix, so the limit has little room.
+**First fix.** A peer said in its listing whether over half of its store is needed, and then took no copies from a handover at all.
+Before that, holding back only the windows that the sender knew to be needed left two runs of eight stopped, as the sender's view is a moment ahead of the heir's.
+The rule was too wide. Beside heirs that hold under about 25 s, a smaller peer's handover never got through, even where nothing had to be copied, and the cluster stayed Degraded while the job ran.
 
-**Test.** The test that found it. With the fix, six runs of its job were whole, with no copy made and never Degraded, and 200 seeds of upkeep passed. No tester has tried it.
-A model that read the fix found that with four peers, two that hand over could count on each other once a crowded heir was left out. Crowded peers are now left out after those two. That has no test.
+**Fix.** The heir answers for the one window: it is crowded only if its own store still needs that window. Its copies count as before, and it is only left out of those that are sent new ones.
+That also removed a special case, and with it the question of whether two peers that hand over could count on each other.
 
-**Cost.** One more field in a listing. A small peer's last copies are not saved to peers that are themselves crowded, as in a long backlog. Beside an heir that holds under about 30 s, a smaller peer can keep the cluster Degraded while the job runs.
+**Tests.** The one that found it, and `SmallStores.*`, which has two such peers too.
 
-**Left.** The wait itself can still last as long as the job, with a store that cannot hold the horizon. Letting the oldest open window pass the share would end it, but could take the room that is kept for small jobs.
-`test_a_store_that_is_too_small_still_lets_reports_go_on` is expected to fail.
+**Cost.** One more field in a listing. Equal peers copy a few windows to each other once, as they first fill.
+
+[A store that is too small](stores-too-small.md) has the wait itself.
 
 ## Two more that the same check found
 

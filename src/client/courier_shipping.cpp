@@ -92,8 +92,9 @@ void Courier::dispatch(Backlog::Lots::iterator lot, const wire::Span& span) {
                           !peer.slow(now, slow_after);
       // When all are slow for one reason, such as the source's own link, a third copy would only keep them so.
       const bool working = now - peer.returned_at() <= patience && now - attempt.at <= kWorthACopy * spare_delay;
-      copies += attempt.state == AttemptState::stored || queued ||
-                (attempt.state == AttemptState::in_flight && (now - attempt.at <= patience || working));
+      const bool on_its_way = attempt.state == AttemptState::in_flight && !peer.wants_offer();
+      copies +=
+          attempt.state == AttemptState::stored || queued || (on_its_way && (now - attempt.at <= patience || working));
     }
     for (int holder = 0; holder < 3 && copies < kCopies; ++holder) {
       const Lot::Attempt& attempt = lot->second.attempts[holder];
@@ -105,7 +106,8 @@ void Courier::dispatch(Backlog::Lots::iterator lot, const wire::Span& span) {
         backlog_.address(lot, stream_, span.segment_format);
         put(lot, holder, holders[holder].peer);
       }
-      copies += sending || !slow;  // a quick holder will soon have room
+      // A quick holder will soon have room. An offer is no copy, or a third holder might never be offered this lot.
+      copies += (sending || !slow) && !peer.wants_offer();
     }
   }
 }

@@ -4,13 +4,15 @@
 
 namespace holdup::cluster {
 
-// A slice's holders, in the order in which its questions go to them. While the first is away, sources send to both
-// others, and those take turns: or one peer would do all that the lost one did, beside its own work.
+// A slice's holders, in the order in which its questions go to them. While the first is away or full, sources send to
+// both others, and those take turns: or one peer would do all of the first's work, beside its own. A first that is only
+// slow may have taken the slice, and then the third lacks it.
 inline std::array<wire::Seat, 3> asking_order(const Context& context, const wire::Span& span, StreamId stream,
                                               SliceId slice) {
   std::array<wire::Seat, 3> holders = span.holders(stream, slice);
   const bool thirds_turn = slice / std::ssize(span.seats) % 2 == 1;
-  if (thirds_turn && !context.roll.responsive(holders[0].peer)) std::swap(holders[1], holders[2]);
+  const bool slow = context.roll.responsive(holders[0].peer) && !context.roll.near(holders[0].peer);
+  if (thirds_turn && !slow) std::swap(holders[1], holders[2]);
   return holders;
 }
 

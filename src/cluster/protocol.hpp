@@ -33,7 +33,7 @@ struct Health {
   std::string why_not_ready, drain_awaits;
   bool disk_full = false;
   int engine = 0;              // 0 from 0.3.0, which does not say
-  std::uint64_t regained = 0;  // how often its disk has had room again for segments that it evicted
+  std::uint64_t regained = 0;  // how often its disk has had room again for evicted segments, or damage has passed
   // The fingerprint of the peers whose reports it has last fetched what it lacked of. Releases that do not, omit it.
   std::optional<std::uint64_t> compared;
   bool repairing = false;  // as it sees the cluster, another failure is not safe yet
@@ -129,7 +129,7 @@ struct ListSegments : PeerRequest<66> {
     std::vector<std::pair<SegmentKey, SliceId>> births;  // of lives that have been introduced
     // Lives whose events it has refused as another launch's, each with a bit for each slice.
     std::vector<std::pair<SegmentKey, std::uint16_t>> shut_out;
-    bool crowded = false;  // over half of its store holds events that reports to come need
+    bool crowded = false;  // reports to come need over half of its store, and this window too
     MSGPACK_DEFINE(boot, slices, intact, evicted_through, oldest, late, handed_over, filling, births, shut_out, crowded)
   };
 };

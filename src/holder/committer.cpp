@@ -77,13 +77,13 @@ wire::Task<> Committer::settle(StreamId stream, SliceId end) {
   for (const wire::Promise<Appended>& done : awaited) co_await done;
 }
 
-bool Committer::has_room_for(StreamId stream, std::size_t bytes) {
+bool Committer::has_room_for(StreamId stream, std::size_t bytes, Claim claim) {
   std::size_t own = 0, all = 0;
   for (const auto& batch : batches_) {
     all += batch->bytes;
     if (const auto found = batch->bytes_of.find(stream); found != batch->bytes_of.end()) own += found->second;
   }
-  const bool room = room_in_share(own, all, kMaxQueuedBytes) > 0 && own + bytes <= store_.room_for(stream);
+  const bool room = room_in_share(own, all, kMaxQueuedBytes) > 0 && own + bytes <= store_.room_for(stream, claim);
   if (!room) no_room_at_[stream] = context_.loop.now();
   return room;
 }

@@ -24,7 +24,7 @@ class Committer {
   // Waits for every item now queued of the stream's slices before `end`.
   wire::Task<> settle(StreamId stream, SliceId end);
   // Whether the stream's sources may add so much and stay within its share of the store, and it has some of the queue.
-  bool has_room_for(StreamId stream, std::size_t bytes);
+  bool has_room_for(StreamId stream, std::size_t bytes, Claim claim);
   // How long the write under way has taken, or a source's oldest item has waited.
   Nanos delay() const;
 

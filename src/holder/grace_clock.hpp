@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "analysis/engine.hpp"
 #include "base/units.hpp"
 
 namespace holdup::holder {
@@ -34,6 +35,14 @@ class GraceClock {
   }
   // The holder turned a segment away, or kept one waiting.
   void fell_behind(Nanos now) { behind_until_ = now + kLongestBackOff; }
+  // It had no room for a segment, while `next` was the job's first open window. It is `stuck` if it has none for that
+  // window either, and only that one's report can free any. If so for long, more grace would only delay the reports.
+  void lacked_room(Nanos now, WindowId next, bool stuck) {
+    if (stuck && std::exchange(stuck_in_, next) != next) stuck_since_ = now;
+    if (stuck && (next <= outgrown_through_ || now - stuck_since_ >= kLongestBackOff))
+      outgrown_through_ = next + analysis::kHorizonWindows;
+    if (next > outgrown_through_) fell_behind(now);
+  }
   Nanos reading() const { return reading_; }
   // Whether the holder has been away, or had not started, at some time since the window began.
   bool was_away_since(WindowId window) const { return outage_ || window <= backlog_through_ + 1; }
@@ -44,8 +53,8 @@ class GraceClock {
   static constexpr Nanos kLongestBackOff = kSecond;  // a source that was turned away may wait this long
   void hold(Nanos now) { held_until_ = now + kHold; }
 
-  Nanos reading_ = 0, ticked_at_ = 0, held_until_ = 0, behind_until_ = 0;
-  WindowId backlog_through_ = 0;
+  Nanos reading_ = 0, ticked_at_ = 0, held_until_ = 0, behind_until_ = 0, stuck_since_ = 0;
+  WindowId backlog_through_ = 0, stuck_in_ = 0, outgrown_through_ = 0;
   bool outage_ = true;
 };
 

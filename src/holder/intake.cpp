@@ -223,10 +223,16 @@ bool Intake::take_news(const wire::Put& request) {
 
 // Only reports free room, and they come in order. A source that is ahead must leave some for those that are behind.
 bool Intake::has_room(Stream& stream, const wire::Span& span, WindowId window, std::uint64_t bytes) {
-  const bool room =
-      committer_.has_room_for(stream.record->stream, bytes + stream.bytes_due_before(window, span.seats.size()));
-  if (!room) stream.grace.fell_behind(context_.loop.now());
-  return room;
+  const cluster::JobRecord& record = *stream.record;
+  const cluster::Job* job = context_.ledger().job(stream.name);
+  const bool all_published = job != nullptr && job->manifests.upper_bound(job->head) == job->manifests.end();
+  const Claim claim = all_published && window == record.next ? Claim::urgent : Claim::usual;
+  if (committer_.has_room_for(record.stream, bytes + stream.bytes_due_before(window, span.seats.size()), claim))
+    return true;
+  const bool stuck =
+      all_published && store_.room_for(record.stream, Claim::urgent) < (claim == Claim::urgent ? bytes : 1);
+  stream.grace.lacked_room(context_.loop.now(), record.next, stuck);
+  return false;
 }
 
 // Whatever else stands in the way is told when the segments come.
@@ -382,7 +388,7 @@ wire::Task<cluster::ListSegments::Reply> Intake::survey(cluster::ListSegments re
                                      .evicted_through = usage.evicted_through,
                                      .oldest = usage.oldest != 0 ? usage.oldest : store::SegmentStore::kNoSlice};
   if (const cluster::Health& own = context_.roll.own_health(); own.hands_over) reply.handed_over = *own.doomed;
-  reply.crowded = usage.needed_bytes > usage.usable_bytes / 2;
+  reply.crowded = store_.is_crowded_by(request.stream, first_slice(request.window));
   reply.filling = usage.bytes > usage.usable_bytes / 3 * 2;
   if (request.fence) {
     const Stream& stream = streams_[request.stream];

@@ -93,15 +93,15 @@ wire::Task<Doubling> double_window(cluster::Context& context, cluster::Manifest 
     std::erase_if(targets, hands_over);
     leaving.merge(handing_over);
   }
-  // A crowded store would soon evict the copy, or keep it in the room that its reports are waiting for.
-  if (!terms.handing_over.empty()) {
-    const auto is_crowded = [&](const wire::Address& peer) { return listings->at(peer).crowded; };
-    if (std::erase_if(targets, is_crowded) > 0 && std::ssize(targets) < wanted_copies) co_return Doubling::failed;
-  }
+  // A copy would take the room that a crowded peer's reports are waiting for. It counts, and gets it once they are out.
+  const auto may_take = [&](const wire::Address& peer) {
+    return terms.handing_over.empty() || !listings->at(peer).crowded;
+  };
   const auto double_slice = [&](SliceId slice) -> wire::Task<bool> {
     // Peers that drain together choose alike. Those that keep events the longest come first.
     std::vector<wire::Address> order = targets;
     std::ranges::rotate(order, order.begin() + slice % std::ssize(order));
+    std::erase_if(order, std::not_fn(may_take));
     std::ranges::stable_sort(order, {}, [&](const wire::Address& peer) {
       const cluster::ListSegments::Reply& its = listings->at(peer);
       return std::max(its.evicted_through, its.filling ? its.oldest : 0);
@@ -112,7 +112,7 @@ wire::Task<Doubling> double_window(cluster::Context& context, cluster::Manifest 
     const Stock::Doubled doubled = co_await stock.double_up(context, manifest.stream, order, leaving, wanted_copies);
     // A segment that nobody listed may have its only copy on a peer that is away.
     if (needed && stock.entries().size() < wanted.keys.size()) co_return false;
-    co_return doubled == Stock::Doubled::yes || (order.size() == 1 && stock.doubled_or_on(order.front(), leaving));
+    co_return doubled == Stock::Doubled::yes || (targets.size() == 1 && stock.doubled_or_on(targets.front(), leaving));
   };
   const SliceId at_once = manifest.events <= kSmallWindowEvents ? kSlicesPerWindow : 1;
   for (SliceId first = first_slice(window); first < first_slice(window + 1); first += at_once) {

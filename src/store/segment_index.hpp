@@ -44,6 +44,10 @@ struct Held {
   std::uint64_t disk_bytes = 0;  // as of the last `recount`
 
   SliceId newest() const { return slices.empty() ? 0 : slices.back().first; }
+  bool has_any_of(SliceId first, SliceId end) const {
+    const auto found = std::ranges::lower_bound(slices, first, {}, &SliceKey::first);
+    return found != slices.end() && found->first < end;
+  }
   std::uint64_t cost_bytes() const {
     std::uint64_t all = 0;
     for (const auto& [stream, part] : parts) all += part.cost_bytes;

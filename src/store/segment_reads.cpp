@@ -13,6 +13,8 @@ constexpr std::size_t kOverheadBytes = 256;
 // Segments this close are fetched with one read.
 constexpr std::uint64_t kReadGapBytes = 32 * kKiB;
 constexpr std::uint64_t kMaxReadBytes = 8 * kMiB;
+constexpr std::size_t kSuspectsAtOnce = 1024;
+constexpr int kLongestRestOfSuspects = 64;
 
 // Reads segments that are near each other in one log. If that fails, each is tried alone.
 void read_run(std::span<Fetch* const> run) try {
@@ -50,6 +52,28 @@ std::optional<Blob> RecentSegments::find(const Located& located) const {
                                               [](const auto& each) { return each.first.position(); });
   if (found == segments_.end() || found->first.position() != located.position()) return std::nullopt;
   return found->second;
+}
+
+void Suspects::add(const Located& located) {
+  queue_.push_back(located);
+  rest_ = 0;
+}
+
+std::size_t Suspects::due() {
+  if (queue_.empty() || rested_++ < rest_) return 0;
+  rested_ = 0;
+  return std::min(queue_.size(), kSuspectsAtOnce);
+}
+
+Located Suspects::take() {
+  const Located first = queue_.front();
+  queue_.pop_front();
+  return first;
+}
+
+void Suspects::put_back(const Located& located) {
+  queue_.push_back(located);
+  rest_ = std::min(2 * rest_ + 1, kLongestRestOfSuspects);
 }
 
 void read_all(std::vector<Fetch>& fetches) {

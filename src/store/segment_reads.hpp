@@ -28,6 +28,20 @@ class RecentSegments {
   std::deque<std::pair<Located, Blob>> segments_;
 };
 
+// Segments that were found damaged. The fault may pass, and one of them may be a last copy. Not thread-safe.
+class Suspects {
+ public:
+  void add(const Located& located);
+  // Call at a steady pace. Returns how many to read again, up to the first that fails: a bad sector is slow to read.
+  std::size_t due();
+  Located take();
+  void put_back(const Located& located);  // it has failed again
+
+ private:
+  std::deque<Located> queue_;
+  int rest_ = 0, rested_ = 0;  // in calls of `due`
+};
+
 struct Fetch {
   Located located;
   std::shared_ptr<const SegmentLog> log;

@@ -1,7 +1,5 @@
 #include "store/segment_shares.hpp"
 
-#include "base/share.hpp"
-
 namespace holdup::store {
 namespace {
 
@@ -59,10 +57,10 @@ std::uint64_t Shares::discount_for(StreamId stream, std::uint64_t usable_bytes) 
   return needed_bytes_of(stream) < usable_bytes / kModestStreamsInBudget ? needed_copied_bytes_ : 0;
 }
 
-std::uint64_t Shares::room_for(StreamId stream, std::uint64_t usable_bytes) const {
+std::uint64_t Shares::room_for(StreamId stream, std::uint64_t usable_bytes, Claim claim) const {
   const std::uint64_t own = needed_bytes_of(stream), for_small = kLogsForSmallStreams * log_bytes_;
   const std::uint64_t used = needed_bytes_ - discount_for(stream, usable_bytes);
-  return room_in_share(own, used + (own > for_small ? for_small : 0), usable_bytes);
+  return room_in_share(own, used + (own > for_small ? for_small : 0), usable_bytes, claim);
 }
 
 }  // namespace holdup::store

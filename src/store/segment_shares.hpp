@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "base/share.hpp"
 #include "store/segment_index.hpp"
 
 namespace holdup::store {
@@ -22,7 +23,7 @@ class Shares {
   // Copies are made whatever their stream's share, so they could take the room that shares leave for a modest stream.
   // For such a one they do not count.
   std::uint64_t discount_for(StreamId stream, std::uint64_t usable_bytes) const;
-  std::uint64_t room_for(StreamId stream, std::uint64_t usable_bytes) const;
+  std::uint64_t room_for(StreamId stream, std::uint64_t usable_bytes, Claim claim) const;
 
  private:
   std::uint64_t needed_bytes_of(StreamId stream) const;

@@ -113,15 +113,15 @@ struct SegmentStore::Impl {
     usage.usable_bytes = std::min(budget_bytes, std::max(free_bytes + usage.bytes, reserve_bytes) - reserve_bytes);
   }
 
+  bool crowded() const { return shares.needed_bytes() > usage.usable_bytes / 2; }
+
   bool evictable(const Held& held, const Need& need) const {
     return held.log != fresh.log && held.newest() < need.older_than && shares.needless(held);
   }
 
   bool spared(const Held& held) const {
-    return std::ranges::any_of(spared_ranges, [&](const auto& range) {
-      const auto first = std::ranges::lower_bound(held.slices, range.first, {}, &SliceKey::first);
-      return first != held.slices.end() && first->first < range.second;
-    });
+    return std::ranges::any_of(spared_ranges,
+                               [&](const auto& each) { return held.has_any_of(each.first, each.second); });
   }
 
   Overdraft overdraft_for(std::span<const LogEntry> entries, Origin origin) {
@@ -309,6 +309,25 @@ struct SegmentStore::Impl {
     --segments;
     ++usage.damaged;
     spdlog::warn("worker {}'s segment of slice {} is damaged on this disk", entry.key.worker, entry.slice);
+    suspects.add(read);
+  }
+
+  void reexamine() {
+    std::unique_lock lock(mutex);
+    for (std::size_t left = suspects.due(); left > 0; --left) {
+      const Located at = suspects.take();
+      const auto lacked = [&] { return logs.contains(at.log) && !find(at.entry.stream, at.entry.slice, at.entry.key); };
+      if (!lacked()) continue;
+      std::vector<Fetch> fetch{{at, logs.at(at.log).log}};
+      lock.unlock();
+      read_all(fetch);
+      lock.lock();
+      if (!fetch.front().bytes) return suspects.put_back(at);
+      if (!lacked()) continue;
+      slices[{at.entry.slice, at.entry.stream}].merge({at});
+      ++segments;
+      ++usage.regained;
+    }
   }
 
   Disk& disk;
@@ -333,6 +352,7 @@ struct SegmentStore::Impl {
   Shares shares{log_bytes};  // counted once a new log is written to, and at each `protect` if it is enough to matter
   SliceId oldest_copied = kNoSlice;
   RecentSegments recent;
+  Suspects suspects;
   Usage usage;
 };
 
@@ -374,6 +394,7 @@ SegmentStore::Appended SegmentStore::append(std::span<const Item> items, Origin 
 }
 
 void SegmentStore::tidy() {
+  impl_->reexamine();
   const std::unique_lock writing(impl_->writing, std::try_to_lock);
   if (writing && !usage().failed) impl_->tidy();
 }
@@ -416,9 +437,7 @@ std::vector<Blob> SegmentStore::read(StreamId stream, SliceId slice, std::span<c
 
 void SegmentStore::protect(std::map<StreamId, SliceId> keep_from) {
   const std::scoped_lock lock(impl_->mutex);
-  Shares& shares = impl_->shares;
-  if (shares.protect(std::move(keep_from)) && shares.needed_bytes() > impl_->usage.usable_bytes / 2)
-    shares.count(impl_->logs);
+  if (impl_->shares.protect(std::move(keep_from)) && impl_->crowded()) impl_->shares.count(impl_->logs);
 }
 
 void SegmentStore::spare(std::vector<std::pair<SliceId, SliceId>> ranges) {
@@ -426,9 +445,14 @@ void SegmentStore::spare(std::vector<std::pair<SliceId, SliceId>> ranges) {
   impl_->spared_ranges = std::move(ranges);
 }
 
-std::uint64_t SegmentStore::room_for(StreamId stream) const {
+std::uint64_t SegmentStore::room_for(StreamId stream, Claim claim) const {
   const std::scoped_lock lock(impl_->mutex);
-  return impl_->shares.room_for(stream, impl_->usage.usable_bytes);
+  return impl_->shares.room_for(stream, impl_->usage.usable_bytes, claim);
+}
+
+bool SegmentStore::is_crowded_by(StreamId stream, SliceId slice) const {
+  const std::scoped_lock lock(impl_->mutex);
+  return impl_->crowded() && impl_->shares.is_needed(stream, slice);
 }
 
 bool SegmentStore::disk_is_full() const {
@@ -470,7 +494,6 @@ SliceId SegmentStore::take_oldest_copied() {
 SegmentStore::Usage SegmentStore::usage() const {
   const std::scoped_lock lock(impl_->mutex);
   Usage usage = impl_->usage;
-  usage.needed_bytes = impl_->shares.needed_bytes();
   if (!impl_->slices.empty()) usage.oldest = impl_->slices.begin()->first.first;
   return usage;
 }

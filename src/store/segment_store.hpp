@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "base/share.hpp"
 #include "segment/segment.hpp"
 #include "store/disk.hpp"
 
@@ -41,9 +42,8 @@ class SegmentStore {
     std::uint64_t damaged = 0;        // segments
     SliceId oldest = 0;               // 0 if it holds none
     SliceId evicted_through = 0;      // the newest slice of which anything has been evicted, or refused as too old
-    std::uint64_t regained = 0;       // how often it has had ample room again for what it had evicted
+    std::uint64_t regained = 0;       // how often it has had room again for what it evicted, or damage has passed
     bool failed = false;
-    std::uint64_t needed_bytes = 0;  // of the logs that reports to come need
   };
   struct Memory {
     static constexpr std::size_t kBytesPerSegment = 100;  // in the index, so their number has a budget too
@@ -60,11 +60,11 @@ class SegmentStore {
   static bool of_like_age(SliceId one, SliceId other) { return std::abs(one - other) <= 3 * kSlicesPerWindow; }
   // Writes the items that it does not hold yet, with one sync. One thread at a time.
   Appended append(std::span<const Item> items, Origin origin = Origin::source);
-  // Evicts what is over the budget, and takes old copies again if there is room for them.
-  // Does nothing during an `append`. Throws Error.
+  // Now and then reads again what was found damaged, and lists what is sound. Unless an `append` is under way, it also
+  // evicts what is over the budget, and takes old copies again if there is room. One thread at a time. Throws Error.
   void tidy();
   Listing list(StreamId stream, SliceId slice) const;
-  // Those of the keys that it holds, verified, in the order given. One that is damaged is forgotten.
+  // Those of the keys that it holds, verified, in the order given. One that is damaged is no longer listed.
   // It stops after the one that reaches `enough_bytes`.
   std::vector<Blob> read(StreamId stream, SliceId slice, std::span<const segment::Key> keys,
                          std::size_t enough_bytes = SIZE_MAX);
@@ -74,7 +74,9 @@ class SegmentStore {
   // From now the slices in these ranges, each without its end, are evicted only when nothing else may be.
   void spare(std::vector<std::pair<SliceId, SliceId>> ranges);
   // About how many more bytes the stream may add within its share of the usable ones. `append` does not enforce it.
-  std::uint64_t room_for(StreamId stream) const;
+  std::uint64_t room_for(StreamId stream, Claim claim = Claim::usual) const;
+  // Whether reports to come need over half of the store, and this slice too, so that a copy would use up their room.
+  bool is_crowded_by(StreamId stream, SliceId slice) const;
   // The newest slice of those that it will evict for the next eighth of its usable bytes, or next few logs; or 0.
   SliceId doomed_through() const;
   // The newest slice of the log that it will evict first, or 0.

@@ -142,6 +142,25 @@ TEST_F(CourierTest, DoesNotHammerAClusterThatIsFull) {
   expect_all_acknowledged();
 }
 
+// The first holder has stored the slice, and each of the others in turn is the one that comes to have room for it.
+TEST_F(CourierTest, OffersItsOldestSliceToEveryHolderThatIsFull) {
+  start_source();
+  for (const auto& [first, later] : {std::pair("a", "b"), {"a", "c"}, {"b", "a"}, {"b", "c"}, {"c", "a"}, {"c", "b"}}) {
+    const SliceId oldest = slice_at(world.now());
+    std::set<wire::Address> roomy{first};
+    cluster.answer = [&](const wire::Address& peer, const segment::Header& header) {
+      return header.slice <= oldest && roomy.contains(peer) ? PutStatus::stored : PutStatus::retry;
+    };
+    run(20);
+    const std::uint64_t before = events[Fate::acknowledged];
+    roomy.insert(later);
+    run(20);
+    EXPECT_GT(events[Fate::acknowledged], before) << first << later;
+    cluster.answer = [](auto&&...) { return PutStatus::stored; };
+    expect_all_acknowledged();
+  }
+}
+
 TEST_F(CourierTest, KeepsToItsBudgetAndLeavesNotesOfWhatItDropped) {
   constexpr std::size_t kBudget = kMiB;
   start_source({"a"}, kBudget);

@@ -68,7 +68,6 @@ def test_an_export_outlasts_a_slow_link(tmp_path: Path) -> None:
         assert subprocess.run([BINARY, "replay", "-"], input=bundle, capture_output=True).returncode == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a report waits for room that only a report can free")
 def test_a_store_that_is_too_small_still_lets_reports_go_on(tmp_path: Path) -> None:
     with Cluster(tmp_path / "cluster", options=["--segment-bytes=4MB"]) as cluster:
         cluster.start("synth", "--job=j", "--virtual", "--workers=8", "--rate=80000")

@@ -1,44 +1,20 @@
 // What a window costs behind a backlog, counted on a simulated cluster whose peers are busy for 70% of the time.
 #include <gtest/gtest-spi.h>
 
-#include "client/courier.hpp"
 #include "peer/membership.hpp"
-#include "peer/node_fixture.hpp"
-#include "segment/cutter.hpp"
+#include "peer/ring_fixture.hpp"
 
 namespace holdup::peer {
 namespace {
 
-class Backlog : public NodeFixture, wire::Network {
+class Backlog : public RingFixture {
  protected:
-  static constexpr Nanos kSurveyTime = 210 * kMillisecond;  // each peer has ten in three seconds
-  static constexpr std::uint32_t kWorkers = 4;
-
   // Of all peers together.
   struct Cost {
     std::uint64_t windows = 0, surveys = 0, analyses = 0, hedges = 0, fetches = 0, copies = 0;
   };
 
-  void start_job() {
-    for (auto& [address, peer] : peers) peer.loop.survey_time = kSurveyTime;
-    const auto op_names = [](segment::OpId) -> std::string_view { return ""; };
-    const auto sink = [this](Blob segment) { cut_.push_back(std::move(segment)); };
-    slice_ = slice_at(world.now());
-    for (WorkerId worker = 0; worker < kWorkers; ++worker) {
-      cutters_.try_emplace(worker, segment::Key{worker, 1}, segment::Names{}, slice_, op_names, sink);
-      courier_.introduce({worker, 1}, {}, slice_);
-    }
-    tick();
-    world.run_for(10 * kSecond);
-  }
-
-  std::uint64_t total(std::string_view name) {
-    std::uint64_t sum = 0;
-    for (auto& [address, peer] : peers) {
-      for (const Counter& counter : peer.node.status().counters) sum += counter.name == name ? counter.value : 0;
-    }
-    return sum;
-  }
+  Backlog() { survey_time = 210 * kMillisecond; }  // each peer has ten in three seconds
 
   Cost cost() {
     Cost all{.windows = total("reports_published"),
@@ -52,24 +28,15 @@ class Backlog : public NodeFixture, wire::Network {
 
   // Ends the job, so that no window is left half done.
   Cost final_cost() {
-    ending_ = true;
+    ending = true;
     world.run_for(10 * kSecond);
     return cost();
   }
-
-  Nanos lag() { return world.now() - window_start(peers.at("c").node.status().jobs.at(0).published + 1); }
 
   Nanos time_to_catch_up() {
     const Nanos began = world.now();
     while (lag() > 3 * kSecond && world.now() - began < 120 * kSecond) world.run_for(100 * kMillisecond);
     return world.now() - began;
-  }
-
-  Nanos worst_lag_over(Nanos duration) {
-    Nanos worst = 0;
-    for (const Nanos end = world.now() + duration; world.now() < end; worst = std::max(worst, lag()))
-      world.run_for(100 * kMillisecond);
-    return worst;
   }
 
   void pause_all(Nanos duration) {
@@ -95,37 +62,6 @@ class Backlog : public NodeFixture, wire::Network {
     EXPECT_LE(spent.fetches, kWorkers * kSlicesPerWindow);
     EXPECT_LE(spent.copies, kWorkers * kSlicesPerWindow);
   }
-
-  std::uint64_t sent = 0;  // segments
-
- private:
-  // The courier's network.
-  void call(const wire::Address& to, wire::Frame request, Nanos timeout, Respond respond) override {
-    sent += request.blobs.size();
-    caller.network.call(to, std::move(request), timeout, std::move(respond));
-  }
-  void serve(Handler handler) override { caller.network.serve(std::move(handler)); }
-
-  void tick() {
-    for (; slice_ < slice_at(world.now()) && !cutters_.empty(); ++slice_) {
-      for (auto& [worker, cutter] : cutters_) {
-        cutter.add(slice_start(slice_) + kMillisecond, segment::Kind::recv, 0, (worker + 1) % kWorkers, slice_ - 1);
-        const Nanos sent = slice_start(slice_) + 2 * kMillisecond;
-        cutter.add(sent, segment::Kind::send, 0, (worker + kWorkers - 1) % kWorkers, slice_);
-        cutter.add(sent, ending_ ? segment::Kind::end : segment::Kind::wait, 0, 0, 0);
-        if (!ending_) cutter.advance(slice_start(slice_ + 1));
-      }
-      if (ending_) cutters_.clear();
-      courier_.submit(std::exchange(cut_, {}));
-    }
-    caller.loop.after(slice_start(slice_at(world.now()) + 1) - world.now(), [this] { tick(); });
-  }
-
-  client::Courier courier_{caller.loop, *this, {"job", "", kWorkers, {"a", "b", "c"}}};
-  std::map<WorkerId, segment::Cutter> cutters_;
-  std::vector<Blob> cut_;
-  SliceId slice_ = 0;
-  bool ending_ = false;
 };
 
 // With 30% to spare, and nothing that is cheaper in bulk, 20 s take 47 s to make up.

@@ -76,12 +76,13 @@ TEST_F(Segments, AStreamAtItsShareLeavesRoomForAnother) {
 struct Crowding {
   StreamId large_streams = 0;
   std::uint64_t disk_bytes = 0;
+  Claim claim = Claim::usual;  // of the large streams
 };
 
 class CrowdedSegments : public Segments, public testing::WithParamInterface<Crowding> {
  protected:
   // As a holder does.
-  bool offer(StreamId stream, SliceId slice, WorkerId workers) {
+  bool offer(StreamId stream, SliceId slice, WorkerId workers, Claim claim) {
     std::vector<SegmentStore::Item> items;
     std::uint64_t bytes = 0;
     for (WorkerId worker = 0; worker < workers; ++worker) {
@@ -89,7 +90,7 @@ class CrowdedSegments : public Segments, public testing::WithParamInterface<Crow
       items.back().stream = stream;
       bytes += items.back().bytes.size();
     }
-    return bytes <= store->room_for(stream) && store->append(items) == Appended::synced;
+    return bytes <= store->room_for(stream, claim) && store->append(items) == Appended::synced;
   }
 };
 
@@ -102,14 +103,18 @@ TEST_P(CrowdedSegments, LargeStreamsAtTheirSharesLeaveRoomForASmallOne) {
   for (SliceId slice = 1; slice < 1500; ++slice) {
     needed[kStream] = slice - kNeededSlices;
     store->protect(needed);
-    for (StreamId large = 1; large <= GetParam().large_streams; ++large) offer(kStream + large, slice, 8);
-    ASSERT_TRUE(offer(kStream, slice, 1)) << slice;
+    for (StreamId large = 1; large <= GetParam().large_streams; ++large)
+      offer(kStream + large, slice, 8, GetParam().claim);
+    ASSERT_TRUE(offer(kStream, slice, 1, Claim::usual)) << slice;
   }
   EXPECT_GT(store->usage().bytes, std::min(4 * kBudget, GetParam().disk_bytes - kBudget) * 3 / 4);
 }
 
 INSTANTIATE_TEST_SUITE_P(OnARoomyDisk, CrowdedSegments,
                          testing::Values(Crowding{2, sim::Disk::kRoomy}, Crowding{5, sim::Disk::kRoomy}));
+INSTANTIATE_TEST_SUITE_P(ThatHaveOutgrownTheStore, CrowdedSegments,
+                         testing::Values(Crowding{1, sim::Disk::kRoomy, Claim::urgent},
+                                         Crowding{5, sim::Disk::kRoomy, Claim::urgent}));
 INSTANTIATE_TEST_SUITE_P(OnADiskSmallerThanTheBudget, CrowdedSegments,
                          testing::Values(Crowding{1, 3 * kMiB / 2}, Crowding{2, 3 * kMiB / 2}));
 
@@ -326,6 +331,21 @@ TEST_F(Segments, ForgetsADamagedSegmentAndTakesItAgain) {
   ASSERT_EQ(append(1), Appended::synced);
   reopen();
   EXPECT_TRUE(holds(*store, item(1, 0)));
+}
+
+TEST_F(Segments, ListsASegmentAgainOnceItCanBeRead) {
+  for (const SliceId slice : {1, 100}) ASSERT_EQ(append(slice), Appended::synced);
+  disk.unreadable = true;
+  for (const WorkerId worker : {0, 1}) EXPECT_FALSE(holds(*store, item(1, worker)));
+  for (int i = 0; i < 1000; ++i) store->tidy();
+  EXPECT_TRUE(store->list(kStream, 1).headers.empty());
+  ASSERT_EQ(store->append(std::array{item(1, 1)}), Appended::synced);
+
+  disk.unreadable = false;
+  for (int i = 0; i < 100; ++i) store->tidy();
+  EXPECT_EQ(store->list(kStream, 1).headers.size(), 2);
+  EXPECT_TRUE(holds(*store, item(1, 0)));
+  EXPECT_EQ(store->usage().regained, 1) << "which has repair count the copies again";
 }
 
 TEST_F(Segments, DoesNotListWhatALogFromABackupLacks) {

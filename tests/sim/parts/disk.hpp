@@ -42,6 +42,7 @@ class Disk final : public store::Disk {
   void revive();
 
   std::uint64_t capacity_bytes = kRoomy;
+  bool unreadable = false;
   bool over_quota = false;  // no write fits, though there are free bytes
   // So many syncs fail. As on Linux, what they lose stays in the cache, and the next sync succeeds without it.
   int failing_syncs = 0;

@@ -1,0 +1,77 @@
+#pragma once
+
+#include "client/courier.hpp"
+#include "peer/node_fixture.hpp"
+#include "segment/cutter.hpp"
+
+namespace holdup::peer {
+
+// Simulated peers, and a job whose workers pass a message round in every slice.
+class RingFixture : public NodeFixture, wire::Network {
+ protected:
+  static constexpr std::uint32_t kWorkers = 4;
+
+  void start_job() {
+    for (auto& [address, peer] : peers) peer.loop.survey_time = survey_time;
+    const auto op_names = [](segment::OpId) -> std::string_view { return ""; };
+    const auto sink = [this](Blob segment) { cut_.push_back(std::move(segment)); };
+    slice_ = slice_at(world.now());
+    for (WorkerId worker = 0; worker < kWorkers; ++worker) {
+      cutters_.try_emplace(worker, segment::Key{worker, 1}, segment::Names{}, slice_, op_names, sink);
+      courier_.introduce({worker, 1}, {}, slice_);
+    }
+    tick();
+    world.run_for(10 * kSecond);
+  }
+
+  std::uint64_t total(std::string_view name) {
+    std::uint64_t sum = 0;
+    for (auto& [address, peer] : peers) {
+      for (const Counter& counter : peer.node.status().counters) sum += counter.name == name ? counter.value : 0;
+    }
+    return sum;
+  }
+
+  Nanos lag() { return world.now() - window_start(peers.at("c").node.status().jobs.at(0).published + 1); }
+
+  Nanos worst_lag_over(Nanos duration) {
+    Nanos worst = 0;
+    for (const Nanos end = world.now() + duration; world.now() < end; worst = std::max(worst, lag()))
+      world.run_for(100 * kMillisecond);
+    return worst;
+  }
+
+  Nanos survey_time = 0;
+  bool ending = false;
+  std::uint64_t sent = 0;  // segments
+
+ private:
+  // The courier's network.
+  void call(const wire::Address& to, wire::Frame request, Nanos timeout, Respond respond) override {
+    sent += request.blobs.size();
+    caller.network.call(to, std::move(request), timeout, std::move(respond));
+  }
+  void serve(Handler handler) override { caller.network.serve(std::move(handler)); }
+
+  void tick() {
+    for (; slice_ < slice_at(world.now()) && !cutters_.empty(); ++slice_) {
+      for (auto& [worker, cutter] : cutters_) {
+        cutter.add(slice_start(slice_) + kMillisecond, segment::Kind::recv, 0, (worker + 1) % kWorkers, slice_ - 1);
+        const Nanos sent = slice_start(slice_) + 2 * kMillisecond;
+        cutter.add(sent, segment::Kind::send, 0, (worker + kWorkers - 1) % kWorkers, slice_);
+        cutter.add(sent, ending ? segment::Kind::end : segment::Kind::wait, 0, 0, 0);
+        if (!ending) cutter.advance(slice_start(slice_ + 1));
+      }
+      if (ending) cutters_.clear();
+      courier_.submit(std::exchange(cut_, {}));
+    }
+    caller.loop.after(slice_start(slice_at(world.now()) + 1) - world.now(), [this] { tick(); });
+  }
+
+  client::Courier courier_{caller.loop, *this, {"job", "", kWorkers, {"a", "b", "c"}}};
+  std::map<WorkerId, segment::Cutter> cutters_;
+  std::vector<Blob> cut_;
+  SliceId slice_ = 0;
+};
+
+}  // namespace holdup::peer
