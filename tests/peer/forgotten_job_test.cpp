@@ -96,6 +96,19 @@ TEST_F(ForgottenJob, IsFetchedByAPeerThatWasPausedWhileItEnded) {
   EXPECT_EQ(held("a", "old"), std::pair(WindowId{1}, kLast));
 }
 
+TEST_F(ForgottenJob, IsWholeOnThePeersThatStayBeforeTheOnlyOneThatHadItAllIsDrained) {
+  const std::vector<store::Published> reports = history("old", kLast);
+  give({"a", "b", "c"}, {reports.back()});
+  forget();
+  for (auto& [address, peer] : peers) peer.loop.disk_delay = 400 * kMillisecond;
+  start("d");
+  give({"d"}, reports);
+  world.run_for(2 * kSecond);
+  drain("d");
+  ASSERT_TRUE(run_until([&] { return drained("d"); }, 60 * kSecond));
+  for (const char* staying : {"a", "b", "c"}) EXPECT_EQ(held(staying, "old"), std::pair(WindowId{1}, kLast));
+}
+
 TEST_F(ForgottenJob, IsFetchedAmongMoreThanOneReplyLists) {
   for (int job = 0; job < 1100; ++job) give({"b", "c"}, history(std::to_string(job), 1));
   forget();

@@ -62,6 +62,24 @@ class NodeFixture : public testing::Test {
     return reply;
   }
 
+  void drain(const wire::Address& peer) {
+    const auto order = [&]() -> wire::Task<> { co_await peers.at(peer).node.administer(Order::drain, peer); };
+    wire::Scope scope;
+    scope.spawn(order());
+    world.run_for(kSecond / 10);
+  }
+
+  bool drained(const wire::Address& peer) {
+    const std::vector<PeerState> states = peers.at(peer).node.status().peers;
+    return std::ranges::find(states, peer, &PeerState::address)->drained;
+  }
+
+  // Returns whether the condition came to hold within that time.
+  bool run_until(const std::function<bool()>& condition, Nanos time) {
+    for (const Nanos end = world.now() + time; !condition() && world.now() < end;) world.run_for(kSecond / 10);
+    return condition();
+  }
+
   MemoryBudget memory;                      // of the peers that are started from now on
   std::uint64_t segment_bytes = kGiB;       // likewise
   std::filesystem::path crash_file;         // likewise

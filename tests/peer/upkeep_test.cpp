@@ -1,0 +1,87 @@
+// Rules of upkeep that random runs need only once in thousands.
+#include "peer/stores_fixture.hpp"
+
+namespace holdup::peer {
+namespace {
+
+using Upkeep = StoresFixture;
+
+TEST_F(Upkeep, WhatTwoFullDisksEvictedIsCopiedAgainOnceTheyHaveRoom) {
+  run_on({{"a", 200}, {"b", 200}, {"c", 200}});
+  for (const char* squeezed : {"b", "c"})
+    peers.at(squeezed).disk.capacity_bytes = segment_bytes / 4 + 50 * kWindowBytes;
+  world.run_for(70 * kSecond);
+  const WindowId evicted = std::min(evicted_by("b"), evicted_by("c"));
+  ASSERT_EQ(fewest_copies("job", evicted - 3, evicted - 1, {"a", "b", "c"}), 1);
+  for (const char* squeezed : {"b", "c"}) peers.at(squeezed).disk.capacity_bytes = sim::Disk::kRoomy;
+  world.run_for(kSecond);
+  ASSERT_TRUE(run_until([&] { return healthy(); }, 60 * kSecond));
+  EXPECT_EQ(fewest_copies("job", evicted - 3, evicted, {"a", "b", "c"}), 2);
+}
+
+TEST_F(Upkeep, AJobThatDeliversLateIsHandedOverToo) {
+  constexpr SliceId kSlices = 8 * kSlicesPerWindow;
+  const SliceId first = slice_at(world.now() + 10 * kSecond);
+  run_on({{"a", 200}, {"b", 200}, {"c", 24}});
+  world.run_for(40 * kSecond);
+  client::Courier late{caller.loop, caller.network, {"late", "", 1, {"a", "b", "c"}}};
+  segment::Cutter cutter(
+      {0, 1}, {}, first, [](segment::OpId) { return std::string_view(); },
+      [&](Blob cut) { late.submit({std::move(cut)}); });
+  late.introduce({0, 1}, {}, first);
+  for (SliceId slice = first; slice < first + kSlices; ++slice) {
+    const bool last = slice == first + kSlices - 1;
+    cutter.add(slice_start(slice), last ? segment::Kind::end : segment::Kind::wait, 0, 0, 0);
+    if (!last) cutter.advance(slice_start(slice + 1));
+    world.run_for(kSliceLength / 2);
+  }
+  world.run_for(30 * kSecond);
+  ASSERT_TRUE(healthy());
+  ASSERT_GE(peers.at("a").reports.read("late", 0, SIZE_MAX).size(), 8);
+  EXPECT_EQ(fewest_copies("late", 0, window_at(world.now()), {"a", "b"}), 2);
+}
+
+TEST_F(Upkeep, NothingIsHandedOverToADrainedPeer) {
+  run_on({{"a", 200}, {"b", 200}, {"c", 40}, {"d", 200}});
+  drain("d");
+  ASSERT_TRUE(run_until([&] { return drained("d"); }, 30 * kSecond));
+  world.run_for(60 * kSecond);
+  ASSERT_GT(evicted_by("c"), 0);
+  EXPECT_EQ(fewest_copies("job", 0, evicted_by("c"), {"a", "b"}), 2);
+}
+
+// The peer that repairs hears both throughout, and so has no cause to.
+TEST_F(Upkeep, APeerThatIsCutOffFromAnHeirEvictsNothingUnderHealthy) {
+  run_on({{"a", 200}, {"b", 200}, {"c", 20}});
+  world.run_for(20 * kSecond);
+  const auto check_for = [&](int seconds) {
+    for (; seconds > 0; --seconds) {
+      const WindowId evicted = evicted_by("c");
+      world.run_for(kSecond);
+      EXPECT_TRUE(!healthy() || fewest_copies("job", 0, evicted, {"a", "b"}) == 2) << seconds;
+    }
+  };
+  fabric.cut("b", "c");
+  fabric.cut("c", "b");
+  check_for(15);
+  fabric.mend("b", "c");
+  fabric.mend("c", "b");
+  check_for(15);
+  EXPECT_TRUE(healthy());
+}
+
+TEST_F(Upkeep, RepairFillsAnEmptyDiskAndNotThoseThatAreNearlyFull) {
+  run_on({{"a", 40}, {"b", 40}, {"c", 40}, {"d", 40}});
+  world.run_for(30 * kSecond);
+  ending = true;
+  world.run_for(10 * kSecond);
+  const std::uint64_t before = peers.at("a").segments.usage().bytes;
+  start("d");
+  world.run_for(kSecond);
+  ASSERT_TRUE(run_until([&] { return healthy(); }, 60 * kSecond));
+  EXPECT_EQ(fewest_copies("job", 0, window_at(world.now()), {"a", "b", "c", "d"}), 2);
+  EXPECT_EQ(peers.at("a").segments.usage().bytes, before);
+}
+
+}  // namespace
+}  // namespace holdup::peer
