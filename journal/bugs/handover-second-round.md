@@ -31,10 +31,16 @@ So a disk that is lost while eviction outruns copying can still cost the oldest 
 
 The census was wrong three times: it took a squeezed disk and a draining peer for peers with room, and did not expect the longest runs to fill their 4 MiB for reports, after which nobody repairs those windows.
 
-**Left.** Of 4,300 fresh seeds on these rules, one lost events: while one of four like peers had a hung disk, two others evicted a window that the fourth would have kept a few seconds longer than its oldest eighth.
-It was not diagnosed. The seed told another story after the next change to the simulation, so no expected failure shows it.
+**Seed 303381** was the one of 4,300 that lost events: while one of four like peers had a hung disk, two others evicted both copies of a window that the fourth would have kept.
+Its commit had been rebased away, and was put together again to play it. The first guess was the census's margin, as the window lay at the very edge. But both peers had been handing over for seconds. A scripted test then showed three faults.
 
-**Tests.** `simulate --upkeep`, which now also delivers backlogs and leaves drained peers running, and its mutants. `Segments.CopiesOfUnlikeAgeThatComeInTurnAreEvictedByAge`.
+| cause | fix |
+|---|---|
+| A rescue counted on an heir that answers pings while its disk hangs, and waited 10 s for each copy. For that heir it even passed over a sound peer that hands over itself. | It leaves out peers whose disks are slow. |
+| It stopped at the first window that nobody could take. One log with old and new events had kept such windows on the peer. | It goes on, and comes back to them. |
+| What a store would evict next was reckoned by age, though logs that an export holds go last. The seed had no export. | Both go by one order. |
+
+**Tests.** `Upkeep.*`, which scripts the rules whose mutants outlived 400 seeds. `simulate --upkeep`, which now also delivers backlogs and leaves drained peers running, and its mutants. `Segments.CopiesOfUnlikeAgeThatComeInTurnAreEvictedByAge`.
 `test_healthy_beside_an_older_peer_means_two_copies_of_what_a_small_peer_evicts`, with the older peer as the heir and as the small one.
 
 **Cost.** A peer that another outlasts lists each window once more, and half of its windows again after each restart of a peer. Up to three logs of old copies are open in place of one.

@@ -66,6 +66,7 @@ wire::Task<Doubling> double_window(cluster::Context& context, cluster::Manifest 
   std::vector<wire::Address> targets;
   std::set<wire::Address> leaving, handing_over;
   int staying = 0;
+  bool passed_over = false;
   for (const auto& [peer, listing] : *listings) {
     if (context.ledger().peers.at(peer)->duty != cluster::Duty::active) {
       if (terms.staying_only) leaving.insert(peer);
@@ -79,12 +80,16 @@ wire::Task<Doubling> double_window(cluster::Context& context, cluster::Manifest 
     const cluster::Health health = context.roll.health(peer).value_or(cluster::Health{});
     const bool let_go = terms.rescue ? listing.handed_over != 0 : window <= listing.handed_over;  // it looks ahead
     if (!needed && (let_go || is_ward(context, peer))) handing_over.insert(peer);
+    if (terms.rescue && health.slow_disk) {
+      passed_over = true;
+      continue;
+    }
     // A peer has no use for what is older than it has evicted, but a full disk must be waited out.
     if (needed || health.disk_full || listing.evicted_through < first_slice(window)) targets.push_back(peer);
   }
   if (staying < 2) co_return Doubling::failed;
   const auto is_active = [](const auto& peer) { return peer.second->duty == cluster::Duty::active; };
-  const bool all_heard = staying == std::ranges::count_if(context.ledger().peers, is_active);
+  const bool all_heard = !passed_over && staying == std::ranges::count_if(context.ledger().peers, is_active);
   // A pass of repair is repeated when a silent peer returns, but a handover is not.
   if (!terms.handing_over.empty() && std::ssize(targets) < wanted_copies && !all_heard) co_return Doubling::failed;
   if (targets.empty()) co_return Doubling::aged_out;
@@ -93,7 +98,7 @@ wire::Task<Doubling> double_window(cluster::Context& context, cluster::Manifest 
     std::erase_if(targets, hands_over);
     leaving.merge(handing_over);
   }
-  // A copy would take the room that a crowded peer's reports are waiting for. It counts, and gets it once they are out.
+  // A copy would take the room that a crowded peer's reports are waiting for. It gets it once they are out.
   const auto may_take = [&](const wire::Address& peer) {
     return terms.handing_over.empty() || !listings->at(peer).crowded;
   };

@@ -11,7 +11,7 @@ struct DoublingTerms {
   bool needed = false;         // by a report to come, so every segment must be found, and every peer must take it
   bool staying_only = false;   // a draining peer's copy does not count
   wire::Address handing_over;  // nor does this peer's
-  bool rescue = false;         // one copy is enough, and only the peers that answer promptly are asked
+  bool rescue = false;         // one copy is enough, and no peer or disk that is slow is waited for
 };
 
 std::set<wire::Address> peers_to_ask(const cluster::Context& context, const DoublingTerms& terms);

@@ -185,8 +185,9 @@ wire::Task<> Handover::Walk::play_round(WindowId aim) {
 
 wire::Task<bool> Handover::Walk::hand_over(std::string job, std::set<cluster::Holding> holdings, WindowId aim,
                                            WindowId saved) {
+  WindowId left_behind = 0;  // a rescue comes back to a window that nobody can take now, as the later ones cannot wait
   while (!holdings.empty()) {
-    const WindowId next = std::max(next_of(job), holdings.begin()->first);
+    const WindowId next = std::max({next_of(job), holdings.begin()->first, left_behind + 1});
     if (next > aim) break;
     const Nanos began = context_.loop.now();
     const auto found = co_await find_report(context_, job, next, holdings);
@@ -194,10 +195,15 @@ wire::Task<bool> Handover::Walk::hand_over(std::string job, std::set<cluster::Ho
     if (found->empty() || found->front().window > aim) break;
     const auto manifest = unpack<cluster::Manifest>(found->front().manifest);
     const Doubling outcome = co_await double_window(context_, manifest, terms_);
-    if (outcome == Doubling::failed) co_return false;
-    next_[job] = found->front().window + 1;
+    if (outcome == Doubling::failed && !terms_.rescue) co_return false;
+    if (outcome == Doubling::failed || left_behind != 0) {
+      left_behind = found->front().window;
+    } else {
+      next_[job] = found->front().window + 1;
+    }
     co_await wire::sleep(context_.loop, context_.rest_after(context_.loop.now() - began));
   }
+  if (left_behind != 0) co_return false;
   for (const cluster::Holding& holding : holdings) saved = std::max(saved, holding.last);
   next_[job] = std::max(next_[job], std::min(aim, saved) + 1);
   co_return true;

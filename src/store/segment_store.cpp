@@ -25,6 +25,8 @@ constexpr std::size_t kLogsForOldCopies = 3;
 constexpr SliceId kNoSlice = SegmentStore::kNoSlice;
 constexpr const char* kProbe = "probe";
 
+using Worth = std::pair<bool, SliceId>;  // of a log: whether it is spared, and its newest slice
+
 struct Need {
   std::uint64_t bytes = 0;
   std::size_t segments = 0;
@@ -119,9 +121,10 @@ struct SegmentStore::Impl {
     return held.log != fresh.log && held.newest() < need.older_than && shares.needless(held);
   }
 
-  bool spared(const Held& held) const {
-    return std::ranges::any_of(spared_ranges,
-                               [&](const auto& each) { return held.has_any_of(each.first, each.second); });
+  // Logs are evicted in this order.
+  Worth worth(const Held& held) const {
+    const auto overlaps = [&](const auto& range) { return held.has_any_of(range.first, range.second); };
+    return {std::ranges::any_of(spared_ranges, overlaps), held.newest()};
   }
 
   Overdraft overdraft_for(std::span<const LogEntry> entries, Origin origin) {
@@ -137,7 +140,6 @@ struct SegmentStore::Impl {
   std::shared_ptr<SegmentLog> evict(const Need& need) {
     const std::scoped_lock lock(mutex);
     auto victim = logs.end();
-    const auto worth = [&](const Held& held) { return std::pair(spared(held), held.newest()); };
     for (auto each = logs.begin(); each != logs.end(); ++each) {
       if (evictable(each->second, need) && (victim == logs.end() || worth(each->second) < worth(victim->second)))
         victim = each;
@@ -468,22 +470,24 @@ bool SegmentStore::disk_is_full() const {
 
 SliceId SegmentStore::doomed_through() const {
   const std::scoped_lock lock(impl_->mutex);
-  std::multimap<SliceId, std::uint64_t, std::greater<>> by_age;
+  std::multimap<Worth, std::uint64_t, std::greater<>> by_worth;
   for (const auto& [number, held] : impl_->logs)
-    by_age.emplace(held.newest(), std::max(held.cost_bytes(), held.disk_bytes));
+    by_worth.emplace(impl_->worth(held), std::max(held.cost_bytes(), held.disk_bytes));
   std::uint64_t bytes = std::max(impl_->usage.usable_bytes / 8, impl_->log_bytes) + impl_->log_bytes;
-  for (const auto& [newest, log_bytes] : by_age) {
+  SliceId doomed = 0;
+  for (const auto& [worth, log_bytes] : by_worth) {
     bytes += log_bytes;
-    if (bytes > impl_->usage.usable_bytes) return newest;
+    if (bytes > impl_->usage.usable_bytes) doomed = std::max(doomed, worth.second);
   }
-  return 0;
+  return doomed;
 }
 
 SliceId SegmentStore::next_to_go() const {
   const std::scoped_lock lock(impl_->mutex);
-  SliceId least = kNoSlice;
-  for (const auto& [number, held] : impl_->logs) least = held.slices.empty() ? least : std::min(least, held.newest());
-  return least == kNoSlice ? 0 : least;
+  Worth least{true, kNoSlice};
+  for (const auto& [number, held] : impl_->logs)
+    least = held.slices.empty() ? least : std::min(least, impl_->worth(held));
+  return least.second == kNoSlice ? 0 : least.second;
 }
 
 SliceId SegmentStore::take_oldest_copied() {

@@ -70,6 +70,24 @@ TEST_F(Upkeep, APeerThatIsCutOffFromAnHeirEvictsNothingUnderHealthy) {
   EXPECT_TRUE(healthy());
 }
 
+// Only the peer whose disk hangs would keep the first windows, which an export holds on the small one.
+TEST_F(Upkeep, ARescueGoesOnPastWindowsThatNobodyCanTakeForNow) {
+  const SliceId first = slice_at(world.now());
+  run_on({{"a", 70}, {"b", 200}, {"c", 40}});
+  peers.at("c").segments.spare({{first, first + 8 * kSlicesPerWindow}});
+  world.run_for(80 * kSecond);
+  ASSERT_EQ(fewest_copies("job", evicted_by("c"), evicted_by("c") + 1, {"a", "b"}), 2) << "they go in their stead";
+  segment_bytes = 200 * kWindowBytes;
+  start("d");
+  peers.at("d").loop.hang_disk_for(60 * kSecond);
+  world.run_for(3 * kSecond);
+  const WindowId evicted = evicted_by("c");
+  peers.erase("b");
+  world.run_for(10 * kSecond);
+  ASSERT_GT(evicted_by("c"), evicted + 5);
+  EXPECT_GE(fewest_copies("job", evicted + 2, evicted_by("c"), {"a", "c"}), 1);
+}
+
 TEST_F(Upkeep, RepairFillsAnEmptyDiskAndNotThoseThatAreNearlyFull) {
   run_on({{"a", 40}, {"b", 40}, {"c", 40}, {"d", 40}});
   world.run_for(30 * kSecond);
