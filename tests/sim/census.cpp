@@ -155,8 +155,7 @@ void Census::tell_usage(const Machine& machine) const {
 
 void Census::check_reports(const Machine& machine, bool may_lag) const {
   if (machine.boot() == nullptr || machine.settings.reports.bytes < Machine::Settings{}.reports.bytes) return;
-  const store::ReportStore::Usage usage = machine.boot()->reports.usage();
-  const bool has_room = usage.bytes < usage.budget_bytes / 8 * 7;  // the longest runs fill it
+  const bool has_room = machine.has_room_for_reports();
   const bool current = !may_lag || (machine.status() && machine.status()->current);
   for (const Job& job : cluster_.jobs) {
     const auto held = machine.boot()->reports.range(job.name).value_or(store::ReportStore::Range{});

@@ -79,6 +79,11 @@ std::optional<peer::Status> Machine::status() const {
   return boot_->node.status();
 }
 
+bool Machine::has_room_for_reports() const {
+  const store::ReportStore::Usage usage = boot()->reports.usage();
+  return usage.bytes < usage.budget_bytes / 8 * 7;
+}
+
 bool Machine::ready() const {
   const auto now = status();
   return now && now->ready;

@@ -48,6 +48,7 @@ class Machine {
   // Nothing while it is down or paused.
   std::optional<peer::Status> status() const;
   bool ready() const;
+  bool has_room_for_reports() const;  // the longest runs fill it
   Nanos clock_error() const { return clock_error_; }
   Nanos disk_delay() const { return disk_delay_; }
 

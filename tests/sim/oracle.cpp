@@ -129,7 +129,8 @@ bool Oracle::check_archive(const Machine& machine) const try {
   for (const auto& [name, job] : jobs_) {
     const auto held = machine.boot()->reports.read(name, 0, job.reports.size() + 1);
     auto expected = job.reports.upper_bound(job.excused_through);
-    if (!held.empty() && held.front().window <= job.excused_through) expected = job.reports.find(held.front().window);
+    if (!held.empty() && (held.front().window <= job.excused_through || !machine.has_room_for_reports()))
+      expected = job.reports.find(held.front().window);
     for (const store::Published& report : held) {
       require(expected != job.reports.end() && pack(report) == pack(expected->second.published), name, report.window,
               "promise 2: {} lacks a report, or holds another than was published", machine.address);
