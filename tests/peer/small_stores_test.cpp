@@ -38,14 +38,14 @@ TEST_F(SmallStores, ThatBarelyHoldTheHorizonLoseNothing) {
 }
 
 TEST_F(SmallStores, TakeOverWhatASmallerOneEvicts) {
-  run_on({{"a", 28}, {"b", 28}, {"c", 14}});
+  run_on({{"a", 23}, {"b", 23}, {"c", 14}});
   EXPECT_EQ(tenths_degraded_over(60 * kSecond), 0);
   EXPECT_EQ(fewest_copies("job", evicted_by("c"), evicted_by("c"), {"a", "b"}), 2);
   EXPECT_EQ(incomplete_reports(), 0);
 }
 
 TEST_F(SmallStores, TwoThatHandOverDoNotCountOnEachOther) {
-  run_on({{"a", 28}, {"b", 28}, {"c", 14}, {"d", 14}});
+  run_on({{"a", 23}, {"b", 23}, {"c", 14}, {"d", 14}});
   EXPECT_EQ(tenths_degraded_over(60 * kSecond), 0);
   EXPECT_EQ(fewest_copies("job", evicted_by("c"), evicted_by("c"), {"a", "b"}), 2);
 }
