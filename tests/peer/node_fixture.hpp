@@ -76,7 +76,7 @@ class NodeFixture : public testing::Test {
 
   // Returns whether the condition came to hold within that time.
   bool run_until(const std::function<bool()>& condition, Nanos time) {
-    for (const Nanos end = world.now() + time; !condition() && world.now() < end;) world.run_for(kSecond / 10);
+    for (const Nanos end = world.now() + time; !condition() && world.now() < end;) world.run_for(10 * kMillisecond);
     return condition();
   }
 

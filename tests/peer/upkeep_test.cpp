@@ -51,23 +51,23 @@ TEST_F(Upkeep, NothingIsHandedOverToADrainedPeer) {
 }
 
 // The peer that repairs hears both throughout, and so has no cause to.
-TEST_F(Upkeep, APeerThatIsCutOffFromAnHeirEvictsNothingUnderHealthy) {
+TEST_F(Upkeep, APeerThatWasCutOffFromAnHeirCatchesUpBeforeHealthy) {
   run_on({{"a", 200}, {"b", 200}, {"c", 20}});
   world.run_for(20 * kSecond);
-  const auto check_for = [&](int seconds) {
-    for (; seconds > 0; --seconds) {
-      const WindowId evicted = evicted_by("c");
-      world.run_for(kSecond);
-      EXPECT_TRUE(!healthy() || fewest_copies("job", 0, evicted, {"a", "b"}) == 2) << seconds;
-    }
-  };
-  fabric.cut("b", "c");
-  fabric.cut("c", "b");
-  check_for(15);
-  fabric.mend("b", "c");
-  fabric.mend("c", "b");
-  check_for(15);
-  EXPECT_TRUE(healthy());
+  peers.at("b").loop.disk_delay = 30 * kMillisecond;  // or it catches up before anyone can say so
+  for (int cuts = 0; cuts < 8; ++cuts) {
+    const WindowId first = evicted_by("c");
+    fabric.cut("b", "c");
+    fabric.cut("c", "b");
+    world.run_for(6 * kSecond + cuts * 30 * kMillisecond);
+    ASSERT_FALSE(healthy());
+    const WindowId last = evicted_by("c");
+    fabric.mend("b", "c");
+    fabric.mend("c", "b");
+    ASSERT_TRUE(run_until([&] { return healthy(); }, 10 * kSecond));
+    EXPECT_EQ(fewest_copies("job", first, last, {"a", "b"}), 2) << cuts;
+    world.run_for(3 * kSecond);
+  }
 }
 
 // Only the peer whose disk hangs would keep the first windows, which an export holds on the small one.
