@@ -135,6 +135,11 @@ def _is_exiting() -> bool:
     return threading.current_thread() is threading.main_thread() and not threading.main_thread().is_alive()
 
 
+def _may_be_failing() -> bool:
+    """A failure unwinds by cancelling tasks, closing generators and running `finally` blocks, as a success may too."""
+    return sys.exc_info()[1] is not None or _is_exiting()
+
+
 _open_jobs: set[Job] = set()
 _jobs_in_doubt: set[Job] = set()
 
@@ -207,7 +212,7 @@ class Worker:
         return self
 
     def __exit__(self, _type: object, error: BaseException | None, _traceback: object) -> None:
-        self._leave(_is_failure(error), doubtful=error is not None and not isinstance(error, SystemExit))
+        self._leave(_is_failure(error))
 
     def run(self, op: Operator, records: int = 0) -> None:
         self._c.holdup_run(self._handle, op, records)
@@ -246,13 +251,12 @@ class Worker:
     def end(self) -> None:
         self._leave(failed=False)
 
-    def _leave(self, failed: bool, doubtful: bool = False) -> None:
-        """A failure unwinds by cancelling tasks and closing generators, which is how they end cleanly too."""
+    def _leave(self, failed: bool) -> None:
         if not self._owned.claim():
             return
-        if not failed and (doubtful or _is_exiting()) and self._job._handle:
+        if not failed and _may_be_failing() and self._job._owned.for_release:
             _jobs_in_doubt.add(self._job)
-            self._c.holdup_end_in_doubt(self._job._handle, self._owned.for_release)
+            self._c.holdup_end_in_doubt(self._job._owned.for_release, self._owned.for_release)
         else:
             (self._c.holdup_abandon if failed else self._c.holdup_end)(self._owned.for_release)
         self._job._workers.discard(self)
@@ -354,7 +358,9 @@ class Job:
             for worker in list(self._workers):
                 worker._leave(failed)
                 worker._owned.clear()  # another thread may be about to end it
-            ctypes.CDLL(self._c._name).holdup_close(self._owned.for_release, flush_ms, counters)
+            handle = c_void_p(self._owned.for_release.value)
+            self._owned.clear()
+            ctypes.CDLL(self._c._name).holdup_close(handle, flush_ms, counters)
         _open_jobs.discard(self)
         _jobs_in_doubt.discard(self)
         return Counters(*counters)

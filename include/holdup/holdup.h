@@ -102,8 +102,7 @@ HOLDUP_API void holdup_end(holdup_worker* worker);
 /* Frees the handle without an end, so the worker is missing from its open slice on, as if it had died. */
 HOLDUP_API void holdup_abandon(holdup_worker* worker);
 /* For a worker that may have been stopped by a failure that is still unwinding. It ends, but goes missing if the
- * process exits with a status other than 0 within 5 s, while the job is open and the worker is not. This takes a lock.
- */
+ * process exits with a status other than 0 within 5 s, even if the job has been closed. This takes a lock. */
 HOLDUP_API void holdup_end_in_doubt(holdup_job* job, holdup_worker* worker);
 /* Has such workers go missing now, for a failure that is no exit. Returns whether there were any. */
 HOLDUP_API int holdup_withdraw_ends(holdup_job* job);

@@ -7,12 +7,13 @@
 | A Flink JobManager was told to stop, or lost ZooKeeper. | It cancels its tasks before it disconnects, with the same request as for a user's cancel. | The agent marks the attempt's id, which is all that the request holds, when an execution is suspended. A TaskManager that gets a marked id abandons the job's workers. | `test_a_job_manager_that_is_told_to_stop_ends_no_job` |
 | `sys.exit(3)` closed a generator, or cancelled a task, that held a worker. | The binding took ends back only after a traceback. Python tells its exit handlers no status. | The doubt has moved into the library, which sees the status: `holdup_end_in_doubt`. | `test_what_unwinds_a_failing_python_process_is_no_clean_end` |
 | All ranks raised under mpi4py, or a C program did `MPI_Finalize` and returned 1. | The rank ended in `MPI_Finalize`, before the status was known. | A failing exit within 5 s opens the job again, and the rank goes missing. | `test_a_job_that_finalizes_has_ended_only_if_it_succeeds` |
+| `finally: job.close()`, or a job whose own `with` block was cancelled, in a process that then failed. Found by looking for the same mistake. | The close ended the workers, and nothing was left to take that back. | Python doubts every end that is made while an exception is in flight. Doubts outlast the close, as for MPI, until a job of that name is opened again. | the same, and `DecidesWhetherAnEndInDoubtStandsEvenAfterAClose` |
 
-The first tests of each row had been expected failures.
+The first three had been expected failures.
 
 Holding the end back until the status is known was the other way. It would have made every program that leaves by `_exit` or `exec` look dead. So the end is sent, and taken back by a new life that is abandoned at once.
 
 **Cost.** A failing exit may wait up to 2 s for the cluster. Stopping a Flink cluster with its jobs running now pages, as does an MPI program that finalizes and exits with 1 to reject its arguments.
 The window of the end may be reported before the end is taken back. The Python binding needs this release's library, and both Flink processes need this release's agent.
 
-**Left.** A failure more than 5 s after the end, or by a signal after it, does not take it back: by then another launch may have the name. Losing ZooKeeper goes through the same call in Flink as a stop, but was not run.
+**Left.** A failure more than 5 s after the end, or by a signal after it, does not take it back: by then another launch may have the name. Nor does `os._exit` after a close. Losing ZooKeeper goes through the same call in Flink as a stop, but was not run.

@@ -153,7 +153,10 @@ void holdup_abandon(holdup_worker* worker) {
 }
 
 void holdup_end_in_doubt(holdup_job* job, holdup_worker* worker) {
-  with_job(job, [&](Job& open) { return worker != nullptr && open.roster().doubt_end(*from(worker)); });
+  with_job(job, [&](Job& open) {
+    if (worker != nullptr) open.roster().doubt_ends({{from(worker)->id, {from(worker)->names}}});
+    return true;
+  });
   holdup_end(worker);
 }
 

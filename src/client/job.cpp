@@ -77,6 +77,7 @@ class BlockedSignals {
 Job::Job(const holdup_options& options, std::optional<wire::Credentials> credentials)
     : roster_(options.workers, options.ring_events == 0 ? 0 : std::max(options.ring_events, kLeastRingEvents),
               options.paced_from_ns),
+      launch_(options),
       process_(getpid()),
       paced_(options.paced_from_ns != 0),
       notices_("events of job '" + text(options.job) + "' are not delivered", options.quiet != 0),
@@ -100,6 +101,7 @@ Job* Job::open_checked(const holdup_options& options) try {
     delete done;
   });
   follow_process(*job);
+  forget_doubts_of(job->launch_.job);
   job->start_thread();
   job->handle_ = job;
   return job.get();
@@ -191,6 +193,10 @@ void Job::begin_exit(Deadline due, bool succeeded) {
   begin_finish(due, succeeded);
 }
 
+void Job::await_handshakes(Deadline due) {
+  if (uses_tls_ && !paced_ && !finishing_ && roster_.counters().acknowledged == 0) await_delivery(due);
+}
+
 void Job::await_stop(Deadline due) { thread_->join_by(due); }
 
 // Neither the last events' cutting nor the freeing of large buffers may keep the caller past its time, so the thread
@@ -210,6 +216,7 @@ void Job::close(Nanos patience, holdup_counters* counters) {
     finish_at_exit();
     return take_leave(counters);
   }
+  pass_on_doubts();
   const std::shared_ptr<ShipperThread> thread = thread_;
   {
     const std::unique_lock held = thread->hold();
@@ -219,6 +226,14 @@ void Job::close(Nanos patience, holdup_counters* counters) {
     take_leave(counters);
   }
   thread->join_by(due);
+}
+
+void Job::pass_on_doubts() try {
+  if (Doubts doubts = roster_.take_doubts(); !doubts.empty()) {
+    const fork_gate::Inside inside;
+    keep_doubts_past_close(launch_, std::move(doubts));
+  }
+} catch (const std::bad_alloc&) {  // the ends stand
 }
 
 // The counters agree with what `on_acknowledged` has been told, also if the thread goes on.

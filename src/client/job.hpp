@@ -33,6 +33,8 @@ class Job : public std::enable_shared_from_this<Job> {
   // The process is exiting, and its other threads may still be recording. Unless it `succeeded`, the open workers get
   // no end, so that the reports show the failure.
   void begin_exit(Deadline due, bool succeeded);
+  // With TLS, until it has connections to holders, as shown by a first delivery.
+  void await_handshakes(Deadline due);
   void await_stop(Deadline due);
   // Has the thread step outside the fork gate.
   void step_aside() { runtime_.step_aside(); }
@@ -49,6 +51,7 @@ class Job : public std::enable_shared_from_this<Job> {
   static Job* open_checked(const holdup_options& options);
   void start_thread();
   void begin_finish(Deadline due, bool end_workers);
+  void pass_on_doubts();
   void take_leave(holdup_counters* counters);
   void await_delivery(Deadline deadline);
   void watch_threads();
@@ -58,6 +61,7 @@ class Job : public std::enable_shared_from_this<Job> {
   void announce_arrival();
 
   Roster roster_;
+  const Launch launch_;
   const pid_t process_;
   const bool paced_;
   Notices notices_;           // belongs to the shipper's thread

@@ -31,6 +31,7 @@ constexpr std::size_t kThreadsAfterName = 17;  // a place in /proc/self/stat
 std::mutex jobs_mutex;
 std::set<Job*>*open_jobs = nullptr, *parents_jobs = nullptr;
 std::atomic<Exit> exit_seen{Exit::none};
+std::atomic<Clock::duration> exit_patience{Job::kExitPatience};  // that is left
 std::atomic<int> cleaning_up{0};
 std::vector<std::function<void()>>* awaiting_status = nullptr;  // belongs to the thread that exits
 
@@ -47,8 +48,25 @@ void for_each_job(Clock::time_point deadline, Visit visit) try {
 } catch (const std::bad_alloc&) {  // the rest are left as in a crash
 }
 
+std::vector<std::shared_ptr<Job>> hold_jobs(Clock::time_point deadline) {
+  std::vector<std::shared_ptr<Job>> jobs;
+  for_each_job(deadline, [&](Job& job) { jobs.push_back(job.weak_from_this().lock()); });
+  std::erase(jobs, nullptr);
+  return jobs;
+}
+
+// A program that used OpenSSL first has it shut down later in the exit. Connections last, but none can be made then.
+void do_what_needs_handshakes() {
+  const auto deadline = Clock::now() + exit_patience.load();
+  const std::vector<Job*> reopened = exit_seen == Exit::failure ? reopen_doubted_jobs() : std::vector<Job*>();
+  for (Job* job : reopened) job->begin_exit(deadline, false);
+  for (const auto& job : hold_jobs(deadline)) job->await_handshakes(deadline);
+  for (Job* job : reopened) job->await_stop(deadline);
+  exit_patience = std::max<Clock::duration>(deadline - Clock::now(), {});
+}
+
 void note_exit(int status, void* /*unused*/) {
-  exit_seen = status == 0 ? Exit::success : Exit::failure;
+  if (exit_seen.exchange(status == 0 ? Exit::success : Exit::failure) == Exit::none) do_what_needs_handshakes();
   const std::unique_ptr<std::vector<std::function<void()>>> actions(std::exchange(awaiting_status, nullptr));
   if (!actions) return;
   for (const auto& action : *actions) action();
@@ -72,10 +90,8 @@ bool is_called_from_exit() {
 }
 
 void finish_jobs() try {
-  const auto deadline = Clock::now() + Job::kExitPatience;
-  std::vector<std::shared_ptr<Job>> jobs;
-  for_each_job(deadline, [&](Job& job) { jobs.push_back(job.weak_from_this().lock()); });
-  std::erase(jobs, nullptr);
+  const auto deadline = Clock::now() + exit_patience.load();
+  const std::vector<std::shared_ptr<Job>> jobs = hold_jobs(deadline);
   for (const auto& job : jobs) job->begin_exit(deadline, exit_seen != Exit::failure);
   for (const auto& job : jobs) job->await_stop(deadline);
   while (cleaning_up > 0 && Clock::now() < deadline) std::this_thread::sleep_for(std::chrono::microseconds(100));
@@ -103,6 +119,7 @@ void after_fork_in_child() {
   fork_gate::open_in_child();
   std::construct_at(&jobs_mutex);
   exit_seen = Exit::none;
+  exit_patience = Job::kExitPatience;
   awaiting_status = nullptr;
   cleaning_up = 0;
   if (open_jobs != nullptr) parents_jobs->merge(*open_jobs);
@@ -140,8 +157,8 @@ void follow_process(Job& job) {
 }
 
 void keep_openssl_for_jobs() {
-  OPENSSL_init_ssl(OPENSSL_INIT_NO_ATEXIT, nullptr);
-  // That has no effect if the program used OpenSSL first.
+  if (OPENSSL_init_ssl(OPENSSL_INIT_NO_ATEXIT, nullptr) == 0) throw Error("OpenSSL has been shut down");
+  // That option has no effect if the program used OpenSSL first.
   static std::once_flag asked;
   std::call_once(asked, [] { OPENSSL_atexit(finish_jobs); });
 }

@@ -24,7 +24,8 @@ class ForkPutOff {
 // When the process calls exit, or returns from main, the job delivers what it has recorded. A fork waits until its
 // thread holds no lock.
 void follow_process(Job& job);
-// Inside the fork gate, and before a job uses OpenSSL, which must not be torn down under its thread.
+// Inside the fork gate, and before a job uses OpenSSL, which must not be torn down under its thread. Throws
+// Error if it has been already.
 void keep_openssl_for_jobs();
 // Before the job is destroyed.
 void forget_job(Job& job);

@@ -84,19 +84,20 @@ void Roster::retire(const Recorder* recorder) {
   if (keeping_) kept_.push_back(freed_after_unlocking);
 }
 
-bool Roster::doubt_end(const Worker& worker) {
+void Roster::doubt_ends(Doubts doubts) {
   const std::scoped_lock lock(mutex_);
-  if (!paced_) doubts_[worker.id] = {clock_.now(), worker.names};
-  return !paced_;
+  if (!paced_) doubts_.merge(doubts);
+}
+
+Doubts Roster::take_doubts() {
+  const std::scoped_lock lock(mutex_);
+  return std::exchange(doubts_, {});
 }
 
 bool Roster::withdraw_ends() {
-  std::unique_lock lock(mutex_);
-  std::map<WorkerId, Doubt> doubts = std::exchange(doubts_, {});
-  lock.unlock();
   bool any = false;
-  for (auto& [id, doubt] : doubts) {
-    if (clock_.now() - doubt.since > kLongestUnwinding) continue;
+  for (auto& [id, doubt] : take_doubts()) {
+    if (!doubt.stands()) continue;
     try {
       Worker* const again = open_worker(id, std::move(doubt.names));
       again->leave(Worker::Life::abandoned, clock_.now());

@@ -6,14 +6,12 @@
 #include <mutex>
 
 #include "client/backlog.hpp"
+#include "client/doubts.hpp"
 #include "client/recorder.hpp"
 #include "client/stopwatch.hpp"
 #include "holdup/holdup.h"
 
 namespace holdup::client {
-
-// How long a failure may take from its first effects to the end of its process.
-inline constexpr Nanos kLongestUnwinding = 5 * kSecond;
 
 // A job's operators, workers, relays and counters in this process: all that its threads share with the shipper, apart
 // from the rings themselves. Thread-safe; its lock is never held for long, and recording never takes it.
@@ -40,8 +38,9 @@ class Roster {
   // From now on none is freed before the roster is, since threads may record into one that the shipper has retired.
   void keep_recorders() { keeping_ = true; }
 
-  // The worker is about to end, perhaps because its process is failing. Returns whether that is kept in mind.
-  bool doubt_end(const Worker& worker);
+  // These have ended or are about to, perhaps because their process is failing.
+  void doubt_ends(Doubts doubts);
+  Doubts take_doubts();
   // It is failing. Those that have just ended so get a life that is abandoned at once. Returns whether any did.
   bool withdraw_ends();
 
@@ -58,11 +57,6 @@ class Roster {
   LocalClock& clock() { return clock_; }
 
  private:
-  struct Doubt {
-    Nanos since = 0;
-    segment::Names names;
-  };
-
   alignas(kCacheLineBytes) LocalClock clock_;
   const std::size_t ring_events_;
   const Nanos start_;
@@ -77,7 +71,7 @@ class Roster {
   std::map<std::string_view, segment::OpId> operator_ids_{{"", 0}};
   std::map<const Recorder*, std::shared_ptr<Recorder>> recorders_;
   std::vector<std::weak_ptr<Worker>> latest_;  // by number
-  std::map<WorkerId, Doubt> doubts_;
+  Doubts doubts_;
   std::atomic<bool> keeping_{false};
   std::vector<std::shared_ptr<Recorder>> kept_;
   std::optional<RelayLosses> relay_losses_;  // from the first relay on

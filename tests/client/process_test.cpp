@@ -200,6 +200,49 @@ TEST_P(Status, DecidesAlsoIfALateExitHandlerCloses) {
   EXPECT_EQ(has_ended(1), GetParam() == 0);
 }
 
+TEST_P(Status, DecidesWhetherAnEndInDoubtStandsEvenAfterAClose) {
+  const pid_t program = launch([&] {
+    for (const WorkerId id : {0, 1, 2}) {
+      options.job = id == 0 ? "closed" : "opened again";
+      holdup_job* const job = holdup_open(&options);
+      holdup_worker* const worker = holdup_worker_open(job, id, nullptr, nullptr, nullptr);
+      await_contact(job, worker);
+      holdup_end_in_doubt(job, worker);
+      if (id < 2) holdup_close(job, kPatientMs, nullptr);
+    }
+    leave(GetParam());
+  });
+  EXPECT_EQ(outcome(program), W_EXITCODE(GetParam(), 0));
+  for (const WorkerId id : {0, 1, 2}) {
+    std::set<Incarnation> unended;
+    for (const segment::Segment& segment : cluster.durable(id)) unended.insert(segment.header.key.incarnation);
+    for (const segment::Segment& segment : cluster.durable(id)) {
+      if (segment.header.final) unended.erase(segment.header.key.incarnation);
+    }
+    EXPECT_EQ(unended.size(), GetParam() != 0 && id != 1 ? 1 : 0) << id;
+  }
+}
+
+// The fixture has used OpenSSL, so the exit shuts that down.
+TEST_F(Program, ExitsBeforeItsFirstHandshakeAndLosesNothing) {
+  const pid_t program = launch([&] {
+    holdup_output(holdup_worker_open(holdup_open(&options), 0, nullptr, nullptr, nullptr));
+    leave(0);
+  });
+  EXPECT_EQ(outcome(program), 0);
+  EXPECT_THAT(events_of(0), testing::SizeIs(2));
+}
+
+// As in an exit handler that is older than the program's own use of it.
+TEST_F(Program, OpensNoJobOnceOpenSslHasBeenShutDown) {
+  const pid_t program = launch([&] {
+    use_resolver_and_openssl();
+    OPENSSL_cleanup();
+    _exit(holdup_open(&options) == nullptr && std::string_view(holdup_error()).find("OpenSSL") == 0 ? 0 : 1);
+  });
+  EXPECT_EQ(status_of(program), 0);
+}
+
 TEST_F(Program, WhatAStaticObjectsDestructorRecordsIsDelivered) {
   struct Pool {
     ~Pool() {
@@ -236,7 +279,9 @@ TEST_F(Program, AChildThatIsForkedDuringTheExitMayOpenAJob) {
         std::this_thread::sleep_for(std::chrono::microseconds(300));
         if (fork() != 0) return;
         static const int report = ends[1];
-        signal(SIGALRM, [](int) { _exit(static_cast<int>(write(report, "!", 1))); });
+        for (const int fatal : {SIGALRM, SIGSEGV}) {
+          signal(fatal, [](int) { _exit(static_cast<int>(write(report, "!", 1))); });
+        }
         alarm(kPatientMs / 1000);
         v1::Job own(options);
         own.worker(0).output();

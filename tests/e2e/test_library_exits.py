@@ -209,6 +209,9 @@ UNWINDINGS = {
     "exit-after-end": "worker = job.worker(0); atexit.register(worker.end); work(worker); sys.exit(3 * FAILS)",
     "exit-in-task": "async def leave(): raise SystemExit(3 * FAILS)\nasyncio.run(beside_a_task(leave))",
     "generator-left-open": "left = source(); next(left); sys.exit(3 * FAILS)",
+    "finally": "try:\n work(job.worker(0)); 1 / (not FAILS)\nfinally: job.close()",
+    "finally-after-exit": "try:\n work(job.worker(0)); sys.exit(3 * FAILS)\nfinally: job.close()",
+    "job-in-generator": "def whole():\n with job: yield from source()\nfor _ in whole(): sys.exit(3 * FAILS)",
     "generator-in-job": "with job:\n for _ in source(): 1 / (not FAILS); break",
 }
 

@@ -1,8 +1,5 @@
 // Joining and leaving the job. Nothing is sent through MPI, so a rank without the library holds up no other.
-#include <unistd.h>
-
 #include <cerrno>
-#include <chrono>
 #include <cinttypes>
 #include <cstdio>
 #include <cstdlib>
@@ -10,7 +7,7 @@
 #include <string>
 #include <utility>
 
-#include "client/roster.hpp"
+#include "client/job.hpp"
 #include "rank.hpp"
 
 using namespace holdup::mpi;
@@ -23,15 +20,6 @@ constexpr std::uint32_t kFlushMs = 2000;
 constexpr std::uint32_t kRingEvents = 1U << 18U;
 
 bool speaks = false;  // rank 0 does, for all
-
-// Never freed, as an exit handler reads it.
-struct Membership {
-  std::string job, launch;
-  int number = 0, size = 0;
-  pid_t process = getpid();
-  std::chrono::steady_clock::time_point left_at;
-};
-Membership* membership = nullptr;
 
 std::string environment(const char* name) {
   const char* value = std::getenv(name);
@@ -70,28 +58,6 @@ int turn() {
   return 0;
 }
 
-// Sets the job, and the worker if both can be opened.
-void open_rank(bool quiet) {
-  holdup_options options{sizeof options, membership->job.c_str(), static_cast<std::uint32_t>(membership->size),
-                         membership->launch.c_str()};
-  options.ring_events = kRingEvents;
-  options.quiet = quiet ? 1 : 0;
-  recording.job = holdup_open(&options);
-  const std::string label = "rank " + std::to_string(membership->number);
-  recording.worker = holdup_worker_open(recording.job, membership->number, label.c_str(), {}, {});
-}
-
-// A program may finalize on its way out of a failure, as mpi4py always does. Its end cannot wait for the status, which
-// `_exit` and `exec` never tell. So the rank comes back, and goes missing.
-void withdraw_end(int status, void* /*unused*/) try {
-  const std::chrono::nanoseconds since = std::chrono::steady_clock::now() - membership->left_at;
-  if (status == 0 || getpid() != membership->process || since.count() > holdup::client::kLongestUnwinding) return;
-  open_rank(true);
-  holdup_abandon(recording.worker);
-  holdup_close(std::exchange(recording.job, nullptr), kFlushMs, nullptr);
-} catch (const std::bad_alloc&) {  // the end stands
-}
-
 void join(Site site) {
   int number = 0, size = 0;
   PMPI_Comm_rank(MPI_COMM_WORLD, &number);
@@ -100,9 +66,12 @@ void join(Site site) {
   recording.yields = yields_when_idle();
   look_on(turn);
 
-  const std::string launch = launch_id(size), name = job_name(launch);
-  membership = new Membership{name, launch, number, size};
-  open_rank(!speaks);
+  const std::string launch = launch_id(size), name = job_name(launch), label = "rank " + std::to_string(number);
+  holdup_options options{sizeof options, name.c_str(), static_cast<std::uint32_t>(size), launch.c_str()};
+  options.ring_events = kRingEvents;
+  options.quiet = speaks ? 0 : 1;
+  recording.job = holdup_open(&options);
+  if (recording.job != nullptr) recording.worker = holdup_worker_open(recording.job, number, label.c_str(), {}, {});
   if (recording.worker == nullptr) {
     if (speaks && recording.job != nullptr) std::fprintf(stderr, "holdup: not recording: %s\n", holdup_error());
     return;
@@ -119,6 +88,17 @@ int initialized(int code, Site site) {
     if (speaks) std::fprintf(stderr, "holdup: not recording: %s\n", error.what());
   }
   return code;
+}
+
+// Finalizing waits for the other ranks, so a failure that caused it is no further on than it was.
+void renew_doubt() try {
+  if (recording.job == nullptr) return;
+  holdup::client::Job& job = *reinterpret_cast<holdup::client::Job*>(recording.job);
+  if (job.forked()) return;
+  holdup::client::Doubts doubts = job.roster().take_doubts();
+  for (auto& [rank, doubt] : doubts) doubt.since = holdup::client::Doubt::Clock::now();
+  job.roster().doubt_ends(std::move(doubts));
+} catch (const std::exception&) {  // the end stands
 }
 
 void leave() {
@@ -143,13 +123,10 @@ int MPI_Init_thread(int* argc, char*** argv, int required, int* provided) {
 int MPI_Finalize() {
   if (const std::unique_ptr<Rank> rank{recording.rank.exchange(nullptr)}) {
     rank->activity.take_back_worker();
-    holdup_end(recording.worker);
+    holdup_end_in_doubt(recording.job, recording.worker);  // mpi4py finalizes after a traceback too
   }
   const int code = PMPI_Finalize();
+  renew_doubt();
   leave();
-  if (recording.worker != nullptr) {
-    membership->left_at = std::chrono::steady_clock::now();
-    on_exit(withdraw_end, nullptr);
-  }
   return code;
 }
