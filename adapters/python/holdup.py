@@ -15,7 +15,6 @@ import os
 import shutil
 import sys
 import threading
-import time
 from collections.abc import Callable, Iterator
 from ctypes import c_char_p, c_int, c_size_t, c_uint32, c_uint64, c_void_p
 from pathlib import Path
@@ -135,6 +134,11 @@ def _is_exiting() -> bool:
     return threading.current_thread() is threading.main_thread() and not threading.main_thread().is_alive()
 
 
+def _is_dying_of_an_interrupt() -> bool:
+    """Python then ends by the signal, so the library sees no exit."""
+    return _is_exiting() and isinstance(getattr(sys, "last_value", None), KeyboardInterrupt)
+
+
 def _may_be_failing() -> bool:
     """A failure unwinds by cancelling tasks, closing generators and running `finally` blocks, as a success may too."""
     return sys.exc_info()[1] is not None or _is_exiting()
@@ -146,8 +150,7 @@ _jobs_in_doubt: set[Job] = set()
 
 @atexit.register
 def _withdraw_ends_after_an_interrupt() -> None:
-    """Python then dies of the signal, so the library sees no exit."""
-    if isinstance(getattr(sys, "last_value", None), KeyboardInterrupt):
+    if _is_dying_of_an_interrupt():
         for job in list(_jobs_in_doubt):
             if job._c.holdup_withdraw_ends(job._handle):
                 job._close(_FLUSH_S, failed=True)
@@ -340,14 +343,7 @@ class Job:
 
     def close(self, flush_s: float = _FLUSH_S) -> Counters:
         """Ends the open workers, and waits up to `flush_s` for acknowledgements while other threads run on."""
-        if not _is_exiting():
-            return self._close(flush_s, failed=False)
-        recorded, due = self.counters().recorded, time.monotonic() + flush_s
-        while (now := self.counters()).recorded - now.buffered < recorded and not self.problem():
-            if time.monotonic() >= due:
-                break
-            time.sleep(0.001)
-        return now  # the library does the rest once it knows the status
+        return self._close(flush_s, failed=_is_dying_of_an_interrupt())
 
     def _close(self, flush_s: float, failed: bool) -> Counters:
         flush_ms = c_uint32(int(min(max(flush_s * 1000, 0), _LONGEST_FLUSH_MS)))

@@ -19,7 +19,9 @@ using Operator = holdup_op;
 // reported as silent, as after a crash.
 class Worker {
  public:
-  explicit Worker(holdup_worker* handle = nullptr) : handle_(handle) {}
+  explicit Worker(holdup_worker* handle = nullptr) : handle_(handle) {
+    if (handle != nullptr && End::unwinding()) End::opened_while_unwinding() = handle;
+  }
 
   void run(Operator op, std::uint64_t records = 0) { holdup_run(get(), op, records); }
   void add_records(std::uint64_t records) { holdup_add_records(get(), records); }
@@ -32,27 +34,41 @@ class Worker {
   void output() { holdup_output(get()); }
   void backlog(std::uint64_t records) { holdup_backlog(get(), records); }
   void lost(std::uint64_t events) { holdup_lost(get(), events); }
-  void end() { holdup_end(handle_.release()); }
+  void end() {
+    End::forget(get());
+    holdup_end(handle_.release());
+  }
 
   holdup_worker* get() const { return handle_.get(); }  // for the _at calls
   explicit operator bool() const { return handle_ != nullptr; }
 
  private:
+  // It has no members, as programs that were built with an earlier header share the class's size.
   struct End {
-    End() : exceptions_before(exceptions()) {}
     void operator()(holdup_worker* worker) const {
-      exceptions() > exceptions_before ? holdup_abandon(worker) : holdup_end(worker);
+      !forget(worker) && unwinding() ? holdup_abandon(worker) : holdup_end(worker);
     }
 #ifdef __cpp_lib_uncaught_exceptions
-    static int exceptions() { return std::uncaught_exceptions(); }
+    static bool unwinding() { return std::uncaught_exceptions() > 0; }
 #else
-    static int exceptions() { return std::uncaught_exception() ? 1 : 0; }
+    static bool unwinding() { return std::uncaught_exception(); }
 #endif
-
-    int exceptions_before;
+    // The latest that a destructor opened for a task of its own, which the exception did not cut short.
+    static holdup_worker*& opened_while_unwinding() {
+      static thread_local holdup_worker* worker = nullptr;
+      return worker;
+    }
+    // Returns whether it was that one.
+    static bool forget(holdup_worker* worker) {
+      if (opened_while_unwinding() != worker) return false;
+      opened_while_unwinding() = nullptr;
+      return true;
+    }
   };
   std::unique_ptr<holdup_worker, End> handle_;
 };
+
+static_assert(sizeof(Worker) == sizeof(holdup_worker*), "its size is part of v1");
 
 // Must be destroyed before its job.
 class Relay {

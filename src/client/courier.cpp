@@ -74,6 +74,13 @@ bool Courier::restamp(SliceId slices, std::vector<Blob> more) {
   take(std::move(more));
   const bool unsent = stream_ == 0 && closed_stream_ == 0;
   if (!unsent) {
+    for (const auto& [id, lot] : backlog_.lots()) {
+      for (const Parcel& parcel : lot.parcels) {
+        segment::Header truly = parcel.header;
+        truly.slice += slices;
+        if (!parcel.settled && truly.events > 0) losses_.add_refused(truly);
+      }
+    }
     backlog_.clear(Fate::dropped);
     introductions_.clear();
   }

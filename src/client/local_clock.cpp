@@ -1,6 +1,7 @@
 #include "client/local_clock.hpp"
 
 #include <chrono>
+#include <ctime>
 #include <fstream>
 #include <limits>
 #include <string>
@@ -31,7 +32,12 @@ LocalClock::LocalClock() : use_cycles_(cycles() != 0 && kernel_trusts_cycles()) 
   first_ = read_with(cycles);
 }
 
-Nanos LocalClock::kernel_now() const { return read_clock<std::chrono::steady_clock>() + origin_; }
+// The steady clock stands still while the machine is suspended.
+Nanos LocalClock::kernel_now() const {
+  timespec time{};
+  clock_gettime(CLOCK_BOOTTIME, &time);
+  return time.tv_sec * kSecond + time.tv_nsec + origin_;
+}
 
 LocalClock::Pair LocalClock::read_with(std::int64_t (*other)()) const {
   Pair best;

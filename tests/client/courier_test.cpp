@@ -301,6 +301,24 @@ TEST_F(CourierTest, MayBeDestroyedWithCallsInFlight) {
   EXPECT_EQ(events[Fate::acknowledged], 4 * kEventsPerSlice);
 }
 
+// As when a virtual machine has been paused. The cluster would not miss a worker that it takes to have ended.
+TEST(Courier, TellsOfWhatAJumpOfTheClockMadeItDrop) {
+  Scene scene;
+  scene.start_source();
+  scene.run(10);
+  scene.peers.clear();
+  const SliceId stamped = slice_at(scene.world.now());
+  scene.run(1);
+  EXPECT_FALSE(scene.courier->restamp(20, {}));
+  for (const wire::Address& address : scene.cluster.peers) scene.start_peer(address);
+  scene.settle();
+  std::set<std::pair<WorkerId, WindowId>> told;
+  for (const wire::Put& word : scene.cluster.words) {
+    for (const wire::Late& late : word.late) told.emplace(late.worker, window_of(late.slice));
+  }
+  for (WorkerId worker = 0; worker < kWorkers; ++worker) EXPECT_TRUE(told.contains({worker, window_of(stamped + 20)}));
+}
+
 TEST(Courier, AccountsForEveryEventUnderRandomFaultsAndRecovers) {
   for (std::uint64_t seed = 0; seed < 20; ++seed) {
     SCOPED_TRACE(seed);

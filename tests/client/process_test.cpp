@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <netdb.h>
 #include <openssl/ssl.h>
+#include <sys/eventfd.h>
 #include <sys/wait.h>
 
 #include <latch>
@@ -53,9 +54,15 @@ class Program : public LocalPeers {
 
   int outcome(pid_t child) {
     for (const wire::Address& peer : cluster.peers) peers.emplace_back(cluster.handler(peer), credentials.load(), peer);
+    eventfd_write(peers_up.number(), 1);
     const int status = status_of(child);
     peers.clear();
     return status;
+  }
+
+  void await_peers() const {
+    eventfd_t count = 0;
+    eventfd_read(peers_up.number(), &count);
   }
 
   [[noreturn]] static void leave(int status) { std::exit(status); }  // NOLINT(concurrency-mt-unsafe)
@@ -91,6 +98,7 @@ class Program : public LocalPeers {
     SSL_CTX_free(SSL_CTX_new(TLS_client_method()));
   }
 
+  Descriptor peers_up{eventfd(0, 0)};
   wire::test::IssuedCredentials credentials;
   std::string named = "localhost:" + std::to_string(wire::endpoint(cluster.peers.front()).port);
 };
@@ -202,6 +210,7 @@ TEST_P(Status, DecidesAlsoIfALateExitHandlerCloses) {
 
 TEST_P(Status, DecidesWhetherAnEndInDoubtStandsEvenAfterAClose) {
   const pid_t program = launch([&] {
+    await_peers();
     for (const WorkerId id : {0, 1, 2}) {
       options.job = id == 0 ? "closed" : "opened again";
       holdup_job* const job = holdup_open(&options);
@@ -226,6 +235,7 @@ TEST_P(Status, DecidesWhetherAnEndInDoubtStandsEvenAfterAClose) {
 // The fixture has used OpenSSL, so the exit shuts that down.
 TEST_F(Program, ExitsBeforeItsFirstHandshakeAndLosesNothing) {
   const pid_t program = launch([&] {
+    await_peers();
     holdup_output(holdup_worker_open(holdup_open(&options), 0, nullptr, nullptr, nullptr));
     leave(0);
   });
@@ -417,11 +427,11 @@ TEST_F(Closing, AWorkerThatAnExceptionDestroysDoesNotEnd) {
   v1::Job job(options);
   const auto fail = [&] {
     v1::Worker worker = job.worker(0);
+    const std::shared_ptr<void> cleanup(nullptr, [&](void*) { job.worker(1).output(); });
     worker.output();
     throw std::runtime_error("a bad record");
   };
   EXPECT_THROW(fail(), std::runtime_error);
-  job.worker(1).output();
   finish(job);
   EXPECT_THAT(events_of(0), testing::Each(testing::Field(&Timed::kind, testing::Ne(segment::Kind::end))));
   EXPECT_EQ(events_of(1).back().kind, segment::Kind::end);

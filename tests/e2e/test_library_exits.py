@@ -201,6 +201,9 @@ def source():
 """
 UNWINDINGS = {
     "close": "atexit.register(job.close); work(job.worker(0)); sys.exit(3 * FAILS)",
+    "close-then-os-exit": "FAILS or atexit.register(os._exit, 0); atexit.register(job.close); work(job.worker(0)); "
+    "sys.exit(3 * FAILS)",
+    "close-after-interrupt": "atexit.register(job.close); work(job.worker(0)); asyncio.run(interrupt())",
     "end": "worker = job.worker(0); atexit.register(worker.end); work(worker); 1 / (not FAILS)",
     "task": "asyncio.run(beside_a_task(divide))",
     "interrupt": "asyncio.run(beside_a_task(interrupt))",
