@@ -160,7 +160,10 @@ void keep_openssl_for_jobs() {
   if (OPENSSL_init_ssl(OPENSSL_INIT_NO_ATEXIT, nullptr) == 0) throw Error("OpenSSL has been shut down");
   // That option has no effect if the program used OpenSSL first.
   static std::once_flag asked;
-  std::call_once(asked, [] { OPENSSL_atexit(finish_jobs); });
+  std::call_once(asked, [] {
+    OPENSSL_atexit(finish_jobs);
+    on_exit(note_exit, nullptr);  // ahead of that, even if a job without TLS was opened before OpenSSL was used
+  });
 }
 
 void forget_job(Job& job) {
