@@ -5,6 +5,7 @@ import os
 import shutil
 import subprocess
 import time
+import uuid
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -48,7 +49,8 @@ class Bench:
     """Builds programs in one directory, and runs them on two ranks."""
 
     def __init__(self, cluster: Cluster, directory: Path) -> None:
-        self.cluster, self.directory, self.job = cluster, directory, directory.name
+        self.cluster, self.directory = cluster, directory
+        self.job = uuid.uuid4().hex  # a directory's name is used again once its test has passed
 
     def compile(self, compiler: str, source: str, *options: str) -> None:
         output = ["-shared", "-fPIC", "-o", f"lib{Path(source).stem}.so"] if "-o" not in options else []
@@ -209,18 +211,18 @@ FINALIZINGS = {
 
 @pytest.mark.parametrize("how", FINALIZINGS)
 def test_a_job_that_finalizes_has_ended_only_if_it_succeeds(bench: Bench, how: str) -> None:
-    script = "import ctypes, os, sys, time; from mpi4py import MPI; MPI.COMM_WORLD.Barrier(); " + FINALIZINGS[how]
+    script = "import ctypes, os, sys, time; from mpi4py import MPI; sys.stdin.read(); MPI.COMM_WORLD.Barrier(); "
     environment = os.environ | SETTINGS | ON_THIS_MACHINE | recording(bench.job, bench.cluster.address)
-    done = subprocess.run(
-        [*OPEN_MPI, "-n", "2", PYTHON, "-c", script], env=environment, capture_output=True, check=False, timeout=120
-    )
-    assert (done.returncode == 0) == (how in ("succeeds", "child-fails", "leaves-at-once")), done.stderr
-    if done.returncode != 0:
+    command = ["timeout", "-k", "5", "100", *OPEN_MPI, "-n", "2", PYTHON, "-c", script + FINALIZINGS[how]]
+    with subprocess.Popen(command, env=environment, stdin=subprocess.PIPE) as job:
+        bench.cluster.wait_for_report(bench.job, lambda report: report["complete"])
+    assert (job.returncode == 0) == (how in ("succeeds", "child-fails", "leaves-at-once"))
+    if job.returncode != 0:
         over = time.time()
         assert bench.cluster.wait_for_report(bench.job, lambda report: report["window"] > over)["missing"]
     else:
-        assert [event["ev"] for event in bench.events()][-1] == "end"
-        assert not bench.cluster.wait_for_report(bench.job, lambda report: True)["missing"]
+        last = bench.cluster.wait_for_report(bench.job, lambda report: all(w.get("ended") for w in report["workers"]))
+        assert not last["missing"]
 
 
 def test_job_runs_without_the_recorder(bench: Bench) -> None:
