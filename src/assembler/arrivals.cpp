@@ -71,7 +71,8 @@ Awaited awaited(const cluster::LedgerState& ledger, const cluster::JobRecord& jo
   // Another assembler has seen enough, and sources can no longer count on this window.
   if (std::ranges::any_of(replies, [](const auto& reply) { return reply.second.fenced; })) return {};
 
-  Awaited result;
+  const auto is_vacant = [&](const wire::Seat& seat) { return std::ranges::count(job.vacant, seat) > 0; };
+  Awaited result{.grace_used = std::ranges::any_of(span.seats, is_vacant) ? 0 : kGrace};
   cluster::BitSet left = job.left;
   cluster::BitSet workers, still_ended;
   for (const auto& [peer, reply] : replies) {
@@ -81,6 +82,7 @@ Awaited awaited(const cluster::LedgerState& ledger, const cluster::JobRecord& jo
   for (SliceId slice = first_slice(job.next); slice < first_slice(job.next + 1); ++slice) {
     const SliceNews news(ledger, job, span, slice, replies);
     const std::optional<Nanos> grace_used = news.grace_used();
+    result.grace_used = std::min(result.grace_used, grace_used.value_or(0));
     bool incomplete = false;
     for (WorkerId worker = 0; worker < job.workers; ++worker) {
       const bool present = news.copies(worker) > 0;

@@ -13,6 +13,7 @@ struct Awaited {
   std::vector<WorkerId> workers;
   std::set<wire::Address> peers;
   bool returns = false;  // of workers that have ended, and whose processes do not say that they still are
+  Nanos grace_used = 0;  // as in Poll
 
   bool empty() const { return workers.empty() && peers.empty() && !returns; }
 };

@@ -58,14 +58,6 @@ bool Fenced::empty() const {
   return !given_up && std::ranges::all_of(slices, [](const Stock& stock) { return stock.entries().empty(); });
 }
 
-std::set<wire::Address> holders_of(const wire::Span& span, StreamId stream, WindowId window) {
-  std::set<wire::Address> peers;
-  for (SliceId slice = first_slice(window); slice < first_slice(window + 1); ++slice) {
-    for (const wire::Seat& seat : span.holders(stream, slice)) peers.insert(seat.peer);
-  }
-  return peers;
-}
-
 wire::Task<std::optional<Fenced>> fence(cluster::Context& context, cluster::Ref<cluster::JobRecord> job,
                                         WindowId window, cluster::Ref<wire::Span> span,
                                         std::set<wire::Address>& awaited) {
@@ -81,7 +73,7 @@ wire::Task<std::optional<Fenced>> fence(cluster::Context& context, cluster::Ref<
     }
     return true;
   };
-  std::set<wire::Address> holders = holders_of(*span, stream, window);
+  std::set<wire::Address> holders = span->peers_of(stream, window);
   const cluster::ListSegments request{{}, stream, window, true, context.ledger().revision};
   const Replies replies =
       co_await cluster::canvass<cluster::ListSegments>(context, holders, request, kFenceTimeout, decided);

@@ -28,7 +28,4 @@ wire::Task<std::optional<Fenced>> fence(cluster::Context& context, cluster::Ref<
                                         WindowId window, cluster::Ref<wire::Span> span,
                                         std::set<wire::Address>& awaited);
 
-// The peers that hold any slice of the window.
-std::set<wire::Address> holders_of(const wire::Span& span, StreamId stream, WindowId window);
-
 }  // namespace holdup::assembler

@@ -124,7 +124,8 @@ Latecomers::Latecomers(const cluster::Job& job, const Fenced& fenced) {
     const segment::Key key{late.worker, late.incarnation};
     const SliceId last = std::min(late.slice, first_slice(job.record->next + 1) - 1);
     for (SliceId slice = std::max(late.slice - late.earlier, first_slice(job.record->next)); slice <= last; ++slice) {
-      if (!fenced.slices[slice % kSlicesPerWindow].entries().contains(key)) lacking.set(late.worker);
+      if (fenced.slices[slice % kSlicesPerWindow].entries().contains(key)) continue;
+      job.record->shuts_out(late.worker, late.incarnation) ? shut_out.set(late.worker) : lacking.set(late.worker);
     }
     // The news may have been long on its way, and be of a life that has ended since.
     const bool current = window_of(late.slice) > job.record->turnover && !ended.contains(key);

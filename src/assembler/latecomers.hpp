@@ -18,6 +18,7 @@ struct Latecomers {
   cluster::BitSet missed;              // workers with events in earlier windows that neither count nor list them
   cluster::BitSet absent;              // workers that a stranger runs, which has not delivered this window either
   cluster::BitSet lacking;             // workers with a segment of this window that their source has given up
+  cluster::BitSet shut_out;            // likewise, where that source is a second launch
   std::vector<wire::Late> successors;  // lives that ran a worker after the last that was counted
 };
 

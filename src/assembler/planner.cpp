@@ -51,7 +51,10 @@ std::vector<wire::Seat> Planner::choose_seats() const {
   for (const auto& [peer, record] : context_.ledger().peers) {
     if (record->duty == cluster::Duty::removed) continue;
     const auto health = context_.roll.health(peer);
-    const bool fit = health && health->following && health->accepting && record->duty == cluster::Duty::active;
+    // What was last heard of a peer that has been given up may be from before it was lost.
+    const bool lost =
+        record->given_up_through != 0 && !record->returned && health && health->archived < record->revision;
+    const bool fit = health && health->following && health->accepting && record->duty == cluster::Duty::active && !lost;
     // The boot comes from the ledger, as what this peer last heard may be older.
     (fit ? seats : spare).push_back({peer, record->boot});
   }

@@ -293,6 +293,7 @@ void Registrar::note_rival(const wire::Join& request, const cluster::Job& job, b
   for (WorkerId worker = 0; !rival.counted && worker < request.workers; ++worker) rival.workers.set(worker);
   rival.idle_before[request.source] = window_of(request.idle_before);
   rival.spoken_for = rival.workers;
+  rival.processes[request.process] = {rival.first, rival.last};
   if (job.record->phase == Phase::closing && !(request.closed == job.record->stream && request.lives_known)) {
     rival.closing = job.record->stream;
     rival.asked_then[{rival.first, rival.last}] = rival.workers;

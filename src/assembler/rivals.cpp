@@ -3,13 +3,14 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 namespace holdup::assembler {
 namespace {
 
 using cluster::Rival;
 
-constexpr std::size_t kMaxRivals = 32, kMaxIdleSources = 256, kMaxRanges = 8;
+constexpr std::size_t kMaxRivals = 32, kMaxSources = 256, kMaxRanges = 8;
 // A launch that has had no events for this long has gone.
 constexpr WindowId kRivalLapseWindows = 2;
 
@@ -43,7 +44,23 @@ void merge(Rival& known, const Rival& news) {
   for (const auto& [source, window] : news.idle_before) {
     known.idle_before[source] = std::max(known.idle_before[source], window);
   }
-  if (known.idle_before.size() > kMaxIdleSources) known.idle_before = {{0, 0}};
+  if (known.idle_before.size() > kMaxSources) known.idle_before = {{0, 0}};
+  for (const auto& [process, range] : news.processes) {
+    auto& [first, last] = known.processes.try_emplace(process, range).first->second;
+    first = std::min(first, range.first);
+    last = std::max(last, range.second);
+  }
+  if (known.processes.size() > kMaxSources) known.processes = {{0, {known.first, known.last}}};
+}
+
+// Whether each of its processes that asked for the window has segments there.
+bool got_in(const Rival& rival, const cluster::Manifest& manifest) {
+  const WindowId window = manifest.spec.window;
+  std::set<Incarnation> heard;
+  for (const segment::Key& key : manifest.keys) heard.insert(segment::process_of(key.incarnation));
+  return !rival.processes.empty() && std::ranges::all_of(rival.processes, [&](const auto& asked) {
+    return window < asked.second.first || asked.second.second < window || heard.contains(asked.first);
+  });
 }
 
 // Whether every worker of the launch is in a source that has said that it has no events up to the window's close.
@@ -110,8 +127,8 @@ const Rival* find_heir(const cluster::Job& job, std::size_t sending) {
   return heir == job.rivals->list.end() ? nullptr : &*heir;
 }
 
-void add_turned_away(const cluster::JobRecord& record, const cluster::Rivals* rivals, const cluster::BitSet& ended,
-                     cluster::BitSet& workers) {
+void add_turned_away(const cluster::JobRecord& record, const cluster::Rivals* rivals, const cluster::Manifest& manifest,
+                     const cluster::BitSet& ended, cluster::BitSet& workers) {
   // The heir's sources need not all have been heard from yet.
   if (record.successor != 0 && record.next >= record.successor && !heir_was_idle(record, rivals)) {
     for (WorkerId worker = 0; worker < record.heir.workers; ++worker) workers.set(worker);
@@ -121,11 +138,13 @@ void add_turned_away(const cluster::JobRecord& record, const cluster::Rivals* ri
     if (record.next < rival.first || rival.last < record.next || was_idle(rival, record.next)) continue;
     if (rival.launch != record.launch()) workers |= rival.workers;
     // One that asked before the generation opened may never have got in.
+    const bool unseen = record.phase == cluster::Phase::closing && rival.last <= cluster::birth_of(record.stream) &&
+                        !got_in(rival, manifest);
     for (const WorkerId worker : rival.workers.list()) {
-      const bool unseen = rival.last <= cluster::birth_of(record.stream);
-      if (unseen && record.phase == cluster::Phase::closing && ended.has(worker)) workers.set(worker);
+      if (unseen && ended.has(worker)) workers.set(worker);
     }
-    if (rival.closing != record.stream) continue;
+    const bool reopened = record.phase == cluster::Phase::open;
+    if (rival.closing != record.stream || (reopened && got_in(rival, manifest))) continue;
     // The job's own processes ask too, when it closes. Those that have ended and are back would not be missed.
     for (const auto& [range, asked] : rival.asked_then) {
       if (record.next < range.first || range.second < record.next) continue;
@@ -138,10 +157,10 @@ void add_turned_away(const cluster::JobRecord& record, const cluster::Rivals* ri
 
 void add_missed(const cluster::Job& job, cluster::BitSet& workers) {
   if (!job.rivals) return;
-  // What was found before this window has been told, if the manifests that would show so are gone.
-  const WindowId oldest = job.manifests.empty() ? job.record->next : job.manifests.begin()->first;
+  // What was found by this window has been told, if the manifests that would show so are gone.
+  const WindowId gone = job.manifests.empty() ? job.record->sealed : job.manifests.begin()->second->previous;
   for (const Rival& rival : job.rivals->list) {
-    if (rival.missed_by < oldest) continue;
+    if (rival.missed_by <= gone) continue;
     for (const WorkerId worker : rival.missed.list()) {
       const auto told = [&](const auto& entry) {
         return std::ranges::binary_search(entry.second->spec.missed, worker);

@@ -17,9 +17,9 @@ bool awaits_rival(const cluster::Job& job);
 // A launch that should have the job instead of the present one, of which `sending` workers are left; or null.
 const cluster::Rival* find_heir(const cluster::Job& job, std::size_t sending);
 // Adds the workers that have events in the record's next window, and belong to a launch that cannot deliver them.
-// The `ended` have at some time in that window.
-void add_turned_away(const cluster::JobRecord& record, const cluster::Rivals* rivals, const cluster::BitSet& ended,
-                     cluster::BitSet& workers);
+// The manifest has that window's segments, and the `ended` have ended at some time in it.
+void add_turned_away(const cluster::JobRecord& record, const cluster::Rivals* rivals, const cluster::Manifest& manifest,
+                     const cluster::BitSet& ended, cluster::BitSet& workers);
 // Adds the workers of launches that were heard of too late to be listed, unless a window has told of that since.
 void add_missed(const cluster::Job& job, cluster::BitSet& workers);
 // A sentence for each launch that is being refused.

@@ -42,9 +42,14 @@ std::ptrdiff_t unpublished(const cluster::Job& job) {
 }
 
 // A process may repeat an old end, or add one to its count of a relay's losses, when another has since run the worker.
-bool is_stale_end(const JobRecord& job, const segment::Key& key, const Stock::Entry& entry) {
+// Returns whether this is such an end. That of a later life with no events is not, so those lives are noted.
+bool is_stale_end(JobRecord& job, const segment::Key& key, const Stock::Entry& entry) {
   const Incarnation runner = job.runners[key.worker];
-  return entry.final && entry.events == 0 && runner != 0 && !segment::same_process(runner, key.incarnation);
+  if (entry.events > 0) job.idlers.erase(key.worker);
+  if (entry.events > 0 || runner == 0 || segment::same_process(runner, key.incarnation)) return false;
+  if (!entry.final) job.idlers[key.worker] = key.incarnation;
+  const auto idler = job.idlers.find(key.worker);
+  return idler == job.idlers.end() || idler->second != key.incarnation;
 }
 
 // Notes who left in the window, and who runs twice as it closes. Returns who lacked a segment.
@@ -152,9 +157,7 @@ struct Census {
       doubled |= reply.doubled;
       heard |= reply.heard;
       shut_out.all |= reply.shut_out;
-      for (const WorkerId worker : reply.shut_out.list()) {
-        if (!reply.shut_out_idle.has(worker)) shut_out.with_events.set(worker);
-      }
+      if (!reply.fence_has_refusals) shut_out.with_events |= reply.shut_out;
       twins |= reply.twins;
     }
     for (int slice = 0; slice < kSlicesPerWindow; ++slice) {
@@ -219,6 +222,7 @@ bool Sealer::due() const {
 
 wire::Task<> Sealer::step() {
   const Record job = record();
+  awaited_.grace_used = 0;  // the last step may have been cut short
   const auto unchanged = [&] { return is_current(job); };
   const Nanos first_pause = std::clamp(job->workers * kPausePerWorker, kFirstPause, kLongestPause);
   for (Nanos pause = first_pause; unchanged(); pause = std::min(pause + pause / 8, kLongestPause)) {
@@ -291,8 +295,8 @@ wire::Task<bool> Sealer::arrived(Record job, cluster::Ref<wire::Span> span, Shut
   const auto all_in = [&](const cluster::Replies<cluster::Poll>& replies) {
     return assembler::awaited(context_.ledger(), *job, *span, replies, hurried).peers.empty();
   };
-  const cluster::Poll request{{}, job->stream, job->next};
-  const auto holders = holders_of(*span, job->stream, job->next);
+  const cluster::Poll request{{}, job->stream, job->next, awaited_.grace_used};
+  const auto holders = span->peers_of(job->stream, job->next);
   const auto replies = co_await cluster::canvass<cluster::Poll>(context_, holders, request, kPollTimeout, all_in);
   awaited_ = assembler::awaited(context_.ledger(), *job, *span, replies, hurried);
   if (!is_current(job) || !awaited_.peers.empty()) co_return false;
@@ -324,7 +328,7 @@ wire::Task<cluster::Replies<cluster::Poll>> Sealer::glance(Record job, WindowId 
   const cluster::Ref<wire::Span> span = context_.ledger().span_of(window);
   if (!span) co_return cluster::Replies<cluster::Poll>{};
   const cluster::Poll request{{}, job->stream, window};
-  const auto holders = holders_of(*span, job->stream, window);
+  const auto holders = span->peers_of(job->stream, window);
   const auto enough = [&](const cluster::Replies<cluster::Poll>& replies) {
     return std::ranges::all_of(
         holders, [&](const wire::Address& peer) { return replies.contains(peer) || !context_.roll.responsive(peer); });
@@ -426,6 +430,7 @@ ledger::Transaction Sealer::seal(const Record& job, const Fenced& fenced, const 
   manifest.spec.missed = latecomers.missed.list();
   cluster::BitSet refused = handover.doubled;
   refused |= shut_out.with_events;
+  refused |= latecomers.shut_out;
   for (const WorkerId worker : latecomers.absent.list()) {
     if (!sealed.left.has(worker)) refused.set(worker);
     sealed.left.set(worker, false);
@@ -439,7 +444,7 @@ ledger::Transaction Sealer::seal(const Record& job, const Fenced& fenced, const 
   const cluster::BitSet silent = take_attendance(sealed, fenced);
   cluster::BitSet ended = job->left;
   ended |= sealed.left;
-  add_turned_away(*job, known.rivals.get(), ended, refused);
+  add_turned_away(*job, known.rivals.get(), manifest, ended, refused);
   manifest.spec.refused = refused.list();
   latecomers.lacking |= silent;
   manifest.spec.silent = latecomers.lacking.list();

@@ -2,6 +2,7 @@
 #include "client/courier.hpp"
 
 #include "base/limits.hpp"
+#include "segment/incarnation.hpp"
 
 namespace holdup::client {
 namespace {
@@ -22,8 +23,6 @@ Courier::Courier(wire::Loop& loop, wire::Network& network, Options options)
         if (fate == Fate::acknowledged) {
           problem_.clear();
           losses_.note_acknowledged(header);
-          const auto shut_out = shut_out_since_.find(header.key.worker);
-          if (shut_out != shut_out_since_.end() && shut_out->second < header.slice) shut_out_since_.erase(shut_out);
           endings_.accept(header);
         }
         if (fate != Fate::dropped) progress_at_ = loop_.now();
@@ -49,7 +48,7 @@ void Courier::take(std::vector<Blob> segments) {
   submitted_ |= !segments.empty();
   for (Blob& segment : segments) {
     const segment::Header header = segment::peek(segment.view());
-    hosted_.insert(header.key.worker);
+    host(header.key);
     if (header.events > 0) first_events_ = std::min(first_events_, header.slice);
     endings_.submitted(header);
     backlog_.add(std::move(segment));
@@ -66,8 +65,13 @@ void Courier::introduce(segment::Key key, segment::Names names, SliceId first, S
                   [&](const Introduction& earlier) { return earlier.since != 0 && earlier.key.worker == key.worker; });
   }
   introductions_.push_back({key, std::move(names), first, since});
-  hosted_.insert(key.worker);
+  host(key);
   stream_ != 0 ? make_introductions() : join();
+}
+
+void Courier::host(segment::Key key) {
+  hosted_.insert(key.worker);
+  process_ = segment::process_of(key.incarnation);
 }
 
 bool Courier::restamp(SliceId slices, std::vector<Blob> more) {

@@ -85,6 +85,7 @@ class Courier {
   std::optional<WindowId> first_window_without_span();
   void locate(const wire::Address& peer);
   void on_located(WindowId from, const std::vector<wire::Span>& spans);
+  void host(segment::Key key);
   void join();
   void on_joined(const wire::Join::Reply& reply);
   void make_introductions();
@@ -110,6 +111,7 @@ class Courier {
   ClusterClock clock_;
   std::vector<Introduction> introductions_;
   std::set<WorkerId> hosted_;
+  Incarnation process_ = 0;
   Endings endings_;
   Losses losses_;
   wire::Span latest_span_;
@@ -117,10 +119,9 @@ class Courier {
   StreamId stream_ = 0, closed_stream_ = 0;
   SliceId open_from_ = 0, cut_before_ = 0;
   SliceId first_events_ = std::numeric_limits<SliceId>::max();
-  std::map<WorkerId, SliceId> shut_out_since_;  // of the workers that are being refused as another launch's
-  std::optional<Nanos> shut_since_;             // every answer since has said that the stream is not open
-  bool submitted_ = false;                      // anything, ever
-  bool turned_away_ = false;                    // for good
+  std::optional<Nanos> shut_since_;  // every answer since has said that the stream is not open
+  bool submitted_ = false;           // anything, ever
+  bool turned_away_ = false;         // for good
   Nanos created_at_ = loop_.now();
   Nanos join_at_ = 0, locate_at_ = 0, progress_at_ = created_at_, tell_late_at_ = 0;
   std::uint64_t first_adviser_, joins_ = 0, locates_ = 0;

@@ -51,6 +51,7 @@ void Courier::on_located(WindowId from, const std::vector<wire::Span>& spans) {
   directory_.learn(spans);
   if (!spans.empty() && spans.back().first > latest_span_.first) {
     if (std::exchange(latest_span_, spans.back()).seats != spans.back().seats) losses_.tell_again();
+    losses_.forget_sealed(window_of(open_from_), current_window(), latest_span_);
   }
   for (const wire::Span& span : spans) {
     const Backlog::LotId hole_end{first_slice(span.first), 0};
@@ -87,6 +88,7 @@ void Courier::join() {
   request.lives_known = closed != 0 && std::ranges::all_of(backlog_.lots(), [&](const auto& lot) {
                           return std::ranges::all_of(lot.second.parcels, known);
                         });
+  request.process = process_;
   request.source = static_cast<std::uint32_t>(first_adviser_);
   ask(peers[joins_++ % peers.size()], std::move(request), kAskTimeout,
       [this, closed](const std::optional<wire::Join::Reply>& reply) {

@@ -116,10 +116,10 @@ void Courier::put(Backlog::Lots::iterator lot, int holder, const wire::Address& 
   const bool offering = directory_.peer(peer).wants_offer();
   Shipment shipment{lot->first, stream_, holder, peer, loop_.now(), offering ? 0 : lot->second.bytes};
   wire::Put request{.stream = stream_, .shut_out_since = lot->first.first};
-  for (const auto& [worker, since] : shut_out_since_) request.shut_out_since = std::min(request.shut_out_since, since);
   for (std::size_t i = 0; i < lot->second.parcels.size(); ++i) {
     const Parcel& parcel = lot->second.parcels[i];
     if (!parcel.owed_to(holder)) continue;
+    request.shut_out_since = std::min(request.shut_out_since, losses_.shut_out_since(parcel.header));
     if (offering) {
       request.offer.slice = parcel.header.slice;
       if (request.offer.workers.empty()) request.offer.bytes = parcel.bytes.size();
@@ -186,10 +186,9 @@ void Courier::record(const Shipment& shipment, Lot& lot, const wire::Put::Reply&
       if (status == PutStatus::invalid) {
         note_refusal(reply.reason);
         const bool shut_out = reply.reason == wire::kLaunchedTwice;
-        if (shut_out && parcel.header.events > 0)
-          shut_out_since_.try_emplace(parcel.header.key.worker, parcel.header.slice);
         endings_.accept(parcel.header);
-        if (parcel.origin == Parcel::Origin::cut && !shut_out) losses_.add_unsealed(parcel.header);
+        if (parcel.origin == Parcel::Origin::cut)
+          shut_out ? losses_.add_shut_out(parcel.header) : losses_.add_unsealed(parcel.header);
       } else if (parcel.origin == Parcel::Origin::cut) {
         status == PutStatus::sealed ? losses_.add_late(parcel.header) : losses_.add_refused(parcel.header);
       }

@@ -23,14 +23,14 @@ void Courier::tell_late() {
   tell_late_at_ = loop_.now() + kTellLateEvery;
   const Losses::News news = losses_.next(kMostLate);
   const bool open = first_slice(news.window) >= open_from_ && directory_.span_of(news.window) != nullptr;
+  const SliceId slice = open ? news.segments.front().slice : slice_at(options_.own_clock() + clock_.aim());
   // Any fence hears from one of two holders. They may have fenced the first window that is open.
-  const auto heard = [this, news, holders = std::make_shared<int>(0)] {
+  const auto heard = [this, news, slice, holders = std::make_shared<int>(0)] {
     if (++*holders != wire::kCopies) return;
-    losses_.heard(news, (open_from_ != 0 ? window_of(open_from_) : current_window()) + 1);
+    losses_.heard(news, (open_from_ != 0 ? window_of(std::max(open_from_, slice)) : current_window()) + 1);
     if (news.window != 0) tell_late_at_ = 0;  // an outage may have left news of many windows
   };
-  tell(open ? news.segments.front().slice : slice_at(options_.own_clock() + clock_.aim()),
-       {.stream = stream_, .late = news.segments}, heard);
+  tell(slice, {.stream = stream_, .late = news.segments}, heard);
 }
 
 void Courier::tell_ended(const std::set<WorkerId>& busy) {
@@ -58,7 +58,6 @@ void Courier::tell(SliceId slice, const wire::Put& request, const std::function<
 
 void Courier::hear_open_from(SliceId open_from) {
   open_from_ = std::max(open_from_, open_from);
-  losses_.forget_sealed(window_of(open_from));
   shut_since_ = open_from == 0 ? std::optional(shut_since_.value_or(loop_.now())) : std::nullopt;
 }
 

@@ -4,6 +4,7 @@ namespace holdup::client {
 namespace {
 
 constexpr std::size_t kMostKept = 65536;
+constexpr WindowId kPlannedAhead = 2;  // at most
 // What stands for the window in the places of a worker's late segments. Its latest life may still be running, and so
 // is kept apart.
 constexpr WindowId kLatestLife = 0, kEarlierLives = 1;
@@ -25,6 +26,7 @@ void Losses::add(Place place, const wire::Late& late) {
 void Losses::add_late(const segment::Header& header) { add({kLatestLife, header.key.worker}, late_of(header)); }
 
 void Losses::note_acknowledged(const segment::Header& header) {
+  if (shut_out_since(header) < header.slice) shut_out_.erase(header.key.worker);
   auto& [life, since] = known_[header.key.worker];
   if (header.events == 0 || life == header.key.incarnation || header.slice < since) return;
   life = header.key.incarnation;
@@ -47,6 +49,19 @@ void Losses::add_refused(const segment::Header& header) {
   add({kEarlierLives, oldest.key().second}, oldest.mapped());
 }
 
+void Losses::add_shut_out(const segment::Header& header) {
+  if (header.events == 0 && !header.final) return;
+  shut_out_[header.key.worker] = {header.key.incarnation, shut_out_since(header)};
+  const WindowId window = window_of(header.slice);
+  if (told_.size() < kMostKept) told_.insert({window, {{window, header.key.worker}, late_of(header)}});
+}
+
+SliceId Losses::shut_out_since(const segment::Header& header) const {
+  const auto life = shut_out_.find(header.key.worker);
+  const bool same = life != shut_out_.end() && life->second.first == header.key.incarnation;
+  return same ? std::min(life->second.second, header.slice) : header.slice;
+}
+
 void Losses::add_workers_to(std::set<WorkerId>& workers) const {
   for (const auto& [place, late] : untold_) workers.insert(late.worker);
 }
@@ -64,14 +79,19 @@ void Losses::heard(const News& news, WindowId due) {
   for (const wire::Late& late : news.segments) {
     const auto known = untold_.find({news.window, late.worker});
     if (known == untold_.end() || known->second != late) continue;
-    if (told_.size() < kMostKept) told_.emplace(std::max(due, window_of(late.slice)), *known);
+    if (told_.size() < kMostKept) told_.emplace(due, *known);
     untold_.erase(known);
   }
 }
 
-void Losses::forget_sealed(WindowId open_window) { told_.erase(told_.begin(), told_.lower_bound(open_window)); }
+void Losses::forget_sealed(WindowId open_window, WindowId now, const wire::Span& span) {
+  if (span.first <= planned_by_then_) return;
+  told_.erase(told_.begin(), told_.lower_bound(std::exchange(sealed_before_, open_window)));
+  planned_by_then_ = now + kPlannedAhead;
+}
 
 void Losses::tell_again() {
+  sealed_before_ = 0;
   for (const auto& [due, entry] : std::exchange(told_, {})) add(entry.first, entry.second);
 }
 

@@ -21,6 +21,10 @@ class Losses {
   void add_unsealed(const segment::Header& header);
   // Likewise, for any life.
   void add_refused(const segment::Header& header);
+  // Its holders have noted it as another launch's, so it is told only if they may have forgotten.
+  void add_shut_out(const segment::Header& header);
+  // The slice from which the segment's life has been refused as that, or else its own.
+  SliceId shut_out_since(const segment::Header& header) const;
 
   bool all_told() const { return untold_.empty(); }
   void add_workers_to(std::set<WorkerId>& workers) const;
@@ -33,7 +37,9 @@ class Losses {
   News next(std::size_t most) const;
   // Enough holders have the news, and will pass it on by the seal of the window `due`.
   void heard(const News& news, WindowId due);
-  void forget_sealed(WindowId open_window);
+  // Holders may have restarted before they passed the news on. That shows in the spans that are planned afterwards, so
+  // call this with each new span, after `tell_again` if its seats have changed.
+  void forget_sealed(WindowId open_window, WindowId now, const wire::Span& span);
   // Those who heard may have forgotten.
   void tell_again();
 
@@ -41,9 +47,11 @@ class Losses {
   using Place = std::pair<WindowId, WorkerId>;
   void add(Place place, const wire::Late& late);
 
-  std::map<WorkerId, std::pair<Incarnation, SliceId>> known_;  // each worker's latest life that is, and since when
+  std::map<WorkerId, std::pair<Incarnation, SliceId>> known_;     // each worker's latest life that is, and since when
+  std::map<WorkerId, std::pair<Incarnation, SliceId>> shut_out_;  // likewise
   std::map<Place, wire::Late> untold_;
   std::multimap<WindowId, std::pair<Place, wire::Late>> told_;  // by the window that is due
+  WindowId sealed_before_ = 0, planned_by_then_ = 0;
 };
 
 }  // namespace holdup::client

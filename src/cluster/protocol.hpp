@@ -78,7 +78,8 @@ inline constexpr Nanos kGrace = 6 * kSecond;
 struct Poll : PeerRequest<65> {
   StreamId stream = 0;
   WindowId window = 0;
-  MSGPACK_DEFINE(stream, window)
+  Nanos grace_used = 0;  // at least, by what two holders of each slice have said
+  MSGPACK_DEFINE(stream, window, grace_used)
 
   struct Reply {
     std::uint64_t boot = 0;
@@ -92,13 +93,13 @@ struct Poll : PeerRequest<65> {
     BitSet shut_out;                                  // workers of which a second incarnation was refused
     bool doubled = false;                             // some slice has two incarnations of one worker
     BitSet twins;                                     // workers of which the last slice has two
-    BitSet still_ended;            // workers of which the process that ran them has nothing more for this window
-    std::vector<wire::Late> late;  // for earlier windows, while this one was the next
-    BitSet shut_out_idle;          // of the `shut_out`, those that need no listing unless the fence says so
-    bool open = false;             // it is following the ledger, and has not read that the generation is closing
-    bool any_stored = false;       // if only introductions that do not count as `present`
+    BitSet still_ended;               // workers of which the process that ran them has nothing more for this window
+    std::vector<wire::Late> late;     // for earlier windows, while this one was the next
+    bool fence_has_refusals = false;  // the `shut_out` need no listing unless the fence says so
+    bool open = false;                // it is following the ledger, and has not read that the generation is closing
+    bool any_stored = false;          // if only introductions that do not count as `present`
     MSGPACK_DEFINE(boot, accepting, fenced, grace_used, quiet_for, heard, present, continuing, shut_out, doubled, twins,
-                   still_ended, late, shut_out_idle, open, any_stored)
+                   still_ended, late, fence_has_refusals, open, any_stored)
   };
 };
 
@@ -127,7 +128,8 @@ struct ListSegments : PeerRequest<66> {
     WindowId handed_over = 0;      // Health::doomed if it hands over: two that do must not count on each other
     bool filling = false;          // more copies would soon make it evict
     std::vector<std::pair<SegmentKey, SliceId>> births;  // of lives that have been introduced
-    // Lives whose events it has refused as another launch's, each with a bit for each slice.
+    // Lives whose events it has refused as another launch's, or may have while it was away, each with a bit for each
+    // slice.
     std::vector<std::pair<SegmentKey, std::uint16_t>> shut_out;
     bool crowded = false;  // reports to come need over half of its store, and this window too
     MSGPACK_DEFINE(boot, slices, intact, evicted_through, oldest, late, handed_over, filling, births, shut_out, crowded)

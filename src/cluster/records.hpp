@@ -98,9 +98,11 @@ struct JobRecord {
   std::map<WorkerId, SliceId> returns;
   std::map<WorkerId, SliceId> unseen;  // the `runners` that are known only by lost segments, and the last of those
   StreamId origin = 0;                 // its launch has gone on through all of the job's streams since this one
+  std::map<WorkerId, Incarnation>
+      idlers;  // lives with no events yet, of other processes, that came after the `runners`
   MSGPACK_DEFINE(generation, stream, run, workers, phase, first, next, sealed, last, successor, left, silent,
                  empty_windows, retired_runs, began, vacant, former_streams, heir, owners, contested, owners_running,
-                 relaunched, former_owners, former_ends, twins, turnover, runners, returns, origin, unseen)
+                 relaunched, former_owners, former_ends, twins, turnover, runners, returns, origin, unseen, idlers)
 
   Launch launch() const { return {run, workers}; }
   bool all_left() const { return left.count() == workers; }
@@ -136,8 +138,10 @@ struct Rival {
   StreamId closing = 0;
   std::map<std::pair<WindowId, WindowId>, BitSet> asked_then;
   WindowId asked = 0;  // when it last did
+  // The first and last windows of each process that asked. Process 0 stands for those that are not known.
+  std::map<Incarnation, std::pair<WindowId, WindowId>> processes;
   MSGPACK_DEFINE(launch, earlier, first, last, workers, counted, ended, missed, missed_by, idle_before, spoken_for,
-                 closing, asked_then, asked)
+                 closing, asked_then, asked, processes)
 };
 // These are apart from the job's record, so that a thousand refused sources cannot keep a window from being sealed.
 struct Rivals {

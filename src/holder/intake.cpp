@@ -95,13 +95,17 @@ void Intake::Stream::hear(WorkerId worker, Nanos until) {
   if (worker < record->workers) heard_until[worker] = std::max(heard_until[worker], until);
 }
 
-// The news goes with its own window, or the first that is not fenced, so that a fence's list has all of it.
-void Intake::Stream::note_late(const wire::Late& late, const cluster::LedgerState& ledger, Nanos now) {
+// The news goes with its own window, or the first that this peer has yet to fence, so that a fence's list has it.
+void Intake::Stream::note_late(const wire::Late& late, const cluster::Context& context) {
   if (late.worker >= record->workers) return;
   // Its source sends nothing more until it has come to a window that is open.
-  hear(late.worker, now + cluster::kGrace);
+  hear(late.worker, context.loop.now() + cluster::kGrace);
   WindowId window = std::max({record->next, window_of(fenced_before), window_of(late.slice)});
-  if (const auto span = ledger.span_from(window)) window = std::max(window, span->first);  // a hole is never fenced
+  for (; const auto span = context.ledger().span_from(window); ++window) {
+    window = std::max(window, span->first);  // a hole is never fenced
+    const bool seated = std::ranges::count(span->seats, context.self.peer, &wire::Seat::peer) > 0;
+    if (seated && span->peers_of(record->stream, window).contains(context.self.peer)) break;
+  }
   auto& known = windows[window].late;
   std::pair key{segment::Key{late.worker, late.incarnation}, window == window_of(late.slice)};
   if (!known.contains(key)) key.first = noted_as(key.first, known.size(), *record);
@@ -118,6 +122,22 @@ std::vector<wire::Late> Intake::Stream::late_for(WindowId window) const {
     for (const auto& [key, late] : found->second.late) list.push_back(late);
   }
   return list;
+}
+
+bool Intake::Stream::stands_for(WindowId later, WindowId window) const {
+  return later == window || (later > window && grace.was_away_since(window));
+}
+
+// The grace runs while two holders take segments. One that was away must not begin it again when another is lost.
+void Intake::Stream::catch_up_grace(const cluster::Poll& poll, const cluster::LedgerState& ledger) {
+  const auto polled = ledger.span_of(poll.window);
+  Nanos used = poll.grace_used - GraceClock::kTick;
+  for (WindowId id = poll.window; polled && used > 0; ++id, used -= kWindowLength) {
+    const auto span = ledger.span_of(id);
+    const auto window = windows.find(id);
+    if (!span || span->seats != polled->seats || window == windows.end() || !window->second.grace_from) return;
+    window->second.grace_from = std::min(*window->second.grace_from, grace.reading() - used);
+  }
 }
 
 void Intake::Stream::count_senders(Nanos now) {
@@ -162,8 +182,7 @@ PutStatus Intake::admit(const wire::Put& request, const segment::Header& header,
   const WindowId window = window_of(header.slice);
   const auto note_refused = [&] {
     if (header.events == 0 && !header.final) return;
-    stream.note_late({header.key.worker, header.key.incarnation, header.slice, header.final}, context_.ledger(),
-                     context_.loop.now());
+    stream.note_late({header.key.worker, header.key.incarnation, header.slice, header.final}, context_);
   };
   // The source may have read that the generation now begins earlier.
   if (window < job.next && job.is_unsealed() && stream.fenced_before == 0) return PutStatus::retry;
@@ -210,8 +229,7 @@ bool Intake::take_news(const wire::Put& request) {
   Stream& stream = found->second;
   for (const wire::Late& late : request.late) {
     const bool sound = late.earlier >= 0 && late.earlier <= late.slice;
-    if (sound && window_of(late.slice) <= context_.ledger().spans_end())
-      stream.note_late(late, context_.ledger(), context_.loop.now());
+    if (sound && window_of(late.slice) <= context_.ledger().spans_end()) stream.note_late(late, context_);
   }
   for (const WorkerId worker : request.ended.workers) {
     if (worker >= stream.record->workers) continue;
@@ -319,7 +337,8 @@ void Intake::count(PutStatus status) {
 }
 
 wire::Task<cluster::Poll::Reply> Intake::poll(cluster::Poll request) {
-  cluster::Poll::Reply reply{.boot = context_.self.boot, .accepting = context_.roll.own_health().accepting};
+  cluster::Poll::Reply reply{
+      .boot = context_.self.boot, .accepting = context_.roll.own_health().accepting, .fence_has_refusals = true};
   std::vector<Incarnation> runners;
   if (const auto found = streams_.find(request.stream); found != streams_.end() && found->second.record) {
     const cluster::JobRecord& job = *found->second.record;
@@ -329,7 +348,8 @@ wire::Task<cluster::Poll::Reply> Intake::poll(cluster::Poll request) {
   }
   const Nanos now = context_.loop.now();
   if (const auto found = streams_.find(request.stream); found != streams_.end()) {
-    const Stream& stream = found->second;
+    Stream& stream = found->second;
+    stream.catch_up_grace(request, context_.ledger());
     for (std::size_t worker = 0; worker < stream.heard_until.size(); ++worker) {
       reply.heard.set(worker, stream.heard_until[worker] > now);
     }
@@ -340,16 +360,9 @@ wire::Task<cluster::Poll::Reply> Intake::poll(cluster::Poll request) {
     for (std::size_t worker = 0; worker < stream.ended_before.size(); ++worker) {
       if (stream.ended_before[worker] >= first_slice(request.window + 1)) reply.still_ended.set(worker);
     }
-    // This window's refusals may have died with a peer, and then a later one's stand for them.
-    const auto end =
-        stream.grace.was_away_since(request.window) ? stream.windows.end() : stream.windows.upper_bound(request.window);
-    cluster::BitSet lost_events;
-    for (auto later = stream.windows.lower_bound(request.window); later != end; ++later) {
-      reply.shut_out |= later->second.shut_out;
-      if (later->first == request.window || window_of(later->second.shut_out_since) > request.window) continue;
-      for (const auto& [key, slices] : later->second.lost_events) lost_events.set(key.worker);
+    for (const auto& [id, window] : stream.windows) {
+      if (stream.stands_for(id, request.window)) reply.shut_out |= window.shut_out;
     }
-    for (const WorkerId worker : reply.shut_out.list()) reply.shut_out_idle.set(worker, !lost_events.has(worker));
     reply.late = stream.late_for(request.window);
     reply.fenced = first_slice(request.window) < stream.fenced_before;
   }
@@ -393,8 +406,15 @@ wire::Task<cluster::ListSegments::Reply> Intake::survey(cluster::ListSegments re
   if (request.fence) {
     const Stream& stream = streams_[request.stream];
     reply.late = stream.late_for(request.window);
-    if (const auto window = stream.windows.find(request.window); window != stream.windows.end()) {
-      for (const auto& [key, slices] : window->second.lost_events) reply.shut_out.push_back({{key}, slices});
+    for (const auto& [id, window] : stream.windows) {
+      if (!stream.stands_for(id, request.window)) continue;
+      const SliceId first = first_slice(request.window);
+      const auto from = std::clamp(window.shut_out_since, first, first + kSlicesPerWindow) - first;
+      const auto since = static_cast<std::uint16_t>((1U << kSlicesPerWindow) - (1U << from));
+      for (const auto& [key, slices] : window.lost_events) {
+        if (id == request.window || since != 0)
+          reply.shut_out.push_back({{key}, id == request.window ? slices : since});
+      }
     }
     for (const auto& [key, slice] : stream.births) reply.births.push_back({{key}, slice});
   }

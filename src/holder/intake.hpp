@@ -62,9 +62,12 @@ class Intake {
 
     void follow(cluster::Ref<cluster::JobRecord> latest);
     void hear(WorkerId worker, Nanos until);
-    void note_late(const wire::Late& late, const cluster::LedgerState& ledger, Nanos now);
+    void note_late(const wire::Late& late, const cluster::Context& context);
     void note_birth(segment::Key key, SliceId slice);
     std::vector<wire::Late> late_for(WindowId window) const;
+    // A window's refusals may have died with a peer, and then those of later ones stand for them.
+    bool stands_for(WindowId later, WindowId window) const;
+    void catch_up_grace(const cluster::Poll& poll, const cluster::LedgerState& ledger);
     void count_senders(Nanos now);
     // About how much a holder, one of `seats`, has yet to take of the unsealed windows before `window`.
     std::uint64_t bytes_due_before(WindowId window, std::size_t seats) const;

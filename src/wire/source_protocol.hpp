@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <array>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -41,6 +42,14 @@ struct Span {
     const std::size_t i = (stream % n + static_cast<std::size_t>(slice)) % n;
     return {seats[i], seats[(i + n / 2) % n], seats[(i + n / 2 + 1) % n]};
   }
+  // The holders of any of the window's slices.
+  std::set<Address> peers_of(StreamId stream, WindowId window) const {
+    std::set<Address> peers;
+    for (SliceId slice = first_slice(window); slice < first_slice(window + 1); ++slice) {
+      for (const Seat& seat : holders(stream, slice)) peers.insert(seat.peer);
+    }
+    return peers;
+  }
   MSGPACK_DEFINE(first, last, seats, segment_format)
 };
 
@@ -64,8 +73,9 @@ struct Join {
   std::uint32_t source = 0;      // random, and the same in each of this source's Joins
   bool lives_known = false;      // each life that it has segments of has had events acknowledged
   std::vector<WorkerId> ended;   // those that it ran, and that are not `hosted` as they have ended
+  Incarnation process = 0;       // what its lives' incarnations have in common
   MSGPACK_DEFINE(job, run, workers, first_window, closed, began, last_window, hosted, idle_before, source, lives_known,
-                 ended)
+                 ended, process)
 
   struct Reply {
     JoinStatus status = JoinStatus::retry;
@@ -152,7 +162,7 @@ struct Put {
   } ended;
   // For each segment that introduces a life, in how many slices that begins. For the others, 0 or nothing.
   std::vector<std::uint8_t> begins_in;
-  SliceId shut_out_since = 0;  // the slice from which its workers have been refused as another launch's, or this one
+  SliceId shut_out_since = 0;  // the slice from which its lives have been refused as another launch's, or this one
   MSGPACK_DEFINE(stream, offer, late, ended, begins_in, shut_out_since)
 
   struct Reply {

@@ -92,6 +92,48 @@ TEST_F(Ending, ThatWasLostIsToldAgainToTheNextGeneration) {
       std::ranges::any_of(cluster.words, [](const wire::Put& word) { return word.stream == 2 && !word.late.empty(); }));
 }
 
+struct LostEnding : Ending {
+  // The peers hear of the loss and seal the next windows. New spans name other boots after that time.
+  bool is_told_again_after(Nanos time) {
+    seal_its_slice();
+    end();
+    keep_up(5);
+    cluster.open_from = first_slice(window_at(world.now()) + 3);
+    keep_up(static_cast<int>(time / kSliceLength));
+    cluster.words.clear();
+    ++cluster.boot;
+    keep_up(20);
+    return std::ranges::any_of(cluster.words, [](const wire::Put& word) { return !word.late.empty(); });
+  }
+};
+
+TEST_F(LostEnding, IsToldAgainIfItsHoldersRestartedBeforeTheSeal) { EXPECT_TRUE(is_told_again_after(2 * kSecond)); }
+TEST_F(LostEnding, IsNotToldAgainAfterALaterRestart) { EXPECT_FALSE(is_told_again_after(8 * kSecond)); }
+
+TEST_F(Ending, OfASecondLaunchIsToldOnlyOnceItsHoldersHaveRestarted) {
+  const auto tells = [](const wire::Put& word) { return !word.late.empty(); };
+  cluster.answer = [](auto&&...) { return PutStatus::invalid; };
+  cluster.reason = wire::kLaunchedTwice;
+  end();
+  keep_up(100);
+  EXPECT_TRUE(std::ranges::none_of(cluster.words, tells));
+  ++cluster.boot;
+  keep_up(20);
+  EXPECT_TRUE(std::ranges::any_of(cluster.words, tells));
+}
+
+TEST_F(Ending, OfASecondLaunchDoesNotCountTheRestThatFollowsAsRefused) {
+  cluster.answer = [](auto&&...) { return PutStatus::invalid; };
+  cluster.reason = wire::kLaunchedTwice;
+  end();
+  keep_up(30);
+  for (const SliceId slice : {ended_in + 29, ended_in + 30}) {
+    courier->submit({segment::encode({.header = {slice, {0, 6}}, .events = {{.kind = segment::Kind::wait}}})});
+    keep_up(1);
+    EXPECT_EQ(cluster.shut_out_since, ended_in + 29);
+  }
+}
+
 TEST_F(Ending, AndARestDoNotMakeTheNextGenerationReachBack) {
   end();
   keep_up(50);

@@ -37,14 +37,15 @@ struct FakeCluster {
   wire::Locate::Reply locate(const wire::Locate& request) const {
     wire::Span span{std::max(request.from, first_window), std::min(window_at(time()) + 4, last_window)};
     span.segment_format = segment_format;
-    for (const wire::Address& peer : peers) span.seats.push_back({peer, 1});
+    for (const wire::Address& peer : peers) span.seats.push_back({peer, boot});
     return {time(), 0, span.first <= span.last ? std::vector{span} : std::vector<wire::Span>{}};
   }
 
   wire::Put::Reply put(const wire::Address& peer, const wire::Put& request) {
     ++puts[peer];
+    if (!request.blobs.empty()) shut_out_since = request.shut_out_since;
     if (!request.late.empty() || !request.ended.workers.empty()) words.push_back(request);
-    wire::Put::Reply reply{.open_from = open_from, .reason = "it is spoilt"};
+    wire::Put::Reply reply{.open_from = open_from, .reason = reason};
     if (!request.offer.workers.empty() && request.stream == stream) {
       reply.no_room = answer(peer, {request.offer.slice, {request.offer.workers.front()}}) == wire::PutStatus::retry;
     }
@@ -76,7 +77,9 @@ struct FakeCluster {
   WindowId first_window = 0, last_window = std::numeric_limits<WindowId>::max();  // that have a span
   wire::JoinStatus join_status = wire::JoinStatus::joined;
   bool keeps_segments = true, answers_joins = true;
+  std::string reason = "it is spoilt";
   StreamId stream = 1;
+  std::uint64_t boot = 1;  // of every peer
   SliceId open_from = 0;
   int segment_format = segment::kVersion;
   std::function<wire::PutStatus(const wire::Address&, const segment::Header&)> answer = [](auto&&...) {
@@ -88,7 +91,8 @@ struct FakeCluster {
   std::vector<wire::Put> words;  // of late segments and ended workers
   std::map<wire::Address, int> puts;
   std::map<SegmentId, Stored> offered;
-  int rewritten = 0;  // other bytes came under a known key
+  SliceId shut_out_since = 0;  // in the last Put of segments
+  int rewritten = 0;           // other bytes came under a known key
 };
 
 }  // namespace holdup::client::test

@@ -14,6 +14,32 @@ TEST_F(Lives, AWorkerThatEndedHasTheGraceToReturn) {
   EXPECT_TRUE(counts(1, {1, 2}));
 }
 
+class PausedThenLost : public Lives {
+ protected:
+  // One peer is away while the first windows wait for a return, and another is lost before they are sealed.
+  PausedThenLost() {
+    open_with_an_end();
+    peers.at("c").loop.pause();
+    keep_running({kSteady}, 1, 4);
+    peers.at("c").loop.resume();
+    keep_running({kSteady}, 5, 5);
+    peers.erase("b");
+    keep_running({kSteady}, 6, 6);
+  }
+};
+
+TEST_F(PausedThenLost, TheGraceDoesNotBeginAgain) {
+  keep_running({kSteady}, 7, 9);
+  EXPECT_TRUE(manifests.contains(first + 2));
+}
+
+TEST_F(PausedThenLost, NorIsItCutShort) {
+  run_to(2 * kSecond + kGrace - 100 * kMillisecond);
+  deliver({1, 2}, 12, 19);
+  keep_running({kSteady}, 7, 14);
+  EXPECT_TRUE(counts(1, {1, 2}));
+}
+
 TEST_F(Lives, StatusDoesNotBlameAnEndedWorker) {
   open_with_an_end();
   keep_running({kSteady}, 1, 3);
@@ -187,6 +213,12 @@ TEST_F(Lives, AWorkerThatReturnsJustAsItsGenerationClosesLosesNothing) {
   deliver({0, 2}, 80, 81);
   world.run_for(kMoment);
   server.lagging.clear();
+  wire::Join request{"job", "1", 1, first + 8, record().stream, window_start(first), first + 8, {0}};
+  request.process = 2;
+  for (int ms = 0; ms < 800 && record().phase == cluster::Phase::closing; ++ms) {
+    for (const auto& [address, peer] : peers) tell(address, request);
+    world.run_for(kMillisecond);
+  }
   run_to(9 * kSecond - kMoment);
   EXPECT_FALSE(manifests.contains(first + 8));
   deliver({0, 2}, 82, 89);

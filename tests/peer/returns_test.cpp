@@ -160,6 +160,32 @@ TEST_F(Returns, TheEndOfASuccessorWhoseEventsWereDroppedEndsTheSilence) {
   EXPECT_EQ(listed(4), Workers{});
 }
 
+class EmptyLife : public Returns {
+ protected:
+  // Another process opens worker 1, and ends it in the next window with no event.
+  Workers listed_after_it() {
+    keep_running({kSteady}, 1, 2);
+    introduce({1, kOther}, 10, 31, 25);
+    const segment::Segment end{.header = {first_slice(first + 3) + 2, {1, kOther}},
+                               .events = {{.kind = segment::Kind::end}}};
+    tell_all({record().stream, {segment::encode(end)}});
+    keep_running({kSteady}, 3, 12);
+    return listed(4);
+  }
+};
+
+TEST_F(EmptyLife, EndsAWorkerThatHadEndedInAnotherProcess) {
+  open_with_an_end();
+  EXPECT_EQ(listed_after_it(), Workers{});
+}
+
+TEST_F(EmptyLife, EndsAWorkerThatHadCrashedInAnotherProcess) {
+  open_pair();
+  deliver(kSteady, 0, 9);
+  deliver({1, 1}, 0, 4);
+  EXPECT_EQ(listed_after_it(), Workers{});
+}
+
 TEST_F(Returns, AFloodOfOneWorkersLostLivesDoesNotHideAnothers) {
   open_with_an_end();
   keep_running({kSteady}, 1, 3);
@@ -207,6 +233,81 @@ TEST_F(Returns, ALaunchIsNotListedAfterAnOutageForWindowsBeforeItWasShutOut) {
   EXPECT_EQ(manifests.at(first + 1).spec.refused, Workers{});
   EXPECT_EQ(manifests.at(first + 2).spec.refused, Workers{});
   EXPECT_EQ(manifests.at(first + 3).spec.refused, Workers{0});
+}
+
+TEST_F(Returns, ALaunchIsNotListedAfterAnOutageForAWindowThatHasAllItsEvents) {
+  join("a", "", 1, 0);
+  run_to(500 * kMillisecond);
+  deliver({0, kOne}, 0, 9);
+  deliver({0, kOther}, 1, 19);
+  run_to(kSecond + 500 * kMillisecond);
+  ASSERT_TRUE(record().shuts_out(0, kOther));
+  pause_all_until(4 * kSecond);
+  world.run_for(500 * kMillisecond);
+  segment::Segment refused{.header = {first_slice(first + 2), {0, kOther}}, .events = {{.kind = segment::Kind::wait}}};
+  tell_all(
+      {.stream = record().stream, .blobs = {segment::encode(refused)}, .shut_out_since = refused.header.slice - 1});
+  run_to(13 * kSecond);
+  EXPECT_EQ(manifests.at(first + 1).spec.refused, Workers{});
+  EXPECT_EQ(manifests.at(first + 2).spec.refused, Workers{0});
+}
+
+TEST_F(Returns, WhatASecondLaunchSaysItHasLostDoesNotMakeTheFirstSilent) {
+  launch_twice();
+  deliver({0, 1}, 10, 19);
+  tell_all({.stream = record().stream, .late = {{0, 2, first_slice(first + 1) + 2, true, 2}}});
+  run_to(10 * kSecond);
+  EXPECT_EQ(manifests.at(first + 1).spec.refused, Workers{0});
+  EXPECT_EQ(manifests.at(first + 1).spec.silent, Workers{});
+}
+
+TEST_F(Returns, NewsIsPassedOnByPeersThatDoNotHoldItsWindow) {
+  open_with_an_end();
+  keep_running({kSteady}, 1, 1);
+  for (const char* address : {"d", "e"}) start(address);
+  keep_running({kSteady}, 2, 5);
+  for (const char* address : {"d", "e"})
+    tell(address, wire::Put{.stream = record().stream, .late = {{1, 2, first_slice(first + 1), true}}});
+  keep_running({kSteady}, 6, 13);
+  EXPECT_EQ(missed(), Workers{1});
+}
+
+TEST_F(Returns, ALateStrayIsMissedInTheNextGenerationHoweverMuchLater) {
+  open_job();
+  deliver(kSteady, 0, 4, true);
+  run_to(7800 * kMillisecond);
+  tell("a", wire::Join{"job", "1", 2, first, 0, world.now(), first, {1}});
+  run_to(20 * kSecond);
+  keep_joining({"job", "2", 2, first + 20, 0, world.now(), 0, {0, 1}});
+  keep_running({{0, kOne}, {1, kOne}}, 20, 21);
+  EXPECT_EQ(missed(), Workers{1});
+}
+
+class BriefRun : public Returns {
+ protected:
+  // These processes ask for a run while the last is closing. The last gets in and ends, and another run follows.
+  Workers listed_after_asking(const std::vector<Incarnation>& processes) {
+    open_job();
+    deliver(kSteady, 0, 4, true);
+    run_to(kSecond);
+    wire::Join request{"job", "2", 1, first + 1, 0, world.now(), first + 1, {0}};
+    for (const Incarnation process : processes) {
+      request.process = process;
+      keep_joining(request, 100 * kMillisecond);
+    }
+    request.process = processes.back();
+    keep_joining(request);
+    deliver({0, processes.back()}, 10, 16, true);
+    run_to(2 * kSecond);
+    join("a", "3", 1, 0);
+    run_to(4 * kSecond);
+    return listed(1);
+  }
+};
+
+TEST_F(BriefRun, ThatWaitedAndGotInIsNotListed) { EXPECT_EQ(listed_after_asking({kOne, kOne}), Workers{}); }
+TEST_F(BriefRun, DoesNotHideAProcessThatNeverGotIn) {
+  EXPECT_EQ(listed_after_asking({kOne, kOther, kOne}), Workers{0});
 }
 
 TEST_F(Returns, APeerThatRestartsBeforeAnyJobIsNotReadyWhileWindowsNameItsOldBoot) {

@@ -10,7 +10,7 @@ constexpr std::uint64_t kScarceBytesPerSource = store::kBlockBytes * kSlicesPerW
 
 }  // namespace
 
-Cluster::Cluster(Stage& stage, bool scarce) : stage(stage) {
+Cluster::Cluster(Stage& stage, bool scarce, const Machine::Settings& usual) : stage(stage), settings(usual) {
   Random& random = stage.random;
   const std::int64_t peers = random.one_in(2) ? 3 : random.between(4, 6);
   const std::size_t job_count = random.one_in(4) ? 2 : 1;

@@ -9,7 +9,7 @@ namespace holdup::sim {
 // The peers and jobs of one run, in a shape drawn from its seed.
 struct Cluster {
   // With `scarce`, the peers' disks hold little more than the analysis needs, and a job's buffers may be small.
-  Cluster(Stage& stage, bool scarce);
+  Cluster(Stage& stage, bool scarce, const Machine::Settings& usual = {});
 
   Job& add_job(std::size_t processes);
   Machine& add_machine();

@@ -21,8 +21,12 @@ class Faults {
   void keep_to_sources();
   // From now on workers end and return, sources are late within the grace, and the whole cluster is away at times.
   void keep_to_lives();
+  // From now on workers only end and return, in processes that are on time and speak for them.
+  void keep_to_rests();
   // From now on lives come and go often, beside one kind of trouble that takes news of them away.
   void keep_to_lost_news();
+  // Whatever the kinds, they come several times a second.
+  void crowd();
   // Call every tick, until the faults are to end.
   void inject();
   // Ends every fault, and does what the manual tells an operator to do afterwards.
@@ -62,6 +66,7 @@ class Faults {
 
   Undo isolate();
   Undo cut_links();
+  Undo cut_source();
   Undo slow_network();
   Undo drop_frames();
   Undo stop_ledger();
@@ -76,6 +81,7 @@ class Faults {
   Undo add_stray();
   Undo end_source();
   Undo end_worker();
+  Undo rest_job();
   Undo finish_worker();
   Undo keep_late();
 
@@ -92,7 +98,8 @@ class Faults {
   std::uint64_t odds_;
   Nanos longest_;
   int pace_;
-  bool gentle_ = false;  // no worker is abandoned, and none is later than the grace
+  bool punctual_ = false;  // no stray is late
+  bool gentle_ = false;    // no worker is abandoned, and none is later than the grace
   std::map<std::uint64_t, Undo> active_;
   std::uint64_t started_ = 0;
 

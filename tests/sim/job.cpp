@@ -1,6 +1,7 @@
 #include "sim/job.hpp"
 
 #include "segment/incarnation.hpp"
+#include "wire/rpc.hpp"
 
 namespace holdup::sim {
 namespace {
@@ -47,6 +48,7 @@ void Source::open(WorkerId worker) {
   const auto sink = [this](Blob segment) { cut_.push_back(std::move(segment)); };
   const segment::Key key{worker, segment::later_life(first_incarnation_, lives_[worker]++)};
   cutters_.try_emplace(worker, key, segment::Names{.process = address_}, slice_, op_names, sink);
+  uncut_.insert(worker);
   oracle_.opened(job_, key, slice_);
   hold_back([this, key, first = slice_, since = cut_to_[worker]] {
     oracle_.introduced(job_, first, slice_at(loop.wall()));
@@ -56,7 +58,11 @@ void Source::open(WorkerId worker) {
 
 void Source::abandon(WorkerId worker) {
   ending_.erase(worker);
-  cutters_.erase(worker);
+  const auto life = cutters_.extract(worker);
+  // Like the library, it keeps the open slice if that is all that shows the life.
+  if (!life || !uncut_.contains(worker)) return;
+  life.mapped().add(slice_start(slice_), Kind::lost, 0, 0, 0);
+  record(worker, life.mapped());
 }
 
 std::vector<WorkerId> Source::running() const {
@@ -78,34 +84,52 @@ void Source::hold_back(std::function<void()> step) {
 
 void Source::call(const wire::Address& to, wire::Frame request, Nanos timeout, Respond respond) {
   for (const Blob& segment : request.blobs) oracle_.sent(job_, segment);
+  if (stage_.narrated && request.type == wire::Put::kType) {
+    for (const wire::Late& late : unpack<wire::Put>(request.head).late) {
+      const SliceId last = late.slice - slice_at(World::kStart);
+      stage_.tell("  {} tells {} that {}#{:x} lost slices {} to {}", address_, to, late.worker, late.incarnation,
+                  last - late.earlier, last);
+    }
+  }
   if (request.type == wire::Join::kType) {
     const auto join = unpack<wire::Join>(request.head);
-    if (join.closed != 0) oracle_.rejoined(job_);
-    if (join.closed != 0 && !join.lives_known)
+    if (join.closed != 0) {
+      const Nanos asked_at = asked_to_rejoin_.try_emplace(join.closed, stage_.world.now()).first->second;
+      respond = [&oracle = oracle_, job = job_, asked_at, respond = std::move(respond)](const wire::Frame& frame) {
+        const auto reply = wire::outcome_of<wire::Join::Reply>(frame);
+        if (reply && reply->status == wire::JoinStatus::joined) oracle.rejoined(job, reply->stream, asked_at);
+        respond(frame);
+      };
+    }
+    if (!submitted_ || (join.closed != 0 && !join.lives_known))
       oracle_.introduced(job_, first_slice(join.first_window), first_slice(join.last_window));
   }
   network_.call(to, std::move(request), timeout, std::move(respond));
 }
 
 void Source::record(WorkerId worker, segment::Cutter& cutter) {
+  uncut_.erase(worker);
+  cut_to_[worker] = slice_ + 1;
   const Nanos woken = slice_start(slice_) + stage_.random.between(1, 40) * kMillisecond;
   const Nanos sent = woken + stage_.random.between(1, 50) * kMillisecond;
   cutter.add(woken, Kind::recv, 0, (worker + job_workers_ - 1) % job_workers_, slice_ - 1);
   cutter.add(sent, Kind::send, 0, (worker + 1) % job_workers_, slice_);
   cutter.add(sent, Kind::wait, kWork, 0, 0);
-  if (finishing_ || ending_.contains(worker)) return cutter.add(sent, Kind::end, 0, 0, 0);
+  if (cutters_.contains(worker) && (finishing_ || ending_.contains(worker)))
+    return cutter.add(sent, Kind::end, 0, 0, 0);
   cutter.advance(slice_start(slice_ + 1));
 }
 
 void Source::tick() {
   for (; slice_ < slice_at(loop.wall()); ++slice_) {
-    for (auto& [worker, cutter] : cutters_) {
-      record(worker, cutter);
-      cut_to_[worker] = slice_ + 1;
-    }
+    for (auto& [worker, cutter] : cutters_) record(worker, cutter);
     std::erase_if(cutters_, [&](const auto& cutter) { return finishing_ || ending_.contains(cutter.first); });
     for (const Blob& segment : cut_) oracle_.recorded(job_, segment::peek(segment.view()));
-    if (!cut_.empty()) hold_back([this, segments = std::exchange(cut_, {})] { courier_.submit(segments); });
+    if (!cut_.empty())
+      hold_back([this, segments = std::exchange(cut_, {})] {
+        submitted_ = true;
+        courier_.submit(segments);
+      });
   }
   if (finishing_ && cutters_.empty()) return;
   if (live) hold_back([this, before = slice_] { courier_.cut_through(before); });
@@ -150,9 +174,9 @@ void Job::start(std::size_t process) {
   processes[process]->twin = !strays.empty();
 }
 
-void Job::intrude(const std::string& run) {
+void Job::intrude(const std::string& run, Nanos late_by) {
   const client::Courier::Options options{name, run, workers_ + 1, seeds_(), buffer_bytes};
-  strays.push_back(std::make_shared<Source>(stage_, oracle_, address(0), options, std::vector{workers_}));
+  strays.push_back(std::make_shared<Source>(stage_, oracle_, address(0), options, std::vector{workers_}, late_by));
 }
 
 void Job::abandon(std::size_t process) {

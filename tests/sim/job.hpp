@@ -22,7 +22,7 @@ class Source final : wire::Network {
   // All end, and the process exits once it has delivered them.
   void finish() { finishing_ = true; }
   std::vector<WorkerId> running() const;
-  bool done() const { return cutters_.empty() && held_back_ == 0 && courier_.idle(); }
+  bool done() const { return cutters_.empty() && cut_.empty() && held_back_ == 0 && courier_.idle(); }
   const std::string& problem() const { return courier_.problem(); }
 
   Loop loop;
@@ -49,14 +49,15 @@ class Source final : wire::Network {
   wire::Address address_;
   Incarnation first_incarnation_;
   std::map<WorkerId, segment::Cutter> cutters_;
-  std::map<WorkerId, Incarnation> lives_;  // how many each has had
-  std::map<WorkerId, SliceId> cut_to_;     // the first slice with no segment of its last life
-  std::set<WorkerId> ending_;
+  std::map<WorkerId, Incarnation> lives_;      // how many each has had
+  std::map<WorkerId, SliceId> cut_to_;         // the first slice with no segment of its last life
+  std::map<StreamId, Nanos> asked_to_rejoin_;  // first, after each had closed
+  std::set<WorkerId> ending_, uncut_;
   std::vector<Blob> cut_;
   SliceId slice_;
   int held_back_ = 0;
   Nanos held_until_ = 0;
-  bool finishing_ = false;
+  bool finishing_ = false, submitted_ = false;
 };
 
 // A job through its restarts, rescales and accidents. Process i runs the workers whose numbers leave remainder i.
@@ -74,7 +75,7 @@ class Job {
   // Starts the process unless it is running.
   void start(std::size_t process);
   // Starts a stray that says the job has one worker more, and runs that one.
-  void intrude(const std::string& run);
+  void intrude(const std::string& run, Nanos late_by);
   std::string run_name() const { return named ? std::to_string(run_) : ""; }
   // It keeps running beside whatever is started in its place.
   void abandon(std::size_t process);

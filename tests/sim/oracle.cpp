@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "cluster/records.hpp"
 #include "sim/require.hpp"
 #include "traces/analyzer.hpp"
 
@@ -10,7 +9,6 @@ namespace holdup::sim {
 namespace {
 
 constexpr Nanos kClockError = 50 * kMillisecond;  // between peers
-constexpr Nanos kLongestJoin = 15 * kSecond;      // that a paused peer may keep one waiting
 
 }  // namespace
 
@@ -27,15 +25,19 @@ void Oracle::observe(const ledger::Write& write) {
     if (job.sealed != 0) jobs_[write.key.substr(4)].sealed_at.try_emplace(job.sealed, stage_.world.now());
     // A launch that takes the job over is listed from its first window on, as its sources need not all have spoken.
     if (job.successor != 0 && job.sealed >= job.successor) jobs_[write.key.substr(4)].claimed.insert(job.sealed);
+    if (World::Callback& callback = jobs_[write.key.substr(4)].on_closing;
+        callback && job.phase == cluster::Phase::closing)
+      stage_.world.after(0, std::exchange(callback, nullptr));
     stage_.tell("  {} generation {} {}, next {}", write.key, job.generation,
                 std::array{"open", "closing", "closed"}.at(static_cast<std::size_t>(job.phase)),
                 Stage::since_start(job.next));
-  } else if (stage_.narrated && write.key.starts_with("rivals/")) {
-    for (const cluster::Rival& rival : unpack<cluster::Rivals>(*write.value).list) {
-      stage_.tell("  {} '{}' of {}: workers {} in {} to {}", write.key, rival.launch.run, rival.launch.workers,
-                  fmt::join(rival.workers.list(), ","), Stage::since_start(rival.first),
-                  Stage::since_start(rival.last));
-    }
+  } else if (write.key.starts_with("manifest/")) {
+    const auto manifest = unpack<cluster::Manifest>(*write.value);
+    jobs_[manifest.spec.job].as_sealed.try_emplace(manifest.spec.window, manifest);
+  } else if (write.key.starts_with("rivals/")) {
+    observe_rivals(write.key.substr(7), unpack<cluster::Rivals>(*write.value));
+  } else if (write.key.starts_with("peer/")) {
+    peers_changed_ |= !enrolled_.insert(write.key).second;
   } else if (stage_.narrated && write.key.starts_with("span/")) {
     const auto span = unpack<wire::Span>(*write.value);
     std::string seats;
@@ -61,6 +63,18 @@ void Oracle::observe(const ledger::Write& write) {
               simdjson::minify(parse(published)["missing"]), fmt::join(manifest.spec.missed, ","));
 }
 
+void Oracle::observe_rivals(const std::string& name, const cluster::Rivals& rivals) {
+  for (const cluster::Rival& rival : rivals.list) {
+    stage_.tell("  rivals/{} '{}' of {}: workers {} in {} to {}", name, rival.launch.run, rival.launch.workers,
+                fmt::join(rival.workers.list(), ","), Stage::since_start(rival.first), Stage::since_start(rival.last));
+  }
+  if (jobs_[name].first_rival) return;
+  const auto record = unpack<cluster::JobRecord>(*stage_.ledger.contents().at(cluster::keys::job(name)).value);
+  cluster::Rival& rival = jobs_[name].first_rival.emplace(rivals.list.front());
+  rival.first = std::max(rival.first, record.next);
+  if (rival.launch == record.launch()) rival.workers = {};
+}
+
 void Oracle::recorded(const std::string& job, const segment::Header& header) {
   jobs_[job].recorded[{header.slice, header.key}] = header;
 }
@@ -74,7 +88,10 @@ void Oracle::introduced(const std::string& job, SliceId from, SliceId to) {
   for (WindowId window = window_of(from); window <= window_of(to); ++window) jobs_[job].claimed.insert(window);
 }
 
-void Oracle::rejoined(const std::string& job) { jobs_[job].rejoined.insert(stage_.world.now()); }
+void Oracle::rejoined(const std::string& job, StreamId stream, Nanos asked_at) {
+  Nanos& earliest = jobs_[job].rejoined.try_emplace(stream, asked_at).first->second;
+  earliest = std::min(earliest, asked_at);
+}
 
 void Oracle::sent(const std::string& job, const Blob& segment) {
   const segment::Header header = segment::peek(segment.view());
@@ -198,11 +215,9 @@ bool Oracle::has_ended(const Job& job, const SegmentId& id) {
 
 bool Oracle::may_go_on(const Job& job, WindowId window) {
   const cluster::Manifest& manifest = job.reports.at(window).manifest;
-  const auto in_time = [&](Nanos at) {
-    return at + kLongestJoin >= window_start(cluster::birth_of(manifest.stream)) && at <= job.sealed_at.at(window);
-  };
+  const auto asked = job.rejoined.find(manifest.stream);
   return job.reports.at(manifest.previous).manifest.stream == manifest.stream ||
-         std::ranges::any_of(job.rejoined, in_time);
+         (asked != job.rejoined.end() && asked->second <= job.sealed_at.at(window));
 }
 
 bool Oracle::lacks_events(const Job& job, SliceId id, const std::vector<Blob>& slice, WorkerId worker, Life& life) {
@@ -268,6 +283,7 @@ void Oracle::check_contents(const Job& job) {
 
     for (WorkerId worker = 0; worker < input.spec.workers; ++worker) {
       std::uint64_t events = 0;
+      Life as_sealed = lives[{input.spec.generation, worker}];
       for (SliceId id = first_slice(window); const std::vector<Blob>& slice : input.slices) {
         const bool lacking = lacks_events(job, id++, slice, worker, lives[{input.spec.generation, worker}]);
         require(!lacking || listed.contains(worker), input.spec.job, window,
@@ -275,6 +291,13 @@ void Oracle::check_contents(const Job& job) {
         for (const Blob& blob : slice) {
           if (const auto header = segment::peek(blob.view()); header.key.worker == worker) events += header.events;
         }
+      }
+      // An end that was sealed is still an end when its segment has been given up.
+      if (input.spec.given_up) {
+        const analysis::SealedWindow sealed = input_of(job, job.as_sealed.at(window));
+        for (SliceId id = first_slice(window); const std::vector<Blob>& slice : sealed.slices)
+          lacks_events(job, id++, slice, worker, as_sealed);
+        if (as_sealed == Life::ended) lives[{input.spec.generation, worker}] = Life::ended;
       }
       const std::uint64_t counted = json["workers"].at(worker)["events"];
       require(counted == events, input.spec.job, window, "promise 1: worker {} has {} events, not {}", worker, counted,

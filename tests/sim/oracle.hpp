@@ -4,6 +4,7 @@
 #include <set>
 
 #include "cluster/manifest.hpp"
+#include "cluster/records.hpp"
 #include "sim/machine.hpp"
 
 namespace holdup::sim {
@@ -27,14 +28,16 @@ class Oracle {
   // A source that has yet to be let in, or to be let in again, may say that it has something for the slices from one to
   // the other.
   void introduced(const std::string& job, SliceId from, SliceId to);
-  // A source whose stream has closed asks to go on.
-  void rejoined(const std::string& job);
+  // A source whose stream had closed is let into this one, having first asked at that time.
+  void rejoined(const std::string& job, StreamId stream, Nanos asked_at);
   void recorded(const std::string& job, const segment::Header& header);
   // Also the notes that stand for dropped segments, and the empty ones that introduce a worker.
   void sent(const std::string& job, const Blob& segment);
   void acknowledged(const std::string& job, const segment::Header& header);
   // It is `in_time` unless its source began so late in the window that the cluster may not have heard of it.
   void refused(const std::string& job, const segment::Header& header, bool in_time);
+  // Called once, as the job's generation next begins to close.
+  void on_closing(const std::string& job, World::Callback callback) { jobs_[job].on_closing = std::move(callback); }
 
   const Reports& reports(const std::string& job) { return jobs_[job].reports; }
   // Whether each acknowledged segment's window has a report, or can no longer get one.
@@ -58,6 +61,10 @@ class Oracle {
   // Where there is one launch, no peer restarts and no source is later than the grace: no events are refused, but those
   // of a worker that was already listed or that another process has introduced, and those that are too old to be taken.
   void check_grace() const;
+  // Where no peer fails: once a life has had events refused, the windows that are sealed later count or list it.
+  void check_strangers() const;
+  // The first launch that the ledger has as another's rival is listed in its windows that are sealed after that.
+  void check_first_rivals() const;
   // No worker is listed without a cause.
   void check_causes() const;
   // Two launches that give no run are never summed in a complete report.
@@ -73,13 +80,16 @@ class Oracle {
     std::map<segment::Key, SliceId> opened;
     std::set<WindowId> claimed;
     std::map<WindowId, Nanos> sealed_at;
-    std::set<Nanos> rejoined;
+    std::map<StreamId, Nanos> rejoined;
+    std::map<WindowId, cluster::Manifest> as_sealed;  // before any segments were given up
     std::map<SegmentId, segment::Header> recorded;
     std::map<SegmentId, Blob> sent;
     std::set<SegmentId> acknowledged;
     std::map<SegmentId, Refusal> refused;
     Reports reports;
     WindowId excused_through = 0;
+    World::Callback on_closing;
+    std::optional<cluster::Rival> first_rival;  // with the windows that were still to be sealed
   };
 
   // One that is `presumed` had ended when last seen, in an earlier generation that the cluster cannot tell from its own
@@ -87,6 +97,7 @@ class Oracle {
   enum class Life { unborn, alive, ended, presumed };
 
   void observe(const ledger::Write& write);
+  void observe_rivals(const std::string& name, const cluster::Rivals& rivals);
   static analysis::SealedWindow input_of(const Job& job, const cluster::Manifest& manifest);
   static void check_acknowledged(const std::string& name, const Job& job);
   // Whether the slice lacks events that the worker is known to owe. Moves `life` on to the slice's end.
@@ -94,14 +105,14 @@ class Oracle {
   // Whether the report has anything of the life's process.
   static bool is_heard_in(const Report& report, const segment::Key& life);
   static bool has_ended(const Job& job, const SegmentId& id);
-  // Whether the window's generation has the stream of the one before, or a source of an earlier stream asked for it.
+  // Whether the window's generation has the stream of the one before, or a source of an earlier stream was let into it.
   static bool may_go_on(const Job& job, WindowId window);
   static std::set<std::uint64_t> listed_in(const Report& report);
   static bool includes(const Report& report, const SegmentId& id);
   static bool ran_since(const Job& job, Incarnation process, WindowId window);
   static bool is_counted_whole(const Job& job, const SegmentId& id);
   // Whether all that the worker recorded in the window is counted, and no life of it can be thought to lack any.
-  static bool is_accounted_for(const Job& job, WindowId window, WorkerId worker);
+  bool is_accounted_for(const Job& job, WindowId window, WorkerId worker) const;
   static bool is_introduced_in_part(const Job& job, WindowId window, WorkerId worker);
   static bool has_one_process(const Job& job);
   // Whether a launch began in the window, or any worker lost events there or ran twice.
@@ -111,6 +122,8 @@ class Oracle {
 
   Stage& stage_;
   std::map<std::string, Job> jobs_;
+  std::set<std::string> enrolled_;
+  bool peers_changed_ = false;  // any has restarted, or had an order
 };
 
 }  // namespace holdup::sim

@@ -98,6 +98,43 @@ void Oracle::check_grace() const {
   }
 }
 
+void Oracle::check_strangers() const {
+  for (const auto& [name, job] : jobs_) {
+    for (const auto& [id, refusal] : job.refused) {
+      const auto& [slice, key] = id;
+      const auto before = job.reports.find(window_of(slice) - 1);
+      if (before == job.reports.end()) continue;
+      // Where other lives begin or end, the news may be of one that they have replaced.
+      const cluster::Manifest& settled = before->second.manifest;
+      for (auto later = std::next(before); later != job.reports.end(); ++later) {
+        const auto& [window, report] = *later;
+        if (report.manifest.stream != settled.stream ||
+            !std::ranges::equal(report.manifest.keys, settled.keys, std::equal_to<segment::Key>())) {
+          break;
+        }
+        const Nanos sealed_at = job.sealed_at.at(window);
+        const SegmentId last{first_slice(window + 1) - 1, key};
+        if (sealed_at < refusal.at + kTimeToTell || !job.recorded.contains({slice_at(sealed_at), key})) continue;
+        require(includes(report, last) || listed_in(report).contains(key.worker), name, window,
+                "promise 3: worker {} had been heard of, and is neither counted nor listed", key.worker);
+        break;
+      }
+    }
+  }
+}
+
+void Oracle::check_first_rivals() const {
+  for (const auto& [name, job] : jobs_) {
+    const auto report = job.first_rival ? job.reports.find(job.first_rival->first) : job.reports.end();
+    if (report == job.reports.end() || report->first > job.first_rival->last) continue;
+    for (const WorkerId worker : job.first_rival->workers.list()) {
+      const bool let_in = report->second.manifest.spec.workers == job.first_rival->launch.workers;
+      require(let_in || listed_in(report->second).contains(worker), name, report->first,
+              "promise 3: worker {}'s launch was on record, and it is not listed", worker);
+    }
+  }
+}
+
 void Oracle::check_causes() const {
   for (const auto& [name, job] : jobs_) {
     for (const auto& [window, report] : job.reports) {
@@ -119,7 +156,7 @@ bool Oracle::is_counted_whole(const Job& job, const SegmentId& id) {
          segment::peek(job.sent.at(id).view()).checksum == job.recorded.at(id).checksum;
 }
 
-bool Oracle::is_accounted_for(const Job& job, WindowId window, WorkerId worker) {
+bool Oracle::is_accounted_for(const Job& job, WindowId window, WorkerId worker) const {
   std::set<Incarnation> unended;
   for (const auto& [key, slice] : job.opened) {
     if (key.worker == worker && window_of(slice) <= window) unended.insert(key.incarnation);
@@ -132,12 +169,12 @@ bool Oracle::is_accounted_for(const Job& job, WindowId window, WorkerId worker) 
     if (!whole && window_of(id.first) == window) return false;
     if (whole && header.final) unended.erase(header.key.incarnation);
   }
-  if (unended.empty()) return has_one_process(job) && !is_introduced_in_part(job, window, worker);
+  if (unended.empty()) return has_one_process(job) && !(peers_changed_ && is_introduced_in_part(job, window, worker));
   return unended.size() == 1 && job.recorded.contains({first_slice(window), {worker, *unended.begin()}}) &&
          job.recorded.contains({first_slice(window + 1) - 1, {worker, *unended.begin()}});
 }
 
-// Peers that have had some of a life's introductions cannot know that those which did not come were empty too.
+// Peers that have had some of a life's introductions, and have restarted, cannot know that the rest were empty too.
 bool Oracle::is_introduced_in_part(const Job& job, WindowId window, WorkerId worker) {
   const auto is_introduced = [&](const auto& sent) {
     const auto& [slice, key] = sent.first;

@@ -73,6 +73,16 @@ Faults::Undo Faults::cut_links() {
   return cut(stage_, links);
 }
 
+// From some of the peers, so that it may deliver some slices and not others.
+Faults::Undo Faults::cut_source() {
+  const Victim victim(cluster_);
+  Links links;
+  for (const Machine& machine : cluster_.machines) {
+    if (!random_.one_in(3)) links.emplace_back(victim.job.address(victim.process), machine.address);
+  }
+  return cut(stage_, links);
+}
+
 Faults::Undo Faults::slow_network() {
   const wire::Address address = any_machine().address;
   stage_.fabric.extra_delay[address] = random_.between(5, singly_ ? 100 : 600) * kMillisecond;
@@ -170,7 +180,7 @@ Faults::Undo Faults::add_stray() {
   if (!job.strays.empty() || job.restarting) return nullptr;
   const std::string run = random_.one_in(3) ? fmt::format("stray{}", started_) : job.run_name();
   stage_.tell("{} gets a stray of run '{}'", job.name, run);
-  job.intrude(run);
+  job.intrude(run, punctual_ || random_.one_in(2) ? 0 : random_.between(0, kWithinGrace));
   return [&job, dies = random_.one_in(2)] {
     if (dies) job.strays.clear();
     for (const auto& stray : job.strays) stray->finish();
@@ -207,6 +217,26 @@ Faults::Undo Faults::end_worker() {
   };
 }
 
+// All its workers end, and one is opened again just as the generation begins to close.
+Faults::Undo Faults::rest_job() {
+  Job& job = random_.pick(cluster_.jobs);
+  std::vector<std::pair<std::weak_ptr<Source>, WorkerId>> resting;
+  for (const auto& source : job.processes) {
+    for (const WorkerId worker : source ? source->running() : std::vector<WorkerId>()) {
+      source->end(worker);
+      resting.emplace_back(source, worker);
+    }
+  }
+  if (resting.empty()) return nullptr;
+  stage_.tell("{} rests", job.name);
+  const auto open = [](const auto& life) {
+    if (const auto source = life.first.lock()) source->open(life.second);
+  };
+  const auto first = random_.pick(resting);
+  cluster_.oracle.on_closing(job.name, [open, first] { open(first); });
+  return [open, resting] { std::ranges::for_each(resting, open); };
+}
+
 // For good, while its process runs on. An older library would never make up for an end that is lost, and none does
 // for one that was acknowledged and then given up with its holders.
 Faults::Undo Faults::finish_worker() {
@@ -241,7 +271,7 @@ void Faults::keep_to_some_of(const std::vector<Fault>& kinds) {
 void Faults::keep_to_lives() {
   gentle_ = true;
   keep_to_some_of({&Faults::end_source, &Faults::end_source, &Faults::end_worker, &Faults::end_worker,
-                   &Faults::keep_late, &Faults::pause_all, &Faults::stop_ledger});
+                   &Faults::keep_late, &Faults::pause_all, &Faults::pause_one, &Faults::stop_ledger});
   longest_ = random_.between(1, 12) * kSecond * pace_;
   for (Job& job : cluster_.jobs) {
     for (std::size_t process = 0; process < job.processes.size(); ++process) {
@@ -250,24 +280,40 @@ void Faults::keep_to_lives() {
   }
 }
 
+void Faults::keep_to_rests() {
+  gentle_ = true;
+  kinds_ = {&Faults::end_worker, &Faults::rest_job};
+  for (Job& job : cluster_.jobs) job.live = true;
+}
+
+void Faults::crowd() {
+  odds_ = random_.between(1, 6);
+  longest_ = random_.between(1, random_.one_in(2) ? 2 : 10) * kSecond;
+}
+
 void Faults::keep_to_lost_news() {
   const std::vector lives{&Faults::end_worker, &Faults::end_worker, &Faults::end_source, &Faults::finish_worker,
                           &Faults::duplicate_source};
   const std::vector troubles{&Faults::cut_all_power, &Faults::cut_all_power, &Faults::add_stray, &Faults::restart_job,
-                             &Faults::pause_source};
+                             &Faults::pause_source,  &Faults::pause_all,     &Faults::cut_source};
   kinds_ = {random_.pick(lives), random_.pick(lives), random_.pick(troubles)};
+  if (kinds_.back() == &Faults::add_stray && random_.one_in(2)) kinds_.push_back(&Faults::lag_ledger);
+  if (kinds_.back() == &Faults::pause_all && random_.one_in(4)) kinds_.push_back(&Faults::lose_two_for_good);
   if (random_.one_in(2)) kinds_.push_back(&Faults::keep_late);
+  if (random_.one_in(4)) cluster_.jobs.front().buffer_bytes = random_.between(1, 16) * kKiB;
   odds_ = random_.between(2, 8) * pace_;
 }
 
 void Faults::keep_to_sources() {
   keep_to_launches();
+  punctual_ = false;
   kinds_.insert(kinds_.end(), {&Faults::keep_late, &Faults::keep_late, &Faults::delay_source, &Faults::end_source,
                                &Faults::end_worker});
   longest_ = random_.between(1, 12) * kSecond;
 }
 
 void Faults::keep_to_launches() {
+  punctual_ = true;
   keep_to_some_of({&Faults::restart_job, &Faults::restart_job, &Faults::kill_source, &Faults::duplicate_source,
                    &Faults::add_stray, &Faults::end_source, &Faults::end_worker});
   longest_ = random_.between(1, 4) * kSecond;

@@ -1,6 +1,7 @@
 // simulate FIRST COUNT: runs a whole cluster from each of these seeds, and prints those that fail.
 // simulate SEED: tells the story of one.
-// With --upkeep before those, the runs are the ones of upkeep.hpp.
+// With --lives before those, workers and launches come and go much more often. With --upkeep, the runs are the ones of
+// upkeep.hpp.
 //
 // A run injects faults, heals them, demands that the cluster recovers, ends the jobs, and then checks every report.
 #include <spdlog/spdlog.h>
@@ -19,20 +20,28 @@ constexpr Nanos kStagger = 3 * kSecond;  // of a job's processes' starts
 constexpr Nanos kRecoverWithin = 40 * kSecond;
 constexpr Nanos kPromptWithin = 3 * kSecond;  // of a window's close, while one peer at a time fails
 
+// No report may be evicted, however long the run.
+Machine::Settings room_for_reports(int pace) {
+  Machine::Settings settings;
+  settings.reports.bytes *= 1 + pace / 10;
+  return settings;
+}
+
 class Run {
  public:
-  Run(std::uint64_t seed, bool narrated) : stage_(seed, narrated) {}
+  Run(std::uint64_t seed, bool narrated, bool crowded) : stage_(seed, narrated), crowded_(crowded) {}
 
   // Returns a fingerprint of all that happened. Throws Violation.
   std::uint64_t play() {
     if (launches_only_) faults_.keep_to_launches();
     if (sources_only_) faults_.keep_to_sources();
-    if (lives_only_) faults_.keep_to_lives();
-    if (!singly_ && !peers_well() && !lives_only_ && stage_.random.one_in(4)) faults_.keep_to_lost_news();
+    if (lives_only_) prompt_ ? faults_.keep_to_rests() : faults_.keep_to_lives();
+    if (!singly_ && !peers_well() && !lives_only_ && (crowded_ || stage_.random.one_in(4))) faults_.keep_to_lost_news();
+    if (crowded_) faults_.crowd();
     if (singly_ || peers_well() || lives_only_) await("the peers to start", [&] { return cluster_.all_ready(); });
     stage_.world.run_for(stage_.random.between(0, kSecond));
-    if (singly_) stage_.world.run_for(kWindowLength - stage_.world.now() % kWindowLength);  // for a whole first window
-    const bool staggered = !singly_ && !launches_only_ && stage_.random.one_in(lives_only_ ? 2 : 5);
+    if (prompt_) stage_.world.run_for(kWindowLength - stage_.world.now() % kWindowLength);  // for a whole first window
+    const bool staggered = !prompt_ && !launches_only_ && stage_.random.one_in(lives_only_ ? 2 : 5);
     for (Job& job : cluster_.jobs) job.begin_run(staggered ? kStagger : 0);
     for (const Nanos end = stage_.world.now() + stage_.random.between(4, 20) * kSecond * pace_;
          stage_.world.now() < end;) {
@@ -50,7 +59,7 @@ class Run {
     await(
         "the drain", [&] { return settled_ && cluster_.all_ready(); }, drained_by - stage_.world.now());
     await("a complete report", [&] { return complete_reports_since(healed); });
-    if (singly_) check_undisturbed();
+    if (prompt_) check_undisturbed();
     await("sources to tell of their losses", [&] { return singly_ || stage_.world.now() > well_since + 3 * kSecond; });
 
     for (Job& job : cluster_.jobs) job.finish();
@@ -68,7 +77,9 @@ class Run {
     oracle_.check_lives();
     oracle_.check_causes();
     oracle_.check_missed(well_since);
+    oracle_.check_first_rivals();
     if (lives_only_) oracle_.check_grace();
+    if (peers_well()) oracle_.check_strangers();
     if (launches_only_) oracle_.check_refused();
     for (const Job& job : cluster_.jobs) {
       if (launches_only_ && !job.named) oracle_.check_apart(job.name);
@@ -127,19 +138,24 @@ class Run {
   }
 
   Stage stage_;
-  const bool singly_ = stage_.random.one_in(5);
-  const bool launches_only_ = !singly_ && stage_.random.one_in(6);
-  const bool sources_only_ = !singly_ && !launches_only_ && stage_.random.one_in(6);
+  const bool crowded_;
+  const bool singly_ = !crowded_ && stage_.random.one_in(5);
+  const bool launches_only_ = !singly_ && stage_.random.one_in(crowded_ ? 4 : 6);
+  const bool sources_only_ = !singly_ && !launches_only_ && stage_.random.one_in(crowded_ ? 4 : 6);
   const bool lives_only_ = !singly_ && !peers_well() && stage_.random.one_in(5);
+  const bool prompt_ = singly_ || (lives_only_ && stage_.random.one_in(crowded_ ? 2 : 5));
   // A few runs are long enough to close silent jobs, trim spans, and leave holes between them.
-  const int pace_ = stage_.random.one_in(lives_only_ ? 20 : 100) ? static_cast<int>(stage_.random.between(5, 40)) : 1;
-  Cluster cluster_{stage_, !singly_ && !peers_well() && !lives_only_ && stage_.random.one_in(3)};
+  const int pace_ =
+      !crowded_ && stage_.random.one_in(lives_only_ ? 20 : 100) ? static_cast<int>(stage_.random.between(5, 40)) : 1;
+  Cluster cluster_{stage_, !crowded_ && !singly_ && !peers_well() && !lives_only_ && stage_.random.one_in(3),
+                   room_for_reports(pace_)};
   Oracle& oracle_ = cluster_.oracle;
   Faults faults_{cluster_, singly_, pace_};
   bool settled_ = false;  // as of the last tick
 };
 
-std::uint64_t play_faults(std::uint64_t seed, bool narrated) { return Run(seed, narrated).play(); }
+std::uint64_t play_faults(std::uint64_t seed, bool narrated) { return Run(seed, narrated, false).play(); }
+std::uint64_t play_lives(std::uint64_t seed, bool narrated) { return Run(seed, narrated, true).play(); }
 
 std::string crash_notice;
 
@@ -166,9 +182,10 @@ bool passes(decltype(play_faults)& play, std::uint64_t seed, bool narrated, bool
 int main(int argc, char** argv) {
   std::span<char*> arguments(argv + 1, argv + argc);
   const bool upkeep = !arguments.empty() && arguments.front() == std::string_view("--upkeep");
-  if (upkeep) arguments = arguments.subspan(1);
+  const bool lives = !arguments.empty() && arguments.front() == std::string_view("--lives");
+  if (upkeep || lives) arguments = arguments.subspan(1);
   if (arguments.empty() || arguments.size() > 2) {
-    fmt::print(stderr, "usage: simulate [--upkeep] FIRST COUNT, or simulate [--upkeep] SEED\n");
+    fmt::print(stderr, "usage: simulate [--upkeep|--lives] FIRST COUNT, or simulate [--upkeep|--lives] SEED\n");
     return 2;
   }
   const bool narrated = arguments.size() == 1;
@@ -179,7 +196,7 @@ int main(int argc, char** argv) {
   spdlog::set_level(narrated ? spdlog::level::info : spdlog::level::off);
   for (const int signal : {SIGABRT, SIGSEGV}) std::signal(signal, holdup::sim::name_seed_on_crash);
 
-  const auto& play = upkeep ? holdup::sim::play_upkeep : holdup::sim::play_faults;
+  const auto& play = upkeep ? holdup::sim::play_upkeep : lives ? holdup::sim::play_lives : holdup::sim::play_faults;
   std::uint64_t passed = 0;
   for (std::uint64_t seed = first; seed < first + count; ++seed) {
     passed += holdup::sim::passes(play, seed, narrated, seed == first) ? 1 : 0;
