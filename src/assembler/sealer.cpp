@@ -57,12 +57,12 @@ cluster::BitSet take_attendance(JobRecord& job, const Fenced& fenced) {
   cluster::BitSet silent;
   std::set<segment::Key> active;
   job.runners.resize(job.workers);
-  for (const auto& [key, birth] : fenced.births) {
-    if (!job.left.has(key.worker) || birth < first_slice(job.next)) continue;
-    SliceId& earliest = job.returns.try_emplace(key.worker, birth).first->second;
-    earliest = std::min(earliest, birth);
-  }
   for (SliceId slice = first_slice(job.next); slice < first_slice(job.next + 1); ++slice) {
+    for (const auto& [key, birth] : fenced.births) {
+      if (!job.left.has(key.worker) || birth < slice) continue;
+      SliceId& earliest = job.returns.try_emplace(key.worker, birth).first->second;
+      earliest = std::min(earliest, birth);
+    }
     cluster::BitSet present, continuing, running, ran;
     job.twins = {};
     for (const auto& [key, entry] : fenced.slices[slice % kSlicesPerWindow].entries()) {

@@ -53,7 +53,7 @@ void Courier::take(std::vector<Blob> segments) {
     endings_.submitted(header);
     backlog_.add(std::move(segment));
   }
-  for (const segment::Header& gone : backlog_.trim(options_.budget_bytes)) losses_.add_unsealed(gone);
+  for (const segment::Header& gone : backlog_.trim(options_.budget_bytes)) losses_.add_refused(gone);
 }
 
 void Courier::introduce(segment::Key key, segment::Names names, SliceId first, SliceId since) {

@@ -19,7 +19,7 @@ class Losses {
   bool is_of_known_life(const segment::Header& header) const;
   // Of a window that may still be open. It is kept unless its life is known.
   void add_unsealed(const segment::Header& header);
-  // Likewise, for any life.
+  // Likewise, for any life. Even a known one is not missed where another process runs its worker too.
   void add_refused(const segment::Header& header);
   // Its holders have noted it as another launch's, so it is told only if they may have forgotten.
   void add_shut_out(const segment::Header& header);

@@ -94,8 +94,11 @@ bool LedgerState::occupied(const wire::Seat& seat) const {
 }
 
 bool LedgerState::superseded(StreamId stream) const {
-  return std::ranges::any_of(
-      jobs, [&](const auto& job) { return std::ranges::count(job.second.record->former_streams, stream) > 0; });
+  return std::ranges::any_of(jobs, [&](const auto& job) {
+    const JobRecord& record = *job.second.record;
+    return record.stream == stream ? record.phase == Phase::closed
+                                   : std::ranges::count(record.former_streams, stream) > 0;
+  });
 }
 
 bool LedgerState::gave_up(const wire::Address& peer, WindowId window) const {

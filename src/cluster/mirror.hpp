@@ -52,7 +52,7 @@ struct LedgerState {
   WindowId spans_end() const { return spans.empty() ? 0 : spans.rbegin()->second->last; }
   // Whether this is the latest boot of a peer that has not been removed. Once that ends, it never holds again.
   bool occupied(const wire::Seat& seat) const;
-  // Whether the stream is one that a job has lately left behind.
+  // Whether the stream is one that a job has closed, or lately left behind.
   bool superseded(StreamId stream) const;
   bool gave_up(const wire::Address& peer, WindowId window) const;
 };

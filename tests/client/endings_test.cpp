@@ -179,6 +179,14 @@ TEST_F(CourierTest, TellsOfWhatItGaveUpUnsent) {
   EXPECT_EQ(cluster.words.back().late.front().slice, first + 4);
 }
 
+TEST_F(CourierTest, TellsOfWhatItDroppedWholeThoughItsLivesAreKnown) {
+  start_source({"a", "b", "c"}, 64 * kKiB);
+  run(5);
+  cluster.answer = [](auto&&...) { return PutStatus::retry; };
+  run(300);
+  EXPECT_TRUE(std::ranges::any_of(cluster.words, [](const wire::Put& word) { return !word.late.empty(); }));
+}
+
 TEST_F(CourierTest, TellsOfWhatRestartedHoldersCouldNotTake) {
   cluster.answer = [](auto&&...) { return PutStatus::absent; };
   start_source();

@@ -36,6 +36,27 @@ TEST_F(Returns, AWorkerLacksNothingBeforeItsReturnThoughFewOfItsIntroductionsCam
   EXPECT_EQ(listed(3), Workers{1});
 }
 
+TEST_F(Returns, NorIfTheyBeginInTheWindowOfItsEnd) {
+  open_with_an_end();
+  introduce({1, 2}, 5, 9, 35);
+  keep_running({kSteady}, 1, 11);
+  EXPECT_EQ(listed(1), Workers{});
+  EXPECT_EQ(listed(3), Workers{1});
+}
+
+TEST_F(Returns, AGenerationThatClosedYoungSaysSoAtOnce) {
+  open_job();
+  deliver(kSteady, 0, 4, true);
+  for (const int window : {1, 2}) {
+    run_to(window * kSecond);
+    say_still_ended(0, window);
+  }
+  run_to(2 * kSecond + 500 * kMillisecond);
+  ASSERT_EQ(record().phase, cluster::Phase::closed);
+  const wire::Put request{record().stream, {segment::encode({.header = {first_slice(first + 2), {0, 2}}})}};
+  EXPECT_EQ(ask("a", request, kMoment).value().statuses, std::vector{wire::PutStatus::closed});
+}
+
 TEST_F(Returns, ALifeWhoseFirstSlicesWereLostIsListed) {
   open_with_an_end();
   keep_running({kSteady}, 1, 1);

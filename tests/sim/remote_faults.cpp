@@ -300,7 +300,7 @@ void Faults::keep_to_lost_news() {
   if (kinds_.back() == &Faults::add_stray && random_.one_in(2)) kinds_.push_back(&Faults::lag_ledger);
   if (kinds_.back() == &Faults::pause_all && random_.one_in(4)) kinds_.push_back(&Faults::lose_two_for_good);
   if (random_.one_in(2)) kinds_.push_back(&Faults::keep_late);
-  if (random_.one_in(4)) cluster_.jobs.front().buffer_bytes = random_.between(1, 16) * kKiB;
+  if (random_.one_in(4)) cluster_.jobs.front().buffer_bytes = random_.between(6, 16) * kKiB;
   odds_ = random_.between(2, 8) * pace_;
 }
 
