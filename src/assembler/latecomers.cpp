@@ -57,7 +57,7 @@ bool succeeds_runner(const cluster::Job& job, const Fenced& fenced, const wire::
 }
 
 // If the ledger no longer has the window's manifest, the oldest stands for it. Once lives have begun or ended since,
-// it is only known that the worker's last life was listed, and that a silent worker is.
+// it is only known that the worker's last life was listed.
 bool was_missed_in(const cluster::Job& job, const wire::Late& late, WindowId window) {
   const cluster::JobRecord& record = *job.record;
   const auto found = job.manifests.lower_bound(window);
@@ -65,9 +65,7 @@ bool was_missed_in(const cluster::Job& job, const wire::Late& late, WindowId win
   if (!kept && window < record.first) return true;
   if (found == job.manifests.end()) return window > record.sealed && window < record.next;
   if (!kept && found->second->previous < window) return true;  // it is in a hole
-  if (!kept && window <= record.turnover) {
-    return runner_of(record, late.worker) != late.incarnation && !record.silent.has(late.worker);
-  }
+  if (!kept && window <= record.turnover) return runner_of(record, late.worker) != late.incarnation;
   return !counts(*found->second, late) && !lists(*found->second, late.worker);
 }
 

@@ -146,6 +146,15 @@ TEST_F(Returns, AnEarlierWindowsLossIsMissedThoughTheLastOneListsIt) {
   EXPECT_EQ(missed(), Workers{1});
 }
 
+TEST_F(Returns, ASecondProcessIsMissedLongAfterThoughTheFirstHasFallenSilentSince) {
+  open_pair();
+  keep_running({kSteady, {1, kOne}}, 0, 9);
+  keep_running({kSteady}, 10, 40);
+  tell_all({.stream = record().stream, .late = {{1, kOther, first_slice(first + 2)}}});
+  keep_running({kSteady}, 41, 48);
+  EXPECT_EQ(missed(), Workers{1});
+}
+
 TEST_F(Returns, ASecondProcessesLostSliceIsMissedThoughItsIntroductionsWereCounted) {
   open_job();
   introduce({0, kOther}, 0, 8, 9);

@@ -23,6 +23,7 @@ void Oracle::observe(const ledger::Write& write) {
   if (write.key.starts_with("job/")) {
     const auto job = unpack<cluster::JobRecord>(*write.value);
     if (job.sealed != 0) jobs_[write.key.substr(4)].sealed_at.try_emplace(job.sealed, stage_.world.now());
+    jobs_[write.key.substr(4)].began_with.try_emplace(job.stream, job.first);
     // A launch that takes the job over is listed from its first window on, as its sources need not all have spoken.
     if (job.successor != 0 && job.sealed >= job.successor) jobs_[write.key.substr(4)].claimed.insert(job.sealed);
     if (World::Callback& callback = jobs_[write.key.substr(4)].on_closing;

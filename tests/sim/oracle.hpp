@@ -88,6 +88,7 @@ class Oracle {
     std::map<SegmentId, Refusal> refused;
     Reports reports;
     WindowId excused_through = 0;
+    std::map<StreamId, WindowId> began_with;  // before any earlier windows were added
     World::Callback on_closing;
     std::optional<cluster::Rival> first_rival;  // with the windows that were still to be sealed
   };

@@ -91,8 +91,15 @@ void Oracle::check_grace() const {
       const auto later = job.sealed_at.upper_bound(window);
       const bool passed_over =
           report == job.reports.end() && later != job.sealed_at.end() && later->second <= refusal.at;
-      require(listed || spoken_for || passed_over || refusal.at > window_start(window) + kReach, name, window,
-              "promise 3: worker {}'s slice {} was refused within the grace", id.second.worker,
+      // Or that seal was under way, behind its fence, when this window was added.
+      const auto first = report == job.reports.end()
+                             ? job.sealed_at.end()
+                             : job.sealed_at.find(job.began_with.at(report->second.manifest.stream));
+      const bool overtook = first != job.sealed_at.end() && first->first > window &&
+                            first->second <= refusal.at + kTimeToTell &&
+                            listed_in(report->second).contains(id.second.worker);
+      require(listed || spoken_for || passed_over || overtook || refusal.at > window_start(window) + kReach, name,
+              window, "promise 3: worker {}'s slice {} was refused within the grace", id.second.worker,
               id.first % kSlicesPerWindow);
     }
   }

@@ -5,6 +5,7 @@ namespace holdup::sim {
 namespace {
 
 constexpr Nanos kWithinGrace = 5 * kSecond;
+constexpr Nanos kShortRest = 9 * kSecond;  // after a longer one, a process says only now and then who is still ended
 
 using Links = std::vector<std::pair<wire::Address, wire::Address>>;
 
@@ -283,12 +284,13 @@ void Faults::keep_to_lives() {
 void Faults::keep_to_rests() {
   gentle_ = true;
   kinds_ = {&Faults::end_worker, &Faults::rest_job};
+  longest_ = std::min(longest_, kShortRest);
   for (Job& job : cluster_.jobs) job.live = true;
 }
 
 void Faults::crowd() {
   odds_ = random_.between(1, 6);
-  longest_ = random_.between(1, random_.one_in(2) ? 2 : 10) * kSecond;
+  longest_ = random_.between(kSecond, random_.one_in(2) ? 2 * kSecond : kShortRest);
 }
 
 void Faults::keep_to_lost_news() {
