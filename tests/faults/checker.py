@@ -72,9 +72,10 @@ class JobCheck:
         self.lag_s: dict[tuple[int, int], float] = defaultdict(float)
         for source in self.sources:
             self._tally(source)
-        self.peak: Counter[int] = Counter()  # a worker's most events in a window
-        for (_, worker), events in self.most.items():
-            self.peak[worker] = max(self.peak[worker], events)
+        self.peak: dict[int, float] = defaultdict(float)  # a worker's most events a second
+        for (window, worker), events in self.most.items():
+            ran_s = sum(max(min(s.until, window + 1) - max(s.since, window), 0) for s in self.sources_of[worker])
+            self.peak[worker] = max(self.peak[worker], events / min(max(ran_s or 1, 1 / SLICES_PER_WINDOW), 1))
 
     def _tally(self, source: Source) -> None:
         for worker in source.workers:

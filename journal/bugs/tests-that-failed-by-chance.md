@@ -1,6 +1,6 @@
-# Two tests that failed by chance
+# Tests that failed by chance
 
-**Found by** CI, on a commit that had just passed the same tests on the same machine. Both runs left their files, and neither failure needed load.
+**Found by** CI, for the first two, on a commit that had just passed the same tests on the same machine. The others showed when the end-to-end stage was then repeated on seven busy cores.
 
 ## An heir was charged with the silence of the process it replaced
 
@@ -24,3 +24,16 @@ A guess that the same inference blames a process that had ended was wrong in the
 death is a child's. Whether another peer is asked, and dies, before the first is back is a race.
 
 **Fix.** The test asks for one death, and still for a report that says `fault`. It had allowed nine deaths in all, and now allows a peer one for each window that the poison can reach.
+
+## A complete report seemed to lack a quarter of a worker's events
+
+**How it showed.** `test_recordings_made_apart_on_wrong_clocks_are_checked_together`: "the report counts 1334 of 1790 sent, and does not list it". That reads like a false `complete`, but the worker's
+reports added up to the 15,405 events that it sent.
+
+**Cause.** The checker was wrong. A clock that is 112 ms off moves events across a window's edge, and the checker allows for that at the worker's highest rate. It took that rate from the counts of windows.
+The fastest window was the last, in which the job ran for under half a second.
+
+**Fix.** A window's count is divided by the time for which the source ran in it. A first try took the rate from the largest acknowledged segment. The checker's own tests refused that:
+a library that moved too many events would have widened its own allowance.
+
+**Test.** The kept recording fails before the change and passes after it. Recordings on the peers' own clock have no allowance, as before.
