@@ -103,6 +103,21 @@ struct Stream {
   std::vector<Json> play(int windows) const { return reports(write(windows), windows); }
 };
 
+// A source flushes a buffer every 100 ms, which keeps a second worker `busy`. `mark` says how long after the flush that
+// marks an output, if it does.
+inline std::vector<Json> flushing(int windows, Nanos busy, const std::function<std::optional<Nanos>(Nanos now)>& mark) {
+  Script script(2);
+  for (Nanos now = 0; now < windows * kSecond; now += ms(100)) {
+    script.run(0, now, "read", 100);
+    script.message(0, now + ms(1), 1, now + ms(1) + kHop);
+    script.wait(0, now + ms(1));
+    script.run(1, now + ms(1) + kHop, "score", 100);
+    if (const std::optional<Nanos> after = mark(now)) script.add(1, now + *after, Kind::output);
+    script.wait(1, now + busy);
+  }
+  return reports(script, windows);
+}
+
 // The worker drops its events between these times.
 inline void drop_events(Script& script, WorkerId id, Nanos from, Nanos until) {
   std::erase_if(script[id].lines, [&](const Line& line) { return line.time >= from && line.time < until; });

@@ -13,12 +13,12 @@ using testing::Contains;
 using testing::ElementsAre;
 using testing::HasSubstr;
 
-// Rank 3's collector takes two thirds of its time for so long.
-std::vector<Json> with_collections(Nanos length) {
+// For so long, rank 3's collector draws its steps of 10 ms out to `step`.
+std::vector<Json> with_collections(Nanos length, Nanos step = ms(30)) {
   const auto collects = [=](Nanos now) { return now >= ms(8000) && now < ms(8000) + length; };
-  Script script =
-      computing([=](WorkerId id, Nanos now) { return id == 3 && collects(now) ? ms(30) : ms(10); }).write(20);
-  for (Nanos now = ms(8000); collects(now); now += kSliceLength) script[3].vitals[now] = {.runtime_pause_ns = ms(63)};
+  Script script = computing([=](WorkerId id, Nanos now) { return id == 3 && collects(now) ? step : ms(10); }).write(20);
+  for (Nanos now = ms(8000); collects(now); now += kSliceLength)
+    script[3].vitals[now] = {.runtime_pause_ns = scale(ms(95), step - ms(10), step)};
   return reports(script, 20);
 }
 
@@ -38,6 +38,15 @@ TEST(Passing, ARestartIsAdvisedFromTheThirdSecondUntilTheFaultMayBeOver) {
   EXPECT_EQ(restarts_advised(std::span(all).subspan(10, 4)), 4);
   EXPECT_THAT(all[14]["verdict"]["text"], HasSubstr("may be over"));
   EXPECT_EQ(restarts_advised(all), 4);
+}
+
+TEST(Passing, TheFirstReportAdvisesNoRestartHoweverLongItsEvidenceTook) {
+  const std::vector<Json> all = with_collections(ms(10'000), ms(25) / 2);
+  const auto first = std::ranges::find(all, "slow_worker", [](const Json& r) { return r["verdict"]["kind"]; });
+  ASSERT_GE(first - all.begin(), 10);
+  ASSERT_LT(first - all.begin(), 15);
+  EXPECT_EQ(restarts_advised({first, 1}), 0);
+  EXPECT_EQ(restarts_advised({first + 1, 1}), 1);
 }
 
 TEST(Passing, ACollectorThatTakesAFewPercentNeedsNoRestart) {
@@ -77,18 +86,11 @@ TEST(Passing, UnevenRunsDoNotExcuseASlowWorker) {
     EXPECT_THAT(with_uneven_tasks(after_a_phase), ElementsAre(HasSubstr("slow_worker 2"))) << after_a_phase;
 }
 
-// A source flushes a buffer every 100 ms. At first each holds a watermark, and later every third.
+// At first each buffer holds a watermark, and later every third.
 TEST(Passing, FewerWatermarksAmongTheSameRecordsAreNoHarm) {
-  Script script(2);
-  for (Nanos now = 0; now < ms(30'000); now += ms(100)) {
-    script.run(0, now, "read", 100);
-    script.message(0, now + ms(1), 1, now + ms(1) + kHop);
-    script.wait(0, now + ms(1));
-    script.run(1, now + ms(1) + kHop, "score", 100);
-    if (now < ms(20'000) || now % ms(300) == 0) script.add(1, now + ms(10), Kind::output);
-    script.wait(1, now + ms(20));
-  }
-  const std::vector<Json> all = reports(script, 30);
+  const std::vector<Json> all = flushing(30, ms(20), [](Nanos now) {
+    return now < ms(20'000) || now % ms(300) == 0 ? std::optional(ms(10)) : std::nullopt;
+  });
   EXPECT_THAT(answers(all, 0), ElementsAre("fine none"));
   for (const Json& report : std::span(all).subspan(20)) EXPECT_GE(report["health"]["throughput"], 0.9);
 }

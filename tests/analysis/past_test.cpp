@@ -165,18 +165,12 @@ TEST(OwnPast, AKeyThatTakesEveryRecordIsSkew) {
   EXPECT_THAT(all.back()["verdict"]["text"], HasSubstr("get none"));
 }
 
-// A source flushes a buffer every 100 ms. Every other one holds a watermark, whose place in it moves slowly.
+// Every other buffer holds a watermark, whose place in it moves slowly.
 TEST(Latency, TheDriftOfTwoTimersIsNoHarm) {
-  Script script(2);
-  for (Nanos now = 0; now < ms(150'000); now += ms(100)) {
-    script.run(0, now, "read", 100);
-    script.message(0, now + ms(1), 1, now + ms(1) + kHop);
-    script.wait(0, now + ms(1));
-    script.run(1, now + ms(1) + kHop, "score", 100);
-    if (now % ms(200) == 0) script.add(1, now + ms(2) + (ms(70) - now / 2500) % ms(60), Kind::output);
-    script.wait(1, now + ms(63));
-  }
-  EXPECT_THAT(answers(reports(script, 150), 0), ElementsAre("fine none"));
+  const auto mark = [](Nanos now) {
+    return now % ms(200) == 0 ? std::optional(ms(2) + (ms(70) - now / 2500) % ms(60)) : std::nullopt;
+  };
+  EXPECT_THAT(answers(flushing(150, ms(63), mark), 0), ElementsAre("fine none"));
 }
 
 TEST(Health, AJobThatHasJustLostMostOfItsThroughputIsNotFine) {

@@ -30,6 +30,12 @@ void hand_over(Script& script, WorkerId from, Nanos sent, WorkerId to, Nanos rec
   script.wait(to, received + ms(1));
 }
 
+Script all_waiting(WorkerId workers) {
+  Script script(workers);
+  for (WorkerId id = 0; id < workers; ++id) script.wait(id, 0);
+  return script;
+}
+
 TEST(Stall, AnOlderMessageThatIsNotYetWantedIsNotTheLostOne) {
   Script script(3);
   script.wait(2, 0);
@@ -63,8 +69,7 @@ TEST(Stall, ASenderOnAnotherChannelIsNotNextInLineWhileOneChannelIsHalfRead) {
 }
 
 TEST(Stall, AJobMayRunDownLongAfterItsLinkDied) {
-  Script script(4);
-  for (WorkerId id = 0; id < 4; ++id) script.wait(id, 0);
+  Script script = all_waiting(4);
   // Worker 1 uses up its two credits for 3, and then leaves 0's messages unread. Worker 2 carries on for a while.
   for (Nanos time = ms(20); time < ms(6000); time += ms(20)) {
     hand_over(script, 2, time + ms(10), 3, time + ms(10));
@@ -76,8 +81,7 @@ TEST(Stall, AJobMayRunDownLongAfterItsLinkDied) {
 
 // Workers 0 to 2 each feed 3 and 4, and nobody marks outputs.
 Script fan(const std::function<bool(WorkerId from, WorkerId to, Nanos time)>& arrives) {
-  Script script(5);
-  for (WorkerId id = 0; id < 5; ++id) script.wait(id, 0);
+  Script script = all_waiting(5);
   for (Nanos step = ms(20); step < ms(10'000); step += ms(20)) {
     for (WorkerId link = 0; link < 6; ++link) {
       const WorkerId from = link / 2, to = 3 + link % 2;
@@ -121,8 +125,7 @@ TEST(Stall, AHostWhoseMessagesNobodyGetsIsNamedWhileTheOthersFlow) {
 }
 
 TEST(Stall, ASenderThatRanOutOfCreditIsNamedWhileTheOthersFlow) {
-  Script script(4);
-  for (WorkerId id = 0; id < 4; ++id) script.wait(id, 0);
+  Script script = all_waiting(4);
   for (Nanos step = ms(20); step < ms(10'000); step += ms(20)) {
     for (WorkerId from = 0; from < 3; ++from) {
       const Nanos time = step + ms(4) * from;
@@ -198,15 +201,13 @@ TEST(Stall, ALinkThatHasJustDeliveredLateIsNotDead) {
 }
 
 TEST(Stall, MessagesThatSeveralReceiversLackInTheFirstWindowMayBeSlow) {
-  Script script(4);
-  for (WorkerId id = 0; id < 4; ++id) script.wait(id, 0);
+  Script script = all_waiting(4);
   for (const WorkerId from : {0, 2}) hand_over(script, from, ms(50), from + 1, ms(1500));
   expect_never(reports(script, 2), "stalled");
 }
 
 TEST(Stall, AMessageMayWaitLongBehindSlowOnes) {
-  Script script(4);
-  for (WorkerId id = 0; id < 4; ++id) script.wait(id, 0);
+  Script script = all_waiting(4);
   // Worker 3 wants this one only when 0 and 1 are done. Their messages take 1.7 s.
   hand_over(script, 2, ms(3000), 3, kLost);
   for (int turn = 0; turn < 8; ++turn) {
@@ -222,8 +223,7 @@ TEST(Stall, AMessageMayWaitLongBehindSlowOnes) {
 }
 
 TEST(Stall, AStarvedReceiverIsNamedWhileTheOthersFlow) {
-  Script script(4);
-  for (WorkerId id = 0; id < 4; ++id) script.wait(id, 0);
+  Script script = all_waiting(4);
   for (Nanos step = ms(20); step < ms(12'000); step += ms(20)) {
     for (WorkerId to = 1; to < 4; ++to) {
       const Nanos time = step + ms(3) * to;
@@ -250,8 +250,7 @@ TEST(Stall, TheIdleWorkerOfARendezvousShowsWhomItHasAnswered) {
 }
 
 TEST(Stall, AWaitThatIsOutOfTurnYieldsToALostMessage) {
-  Script script(3);
-  for (WorkerId id = 0; id < 3; ++id) script.wait(id, 0);
+  Script script = all_waiting(3);
   for (Nanos step = ms(100); step < ms(3000); step += ms(100)) {
     hand_over(script, 0, step, 1, step);
     hand_over(script, 1, step + ms(10), 0, step + ms(10));
@@ -379,8 +378,7 @@ TEST(Stall, ARunIsNotEndlessWithinItsClocksError) {
 }
 
 TEST(Stall, AWorkerWithoutTelemetryMayBeQuietBetweenItsTurns) {
-  Script script(3);
-  for (WorkerId id = 0; id < 3; ++id) script.wait(id, 0);
+  Script script = all_waiting(3);
   // Worker 0 is sent mail all the time, and answers once in 1.1 s.
   for (Nanos time = ms(20); time < ms(16'000); time += ms(20)) {
     hand_over(script, 1, time, 0, time);

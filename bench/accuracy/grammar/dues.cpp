@@ -34,7 +34,7 @@ class Dues {
     for (WindowId window = 0; window < windows_; ++window) {
       const WindowId before = std::max<WindowId>(0, window - 1), earlier = std::max<WindowId>(0, window - 2);
       due_[window].troubled = std::min(unrest_[before], std::max(unrest_[earlier], unrest_[window])) >= kTwofold;
-      const bool calm = std::max(unrest_[before], unrest_[window]) < kFifth;
+      const bool calm = std::max(unrest_[before], unrest_[window]) < kFifth && !in_outage(plan_, window);
       if (due_[window].period == Period::healthy && calm && window >= windows_for(plan_, 2))
         due_[window].health = Health::fine;
     }

@@ -22,10 +22,14 @@ void add_sleepers(Plan& plan, std::size_t count) {
 void add_outage(Plan& plan, Random& random) {
   const Nanos from = plan.outage_from = milliseconds(random.between(6000, 12'000));
   const Nanos until = plan.outage_until = from + milliseconds(random.between(3000, 14'000));
-  const Fault stop{Effect::stop, ~WorkerSet(), {}, Op::none,           static_cast<double>(until - from),
-                   from,         until,        0,  2 * (until - from), Why::paused};
-  plan.job.quirks.push_back(
-      plan.sources().any() ? Fault{Effect::input, plan.sources(), {}, Op::none, 0.001, from, until} : stop);
+  Fault outage{Effect::input, plan.sources(), {}, Op::none, 0.001, from, until};
+  if (outage.workers.none()) {
+    outage.effect = Effect::stop;
+    outage.workers = Role{.width = plan.job.layout.workers()}.workers();
+    outage.size = static_cast<double>(outage.period = until - from);
+    outage.why = Why::paused;
+  }
+  plan.job.quirks.push_back(outage);
   plan.words.push_back(fmt::format("an outage from {} s to {} s", from / kSecond, until / kSecond));
 }
 

@@ -201,6 +201,11 @@ WindowId windows_for(const Plan& plan, double steps) {
   return static_cast<WindowId>(std::ceil(steps * static_cast<double>(plan.job.step) / kWindowLength));
 }
 
+bool in_outage(const Plan& plan, WindowId window) {
+  return plan.outage_until > 0 && window >= window_at(plan.outage_from) &&
+         window <= window_at(plan.outage_until) + windows_for(plan, 2);
+}
+
 std::optional<Exam> set_exam(std::uint64_t seed, Grammar grammar, const Wanted& wanted) {
   Random random(seed, ~2U);
   const auto element = draw_element(grammar, seed, random);

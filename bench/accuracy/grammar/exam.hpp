@@ -61,5 +61,7 @@ void work_out_dues(Exam& exam, Nanos felt_until);
 
 // The windows that cover `steps` of the job's steps, and at least one.
 WindowId windows_for(const Plan& plan, double steps);
+// Whether the window lies in the job's own outage, or in the two steps after it.
+bool in_outage(const Plan& plan, WindowId window);
 
 }  // namespace holdup::accuracy::grammar

@@ -13,9 +13,7 @@ bool Excuses::cover(const Verdict& verdict, WindowId window) {
   const std::string& kind = verdict.answer.at("kind");
   // A report without `health` is from an engine that cannot say what is standing.
   const bool standing = verdict.standing || verdict.health.empty();
-  if (const Plan& plan = exam_.plan; plan.outage_until > 0 && window >= window_at(plan.outage_from) &&
-                                     window <= window_at(plan.outage_until) + windows_for(plan, 2))
-    return named_by(verdict.answer, plan.job.layout).none() || kind == "starved";
+  if (in_outage(exam_.plan, window)) return named_by(verdict.answer, exam_.plan.job.layout).none() || kind == "starved";
   if (exam_.due[window].troubled && (kind == "unexplained" || kind == "slow_operator")) return true;
   if (kind == "slow_dependency" && standing && verdict.answer.at("dependency") == name_of(Op::postgres)) {
     return costs_a_fifth(rerun(kind, exam_.plan.job, {{Effect::remote, ~WorkerSet(), {}, Op::none, kNextToNothing}}),

@@ -62,6 +62,10 @@ class WorkJudge {
     for (auto& [id, instance] : stage.instances) {
       const bool away = is_away(op, like, id);
       if (away) instance.debt += kGross;
+      // One that has no like is seen to pause beside its own past.
+      if (like.cost.values.size() == 1 && instance.age == 0 && stage.lessons >= kTrustAfter &&
+          instance.longest > times(stage.usual_longest, kOverdue) + kLongPause && instance.cost > 0)
+        dearer_[id].pause = std::max(dearer_[id].pause, instance.longest);
       if (instance.cost == 0 || like.cost.values.size() < 2) continue;
       const Ratio before = dearer_[id].finding.excess + more_[id].finding.excess;
       add_dearer(op, stage, like, id);

@@ -121,7 +121,10 @@ void weigh(const Case& now, const Symptom& symptom, const std::vector<const Find
        (sum.culprit.kind == Trouble::slow_worker && sum.slowness < log_of(kGross))))
     evidence = std::min<Ratio>(evidence, 0);
   // In a new phase, runs that nothing counts may differ by design. Unless a vital sign says why, that has to last.
-  if (symptom.unsettled && !track.accused && sum.cause_part < kAllowance && sum.evidence.measure != "ns_per_record")
+  // So it is in any phase for more work that leaves the job as fast as ever.
+  const bool by_design = now.before.phase.longest > 0 && sum.cause == Cause::more_work && !symptom.is_slower();
+  if ((symptom.unsettled || by_design) && !track.accused && sum.cause_part < kAllowance &&
+      sum.evidence.measure != "ns_per_record")
     evidence = std::min(evidence, kOne / kRateSteps);
   // Losses strike only now and then, but the sender's count of them goes on.
   if (sum.cause == Cause::packet_loss && sum.culprit.in_network() &&
@@ -221,10 +224,11 @@ Ratio cost_of(const Finding& suspect, const Symptom& symptom) {
       standing + std::max(borne_out, suspect.culprit.is_accused() ? times(fresh, least_credit(suspect, symptom)) : 0));
 }
 
-// One collection, or a rival's short turn, can give the two windows of evidence that accuse. Instances that keep
+// One collection, or a rival's short turn, can give the evidence that accuses, so more must follow. Instances that keep
 // changing places, as when timers do work that no record counts, give more by chance.
 bool may_pass(const Case& now, const Track& track) {
-  if (track.finding().cause != Cause::unknown) return track.borne_out < kRateSteps;
+  const bool since_accused = track.age - track.quiet > 1;
+  if (track.finding().cause != Cause::unknown) return track.borne_out < kRateSteps || !since_accused;
   const auto stage = now.before.stages.find(track.finding().op);
   return now.span == 1 && stage != now.before.stages.end() && stage->second.unrest >= log_of(kNotable) &&
          track.borne_out < kTrustAfter;

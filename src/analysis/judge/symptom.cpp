@@ -301,6 +301,14 @@ bool never_kept_up(const Case& now) {
          median(ended->second.values) == 0;
 }
 
+bool has_begun_nothing(const Case& now, const Past& next) {
+  const auto on_its_way = [&](const Track& track) {
+    return track.quiet == 0 && !track.accused && !is_standing(track.finding()) &&
+           track.evidence >= scale(kAlarm, next.job.slow_for, kMemory * now.span);
+  };
+  return next.job.slow_for > kTrustAfter * now.span && std::ranges::none_of(next.tracks, on_its_way);
+}
+
 void learn_symptom(const Case& now, const Symptom& symptom, bool harmed, Past& next) {
   JobPast& job = next.job;
   const bool suspicious = symptom.is_slower() || symptom.in_doubt ||
@@ -322,7 +330,7 @@ void learn_symptom(const Case& now, const Symptom& symptom, bool harmed, Past& n
   for (const auto& [name, value] : symptom.measures) {
     Series& series = job.series[name];
     series.values.push_back(value);
-    if (!suspicious || (job.slow_for > kTrustAfter * now.span && !symptom.in_doubt))
+    if (!suspicious || (has_begun_nothing(now, next) && !symptom.in_doubt))
       series.trusted = static_cast<int>(series.values.size());
     if (series.trusted <= kMemory) continue;
     series.values.erase(series.values.begin(), series.values.end() - kMemory);

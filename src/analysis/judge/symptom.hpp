@@ -37,6 +37,9 @@ Symptom measure_symptom(const Case& now, Past& next);
 // Whether the job has a past, in all of which it had more to do than it could.
 bool never_kept_up(const Case& now);
 
+// Whether a slowness has lasted, and no new suspect gains evidence fast enough to be accused within kMemory steps.
+bool has_begun_nothing(const Case& now, const Past& next);
+
 // Adds the window to the job's past. One that looks slower is trusted only once it has turned out to begin nothing.
 void learn_symptom(const Case& now, const Symptom& symptom, bool harmed, Past& next);
 

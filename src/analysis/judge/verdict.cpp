@@ -49,9 +49,10 @@ void discount_old_flights(const Case& now, const Past& next, std::vector<Finding
 
 // Work that a slow link keeps from one instance goes to the others. Returns whether a link took the blame for `skew`.
 bool credit_diversion(const Stage& stage, const Finding& skew, std::vector<Finding>& links) {
+  const std::int64_t common = quantile(Like(stage).load.values, percent(90));
   const auto is_spared = [&](int worker) {
     const auto found = stage.instances.find(worker);
-    return found != stage.instances.end() &&
+    return found != stage.instances.end() && times(found->second.load, kNotable) < common &&
            times(found->second.load, kGross) < stage.instances.at(skew.witness.first).load;
   };
   const auto link = std::ranges::find_if(links, [&](const Finding& late) {
@@ -180,8 +181,9 @@ void take_accused(const Case& now, Verdict& verdict) {
     const Finding& finding = track->finding();
     const bool is_new = !is_standing(finding), named = finding.culprit.kind != Trouble::unexplained;
     const bool crept = is_new && finding.fresh == 0 && !finding.culprit.is_accused();
-    // More work is often only what another fault leaves behind.
-    const bool secondary = finding.cause == Cause::more_work;
+    // More work, or a stage that is a little dearer, is often only what another fault leaves behind.
+    const bool secondary = finding.cause == Cause::more_work ||
+                           (finding.culprit.kind == Trouble::slow_operator && finding.slowness < log_of(kMarked));
     const Ratio weight = (finding.excess + finding.off_path) / (secondary ? 2 : 1);
     const bool has_gross_cause = finding.culprit.kind == Trouble::slow_worker && finding.cause != Cause::unknown &&
                                  finding.slowness >= log_of(kGross);
@@ -277,7 +279,9 @@ void take_root(const Case& now, std::vector<Finding> roots, Verdict& verdict) {
     const Finding& accused = verdict.findings.front();
     const bool measured =
         accused.culprit.kind != Trouble::unexplained && accused.cause != Cause::more_work && !accused.culprit.by_design;
-    if (measured && verdict.cost >= kAlike) return;
+    const bool lags = accused.culprit.kind == Trouble::slow_worker && accused.slowness >= log_of(kOverdue) &&
+                      !is_standing(accused) && !verdict.fading && verdict.symptom.halted.empty();
+    if (measured && (verdict.cost >= kAlike || (lags && kind == Trouble::stalled))) return;
     // A quiet source that halts nothing is at most a second fault.
     if (measured && kind == Trouble::starved && verdict.symptom.halted.empty() && !is_standing(accused) &&
         !verdict.fading) {
@@ -285,6 +289,12 @@ void take_root(const Case& now, std::vector<Finding> roots, Verdict& verdict) {
       return;
     }
   }
+  // Nor does a source that has only just gone quiet outweigh a machine that the same window shows to cost most.
+  const auto is_gross = [](const Track& track) {
+    return track.finding().culprit.is_accused() && !track.accused && track.quiet == 0 &&
+           track.finding().fresh >= kAlike;
+  };
+  if (kind == Trouble::starved && !last && std::ranges::any_of(verdict.next.tracks, is_gross)) return;
   if (is_indirect) verdict.next.root = roots.front();
   if (roots.front().culprit.kind == Trouble::slow_worker) roots = explain_overdue(now, roots);
   const Finding& root = roots.front();
@@ -383,9 +393,8 @@ void learn(const Case& now, Verdict& verdict) {
   const bool suspect = std::ranges::any_of(next.tracks, [](const Track& t) { return !is_standing(t.finding()); });
   // A phase may be one long run, whose length is not known until it ends.
   const bool mid_run = verdict.symptom.unsettled && now.seen.total(&WorkerSummary::events) == 0;
-  const bool well =
-      !harmed && !verdict.symptom.in_doubt && !mid_run &&
-      (accepted || !(verdict.symptom.is_slower() || suspect) || next.job.slow_for > kTrustAfter * now.span);
+  const bool well = !harmed && !verdict.symptom.in_doubt && !mid_run &&
+                    (accepted || !(verdict.symptom.is_slower() || suspect) || has_begun_nothing(now, next));
   // A job may idle for long before its work begins.
   if (next.lessons == 0 && now.seen.total(&WorkerSummary::busy) < kWindowLength / 200) {
     next.stopped = true;
