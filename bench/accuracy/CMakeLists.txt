@@ -28,7 +28,7 @@ if(NOT HOLDUP_SANITIZE)
   endfunction()
   flawless(dead_links_and_their_victims "/(50a720b1|fc400fdf|2c7eaf13)")
   flawless(hot_key_beside_a_late_link --first-round 9000 /ac4ca7b2)
-  flawless(slow_network_is_no_quiet_source --first-round 9000 /cf7f9849)
+  flawless(slow_network_is_no_quiet_source --first-round 9000 /29d6264b)
   flawless_seed(dead_link_behind_credits 2500934 --wider)
   flawless_seed(cut_off_beside_unread_batches 4000526)
   flawless_seed(deadlock_with_unread_message 2000590)
@@ -41,6 +41,9 @@ if(NOT HOLDUP_SANITIZE)
   flawless_seed(pauses_beside_an_idle_stage 5000257 --everyday)
   flawless_seed(mild_host_in_long_steps 4001088)
   flawless_seed(slow_core_while_catching_up 4001226)
+  add_test(NAME accuracy_slowness_is_not_learnt_while_it_is_tested
+           COMMAND accuracy --random 1 --first-seed 7200107 --everyday --min-right 98)
+  add_test(NAME accuracy_pauses_of_a_lone_server COMMAND accuracy --random 1 --first-seed 7200136 --everyday --min-right 85)
 
   # Expected failures: each passes for as long as the output shows its bug.
   function(open_bug name shown)

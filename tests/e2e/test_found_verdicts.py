@@ -335,3 +335,21 @@ def test_workers_that_are_cut_off_make_no_hot_key_of_the_one_that_is_left(tmp_pa
     reports = trace.analyze(tmp_path)[23:]
     assert all_clear(reports) == 0
     assert "skew" not in {report["verdict"]["kind"] for report in reports}
+
+
+@pytest.mark.parametrize("then", ["end", "wait"])
+def test_one_quick_record_long_ago_is_no_yardstick(tmp_path: Path, then: str) -> None:
+    """Workers 0 and 1 are equal and take turns. Worker 1 begins a second early, beside worker 2's only record."""
+    trace = Trace(3, 30)
+    trace.add(0, 2, "run", op="step", records=1)
+    trace.add(0.000005, 2, then)
+    for tick in range(100):
+        trace.add(tick / 100, 1, "run", op="step", records=10)
+    trace.add(1, 1, "wait", op="step")
+    for turn in range(100 * trace.seconds):
+        time, worker = 1 + turn / 100, turn % 2
+        trace.add(time, worker, "run", op="step", records=10)
+        trace.send(time + 0.0097, worker, 1 - worker)
+        trace.add(time + 0.0097, worker, "output")
+        trace.add(time + 0.0097, worker, "wait", op="step")
+    assert all_clear(trace.analyze(tmp_path)[15:]) == 15

@@ -42,7 +42,6 @@ def test_a_hot_key_in_sql_is_named() -> None:
 
 
 # Healthy hpcc on four cores of its own, in HPL. Its ranks poll between pieces of work, so their runs are unlike.
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 21: a rank is the busiest for a few steps")
 def test_no_rank_of_healthy_hpcc_is_accused() -> None:
     assert not any(verdict["kind"] in ACCUSATIONS for verdict in verdicts_of("hpcc-solve"))
 

@@ -110,6 +110,12 @@ Nanos longest_finished(const Case& now, const Stage& stage) {
   return longest;
 }
 
+// A stage's first lessons stay for good, so they are not taken from an instance that has hardly worked.
+bool rests_on_a_trifle(const Stage& stage, const Like& like) {
+  return stage.lessons <= kLeastPast && like.runs <= 1 && like.median_busy > 0 &&
+         like.median_busy < times(like.busy, percent(1)) / std::ssize(like.cost.values);
+}
+
 // Keeps the stages that usually take most time.
 void keep_largest_stages(bool well, Past& next) {
   std::erase_if(next.stages, [](const auto& stage) { return stage.second.unseen > kStageForgotten; });
@@ -231,7 +237,7 @@ void measure_speeds(const Case& now, std::map<std::string, Stage>& stages) {
 void learn_speeds(const Case& now, bool well, Past& next) {
   for (auto& [op, stage] : next.stages) {
     const Like like(stage);
-    if (!well || like.cost.values.empty() || stage.unseen >= now.span) continue;
+    if (!well || like.cost.values.empty() || stage.unseen >= now.span || rests_on_a_trifle(stage, like)) continue;
     for (auto& [id, instance] : stage.instances) {
       if (instance.cost == 0) continue;
       learn_bias(now, instance.cost, like.cost, stage.usual_cost, stage.lessons, instance.dearer);
