@@ -353,3 +353,22 @@ def test_one_quick_record_long_ago_is_no_yardstick(tmp_path: Path, then: str) ->
         trace.add(time + 0.0097, worker, "output")
         trace.add(time + 0.0097, worker, "wait", op="step")
     assert all_clear(trace.analyze(tmp_path)[15:]) == 15
+
+
+@pytest.mark.parametrize(
+    ("failures", "work_ends", "then"),
+    [([10.5], [10.5, 10.5], "run"), ([10.5], [15, 10.5], "wait"), ([11.5, 14.5], [14.5, 14.5], "run")],
+)
+def test_a_job_that_fails_and_winds_down_has_failed(
+    tmp_path: Path, failures: list[float], work_ends: list[float], then: str
+) -> None:
+    trace = Trace(2, 16)
+    for worker, end in enumerate(work_ends):
+        for tick in range(int(50 * end)):
+            trace.add(tick / 50, worker, "run", op="task", records=10)
+            trace.add(tick / 50, worker, "output")
+        trace.add(end, worker, then, op="task")
+        trace.add(15.3, worker, "end")
+    for time in failures:
+        trace.add(time, 1, "vitals", failures=1)
+    assert trace.analyze(tmp_path)[15]["verdict"]["kind"] == "restarting"

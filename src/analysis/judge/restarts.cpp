@@ -1,5 +1,7 @@
 #include "analysis/judge/restarts.hpp"
 
+#include <ranges>
+
 namespace holdup::analysis {
 namespace {
 
@@ -18,16 +20,26 @@ bool starts_again(const Case& now, Verdict& verdict) {
   return std::exchange(broke, false) || !verdict.symptom.halted.empty() || (now.before.stopped && now.before.harmed);
 }
 
+// Some seconds after a failure every worker goes on with its work. So none is winding down.
+bool has_outlived_failure(const Case& now, const Verdict& verdict) {
+  const auto goes_on = [&](WorkerId id) {
+    const Member& member = now.members[id];
+    const WorkerFacts& worker = now.seen.workers[id];
+    return member.is_alive() && member.is_whole() && worker.vitals.failures.value_or(0) == 0 &&
+           worker.longest_run() > 0 && now.seen.running_for(worker) < kPatience && 2 * member.busy >= member.usual_busy;
+  };
+  const int since = kRestartWindows - verdict.next.failed_for;
+  return verdict.next.failed_for > 0 && since >= kRateSteps && verdict.symptom.halted.empty() &&
+         std::ranges::all_of(std::views::iota(WorkerId{0}, now.seen.spec.workers), goes_on);
+}
+
 }  // namespace
 
 void count_restarts(const Case& now, Verdict& verdict) {
   Past& next = verdict.next;
   const bool again = starts_again(now, verdict);
   next.failed_for = again ? 0 : std::max(next.failed_for, 1) - 1;
-  // A failure that ends no worker and halts nothing has been outlived.
-  if (const int since = kRestartWindows - next.failed_for;
-      next.failed_for > 0 && since >= kRateSteps && now.since_end > (since + 1) * kSlicesPerWindow &&
-      verdict.symptom.halted.empty() && std::ranges::all_of(now.members, &Member::is_whole)) {
+  if (has_outlived_failure(now, verdict)) {
     next.failed_for = 0;
     next.broke = false;
   }
