@@ -26,3 +26,8 @@ That now excuses one ping in a row (`RollTest.AStarvedPeerNoticesASilentOne`).
 
 **Two leads that are no defects.** Healthy takes a few milliseconds for each retained window after a restart, because it counts that window's copies. Reports do not wait for it, and a summary in place of the count is what 104 was.
 Reports age by the newest report and not by the clock, so none goes while no job runs. Going by the clock would delete a last run's results over a weekend, or by a wrong clock, and the released versions kept them. The manual now says both.
+
+## A seal that waited for a hung disk
+
+Upkeep seed 700359, one of the first 9,000 of a fresh run, had no report for 11 s after a disk hung. A seal needed a copy, and neither target was quick: one's disk hung, and the other was slow to answer pings.
+It then waited for each in turn, for up to 10 s, and the hung one came first. Now those whose disks keep up come first. `Upkeep.ASealWaitsForAFarPeerSoonerThanForAHungDisk` shows it.

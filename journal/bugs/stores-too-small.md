@@ -15,6 +15,9 @@
 The third came to light when the second fix left stores of 12 and 13 windows as late as before. At first a holder took itself for stuck only when it refused the oldest window, which two of the three were never offered.
 It now goes by its own room, so older libraries are mostly served too. With one of those, a single full holder beside one that has little room can still cost the long wait.
 
+The second fix caused a fault, which `test_a_full_budget_is_named_and_the_workers_are_not` showed. As reports were no longer 11 s behind, `status` was Healthy while events were lost, and `why` spoke of silent workers.
+Both now name the lack of room whenever two peers turn a job away and its next window is overdue. The test waited for the delay, and now waits for partial reports.
+
 Shortening the horizon would lose no events. It was not tried: an older peer that seals a window would not know of it, and would wait for events that had been evicted.
 
 **Tests.** `TooSmallStores.*`, `SmallStores.ThatBarelyHoldTheHorizonLoseNothing`, `CourierTest.OffersItsOldestSliceToEveryHolderThatIsFull`, the new cases of `CrowdedSegments`, and `test_a_store_that_is_too_small_still_lets_reports_go_on`.

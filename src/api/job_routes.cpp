@@ -44,9 +44,14 @@ void add_answer(Json& job, const IncidentLog& history) {
 
 }  // namespace
 
+bool lacks_room(const peer::JobState& job, Nanos now) {
+  const WindowId sealed = std::max(job.sealed, job.reported_through());
+  return job.running && job.no_room_on.size() >= 2 && report_age(sealed, now) > kOverdueAfter;
+}
+
 std::string waiting_for(const Call& call, const peer::JobState& job) {
   if (!call.status.ready) return "this peer, which is not ready: " + call.status.why_not_ready;
-  if (job.sealed > job.published) return "the peers to analyse its events";
+  if (job.sealed > job.published && !lacks_room(job, call.status.time)) return "the peers to analyse its events";
   if (!job.no_room_on.empty()) return "room for its events on " + some_peers(job.no_room_on);
   std::vector<std::string> parts;
   if (!job.waiting_for_workers.empty()) parts.push_back(awaited_workers(call.services, job));
@@ -76,7 +81,7 @@ Response get_jobs(const Call& call) {
     Json& job = entry(state.job);
     const bool has_no_report_of_its_own = state.reported_through() > state.published;
     if (call.has_aged_out(state.job)) job.update({{"aged_out", true}, {"aged_out_through", state.published}});
-    if (state.running && (has_no_report_of_its_own || !on_time.contains(state.job))) {
+    if (state.running && (has_no_report_of_its_own || !on_time.contains(state.job) || lacks_room(state, now))) {
       job["starting"] = has_no_report_of_its_own && report_age(state.next, now) <= kOverdueAfter;
       if (call.status.ready && state.sealed <= state.published && !job["last"].is_null())
         state = call.services.lookout.complete(std::move(state), call.status);

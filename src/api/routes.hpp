@@ -68,6 +68,8 @@ struct Call {
 
 // What a job's next report lacks, in words that follow "The next report is waiting for".
 std::string waiting_for(const Call& call, const peer::JobState& job);
+// Whether its windows are held up for lack of room. Its reports may still come, without the events that found none.
+bool lacks_room(const peer::JobState& job, Nanos now);
 
 Response get_jobs(const Call& call);
 Response get_reports(const Call& call);

@@ -18,6 +18,8 @@ std::vector<std::string> problems(const peer::Status& status) {
     if (job.running && !is_fresh(job.reported_through(), status.time)) {
       found.push_back(fmt::format("the reports of job '{}' are {} s behind", job.job,
                                   report_age(job.reported_through(), status.time) / kSecond));
+    } else if (lacks_room(job, status.time)) {
+      found.push_back(fmt::format("the peers lack room for the events of job '{}'", job.job));
     }
   }
   return found;

@@ -65,6 +65,10 @@ wire::Task<Stock::Doubled> Stock::double_up(cluster::Context& context, StreamId 
   Doubled failure = Doubled::no_room;
   for (const bool patient : {false, true}) {
     failure = Doubled::no_room;
+    const auto keeps_up = [&](const wire::Address& peer) {
+      return !context.roll.health(peer).value_or(cluster::Health{}).slow_disk;
+    };
+    if (patient) std::ranges::stable_partition(targets, keeps_up);  // a slow disk may hang
     for (const wire::Address& target : targets) {
       cluster::Copy request{{}, stream, slice_};
       for (const auto& [key, entry] : entries_) {
