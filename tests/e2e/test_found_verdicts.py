@@ -372,3 +372,19 @@ def test_a_job_that_fails_and_winds_down_has_failed(
     for time in failures:
         trace.add(time, 1, "vitals", failures=1)
     assert trace.analyze(tmp_path)[15]["verdict"]["kind"] == "restarting"
+
+
+def test_a_phase_that_tails_off_is_not_starved(tmp_path: Path) -> None:
+    """As in hpcc's RandomAccess. Ranks poll, and pass updates on until few are left."""
+    trace, time = Trace(4, 34), 0.0
+    while time < 10:
+        time = trace.step(time, 0.1, op="setup")
+    while time < trace.seconds:
+        for worker in range(4):
+            begun = time + 0.002 * worker
+            trace.add(begun, worker, "run", op="update")
+            woken = trace.send(begun + 0.001, worker, (worker + 1) % 4)
+            trace.add(begun + 0.001, worker, "wait", op="update")
+            trace.add(woken + 0.0001, (worker + 1) % 4, "wait", op="update")
+        time += 0.01 if time < 32 else 0.2
+    assert "starved" not in {report["verdict"]["kind"] for report in trace.analyze(tmp_path)}

@@ -451,7 +451,8 @@ class Stall {
     const bool idle = now_.span == 1 && busy + blocked < times(usual_busy, dry ? kAlike : kCollapsed) &&
                       flow < times(usual_flow, kAlike);
     // Workers that wait for answers have nothing to send if one is lost, and may never have waited for input.
-    if (!has_pure_sources && (undelivered(false) || never_kept_up(now_))) return {};
+    // In a program of phases, those that wait for nothing in particular are polling.
+    if (!has_pure_sources && (undelivered(false) || never_kept_up(now_) || now_.before.phase.longest > 0)) return {};
     if (!idle && !(holds_outputs && found.size() == sources)) return {};
     return {root_of_waits(Trouble::starved, kNobody, kNobody,
                           std::max(so_far, found.empty() ? kWindowLength : found[0].evidence.value * kMillisecond))};
