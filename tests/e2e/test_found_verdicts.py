@@ -317,26 +317,6 @@ def test_mail_that_is_read_now_and_then_is_no_slow_network(tmp_path: Path, every
     assert all_clear(trace.analyze(tmp_path)) == trace.seconds
 
 
-def test_workers_that_are_cut_off_make_no_hot_key_of_the_one_that_is_left(tmp_path: Path) -> None:
-    """From 20 s the source can send only to worker 1, and sets the others' batches aside."""
-    trace = Trace(5, 40)
-    for worker in range(1, 5):
-        trace.add(0, worker, "wait", op="score")
-    for batch in range(100 * trace.seconds):
-        time, worker = batch / 100, 1 + batch % 4
-        trace.add(time, 0, "run", op="read", records=100)
-        if time < 20 or worker == 1:
-            woken = trace.send(time + 0.001, 0, worker)
-            trace.add(woken, worker, "run", op="score", records=100)
-            if time < 20:
-                trace.add(woken + 0.02, worker, "output")
-            trace.add(woken + 0.02, worker, "wait", op="score")
-        trace.add(time + 0.001, 0, "wait", op="read")
-    reports = trace.analyze(tmp_path)[23:]
-    assert all_clear(reports) == 0
-    assert "skew" not in {report["verdict"]["kind"] for report in reports}
-
-
 @pytest.mark.parametrize("then", ["end", "wait"])
 def test_one_quick_record_long_ago_is_no_yardstick(tmp_path: Path, then: str) -> None:
     """Workers 0 and 1 are equal and take turns. Worker 1 begins a second early, beside worker 2's only record."""

@@ -269,9 +269,8 @@ class WorkJudge {
     Instance& instance = stage.instances.at(id);
     Ratio factor = times(like.load.factor(settle_debt(stage, like, id, instance)),
                          std::min(kOne, ratio(instance.cost, like.cost.typical)));
-    // Under back-pressure, an instance with too much to do takes work from the others, but not all of it.
-    const bool like_are_dry = like.load.typical < times(stage.usual_load(), kCollapsed);
-    if ((now_.keeps_up || like_are_dry) && now_.members[id].busy < kFlatOut && stage.lessons >= kLeastPast &&
+    // Under back-pressure, an instance with too much to do takes work from the others.
+    if (now_.keeps_up && now_.members[id].busy < kFlatOut && stage.lessons >= kLeastPast &&
         beside_own_past(factor, instance.load, like.load, stage.usual_load(), instance.fuller) == kOne)
       factor = kOne;
     // More records or runs in the same time are smaller ones.
