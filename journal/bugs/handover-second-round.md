@@ -38,7 +38,10 @@ Its commit had been rebased away, and was put together again to play it. The fir
 |---|---|
 | A rescue counted on an heir that answers pings while its disk hangs, and waited 10 s for each copy. For that heir it even passed over a sound peer that hands over itself. | It leaves out peers whose disks are slow. |
 | It stopped at the first window that nobody could take. One log with old and new events had kept such windows on the peer. | It goes on, and comes back to them. |
-| What a store would evict next was reckoned by age, though logs that an export holds go last. The seed had no export. | Both go by one order. |
+| What a store would evict next was reckoned by age, though logs that an export holds go last. The seed had no export. | A peer that has heirs also hands over what goes in their stead. |
+
+The last of these at first moved the store's edge itself. `drain_evicts_newest_events_first` then lost windows in the middle. Equals hear of an export's hold at different moments, so one took the others for heirs,
+and its copies evicted what the export did not hold. `Upkeep.AnExportOfTheOldestEventsMakesNoHeirsOfEquals` shows such copies.
 
 **Tests.** `Upkeep.*`, which scripts the rules whose mutants outlived 400 seeds. `simulate --upkeep`, which now also delivers backlogs and leaves drained peers running, and its mutants. `Segments.CopiesOfUnlikeAgeThatComeInTurnAreEvictedByAge`.
 `test_healthy_beside_an_older_peer_means_two_copies_of_what_a_small_peer_evicts`, with the older peer as the heir and as the small one.

@@ -29,7 +29,9 @@ Handover::Edge Handover::edge() const {
   const store::SegmentStore::Usage usage = store_.usage();
   const WindowId evicted = window_of(usage.evicted_through);
   const WindowId doomed = std::max(evicted, std::min(window_of(store_.doomed_through()), last_published()));
-  return {evicted, window_of(usage.oldest), std::clamp(window_of(store_.next_to_go()), evicted, doomed), doomed};
+  const WindowId instead = std::min(window_of(store_.doomed_through(true)), last_published());
+  return {evicted, window_of(usage.oldest), std::clamp(window_of(store_.next_to_go()), evicted, doomed), doomed,
+          instead};
 }
 
 // It tells only what it has evicted. An eighth of the rest is taken to go next.
@@ -63,13 +65,14 @@ int Handover::count_heirs(const Estate& estate, const Edge& its) const {
 bool Handover::review(Estate& estate, const Edge& its, WindowId copied) const {
   const int heirs = count_heirs(estate, its);
   const bool had_heirs = std::exchange(estate.has_heirs, heirs >= 2);
-  const WindowId doomed = estate.has_heirs ? its.doomed : 0;
+  const WindowId doomed = estate.has_heirs ? std::max(its.doomed, its.instead) : 0;
   // Repair counts on the owner for what it does not hand over, and may copy to it before it hears that it does.
   const WindowId relied_on_after = std::min(doomed, copied - 1);
   estate.doubling.direct(doomed, gone_everywhere(), relied_on_after);
   // A rescue has little to copy until a disk is lost, so it can afford to be far ahead, and to have just one heir.
   const Disks had = std::exchange(estate.disks, live_disks(context_));
-  const WindowId halfway = heirs == 0 ? 0 : std::max(its.doomed, std::midpoint(its.doomed, last_published()));
+  const WindowId halfway =
+      heirs == 0 ? 0 : std::max({its.doomed, its.instead, std::midpoint(its.doomed, last_published())});
   const bool outdated = (estate.has_heirs && !had_heirs) || !std::ranges::includes(estate.disks, had);
   estate.rescue.direct(halfway, std::max<WindowId>(its.oldest - 1, 0), outdated ? 0 : kNoWindow);
   // Once it has fallen behind it must get well ahead, or the next evictions would outrun a rescue.

@@ -468,11 +468,12 @@ bool SegmentStore::disk_is_full() const {
   return room < impl_->reserve_bytes + impl_->log_bytes;
 }
 
-SliceId SegmentStore::doomed_through() const {
+SliceId SegmentStore::doomed_through(bool sparing) const {
   const std::scoped_lock lock(impl_->mutex);
   std::multimap<Worth, std::uint64_t, std::greater<>> by_worth;
   for (const auto& [number, held] : impl_->logs)
-    by_worth.emplace(impl_->worth(held), std::max(held.cost_bytes(), held.disk_bytes));
+    by_worth.emplace(sparing ? impl_->worth(held) : Worth{false, held.newest()},
+                     std::max(held.cost_bytes(), held.disk_bytes));
   std::uint64_t bytes = std::max(impl_->usage.usable_bytes / 8, impl_->log_bytes) + impl_->log_bytes;
   SliceId doomed = 0;
   for (const auto& [worth, log_bytes] : by_worth) {
@@ -484,10 +485,9 @@ SliceId SegmentStore::doomed_through() const {
 
 SliceId SegmentStore::next_to_go() const {
   const std::scoped_lock lock(impl_->mutex);
-  Worth least{true, kNoSlice};
-  for (const auto& [number, held] : impl_->logs)
-    least = held.slices.empty() ? least : std::min(least, impl_->worth(held));
-  return least.second == kNoSlice ? 0 : least.second;
+  SliceId least = kNoSlice;
+  for (const auto& [number, held] : impl_->logs) least = held.slices.empty() ? least : std::min(least, held.newest());
+  return least == kNoSlice ? 0 : least;
 }
 
 SliceId SegmentStore::take_oldest_copied() {

@@ -78,8 +78,9 @@ class SegmentStore {
   // Whether reports to come need over half of the store, and this slice too, so that a copy would use up their room.
   bool is_crowded_by(StreamId stream, SliceId slice) const;
   // The newest slice of those that it will evict for the next eighth of its usable bytes, or next few logs; or 0.
-  SliceId doomed_through() const;
-  // The newest slice of the log that it will evict first, or 0.
+  // Unless `sparing`, it reckons as if nothing were spared.
+  SliceId doomed_through(bool sparing = false) const;
+  // The newest slice of its oldest log, or 0.
   SliceId next_to_go() const;
   // The oldest slice of which it has taken a copy since the last such call, or kNoSlice.
   SliceId take_oldest_copied();

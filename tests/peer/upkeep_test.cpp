@@ -98,6 +98,20 @@ TEST_F(Upkeep, ASealWaitsForAFarPeerSoonerThanForAHungDisk) {
   EXPECT_GT(total("segments_copied"), 0);
 }
 
+TEST_F(Upkeep, AnExportOfTheOldestEventsMakesNoHeirsOfEquals) {
+  run_on({{"a", 50}, {"b", 50}, {"c", 50}});
+  world.run_for(80 * kSecond);
+  ending = true;
+  world.run_for(15 * kSecond);
+  const std::uint64_t copied = total("segments_copied");
+  const SliceId oldest = first_slice(evicted_by("a"));
+  for (auto& [address, peer] : peers) {
+    peer.segments.spare({{oldest, oldest + 12 * kSlicesPerWindow}});
+    world.run_for(kSecond / 2);
+  }
+  EXPECT_EQ(total("segments_copied"), copied);
+}
+
 TEST_F(Upkeep, RepairFillsAnEmptyDiskAndNotThoseThatAreNearlyFull) {
   run_on({{"a", 40}, {"b", 40}, {"c", 40}, {"d", 40}});
   world.run_for(30 * kSecond);
