@@ -206,10 +206,8 @@ wire::Join::Reply Registrar::decide(const wire::Join& request, const std::option
                   .vacant = vacant_seats(ledger, first),
                   .former_streams = old.former_streams};
   fresh.left = old.left_in(request.closed);
-  if (old.follows(request.closed)) {
-    fresh.origin = old.origin != 0 ? old.origin : old.stream;
-    fresh.former_owners = old.former_owners;
-  }
+  if (old.follows(request.closed)) fresh.origin = old.origin != 0 ? old.origin : old.stream;
+  if (same_run(request, old)) fresh.former_owners = old.former_owners;  // they may join after a new process
   fresh.former_ends = old.former_ends;
   if (known) {
     fresh.former_streams.push_back(old.stream);

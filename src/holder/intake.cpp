@@ -340,8 +340,10 @@ wire::Task<cluster::Poll::Reply> Intake::poll(cluster::Poll request) {
   cluster::Poll::Reply reply{
       .boot = context_.self.boot, .accepting = context_.roll.own_health().accepting, .fence_has_refusals = true};
   std::vector<Incarnation> runners;
+  cluster::Ref<cluster::JobRecord> record;
   if (const auto found = streams_.find(request.stream); found != streams_.end() && found->second.record) {
-    const cluster::JobRecord& job = *found->second.record;
+    record = found->second.record;
+    const cluster::JobRecord& job = *record;
     runners = job.runners;
     reply.open = job.phase == Phase::open && context_.mirror.fresh();
     if (job.phase == Phase::closing) co_await committer_.settle(request.stream, first_slice(request.window + 1));
@@ -375,6 +377,8 @@ wire::Task<cluster::Poll::Reply> Intake::poll(cluster::Poll request) {
       reply.any_stored = true;
       reply.doubled |= twin;
       if (twin && i == kSlicesPerWindow - 1) reply.twins.set(header.key.worker);
+      // A life that is shut out may have got its first slices in, but no more will come.
+      if (record && record->shuts_out(header.key.worker, header.key.incarnation)) continue;
       // That a worker had not begun in one process says nothing of the process that ran it last.
       if (header.key.worker >= runners.size()) runners.resize(header.key.worker + 1);
       Incarnation& runner = runners[header.key.worker];

@@ -297,6 +297,18 @@ TEST_F(Lives, AWorkerThatWillReturnToItsProcessIsNotRunningThereMeanwhile) {
   EXPECT_EQ(manifests.at(first + 1).spec.refused, Workers{});
 }
 
+TEST_F(Lives, ASuccessorThatIsShutOutIsNotAwaitedForTheSlicesThatGotIn) {
+  join("a", "", 1, 0);
+  run_to(500 * kMillisecond);
+  deliver(kSteady, 0, 10, true);
+  deliver({0, 2}, 7, 11);
+  run_to(kSecond + 500 * kMillisecond);
+  ASSERT_TRUE(record().shuts_out(0, 2));
+  deliver({0, 2}, 12, 19);
+  run_to(2 * kSecond + 500 * kMillisecond);
+  EXPECT_FALSE(record().shuts_out(0, 2));
+}
+
 TEST_F(Lives, ASuccessorThatIsShutOutDoesNotWaitForItsForerunnerToReturn) {
   launch_twice();
   deliver(kSteady, 10, 15, true);

@@ -112,6 +112,19 @@ TEST_F(Returns, AProcessThatRestedIsNoRelaunchWhenItOpensAnotherWorker) {
   EXPECT_EQ(listed(12), Workers{});
 }
 
+TEST_F(Returns, NorIfANewProcessWasTheFirstToJoinAfterTheRest) {
+  open_pair("");
+  deliver({0, kOne}, 0, 4, true);
+  deliver({1, kOne}, 0, 4, true);
+  run_to(10 * kSecond);
+  const StreamId closed = record().stream;
+  keep_joining({"job", "", 2, first + 10, 0, world.now(), 0, {1}});
+  keep_joining({"job", "", 2, first + 10, closed, window_start(first), 0, {1}});
+  deliver({1, kOther}, 100, 104, true);
+  keep_running({{1, kOne + 1}}, 11, 20);
+  EXPECT_EQ(listed(12), Workers{});
+}
+
 TEST_F(Returns, OneThatAsksWhileTheJobClosesForAnotherLaunchIsListed) {
   open_pair();
   deliver(kSteady, 0, 9);
