@@ -61,7 +61,7 @@ class Oracle {
   // Where there is one launch, no peer restarts and no source is later than the grace: no events are refused, but those
   // of a worker that was already listed or that another process has introduced, and those that are too old to be taken.
   void check_grace() const;
-  // Where no peer fails: once a life has had events refused, the windows that are sealed later count or list it.
+  // Where no peer fails: once a life has had events refused, the next window to be sealed counts or lists it.
   void check_strangers() const;
   // The first launch that the ledger has as another's rival is listed in its windows that are sealed after that.
   void check_first_rivals() const;

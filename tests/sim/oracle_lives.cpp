@@ -121,7 +121,8 @@ void Oracle::check_strangers() const {
         }
         const Nanos sealed_at = job.sealed_at.at(window);
         const SegmentId last{first_slice(window + 1) - 1, key};
-        if (sealed_at < refusal.at + kTimeToTell || !job.recorded.contains({slice_at(sealed_at), key})) continue;
+        if (sealed_at < refusal.at) continue;
+        if (sealed_at < refusal.at + kTimeToTell || !job.recorded.contains({slice_at(sealed_at), key})) break;
         require(includes(report, last) || listed_in(report).contains(key.worker), name, window,
                 "promise 3: worker {} had been heard of, and is neither counted nor listed", key.worker);
         break;
