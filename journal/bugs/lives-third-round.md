@@ -30,11 +30,12 @@ The tests are in `tests/peer/` (`returns_test.cpp`, `lives_test.cpp`, `seating_t
 
 ## Found by testers
 
-The first three are from the tester of clients beside older versions, and their scripts now pass. The last is from the tester of the core, who saw it once; only the scripted test was run.
+The first, third and fourth are from the tester of clients beside older versions, and their scripts now pass. The last is from the tester of the core, who saw it once; only the scripted test was run.
 
 | what showed | cause | fix | test |
 |---|---|---|---|
 | A worker that another process opened and ended with no event was `silent` for good. A fix had caused it. | Its end passed for an earlier life's repeated one. | The record notes lives with no events that come after the last that had some. | `EmptyLife.*` |
+| The next tester: it still was if that life ended in the slice after the last one's end. | The last one's events erased the note, if they came later in the same slice. | They are looked at first. | `EmptyLife.EndsAWorkerInTheSliceAfter…` |
 | A successor that overlapped by 0.3 s lost 8 windows. It now loses 2. | Its first slices had got in, so the window waited for the rest while refusing them. | A life that is shut out is not awaited. | `…IsNotAwaitedForTheSlicesThatGotIn` |
 | A pool's finished worker turned `silent` after a rest. | A new process opened the next generation, which so forgot the others, and took one's return for a relaunch. | It inherits them whoever opens it. | `NorIfANewProcessWasTheFirstToJoin…` |
 | A report took 12.7 s: one peer was paused, and then another lost. | The paused peer's grace began when it woke, and now decided. | A poll says how much two holders have used. | `PausedThenLost.*` |
@@ -53,7 +54,7 @@ The first three are from the tester of clients beside older versions, and their 
 `may_go_on` counts only a Join that was answered with the stream. New checks: a stranger is counted or listed in the window that takes its news; a first rival is listed once it is on record; rests in punctual processes cost
 no more than 3 s; partial introductions excuse a listing only if a peer has restarted.
 
-It excuses three more things. One is 8002103. A source that has opened a worker and cut nothing yet claims the windows up to the present, as its Join does. And windows that are added to a generation behind a fence that
+It excuses four more things. One is 8002103. An acknowledged introduction that was given up is a cause for a listing. A source that has opened a worker and cut nothing yet claims the windows up to the present, as its Join does. And windows that are added to a generation behind a fence that
 was already under way may refuse events, if they list the worker; had the seal won, they would have had no report.
 
 ## Costs

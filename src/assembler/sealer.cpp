@@ -45,9 +45,9 @@ std::ptrdiff_t unpublished(const cluster::Job& job) {
 // Returns whether this is such an end. That of a later life with no events is not, so those lives are noted.
 bool is_stale_end(JobRecord& job, const segment::Key& key, const Stock::Entry& entry) {
   const Incarnation runner = job.runners[key.worker];
-  if (entry.events > 0) job.idlers.erase(key.worker);
-  if (entry.events > 0 || runner == 0 || segment::same_process(runner, key.incarnation)) return false;
+  if (entry.events > 0 || segment::same_process(runner, key.incarnation)) return false;
   if (!entry.final) job.idlers[key.worker] = key.incarnation;
+  if (!entry.final || runner == 0) return false;
   const auto idler = job.idlers.find(key.worker);
   return idler == job.idlers.end() || idler->second != key.incarnation;
 }
@@ -65,7 +65,11 @@ cluster::BitSet take_attendance(JobRecord& job, const Fenced& fenced) {
     }
     cluster::BitSet present, continuing, running, ran;
     job.twins = {};
-    for (const auto& [key, entry] : fenced.slices[slice % kSlicesPerWindow].entries()) {
+    const auto& entries = fenced.slices[slice % kSlicesPerWindow].entries();
+    for (const auto& [key, entry] : entries) {
+      if (entry.events > 0) job.idlers.erase(key.worker);
+    }
+    for (const auto& [key, entry] : entries) {
       if (is_stale_end(job, key, entry)) continue;
       present.set(key.worker);
       if (entry.events > 0) {

@@ -229,6 +229,18 @@ TEST_F(EmptyLife, EndsAWorkerThatHadCrashedInAnotherProcess) {
   EXPECT_EQ(listed_after_it(), Workers{});
 }
 
+TEST_F(EmptyLife, EndsAWorkerInTheSliceAfterItsEndInAnotherProcess) {
+  open_pair();
+  deliver(kSteady, 0, 9);
+  deliver({1, kThird}, 0, 4, true);
+  introduce({1, kOther}, 0, 4, 5);
+  tell_all(
+      {record().stream,
+       {segment::encode({.header = {first_slice(first) + 5, {1, kOther}}, .events = {{.kind = segment::Kind::end}}})}});
+  keep_running({kSteady}, 1, 10);
+  EXPECT_EQ(listed(2), Workers{});
+}
+
 TEST_F(Returns, AFloodOfOneWorkersLostLivesDoesNotHideAnothers) {
   open_with_an_end();
   keep_running({kSteady}, 1, 3);

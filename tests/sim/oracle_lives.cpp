@@ -169,7 +169,10 @@ bool Oracle::is_accounted_for(const Job& job, WindowId window, WorkerId worker) 
   for (const auto& [key, slice] : job.opened) {
     if (key.worker == worker && window_of(slice) <= window) unended.insert(key.incarnation);
   }
-  if (unended.empty()) return false;
+  const auto given_up = [&](const SegmentId& id) {
+    return id.second.worker == worker && window_of(id.first) == window && !includes(job.reports.at(window), id);
+  };
+  if (unended.empty() || std::ranges::any_of(job.acknowledged, given_up)) return false;
   for (const auto& [id, header] : job.recorded) {
     if (window_of(id.first) > window) break;
     if (header.key.worker != worker) continue;
