@@ -93,6 +93,7 @@ bool Courier::restamp(SliceId slices, std::vector<Blob> more) {
     life.first += slices;
     if (life.since != 0) life.since += slices;
   }
+  if (unsent) losses_.move_by(slices);
   endings_.move_by(slices);
   if (first_events_ != std::numeric_limits<SliceId>::max()) first_events_ += slices;
   if (cut_before_ != 0) cut_before_ += slices;

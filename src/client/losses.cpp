@@ -62,6 +62,13 @@ SliceId Losses::shut_out_since(const segment::Header& header) const {
   return same ? std::min(life->second.second, header.slice) : header.slice;
 }
 
+void Losses::move_by(SliceId slices) {
+  for (auto [place, late] : std::exchange(untold_, {})) {
+    late.slice += slices;
+    add(place.first > kEarlierLives ? Place{window_of(late.slice), late.worker} : place, late);
+  }
+}
+
 void Losses::add_workers_to(std::set<WorkerId>& workers) const {
   for (const auto& [place, late] : untold_) workers.insert(late.worker);
 }

@@ -26,6 +26,9 @@ class Losses {
   // The slice from which the segment's life has been refused as that, or else its own.
   SliceId shut_out_since(const segment::Header& header) const;
 
+  // The clock has jumped before anything was sent.
+  void move_by(SliceId slices);
+
   bool all_told() const { return untold_.empty(); }
   void add_workers_to(std::set<WorkerId>& workers) const;
 

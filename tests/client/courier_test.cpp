@@ -301,22 +301,31 @@ TEST_F(CourierTest, MayBeDestroyedWithCallsInFlight) {
   EXPECT_EQ(events[Fate::acknowledged], 4 * kEventsPerSlice);
 }
 
-// As when a virtual machine has been paused. The cluster would not miss a worker that it takes to have ended.
-TEST(Courier, TellsOfWhatAJumpOfTheClockMadeItDrop) {
-  Scene scene;
-  scene.start_source();
-  scene.run(10);
-  scene.peers.clear();
-  const SliceId stamped = slice_at(scene.world.now());
-  scene.run(1);
-  EXPECT_FALSE(scene.courier->restamp(20, {}));
-  for (const wire::Address& address : scene.cluster.peers) scene.start_peer(address);
-  scene.settle();
-  std::set<std::pair<WorkerId, WindowId>> told;
-  for (const wire::Put& word : scene.cluster.words) {
-    for (const wire::Late& late : word.late) told.emplace(late.worker, window_of(late.slice));
+// The cluster would not miss a worker that it takes to have ended. If the source has joined, the jump makes it drop its
+// backlog; if not, a small buffer has.
+TEST(Courier, TellsOfLossesAtTheirTrueTimesAfterAJumpOfTheClock) {
+  constexpr SliceId kJump = 20;
+  for (const bool joined : {true, false}) {
+    Scene scene;
+    if (!joined) scene.peers.clear();
+    scene.start_source({"a", "b", "c"}, joined ? 64 * kMiB : 1);
+    if (joined) scene.run(10);
+    scene.peers.clear();
+    const SliceId stamped = slice_at(scene.world.now());
+    scene.run(1);
+    EXPECT_EQ(scene.courier->restamp(kJump, {}), !joined);
+    scene.courier->set_budget(64 * kMiB);
+    for (const wire::Address& address : scene.cluster.peers) scene.start_peer(address);
+    scene.run(1);
+    scene.settle();
+    std::set<WorkerId> told;
+    for (const wire::Put& word : scene.cluster.words) {
+      for (const wire::Late& late : word.late) {
+        if (late.slice == stamped + kJump) told.insert(late.worker);
+      }
+    }
+    EXPECT_EQ(told.size(), kWorkers) << joined;
   }
-  for (WorkerId worker = 0; worker < kWorkers; ++worker) EXPECT_TRUE(told.contains({worker, window_of(stamped + 20)}));
 }
 
 TEST(Courier, AccountsForEveryEventUnderRandomFaultsAndRecovers) {

@@ -89,10 +89,13 @@ def test_messages_match_and_every_sink_has_outputs(orders: Orders) -> None:
 
 def test_a_slow_fetcher_waits_for_its_system_and_the_other_sources_wait_on_it(orders: Orders) -> None:
     alignment = {"op": "watermark alignment of Source: orders", "on": SOURCES[1]}
+
+    def holds_the_others_back(events: Events) -> bool:
+        behind = signs(events, SOURCES[1], "backlog")[-1:] > [250]
+        return behind and SOURCES[1] in waiters(events, {"for": "orders"}) and waiters(events, alignment) == {0, 2, 3}
+
     with orders.faults(slow_fetcher=1):
-        events = orders.wait_until("alignment", lambda events: waiters(events, alignment) == {0, 2, 3})
-    assert SOURCES[1] in waiters(events, {"for": "orders"})
-    assert signs(events, SOURCES[1], "backlog")[-1] > 250
+        orders.wait_until("a backlog, and alignment", holds_the_others_back)
 
 
 def test_a_source_with_no_input_waits_for_no_system(orders: Orders) -> None:
@@ -128,12 +131,13 @@ def test_an_upload_that_does_not_end_shows_where(orders: Orders) -> None:
 def test_a_stuck_run_shows_its_frame_and_is_waited_on_for_its_barrier(orders: Orders) -> None:
     frame = "holdup.jobs.Orders$Validate.map in validate"
     barrier = {"op": "checkpoint of stock", "on": CHAIN[1]}
+
+    def is_stuck(events: Events) -> bool:
+        commonest = dict(frames(events, CHAIN[1]).most_common(1))
+        return commonest.get(frame, 0) >= 3 and waiters(events, barrier) == set(STOCK)
+
     with orders.faults(poisoned_subtask=1):
-        events = orders.wait_until(
-            "frames and waits",
-            lambda events: frames(events, CHAIN[1])[frame] >= 3 and waiters(events, barrier) == set(STOCK),
-        )
-    assert frames(events, CHAIN[1]).most_common(1)[0][0] == frame
+        orders.wait_until("frames and waits", is_stuck)
 
 
 @pytest.mark.parametrize("fault, ending", [("slow_database", ".Faults.lookUp in look up"), ("dear_score", " in score")])
@@ -147,10 +151,13 @@ def test_most_frames_name_the_operator_of_a_chain_that_takes_the_time(orders: Or
 
 
 def test_records_out_show_a_fan_out(orders: Orders) -> None:
+    def fans_out(events: Events) -> bool:
+        read = sum(records_in(events, worker) for worker in CHAIN)
+        sent = sum(sum(signs(events, worker, "records_out")) for worker in CHAIN)
+        return len(signs(events, CHAIN[0], "records_out")) >= 20 and 2 * read < sent < 4 * read
+
     with orders.faults(items=3):
-        events = orders.wait_until("records", lambda events: len(signs(events, CHAIN[0], "records_out")) >= 20)
-    ratio = sum(sum(signs(events, w, "records_out")) for w in CHAIN) / sum(records_in(events, w) for w in CHAIN)
-    assert 2 < ratio < 4
+        orders.wait_until("three records out for each one in", fans_out)
 
 
 def test_asynchronous_calls_are_an_outside_wait(orders: Orders) -> None:

@@ -103,8 +103,10 @@ def test_a_job_manager_that_is_told_to_stop_ends_no_job(cluster: Cluster, tmp_pa
         running = time.time()
         cluster.wait_for_report(JOB, lambda report: report["complete"] and report["window"] > running)
         flink.job_manager.terminate()
+        flink.job_manager.wait(60)
+        stopped = time.time()
         last = cluster.wait_for_report(
-            JOB, lambda report: report["missing"] or all(worker.get("ended") for worker in report["workers"])
+            JOB, lambda r: (r["missing"] and r["window"] > stopped) or any(w.get("ended") for w in r["workers"])
         )
         assert not any(worker.get("ended") for worker in last["workers"]), "the job seems to have ended"
 
