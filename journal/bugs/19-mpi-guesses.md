@@ -42,6 +42,8 @@ Open MPI's bindings go straight to PMPI, so a stream that both languages used wa
 Each binding first calls `PMPI_Comm_f2c`. The library now defines that one function, and its caller's name says what is about to happen on which communicator.
 A collective is counted. After a send or a receive, whose tag cannot be seen, the rank records no more messages on that communicator, only waits on its peers.
 
+At first `MPI_Cart_sub` was counted too. A tester found that its binding also translates its output, where 0 is `MPI_COMM_WORLD`. No other counted binding of Open MPI 4.1 or 5.0 makes two calls.
+
 Two simpler ideas were dropped. Doubting every program that has the bindings loaded would hit those that only link a Fortran solver. Doubting at every translation would hit those whose Fortran only asks for its rank.
 
 **Test.** `test_a_tag_that_fortran_shares_matches_no_wrong_send`, with `mpi` and `mpi_f08` on Open MPI 4 and 5. It had been an expected failure.

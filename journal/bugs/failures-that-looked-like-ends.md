@@ -16,4 +16,8 @@ Holding the end back until the status is known was the other way. It would have 
 **Cost.** A failing exit may wait up to 2 s for the cluster. Stopping a Flink cluster with its jobs running now pages, as does an MPI program that finalizes and exits with 1 to reject its arguments.
 The window of the end may be reported before the end is taken back. The Python binding needs this release's library, and both Flink processes need this release's agent.
 
+**Open.** A tester showed the price: if another process takes the worker over within those 5 s, and the first then fails, the worker is `silent` though its successor finished, or is in conflict for one report
+(`test_an_end_that_is_taken_back_spares_a_successor`). The failing process knows of no successor. Dating its new life back to the end would put it in a sealed window, and a shorter doubt would miss slow unwindings.
+The peers would have to tell such a life from a real one. The fix stays, since a dead job that reads as finished is worse than a page for a process that did fail.
+
 **Left.** A failure more than 5 s after the end, or by a signal after it, does not take it back: by then another launch may have the name. Nor does `os._exit` after a close. Losing ZooKeeper goes through the same call in Flink as a stop, but was not run.

@@ -1,10 +1,12 @@
 """What the Python binding reports as a program fails or closes, and a cluster's name that has a dead address."""
 
+import contextlib
 import itertools
 import os
 import socket
 import subprocess
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from types import FrameType
@@ -244,6 +246,17 @@ def test_a_python_job_runs_on_with_a_malformed_setting(
     with holdup.Job("job", 1) as job, job.worker(0) as worker:
         worker.run(job.op("step"))
         assert value in job.problem()
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a process that fails knows of no successor")
+def test_an_end_that_is_taken_back_spares_a_successor(shared_cluster: Cluster) -> None:
+    heir = "import holdup; job = holdup.Job('handed-on', 1); job.worker(0).output(); job.close()"
+    script = f"for _ in source(): break\nimport subprocess; subprocess.run([sys.executable, '-c', {heir!r}])\n"
+    command = [sys.executable, "-c", PRELUDE + script + "sys.exit(3)", "handed-on", "fails"]
+    subprocess.run(command, env=environment(shared_cluster) | {"HOLDUP_RUN": "same"}, capture_output=True, timeout=60)
+    over = time.time()
+    with contextlib.suppress(TimeoutError):  # a job that has ended has no more reports
+        assert not shared_cluster.wait_for_report("handed-on", lambda report: report["window"] > over, 20)["missing"]
 
 
 def test_a_clean_exit_opens_no_worker_again(shared_cluster: Cluster) -> None:

@@ -162,7 +162,8 @@ def test_fortran_is_told_that_it_is_not_recorded(bench: Bench) -> None:
 @pytest.mark.parametrize("version", [4, 5])
 def test_a_tag_that_fortran_shares_matches_no_wrong_send(bench: Bench, bindings: str, version: int) -> None:
     """Open MPI 5 runs what was built for 4."""
-    bench.compile("mpif90.openmpi", "send.f90", "-cpp", f"-DBINDINGS={bindings}")
+    communicator = "integer" if bindings == "mpi" else "type(MPI_Comm)"
+    bench.compile("mpif90.openmpi", "send.f90", "-cpp", f"-DBINDINGS={bindings}", f"-DCOMMUNICATOR={communicator}")
     bench.compile("mpicc.openmpi", "mixed.c", "-o", "mixed", "-lsend")
     if version == 4:
         bench.run(OPEN_MPI, "./mixed")

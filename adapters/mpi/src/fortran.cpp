@@ -20,9 +20,10 @@ Unseen unseen_in(std::string binding) {
   std::ranges::transform(binding, binding.begin(), [](unsigned char c) { return std::tolower(c); });
   const auto has = [&](std::string_view part) { return binding.find(part) != std::string::npos; };
   constexpr std::array kMessages{"send", "recv", "mprobe"};
-  constexpr std::array kCollectives{"barrier",  "bcast",       "reduce",       "scan",       "gather",
-                                    "scatter",  "alltoall",    "dup",          "split",      "merge",
-                                    "cart_sub", "cart_create", "graph_create", "comm_create"};
+  // MPI_Cart_sub is left out, as its binding also translates whatever its output held before.
+  constexpr std::array kCollectives{"barrier",     "bcast",        "reduce",     "scan",  "gather",
+                                    "scatter",     "alltoall",     "dup",        "split", "merge",
+                                    "cart_create", "graph_create", "comm_create"};
   if (!has("mpi_")) return Unseen::nothing;
   if (std::ranges::any_of(kMessages, has)) return Unseen::message;
   constexpr std::array kNotCounted{"_init", "create_group", "intercomm_create"};

@@ -1,7 +1,12 @@
 subroutine ask_from_fortran() bind(c)
   use BINDINGS
   integer :: rank, code
+  COMMUNICATOR :: grid
+  COMMUNICATOR, volatile :: row
   call MPI_Comm_rank(MPI_COMM_WORLD, rank, code)
+  call MPI_Cart_create(MPI_COMM_SELF, 1, [1], [.false.], .false., grid, code)
+  row = MPI_COMM_WORLD  ! as a variable that is 0
+  call MPI_Cart_sub(grid, [.true.], row, code)
 end subroutine
 
 subroutine send_from_fortran() bind(c)
