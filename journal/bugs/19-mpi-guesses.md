@@ -48,3 +48,8 @@ Two simpler ideas were dropped. Doubting every program that has the bindings loa
 
 **Test.** `test_a_tag_that_fortran_shares_matches_no_wrong_send`, with `mpi` and `mpi_f08` on Open MPI 4 and 5. It had been an expected failure.
 **Cost.** Links on such a communicator are no longer timed, even if the languages keep their tags apart. A rank that never uses it from Fortran sees `unknown` behind the others' messages.
+
+## A polling loop that sleeps, on a crowded core
+
+`test_polling_is_waiting_unless_there_is_work_between_polls` failed once on a busy machine: 220 of a sleeping loop's 300 ms counted as work. A loop was asleep only if each wake took under 50 µs of CPU.
+It now also is if it slept and used under a tenth of the time. That cause is inferred from the trace, since ten more runs did not repeat the failure.
