@@ -134,9 +134,9 @@ def _is_exiting() -> bool:
     return threading.current_thread() is threading.main_thread() and not threading.main_thread().is_alive()
 
 
-def _is_dying_of_an_interrupt() -> bool:
-    """Python then ends by the signal, so the library sees no exit."""
-    return _is_exiting() and isinstance(getattr(sys, "last_value", None), KeyboardInterrupt)
+def _is_dying() -> bool:
+    """Of an uncaught exception. After an interrupt Python ends by the signal, so the library sees no exit."""
+    return _is_exiting() and getattr(sys, "last_value", None) is not None and not hasattr(sys, "ps1")
 
 
 def _may_be_failing() -> bool:
@@ -149,8 +149,8 @@ _jobs_in_doubt: set[Job] = set()
 
 
 @atexit.register
-def _withdraw_ends_after_an_interrupt() -> None:
-    if _is_dying_of_an_interrupt():
+def _withdraw_ends_after_a_traceback() -> None:
+    if _is_dying():
         for job in list(_jobs_in_doubt):
             if job._c.holdup_withdraw_ends(job._handle):
                 job._close(_FLUSH_S, failed=True)
@@ -343,7 +343,7 @@ class Job:
 
     def close(self, flush_s: float = _FLUSH_S) -> Counters:
         """Ends the open workers, and waits up to `flush_s` for acknowledgements while other threads run on."""
-        return self._close(flush_s, failed=_is_dying_of_an_interrupt())
+        return self._close(flush_s, failed=_is_dying())
 
     def _close(self, flush_s: float, failed: bool) -> Counters:
         flush_ms = c_uint32(int(min(max(flush_s * 1000, 0), _LONGEST_FLUSH_MS)))

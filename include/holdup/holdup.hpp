@@ -20,7 +20,7 @@ using Operator = holdup_op;
 class Worker {
  public:
   explicit Worker(holdup_worker* handle = nullptr) : handle_(handle) {
-    if (handle != nullptr && End::unwinding()) End::opened_while_unwinding() = handle;
+    if (handle != nullptr && End::unwinding()) ++End::opened_while_unwinding();
   }
 
   void run(Operator op, std::uint64_t records = 0) { holdup_run(get(), op, records); }
@@ -35,7 +35,7 @@ class Worker {
   void backlog(std::uint64_t records) { holdup_backlog(get(), records); }
   void lost(std::uint64_t events) { holdup_lost(get(), events); }
   void end() {
-    End::forget(get());
+    if (handle_) End::forget_one();
     holdup_end(handle_.release());
   }
 
@@ -46,24 +46,20 @@ class Worker {
   // It has no members, as programs that were built with an earlier header share the class's size.
   struct End {
     void operator()(holdup_worker* worker) const {
-      !forget(worker) && unwinding() ? holdup_abandon(worker) : holdup_end(worker);
+      !forget_one() && unwinding() ? holdup_abandon(worker) : holdup_end(worker);
     }
 #ifdef __cpp_lib_uncaught_exceptions
     static bool unwinding() { return std::uncaught_exceptions() > 0; }
 #else
     static bool unwinding() { return std::uncaught_exception(); }
 #endif
-    // The latest that a destructor opened for a task of its own, which the exception did not cut short.
-    static holdup_worker*& opened_while_unwinding() {
-      static thread_local holdup_worker* worker = nullptr;
-      return worker;
+    // Those that destructors have open for tasks of their own. They go first, and the exception did not cut them short.
+    static int& opened_while_unwinding() {
+      static thread_local int workers = 0;
+      return workers;
     }
-    // Returns whether it was that one.
-    static bool forget(holdup_worker* worker) {
-      if (opened_while_unwinding() != worker) return false;
-      opened_while_unwinding() = nullptr;
-      return true;
-    }
+    // Returns whether there was one.
+    static bool forget_one() { return opened_while_unwinding() > 0 && opened_while_unwinding()-- > 0; }
   };
   std::unique_ptr<holdup_worker, End> handle_;
 };

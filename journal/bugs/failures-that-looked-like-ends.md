@@ -20,4 +20,4 @@ The window of the end may be reported before the end is taken back. The Python b
 (`test_an_end_that_is_taken_back_spares_a_successor`). The failing process knows of no successor. Dating its new life back to the end would put it in a sealed window, and a shorter doubt would miss slow unwindings.
 The peers would have to tell such a life from a real one. The fix stays, since a dead job that reads as finished is worse than a page for a process that did fail.
 
-**Left.** A failure more than 5 s after the end, or by a signal after it, does not take it back: by then another launch may have the name. Nor does `os._exit` after a close. Losing ZooKeeper goes through the same call in Flink as a stop, but was not run.
+**Left.** A failure more than 5 s after the end, or by a signal after it, does not take it back: by then another launch may have the name. Nor does `os._exit` after a close. So `finally: job.close()` still hides an interrupt, and a failure in a child of `multiprocessing` (`test_an_interrupt_through_a_closing_finally_is_no_clean_end`). Losing ZooKeeper goes through the same call in Flink as a stop, but was not run.

@@ -427,7 +427,11 @@ TEST_F(Closing, AWorkerThatAnExceptionDestroysDoesNotEnd) {
   v1::Job job(options);
   const auto fail = [&] {
     v1::Worker worker = job.worker(0);
-    const std::shared_ptr<void> cleanup(nullptr, [&](void*) { job.worker(1).output(); });
+    const std::shared_ptr<void> cleanup(nullptr, [&](void*) {
+      v1::Worker first = job.worker(1);
+      first.output();
+      job.worker(2).output();
+    });
     worker.output();
     throw std::runtime_error("a bad record");
   };

@@ -206,6 +206,8 @@ UNWINDINGS = {
     "close-then-os-exit": "FAILS or atexit.register(os._exit, 0); atexit.register(job.close); work(job.worker(0)); "
     "sys.exit(3 * FAILS)",
     "close-after-interrupt": "atexit.register(job.close); work(job.worker(0)); asyncio.run(interrupt())",
+    "close-then-linger": "atexit.register(time.sleep, 6); atexit.register(job.close); work(job.worker(0)); "
+    "1 / (not FAILS)",
     "end": "worker = job.worker(0); atexit.register(worker.end); work(worker); 1 / (not FAILS)",
     "task": "asyncio.run(beside_a_task(divide))",
     "interrupt": "asyncio.run(beside_a_task(interrupt))",
@@ -246,6 +248,16 @@ def test_a_python_job_runs_on_with_a_malformed_setting(
     with holdup.Job("job", 1) as job, job.worker(0) as worker:
         worker.run(job.op("step"))
         assert value in job.problem()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a closed job's ends are taken back only by C's exit")
+def test_an_interrupt_through_a_closing_finally_is_no_clean_end(shared_cluster: Cluster) -> None:
+    script = "try:\n work(job.worker(0)); asyncio.run(interrupt())\nfinally: job.close()"
+    command = [sys.executable, "-c", PRELUDE + script, "interrupted", "fails"]
+    subprocess.run(command, env=environment(shared_cluster), capture_output=True, timeout=60)
+    over = time.time()
+    last = shared_cluster.wait_for_report("interrupted", lambda r: r["window"] > over or r["workers"][0].get("ended"))
+    assert last["missing"]
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="a process that fails knows of no successor")

@@ -31,23 +31,32 @@ Unseen unseen_in(std::string binding) {
                                                                                           : Unseen::nothing;
 }
 
+// Any thread may ask for its rank, whatever level of threads the program has.
+Unseen unseen_at(Site site) try {
+  static std::mutex mutex;
+  static auto& bindings = *new std::unordered_map<Site, Unseen>;  // an exit handler may call MPI
+  const std::scoped_lock lock(mutex);
+  const auto [binding, fresh] = bindings.try_emplace(site);
+  if (fresh) binding->second = unseen_in(name_of(site));
+  return binding->second;
+} catch (const std::exception&) {
+  return Unseen::message;
+}
+
 // Looked up as the recorder is loaded, since a later search could wait for the loader.
 const auto kTranslate = reinterpret_cast<MPI_Comm (*)(MPI_Fint)>(dlsym(RTLD_NEXT, "PMPI_Comm_f2c"));
 
 }  // namespace
 
 MPI_Comm PMPI_Comm_f2c(MPI_Fint comm) {
-  const Site site = HOLDUP_CALL_SITE;
   MPI_Comm handle = kTranslate(comm);
+  const Unseen unseen = recording.rank != nullptr ? unseen_at(HOLDUP_CALL_SITE) : Unseen::nothing;
+  if (unseen == Unseen::nothing) return handle;
   record([&](Rank& rank) {
-    static auto& bindings = *new std::unordered_map<Site, Unseen>;  // an exit handler may call MPI
     const std::shared_ptr<Communicator>& communicator = rank.communicator(handle);
-    if (!communicator) return;
-    const auto [binding, fresh] = bindings.try_emplace(site);
-    if (fresh) binding->second = unseen_in(name_of(site));
-    if (binding->second == Unseen::message) communicator->lose_all();
+    if (communicator && unseen == Unseen::message) communicator->lose_all();
     // Other members may make the same call from C.
-    if (binding->second == Unseen::collective) communicator->next_collective();
+    if (communicator && unseen == Unseen::collective) communicator->next_collective();
   });
   return handle;
 }
