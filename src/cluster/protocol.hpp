@@ -131,8 +131,10 @@ struct ListSegments : PeerRequest<66> {
     // Lives whose events it has refused as another launch's, or may have while it was away, each with a bit for each
     // slice.
     std::vector<std::pair<SegmentKey, std::uint16_t>> shut_out;
-    bool crowded = false;  // reports to come need over half of its store, and this window too
-    MSGPACK_DEFINE(boot, slices, intact, evicted_through, oldest, late, handed_over, filling, births, shut_out, crowded)
+    bool crowded = false;             // reports to come need over half of its store, and this window too
+    SliceId evicted_out_of_turn = 0;  // while an export held older events
+    MSGPACK_DEFINE(boot, slices, intact, evicted_through, oldest, late, handed_over, filling, births, shut_out, crowded,
+                   evicted_out_of_turn)
   };
 };
 

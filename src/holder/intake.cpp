@@ -406,6 +406,7 @@ wire::Task<cluster::ListSegments::Reply> Intake::survey(cluster::ListSegments re
                                      .oldest = usage.oldest != 0 ? usage.oldest : store::SegmentStore::kNoSlice};
   if (const cluster::Health& own = context_.roll.own_health(); own.hands_over) reply.handed_over = *own.doomed;
   reply.crowded = store_.is_crowded_by(request.stream, first_slice(request.window));
+  reply.evicted_out_of_turn = usage.evicted_out_of_turn;
   reply.filling = usage.bytes > usage.usable_bytes / 3 * 2;
   if (request.fence) {
     const Stream& stream = streams_[request.stream];

@@ -29,9 +29,11 @@ Handover::Edge Handover::edge() const {
   const store::SegmentStore::Usage usage = store_.usage();
   const WindowId evicted = window_of(usage.evicted_through);
   const WindowId doomed = std::max(evicted, std::min(window_of(store_.doomed_through()), last_published()));
-  const WindowId instead = std::min(window_of(store_.doomed_through(true)), last_published());
-  return {evicted, window_of(usage.oldest), std::clamp(window_of(store_.next_to_go()), evicted, doomed), doomed,
-          instead};
+  const WindowId gone = window_of(usage.evicted_out_of_turn);
+  const WindowId instead = std::max(gone, std::min(window_of(store_.doomed_through(true)), last_published()));
+  return {
+      evicted, window_of(usage.oldest), std::clamp(window_of(store_.next_to_go()), evicted, doomed), doomed, instead,
+      gone};
 }
 
 // It tells only what it has evicted. An eighth of the rest is taken to go next.
@@ -77,7 +79,7 @@ bool Handover::review(Estate& estate, const Edge& its, WindowId copied) const {
   estate.rescue.direct(halfway, std::max<WindowId>(its.oldest - 1, 0), outdated ? 0 : kNoWindow);
   // Once it has fallen behind it must get well ahead, or the next evictions would outrun a rescue.
   const WindowId due = estate.behind ? std::midpoint(its.next, its.doomed) : its.evicted;
-  return estate.behind = estate.has_heirs && !estate.doubling.has_passed(due);
+  return estate.behind = estate.has_heirs && !estate.doubling.has_passed(std::max(due, its.evicted_instead));
 }
 
 WindowId Handover::gone_everywhere() const {

@@ -22,6 +22,7 @@ class Handover {
     WindowId next = 0;     // its next eviction goes through this one
     WindowId doomed = 0;   // the windows through this one are evicted, or soon will be; 0 while it has room
     WindowId instead = 0;  // likewise, while an export holds older ones. That passes, and so makes nobody an heir.
+    WindowId evicted_instead = 0;
   };
   // Goes through the windows that one peer is about to evict, oldest first, and has other peers keep each.
   class Walk {

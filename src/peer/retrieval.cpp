@@ -48,7 +48,8 @@ wire::Task<Coverage> Retrieval::coverage(cluster::Manifest manifest, SliceId fro
   }
   const auto replies = co_await cluster::canvass<cluster::ListSegments>(context_, peers, request, kCallTimeout, whole);
   Coverage result{whole(replies)};
-  for (const auto& [peer, reply] : replies) result.evicted_through.insert(window_of(reply.evicted_through));
+  for (const auto& [peer, reply] : replies)
+    result.evicted_through.insert(window_of(std::max(reply.evicted_through, reply.evicted_out_of_turn)));
   co_return result;
 }
 

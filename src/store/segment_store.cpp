@@ -145,8 +145,12 @@ struct SegmentStore::Impl {
         victim = each;
     }
     if (victim == logs.end()) return nullptr;
+    const bool out_of_turn = std::ranges::any_of(logs, [&](const auto& each) {
+      return each.second.newest() < victim->second.newest() && evictable(each.second, need);
+    });
+    SliceId& mark = out_of_turn ? usage.evicted_out_of_turn : usage.evicted_through;
+    mark = std::max(mark, victim->second.newest());
     for (const SliceKey& key : victim->second.slices) {
-      usage.evicted_through = std::max(usage.evicted_through, key.first);
       const auto slice = slices.find(key);
       if (slice == slices.end()) continue;
       segments -= std::erase_if(slice->second.segments, [&](const Located& each) { return each.log == victim->first; });

@@ -41,7 +41,8 @@ class SegmentStore {
     std::uint64_t written_bytes = 0;  // since this store was opened
     std::uint64_t damaged = 0;        // segments
     SliceId oldest = 0;               // 0 if it holds none
-    SliceId evicted_through = 0;      // the newest slice of which anything has been evicted, or refused as too old
+    SliceId evicted_through = 0;      // the newest slice of which anything has aged out, or been refused as too old
+    SliceId evicted_out_of_turn = 0;  // the newest that went while older ones were spared; it has a use for those
     std::uint64_t regained = 0;       // how often it has had room again for what it evicted, or damage has passed
     bool failed = false;
   };

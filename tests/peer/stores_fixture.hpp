@@ -22,7 +22,10 @@ class StoresFixture : public RingFixture {
   }
 
   bool healthy() { return hazards(peers.at("a").node.status()).empty(); }
-  WindowId evicted_by(const wire::Address& peer) { return window_of(peers.at(peer).segments.usage().evicted_through); }
+  WindowId evicted_by(const wire::Address& peer) {
+    const store::SegmentStore::Usage usage = peers.at(peer).segments.usage();
+    return window_of(std::max(usage.evicted_through, usage.evicted_out_of_turn));
+  }
 
   // Of any segment that the job's reports of those windows count.
   int fewest_copies(const std::string& job, WindowId from, WindowId to, const std::set<wire::Address>& among) {

@@ -90,7 +90,7 @@ TEST_F(Upkeep, ARescueGoesOnPastWindowsThatNobodyCanTakeForNow) {
 
 // The source reaches only one sound disk, so each seal must make the second copies.
 TEST_F(Upkeep, ASealWaitsForAFarPeerSoonerThanForAHungDisk) {
-  fabric.extra_delay["c"] = 60 * kMillisecond;
+  fabric.extra_delay["c"] = 110 * kMillisecond;
   start_job();
   fabric.cut("caller", "c");
   peers.at("b").loop.hang_disk_for(60 * kSecond);
@@ -110,6 +110,21 @@ TEST_F(Upkeep, AnExportOfTheOldestEventsMakesNoHeirsOfEquals) {
     world.run_for(kSecond / 2);
   }
   EXPECT_EQ(total("segments_copied"), copied);
+}
+
+TEST_F(Upkeep, ADrainCopiesWhatAnExportHasKeptPastLaterEvents) {
+  run_on({{"a", 60}, {"b", 60}, {"c", 60}, {"d", 60}});
+  world.run_for(90 * kSecond);
+  const WindowId held_through = window_at(world.now()) - 15;
+  for (auto& [address, peer] : peers) peer.segments.spare({{0, first_slice(held_through + 1)}});
+  world.run_for(15 * kSecond);
+  ending = true;
+  for (auto& [address, peer] : peers) peer.segments.spare({});
+  world.run_for(10 * kSecond);
+  ASSERT_EQ(fewest_copies("job", held_through + 4, held_through + 8, {"a", "b", "c", "d"}), 0);
+  drain("d");
+  ASSERT_TRUE(run_until([&] { return drained("d"); }, 60 * kSecond));
+  EXPECT_EQ(fewest_copies("job", held_through - 20, held_through - 2, {"a", "b", "c"}), 2);
 }
 
 TEST_F(Upkeep, RepairFillsAnEmptyDiskAndNotThoseThatAreNearlyFull) {
