@@ -30,4 +30,4 @@ Reports age by the newest report and not by the clock, so none goes while no job
 ## A seal that waited for a hung disk
 
 Upkeep seed 700359, one of the first 9,000 of a fresh run, had no report for 11 s after a disk hung. A seal needed a copy, and neither target was quick: one's disk hung, and the other was slow to answer pings.
-It then waited for each in turn, for up to 10 s, and the hung one came first. Now those whose disks keep up come first. `Upkeep.ASealWaitsForAFarPeerSoonerThanForAHungDisk` shows it.
+It then waited for each in turn, for up to 10 s, and the hung one came first. Now those whose disks keep up come first. `CopyTest.WaitsForAFarPeerSoonerThanForAHungDisk` shows it.

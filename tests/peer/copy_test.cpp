@@ -1,3 +1,4 @@
+#include "assembler/stock.hpp"
 #include "cluster/protocol.hpp"
 #include "peer/node_fixture.hpp"
 #include "store/samples.hpp"
@@ -33,6 +34,31 @@ TEST_F(CopyTest, ComesBackToASlowSourceIfNoOtherHasTheSegment) {
   fabric.cut("a", "b");
   world.after(kSecond, [this] { fabric.mend("a", "b"); });
   EXPECT_TRUE(copies_from("b", 2 * kSecond));
+}
+
+TEST_F(CopyTest, WaitsForAFarPeerSoonerThanForAHungDisk) {
+  Process asker(*this, "asker");
+  wire::Router router{asker.network};
+  cluster::Context context("asker", asker.loop, asker.network, router, asker.ledger);
+  fabric.extra_delay["c"] = 60 * kMillisecond;
+  const store::SegmentStore::Item item = store::test::item(7, 0);
+  peers.at("a").segments.append({&item, 1}, store::SegmentStore::Origin::copy);
+  peers.at("b").loop.hang_disk_for(60 * kSecond);
+  ask("b", cluster::Copy{{}, item.stream, item.header.slice, {{item.header.key}}}, 5 * kSecond);
+  ASSERT_FALSE(context.roll.quick("b") || context.roll.quick("c"));
+
+  bool doubled = false;
+  const auto double_up = [&]() -> wire::Task<> {
+    const std::vector<wire::Address> targets{"b", "c"};
+    const std::set<wire::Address> holders{"a"};
+    const auto listings = co_await assembler::take_stock(context, holders, item.stream, window_of(item.header.slice));
+    assembler::Stock stock(item.header.slice, listings.value());
+    doubled = co_await stock.double_up(context, item.stream, targets) == assembler::Stock::Doubled::yes;
+  };
+  wire::Scope scope;
+  scope.spawn(double_up());
+  EXPECT_TRUE(run_until([&] { return doubled; }, 2 * kSecond));
+  asker.loop.stop();
 }
 
 TEST_F(CopyTest, ALargeSliceIsCopiedInPartsThatFitInMemory) {

@@ -88,16 +88,6 @@ TEST_F(Upkeep, ARescueGoesOnPastWindowsThatNobodyCanTakeForNow) {
   EXPECT_GE(fewest_copies("job", evicted + 2, evicted_by("c"), {"a", "c"}), 1);
 }
 
-// The source reaches only one sound disk, so each seal must make the second copies.
-TEST_F(Upkeep, ASealWaitsForAFarPeerSoonerThanForAHungDisk) {
-  fabric.extra_delay["c"] = 110 * kMillisecond;
-  start_job();
-  fabric.cut("caller", "c");
-  peers.at("b").loop.hang_disk_for(60 * kSecond);
-  EXPECT_LT(worst_lag_over(20 * kSecond), 10 * kSecond);
-  EXPECT_GT(total("segments_copied"), 0);
-}
-
 TEST_F(Upkeep, AnExportOfTheOldestEventsMakesNoHeirsOfEquals) {
   run_on({{"a", 50}, {"b", 50}, {"c", 50}});
   world.run_for(80 * kSecond);
