@@ -59,3 +59,16 @@ Waiting as long before *naming* one removed the accusations too. But in a record
 
 Two owed windows still accuse a subtask, and the key is not named. Its records match nothing and are cheap, and the job reads more with it than before, so it may well cost nothing.
 Both are expected failures in `tests/e2e/test_recorded_programs.py`.
+
+## Live runs
+
+The figures above are of replays that the judge was tuned on. Each program was then run live for twenty minutes, at a load average of up to 200 on the other cores.
+
+| program | healthy reports with a finding | restarts advised | longest harm | straggler named after |
+|---|---|---|---|---|
+| LAMMPS | 77 of 1,199 | 0 | 33 s | 3.3 s |
+| `hpcc` | 76 of 1,199 | 0 | 18 s | 2.5 s |
+| four Flink jobs, first run | 10 of 4,884 | **2** | 4 s | 2.1 to 3.3 s |
+| the same, after the fix | 20 of 4,872 | 0 | 7 s | 2.7 to 2.9 s |
+
+The two restarts were for one collection of 381 ms. Evidence must now go on after the accusation before a restart is advised.
