@@ -46,3 +46,12 @@ One of the nine farms still reaches 70 harmed seconds (5e0184b: 303). The other 
 - A cut between TaskManagers that is called `skew` or `none` could not be reproduced in two made-up traces. A rule for it was written, and dropped as no test needed it.
 - In seed 4003428 the verdict names the cut-off worker's link in the direction of its lost credits, and the truth wants that of its data. It is left as `accuracy_open_23_cut_off_direction`.
 - The traces of 164, 169 and 173 are as they were. The first misses one window of a harm of 13%. The last misses the two windows after the job's first checkpoint, when it is at full speed.
+
+## Against 5e0184b
+
+[Accuracy](../../docs/accuracy.md#results) has the table. Each job's observations were made once, judged by both engines, and graded by the same code; on 30 seeds that gave the counts of `accuracy` itself.
+On unseen seeds, wrong machines, false all-clears and false findings are each under half of 5e0184b's. The suite is at 97.2%, and misses its 99.6%.
+Two recordings are worse than 5e0184b in one count: the SQL hot key has 15 windows of `none` for 7, with 2 wrong for 14, and LAMMPS on slow cores has 8 false findings for 7.
+
+The everyday grammar lacked three of the causes of gross errors: a lone message, an outage in the job's past, and an instance whose input thins. It now has them.
+The second found one more: when all workers stand still, one that was in a run can be accused (`accuracy_open_22_all_stand_still`).
