@@ -1,4 +1,6 @@
 // Workers that come back, move or are replaced, and news of what they lost, on a simulated cluster.
+#include <gtest/gtest-spi.h>
+
 #include "peer/lives_fixture.hpp"
 
 namespace holdup::peer {
@@ -275,6 +277,23 @@ TEST_F(Returns, AReplacedRunComesBackThoughMostOfItFinishedWhileItWasAway) {
   request.ended = {1, 2};
   keep_joining(request, 12 * kSecond);
   EXPECT_EQ(record().run, "1");
+}
+
+// Open bug: an end that a replaced run brings back hides the other run's unended life in the adjoining window.
+TEST_F(Returns, AnUnendedLifeIsListedIntoAGenerationThatBringsBackItsWorkersEnd) {
+  open_with_an_end();
+  const StreamId stream = record().stream;
+  keep_joining({"job", "2", 2, first + 1, 0, world.now(), 0, {0, 1}}, 3 * kSecond);
+  ASSERT_EQ(record().run, "2");
+  const int window = static_cast<int>(record().first - first);
+  for (const WorkerId worker : {0, 1}) deliver({worker, kOther}, 10 * window, 10 * window + 4);
+  keep_joining({"job", "1", 2, first + window + 1, stream, window_start(first), 0, {0}}, 12 * kSecond);
+  ASSERT_EQ(record().run, "1");
+  ASSERT_EQ(record().first, first + window + 1);
+  world.run_for(10 * kSecond);
+  ASSERT_EQ(listed(window), (Workers{0, 1}));
+  ASSERT_FALSE(listed(window + 1).empty());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(listed(window + 1).back(), 1), "back()");
 }
 
 TEST_F(Returns, ALaunchIsNotListedAfterAnOutageForWindowsBeforeItWasShutOut) {
