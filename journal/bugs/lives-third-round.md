@@ -51,6 +51,14 @@ The first, third and fourth are from the tester of clients beside older versions
 - If a new process opens a resting pool's next generation, and the one in which a worker finished joins only after its first seal, that worker is `silent`. To the cluster it is a relaunch that lacks a process.
 - Bugs 50, 52 and 57 need speed or shedding, and nothing was tried.
 
+## Seeds and mutants
+
+19,996 of the 20,000 seeds from 9300001 passed, two small commits before the round's last. 9300687 was the oracle's, and 9314109 is above. 9316769 and 9318003 list a worker as `refused` for no cause, and are not diagnosed.
+
+To hunt 33 mutants at once, a scratch build noted which rules made a difference in a seed, and played it again without each of those. 4,200 seeds of `--lives` noticed 25, and 22 of the 26 that the last round had named.
+They missed the slice in which a life begins, the ends that a relaunch owes, a lost birth, a first rival's overtaking a seal, and four of this round's, which earlier seeds had found. A scripted test fails without each of the eight, so none was deleted.
+That hunt was before this round's later fixes, whose rules have only scripted tests.
+
 ## The oracle
 
 `may_go_on` counts only a Join that was answered with the stream. New checks: a stranger is counted or listed in the window that takes its news; a first rival is listed once it is on record; rests in punctual processes cost
