@@ -55,8 +55,8 @@ The first, third and fourth are from the tester of clients beside older versions
 
 19,996 of the 20,000 seeds from 9300001 passed, two small commits before the round's last. 9300687 was the oracle's, and 9314109 is above. 9316769 and 9318003 list a worker as `refused` for no cause, and are not diagnosed.
 
-To hunt 33 mutants at once, a scratch build noted which rules made a difference in a seed, and played it again without each of those. 4,200 seeds of `--lives` noticed 25, and 22 of the 26 that the last round had named.
-They missed the slice in which a life begins, the ends that a relaunch owes, a lost birth, a first rival's overtaking a seal, and four of this round's, which earlier seeds had found. A scripted test fails without each of the eight, so none was deleted.
+To hunt 33 mutants at once, a scratch build noted which rules made a difference in a seed, and played it again without each of those. 4,200 seeds of `--lives` noticed 24, among them 21 of the 25 that the last round had named.
+They missed the slice in which a life begins, the ends that a relaunch owes, a lost birth, a first rival's overtaking a seal, and five others, whose bugs earlier seeds had found. A scripted test fails without each of the nine, so none was deleted.
 That hunt was before this round's later fixes, whose rules have only scripted tests.
 
 ## The oracle
