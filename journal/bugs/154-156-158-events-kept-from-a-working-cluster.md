@@ -16,3 +16,7 @@
 
 **Runs.** The scripts of 154 and 156 passed ten times in a row. Before those, the one with a paused peer failed once, beside two storms of forks with 69 threads waiting for its four cores: 3 of 120
 jobs gave up in a round that took 4.7 s. That fits the documented 3 s for a cluster that takes nothing, during a starved election, but it was not traced.
+
+**Traced later.** With three peers and twenty jobs on one busy core, 6 of 1,960 jobs closed with their event unacknowledged. Three gave up in one round of 3.8 s, by the documented rule; one of those was read, and said so.
+The other three gave no reason, and had all begun in the last 50 ms of a window. One holder had the event and the window was sealed before the second copy came, so the library counted it as `refused`. In both cases that
+were looked up, the event was in a complete report. Nothing is lost there, and the manual's table of counters says so.

@@ -438,7 +438,7 @@ TEST_F(Closing, AWorkerThatAnExceptionDestroysDoesNotEnd) {
   EXPECT_THROW(fail(), std::runtime_error);
   finish(job);
   EXPECT_THAT(events_of(0), testing::Each(testing::Field(&Timed::kind, testing::Ne(segment::Kind::end))));
-  EXPECT_EQ(events_of(1).back().kind, segment::Kind::end);
+  for (const WorkerId worker : {1, 2}) EXPECT_EQ(events_of(worker).back().kind, segment::Kind::end);
 }
 
 TEST_F(Closing, CountsWhatItsCallbackWasTold) {

@@ -268,7 +268,8 @@ def test_an_end_that_is_taken_back_spares_a_successor(shared_cluster: Cluster) -
     subprocess.run(command, env=environment(shared_cluster) | {"HOLDUP_RUN": "same"}, capture_output=True, timeout=60)
     over = time.time()
     with contextlib.suppress(TimeoutError):  # a job that has ended has no more reports
-        assert not shared_cluster.wait_for_report("handed-on", lambda report: report["window"] > over, 20)["missing"]
+        shared_cluster.wait_for_report("handed-on", lambda report: report["window"] > over, 20)
+    assert shared_cluster.reports("handed-on")[-1]["complete"]
 
 
 def test_a_clean_exit_opens_no_worker_again(shared_cluster: Cluster) -> None:

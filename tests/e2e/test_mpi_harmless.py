@@ -35,21 +35,20 @@ class Mpi:
         """The exit status, the output, and the classes of fatal errors."""
         library = ["-x", f"LD_PRELOAD={LIBRARY}", "-x", f"HOLDUP_CLUSTER={self.cluster}"] if recorded else []
         launch = ["timeout", "-k", 5, 60, self.launcher, "--oversubscribe", "--bind-to", "none", "-n", ranks, *library]
-        # Open MPI 5's launcher, which does not have the library, now and then crashes as a rank aborts.
-        for _ in range(3):
-            done = subprocess.run(
-                list(map(str, [*launch, *command])), env=self.environment, capture_output=True, text=True, check=False
-            )
-            if done.returncode != -signal.SIGSEGV:
-                break
+        done = subprocess.run(
+            list(map(str, [*launch, *command])), env=self.environment, capture_output=True, text=True, check=False
+        )
         assert done.returncode != 124, f"it hangs {'with' if recorded else 'without'} the library: {done}"
         assert done.returncode != 0 or ("holdup: recording" in done.stderr) == recorded, done.stderr
         return done.returncode, done.stdout, set(re.findall(r"MPI_ERR_[A-Z_]+", done.stderr))
 
     def compare(self, *arguments: str) -> tuple[int, str]:
         plain, recorded = (self.run(2, [ROOT / "build/mpi_errors", *arguments], on) for on in (False, True))
+        # Open MPI 5's launcher, which does not have the library, can crash as a rank aborts, and so lose its status.
+        statuses = {plain[0], recorded[0]}
+        assert len(statuses) == 1 or (self.launcher.name == "mpirun" and -signal.SIGSEGV in statuses and all(statuses))
         # A rank that aborts may be gone before the launcher has printed why.
-        assert recorded[:2] == plain[:2] and (recorded[2] == plain[2] or not recorded[2] or not plain[2])
+        assert recorded[1] == plain[1] and (recorded[2] == plain[2] or not recorded[2] or not plain[2])
         return plain[:2]
 
 

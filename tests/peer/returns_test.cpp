@@ -1,5 +1,4 @@
 // Workers that come back, move or are replaced, and news of what they lost, on a simulated cluster.
-#include <gtest/gtest-spi.h>
 
 #include "peer/lives_fixture.hpp"
 
@@ -279,7 +278,6 @@ TEST_F(Returns, AReplacedRunComesBackThoughMostOfItFinishedWhileItWasAway) {
   EXPECT_EQ(record().run, "1");
 }
 
-// Open bug: an end that a replaced run brings back hides the other run's unended life in the adjoining window.
 TEST_F(Returns, AnUnendedLifeIsListedIntoAGenerationThatBringsBackItsWorkersEnd) {
   open_with_an_end();
   const StreamId stream = record().stream;
@@ -293,7 +291,7 @@ TEST_F(Returns, AnUnendedLifeIsListedIntoAGenerationThatBringsBackItsWorkersEnd)
   world.run_for(10 * kSecond);
   ASSERT_EQ(listed(window), (Workers{0, 1}));
   ASSERT_FALSE(listed(window + 1).empty());
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(listed(window + 1).back(), 1), "back()");
+  EXPECT_EQ(listed(window + 1).back(), 1);
 }
 
 TEST_F(Returns, ALaunchIsNotListedAfterAnOutageForWindowsBeforeItWasShutOut) {

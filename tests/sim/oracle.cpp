@@ -142,12 +142,13 @@ void Oracle::excuse_reports(const std::vector<Machine*>& lost, const std::vector
   }
 }
 
-bool Oracle::check_archive(const Machine& machine) const try {
+bool Oracle::check_archive(const Machine& machine, bool may_be_full) const try {
   bool whole = true;
   for (const auto& [name, job] : jobs_) {
     const auto held = machine.boot()->reports.read(name, 0, job.reports.size() + 1);
     auto expected = job.reports.upper_bound(job.excused_through);
-    if (!held.empty() && (held.front().window <= job.excused_through || !machine.has_room_for_reports()))
+    const bool evicts = may_be_full && !machine.has_room_for_reports();
+    if (!held.empty() && (held.front().window <= job.excused_through || evicts))
       expected = job.reports.find(held.front().window);
     for (const store::Published& report : held) {
       require(expected != job.reports.end() && pack(report) == pack(expected->second.published), name, report.window,

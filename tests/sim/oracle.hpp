@@ -47,7 +47,7 @@ class Oracle {
   // If reports are on the `lost` machines alone, a job's history may resume after them. All must be running.
   void excuse_reports(const std::vector<Machine*>& lost, const std::vector<Machine*>& survivors);
   // It holds the published bytes, from the first report on, with no gap. False if it is still fetching some.
-  bool check_archive(const Machine& machine) const;
+  bool check_archive(const Machine& machine, bool may_be_full = false) const;
   // Promise 1, promise 3, and that every report replays to the same bytes.
   void check_reports() const;
   // Where every source reaches the cluster at once: a window's report lists each worker that had events refused in it.

@@ -57,8 +57,9 @@ class Upkeep {
     await("the last reports",
           [&] { return std::ranges::all_of(cluster_.jobs, &Job::done) && cluster_.oracle.caught_up(); });
     await("every peer to have every report", [&] {
-      return std::ranges::all_of(cluster_.members(),
-                                 [&](const Machine* machine) { return cluster_.oracle.check_archive(*machine); });
+      return std::ranges::all_of(cluster_.members(), [&](const Machine* machine) {
+        return cluster_.oracle.check_archive(*machine, /*may_be_full=*/true);
+      });
     });
     return random_.next();
   }

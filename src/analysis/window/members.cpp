@@ -12,6 +12,7 @@ void call_roll(const WorkerFacts& worker, WorkerId id, const WindowSpec& spec, M
   const bool refused = std::ranges::binary_search(spec.refused, id);
   bool silent = std::ranges::binary_search(spec.silent, id), cut_off = false;
   if (std::ranges::binary_search(spec.ended, id)) {
+    silent |= member.left_over && member.is_alive();  // that end is not of the launch before
     member.life = Life::ended;
   } else if (silent && member.life == Life::ended) {
     member.life = Life::unborn;  // a new life has been heard of
