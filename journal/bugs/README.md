@@ -7,29 +7,26 @@ The testers are models. The README's known issues name the expected failure of e
 
 | bug | what is left | file |
 |---|---|---|
-| new | Eight seeds of about 27,000 fail, from two runs. Three lose events with no `missed`, one has a false `refused`, one a worker that is not listed, two stop or stay partial, and in one a peer lacks a report. The last three come first. Later changes may have given them other stories. | `tests/sim/CMakeLists.txt`, [lives](lives-second-round.md) |
-| new | A store that is too small for the horizon stops its job's reports: they wait for room that only a report frees. No fix was tried. | [handover among equals](handover-among-equals.md) |
-| new | Made worse by a fix: a task farm that has had another phase hides a slow worker. | [twenty minutes](021-027-169-twenty-healthy-minutes.md) |
+| new | Seeds 9316769 and 9318003 of 20,000 list a worker as `refused` for one window too many. Not diagnosed. In the first, a second launch that was cut off is listed for a window after its last. | [lives](lives-third-round.md) |
+| new | Made worse by a fix, and kept: an end that a failing process takes back can wrong its successor. Only the peers could tell. | [ends](failures-that-looked-like-ends.md) |
+| new | `finally: job.close()` hides Ctrl-C, and a failure in a child of `multiprocessing`. No fix was tried. | [library](fourth-round-library.md) |
 | 111, 1 | Retired founders that no member reaches. No fix is possible. | [108](108-111-121-another-ledger.md) |
 | 4 | A slow export is overtaken. No fix is possible for every reader. | [4](004-exports-overtaken.md) |
-| new | A stopped JobManager, mpi4py ranks that all raise, and `sys.exit(3)` through a generator look like clean ends. No fix was tried for the first two. | [Flink](failed-jobs-and-needless-resends.md), [library](third-round-library.md) |
-| 19 | Rooted collectives, and tags shared with Fortran. | [19](19-mpi-guesses.md) |
 | 50, 52, 57 | Late reports. | [50](49-50-54-late-reports.md), [52](52-57-73-late-or-unclear.md) |
-| 22, 26, 30, 31, 32, 36, 67, 68 | Wrong or missing verdicts, and the tests that were eased for them. | [21](21-to-37-older-wrong-verdicts.md), [22](22-34-173-causes-of-wrong-verdicts.md) |
+| 22, 23, 26, 30, 31, 32, 36, 67, 68 | Wrong or missing verdicts, and the tests that were eased for them. | [21](21-to-37-older-wrong-verdicts.md), [22](22-34-173-causes-of-wrong-verdicts.md), [the judge](judge-third-round.md) |
 | 21, 27, 169 | Short accusations in `hpcc`; LAMMPS pages on virtual cores beside busy ones; a hot key in SQL. | [twenty minutes](021-027-169-twenty-healthy-minutes.md) |
-| 28, 33 | A hot key outlasts its fault in Flink. A slow fetch without `pendingRecords` needs a new measurement. | [28](028-029-catching-up.md), [33](033-fetches-that-cannot-be-seen.md) |
-| new | Made worse by a fix: a job that never reads its input is `fine` for 32 s. | [batches](batches-taken-for-a-backlog.md) |
+| 28, 33 | A hot key outlasts its fault in Flink. A slow fetch with neither `pendingRecords` nor a watermark needs a new measurement. | [28](028-029-catching-up.md), [33](033-fetches-that-cannot-be-seen.md) |
 | 70 | Other work on the cores can draw a finding in the test of real faults, which is skipped if that takes 3% of a core. | [70](70-74-76-weakened-tests.md) |
 
 These are open and have no expected failure yet.
 
 | bug | what is left |
 |---|---|
-| new | Upkeep seed 303381 showed two peers evicting a window early while a disk hung. It passes on later code, which gives it another story, and is not diagnosed. |
-| new | Perhaps made worse by a fix: healthy `hpcc` is `starved` for two windows as it ends. |
-| new | The oracle's `may_go_on` is weaker than it should be: it accepts any Join from a closed stream, even a refused one. It should count only one that was answered with this stream. |
-| new | A cut between TaskManagers can be `skew` or `none`. Everyday seeds 7200107 and 7200136 are wrong for over 300 windows. Seed 4003428 has a cut-off host's direction wrong. |
-| 156 | Its script with a paused peer failed in two runs of six on starved cores. One of four lost jobs gave no reason. |
+| new | A cut between TaskManagers can be `skew` or `none`; it was not reproduced in made-up traces. One healthy farm of random tasks in nine pages. A job that falls behind in capped batches "keeps up" at each. |
+| new | On badly crowded cores an accusation read "stops for 0 µs at a time". A failure that is outlived beside a sleeping or finished worker still pages if the job ends within 60 s. |
+| new | The rules for owners ignore the clocks' uncertainty, so a worker that moves with no `run` can draw a false conflict. By reading, a resting pool's finished worker is `silent` if a new process opens its next generation. |
+| new | An export's hold outlives a cancelled download by 30 s, and costs newer events. An evicted pin has one copy for up to a second under Healthy. Reports that give a read error are dropped and fetched again. |
+| 154, 156 | With all three peers on one core, the thin link did not recover in one run, and 3 of 1,960 short jobs gave up beside a paused peer. |
 | 164, 169, 173 | Their traces are 16 of 17, 0 of 21 and 13 of 15 right. The known answer of 169 is disputed. |
 | 69 | Four known answers that were widened still stand. |
 | new | At 2.5 times the limit on openings, a process's last two reports, which are partial, omit a reopened worker. |
@@ -67,12 +64,14 @@ Its fixes were ported where they applied. [Its journal](../unlanded) also mentio
 
 ## Leads
 
-- The wait for an exited process leaves little room: a report took 9.7 s with an emptied peer. One took 12.7 s on crowded cores, with one peer paused and another lost.
+- The wait for an exited process leaves little room: a report took 9.7 s with an emptied peer. A job whose first process lags 3 s had its first three reports 10.7 to 12.5 s late, on shared cores.
 - A job of 400 workers with 4,000 operators is analysed in 3 to 8 s a window, and has not been shown to keep up.
-- 42 and 51 are fixed only as far as scripted tests show. The last fix of a false `complete` can list a launch that got in and ended at once as `refused`.
-- The check of a member's database reads every value each 10 s; members came and went on saturated cores while the ledger held hundreds of MB.
-- A pin that a peer evicts for its quota may have one copy for up to 60 s, under Healthy.
-- A passing read error hides a segment until the next restart. Handover was not tried at high rates. A displaced peer that is first in the roster may block a recovery.
-- A relaunch just after an outage once made ten earlier reports `silent`. One window of a backlog was all `silent` on saturated cores.
+- 42 and 51 are fixed only as far as scripted tests show.
+- Members came and went on saturated cores while the ledger held hundreds of MB. By reading, one that restarts beside a half-full, busy ledger may not finish loading until that shrinks, as etcd keeps 10 s of history.
+- Keepers with unequal quotas write pins of different widths, and the wide one can have one copy. A displaced peer that is first in the roster may block a recovery.
+- A relaunch just after an outage once made ten earlier reports `silent`; 120 simulated relaunches did not. One window of a backlog was all `silent` on saturated cores.
+- With 36 jobs on three busy cores, an upgrade from 12ef6d5 once had `complete` reports that lacked a reopened worker's events, and a new peer that was not ready for 60 s. There was no control.
+- A launch of 1.2 s under a new `run`, just after the last one closed, can close with nothing acknowledged. A clock that drifts by 8% outruns the library's correction.
+- An outage of 5 s every 30 s is `standing` from its second time. A crash loop with no `run` counts too many restarts. `test_lammps_straggler_is_named` fails on badly crowded cores.
 - A rank that exits cleanly and returns every 3 s gets an all-clear. When all ranks spin from a phase's start, the verdict is `unknown` for a minute. A mild straggler is missed when every worker's cost wanders.
-- `why` over a range and `analyze` of its export can choose different windows. `incidents/summaries` is outside the disk budgets. Compressing timelines and checking pins are outside the readers' turn.
+- An export in JSON Lines that is cut at a line's end is read as whole, with a partial last report. `incidents/summaries` is outside the disk budgets. Compressing timelines and checking pins are outside the readers' turn.

@@ -42,8 +42,8 @@ The first, third and fourth are from the tester of clients beside older versions
 
 ## Left as they are
 
-- Open, from seed 9314109: when a replaced run comes back, an end that it brings back hides the other run's unended life of that worker in the adjoining window. It was found too late to change the engine.
-  `call_roll` should list a life that is `left_over` before it applies `ended`. `AnUnendedLifeIsListedIntoAGenerationThatBringsBackItsWorkersEnd` expects the failure.
+- From seed 9314109: when a replaced run came back, an end that it brought back hid the other run's unended life of that worker in the adjoining window, which could be a false `complete`.
+  `call_roll` now lists a life that is `left_over` before it applies `ended`. `AnUnendedLifeIsListedIntoAGenerationThatBringsBackItsWorkersEnd` was its expected failure, and passes. No tester has seen this fix.
 - `replaced_run_never_returns`, `relay_and_reopen_false_conflict` and `cut_off_peer_pages_lag` each pass with 6 s added to one sleep and nothing else changed. [No product can pass them as written](lives-second-round.md#two-scripts-that-cannot-pass) and keep the grace.
 - "A relaunch just after an outage made ten reports `silent`" did not repeat in 120 simulated relaunches, 0 to 7 s after pauses and restarts of all peers. It was not tried on real processes.
 - The 9.7 s with an emptied peer was not measured again. The grace stops while the ledger elects a leader, as no source could deliver then.
