@@ -20,3 +20,19 @@ jobs gave up in a round that took 4.7 s. That fits the documented 3 s for a clus
 **Traced later.** With three peers and twenty jobs on one busy core, 6 of 1,960 jobs closed with their event unacknowledged. Three gave up in one round of 3.8 s, by the documented rule; one of those was read, and said so.
 The other three gave no reason, and had all begun in the last 50 ms of a window. One holder had the event and the window was sealed before the second copy came, so the library counted it as `refused`. In both cases that
 were looked up, the event was in a complete report. Nothing is lost there, and the manual's table of counters says so.
+
+## 154 came back
+
+**Found by** rerunning its script, which showed the bug in two runs of nine, both on crowded cores: 35% and 44% of the events were refused, and the link stayed full. The seven that passed lost 4 to 21% on the way.
+One core for all three peers was first taken for the reason, but it showed on three as well.
+
+**Cause.** Third copies were only half of it. The library let 64 requests await each peer, so after a cut it queued its whole backlog at once, six seconds of the link. Inferred from the library's
+messages: requests on the slowest connection ran out of time or were sealed while they waited, still took their turn on the link, and were sent again. The simulated uplink has no time limit for what waits in it, and so never showed that.
+
+**Fix.** Only 16 requests await a peer once they come to 256 KiB. A request is one slice, so this bounds the queue in seconds of the job, whatever its rate.
+A window that follows the measured delay was considered and not tried: it cannot tell a queue from a slow disk. Asking the socket what it has not sent could, but needs more of the network's interface.
+
+**Test.** `QueuesOnAThinLinkOnlyWhatItCanCarryInTime`, seen failing. The script passed in ten runs side by side, and lost 0 to 3%.
+
+**Cost,** by arithmetic. A process with over about 50,000 events a second falls behind if all peers take more than 1.6 to 2.4 s to answer. The limit had been the 5 s of a request.
+Smaller processes keep the old limit, and with it the old risk on a link of under 3 Mbit/s.

@@ -26,8 +26,9 @@ These are open and have no expected failure yet.
 | new | On badly crowded cores an accusation read "stops for 0 µs at a time". A failure that is outlived beside a sleeping or finished worker still pages if the job ends within 60 s. |
 | new | The rules for owners ignore the clocks' uncertainty, so a worker that moves with no `run` can draw a false conflict. By reading, a resting pool's finished worker is `silent` if a new process opens its next generation. |
 | new | An export's hold outlives a cancelled download by 30 s, and costs newer events. An evicted pin has one copy for up to a second under Healthy. Reports that give a read error are dropped and fetched again. |
-| 154, 156 | With all three peers on one core, the thin link did not recover in one run, and 3 of 1,960 short jobs gave up beside a paused peer. |
+| 156 | With all three peers on one busy core, 3 of 1,960 short jobs gave up beside a paused peer, after the 3 s that the manual states. |
 | 164, 169, 173 | Their traces are 16 of 17, 0 of 21 and 13 of 15 right. The known answer of 169 is disputed. |
+| new | In a job's own outage, the grader of random jobs excuses any finding that names no machine, even a wrong one. |
 | 69 | Four known answers that were widened still stand. |
 | new | At 2.5 times the limit on openings, a process's last two reports, which are partial, omit a reopened worker. |
 

@@ -9,6 +9,9 @@ namespace {
 
 constexpr std::size_t kMaxBytesInFlight = 6 * kMiB;
 constexpr std::size_t kMaxPutsInFlight = 64;
+// A Put is a slice, unless that is very large. With more than a few seconds of them queued, a link that has little to
+// spare would carry only Puts whose time is up.
+constexpr std::size_t kMaxLargePutsInFlight = 16, kFewBytesInFlight = 256 * kKiB;
 constexpr Nanos kRememberSlow = kSecond;
 constexpr int kSlowFactor = 3;
 constexpr Nanos kLeastRest = 20 * kMillisecond, kLongestRest = 250 * kMillisecond;
@@ -18,7 +21,8 @@ constexpr Nanos kLeastRest = 20 * kMillisecond, kLongestRest = 250 * kMillisecon
 bool PeerHealth::has_room(Nanos now) const {
   if (down || now < resting_until_) return false;
   if (rest_ > 0) return puts_.empty();  // a peer that turns Puts away is tried with one at a time
-  return bytes_in_flight_ < kMaxBytesInFlight && puts_.size() < kMaxPutsInFlight;
+  return bytes_in_flight_ < kMaxBytesInFlight &&
+         puts_.size() < (bytes_in_flight_ < kFewBytesInFlight ? kMaxPutsInFlight : kMaxLargePutsInFlight);
 }
 
 void PeerHealth::put_sent(Nanos now, std::size_t bytes) {

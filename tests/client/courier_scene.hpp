@@ -30,6 +30,14 @@ class Uplink : public wire::Network {
   }
   void serve(Handler /*handler*/) override {}
 
+  std::size_t queued_bytes() const {
+    std::size_t bytes = 0;
+    for (const auto& [to, queue] : queues_) {
+      for (const auto& [left, deliver] : queue) bytes += left;
+    }
+    return bytes;
+  }
+
   std::optional<std::size_t> bytes_per_ms;
 
  private:
@@ -84,10 +92,10 @@ class Scene {
     courier.emplace(loop, uplink, Courier::Options{"job", "run", kWorkers, std::move(seeds), budget_bytes, on_settled});
   }
 
-  void run(int slices) {
+  void run(int slices, std::uint32_t events_per_segment = kEventsPerSegment) {
     for (; slices > 0; --slices) {
       segment::Segment segment{.header = {slice_at(world.now())}};
-      for (std::uint32_t i = 0; i < kEventsPerSegment; ++i) {
+      for (std::uint32_t i = 0; i < events_per_segment; ++i) {
         segment.events.push_back({i, segment::Kind::run, 0, 0, world.random.next()});
       }
       world.run_for(kSliceLength);
@@ -96,7 +104,7 @@ class Scene {
         segment.header.key.worker = worker;
         batch.push_back(segment::encode(segment));
       }
-      submitted += kEventsPerSlice;
+      submitted += std::uint64_t{kWorkers} * events_per_segment;
       courier->submit(std::move(batch));
     }
   }

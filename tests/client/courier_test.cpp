@@ -256,6 +256,21 @@ TEST_F(CourierTest, CatchesUpOnALinkThatHasLittleToSpare) {
   expect_all_acknowledged();
 }
 
+// A Put that waits there until its time is up is sent again, though it still takes its turn on the link.
+TEST_F(CourierTest, QueuesOnAThinLinkOnlyWhatItCanCarryInTime) {
+  constexpr std::uint32_t kBusy = 2000;
+  start_source();
+  run(10, kBusy);
+  const std::size_t need = 2 * kWorkers * cluster.offered.begin()->second.bytes.size() / (kSliceLength / kMillisecond);
+  uplink.bytes_per_ms = 0;
+  run(45, kBusy);
+  uplink.bytes_per_ms = need * 13 / 10;
+  for (int slice = 0; slice < 50; ++slice) {
+    ASSERT_LT(uplink.queued_bytes() / *uplink.bytes_per_ms, 2500) << "ms of the link, at slice " << slice;
+    run(1, kBusy);
+  }
+}
+
 TEST_F(CourierTest, DoesNotTakeOnePausedPeerForASilentCluster) {
   for (std::uint64_t seed = 0; seed < 30; ++seed) {
     Scene scene(seed);
