@@ -26,6 +26,7 @@ These are open and have no expected failure yet.
 | new | On badly crowded cores an accusation read "stops for 0 µs at a time". A failure that is outlived beside a sleeping or finished worker still pages if the job ends within 60 s. |
 | new | The rules for owners ignore the clocks' uncertainty, so a worker that moves with no `run` can draw a false conflict. By reading, a resting pool's finished worker is `silent` if a new process opens its next generation. |
 | new | An export's hold outlives a cancelled download by 30 s, and costs newer events. An evicted pin has one copy for up to a second under Healthy. Reports that give a read error are dropped and fetched again. |
+| new | A job whose first process lags 3 s had its first reports 10.4 to 12.5 s late, in three runs of the testers' fault campaigns. Those windows closed before the job was opened, and wait for its other workers. In the run that was read, a peer was also restarted meanwhile. Not diagnosed. |
 | 156 | With all three peers on one busy core, 3 of 1,960 short jobs gave up beside a paused peer, after the 3 s that the manual states. |
 | 164, 169, 173 | Their traces are 16 of 17, 0 of 21 and 13 of 15 right. The known answer of 169 is disputed. |
 | new | In a job's own outage, the grader of random jobs excuses any finding that names no machine, even a wrong one. |
@@ -65,7 +66,7 @@ Its fixes were ported where they applied. [Its journal](../unlanded) also mentio
 
 ## Leads
 
-- The wait for an exited process leaves little room: a report took 9.7 s with an emptied peer. A job whose first process lags 3 s had its first three reports 10.7 to 12.5 s late, on shared cores.
+- The wait for an exited process leaves little room: a report took 9.7 s with an emptied peer.
 - A job of 400 workers with 4,000 operators is analysed in 3 to 8 s a window, and has not been shown to keep up.
 - 42 and 51 are fixed only as far as scripted tests show.
 - Members came and went on saturated cores while the ledger held hundreds of MB. By reading, one that restarts beside a half-full, busy ledger may not finish loading until that shrinks, as etcd keeps 10 s of history.
