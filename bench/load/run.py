@@ -42,6 +42,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--tls", action="store_true", help="give the local cluster credentials")
     parser.add_argument("--upset", choices=["kill", "pause"], help="the last peer, at half time; a pause lasts 5 s")
     parser.add_argument("--silent-worker", action="store_true", help="the last worker's events never come")
+    parser.add_argument("--finished-worker", action="store_true", help="the last worker's process exits after 2 s")
     parser.add_argument("--cluster", help="use this cluster, whose costs are then not measured")
     parser.add_argument("--part", default="0/1", help="I/N plays the Ith of N shares of the workers; part 0 grades")
     parser.add_argument(
@@ -56,7 +57,9 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("synth", nargs="*", help="after --, more options for holdup synth, such as --backlog 3s")
     options = parser.parse_args()
     options.part, options.parts = map(int, options.part.split("/"))
-    options.heard = options.workers - options.silent_worker
+    options.heard = options.workers - (options.silent_worker or options.finished_worker)
+    first, end = (math.ceil(options.heard * part / options.parts) for part in (options.part, options.part + 1))
+    options.only = f"{first}-{end - 1}"
     options.turn = options.turn or options.duration
     options.fault = [kind for kind in options.fault or ["straggler"] if kind != "none"]
     if options.cluster and (options.upset or options.tls):
@@ -65,6 +68,8 @@ def parse_options() -> argparse.Namespace:
         parser.error("--part needs --cluster and --at")
     if options.jobs < 1 or options.jobs > 1 and (options.hosts or options.keep or options.parts > 1):
         parser.error("--jobs must be positive, and several cannot have --hosts, --keep or --part")
+    if options.finished_worker and (options.silent_worker or options.hosts or options.parts > 1):
+        parser.error("--finished-worker cannot have --silent-worker, --hosts or --part")
     if options.workers < 4 or not 9 <= options.turn <= options.duration:
         parser.error("a verdict needs at least 4 workers and 9 seconds")
     return options
@@ -94,15 +99,18 @@ def upset_peer(how: str, cluster: Cluster) -> None:
 
 
 def synth_arguments(options: argparse.Namespace, at: int, seed: int, faults: list[Fault]) -> list[object]:
-    first, end = (math.ceil(options.heard * part / options.parts) for part in (options.part, options.part + 1))
     return [
-        *("--workers", options.workers, "--only", f"{first}-{end - 1}", "--rate", options.rate),
+        *("--workers", options.workers, "--only", options.only, "--rate", options.rate),
         *("--duration", options.duration, "--json"),
         *(("--hosts", options.hosts) if options.hosts else ("--virtual", "--at", at)),
         *(("--seed", seed) if options.jobs > 1 else ()),
         *(f"--fault={fault.spec}" for fault in faults),
         *options.synth,
     ]
+
+
+def finishing_early(options: argparse.Namespace) -> argparse.Namespace:
+    return argparse.Namespace(**vars(options) | {"only": f"{options.heard}-{options.heard}", "duration": 2})
 
 
 def objects(process: "subprocess.Popen[str]") -> Iterator[Json]:
@@ -165,13 +173,22 @@ def measure_job(options: argparse.Namespace, cluster: Cluster | None, at: int, n
     job, seed = f"load-{at}" + (f"-{number}" if number else ""), at + number
     address = cluster.address if cluster else options.cluster
     faults = draw_faults(options.fault, options.heard, options.duration, options.turn, options.link_ms, seed)
-    with holdup("synth", "--cluster", address, "--job", job, *synth_arguments(options, at, seed, faults)) as synth:
-        truth = Truth(faults, await_start(synth), options.duration, [*range(options.heard, options.workers)])
+    with contextlib.ExitStack() as stack:
+        synth, *early = (
+            stack.enter_context(
+                holdup("synth", "--cluster", address, "--job", job, *synth_arguments(share, at, seed, faults))
+            )
+            for share in [options] + [finishing_early(options)] * options.finished_worker
+        )
+        truth = Truth(faults, await_start(synth), options.duration, [options.heard] * options.silent_worker)
         if options.part != 0:
             return summarise(synth)
         with following(address.split(",")[0], job, truth.start) as seen:  # the first peer is never upset
             usage = measure_peers(options, cluster, truth.start) if cluster and number == 0 else None
             load = summarise(synth)
+            for finished in map(summarise, early):
+                load["events_recorded"] += finished["events_recorded"]
+                load["failures"] += finished["failures"]
             deadline, last_window = time.time() + SETTLE_S, int(truth.start + load["seconds"])
             while time.time() < deadline and not (seen and seen[-1].report["window"] >= last_window):
                 time.sleep(0.1)
