@@ -72,6 +72,7 @@ _SIGNATURES: dict[str, tuple[type | None, list[type]]] = {
     "abandon": (None, [c_void_p]),
     "end_in_doubt": (None, [c_void_p, c_void_p]),
     "withdraw_ends": (c_int, [c_void_p]),
+    "withdraw_closed_ends": (None, [c_uint32]),
 }
 
 
@@ -148,12 +149,18 @@ _open_jobs: set[Job] = set()
 _jobs_in_doubt: set[Job] = set()
 
 
+def _withdraw_closed_ends() -> None:
+    if _library.cache_info().currsize:
+        ctypes.CDLL(_library()._name).holdup_withdraw_closed_ends(c_uint32(_FLUSH_S * 1000))
+
+
 @atexit.register
 def _withdraw_ends_after_a_traceback() -> None:
     if _is_dying():
         for job in list(_jobs_in_doubt):
             if job._c.holdup_withdraw_ends(job._handle):
                 job._close(_FLUSH_S, failed=True)
+        _withdraw_closed_ends()
 
 
 def _is_child_of_multiprocessing() -> bool:
@@ -172,6 +179,8 @@ def _close_jobs_at_os_exit() -> None:
         try:
             for job in list(_open_jobs):
                 job._close(_FLUSH_S, failed=status != 0)
+            if status != 0:
+                _withdraw_closed_ends()
         finally:
             os_exit(status)
 

@@ -106,6 +106,8 @@ HOLDUP_API void holdup_abandon(holdup_worker* worker);
 HOLDUP_API void holdup_end_in_doubt(holdup_job* job, holdup_worker* worker);
 /* Has such workers go missing now, for a failure that is no exit. Returns whether there were any. */
 HOLDUP_API int holdup_withdraw_ends(holdup_job* job);
+/* The same for every job that this process has closed. Waits up to `flush_ms` to tell the cluster, if there are any. */
+HOLDUP_API void holdup_withdraw_closed_ends(uint32_t flush_ms);
 
 /* Vital signs. The library samples the kernel's by itself, unless the job is paced; an adapter adds the others. */
 enum holdup_sign {

@@ -8,8 +8,9 @@
 | `sys.exit(3)` closed a generator, or cancelled a task, that held a worker. | The binding took ends back only after a traceback. Python tells its exit handlers no status. | The doubt has moved into the library, which sees the status: `holdup_end_in_doubt`. | `test_what_unwinds_a_failing_python_process_is_no_clean_end` |
 | All ranks raised under mpi4py, or a C program did `MPI_Finalize` and returned 1. | The rank ended in `MPI_Finalize`, before the status was known. | A failing exit within 5 s opens the job again, and the rank goes missing. | `test_a_job_that_finalizes_has_ended_only_if_it_succeeds` |
 | `finally: job.close()`, or a job whose own `with` block was cancelled, in a process that then failed. Found by looking for the same mistake. | The close ended the workers, and nothing was left to take that back. | Python doubts every end that is made while an exception is in flight. Doubts outlast the close, as for MPI, until a job of that name is opened again. | the same, and `DecidesWhetherAnEndInDoubtStandsEvenAfterAClose` |
+| `finally: job.close()` after Ctrl-C, or in a failing child of `multiprocessing`. | Only the library's exit handler took back a closed job's ends. After an interrupt Python ends by the signal, and such a child by `_exit`. | The binding sees both failures coming, and calls `holdup_withdraw_closed_ends`. | the same, and `test_a_childs_worker_ends_only_if_it_succeeds` |
 
-The first three had been expected failures.
+The first three and the last had been expected failures.
 
 Holding the end back until the status is known was the other way. It would have made every program that leaves by `_exit` or `exec` look dead. So the end is sent, and taken back by a new life that is abandoned at once.
 
@@ -20,4 +21,4 @@ The window of the end may be reported before the end is taken back. The Python b
 (`test_an_end_that_is_taken_back_spares_a_successor`). The failing process knows of no successor. Dating its new life back to the end would put it in a sealed window, and a shorter doubt would miss slow unwindings.
 The peers would have to tell such a life from a real one. The fix stays, since a dead job that reads as finished is worse than a page for a process that did fail.
 
-**Left.** A failure more than 5 s after the end, or by a signal after it, does not take it back: by then another launch may have the name. Nor does `os._exit` after a close. So `finally: job.close()` still hides an interrupt, and a failure in a child of `multiprocessing` (`test_an_interrupt_through_a_closing_finally_is_no_clean_end`). Losing ZooKeeper goes through the same call in Flink as a stop, but was not run.
+**Left.** A failure more than 5 s after the end, or by a signal after it, does not take it back: by then another launch may have the name. Nor does a program's own `os._exit`, outside a child of `multiprocessing`. Losing ZooKeeper goes through the same call in Flink as a stop, but was not run.

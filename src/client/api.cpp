@@ -164,6 +164,13 @@ int holdup_withdraw_ends(holdup_job* job) {
   return with_job(job, [](Job& open) { return open.roster().withdraw_ends() ? 1 : 0; });
 }
 
+void holdup_withdraw_closed_ends(uint32_t flush_ms) {
+  guarded([&] {
+    holdup::client::withdraw_closed_ends(std::chrono::milliseconds(flush_ms));
+    return true;
+  });
+}
+
 void holdup_vital(holdup_job* job, uint32_t worker, uint32_t sign, uint64_t value) {
   holdup_vital_at(job, worker, holdup_now(job), sign, value);
 }

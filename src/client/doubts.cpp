@@ -73,4 +73,11 @@ std::vector<Job*> reopen_doubted_jobs() try {
   return {};
 }
 
+void withdraw_closed_ends(std::chrono::milliseconds patience) {
+  const Job::Deadline due = Job::Clock::now() + patience;
+  const std::vector<Job*> reopened = reopen_doubted_jobs();
+  for (Job* job : reopened) job->roster().withdraw_ends();
+  for (Job* job : reopened) job->close(std::chrono::nanoseconds(due - Job::Clock::now()).count(), nullptr);
+}
+
 }  // namespace holdup::client

@@ -37,5 +37,7 @@ void keep_doubts_past_close(const Launch& launch, Doubts doubts);
 void forget_doubts_of(const std::string& job);
 // For an exit that is failing. It opens the jobs whose doubts stand, which have only to be finished.
 std::vector<Job*> reopen_doubted_jobs();
+// For a failure that runs no exit handlers.
+void withdraw_closed_ends(std::chrono::milliseconds patience);
 
 }  // namespace holdup::client

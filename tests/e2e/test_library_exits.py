@@ -36,6 +36,12 @@ def child():
         with own, own.worker(1) as worker:
             work(worker, 50)
             raise RuntimeError("a bad record")
+    if ending.endswith("through-close"):
+        try:
+            work(own.worker(1), 50)
+            sys.exit(ending.startswith("fail"))
+        finally:
+            own.close()
     work(own.worker(1), 50)
     if ending == "raise":
         raise RuntimeError("a bad record")
@@ -64,6 +70,8 @@ def environment(cluster: Cluster) -> dict[str, str]:
     [
         ("fork", "raise-in-with", [1]),
         ("fork", "raise-as-of-3.13", [1]),
+        ("fork", "fail-through-close", [1]),
+        ("fork", "succeed-through-close", []),
         ("spawn", "raise", [1]),
         ("forkserver", "return", []),
     ],
@@ -218,6 +226,7 @@ UNWINDINGS = {
     "generator-left-open": "left = source(); next(left); sys.exit(3 * FAILS)",
     "finally": "try:\n work(job.worker(0)); 1 / (not FAILS)\nfinally: job.close()",
     "finally-after-exit": "try:\n work(job.worker(0)); sys.exit(3 * FAILS)\nfinally: job.close()",
+    "finally-after-interrupt": "try:\n work(job.worker(0)); asyncio.run(interrupt())\nfinally: job.close()",
     "job-in-generator": "def whole():\n with job: yield from source()\nfor _ in whole(): sys.exit(3 * FAILS)",
     "generator-in-job": "with job:\n for _ in source(): 1 / (not FAILS); break",
 }
@@ -248,16 +257,6 @@ def test_a_python_job_runs_on_with_a_malformed_setting(
     with holdup.Job("job", 1) as job, job.worker(0) as worker:
         worker.run(job.op("step"))
         assert value in job.problem()
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a closed job's ends are taken back only by C's exit")
-def test_an_interrupt_through_a_closing_finally_is_no_clean_end(shared_cluster: Cluster) -> None:
-    script = "try:\n work(job.worker(0)); asyncio.run(interrupt())\nfinally: job.close()"
-    command = [sys.executable, "-c", PRELUDE + script, "interrupted", "fails"]
-    subprocess.run(command, env=environment(shared_cluster), capture_output=True, timeout=60)
-    over = time.time()
-    last = shared_cluster.wait_for_report("interrupted", lambda r: r["window"] > over or r["workers"][0].get("ended"))
-    assert last["missing"]
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="a process that fails knows of no successor")
