@@ -18,7 +18,22 @@ Holding the end back until the status is known was the other way. It would have 
 The window of the end may be reported before the end is taken back. The Python binding needs this release's library, and both Flink processes need this release's agent.
 
 **Open.** A tester showed the price: if another process takes the worker over within those 5 s, and the first then fails, the worker is `silent` though its successor finished, or is in conflict for one report
-(`test_an_end_that_is_taken_back_spares_a_successor`). The failing process knows of no successor. Dating its new life back to the end would put it in a sealed window, and a shorter doubt would miss slow unwindings.
-The peers would have to tell such a life from a real one. The fix stays, since a dead job that reads as finished is worse than a page for a process that did fail.
+(`test_an_end_that_is_taken_back_spares_a_successor`). The failing process knows of no successor, and no reply to a source tells of one.
+
+Dating the new life back to the end was built and run on three peers, twice for each case:
+
+| successor | the first process fails after | as it is | dated back |
+|---|---|---|---|
+| has finished | 0.6 s | `silent` for good | right, or one report `silent` |
+| has finished | 2 or 4 s | `silent` for good | right |
+| is running | 0.6, 2 or 4 s | one conflict | right, but for one incomplete report in six runs |
+| none | 0.05 or 0.6 s | right | right |
+| none | 2 or 4 s | right | **complete, though it failed** |
+
+It spares the successor mostly because the end's window is sealed by then, so that nothing is taken back at all. That is a shorter doubt by another name, and it was undone.
+
+The peers know who ran a worker last, but nothing marks such a life: a successor that dies before its first event sends the same segment. A mark would have to be honoured in the attendance, in the analysis, and
+by the registrar, since the generation had closed in half of the failures after 2 s and all of those after 4 s, unless a successor was running. That is a change of protocol, and was not tried.
+The fix stays, since a dead job that reads as finished is worse than a page for a process that did fail.
 
 **Left.** A failure more than 5 s after the end, or by a signal after it, does not take it back: by then another launch may have the name. Nor does a program's own `os._exit`, outside a child of `multiprocessing`. Losing ZooKeeper goes through the same call in Flink as a stop, but was not run.
