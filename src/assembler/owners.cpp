@@ -41,7 +41,7 @@ std::vector<std::vector<Stint>> list_stints(const Fenced& fenced, const cluster:
       if (stint == own.end()) stint = own.insert(stint, {key.incarnation});
       stint->active |= static_cast<unsigned>(entry.events > 0) << slice;
       stint->present |= 1U << slice;
-      (entry.final ? stint->ending : stint->continuing) |= 1U << slice;
+      (fenced.slices[slice].goes_on(key) ? stint->continuing : stint->ending) |= 1U << slice;
       if (entry.events > 0) first_active.try_emplace(process_of(*stint), slice);
     }
   }

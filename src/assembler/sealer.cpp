@@ -65,7 +65,8 @@ cluster::BitSet take_attendance(JobRecord& job, const Fenced& fenced) {
     }
     cluster::BitSet present, continuing, running, ran;
     job.twins = {};
-    const auto& entries = fenced.slices[slice % kSlicesPerWindow].entries();
+    const Stock& stock = fenced.slices[slice % kSlicesPerWindow];
+    const auto& entries = stock.entries();
     for (const auto& [key, entry] : entries) {
       if (entry.events > 0) job.idlers.erase(key.worker);
     }
@@ -86,7 +87,7 @@ cluster::BitSet take_attendance(JobRecord& job, const Fenced& fenced) {
         job.returns.erase(key.worker);
         job.unseen.erase(key.worker);
       }
-      if (entry.final) continue;
+      if (!stock.goes_on(key)) continue;
       continuing.set(key.worker);
       if (!active.contains(key)) continue;
       if (running.has(key.worker)) job.twins.set(key.worker);

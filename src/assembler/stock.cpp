@@ -38,6 +38,13 @@ Stock::Stock(SliceId slice, const cluster::Replies<cluster::ListSegments>& repli
   for (const segment::Key& key : disputed) entries_.erase(key);
 }
 
+bool Stock::goes_on(const segment::Key& life) const {
+  if (entries_.at(life).final) return false;
+  const auto next = entries_.find({life.worker, segment::later_life(life.incarnation, 1)});
+  return next == entries_.end() || next->second.events == 0 ||
+         !segment::same_process(life.incarnation, next->first.incarnation);
+}
+
 cluster::Checksums Stock::checksums() const {
   cluster::Checksums result;
   for (const auto& [key, entry] : entries_) result.emplace_hint(result.end(), key, entry.checksum);

@@ -29,9 +29,11 @@ class GraceClock {
     reading_ += now < behind_until_ ? elapsed / 4 : elapsed;
   }
 
-  // While sources deliver what an outage kept back, the rest of it is still on its way.
-  void took_segment(Nanos now, WindowId window) {
-    if (window <= backlog_through_) hold(now);
+  // While sources deliver what an outage kept back, the rest of it is still on its way. The few windows from
+  // just before their generation was `opened` need no more than the grace, and may come from a source that always lags.
+  void took_segment(Nanos now, WindowId window, WindowId opened = 0) {
+    const bool only_a_start = backlog_through_ <= opened && window >= opened - kWindowsWithinGrace;
+    if (window <= backlog_through_ && !only_a_start) hold(now);
   }
   // The holder turned a segment away, or kept one waiting.
   void fell_behind(Nanos now) { behind_until_ = now + kLongestBackOff; }
@@ -51,6 +53,7 @@ class GraceClock {
   static constexpr Nanos kPause = 5 * kTick;
   static constexpr Nanos kHold = 300 * kMillisecond;
   static constexpr Nanos kLongestBackOff = kSecond;  // a source that was turned away may wait this long
+  static constexpr WindowId kWindowsWithinGrace = 5;
   void hold(Nanos now) { held_until_ = now + kHold; }
 
   Nanos reading_ = 0, ticked_at_ = 0, held_until_ = 0, behind_until_ = 0, stuck_since_ = 0;

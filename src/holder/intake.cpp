@@ -109,7 +109,7 @@ void Intake::Stream::note_late(const wire::Late& late, const cluster::Context& c
   auto& known = windows[window].late;
   std::pair key{segment::Key{late.worker, late.incarnation}, window == window_of(late.slice)};
   if (!known.contains(key)) key.first = noted_as(key.first, known.size(), *record);
-  known.try_emplace(key, wire::Late{late.worker, key.first.incarnation, late.slice}).first->second.add(late);
+  known.try_emplace(key, wire::Late{late.worker, late.incarnation, late.slice}).first->second.add(late);
 }
 
 void Intake::Stream::note_birth(segment::Key key, SliceId slice) {
@@ -300,7 +300,7 @@ wire::Task<wire::Put::Reply> Intake::put(wire::Put request) {
     const Committer::Appended result = co_await committer_.append(std::move(items), Committer::Origin::source);
     GraceClock& grace = streams_[request.stream].grace;
     if (result == Committer::Appended::synced) {
-      grace.took_segment(context_.loop.now(), window_of(std::ranges::min(slices)));
+      grace.took_segment(context_.loop.now(), window_of(std::ranges::min(slices)), cluster::birth_of(request.stream));
       for (const SliceId slice : slices) note_synced(request.stream, slice);
       context_.counters.events_stored += events;
       context_.counters.bytes_stored += bytes;

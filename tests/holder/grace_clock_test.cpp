@@ -43,6 +43,16 @@ TEST_F(GraceClockTest, WaitsForAnOutagesBacklogButNotForAWorkerThatIsAlwaysLate)
   EXPECT_EQ(run(5 * kSecond, [&] { clock.took_segment(now, window_at(now) - 3); }), 5 * kSecond);
 }
 
+TEST_F(GraceClockTest, WaitsForANewGenerationsBacklogOnlyIfItIsLong) {
+  const WindowId opened = window_at(now) - 1;
+  EXPECT_EQ(run(2 * kSecond, [&] { clock.took_segment(now, opened - 3, opened); }), 2 * kSecond);
+  EXPECT_LT(run(2 * kSecond, [&] { clock.took_segment(now, opened - 30, opened); }), 2 * kSecond);
+  run(
+      kSecond, [] {}, false);
+  run(kSecond);
+  EXPECT_LT(run(2 * kSecond, [&] { clock.took_segment(now, opened - 3, opened); }), 2 * kSecond);
+}
+
 TEST_F(GraceClockTest, StaysSlowBetweenTheRetriesOfASourceThatWasTurnedAway) {
   const Nanos passed = run(20 * kSecond, [&] { clock.fell_behind(now); });
   EXPECT_GT(passed, 0);

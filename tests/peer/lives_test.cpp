@@ -136,6 +136,17 @@ TEST_F(Lives, ALateSecondProcessIsAwaitedOnceItHasBeenHeardOf) {
   for (int window = 4; window <= 12; ++window) EXPECT_TRUE(counts(window, {0, 2})) << window;
 }
 
+// The simulation's oracle counts on this: the process may as well have died with the segment on its way.
+TEST_F(Lives, OneThatIsHeardOfByASingleLateSegmentIsListedOnce) {
+  open_job();
+  keep_running({kSteady}, 0, 3);
+  world.run_for(100 * kMillisecond);
+  deliver({0, 2}, 35, 35);
+  keep_running({kSteady}, 4, 12);
+  EXPECT_EQ(listed(4), Workers{0});
+  EXPECT_EQ(listed(5), Workers{});
+}
+
 TEST_F(Lives, ALateStrayIsMissedAndThenAwaited) {
   open_job();
   keep_running({kSteady}, 0, 3);
@@ -446,6 +457,16 @@ TEST_F(Lives, AGenerationBeginsAsFarBackAsSourcesBuffer) {
   deliver(kSteady, 200, 209);
   world.run_for(kSecond);
   EXPECT_TRUE(counts(20, kSteady));
+}
+
+TEST_F(Lives, AFirstProcessThatLagsDoesNotStopTheGrace) {
+  run_to(3 * kSecond);
+  keep_joining({"job", "1", 2, first, 0, world.now(), 0, {0}});
+  for (int slice = 0; slice < 78; ++slice) {
+    run_to(3200 * kMillisecond + slice * kSliceLength);
+    deliver(kSteady, slice, slice);
+  }
+  EXPECT_TRUE(reports.contains(first)) << "ten seconds after its close";
 }
 
 TEST_F(Lives, TheFirstProcessToJoinDoesNotCutOffThoseThatBeganEarlier) {

@@ -204,6 +204,24 @@ TEST_F(Returns, TheEndOfASuccessorWhoseEventsWereDroppedEndsTheSilence) {
   EXPECT_EQ(listed(4), Workers{});
 }
 
+TEST_F(Returns, ARetryThatEndsInTheSliceOfAnAbandonedLifeEndsItsWorker) {
+  open_pair("");
+  deliver({0, kOne}, 0, 9);
+  deliver({1, kOne}, 4, 4);
+  deliver({1, kOne + 1}, 4, 4, true);
+  keep_running({{0, kOne}}, 1, 10);
+  EXPECT_EQ(listed(1), Workers{});
+}
+
+TEST_F(Returns, ARetryThatIsAbandonedInTheSliceOfAnEndDoesNot) {
+  open_pair("");
+  deliver({0, kOne}, 0, 9);
+  deliver({1, kOne}, 0, 4, true);
+  deliver({1, kOne + 1}, 4, 4);
+  keep_running({{0, kOne}}, 1, 10);
+  EXPECT_EQ(manifests.at(first + 1).spec.silent, Workers{1});
+}
+
 class EmptyLife : public Returns {
  protected:
   // Another process opens worker 1, and ends it in the next window with no event.
@@ -251,6 +269,16 @@ TEST_F(Returns, AFloodOfOneWorkersLostLivesDoesNotHideAnothers) {
   tell_all(news);
   keep_running({kSteady}, 4, 10);
   EXPECT_EQ(listed(2), (Workers{0, 1}));
+}
+
+TEST_F(Returns, NorDoesItListAnotherWhoseSegmentWasGivenUpAndYetArrived) {
+  open_pair();
+  wire::Put news{record().stream};
+  for (Incarnation life = 2; life < 100; ++life) news.late.push_back({0, life, first_slice(first), true});
+  news.late.push_back({1, 1, first_slice(first)});
+  tell_all(news);
+  keep_running({kSteady, {1, 1}}, 0, 1);
+  EXPECT_EQ(listed(0), Workers{0});
 }
 
 TEST_F(Returns, AReplacedRunThatIsLateComesBackInPlaceOfADeadStray) {

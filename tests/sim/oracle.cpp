@@ -16,6 +16,22 @@ Oracle::Oracle(Stage& stage) : stage_(stage) {
   stage.ledger.observer = [this](const std::vector<ledger::Write>& writes) {
     for (const ledger::Write& write : writes) observe(write);
   };
+  stage.fabric.observer = [this](const wire::Frame& request) {
+    if (request.type == wire::Put::kType) observe_put(request);
+  };
+}
+
+void Oracle::observe_put(const wire::Frame& request) {
+  const StreamId stream = unpack<wire::Put>(request.head).stream;
+  for (auto& [name, job] : jobs_) {
+    if (job.sealed_at.empty() || !job.began_with.contains(stream)) continue;
+    const WindowId sealed = job.sealed_at.rbegin()->first;
+    for (const Blob& blob : request.blobs) {
+      const segment::Header header = segment::peek(blob.view());
+      if (header.events > 0 && window_of(header.slice) <= sealed)
+        job.overdue[sealed + 1].emplace(header.slice, header.key);
+    }
+  }
 }
 
 void Oracle::observe(const ledger::Write& write) {
@@ -234,7 +250,11 @@ bool Oracle::lacks_events(const Job& job, SliceId id, const std::vector<Blob>& s
       continue;
     }
     real = true;
-    continuing = continuing || !header.final;
+    const auto is_retry = [&](const Blob& other) {
+      const segment::Header later = segment::peek(other.view());
+      return later.events > 0 && later.key == segment::Key{worker, segment::later_life(header.key.incarnation, 1)};
+    };
+    continuing = continuing || !(header.final || std::ranges::any_of(slice, is_retry));
     dropped = dropped || recorded->second.checksum != header.checksum;
   }
   if (!real && repeats_end) life = Life::ended;

@@ -86,6 +86,7 @@ class Oracle {
     std::map<SegmentId, Blob> sent;
     std::set<SegmentId> acknowledged;
     std::map<SegmentId, Refusal> refused;
+    std::map<WindowId, std::set<SegmentId>> overdue;  // that reached a peer after their seal, by the next to be sealed
     Reports reports;
     WindowId excused_through = 0;
     std::map<StreamId, WindowId> began_with;  // before any earlier windows were added
@@ -98,6 +99,7 @@ class Oracle {
   enum class Life { unborn, alive, ended, presumed };
 
   void observe(const ledger::Write& write);
+  void observe_put(const wire::Frame& request);
   void observe_rivals(const std::string& name, const cluster::Rivals& rivals);
   static analysis::SealedWindow input_of(const Job& job, const cluster::Manifest& manifest);
   static void check_acknowledged(const std::string& name, const Job& job);

@@ -223,7 +223,13 @@ bool Oracle::was_contested(const Job& job, WindowId window) {
     return window_of(id.first) < window && refusal.at <= job.sealed_at.at(window) && told != job.refused.end() &&
            told->second.at + kTimeToTell > job.sealed_at.at(window);
   };
-  return job.claimed.contains(window) || std::ranges::any_of(job.refused, still_late);
+  // So is one that died with a segment on its way, in the window that takes that news.
+  const auto died_unheard = [&](const SegmentId& id) {
+    return !has_ended(job, {std::numeric_limits<SliceId>::max(), id.second}) &&
+           !ran_since(job, id.second.incarnation, window) && !is_counted_whole(job, id);
+  };
+  return job.claimed.contains(window) || std::ranges::any_of(job.refused, still_late) ||
+         (job.overdue.contains(window) && std::ranges::any_of(job.overdue.at(window), died_unheard));
 }
 
 void Oracle::check_refused() const {

@@ -59,6 +59,7 @@ void Fabric::deliver(const std::shared_ptr<Call>& call) {
   const std::uint64_t id = server.served_++;
   server.serving_[id] = call;
   server.loop_.post([this, &server, id] {
+    if (observer) observer(server.serving_.at(id)->request);
     server.handler_(
         wire::Role::peer, std::move(server.serving_.at(id)->request),
         [this, &server, id](wire::Frame reply) { answer(server.serving_.extract(id).mapped(), std::move(reply)); });

@@ -27,9 +27,10 @@ class Fabric {
   Nanos draw_delay(const wire::Address& from, const wire::Address& to);
 
   Nanos delay = 200 * kMicrosecond;
-  std::map<wire::Address, Nanos> extra_delay;  // to and from a machine
-  std::uint64_t loss_odds = 0;                 // one frame in so many vanishes
-  std::uint64_t break_odds = 0;                // one frame in so many fails its call, whether or not it arrives
+  std::map<wire::Address, Nanos> extra_delay;        // to and from a machine
+  std::uint64_t loss_odds = 0;                       // one frame in so many vanishes
+  std::uint64_t break_odds = 0;                      // one frame in so many fails its call, whether or not it arrives
+  std::function<void(const wire::Frame&)> observer;  // of each request, as it is served
 
  private:
   friend class Network;

@@ -1,0 +1,69 @@
+// Workers that are still listed without a cause. Each test fails once its bug is fixed.
+
+#include "analysis/open_bugs.hpp"
+#include "peer/lives_fixture.hpp"
+
+namespace holdup::peer {
+namespace {
+
+using testing::IsEmpty;
+
+class OpenLives : public Lives {
+ protected:
+  static constexpr Incarnation kOld = 1 << 20, kNew = 2 << 20;
+};
+
+// Clocks that differ by a microsecond are enough to put the new life's start before the old one's end.
+TEST_F(OpenLives, AWorkerThatMovesAsAWindowClosesIsNoSecondLaunch) {
+  join("a", "", 1, 0);
+  run_to(950 * kMillisecond);
+  deliver({0, kOld}, 0, 9);
+  const segment::Segment begun{.header = {first_slice(first) + 9, {0, kNew}},
+                               .clock = {.uncertainty = kMillisecond},
+                               .events = {{kSliceLength - kMicrosecond, segment::Kind::wait}}};
+  tell_all({record().stream, {segment::encode(begun)}});
+  run_to(kSecond + 100 * kMillisecond);
+  deliver({0, kOld}, 10, 10, true);
+  run_to(3 * kSecond);
+  ASSERT_TRUE(counts(0, {0, kNew}));
+  EXPECT_OPEN_BUG(moves, listed(0), IsEmpty());
+}
+
+TEST_F(OpenLives, AFinishedWorkerStaysFinishedWhenItsProcessRejoinsAfterTheFirstSeal) {
+  open_pair("");
+  deliver({0, kOld}, 0, 4, true);
+  deliver({1, kOld}, 0, 4, true);
+  run_to(10 * kSecond);
+  const StreamId closed = record().stream;
+  keep_joining({"job", "", 2, first + 10, 0, world.now(), 0, {1}});
+  keep_running({{1, kNew}}, 10, 17);
+  deliver({1, kNew}, 180, 184, true);
+  ASSERT_FALSE(record().is_unsealed());
+  wire::Join back{"job", "", 2, first + 19, closed, window_start(first), 0, {1}};
+  back.ended = {0};
+  keep_joining(back);
+  for (int window = 19; window <= 22; ++window) {
+    keep_running({{1, kOld + 1}}, window, window);
+    say_still_ended(0, window + 1);
+  }
+  world.run_for(8 * kSecond);
+  ASSERT_TRUE(counts(21, {1, kOld + 1}));
+  EXPECT_OPEN_BUG(pools, listed(21), IsEmpty());
+}
+
+// Holders pass news on with the next window that they fence, so older news can follow that of the end.
+TEST_F(OpenLives, ALifeThatWasNeverCountedIsNotListedOnceItsEndHasBeenTold) {
+  open_job();
+  keep_running({kSteady}, 0, 3);
+  world.run_for(100 * kMillisecond);
+  tell_all({.stream = record().stream, .late = {{0, kNew, first_slice(first + 2) + 5, true}}});
+  keep_running({kSteady}, 4, 4);
+  world.run_for(100 * kMillisecond);
+  ASSERT_EQ(manifests.at(first + 4).spec.missed, Workers{0});
+  tell_all({.stream = record().stream, .late = {{0, kNew, first_slice(first + 2)}}});
+  keep_running({kSteady}, 5, 12);
+  EXPECT_OPEN_BUG(news, listed(5), IsEmpty());
+}
+
+}  // namespace
+}  // namespace holdup::peer
