@@ -7,6 +7,7 @@
 | The simulation (`--lives` 50000101), and then shown on real processes | A worker was abandoned, opened again and ended within one slice, as when a task fails at once and its retry succeeds. It was `silent` for the rest of the job. | Any segment with no end meant that the worker ran on. The end had been acknowledged, so nobody repeated it. | A life does not run on if the next life of its process has events in the same slice. Attendance and owners share that rule. | `Returns.ARetryThatEnds…`, and the opposite order in `ARetryThatIsAbandoned…` |
 | The testers' fault campaigns | A job whose first process lags 3 s had its first report 11.5 to 12.5 s late. No fault is needed. | A holder stops the grace while sources deliver what an outage kept back, and took a generation's opening for the end of an outage. The lagging process delivered those 3 s in real time, so its lag counted twice. | The five windows before an opening do not stop the clock. A source that keeps up delivers them within the grace. A longer backlog and a real outage still stop it. The same four jobs now take 8.5 to 10.0 s, with all peers on one core. | `Lives.AFirstProcessThatLags…`, `GraceClockTest.WaitsForANewGenerationsBacklog…` |
 | The simulation (`--lives` 50009183) | A worker was `silent` in a window that had all its events. | Past a bound, a holder takes a worker's lost lives together, and no segment can stand for several lives. It did so for a single life too, when other workers had filled the bound. | The note names its life until a second one joins it. | `Returns.NorDoesItListAnother…` |
+| The simulation (`--lives` 52005574) | A false `complete`. A stray replaced a job in its first moment and died. The job came back, and its first report did not list the stray, which had been on record. | A finished job is forgotten seven days after its last report, so one with no report was forgotten at the next sweep, with its rivals and replaced runs. | It is also kept for as long as a new generation could reach back to it. `status` shows it as ended for those 330 s. | `Launches.AJobThatClosedBeforeItsFirstReport…` |
 
 None changes a format. The second costs a new job whose link is slower than its events: its first windows no longer have extra grace.
 The lag still adds to the grace once, as the cluster cannot wait for a job before it has heard of it. After a real outage it is still counted twice.

@@ -98,7 +98,9 @@ ledger::Transaction Janitor::expire_job() const {
   if (!oldest) return {};
   const auto& [name, job] = *oldest;
   const bool has_room = ledger.jobs.size() <= kMaxJobs && bytes <= context_.memory.ledger / kFinishedJobsPart;
-  if (has_room && job.head + kKeepJobsWindows > context_.open_window()) return {};
+  // One that closed with no report is kept while its next generation could take the windows that its rivals asked for.
+  const WindowId kept_until = std::max(job.head + kKeepJobsWindows, job.record->last + kKeepSpansWindows);
+  if (has_room && kept_until > context_.open_window()) return {};
   return {{{cluster::keys::job(name), job.record->revision}},
           {{cluster::keys::job(name), std::nullopt},
            {cluster::keys::rivals(name), std::nullopt},

@@ -42,6 +42,23 @@ TEST_F(Launches, OneThatIsLikeTheRetiredLaunchIsListedByTheNext) {
   EXPECT_EQ(manifests.at(first).spec.refused, std::vector<WorkerId>{1});
 }
 
+TEST_F(Launches, AJobThatClosedBeforeItsFirstReportKeepsItsRivals) {
+  open_job();
+  const StreamId closed = record().stream;
+  for (int asked = 0; asked < 2; ++asked) {
+    join("a", "2", 2, 1);
+    world.run_for(kMillisecond);
+  }
+  run_to(6 * kSecond);
+  ASSERT_TRUE(reports.empty());
+  for (int asked = 0; asked < 3; ++asked) {
+    ask("a", wire::Join{"job", "1", 1, first, closed, window_start(first), first + 5, {0}}, 100 * kMillisecond);
+  }
+  deliver({0, 1}, 0, 59);
+  run_to(8 * kSecond);
+  EXPECT_EQ(manifests.at(first).spec.refused, std::vector<WorkerId>{1});
+}
+
 TEST_F(Launches, AWindowWaitsForBothCopiesOfAWorker) {
   open_job();
   deliver({0, 1}, 0, 9);
