@@ -42,6 +42,7 @@ struct Held {
   std::vector<SliceKey> slices;  // in order
   std::map<StreamId, Part> parts;
   std::uint64_t disk_bytes = 0;  // as of the last `recount`
+  std::uint64_t room_bytes = 0;  // that it may grow to, until it is finished
 
   SliceId newest() const { return slices.empty() ? 0 : slices.back().first; }
   bool has_any_of(SliceId first, SliceId end) const {

@@ -5,8 +5,8 @@ namespace {
 
 // A stream that needs less than this part of the budget is modest.
 constexpr std::uint64_t kModestStreamsInBudget = 8;
-// A small stream's events may lie in two logs, and a large one may just have begun a third. So streams that need more
-// logs than this leave as many free.
+// A small stream's events may lie in two logs, and a large one may just have begun a third. So streams whose own
+// events fill more logs than this leave as many free.
 constexpr std::uint64_t kLogsForSmallStreams = 3;
 
 }  // namespace
@@ -32,35 +32,39 @@ void Shares::count(const Logs& logs) {
   needed_by_.clear();
   needed_bytes_ = needed_copied_bytes_ = 0;
   for (const auto& [number, held] : logs) {
-    const std::uint64_t whole = std::max({held.cost_bytes(), log_bytes_, held.disk_bytes});
+    const std::uint64_t all = held.cost_bytes();
+    const std::uint64_t whole = std::max({all, held.room_bytes, held.disk_bytes});
     std::uint64_t needed = 0;
     for (const auto& [stream, part] : held.parts) needed += is_needed(stream, part.newest) ? part.cost_bytes : 0;
-    const auto charge = [&](std::uint64_t cost) {
-      const double fraction = static_cast<double>(cost) / static_cast<double>(needed);
+    const auto charge = [&](std::uint64_t cost, std::uint64_t among) {
+      const double fraction = static_cast<double>(cost) / static_cast<double>(among);
       return static_cast<std::uint64_t>(fraction * static_cast<double>(whole));
     };
     for (const auto& [stream, part] : held.parts) {
       if (!is_needed(stream, part.newest)) continue;
-      needed_by_[stream] += charge(part.cost_bytes);
-      needed_bytes_ += charge(part.cost_bytes);
-      needed_copied_bytes_ += charge(part.copied_bytes);
+      Share& share = needed_by_[stream];
+      share.kept_bytes += charge(part.cost_bytes, needed);
+      share.own_bytes += charge(part.cost_bytes, all);
+      needed_bytes_ += charge(part.cost_bytes, needed);
+      needed_copied_bytes_ += charge(part.copied_bytes, needed);
     }
   }
 }
 
-std::uint64_t Shares::needed_bytes_of(StreamId stream) const {
+Shares::Share Shares::share_of(StreamId stream) const {
   const auto own = needed_by_.find(stream);
-  return own == needed_by_.end() ? 0 : own->second;
+  return own == needed_by_.end() ? Share{} : own->second;
 }
 
 std::uint64_t Shares::discount_for(StreamId stream, std::uint64_t usable_bytes) const {
-  return needed_bytes_of(stream) < usable_bytes / kModestStreamsInBudget ? needed_copied_bytes_ : 0;
+  return share_of(stream).own_bytes < usable_bytes / kModestStreamsInBudget ? needed_copied_bytes_ : 0;
 }
 
 std::uint64_t Shares::room_for(StreamId stream, std::uint64_t usable_bytes, Claim claim) const {
-  const std::uint64_t own = needed_bytes_of(stream), for_small = kLogsForSmallStreams * log_bytes_;
+  const Share share = share_of(stream);
+  const std::uint64_t for_small = kLogsForSmallStreams * log_bytes_;
   const std::uint64_t used = needed_bytes_ - discount_for(stream, usable_bytes);
-  return room_in_share(own, used + (own > for_small ? for_small : 0), usable_bytes, claim);
+  return room_in_share(share.kept_bytes, used + (share.own_bytes > for_small ? for_small : 0), usable_bytes, claim);
 }
 
 }  // namespace holdup::store

@@ -26,11 +26,16 @@ class Shares {
   std::uint64_t room_for(StreamId stream, std::uint64_t usable_bytes, Claim claim) const;
 
  private:
-  std::uint64_t needed_bytes_of(StreamId stream) const;
+  struct Share {
+    std::uint64_t kept_bytes = 0;  // of the logs that it keeps from being evicted
+    std::uint64_t own_bytes = 0;   // of those, without what other streams no longer need
+  };
+
+  Share share_of(StreamId stream) const;
 
   const std::uint64_t log_bytes_;
   std::optional<std::map<StreamId, SliceId>> keep_from_;
-  std::map<StreamId, std::uint64_t> needed_by_;
+  std::map<StreamId, Share> needed_by_;
   std::uint64_t needed_bytes_ = 0, needed_copied_bytes_ = 0;
 };
 

@@ -251,12 +251,16 @@ struct SegmentStore::Impl {
     if (spare) spare->hand_over(number, need.bytes);
     writer = {std::make_shared<SegmentLog>(disk, number), need.bytes, !has_room};
     const std::scoped_lock lock(mutex);
-    logs[number].log = writer.log;
+    logs[number] = {.log = writer.log, .room_bytes = writer.bytes};
     return true;
   }
 
   void finish_log(Writer& writer) {
-    if (writer.log) std::exchange(writer.log, nullptr)->finish();
+    if (const auto log = std::exchange(writer.log, nullptr)) {
+      log->finish();
+      const std::scoped_lock lock(mutex);
+      logs.at(log->number()).room_bytes = 0;
+    }
     recount();
   }
 

@@ -19,6 +19,17 @@ class Segments : public testing::Test {
     return slice;
   }
   void reopen() { store.emplace(disk, kBudget); }
+  // As a holder does.
+  bool offer(StreamId stream, SliceId slice, WorkerId workers, Claim claim, std::uint32_t events = 3) {
+    std::vector<SegmentStore::Item> items;
+    std::uint64_t bytes = 0;
+    for (WorkerId worker = 0; worker < workers; ++worker) {
+      items.push_back(item(slice, worker, events));
+      items.back().stream = stream;
+      bytes += items.back().bytes.size();
+    }
+    return bytes <= store->room_for(stream, claim) && store->append(items) == Appended::synced;
+  }
 
   sim::Random random{1};
   sim::Disk disk{random};
@@ -79,20 +90,7 @@ struct Crowding {
   Claim claim = Claim::usual;  // of the large streams
 };
 
-class CrowdedSegments : public Segments, public testing::WithParamInterface<Crowding> {
- protected:
-  // As a holder does.
-  bool offer(StreamId stream, SliceId slice, WorkerId workers, Claim claim) {
-    std::vector<SegmentStore::Item> items;
-    std::uint64_t bytes = 0;
-    for (WorkerId worker = 0; worker < workers; ++worker) {
-      items.push_back(item(slice, worker));
-      items.back().stream = stream;
-      bytes += items.back().bytes.size();
-    }
-    return bytes <= store->room_for(stream, claim) && store->append(items) == Appended::synced;
-  }
-};
+class CrowdedSegments : public Segments, public testing::WithParamInterface<Crowding> {};
 
 TEST_P(CrowdedSegments, LargeStreamsAtTheirSharesLeaveRoomForASmallOne) {
   constexpr SliceId kNeededSlices = 10;
@@ -117,6 +115,34 @@ INSTANTIATE_TEST_SUITE_P(ThatHaveOutgrownTheStore, CrowdedSegments,
                                          Crowding{5, sim::Disk::kRoomy, Claim::urgent}));
 INSTANTIATE_TEST_SUITE_P(OnADiskSmallerThanTheBudget, CrowdedSegments,
                          testing::Values(Crowding{1, 3 * kMiB / 2}, Crowding{2, 3 * kMiB / 2}));
+
+TEST_F(Segments, ASmallStreamIsNotChargedForLogsThatLargeBatchesCutShort) {
+  constexpr SliceId kNeededSlices = 30;
+  store.emplace(disk, 16 * kBudget);
+  for (SliceId slice = 1; slice < 200; ++slice) {
+    store->protect({{kStream, slice - kNeededSlices}, {kStream + 1, 1}});
+    offer(kStream + 1, slice, 100, Claim::urgent, 1000);
+    ASSERT_TRUE(offer(kStream, slice, 1, Claim::usual)) << slice;
+    if (slice == 1) {
+      ASSERT_GT(store->usage().bytes, 16 * kBudget / 32) << "a batch must be larger than a log";
+    }
+  }
+  EXPECT_GT(store->usage().bytes, 16 * kBudget * 3 / 4);
+}
+
+TEST_F(Segments, ASmallStreamStaysSmallInLogsThatALargeOneNoLongerNeeds) {
+  store.emplace(disk, 16 * kBudget);
+  store->protect({{kStream, 1}, {kStream + 1, 1}});
+  SliceId slice = 1;
+  for (; store->usage().bytes < 16 * kBudget / 4; ++slice) {
+    ASSERT_TRUE(offer(kStream + 1, slice, 8, Claim::usual, 1000));
+    ASSERT_TRUE(offer(kStream, slice, 1, Claim::usual));
+  }
+  store->protect({{kStream, 1}, {kStream + 1, slice}});
+  for (SliceId ahead = slice; offer(kStream + 1, ahead, 8, Claim::urgent, 1000);) ++ahead;
+  for (const SliceId end = slice + 50; slice < end; ++slice)
+    ASSERT_TRUE(offer(kStream, slice, 1, Claim::usual)) << slice;
+}
 
 TEST_F(Segments, CopiesOfAStreamAtItsShareLeaveRoomForAnother) {
   store->protect({{kStream, 1}});
