@@ -89,6 +89,7 @@ void Trace::add(const Event& event) {
 void Trace::close() {
   if (is_export_ ? windows_.empty() : lives_.empty()) throw Error("it has no events");
   is_export_ ? refuse_lives_beyond_windows() : refuse_gaps();
+  if (is_export_) refuse_unended_lives();
   // Names that follow a worker's last `end` can only be meant for the life that it ended.
   for (const Worker& worker : workers_) {
     if (worker.life != kNoLife && !worker.is_renamed) lives_[worker.life].names = worker.names;
@@ -159,6 +160,14 @@ void Trace::refuse_lives_beyond_windows() const {
         fmt::format("worker {} lives from t={} to t={}, far longer than the export's windows; correct those times",
                     life.key.worker, life.first, life.events.last()));
   }
+}
+
+// An export's last lines say of each worker that still runs that its segments cease.
+void Trace::refuse_unended_lives() const {
+  const auto unended = std::ranges::find(lives_, false, &Life::ended);
+  if (unended == lives_.end()) return;
+  throw Error(
+      fmt::format("the export is cut short: worker {} has no last line; export or copy it again", unended->key.worker));
 }
 
 void Trace::count_worker(WorkerId worker) {

@@ -97,6 +97,7 @@ class Trace {
   Life& add_life(segment::Key key, Nanos first);
   void refuse_gaps() const;
   void refuse_lives_beyond_windows() const;
+  void refuse_unended_lives() const;
 
   std::unique_ptr<ScratchFile> scratch_ = std::make_unique<ScratchFile>();
   std::vector<std::string> op_names_{""};

@@ -162,6 +162,22 @@ TEST(Bundle, KeepsGapsConflictsClocksAndGenerations) {
   }
 }
 
+TEST(Bundle, ItsJsonLinesAreRefusedIfCutAtTheEndOfALine) {
+  const std::string bundle = bundle_from(troubled_job(), 0);
+  Input input = input_of(bundle);
+  BundleReader reader(input);
+  std::string text;
+  write_jsonl(reader, append_to(text));
+  // A cut where no worker is running leaves no sign.
+  const std::size_t first_life = text.find(R"("begin")"), second_generation = text.find(R"("generation":2)");
+  const std::size_t all_ceased = text.find('\n', text.rfind(R"("cease")", second_generation));
+  const std::size_t next_life = text.find(R"("begin")", second_generation);
+  for (std::size_t end = text.find('\n', first_life); end + 1 < text.size(); end = text.find('\n', end + 1)) {
+    if (end >= all_ceased && end < next_life) continue;
+    ASSERT_THAT([&] { reports_of(text.substr(0, end + 1)); }, ThrowsMessage<Error>(HasSubstr("cut short"))) << end;
+  }
+}
+
 // Two windows, in each of which every worker records what `fill` adds.
 Windows job_of(std::uint32_t workers, const std::string& name,
                const std::function<void(segment::Cutter&, Nanos)>& fill) {
