@@ -145,10 +145,13 @@ wire::Task<> Supervisor::supervise() {
   if (!gossip_.elder().empty()) co_return co_await give_way();
   if (frontend_.in_quorum() && !stood_down_) co_return co_await tend();
   if (!roster().has(options_.self) || stood_down_) {
-    const Turn turn(*this);
-    co_await stop();
+    {
+      const Turn turn(*this);
+      co_await stop();
+    }
     last_exit_.clear();
-    co_return report(stood_down_ ? "stopped, as another process has its address" : "not a member");
+    report(stood_down_ ? "stopped, as another process has its address" : "not a member");
+    co_return co_await recover_for_others();
   }
 
   Gossip::Sighting sighting = co_await gossip_.probe(roster().members);
@@ -181,6 +184,15 @@ wire::Task<> Supervisor::supervise() {
   } else {
     report("catching up with the others");
   }
+}
+
+// The others leave recovery to the first member that answers, even if that has stood down.
+wire::Task<> Supervisor::recover_for_others() {
+  if (!roster().has(options_.self)) co_return;
+  const Gossip::Sighting sighting = co_await gossip_.probe(roster().members);
+  if (*busy_ || !roster().has(options_.self)) co_return;
+  if (sighting.in_quorum || sighting.in_another_ledger) co_return coordinator_.saw_quorum();
+  co_await coordinator_.saw_none(roster().members, sighting);
 }
 
 wire::Task<> Supervisor::rejoin(wire::Address sponsor) {

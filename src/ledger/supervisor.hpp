@@ -44,6 +44,7 @@ class Supervisor {
 
   wire::Task<> keep_supervising();
   wire::Task<> supervise();
+  wire::Task<> recover_for_others();
   wire::Task<> restart_learner();
   wire::Task<> rejoin(wire::Address sponsor);
   wire::Task<> check_fit_to_copy(ListMembers::Reply survey);

@@ -76,6 +76,10 @@ void Peer::set_peers(std::vector<wire::Address> peers) {
   runtime_.loop().post([this, peers = std::move(peers)] { service_->set_peers(peers); });
 }
 
+void Peer::stand_down() {
+  runtime_.loop().post([this] { service_->stand_down(); });
+}
+
 void Peer::refuse_promotions() {
   run([this](Service& service) {
     router_.on<PromoteLearner>([](PromoteLearner) -> wire::Task<Done> { throw Error("not now"); });

@@ -31,6 +31,7 @@ class Peer {
   std::optional<Update> follow(Revision revision);
   void replace_member(const wire::Address& leaving, const wire::Address& joining);
   void set_peers(std::vector<wire::Address> peers);
+  void stand_down();
   void give_up_member(const wire::Address& lost);
   // It fails every request to promote a learner from now on.
   void refuse_promotions();

@@ -293,6 +293,16 @@ TEST_F(Supervision, GoesThroughOthersWhileAMemberIsHungOrDead) {
   expect_nothing_lost({0, 1, 2});
 }
 
+TEST_F(Supervision, RecoversThoughTheFirstMemberHasStoodDown) {
+  cluster[0].stand_down();
+  ASSERT_TRUE(cluster.comes_to_say(0, "another process has its address"));
+  write_through(1);
+  cluster.kill({1});
+  cluster.start({1});
+  expect_nothing_lost({1, 2});
+  EXPECT_TRUE(eventually([&] { return cluster[0].status().pid == 0; }));
+}
+
 TEST_F(Supervision, ASlowLeaderStepsDown) {
   const int slow = cluster.leader();
   const int pid = cluster[slow].status().pid;
