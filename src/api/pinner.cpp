@@ -91,7 +91,7 @@ void Pinner::run(const std::stop_token& stop) {
       return peer.address != status.self && !peer.pin_trouble.empty();
     });
     evicted_.merge(store_.take_evicted());
-    if (changed || !evicted_.empty() ||
+    if (std::exchange(widths_may_differ_, false) || changed || !evicted_.empty() ||
         ((trouble_elsewhere || !awaited_.empty()) && Clock::now() >= listed_at + kAwaitedListPeriod))
       list_at = std::min(list_at, Clock::now());
     if (Clock::now() >= list_at) {
@@ -180,6 +180,9 @@ void Pinner::write_pin(const std::string& job, WindowId onset, Plan planned, con
     write_bundle(backend_, job, planned.windows, planned.keep, sink);
   };
   spdlog::info("pinned job {:?} {}", job, pin(PinId::of(job, planned.windows), write, stop));
+  widths_may_differ_ = std::ranges::any_of(shelves_, [own = store_.usage().budget_bytes](const PeerShelf& each) {
+    return each.shelf.budget_bytes() != own && each.shelf.budget_bytes() != 0;
+  });
 }
 
 bool Pinner::settle(Awaited& awaited, const peer::Status& status, const std::stop_token& stop) try {

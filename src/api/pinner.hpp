@@ -73,6 +73,7 @@ class Pinner {
   std::atomic<std::uint64_t> failures_ = 0;
   std::vector<PeerShelf> shelves_;  // as last listed
   std::set<PinId> evicted_;         // from here, and not yet known to have their copies
+  bool widths_may_differ_ = false;  // of a pin written since the last listing, and its other keeper's
   std::vector<Awaited> awaited_;
   std::chrono::steady_clock::time_point set_aside_at_;  // when a pin last was
   std::string copy_failure_;

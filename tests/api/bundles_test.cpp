@@ -1,5 +1,7 @@
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 
+#include "api/bundles.hpp"
 #include "api/fixture.hpp"
 #include "store/samples.hpp"
 #include "traces/bundle.hpp"
@@ -119,6 +121,18 @@ TEST_F(Export, HoldsItsEventsUntilItIsDone) {
   const auto holds = peer.backend.holds();
   EXPECT_THAT(holds, testing::Contains(std::pair(first_slice(kStart + 20), first_slice(kStart + 33))));
   EXPECT_THAT(holds, testing::Contains(std::pair<SliceId, SliceId>(0, 0)));
+}
+
+// Expected to fail: a peer cannot tell a download that was cancelled from one that will be continued.
+TEST_F(Export, LetsGoOfItsEventsWhenItIsCancelled) {
+  peer.publish("quiet", std::string(15, '.'));
+  const std::pair held(first_slice(kStart), first_slice(kStart + 13));
+  ASSERT_TRUE(eventually([&] { return !peer.json(job_path("j", "pins"))["pins"].empty(); }));
+  const auto cancel_once_held = [&](std::string_view) {
+    if (peer.backend.holds().back() == held) throw Error("the client has gone");
+  };
+  EXPECT_THROW(export_bundle(peer.backend, "quiet", {kStart + 10, kStart + 12}, {}, cancel_once_held), Error);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(peer.backend.holds().back(), held), "held");
 }
 
 TEST(BundleScanner, NoticesBytesThatDoNotFollow) {

@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 
 #include <sys/stat.h>
 
@@ -351,6 +352,39 @@ TEST_F(AgedOut, APinThatAQuotaEvictsIsCopiedToAPeerWithRoom) {
     peer->backend.change([&](peer::Status& status) { status.peers[1].pin_trouble = small.backend.pin_trouble(); });
   EXPECT_TRUE(eventually([&] { return small.backend.pins_doubled == 8; }));
   EXPECT_TRUE(download(roomy, query(15, 22) + "&local=1").bytes == while_held);
+}
+
+// Expected to fail: a peer evicts first, and then finds out whether that left a pin short of a copy.
+TEST_F(AgedOut, APeerIsDegradedBeforeItEvictsASecondCopy) {
+  std::atomic<bool> evicted_while_healthy = false;
+  TestPeer small{while_held.size()}, roomy{kGiB};
+  const auto file =
+      small.directory.path() / "incidents" / "bundles" / PinId::of("j", {kStart + 15, kStart + 22}).file_name();
+  introduce_all({&keeper, &small});
+  ASSERT_TRUE(eventually([&] { return pins_on(small) == 1; }));
+  small.restart([&] {
+    small.backend.before_pins_undoubled = [&evicted_while_healthy, &backend = small.backend, file] {
+      if (backend.pins_doubled != 0 && !exists(file)) evicted_while_healthy = true;
+    };
+    small.backend.pins_doubled = 0;
+  });
+  introduce_all({&keeper, &small, &roomy});
+  ASSERT_TRUE(eventually([&] { return small.backend.pins_doubled == 7 && roomy.backend.pins_doubled == 7; }));
+
+  std::string job = "k";
+  while (!is_keeper(small.backend.status(), job, kStart + 40)) job += "k";
+  small.publish(job, std::string(40, '.') + "33333" + std::string(20, '.'));
+  ASSERT_TRUE(eventually([&] { return small.backend.pins_doubled == 0; }));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(evicted_while_healthy), "evicted_while_healthy");
+}
+
+TEST(Pinner, AWidePinIsCopiedToAKeeperThatWroteANarrowOne) {
+  TestPeer roomy{kGiB}, small{256 * kKiB};
+  introduce_all({&roomy, &small});
+  ASSERT_TRUE(eventually([&] { return roomy.backend.pins_doubled == 7 && small.backend.pins_doubled == 7; }));
+  for (TestPeer* peer : {&roomy, &small}) peer->publish("j", std::string(20, '.') + "33333" + std::string(15, '.'));
+  EXPECT_TRUE(eventually([&] { return pins_on(small) == 2; }));
+  EXPECT_EQ(download(small, query(15, 22) + "&local=1").windows, span(15, 22));
 }
 
 TEST(Pinner, StepsInForKeepersThatHaveDied) {

@@ -38,7 +38,10 @@ class StoredBackend : public api::Backend {
     const std::scoped_lock lock(mutex_);
     holds_.emplace_back(first, end);
   }
-  void note_pins_doubled(std::uint64_t lineup) override { pins_doubled = lineup; }
+  void note_pins_doubled(std::uint64_t lineup) override {
+    if (lineup == 0) before_pins_undoubled();
+    pins_doubled = lineup;
+  }
   void note_pin_trouble(const std::string& trouble) override {
     const std::scoped_lock lock(mutex_);
     pin_trouble_ = trouble;
@@ -66,6 +69,7 @@ class StoredBackend : public api::Backend {
   std::atomic<WindowId> evicted = 0;       // out of turn, as older ones were held
   std::atomic<WindowId> empty_before = 0;  // such windows lack nothing, whatever has been evicted
   std::function<bool(WindowId)> is_lost = [](WindowId) { return false; };  // with disks, and so known to no peer
+  std::function<void()> before_pins_undoubled = [] {};
   std::function<std::vector<Blob>(SliceId)> segments_of = [](SliceId) { return std::vector<Blob>(); };
 
  private:

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "sim/parts/disk.hpp"
 #include "store/samples.hpp"
@@ -40,6 +41,17 @@ TEST_F(Reports, FindsAnyWindowOfJobsWithAnyName) {
     }
     EXPECT_TRUE(store->read(name, 101, 1).empty());
   }
+}
+
+// Expected to fail: a read error counts as damage, so the reports must come back from another peer.
+TEST_F(Reports, OutlastAReadErrorThatPasses) {
+  store->append(reports("job", 1, 100));
+  disk.unreadable = true;
+  EXPECT_THROW(store->read("job", 50, 1), Error);
+  disk.unreadable = false;
+  reopen();
+  const WindowId last_kept = range("job").second;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(last_kept, 100), "last_kept");
 }
 
 TEST_F(Reports, TakesEarlierOnesAsFarAsItWouldKeepThem) {
