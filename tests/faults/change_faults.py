@@ -102,7 +102,7 @@ def disk_lost_after_draining_all_founders_together(bed: Bed) -> None:
     export = ("export", "--job=rare", f"--from={onset}", f"--to={onset}", "--out=-")
     holdup(bed, "synth", "--job=filler", "--virtual", "--workers=8", "--rate=60000", "--duration=45s")
     latest = job_path("rare", "latest")
-    wait_for(lambda: all(peer.get(latest).status == 404 for peer in bed.peers), "its reports to age out", PATIENCE_S)
+    wait_for(lambda: all(peer.get(latest).status == 410 for peer in bed.peers), "its reports to age out", PATIENCE_S)
     pinned = holdup(bed, *export).stdout
     assert pinned, "the incident was not pinned"
     joiners = [bed.add_peer() for _ in FOUNDERS]
