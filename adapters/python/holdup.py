@@ -136,8 +136,16 @@ def _is_exiting() -> bool:
 
 
 def _is_dying() -> bool:
-    """Of an uncaught exception. After an interrupt Python ends by the signal, so the library sees no exit."""
-    return _is_exiting() and getattr(sys, "last_value", None) is not None and not hasattr(sys, "ps1")
+    """Of an uncaught exception. After an interrupt Python ends by the signal, so the library sees no exit.
+
+    Whatever shows an exception keeps its traceback, but only one that reached the top of a program ended that. A prompt
+    goes on, and so may a program that embeds Python.
+    """
+    traceback = getattr(sys, "last_traceback", None)
+    if traceback is None or not _is_exiting() or hasattr(sys, "ps1") or getattr(sys, "orig_argv", None) == []:
+        return False
+    top = traceback.tb_frame
+    return top.f_back is None and top.f_code.co_name in ("<module>", "_run_module_as_main")
 
 
 def _may_be_failing() -> bool:

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <exception>
 #include <memory>
+#include <utility>
 
 #include "holdup.h"
 
@@ -20,7 +21,14 @@ using Operator = holdup_op;
 class Worker {
  public:
   explicit Worker(holdup_worker* handle = nullptr) : handle_(handle) {
-    if (handle != nullptr && End::unwinding()) ++End::opened_while_unwinding();
+    errands().remove(handle);
+    if (handle != nullptr && unwinding()) errands().add(handle);
+  }
+  Worker(Worker&&) = default;
+  Worker& operator=(Worker&& other) noexcept {
+    errands().remove(other.handle_.get());
+    handle_ = std::move(other.handle_);
+    return *this;
   }
 
   void run(Operator op, std::uint64_t records = 0) { holdup_run(get(), op, records); }
@@ -35,31 +43,55 @@ class Worker {
   void backlog(std::uint64_t records) { holdup_backlog(get(), records); }
   void lost(std::uint64_t events) { holdup_lost(get(), events); }
   void end() {
-    if (handle_) End::forget_one();
+    errands().remove(handle_.get());
     holdup_end(handle_.release());
   }
 
-  holdup_worker* get() const { return handle_.get(); }  // for the _at calls
+  // For the _at calls.
+  holdup_worker* get() const {
+    if (errands().count > 0 && !unwinding()) errands().count = 0;
+    return handle_.get();
+  }
   explicit operator bool() const { return handle_ != nullptr; }
 
  private:
+#ifdef __cpp_lib_uncaught_exceptions
+  static bool unwinding() { return std::uncaught_exceptions() > 0; }
+#else
+  static bool unwinding() { return std::uncaught_exception(); }
+#endif
+
+  // The workers that destructors have opened for tasks of their own, which the exception did not cut short. One that is
+  // assigned elsewhere, or is still there when the thread goes on, has outlived its destructor.
+  struct Errands {
+    static constexpr int kMost = 64;
+
+    void add(holdup_worker* worker) {
+      if (count < kMost) workers[count++] = worker;
+    }
+    // Returns whether it was one.
+    bool remove(holdup_worker* worker) {
+      for (int i = 0; i < count; ++i) {
+        if (workers[i] != worker) continue;
+        workers[i] = workers[--count];
+        return true;
+      }
+      return false;
+    }
+
+    int count;
+    holdup_worker* workers[kMost];
+  };
+  static Errands& errands() {
+    static thread_local Errands of_thread;
+    return of_thread;
+  }
+
   // It has no members, as programs that were built with an earlier header share the class's size.
   struct End {
     void operator()(holdup_worker* worker) const {
-      !forget_one() && unwinding() ? holdup_abandon(worker) : holdup_end(worker);
+      !errands().remove(worker) && unwinding() ? holdup_abandon(worker) : holdup_end(worker);
     }
-#ifdef __cpp_lib_uncaught_exceptions
-    static bool unwinding() { return std::uncaught_exceptions() > 0; }
-#else
-    static bool unwinding() { return std::uncaught_exception(); }
-#endif
-    // Those that destructors have open for tasks of their own. They go first, and the exception did not cut them short.
-    static int& opened_while_unwinding() {
-      static thread_local int workers = 0;
-      return workers;
-    }
-    // Returns whether there was one.
-    static bool forget_one() { return opened_while_unwinding() > 0 && opened_while_unwinding()-- > 0; }
   };
   std::unique_ptr<holdup_worker, End> handle_;
 };

@@ -21,6 +21,18 @@ jobs gave up in a round that took 4.7 s. That fits the documented 3 s for a clus
 The other three gave no reason, and had all begun in the last 50 ms of a window. One holder had the event and the window was sealed before the second copy came, so the library counted it as `refused`. In both cases that
 were looked up, the event was in a complete report. Nothing is lost there, and the manual's table of counters says so.
 
+**It breaks no promise.** A launch cannot join without the ledger, and the manual says that a close gives up on a cluster that has taken nothing for 3 s. The counters and standard error say so too.
+Waiting longer would hold up the exit of every job beside a stalled cluster. `WaitsThreeSecondsForAStalledLedgerToLetItIn` pins the rule.
+
+A lead, that a launch of 1.2 s under a new `run` can close with nothing acknowledged, is the same rule. Twelve chains of such launches ran on one core with their three peers:
+
+| ledger | launches | with nothing acknowledged |
+|---|---|---|
+| no stall was seen; every close took under 1 s | 1,632 | 0 |
+| on a machine that was compiling; three times, several chains stalled together and were told that the cluster was not ready | 397 | 14 |
+| its members paused once for 3 s | 143 | 11 |
+| beside six busy loops, in constant elections | 355 | 305 |
+
 ## 154 came back
 
 **Found by** rerunning its script, which showed the bug in two runs of nine, both on crowded cores: 35% and 44% of the events were refused, and the link stayed full. The seven that passed lost 4 to 21% on the way.

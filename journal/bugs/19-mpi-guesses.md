@@ -53,3 +53,4 @@ Two simpler ideas were dropped. Doubting every program that has the bindings loa
 
 `test_polling_is_waiting_unless_there_is_work_between_polls` failed once on a busy machine: 220 of a sleeping loop's 300 ms counted as work. A loop was asleep only if each wake took under 50 µs of CPU.
 It now also is if it slept and used under a tenth of the time. That cause is inferred from the trace, since ten more runs did not repeat the failure.
+That hid real work, and [was bounded](guesses-about-failing-and-waiting.md).

@@ -298,6 +298,20 @@ TEST_F(CourierTest, IsNotStuckAsSoonAsItsIntroductionsAreTurnedAway) {
   }
 }
 
+TEST_F(CourierTest, WaitsThreeSecondsForAStalledLedgerToLetItIn) {
+  cluster.join_status = wire::JoinStatus::retry;
+  start_source();
+  run(1);
+  world.run_for(2990 * kMillisecond);
+  EXPECT_TRUE(courier->answering());
+  EXPECT_FALSE(courier->stuck());
+  world.run_for(20 * kMillisecond);
+  EXPECT_TRUE(courier->stuck());
+  EXPECT_NE(courier->problem(), "");
+  cluster.join_status = wire::JoinStatus::joined;
+  expect_all_acknowledged();
+}
+
 TEST_F(CourierTest, SaysWhyWhenNoSpanComes) {
   cluster.last_window = window_at(world.now());
   start_source();

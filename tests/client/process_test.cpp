@@ -441,6 +441,39 @@ TEST_F(Closing, AWorkerThatAnExceptionDestroysDoesNotEnd) {
   for (const WorkerId worker : {1, 2}) EXPECT_EQ(events_of(worker).back().kind, segment::Kind::end);
 }
 
+TEST_F(Closing, AWorkerThatOutlivesTheDestructorThatOpenedItIsLikeAnyOther) {
+  v1::Job job(options);
+  const auto fail_beside = [](const std::function<void()>& destructor) {
+    const std::shared_ptr<void> guard(nullptr, [&](void*) { destructor(); });
+    throw std::runtime_error("a bad record");
+  };
+  const auto by_a_later_exception = [&] {
+    std::optional<v1::Worker> worker;
+    EXPECT_THROW(fail_beside([&] { worker.emplace(job.worker(0)); }), std::runtime_error);
+    worker->output();
+    fail_beside([] {});
+  };
+  const auto by_the_same = [&] {
+    v1::Worker worker;
+    fail_beside([&] { (worker = job.worker(1)).output(); });
+  };
+  v1::Worker survivor;
+  const auto beside_a_survivor = [&] {
+    v1::Worker worker = job.worker(2);
+    worker.output();
+    fail_beside([&] { survivor = job.worker(3); });
+  };
+  EXPECT_THROW(by_a_later_exception(), std::runtime_error);
+  EXPECT_THROW(by_the_same(), std::runtime_error);
+  EXPECT_THROW(beside_a_survivor(), std::runtime_error);
+  survivor.end();
+  finish(job);
+  for (const WorkerId worker : {0, 1, 2}) {
+    EXPECT_THAT(events_of(worker), testing::Each(testing::Field(&Timed::kind, testing::Ne(segment::Kind::end))));
+  }
+  EXPECT_EQ(events_of(3).back().kind, segment::Kind::end);
+}
+
 TEST_F(Closing, CountsWhatItsCallbackWasTold) {
   std::uint64_t told = 0;
   options.context = &told;

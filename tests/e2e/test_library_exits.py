@@ -216,6 +216,10 @@ UNWINDINGS = {
     "close-after-interrupt": "atexit.register(job.close); work(job.worker(0)); asyncio.run(interrupt())",
     "close-then-linger": "atexit.register(time.sleep, 6); atexit.register(job.close); work(job.worker(0)); "
     "1 / (not FAILS)",
+    "close-after-a-shown-error": "import code; code.InteractiveInterpreter().runsource('1 / 0'); "
+    "atexit.register(job.close); work(job.worker(0)); sys.exit(3 * FAILS)",
+    "close-after-an-error-in-c": "import ctypes; ctypes.pythonapi.PyRun_SimpleString(b'1 / 0'); "
+    "atexit.register(job.close); work(job.worker(0)); sys.exit(3 * FAILS)",
     "end": "worker = job.worker(0); atexit.register(worker.end); work(worker); 1 / (not FAILS)",
     "task": "asyncio.run(beside_a_task(divide))",
     "interrupt": "asyncio.run(beside_a_task(interrupt))",

@@ -12,7 +12,7 @@ namespace {
 constexpr Nanos kStretch = 50'000;
 constexpr Nanos kEmptyLoop = 250;      // the most that a loop with no work spends between polls
 constexpr Nanos kCpuToSleep = 50'000;  // the most CPU time that sleeping and waking take
-// On a crowded core they take more, as each wake finds the caches cold, but still under this part of the time.
+// On a crowded core they take up to twice that, as each wake finds the caches cold, but under this part of the time.
 constexpr Nanos kAsleepPart = 10;
 // A rank that loses its core for this long is not ready for its message, and the delay is its own, not the link's.
 constexpr Nanos kPreempted = 500'000;
@@ -57,8 +57,8 @@ std::optional<Polling::Stretch> Polling::judge(Nanos now) {
   const Usage used = usage();
   // A poll that lost the core must not make the work beside it look small.
   const bool spun = between_polls_ < polls_ * kEmptyLoop || between_polls_ < std::min(length, kPreempted) / 4;
-  const bool slept = before_ && used.sleeps > before_->sleeps &&
-                     used.cpu - before_->cpu < std::max(polls_ * kCpuToSleep, length / kAsleepPart);
+  const Nanos to_sleep = std::clamp(length / kAsleepPart, polls_ * kCpuToSleep, 2 * polls_ * kCpuToSleep);
+  const bool slept = before_ && used.sleeps > before_->sleeps && used.cpu - before_->cpu < to_sleep;
   const Stretch stretch{since_, slept || (spun && (polls_yield_ || length < kPreempted))};
   expect_gaps_ = !spun;
   before_ = used;
