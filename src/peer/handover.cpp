@@ -48,6 +48,8 @@ Handover::Edge Handover::edge_of_older(const wire::Address& peer) const {
 int Handover::count_heirs(const Estate& estate, const Edge& its) const {
   const WindowId usual_lead = (last_published() - its.oldest) / 8;  // a large log can make that of `doomed` far more
   const WindowId bound = estate.has_heirs ? its.doomed : std::max(its.next, its.doomed - usual_lead - 1);
+  // An export leaves all peers with the same oldest events, however little room this one has for the later ones.
+  const bool keeps_heirs = estate.has_heirs && its.instead > its.doomed;
   bool staying = false;
   int outlasting = 0, silent = 0;
   for (const auto& [peer, record] : context_.ledger().peers) {
@@ -57,7 +59,7 @@ int Handover::count_heirs(const Estate& estate, const Edge& its) const {
       staying = true;
     } else if (!theirs) {
       ++silent;
-    } else if (theirs->disk_full || theirs->doomed.value_or(edge_of_older(peer).doomed) < bound) {
+    } else if (keeps_heirs || theirs->disk_full || theirs->doomed.value_or(edge_of_older(peer).doomed) < bound) {
       ++outlasting;  // a full disk is waited out
     }
   }

@@ -28,7 +28,7 @@ class NodeFixture : public testing::Test {
     Peer(NodeFixture& test, const wire::Address& address, sim::LedgerServer* other)
         : Process(test, address, other),
           disk(test.world.random),
-          segments(disk, test.segment_bytes),
+          segments(test.with_kept_files(disk), test.segment_bytes),
           reports(disk, test.retention),
           node({address, test.memory, test.crash_file}, loop, network, router, ledger, segments, reports) {}
     ~Peer() { loop.stop(); }
@@ -49,6 +49,15 @@ class NodeFixture : public testing::Test {
   void start(const wire::Address& address, sim::LedgerServer* other = nullptr) {
     peers.erase(address);
     peers.try_emplace(address, *this, address, other);
+  }
+
+  void restart_with_its_disk(const wire::Address& address) {
+    kept_files = peers.at(address).disk.image();
+    start(address);
+  }
+  sim::Disk& with_kept_files(sim::Disk& disk) {
+    if (!kept_files.empty()) disk.restore(std::exchange(kept_files, {}));
+    return disk;
   }
 
   // Nothing unless the reply comes within that time.
@@ -88,6 +97,7 @@ class NodeFixture : public testing::Test {
   sim::Fabric fabric{world};
   sim::LedgerServer server, other_server;
   Process caller{*this, "caller"};
+  sim::Disk::Image kept_files;  // for the next peer to start
   std::map<wire::Address, Peer> peers;
 };
 

@@ -1,4 +1,7 @@
 // Rules of upkeep that random runs need only once in thousands.
+#include <gtest/gtest-spi.h>
+
+#include "peer/retrieval.hpp"
 #include "peer/stores_fixture.hpp"
 
 namespace holdup::peer {
@@ -100,6 +103,43 @@ TEST_F(Upkeep, AnExportOfTheOldestEventsMakesNoHeirsOfEquals) {
     world.run_for(kSecond / 2);
   }
   EXPECT_EQ(total("segments_copied"), copied);
+}
+
+class SlowExport : public StoresFixture {
+ protected:
+  SlowExport() {
+    run_on({{"a", 100}, {"b", 100}, {"c", 45}});
+    world.run_for(60 * kSecond);
+    end = slice_at(world.now());
+  }
+
+  void go_on_for(int seconds) {
+    for (; seconds > 0; --seconds) {
+      peers.at("a").node.retrieval().hold(1, end - 20 * kSlicesPerWindow, end);
+      world.run_for(kSecond);
+    }
+  }
+  int copies_of_the_last_evicted() {
+    return fewest_copies("job", evicted_by("c") - 10, evicted_by("c"), {"a", "b", "c"});
+  }
+
+  SliceId end = 0;
+};
+
+TEST_F(SlowExport, DoesNotEndASmallPeersHandover) {
+  go_on_for(90);
+  ASSERT_TRUE(healthy());
+  EXPECT_EQ(copies_of_the_last_evicted(), 2);
+  EXPECT_EQ(fewest_copies("job", window_of(end) - 19, window_of(end) - 1, {"a", "b", "c"}), 2) << "which is held";
+}
+
+// Expected to fail: by then all peers have the same oldest events, and the small one has forgotten its heirs.
+TEST_F(SlowExport, DoesNotEndTheHandoverOfASmallPeerThatRestarts) {
+  go_on_for(70);
+  restart_with_its_disk("c");
+  go_on_for(45);
+  ASSERT_TRUE(healthy());
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(copies_of_the_last_evicted(), 1), "copies_of_the_last_evicted");
 }
 
 TEST_F(Upkeep, ADrainCopiesWhatAnExportHasKeptPastLaterEvents) {
