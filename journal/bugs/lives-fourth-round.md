@@ -8,8 +8,15 @@
 | The testers' fault campaigns | A job whose first process lags 3 s had its first report 11.5 to 12.5 s late. No fault is needed. | A holder stops the grace while sources deliver what an outage kept back, and took a generation's opening for the end of an outage. The lagging process delivered those 3 s in real time, so its lag counted twice. | The five windows before an opening do not stop the clock. A source that keeps up delivers them within the grace. A longer backlog and a real outage still stop it. The same four jobs now take 8.5 to 10.0 s, with all peers on one core. | `Lives.AFirstProcessThatLags…`, `GraceClockTest.WaitsForANewGenerationsBacklog…` |
 | The simulation (`--lives` 50009183) | A worker was `silent` in a window that had all its events. | Past a bound, a holder takes a worker's lost lives together, and no segment can stand for several lives. It did so for a single life too, when other workers had filled the bound. | The note names its life until a second one joins it. | `Returns.NorDoesItListAnother…` |
 | The simulation (`--lives` 52005574) | A false `complete`. A stray replaced a job in its first moment and died. The job came back, and its first report did not list the stray, which had been on record. | A finished job is forgotten seven days after its last report, so one with no report was forgotten at the next sweep, with its rivals and replaced runs. | It is also kept for as long as a new generation could reach back to it. `status` shows it as ended for those 330 s. | `Launches.AJobThatClosedBeforeItsFirstReport…` |
+| The tester of the core | A false `complete`. A process of a relaunch crashed while it waited for the job, and its replacement said that the worker had not yet begun. | Those who had asked and never got in were looked for only in a closing generation, and only among ended workers. | They are looked for in every window up to a generation's opening. Libraries whose Join names no process are as before. | `Waiting.AProcessThatDies…` |
+| The same | A relaunch of 3.5 s with fewer workers lost all its events, though it closed with 15 s of patience. No report told of them. | It waited 6 s for the last generation's grace, and a close gave up after 3 s. Windows between generations were nobody's to tell of. | A close waits 8 s while another launch has the job. A generation's first report has the workers of skipped windows under `missed`. | `OutwaitsTheGrace…`, `Waiting.ALaunchThatExits…` |
+| The same | A new `run` that began in an outage cost the old run its whole backlog. | Its Join closed the generation at once, and often came first. | It waits while the old generation has earlier windows that were planned after an outage. If nothing is sending, it takes over after 1 s. | `Waiting.ANewRunLets…`, `ButSoonTakesOver…` |
+| The simulation (52008818) | A late process lost windows that had no report, and no `missed` followed. | A Join whose events were all too old was not put on record. The source also gave up windows that it had not yet asked for. | Such a Join is recorded if it has missed anything, and a source gives up only what it has asked for. | `Waiting.SoIsOneWhose…`, `GivesUpNoWindow…` |
 
-None changes a format. The second costs a new job whose link is slower than its events: its first windows no longer have extra grace.
+None changes a format. A close with much patience can take 5 s longer beside another launch. After an outage a new run's first report can come up to a grace later, and an old run that is still running keeps the
+windows that it delivers meanwhile. An outage of under about 2 s is not noticed. A process that crashes while its launch waits costs two graces in a row: reports were 13.5 s late on crowded cores.
+
+A new job whose link is slower than its events no longer has extra grace for its first windows.
 The lag still adds to the grace once, as the cluster cannot wait for a job before it has heard of it. After a real outage it is still counted twice.
 
 ## Open
@@ -21,6 +28,7 @@ Each has an expected failure, in `tests/peer/open_lives_test.cpp` unless said.
 | Seed 9318003. A life that was never counted is listed as `refused` for one window after its end. | Holders pass news on with the next window that they fence, so old news of the life came one window after the news of its end. The ledger keeps no ends of uncounted lives, and that needs a new field. Ignoring a worker's older news after any end, or after a window that listed it, would make reports `complete` beside a process that does run. | `ALifeThatWasNeverCounted…` |
 | With no `run`, a worker that moves is `refused` if its two lives seem to overlap across a slice's end. Across a window's end, it loses up to two windows. | The sealer sees which slices a life has, and no times. Allowing one slice more would let a true second launch be summed in a complete report. `conflicts` has no allowance either, and that needs a new engine. It takes a move that is quicker than the clocks' error. | `AWorkerThatMoves…` |
 | A resting pool's finished worker is `silent` if a new process opens the next generation, and its own process joins only after the first seal. | By then the record cannot tell a worker that has not run in this generation from one that several processes ran. Bringing the old end back could hide a crash. | `AFinishedWorkerStaysFinished…` |
+| `--lives` 53006721. A second launch that a peer heard of 27 ms before a window's close was only `missed`, in the next report. | That peer's commit took 41 ms, and another sealed meanwhile. Polls would have to tell of launches that are not yet on record. | `ALaunchIsListedThough…` |
 | A process that exits with a reopened worker's events undelivered leaves that worker `ended`. It showed at 2.5 times the limit on openings, where the library is behind at the exit. | The library would have to give up its backlog and tell of it before its time for closing is over, which costs events that might still get through. The peers have heard only an end. The test keeps the events back with full peers, not with overload. | `Parting.*` in `tests/client/` |
 
 ## The oracle

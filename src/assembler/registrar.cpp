@@ -55,6 +55,16 @@ bool majority_asks(const cluster::Job& job, const cluster::Launch& launch) {
          });
 }
 
+// Whether the generation may have segments on their way that an outage kept back, for windows before `window`.
+// Only after an outage does a span have more than two windows.
+bool awaits_backlog(const cluster::LedgerState& ledger, const JobRecord& job, WindowId window) {
+  for (auto span = ledger.span_from(job.next); span && std::max(span->first, job.next) < window;
+       span = ledger.span_from(span->last + 1)) {
+    if (span->last - span->first >= 2) return true;
+  }
+  return false;
+}
+
 std::string why_taken(const wire::Join& request, const JobRecord& job, bool earlier) {
   if (earlier && request.run != job.run) return "a later run of this job has begun";
   if (request.workers == job.workers) return wire::kLaunchedTwice;
@@ -256,13 +266,16 @@ std::optional<wire::Join::Reply> Registrar::contend(const wire::Join& request, c
       // A generation with nothing in it would report every worker as silent.
       if (!can_wait(request) || request.last_window > old.sealed) return std::nullopt;
       reply.reason = "the job's previous generation has the window of these events";
+      if (missed_of(request, job).count() > 0) note_rival(request, job, earlier);
       return reply;
     }
     reply.open_from = std::max(reply.open_from, first_slice(now - Planner::kReachBackWindows));
     reply.taken = !kept;
   } else if (old.phase == Phase::open && is_new_run) {
-    change = begin_closing(context_.ledger(), request.job, retire(old, launch, first_wanted(request, now)));
-    return reply;
+    if (const WindowId from = first_wanted(request, now); !awaits_backlog(context_.ledger(), old, from)) {
+      change = begin_closing(context_.ledger(), request.job, retire(old, launch, from));
+      return reply;
+    }
   } else {
     reply.taken = old.phase == Phase::open;
   }

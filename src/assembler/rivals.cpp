@@ -63,6 +63,18 @@ bool got_in(const Rival& rival, const cluster::Manifest& manifest) {
   });
 }
 
+// If one of its processes asked for the window and has nothing there: its workers that none of the others has. Another
+// process may have said for them that it had not begun.
+cluster::BitSet left_outside(const Rival& rival, const cluster::Manifest& manifest) {
+  if (rival.processes.empty() || rival.processes.contains(0) || got_in(rival, manifest)) return {};
+  cluster::BitSet workers = rival.workers;
+  for (const segment::Key& key : manifest.keys) {
+    const auto asked = rival.processes.find(segment::process_of(key.incarnation));
+    if (asked != rival.processes.end() && asked->second.first <= manifest.spec.window) workers.set(key.worker, false);
+  }
+  return workers;
+}
+
 // Whether every worker of the launch is in a source that has said that it has no events up to the window's close.
 bool was_idle(const Rival& rival, WindowId window) {
   return rival.spoken_for.count() == rival.launch.workers &&
@@ -138,6 +150,7 @@ void add_turned_away(const cluster::JobRecord& record, const cluster::Rivals* ri
     if (record.next < rival.first || rival.last < record.next || was_idle(rival, record.next)) continue;
     if (rival.launch != record.launch()) workers |= rival.workers;
     // One that asked before the generation opened may never have got in.
+    if (record.next <= cluster::birth_of(record.stream)) workers |= left_outside(rival, manifest);
     const bool unseen = record.phase == cluster::Phase::closing && rival.last <= cluster::birth_of(record.stream) &&
                         !got_in(rival, manifest);
     for (const WorkerId worker : rival.workers.list()) {
@@ -160,6 +173,10 @@ void add_missed(const cluster::Job& job, cluster::BitSet& workers) {
   // What was found by this window has been told, if the manifests that would show so are gone.
   const WindowId gone = job.manifests.empty() ? job.record->sealed : job.manifests.begin()->second->previous;
   for (const Rival& rival : job.rivals->list) {
+    // Windows between generations get no report.
+    const WindowId last_skipped = std::min(rival.last, job.record->next - 1);
+    if (last_skipped >= std::max(rival.first, job.record->sealed + 1) && !was_idle(rival, last_skipped))
+      workers |= rival.workers;
     if (rival.missed_by <= gone) continue;
     for (const WorkerId worker : rival.missed.list()) {
       const auto told = [&](const auto& entry) {

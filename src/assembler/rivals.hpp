@@ -20,7 +20,8 @@ const cluster::Rival* find_heir(const cluster::Job& job, std::size_t sending);
 // The manifest has that window's segments, and the `ended` have ended at some time in it.
 void add_turned_away(const cluster::JobRecord& record, const cluster::Rivals* rivals, const cluster::Manifest& manifest,
                      const cluster::BitSet& ended, cluster::BitSet& workers);
-// Adds the workers of launches that were heard of too late to be listed, unless a window has told of that since.
+// Adds the workers of launches that were heard of too late to be listed, unless a window has told of that since, and of
+// those that asked for windows which the next one skips.
 void add_missed(const cluster::Job& job, cluster::BitSet& workers);
 // A sentence for each launch that is being refused.
 std::vector<std::string> describe_rivals(const cluster::LedgerState& ledger, WindowId now);

@@ -11,7 +11,8 @@ constexpr Nanos kLocateEvery = 500 * kMillisecond, kUrgentLocateEvery = 100 * kM
 constexpr Nanos kProbeEvery = 250 * kMillisecond;
 constexpr Nanos kAskAllAfter = 250 * kMillisecond, kSilentAfter = 750 * kMillisecond;
 constexpr Nanos kStalledAfter = 2 * kSecond;
-constexpr Nanos kStuckAfter = 3 * kSecond;  // longer than a cluster takes to start, or to close a generation
+constexpr Nanos kStuckAfter = 3 * kSecond;    // longer than a cluster takes to start
+constexpr Nanos kShutOutAfter = 8 * kSecond;  // and to close a generation whose last windows wait out their grace
 
 }  // namespace
 
@@ -125,7 +126,8 @@ bool Courier::answering() const {
 
 bool Courier::stuck() {
   const auto in_flight = [](const auto& lot) { return lot.second.in_flight(); };
-  return loop_.now() - progress_at_ >= kStuckAfter && std::ranges::none_of(backlog_.lots(), in_flight);
+  return loop_.now() - progress_at_ >= (awaits_generation_ ? kShutOutAfter : kStuckAfter) &&
+         std::ranges::none_of(backlog_.lots(), in_flight);
 }
 
 void Courier::tick() {

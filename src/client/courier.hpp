@@ -87,7 +87,7 @@ class Courier {
   void on_located(WindowId from, const std::vector<wire::Span>& spans);
   void host(segment::Key key);
   void join();
-  void on_joined(const wire::Join::Reply& reply);
+  void on_joined(const wire::Join::Reply& reply, SliceId asked_before);
   void make_introductions();
   void note_refusal(const std::string& reason);
 
@@ -122,6 +122,7 @@ class Courier {
   std::optional<Nanos> shut_since_;  // every answer since has said that the stream is not open
   bool submitted_ = false;           // anything, ever
   bool turned_away_ = false;         // for good
+  bool awaits_generation_ = false;   // another has the job, or is being closed
   Nanos created_at_ = loop_.now();
   Nanos join_at_ = 0, locate_at_ = 0, progress_at_ = created_at_, tell_late_at_ = 0;
   std::uint64_t first_adviser_, joins_ = 0, locates_ = 0;

@@ -90,21 +90,25 @@ void Courier::join() {
                         });
   request.process = process_;
   request.source = static_cast<std::uint32_t>(first_adviser_);
+  const SliceId asked_before = first_slice(request.last_window + 1);
   ask(peers[joins_++ % peers.size()], std::move(request), kAskTimeout,
-      [this, closed](const std::optional<wire::Join::Reply>& reply) {
+      [this, closed, asked_before](const std::optional<wire::Join::Reply>& reply) {
         if (stream_ != 0 || closed != closed_stream_) return;
         join_at_ = std::min(join_at_, loop_.now() + kJoinAgainAfter);
-        if (reply) on_joined(*reply);
+        if (reply) on_joined(*reply, asked_before);
       });
 }
 
-void Courier::on_joined(const wire::Join::Reply& reply) {
+void Courier::on_joined(const wire::Join::Reply& reply, SliceId asked_before) {
+  awaits_generation_ = reply.status == wire::JoinStatus::retry && reply.open_from != 0;
   if (reply.status != wire::JoinStatus::joined) {
     problem_ = reply.reason;
     turned_away_ |= reply.status == wire::JoinStatus::refused;
     if (turned_away_) note_refusal(reply.reason);
     auto lot = backlog_.lots().begin();
-    while (lot != backlog_.lots().end() && lot->first.first < reply.open_from && !lot->second.in_flight()) {
+    // The cluster can say that events were missed only if it has been asked for their windows.
+    const SliceId lost_before = std::min(reply.open_from, asked_before);
+    while (lot != backlog_.lots().end() && lot->first.first < lost_before && !lot->second.in_flight()) {
       if (reply.taken) note_refusal(reply.reason);
       lot = give_up_as_late(lot);
     }

@@ -1,5 +1,6 @@
 // What a process tells the cluster when it exits with events that it could not deliver.
 #include "analysis/open_bugs.hpp"
+#include "client/courier_scene.hpp"
 #include "client/local_peers.hpp"
 
 namespace holdup::client::test {
@@ -23,6 +24,28 @@ TEST_F(Parting, AReopenedWorkersUndeliveredEventsAreToldAsLost) {
   peers.clear();
   const bool told = std::ranges::any_of(cluster.words, [](const wire::Put& word) { return !word.late.empty(); });
   EXPECT_OPEN_BUG(parting, told, testing::IsTrue());
+}
+
+TEST_F(CourierTest, OutwaitsTheGraceOfTheGenerationBeforeItsOwn) {
+  cluster.join_status = wire::JoinStatus::retry;
+  cluster.open_from = slice_at(world.now()) - 70;
+  start_source();
+  run(70);
+  EXPECT_FALSE(courier->stuck());
+  run(20);
+  EXPECT_TRUE(courier->stuck());
+}
+
+TEST_F(CourierTest, GivesUpNoWindowThatItHasNotAskedFor) {
+  cluster.join_status = wire::JoinStatus::retry;
+  cluster.open_from = slice_at(world.now());
+  start_source();
+  world.run_for(kSecond);
+  const SliceId old = cluster.open_from - 50;
+  for (const SliceId slice : {old, old + 30}) courier->submit({segment::encode({.header = {slice}})});
+  world.run_for(kSecond);
+  ASSERT_TRUE(courier->idle());
+  EXPECT_EQ(cluster.joins.back().last_window, window_of(old + 30));
 }
 
 }  // namespace

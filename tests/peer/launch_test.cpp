@@ -1,4 +1,5 @@
 // Launches that are heard of just as a window is sealed, on a simulated cluster.
+#include "cluster/protocol.hpp"
 #include "peer/launch_fixture.hpp"
 
 namespace holdup::peer {

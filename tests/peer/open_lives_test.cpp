@@ -1,4 +1,4 @@
-// Workers that are still listed without a cause. Each test fails once its bug is fixed.
+// Workers that are still listed without a cause, or not listed with one. Each test fails once its bug is fixed.
 
 #include "analysis/open_bugs.hpp"
 #include "peer/lives_fixture.hpp"
@@ -63,6 +63,20 @@ TEST_F(OpenLives, ALifeThatWasNeverCountedIsNotListedOnceItsEndHasBeenTold) {
   tell_all({.stream = record().stream, .late = {{0, kNew, first_slice(first + 2)}}});
   keep_running({kSteady}, 5, 12);
   EXPECT_OPEN_BUG(news, listed(5), IsEmpty());
+}
+
+// The peer that heard of it and the one that seals learn of each other only through the ledger.
+TEST_F(OpenLives, ALaunchIsListedThoughItsPeersCommitIsSlow) {
+  open_job();
+  keep_running({kSteady}, 0, 1);
+  run_to(2 * kSecond + 900 * kMillisecond);
+  deliver(kSteady, 20, 29);
+  fabric.cut("a", sim::LedgerServer::kAddress);
+  join("a", "1", 2, 1);
+  run_to(3 * kSecond + 100 * kMillisecond);
+  fabric.mend("a", sim::LedgerServer::kAddress);
+  run_to(4 * kSecond);
+  EXPECT_OPEN_BUG(commits, listed(2), testing::ElementsAre(1));
 }
 
 }  // namespace
