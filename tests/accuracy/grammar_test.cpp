@@ -97,6 +97,25 @@ TEST(RandomJobs, AStandingFindingIsFalseUnlessItsSubjectCostsAFifth) {
   EXPECT_EQ(false_findings(1.1, 2, true), 3U);
 }
 
+TEST(RandomJobs, InAJobsOwnOutageOnlyWhatFitsItIsExcused) {
+  const auto is_excused = [](bool lacks_input, const Answer& answer) {
+    Exam exam = straggler_exam(3);
+    exam.plan.roles[0].source = lacks_input;
+    std::tie(exam.plan.outage_from, exam.plan.outage_until) = std::pair(2 * kSecond, 4 * kSecond);
+    for (Due& due : std::span(exam.due).subspan(2, 2)) due.troubled = true;
+    return tally_of(exam, answer, {2, 4}).count(Mark::false_finding) == 0;
+  };
+  for (const bool lacks_input : {false, true}) {
+    EXPECT_TRUE(is_excused(lacks_input, {{"kind", "unexplained"}}));
+    EXPECT_EQ(is_excused(lacks_input, {{"kind", "starved"}}), lacks_input);
+    EXPECT_EQ(is_excused(lacks_input, {{"kind", "slow_operator"}, {"op", "work"}}), !lacks_input);
+    EXPECT_FALSE(is_excused(lacks_input, on_worker("starved", 2)));
+    EXPECT_FALSE(is_excused(lacks_input, on_worker("slow_worker", 2)));
+    for (const char* kind : {"slow_network", "slow_dependency", "stalled", "restarting"})
+      EXPECT_FALSE(is_excused(lacks_input, {{"kind", kind}})) << kind;
+  }
+}
+
 // The part of 2 s that a sign of rank 1 comes to.
 double share_under(const Fault& fault, segment::Sign Vitals::*sign) {
   const Plan plan = four_ranks();

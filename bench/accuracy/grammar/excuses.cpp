@@ -7,14 +7,27 @@ namespace {
 
 constexpr double kNextToNothing = 0.05;  // of a cost
 
+// What would be right if the outage were the job's fault: `no-input`, or `endless-stage` if it has no sources.
+bool fits_outage(const Plan& plan, const std::string& kind, const WorkerSet& named) {
+  if (kind == "unexplained") return true;
+  const WorkerSet sources = plan.sources();
+  if (sources.none()) return kind == "slow_operator";
+  return kind == "starved" && (named.none() || named == sources);
+}
+
 }  // namespace
 
 bool Excuses::cover(const Verdict& verdict, WindowId window) {
   const std::string& kind = verdict.answer.at("kind");
   // A report without `health` is from an engine that cannot say what is standing.
   const bool standing = verdict.standing || verdict.health.empty();
-  if (in_outage(exam_.plan, window)) return named_by(verdict.answer, exam_.plan.job.layout).none() || kind == "starved";
-  if (exam_.due[window].troubled && (kind == "unexplained" || kind == "slow_operator")) return true;
+  const WorkerSet named = named_by(verdict.answer, exam_.plan.job.layout);
+  if (in_outage(exam_.plan, window)) {
+    if (fits_outage(exam_.plan, kind, named)) return true;
+    if (!standing || named.any()) return false;
+  } else if (exam_.due[window].troubled && (kind == "unexplained" || kind == "slow_operator")) {
+    return true;
+  }
   if (kind == "slow_dependency" && standing && verdict.answer.at("dependency") == name_of(Op::postgres)) {
     return costs_a_fifth(rerun(kind, exam_.plan.job, {{Effect::remote, ~WorkerSet(), {}, Op::none, kNextToNothing}}),
                          true);
@@ -24,7 +37,6 @@ bool Excuses::cover(const Verdict& verdict, WindowId window) {
     const auto op = std::ranges::find(kOpNames, verdict.answer.at("op")) - kOpNames.begin();
     return op > 0 && op < std::ssize(kOpNames) && cover_operator(static_cast<Op>(op), standing);
   }
-  const WorkerSet named = named_by(verdict.answer, exam_.plan.job.layout);
   if (kind == "skew") return cover_quirks({Effect::skew}, named, standing, window);
   if (kind != "slow_worker") return false;
   std::vector<Effect> effects{Effect::slow, Effect::queued, Effect::stop};
