@@ -41,6 +41,9 @@ if(NOT HOLDUP_SANITIZE)
   flawless_seed(pauses_beside_an_idle_stage 5000257 --everyday)
   flawless_seed(mild_host_in_long_steps 4001088)
   flawless_seed(slow_core_while_catching_up 4001226)
+  add_test(NAME accuracy_a_hang_after_an_outage_is_no_habit
+           COMMAND accuracy --failures --random 1 --first-seed 9500239 --everyday --min-right 100)
+  set_tests_properties(accuracy_a_hang_after_an_outage_is_no_habit PROPERTIES FAIL_REGULAR_EXPRESSION "[0-9] health;")
   add_test(NAME accuracy_slowness_is_not_learnt_while_it_is_tested
            COMMAND accuracy --random 1 --first-seed 7200107 --everyday --min-right 98)
   add_test(NAME accuracy_pauses_of_a_lone_server COMMAND accuracy --random 1 --first-seed 7200136 --everyday --min-right 85)

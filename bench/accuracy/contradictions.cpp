@@ -20,7 +20,7 @@ bool says(const Report& finding, std::initializer_list<std::string_view> phrases
 }
 
 bool shows_no_difference(const Report& finding) {
-  return says(finding, {"takes 0.", "takes 1.0x", "gets 0.", "gets 1.0x"});
+  return says(finding, {"takes 0.", "takes 1.0x", "gets 0.", "gets 1.0x", "stops for 0 "});
 }
 
 }  // namespace

@@ -1,16 +1,8 @@
 // What a source's backlog tells: whether the job has less to do, or fails to do it.
-#include <gmock/gmock.h>
-#include <gtest/gtest.h>
-
-#include "analysis/jobs.hpp"
-#include "analysis/open_bugs.hpp"
+#include "analysis/job_matchers.hpp"
 
 namespace holdup::analysis {
 namespace {
-
-using testing::ElementsAre;
-using testing::HasSubstr;
-using testing::Not;
 
 constexpr WorkerId kReaders = 2;
 constexpr Nanos kChange = ms(8000);
@@ -163,14 +155,13 @@ TEST_P(Backlog, ABurstThatIsWorkedOffIsNoLastingHarm) {
 // The source takes all that has come every ten seconds, until it hangs after its batch at 60 s.
 TEST(Batches, ABacklogThatIsTakenAllAtOnceIsNoHarm) {
   constexpr Nanos kEvery = ms(10'000), kLast = ms(60'000);
-  Script script =
-      jobs::Stream{.scorers = 1, .cost = [](WorkerId, Nanos) { return ms(500); }, .every = kEvery}.write(65);
+  Script script = Stream{.scorers = 1, .cost = [](WorkerId, Nanos) { return ms(500); }, .every = kEvery}.write(65);
   for (Nanos now = ms(50); now < ms(95'000); now += ms(200))
     script[0].vitals[now] = {.backlog = (now < kLast ? now % kEvery : now - kLast) / ms(100)};
   const std::vector<Json> all = reports(script, 95);
-  EXPECT_THAT(jobs::answers(all, 20, 70), ElementsAre("fine none"));
+  EXPECT_THAT(answers(all, 20, 70), ElementsAre("fine none"));
   EXPECT_THAT(all[58]["verdict"]["text"], HasSubstr("in batches"));
-  EXPECT_THAT(jobs::answers(all, 85), ElementsAre("stopped starved 0"));
+  EXPECT_THAT(answers(all, 85), ElementsAre("stopped starved 0"));
 }
 
 // The source waits from its start while its backlog grows, and takes all of it every `period`.
@@ -191,17 +182,62 @@ std::vector<Json> with_first_batch_after(Nanos period, int windows) {
 }
 
 TEST(Batches, AJobThatNeverReadsItsInputGetsNoAllClear) {
-  const std::vector<Json> all = with_first_batch_after(jobs::kForGood, 20);
-  EXPECT_THAT(jobs::answers(all, 4, 12), ElementsAre("unknown unknown"));
+  const std::vector<Json> all = with_first_batch_after(kForGood, 20);
+  EXPECT_THAT(answers(all, 4, 12), ElementsAre("unknown unknown"));
   EXPECT_THAT(all[8]["verdict"]["text"], HasSubstr("backlog is growing"));
-  EXPECT_THAT(jobs::answers(all, 12), ElementsAre(HasSubstr("slower")));
+  EXPECT_THAT(answers(all, 12), ElementsAre(HasSubstr("slower")));
 }
 
 TEST(Batches, ALateFirstBatchLeavesNoFinding) {
   for (const int period : {10, 20, 30}) {
     const std::vector<Json> all = with_first_batch_after(period * kSecond, 6 * period);
-    EXPECT_THAT(jobs::answers(all, 3 * period), testing::Each(testing::StartsWith("fine"))) << period;
+    EXPECT_THAT(answers(all, 3 * period), testing::Each(testing::StartsWith("fine"))) << period;
   }
+}
+
+// A hundred records come each second. Every `period` the source takes up to `cap(now)` of them.
+std::vector<Json> with_capped_batches(Nanos period, int windows, const std::function<std::int64_t(Nanos)>& cap) {
+  Script script(2);
+  for (const WorkerId id : {0, 1}) script.wait(id, 0);
+  std::int64_t backlog = 0;
+  for (Nanos now = kSliceLength; now < windows * kSecond; now += kSliceLength) {
+    backlog += 10;
+    if (const std::int64_t batch = now % period == 0 ? std::min(backlog, cap(now)) : 0; batch > 0) {
+      backlog -= batch;
+      script.run(0, now, "read", batch);
+      script.message(0, now + ms(1), 1, now + ms(2));
+      script.wait(0, now + ms(1));
+      script.run(1, now + ms(2), "score", batch);
+      script.add(1, now + ms(500), Kind::output);
+      script.wait(1, now + ms(500));
+    }
+    script[0].vitals[now + ms(50)] = {.backlog = backlog};
+  }
+  return reports(script, windows);
+}
+
+TEST(Batches, AJobWhoseBatchesLeaveEverMoreFallsBehind) {
+  for (const Nanos period : {ms(2000), ms(5000), ms(7300)}) {
+    for (const int part : {50, 80}) {
+      const auto cap = [&](Nanos now) { return now < ms(70'000) ? part * period / kSecond : 1'000'000; };
+      const std::vector<Json> all = with_capped_batches(period, 100, cap);
+      EXPECT_THAT(answers(all, 45, 70), ElementsAre("slower unexplained")) << period << " " << part;
+      EXPECT_THAT(all[60]["verdict"]["text"], HasSubstr("falling behind its input"));
+      EXPECT_THAT(answers(all, 90), testing::Each(testing::StartsWith("fine"))) << period << " " << part;
+    }
+  }
+}
+
+TEST(Batches, WhereInAWindowABatchFallsIsNoFallingBehind) {
+  for (const Nanos period : {ms(1900), ms(2100), ms(4900)}) {
+    for (const Json& report : with_capped_batches(period, 80, [](Nanos) { return 1'000'000; }))
+      EXPECT_THAT(report["verdict"]["text"], Not(HasSubstr("falling behind"))) << period;
+  }
+}
+
+TEST(Batches, ASourceThatHangsWhileItIsBehindIsNamed) {
+  const auto cap = [](Nanos now) { return now < ms(40'000) ? 400 : 0; };
+  EXPECT_THAT(answers(with_capped_batches(ms(5000), 70, cap), 60), ElementsAre("stopped starved 0"));
 }
 
 }  // namespace

@@ -1,17 +1,8 @@
 // A worker that could not work for a while has a queue to work off, which is no hot key.
-#include <gmock/gmock.h>
-
-#include "analysis/jobs.hpp"
-#include "analysis/open_bugs.hpp"
+#include "analysis/job_matchers.hpp"
 
 namespace holdup::analysis {
 namespace {
-
-using namespace jobs;
-using testing::Contains;
-using testing::ElementsAre;
-using testing::HasSubstr;
-using testing::Not;
 
 constexpr Nanos kAwayFrom = ms(10'000), kAwayFor = ms(6000);
 

@@ -1,17 +1,9 @@
 // What a healthy job has now and then, and is no reason to restart anything.
-#include <gmock/gmock.h>
-
-#include "analysis/jobs.hpp"
+#include "analysis/job_matchers.hpp"
 #include "analysis/judge/cause.hpp"
-#include "analysis/open_bugs.hpp"
 
 namespace holdup::analysis {
 namespace {
-
-using namespace jobs;
-using testing::Contains;
-using testing::ElementsAre;
-using testing::HasSubstr;
 
 // For so long, rank 3's collector draws its steps of 10 ms out to `step`.
 std::vector<Json> with_collections(Nanos length, Nanos step = ms(30)) {

@@ -1,17 +1,10 @@
 // What a job's past teaches the judge, and what it must not: start-up, idle workers, faults that last.
 #include <fmt/format.h>
-#include <gmock/gmock.h>
-
-#include "analysis/jobs.hpp"
+#include "analysis/job_matchers.hpp"
 #include "analysis/numbers.hpp"
 
 namespace holdup::analysis {
 namespace {
-
-using namespace jobs;
-using testing::ElementsAre;
-using testing::HasSubstr;
-using testing::Not;
 
 // Half of the workers get totals every 30 s.
 std::vector<Json> beside_a_rollup(const Cost& cost) {

@@ -1,14 +1,9 @@
 // A root needs a job that is harmed, and something that waits for it. Missing events are no root.
-#include <gmock/gmock.h>
-
-#include "analysis/jobs.hpp"
+#include "analysis/job_matchers.hpp"
 
 namespace holdup::analysis {
 namespace {
 
-using namespace jobs;
-using testing::ElementsAre;
-using testing::HasSubstr;
 using testing::IsSubsetOf;
 
 Nanos thrice_in_worker_2(WorkerId id, Nanos now) { return id == 2 && now >= ms(20'000) ? ms(30) : ms(10); }

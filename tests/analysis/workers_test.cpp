@@ -310,6 +310,18 @@ TEST(SlowWorkers, LateWakingAfterPausesInRunsIsNotTheLink) {
   EXPECT_THAT(std::vector(culprits.begin() + 2, culprits.end()), testing::Each("slow_worker 3"));
 }
 
+// The shards poll for their tasks between pieces of other work. From 6 s worker 3 lacks a core, and sees its tasks
+// late.
+TEST(SlowWorkers, OneThatPollsStopsForAsLongAsItsMessagesWait) {
+  Script script = Scatterer{.oversleep = [](WorkerId id, Nanos now) { return id == 3 && now >= ms(6000) ? ms(30) : 0; },
+                            .compacting = {0, 1, 2, 3, 4, 5, 6, 7}}
+                      .write(12);
+  for (Nanos now = ms(6000); now < ms(12'000); now += kSliceLength) script[3].vitals[now] = {.run_queue_ns = ms(90)};
+  const Json verdict = reports(script, 12).back()["verdict"];
+  EXPECT_EQ(verdict["process"], "p1");
+  EXPECT_THAT(verdict["text"], testing::ContainsRegex("stops for (2[5-9]|30) ms at a time"));
+}
+
 TEST(SlowWorkers, TheLastOfAProcessToRecoverIsNotNamedAlone) {
   const auto task = [](WorkerId id, Nanos now) {
     return Piecework{(id == 2 && now < ms(6000)) || (id == 3 && now < ms(7000)) ? ms(40) : ms(4)};

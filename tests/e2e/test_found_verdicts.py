@@ -258,22 +258,34 @@ def test_a_job_that_never_reads_its_input_gets_no_all_clear_after_ten_seconds(tm
     assert all_clear(trace.analyze(tmp_path)[11:]) == 0
 
 
-@pytest.mark.parametrize("spread", [0.05, 1.0])
-def test_a_task_farm_with_unlike_tasks_is_healthy(tmp_path: Path, spread: float) -> None:
-    trace, free = Trace(5, 300), {worker: 0.0 for worker in range(4)}
+def farm(trace: Trace, items: int, spread: float) -> Trace:
+    """The last worker deals out tasks of about so many items."""
+    boss = trace.workers - 1
+    free = {worker: 0.0 for worker in range(boss)}
     while min(free.values()) < trace.seconds:
         worker = min(free, key=free.__getitem__)
         time = free[worker]
-        for _ in range(1 + int(25 * trace.random.lognormvariate(-spread * spread / 2, spread))):
+        for _ in range(1 + int(items * trace.random.lognormvariate(-spread * spread / 2, spread))):
             trace.add(time, worker, "run", op="item", records=1)
             time += trace.about(0.02)
-        arrival = trace.send(time, worker, 4)
+        arrival = trace.send(time, worker, boss)
         trace.add(time, worker, "wait", op="item")
-        trace.add(arrival, 4, "run", op="merge")
-        trace.add(arrival + 1e-6, 4, "output")
-        free[worker] = trace.send(arrival + 1e-6, 4, worker)
-        trace.add(arrival + 1e-6, 4, "wait", op="merge")
-    assert harmed(trace.analyze(tmp_path)) < 30
+        trace.add(arrival, boss, "run", op="merge")
+        trace.add(arrival + 1e-6, boss, "output")
+        free[worker] = trace.send(arrival + 1e-6, boss, worker)
+        trace.add(arrival + 1e-6, boss, "wait", op="merge")
+    return trace
+
+
+@pytest.mark.parametrize("spread", [0.05, 1.0])
+def test_a_task_farm_with_unlike_tasks_is_healthy(tmp_path: Path, spread: float) -> None:
+    assert harmed(farm(Trace(5, 300), 25, spread).analyze(tmp_path)) < 30
+
+
+def test_a_farm_is_not_held_to_a_lucky_start(tmp_path: Path) -> None:
+    trace = Trace(9, 100)
+    trace.random.seed(4)
+    assert harmed(farm(trace, 50, 0.7).analyze(tmp_path)) < 30
 
 
 @pytest.mark.parametrize("failures", [0, 1])
@@ -285,6 +297,23 @@ def test_a_job_that_outlives_a_failed_task_has_finished(tmp_path: Path, failures
     for worker in range(4):
         trace.add(30.5, worker, "end")
     assert harmed(trace.analyze(tmp_path)) == 0
+
+
+@pytest.mark.parametrize("then", ["end", "wait"])
+@pytest.mark.parametrize(("failing", "rests_from", "fatal"), [(1, 0, False), (2, 0, True), (1, 10, True)])
+def test_a_failure_is_outlived_beside_a_worker_that_already_rested(
+    tmp_path: Path, then: str, failing: int, rests_from: float, fatal: bool
+) -> None:
+    """Worker 2 sleeps or finishes. Nothing shows that it has got over a failure of its own, or one that stopped it."""
+    trace = Trace(3, 21)
+    for worker, end in enumerate([20.3, 20.3, rests_from]):
+        for tick in range(int(50 * end)):
+            trace.add(tick / 50, worker, "run", op="task", records=10)
+        trace.add(end, worker, "wait", op="task")
+    trace.add(10.2, failing, "vitals", failures=1)
+    for worker in range(3):
+        trace.add(20.4 if worker < 2 or then == "wait" else 10.3 if fatal else rests_from, worker, "end")
+    assert (trace.analyze(tmp_path)[20]["verdict"]["kind"] == "restarting") == fatal
 
 
 @pytest.mark.parametrize("onset", [700, 600])

@@ -1,4 +1,4 @@
-"""Recordings of real programs that are easy to judge wrongly."""
+"""Recordings of real programs, and of two simulated ones, that are easy to judge wrongly."""
 
 import functools
 import json
@@ -48,3 +48,29 @@ def test_no_rank_of_healthy_hpcc_is_accused() -> None:
 
 def test_a_rank_that_is_no_busier_is_not_slow() -> None:
     assert {verdict["kind"] for verdict in verdicts_of("hpcc-solve-end")} == {"none"}
+
+
+# FraudScoring and Shipments on two TaskManagers. From the 11th and the 13th second, tm-1 gets no buffers from tm-2. A
+# sender has credit for only a few, and then records no more sends. Their receivers go on until a checkpoint's barrier.
+def test_a_cut_is_neither_a_hot_key_nor_a_quiet_source() -> None:
+    assert {verdict["kind"] for verdict in verdicts_of("flink-cut")[12:23]} <= {"stalled", "unexplained"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the lost messages are too few, and then too old, to see")
+def test_a_cut_that_idles_half_of_a_stage_gets_no_all_clear() -> None:
+    assert "none" not in {verdict["kind"] for verdict in verdicts_of("flink-cut-quiet")[20:25]}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 164: a harm of 12% takes a fifth window to name")
+def test_a_slow_card_is_named_in_its_fourth_window() -> None:
+    assert verdicts_of("slow-card-in-a-ring")[13]["kind"] == "slow_network"
+
+
+# From the twelfth second, rank 0 saves for 2 s after every 20 steps while the others wait.
+def test_saves_that_recur_are_named() -> None:
+    assert {verdict.get("op") for verdict in verdicts_of("one-rank-saves")[16:29]} == {"save_checkpoint"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 173: nothing says yet that there will be another")
+def test_the_first_save_is_named_until_the_second() -> None:
+    assert {verdict.get("op") for verdict in verdicts_of("one-rank-saves")[14:16]} == {"save_checkpoint"}

@@ -16,9 +16,12 @@ int slices_since_end(const Observation& seen, const Past& past) {
   for (WorkerId id = 0; id < seen.workers.size(); ++id) {
     if (past.members[id].is_alive() && std::ranges::binary_search(seen.spec.ended, id))
       since = std::min(since, kSlicesPerWindow);
+    bool alive = past.members[id].is_alive();
     for (int slice = 0; slice < kSlicesPerWindow; ++slice) {
       const WorkerSummary& summary = seen.workers[id].slices[slice];
-      if (summary.ended && summary.events > 0) since = std::min(since, kSlicesPerWindow - 1 - slice);
+      // An end is not counted among the events.
+      if (summary.ended && (std::exchange(alive, false) || summary.events > 0))
+        since = std::min(since, kSlicesPerWindow - 1 - slice);
     }
   }
   return since;

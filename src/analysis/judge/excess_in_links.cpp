@@ -233,8 +233,9 @@ class LinkJudge {
 
   void charge_worker(const Finding& late, const LinkPast& link, Witness& worker) const {
     const auto delays = now_.seen.links.find(late.witness);
+    // A link may have been timed by messages that woke nobody.
     Finding& finding =
-        worker.as_pausing(now_, delays == now_.seen.links.end() ? link.delay : delays->second.woken_most);
+        worker.as_pausing(now_, std::max(link.delay, delays == now_.seen.links.end() ? 0 : delays->second.woken_most));
     if (const auto pause = pauses_.find(worker.id.first); pause != pauses_.end())
       pause->second += pause->second / kLearning;
     for (const auto field : {&Finding::excess, &Finding::fresh, &Finding::since_start}) finding.*field += late.*field;

@@ -55,7 +55,9 @@ bool StageExcess::is_steady(const Stage& stage) const {
 Ratio StageExcess::factor_of(const Stage& stage, const Like& like, Nanos busy) const {
   const Ratio dearer = stage.lessons > 0 ? ratio(like.cost.typical, stage.usual_cost) : kOne;
   const Ratio growth = ratio(busy, stage.usual_busy + 1);
-  const bool by_progress = is_steady(stage) && (progress_ > kOne || (now_.is_flat_out() && symptom_.halted.empty()));
+  // Results that come at random take a while to show their range.
+  const bool falls_short = now_.is_flat_out() && symptom_.halted.empty() && now_.before.lessons >= kTrustAfter;
+  const bool by_progress = is_steady(stage) && (progress_ > kOne || falls_short);
   const Ratio more = by_progress ? ratio(growth, progress_ + 1) : growth;
   return std::max(dearer, more >= kMarked ? more : kOne);
 }

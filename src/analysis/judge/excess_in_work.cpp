@@ -269,8 +269,9 @@ class WorkJudge {
     Instance& instance = stage.instances.at(id);
     Ratio factor = times(like.load.factor(settle_debt(stage, like, id, instance)),
                          std::min(kOne, ratio(instance.cost, like.cost.typical)));
-    // Under back-pressure, an instance with too much to do takes work from the others.
-    if (now_.keeps_up && now_.members[id].busy < kFlatOut && stage.lessons >= kLeastPast &&
+    // Under back-pressure, an instance with too much to do takes work from the others. It does not halt the job.
+    if ((now_.keeps_up || !symptom_.halted.empty()) && now_.members[id].busy < kFlatOut &&
+        stage.lessons >= kLeastPast &&
         beside_own_past(factor, instance.load, like.load, stage.usual_load(), instance.fuller) == kOne)
       factor = kOne;
     // More records or runs in the same time are smaller ones.

@@ -34,12 +34,15 @@ bool follow_recess(const Case& now, Verdict& verdict) {
       verdict.falls_behind)
     return false;
   const int age = std::max(now.before.age - recess.so_far + 1, 1);
-  if (recess.first == 0) {
-    if (finding->certain || verdict.symptom.stopped)
-      recess = {.first = age, .so_far = recess.so_far, .op = finding->op};
+  if (recess.first == 0 && (finding->certain || verdict.symptom.stopped))
+    recess = {.first = age, .so_far = recess.so_far, .op = finding->op};
+  const bool stalls = culprit.kind == Trouble::stalled;
+  if (recess.length == 0) {
+    recess.stalls |= stalls;
     return false;
   }
-  if (recess.length == 0 || (!finding->op.empty() && !recess.op.empty() && finding->op != recess.op)) return false;
+  const bool elsewhere = !finding->op.empty() && !recess.op.empty() && finding->op != recess.op;
+  if (elsewhere || (stalls && !recess.stalls)) return false;
   // A long stop in which no operator works and input does not lack is an outage, however often it comes.
   if (culprit.kind == Trouble::unexplained && recess.op.empty() && recess.length > kLearning) return false;
   if (!recess.habitual) {

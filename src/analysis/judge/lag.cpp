@@ -43,9 +43,9 @@ Intake intake_of(const Case& now) {
 bool climbs(const Case& now, const Intake& intake, Climb& climb) {
   const int sources = static_cast<int>(intake.sources.size());
   const bool taken = climb.unread && climb.peaks > 0 && intake.backlog < climb.peak &&
-                     intake.backlog <= climb.start + (climb.peak - climb.start) / climb.peaks;
+                     (intake.read > 0 || intake.backlog <= climb.start + (climb.peak - climb.start) / climb.peaks);
   if (taken) {
-    climb.batch = climb.peak;
+    climb.batch = climb.peak - climb.start;
   } else if (intake.read > 0) {
     climb.batch -= climb.batch / kLearning;
   }
@@ -64,6 +64,27 @@ bool climbs(const Case& now, const Intake& intake, Climb& climb) {
                                 : climb.peaks >= (intake.rests ? 2 * kTrustAfter : kRateSteps) * now.span ||
                                       (now.before.stopped && now.before.harmed);
   return beyond_doubt && climb.peaks >= kRateSteps && climb.since_peak <= now.span;
+}
+
+// A batch ends with the first window in which nothing is read. Returns whether the batches leave ever more, beyond what
+// depends on where in a window they fall. Sources that have left their rhythm are judged by their backlog alone.
+bool leaves_more(const Intake& intake, Leftover& left) {
+  const int sources = static_cast<int>(intake.sources.size());
+  left.since_batch = std::min(left.since_batch, kMostLessons) + 1;
+  left.reading = bounded(left.reading + intake.read);
+  if (intake.read == 0 && left.reading > 0) {
+    if (intake.backlog > left.peak && sources == left.sources) {
+      left.peak = intake.backlog;
+      left.peaks = std::min(left.peaks, kMostLessons) + 1;
+      left.since_peak = 0;
+    } else if (++left.since_peak > 1 || intake.backlog <= left.start || sources != left.sources) {
+      left = {intake.backlog, intake.backlog, 0, 0, sources, 0, left.reading, 0, left.since_batch};
+    }
+    left.batch = std::exchange(left.reading, 0);
+    left.cycle = std::exchange(left.since_batch, 0);
+  }
+  return left.peaks >= kRateSteps && left.since_batch <= times(left.cycle, kOverdue) && sources == left.sources &&
+         intake.backlog > left.start && left.peak - left.start >= scale(left.batch, 2, std::min(left.cycle, 4));
 }
 
 // What it waits for, as an outside wait's operator, if it does so most of the time though there is input.
@@ -137,6 +158,9 @@ bool gives_way_to_a_fetch(const Finding& named) {
   return named.cause == Cause::more_work || named.culprit.kind == Trouble::starved;
 }
 
+// It does not say why the job falls behind.
+bool says_little(const Finding& named) { return named.culprit.by_design || named.culprit.kind == Trouble::unexplained; }
+
 // With less input the records are still fresh, and with a slow fetch they get ever older. A watermark that all but
 // stands may only be waiting for a quiet partition.
 void take_event_time(const Case& now, Verdict& verdict) {
@@ -171,6 +195,18 @@ void take_event_time(const Case& now, Verdict& verdict) {
   name_as_lag(finding, beyond(kWindowMs, advance), verdict);
 }
 
+// The waits between batches say nothing of why those are too small.
+void take_leftover(Verdict& verdict) {
+  verdict.falls_behind = true;
+  if (!verdict.findings.empty() && !gives_way_to_a_fetch(verdict.findings.front()) &&
+      !says_little(verdict.findings.front()))
+    return;
+  const Leftover& left = verdict.next.leftover;
+  const std::int64_t growth = (left.peak - left.start) / left.peaks;
+  name_as_lag({.evidence{"backlog_growth", (growth + left.cycle - 1) / left.cycle, left.batch / left.cycle}},
+              beyond(left.batch + growth, left.batch), verdict);
+}
+
 void take_backlog(const Case& now, Verdict& verdict) {
   const Intake intake = intake_of(now);
   Climb& climb = verdict.next.climb;
@@ -179,6 +215,7 @@ void take_backlog(const Case& now, Verdict& verdict) {
     verdict.next.usual_read =
         now.learn(now.before.usual_read, intake.read / std::ssize(intake.sources), now.before.lessons);
   verdict.falls_behind = climbs(now, intake, climb);
+  if (leaves_more(intake, verdict.next.leftover)) return take_leftover(verdict);
   if (!verdict.falls_behind) return excuse_less_input(now, intake, verdict);
   const std::optional<std::string> slow_fetch = slow_fetch_of(now, intake.sources.front());
   if (!verdict.findings.empty()) {
@@ -187,7 +224,7 @@ void take_backlog(const Case& now, Verdict& verdict) {
     // A fetch is first timed when its source falls behind, for whatever reason.
     const bool new_fetch = is_outside(named.op) && named.evidence.measure == "work_percent" &&
                            named.evidence.past == 0 && std::ranges::count(intake.sources, named.witness.first) > 0;
-    if (!follows && !new_fetch && !named.culprit.by_design && named.culprit.kind != Trouble::unexplained) return;
+    if (!follows && !new_fetch && !says_little(named)) return;
   }
   Finding finding = explain_backlog(now, intake, slow_fetch).value_or(Finding());
   const std::int64_t growth = (climb.peak - climb.start) / climb.peaks;

@@ -147,8 +147,9 @@ struct Recess {
   int length = 0, so_far = 0;  // windows: the most of one that passed, and of the one that goes on
   std::string op;
   bool habitual = false;  // it returns about as often as it first took to come, so the job has always had it
+  bool stalls = false;    // the first was a stall
 
-  MSGPACK_DEFINE(first, length, so_far, op, habitual)
+  MSGPACK_DEFINE(first, length, so_far, op, habitual, stalls)
 };
 
 // The sources' backlog, since it last stopped growing.
@@ -157,13 +158,24 @@ struct Climb {
   int peaks = 0, since_peak = 0;  // windows
   int sources = 0;
   bool unread = true;      // they have read none of it
-  std::int64_t batch = 0;  // the last backlog that they left unread, and then took all at once
+  std::int64_t batch = 0;  // by how much it last grew unread, before they took a batch
 
   bool is_rising() const { return peaks > kRateSteps && since_peak == 0; }
-  bool is_next_batch() const { return unread && peak <= times(batch, kOverdue); }
+  bool is_next_batch() const { return unread && peak - start <= times(batch, kOverdue); }
   // It may be a first batch, or a source that hangs.
   bool is_in_doubt() const { return is_rising() && unread && !is_next_batch(); }
   MSGPACK_DEFINE(start, peak, peaks, since_peak, sources, unread, batch)
+};
+
+// What sources that read in batches leave unread after each, since that last stopped growing.
+struct Leftover {
+  std::int64_t start = 0, peak = 0;
+  int peaks = 0, since_peak = 0;  // batches
+  int sources = 0;
+  std::int64_t batch = 0, reading = 0;  // records: in the last batch, and since
+  int cycle = 0, since_batch = 0;       // windows: between the last two, and since
+
+  MSGPACK_DEFINE(start, peak, peaks, since_peak, sources, batch, reading, cycle, since_batch)
 };
 
 // The lowest watermark of the sources that tell no backlog.
@@ -217,22 +229,24 @@ struct Past {
   Wander wander;
   Recess recess;
   Climb climb;
+  Leftover leftover;
   EventTime event_time;
   bool input_fell = false;  // and left the work uneven
   Uploads uploads;
   Incident incident;
   int since_end = kMostSlices;  // slices since a worker last ended
   int restarts = 0, since_restart = 0;
-  bool broke = false;   // a worker has failed, and none has begun again since
-  int failed_for = 0;   // windows for which that may yet bring the job down
-  Culprit lost;         // the process that fell silent last
-  std::string failure;  // or where a worker last failed
+  bool broke = false;    // a worker has failed, and none has begun again since
+  int failed_for = 0;    // windows for which that may yet bring the job down
+  int failed = kNobody;  // the worker
+  Culprit lost;          // the process that fell silent last
+  std::string failure;   // or where a worker last failed
 
   MSGPACK_DEFINE(age, lessons, stopped, harmed, kept_up, tolerated, usual_step, path_step, unlisted_busy, unlisted_link,
                  broke, active, members, arrears, job, phase, stages, fillers, links, usual_delay, tracks, runners_up,
                  noise, pauses, root, incident, restarts, since_restart, lost, failure, usual_read, climb, input_fell,
                  uploads, usual_crowding, resent, spells, since_spell, wander, recess, since_end, failed_for,
-                 event_time)
+                 event_time, leftover, failed)
 };
 
 }  // namespace holdup::analysis

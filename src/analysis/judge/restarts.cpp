@@ -20,17 +20,25 @@ bool starts_again(const Case& now, Verdict& verdict) {
   return std::exchange(broke, false) || !verdict.symptom.halted.empty() || (now.before.stopped && now.before.harmed);
 }
 
-// Some seconds after a failure every worker goes on with its work. So none is winding down.
+// Some seconds after a failure every worker goes on with its work, but for others that slept or had finished before.
+// So none is winding down.
 bool has_outlived_failure(const Case& now, const Verdict& verdict) {
+  const int since = kRestartWindows - verdict.next.failed_for;
+  const auto rested = [&](WorkerId id) {
+    const Member& member = now.members[id];
+    const Nanos rest = member.is_alive() ? now.seen.waiting_for(now.seen.workers[id]) : now.since_end * kSliceLength;
+    return static_cast<int>(id) != verdict.next.failed && member.is_whole() && member.life != Life::unborn &&
+           rest > (since + 2) * kWindowLength;
+  };
   const auto goes_on = [&](WorkerId id) {
     const Member& member = now.members[id];
     const WorkerFacts& worker = now.seen.workers[id];
     return member.is_alive() && member.is_whole() && worker.vitals.failures.value_or(0) == 0 &&
            worker.longest_run() > 0 && now.seen.running_for(worker) < kPatience && 2 * member.busy >= member.usual_busy;
   };
-  const int since = kRestartWindows - verdict.next.failed_for;
   return verdict.next.failed_for > 0 && since >= kRateSteps && verdict.symptom.halted.empty() &&
-         std::ranges::all_of(std::views::iota(WorkerId{0}, now.seen.spec.workers), goes_on);
+         std::ranges::all_of(std::views::iota(WorkerId{0}, now.seen.spec.workers),
+                             [&](WorkerId id) { return goes_on(id) || rested(id); });
 }
 
 }  // namespace
@@ -64,6 +72,7 @@ void count_restarts(const Case& now, Verdict& verdict) {
       next.lost = {.process = member.names.process, .host = member.names.host};
     if (now.seen.workers[id].vitals.failures > 0) {
       std::tie(next.lost, next.failure) = std::pair(Culprit(), now.seen.workers[id].vitals.frame);
+      next.failed = static_cast<int>(id);
       next.failed_for = next.broke ? kRestartWindows : 0;
     }
   }

@@ -5,11 +5,13 @@
 //   stall            the root of waits that are overdue
 //   excess           what each piece of the path took beyond its expected length
 //   hierarchy        the smallest things that explain that excess
+//   suspects         all of those, side by side
 //   sequential_test  whether it is more than noise, and costs enough to matter
 //   cause            why, and whether a restart helps
 //   restarts         whether the job keeps starting again
 //   lag              input that piles up, and checkpoints that are not stored
 //   incident         whether it is the fault that it was
+//   learning         what joins the job's past
 //
 // This file puts them in order.
 #pragma once

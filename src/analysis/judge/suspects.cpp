@@ -1,0 +1,161 @@
+#include "analysis/judge/suspects.hpp"
+
+#include "analysis/judge/cause.hpp"
+#include "analysis/judge/excess.hpp"
+#include "analysis/judge/sequential_test.hpp"
+#include "analysis/judge/speeds.hpp"
+
+namespace holdup::analysis {
+namespace {
+
+constexpr std::size_t kMostSuspects = 24;
+
+// Machines that have always been slow take turns on the path, so the worst of them stands for all.
+void pool_standing(std::vector<Finding>& suspects) {
+  for (auto worst = suspects.begin(); worst != suspects.end(); ++worst) {
+    for (Finding& other : std::span(worst + 1, suspects.end())) {
+      if (other.culprit.kind != Trouble::slow_worker || worst->culprit.kind != Trouble::slow_worker ||
+          other.slowness < times(worst->slowness, kAlike))
+        continue;
+      const Ratio later = std::min(other.excess, std::max(other.fresh, other.since_start));
+      const bool joins = is_standing(*worst) && is_standing(other) && other.excess - later >= percent(1);
+      worst->excess = std::min(kOne, worst->excess + other.excess - later);
+      other.excess = later;
+      if (joins && later + other.off_path < kAllowance / 2 && worst->pieces.size() < kMostSuspects)
+        worst->pieces.push_back(other.witness);
+    }
+  }
+}
+
+// Where messages have always been long on their way, a worker that is newly and grossly slow is set beside the rest of
+// the path.
+void discount_old_flights(const Case& now, const Past& next, std::vector<Finding>& workers) {
+  Nanos flights = 0;
+  for (const auto& [id, link] : next.links)
+    flights += std::max(link.first, next.unlisted_link.first) >= kScheduling ? link.on_path : 0;
+  const Ratio factor = std::clamp(ratio(now.active, std::max<Nanos>(1, now.active - flights)), kOne, kFewPaths);
+  for (Finding& worker : workers) {
+    if (is_standing(worker) || worker.is_fitful() || worker.slowness < log_of(kOverdue)) continue;
+    for (const auto field : {&Finding::excess, &Finding::fresh, &Finding::since_start})
+      worker.*field = std::min(kOne, times(worker.*field, factor));
+  }
+}
+
+// Work that a slow link keeps from one instance goes to the others. Returns whether a link took the blame for `skew`.
+bool credit_diversion(const Stage& stage, const Finding& skew, std::vector<Finding>& links) {
+  const std::int64_t common = quantile(Like(stage).load.values, percent(90));
+  const auto is_spared = [&](int worker) {
+    const auto found = stage.instances.find(worker);
+    return found != stage.instances.end() && times(found->second.load, kNotable) < common &&
+           times(found->second.load, kGross) < stage.instances.at(skew.witness.first).load;
+  };
+  const auto link = std::ranges::find_if(links, [&](const Finding& late) {
+    const auto [from, to] = late.witness;
+    return late.evidence.value * kMicrosecond >= (late.fitful ? kLongPause : kScheduling) &&
+           is_standing(late) == is_standing(skew) && from != skew.witness.first && to != skew.witness.first &&
+           (is_spared(from) || is_spared(to));
+  });
+  if (link != links.end()) link->off_path += skew.fresh;
+  return link != links.end();
+}
+
+// The instance that is working off the largest backlog, as all that there is to say of a harm.
+Finding find_unexplained(const Past& next, Ratio harm) {
+  Finding finding{.excess = harm, .fresh = harm, .since_start = harm};
+  for (const auto& [op, stage] : next.stages) {
+    for (const auto& [id, instance] : stage.instances) {
+      const Nanos behind = times(kWindowLength, instance.debt);
+      if (!instance.swamped || of_window(instance.busy) < kFlatOut || behind / kMillisecond <= finding.evidence.value)
+        continue;
+      finding.witness = {id, kNobody};
+      finding.evidence = {"behind_ms", behind / kMillisecond};
+    }
+  }
+  return finding;
+}
+
+// Among many machines some are always a little slow, and the slowest of them holds the path.
+bool is_mild(const Finding& finding) {
+  const Nanos length = finding.evidence.value * kMicrosecond;
+  if (!finding.culprit.is_accused() || (finding.is_fitful() && length > kLongPause)) return false;
+  return finding.culprit.in_network() ? length < kScheduling : finding.slowness < log_of(kGross);
+}
+
+// Tells each suspect who else has a claim to the job's harm, and who would take its place.
+void set_side_by_side(const Case& now, std::vector<Finding>& suspects) {
+  const auto place_of = [](const Finding& finding) {
+    const bool one_end = finding.culprit.kind == Trouble::slow_network && finding.culprit.worker != kNobody;
+    return one_end ? PieceId(finding.culprit.worker, kNobody) : finding.witness;
+  };
+  Ratio largest = 0;
+  for (const Finding& suspect : suspects) largest = std::max(largest, suspect.fresh + suspect.off_path);
+  for (Finding& suspect : suspects) {
+    suspect.rival = largest;
+    if (!is_mild(suspect)) continue;
+    int others = 0;
+    for (const Finding& other : suspects) {
+      // Loads differ for a while as a slowness spreads, so they are no crowd for it to be lost in.
+      const bool follows = other.culprit.kind == Trouble::skew && suspect.culprit.kind != Trouble::skew;
+      if (!is_mild(other) || follows || now.share_a_machine(place_of(other), place_of(suspect))) continue;
+      suspect.next_in_line += other.excess;
+      ++others;
+    }
+    // One other is a second fault, and no crowd.
+    if (others == 1) suspect.next_in_line = 0;
+  }
+}
+
+// A job that is flat out and works as much as ever has only come to larger steps.
+Ratio unexplained_harm(const Case& now, const Symptom& symptom) {
+  // Latency takes a while to show its range, and a job begins with empty queues.
+  const bool young = symptom.latency && symptom.halted.empty() && now.before.lessons < kTrustAfter - 1 &&
+                     now.before.incident.began == 0;
+  if (!symptom.is_slower() || young) return 0;
+  if (!symptom.halted.empty() || symptom.latency) return *symptom.harm;
+  Ratio busy = 0, usual = 0;
+  for (const Member& member : now.members) {
+    busy += member.is_live() && member.is_whole() ? member.busy : 0;
+    usual += member.is_live() && member.is_whole() ? member.usual_busy : 0;
+  }
+  return std::min(*symptom.harm, beyond(usual, busy));
+}
+
+}  // namespace
+
+std::vector<Finding> find_suspects(const Case& now, const Symptom& symptom, Past& next) {
+  measure_speeds(now, next.stages);
+  WorkExcess work = excess_in_work(now, symptom, next.stages);
+  const std::vector<Witness> links = excess_in_links(now, work.dearer, next);
+  if (now.mostly_missing()) return {};
+  // Where work goes to the least loaded, a very slow worker's like get more, through no fault of theirs.
+  std::set<std::string> lamed;
+  for (const Witness& worker : work.dearer) {
+    if (worker.finding && worker.slowness >= log_of(kOverdue)) lamed.insert(worker.finding->op);
+  }
+  std::erase_if(work.more, [&](const Finding& more) {
+    return lamed.contains(more.op) && work.dearer.at(more.witness.first).slowness < log_of(kOverdue);
+  });
+  std::vector<Finding> suspects = explain(now, work.dearer);
+  if (now.has_past()) pool_standing(suspects);
+  discount_old_flights(now, next, suspects);
+  std::vector<Finding> in_links = explain(now, links);
+  std::erase_if(work.more,
+                [&](const Finding& more) { return credit_diversion(next.stages.at(more.op), more, in_links); });
+  for (const std::vector<Finding>& more : {in_links, work.more, work.stages}) {
+    suspects.insert(suspects.end(), more.begin(), more.end());
+  }
+  count_retransmissions(now, next);
+  if (const std::optional<Finding> loss = symptom.is_slower() ? loss_in_collectives(now, next) : std::nullopt)
+    suspects.push_back(*loss);
+  set_side_by_side(now, suspects);
+  std::ranges::stable_sort(suspects, std::greater(),
+                           [&](const Finding& f) { return std::pair(cost_of(f, symptom), f.excess); });
+  if (suspects.size() > kMostSuspects) suspects.resize(kMostSuspects);
+  for (Finding& suspect : suspects) {
+    find_cause(now, suspect);
+  }
+  if (const Ratio harm = unexplained_harm(now, symptom); harm > 0) suspects.push_back(find_unexplained(next, harm));
+  return suspects;
+}
+
+}  // namespace holdup::analysis

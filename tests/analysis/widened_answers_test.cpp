@@ -1,0 +1,42 @@
+// The benchmarks accept a wider answer for each of these jobs than they first did. These ask for the narrow one.
+#include "analysis/job_matchers.hpp"
+
+namespace holdup::analysis {
+namespace {
+
+// Worker 2 is slow from 8 s to 14 s, and then takes some seconds to catch up.
+TEST(NarrowAnswers, AFaultIsNamedUntilTwoWindowsAfterItsEndAndThenNothingIs) {
+  const auto cost = [](WorkerId id, Nanos now) {
+    return id == 2 && now >= ms(8000) && now < ms(14'000) ? ms(200) : ms(50);
+  };
+  const std::vector<Json> all = Stream{.cost = cost}.play(24);
+  EXPECT_THAT(answers(all, 10, 14), ElementsAre("slower slow_worker 2"));
+  EXPECT_THAT(answers(all, 16), Not(Contains(HasSubstr("slow_worker"))));
+  EXPECT_OPEN_BUG(69, answers(all, 16), ElementsAre("fine none"));
+}
+
+TEST(NarrowAnswers, AFrozenWorkerThatNobodyMissesIsNamed) {
+  const Stream stream{.outputs = false};
+  Script script = stream.write(14);
+  script[stream.sink()].silent_from = ms(8000);
+  const std::vector<Json> all = reports(script, 14);
+  EXPECT_EQ(all.back()["missing"][0]["worker"], stream.sink());
+  EXPECT_OPEN_BUG(69, answers(all, 10), ElementsAre(HasSubstr("silent_worker 5")));
+}
+
+// From 8 s rank 3 is off its core for two thirds of each run.
+TEST(NarrowAnswers, AWaitForADatabaseThatTheJobDoesNotNameIsASlowDependency) {
+  Script script =
+      computing([](WorkerId id, Nanos now) { return id == 3 && now >= ms(8000) ? ms(30) : ms(10); }).write(14);
+  for (WorkerId id = 0; id < 8; ++id) {
+    for (Nanos now = 0; now < ms(14'000); now += kSliceLength)
+      script[id].vitals[now] = {.cpu_ns = kSliceLength / (now < ms(8000) ? 1 : 3), .run_queue_ns = 0};
+  }
+  const Json verdict = reports(script, 14).back()["verdict"];
+  EXPECT_EQ(verdict["worker"], 3);
+  EXPECT_EQ(verdict["cause"], "blocked");
+  EXPECT_OPEN_BUG(69, verdict["kind"], testing::Eq("slow_dependency"));
+}
+
+}  // namespace
+}  // namespace holdup::analysis
