@@ -180,6 +180,41 @@ TEST(Kinds, AJobThatFinishesAndIsRunAgainIsRestartingOnlyIfItFailed) {
   }
 }
 
+TEST(Kinds, AJobThatEndsCleanlyAfterItsRestartsHasFinished) {
+  for (const bool last_fails : {false, true}) {
+    Script script(2);
+    for (int life = 0; life < 4; ++life) {
+      const Nanos start = life * ms(4000), end = start + (life < 3 ? ms(3300) : ms(8300));
+      for (WorkerId id = 0; id < 2; ++id) {
+        const std::size_t actor = life == 0 ? id : script.add_incarnation(id);
+        for (Nanos now = start; now < end; now += ms(50)) script.run(actor, now, "work", 1);
+        if (id == 0 && (life < 3 || last_fails)) script[actor].vitals[end - ms(10)] = {.failures = 1};
+        script.add(actor, end, Kind::end);
+      }
+    }
+    const std::vector<Json> all = reports(script, 21);
+    EXPECT_EQ(all[19]["verdict"]["kind"], "restarting");
+    EXPECT_EQ(all[20]["verdict"]["kind"], last_fails ? "restarting" : "none");
+  }
+}
+
+// Each task is a launch of its own, which opens one of the job's workers.
+TEST(Kinds, LaunchesThatLeaveWorkersUnopenedAndEndCleanlyAreNotRestarting) {
+  std::string last;
+  for (WorkerId launch = 0; launch < 6; ++launch) {
+    Script script(3);
+    script.run(launch % 3, 0, "task");
+    script.add(launch % 3, ms(1500), Kind::end);
+    std::vector<SealedWindow> windows = script.cut(2, kFirstWindow + WindowId{3} * launch);
+    for (SealedWindow& window : windows) {
+      window.spec.generation = launch + 1;
+      window.spec.ended = launch == 0 ? std::vector<WorkerId>() : std::vector{(launch + 2) % 3};
+    }
+    last = report_bytes(windows, {}, last).back();
+    EXPECT_NE(Json::parse(last)["verdict"]["kind"], "restarting") << launch;
+  }
+}
+
 // As under Flink's default back-off, which grows to a minute.
 TEST(Kinds, AJobThatFailsAgainAfterEachLongWaitIsRestarting) {
   std::string last;

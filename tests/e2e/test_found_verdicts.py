@@ -299,6 +299,16 @@ def test_a_job_that_outlives_a_failed_task_has_finished(tmp_path: Path, failures
     assert harmed(trace.analyze(tmp_path)) == 0
 
 
+def test_a_failure_is_outlived_by_long_tasks_that_are_out_of_step(tmp_path: Path) -> None:
+    trace = Trace(6, 33)
+    for worker in range(6):
+        for time in range(0, 30, 2):
+            trace.add(time + worker / 3, worker, "run", op="task", records=1)
+        trace.add(30.5 + worker / 3, worker, "end")
+    trace.add(12.5, 1, "vitals", failures=1)
+    assert harmed(trace.analyze(tmp_path)) == 0
+
+
 @pytest.mark.parametrize("then", ["end", "wait"])
 @pytest.mark.parametrize(("failing", "rests_from", "fatal"), [(1, 0, False), (2, 0, True), (1, 10, True)])
 def test_a_failure_is_outlived_beside_a_worker_that_already_rested(
@@ -397,3 +407,48 @@ def test_a_phase_that_tails_off_is_not_starved(tmp_path: Path) -> None:
             trace.add(woken + 0.0001, (worker + 1) % 4, "wait", op="update")
         time += 0.01 if time < 32 else 0.2
     assert "starved" not in {report["verdict"]["kind"] for report in trace.analyze(tmp_path)}
+
+
+def shuffle(trace: Trace, start: int, end: int, stuck_from: float = float("inf")) -> Trace:
+    """Each worker reads 25 batches a second, and maps those of the one before it. Worker 1 may get stuck."""
+    for tick in range(25 * start, 25 * end):
+        for worker in range(trace.workers):
+            time, to = tick / 25, (worker + 1) % trace.workers
+            if worker == 1 and time >= stuck_from:
+                trace.add(time, worker, "run", op="retry")
+                continue
+            trace.add(time, worker, "run", op="read", records=10)
+            trace.add(time + 0.002, worker, "send", to=to, ch=0, seq=tick)
+            trace.add(time + 0.002, worker, "wait", op="map")
+            if to != 1 or time < stuck_from:
+                trace.add(time + 0.003, to, "recv", ch=0, seq=tick, **{"from": worker})
+                trace.add(time + 0.003, to, "run", op="map", records=10)
+                trace.add(time + 0.019, to, "wait", op="map")
+    return trace
+
+
+@pytest.mark.parametrize("load", [0, 4])
+def test_a_job_whose_input_stops_is_starved(tmp_path: Path, load: int) -> None:
+    """It may have begun with another phase."""
+    trace = shuffle(Trace(4, 54), load, 44)
+    for worker in range(4):
+        for tick in range(20 * load):
+            trace.add(tick / 20, worker, "run", op="load", records=10)
+    assert {report["verdict"]["kind"] for report in trace.analyze(tmp_path)[47:]} == {"starved"}
+
+
+@pytest.mark.parametrize("waits_again", [False, True])
+def test_waits_with_a_timeout_hide_no_stall(tmp_path: Path, waits_again: bool) -> None:
+    trace = stream(15, lambda _, __: 0.01)
+    trace.seconds, trace.events = 30, [event for event in trace.events if event[2]["ev"] != "output"]
+    trace.add(15, 2, "end")
+    trace.add(15, 0, "wait", op="read", on=2)
+    for worker in 1, 3, 4, 5:
+        for tick in range(151, 300 * waits_again):
+            trace.add(tick / 10 + 0.05, worker, "wait", op="store" if worker == 5 else "score")
+    assert {report["verdict"]["kind"] for report in trace.analyze(tmp_path)[18:]} == {"stalled"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nobody waits for it, and its operator has no past")
+def test_a_worker_in_a_retry_loop_gets_no_all_clear(tmp_path: Path) -> None:
+    assert all_clear(shuffle(Trace(4, 35), 0, 35, stuck_from=20).analyze(tmp_path)[25:]) == 0

@@ -33,12 +33,24 @@ bool has_outlived_failure(const Case& now, const Verdict& verdict) {
   const auto goes_on = [&](WorkerId id) {
     const Member& member = now.members[id];
     const WorkerFacts& worker = now.seen.workers[id];
-    return member.is_alive() && member.is_whole() && worker.vitals.failures.value_or(0) == 0 &&
-           worker.longest_run() > 0 && now.seen.running_for(worker) < kPatience && 2 * member.busy >= member.usual_busy;
+    // A long run shows that only if it began those seconds later.
+    const bool works = (worker.longest_run() > 0 || member.busy > 0) &&
+                       now.seen.running_for(worker) < std::max(kPatience, (since - kRateSteps) * kWindowLength);
+    return member.is_alive() && member.is_whole() && worker.vitals.failures.value_or(0) == 0 && works &&
+           2 * member.busy >= member.usual_busy;
   };
   return verdict.next.failed_for > 0 && since >= kRateSteps && verdict.symptom.halted.empty() &&
          std::ranges::all_of(std::views::iota(WorkerId{0}, now.seen.spec.workers),
                              [&](WorkerId id) { return goes_on(id) || rested(id); });
+}
+
+// The last of its workers have just ended, and none has failed or fallen silent since it last began.
+bool has_finished(const Case& now, const Past& next) {
+  const auto is_over = [](const Member& member) { return !member.is_alive() && member.is_whole(); };
+  const auto was_heard = [](const Member& member) { return member.silent_slices == 0 && !member.left_over; };
+  return !next.broke && std::ranges::all_of(now.members, is_over) &&
+         std::ranges::any_of(now.before.members, &Member::is_alive) &&
+         std::ranges::all_of(now.before.members, was_heard);
 }
 
 }  // namespace
@@ -53,7 +65,7 @@ void count_restarts(const Case& now, Verdict& verdict) {
   }
   if (again && next.since_restart > 0) ++next.restarts;
   next.since_restart = again ? 0 : std::min(next.since_restart, kRestartWindows) + 1;
-  if (next.since_restart > kRestartWindows) next.restarts = 0;
+  if (next.since_restart > kRestartWindows || (!again && has_finished(now, next))) next.restarts = 0;
   const bool has_come_back =
       next.restarts < kRestarts && next.since_restart > kRateSteps &&
       std::ranges::any_of(now.members, [](const Member& m) { return m.busy > 0 && m.is_alive(); });

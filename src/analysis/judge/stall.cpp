@@ -401,6 +401,13 @@ class Stall {
     return {finding};
   }
 
+  // In a program of phases, members of collectives that read no records and wait for nothing in particular are polling.
+  bool ranks_poll() const {
+    return now_.before.phase.longest > 0 && std::ranges::any_of(now_.members, [](const Member& member) {
+             return member.entries.known && member.usual_records == 0;
+           });
+  }
+
   // Sources that are free to send, and have all but ceased to. Those that stopped later were held back by the first.
   std::vector<Finding> quiet_sources() const {
     std::vector<Finding> found;
@@ -451,8 +458,7 @@ class Stall {
     const bool idle = now_.span == 1 && busy + blocked < times(usual_busy, dry ? kAlike : kCollapsed) &&
                       flow < times(usual_flow, kAlike);
     // Workers that wait for answers have nothing to send if one is lost, and may never have waited for input.
-    // In a program of phases, those that wait for nothing in particular are polling.
-    if (!has_pure_sources && (undelivered(false) || never_kept_up(now_) || now_.before.phase.longest > 0)) return {};
+    if (!has_pure_sources && (undelivered(false) || never_kept_up(now_) || ranks_poll())) return {};
     if (!idle && !(holds_outputs && found.size() == sources)) return {};
     return {root_of_waits(Trouble::starved, kNobody, kNobody,
                           std::max(so_far, found.empty() ? kWindowLength : found[0].evidence.value * kMillisecond))};

@@ -129,8 +129,11 @@ Precedent read(const Report& report, const WindowSpec& spec) {
     if (id < lives.size()) past.members[id].life = static_cast<Life>(lives[id]);
   };
   if (report.at("generation") != spec.generation || !same_size) {
+    // A launch need not open all of the job's workers.
+    const auto ended =
+        std::ranges::count_if(workers, [](const Report& worker) { return worker.value("ended", false); });
     const bool finished =
-        std::ranges::all_of(workers, [](const Report& worker) { return worker.value("ended", false); });
+        ended > 0 && ended + std::ranges::count(lives, static_cast<char>(Life::unborn)) >= std::ssize(workers);
     const auto is_silent = [](const Report& worker) { return worker.at("reason") == "silent"; };
     past = after_restart(std::move(past), spec, since, std::ranges::none_of(report.at("missing"), is_silent), finished);
     // A life that has not ended may have gone on into this window, until another takes its place.

@@ -147,7 +147,9 @@ class Builder {
       summary_.idle += end - period_since_;
     }
     if (next == Tag::nothing) return;
-    summary_.longest_wait = std::max(summary_.longest_wait, end - period_since_);
+    // A wait that times out and begins again has not ended.
+    if (is_work(next) || reason == Reason::group)
+      summary_.longest_wait = std::max(summary_.longest_wait, end - period_since_);
     if (is_work(next)) period_since_ = end;
     if (next != Tag::receive) return;
     columns.fill(number, fields_, place_of(draft_.tickets[stretch + 1]));
