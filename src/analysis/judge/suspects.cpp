@@ -94,9 +94,7 @@ void set_side_by_side(const Case& now, std::vector<Finding>& suspects) {
     if (!is_mild(suspect)) continue;
     int others = 0;
     for (const Finding& other : suspects) {
-      // Loads differ for a while as a slowness spreads, so they are no crowd for it to be lost in.
-      const bool follows = other.culprit.kind == Trouble::skew && suspect.culprit.kind != Trouble::skew;
-      if (!is_mild(other) || follows || now.share_a_machine(place_of(other), place_of(suspect))) continue;
+      if (!is_mild(other) || now.share_a_machine(place_of(other), place_of(suspect))) continue;
       suspect.next_in_line += other.excess;
       ++others;
     }

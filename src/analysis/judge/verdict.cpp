@@ -28,10 +28,6 @@ void take_accused(const Case& now, Verdict& verdict) {
         !(is_well && track.finding().culprit.kind == Trouble::unexplained))
       accused.push_back(&track);
   }
-  // Work that a slow network keeps from some workers goes to the others.
-  const bool diverted = std::ranges::any_of(accused, [](const Track* track) {
-    return track->finding().culprit.in_network() && !is_standing(track->finding()) && track->doubt < kClear / 2;
-  });
   std::ranges::stable_sort(accused, std::greater(), [&](const Track* track) {
     const Finding& finding = track->finding();
     const bool is_new = !is_standing(finding), named = finding.culprit.kind != Trouble::unexplained;
@@ -43,7 +39,7 @@ void take_accused(const Case& now, Verdict& verdict) {
     const bool has_gross_cause = finding.culprit.kind == Trouble::slow_worker && finding.cause != Cause::unknown &&
                                  finding.slowness >= log_of(kGross);
     return std::tuple(!finding.culprit.by_design, named, track->doubt < kClear / 2, is_new, !crept,
-                      diverted && finding.culprit.kind == Trouble::skew ? 0 : weight * (has_gross_cause ? 2 : 1));
+                      weight * (has_gross_cause ? 2 : 1));
   });
   if (accused.empty()) return;
   verdict.cost = accused.front()->cost;
