@@ -24,15 +24,33 @@ Nanos cpu_time() {
   return time.tv_sec * 1'000'000'000 + time.tv_nsec;
 }
 
-TEST(Polling, WorkBetweenPollsIsWorkHoweverLongItsReadsBlock) {
-  Polling polling(/*polls_yield=*/false);
-  polling.failed(0, 0);
-  for (const Nanos now : {100'000'000, 200'000'000, 300'000'000}) {
+// A loop that seems to block for 100 ms between its polls.
+class Blocking : public testing::Test {
+ protected:
+  Blocking() { polling_.failed(0, 0); }
+
+  bool idle_after(Nanos work) {
     std::this_thread::sleep_for(std::chrono::milliseconds(1));
-    for (const Nanos until = cpu_time() + 1'000'000; cpu_time() < until;) {
+    for (const Nanos until = cpu_time() + work; cpu_time() < until;) {
     }
-    EXPECT_FALSE(polling.failed(now, now).value().idle);
+    now_ += 100'000'000;
+    return polling_.failed(now_, now_).value().idle;
   }
+
+ private:
+  Polling polling_{/*polls_yield=*/false};
+  Nanos now_ = 0;
+};
+
+TEST_F(Blocking, WorkBetweenPollsIsWorkHoweverLongItsReadsBlock) {
+  for (int poll = 0; poll < 3; ++poll) EXPECT_FALSE(idle_after(1'000'000));
+}
+
+TEST_F(Blocking, OneCostlyWakeDoesNotEndAWaitButWorkDoes) {
+  for (int poll = 0; poll < 50; ++poll) idle_after(0);
+  EXPECT_TRUE(idle_after(300'000));
+  EXPECT_FALSE(idle_after(3'000'000));
+  EXPECT_FALSE(idle_after(1'000'000));
 }
 
 }  // namespace

@@ -48,6 +48,7 @@ class Polling {
 
   clockid_t cpu_clock_{};
   Nanos last_left_ = 0, judged_cpu_ = 0;
+  Nanos spare_ = 0;  // CPU time that this streak's sleeps were allowed, and did not take
   bool expect_gaps_ = false;
   bool polls_yield_;
 };
