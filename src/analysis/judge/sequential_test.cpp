@@ -269,7 +269,9 @@ void test_suspects(const Case& now, const Symptom& symptom, const std::vector<Fi
     for (const Finding& other : suspects) {
       const bool alike = other.evidence.measure == "pause_us" && finding.evidence.measure == "pause_us" &&
                          2 * other.evidence.value > finding.evidence.value;
-      if (alike && (finding.cause == Cause::unknown || finding.cause == Cause::slow_core) &&
+      const bool nobody_named = !now.before.harmed || (!now.before.incident.finding.culprit.is_accused() &&
+                                                       finding.evidence.value * kMicrosecond < kRetransmission);
+      if (alike && nobody_named && (finding.cause == Cause::unknown || finding.cause == Cause::slow_core) &&
           !now.share_a_machine(other.witness, finding.witness))
         pauses += other.excess + other.off_path;
     }
