@@ -18,6 +18,11 @@ struct Chunk {
   ParsedLines parsed;
 };
 
+// An editor may have put a byte-order mark or blank lines before an export's first line.
+constexpr std::size_t kLeadBytes = kKiB;
+
+bool begins_as_an_export(Input& input) { return input.peek(kLeadBytes).find(kExportStart) != std::string_view::npos; }
+
 class JsonlReader {
  public:
   explicit JsonlReader(Input& input) : input_(input) {}
@@ -36,7 +41,7 @@ class JsonlReader {
       at_end_ = got < kChunkBytes || too_long_;
       if (!too_long_) whole = at_end_ ? size : text.rfind('\n') + 1;
     }
-    if (!too_long_) longest_line_ = kMaxLineBytes;
+    if (whole > kLeadBytes) longest_line_ = kMaxLineBytes;
     if (at_end_ && whole != 0 && chunk.buffer[whole - 1] != '\n') chunk.buffer[whole++] = '\n';
     chunk.text = {chunk.buffer.data(), whole};
     carried_.assign(chunk.buffer, whole, at_end_ ? 0 : size - whole);
@@ -109,7 +114,7 @@ class JsonlReader {
 
   Input& input_;
   std::string carried_;  // the start of a line whose end is not yet read
-  std::size_t longest_line_ = input_.starts_with(kExportStart) ? kMaxExportStartBytes : kMaxLineBytes;
+  std::size_t longest_line_ = begins_as_an_export(input_) ? kMaxExportStartBytes : kMaxLineBytes;
   bool at_end_ = false, too_long_ = false;
   std::uint64_t lines_ = 0;
   Trace trace_;

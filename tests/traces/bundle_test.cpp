@@ -59,6 +59,7 @@ void expect_faithful(std::string_view bundle, std::size_t windows) {
   std::string text;
   write_jsonl(second_reader, append_to(text));
   EXPECT_EQ(reports_of(text), reports);
+  EXPECT_EQ(reports_of("\xEF\xBB\xBF\r\n" + text), reports);
 }
 
 TEST(Bundle, ReplaysFromAnyWindow) {
