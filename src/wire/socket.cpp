@@ -90,11 +90,14 @@ asio::ssl::context serving_tls(const Credentials& credentials) {
   if (credentials.certificate.empty() || credentials.key.empty() || credentials.peer_token.empty()) {
     throw Error("these credentials are not a peer's: they lack peer.pem, peer.key or peer.token");
   }
-  // OpenSSL would skip the mark, but the peer's etcd reads the same files, and finds nothing behind one.
+  // OpenSSL would put up with both, but the peer's etcd reads the same files, and finds nothing in them.
   for (const std::filesystem::path& path : {credentials.authority, credentials.certificate, credentials.key}) {
-    std::string word;
-    std::ifstream(path) >> word;
-    if (word != without_mark(word)) throw Error(path.string() + " begins with a byte-order mark; save it without one");
+    std::string text;
+    std::getline(std::ifstream(path) >> std::ws, text, '\0');
+    if (text != without_mark(text)) throw Error(path.string() + " begins with a byte-order mark; save it without one");
+    if (text.find("\r\r") != std::string::npos) {
+      throw Error(path.string() + " has lines that end in two carriage returns; save it with plain line ends");
+    }
   }
   asio::ssl::context tls = new_tls();
   std::error_code error;

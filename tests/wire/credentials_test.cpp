@@ -177,6 +177,21 @@ TEST(Credentials, APeerRefusesAFileThatItsLedgerMemberCouldNotRead) {
   }
 }
 
+TEST(Credentials, APeerRefusesLineEndsThatWereConvertedTwice) {
+  const IssuedCredentials issued;
+  const auto convert_line_ends = [&] {
+    std::ifstream file(issued.directory / "peer.pem");
+    std::string text;
+    for (std::string line; std::getline(file, line);) text += line + "\r\n";
+    std::ofstream(issued.directory / "peer.pem") << text;
+  };
+  const auto listen = [&] { Runtime(issued.load()).listen(free_address()); };
+  convert_line_ends();
+  EXPECT_NO_THROW(listen());
+  convert_line_ends();
+  EXPECT_THAT(listen, ThrowsMessage<Error>(HasSubstr("peer.pem has lines that end in two carriage returns")));
+}
+
 TEST(Credentials, FaultsAreNamed) {
   const IssuedCredentials issued;
   EXPECT_THAT([&] { Credentials::load(issued.directory / "absent"); }, ThrowsMessage<Error>(HasSubstr("lacks ca.pem")));
