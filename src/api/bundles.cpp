@@ -6,6 +6,7 @@
 #include <numeric>
 #include <random>
 
+#include "api/http.hpp"
 #include "api/words.hpp"
 
 namespace holdup::api {
@@ -112,12 +113,17 @@ void export_bundle(Backend& backend, const std::string& job, Windows range, trac
 // Raw events age out oldest first, but for those that are held. So it is enough to try the two ends of the horizon, the
 // windows that the peers evicted last, and the known holes.
 bool can_export(Backend& backend, const std::string& job, Windows range, SliceId slice) {
+  const auto coverage = [&](const store::Published& report, SliceId from) {
+    peer::Coverage found = backend.coverage(report, from);
+    if (!found.whole && found.alone) throw Refusal(Code::unavailable, "this peer cannot reach the events of any other");
+    return found;
+  };
   try {
     const store::Published first = first_from(backend, job, std::max(range.from, window_of(slice)));
     if (slice == 0) report_before(backend, first);
     const SliceId horizon = std::max(horizon_of(backend, first, range.to), slice);
     const WindowId oldest = window_of(horizon);
-    const peer::Coverage of_oldest = backend.coverage(first_from(backend, job, oldest), horizon);
+    const peer::Coverage of_oldest = coverage(first_from(backend, job, oldest), horizon);
     std::set<WindowId> others{first.window};
     // An empty beginning is whole, however much has been evicted since.
     for (const WindowId window : of_oldest.evicted_through) others.insert(std::min(window, range.to));
@@ -125,8 +131,10 @@ bool can_export(Backend& backend, const std::string& job, Windows range, SliceId
     return of_oldest.whole && std::ranges::all_of(others, [&](WindowId window) {
              if (window <= oldest || window > range.to) return true;
              const store::Published report = first_from(backend, job, window);
-             return report.window > range.to || backend.coverage(report, 0).whole;
+             return report.window > range.to || coverage(report, 0).whole;
            });
+  } catch (const Refusal&) {
+    throw;
   } catch (const Error&) {
     return false;
   }

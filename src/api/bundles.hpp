@@ -21,6 +21,7 @@ void export_bundle(Backend& backend, const std::string& job, Windows range, trac
                    traces::ByteSink sink);
 
 // Whether the cluster has the raw events of a bundle of that range, with its whole horizon or from `slice` on.
+// Throws Refusal if this peer cannot tell.
 bool can_export(Backend& backend, const std::string& job, Windows range, SliceId slice = 0);
 // Nearly the earliest window in `range` from which the rest of it can be exported.
 std::optional<WindowId> first_replayable(Backend& backend, const std::string& job, Windows range);

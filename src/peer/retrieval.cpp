@@ -47,7 +47,7 @@ wire::Task<Coverage> Retrieval::coverage(cluster::Manifest manifest, SliceId fro
     if (context_.roll.health(peer)) peers.insert(peer);
   }
   const auto replies = co_await cluster::canvass<cluster::ListSegments>(context_, peers, request, kCallTimeout, whole);
-  Coverage result{whole(replies)};
+  Coverage result{.whole = whole(replies), .alone = replies.size() <= 1 && context_.ledger().peers.size() > 1};
   for (const auto& [peer, reply] : replies)
     result.evicted_through.insert(window_of(std::max(reply.evicted_through, reply.evicted_out_of_turn)));
   co_return result;

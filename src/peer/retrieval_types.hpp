@@ -13,6 +13,7 @@ enum class Purpose { pin, user };
 struct Coverage {
   bool whole = false;
   std::set<WindowId> evicted_through;  // for each of them, the latest window of which it has evicted anything
+  bool alone = false;                  // no other peer answered, as when this one is cut off
 };
 
 }  // namespace holdup::peer

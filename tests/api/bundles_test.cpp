@@ -135,6 +135,15 @@ TEST_F(Export, LetsGoOfItsEventsWhenItIsCancelled) {
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(peer.backend.holds().back(), held), "held");
 }
 
+TEST_F(Export, ThroughAPeerThatIsCutOffIsLeftToAnother) {
+  peer.backend.alone = true;
+  peer.backend.oldest_events = kStart + 30;
+  EXPECT_THAT([&] { get(26, 28); }, refuses(Code::unavailable));
+  EXPECT_THAT([&] { get(26, 39); }, refuses(Code::unavailable));
+  const std::string resume = fmt::format("&resume=100-{}-7", first_slice(kStart + 29));
+  EXPECT_THAT([&] { get(28, 35, resume); }, refuses(Code::unavailable));
+}
+
 TEST(BundleScanner, NoticesBytesThatDoNotFollow) {
   std::string bytes;
   traces::BundleWriter([&](std::string_view part) { bytes += part; }, traces::BundleMark{100, 1, 7}, {}).finish();

@@ -32,7 +32,7 @@ class StoredBackend : public api::Backend {
   }
   peer::Coverage coverage(const store::Published& report, SliceId /*from*/) override {
     const bool is_kept = report.window >= oldest_events && report.window != evicted && !is_lost(report.window);
-    return {is_kept || report.window < empty_before, {oldest_events - 1, evicted}};
+    return {is_kept || report.window < empty_before, {oldest_events - 1, evicted}, alone};
   }
   void hold(std::uint64_t /*id*/, SliceId first, SliceId end) override {
     const std::scoped_lock lock(mutex_);
@@ -66,6 +66,7 @@ class StoredBackend : public api::Backend {
 
   std::atomic<WindowId> oldest_events = 0, given_up = 0;
   std::atomic<std::uint64_t> pins_doubled = 0;
+  std::atomic<bool> alone = false;
   std::atomic<WindowId> evicted = 0;       // out of turn, as older ones were held
   std::atomic<WindowId> empty_before = 0;  // such windows lack nothing, whatever has been evicted
   std::function<bool(WindowId)> is_lost = [](WindowId) { return false; };  // with disks, and so known to no peer
