@@ -118,6 +118,22 @@ def cut_off_member_removed(bed: Bed) -> None:
     remove_follower(bed, cut_off)
 
 
+@scenario(UNNOTICED, Setup(hosts=True), breaks="late")
+def cut_off_member_removed_from_a_busy_ledger(bed: Bed) -> None:
+    """Expected to be late (bug 47): etcd's leader stops until its blocked write to that member has timed out."""
+
+    @contextlib.contextmanager
+    def cut_off_with_a_full_connection(number: int) -> Iterator[None]:
+        leader = bed.leader()
+        bed.network.cut(number)
+        time.sleep(8)
+        for _ in range(5):
+            etcdctl(bed, leader, "put", "filler", value=b"x" * FILLER_BYTES).check_returncode()
+        yield
+
+    remove_follower(bed, cut_off_with_a_full_connection)
+
+
 @scenario(UNNOTICED, Setup(hosts=True), busy_load(delay_s=0))
 def paused_member_removed(bed: Bed) -> None:
     remove_follower(bed, bed.paused)
