@@ -346,7 +346,10 @@ TEST_F(AgedOut, APinThatAQuotaEvictsIsCopiedToAPeerWithRoom) {
   std::string job = "k";
   while (!is_keeper(small.backend.status(), job, kStart + 40)) job += "k";
   small.publish(job, std::string(40, '.') + "33333" + std::string(20, '.'));
+  const auto published_at = std::chrono::steady_clock::now();
   ASSERT_TRUE(eventually([&] { return !small.backend.pin_trouble().empty(); }));
+  EXPECT_LT(std::chrono::steady_clock::now() - published_at, std::chrono::seconds(10))
+      << "only a new pin's other keeper is given that long";
   EXPECT_EQ(small.backend.pins_doubled, 0);
   for (TestPeer* peer : {&keeper, &roomy})
     peer->backend.change([&](peer::Status& status) { status.peers[1].pin_trouble = small.backend.pin_trouble(); });

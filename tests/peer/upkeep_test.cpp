@@ -116,7 +116,7 @@ class SlowExport : public StoresFixture {
   void go_on_for(int seconds) {
     for (; seconds > 0; --seconds) {
       peers.at("a").node.retrieval().hold(1, end - 20 * kSlicesPerWindow, end);
-      world.run_for(kSecond);
+      for (int tenth = 0; tenth < 10; ++tenth, tenths_degraded += healthy() ? 0 : 1) world.run_for(kSecond / 10);
     }
   }
   int copies_of_the_last_evicted() {
@@ -124,11 +124,12 @@ class SlowExport : public StoresFixture {
   }
 
   SliceId end = 0;
+  int tenths_degraded = 0;
 };
 
 TEST_F(SlowExport, DoesNotEndASmallPeersHandover) {
   go_on_for(90);
-  ASSERT_TRUE(healthy());
+  EXPECT_EQ(tenths_degraded, 0);
   EXPECT_EQ(copies_of_the_last_evicted(), 2);
   EXPECT_EQ(fewest_copies("job", window_of(end) - 19, window_of(end) - 1, {"a", "b", "c"}), 2) << "which is held";
 }
