@@ -150,7 +150,7 @@ def forget_a_job(bed: Bed) -> None:
 
 def demand_second_generation(bed: Bed, name: str) -> None:
     run_once(bed, name)
-    bed.go_on(3)
+    bed.go_on(9)  # a last report waits for the worker to return
     generations = [report["generation"] for report in bed.peers[0].reports(name) if report["events"]]
     assert generations == [1, 2], f"{name} has generations {generations}"
 
