@@ -12,8 +12,9 @@
 | The same | A relaunch of 3.5 s with fewer workers lost all its events, though it closed with 15 s of patience. No report told of them. | It waited 6 s for the last generation's grace, and a close gave up after 3 s. Windows between generations were nobody's to tell of. | A close waits 8 s while another launch has the job. A generation's first report has the workers of skipped windows under `missed`. | `OutwaitsTheGrace…`, `Waiting.ALaunchThatExits…` |
 | The same | A new `run` that began in an outage cost the old run its whole backlog. | Its Join closed the generation at once, and often came first. | It waits while the old generation has earlier windows that were planned after an outage. If nothing is sending, it takes over after 1 s. | `Waiting.ANewRunLets…`, `ButSoonTakesOver…` |
 | The simulation (52008818) | A late process lost windows that had no report, and no `missed` followed. | A Join whose events were all too old was not put on record. The source also gave up windows that it had not yet asked for. | Such a Join is recorded if it has missed anything, and a source gives up only what it has asked for. | `Waiting.SoIsOneWhose…`, `GivesUpNoWindow…` |
+| The tester of these fixes | Caused by the two before the last: a new run that ended 3 s after an outage lost all its events. | It now waited, up to a grace if the dead run's last window had a gap, and its close counted the outage as waiting. | The 8 s run from the first answer. A new run takes over once the old one has sent nothing for 2 s. | `CountsThatWaitFromTheEnd…`, `Waiting.AlsoIfItsLastWindow…` |
 
-None changes a format. A close with much patience can take 5 s longer beside another launch. After an outage a new run's first report can come up to a grace later, and an old run that is still running keeps the
+None changes a format. A close with much patience can take 5 s longer beside another launch. After an outage a new run gets in 1 to 3 s later, or when the old one has delivered its backlog, and an old run that is still running keeps the
 windows that it delivers meanwhile. An outage of under about 2 s is not noticed. A process that crashes while its launch waits costs two graces in a row: reports were 13.5 s late on crowded cores.
 
 A new job whose link is slower than its events no longer has extra grace for its first windows.
@@ -25,16 +26,21 @@ Each has an expected failure, in `tests/peer/open_lives_test.cpp` unless said.
 
 | what | why it stays | test |
 |---|---|---|
-| Seed 9318003. A life that was never counted is listed as `refused` for one window after its end. | Holders pass news on with the next window that they fence, so old news of the life came one window after the news of its end. The ledger keeps no ends of uncounted lives, and that needs a new field. Ignoring a worker's older news after any end, or after a window that listed it, would make reports `complete` beside a process that does run. | `ALifeThatWasNeverCounted…` |
+| Seeds 9318003 and `--lives` 55006705. A life that was never counted is listed as `refused` for one window after its end. | Holders pass news on with the next window that they fence, so old news of the life came one window after the news of its end. The ledger keeps no ends of uncounted lives, and that needs a new field. Ignoring a worker's older news after any end, or after a window that listed it, would make reports `complete` beside a process that does run. | `ALifeThatWasNeverCounted…` |
 | With no `run`, a worker that moves is `refused` if its two lives seem to overlap across a slice's end. Across a window's end, it loses up to two windows. | The sealer sees which slices a life has, and no times. Allowing one slice more would let a true second launch be summed in a complete report. `conflicts` has no allowance either, and that needs a new engine. It takes a move that is quicker than the clocks' error. | `AWorkerThatMoves…` |
 | A resting pool's finished worker is `silent` if a new process opens the next generation, and its own process joins only after the first seal. | By then the record cannot tell a worker that has not run in this generation from one that several processes ran. Bringing the old end back could hide a crash. | `AFinishedWorkerStaysFinished…` |
 | `--lives` 53006721. A second launch that a peer heard of 27 ms before a window's close was only `missed`, in the next report. | That peer's commit took 41 ms, and another sealed meanwhile. Polls would have to tell of launches that are not yet on record. | `ALaunchIsListedThough…` |
+| Seed 55004845. A replaced run comes back, and a worker that had once ended in it is `silent` for one window, though all its events came. | The report cannot tell the life that goes on from another that began unheard, and listing it prevents a false `complete`. | `ALifeThatGoesOn…` |
+| The tester of these fixes: of two runs that begin in one outage, the later may get in first. The earlier one's windows then get no report, and are `missed`. | The first to ask opens the generation. A rule of precedence could make each wait for the other, so none was tried. | `OfTwoRunsThatBegan…` |
 | A process that exits with a reopened worker's events undelivered leaves that worker `ended`. It showed at 2.5 times the limit on openings, where the library is behind at the exit. | The library would have to give up its backlog and tell of it before its time for closing is over, which costs events that might still get through. The peers have heard only an end. The test keeps the events back with full peers, not with overload. | `Parting.*` in `tests/client/` |
 
 ## The oracle
 
 Seed 9316769 was the oracle's. A second launch died while a cut held one of its segments, which arrived after its window's seal. The next window listed the worker. The peers see the same when that launch is alive and late,
 and then promise 3 demands the listing (`Lives.OneThatIsHeardOfByASingleLateSegment…`). The oracle now sees what reaches the peers, and allows `refused` in the one window that takes such a segment of a process that died with no end.
+
+So was 55008033. A second launch was listed, and then became 9.5 s late. The next window waited the whole grace, heard nothing, and was complete. The peers see the same if that launch has stopped recording,
+and then a listing would be false. The oracle no longer demands one there.
 
 It had also shared the first mistake above, and demanded the listing of a worker whose retry had ended.
 

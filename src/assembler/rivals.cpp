@@ -14,10 +14,10 @@ constexpr std::size_t kMaxRivals = 32, kMaxSources = 256, kMaxRanges = 8;
 // A launch that has had no events for this long has gone.
 constexpr WindowId kRivalLapseWindows = 2;
 
-bool prevails(const Rival& rival, const cluster::JobRecord& job, std::size_t sending) {
+bool prevails(const Rival& rival, const cluster::JobRecord& job, std::size_t sending, bool quiet) {
   // A run that has given way to a later one comes back only in place of nothing, and only if it is more than a remnant.
   if (rival.launch.run != job.run && (rival.earlier || !rival.launch.run.empty())) {
-    return sending == 0 && has_majority(rival);
+    return (sending == 0 || (quiet && !rival.earlier)) && has_majority(rival);
   }
   return rival.counted ? rival.workers.count() > sending : 2 * sending <= job.workers - job.left.count();
 }
@@ -129,12 +129,13 @@ bool awaits_rival(const cluster::Job& job) {
          });
 }
 
-const Rival* find_heir(const cluster::Job& job, std::size_t sending) {
+const Rival* find_heir(const cluster::Job& job, std::size_t sending, bool quiet) {
   if (!job.rivals) return nullptr;
   const auto heir = std::ranges::find_if(job.rivals->list, [&](const Rival& rival) {
     // The windows of a job that has died are sealed before a late launch's events for them come.
     const WindowId last = sending == 0 ? std::max(rival.last, rival.asked) : rival.last;
-    return rival.launch != job.record->launch() && last >= job.record->next && prevails(rival, *job.record, sending);
+    return rival.launch != job.record->launch() && last >= job.record->next &&
+           prevails(rival, *job.record, sending, quiet);
   });
   return heir == job.rivals->list.end() ? nullptr : &*heir;
 }

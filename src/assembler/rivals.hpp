@@ -15,7 +15,8 @@ bool is_sought(const cluster::Job& job);
 // next.
 bool awaits_rival(const cluster::Job& job);
 // A launch that should have the job instead of the present one, of which `sending` workers are left; or null.
-const cluster::Rival* find_heir(const cluster::Job& job, std::size_t sending);
+// If it is `quiet`, none has sent anything lately, and a new run waits no longer for its backlog.
+const cluster::Rival* find_heir(const cluster::Job& job, std::size_t sending, bool quiet = false);
 // Adds the workers that have events in the record's next window, and belong to a launch that cannot deliver them.
 // The manifest has that window's segments, and the `ended` have ended at some time in it.
 void add_turned_away(const cluster::JobRecord& record, const cluster::Rivals* rivals, const cluster::Manifest& manifest,

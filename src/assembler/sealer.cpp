@@ -165,6 +165,7 @@ struct Census {
       if (!reply.fence_has_refusals) shut_out.with_events |= reply.shut_out;
       twins |= reply.twins;
     }
+    quiet = heard.count() == 0;
     for (int slice = 0; slice < kSlicesPerWindow; ++slice) {
       cluster::BitSet present, continuing;
       for (const auto& [peer, reply] : replies) {
@@ -181,7 +182,7 @@ struct Census {
   ShutOut shut_out;
   std::size_t sending = 0;  // workers
   Nanos grace_used = 0;
-  bool fenced = false, doubled = false;
+  bool fenced = false, doubled = false, quiet = false;
 };
 
 // How long the next window waits for other processes than those that have delivered it.
@@ -313,7 +314,8 @@ wire::Task<bool> Sealer::arrived(Record job, cluster::Ref<wire::Span> span, Shut
   // After an outage, the job's sources need a moment to be heard again, even if the window cannot take their events.
   const std::size_t left = census.left.count();
   const bool counted = census.sending + left == job->workers || census.grace_used >= kShortGrace;
-  if (const cluster::Rival* heir = counted ? find_heir(*context_.ledger().job(name_), census.sending) : nullptr) {
+  const cluster::Rival* heir = find_heir(*context_.ledger().job(name_), census.sending, census.quiet);
+  if (counted && heir != nullptr) {
     const JobRecord retired = retire(*job, heir->launch, std::max(heir->first, job->next));
     co_await context_.mirror.commit(begin_closing(context_.ledger(), name_, retired));
     co_return false;

@@ -126,8 +126,8 @@ bool Courier::answering() const {
 
 bool Courier::stuck() {
   const auto in_flight = [](const auto& lot) { return lot.second.in_flight(); };
-  return loop_.now() - progress_at_ >= (awaits_generation_ ? kShutOutAfter : kStuckAfter) &&
-         std::ranges::none_of(backlog_.lots(), in_flight);
+  if (queued_since_ && loop_.now() - *queued_since_ < kShutOutAfter) return false;
+  return loop_.now() - progress_at_ >= kStuckAfter && std::ranges::none_of(backlog_.lots(), in_flight);
 }
 
 void Courier::tick() {

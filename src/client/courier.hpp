@@ -122,11 +122,11 @@ class Courier {
   std::optional<Nanos> shut_since_;  // every answer since has said that the stream is not open
   bool submitted_ = false;           // anything, ever
   bool turned_away_ = false;         // for good
-  bool awaits_generation_ = false;   // another has the job, or is being closed
   Nanos created_at_ = loop_.now();
   Nanos join_at_ = 0, locate_at_ = 0, progress_at_ = created_at_, tell_late_at_ = 0;
   std::uint64_t first_adviser_, joins_ = 0, locates_ = 0;
   std::optional<Nanos> unanswered_since_;
+  std::optional<Nanos> queued_since_;  // behind a generation that has the job, or is being closed
   std::string problem_;
   Alarm next_tick_{loop_, [this] { tick(); }};
   std::shared_ptr<Courier*> self_ = std::make_shared<Courier*>(this);  // callbacks hold it weakly

@@ -100,9 +100,9 @@ void Courier::join() {
 }
 
 void Courier::on_joined(const wire::Join::Reply& reply, SliceId asked_before) {
-  awaits_generation_ = reply.status == wire::JoinStatus::retry && reply.open_from != 0;
   if (reply.status != wire::JoinStatus::joined) {
     problem_ = reply.reason;
+    if (reply.open_from != 0 && !queued_since_) queued_since_ = loop_.now();
     turned_away_ |= reply.status == wire::JoinStatus::refused;
     if (turned_away_) note_refusal(reply.reason);
     auto lot = backlog_.lots().begin();
@@ -117,6 +117,7 @@ void Courier::on_joined(const wire::Join::Reply& reply, SliceId asked_before) {
   stream_ = reply.stream;
   open_from_ = reply.open_from;
   shut_since_.reset();
+  if (std::exchange(queued_since_, std::nullopt)) progress_at_ = loop_.now();
   losses_.tell_again();
   make_introductions();
 }

@@ -29,7 +29,7 @@ struct FakeCluster {
         return respond(wire::to_frame(type, put(peer, wire::from_frame<wire::Put>(request))));
       joins.push_back(wire::from_frame<wire::Join>(request));
       if (!answers_joins) return unanswered.push_back(respond);
-      if (open_from == 0) open_from = first_slice(joins.back().first_window);
+      if (open_from == 0 && join_status == wire::JoinStatus::joined) open_from = first_slice(joins.back().first_window);
       respond(wire::to_frame(type, wire::Join::Reply{join_status, stream, open_from, "a later run has begun"}));
     };
   }

@@ -36,6 +36,17 @@ TEST_F(CourierTest, OutwaitsTheGraceOfTheGenerationBeforeItsOwn) {
   EXPECT_TRUE(courier->stuck());
 }
 
+TEST_F(CourierTest, CountsThatWaitFromTheEndOfAnOutage) {
+  cluster.join_status = wire::JoinStatus::retry;
+  cluster.answers_joins = false;
+  cluster.open_from = slice_at(world.now()) - 70;
+  start_source();
+  run(120);
+  cluster.answers_joins = true;
+  run(70);
+  EXPECT_FALSE(courier->stuck());
+}
+
 TEST_F(CourierTest, GivesUpNoWindowThatItHasNotAskedFor) {
   cluster.join_status = wire::JoinStatus::retry;
   cluster.open_from = slice_at(world.now());

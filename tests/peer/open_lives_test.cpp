@@ -1,4 +1,4 @@
-// Workers that are still listed without a cause, or not listed with one. Each test fails once its bug is fixed.
+// Open bugs in the lives of workers and launches. Each test fails once its bug is fixed.
 
 #include "analysis/open_bugs.hpp"
 #include "peer/lives_fixture.hpp"
@@ -77,6 +77,33 @@ TEST_F(OpenLives, ALaunchIsListedThoughItsPeersCommitIsSlow) {
   fabric.mend("a", sim::LedgerServer::kAddress);
   run_to(4 * kSecond);
   EXPECT_OPEN_BUG(commits, listed(2), testing::ElementsAre(1));
+}
+
+TEST_F(OpenLives, ALifeThatGoesOnIsNotListedInAGenerationThatBringsBackItsWorkersEnd) {
+  open_with_an_end();
+  const StreamId stream = record().stream;
+  keep_joining({"job", "2", 2, first + 1, 0, world.now(), 0, {0, 1}}, 3 * kSecond);
+  const int window = static_cast<int>(record().first - first);
+  for (const WorkerId worker : {0, 1}) deliver({worker, kOld}, 10 * window, 10 * window + 4);
+  keep_joining({"job", "1", 2, first + window + 1, stream, window_start(first), 0, {0}}, 12 * kSecond);
+  ASSERT_EQ(record().first, first + window + 1);
+  for (const WorkerId worker : {0, 1}) deliver({worker, kOld}, 10 * window + 10, 10 * window + 19);
+  world.run_for(10 * kSecond);
+  ASSERT_TRUE(counts(window + 1, {1, kOld}));
+  EXPECT_OPEN_BUG(ends, listed(window + 1), IsEmpty());
+}
+
+TEST_F(OpenLives, OfTwoRunsThatBeganInOneOutageTheEarlierGetsInFirst) {
+  open_job();
+  deliver(kSteady, 0, 4, true);
+  run_to(kSecond);
+  pause_all_until(10 * kSecond);
+  const wire::Join earlier{"job", "2", 1, first + 3, 0, window_start(first + 3), first + 6, {0}};
+  run_to(10 * kSecond + 500 * kMillisecond);
+  tell("a", earlier);
+  keep_joining({"job", "3", 1, first + 8, 0, window_start(first + 8), 0, {0}}, 3 * kSecond);
+  ask("a", earlier, 100 * kMillisecond);
+  EXPECT_OPEN_BUG(runs, record().run, testing::Eq("2"));
 }
 
 }  // namespace

@@ -90,5 +90,12 @@ TEST_F(Waiting, ButSoonTakesOverIfTheOldOneHasDied) {
   EXPECT_EQ(record().first, first + 8);
 }
 
+TEST_F(Waiting, AlsoIfItsLastWindowArrivedWithAGap) {
+  begin_a_run_in_an_outage();
+  deliver(kSteady, 19, 19);
+  keep_joining(new_run, 3 * kSecond);
+  EXPECT_EQ(record().run, "2");
+}
+
 }  // namespace
 }  // namespace holdup::peer

@@ -1,6 +1,7 @@
 // The oracle's checks of who is listed, against the lives that sources recorded.
 #include <algorithm>
 
+#include "cluster/protocol.hpp"
 #include "segment/incarnation.hpp"
 #include "sim/require.hpp"
 
@@ -123,7 +124,11 @@ void Oracle::check_strangers() const {
         const SegmentId last{first_slice(window + 1) - 1, key};
         if (sealed_at < refusal.at) continue;
         if (sealed_at < refusal.at + kTimeToTell || !job.recorded.contains({slice_at(sealed_at), key})) break;
-        require(includes(report, last) || listed_in(report).contains(key.worker), name, window,
+        // A launch that was listed, and then says nothing for a whole grace, may as well have stopped.
+        const bool outwaited = !job.sent.contains(id) && window == window_of(slice) + 1 &&
+                               listed_in(std::prev(later)->second).contains(key.worker) &&
+                               sealed_at >= window_start(window + 1) + cluster::kGrace;
+        require(outwaited || includes(report, last) || listed_in(report).contains(key.worker), name, window,
                 "promise 3: worker {} had been heard of, and is neither counted nor listed", key.worker);
         break;
       }
