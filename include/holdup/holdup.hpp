@@ -20,15 +20,16 @@ using Operator = holdup_op;
 // reported as silent, as after a crash.
 class Worker {
  public:
-  explicit Worker(holdup_worker* handle = nullptr) : handle_(handle) {
-    errands().remove(handle);
-    if (handle != nullptr && unwinding()) errands().add(handle);
-  }
-  Worker(Worker&&) = default;
+  explicit Worker(holdup_worker* handle = nullptr) : handle_(handle) { errands().set(this, unwinding()); }
+  Worker(Worker&& other) noexcept : handle_(std::move(other.handle_)) { errands().set(this, errands().has(&other)); }
   Worker& operator=(Worker&& other) noexcept {
-    errands().remove(other.handle_.get());
+    if (this != &other && errands().has(this)) end();
     handle_ = std::move(other.handle_);
     return *this;
+  }
+  ~Worker() {
+    if (errands().has(this)) end();
+    errands().set(this, false);
   }
 
   void run(Operator op, std::uint64_t records = 0) { holdup_run(get(), op, records); }
@@ -42,10 +43,7 @@ class Worker {
   void output() { holdup_output(get()); }
   void backlog(std::uint64_t records) { holdup_backlog(get(), records); }
   void lost(std::uint64_t events) { holdup_lost(get(), events); }
-  void end() {
-    errands().remove(handle_.get());
-    holdup_end(handle_.release());
-  }
+  void end() { holdup_end(handle_.release()); }
 
   // For the _at calls.
   holdup_worker* get() const {
@@ -61,26 +59,25 @@ class Worker {
   static bool unwinding() { return std::uncaught_exception(); }
 #endif
 
-  // The workers that destructors have opened for tasks of their own, which the exception did not cut short. One that is
-  // assigned elsewhere, or is still there when the thread goes on, has outlived its destructor.
+  // The objects that destructors have made for tasks of their own, which the exception did not cut short. One that is
+  // still there when the thread goes on has outlived its destructor.
   struct Errands {
     static constexpr int kMost = 64;
 
-    void add(holdup_worker* worker) {
-      if (count < kMost) workers[count++] = worker;
+    int find(const Worker* worker) const {
+      int place = 0;
+      while (place < count && workers[place] != worker) ++place;
+      return place;
     }
-    // Returns whether it was one.
-    bool remove(holdup_worker* worker) {
-      for (int i = 0; i < count; ++i) {
-        if (workers[i] != worker) continue;
-        workers[i] = workers[--count];
-        return true;
-      }
-      return false;
+    bool has(const Worker* worker) const { return find(worker) < count; }
+    void set(const Worker* worker, bool is_one) {
+      const int place = find(worker);
+      if (place < count) workers[place] = workers[--count];
+      if (is_one && count < kMost) workers[count++] = worker;
     }
 
     int count;
-    holdup_worker* workers[kMost];
+    const Worker* workers[kMost];
   };
   static Errands& errands() {
     static thread_local Errands of_thread;
@@ -89,9 +86,7 @@ class Worker {
 
   // It has no members, as programs that were built with an earlier header share the class's size.
   struct End {
-    void operator()(holdup_worker* worker) const {
-      !errands().remove(worker) && unwinding() ? holdup_abandon(worker) : holdup_end(worker);
-    }
+    void operator()(holdup_worker* worker) const { unwinding() ? holdup_abandon(worker) : holdup_end(worker); }
   };
   std::unique_ptr<holdup_worker, End> handle_;
 };

@@ -431,6 +431,10 @@ TEST_F(Closing, AWorkerThatAnExceptionDestroysDoesNotEnd) {
       v1::Worker first = job.worker(1);
       first.output();
       job.worker(2).output();
+      v1::Worker assigned;
+      for (const WorkerId id : {3, 4}) (assigned = job.worker(id)).output();
+      std::vector<v1::Worker> moved;
+      for (const WorkerId id : {5, 6}) moved.push_back(job.worker(id));
     });
     worker.output();
     throw std::runtime_error("a bad record");
@@ -438,7 +442,7 @@ TEST_F(Closing, AWorkerThatAnExceptionDestroysDoesNotEnd) {
   EXPECT_THROW(fail(), std::runtime_error);
   finish(job);
   EXPECT_THAT(events_of(0), testing::Each(testing::Field(&Timed::kind, testing::Ne(segment::Kind::end))));
-  for (const WorkerId worker : {1, 2}) EXPECT_EQ(events_of(worker).back().kind, segment::Kind::end);
+  for (const WorkerId worker : {1, 2, 3, 4, 5, 6}) EXPECT_EQ(events_of(worker).back().kind, segment::Kind::end);
 }
 
 TEST_F(Closing, AWorkerThatOutlivesTheDestructorThatOpenedItIsLikeAnyOther) {
