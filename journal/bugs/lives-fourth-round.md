@@ -8,7 +8,7 @@
 | The testers' fault campaigns | A job whose first process lags 3 s had its first report 11.5 to 12.5 s late. No fault is needed. | A holder stops the grace while sources deliver what an outage kept back, and took a generation's opening for the end of an outage. The lagging process delivered those 3 s in real time, so its lag counted twice. | The five windows before an opening do not stop the clock. A source that keeps up delivers them within the grace. A longer backlog and a real outage still stop it. The same four jobs now take 8.5 to 10.0 s, with all peers on one core. | `Lives.AFirstProcessThatLags…`, `GraceClockTest.WaitsForANewGenerationsBacklog…` |
 | The simulation (`--lives` 50009183) | A worker was `silent` in a window that had all its events. | Past a bound, a holder takes a worker's lost lives together, and no segment can stand for several lives. It did so for a single life too, when other workers had filled the bound. | The note names its life until a second one joins it. | `Returns.NorDoesItListAnother…` |
 | The simulation (`--lives` 52005574) | A false `complete`. A stray replaced a job in its first moment and died. The job came back, and its first report did not list the stray, which had been on record. | A finished job is forgotten seven days after its last report, so one with no report was forgotten at the next sweep, with its rivals and replaced runs. | It is also kept for as long as a new generation could reach back to it. `status` shows it as ended for those 330 s. | `Launches.AJobThatClosedBeforeItsFirstReport…` |
-| The tester of the core | A false `complete`. A process of a relaunch crashed while it waited for the job, and its replacement said that the worker had not yet begun. | Those who had asked and never got in were looked for only in a closing generation, and only among ended workers. | They are looked for in every window up to a generation's opening. Libraries whose Join names no process are as before. | `Waiting.AProcessThatDies…` |
+| The tester of the core | A false `complete`. A process of a relaunch crashed while it waited for the job, and its replacement said that the worker had not yet begun. | Those who had asked and never got in were looked for only in a closing generation, and only among ended workers. | They are looked for in every window up to a generation's opening. A process that began to ask in that very window may be the replacement (seed 56004507). Libraries whose Join names no process are as before. | `Waiting.AProcessThatDies…`, `AlsoInTheWindow…` |
 | The same | A relaunch of 3.5 s with fewer workers lost all its events, though it closed with 15 s of patience. No report told of them. | It waited 6 s for the last generation's grace, and a close gave up after 3 s. Windows between generations were nobody's to tell of. | A close waits 8 s while another launch has the job. A generation's first report has the workers of skipped windows under `missed`. | `OutwaitsTheGrace…`, `Waiting.ALaunchThatExits…` |
 | The same | A new `run` that began in an outage cost the old run its whole backlog. | Its Join closed the generation at once, and often came first. | It waits while the old generation has earlier windows that were planned after an outage. If nothing is sending, it takes over after 1 s. | `Waiting.ANewRunLets…`, `ButSoonTakesOver…` |
 | The simulation (52008818) | A late process lost windows that had no report, and no `missed` followed. | A Join whose events were all too old was not put on record. The source also gave up windows that it had not yet asked for. | Such a Join is recorded if it has missed anything, and a source gives up only what it has asked for. | `Waiting.SoIsOneWhose…`, `GivesUpNoWindow…` |

@@ -53,24 +53,33 @@ void merge(Rival& known, const Rival& news) {
   if (known.processes.size() > kMaxSources) known.processes = {{0, {known.first, known.last}}};
 }
 
-// Whether each of its processes that asked for the window has segments there.
-bool got_in(const Rival& rival, const cluster::Manifest& manifest) {
+// Of its processes that asked for the window and have no segments there, the first window that any asked for.
+std::optional<WindowId> outside_since(const Rival& rival, const cluster::Manifest& manifest) {
   const WindowId window = manifest.spec.window;
   std::set<Incarnation> heard;
   for (const segment::Key& key : manifest.keys) heard.insert(segment::process_of(key.incarnation));
-  return !rival.processes.empty() && std::ranges::all_of(rival.processes, [&](const auto& asked) {
-    return window < asked.second.first || asked.second.second < window || heard.contains(asked.first);
-  });
+  std::optional<WindowId> since;
+  for (const auto& [process, asked] : rival.processes) {
+    if (asked.first <= window && window <= asked.second && !heard.contains(process))
+      since = std::min(since.value_or(window), asked.first);
+  }
+  return since;
 }
 
-// If one of its processes asked for the window and has nothing there: its workers that none of the others has. Another
-// process may have said for them that it had not begun.
+bool got_in(const Rival& rival, const cluster::Manifest& manifest) {
+  return !rival.processes.empty() && !outside_since(rival, manifest);
+}
+
+// The workers that such a process may have run. One that began later may have replaced it, and have said for them that
+// they had not begun.
 cluster::BitSet left_outside(const Rival& rival, const cluster::Manifest& manifest) {
-  if (rival.processes.empty() || rival.processes.contains(0) || got_in(rival, manifest)) return {};
+  const std::optional<WindowId> since = outside_since(rival, manifest);
+  if (!since || rival.processes.contains(0)) return {};
+  const WindowId no_replacement = std::max(*since, manifest.spec.window - 1);
   cluster::BitSet workers = rival.workers;
   for (const segment::Key& key : manifest.keys) {
     const auto asked = rival.processes.find(segment::process_of(key.incarnation));
-    if (asked != rival.processes.end() && asked->second.first <= manifest.spec.window) workers.set(key.worker, false);
+    if (asked != rival.processes.end() && asked->second.first <= no_replacement) workers.set(key.worker, false);
   }
   return workers;
 }

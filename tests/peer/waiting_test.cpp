@@ -16,11 +16,12 @@ class Waiting : public Lives {
   }
 
   // Both processes of another launch ask for windows 1 and 2, and are turned away. Then the job ends.
-  void ask_beside_a_job() {
+  void ask_beside_a_job(const std::vector<wire::Join>& others = {}) {
     open_job();
     run_to(2 * kSecond + 500 * kMillisecond);
     tell("a", request_of(kStays, 0, 1, 2));
     tell("a", request_of(kDies, 1, 1, 2));
+    for (const wire::Join& other : others) tell("a", other);
     world.run_for(200 * kMillisecond);
     deliver(kSteady, 0, 4, true);
     run_to(4 * kSecond);
@@ -50,6 +51,19 @@ TEST_F(Waiting, AProcessThatDiesBeforeItGetsInIsListedThoughItsReplacementHadNot
   run_to(6 * kSecond);
   for (const int window : {1, 2}) EXPECT_EQ(listed(window), Workers{1}) << window;
   EXPECT_EQ(listed(3), Workers{});
+}
+
+TEST_F(Waiting, AlsoInTheWindowInWhichItsReplacementBeganToWait) {
+  ask_beside_a_job({request_of(kReplaces, 1, 2, 2)});
+  keep_joining(request_of(kStays, 0, 1, 4));
+  deliver({0, kStays}, 10, 39);
+  wire::Put introduction{record().stream};
+  for (int slice = 10; slice < 25; ++slice)
+    introduction.blobs.push_back(segment::encode({.header = {first_slice(first) + slice, {1, kReplaces}}}));
+  tell_all(introduction);
+  deliver({1, kReplaces}, 25, 39);
+  run_to(6 * kSecond);
+  EXPECT_EQ(listed(2), Workers{1});
 }
 
 TEST_F(Waiting, ALaunchThatExitsBeforeItGetsInIsMissedIfItsWindowsHaveNoReport) {
