@@ -42,8 +42,7 @@ void discount_old_flights(const Case& now, const Past& next, std::vector<Finding
 }
 
 // Work that a slow link keeps from one instance goes to the others. Returns whether a link took the blame for `skew`.
-bool credit_diversion(const Stage& stage, const Finding& skew, std::vector<Finding>& links) {
-  const std::int64_t common = quantile(Like(stage).load.values, percent(90));
+bool credit_diversion(const Stage& stage, std::int64_t common, const Finding& skew, std::vector<Finding>& links) {
   const auto is_spared = [&](int worker) {
     const auto found = stage.instances.find(worker);
     return found != stage.instances.end() && times(found->second.load, kNotable) < common &&
@@ -137,8 +136,13 @@ std::vector<Finding> find_suspects(const Case& now, const Symptom& symptom, Past
   if (now.has_past()) pool_standing(suspects);
   discount_old_flights(now, next, suspects);
   std::vector<Finding> in_links = explain(now, links);
-  std::erase_if(work.more,
-                [&](const Finding& more) { return credit_diversion(next.stages.at(more.op), more, in_links); });
+  std::map<std::string, std::int64_t> common_loads;  // once a stage, as it may have thousands of skews
+  std::erase_if(work.more, [&](const Finding& more) {
+    const Stage& stage = next.stages.at(more.op);
+    const auto [common, first] = common_loads.try_emplace(more.op);
+    if (first) common->second = quantile(Like(stage).load.values, percent(90));
+    return credit_diversion(stage, common->second, more, in_links);
+  });
   for (const std::vector<Finding>& more : {in_links, work.more, work.stages}) {
     suspects.insert(suspects.end(), more.begin(), more.end());
   }

@@ -1,0 +1,11 @@
+# A job of 4,000 workers fell behind for good
+
+**Found by** a fixer, who asked why the script of bug 118 had twice said only that its job did not settle. Busy cores had been taken for the reason.
+
+**How it showed.** Three peers on four cores published a report about every 3 s for a synthetic job of 4,000 workers and 2.3M events a second. Release 0.3.0 kept up on the same cores.
+
+**Cause.** A fix of this round asks of each skew whether a slow link diverted the work. It worked out the whole stage's medians again for every one, and a large stage has thousands.
+
+**Fix.** That is done once for a stage. No verdict changes, and it costs nothing.
+
+**Test.** `ThousandsOfSkewsCostLittleMoreThanOne`, seen failing.
