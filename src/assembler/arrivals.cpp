@@ -42,7 +42,7 @@ class SliceNews {
     return count([&](const auto& reply) { return reply.present[index_].has(worker); });
   }
   bool arrived(WorkerId worker) const {
-    return copies(worker) >= (graces_.size() < 3 && quiet_for_ >= kLinger ? 1 : 2);
+    return copies(worker) >= (graces_.size() < 3 && unanswered_.size() < 2 && quiet_for_ >= kLinger ? 1 : 2);
   }
   bool continues(WorkerId worker) const {
     return count([&](const auto& reply) { return reply.continuing[index_].has(worker); }) > 0;
