@@ -20,4 +20,7 @@ else()
   add_test(NAME sim COMMAND simulate 1 335)
   add_test(NAME sim_upkeep COMMAND simulate --upkeep 1 60)
   add_test(NAME sim_lives COMMAND simulate --lives 1 100)
+  # Expected to fail. A change to peers or sources can give the seed another story, and then its bug needs a new seed.
+  add_test(NAME sim_open_rescue_outrun COMMAND simulate --upkeep 41009408 1)
+  set_tests_properties(sim_open_rescue_outrun PROPERTIES PASS_REGULAR_EXPRESSION "Healthy, with a segment on 0 disks")
 endif()
