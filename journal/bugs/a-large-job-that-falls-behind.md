@@ -8,6 +8,6 @@
 
 **Fix.** That is done once for a stage. No verdict changes, and it costs nothing.
 
-**Test.** `ThousandsOfSkewsCostUnderFiveTimesOne`, seen failing. The script of bug 118 now settles and passes, with a peak of 538 MB of 1,024.
+**Test.** `SkewsCostAboutAsMuchAsSlowWorkers`, seen failing. A comparison with a job of one skew was too noisy, and let the bug through once in two runs. The script of bug 118 now settles and passes, with a peak of 538 MB of 1,024.
 
 **Left.** The evidence of each finding still takes a pass over its stage, as in 0.3.0. With 3,900 skews among 8,000 workers, that doubles what a report costs.
