@@ -28,14 +28,14 @@ We did not show that the benchmark's one stop had this cause.
 ## Removing a member that cannot be reached
 
 **It is open.** At first it did not reproduce: `cut_off_member_removed` and `paused_member_removed` remove a follower as soon as that is allowed, under 3.6M events a second with TLS, and the worst reports took 1.0 and 1.2 s.
-We guessed that after the 10 s of silence that a removal needs, etcd's connections to the member had timed out. The last check showed that guess to be wrong: in one run, three reports took 3.8 to 5.7 s, against a limit of 3.
+We guessed that after the 10 s of silence that a removal needs, etcd's connections to the member had timed out. The last check showed that guess to be wrong: in two runs of two, the worst reports took 5.7 and 3.9 s, against a limit of 3.
 
 **Cause,** from the members' logs. To apply the removal, etcd's leader waits for its writer to that member to stop. The writer blocks only once the socket's buffer is full, which may be at any time after the cut, and then needs
 5 s to time out and, it seems, up to 5 s more to close. The ledger stands still meanwhile. Nothing is lost. `cut_off_member_removed_from_a_busy_ledger` fills the buffer 8 s into the cut, and is expected to be late.
 
 **What was considered.** None of these was built.
 
-- A longer wait only moves the span in which the buffer must not fill.
+- A longer wait only moves the span in which the buffer must not fill. Under steady load 30 s would probably miss it, but every removal of a dead member would take that long.
 - Moving the leadership first does not help: the old leader stops all the same, and the quorum of two needs it.
 - Restarting the leader's member first closes the connection, but stops the ledger at every removal, with no member to spare.
 - etcd has no setting for that timeout.

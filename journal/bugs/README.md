@@ -7,9 +7,13 @@ The testers are models. The README's known issues name the expected failure of e
 
 | bug | what is left | file |
 |---|---|---|
-| new | Seeds 9316769 and 9318003 of 20,000 list a worker as `refused` for one window too many. Not diagnosed. In the first, a second launch that was cut off is listed for a window after its last. | [lives](lives-third-round.md) |
+| new | Beside a peer that keeps pausing, eviction can outrun the rescue of a last copy. | [rescue](a-rescue-that-was-outrun.md) |
+| new | A reopened worker whose events are undelivered at the exit stays `ended`. Workers are listed wrongly or late in five ways, and of two runs that begin in one outage the earlier can get no reports. | [lives](lives-fourth-round.md) |
 | new | Made worse by a fix, and kept: an end that a failing process takes back can wrong its successor. Only the peers could tell. | [ends](failures-that-looked-like-ends.md) |
-| new | `finally: job.close()` hides Ctrl-C, and a failure in a child of `multiprocessing`. No fix was tried. | [library](fourth-round-library.md) |
+| new | A small peer that restarts during a slow export stops handing over. | [handover](an-export-ended-a-handover.md) |
+| new | An export's hold outlives it by 30 s. An evicted pin has one copy for a second. Reports that give a read error are dropped. | [copies](leads-about-copies.md) |
+| 47 | Removing a member that cannot be reached stops the ledger for seconds. | [47](47-56-the-ledger-stops.md) |
+| new, 69, 164, 173 | All-clears for a partial cut and for an endless loop. Known answers that were widened, and two traces that fall short. | [the judge](judge-fourth-round.md) |
 | 111, 1 | Retired founders that no member reaches. No fix is possible. | [108](108-111-121-another-ledger.md) |
 | 4 | A slow export is overtaken. No fix is possible for every reader. | [4](004-exports-overtaken.md) |
 | 50, 52, 57 | Late reports. | [50](49-50-54-late-reports.md), [52](52-57-73-late-or-unclear.md) |
@@ -17,21 +21,6 @@ The testers are models. The README's known issues name the expected failure of e
 | 21, 27, 169 | Short accusations in `hpcc`; LAMMPS pages on virtual cores beside busy ones; a hot key in SQL. | [twenty minutes](021-027-169-twenty-healthy-minutes.md) |
 | 28, 33 | A hot key outlasts its fault in Flink. A slow fetch with neither `pendingRecords` nor a watermark needs a new measurement. | [28](028-029-catching-up.md), [33](033-fetches-that-cannot-be-seen.md) |
 | 70 | Other work on the cores can draw a finding in the test of real faults, which is skipped if that takes 3% of a core. | [70](70-74-76-weakened-tests.md) |
-
-These are open and have no expected failure yet.
-
-| bug | what is left |
-|---|---|
-| new | A cut between TaskManagers can be `skew` or `none`; it was not reproduced in made-up traces. One healthy farm of random tasks in nine pages. A job that falls behind in capped batches "keeps up" at each. |
-| new | On badly crowded cores an accusation read "stops for 0 µs at a time". A failure that is outlived beside a sleeping or finished worker still pages if the job ends within 60 s. |
-| new | The rules for owners ignore the clocks' uncertainty, so a worker that moves with no `run` can draw a false conflict. By reading, a resting pool's finished worker is `silent` if a new process opens its next generation. |
-| new | An export's hold outlives a cancelled download by 30 s, and costs newer events. An evicted pin has one copy for up to a second under Healthy. Reports that give a read error are dropped and fetched again. |
-| new | A job whose first process lags 3 s had its first reports 10.4 to 12.5 s late, in three runs of the testers' fault campaigns. Those windows closed before the job was opened, and wait for its other workers. In the run that was read, a peer was also restarted meanwhile. Not diagnosed. |
-| 156 | With all three peers on one busy core, 3 of 1,960 short jobs gave up beside a paused peer, after the 3 s that the manual states. |
-| 164, 169, 173 | Their traces are 16 of 17, 0 of 21 and 13 of 15 right. The known answer of 169 is disputed. |
-| new | In a job's own outage, the grader of random jobs excuses any finding that names no machine, even a wrong one. |
-| 69 | Four known answers that were widened still stand. |
-| new | At 2.5 times the limit on openings, a process's last two reports, which are partial, omit a reopened worker. |
 
 Five of the first testers' scripts do not pass as written, because they look for a job's last report before the grace for returning workers is over: `replaced_run_never_returns`, `relay_and_reopen_false_conflict`,
 `cut_off_peer_pages_lag`, `damage_in_forgotten_job` and `one_give_up_loses_forgotten_jobs`. [The journal](131-144-workers-that-return.md) shows why no shorter wait is possible. `documented_firewall` uses the old manual's ports.
@@ -42,11 +31,12 @@ Five of the first testers' scripts do not pass as written, because they look for
 
 ## Stated limits
 
-More than one failure at a time (5, 6, 7, 16, 17, 43), launches that cannot be told apart (11, 12), one token for all jobs and its renewal (58 to 61), replay by another engine (64), and goals for speed and cost (18, 53, 55, 63, 66).
+More than one failure at a time (5, 6, 7, 16, 17, 43), launches that cannot be told apart (11, 12), a close that gives up on a cluster that has taken nothing for 3 s (the rest of 156), one token for all jobs and its renewal (58 to 61), replay by another engine (64), and goals for speed and cost (18, 53, 55, 63, 66).
 
 ## Fixed
 
-All other numbers. 71 is fixed as far as CI's quick scenarios go: `test_the_promises_hold` now fails a report that is over ten seconds late. 65 and the manual's other contradictions were mended in the manual, where the product was right.
+All other numbers. 71 is fixed as far as CI's quick scenarios go: `test_the_promises_hold` now fails a report that is over ten seconds late. [65](62-65-71-the-manual-and-what-ci-plays.md) and the manual's other contradictions were mended in the manual, where the product was right.
+So are the later finds that have a file here and are not listed above. [The last check](the-last-check.md) has what was run at the end, and [another file](what-the-fixes-cost.md) what the fixes cost.
 
 ## From the work that CI refused
 
@@ -70,10 +60,13 @@ Its fixes were ported where they applied. [Its journal](../unlanded) also mentio
 - A job of 400 workers with 4,000 operators is analysed in 3 to 8 s a window, and has not been shown to keep up.
 - 42 and 51 are fixed only as far as scripted tests show.
 - Members came and went on saturated cores while the ledger held hundreds of MB. By reading, one that restarts beside a half-full, busy ledger may not finish loading until that shrinks, as etcd keeps 10 s of history.
-- Keepers with unequal quotas write pins of different widths, and the wide one can have one copy. A displaced peer that is first in the roster may block a recovery.
-- A relaunch just after an outage once made ten earlier reports `silent`; 120 simulated relaunches did not. One window of a backlog was all `silent` on saturated cores.
+- By reading, one long stall of a ledger member's check puts the next off for fifty times as long, and a shortage of disk during an export may trigger no repair.
+- With all peers cut from each other, two exports were short and said that the rest had aged out. That was before [a fix](a-cut-off-peer-says-aged-out.md) that should cover it.
+- An mpi4py worker that raises sits in `MPI_Finalize` as `ended`. In a shuffle with no outputs, a receiver that gets nothing reads `none`. Healthy jobs with random keys drew short findings on loaded cores.
+- The replacement of a killed worker stays `silent` while it records nothing. A new run with a minority of its workers lost two or three windows after an outage, which were listed.
+- One window of a backlog was all `silent` on saturated cores.
 - With 36 jobs on three busy cores, an upgrade from 12ef6d5 once had `complete` reports that lacked a reopened worker's events, and a new peer that was not ready for 60 s. There was no control.
-- A launch of 1.2 s under a new `run`, just after the last one closed, can close with nothing acknowledged. A clock that drifts by 8% outruns the library's correction.
+- A clock that drifts by 8% outruns the library's correction.
 - An outage of 5 s every 30 s is `standing` from its second time. A crash loop with no `run` counts too many restarts. `test_lammps_straggler_is_named` fails on badly crowded cores.
 - A rank that exits cleanly and returns every 3 s gets an all-clear. When all ranks spin from a phase's start, the verdict is `unknown` for a minute. A mild straggler is missed when every worker's cost wanders.
-- An export in JSON Lines that is cut at a line's end is read as whole, with a partial last report. `incidents/summaries` is outside the disk budgets. Compressing timelines and checking pins are outside the readers' turn.
+- An export in JSON Lines that is cut where no worker runs is read as whole. `incidents/summaries` is outside the disk budgets. Compressing timelines and checking pins are outside the readers' turn.

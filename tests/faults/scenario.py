@@ -65,9 +65,9 @@ class Scenario:
             keep_ledger_logs(bed)
         expect = self.expect if timed else dataclasses.replace(self.expect, within_s=math.inf)
         violations, by_job = check(History.load([directory]), expect)
-        if not self.breaks:
-            failures += describe(violations)
-        elif not any(violation.rule == self.breaks for violation in violations):
+        if self.breaks in ("", "late"):  # being late excuses nothing else
+            failures += describe([violation for violation in violations if violation.rule != self.breaks])
+        if self.breaks and not any(violation.rule == self.breaks for violation in violations):
             failures.append(f"the checker did not find the rule `{self.breaks}` broken")
         return {**by_job.get(bed.recorder.job, {}), **figures, "failures": failures}
 
