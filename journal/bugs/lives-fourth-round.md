@@ -13,6 +13,7 @@
 | The same | A new `run` that began in an outage cost the old run its whole backlog. | Its Join closed the generation at once, and often came first. | It waits while the old generation has earlier windows that were planned after an outage. If nothing is sending, it takes over after 1 s. | `Waiting.ANewRunLets…`, `ButSoonTakesOver…` |
 | The simulation (52008818) | A late process lost windows that had no report, and no `missed` followed. | A Join whose events were all too old was not put on record. The source also gave up windows that it had not yet asked for. | Such a Join is recorded if it has missed anything, and a source gives up only what it has asked for. | `Waiting.SoIsOneWhose…`, `GivesUpNoWindow…` |
 | The tester of these fixes | Caused by the two before the last: a new run that ended 3 s after an outage lost all its events. | It now waited, up to a grace if the dead run's last window had a gap, and its close counted the outage as waiting. | The 8 s run from the first answer. A new run takes over once the old one has sent nothing for 2 s. | `CountsThatWaitFromTheEnd…`, `Waiting.AlsoIfItsLastWindow…` |
+| The simulation (56012220) | With several peers paused in turn, a segment was refused within its grace, and its worker listed. | One holder's copy counted as arrived while neither other holder had answered. Those two then carried the fence. | One copy is enough only once a second holder has answered. The fence needs that one anyway. | `Arrivals.*` in `tests/assembler/` |
 
 None changes a format. A close with much patience can take 5 s longer beside another launch. After an outage a new run gets in 1 to 3 s later, or when the old one has delivered its backlog, and an old run that is still running keeps the
 windows that it delivers meanwhile. An outage of under about 2 s is not noticed. A process that crashes while its launch waits costs two graces in a row: reports were 13.5 s late on crowded cores.
@@ -32,6 +33,10 @@ Each has an expected failure, in `tests/peer/open_lives_test.cpp` unless said.
 | `--lives` 53006721. A second launch that a peer heard of 27 ms before a window's close was only `missed`, in the next report. | That peer's commit took 41 ms, and another sealed meanwhile. Polls would have to tell of launches that are not yet on record. | `ALaunchIsListedThough…` |
 | Seed 55004845. A replaced run comes back, and a worker that had once ended in it is `silent` for one window, though all its events came. | The report cannot tell the life that goes on from another that began unheard, and listing it prevents a false `complete`. | `ALifeThatGoesOn…` |
 | The tester of these fixes: of two runs that begin in one outage, the later may get in first. The earlier one's windows then get no report, and are `missed`. | The first to ask opens the generation. A rule of precedence could make each wait for the other, so none was tried. | `OfTwoRunsThatBegan…` |
+| `--lives` 55015192. A life that was abandoned with none of its events counted is `refused` in one later window. | No end is ever told of it. Its process's next life shows that it is over, but not whether its last slice was lost in this window. | `NorAsRefused…` |
+| The tester of these fixes: a loss that was listed is told again as `missed`, after a rest. It looked new, but builds from before these fixes show it in 17 of 20 jobs. The tester also saw it after restarts of all peers, which was not traced. | A source repeats its news to a new generation, and the ledger has by then dropped the manifests that listed it. | `ALossThatWasListed…` |
+| The tester of the core: a relaunch with another number of workers, behind a job whose reports lag, is reported after 10.5 to 10.9 s if one of its workers is late. | It waits out two graces in a row. Cutting either short would refuse events that came in time. | `ARelaunchBehind…` |
+| Seed 55020435. One read of 4 s on a slow disk made a report 3.4 s late, where the simulation allows 3 s. | A question goes to a second holder only once the first is judged slow. Nothing was tried. | `sim_open_slow_read` |
 | A process that exits with a reopened worker's events undelivered leaves that worker `ended`. It showed at 2.5 times the limit on openings, where the library is behind at the exit. | The library would have to give up its backlog and tell of it before its time for closing is over, which costs events that might still get through. The peers have heard only an end. The test keeps the events back with full peers, not with overload. | `Parting.*` in `tests/client/` |
 
 ## The oracle

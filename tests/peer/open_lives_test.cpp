@@ -65,6 +65,31 @@ TEST_F(OpenLives, ALifeThatWasNeverCountedIsNotListedOnceItsEndHasBeenTold) {
   EXPECT_OPEN_BUG(news, listed(5), IsEmpty());
 }
 
+TEST_F(OpenLives, NorAsRefusedOnceItsProcessHasAbandonedItAndOpenedTheNext) {
+  open_job();
+  wire::Put introduction{record().stream};
+  for (int slice = 0; slice < 15; ++slice)
+    introduction.blobs.push_back(segment::encode({.header = {first_slice(first) + slice, {0, kOld + 1}}}));
+  tell_all(introduction);
+  deliver({0, kOld + 1}, 15, 19);
+  run_to(2 * kSecond + 500 * kMillisecond);
+  tell_all({.stream = record().stream, .late = {{0, kOld, first_slice(first + 1)}}});
+  keep_running({{0, kOld + 1}}, 2, 10);
+  EXPECT_OPEN_BUG(abandoned, manifests.at(first + 2).spec.refused, IsEmpty());
+}
+
+TEST_F(OpenLives, ALossThatWasListedIsNotMissedInTheGenerationAfterARest) {
+  open_job();
+  deliver({0, kOld}, 0, 4);
+  deliver({0, kOld}, 10, 14, true);
+  run_to(12 * kSecond);
+  ASSERT_EQ(listed(0), Workers{0});
+  keep_joining({"job", "1", 1, first + 12, record().stream, window_start(first), 0, {0}});
+  tell_all({.stream = record().stream, .late = {{0, kOld, first_slice(first) + 9, false, 4}}});
+  keep_running({{0, kOld + 1}}, 12, 13);
+  EXPECT_OPEN_BUG(rests, manifests.at(first + 12).spec.missed, IsEmpty());
+}
+
 // The peer that heard of it and the one that seals learn of each other only through the ledger.
 TEST_F(OpenLives, ALaunchIsListedThoughItsPeersCommitIsSlow) {
   open_job();
@@ -104,6 +129,21 @@ TEST_F(OpenLives, OfTwoRunsThatBeganInOneOutageTheEarlierGetsInFirst) {
   keep_joining({"job", "3", 1, first + 8, 0, window_start(first + 8), 0, {0}}, 3 * kSecond);
   ask("a", earlier, 100 * kMillisecond);
   EXPECT_OPEN_BUG(runs, record().run, testing::Eq("2"));
+}
+
+// It waits out the grace of the old launch's ended worker, and then that of its own workers which never start.
+TEST_F(OpenLives, ARelaunchBehindALaggingJobIsReportedInTenSeconds) {
+  open_with_an_end();
+  keep_running({kSteady}, 1, 7);
+  deliver(kSteady, 80, 89, true);
+  run_to(9 * kSecond);
+  keep_joining({"job", "1", 3, first + 9, 0, world.now(), 0, {0}}, 8 * kSecond);
+  ASSERT_EQ(record().workers, 3);
+  deliver({0, kNew}, 90, 99);
+  run_to(20 * kSecond);
+  EXPECT_OPEN_BUG(graces, reports.contains(first + 9), testing::IsTrue());
+  run_to(24 * kSecond);
+  EXPECT_EQ(listed(9), (Workers{1, 2}));
 }
 
 }  // namespace

@@ -23,4 +23,8 @@ else()
   # Expected to fail. A change to peers or sources can give the seed another story, and then its bug needs a new seed.
   add_test(NAME sim_open_rescue_outrun COMMAND simulate --upkeep 41009408 1)
   set_tests_properties(sim_open_rescue_outrun PROPERTIES PASS_REGULAR_EXPRESSION "Healthy, with a segment on 0 disks")
+  add_test(NAME sim_open_slow_read COMMAND simulate 55020435 1)
+  set_tests_properties(sim_open_slow_read PROPERTIES PASS_REGULAR_EXPRESSION "one failure made a report late .job0 window 10,")
+  add_test(NAME sim_open_rival_turns_late COMMAND simulate 55008033 1)
+  set_tests_properties(sim_open_rival_turns_late PROPERTIES PASS_REGULAR_EXPRESSION "worker 1 had been heard of.*job0 window 4")
 endif()
