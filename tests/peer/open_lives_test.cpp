@@ -7,6 +7,7 @@ namespace holdup::peer {
 namespace {
 
 using testing::IsEmpty;
+using testing::IsSubsetOf;
 
 class OpenLives : public Lives {
  protected:
@@ -26,6 +27,7 @@ TEST_F(OpenLives, AWorkerThatMovesAsAWindowClosesIsNoSecondLaunch) {
   deliver({0, kOld}, 10, 10, true);
   run_to(3 * kSecond);
   ASSERT_TRUE(counts(0, {0, kNew}));
+  EXPECT_THAT(listed(0), IsSubsetOf({0}));
   EXPECT_OPEN_BUG(moves, listed(0), IsEmpty());
 }
 
@@ -48,6 +50,7 @@ TEST_F(OpenLives, AFinishedWorkerStaysFinishedWhenItsProcessRejoinsAfterTheFirst
   }
   world.run_for(8 * kSecond);
   ASSERT_TRUE(counts(21, {1, kOld + 1}));
+  EXPECT_THAT(listed(21), IsSubsetOf({0}));
   EXPECT_OPEN_BUG(pools, listed(21), IsEmpty());
 }
 
@@ -62,6 +65,7 @@ TEST_F(OpenLives, ALifeThatWasNeverCountedIsNotListedOnceItsEndHasBeenTold) {
   ASSERT_EQ(manifests.at(first + 4).spec.missed, Workers{0});
   tell_all({.stream = record().stream, .late = {{0, kNew, first_slice(first + 2)}}});
   keep_running({kSteady}, 5, 12);
+  EXPECT_THAT(listed(5), IsSubsetOf({0}));
   EXPECT_OPEN_BUG(news, listed(5), IsEmpty());
 }
 
@@ -75,6 +79,7 @@ TEST_F(OpenLives, NorAsRefusedOnceItsProcessHasAbandonedItAndOpenedTheNext) {
   run_to(2 * kSecond + 500 * kMillisecond);
   tell_all({.stream = record().stream, .late = {{0, kOld, first_slice(first + 1)}}});
   keep_running({{0, kOld + 1}}, 2, 10);
+  EXPECT_THAT(manifests.at(first + 2).spec.refused, IsSubsetOf({0}));
   EXPECT_OPEN_BUG(abandoned, manifests.at(first + 2).spec.refused, IsEmpty());
 }
 
@@ -87,6 +92,7 @@ TEST_F(OpenLives, ALossThatWasListedIsNotMissedInTheGenerationAfterARest) {
   keep_joining({"job", "1", 1, first + 12, record().stream, window_start(first), 0, {0}});
   tell_all({.stream = record().stream, .late = {{0, kOld, first_slice(first) + 9, false, 4}}});
   keep_running({{0, kOld + 1}}, 12, 13);
+  EXPECT_THAT(manifests.at(first + 12).spec.missed, IsSubsetOf({0}));
   EXPECT_OPEN_BUG(rests, manifests.at(first + 12).spec.missed, IsEmpty());
 }
 
@@ -101,6 +107,7 @@ TEST_F(OpenLives, ALaunchIsListedThoughItsPeersCommitIsSlow) {
   run_to(3 * kSecond + 100 * kMillisecond);
   fabric.mend("a", sim::LedgerServer::kAddress);
   run_to(4 * kSecond);
+  EXPECT_THAT(listed(2), IsSubsetOf({1}));
   EXPECT_OPEN_BUG(commits, listed(2), testing::ElementsAre(1));
 }
 
@@ -115,6 +122,7 @@ TEST_F(OpenLives, ALifeThatGoesOnIsNotListedInAGenerationThatBringsBackItsWorker
   for (const WorkerId worker : {0, 1}) deliver({worker, kOld}, 10 * window + 10, 10 * window + 19);
   world.run_for(10 * kSecond);
   ASSERT_TRUE(counts(window + 1, {1, kOld}));
+  EXPECT_THAT(listed(window + 1), IsSubsetOf({1}));
   EXPECT_OPEN_BUG(ends, listed(window + 1), IsEmpty());
 }
 
@@ -128,6 +136,7 @@ TEST_F(OpenLives, OfTwoRunsThatBeganInOneOutageTheEarlierGetsInFirst) {
   tell("a", earlier);
   keep_joining({"job", "3", 1, first + 8, 0, window_start(first + 8), 0, {0}}, 3 * kSecond);
   ask("a", earlier, 100 * kMillisecond);
+  EXPECT_THAT(record().run, testing::AnyOf("2", "3"));
   EXPECT_OPEN_BUG(runs, record().run, testing::Eq("2"));
 }
 

@@ -119,7 +119,7 @@ class Oracle {
   static bool is_introduced_in_part(const Job& job, WindowId window, WorkerId worker);
   static bool has_one_process(const Job& job);
   // Whether a launch began in the window, or any worker lost events there or ran twice.
-  static bool was_contested(const Job& job, WindowId window);
+  static bool was_contested(const Job& job, WindowId window, WorkerId worker);
   static void check_contents(const Job& job);
   static void check_replay(const Job& job);
 

@@ -1,7 +1,6 @@
 // The oracle's checks of who is listed, against the lives that sources recorded.
 #include <algorithm>
 
-#include "cluster/protocol.hpp"
 #include "segment/incarnation.hpp"
 #include "sim/require.hpp"
 
@@ -124,11 +123,7 @@ void Oracle::check_strangers() const {
         const SegmentId last{first_slice(window + 1) - 1, key};
         if (sealed_at < refusal.at) continue;
         if (sealed_at < refusal.at + kTimeToTell || !job.recorded.contains({slice_at(sealed_at), key})) break;
-        // A launch that was listed, and then says nothing for a whole grace, may as well have stopped.
-        const bool outwaited = !job.sent.contains(id) && window == window_of(slice) + 1 &&
-                               listed_in(std::prev(later)->second).contains(key.worker) &&
-                               sealed_at >= window_start(window + 1) + cluster::kGrace;
-        require(outwaited || includes(report, last) || listed_in(report).contains(key.worker), name, window,
+        require(includes(report, last) || listed_in(report).contains(key.worker), name, window,
                 "promise 3: worker {} had been heard of, and is neither counted nor listed", key.worker);
         break;
       }
@@ -156,7 +151,7 @@ void Oracle::check_causes() const {
         listed[std::uint64_t{entry["worker"]}] = std::string_view(entry["reason"]) == "refused";
       }
       for (const auto& [worker, as_refused] : listed) {
-        require(as_refused ? was_contested(job, window) : !is_accounted_for(job, window, worker), name, window,
+        require(as_refused ? was_contested(job, window, worker) : !is_accounted_for(job, window, worker), name, window,
                 "promise 3: worker {} is listed as {} for no cause", worker, as_refused ? "refused" : "lacking");
       }
     }
@@ -213,7 +208,7 @@ bool Oracle::has_one_process(const Job& job) {
   return std::ranges::all_of(job.opened, is_first);
 }
 
-bool Oracle::was_contested(const Job& job, WindowId window) {
+bool Oracle::was_contested(const Job& job, WindowId window, WorkerId worker) {
   std::map<std::pair<SliceId, WorkerId>, int> lives;
   for (auto each = job.recorded.lower_bound({first_slice(window) - 1, {}});
        each != job.recorded.end() && window_of(each->first.first) <= window; ++each) {
@@ -230,7 +225,8 @@ bool Oracle::was_contested(const Job& job, WindowId window) {
   };
   // So is one that died with a segment on its way, in the window that takes that news.
   const auto died_unheard = [&](const SegmentId& id) {
-    return !has_ended(job, {std::numeric_limits<SliceId>::max(), id.second}) &&
+    return id.second.worker == worker && !has_one_process(job) &&
+           !has_ended(job, {std::numeric_limits<SliceId>::max(), id.second}) &&
            !ran_since(job, id.second.incarnation, window) && !is_counted_whole(job, id);
   };
   return job.claimed.contains(window) || std::ranges::any_of(job.refused, still_late) ||
