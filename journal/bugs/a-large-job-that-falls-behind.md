@@ -8,6 +8,6 @@
 
 **Fix.** That is done once for a stage. No verdict changes, and it costs nothing.
 
-**Test.** `SkewsCostAboutAsMuchAsSlowWorkers`, seen failing. A comparison with a job of one skew was too noisy, and let the bug through once in two runs. The script of bug 118 now settles and passes, with a peak of 538 MB of 1,024.
+**Test.** `SkewsCostAboutAsMuchAsSlowWorkers` allows 3 times the CPU time, by the least of three timings. On busy cores it took 5.4 to 5.7 times without the fix, and 0.7 to 1.2 with it. A comparison with a job of one skew was too noisy, and let the bug through once in two runs. The script of bug 118 now settles and passes, with a peak of 538 MB of 1,024.
 
 **Left.** The evidence of each finding still takes a pass over its stage, as in 0.3.0. With 3,900 skews among 8,000 workers, that doubles what a report costs.
