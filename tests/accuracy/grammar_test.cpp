@@ -109,8 +109,8 @@ TEST(RandomJobs, InAJobsOwnOutageOnlyWhatFitsItIsExcused) {
     EXPECT_TRUE(is_excused(lacks_input, {{"kind", "unexplained"}}));
     EXPECT_EQ(is_excused(lacks_input, {{"kind", "starved"}}), lacks_input);
     EXPECT_EQ(is_excused(lacks_input, {{"kind", "slow_operator"}, {"op", "work"}}), !lacks_input);
-    EXPECT_FALSE(is_excused(lacks_input, on_worker("starved", 2)));
-    EXPECT_FALSE(is_excused(lacks_input, on_worker("slow_worker", 2)));
+    for (const char* kind : {"starved", "slow_worker", "slow_operator", "unexplained"})
+      EXPECT_FALSE(is_excused(lacks_input, on_worker(kind, 2))) << kind;
     for (const char* kind : {"slow_network", "slow_dependency", "stalled", "restarting"})
       EXPECT_FALSE(is_excused(lacks_input, {{"kind", kind}})) << kind;
   }

@@ -9,9 +9,9 @@ constexpr double kNextToNothing = 0.05;  // of a cost
 
 // What would be right if the outage were the job's fault: `no-input`, or `endless-stage` if it has no sources.
 bool fits_outage(const Plan& plan, const std::string& kind, const WorkerSet& named) {
-  if (kind == "unexplained") return true;
+  if (kind == "unexplained") return named.none();
   const WorkerSet sources = plan.sources();
-  if (sources.none()) return kind == "slow_operator";
+  if (sources.none()) return kind == "slow_operator" && named.none();
   return kind == "starved" && (named.none() || named == sources);
 }
 
