@@ -53,7 +53,7 @@ Leads: a worker that exchanges no messages, works for a moment and then sleeps f
 ## The grader
 
 In a job's own outage it excused every finding that named no machine, and any `starved`. Now it excuses `unexplained`, and what would be right if the outage were the fault: `starved` for the whole input, or `slow_operator`
-if all workers stand still. On 91 jobs with an outage, the false findings went from 78 to 105 windows, for the same reports. Test: `RandomJobs.InAJobsOwnOutage*`.
+if all workers stand still, with no machine named. On 91 jobs with an outage, the false findings went from 78 to 105 windows for the same reports, before a second reader had that last clause added. Test: `RandomJobs.InAJobsOwnOutage*`.
 
 ## Rules that fit one case
 
@@ -67,3 +67,22 @@ Thirty conditions that read as if made for one job were switched off, one at a t
 | Kept: a recording got worse | An instance that its like left behind has no pause: 19 right windows of one recording, though nothing in 228 simulated jobs. One other mild suspect is no crowd: one false all-clear, against five wrong windows in 1,234 jobs. |
 | Kept: only a test needs it | Eight. Each of those tests is a plain job. |
 | Kept: nothing showed either way | Ten. Most seldom or never apply in simulated jobs, so those cannot speak against them. |
+
+## LAMMPS on crowded cores
+
+`test_lammps_straggler_is_named` had timed out once at a load average of 170. Its scene was played on two ranks, with five other busy processes on each rank's core.
+A step then takes as long as the scheduler needs to give every rank a turn. Reports had 270 to 740 events, and the test first waits for one with over 500. The five rivals then only doubled one rank's wait, which all ranks already had:
+it was named in 5 of 25 windows, and in none if the ranks yield. So the test needs cores that are mostly its own. It is unchanged, and so is the judge, which is meant to hold back where all wait for cores.
+
+## Against 5e0184b
+
+[Accuracy](../../docs/accuracy.md#results) has the table, of first runs. The same simulator and grader were built against each engine. Engine 4's row for round 9000 was not run again.
+On the unseen plain seeds, wrong machines, false all-clears and false findings are each under half of 5e0184b's. On the everyday seeds, wrong machines are 3 for 5. The suite stays at 97.2%, short of 99.6%.
+The changes on this page moved no count on 660 other random jobs, in the suite or in any recording.
+
+## Twenty live minutes
+
+The MPI programs had two ranks, and neither passes the check. Compilers used the ranks' cores during all of `hpcc` and the first eight minutes of LAMMPS. Replays give the same counts of verdicts with and without the changes on this page.
+
+- `hpcc`: 23 reports advised a restart, each for a measured wait for a core. Nothing paged. One report read "2923680x longer per run".
+- LAMMPS: no restart was advised, but it would have paged. In its sixth minute it had 10,000 events a second, for about 15,000 before and after.
