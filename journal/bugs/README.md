@@ -8,7 +8,7 @@ The testers are models. The README's known issues name the expected failure of e
 | bug | what is left | file |
 |---|---|---|
 | new | Beside a peer that keeps pausing, eviction can outrun the rescue of a last copy. | [rescue](a-rescue-that-was-outrun.md) |
-| new | A reopened worker whose events are undelivered at the exit stays `ended`. Workers are listed wrongly or late in five ways, and of two runs that begin in one outage the earlier can get no reports. | [lives](lives-fourth-round.md) |
+| new | A reopened worker whose events are undelivered at the exit stays `ended`. Two kinds of false `complete` beside a process that is over 6 s late. Workers that are listed wrongly or late, two runs that begin in one outage, and two kinds of late report. | [lives](lives-fourth-round.md) |
 | new | Made worse by a fix, and kept: an end that a failing process takes back can wrong its successor. Only the peers could tell. | [ends](failures-that-looked-like-ends.md) |
 | new | A small peer that restarts during a slow export stops handing over. | [handover](an-export-ended-a-handover.md) |
 | new | An export's hold outlives it by 30 s. An evicted pin has one copy for a second. Reports that give a read error are dropped. | [copies](leads-about-copies.md) |
@@ -63,7 +63,7 @@ Its fixes were ported where they applied. [Its journal](../unlanded) also mentio
 - By reading, one long stall of a ledger member's check puts the next off for fifty times as long, and a shortage of disk during an export may trigger no repair.
 - With all peers cut from each other, two exports were short and said that the rest had aged out. That was before [a fix](a-cut-off-peer-says-aged-out.md) that should cover it.
 - An mpi4py worker that raises sits in `MPI_Finalize` as `ended`. In a shuffle with no outputs, a receiver that gets nothing reads `none`. Healthy jobs with random keys drew short findings on loaded cores.
-- The replacement of a killed worker stays `silent` while it records nothing. A new run with a minority of its workers lost two or three windows after an outage, which were listed.
+- A new run with a minority of its workers lost two or three windows after an outage, which were listed.
 - One window of a backlog was all `silent` on saturated cores.
 - With 36 jobs on three busy cores, an upgrade from 12ef6d5 once had `complete` reports that lacked a reopened worker's events, and a new peer that was not ready for 60 s. There was no control.
 - A clock that drifts by 8% outruns the library's correction.
