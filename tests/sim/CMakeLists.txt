@@ -20,9 +20,15 @@ else()
   add_test(NAME sim COMMAND simulate 1 335)
   add_test(NAME sim_upkeep COMMAND simulate --upkeep 1 60)
   add_test(NAME sim_lives COMMAND simulate --lives 1 100)
-  # Expected to fail. A change to peers or sources can give the seed another story, and then its bug needs a new seed.
-  add_test(NAME sim_open_rescue_outrun COMMAND simulate --upkeep 41009408 1)
-  set_tests_properties(sim_open_rescue_outrun PROPERTIES PASS_REGULAR_EXPRESSION "Healthy, with a segment on 0 disks")
+  # Expected to fail. A change to peers or sources can give a seed another story, and then its bug needs a new seed.
+  function(open_bug_of_copies name seed disks window)
+    add_test(NAME sim_open_${name} COMMAND simulate --upkeep ${seed} 1)
+    set_tests_properties(sim_open_${name} PROPERTIES
+      PASS_REGULAR_EXPRESSION "Healthy, with a segment on ${disks} disks [(]job0 window ${window}[)]")
+  endfunction()
+  open_bug_of_copies(rescue_outrun 41009408 0 41)
+  open_bug_of_copies(large_log_outruns_rescue 41013092 0 57)
+  open_bug_of_copies(large_log_crowds_an_equal 41016108 1 5)
   add_test(NAME sim_open_slow_read COMMAND simulate 55020435 1)
   set_tests_properties(sim_open_slow_read PROPERTIES PASS_REGULAR_EXPRESSION "one failure made a report late .job0 window 10,")
   add_test(NAME sim_open_rival_turns_late COMMAND simulate 55008033 1)
