@@ -37,6 +37,8 @@ Each has an expected failure, in `tests/peer/open_lives_test.cpp` unless said.
 | The tester of these fixes: a loss that was listed is told again as `missed`, after a rest. It looked new, but builds from before these fixes show it in 17 of 20 jobs. The tester also saw it after restarts of all peers, which was not traced. | A source repeats its news to a new generation, and the ledger has by then dropped the manifests that listed it. | `ALossThatWasListed…` |
 | The tester of the core: a relaunch with another number of workers, behind a job whose reports lag, is reported after 10.5 to 10.9 s if one of its workers is late. | It waits out two graces in a row. Cutting either short would refuse events that came in time. | `ARelaunchBehind…` |
 | Seed 55008033. A second launch was listed, and then became 9.5 s late. The next window waited the whole grace, heard nothing, and was `complete`. | The peers see the same if that launch has stopped recording, and then a listing would be false. An excuse in the oracle was taken out again, as a second reader found it too wide. | `sim_open_rival_turns_late` |
+| Seed 57014725, a false `complete` that takes three processes of one worker. The first repeats its end, the second runs it over 6 s late, and the third says that it had not yet begun. | The engine takes the old end for the second's, and the seal's `silent` then makes the worker unborn, for which an introduction may stand. It was found too late for a fix to be tested. | `AnEarlierProcessesEnd…` |
+| A tester of clients: a killed worker's replacement is `silent` until it records something. | Its empty segments look like introductions, which must not stand for a life that was running. Nothing was tried. | `AReplacementThat…` |
 | Seed 55020435. One read of 4 s on a slow disk made a report 3.4 s late, where the simulation allows 3 s. | A question goes to a second holder only once the first is judged slow. Nothing was tried. | `sim_open_slow_read` |
 | A process that exits with a reopened worker's events undelivered leaves that worker `ended`. It showed at 2.5 times the limit on openings, where the library is behind at the exit. | The library would have to give up its backlog and tell of it before its time for closing is over, which costs events that might still get through. The peers have heard only an end. The test keeps the events back with full peers, not with overload. | `Parting.*` in `tests/client/` |
 
@@ -46,6 +48,8 @@ Seed 9316769 was the oracle's. A second launch died while a cut held one of its 
 and then promise 3 demands the listing (`Lives.OneThatIsHeardOfByASingleLateSegment…`). The oracle now sees what reaches the peers, and allows `refused` for that worker in the one window that takes such a segment of a second process that died with no end.
 
 It had also shared the first mistake above, and demanded the listing of a worker whose retry had ended.
+
+In 57021680 a simulated source never finished, because it stopped repeating an end once it began to close. The library goes on, and now so does that source.
 
 ## Wrong guesses
 

@@ -11,7 +11,15 @@ using testing::IsSubsetOf;
 
 class OpenLives : public Lives {
  protected:
-  static constexpr Incarnation kOld = 1 << 20, kNew = 2 << 20;
+  static constexpr Incarnation kOld = 1 << 20, kNew = 2 << 20, kEarlier = 3 << 20;
+
+  // Segments of a life that has recorded nothing yet.
+  void deliver_empty(segment::Key key, int from, int to) {
+    wire::Put request{record().stream};
+    for (int slice = from; slice <= to; ++slice)
+      request.blobs.push_back(segment::encode({.header = {first_slice(first) + slice, key}}));
+    tell_all(request);
+  }
 };
 
 // Clocks that differ by a microsecond are enough to put the new life's start before the old one's end.
@@ -71,10 +79,7 @@ TEST_F(OpenLives, ALifeThatWasNeverCountedIsNotListedOnceItsEndHasBeenTold) {
 
 TEST_F(OpenLives, NorAsRefusedOnceItsProcessHasAbandonedItAndOpenedTheNext) {
   open_job();
-  wire::Put introduction{record().stream};
-  for (int slice = 0; slice < 15; ++slice)
-    introduction.blobs.push_back(segment::encode({.header = {first_slice(first) + slice, {0, kOld + 1}}}));
-  tell_all(introduction);
+  deliver_empty({0, kOld + 1}, 0, 14);
   deliver({0, kOld + 1}, 15, 19);
   run_to(2 * kSecond + 500 * kMillisecond);
   tell_all({.stream = record().stream, .late = {{0, kOld, first_slice(first + 1)}}});
@@ -153,6 +158,34 @@ TEST_F(OpenLives, ARelaunchBehindALaggingJobIsReportedInTenSeconds) {
   EXPECT_OPEN_BUG(graces, reports.contains(first + 9), testing::IsTrue());
   run_to(24 * kSecond);
   EXPECT_EQ(listed(9), (Workers{1, 2}));
+}
+
+TEST_F(OpenLives, AReplacementThatHasRecordedNothingIsNotSilent) {
+  open_pair();
+  keep_running({kSteady, {1, kOld}}, 0, 0);
+  for (int window = 1; window <= 12; ++window) {
+    keep_running({kSteady}, window, window);
+    if (window >= 2) deliver_empty({1, kNew}, 10 * window, 10 * window + 9);
+  }
+  ASSERT_TRUE(counts(5, {1, kNew}));
+  EXPECT_THAT(listed(5), IsSubsetOf({1}));
+  EXPECT_OPEN_BUG(idle, listed(5), IsEmpty());
+}
+
+// A third process says that it had not begun in window 3. That must not stand for the one that ran the worker last.
+TEST_F(OpenLives, AnEarlierProcessesEndDoesNotLetAnIntroductionHideASilence) {
+  open_pair();
+  keep_running({kSteady, {1, kOld}}, 0, 0);
+  keep_running({kSteady}, 1, 1);
+  const segment::Segment end{.header = {first_slice(first + 1), {1, kEarlier}},
+                             .events = {{.kind = segment::Kind::end}}};
+  tell_all({record().stream, {segment::encode(end)}});
+  keep_running({kSteady}, 2, 3);
+  deliver_empty({1, kNew}, 30, 39);
+  keep_running({kSteady}, 4, 12);
+  ASSERT_EQ(listed(2), Workers{1});
+  EXPECT_THAT(listed(3), IsSubsetOf({1}));
+  EXPECT_OPEN_BUG(hidden, listed(3), testing::ElementsAre(1));
 }
 
 }  // namespace

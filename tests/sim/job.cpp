@@ -131,9 +131,18 @@ void Source::tick() {
         courier_.submit(segments);
       });
   }
-  if (finishing_ && cutters_.empty()) return;
+  if (finishing_ && cutters_.empty()) return linger();
   if (live) hold_back([this, before = slice_] { courier_.cut_through(before); });
   loop.after(slice_start(slice_ + 1) - loop.wall() + stage_.random.delay(kMillisecond), [this] { tick(); });
+}
+
+// A library that is closing still repeats the ends that it owes.
+void Source::linger() {
+  loop.after(kSecond, [this] {
+    if (done()) return;
+    if (live && held_back_ == 0 && courier_.buffered_bytes() == 0) courier_.cut_through(slice_at(loop.wall()));
+    linger();
+  });
 }
 
 Job::Job(Stage& stage, Oracle& oracle, std::string name, std::size_t processes, Seeds seeds)

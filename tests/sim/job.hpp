@@ -36,6 +36,7 @@ class Source final : wire::Network {
   void serve(Handler handler) override { network_.serve(std::move(handler)); }
 
   void tick();
+  void linger();
   // Steps keep their order when the lateness changes.
   void hold_back(std::function<void()> step);
   void record(WorkerId worker, segment::Cutter& cutter);
