@@ -7,7 +7,7 @@ The testers are models. The README's known issues name the expected failure of e
 
 | bug | what is left | file |
 |---|---|---|
-| new | Beside a peer that keeps pausing, eviction can outrun the rescue of a last copy. | [rescue](a-rescue-that-was-outrun.md) |
+| new | Beside a peer that keeps pausing, or just after a budget is lowered, eviction can outrun the rescue of a last copy. | [rescue](a-rescue-that-was-outrun.md) |
 | new | A reopened worker whose events are undelivered at the exit stays `ended`. Two kinds of false `complete` beside a process that is over 6 s late. Workers that are listed wrongly or late, two runs that begin in one outage, and two kinds of late report. | [lives](lives-fourth-round.md) |
 | new | Made worse by a fix, and kept: an end that a failing process takes back can wrong its successor. Only the peers could tell. | [ends](failures-that-looked-like-ends.md) |
 | new | A small peer that restarts during a slow export stops handing over. | [handover](an-export-ended-a-handover.md) |
