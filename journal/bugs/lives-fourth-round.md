@@ -39,7 +39,6 @@ Each has an expected failure, in `tests/peer/open_lives_test.cpp` unless said.
 | Seed 55008033. A second launch was listed, and then became 9.5 s late. The next window waited the whole grace, heard nothing, and was `complete`. | The peers see the same if that launch has stopped recording, and then a listing would be false. An excuse in the oracle was taken out again, as a second reader found it too wide. | `sim_open_rival_turns_late` |
 | Seed 57014725, a false `complete` that takes three processes of one worker. The first repeats its end, the second runs it over 6 s late, and the third says that it had not yet begun. | The engine takes the old end for the second's, and the seal's `silent` then makes the worker unborn, for which an introduction may stand. It was found too late for a fix to be tested. | `AnEarlierProcessesEnd…` |
 | A tester of clients: a killed worker's replacement is `silent` until it records something. | Its empty segments look like introductions, which must not stand for a life that was running. Nothing was tried. | `AReplacementThat…` |
-| Seed 57030686. Two peers were lost and the rest paused. One was given up just as they resumed, and reports stopped again five windows later. | The order covers five windows past the last span, and the span that was being planned had eight and still seated that peer. Counting from the present window should mend it, and by reading so does repeating the order. It was found too late for a fix to be tested. | `sim_open_give_up_too_soon` |
 | Seed 55020435. One read of 4 s on a slow disk made a report 3.4 s late, where the simulation allows 3 s. | A question goes to a second holder only once the first is judged slow. Nothing was tried. | `sim_open_slow_read` |
 | A process that exits with a reopened worker's events undelivered leaves that worker `ended`. It showed at 2.5 times the limit on openings, where the library is behind at the exit. | The library would have to give up its backlog and tell of it before its time for closing is over, which costs events that might still get through. The peers have heard only an end. The test keeps the events back with full peers, not with overload. | `Parting.*` in `tests/client/` |
 

@@ -75,7 +75,8 @@ wire::Task<std::string> Membership::administer(Order order, wire::Address peer) 
     PeerRecord record = *context_.ledger().peers.at(peer);
     std::string done;
     if (order == Order::give_up) {
-      record.given_up_through = context_.ledger().spans_end() + kStillSeatedWindows;
+      // After an outage the plan is behind, and its next span reaches to the present.
+      record.given_up_through = std::max(context_.ledger().spans_end(), context_.open_window()) + kStillSeatedWindows;
       record.returned = false;
       done = "Reports go on without what " + peer + " held, and those affected say so.";
     } else if (order == Order::drain) {
