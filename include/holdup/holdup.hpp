@@ -24,6 +24,7 @@ class Worker {
   Worker(Worker&& other) noexcept : handle_(std::move(other.handle_)) { errands().set(this, errands().has(&other)); }
   Worker& operator=(Worker&& other) noexcept {
     if (this != &other && errands().has(this)) end();
+    if (other.handle_ && !errands().has(&other)) errands().set(this, false);
     handle_ = std::move(other.handle_);
     return *this;
   }

@@ -461,6 +461,15 @@ TEST_F(Closing, AWorkerThatOutlivesTheDestructorThatOpenedItIsLikeAnyOther) {
     v1::Worker worker;
     fail_beside([&] { (worker = job.worker(1)).output(); });
   };
+  const auto taken_by_a_destructor = [&] {
+    v1::Worker worker = job.worker(4);
+    worker.output();
+    fail_beside([&] {
+      v1::Worker taken;
+      taken = std::move(worker);
+    });
+  };
+  EXPECT_THROW(taken_by_a_destructor(), std::runtime_error);
   v1::Worker survivor;
   const auto beside_a_survivor = [&] {
     v1::Worker worker = job.worker(2);
@@ -472,7 +481,7 @@ TEST_F(Closing, AWorkerThatOutlivesTheDestructorThatOpenedItIsLikeAnyOther) {
   EXPECT_THROW(beside_a_survivor(), std::runtime_error);
   survivor.end();
   finish(job);
-  for (const WorkerId worker : {0, 1, 2}) {
+  for (const WorkerId worker : {0, 1, 2, 4}) {
     EXPECT_THAT(events_of(worker), testing::Each(testing::Field(&Timed::kind, testing::Ne(segment::Kind::end))));
   }
   EXPECT_EQ(events_of(3).back().kind, segment::Kind::end);
