@@ -82,6 +82,8 @@ The changes on this page moved no count on 660 other random jobs, in the suite o
 
 ## Twenty live minutes
 
+Four Flink jobs, two of them in SQL, had no finding in 4,900 reports, and their stragglers were named after 2.2 to 2.4 s.
+
 The MPI programs had two ranks, and neither passes the check. Compilers used the ranks' cores during all of `hpcc` and the first eight minutes of LAMMPS. Replays give the same counts of verdicts with and without the changes on this page.
 
 - `hpcc`: 23 reports advised a restart, each for a measured wait for a core. Nothing paged. One report read "2923680x longer per run".
