@@ -22,6 +22,15 @@ The testers are models. The README's known issues name the expected failure of e
 | 28, 33 | A hot key outlasts its fault in Flink. A slow fetch with neither `pendingRecords` nor a watermark needs a new measurement. | [28](028-029-catching-up.md), [33](033-fetches-that-cannot-be-seen.md) |
 | 70 | Other work on the cores can draw a finding in the test of real faults, which is skipped if that takes 3% of a core. | [70](70-74-76-weakened-tests.md) |
 
+These are open and have no expected failure.
+
+| what is left | file |
+|---|---|
+| After all peers are killed, a new run can take over before the old one is heard again, which costs its backlog. A short new run that waits behind a backlog can close with nothing acknowledged. | [the last check](the-last-check.md) |
+| A second restart of all peers can draw a false `missed`. | [lives](lives-fourth-round.md) |
+| In SQL jobs, a cut can briefly read as a hot key, a deadlock or a slow link. | [the judge](judge-fourth-round.md) |
+| A C++ worker that a destructor leaves on the heap can end cleanly in a second exception. | [guesses](guesses-about-failing-and-waiting.md) |
+
 Five of the first testers' scripts do not pass as written, because they look for a job's last report before the grace for returning workers is over: `replaced_run_never_returns`, `relay_and_reopen_false_conflict`,
 `cut_off_peer_pages_lag`, `damage_in_forgotten_job` and `one_give_up_loses_forgotten_jobs`. [The journal](131-144-workers-that-return.md) shows why no shorter wait is possible. `documented_firewall` uses the old manual's ports.
 

@@ -1,6 +1,6 @@
 # What the fixes cost
 
-5e0184b and f1a093d, which has every change to the product, ran in turn on an idle 32-core AMD EPYC virtual machine, three times each. Both ran the later `bench/load/run.py --turn 9 --duration 27`: three peers,
+5e0184b and f1a093d, which lacks only [the last three small fixes](the-last-check.md), ran in turn on an idle 32-core AMD EPYC virtual machine, three times each. Both ran the later `bench/load/run.py --turn 9 --duration 27`: three peers,
 400 workers, 60M events a second and three stragglers. Each cell lists the three runs. Nothing was tuned.
 
 | all workers run | 5e0184b | after |
