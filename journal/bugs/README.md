@@ -31,8 +31,7 @@ These are open and have no expected failure.
 | In SQL jobs, a cut can briefly read as a hot key, a deadlock or a slow link. | [the judge](judge-fourth-round.md) |
 | A C++ worker that a destructor leaves on the heap can end cleanly in a second exception. | [guesses](guesses-about-failing-and-waiting.md) |
 
-Five of the first testers' scripts do not pass as written, because they look for a job's last report before the grace for returning workers is over: `replaced_run_never_returns`, `relay_and_reopen_false_conflict`,
-`cut_off_peer_pages_lag`, `damage_in_forgotten_job` and `one_give_up_loses_forgotten_jobs`. [The journal](131-144-workers-that-return.md) shows why no shorter wait is possible. `documented_firewall` uses the old manual's ports.
+[Six of the first testers' scripts](the-last-check.md#the-first-testers-scripts) do not pass as written. Five look for a job's last report before the grace for returning workers is over, and [the journal](131-144-workers-that-return.md) shows why no shorter wait is possible.
 
 ## Not reproduced
 

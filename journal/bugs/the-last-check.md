@@ -37,6 +37,16 @@ The soak passed: 30 minutes, 118 faults and 1,817 reports, all complete. So did 
 
 Three scenarios had been stale, and one fix had a regression, for as long as nobody played them. The long scenarios should have been played after each batch of fixes.
 
+## The first testers' scripts
+
+At 9203e76, which has every fix, 110 of 116 passed.
+
+| script | outcome |
+|---|---|
+| `replaced_run_never_returns`, `campaign` | Fail only because a job's last report takes 6.2 s. |
+| `relay_and_reopen_false_conflict`, `cut_off_peer_pages_lag`, `one_give_up_loses_forgotten_jobs` | Prove nothing, as they do not wait for that report. With a wait added they passed on earlier commits. |
+| `documented_firewall` | Fails, as it opens the old manual's ports. `behind_the_documented_firewall` tests the present ones. |
+
 ## Seeds
 
 | kind | build | played | failed |
