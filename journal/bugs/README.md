@@ -27,6 +27,7 @@ These are open and have no expected failure.
 | what is left | file |
 |---|---|
 | After all peers are killed, a new run can take over before the old one is heard again, which costs its backlog. A short new run that waits behind a backlog can close with nothing acknowledged. | [the last check](the-last-check.md) |
+| After all peers have died, the backlog waits a whole grace. | [grace](a-grace-after-every-full-restart.md) |
 | A second restart of all peers can draw a false `missed`. | [lives](lives-fourth-round.md) |
 | In SQL jobs, a cut can briefly read as a hot key, a deadlock or a slow link. | [the judge](judge-fourth-round.md) |
 | A C++ worker that a destructor leaves on the heap can end cleanly in a second exception. | [guesses](guesses-about-failing-and-waiting.md) |

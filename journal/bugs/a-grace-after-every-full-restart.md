@@ -17,3 +17,6 @@ And the grace stands still while a backlog is delivered.
 **Test.** `Lives.WhatARestartOfAllPeersLostDelaysNoLaterReport`, seen failing. [The last check](the-last-check.md) has the scenarios' times afterwards. No tester has tried the fix.
 
 **Cost.** A second process that is first heard of just then is not waited for, as beside any silent worker.
+
+**The fix was undone, and the bug is open.** With it, 57 of 100,000 seeds from 60000000 failed, most because a running worker lacked a slice and was not listed. Of eight such seeds, 8 pass at 247d75c.
+A false `complete` is worse than a delay, so the fix and its test were removed. The other failures were not diagnosed.

@@ -26,7 +26,7 @@ All but the 24 quick ones, which CI plays, ran with their time limits, on commit
 
 | scenario | failure | afterwards |
 |---|---|---|
-| `quarter_dead_for_a_minute`, its lock-step twin, `peak_dead_for_a_minute` | Backlogs took 15.3, 17.4 and 103 s. | A bug, and fixed: 5.9, 9.6 and 49.6 s. 5e0184b took 58.9 s for the last on the same cores. One run after the fix, on six cores beside a build, took 17.3 s. |
+| `quarter_dead_for_a_minute`, its lock-step twin, `peak_dead_for_a_minute` | Backlogs took 15.3, 17.4 and 103 s. | [Open](a-grace-after-every-full-restart.md). With a fix that was later undone: 5.9, 9.6 and 49.6 s. 5e0184b took 58.9 s for the last on the same cores. One run after the fix, on six cores beside a build, took 17.3 s. |
 | `cut_off_member_removed` | Reports took 5.7 and 3.9 s in two runs, against 3. | [Bug 47](47-56-the-ledger-stops.md), open. |
 | `peak_paused_for_a_minute` | The backlog took 73 s on ten cores, against 60. | Not run again, and not explained. |
 | `disk_lost_after_draining_all_founders_together` | It waited for 404, where a fix had rightly made the answer 410. | The test was mended, and passes. |
@@ -39,7 +39,7 @@ Three scenarios had been stale, and one fix had a regression, for as long as nob
 
 ## The first testers' scripts
 
-At 9203e76, which has every fix, 110 of 116 passed.
+At 9203e76, whose last fix was later undone, 110 of 116 passed.
 
 | script | outcome |
 |---|---|

@@ -111,12 +111,6 @@ bool is_stranger(const cluster::Job& job, const wire::Late& late) {
                       [&](const auto& entry) { return has_key(*entry.second, late); });
 }
 
-bool is_awaited_stranger(const cluster::Job& job, const wire::Late& late) {
-  const auto last = job.manifests.find(job.record->next - 1);
-  const bool was_empty = last != job.manifests.end() && last->second->keys.empty();
-  return is_stranger(job, late) && (!was_empty || job.record->left.has(late.worker));
-}
-
 Latecomers::Latecomers(const cluster::Job& job, const Fenced& fenced) {
   std::set<segment::Key> ended;
   for (const wire::Late& late : fenced.late) {

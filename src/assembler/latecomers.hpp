@@ -10,9 +10,6 @@ namespace holdup::assembler {
 cluster::BitSet missed_of(const wire::Join& request, const cluster::Job& job);
 // Whether the segment is of a running process that the job's windows know nothing of, and do not wait for.
 bool is_stranger(const cluster::Job& job, const wire::Late& late);
-// The same, but after an empty window only for a worker that had ended. When holders are lost, every running
-// process loses segments, and the next window waits for its workers anyway.
-bool is_awaited_stranger(const cluster::Job& job, const wire::Late& late);
 
 // What late segments mean for the job's next window.
 struct Latecomers {

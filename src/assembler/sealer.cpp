@@ -194,7 +194,7 @@ Nanos grace_for_launches(const cluster::Job& known, const Census& census,
   const auto unheard = [&](WorkerId worker) { return !census.shut_out.all.has(worker) && !census.twins.has(worker); };
   if (awaits_rival(known) || std::ranges::any_of(doubles.list(), unheard)) return kGrace;
   for (const auto& [peer, reply] : replies) {
-    if (std::ranges::any_of(reply.late, [&](const wire::Late& late) { return is_awaited_stranger(known, late); }))
+    if (std::ranges::any_of(reply.late, [&](const wire::Late& late) { return is_stranger(known, late); }))
       return kGrace;
   }
   // Sources that waited for the generation to open come one by one, with windows that have long closed.

@@ -122,21 +122,6 @@ TEST_F(Lives, ACopyOfACountedSegmentThatComesLateChangesNothing) {
   for (const auto& [window, report] : reports) EXPECT_TRUE(report.at("complete") && !report.contains("missed"));
 }
 
-TEST_F(Lives, WhatARestartOfAllPeersLostDelaysNoLaterReport) {
-  open_job();
-  keep_running({kSteady}, 0, 1);
-  run_to(2 * kSecond + 300 * kMillisecond);
-  restart_all();
-  run_to(6 * kSecond + 500 * kMillisecond);
-  const int next = static_cast<int>(record().next - first);
-  ASSERT_EQ(listed(next - 1), Workers{0});
-  tell_all({.stream = record().stream, .late = {{0, 1, first_slice(first + next) - 1}}});
-  deliver(kSteady, 10 * next, 10 * next + 9);
-  run_to(std::max(7, next + 1) * kSecond + 500 * kMillisecond);
-  ASSERT_TRUE(reports.contains(first + next));
-  EXPECT_EQ(listed(next), Workers{});
-}
-
 TEST_F(Lives, ALateSecondProcessIsAwaitedOnceItHasBeenHeardOf) {
   open_job();
   keep_running({kSteady}, 0, 3);
