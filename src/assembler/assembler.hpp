@@ -15,6 +15,7 @@ class Assembler {
 
   // Whom this peer has found the job's next window to be waiting for.
   Awaited awaited(const std::string& job) const;
+  Gate& gate() { return gate_; }
 
  private:
   // For how long a piece of work has been waiting.

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "assembler/attendance.hpp"
+#include "assembler/manifest_maker.hpp"
 #include "base/assert.hpp"
 #include "base/limits.hpp"
 #include "cluster/acceptance.hpp"
@@ -49,49 +49,6 @@ bool has_its_holders(const cluster::LedgerState& ledger, const JobRecord& job, c
     if (std::ranges::count_if(span.holders(job.stream, slice), occupied) < wire::kCopies) return false;
   }
   return true;
-}
-
-std::map<segment::Key, Delivered> delivered_in(const Fenced& fenced) {
-  std::map<segment::Key, Delivered> segments;
-  for (unsigned i = 0; i < kSlicesPerWindow; ++i) {
-    for (const auto& [key, entry] : fenced.slices[i].entries()) {
-      Delivered& delivered = segments[key];
-      delivered.slices |= 1U << i;
-      if (entry.final) delivered.ends |= 1U << i;
-      delivered.events[i] = entry.events;
-    }
-  }
-  return segments;
-}
-
-cluster::Manifest make_manifest(const std::string& name, const cluster::Job& job, const Fenced& fenced,
-                                const Attendance& attendance) {
-  const JobRecord& record = *job.record;
-  cluster::Manifest manifest{attendance.spec, record.stream, record.sealed};
-  manifest.spec.job = name;
-  manifest.spec.given_up = fenced.given_up;
-  manifest.expired_sources = attendance.expired;
-  // Look-ups stop at the generation's start, and at a window with no report.
-  const auto previous = job.manifests.find(record.next - 1);
-  const bool continues = previous != job.manifests.end() && previous->second->stream == record.stream &&
-                         previous->second->spec.generation == manifest.spec.generation;
-  manifest.spec.earliest = continues ? previous->second->spec.earliest : record.next;
-
-  std::array<cluster::Checksums, kSlicesPerWindow> checksums, others;
-  for (unsigned i = 0; i < kSlicesPerWindow; ++i) {
-    for (const auto& [key, entry] : fenced.slices[i].entries()) {
-      const auto aside = attendance.set_aside.find(key);
-      const bool analysed = aside == attendance.set_aside.end() || (aside->second & 1U << i) == 0;
-      cluster::Checksums& slice = (analysed ? checksums : others)[i];
-      slice.emplace_hint(slice.end(), key, entry.checksum);
-      manifest.events += analysed ? entry.events : 0;
-    }
-  }
-  manifest.set_segments(checksums);
-  for (const auto& [key, slices] : attendance.set_aside) manifest.set_aside.push_back({{key}, slices});
-  if (!manifest.set_aside.empty())
-    std::ranges::transform(others, std::back_inserter(manifest.set_aside_digests), cluster::digest_of);
-  return manifest;
 }
 
 }  // namespace
@@ -162,7 +119,7 @@ ledger::Transaction Sealer::decide(const wire::Span& span, const Fenced& fenced)
   JobRecord record = *known.record;
   HOLDUP_ASSERT(!record.is_closed() && record.sealed <= record.decided);
   const Attendance attendance = take_attendance(
-      *known.table, {record.next, record.decided, fenced.statements, delivered_in(fenced),
+      *known.table, {record.next, record.decided, fenced.statements, delivered_in(fenced.slices),
                      has_its_holders(ledger, record, span), lease_in(ledger), fenced.given_up, awaited_.elastic});
   const bool reported = attendance.reported;
   const WindowId window = record.decided = record.next++;
@@ -175,7 +132,11 @@ ledger::Transaction Sealer::decide(const wire::Span& span, const Fenced& fenced)
   ledger::Transaction transaction = known.change(name_, record, attendance.table);
   if (ends) transaction.conditions.push_back({cluster::keys::kPlan, ledger.plan_revision});
   if (reported) {
-    cluster::Manifest manifest = make_manifest(name_, known, fenced, attendance);
+    const auto before = known.manifests.find(window - 1);
+    cluster::Manifest manifest = make_manifest(name_, record.stream, fenced.slices, attendance,
+                                               before == known.manifests.end() ? nullptr : before->second.get());
+    manifest.previous = known.record->sealed;
+    manifest.spec.given_up = fenced.given_up;
     cluster::take_acceptance(known, manifest.spec, transaction);
     transaction.writes.push_back({cluster::keys::manifest(name_, window), pack(manifest)});
   }
