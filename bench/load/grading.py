@@ -79,6 +79,7 @@ def combine(jobs: list[Json]) -> Json:
     return (
         jobs[0]
         | {name: total(name) for name in ("events_recorded", "events_reported", "million_events_per_s")}
+        | {name: total(name) for name in ("shipper_cores", "generator_cores")}
         | {name: worst(name) for name in ("onset_to_lasting_answer_s", "close_to_report_s")}
         | {
             "load_worst_lag_s": max(job["load_worst_lag_s"] for job in jobs),

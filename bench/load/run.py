@@ -26,6 +26,9 @@ from local_cluster import BINARY, Cluster, Json, make_credentials  # noqa: E402
 from truth import FAULTS, Fault, Truth, draw_faults  # noqa: E402
 from usage import Usage  # noqa: E402
 
+SHAPES = ("stream", "busy", "shuffle", "sparse", "training")
+LONGEST_STEP_S = 7  # of training, under a fault
+FAILURE_CHARACTERS = 800
 SETTLE_S = 15  # for the last reports, after the job's end
 
 
@@ -34,11 +37,14 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--workers", type=int, default=400)
     parser.add_argument("--jobs", type=int, default=1, help="at once, each with its own data and faults")
     parser.add_argument("--rate", type=int, default=150_000, help="events a second from each worker")
+    parser.add_argument("--shape", choices=SHAPES, default=SHAPES[0], help="of the virtual job")
+    parser.add_argument("--source-workers", type=int, help="that share a shipper and its connections, such as 1")
     parser.add_argument("--duration", type=int, default=30, help="in seconds")
     parser.add_argument("--fault", action="append", choices=[*FAULTS, "none"], help="repeat it for several in turn")
     parser.add_argument("--turn", type=int, help="a new fault every so many seconds, and not one in the whole run")
     parser.add_argument("--link-ms", type=int, default=40, help="the delay of a slow link")
     parser.add_argument("--peers", type=int, default=3)
+    parser.add_argument("--peer-binary", type=Path, default=BINARY, help="another build's holdup, for the peers alone")
     parser.add_argument("--tls", action="store_true", help="give the local cluster credentials")
     parser.add_argument("--upset", choices=["kill", "pause"], help="the last peer, at half time; a pause lasts 5 s")
     parser.add_argument("--silent-worker", action="store_true", help="the last worker's events never come")
@@ -102,7 +108,8 @@ def synth_arguments(options: argparse.Namespace, at: int, seed: int, faults: lis
     return [
         *("--workers", options.workers, "--only", options.only, "--rate", options.rate),
         *("--duration", options.duration, "--json"),
-        *(("--hosts", options.hosts) if options.hosts else ("--virtual", "--at", at)),
+        *(("--hosts", options.hosts) if options.hosts else ("--virtual", "--at", at, "--shape", options.shape)),
+        *(("--source-workers", options.source_workers) if options.source_workers else ()),
         *(("--seed", seed) if options.jobs > 1 else ()),
         *(f"--fault={fault.spec}" for fault in faults),
         *options.synth,
@@ -139,18 +146,21 @@ def summarise(synth: "subprocess.Popen[str]") -> Json:
         "seconds": summary["seconds"],
         "events_recorded": events["recorded"],
         "load_worst_lag_s": lag_s,
+        "shipper_cores": round(summary["cpu_seconds"]["library"] / summary["seconds"], 4),
+        "generator_cores": round(summary["cpu_seconds"]["workers"] / summary["seconds"], 4),
         "failures": failures,
     }
 
 
 @contextlib.contextmanager
-def following(address: str, job: str, start: float) -> Iterator[list[Seen]]:
+def following(address: str, job: str, start: float, keeps_rows: bool) -> Iterator[list[Seen]]:
+    """The workers' rows of a large job would keep Python's collector busy, and so make reports seem late."""
     seen: list[Seen] = []
     with holdup("reports", "--cluster", address, "--job", job, "--follow", "--json", "--from", int(start)) as follower:
 
         def follow() -> None:
             for report in objects(follower):
-                seen.append(Seen(time.time(), report))
+                seen.append(Seen(time.time(), report if keeps_rows else report | {"workers": []}))
 
         threading.Thread(target=follow, daemon=True).start()
         yield seen
@@ -181,9 +191,11 @@ def measure_job(options: argparse.Namespace, cluster: Cluster | None, at: int, n
             for share in [options] + [finishing_early(options)] * options.finished_worker
         )
         truth = Truth(faults, await_start(synth), options.duration, [options.heard] * options.silent_worker)
+        truth.step_s = LONGEST_STEP_S if options.shape == "training" else 0
         if options.part != 0:
             return summarise(synth)
-        with following(address.split(",")[0], job, truth.start) as seen:  # the first peer is never upset
+        first_peer = address.split(",")[0]  # which is never upset
+        with following(first_peer, job, truth.start, bool(options.keep)) as seen:
             usage = measure_peers(options, cluster, truth.start) if cluster and number == 0 else None
             load = summarise(synth)
             for finished in map(summarise, early):
@@ -220,14 +232,26 @@ def main() -> int:
             credentials = make_credentials(directory / "credentials") if options.tls else None
             if credentials:
                 os.environ["HOLDUP_CREDENTIALS"] = str(credentials / "peer")
-            cluster = Cluster(directory / "cluster", options.peers, up_options, options.port, credentials)
+            cluster = Cluster(
+                directory / "cluster",
+                options.peers,
+                up_options,
+                options.port,
+                credentials,
+                options.peer_binary.resolve(),
+            )
             stack.enter_context(cluster)
         figures = measure(options, cluster)
+    figures["shipper_ns_per_event"] = round(
+        1e9 * figures["shipper_cores"] * figures["seconds"] / max(figures["events_recorded"], 1), 1
+    )
+    if "peer_cores" in figures:
+        figures["cluster_cores"] = round(figures["peer_cores"] + figures["etcd_cores"], 2)
     if options.json:
         print(json.dumps(figures))
     else:
         for name, value in figures.items():
-            print(f"{name:26} {'; '.join(value) or 'none' if isinstance(value, list) else value}")
+            print(f"{name:26} {'; '.join(value)[:FAILURE_CHARACTERS] or 'none' if isinstance(value, list) else value}")
     return 1 if figures["failures"] else 0
 
 

@@ -48,6 +48,7 @@ class Truth:
     start: float  # in Unix seconds
     duration_s: int
     silent: list[int]  # workers
+    step_s: int = 0  # a fault goes on to the end of the step that it is in
 
     @property
     def windows(self) -> range:
@@ -69,6 +70,6 @@ class Truth:
             windows = self.windows_of(fault)
             if report["window"] in windows:
                 return "right" if named == fault.verdict else "unsure" if nobody else "wrong"
-            if 0 <= report["window"] - windows.stop < LINGER_WINDOWS and named == fault.verdict:
+            if 0 <= report["window"] - windows.stop < LINGER_WINDOWS + self.step_s and named == fault.verdict:
                 return "lingering"
         return "right" if named["kind"] == "none" else "unsure" if nobody else "wrong"

@@ -2,7 +2,7 @@ The work that this entry describes is not in the product.
 
 # Runs of the real job on separate machines
 
-Every run of the [framed job](framed-job.md), in order. Each worker has a one-core AMD EPYC virtual machine, whose network is a user-space tunnel on that core. Speeds differ by
+Every run of the [framed job](../framed-job.md), in order. Each worker has a one-core AMD EPYC virtual machine, whose network is a user-space tunnel on that core. Speeds differ by
 up to twice. All runs used TLS, `--rate 150000 --load 0.2`, a new cluster, and `bench/load/real_run.py`. The known answers are model-labelled, from the injected fault. *Harm* is
 the job's own latency, as a multiple of the usual.
 

@@ -75,7 +75,7 @@ class Executor {
       : app_(app),
         number_(number),
         recording_(app.settings, std::to_string(app.start)),
-        handle_(recording_.open_worker(number, fmt::format("executor-{}", number / kExecutorStride).c_str(),
+        handle_(recording_.open_worker(number, nullptr, fmt::format("executor-{}", number / kExecutorStride).c_str(),
                                        fmt::format("host-{}", number / kExecutorStride).c_str())),
         thread_(std::async(std::launch::async, [this] { return serve(); })) {}
   ~Executor() { stop(); }
@@ -140,7 +140,7 @@ class Driver {
       : app_{std::move(settings)},
         scaling_(std::move(scaling)),
         recording_(app_.settings, std::to_string(app_.start)),
-        handle_(recording_.open_worker(kDriver, "driver", "host-0")) {
+        handle_(recording_.open_worker(kDriver, nullptr, "driver", "host-0")) {
     if (scaling_.coordinator) holdup_coordinate(recording_.job());
   }
 

@@ -5,9 +5,10 @@ import os
 import signal
 import subprocess
 import time
+from pathlib import Path
 
 import pytest
-from local_cluster import BINARY, Cluster, Json, free_ports
+from local_cluster import BINARY, Cluster, Json, free_ports, wait_for
 
 SMALL = ("--workers", 4, "--load", 0.02, "--rate", 2000)
 
@@ -147,3 +148,49 @@ def test_a_slow_link_in_one_row_delays_the_outputs_of_another() -> None:
 def test_a_slow_link_between_strangers_is_refused() -> None:
     process = start("--workers", 40, "--fault", "link:from=1,to=34,delay=1ms")
     assert "exchange no messages" in process.communicate(timeout=60)[1] and process.returncode == 2
+
+
+@pytest.mark.parametrize("victim", [0, 33])
+def test_the_others_wait_for_a_dead_worker_and_it_comes_back(victim: int, tmp_path: Path) -> None:
+    """Worker 5 is in the row of the one. The other stands in its column only because the last row is short."""
+    log = tmp_path / "log"
+    shared = ("--workers", 34, "--load", 0.001, "--rate", 500, "--port", free_ports(34), "--log", log)
+    rest, lone = start(*shared, "--only", "1-33" if victim == 0 else "0-32"), start(*shared, "--only", victim)
+
+    def seconds(worker: int) -> list[Json]:
+        lines = log.read_text().split("\n")[:-1] if log.exists() else []
+        return [entry for entry in map(json.loads, lines) if entry["worker"] == worker]
+
+    try:
+        wait_for(lambda: any(entry["outputs"] for entry in seconds(5)), "outputs")
+        lone.kill()
+        lone.communicate()
+        wait_for(lambda: not seconds(5)[-1]["outputs"], "the outputs to stop")
+        lone, before = start(*shared, "--only", victim), len(seconds(victim))
+        wait_for(lambda: bool(seconds(5)[-1]["outputs"]), "the outputs to go on")
+        wait_for(lambda: any(entry["records"] and entry["outputs"] for entry in seconds(victim)[before:]), "its own")
+        lone.send_signal(signal.SIGINT)
+        assert summary(lone)["start_ms"] == summary(rest)["start_ms"]
+    finally:
+        rest.kill()
+        lone.kill()
+
+
+def test_the_real_job_makes_the_events_that_it_is_asked_for() -> None:
+    result = summary(start("--workers", 2, "--load", 0.01, "--rate", 150_000, "--duration", "1s"))
+    batches = result["records"] / 4
+    assert 8.5 * batches < result["events"]["recorded"] < 10 * batches
+    assert batches > 10_000
+
+
+def test_a_process_with_other_settings_is_refused_and_the_job_goes_on() -> None:
+    shared = ("--workers", 2, "--load", 0.01, "--port", free_ports(2))
+    first, second = start(*shared, "--only", 0), start(*shared, "--only", 1)
+    await_start(second)
+    second.kill()
+    second.communicate()
+    stranger = start(*shared, "--only", 1, "--rate", 500)
+    assert "a different --job" in stranger.communicate(timeout=60)[1] and stranger.returncode == 2
+    assert first.poll() is None
+    first.send_signal(signal.SIGINT)
+    assert "the connection to worker 1 broke" in first.communicate(timeout=60)[1]

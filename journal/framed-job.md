@@ -1,5 +1,3 @@
-The work that this entry describes is not in the product.
-
 # A real job at 150,000 events a second on one core
 
 **Problem.** The real synthetic job made a system call and a packet for every message. On a one-core virtual machine, whose network tunnel shares the
@@ -33,4 +31,15 @@ which we have seen, comes to 31 ms in fifteen minutes: a third of the job's late
 ## What the first rehearsal found in the job
 
 A cut-off worker did not stop the outputs of 14 of 50 workers. With a short last row, the columns beyond its end heard nothing from it, so it had never been true
-that every output depends on every worker. The last row's workers now stand in several columns. [The runs](real-job-runs.md) are recorded apart.
+that every output depends on every worker. The last row's workers now stand in several columns. [The runs](unlanded/real-job-runs.md) are recorded apart.
+
+## Named waits
+
+The unframed job named the credit that a blocked sender waited for. Credits now ride on whichever frame comes next, so no one message can be named, and the wait names only the receiver.
+A wait for one last watermark still names its sender's next message.
+
+## The training shape
+
+Training needs ranks that meet in nested collectives, in steps of seconds. Playing a whole step at once, as the other shapes play an epoch, would hold 1 MB of events for each rank
+at 20,000 a second and make them in bursts. So a step is played in parts of 50 ms. A step ends when its slowest group does, and a process that plays a sixteenth of the ranks must know that time too.
+Summing random layers for every group would cost each thread as much as playing the whole job, so a group's layers have one length in a step, which is a hash. Its ranks still vary within each layer.
