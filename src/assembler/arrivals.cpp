@@ -15,12 +15,13 @@ constexpr Nanos kLinger = 400 * kMillisecond;
 // A process that has been dismissed may be on its way out, with its last events still to deliver.
 constexpr Nanos kGraceOnceDismissed = kSecond;
 
-// What a slice's holders say of it.
+// What the holders of a shard of a slice say of it.
 class SliceNews {
  public:
   SliceNews(const cluster::LedgerState& ledger, const cluster::JobRecord& job, const wire::Span& span, SliceId slice,
-            const Polled& replies) {
-    for (const wire::Seat& seat : span.holders(job.stream, slice)) {
+            const wire::Holders& holders, const Polled& replies)
+      : holders_(holders.size()), quorum_(span.quorum()) {
+    for (const wire::Seat& seat : holders) {
       if (std::ranges::count(job.vacant, seat) > 0) {
         graces_.push_back(kGrace);
         continue;
@@ -37,15 +38,21 @@ class SliceNews {
     std::ranges::sort(graces_, std::greater());
   }
 
-  // A source needs two holders that take its segment.
-  bool deliverable() const { return graces_.size() + unanswered_.size() >= 2; }
+  // A source needs a quorum of holders that take its segment.
+  bool deliverable() const { return graces_.size() + unanswered_.size() >= quorum_; }
   // Nothing if too few holders answered to tell.
-  std::optional<Nanos> grace_used() const { return graces_.size() >= 2 ? std::optional(graces_[1]) : std::nullopt; }
+  std::optional<Nanos> grace_used() const {
+    return graces_.size() >= quorum_ ? std::optional(graces_[quorum_ - 1]) : std::nullopt;
+  }
   const std::vector<wire::Address>& unanswered() const { return unanswered_; }
   // How many of the holders that answered must have a statement before it is no longer waited for.
-  int copies_awaited() const { return graces_.size() < 3 && unanswered_.size() < 2 && quiet_for_ >= kLinger ? 1 : 2; }
+  int copies_awaited() const {
+    const bool lingered = unanswered_.size() < quorum_ && quiet_for_ >= kLinger;
+    return static_cast<int>(quorum_ - (lingered ? std::min(holders_ - graces_.size(), quorum_ - 1) : 0));
+  }
 
  private:
+  std::size_t holders_, quorum_;
   std::vector<wire::Address> unanswered_;
   std::vector<Nanos> graces_;  // of the holders that take segments or are vacant, longest first
   Nanos quiet_for_ = kLinger;
@@ -168,7 +175,8 @@ Awaited awaited(const cluster::LedgerState& ledger, const cluster::JobRecord& jo
 
   const auto is_vacant = [&](const wire::Seat& seat) { return std::ranges::count(job.vacant, seat) > 0; };
   Awaited result{.grace_used = std::ranges::any_of(span.seats, is_vacant) ? 0 : kGrace};
-  const SliceNews of_statements(ledger, job, span, segment::envelope_slice(job.next), replies);
+  const SliceId stated_in = segment::envelope_slice(job.next);
+  const SliceNews of_statements(ledger, job, span, stated_in, span.holders(job.stream, stated_in), replies);
   result.elastic = merge_turnouts(replies);
   const Assurance assurance(table, result.elastic, job.next);
   const Stragglers stragglers(table, replies, of_statements.copies_awaited(), assurance.dismissed);
@@ -179,8 +187,8 @@ Awaited awaited(const cluster::LedgerState& ledger, const cluster::JobRecord& jo
   const bool all_in = std::ranges::includes(lets_go ? assurance.dismissed : assurance.gone, stragglers.sources);
   const bool whole = all_in && vouched && all_ran_throughout(replies, !result.elastic.empty());
   std::optional<Nanos> least_used;  // of the slices that can be delivered
-  for (SliceId slice = first_slice(job.next); slice < first_slice(job.next + 1); ++slice) {
-    const SliceNews news(ledger, job, span, slice, replies);
+  for (const wire::Span::Part& part : span.parts_of(job.stream, job.next)) {
+    const SliceNews news(ledger, job, span, part.slice, part.holders, replies);
     const std::optional<Nanos> used = news.grace_used();
     result.grace_used = std::min(result.grace_used, used.value_or(0));
     if (whole || !news.deliverable()) continue;

@@ -11,24 +11,30 @@ namespace {
 using Replies = cluster::Replies<cluster::ListSegments>;
 
 constexpr Nanos kFenceTimeout = 3 * kSecond;
-// A read error may pass, and what it hides may be the last copy. After so long, one such holder is taken to have lost
-// its disk. Two never are, unless an operator says so.
+// A read error may pass, and what it hides may be the last copy. After so long, such holders are taken to have lost
+// their disks. But no more are than the span tolerates, unless an operator says so.
 constexpr WindowId kBlindPatienceWindows = 60;
 
+using FencedPart = wire::Span::Part;
+
 struct Ballot {
+  int holders = 0, quorum = 0;
   int votes = 0, answers = 0, given_up = 0;
 
-  bool carried() const { return votes >= 2 || answers == 3; }
-  bool carried_by_order() const { return answers + given_up == 3; }
+  bool carried() const { return votes >= quorum || answers == holders; }
+  bool carried_by_order() const { return answers + given_up == holders; }
 };
 
-Ballot ballot(const cluster::Context& context, const cluster::JobRecord& job, const wire::Span& span, SliceId slice,
-              const Replies& replies) {
-  const WindowId window = window_of(slice);
-  const std::size_t place = slice % kSlicesPerWindow;
-  bool may_excuse = context.open_window() > window + kBlindPatienceWindows;
-  Ballot result;
-  for (const wire::Seat& seat : span.holders(job.stream, slice)) {
+Ballot ballot(const cluster::Context& context, const cluster::JobRecord& job, const wire::Span& span,
+              const FencedPart& part, const Replies& replies) {
+  const WindowId window = window_of(part.slice);
+  const std::size_t place = part.slice % kSlicesPerWindow;
+  int excused = 0;
+  const auto excuse = [&] {
+    return context.open_window() > window + kBlindPatienceWindows && ++excused <= span.tolerate;
+  };
+  Ballot result{static_cast<int>(part.holders.size()), span.quorum()};
+  for (const wire::Seat& seat : part.holders) {
     const auto found = replies.find(seat.peer);
     const bool answered = found != replies.end();
     // What it took during this boot is all in view, whatever it cannot read of earlier ones.
@@ -36,7 +42,7 @@ Ballot ballot(const cluster::Context& context, const cluster::JobRecord& job, co
     if (votes || std::ranges::count(job.vacant, seat) > 0) {
       ++result.answers;
       ++result.votes;
-    } else if (answered && (!found->second.blind[place] || std::exchange(may_excuse, false))) {
+    } else if (answered && (!found->second.blind[place] || excuse())) {
       ++result.answers;
     } else if (context.ledger().gave_up(seat.peer, window)) {
       ++result.given_up;
@@ -46,22 +52,23 @@ Ballot ballot(const cluster::Context& context, const cluster::JobRecord& job, co
 }
 
 // The slice's own holders first, since that is where its segments will be looked for.
-std::vector<wire::Address> copy_targets(const cluster::Context& context, const std::array<wire::Seat, 3>& holders) {
+std::vector<wire::Address> copy_targets(const cluster::Context& context, const wire::Holders& holders) {
   std::vector<wire::Address> peers = context.roll.responsive_peers();
   std::ranges::stable_partition(
       peers, [&](const wire::Address& peer) { return std::ranges::count(holders, peer, &wire::Seat::peer) > 0; });
   return peers;
 }
 
-// Whether all that is left in the stock is on two disks.
-wire::Task<bool> secure(cluster::Context& context, StreamId stream, Stock& stock, std::array<wire::Seat, 3> holders,
-                        int votes) {
-  const Stock::Doubled doubled = co_await stock.double_up(context, stream, copy_targets(context, holders));
-  // With three votes, a lone copy is known never to have been acknowledged, so sealing need not wait for room.
-  // Otherwise its twin may be on the holder that is away, or may have been on a disk that was lost.
-  const bool needless = doubled == Stock::Doubled::no_room && votes == 3;
-  if (needless) stock.drop_singles();
-  co_return needless || doubled == Stock::Doubled::yes;
+// Whether all that is left in the stock has the copies that its span promised.
+wire::Task<bool> secure(cluster::Context& context, StreamId stream, Stock& stock, wire::Holders holders,
+                        Ballot result) {
+  const Stock::Wanted wanted{.copies = std::min(result.quorum, cluster::Redundancy(context.ledger()).copies())};
+  const Stock::Copied copied = co_await stock.copy(context, stream, copy_targets(context, holders), wanted);
+  // With every vote, a segment on less than a quorum is known never to have been acknowledged, so sealing need not wait
+  // for room. Otherwise another copy may be on a holder that is away, or may have been on a disk that was lost.
+  const bool needless = copied == Stock::Copied::no_room && result.votes == result.holders;
+  if (needless) stock.drop_those_under(result.quorum);
+  co_return needless || copied == Stock::Copied::yes;
 }
 
 // Nothing if one was damaged on its way.
@@ -87,15 +94,12 @@ wire::Task<std::optional<Fenced>> fence(cluster::Context& context, cluster::Ref<
                                         std::set<wire::Address>& awaited) {
   const StreamId stream = job->stream;
   const SliceId first = first_slice(window);
-  const auto ballot_of = [&](SliceId slice, const Replies& replies) {
-    return ballot(context, *job, *span, slice, replies);
-  };
+  const std::vector<FencedPart> parts = span->parts_of(stream, window);
   const auto decided = [&](const Replies& replies) {
-    for (SliceId slice = first; slice < first + kSlicesPerWindow; ++slice) {
-      const Ballot result = ballot_of(slice, replies);
-      if (!result.carried() && !result.carried_by_order()) return false;
-    }
-    return true;
+    return std::ranges::all_of(parts, [&](const FencedPart& part) {
+      const Ballot result = ballot(context, *job, *span, part, replies);
+      return result.carried() || result.carried_by_order();
+    });
   };
   std::set<wire::Address> holders = span->peers_of(stream, window);
   const cluster::ListSegments request{{}, stream, window, true, context.ledger().revision};
@@ -113,14 +117,18 @@ wire::Task<std::optional<Fenced>> fence(cluster::Context& context, cluster::Ref<
   if (!statements) co_return std::nullopt;
   Fenced fenced{.statements = std::move(*statements)};
   std::vector<wire::Task<bool>> copies;  // side by side: after a holder's death they are most of the window
-  for (SliceId slice = first; slice < first + kSlicesPerWindow; ++slice) {
-    const Ballot result = ballot_of(slice, replies);
+  std::vector<Stock> stocks;             // of each part
+  const auto shard_of = [&](WorkerId worker) { return span->shard_of(stream, worker); };
+  for (SliceId slice = first; slice < first + kSlicesPerWindow; ++slice)
+    std::ranges::move(Stock(slice, replies).divide(span->shards(stream), shard_of), std::back_inserter(stocks));
+  for (std::size_t i = 0; i < parts.size(); ++i) {
+    const Ballot result = ballot(context, *job, *span, parts[i], replies);
     fenced.given_up = fenced.given_up || !result.carried();
-    Stock& stock = fenced.slices[slice - first] = Stock(slice, replies);
-    copies.push_back(secure(context, stream, stock, span->holders(stream, slice), result.votes));
+    copies.push_back(secure(context, stream, stocks[i], parts[i].holders, result));
   }
   const std::vector<bool> secured = co_await wire::gather(context.loop, std::move(copies));
   if (std::ranges::count(secured, false) > 0) co_return std::nullopt;
+  for (std::size_t i = 0; i < parts.size(); ++i) fenced.slices[parts[i].slice - first].merge(std::move(stocks[i]));
   co_return fenced;
 }
 

@@ -11,12 +11,12 @@ struct Fenced {
   std::vector<wire::Statement> statements;  // likewise. They need no second copy, as the seal is all that reads them
 };
 
-// Fences a window's holders, and gets what they list onto two disks: the assembler's half of promise 1.
+// Fences a window's holders, and gets enough copies of what they list: the assembler's half of promise 1.
 //
-// A slice needs two votes. A holder votes if it is still the boot that the span names and has lost nothing since,
-// so any two voters include one of the two that acknowledged each segment. Failing that, answers from all three will
-// do, whatever their boots, since at most one of the two disks has been lost. A time-out is never an answer. A seat
-// that was vacant before the generation began has acknowledged nothing, and so votes without being asked.
+// Each shard of each slice needs a quorum of votes. A holder votes if it is still the boot that the span names and has
+// lost nothing since, so the voters include one of those that acknowledged each segment. Failing that, answers from all
+// holders will do, whatever their boots, since fewer disks than a quorum have been lost. A time-out is never an answer.
+// A seat that was vacant before the generation began has acknowledged nothing, and so votes without being asked.
 //
 // Returns nothing if it has to be tried again, and then names the holders that did not answer in `awaited`.
 wire::Task<std::optional<Fenced>> fence(cluster::Context& context, cluster::Ref<cluster::JobRecord> job,

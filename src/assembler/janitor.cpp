@@ -44,14 +44,14 @@ wire::Task<> Janitor::sweep() {
 
 ledger::Revision Janitor::archived() const {
   std::vector<ledger::Revision> revisions;
-  int staying = 0;
+  std::vector<wire::Address> staying;
   for (const auto& [peer, record] : context_.ledger().peers) {
     const auto health = context_.roll.health(peer);
     if (!health || !health->current || !health->following) continue;
     revisions.push_back(health->archived);
-    staying += record->duty == cluster::Duty::active ? 1 : 0;
+    if (record->duty == cluster::Duty::active) staying.push_back(peer);
   }
-  return staying < 2 ? 0 : std::ranges::min(revisions);
+  return cluster::Redundancy(context_.ledger()).enough(staying) ? std::ranges::min(revisions) : 0;
 }
 
 ledger::Transaction Janitor::trim_jobs() const {

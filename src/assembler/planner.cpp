@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/assert.hpp"
+
 namespace holdup::assembler {
 namespace {
 
@@ -10,6 +12,7 @@ namespace {
 constexpr Nanos kLead = kSecond;
 constexpr Nanos kNextPlannerAfter = 300 * kMillisecond;
 constexpr Nanos kPlanEvery = 100 * kMillisecond;
+constexpr Nanos kFoundersEnrolWithin = 3 * kSecond;
 constexpr std::size_t kSpansPerReply = 16;
 
 }  // namespace
@@ -20,6 +23,7 @@ Planner::Planner(cluster::Context& context) : context_(context) {
 }
 
 wire::Task<wire::Locate::Reply> Planner::locate(wire::Locate request) {
+  context_.hearing.note(request.sources, context_.loop.now());
   wire::Locate::Reply reply;
   for (auto span = context_.ledger().span_from(request.from); span && reply.spans.size() < kSpansPerReply;
        span = context_.ledger().span_from(span->last + 1)) {
@@ -36,29 +40,39 @@ wire::Task<wire::Locate::Reply> Planner::locate(wire::Locate request) {
   co_return reply;
 }
 
-std::vector<wire::Seat> Planner::choose_seats() const {
-  std::vector<wire::Seat> seats;
-  std::vector<wire::Seat> spare;
+Seating Planner::choose_seats() const {
+  std::vector<wire::Address> fit, spare;
   for (const auto& [peer, record] : context_.ledger().peers) {
     if (record->duty == cluster::Duty::removed) continue;
     const auto health = context_.roll.health(peer);
     // What was last heard of a peer that has been given up may be from before it was lost.
-    const bool lost =
-        record->given_up_through != 0 && !record->returned && health && health->archived < record->revision;
-    const bool fit = health && health->following && health->accepting && record->duty == cluster::Duty::active && !lost;
-    // The boot comes from the ledger, as what this peer last heard may be older.
-    (fit ? seats : spare).push_back({peer, record->boot});
+    const bool lost = record->is_given_up() && health && health->archived < record->revision;
+    const bool able = health && health->following && health->accepting;
+    (able && record->duty == cluster::Duty::active && !lost ? fit : spare).push_back(peer);
   }
-  if (seats.size() < 2) return {};
-  // A slice always has three holders, a dead one if need be. A draining one may be gone for good before the seal.
-  std::ranges::stable_sort(spare, {}, [&](const wire::Seat& seat) {
-    const bool leaving = context_.ledger().peers.at(seat.peer)->duty != cluster::Duty::active;
-    return std::pair(leaving, !context_.roll.responsive(seat.peer));
+  // A draining peer may be gone for good before the seal.
+  std::ranges::stable_sort(spare, {}, [&](const wire::Address& peer) {
+    const bool leaving = context_.ledger().peers.at(peer)->duty != cluster::Duty::active;
+    return std::pair(leaving, !context_.roll.responsive(peer));
   });
-  if (seats.size() == 2 && !spare.empty()) seats.push_back(spare.front());
-  if (seats.size() < 3) return {};
-  std::ranges::sort(seats, {}, &wire::Seat::peer);
-  return seats;
+  return {context_.ledger(), std::move(fit), spare};
+}
+
+wire::Span Planner::plan(WindowId first, WindowId last, const Seating& seating) const {
+  const cluster::Redundancy& redundancy = seating.redundancy();
+  wire::Span span{first, last, seating.seats(), redundancy.tolerate(), redundancy.zones_bind(), seating.rotation()};
+  if (span.grouped) span.groups = seating.groups(wire::kGroups);
+  HOLDUP_ASSERT(span.is_valid());
+  return span;
+}
+
+bool Planner::awaits_founders() {
+  const cluster::Redundancy redundancy(context_.ledger());
+  const bool too_few =
+      redundancy.tolerate() < redundancy.wanted() || (redundancy.has_zones() && !redundancy.zones_bind());
+  if (!too_few || !context_.ledger().spans.empty()) return false;
+  waited_for_founders_ += kPlanEvery;
+  return waited_for_founders_ < kFoundersEnrolWithin;
 }
 
 wire::Task<> Planner::keep_ahead() {
@@ -71,8 +85,9 @@ wire::Task<> Planner::keep_ahead() {
     if (time->now + kLead - rank * kNextPlannerAfter < window_start(end + 1)) continue;
 
     const WindowId first = std::max(end + 1, window_at(time->now) - kReachBackWindows);
-    const wire::Span span{first, window_at(time->now + kLead), choose_seats()};
-    if (span.seats.empty()) continue;
+    const Seating seating = choose_seats();
+    if (seating.seats().empty() || awaits_founders()) continue;
+    const wire::Span span = plan(first, window_at(time->now + kLead), seating);
     ledger::Transaction append{{{cluster::keys::kPlan, context_.ledger().plan_revision}},
                                {{cluster::keys::kPlan, ""}, {cluster::keys::span(first), pack(span)}}};
     co_await context_.mirror.commit(std::move(append));

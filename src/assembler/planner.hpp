@@ -1,5 +1,6 @@
 #pragma once
 
+#include "assembler/seating.hpp"
 #include "cluster/context.hpp"
 
 namespace holdup::assembler {
@@ -16,10 +17,13 @@ class Planner {
  private:
   wire::Task<wire::Locate::Reply> locate(wire::Locate request);
   wire::Task<> keep_ahead();
-  // Empty unless at least two peers can take segments.
-  std::vector<wire::Seat> choose_seats() const;
+  Seating choose_seats() const;
+  wire::Span plan(WindowId first, WindowId last, const Seating& seating) const;
+  // A new cluster's first span waits a little for the peers that its zones or its tolerance need.
+  bool awaits_founders();
 
   cluster::Context& context_;
+  Nanos waited_for_founders_ = 0;
   wire::Scope scope_;
 };
 

@@ -184,7 +184,7 @@ wire::Task<PutStatus> Registrar::put(const Filing& filing, StreamId stream, clus
   for (const wire::Seat& seat : span->holders(stream, segment::envelope_slice(window))) {
     if (context_.ledger().occupied(seat)) peers.insert(seat.peer);
   }
-  if (std::ssize(peers) < wire::kCopies) co_return PutStatus::sealed;
+  if (std::ssize(peers) < span->quorum()) co_return PutStatus::sealed;
   const auto count = [](const cluster::Replies<wire::Put>& replies, PutStatus status) {
     return std::ranges::count_if(replies,
                                  [&](const auto& reply) { return reply.second.statuses == std::vector{status}; });
@@ -194,15 +194,15 @@ wire::Task<PutStatus> Registrar::put(const Filing& filing, StreamId stream, clus
     const auto is_done = [&](const wire::Address& peer) {
       return replies.contains(peer) || !context_.roll.responsive(peer);
     };
-    return count(replies, PutStatus::stored) >= wire::kCopies || std::ranges::all_of(peers, is_done);
+    return count(replies, PutStatus::stored) >= span->quorum() || std::ranges::all_of(peers, is_done);
   };
   const wire::Put request{stream,
                           {segment::enclose(window, segment::contents_of(filing.envelope.view()))},
                           filing.statement.launch.workers};
   const auto replies = co_await cluster::canvass<wire::Put>(context_, peers, request, kHelloPutTimeout, enough);
-  if (count(replies, PutStatus::stored) >= wire::kCopies) co_return PutStatus::stored;
+  if (count(replies, PutStatus::stored) >= span->quorum()) co_return PutStatus::stored;
   const auto refusals = count(replies, PutStatus::sealed) + count(replies, PutStatus::absent);
-  const bool hopeless = count(replies, PutStatus::sealed) > 0 || std::ssize(peers) - refusals < wire::kCopies;
+  const bool hopeless = count(replies, PutStatus::sealed) > 0 || std::ssize(peers) - refusals < span->quorum();
   co_return hopeless ? PutStatus::sealed : PutStatus::retry;
 }
 

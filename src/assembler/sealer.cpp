@@ -45,10 +45,9 @@ std::uint32_t lease_in(const cluster::LedgerState& ledger) {
 // Whether every slice of the next window has enough holders left for a source to deliver to.
 bool has_its_holders(const cluster::LedgerState& ledger, const JobRecord& job, const wire::Span& span) {
   const auto occupied = [&](const wire::Seat& seat) { return ledger.occupied(seat); };
-  for (SliceId slice = first_slice(job.next); slice < first_slice(job.next + 1); ++slice) {
-    if (std::ranges::count_if(span.holders(job.stream, slice), occupied) < wire::kCopies) return false;
-  }
-  return true;
+  return std::ranges::all_of(span.parts_of(job.stream, job.next), [&](const wire::Span::Part& part) {
+    return std::ranges::count_if(part.holders, occupied) >= span.quorum();
+  });
 }
 
 }  // namespace

@@ -19,9 +19,10 @@ wire::Task<std::optional<cluster::Copy::Reply>> copy_to(cluster::Context& contex
   return cluster::call_while(context, target, std::move(request), kCopyTimeout, worth_awaiting);
 }
 
-bool short_of_copies(const Stock::Entry& entry, const std::set<wire::Address>& leaving, int copies = 2) {
-  const auto counts = [&](const wire::Address& peer) { return !leaving.contains(peer); };
-  return std::ranges::count_if(entry.peers, counts) < copies;
+std::vector<wire::Address> staying_holders(const Stock::Entry& entry, const std::set<wire::Address>& leaving) {
+  std::vector<wire::Address> peers = entry.peers;
+  std::erase_if(peers, [&](const wire::Address& peer) { return leaving.contains(peer); });
+  return peers;
 }
 
 }  // namespace
@@ -50,40 +51,61 @@ void Stock::keep_only(const std::vector<cluster::SegmentKey>& keys) {
   std::erase_if(entries_, [&](const auto& entry) { return !kept.contains(entry.first); });
 }
 
-void Stock::drop_singles() {
-  std::erase_if(entries_, [](const auto& entry) { return entry.second.peers.size() < 2; });
+void Stock::drop_those_under(int disks) {
+  std::erase_if(entries_, [disks](const auto& entry) { return std::ssize(entry.second.peers) < disks; });
 }
 
-wire::Task<Stock::Doubled> Stock::double_up(cluster::Context& context, StreamId stream,
-                                            std::vector<wire::Address> targets, std::set<wire::Address> leaving,
-                                            int copies, bool in_haste) {
-  Doubled failure = Doubled::no_room;
+std::vector<Stock> Stock::divide(wire::Shard shards, const std::function<wire::Shard(WorkerId)>& shard_of) && {
+  std::vector<Stock> parts(shards);
+  for (Stock& part : parts) part.slice_ = slice_;
+  if (shards == 1) parts.front().entries_.swap(entries_);
+  while (!entries_.empty()) {
+    auto& part = parts[shard_of(entries_.begin()->first.worker)].entries_;
+    part.insert(part.end(), entries_.extract(entries_.begin()));
+  }
+  return parts;
+}
+
+void Stock::merge(Stock part) {
+  slice_ = part.slice_;
+  entries_.empty() ? entries_.swap(part.entries_) : entries_.merge(part.entries_);
+}
+
+wire::Task<Stock::Copied> Stock::copy(cluster::Context& context, StreamId stream, std::vector<wire::Address> targets,
+                                      Wanted wanted) {
+  const cluster::Redundancy redundancy(context.ledger());
+  const auto is_short = [&](const auto& each) {
+    const Entry& entry = each.second;
+    return (wanted.leaving.empty() ? redundancy.count(entry.peers)
+                                   : redundancy.count(staying_holders(entry, wanted.leaving))) < wanted.copies;
+  };
+  Copied failure = Copied::no_room;
   for (const bool patient : {false, true}) {
-    failure = Doubled::no_room;
+    if (std::ranges::none_of(entries_, is_short)) co_return Copied::yes;
+    failure = Copied::no_room;
     const auto keeps_up = [&](const wire::Address& peer) {
       return !context.roll.health(peer).value_or(cluster::Health{}).slow_disk;
     };
     if (patient) std::ranges::stable_partition(targets, keeps_up);  // a slow disk may hang
     for (const wire::Address& target : targets) {
       cluster::Copy request{{}, stream, slice_};
-      for (const auto& [key, entry] : entries_) {
-        if (!short_of_copies(entry, leaving, copies) || std::ranges::count(entry.peers, target) > 0) continue;
+      for (const auto& each : entries_) {
+        const auto& [key, entry] = each;
+        if (!is_short(each) || std::ranges::count(entry.peers, target) > 0) continue;
+        if (!redundancy.adds(staying_holders(entry, wanted.leaving), target)) continue;
         request.keys.push_back({key});
         request.bytes += kKiB + entry.events * cluster::kUsualEventBytes;
       }
       if (request.keys.empty() || (!patient && !context.roll.quick(target))) continue;
-      const auto reply = co_await copy_to(context, target, request, patient, in_haste);
+      const auto reply = co_await copy_to(context, target, request, patient, wanted.in_haste);
       if (!reply || !reply->fetched) {
-        failure = Doubled::unfetchable;
+        failure = Copied::unfetchable;
       } else if (reply->synced) {
         for (const segment::Key& key : request.keys) entries_.at(key).peers.push_back(target);
       }
     }
   }
-  co_return std::ranges::any_of(entries_,
-                                [&](const auto& entry) { return short_of_copies(entry.second, leaving, copies); })
-      ? failure
-      : Doubled::yes;
+  co_return std::ranges::any_of(entries_, is_short) ? failure : Copied::yes;
 }
 
 wire::Task<std::optional<cluster::Replies<cluster::ListSegments>>> take_stock(cluster::Context& context,

@@ -1,4 +1,4 @@
-// Where a window's segments are, and getting each onto two disks.
+// Where a window's segments are, and getting enough copies of each.
 #pragma once
 
 #include "cluster/canvass.hpp"
@@ -21,18 +21,25 @@ class Stock {
   const std::map<segment::Key, Entry>& entries() const { return entries_; }
   cluster::Checksums checksums() const;
   void keep_only(const std::vector<cluster::SegmentKey>& keys);
-  // Forgets the segments that are on a single disk.
-  void drop_singles();
+  // Forgets the segments that are on fewer disks.
+  void drop_those_under(int disks);
+  // Deals its segments to a stock for each shard, and puts them together again.
+  std::vector<Stock> divide(wire::Shard shards, const std::function<wire::Shard(WorkerId)>& shard_of) &&;
+  void merge(Stock part);
 
-  enum class Doubled {
+  struct Wanted {
+    int copies = 0;                   // as cluster::Redundancy counts them
+    std::set<wire::Address> leaving;  // whose copies do not count
+    bool in_haste = false;            // no disk that is slow is waited for
+  };
+  enum class Copied {
     yes,
     no_room,      // no target could store them
     unfetchable,  // a peer that listed one no longer gives it
   };
-  // Has `targets`, in their order, take copies until every segment is on two disks, not counting those `leaving`.
-  // With `in_haste` it waits for no disk that is slow.
-  wire::Task<Doubled> double_up(cluster::Context& context, StreamId stream, std::vector<wire::Address> targets,
-                                std::set<wire::Address> leaving = {}, int copies = 2, bool in_haste = false);
+  // Has `targets`, in their order, take copies until every segment has those that are wanted.
+  wire::Task<Copied> copy(cluster::Context& context, StreamId stream, std::vector<wire::Address> targets,
+                          Wanted wanted);
 
  private:
   SliceId slice_ = 0;

@@ -6,10 +6,9 @@ namespace holdup::cluster {
 
 // A slice's holders, in the order in which its questions go to them. While the first is away or full, sources send to
 // both others, and those take turns: or one peer would do all of the first's work, beside its own. A first that is only
-// slow may have taken the slice, and then the third lacks it.
-inline std::array<wire::Seat, 3> asking_order(const Context& context, const wire::Span& span, StreamId stream,
-                                              SliceId slice) {
-  std::array<wire::Seat, 3> holders = span.holders(stream, slice);
+// slow may have taken the slice, and then the third lacks it. A split job's slices take turns through its shards.
+inline wire::Holders asking_order(const Context& context, const wire::Span& span, StreamId stream, SliceId slice) {
+  wire::Holders holders = span.holders(stream, slice, slice % span.shards(stream));
   const bool thirds_turn = slice / std::ssize(span.seats) % 2 == 1;
   const bool slow = context.roll.responsive(holders[0].peer) && !context.roll.near(holders[0].peer);
   if (thirds_turn && !slow) std::swap(holders[1], holders[2]);

@@ -2,7 +2,9 @@
 
 #include "base/memory_budget.hpp"
 #include "cluster/crash_record.hpp"
+#include "cluster/hearing.hpp"
 #include "cluster/mirror.hpp"
+#include "cluster/redundancy.hpp"
 #include "cluster/roll.hpp"
 #include "wire/rpc.hpp"
 
@@ -14,7 +16,7 @@ struct Counters {
   std::uint64_t segments_copied = 0, segments_fetched = 0;
   std::uint64_t windows_sealed = 0, reports_published = 0, questions_hedged = 0;
   std::uint64_t windows_unanalysed = 0;
-  std::uint64_t slices_loaded = 0, windows_analysed = 0;
+  std::uint64_t slices_loaded = 0, windows_analysed = 0, windows_analysed_early = 0;
 };
 
 // What every part of a peer works with. All of it belongs to the loop's thread.
@@ -49,6 +51,7 @@ struct Context {
   wire::Router& router;
   Mirror mirror;
   Roll roll;
+  Hearing hearing;
   Counters counters;
 };
 

@@ -14,8 +14,7 @@ constexpr Nanos kWriteOffAfter = 3 * kSecond;
 std::set<wire::Address> keepers(const Context& context) {
   std::set<wire::Address> peers{context.self.peer};  // it may not have enrolled yet
   for (const auto& [peer, record] : context.ledger().peers) {
-    const bool written_off =
-        record->given_up_through != 0 && !record->returned && context.roll.silent_for(peer) >= kWriteOffAfter;
+    const bool written_off = record->is_given_up() && context.roll.silent_for(peer) >= kWriteOffAfter;
     if (record->duty != Duty::removed && !written_off) peers.insert(peer);
   }
   return peers;

@@ -16,13 +16,23 @@ namespace holdup::cluster {
 
 using wire::PeerRequest;
 
-// A live peer's disk. It is another one after each restart, and after each loss that repair can make good.
+// A live peer's disk. It is another one after each restart, after each loss that repair can make good, and
+// whenever copies come to be counted differently.
 struct LiveDisk {
   wire::Address peer;
   std::uint64_t boot = 0, losses = 0;
+  int tolerate = 1;  // these two as in Redundancy
+  bool zones_bind = false;
 
   auto operator<=>(const LiveDisk&) const = default;
-  MSGPACK_DEFINE(peer, boot, losses)
+  MSGPACK_DEFINE(peer, boot, losses, tolerate, zones_bind)
+};
+
+// How a peer is coping with a large job.
+struct Strain {
+  Nanos delay = 0;    // from a source's having a segment to this peer's answer
+  bool busy = false;  // it has lately been analysing the job for most of the time
+  MSGPACK_DEFINE(delay, busy)
 };
 
 // What a peer says of itself.
@@ -49,9 +59,11 @@ struct Health {
   std::vector<StreamId> no_room_for;             // those whose sources it has lately turned away, in order
   std::uint64_t room_bytes = 0, live_bytes = 0;  // for raw events, and taken by those that are not retired
   bool short_of_room = false;                    // it seconds a peer that asks for a higher floor
+  std::map<StreamId, Strain> strains;            // of the large jobs that it has a part in
+  bool votes = false;                            // it runs a member of the ledger, which does
   MSGPACK_DEFINE(boot, following, accepting, current, ready, drained_onto, archived, damaged, slow_disk, repaired,
                  stalled, most_stalled, decoding_wait, why_not_ready, drain_awaits, disk_full, regained, shed_spares,
-                 compared, pin_trouble, no_room_for, room_bytes, live_bytes, short_of_room)
+                 compared, pin_trouble, no_room_for, room_bytes, live_bytes, short_of_room, strains, votes)
 };
 
 // One window's analysis.
@@ -107,7 +119,8 @@ struct ListSegments : PeerRequest<66> {
   WindowId window = 0;
   bool fence = false;
   ledger::Revision revision = 0;  // one at which the stream existed
-  MSGPACK_DEFINE(stream, window, fence, revision)
+  WindowId statements_from = 0;   // without `fence`: also give the envelopes of the windows from this one to that
+  MSGPACK_DEFINE(stream, window, fence, revision, statements_from)
 
   struct Item {
     SegmentKey key;

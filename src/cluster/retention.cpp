@@ -70,13 +70,15 @@ void Retention::lease(std::uint64_t id, Lease wanted) {
   leases[id] = std::move(wanted);
 }
 
-void Retention::raise_to_shed(const std::set<wire::Address>& staying) {
+void Retention::raise_to_shed(const std::set<wire::Address>& staying, const Redundancy& redundancy) {
   for (const auto& [peer, own] : shed) {
     for (const auto& [stream, floor] : own.floors) {
       const auto keeps_more = [&, stream = stream, floor = floor](const wire::Address& other) {
         return !shed.contains(other) || store::floor_in(shed.at(other).floors, stream) < floor;
       };
-      if (staying.contains(peer) && std::ranges::count_if(staying, keeps_more) < 2) raise(stream, {floor});
+      std::vector<wire::Address> keeping;
+      std::ranges::copy_if(staying, std::back_inserter(keeping), keeps_more);
+      if (staying.contains(peer) && !redundancy.enough(keeping)) raise(stream, {floor});
     }
   }
 }

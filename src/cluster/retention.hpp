@@ -11,12 +11,13 @@
 //  1. What is retired for all peers stays retired: floors only rise, and a lease begins only on what is still kept.
 //     So a peer with a stale view only deletes less.
 //  2. No floor passes a window that a report to come needs.
-//  3. Two peers that stay keep each window above the floor: where all but one have shed their copies, the floor rises.
+//  3. Enough peers that stay keep each window above the floor: where too many have shed their copies, the floor rises.
 #pragma once
 
 #include <set>
 
 #include "base/pack.hpp"
+#include "cluster/redundancy.hpp"
 #include "store/retired.hpp"
 #include "wire/network.hpp"
 
@@ -69,7 +70,7 @@ struct Retention {
   // Replaces the lease with that id, by as much of this one as is not retired yet.
   void lease(std::uint64_t id, Lease wanted);
   // Restores invariant 3 for the peers that stay.
-  void raise_to_shed(const std::set<wire::Address>& staying);
+  void raise_to_shed(const std::set<wire::Address>& staying, const Redundancy& redundancy);
   // Forgets what has run out or no longer matters. No generation can begin before window `settled`.
   void trim(Nanos now, WindowId settled);
 };

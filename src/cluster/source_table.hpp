@@ -28,9 +28,10 @@ struct Source {
   std::uint32_t silent_windows = 0;  // in a row, that had nothing of it though the cluster could have taken it
   bool member = false;               // of the present generation
   bool set_aside = false;            // some of its segments were, as the window closed
+  std::string version;               // the job's label for its code ($HOLDUP_VERSION), or empty
 
   bool operator==(const Source&) const = default;
-  MSGPACK_DEFINE(began, process, workers, heard_until, silent_windows, member, set_aside)
+  MSGPACK_DEFINE(began, process, workers, heard_until, silent_windows, member, set_aside, version)
 };
 
 struct LatestLife {

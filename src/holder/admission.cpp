@@ -67,9 +67,10 @@ void count_lives(Filed& filed, const wire::Statement& statement) {
   known += more;
 }
 
-// About how much a holder, one of `seats`, has yet to take of the undecided windows before `window`.
-std::uint64_t bytes_due_before(const OpenStream& stream, WindowId window, std::size_t seats) {
-  const std::uint64_t usual_segments = stream.senders * kSlicesPerWindow * wire::kCopies / seats;
+// About how much a holder has yet to take of the undecided windows before `window`.
+std::uint64_t bytes_due_before(const OpenStream& stream, WindowId window, const wire::Span& span) {
+  std::uint64_t usual_segments = stream.senders * kSlicesPerWindow;
+  if (span.rotates(stream.record->stream)) usual_segments = usual_segments * span.quorum() / span.seats.size();
   std::uint64_t due = usual_segments * static_cast<std::uint64_t>(window - stream.record->next);
   std::uint64_t segments = 0, bytes = 0;
   for (const auto& [id, admitted] : stream.windows) {
@@ -106,7 +107,7 @@ Admission::Admission(cluster::Context& context, store::SegmentStore& store, Comm
   context.router.on<wire::Put>([this](wire::Put request) { return put(std::move(request)); });
 }
 
-PutStatus Admission::status_of(StreamId id, SliceId slice) {
+PutStatus Admission::status_of(StreamId id, SliceId slice, WorkerId worker) {
   if (!context_.mirror.loaded()) return PutStatus::retry;
   const OpenStream* stream = streams_.find(id);
   if (stream == nullptr) return streams_.is_gone(id) ? PutStatus::closed : PutStatus::retry;
@@ -119,8 +120,8 @@ PutStatus Admission::status_of(StreamId id, SliceId slice) {
   if (span->first > window) return PutStatus::sealed;
   // The source may have read that the job now begins earlier.
   if (window < job.next) return job.may_reach_back() ? PutStatus::retry : PutStatus::sealed;
-  const auto holders = span->holders(id, slice);
-  const bool seated = std::ranges::count(holders, context_.self) > 0 && context_.ledger().occupied(context_.self);
+  const bool seated = span->is_holder(context_.self, id, slice, span->shard_of(id, worker)) &&
+                      context_.ledger().occupied(context_.self);
   return seated && context_.roll.own_health().accepting ? PutStatus::stored : PutStatus::absent;
 }
 
@@ -129,7 +130,8 @@ PutStatus Admission::admit_segment(const wire::Put& request, const Committer::It
   const std::uint32_t workers = std::min(request.workers, kMaxWorkers);
   if (!wire::Launch{.workers = workers}.may_have(worker))
     throw Error(fmt::format("worker {} is not one of the job's {}", worker, workers));
-  if (const PutStatus status = status_of(item.stream, item.header.slice); status != PutStatus::stored) return status;
+  if (const PutStatus status = status_of(item.stream, item.header.slice, worker); status != PutStatus::stored)
+    return status;
   OpenStream& stream = streams_[item.stream];
   stream.heard_until[worker] = context_.loop.now() + kHeardFor;
 
@@ -147,7 +149,9 @@ PutStatus Admission::admit_segment(const wire::Put& request, const Committer::It
 
 PutStatus Admission::admit_statement(const Committer::Item& item, Batch& batch) {
   wire::Statement statement = cluster::open_envelope(item.bytes.view());
-  if (const PutStatus status = status_of(item.stream, item.header.slice); status != PutStatus::stored) return status;
+  if (const PutStatus status = status_of(item.stream, item.header.slice, item.header.key.worker);
+      status != PutStatus::stored)
+    return status;
   Filed& filed = streams_[item.stream].windows[window_of(item.header.slice)].filed;
   if (!filed.envelopes.contains(item.header.key)) {
     if (filed.admitted_bytes + item.bytes.size() > kMaxStatementBytes) {
@@ -169,7 +173,7 @@ bool Admission::has_room(OpenStream& stream, WindowId window, std::uint64_t byte
   const cluster::Job* job = context_.ledger().job(stream.name);
   const bool all_published = job != nullptr && job->manifests.upper_bound(job->head) == job->manifests.end();
   const Claim claim = all_published && window == record.next ? Claim::urgent : Claim::usual;
-  const std::uint64_t due = bytes_due_before(stream, window, context_.ledger().span_of(window)->seats.size());
+  const std::uint64_t due = bytes_due_before(stream, window, *context_.ledger().span_of(window));
   if (committer_.has_room_for(record.stream, bytes + due, claim)) return true;
   const bool stuck =
       all_published && store_.room_for(record.stream, Claim::urgent) < (claim == Claim::urgent ? bytes : 1);
@@ -179,7 +183,7 @@ bool Admission::has_room(OpenStream& stream, WindowId window, std::uint64_t byte
 
 // Whatever else stands in the way is told when the segments come.
 bool Admission::lacks_room_for(StreamId id, const wire::Put::Offer& offer) {
-  return offer.segments > 0 && status_of(id, offer.slice) == PutStatus::stored &&
+  return offer.segments > 0 && status_of(id, offer.slice, offer.worker) == PutStatus::stored &&
          !has_room(streams_[id], window_of(offer.slice), std::min<std::uint64_t>(offer.bytes, kMaxSegmentBytes));
 }
 

@@ -29,7 +29,7 @@ class Admission {
 
   wire::Task<wire::Put::Reply> put(wire::Put request);
   // `stored` if this boot may take something of the slice now, room permitting.
-  wire::PutStatus status_of(StreamId id, SliceId slice);
+  wire::PutStatus status_of(StreamId id, SliceId slice, WorkerId worker);
   // These add to the batch, and throw Error for what is `invalid`.
   wire::PutStatus admit_segment(const wire::Put& request, const Committer::Item& item, Batch& batch);
   wire::PutStatus admit_statement(const Committer::Item& item, Batch& batch);

@@ -17,6 +17,7 @@ constexpr Nanos kFetchTimeout = 3 * kSecond;
 constexpr std::size_t kFetchBytes = 4 * kMiB;
 // A large copy is fetched and synced in parts, each with its own share of the memory for copies.
 constexpr std::size_t kCopyPartBytes = 2 * kFetchBytes;
+constexpr int kShardsAtOnce = 7;
 static_assert(kFetchBytes + kMaxSegmentBytes < kMaxFrameBytes);
 
 std::vector<segment::Header> segments_in(const store::SegmentStore& store, StreamId stream, SliceId slice) {
@@ -48,13 +49,14 @@ wire::Task<cluster::Fetch::Reply> Exchange::serve(cluster::Fetch request) {
   return wire::offload(context_.loop, wire::Lane::disk, std::move(read), stream);
 }
 
-std::vector<wire::Address> Exchange::likely_sources(StreamId stream, SliceId slice) const {
+std::vector<wire::Address> Exchange::likely_sources(const cluster::Fetch& wanted) const {
   std::vector<wire::Address> peers;
   for (const auto& [peer, record] : context_.ledger().peers) {
     if (peer != context_.self.peer && context_.roll.health(peer)) peers.push_back(peer);
   }
-  if (const auto span = context_.ledger().span_of(window_of(slice))) {
-    const auto holders = span->holders(stream, slice);
+  if (const auto span = context_.ledger().span_of(window_of(wanted.slice)); span && !wanted.keys.empty()) {
+    const wire::Shard shard = span->shard_of(wanted.stream, wanted.keys.front().worker);
+    const wire::Holders holders = span->holders(wanted.stream, wanted.slice, shard);
     std::ranges::stable_sort(peers, {}, [&](const wire::Address& peer) {
       return std::ranges::find(holders, peer, &wire::Seat::peer) - holders.begin();
     });
@@ -67,7 +69,7 @@ std::vector<wire::Address> Exchange::likely_sources(StreamId stream, SliceId sli
 // A source that stops answering pings, or whose disk falls behind, is left until the others have been tried.
 wire::Task<bool> Exchange::fetch(cluster::Fetch wanted, Found& found, std::size_t enough_bytes) {
   std::size_t bytes = 0;
-  std::vector<wire::Address> untried = likely_sources(wanted.stream, wanted.slice), postponed;
+  std::vector<wire::Address> untried = likely_sources(wanted), postponed;
   const auto prompt = [&roll = context_.roll](const wire::Address& peer) {
     return roll.responsive(peer) && !roll.health(peer)->slow_disk;
   };
@@ -94,6 +96,33 @@ wire::Task<bool> Exchange::fetch(cluster::Fetch wanted, Found& found, std::size_
     }
   }
   co_return false;
+}
+
+wire::Task<> Exchange::fetch_by_shard(cluster::Fetch wanted, Found& found) {
+  const auto span = context_.ledger().span_of(window_of(wanted.slice));
+  // The ten slices of a window are gathered at once, and should not all begin at the same peers.
+  const auto turn_of = [&](WorkerId worker) {
+    return span ? (span->shard_of(wanted.stream, worker) + wanted.slice * kShardsAtOnce) % span->shards(wanted.stream)
+                : 0;
+  };
+  std::map<SliceId, std::vector<cluster::SegmentKey>> lacking;
+  for (const cluster::SegmentKey& key : wanted.keys) {
+    if (!found.contains(key)) lacking[turn_of(key.worker)].push_back(key);
+  }
+  std::exception_ptr failure;
+  const auto fetch_shard = [&](cluster::Fetch part) -> wire::Task<bool> {
+    try {
+      co_await fetch(std::move(part), found);
+    } catch (const Error&) {
+      failure = std::current_exception();
+    }
+    co_return true;
+  };
+  std::vector<wire::Task<bool>> fetches;
+  fetches.reserve(lacking.size());
+  for (auto& [turn, keys] : lacking) fetches.push_back(fetch_shard({{}, wanted.stream, wanted.slice, std::move(keys)}));
+  co_await wire::gather(context_.loop, std::move(fetches), kShardsAtOnce);
+  if (failure) std::rethrow_exception(failure);
 }
 
 cluster::SliceManifest Exchange::held(StreamId stream, SliceId slice) const {
@@ -135,7 +164,7 @@ wire::Task<std::vector<Blob>> Exchange::load(cluster::SliceManifest manifest) {
   for (const Blob& blob : own) found.emplace(segment::peek(blob.view()).key, blob);
   if (found.size() < manifest.keys.size()) {
     const cluster::Fetch wanted{{}, manifest.stream, manifest.slice, manifest.keys};
-    co_await fetch(wanted, found);
+    co_await fetch_by_shard(wanted, found);
   }
 
   std::vector<Blob> segments;

@@ -32,7 +32,10 @@ class Exchange {
   // Adds to `found` what other peers have of the wanted segments that it lacks. Returns whether it stopped early,
   // having added `enough_bytes`.
   wire::Task<bool> fetch(cluster::Fetch wanted, Found& found, std::size_t enough_bytes = SIZE_MAX);
-  std::vector<wire::Address> likely_sources(StreamId stream, SliceId slice) const;
+  // Likewise for all of them, from the holders of several shards side by side.
+  wire::Task<> fetch_by_shard(cluster::Fetch wanted, Found& found);
+  // All live peers, beginning with the holders of the first segment.
+  std::vector<wire::Address> likely_sources(const cluster::Fetch& wanted) const;
 
   cluster::Context& context_;
   store::SegmentStore& store_;

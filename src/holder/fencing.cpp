@@ -42,6 +42,11 @@ wire::Task<cluster::ListSegments::Reply> Fencing::list(cluster::ListSegments req
     stream.fenced_at = std::max(stream.fenced_at, request.revision);
     co_await committer_.settle(request.stream, end);
     reply.blobs = co_await envelopes_of(request.stream, request.window);
+  } else if (const OpenStream* stream = streams_.find(request.stream); stream && request.statements_from != 0) {
+    for (const auto& [window, open] : stream->windows) {
+      if (window < request.statements_from || window > request.window) continue;
+      for (const auto& [key, envelope] : open.filed.envelopes) reply.blobs.push_back(envelope);
+    }
   }
   reply.sheds = store_.sheds(request.stream, first_slice(request.window));
   for (int i = 0; i < kSlicesPerWindow; ++i) {

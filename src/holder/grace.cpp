@@ -7,14 +7,16 @@ namespace {
 
 constexpr Nanos kSlowCommit = 500 * kMillisecond;
 
-// The grace runs while two holders take segments. One that was away must not begin it again when another is lost.
+// The grace runs while a quorum takes segments. A holder that was away must not begin it again when another is lost.
 void catch_up(OpenStream& stream, const cluster::Poll& poll, const cluster::LedgerState& ledger) {
   const auto polled = ledger.span_of(poll.window);
   Nanos used = poll.grace_used - GraceClock::kTick;
   for (WindowId id = poll.window; polled && used > 0; ++id, used -= kWindowLength) {
     const auto span = ledger.span_of(id);
     const auto window = stream.windows.find(id);
-    if (!span || span->seats != polled->seats || window == stream.windows.end() || !window->second.grace_from) return;
+    if (!span || !span->places_alike(*polled, poll.stream) || window == stream.windows.end() ||
+        !window->second.grace_from)
+      return;
     window->second.grace_from = std::min(*window->second.grace_from, stream.grace.reading() - used);
   }
 }

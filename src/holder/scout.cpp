@@ -59,9 +59,9 @@ void Scout::advance(const std::string& name) {
 
 bool Scout::expects_question(StreamId stream, SliceId slice) const {
   const auto span = context_.ledger().span_of(window_of(slice));
-  if (!span) return false;
+  if (!span || span->shards(stream) > 1) return false;  // no peer holds all of a split job's slice
   const auto holders = cluster::asking_order(context_, *span, stream, slice);
-  const auto* asked =
+  const auto asked =
       std::ranges::find_if(holders, [&](const wire::Seat& seat) { return context_.roll.near(seat.peer); });
   return asked != holders.end() && *asked == context_.self;
 }

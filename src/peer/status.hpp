@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/units.hpp"
+#include "cluster/redundancy.hpp"
 
 namespace holdup::peer {
 
@@ -22,6 +23,8 @@ struct PeerState {
   std::string why_not_ready, drain_awaits;
   std::string pin_trouble;  // why some of the pins that it knows of may lack a second copy
   Nanos silent_for = 0;     // if it is not live
+  std::string zone;         // empty if it was given none
+  bool votes = false;       // in the ledger, by its own word
 };
 
 // A peer that has been silent for less may be restarting, or merely out of one peer's reach.
@@ -68,6 +71,7 @@ struct Status {
   std::uint64_t written_bytes_per_day = 0;  // at the last minute's pace
   Nanos retained = 0;                       // the age of its oldest segment that is not retired
   std::vector<Counter> counters;
+  cluster::Redundancy redundancy;
 };
 
 enum class Order {

@@ -1,17 +1,18 @@
 #include "replication/disks.hpp"
 
-#include <fmt/core.h>
-
 #include "base/hash.hpp"
 
 namespace holdup::replication {
 
 Disks live_disks(const cluster::Context& context, bool staying_only) {
+  const cluster::Redundancy redundancy(context.ledger());
   Disks found;
   for (const auto& [peer, record] : context.ledger().peers) {
     if (record->duty == cluster::Duty::removed || (staying_only && record->duty != cluster::Duty::active)) continue;
-    if (const auto health = context.roll.health(peer))
-      found.insert({peer, health->boot, health->damaged + health->regained + health->shed_spares});
+    const auto health = context.roll.health(peer);
+    if (!health) continue;
+    const std::uint64_t losses = health->damaged + health->regained + health->shed_spares;
+    found.insert({peer, health->boot, losses, redundancy.tolerate(), redundancy.zones_bind()});
   }
   return found;
 }
@@ -22,10 +23,6 @@ std::set<wire::Address> peers_of(const Disks& disks) {
   return peers;
 }
 
-std::uint64_t fingerprint(const Disks& disks) {
-  std::string text;
-  for (const auto& [peer, boot, losses] : disks) text += fmt::format("{} {} {},", peer, boot, losses);
-  return hash(text);
-}
+std::uint64_t fingerprint(const Disks& disks) { return hash(pack(disks)); }
 
 }  // namespace holdup::replication

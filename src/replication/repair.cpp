@@ -15,15 +15,18 @@ constexpr Nanos kRetryAfter = 3 * kSecond;
 // A pass can be long, so it is begun again only when one window has failed for this long.
 constexpr Nanos kRetryWindowFor = 10 * kSecond;
 
-bool in_unsealed_span(const cluster::Context& context, const std::function<bool(const wire::Seat&)>& matches) {
+bool any_unsealed_span(const cluster::Context& context, const std::function<bool(const wire::Span&)>& matches) {
   const cluster::LedgerState& ledger = context.ledger();
   WindowId from = context.open_window();
   for (const auto& [name, job] : ledger.jobs) {
     if (!job.record->is_closed()) from = std::min(from, job.record->next);
   }
-  return std::ranges::any_of(ledger.spans, [&](const auto& span) {
-    return span.second->last >= from && std::ranges::any_of(span.second->seats, matches);
-  });
+  return std::ranges::any_of(ledger.spans,
+                             [&](const auto& span) { return span.second->last >= from && matches(*span.second); });
+}
+
+bool in_unsealed_span(const cluster::Context& context, const std::function<bool(const wire::Seat&)>& matches) {
+  return any_unsealed_span(context, [&](const wire::Span& span) { return std::ranges::any_of(span.seats, matches); });
 }
 
 // Sealing makes the copies of the others.
@@ -81,9 +84,16 @@ bool Repair::peer_away() const {
   });
 }
 
-// Such a window has had its one failure. With fewer than three peers that is so of every window, and does not pass.
+// Such a window has had its one failure. With too few peers for a set of holders that is so of every window, and does
+// not pass. A window that was planned before the cluster was to survive so much counts too.
 bool Repair::lost_seats() const {
-  const bool enough = live_disks(context_, true).size() >= 3;
+  const cluster::Redundancy redundancy(context_.ledger());
+  const auto promises_less = [&](const wire::Span& span) {
+    return span.tolerate < redundancy.tolerate() || (redundancy.zones_bind() && !span.zones_bind);
+  };
+  if (any_unsealed_span(context_, promises_less)) return true;
+  const std::set<wire::Address> live = peers_of(live_disks(context_, true));
+  const bool enough = redundancy.count(std::vector(live.begin(), live.end())) >= redundancy.holders();
   return unsealed_seat(context_, [&](const wire::Seat& seat) {
     const auto health = context_.roll.health(seat.peer);
     return health ? health->boot != seat.boot || !context_.ledger().occupied(seat) : enough;
@@ -133,12 +143,12 @@ std::string Repair::drain_awaits() const {
   if (!draining()) return "";
   if (still_seated()) return "its last windows are being sealed";
   if (!drain_.holds()) return "its raw events are being copied";
-  const auto has_the_reports = [&](const auto& peer) {
-    const auto health = context_.roll.health(peer.first);
-    return peer.second->duty == cluster::Duty::active && health && health->current && health->archived >= drain_began_;
-  };
-  if (std::ranges::count_if(context_.ledger().peers, has_the_reports) < 2 ||
-      !reports_compared(live_disks(context_, true)))
+  std::vector<wire::Address> with_the_reports;
+  for (const LiveDisk& disk : live_disks(context_, true)) {
+    const auto health = context_.roll.health(disk.peer);
+    if (health->current && health->archived >= drain_began_) with_the_reports.push_back(disk.peer);
+  }
+  if (!cluster::Redundancy(context_.ledger()).enough(with_the_reports) || !reports_compared(live_disks(context_, true)))
     return "its reports are being copied";
   return pins_doubled() ? "" : "its pinned incidents are being copied";
 }
@@ -247,7 +257,7 @@ wire::Task<bool> Repair::replicate_retained(Pass& pass) {
     const Nanos began = context_.loop.now();
     Replicated outcome = Replicated::failed;
     if (!next.empty()) {
-      outcome = Replicated::twice;
+      outcome = Replicated::fully;
       if (is_sealed(context_.ledger(), next.front())) outcome = co_await replicate(context_, next.front(), terms);
     } else if (const auto listed = co_await list_windows(context_, before)) {
       if (listed->empty()) co_return true;

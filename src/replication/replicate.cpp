@@ -53,6 +53,7 @@ std::vector<wire::Address> in_order(const cluster::Context& context, std::vector
   return targets;
 }
 
+// Each copy counts.
 std::uint64_t events_in(const Listings& listings) {
   std::uint64_t events = 0;
   for (const auto& [peer, listing] : listings) {
@@ -60,7 +61,7 @@ std::uint64_t events_in(const Listings& listings) {
       for (const cluster::ListSegments::Item& item : slice) events += item.events;
     }
   }
-  return events / wire::kCopies;
+  return events;
 }
 
 }  // namespace
@@ -69,17 +70,20 @@ wire::Task<Replicated> replicate(cluster::Context& context, store::StreamWindow 
   const WindowId window = which.first;
   const StreamId stream = which.second;
   const auto is_retired = [&] { return context.ledger().retention->is_retired(stream, window); };
-  if (is_retired()) co_return Replicated::twice;
+  if (is_retired()) co_return Replicated::fully;
   std::set<wire::Address> peers = peers_of(live_disks(context));
   if (terms.shedding) std::erase_if(peers, [&](const wire::Address& peer) { return !context.roll.responsive(peer); });
   const auto listings = co_await assembler::take_stock(context, peers, stream, window);
   if (!listings || (terms.shedding && !listings->contains(context.self.peer))) co_return Replicated::failed;
 
   const Placement placement = place(context, *listings, terms);
-  const int copies = placement.targets.size() >= wire::kCopies ? wire::kCopies : 1;
-  // Where all peers but one have shed a window, the floor is about to pass it, and a pass of repair waits for that.
-  const bool one_will_do = terms.shedding || (!placement.all_heard && !terms.staying_only && listings->size() > 1);
-  if (placement.targets.empty() || (copies == 1 && !one_will_do)) co_return Replicated::failed;
+  const cluster::Redundancy redundancy(context.ledger());
+  const Stock::Wanted wanted{std::min(redundancy.count(placement.targets), redundancy.copies()), placement.leaving,
+                             terms.shedding};
+  const bool thin = wanted.copies < redundancy.copies();
+  // Where too many peers have shed a window, the floor is about to pass it, and a pass of repair waits for that.
+  const bool fewer_will_do = terms.shedding || (!placement.all_heard && !terms.staying_only && listings->size() > 1);
+  if (placement.targets.empty() || (thin && !fewer_will_do)) co_return Replicated::failed;
 
   const auto replicate_slice = [&](SliceId slice) -> wire::Task<bool> {
     Stock stock(slice, *listings);
@@ -92,18 +96,17 @@ wire::Task<Replicated> replicate(cluster::Context& context, store::StreamWindow 
     const auto is_listed = [&](const segment::Key& key) { return stock.entries().contains(key); };
     const bool whole = !terms.needed || std::ranges::all_of(terms.needed->slice(slice).keys, is_listed);
     const std::vector<wire::Address> targets = in_order(context, placement.targets, slice);
-    const Stock::Doubled doubled =
-        co_await stock.double_up(context, stream, targets, placement.leaving, copies, terms.shedding);
-    co_return whole&& doubled == Stock::Doubled::yes;
+    const Stock::Copied copied = co_await stock.copy(context, stream, targets, wanted);
+    co_return copied == Stock::Copied::yes&& whole;
   };
-  const SliceId at_once = events_in(*listings) <= kSmallWindowEvents ? kSlicesPerWindow : 1;
+  const SliceId at_once = events_in(*listings) / redundancy.copies() <= kSmallWindowEvents ? kSlicesPerWindow : 1;
   for (SliceId first = first_slice(window); first < first_slice(window + 1); first += at_once) {
     std::vector<wire::Task<bool>> slices;
     for (SliceId slice = first; slice < first + at_once; ++slice) slices.push_back(replicate_slice(slice));
     const std::vector<bool> done = co_await wire::gather(context.loop, std::move(slices));
-    if (std::ranges::count(done, false) > 0) co_return is_retired() ? Replicated::twice : Replicated::failed;
+    if (std::ranges::count(done, false) > 0) co_return is_retired() ? Replicated::fully : Replicated::failed;
   }
-  co_return copies == 1 ? Replicated::once : Replicated::twice;
+  co_return thin ? Replicated::thinly : Replicated::fully;
 }
 
 wire::Task<std::optional<std::vector<store::StreamWindow>>> list_windows(cluster::Context& context,

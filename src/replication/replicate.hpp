@@ -1,4 +1,4 @@
-// Second copies of one stream's window.
+// The copies of one stream's window.
 #pragma once
 
 #include "cluster/keepers.hpp"
@@ -7,8 +7,8 @@
 namespace holdup::replication {
 
 enum class Replicated {
-  twice,  // or it has been retired
-  once,   // only one peer can take it for now, and that one has it
+  fully,   // or it has been retired
+  thinly,  // too few peers can take it for now, and those have it
   failed,
 };
 
@@ -19,7 +19,7 @@ struct Terms {
   cluster::Ref<cluster::Manifest> needed;  // by a report to come, so each of its segments must be found
 };
 
-// Sees that each of the window's segments that any live peer has is on two that stay and do not shed it.
+// Sees that each of the window's segments that any live peer has is on enough that stay and do not shed it.
 wire::Task<Replicated> replicate(cluster::Context& context, store::StreamWindow window, Terms terms);
 
 // The latest of the windows before that one which any live peer has and that are not retired, latest first. None if

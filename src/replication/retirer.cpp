@@ -179,7 +179,7 @@ wire::Task<bool> Retirer::copy_away(store::Floors floors) {
     }
     const std::vector<Replicated> outcomes = co_await wire::gather(context_.loop, std::move(copies));
     if (std::ranges::count(outcomes, Replicated::failed) > 0) co_return false;
-    thin |= std::ranges::count(outcomes, Replicated::once) > 0;
+    thin |= std::ranges::count(outcomes, Replicated::thinly) > 0;
   }
   // To the others this is a lost disk, which repair makes good when it can.
   if (thin) co_await context_.roll.announce_shed_spares();

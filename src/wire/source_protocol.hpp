@@ -1,8 +1,8 @@
 // What a source, the client library in one process, says to peers.
 //
 // It says hello through any peer, keeps asking peers for the time and the spans, and puts each segment and watermark
-// to its slice's holders. Either is acknowledged once two of them have answered `stored`. statement.hpp says what
-// hellos, watermarks and goodbyes mean.
+// to its slice's holders. Either is acknowledged once a quorum of them has answered `stored`. statement.hpp says
+// what hellos, watermarks and goodbyes mean.
 #pragma once
 
 #include <array>
@@ -12,49 +12,15 @@
 
 #include "base/pack.hpp"
 #include "wire/network.hpp"
+#include "wire/placement.hpp"
 #include "wire/statement.hpp"
 
 namespace holdup::wire {
 
 inline constexpr const char* kDefaultCluster = "127.0.0.1:7420,127.0.0.1:7424,127.0.0.1:7428";
 
-// One life of one peer.
-struct Seat {
-  Address peer;
-  std::uint64_t boot = 0;
-
-  bool operator==(const Seat&) const = default;
-  MSGPACK_DEFINE(peer, boot)
-};
-
-// A segment is acknowledged once this many of its three holders have it.
-inline constexpr int kCopies = 2;
-
-// The peers that hold a run of windows. Spans never change or overlap. After a long outage there is a hole between
-// two of them, whose slices nobody takes.
-struct Span {
-  WindowId first = 0, last = 0;
-  std::vector<Seat> seats;  // at least three
-
-  // A slice goes to the first two, and to the third when one of those is slow. The stride keeps a peer's bursts apart.
-  std::array<Seat, 3> holders(StreamId stream, SliceId slice) const {
-    const std::size_t n = seats.size();
-    const std::size_t i = (stream % n + static_cast<std::size_t>(slice)) % n;
-    return {seats[i], seats[(i + n / 2) % n], seats[(i + n / 2 + 1) % n]};
-  }
-  // The holders of any of the window's slices.
-  std::set<Address> peers_of(StreamId stream, WindowId window) const {
-    std::set<Address> peers;
-    for (SliceId slice = first_slice(window); slice < first_slice(window + 1); ++slice) {
-      for (const Seat& seat : holders(stream, slice)) peers.insert(seat.peer);
-    }
-    return peers;
-  }
-  MSGPACK_DEFINE(first, last, seats)
-};
-
 enum class HelloStatus : std::uint8_t {
-  filed,    // it is on two holders, and so acknowledged
+  filed,    // it is on a quorum of holders, and so acknowledged
   retry,    // not now: make a new one, and try any peer
   refused,  // for good: the job is past a limit
 };
@@ -94,8 +60,9 @@ struct Locate {
   static constexpr std::uint8_t kType = 2;
   static constexpr Role kRole = Role::source;
   WindowId from = 0;
-  std::string job;  // may be empty
-  MSGPACK_DEFINE(from, job)
+  std::string job;                // may be empty
+  std::vector<SourceId> sources;  // the caller's, which so show that they are alive
+  MSGPACK_DEFINE(from, job, sources)
 
   struct Reply {
     Nanos time = 0;  // cluster time as the reply was made; 0 until this peer knows it
@@ -132,9 +99,11 @@ struct Put {
     SliceId slice = 0;
     std::uint64_t bytes = 0;     // of the first
     std::uint32_t segments = 0;  // none if this is no offer
-    MSGPACK_DEFINE(slice, bytes, segments)
+    WorkerId worker = 0;         // of the first
+    MSGPACK_DEFINE(slice, bytes, segments, worker)
   } offer;
-  MSGPACK_DEFINE(stream, workers, source, offer)
+  Nanos ready_at = 0;  // when the source had the segments to send, in cluster time
+  MSGPACK_DEFINE(stream, workers, source, offer, ready_at)
 
   struct Reply {
     std::vector<PutStatus> statuses;  // one for each blob

@@ -72,9 +72,11 @@ struct Recorded {
   WorkerId worker = 0;
   Incarnation incarnation = 0;
   std::uint16_t slices = 0;  // bit 0 is the window's first
+  std::uint16_t shed = 0;    // those of them that were never sent, as the cluster asked
+  std::uint64_t shed_events = 0;
 
   bool operator==(const Recorded&) const = default;
-  MSGPACK_DEFINE(worker, incarnation, slices)
+  MSGPACK_DEFINE(worker, incarnation, slices, shed, shed_events)
 };
 
 // How far ahead of its present a source sets a hello's deadline.
@@ -119,13 +121,14 @@ struct Statement {
   // Empty in a hello. They are as the statement was made, so their times may be after its window. Of two with the same
   // block, the later comes last.
   std::vector<Vouch> vouches;
+  std::string version;  // the job's label for its code ($HOLDUP_VERSION), or empty
 
   // Whether, filed under that window, it names all that the source recorded there.
   bool closes(WindowId filed) const { return kind == Kind::goodbye || (kind == Kind::watermark && window == filed); }
 
   bool operator==(const Statement&) const = default;
   MSGPACK_DEFINE(kind, source, launch, began, process, window, unacknowledged_from, deadline, lives, segments,
-                 provisional, first_window, coordinated, vouches)
+                 provisional, first_window, coordinated, vouches, version)
 };
 
 }  // namespace holdup::wire

@@ -64,7 +64,7 @@ struct FakeCluster {
                          .first->second;
       rewritten += copy.bytes.view() != bytes.view();
       if (status != wire::PutStatus::stored || !copy.holders.insert(peer).second) continue;
-      if (is_watermark && copy.holders.size() == wire::kCopies)
+      if (is_watermark && copy.holders.size() == 2)
         stated.push_back(unpack<wire::Statement>(segment::contents_of(bytes.view())));
     }
     puts[peer] += any_segment ? 1 : 0;
@@ -117,7 +117,7 @@ struct FakeCluster {
   Places stored() const {
     Places places;
     for (const auto& [id, copy] : offered) {
-      if (copy.holders.size() >= wire::kCopies) places.insert({std::get<1>(id), std::get<2>(id)});
+      if (copy.holders.size() >= 2) places.insert({std::get<1>(id), std::get<2>(id)});
     }
     return places;
   }

@@ -53,7 +53,8 @@ TEST_F(CopyTest, WaitsForAFarPeerSoonerThanForAHungDisk) {
     const std::set<wire::Address> holders{"a"};
     const auto listings = co_await assembler::take_stock(context, holders, item.stream, window_of(item.header.slice));
     assembler::Stock stock(item.header.slice, listings.value());
-    doubled = co_await stock.double_up(context, item.stream, targets) == assembler::Stock::Doubled::yes;
+    const assembler::Stock::Wanted two{.copies = 2};
+    doubled = co_await stock.copy(context, item.stream, targets, two) == assembler::Stock::Copied::yes;
   };
   wire::Scope scope;
   scope.spawn(double_up());

@@ -33,6 +33,7 @@ void Backlog::add(Blob bytes) {
                      shrinkable_.contains(last->first) && last->second.bytes < kFullLotBytes;
   if (!joins) last = lots_.try_emplace({header.slice, next_serial_++}).first;
   const std::size_t added = cost(last->second.parcels.emplace_back(std::move(bytes), header));
+  last->second.divided_for = 0;
   last->second.bytes += added;
   bytes_ += added;
   shrinkable_bytes_ += added;
@@ -67,6 +68,26 @@ void Backlog::shrink(Lot& lot) {
 
 void Backlog::pin(Lots::iterator lot) {
   if (shrinkable_.erase(lot->first) > 0) shrinkable_bytes_ -= lot->second.bytes;
+}
+
+Backlog::Lots::iterator Backlog::divide(Lots::iterator lot, const wire::Span& span, StreamId stream) {
+  if (std::exchange(lot->second.divided_for, stream) == stream || span.shards(stream) == 1) return lot;
+  std::vector<Parcel>& parcels = lot->second.parcels;
+  const auto shard_of = [&](const Parcel& parcel) { return span.shard_of(stream, parcel.header.key.worker); };
+  if (std::ranges::adjacent_find(parcels, std::not_equal_to(), shard_of) == parcels.end()) return lot;
+
+  const bool shrinkable = shrinkable_.erase(lot->first) > 0;
+  for (Parcel& parcel : parcels) {
+    if (parcel.settled) continue;
+    const LotId id{lot->first.first, next_serial_ + shard_of(parcel)};
+    if (shrinkable) shrinkable_.insert(id);
+    Lot& part = lots_[id];
+    part.divided_for = stream;
+    part.held_until = lot->second.held_until;
+    part.bytes += cost(part.parcels.emplace_back(std::move(parcel.bytes), parcel.header));
+  }
+  next_serial_ += span.shards(stream);
+  return lots_.erase(lot);
 }
 
 void Backlog::address(Lots::iterator lot, StreamId stream) {

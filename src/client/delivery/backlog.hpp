@@ -8,13 +8,14 @@
 #include <set>
 
 #include "segment/segment.hpp"
+#include "wire/placement.hpp"
 
 namespace holdup::client {
 
 enum class Fate : std::uint8_t {
-  acknowledged,  // on two disks
+  acknowledged,  // on a quorum of disks
   dropped,       // given up to stay within the budget
-  refused,       // two holders can no longer store it
+  refused,       // too few holders can still store it
 };
 
 // One segment or watermark on its way.
@@ -27,7 +28,7 @@ struct Parcel {
   bool owed_to(int holder) const { return !settled && ((stored | never) >> holder & 1) == 0; }
 };
 
-// Segments of one slice that travel together.
+// Segments of one slice that travel together. They are all of one shard by the time that they are sent.
 struct Lot {
   struct Attempt {
     enum class State : std::uint8_t { unsent, in_flight, stored, never };
@@ -39,8 +40,10 @@ struct Lot {
 
   std::vector<Parcel> parcels;
   std::size_t bytes = 0;
-  StreamId stream = 0;  // 0 until it is first sent; from then on its parcels never change or move
-  std::array<Attempt, 3> attempts;
+  StreamId stream = 0;       // 0 until it is first sent; from then on its parcels never change or move
+  StreamId divided_for = 0;  // the stream in which its parcels are known to share a shard
+  Nanos held_until = 0;      // its first send waits so long, to spread the sources of a split job
+  std::array<Attempt, wire::kMostHolders> attempts;
 };
 
 // The segments and watermarks that await acknowledgement, oldest first, within a budget of bytes.
@@ -60,6 +63,9 @@ class Backlog {
 
   void add(Blob bytes);
   void trim(std::size_t budget_bytes);
+  // Replaces a lot with one for each of its shards, if it has several. Returns the slice's next lot then, and else
+  // itself.
+  Lots::iterator divide(Lots::iterator lot, const wire::Span& span, StreamId stream);
   // Readies a lot to be sent to a stream, forgetting what another stream's holders said.
   void address(Lots::iterator lot, StreamId stream);
   void settle(Lot& lot, Parcel& parcel, Fate fate);

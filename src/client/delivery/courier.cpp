@@ -43,7 +43,7 @@ Locator::Hooks Courier::locator_hooks() {
     if (stream == dispatcher_.stream()) dispatcher_.hear_open_from(open_from);
   };
   return {options_.own_clock ? options_.own_clock : [this] { return loop_.wall(); }, options_.on_clock_jump, on_hole,
-          on_sealed};
+          on_sealed, [this] { return sources_.ids(); }};
 }
 
 Dispatcher::Hooks Courier::dispatcher_hooks() {
@@ -150,7 +150,8 @@ void Courier::pump() {
   dispatcher_.dispatch_all(sources_.held_from());
   registrar_.pump(dispatcher_.open_from());
   const bool calm = knows_clock() && dispatcher_.calm() && registrar_.idle(dispatcher_.open_from());
-  const Nanos rest = calm ? std::min(until_cut(locator_.present()), locator_.until_due()) : 0;
+  const Nanos rest =
+      calm ? std::min({until_cut(locator_.present()), locator_.until_due(), dispatcher_.until_due()}) : 0;
   next_tick_.ring_within(until_beat(loop_, rest));
 }
 

@@ -73,7 +73,7 @@ Directory::Directory(std::vector<wire::Address> seeds) : seeds_(std::move(seeds)
 
 void Directory::learn(const std::vector<wire::Span>& spans) {
   for (const wire::Span& span : spans) {
-    if (span.seats.size() < 3) continue;
+    if (!span.is_valid()) continue;
     // A cluster that was restored from a backup has planned these windows afresh.
     spans_.erase(spans_.upper_bound(span.first), spans_.upper_bound(std::max(span.first, span.last)));
     spans_.insert_or_assign(span.first, span);

@@ -9,7 +9,6 @@ namespace holdup::client {
 namespace {
 
 using AttemptState = Lot::Attempt::State;
-using wire::kCopies;
 using wire::PutStatus;
 
 // When no holder has had room for so many, the rest of the backlog is left for later.
@@ -19,6 +18,17 @@ constexpr Nanos kRetryAfter = 50 * kMillisecond;
 constexpr Nanos kHopelessAfter = 800 * kMillisecond;  // past slow; then even a slow third holder is worth trying
 constexpr int kWorthACopy = 3;                        // times as quick as a holder that is slow, but is answering
 constexpr Nanos kPutTimeout = 5 * kSecond;
+constexpr Nanos kSpreadBeats = kSliceLength / kBeat;
+
+// A shard's holders take every slice. Its sources would fill their links' queues if all sent as the slice is cut, so
+// they share out the beats until the next one by their places in their ranges.
+Nanos spread_of(const Lot& lot, const wire::Span& span, StreamId stream) {
+  const auto split = span.splits.find(stream);
+  const segment::Key& key = lot.parcels.front().header.key;
+  if (split == span.splits.end() || segment::is_envelope(key)) return 0;
+  const std::uint32_t range = split->second.range_workers;
+  return kBeat * (kSpreadBeats * (key.worker % range) / range);
+}
 
 // What a holder has done with the parcels that are not yet settled.
 AttemptState standing(const Lot& lot, int holder) {
@@ -47,7 +57,7 @@ bool is_only_offered(const Lot& lot, const PeerHealth& peer) {
 struct Dispatcher::Shipment {
   Backlog::LotId lot;
   StreamId stream = 0;
-  int holder = 0;
+  int holder = 0, quorum = 0;
   wire::Address peer;
   Nanos sent_at = 0;
   std::size_t bytes = 0;
@@ -78,9 +88,21 @@ bool Dispatcher::calm() const {
     return attempt.state == AttemptState::stored ||
            (attempt.state == AttemptState::in_flight && attempt.at > sent_after);
   };
-  const auto fresh = [&](const auto& lot) { return std::ranges::count_if(lot.second.attempts, on_its_way) >= kCopies; };
+  const auto fresh = [&](const auto& lot) {
+    const wire::Span* span = directory_.span_of(window_of(lot.first.first));
+    return loop_.now() < lot.second.held_until ||
+           (span != nullptr && std::ranges::count_if(lot.second.attempts, on_its_way) >= span->quorum());
+  };
   return std::ranges::all_of(backlog_.lots(), fresh) &&
          std::ranges::none_of(directory_.peers(), [](const auto& peer) { return peer.second.down; });
+}
+
+Nanos Dispatcher::until_due() const {
+  Nanos least = kLongestSleep;
+  for (const auto& [id, lot] : backlog_.lots()) {
+    if (lot.stream == 0) least = std::clamp<Nanos>(lot.held_until - loop_.now(), 0, least);
+  }
+  return least;
 }
 
 void Dispatcher::dispatch_all(WindowId before) {
@@ -97,8 +119,13 @@ void Dispatcher::dispatch_all(WindowId before) {
     // An outage may have left hours of lots with no span.
     if (window_of(slice) >= before || window_of(slice) > directory_.last_window()) break;
     const wire::Span* span = directory_.span_of(window_of(slice));
-    if (slice >= open_from_ && span != nullptr) dispatch(lot, *span);
-    waiting += span != nullptr && lot->second.stream == 0 ? 1 : 0;
+    if (slice >= open_from_ && span != nullptr) {
+      const Backlog::LotId whole = lot->first;
+      lot = backlog_.divide(lot, *span, stream_);
+      if (lot->first != whole) continue;
+      dispatch(lot, *span);
+    }
+    waiting += span != nullptr && lot->second.stream == 0 && loop_.now() >= lot->second.held_until ? 1 : 0;
     ++lot;
   }
 }
@@ -106,16 +133,20 @@ void Dispatcher::dispatch_all(WindowId before) {
 void Dispatcher::dispatch(Backlog::Lots::iterator lot, const wire::Span& span) {
   const Nanos now = loop_.now(), slow_after = directory_.slow_after();
   if (lot->second.stream != 0) backlog_.address(lot, stream_);
-  const std::array<wire::Seat, 3> holders = span.holders(stream_, lot->first.first);
+  if (const Nanos spread = spread_of(lot->second, span, stream_); spread > 0 && lot->second.held_until == 0)
+    lot->second.held_until = now + spread - kBeat / 2;
+  if (now < lot->second.held_until) return;
+  const wire::Shard shard = span.shard_of(stream_, lot->second.parcels.front().header.key.worker);
+  const wire::Holders holders = span.holders(stream_, lot->first.first, shard);
   Nanos spare_delay = std::numeric_limits<Nanos>::max() / kWorthACopy;
-  for (int holder = 0; holder < 3; ++holder) {
+  for (int holder = 0; holder < std::ssize(holders); ++holder) {
     if (lot->second.attempts[holder].state != AttemptState::unsent) continue;
     spare_delay = std::min(spare_delay, directory_.peer(holders[holder].peer).delay(now));
   }
   for (const bool slow : {false, true}) {
     const Nanos patience = slow_after + (slow ? kHopelessAfter : 0);
     int copies = 0;
-    for (int holder = 0; holder < 3; ++holder) {
+    for (int holder = 0; holder < std::ssize(holders); ++holder) {
       const Lot::Attempt& attempt = lot->second.attempts[holder];
       const PeerHealth& peer = directory_.peer(holders[holder].peer);
       const bool queued = slow && attempt.state == AttemptState::unsent && now >= attempt.at && !peer.down &&
@@ -126,7 +157,7 @@ void Dispatcher::dispatch(Backlog::Lots::iterator lot, const wire::Span& span) {
       copies +=
           attempt.state == AttemptState::stored || queued || (on_its_way && (now - attempt.at <= patience || working));
     }
-    for (int holder = 0; holder < 3 && copies < kCopies; ++holder) {
+    for (int holder = 0; holder < std::ssize(holders) && copies < span.quorum(); ++holder) {
       const Lot::Attempt& attempt = lot->second.attempts[holder];
       const PeerHealth& peer = directory_.peer(holders[holder].peer);
       if (attempt.state != AttemptState::unsent || now < attempt.at || peer.down || peer.slow(now, slow_after) != slow)
@@ -134,7 +165,7 @@ void Dispatcher::dispatch(Backlog::Lots::iterator lot, const wire::Span& span) {
       const bool sending = peer.has_room(now) || passes_back_off(lot->second, peer);
       if (sending) {
         backlog_.address(lot, stream_);
-        put(lot, holder, holders[holder].peer);
+        put(lot, holder, holders[holder].peer, span.quorum());
       }
       // A quick holder will soon have room. An offer is no copy, or a third holder might never be offered this lot.
       copies += (sending || !slow) && !is_only_offered(lot->second, peer);
@@ -142,9 +173,9 @@ void Dispatcher::dispatch(Backlog::Lots::iterator lot, const wire::Span& span) {
   }
 }
 
-void Dispatcher::put(Backlog::Lots::iterator lot, int holder, const wire::Address& peer) {
+void Dispatcher::put(Backlog::Lots::iterator lot, int holder, const wire::Address& peer, int quorum) {
   const bool offering = is_only_offered(lot->second, directory_.peer(peer));
-  Shipment shipment{lot->first, stream_, holder, peer, loop_.now(), offering ? 0 : lot->second.bytes};
+  Shipment shipment{lot->first, stream_, holder, quorum, peer, loop_.now(), offering ? 0 : lot->second.bytes};
   shipment.past_back_off = passes_back_off(lot->second, directory_.peer(peer));
   wire::Put request{.stream = stream_, .workers = workers_, .source = source_};
   for (std::size_t i = 0; i < lot->second.parcels.size(); ++i) {
@@ -152,7 +183,9 @@ void Dispatcher::put(Backlog::Lots::iterator lot, int holder, const wire::Addres
     if (!parcel.owed_to(holder)) continue;
     if (offering) {
       request.offer.slice = parcel.header.slice;
-      if (request.offer.segments++ == 0) request.offer.bytes = parcel.bytes.size();
+      if (request.offer.segments++ > 0) continue;
+      request.offer.bytes = parcel.bytes.size();
+      request.offer.worker = parcel.header.key.worker;
     } else {
       shipment.parcels.push_back(i);
       request.blobs.push_back(parcel.bytes);
@@ -190,7 +223,7 @@ void Dispatcher::on_put(const Shipment& shipment, const std::optional<wire::Put:
     backlog_.lots().erase(lot);
     return;
   }
-  for (int holder = 0; holder < 3; ++holder) {
+  for (int holder = 0; holder < wire::kMostHolders; ++holder) {
     Lot::Attempt& attempt = lot->second.attempts[holder];
     if (holder == shipment.holder) attempt.at = loop_.now() + (offer_accepted ? 0 : kRetryAfter);
     if (holder == shipment.holder || attempt.state != AttemptState::in_flight)
@@ -206,8 +239,8 @@ void Dispatcher::record(const Shipment& shipment, Lot& lot, const wire::Put::Rep
     if (parcel.settled) continue;
     if (status == PutStatus::stored) parcel.stored |= bit;
     if (status == PutStatus::absent || status == PutStatus::sealed || status == PutStatus::invalid) parcel.never |= bit;
-    if (std::popcount(parcel.stored) >= kCopies) backlog_.settle(lot, parcel, Fate::acknowledged);
-    if (std::popcount(parcel.never) >= kCopies) {
+    if (std::popcount(parcel.stored) >= shipment.quorum) backlog_.settle(lot, parcel, Fate::acknowledged);
+    if (std::popcount(parcel.never) >= shipment.quorum) {
       status == PutStatus::invalid ? hooks_.on_invalid(reply.reason)
                                    : hooks_.on_problem("its holders no longer take events for that window");
       backlog_.settle(lot, parcel, Fate::refused);

@@ -5,15 +5,15 @@
 
 namespace holdup::client {
 
-// Gets each lot of a backlog onto two of its slice's three holders, or settles it as refused.
+// Gets each lot of a backlog onto a quorum of its holders, or settles it as refused.
 //
-// It keeps two holders storing a lot or about to, and prefers those that have been quick. A parcel is acknowledged when
-// two have stored it, and refused when two never will, or when its window is known to be sealed.
+// It keeps a quorum storing a lot or about to, and prefers holders that have been quick. A parcel is acknowledged when
+// a quorum has stored it, and refused when a quorum never will, or when its window is known to be sealed.
 class Dispatcher {
  public:
   struct Hooks {
     std::function<void(const std::string& problem)> on_problem;
-    std::function<void(const std::string& reason)> on_invalid;  // two holders have found a parcel so
+    std::function<void(const std::string& reason)> on_invalid;  // a quorum has found a parcel so
     std::function<void(const std::string& notice)> on_notice;   // of each reply, and usually empty
     std::function<void()> on_closed;                            // a holder has found the job so
   };
@@ -25,8 +25,10 @@ class Dispatcher {
   void hear_open_from(SliceId open_from) { open_from_ = std::max(open_from_, open_from); }
   // Sends what is due of the windows before this one.
   void dispatch_all(WindowId before);
-  // Whether every lot is with two holders, and cannot be overdue before the next cut.
+  // Whether every lot is held back or with a quorum, and cannot be overdue before the next cut.
   bool calm() const;
+  // Until a lot that is held back is to be sent.
+  Nanos until_due() const;
   bool any_in_flight() const;
 
   StreamId stream() const { return stream_; }
@@ -36,7 +38,7 @@ class Dispatcher {
   struct Shipment;
 
   void dispatch(Backlog::Lots::iterator lot, const wire::Span& span);
-  void put(Backlog::Lots::iterator lot, int holder, const wire::Address& peer);
+  void put(Backlog::Lots::iterator lot, int holder, const wire::Address& peer, int quorum);
   void on_put(const Shipment& shipment, const std::optional<wire::Put::Reply>& reply);
   void record(const Shipment& shipment, Lot& lot, const wire::Put::Reply& reply);
 

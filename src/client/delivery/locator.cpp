@@ -22,23 +22,23 @@ void Locator::locate(const wire::Address& peer) {
   const Nanos sent = hooks_.own_clock();
   const bool had_met = directory_.peer(peer).met;
   directory_.peer(peer).asked_at = caller_.loop().now();
-  caller_.ask(
-      peer, wire::Locate{from, job_}, kLocateTimeout, [=, this](const std::optional<wire::Locate::Reply>& reply) {
-        if (!reply || reply->time == 0) return;
-        // The first round trips include the handshake, all on the way out, which would put the clock ahead.
-        if (!std::exchange(directory_.peer(peer).met, true)) return locate(peer);
-        if (!had_met) return;
-        if (clock_.observe(peer, sent, hooks_.own_clock(), reply->time, reply->uncertainty) && hooks_.on_clock_jump) {
-          hooks_.on_clock_jump();
-        }
-        hooks_.on_sealed(reply->stream, reply->open_from);
-        directory_.learn(reply->spans);
-        WindowId uncovered = from;
-        for (const wire::Span& span : reply->spans) {
-          if (uncovered < span.first) hooks_.on_hole(uncovered, span.first);
-          uncovered = span.last + 1;
-        }
-      });
+  const wire::Locate time_and_spans{from, job_, hooks_.sources()};
+  caller_.ask(peer, time_and_spans, kLocateTimeout, [=, this](const std::optional<wire::Locate::Reply>& reply) {
+    if (!reply || reply->time == 0) return;
+    // The first round trips include the handshake, all on the way out, which would put the clock ahead.
+    if (!std::exchange(directory_.peer(peer).met, true)) return locate(peer);
+    if (!had_met) return;
+    if (clock_.observe(peer, sent, hooks_.own_clock(), reply->time, reply->uncertainty) && hooks_.on_clock_jump) {
+      hooks_.on_clock_jump();
+    }
+    hooks_.on_sealed(reply->stream, reply->open_from);
+    directory_.learn(reply->spans);
+    WindowId uncovered = from;
+    for (const wire::Span& span : reply->spans) {
+      if (uncovered < span.first) hooks_.on_hole(uncovered, span.first);
+      uncovered = span.last + 1;
+    }
+  });
 }
 
 void Locator::tick() {

@@ -15,6 +15,7 @@ class Locator {
     std::function<void()> on_clock_jump;                        // may be empty
     std::function<void(WindowId first, WindowId end)> on_hole;  // those windows will never have a span
     std::function<void(StreamId stream, SliceId open_from)> on_sealed;
+    std::function<std::vector<wire::SourceId>()> sources;
   };
 
   Locator(Caller& caller, const Backlog& backlog, std::string job, Hooks hooks)

@@ -77,6 +77,13 @@ std::optional<Blob> Sources::next_watermark(WindowId open_from, bool any_full) {
   return std::nullopt;
 }
 
+std::vector<wire::SourceId> Sources::ids() const {
+  std::vector<wire::SourceId> result;
+  result.reserve(all_.size());
+  for (const Source& source : all_) result.push_back(source.identity().source);
+  return result;
+}
+
 WindowId Sources::held_from() const {
   WindowId from = std::numeric_limits<WindowId>::max();
   for (const Source& source : all_) {

@@ -34,6 +34,7 @@ class Sources {
   // No segment of this window or a later one may be sent, since its source may not be registered.
   WindowId held_from() const;
   wire::SourceId newest() const { return all_.empty() ? 0 : all_.back().identity().source; }
+  std::vector<wire::SourceId> ids() const;
 
   Vouches& vouches() { return vouches_; }
   std::list<Source>& all() { return all_; }
