@@ -45,3 +45,12 @@ These excuses were found by reading, and are wider than their reasons. The last 
 | `missed` is owed only for workers that a source names. | A library that forgets an unheard worker | Take the workers from the history. |
 | A hole in the spans needs no long outage. | A missing partial report | Check it against the faults. |
 | A block with two processes owes no listing, even if the second belongs to a later vouch. | A false `complete` when a lost process's block is used again | Count only the processes of that vouch. |
+
+## The ten elastic seeds that still failed
+
+None of them hid a false `complete` about any event.
+
+- In 90000201, 90003227 and 90003334 a coordinator vouched for a process that never started, and then its launch was replaced. The worker was listed until then. It was written off without
+  being listed as expired, since only the analysed launch's write-offs were. The simulation noticed when that launch came back. Write-offs of every launch are now listed.
+- In 90000290, 90002481, 90002550, 90003194 and 90003927 a worker is listed as silent in a window where the simulation finds no cause. That errs on the safe side, and is not yet explained.
+- In 90000897 and 90001808 a vouched process opened within 30 ms after a window's close, and was dismissed in the same instant. It is listed for that window, which is also on the safe side.

@@ -256,6 +256,17 @@ TEST_F(Coordinated, ASuccessorDoesNotHideWhatTheLastCoordinatorVouchedFor) {
   EXPECT_LT(sealed_after(70), 0.5);
 }
 
+TEST_F(Coordinated, ARelaunchSaysThatItWritesOffWhatTheLastRunVouchedFor) {
+  at(0.5);
+  driver.vouch(20);
+  at(2.55);
+  kill(driver);
+  kill(executor);
+  at(3.5);
+  launch({"2", 0}, {0, 10, 11});
+  EXPECT_THAT(amiss_through(6), testing::HasSubstr("20 expired"));
+}
+
 TEST_F(Coordinated, ABlockThatIsReusedAtOnceMakesWindowsWait) {
   at(1.3);
   executor.finish();

@@ -52,6 +52,18 @@ void note_lengths(const Observation& seen, const WorkerFacts& worker, Nanos usua
   follow(member.wait_ms, worker.most(&WorkerSummary::longest_wait));
 }
 
+// Where collectives are nested, inner groups go at their own pace until all meet for the step's output. Only such a
+// whole step is typical of the job. Outputs that are rarer than this are checkpoints, and no steps.
+Nanos outer_step(const std::vector<const Member*>& members) {
+  constexpr Nanos kLongestStep = 15 * kSecond;
+  Nanos step = kMaxAmount;
+  for (const Member* member : members) {
+    if (member->groups.size() < 2 || !member->outputs.known) return 0;
+    step = std::min(step, member->outputs.usual());
+  }
+  return step > kWindowLength && step <= kLongestStep ? step : 0;
+}
+
 }  // namespace
 
 void Rhythm::add(const WorkerFacts& worker, std::initializer_list<std::int64_t WorkerSummary::*> counts, bool learn,
@@ -162,7 +174,7 @@ Nanos step_of(std::span<const Member> members, Nanos on_path) {
     const bool seldom = own_step(*member) > (idles ? std::max(kWindowLength, 2 * round) : kSeldom * round);
     if (!seldom || (!idles && cycle == kMaxAmount)) steps.push_back(own_step(*member));
   }
-  return steps.empty() ? on_path : median(std::move(steps));
+  return std::max(steps.empty() ? on_path : median(std::move(steps)), outer_step(present));
 }
 
 }  // namespace holdup::analysis
