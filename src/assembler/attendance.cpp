@@ -454,10 +454,10 @@ class RollCall {
         if (leaves(id)) leaving.insert(id);
       }
       const Owed owed = settle_accounts(run, hindsight_of(run), fenced_.window, leaving);
+      expired_.insert(owed.written_off.begin(), owed.written_off.end());
       if (&run != &current()) continue;
       for (const WorkerId worker : owed.unanswered) list({0, current_}, worker);
       for (const WorkerId worker : owed.lost) enrol(worker) ? lost_.push_back(worker) : list({0, current_}, worker);
-      expired_.insert(owed.written_off.begin(), owed.written_off.end());
       const std::set<WorkerId> relieved = relieved_in(run);
       std::set<WorkerId> listed = silent_;
       listed.insert(lost_.begin(), lost_.end());
