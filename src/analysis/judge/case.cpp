@@ -78,13 +78,15 @@ bool Case::accuses(PieceId piece) const {
       before.tracks, [&](const Track& t) { return t.accused && std::ranges::count(t.finding().pieces, piece) > 0; });
 }
 
+int Case::machine_of(int worker) const {
+  const Member& member = members.at(worker);
+  const int count = static_cast<int>(members.size());
+  if (!on_one_host && member.host != kNobody) return 2 * count + member.host;
+  return member.process != kNobody ? count + member.process : worker;
+}
+
 bool Case::share_a_machine(PieceId a, PieceId b) const {
-  const auto together = [&](int x, int y) {
-    if (x == kNobody || y == kNobody) return false;
-    const Member &one = members.at(x), &other = members.at(y);
-    return x == y || (!on_one_host && one.host != kNobody && one.host == other.host) ||
-           (one.process != kNobody && one.process == other.process);
-  };
+  const auto together = [&](int x, int y) { return x != kNobody && y != kNobody && machine_of(x) == machine_of(y); };
   return together(a.first, b.first) || together(a.first, b.second) || together(a.second, b.first) ||
          together(a.second, b.second);
 }
@@ -131,11 +133,13 @@ bool Case::is_blind() const {
          (std::ranges::any_of(members, marks) && std::ranges::none_of(seen.ids(), marks_in_sight));
 }
 
-Evidence compare(std::string measure, std::int64_t value, std::int64_t typical, const std::vector<std::int64_t>& like) {
-  Evidence evidence{.measure = std::move(measure), .value = value, .typical = typical};
-  evidence.like = static_cast<int>(like.size());
-  for (int quarter = 0; quarter <= 4 && !like.empty(); ++quarter) {
-    evidence.others.push_back(quantile(like, quarter * kOne / 4));
+Evidence compare(std::string measure, std::int64_t value, std::int64_t typical, std::span<const std::int64_t> sorted,
+                 std::int64_t unit, std::size_t own) {
+  Evidence evidence{.measure = std::move(measure), .value = value / unit, .typical = typical / unit};
+  evidence.like = static_cast<int>(sorted.size() - (own < sorted.size() ? 1 : 0));
+  for (int quarter = 0; quarter <= 4 && evidence.like > 0; ++quarter) {
+    const std::size_t place = ((evidence.like - 1) * quarter + 2) / 4;
+    evidence.others.push_back(sorted[place < own ? place : place + 1] / unit);
   }
   return evidence;
 }

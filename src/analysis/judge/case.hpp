@@ -46,6 +46,8 @@ struct Case {
   // Whether it stood accused in the last window.
   bool accuses(const Culprit& culprit) const;
   bool accuses(PieceId piece) const;
+  // The same number for workers that have a named process or host in common.
+  int machine_of(int worker) const;
   // Whether two pieces have a worker, or a named process or host, in common.
   bool share_a_machine(PieceId a, PieceId b) const;
   // How the number of workers whose events are lacking compares with that of the others.
@@ -85,7 +87,8 @@ constexpr Ratio beyond(std::int64_t actual, std::int64_t expected) {
   return actual > expected ? kOne - ratio(std::max<std::int64_t>(expected, 0), actual) : 0;
 }
 
-// Sets `value` beside the values of its like.
-Evidence compare(std::string measure, std::int64_t value, std::int64_t typical, const std::vector<std::int64_t>& like);
+// Sets `value` beside the `sorted` values of its like, but for the one at the place `own`. All are shown in `unit`s.
+Evidence compare(std::string measure, std::int64_t value, std::int64_t typical, std::span<const std::int64_t> sorted,
+                 std::int64_t unit, std::size_t own = SIZE_MAX);
 
 }  // namespace holdup::analysis

@@ -48,8 +48,9 @@ std::array<Nanos, kCauses.size()> losses_of_like(const Case& now, const Finding&
   const Losses own = losses_of(witness);
   enum Distance { same_process, same_host, elsewhere };
   std::map<Distance, std::array<std::vector<Nanos>, kCauses.size()>> like;
+  const auto op = static_cast<OpId>(std::ranges::find(now.seen.ops, finding.op) - now.seen.ops.begin());
+  const auto runs_it = [op](const OpUse& use) { return use.op == op; };
   for (WorkerId id = 0; id < now.members.size() && finding.culprit.is_accused(); ++id) {
-    const auto runs_it = [&](const OpUse& use) { return now.seen.ops[use.op] == finding.op; };
     const Member& other = now.members[id];
     if (&other == &member || std::ranges::none_of(now.seen.workers[id].uses, runs_it)) continue;
     Losses losses = losses_of(now.seen.workers[id]);
@@ -114,6 +115,7 @@ void find_in_worker(const Case& now, Finding& finding) {
     finding.cause = Cause::stuck;
     return;
   }
+  if (own == Losses()) return;
   const auto like = losses_of_like(now, finding);
   const Nanos stolen = std::max<Nanos>(0, worker.vitals.steal_ns.value_or(0) - like[rank_of(Cause::slow_core)]);
   // Where all wait for cores longer than they work, one waits somewhat longer by chance, and moving it would not help.

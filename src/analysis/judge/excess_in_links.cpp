@@ -31,6 +31,7 @@ class LinkJudge {
       : now_(now), links_(next.links), pauses_(next.pauses), sample_(sample_delays(now)) {
     // More than half of the links may be slow, as between two hosts.
     for (const std::size_t kind : {0, 1}) {
+      std::ranges::sort(sample_[kind]);
       const Nanos present = quantile(sample_[sample_[kind].empty() ? 1 - kind : kind], percent(25));
       const Nanos past = now.before.usual_delay[kind];
       usual_[kind] = std::max(kMicrosecond, past == 0 || present == 0 ? past + present : std::min(past, present));
@@ -55,7 +56,8 @@ class LinkJudge {
       if (!is_quick) inbox.late_sender = static_cast<int>(delays.from);
     }
     for (const WorkerFacts& worker : now.seen.workers) {
-      clock_errors_.push_back(worker.most(&WorkerSummary::clock_uncertainty) + worker.clock_jump());
+      clock_jumps_.push_back(worker.clock_jump());
+      clock_errors_.push_back(worker.most(&WorkerSummary::clock_uncertainty) + clock_jumps_.back());
     }
   }
 
@@ -66,13 +68,7 @@ class LinkJudge {
       link.worst = link.fitful ? times(link.worst, kNameFade) : 0;
     }
     note_pauses(workers);
-    std::vector<Witness> witnesses;
-    waited_.resize(workers.size());
-    for (const auto& [ends, delays] : now_.seen.links) {
-      if (delays.from == delays.to || now_.members[delays.to].bystander) continue;
-      waited_[delays.to] += delays.woken > 0 ? delays.woken_sum : delays.least * delays.queued;
-      time(ends, delays);
-    }
+    time_all();
     for (auto& [id, link] : links_) time_by_round_trip(id, link);
     for (const auto& [account, charge] : now_.path.charges) {
       if (account.activity != Activity::message || account.subject == account.object) continue;
@@ -80,19 +76,20 @@ class LinkJudge {
       if (charge.slowest_delay < 0) time_by_wait(id, charge.time);
       if (const auto link = links_.find(id); link != links_.end()) link->second.on_path += charge.time / now_.span;
     }
+    std::vector<Witness> witnesses;
+    witnesses.reserve(std::max(links_.size(), now_.seen.links.size()));
     for (const auto& [id, link] : links_) {
-      if (link.delay == 0 || link.age * kWindowLength > now_.overdue() + kWindowLength) continue;
+      if (!is_timed(link)) continue;
       const Nanos delay = std::max(link.delay, link.worst);
       const Ratio slowness = log_of(std::max(kOne, ratio(delay, usual(id))));
       const Ratio fresh =
           log_of(std::max(kOne, ratio(delay, std::max({link.usual, now_.before.unlisted_link.usual, usual(id)}))));
       witnesses.push_back({id, slowness, fresh, kOne, find(id, link, workers)});
     }
+    auto link = links_.begin();
     for (const auto& [ends, delays] : now_.seen.links) {
-      const auto link = links_.find(ends);
-      const bool is_timed = link != links_.end() && link->second.delay > 0 &&
-                            link->second.age * kWindowLength <= now_.overdue() + kWindowLength;
-      if (!is_timed && delays.from != delays.to)
+      while (link != links_.end() && link->first < PieceId(ends)) ++link;
+      if ((link == links_.end() || link->first != PieceId(ends) || !is_timed(link->second)) && delays.from != delays.to)
         witnesses.push_back(
             {.id = ends, .at_most = delays.least, .streams = delays.least * delays.queued > 3 * kWindowLength / 2});
     }
@@ -101,6 +98,9 @@ class LinkJudge {
 
  private:
   Nanos usual(PieceId link) const { return usual_[is_local(now_, link) ? 1 : 0]; }
+  bool is_timed(const LinkPast& link) const {
+    return link.delay > 0 && link.age * kWindowLength <= now_.overdue() + kWindowLength;
+  }
   Nanos clock_error(PieceId link) const { return clock_errors_[link.first] + clock_errors_[link.second]; }
 
   // In a job of long steps, its messages take over a window, so that the next cannot have been timed yet. An old timing
@@ -114,17 +114,16 @@ class LinkJudge {
   // How much of a delay the clocks may have made. Their error moves delay from one direction to the other, so it leaves
   // the round trip as it is, unless replies seem to arrive before they leave. That also disproves a correction.
   Nanos doubt_about(PieceId id, Nanos delay) const {
-    const auto back = now_.seen.links.find({id.second, id.first});
-    if (back == now_.seen.links.end()) return clock_error(id);
     const auto offset = [&](int worker) {
       return std::clamp(now_.seen.workers[worker].last().clock_offset, -kMaxAmount, kMaxAmount);
     };
+    if (clock_error(id) == 0 && 2 * (offset(id.second) - offset(id.first)) <= delay) return 0;
+    const auto back = now_.seen.links.find({id.second, id.first});
+    if (back == now_.seen.links.end()) return clock_error(id);
     if (back->second.least == 0)
       return 2 * (offset(id.second) - offset(id.first)) > delay && back->second.woken_most == 0 ? delay
                                                                                                 : clock_error(id);
-    return now_.seen.workers[id.first].clock_jump() + now_.seen.workers[id.second].clock_jump() > delay / 2
-               ? clock_error(id)
-               : 0;
+    return clock_jumps_[id.first] + clock_jumps_[id.second] > delay / 2 ? clock_error(id) : 0;
   }
 
   // The longest pauses lately, by worker. Those of one process count for all of its workers.
@@ -153,24 +152,41 @@ class LinkJudge {
            link.usual <= times(usual(id), kLinkSpread);
   }
 
+  // Merges the window's links with those of the past. Both are in order.
+  void time_all() {
+    waited_.resize(now_.members.size());
+    const std::vector<std::pair<PieceId, LinkPast>> before = links_.extract_sequence();
+    std::vector<std::pair<PieceId, LinkPast>> merged;
+    merged.reserve(before.size() + now_.seen.links.size());
+    auto next = before.begin();
+    for (const auto& [ends, delays] : now_.seen.links) {
+      if (delays.from == delays.to || now_.members[delays.to].bystander) continue;
+      waited_[delays.to] += delays.woken > 0 ? delays.woken_sum : delays.least * delays.queued;
+      const PieceId id = ends;
+      while (next != before.end() && next->first <= id) merged.push_back(*next++);
+      const bool is_new = merged.empty() || merged.back().first != id;
+      if (is_new) merged.emplace_back(id, LinkPast());
+      if (!time(id, delays, merged.back().second) && is_new) merged.pop_back();
+    }
+    merged.insert(merged.end(), next, before.end());
+    links_.adopt_sequence(boost::container::ordered_unique_range, std::move(merged));
+  }
+
   // A message that was queued can only show that its link is quick, unless it ended its receiver's background work.
-  void time(PieceId id, const LinkDelays& delays) {
+  // Returns whether the delays showed anything.
+  bool time(PieceId id, const LinkDelays& delays, LinkPast& link) const {
     const auto ends_loop = [&](const WorkerSummary& slice) { return slice.awaited == delays.from; };
     const WorkerFacts& receiver = now_.seen.workers[delays.to];
     // One that takes old and new messages together has not been looking for them.
     const bool piled_up = delays.queued_most > times(delays.least, kNotable) + kPatience / 2;
     const bool polled = delays.woken == 0 && !piled_up && now_.members[delays.to].filling > 0 &&
                         std::ranges::any_of(receiver.slices, ends_loop);
-    const auto known = links_.find(id);
-    const bool lags_alone =
-        delays.woken == 0 && !piled_up && known != links_.end() && is_only_one_late(id, known->second);
+    const bool lags_alone = delays.woken == 0 && !piled_up && is_only_one_late(id, link);
     if (delays.woken == 0 && !polled && !lags_alone) {
-      const bool quicker = known == links_.end() || known->second.delay == 0
-                               ? delays.least <= times(usual(id), kLinkSpread)
-                               : delays.least < known->second.delay / 2;
-      if (!quicker) return;
+      const bool quicker =
+          link.delay == 0 ? delays.least <= times(usual(id), kLinkSpread) : delays.least < link.delay / 2;
+      if (!quicker) return false;
     }
-    LinkPast& link = links_[id];
     Nanos delay = delays.woken == 0 ? delays.least : delays.woken_sum / delays.woken;
     const bool fitful = delays.woken > 0 && times(delays.least, kLinkSpread) < delay;
     if (fitful && delays.woken_most < kScheduling) {
@@ -192,14 +208,15 @@ class LinkJudge {
     link.age = 0;
     link.fitful = (fitful && delays.woken_most >= kScheduling) || link.worst > times(link.delay, kLinkSpread);
     link.worst = std::max(link.worst, link.fitful ? link.delay : 0);
+    return true;
   }
 
   // Clocks that are in doubt may split a round trip anywhere, but they leave its length. One that is as long as the
   // delay of an accused link, from the same sender or to the same receiver, has that delay in the same direction.
   void time_by_round_trip(PieceId id, LinkPast& link) {
+    if (link.apparent == 0 || clock_error(id) <= link.apparent / 2) return;
     const auto back = links_.find({id.second, id.first});
-    if (back == links_.end() || link.age + back->second.age > 1 || link.apparent == 0 || back->second.apparent == 0)
-      return;
+    if (back == links_.end() || link.age + back->second.age > 1 || back->second.apparent == 0) return;
     const Nanos trip = link.apparent + back->second.apparent;
     const auto is_as_slow = [&](const Track& track) {
       const Finding& known = track.finding();
@@ -226,11 +243,11 @@ class LinkJudge {
     link.age = 0;
   }
 
-  std::optional<Finding> find(PieceId id, const LinkPast& link, std::vector<Witness>& workers) const {
+  std::unique_ptr<Finding> find(PieceId id, const LinkPast& link, std::vector<Witness>& workers) const {
     const Nanos expected = usual(id);
     const bool in_flight = is_in_long_flight(id, link);
     if ((link.age >= now_.span && !in_flight) || link.delay <= times(expected, kLinkSpread) || link.on_path == 0)
-      return std::nullopt;
+      return nullptr;
     Ratio share = now_.of_job(link.on_path, id.second);
     // While all wait for such a message, the job seems to wait for input, and the path says nothing.
     if (in_flight) share = std::max(share, ratio(link.delay, link.delay + now_.before.usual_step));
@@ -259,13 +276,11 @@ class LinkJudge {
       charge_worker(make(), link, workers[end]);
       share = whole - share;
     }
-    if (share == 0) return std::nullopt;
+    if (share == 0) return nullptr;
     Finding finding = make();
-    std::vector<Nanos> like = sample_[is_local(now_, id) ? 1 : 0];
-    for (Nanos& delay : like) delay /= kMicrosecond;
-    finding.evidence = compare("delay_us", link.delay / kMicrosecond, expected / kMicrosecond, like);
+    finding.evidence = compare("delay_us", link.delay, expected, sample_[is_local(now_, id) ? 1 : 0], kMicrosecond);
     finding.direction_unsure = clock_error(id) > link.delay / 2;
-    return finding;
+    return std::make_unique<Finding>(std::move(finding));
   }
 
   // How much of a link's delay the stops of one of its ends account for. Its vital signs tell. Without them, a link
@@ -306,12 +321,12 @@ class LinkJudge {
 
   const Case& now_;
   std::vector<Inbox> inboxes_;
-  std::map<PieceId, LinkPast>& links_;
+  FlatMap<PieceId, LinkPast>& links_;
   std::map<int, Nanos>& pauses_;
   std::array<std::vector<Nanos>, 2> sample_;
   std::array<Nanos, 2> usual_{}, usual_stop_{};
-  Nanos old_delay_ = 0;                       // that several links have always had
-  std::vector<Nanos> clock_errors_, waited_;  // by worker
+  Nanos old_delay_ = 0;                                     // that several links have always had
+  std::vector<Nanos> clock_jumps_, clock_errors_, waited_;  // by worker
 };
 
 }  // namespace
@@ -340,10 +355,16 @@ void learn_links(const Case& now, bool well, Past& next) {
     ranked.emplace_back(std::max({link.delay, link.worst, link.usual}), id);
   }
   keep_first(ranked, now.span > 1 ? kLinksKeptInLongSteps : kLinksKept, std::greater());
-  std::map<PieceId, LinkPast> kept;
-  for (const auto& [delay, id] : ranked) kept.insert(next.links.extract(id));
+  std::ranges::sort(ranked, {}, [](const auto& entry) { return entry.second; });
+  FlatMap<PieceId, LinkPast> kept;
   Nanos unlisted = 0;
-  for (const auto& [id, link] : next.links) unlisted = std::max(unlisted, link.delay);
+  for (const auto& [id, link] : next.links) {
+    if (kept.size() < ranked.size() && ranked[kept.size()].second == id) {
+      kept.emplace_hint(kept.end(), id, link);
+    } else {
+      unlisted = std::max(unlisted, link.delay);
+    }
+  }
   if (well) learn_delay(unlisted, next.unlisted_link);
   next.links = std::move(kept);
 }

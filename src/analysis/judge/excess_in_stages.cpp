@@ -212,7 +212,7 @@ void StageExcess::narrow_to_machine(const Stage& stage, Finding& finding) const 
 // An operator that is new on one machine, while its workers' like elsewhere do without it, is that machine's trouble,
 // as a spill to disk is. One worker alone may have a role, such as saving checkpoints.
 void StageExcess::narrow_new_work(Finding& finding) const {
-  const std::map<WorkerId, Instance>& runners = stages_.at(finding.op).instances;
+  const FlatMap<WorkerId, Instance>& runners = stages_.at(finding.op).instances;
   const auto usual_busy = [&](const auto& other) {
     const Stage& stage = other.second;
     return stage.lessons > 0 && stage.instances.contains(finding.witness.first) ? stage.usual_busy : 0;

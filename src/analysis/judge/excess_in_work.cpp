@@ -24,10 +24,9 @@ struct Sum {
 };
 
 Evidence against(const Norm& norm, const char* measure, std::int64_t value, std::int64_t unit = 1) {
-  std::vector<std::int64_t> others = norm.values;
-  if (const auto own = std::ranges::find(others, value); own != others.end()) others.erase(own);
-  for (std::int64_t& other : others) other /= unit;
-  return compare(measure, value / unit, norm.typical / unit, others);
+  const std::vector<std::int64_t>& sorted = norm.sorted();
+  const auto own = std::ranges::equal_range(sorted, value);
+  return compare(measure, value, norm.typical, sorted, unit, own.empty() ? SIZE_MAX : own.begin() - sorted.begin());
 }
 
 void describe_load(const std::string& op, const Stage& stage, const Norm& norm, std::int64_t load, Finding& finding) {
@@ -78,6 +77,7 @@ class WorkJudge {
   Ratio add_instances(const std::string& op, Stage& stage, const Like& like, Ratio shared_slowness,
                       const OfTheWork& work) {
     shared_slowness_ = shared_slowness;
+    roles_.clear();
     follow_shares(op, stage, like);
     like_have_time_ = times(of_window(like.median_busy), kGross) <= kOne;
     std::vector<Ratio> loops;
@@ -125,7 +125,7 @@ class WorkJudge {
                                .slowness = log_of(ratio(sum.spent, sum.expected)),
                                .fresh_slowness = log_of(ratio(sum.spent, sum.usual)),
                                .weight = std::min(kOne, ratio(sum.spent, times(kWindowLength, kLeastActive))),
-                               .finding = sum.largest > 0 ? std::optional(std::move(sum.finding)) : std::nullopt,
+                               .finding = sum.largest > 0 ? std::make_unique<Finding>(std::move(sum.finding)) : nullptr,
                                .pause = sum.pause});
       if (more_[id].largest == 0) continue;
       Finding& finding = excess.more.emplace_back(std::move(more_[id].finding));
@@ -192,14 +192,15 @@ class WorkJudge {
   bool is_lesser(const Like& like, WorkerId id) const {
     return 4 * of_window(like.typical_busy()) < std::min(now_.members[id].busy, typical_busy_);
   }
-  bool has_another_role(const std::string& op, const Stage& stage, WorkerId id) const {
+  bool has_another_role(const std::string& op, const Stage& stage, WorkerId id) {
     const auto main_op = [&](WorkerId worker) {
       const OpUse* use = now_.seen.workers[worker].main_use();
       return use == nullptr ? 0 : use->op;
     };
-    const auto alike =
-        std::ranges::count(stage.instances, main_op(id), [&](const auto& other) { return main_op(other.first); });
-    return now_.seen.ops[main_op(id)] != op && 2 * alike < std::ssize(stage.instances);
+    if (roles_.empty()) {
+      for (const auto& [other, instance] : stage.instances) ++roles_[main_op(other)];
+    }
+    return now_.seen.ops[main_op(id)] != op && 2 * roles_[main_op(id)] < stage.instances.size();
   }
 
   void add_dearer(const std::string& op, const Stage& stage, const Like& like, WorkerId id) {
@@ -455,6 +456,7 @@ class WorkJudge {
   Ratio shared_slowness_ = 0, typical_looping_ = 0;  // of the stage in hand
   bool like_have_time_ = false;                      // likewise
   std::optional<HotReceiver> hot_;                   // likewise
+  std::map<OpId, std::size_t> roles_;                // its instances by their main operator, once that is needed
 };
 
 }  // namespace

@@ -13,15 +13,21 @@ constexpr std::size_t kMostFindings = 24, kPiecesKept = 32;
 // All links are slow if at most one in this many is not.
 constexpr int kFewExceptions = 16;
 
-// A set of workers. Those fields that are not kNobody must match.
+// Where one worker is; or a set of workers, whose fields match those here that are not kNobody.
 struct End {
   int worker = kNobody, process = kNobody, host = kNobody;
 
-  bool has(const Case& now, int id) const {
-    return id == kNobody ||
-           ((worker == kNobody || worker == id) && (process == kNobody || process == now.members[id].process) &&
-            (host == kNobody || host == now.members[id].host));
+  bool has(const End& one) const {
+    return one.worker == kNobody ||
+           ((worker == kNobody || worker == one.worker) && (process == kNobody || process == one.process) &&
+            (host == kNobody || host == one.host));
   }
+};
+
+// A witness with its ends at hand, as every search goes over all of them.
+struct Placed {
+  const Witness* witness = nullptr;
+  End a, b;
 };
 
 struct Whole {
@@ -29,13 +35,24 @@ struct Whole {
   End from, to;
   bool both_ways = false;
   bool between_hosts = from.host != kNobody || to.host != kNobody;
+  Ratio slow = 0, quick = 0;  // the weight of its pieces that testify for it, and against
 
-  bool covers(const Case& now, PieceId piece) const {
-    const auto [a, b] = piece;
-    if (b != kNobody && between_hosts && now.members[a].host == now.members[b].host) return false;
-    return (from.has(now, a) && to.has(now, b)) || (both_ways && from.has(now, b) && to.has(now, a));
+  bool covers(const Placed& piece) const {
+    const auto& [witness, a, b] = piece;
+    if (b.worker != kNobody && between_hosts && a.host == b.host) return false;
+    return (from.has(a) && to.has(b)) || (both_ways && from.has(b) && to.has(a));
   }
 };
+
+// If not, only the whole network has them both.
+bool are_neighbours(const Placed& one, const Placed& other) {
+  const auto meet = [](const End& x, const End& y) {
+    return x.host != kNobody      ? x.host == y.host
+           : x.process != kNobody ? x.process == y.process
+                                  : x.worker != kNobody && x.worker == y.worker;
+  };
+  return meet(one.a, other.a) || meet(one.a, other.b) || meet(one.b, other.a) || meet(one.b, other.b);
+}
 
 // From the smallest to the largest.
 std::vector<Whole> wholes_of(const Case& now, PieceId piece) {
@@ -74,6 +91,23 @@ std::vector<Whole> wholes_of(const Case& now, PieceId piece) {
 
 Ratio weight_of(const Finding& finding) { return finding.excess + finding.off_path; }
 
+// Those of equal weight stay in their order.
+std::vector<Placed> heaviest_first(const Case& now, const std::vector<Witness>& pieces) {
+  const auto end_of = [&](int id) {
+    return id == kNobody ? End() : End{id, now.members[id].process, now.members[id].host};
+  };
+  std::vector<Placed> placed;
+  placed.reserve(pieces.size());
+  for (const Witness& piece : pieces) placed.push_back({&piece, end_of(piece.id.first), end_of(piece.id.second)});
+  const auto weight = [](const Placed& piece) {
+    return piece.witness->finding ? weight_of(*piece.witness->finding) : 0;
+  };
+  const auto weightless = std::ranges::stable_partition(
+      placed, [](Ratio own) { return own > 0; }, weight);
+  std::ranges::stable_sort(placed.begin(), weightless.begin(), std::greater(), weight);
+  return placed;
+}
+
 // Workers that are slow side by side cost the job little more than the slowest would if it had all of the path.
 Ratio most_lost_to(const Finding& finding) {
   const Evidence& evidence = finding.evidence;
@@ -91,21 +125,19 @@ void absorb(Finding& whole, const Finding& part, Ratio most) {
 
 Finding& Witness::as_pausing(const Case& now, Nanos length) {
   const OpUse* use = now.seen.workers.at(id.first).main_use();
-  if (!finding)
-    finding = {
-        .witness = id, .op = use == nullptr ? "" : now.seen.ops[use->op], .evidence{"pause_us", length / kMicrosecond}};
+  if (!finding) {
+    finding = std::make_unique<Finding>(Finding{.witness = id,
+                                                .op = use == nullptr ? "" : now.seen.ops[use->op],
+                                                .evidence{"pause_us", length / kMicrosecond}});
+  }
   return *finding;
 }
 
 std::vector<Finding> explain(const Case& now, const std::vector<Witness>& pieces) {
-  std::vector<const Witness*> left;
-  left.reserve(pieces.size());
-  for (const Witness& piece : pieces) left.push_back(&piece);
-  std::ranges::stable_sort(left, std::greater(),
-                           [](const Witness* w) { return w->finding ? weight_of(*w->finding) : 0; });
+  std::vector<Placed> left = heaviest_first(now, pieces);
   std::vector<Finding> findings;
-  while (!left.empty() && left.front()->finding && findings.size() < kMostFindings) {
-    const Witness& seed = *left.front();
+  while (!left.empty() && left.front().witness->finding && findings.size() < kMostFindings) {
+    const Witness& seed = *left.front().witness;
     Finding finding = *seed.finding;
     // Neighbours are within a few percent of their past by chance, so they cannot share so small a change.
     const bool is_new =
@@ -123,27 +155,27 @@ std::vector<Finding> explain(const Case& now, const std::vector<Witness>& pieces
     // A fault that strikes now and then spares most pieces, so they count for little against it.
     const bool fitful =
         finding.fitful || (seed.id.second != kNobody && loses_packets(now.seen.workers[seed.id.first].vitals));
-    const auto fit = [&](const Whole& whole) {
-      Ratio sum = 0, quick = 0;
-      for (const Witness* other : left) {
-        if (!whole.covers(now, other->id)) continue;
-        if (shares_it(other)) {
-          sum += other->weight;
-        } else if (times(other->at_most, kNotable) < delay || other->at_most == 0) {
-          quick += other->weight / (fitful ? 4 : 1);
-        }
+    std::vector<Whole> wholes = wholes_of(now, seed.id);
+    for (const Placed& piece : left) {
+      const Witness* other = piece.witness;
+      const bool slow = shares_it(other),
+                 quick = !slow && (other->at_most == 0 || times(other->at_most, kNotable) < delay);
+      for (Whole& whole : std::span(wholes).last(are_neighbours(left.front(), piece) ? wholes.size() : 1)) {
+        if (!whole.covers(piece)) continue;
+        whole.slow += slow ? other->weight : 0;
+        whole.quick += quick ? (fitful ? other->weight / 4 : other->weight) : 0;
       }
-      // Two ends that are slow at once are two faults, as long as some links are quick.
-      return std::pair(whole.culprit.is_everywhere() && kFewExceptions * quick > sum ? -kMaxAmount : sum - quick,
-                       now.accuses(whole.culprit));
-    };
-    const std::vector<Whole> wholes = wholes_of(now, seed.id);
-    auto best = std::ranges::max_element(wholes, {}, fit);
+    }
+    // Two ends that are slow at once are two faults, as long as some links are quick.
+    auto best = std::ranges::max_element(wholes, {}, [&](const Whole& whole) {
+      const bool refuted = whole.culprit.is_everywhere() && kFewExceptions * whole.quick > whole.slow;
+      return std::pair(refuted ? -kMaxAmount : whole.slow - whole.quick, now.accuses(whole.culprit));
+    });
     // A pair that is slow both ways may be all the network that one end has. Then the fault is that end's.
     if (best->both_ways && best->culprit.kind == Trouble::slow_link) {
       const auto has_more = [&](const Whole& end) {
-        return std::ranges::any_of(
-            left, [&](const Witness* other) { return end.covers(now, other->id) && !best->covers(now, other->id); });
+        return std::ranges::any_of(left,
+                                   [&](const Placed& piece) { return end.covers(piece) && !best->covers(piece); });
       };
       if (has_more(best[3]) != has_more(best[4])) best += has_more(best[3]) ? 4 : 3;
     }
@@ -152,8 +184,9 @@ std::vector<Finding> explain(const Case& now, const std::vector<Witness>& pieces
     finding.culprit = whole.culprit;
     finding.slowness = seed.slowness;
     Ratio most = most_lost_to(finding);
-    std::erase_if(left, [&](const Witness* other) {
-      if (!whole.covers(now, other->id) || !shares_it(other)) return false;
+    std::erase_if(left, [&](const Placed& piece) {
+      const Witness* other = piece.witness;
+      if (!whole.covers(piece) || !shares_it(other)) return false;
       if (other != &seed && other->finding) {
         most = std::max(most, most_lost_to(*other->finding));
         absorb(finding, *other->finding, most);

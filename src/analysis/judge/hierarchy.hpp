@@ -13,8 +13,8 @@ struct Witness {
   PieceId id;
   Ratio slowness = 0, fresh_slowness = 0;  // logarithms, against its like, and against its like and its past
   Ratio weight = kOne;                     // of its testimony
-  std::optional<Finding> finding;
-  Nanos pause = 0;  // its longest run, if that is far longer than its like's
+  std::unique_ptr<Finding> finding;        // most have none
+  Nanos pause = 0;                         // its longest run, if that is far longer than its like's
   // A link whose messages were all queued takes this long at most. It is likely to, if a whole stream of them does.
   Nanos at_most = 0;
   bool streams = false;

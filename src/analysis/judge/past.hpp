@@ -10,6 +10,7 @@
 #include <optional>
 
 #include "analysis/judge/finding.hpp"
+#include "analysis/judge/packed_map.hpp"
 #include "analysis/judge/parameters.hpp"
 #include "analysis/judge/stall_past.hpp"
 #include "analysis/judge/work_past.hpp"
@@ -107,7 +108,7 @@ struct Instance {
 };
 
 struct Stage {
-  std::map<WorkerId, Instance> instances;  // in a large job, only those that stand out
+  FlatMap<WorkerId, Instance> instances;  // in a large job, only those that stand out
   // While the job was well: a typical instance's cost, all instances' busy time, and the longest run.
   std::int64_t usual_cost = 0;
   Nanos usual_busy = 0, usual_longest = 0;
@@ -304,7 +305,7 @@ struct Past {
   std::map<std::string, Stage> stages;
   Nanos unlisted_busy = 0;  // the most that is usual for a stage that does not fit in `stages`
   std::set<std::string> fillers;
-  std::map<PieceId, LinkPast> links;
+  FlatMap<PieceId, LinkPast> links;
   LinkPast unlisted_link;              // likewise
   std::array<Nanos, 2> usual_delay{};  // between hosts, and within one
   std::vector<Track> tracks;

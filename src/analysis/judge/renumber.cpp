@@ -14,7 +14,8 @@ class PastMover {
     move_members(past.members);
     renumber(moves_, past.arrears);
     for (auto& [op, stage] : past.stages) moves_.apply_to_keys(stage.instances);
-    std::erase_if(past.links, [](const auto& link) { return std::min(link.first.first, link.first.second) < 0; });
+    const auto lacks_an_end = [](const auto& link) { return std::min(link.first.first, link.first.second) < 0; };
+    past.links.erase(std::remove_if(past.links.begin(), past.links.end(), lacks_an_end), past.links.end());
     moves_.apply_to_keys(past.links);
     keep_each(past.tracks);
     keep_each(past.runners_up);

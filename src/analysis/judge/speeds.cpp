@@ -17,6 +17,7 @@ constexpr int kStageForgotten = 3600;  // windows
 
 std::vector<std::int64_t> each(const Stage& stage, auto measure) {
   std::vector<std::int64_t> values;
+  values.reserve(stage.instances.size());
   for (const auto& [worker, instance] : stage.instances) {
     if (instance.cost > 0) values.push_back(std::invoke(measure, instance));
   }
@@ -41,7 +42,7 @@ void time_runs(const OpUse& use, bool counted, bool named, Instance& instance) {
 void time_open_run(const Case& now, WorkerId id, const OpUse& use, Stage& stage) {
   const WorkerFacts& worker = now.seen.workers[id];
   const Nanos running = now.seen.running_for(worker) - worker.last().clock_uncertainty;
-  Instance& instance = stage.instances[id];
+  Instance& instance = stage.instances.at(id);
   const bool timed = instance.cost > 0;
   const std::int64_t cost = timed ? instance.cost : stage.usual_cost;
   const Nanos longest = timed ? instance.longest : stage.usual_longest;
@@ -62,6 +63,19 @@ bool is_timed(const Case& now, WorkerId id) {
   const Member& member = now.members.at(id);
   return member.is_whole() || (member.absence == Member::Absence::dropped && member.busy >= kAlike &&
                                now.seen.workers[id].longest_run() > 0);
+}
+
+bool is_measured(const Case& now, WorkerId id) { return is_timed(now, id) && !now.members[id].bystander; }
+
+void add_new_instances(const Case& now, std::span<Stage* const> stage_of) {
+  std::vector<std::vector<WorkerId>> runners(stage_of.size());
+  for (const WorkerId id : now.seen.ids()) {
+    if (!is_measured(now, id)) continue;
+    for (const OpUse& use : now.seen.workers[id].uses) runners[use.op].push_back(id);
+  }
+  for (OpId op = 0; op < stage_of.size(); ++op) {
+    if (stage_of[op] != nullptr) add_all(stage_of[op]->instances, runners[op], std::identity(), [](auto&&...) {});
+  }
 }
 
 // The median leaves out a few instances that have a fault, and a change that all share. The cap leaves out the one
@@ -117,9 +131,11 @@ void keep_oddest(std::size_t count, std::map<std::string, Stage>& stages) {
     numbered.push_back(&stage);
   }
   if (ranked.size() <= count) return;
-  const auto kept = ranked.begin() + static_cast<std::ptrdiff_t>(count);
-  std::ranges::nth_element(ranked, kept, std::greater());
-  for (const auto& [odd, stage, id] : std::span(kept, ranked.end())) numbered[stage]->instances.erase(id);
+  keep_first(ranked, count, std::greater());
+  std::ranges::sort(ranked, {}, [](const auto& entry) { return std::get<WorkerId>(entry); });
+  std::vector<FlatMap<WorkerId, Instance>> kept(numbered.size());
+  for (const auto& [odd, stage, id] : ranked) kept[stage].emplace(id, numbered[stage]->instances.at(id));
+  for (std::size_t stage = 0; stage < kept.size(); ++stage) numbered[stage]->instances = std::move(kept[stage]);
 }
 
 // An instance that has been as good as its like has not always been worse. One that its like have left behind has.
@@ -184,6 +200,11 @@ Norm::Norm(std::vector<std::int64_t> all, std::int64_t runs, Ratio usual_scatter
   if (runs >= kManyRuns) limit = std::min(limit, times(typical, kMarked));
 }
 
+const std::vector<std::int64_t>& Norm::sorted() const {
+  if (sorted_.empty()) std::ranges::sort(sorted_ = values);
+  return sorted_;
+}
+
 Like::Like(const Stage& stage)
     : runs(low_median(each(
           stage, [](const Instance& instance) { return instance.load / std::max<std::int64_t>(instance.size, 1); }))),
@@ -232,12 +253,13 @@ void measure_speeds(const Case& now, std::map<std::string, Stage>& stages) {
       if (use.done_runs > use.woken_runs) named[use.op] = true;
     }
   }
+  add_new_instances(now, stage_of);
   for (WorkerId id = 0; id < seen.workers.size(); ++id) {
     const WorkerFacts& worker = seen.workers[id];
-    if (!is_timed(now, id) || now.members[id].bystander) continue;
+    if (!is_measured(now, id)) continue;
     for (const OpUse& use : worker.uses) {
       Stage& stage = *stage_of[use.op];
-      Instance& instance = stage.instances[id];
+      Instance& instance = stage.instances.at(id);
       const auto charge = now.path.charges.find({Activity::run, id, use.op});
       instance.busy += use.busy / now.span;
       instance.on_path += charge == now.path.charges.end() ? 0 : charge->second.time / now.span;
@@ -273,8 +295,9 @@ void measure_speeds(const Case& now, std::map<std::string, Stage>& stages) {
 
 void learn_speeds(const Case& now, bool well, Past& next) {
   for (auto& [op, stage] : next.stages) {
+    if (!well || stage.unseen >= now.span) continue;
     const Like like(stage);
-    if (!well || like.cost.values.empty() || stage.unseen >= now.span || rests_on_a_trifle(stage, like)) continue;
+    if (like.cost.values.empty() || rests_on_a_trifle(stage, like)) continue;
     for (auto& [id, instance] : stage.instances) {
       if (instance.cost == 0) continue;
       learn_bias(now, instance.cost, like.cost, stage.usual_cost, stage.lessons, instance.dearer);

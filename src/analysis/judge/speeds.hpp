@@ -13,10 +13,14 @@ struct Norm {
 
   // How many times the typical one a value is; or 1, if that may be chance.
   Ratio factor(std::int64_t value) const { return value > limit ? ratio(value, typical) : kOne; }
+  const std::vector<std::int64_t>& sorted() const;
 
   std::vector<std::int64_t> values;
   std::int64_t typical = 0, limit = 0;
   Ratio scatter = 0;  // the median deviation
+
+ private:
+  mutable std::vector<std::int64_t> sorted_;  // once they are needed
 };
 
 // An operator's instances side by side.

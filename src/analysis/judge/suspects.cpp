@@ -66,7 +66,7 @@ bool credit_diversion(const Stage& stage, std::int64_t common, const Finding& sk
 // of a sender's input would silence all of its other receivers, so with only two of them this is a guess.
 void blame_abandoned_link(const Case& now, const Past& next, Finding& skew) {
   if (is_standing(skew) || now.seen.link_limit != ~std::uint32_t{0}) return;
-  const std::map<WorkerId, Instance>& like = next.stages.at(skew.op).instances;
+  const FlatMap<WorkerId, Instance>& like = next.stages.at(skew.op).instances;
   std::vector<PieceId> silent;
   for (const auto& [id, link] : next.links) {
     const auto [receiver, balancer] = id;
@@ -93,25 +93,37 @@ bool is_mild(const Finding& finding) {
   return finding.culprit.in_network() ? length < kScheduling : finding.slowness < log_of(kGross);
 }
 
-// Tells each suspect who else has a claim to the job's harm, and who would take its place.
+// In order; the same twice if it is on one.
+std::pair<int, int> machines_of(const Case& now, const Finding& finding) {
+  const bool one_end = finding.culprit.kind == Trouble::slow_network && finding.culprit.worker != kNobody;
+  const auto [a, b] = one_end ? PieceId(finding.culprit.worker, kNobody) : finding.witness;
+  return std::minmax({now.machine_of(a), now.machine_of(b == kNobody ? a : b)});
+}
+
+// Tells each suspect who else has a claim to the job's harm, and who would take its place. There may be thousands.
 void set_side_by_side(const Case& now, std::vector<Finding>& suspects) {
-  const auto place_of = [](const Finding& finding) {
-    const bool one_end = finding.culprit.kind == Trouble::slow_network && finding.culprit.worker != kNobody;
-    return one_end ? PieceId(finding.culprit.worker, kNobody) : finding.witness;
+  struct Crowd {
+    int count = 0;
+    Ratio excess = 0;
   };
   Ratio largest = 0;
-  for (const Finding& suspect : suspects) largest = std::max(largest, suspect.fresh + suspect.off_path);
+  Crowd all;
+  std::map<std::pair<int, int>, Crowd> crowds;  // of the mild suspects that are on both of two machines
+  for (const Finding& suspect : suspects) {
+    largest = std::max(largest, suspect.fresh + suspect.off_path);
+    if (!is_mild(suspect)) continue;
+    const auto [a, b] = machines_of(now, suspect);
+    for (Crowd* crowd : std::set{&all, &crowds[{a, a}], &crowds[{b, b}], &crowds[{a, b}]})
+      *crowd = {crowd->count + 1, crowd->excess + suspect.excess};
+  }
   for (Finding& suspect : suspects) {
     suspect.rival = largest;
     if (!is_mild(suspect)) continue;
-    int others = 0;
-    for (const Finding& other : suspects) {
-      if (!is_mild(other) || now.share_a_machine(place_of(other), place_of(suspect))) continue;
-      suspect.next_in_line += other.excess;
-      ++others;
-    }
+    const auto [a, b] = machines_of(now, suspect);
+    const Crowd &on_a = crowds.at({a, a}), &on_b = crowds.at({b, b}), &on_both = crowds.at({a, b});
     // One other is a second fault, and no crowd.
-    if (others == 1) suspect.next_in_line = 0;
+    if (all.count - on_a.count - on_b.count + on_both.count > 1)
+      suspect.next_in_line = all.excess - on_a.excess - on_b.excess + on_both.excess;
   }
 }
 

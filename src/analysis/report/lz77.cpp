@@ -1,6 +1,7 @@
 #include "analysis/report/lz77.hpp"
 
 #include <array>
+#include <span>
 #include <utility>
 
 #include "analysis/numbers.hpp"
@@ -33,7 +34,7 @@ std::size_t take_count(std::string_view& bytes) {
   }
 }
 
-std::size_t hash_slot(std::string_view start) {
+std::size_t hash_slot(std::span<const char, kShortestCopy> start) {
   std::uint64_t word = 0;
   for (const char byte : start) word = word << 8U | static_cast<unsigned char>(byte);
   return mix(word, 0) % kHashSlots;
@@ -43,14 +44,15 @@ std::size_t hash_slot(std::string_view start) {
 
 std::string compress(std::string_view bytes) {
   std::string out(1, kMarker);
-  std::array<std::size_t, kHashSlots> latest{};
+  std::array<std::uint32_t, kHashSlots> latest{};
+  out.reserve(bytes.size());
   std::size_t done = 0;
   const auto append_literals = [&](std::size_t until) {
     append_count(out, until - done);
     out += bytes.substr(done, until - done);
   };
   for (std::size_t at = 1; at + kShortestCopy <= bytes.size();) {
-    const std::size_t from = std::exchange(latest[hash_slot(bytes.substr(at, kShortestCopy))], at);
+    const std::size_t from = std::exchange(latest[hash_slot(std::span(bytes).subspan(at).first<kShortestCopy>())], at);
     std::size_t length = 0;
     while (at + length < bytes.size() && bytes[from + length] == bytes[at + length]) ++length;
     if (length < kShortestCopy) {
@@ -77,7 +79,8 @@ std::string decompress(std::string_view bytes) {
     if (bytes.empty()) return out;
     const std::size_t length = take_count(bytes), distance = take_count(bytes);
     require_sound(distance > 0 && distance <= out.size() && out.size() + length <= kMostDecompressed);
-    for (std::size_t i = 0; i < length; ++i) out += out[out.size() - distance];
+    out.resize(out.size() + length);
+    for (char& byte : std::span(out).last(length)) byte = *(&byte - distance);
   }
 }
 

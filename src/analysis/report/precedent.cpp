@@ -1,5 +1,7 @@
 #include "analysis/report/precedent.hpp"
 
+#include <simdjson.h>
+
 #include "analysis/judge/case.hpp"
 #include "analysis/judge/renumber.hpp"
 #include "analysis/report/lz77.hpp"
@@ -9,7 +11,22 @@
 namespace holdup::analysis {
 namespace {
 
-using Report = nlohmann::json;
+using Report = simdjson::dom::element;
+using namespace std::string_view_literals;
+
+template <class T>
+T field_or(Report object, std::string_view key, T otherwise) {
+  const auto field = object[key];
+  return field.error() == simdjson::NO_SUCH_FIELD ? otherwise : field.get<T>().value();
+}
+
+// None if there is no such field.
+std::vector<Report> elements_of(Report object, std::string_view key) {
+  std::vector<Report> elements;
+  if (object[key].error() == simdjson::NO_SUCH_FIELD) return elements;
+  for (const Report element : simdjson::dom::array(object[key])) elements.push_back(element);
+  return elements;
+}
 
 // From this engine on, a stored past has the same layout.
 constexpr int kFirstEngineWithPast = 5;
@@ -101,13 +118,15 @@ Past after_acceptance(Past past) {
 }
 
 // A stage that had become slow is held to the cost that it was compared with.
-void carry_slow_stage(const Report& verdict, Past& past) {
-  const bool outside = verdict.at("kind") == "slow_dependency";
-  if ((!outside && verdict.at("kind") != "slow_operator") || verdict.value("standing", false)) return;
-  const std::string own = verdict.value("op", ""), op = outside ? join_op(own, verdict.value("dependency", "")) : own;
-  for (const Report& evidence : verdict.value("evidence", Report::array())) {
-    const std::string measure = evidence.value("measure", "");
-    const double cost = 1000 * evidence.value("past", 0.0);
+void carry_slow_stage(Report verdict, Past& past) {
+  const std::string_view kind = verdict["kind"];
+  const bool outside = kind == "slow_dependency";
+  if ((!outside && kind != "slow_operator") || field_or(verdict, "standing", false)) return;
+  const std::string own(field_or(verdict, "op", ""sv));
+  const std::string op = outside ? join_op(own, std::string(field_or(verdict, "dependency", ""sv))) : own;
+  for (const Report evidence : elements_of(verdict, "evidence")) {
+    const std::string_view measure = field_or(evidence, "measure", ""sv);
+    const double cost = 1000 * field_or(evidence, "past", 0.0);
     if (!measure.starts_with("ns_") || cost < 1 || cost > static_cast<double>(kMaxAmount)) continue;
     past.stages[op] = {
         .turn_cost = static_cast<std::int64_t>(cost), .repeats = true, .counts_records = measure == "ns_per_record"};
@@ -119,86 +138,95 @@ void carry_slow_stage(const Report& verdict, Past& past) {
 
 // Another engine's state means nothing here, but its report shows which worker or stage was slow. That counts as one
 // step's evidence.
-Past from_rows(const Report& report) {
-  const Report& workers = report.at("workers");
-  const auto share = [](const Report& worker) { return worker.value("share", 0.0); };
+Past from_rows(Report verdict, std::span<const Report> workers) {
+  const auto share = [](Report worker) { return field_or(worker, "share", 0.0); };
+  const auto cost = [](Report worker) { return field_or(worker, "ns_per_record", std::int64_t{-1}); };
   Past past;
   if (workers.empty()) return past;
-  carry_slow_stage(report.at("verdict"), past);
-  const Report& heaviest = *std::ranges::max_element(workers, {}, share);
+  carry_slow_stage(verdict, past);
+  const Report heaviest = std::ranges::max(workers, {}, share);
   std::vector<std::int64_t> like;
-  for (const Report& worker : workers) {
-    if (worker.value("op", "") == heaviest.value("op", "") && worker.contains("ns_per_record"))
-      like.push_back(worker.at("ns_per_record"));
+  for (const Report worker : workers) {
+    if (field_or(worker, "op", ""sv) == field_or(heaviest, "op", ""sv) && cost(worker) >= 0)
+      like.push_back(cost(worker));
   }
-  const Report& verdict = report.at("verdict");
-  const bool accused = verdict.at("kind") == "slow_worker" && verdict.contains("worker");
-  if (!accused && heaviest.value("ns_per_record", std::int64_t{0}) <= times(low_median(like), kNotable)) return past;
-  const int id = (accused ? verdict : heaviest).at("worker");
-  if (id < 0 || id >= std::ssize(workers)) return past;
+  const bool accused =
+      std::string_view(verdict["kind"]) == "slow_worker" && verdict["worker"].error() == simdjson::SUCCESS;
+  if (!accused && cost(heaviest) <= times(low_median(like), kNotable)) return past;
+  const std::int64_t number = (accused ? verdict : heaviest)["worker"];
+  if (number < 0 || number >= std::ssize(workers)) return past;
+  const int id = static_cast<int>(number);
   const Finding suspect{.culprit{Trouble::slow_worker, id}, .witness{id, kNobody}, .pieces{{id, kNobody}}};
   past.tracks.push_back({{{0, suspect}}, kOne});
   return past;
 }
 
-Numbering numbering_in(const Report& report) {
-  const Report& workers = report.at("workers");
-  if (!report.value("elastic", false)) return Numbering::up_to(workers.size());
+Numbering numbering_in(Report report) {
+  const simdjson::dom::array workers = report["workers"];
+  if (!field_or(report, "elastic", false)) return Numbering::up_to(workers.size());
   std::vector<WorkerId> numbers;
-  for (const Report& worker : workers) numbers.push_back(worker.at("worker"));
+  for (const Report worker : workers) numbers.push_back(static_cast<WorkerId>(worker["worker"].get_uint64().value()));
   Numbering numbering(numbers);
   if (numbering.numbers() != numbers) throw Error("the previous report is malformed: its workers are out of order");
   return numbering;
 }
 
 // With a member for each of the report's own rows.
-Past past_in(const Report& report, const WindowSpec& spec) {
-  const Report &workers = report.at("workers"), &state = report.at("state");
+Past past_in(Report report, const WindowSpec& spec) {
+  const std::vector<Report> workers = elements_of(report, "workers");
+  const Report state = report["state"];
+  const std::string_view packed = field_or(state, "past", ""sv);
   Past past;
-  if (const int engine = report.at("engine");
-      engine >= kFirstEngineWithPast && engine <= kEngine && state.contains("past")) {
-    past = unpack<Past>(decompress(from_base64(state.at("past").get<std::string>())));
+  if (const std::int64_t engine = report["engine"];
+      engine >= kFirstEngineWithPast && engine <= kEngine && !packed.empty()) {
+    past = unpack<Past>(decompress(from_base64(packed)));
     // Engine 5 tested a harm with no culprit as it did a suspect.
     std::erase_if(past.tracks, [](const Track& t) { return !t.names.empty() && t.finding().culprit == Culprit(); });
   } else if (workers.size() == spec.workers) {
-    past = from_rows(report);
+    past = from_rows(report["verdict"], workers);
   }
   past.members.resize(workers.size());
-  const std::string lives = state.value("lives", "");
+  const std::string_view lives = field_or(state, "lives", ""sv);
   for (WorkerId id = 0; id < workers.size(); ++id) {
-    const Report& worker = workers[id];
-    past.members[id].names = {worker.value("name", ""), worker.value("process", ""), worker.value("host", "")};
+    segment::Names& names = past.members[id].names;
+    names.worker = field_or(workers[id], "name", ""sv);
+    names.process = field_or(workers[id], "process", ""sv);
+    names.host = field_or(workers[id], "host", ""sv);
     if (id < lives.size()) past.members[id].life = static_cast<Life>(lives[id]);
   }
-  for (const auto& [id, windows] : state.value("written_off", std::vector<std::pair<WorkerId, int>>())) {
-    if (id < workers.size()) past.members[id].written_off = std::clamp(windows, 0, kMissedWindows);
+  for (const Report entry : elements_of(state, "written_off")) {
+    const std::uint64_t id = entry.at(0);
+    const std::int64_t windows = entry.at(1);
+    if (id < workers.size())
+      past.members[id].written_off = static_cast<int>(std::clamp<std::int64_t>(windows, 0, kMissedWindows));
   }
   return past;
 }
 
-Relaunch relaunch_after(const Report& report, WindowId since, const Numbering& before, const Numbering& after) {
-  const Report& workers = report.at("workers");
-  const auto is_silent = [](const Report& worker) { return worker.at("reason") == "silent"; };
-  const auto ended = std::ranges::count_if(workers, [](const Report& worker) { return worker.value("ended", false); });
+Relaunch relaunch_after(Report report, WindowId since, const Numbering& before, const Numbering& after) {
+  const std::vector<Report> workers = elements_of(report, "workers");
+  const auto is_silent = [](Report worker) { return std::string_view(worker["reason"]) == "silent"; };
+  const auto ended = std::ranges::count_if(workers, [](Report worker) { return field_or(worker, "ended", false); });
   // A launch need not open all of the job's workers.
-  const auto unborn = std::ranges::count(report.at("state").value("lives", ""), static_cast<char>(Life::unborn));
+  const auto unborn = std::ranges::count(field_or(report["state"], "lives", ""sv), static_cast<char>(Life::unborn));
   return {.since = since,
-          .ended_whole = std::ranges::none_of(report.at("missing"), is_silent),
+          .ended_whole = std::ranges::none_of(elements_of(report, "missing"), is_silent),
           .finished = ended > 0 && ended + unborn >= std::ssize(workers),
           .rescaled = before != after,
           .grew = after.size() >= before.size()};
 }
 
 // `expected` are the workers that the new report has rows for in any case.
-Precedent read(const Report& report, const WindowSpec& spec, const Numbering& expected) {
-  check_report_version(report.at("version"));
+Precedent read(Report report, const WindowSpec& spec, const Numbering& expected) {
+  check_report_version(report["version"]);
   const Numbering before = numbering_in(report);
-  const bool relaunched = report.at("generation") != spec.generation || (!spec.is_elastic() && before != expected);
-  Precedent precedent{report.at("digest"), past_in(report, spec), expected};
+  const bool relaunched =
+      report["generation"].get_uint64().value() != spec.generation || (!spec.is_elastic() && before != expected);
+  Precedent precedent{std::string(report["digest"].get_string().value()), past_in(report, spec), expected};
   Past& past = precedent.past;
   if (spec.is_elastic() && !relaunched) precedent.numbering = expected.with(still_needed(past, before));
   renumber(before, precedent.numbering, past);
-  const WindowId since = spec.window - report.at("window").get<WindowId>();
+  const WindowId since = spec.window - report["window"].get_int64().value();
   if (!relaunched) {
     if (since != 1) break_off(past);
     return precedent;
@@ -226,8 +254,10 @@ void check_report_version(std::int64_t version) {
 Precedent read_precedent(std::string_view report, const WindowSpec& spec, const Numbering& present) {
   Precedent precedent{.numbering = spec.is_elastic() ? present.with(spec.silent) : Numbering::up_to(spec.workers)};
   try {
-    if (!report.empty()) precedent = read(Report::parse(report), spec, precedent.numbering);
-  } catch (const Report::exception& error) {
+    simdjson::dom::parser parser;
+    if (!report.empty()) precedent = read(parser.parse(report.data(), report.size()), spec, precedent.numbering);
+  } catch (const simdjson::simdjson_error& error) {
+    if (error.error() == simdjson::MEMALLOC) throw std::bad_alloc();
     throw Error(std::string("the previous report is malformed: ") + error.what());
   }
   precedent.past.members.resize(precedent.numbering.size());
@@ -235,14 +265,20 @@ Precedent read_precedent(std::string_view report, const WindowSpec& spec, const 
   return precedent;
 }
 
-Json to_state(const Past& past) {
+void write_state(const Past& past, JsonWriter& json) {
   std::string lives;
   for (const Member& member : past.members) lives += static_cast<char>(member.life);
-  Json state{{"lives", lives}, {"past", to_base64(compress(pack(past)))}};
-  for (WorkerId id = 0; id < past.members.size(); ++id) {
-    if (const int windows = past.members[id].written_off; windows > 0) state["written_off"].push_back({id, windows});
+  json.open_object("state");
+  json.string("lives", lives);
+  json.string("past", to_base64(compress(pack(past))));
+  if (std::ranges::any_of(past.members, &Member::written_off)) {
+    json.open_array("written_off");
+    for (WorkerId id = 0; id < past.members.size(); ++id) {
+      if (const WorkerId windows = past.members[id].written_off) json.numbers_if_any("", std::array{id, windows});
+    }
+    json.close_array();
   }
-  return state;
+  json.close_object();
 }
 
 }  // namespace holdup::analysis

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "analysis/judge/past.hpp"
-#include "analysis/report/json.hpp"
+#include "analysis/report/json_writer.hpp"
 
 namespace holdup::analysis {
 
@@ -17,6 +17,6 @@ struct Precedent {
 // In an elastic job, `present` are the workers that the window's events show.
 Precedent read_precedent(std::string_view report, const WindowSpec& spec, const Numbering& present = {});
 
-Json to_state(const Past& past);
+void write_state(const Past& past, JsonWriter& json);
 
 }  // namespace holdup::analysis

@@ -35,8 +35,8 @@ class Renumbering {
   }
   template <class Map>
   void apply_to_keys(Map& map) const {
-    for (Map old = std::exchange(map, {}); !old.empty();) {
-      if (auto node = old.extract(old.begin()); apply(node.key())) map.insert(map.end(), std::move(node));
+    for (auto& [old_key, value] : std::exchange(map, {})) {
+      if (auto key = old_key; apply(key)) map.emplace_hint(map.end(), key, std::move(value));
     }
   }
   // Each new worker gets a `blank` row.
