@@ -7,6 +7,7 @@
 #include <fstream>
 
 #include "analysis/slice/arena.hpp"
+#include "base/bulk_memory.hpp"
 #include "base/cgroup.hpp"
 
 namespace holdup::cli {
@@ -15,7 +16,7 @@ namespace {
 constexpr int kHeaps = 4;
 // Memory that was given back must be faulted in again, so a peer with room to spare does it seldom.
 constexpr std::chrono::milliseconds kLookAtHeapEvery{100};
-constexpr int kLooksPerTrim = 100;
+constexpr int kLooksPerTrim = 100, kLooksPerBulkTrim = 600;
 constexpr std::size_t kTrimFromPercent = 60;
 
 std::size_t resident_bytes() {
@@ -42,6 +43,7 @@ HeapTrimmer::HeapTrimmer(const MemoryBudget& budget) {
       const bool is_tight = resident_bytes() > tight;
       if (is_tight) analysis::Arena::free_spare_pages();
       if (is_tight || looks % kLooksPerTrim == 0) malloc_trim(0);
+      if (is_tight || looks % kLooksPerBulkTrim == 0) trim_bulk(is_tight ? Trim::all : Trim::unneeded);
     }
   });
 }

@@ -21,7 +21,7 @@ constexpr double kMostStalled = 0.5;
 constexpr Nanos kLongestDecodingWait = 700 * kMillisecond;
 
 // A CPU quota stops a process for most of every 100 ms. Pings can fall into step with that and miss it; a timer cannot.
-constexpr Nanos kStallProbe = 20 * kMillisecond;
+constexpr Nanos kStallProbe = wire::kTickLength;
 constexpr Nanos kStallMemory = 400 * kMillisecond;
 // A peer sends at most 50 pings a second, whatever the cluster's size.
 constexpr Nanos kLeastInterval = 200 * kMillisecond;
@@ -41,7 +41,11 @@ bool stands_out(T measure, std::optional<double> usual) {
 }  // namespace
 
 Roll::Roll(wire::Seat self, wire::Loop& loop, wire::Network& network, wire::Router& router, Mirror& mirror)
-    : self_(std::move(self.peer)), loop_(loop), network_(network), mirror_(mirror), own_{.boot = self.boot} {
+    : self_(std::move(self.peer)),
+      loop_(loop),
+      network_(network),
+      mirror_(mirror),
+      always_own_(Health{.boot = self.boot}) {
   router.on<Ping>([this](Ping request) { return answer(request); });
   mirror.on_change([this] { watch_new_peers(); });
   scope_.spawn(measure_stalls());
@@ -90,13 +94,14 @@ Nanos Roll::stalled_for() const { return stalled_for_ + std::max<Nanos>(loop_.no
 wire::Task<> Roll::measure_stalls() {
   for (;;) {
     const Nanos slept_at = loop_.now();
-    probe_due_at_ = slept_at + kStallProbe;
-    co_await wire::sleep(loop_, kStallProbe);
+    const Nanos planned = kStallProbe - slept_at % kStallProbe;
+    probe_due_at_ = slept_at + planned;
+    co_await wire::sleep(loop_, planned);
     stalled_for_ = stalled_for();
     if (!mirror_.fresh()) out_of_touch_at_ = loop_.now();
     // One pause, however long, is not starvation.
-    const auto slept = static_cast<double>(std::clamp(loop_.now() - slept_at, kStallProbe, kStallMemory / 3));
-    own_.stalled += (slept - kStallProbe - own_.stalled * slept) / kStallMemory;
+    const auto slept = static_cast<double>(std::clamp(loop_.now() - slept_at, planned, kStallMemory / 3));
+    own_.stalled += (slept - static_cast<double>(planned) - own_.stalled * slept) / kStallMemory;
     own_.most_stalled = std::max(own_.stalled, own_.most_stalled * (1 - slept / kSymptomMemory));
   }
 }
@@ -199,14 +204,14 @@ Nanos Roll::clock_offset(const wire::Address& peer) const {
   return loop_.wall() + (estimate ? likeliest(*estimate) : 0) - cluster->now;
 }
 
-std::optional<Health> Roll::health(const wire::Address& peer) const {
+const std::optional<Health>& Roll::health(const wire::Address& peer) const {
+  static const std::optional<Health> kUnknown;
   if (peer == self_) {
-    Health own = own_;
-    own.following = mirror_.fresh();
-    return own;
+    own_.following = mirror_.fresh();
+    return always_own_;
   }
   const auto found = neighbours_.find(peer);
-  return found == neighbours_.end() ? std::nullopt : found->second.health;
+  return found == neighbours_.end() ? kUnknown : found->second.health;
 }
 
 bool Roll::foreign(const wire::Address& peer) const {
@@ -273,11 +278,11 @@ bool Roll::slow_link(const wire::Address& peer) const {
 bool Roll::slow_machine(const wire::Address& peer) const {
   const auto of_others = [&](auto Health::*measure) {
     return usual(peer, [&](const wire::Address& other) {
-      const Health theirs = *health(other);
+      const Health& theirs = *health(other);
       return responsive(other) && theirs.following && !slow_link(other) ? std::optional(theirs.*measure) : std::nullopt;
     });
   };
-  const Health its = *health(peer);
+  const Health& its = *health(peer);
   return (its.stalled > kMostStalled && stands_out(its.stalled, of_others(&Health::most_stalled))) ||
          (its.decoding_wait > kLongestDecodingWait && stands_out(its.decoding_wait, of_others(&Health::decoding_wait)));
 }

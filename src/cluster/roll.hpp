@@ -38,8 +38,11 @@ class Roll {
   // How far a peer's clock is ahead of that.
   Nanos clock_offset(const wire::Address& peer) const;
 
-  // What a peer last said, unless it has failed a call or been silent for seconds.
-  std::optional<Health> health(const wire::Address& peer) const;
+  // For how long this peer's loop has been kept from running, in all.
+  Nanos stalled_for() const;
+
+  // What a peer last said, unless it has failed a call or been silent for seconds. It does not survive a co_await.
+  const std::optional<Health>& health(const wire::Address& peer) const;
   // Whether all of that is recent. It is not after this peer has been paused, until it has pinged again.
   bool up_to_date() const;
   // Raises this peer's `shed_spares`, and returns when no peer that is up to date can have the old count.
@@ -106,7 +109,6 @@ class Roll {
   wire::Task<> watch(wire::Address peer);
   wire::Task<Ping::Reply> answer(Ping request);
   wire::Task<> measure_stalls();
-  Nanos stalled_for() const;
   Nanos awake_for() const { return loop_.now() - stalled_for(); }
   // The upper median of a measure over the live peers but one; nothing if there are none. `measure` may pass one over.
   template <class Measure>
@@ -120,7 +122,8 @@ class Roll {
   wire::Loop& loop_;
   wire::Network& network_;
   Mirror& mirror_;
-  Health own_;
+  std::optional<Health> always_own_;
+  Health& own_ = *always_own_;
   Nanos stalled_for_ = 0, probe_due_at_ = 0;
   Nanos out_of_touch_at_ = 0;  // with the ledger, when it last was
   Nanos pinged_at_ = 0;

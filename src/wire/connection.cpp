@@ -4,6 +4,7 @@
 #include <asio/post.hpp>
 #include <span>
 
+#include "base/bulk_memory.hpp"
 #include "base/error.hpp"
 
 namespace holdup::wire {
@@ -19,7 +20,7 @@ std::string describe(std::error_code error) {
 
 }  // namespace
 
-void Connection::open(asio::ssl::context* tls, asio::ssl::stream_base::handshake_type side) {
+void Connection::open() {
   const auto begin = [this, self = shared_from_this()](std::error_code error, std::size_t /*bytes*/) {
     if (error && !closed_) on_handshake_failed(error);
     if (error) close("the TLS handshake failed: " + describe(error));
@@ -27,8 +28,7 @@ void Connection::open(asio::ssl::context* tls, asio::ssl::stream_base::handshake
     flush();
     advance();
   };
-  if (tls == nullptr) return begin({}, 0);
-  tls_.emplace(socket_, *tls, side).handshake(begin);
+  tls_ ? tls_->handshake(begin) : begin({}, 0);
 }
 
 void Connection::close(const std::string& reason) {
@@ -66,7 +66,10 @@ void Connection::begin_frame() {
   header_ = decode_header({stage_.data(), staged_});
   unstage(sizeof(FrameHeader));
   skipping_ = !on_header(*header_);
-  body_ = std::shared_ptr<char[]>(new char[skipping_ ? kSkipBytes : header_->body_bytes()]);
+  const std::size_t size = skipping_ ? kSkipBytes : header_->body_bytes();
+  const bool bulk = header_->blob_bytes >= stage_.size();
+  body_ =
+      bulk ? std::reinterpret_pointer_cast<char[]>(allocate_bulk(size)) : std::make_shared_for_overwrite<char[]>(size);
   body_read_ = std::min(staged_, header_->body_bytes());
   std::copy_n(stage_.data(), body_read_, body_.get());
   unstage(body_read_);

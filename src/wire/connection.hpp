@@ -23,8 +23,13 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool closed() const { return closed_; }
 
  protected:
-  // Begins to read from socket(), after a TLS handshake if `tls` is given.
-  void open(asio::ssl::context* tls, asio::ssl::stream_base::handshake_type side);
+  // Makes `open` begin with a TLS handshake.
+  TlsStream& use_tls(asio::ssl::context& context, asio::ssl::stream_base::handshake_type side) {
+    return tls_.emplace(socket_, context, side);
+  }
+  const std::optional<TlsStream>& tls() const { return tls_; }
+  // Begins to read from socket().
+  void open();
   // Queues a frame that is within the limits. The greeting goes first, then urgent frames, then the rest; each kind in
   // the order of ids.
   void send(std::uint64_t id, Frame frame);

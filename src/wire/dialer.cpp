@@ -113,7 +113,8 @@ class Dialer::Line final : public Connection {
       stop_connecting();
       socket() = std::move(*attempt);
       unanswered_ = true;
-      open(dialer_.tls_ ? &*dialer_.tls_ : nullptr, asio::ssl::stream_base::client);
+      if (dialer_.tls_) use_tls(*dialer_.tls_, asio::ssl::stream_base::client).resume(dialer_.ticket_);
+      open();
     });
     if (untried_.empty()) return;
     loop_.after(kNextAddressAfter, [attempt = std::weak_ptr(attempt), self = self()] {
@@ -170,6 +171,7 @@ class Dialer::Line final : public Connection {
       return close("it runs an earlier release of holdup: upgrade all peers together");
     }
     dialer_.greeted_ = true;
+    if (tls() && !tls()->resumed()) dialer_.ticket_ = tls()->ticket();
     if (answer.head != address_) alias_since_ = loop_.now();
     set_greeted();
   }

@@ -3,7 +3,7 @@
 #include <map>
 
 #include "wire/event_loop.hpp"
-#include "wire/socket.hpp"
+#include "wire/tls_stream.hpp"
 
 namespace holdup::wire {
 
@@ -32,6 +32,7 @@ class Dialer {
 
   EventLoop& loop_;
   std::optional<asio::ssl::context> tls_;
+  TlsStream::Ticket ticket_;  // from one peer, and good at all
   std::string token_;
   // The ledger has connections of its own, so that it never waits behind segments or answers.
   std::map<std::pair<Address, bool>, std::shared_ptr<Line>> lines_;

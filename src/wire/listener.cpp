@@ -46,7 +46,11 @@ class Listener::Session final : public Connection {
     socket() = std::move(accepted);
     std::error_code gone;
     host_ = socket().remote_endpoint(gone).address().to_string();
-    open(listener_.tls_ ? &*listener_.tls_ : nullptr, asio::ssl::stream_base::server);
+    if (listener_.tls_) {
+      use_tls(*listener_.tls_, asio::ssl::stream_base::server)
+          .shake_hands_by(std::bind_front(&EventLoop::offload, &listener_.loop_, Lane::handshake, StreamId{0}));
+    }
+    open();
   }
 
   void sweep() {
@@ -91,6 +95,7 @@ class Listener::Session final : public Connection {
     *charge.pool += charge.bytes;
     charged_bytes_ += charge.bytes;
     arriving_ = charge;
+    if (from_source && header.blob_count > 0) listener_.loop_.note_arrival(charge.bytes);
     return true;
   }
 

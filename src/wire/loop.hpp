@@ -12,10 +12,11 @@ namespace holdup::wire {
 
 // Blocking work is kept apart, so that an acknowledgement never waits behind analysis.
 enum class Lane {
-  commit,    // one thread: segment writes and their syncs
-  disk,      // reads, and all other writes
-  survey,    // a thread a core, up to four: decoding whole slices
-  analysis,  // a thread a core, for a window's later steps, which are short and each wait for the last
+  commit,     // one thread: segment writes and their syncs
+  disk,       // reads, and all other writes
+  survey,     // a thread a core, up to four: decoding whole slices
+  analysis,   // a thread a core, for a window's later steps, which are short and each wait for the last
+  handshake,  // a thread for two cores, up to four: the key exchanges of callers, which come in thousands
 };
 
 // Callbacks run one at a time on the loop's thread, and never from inside the call that took them. Only `post` may
@@ -29,6 +30,7 @@ class Loop {
   virtual Nanos wall() const = 0;  // this machine's idea of the date
   virtual std::uint64_t random() = 0;
   virtual void post(Callback callback) = 0;
+  // In a peer, a delay of four ticks or more may last until the next tick.
   virtual void after(Nanos delay, Callback callback) = 0;
   // Runs `work` on the lane's threads, and then `done` on the loop's. The threads are shared evenly among the streams
   // that have work, and the peer's own work counts as stream 0. Each stream's work starts in order.
@@ -40,6 +42,12 @@ inline Task<> sleep(Loop& loop, Nanos delay) {
   loop.after(delay, [woken] { woken.set(true); });
   co_await woken;
 }
+
+// Waking a thread costs more than most periodic work does, so a peer's timers fall on the multiples of this.
+inline constexpr Nanos kTickLength = 25 * kMillisecond;
+
+// Sleeps until the next multiple of `period`, which is one of kTickLength.
+inline Task<> tick(Loop& loop, Nanos period) { return sleep(loop, period - loop.now() % period); }
 
 // Runs the tasks side by side, so many at once, and returns their results in order. None may throw.
 template <class T>

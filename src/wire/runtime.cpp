@@ -57,6 +57,7 @@ void Runtime::listen(const Address& address, const std::string& bind_host, const
     throw Error("cannot listen on " + local.host + ":" + std::to_string(local.port) + ": " + error.what());
   }
   impl_->self = address;
+  impl_->loop.gather_timers();
 }
 
 Runtime::Refusals Runtime::refusals() const { return impl_->listener ? impl_->listener->refusals() : Refusals{}; }

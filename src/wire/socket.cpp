@@ -8,6 +8,7 @@
 
 #include "base/error.hpp"
 #include "base/parse.hpp"
+#include "wire/handshakes.hpp"
 
 namespace holdup::wire {
 namespace {
@@ -38,9 +39,9 @@ int new_descriptor(const Tcp& protocol) {
 
 asio::ssl::context new_tls() {
   asio::ssl::context tls(asio::ssl::context::tlsv13);
-  // AES-128 is the cheapest for each byte. Connections last, so there is nothing to gain from resuming sessions.
+  // AES-128 is the cheapest for each byte.
   SSL_CTX_set_ciphersuites(tls.native_handle(), "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384");
-  SSL_CTX_set_num_tickets(tls.native_handle(), 0);
+  prefer_cheap_curve(tls.native_handle());
   return tls;
 }
 
@@ -105,6 +106,7 @@ asio::ssl::context serving_tls(const Credentials& credentials) {
   check_loaded(error, credentials.certificate);
   tls.use_private_key_file(credentials.key, asio::ssl::context::pem, error);
   check_loaded(error, credentials.key);
+  share_tickets(tls.native_handle());
   return tls;
 }
 

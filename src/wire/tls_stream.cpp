@@ -67,6 +67,10 @@ const BIO_METHOD* TlsStream::socket_method() {
 int TlsStream::receive(BIO* bio, char* into, int size) {
   TlsStream& stream = stream_of(bio);
   BIO_set_retry_read(bio);
+  if (const std::size_t given = stream.input_.copy(into, size); given > 0) {
+    stream.input_ = stream.input_.substr(given);
+    return static_cast<int>(given);
+  }
   if (!std::exchange(stream.readable_, false)) return -1;
   const ssize_t got = recv(stream.socket_.native_handle(), into, size, MSG_DONTWAIT);
   if (got == 0) stream.receive_error_ = asio::error::eof;
@@ -108,12 +112,44 @@ void TlsStream::send_output(std::error_code error, std::size_t bytes, Done done)
                         std::error_code failed, std::size_t) { done(error ? error : failed, bytes); });
 }
 
+// Each connection has a copy, since OpenSSL spoils the session of one that ends without a goodbye.
+void TlsStream::resume(const Ticket& ticket) {
+  SSL_SESSION* const copy = ticket ? SSL_SESSION_dup(ticket.get()) : nullptr;
+  if (copy != nullptr) SSL_set_session(ssl_.get(), copy);
+  SSL_SESSION_free(copy);
+}
+
+TlsStream::Ticket TlsStream::ticket() const {
+  const SSL_SESSION* const session = SSL_get_session(ssl_.get());
+  if (session == nullptr || SSL_SESSION_is_resumable(session) != 1) return nullptr;
+  return {SSL_SESSION_dup(session), SSL_SESSION_free};
+}
+
 void TlsStream::handshake(Done done) {
+  if (elsewhere_) return when_readable(std::bind_front(&TlsStream::step_handshake_elsewhere, this), std::move(done));
+  step_handshake();
+  go_on_with_handshake(std::move(done));
+}
+
+void TlsStream::step_handshake() {
   ERR_clear_error();
   const int result = SSL_do_handshake(ssl_.get());
-  if (result == 1) return send_output({}, 0, std::move(done));
-  send_output(failure(result), 0, [this, done = std::move(done)](std::error_code error, std::size_t) {
-    error ? done(error, 0) : when_readable([this](Done next) { handshake(std::move(next)); }, done);
+  handshake_error_ = result == 1 ? std::error_code() : failure(result);
+}
+
+void TlsStream::step_handshake_elsewhere(Done done) {
+  std::array<char, kRecordBytes> arrived;  // fewer than OpenSSL reads at once, so it leaves none
+  const int got = receive(SSL_get_rbio(ssl_.get()), arrived.data(), arrived.size());
+  if (receive_error_) return done(receive_error_, 0);
+  input_.assign(arrived.data(), std::max(got, 0));
+  elsewhere_([this] { step_handshake(); }, [this, done = std::move(done)] { go_on_with_handshake(done); });
+}
+
+void TlsStream::go_on_with_handshake(Done done) {
+  if (!handshake_error_ && SSL_is_init_finished(ssl_.get()) == 1) return send_output({}, 0, std::move(done));
+  send_output(handshake_error_, 0, [this, done = std::move(done)](std::error_code error, std::size_t) {
+    if (error) return done(error, 0);
+    elsewhere_ ? handshake(done) : when_readable(std::bind_front(&TlsStream::handshake, this), done);
   });
 }
 

@@ -14,11 +14,21 @@ namespace holdup::wire {
 class TlsStream {
  public:
   using Done = std::function<void(std::error_code, std::size_t bytes)>;
+  using Offload = std::function<void(std::function<void()> work, std::function<void()> then)>;
+  // Lets a caller skip the certificate of a later handshake. The keys are still exchanged afresh. May be null.
+  using Ticket = std::shared_ptr<const SSL_SESSION>;
 
   TlsStream(Tcp::socket& socket, asio::ssl::context& context, asio::ssl::stream_base::handshake_type side);
   TlsStream(const TlsStream&) = delete;
 
+  // Before the handshake. A job's sources all connect at once, so a peer has other threads work out its answers.
+  void shake_hands_by(Offload elsewhere) { elsewhere_ = std::move(elsewhere); }
+  void resume(const Ticket& ticket);
+
   void handshake(Done done);
+  bool resumed() const { return SSL_session_reused(ssl_.get()) == 1; }
+  // For a caller, once it has read anything.
+  Ticket ticket() const;
   // Calls `done` before it returns, if the bytes have already arrived.
   void read_some(asio::mutable_buffer into, Done done);
   void write_some(std::span<const asio::const_buffer> buffers, Done done);
@@ -28,6 +38,9 @@ class TlsStream {
   static int receive(BIO* bio, char* into, int size);
   static int collect(BIO* bio, const char* bytes, int size);
 
+  void step_handshake();
+  void step_handshake_elsewhere(Done done);
+  void go_on_with_handshake(Done done);
   // Why OpenSSL returned `result`; no error if it only needs more bytes.
   std::error_code failure(int result) const;
   void when_readable(std::function<void(Done)> retry, Done done);
@@ -36,7 +49,9 @@ class TlsStream {
   Tcp::socket& socket_;
   std::unique_ptr<SSL, decltype(&SSL_free)> ssl_;
   bool readable_ = false;  // one system call for each turn, so that no sender can hold on to the thread
-  std::error_code receive_error_;
+  std::error_code receive_error_, handshake_error_;
+  Offload elsewhere_;
+  std::string input_;  // read for OpenSSL, while that is on another thread and must not touch the socket
   std::vector<char> output_;
 };
 

@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
 
 #include <latch>
+#include <map>
+#include <thread>
 
 #include "base/error.hpp"
 #include "wire/event_loop.hpp"
@@ -89,6 +91,40 @@ TEST(Loop, IsDestroyedWithCallsAndLookUpsUnderWay) {
     runtime.network().call("localhost:" + std::to_string(i + 1), {}, kSecond, [captured](const Frame&) { FAIL(); });
   }
   EXPECT_EQ(captured.use_count(), 1);
+}
+
+// Each thread keeps scratch memory, so work that comes one piece at a time must not go round them all.
+TEST(Loop, LeavesWorkToTheThreadsThatWorkedLast) {
+  Runtime runtime(std::nullopt);
+  std::map<std::thread::id, int> turns;
+  const auto one_by_one = [&]() -> Task<> {
+    const auto work = [] { return std::this_thread::get_id(); };
+    for (int i = 0; i < 200; ++i) {
+      ++turns[co_await offload(runtime.loop(), Lane::disk, work)];
+      co_await sleep(runtime.loop(), kMillisecond);
+    }
+    runtime.stop();
+  };
+  Scope scope;
+  scope.spawn(one_by_one());
+  runtime.run();
+  EXPECT_TRUE(std::ranges::any_of(turns, [](const auto& each) { return each.second > 200 / 5; })) << "of seven threads";
+}
+
+TEST(Loop, GatheredTimersRingOnceAndNeverEarly) {
+  EventLoop loop;
+  loop.gather_timers();
+  constexpr int kTimers = 2000;
+  int rung = 0;
+  for (int i = 0; i < kTimers; ++i) {
+    const Nanos delay = 80 * kMillisecond + i * 25 * kMicrosecond;
+    loop.after(delay, [&, due = loop.now() + delay] {
+      EXPECT_GE(loop.now(), due);
+      if (++rung == kTimers) loop.after(4 * kTickLength, [&] { loop.stop(); });
+    });
+  }
+  loop.run();
+  EXPECT_EQ(rung, kTimers);
 }
 
 }  // namespace
