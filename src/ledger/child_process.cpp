@@ -77,6 +77,7 @@ ChildProcess::ChildProcess(Options options) {
   std::future<int> pid = started.get_future();
   thread_ = std::thread([&, output, log, started = std::move(started)]() mutable {
     block_signals();
+    prctl(PR_SET_TIMERSLACK, options.timer_slack);  // of this thread, from which the child has it
     std::vector<char*> environment;
     if (options.environment) environment = pointers(*options.environment);
     pid_ = spawn(pointers(options.argv).data(), options.environment ? environment.data() : environ,

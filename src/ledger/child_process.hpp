@@ -9,6 +9,8 @@
 #include <thread>
 #include <vector>
 
+#include "base/units.hpp"
+
 namespace holdup::ledger {
 
 // A program that cannot outlive this object, nor this process even if that is killed. Thread-safe.
@@ -19,6 +21,7 @@ class ChildProcess {
     std::optional<std::vector<std::string>> environment;  // by default, this process's
     std::filesystem::path directory = ".";
     std::filesystem::path log;  // takes its output, with the 4 MiB before it in a second file; may be empty
+    Nanos timer_slack = 0;      // how late its sleeps may end; by default, as this process's
   };
 
   struct Exit {

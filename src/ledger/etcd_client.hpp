@@ -3,8 +3,10 @@
 #include <chrono>
 #include <functional>
 #include <map>
+#include <span>
 
 #include "ledger/etcd_version.hpp"
+#include "ledger/grpc_channel.hpp"
 #include "ledger/roster.hpp"
 
 namespace holdup::ledger {
@@ -28,7 +30,7 @@ struct Witness {
   MSGPACK_DEFINE(revision, digest)
 };
 
-// Blocking calls to the JSON gateway of the etcd member on this machine. They throw Error, at the latest when the
+// Blocking calls to the etcd member on this machine. They throw Error, at the latest when the
 // member has been silent for `timeout`. The ledger's keys, the roster and the audit's are kept apart by prefixes.
 class EtcdClient {
  public:
@@ -45,6 +47,7 @@ class EtcdClient {
   struct Member {
     MemberId id = 0;
     std::string url;
+    bool learner = false;
   };
   struct Status {
     MemberId id = 0;
@@ -53,12 +56,14 @@ class EtcdClient {
     EtcdVersion program;
   };
 
-  EtcdClient(std::string socket, std::chrono::nanoseconds timeout) : socket_(std::move(socket)), timeout_(timeout) {}
+  EtcdClient(GrpcChannel& channel, std::chrono::nanoseconds timeout) : channel_(channel), timeout_(timeout) {}
 
   // Linearizable, so it also proves that this member is in a quorum and has caught up.
   Head head() const;
   // Nothing if a condition failed.
   std::optional<Revision> commit(const Transaction& transaction) const;
+  // The same for each, at one revision, so none may write a key that another writes or tests.
+  std::vector<std::optional<Revision>> commit_together(std::span<const Transaction> transactions) const;
   // Adds an entry to the log, and changes no key.
   void write_nothing() const;
   // False if the roster is no longer at the version that `roster` states.
@@ -90,12 +95,13 @@ class EtcdClient {
   void clear_alarms() const;
 
  private:
-  struct Gateway;
+  std::string call(const char* method, std::string_view request = {}) const;
+  std::optional<Revision> transact(std::string_view request) const;
   // These pass on keys with their prefixes.
   Revision scan(Revision revision, bool keys_only, const std::function<void(Write)>& take) const;
   void watch_all(Revision revision, const std::function<bool(Update)>& deliver) const;
 
-  std::string socket_;
+  GrpcChannel& channel_;
   std::chrono::nanoseconds timeout_;
 };
 

@@ -17,7 +17,11 @@ struct EtcdThreads::Threads {
   httplib::ThreadPool threads{kThreads};
 };
 
-EtcdThreads::EtcdThreads(wire::Loop& loop, std::string socket) : loop_(loop), socket_(std::move(socket)) {}
+EtcdThreads::EtcdThreads(wire::Loop& loop, std::unique_ptr<GrpcChannel> channel)
+    : loop_(loop), channel_(std::move(channel)) {}
+
+EtcdThreads::EtcdThreads(wire::Loop& loop, std::string socket)
+    : EtcdThreads(loop, std::make_unique<GrpcChannel>(std::move(socket))) {}
 
 EtcdThreads::~EtcdThreads() {
   if (pool_) pool_->threads.shutdown();
@@ -33,7 +37,7 @@ void EtcdThreads::submit(Nanos timeout, const wire::Promise<bool>& done, std::fu
     block_signals();
     const Clock::duration left = deadline - Clock::now();
     const bool in_time = left.count() > 0;
-    if (in_time) job(EtcdClient(socket_, left));
+    if (in_time) job(EtcdClient(*channel_, left));
     --pool_->pending;
     // The job holds its result, and so ends on the thread that reads it.
     loop_.post([done, in_time, job = std::move(job)] { done.set(in_time); });

@@ -11,6 +11,7 @@ namespace holdup::ledger {
 // calls never wait behind a lane's. Belongs to the loop's thread. Destroying it waits for the calls in progress.
 class EtcdThreads {
  public:
+  EtcdThreads(wire::Loop& loop, std::unique_ptr<GrpcChannel> channel);
   EtcdThreads(wire::Loop& loop, std::string socket);
   ~EtcdThreads();
 
@@ -39,7 +40,7 @@ class EtcdThreads {
   void submit(Nanos timeout, const wire::Promise<bool>& done, std::function<void(const EtcdClient&)> job);
 
   wire::Loop& loop_;
-  std::string socket_;
+  std::unique_ptr<GrpcChannel> channel_;
   std::unique_ptr<Threads> pool_;
 };
 

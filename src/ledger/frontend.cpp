@@ -10,7 +10,7 @@ namespace holdup::ledger {
 namespace {
 
 constexpr Nanos kConfirmEvery = 200 * kMillisecond;
-constexpr Nanos kRetryAfter = 20 * kMillisecond;
+constexpr Nanos kRetryAfter = wire::kTickLength;
 constexpr Nanos kConfirmTimeout = 2 * kSecond;
 constexpr Nanos kFresh = 600 * kMillisecond;
 constexpr Nanos kWorthTrying = 3 * kSecond;
@@ -85,7 +85,7 @@ wire::Task<> Frontend::keep_confirming() {
       pause = kRetryAfter;
     }
     wake_readers();
-    co_await wire::sleep(loop_, pause);
+    co_await wire::tick(loop_, pause);
   }
 }
 
@@ -171,19 +171,22 @@ wire::Task<Revision> Frontend::read_revision() {
 wire::Task<Commit::Reply> Frontend::serve(Commit request) {
   const bool meant = request.ledger == 0 || request.ledger == head_.roster.ledger;
   Commit::Reply reply{.tried = meant && confirmed_within(request.insist ? kWorthTrying : kFresh)};
-  if (!reply.tried) co_return reply;
-  auto commit = [transaction = std::move(request.transaction)](const EtcdClient& client) {
-    return client.commit(transaction);
-  };
+  if (reply.tried) reply.revision = co_await queue_.commit(std::move(request.transaction));
+  co_return reply;
+}
+
+wire::Task<CommitQueue::Outcomes> Frontend::commit(std::vector<Transaction> transactions) {
+  CommitQueue::Outcomes outcomes(transactions.size());
+  auto commit = [all = std::move(transactions)](const EtcdClient& client) { return client.commit_together(all); };
   const std::uint64_t id = next_commit_++;
   try {
-    reply.revision = co_await etcd_.run(kCallTimeout, std::move(commit), commits_[id]);
+    outcomes = co_await etcd_.run(kCallTimeout, std::move(commit), commits_[id]);
   } catch (const std::exception& error) {
     if (std::exchange(last_refusal_, error.what()) != error.what())
       spdlog::warn("ledger: a commit failed: {}", error.what());
   }
   commits_.erase(id);
-  co_return reply;
+  co_return outcomes;
 }
 
 wire::Task<ReadChanges::Reply> Frontend::serve(ReadChanges request) {

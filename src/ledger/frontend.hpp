@@ -1,5 +1,6 @@
 #pragma once
 
+#include "ledger/commit_queue.hpp"
 #include "ledger/etcd_threads.hpp"
 #include "ledger/pace.hpp"
 #include "ledger/protocol.hpp"
@@ -42,6 +43,7 @@ class Frontend {
   wire::Task<> keep_watching();
   wire::Task<> watch();
   wire::Task<> keep_witnessing();
+  wire::Task<CommitQueue::Outcomes> commit(std::vector<Transaction> transactions);
   wire::Task<Revision> read_revision();
   // Whether the history reaches `revision` within a short wait.
   wire::Task<bool> reach(Revision revision);
@@ -62,6 +64,7 @@ class Frontend {
   std::vector<wire::Promise<bool>> readers_;
   std::map<std::uint64_t, wire::Promise<bool>> commits_;  // in progress
   std::uint64_t next_commit_ = 0;
+  CommitQueue queue_{loop_, std::bind_front(&Frontend::commit, this)};
   std::shared_ptr<Attachment> attachment_;
   std::weak_ptr<bool> inspection_;  // lives while one is under way
   std::optional<wire::Scope> scope_;

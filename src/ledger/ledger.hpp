@@ -10,7 +10,7 @@
 
 namespace holdup::ledger {
 
-// Rises with each transaction that changes something.
+// Rises with each transaction that changes something. Transactions that have no key in common may share one.
 using Revision = std::int64_t;
 
 struct Write {

@@ -47,7 +47,7 @@ bool Links::spare() const {
 // Beats are counted rather than timed, so that a pause of this process is not held against a link.
 wire::Task<> Links::keep_beating() {
   for (;;) {
-    co_await wire::sleep(loop_, kBeat);
+    co_await wire::tick(loop_, kBeat);
     const std::vector<wire::Address> others = others_();
     std::erase_if(links_, [&](const auto& link) { return std::ranges::count(others, link.first) == 0; });
     for (const wire::Address& member : others) {

@@ -9,6 +9,7 @@
 #include "base/limits.hpp"
 #include "ledger/checked_file.hpp"
 #include "wire/address.hpp"
+#include "wire/issuer.hpp"
 
 namespace holdup::ledger {
 namespace {
@@ -24,6 +25,8 @@ constexpr const char* kRosterFile = "roster";
 constexpr std::string_view kScheme = "https://";
 constexpr int kRosterFormat = 1;
 constexpr std::chrono::seconds kVersionPatience{30};
+// Go's monitor thread naps for 20 µs at a time whenever anything runs, which would be a third of etcd's wake-ups.
+constexpr Nanos kTimerSlack = kMillisecond;
 
 const fs::path& make_private(const fs::path& directory) {
   fs::create_directories(directory);
@@ -56,6 +59,14 @@ std::vector<std::string> tls_flags(const std::optional<wire::Credentials>& crede
           "--peer-key-file=" + fs::absolute(credentials->key).string(),
           // It would match the caller's IP address against the certificate, which names hosts that may move.
           fmt::format("--{}peer-skip-client-san-verification", version < EtcdVersion{3, 6, 0} ? "experimental-" : "")};
+}
+
+// etcd would make one with a P-521 key, whose handshakes every few seconds cost a fifth of an idle member's CPU.
+void write_own_certificate(const fs::path& directory) {
+  const std::map<std::string, std::string> issued = wire::issue_credentials({});
+  make_private(directory.parent_path().parent_path());
+  replace_file(make_private(directory) / "cert.pem", issued.at("peer.pem"));
+  replace_file(directory / "key.pem", issued.at("peer.key"));
 }
 
 }  // namespace
@@ -162,8 +173,8 @@ std::unique_ptr<ChildProcess> Member::launch(const std::vector<wire::Address>& m
       "--initial-advertise-peer-urls=" + member_url(options_.self),
       fmt::format("--initial-cluster={}", fmt::join(cluster, ",")),
       fmt::format("--initial-cluster-state={}", founding ? "new" : "existing"),
-      fmt::format("--initial-cluster-token=holdup-{:x}", founding.value_or(0)), "--pre-vote", "--heartbeat-interval=50",
-      "--election-timeout=500",
+      fmt::format("--initial-cluster-token=holdup-{:x}", founding.value_or(0)), "--pre-vote",
+      "--heartbeat-interval=100", "--election-timeout=500",
       // It refuses any change for 5 s after a member connects. A stopped member's removal proves a quorum by
       // committing.
       "--strict-reconfig-check=false", "--auto-compaction-mode=periodic", "--auto-compaction-retention=5s",
@@ -174,9 +185,10 @@ std::unique_ptr<ChildProcess> Member::launch(const std::vector<wire::Address>& m
   if (version < EtcdVersion{3, 8, 0}) argv.emplace_back("--max-snapshots=2");  // 3.8 drops the flag
 
   fs::remove(options_.directory / kSocket);
-  fs::remove_all(options_.directory / kData / "fixtures");  // a self-signed certificate, which lasts only a year
+  fs::remove_all(options_.directory / kData / "fixtures");
+  if (!options_.credentials) write_own_certificate(options_.directory / kData / "fixtures/peer");
   auto process = std::make_unique<ChildProcess>(
-      ChildProcess::Options{std::move(argv), etcd_environment(), options_.directory, log_path()});
+      ChildProcess::Options{std::move(argv), etcd_environment(), options_.directory, log_path(), kTimerSlack});
   // A founder first asks the others about itself, and loses a second on each that is at the same step.
   for (int waits = 0; founding && waits < 200 && !fs::exists(options_.directory / kData / "member/wal"); ++waits) {
     std::this_thread::sleep_for(std::chrono::milliseconds(5));

@@ -130,7 +130,7 @@ void Supervisor::report(std::string state) {
 wire::Task<> Supervisor::keep_supervising() {
   for (;;) {
     const Nanos slept_at = loop_.now();
-    co_await wire::sleep(loop_, kStep);
+    co_await wire::tick(loop_, kStep);
     if (loop_.now() - slept_at > kSecond) excused_at_ = loop_.now();  // it was this process that stood still
     try {
       if (!*busy_) co_await supervise();

@@ -34,7 +34,7 @@ bool Supervisor::able_to_vote() const {
 
 wire::Task<> Supervisor::keep_checking_alive() {
   for (;;) {
-    co_await wire::sleep(loop_, kStep);
+    co_await wire::tick(loop_, kStep);
     if (stage_ != Stage::voter ||
         loop_.now() - std::max(answered_at_, frontend_.promptly_confirmed_at()) < kAskAliveAfter)
       continue;
@@ -124,7 +124,7 @@ wire::Task<> Supervisor::step_aside_when_unfit() {
   Nanos watching_since = loop_.now();
   for (;;) {
     const Nanos slept_at = loop_.now();
-    co_await wire::sleep(loop_, kStep);
+    co_await wire::tick(loop_, kStep);
     const bool excused = frontend_.pace().inherited() || loop_.now() - slept_at > kStuckAfter / 2;
     if (!leader_ || excused) watching_since = loop_.now();
     if (!links_.spare()) continue;
@@ -149,7 +149,7 @@ wire::Task<> Supervisor::pause_for_election() {
   spdlog::info("ledger: this member leads too slowly to hand over, and pauses for the others to elect");
   process_->send_signal(SIGSTOP);
   for (const Nanos end = loop_.now() + kElectionTakes; loop_.now() < end && !links_.needed();)
-    co_await wire::sleep(loop_, kStep);
+    co_await wire::tick(loop_, kStep);
   if (links_.needed()) spdlog::info("ledger: the others need this member after all");
   if (process_) process_->send_signal(SIGCONT);
 }

@@ -2,10 +2,13 @@
 
 #include <gmock/gmock.h>
 
+#include <csignal>
 #include <deque>
 
+#include "base/limits.hpp"
 #include "ledger/change_log.hpp"
-#include "ledger/fake_gateway.hpp"
+#include "ledger/fake_etcd.hpp"
+#include "ledger/harness.hpp"
 #include "ledger/member.hpp"
 
 namespace holdup::ledger::test {
@@ -13,75 +16,85 @@ namespace {
 
 auto fails_with(const std::string& words) { return testing::ThrowsMessage<Error>(testing::HasSubstr(words)); }
 
-// A gateway that gives the replies that it is told to, and then repeats the last.
+// An etcd that gives the replies that it is told to, and then repeats the last.
 class ScriptedEtcd : public testing::Test {
  protected:
-  using Reply = std::pair<int, std::string>;
+  using Messages = FakeEtcd::Messages;
+  struct Reply {
+    Messages messages;
+    std::string refusal;
+  };
 
+  static Reply saying(std::string message) { return {.messages = {std::move(message)}}; }
+  static Reply refusing(std::string reason) { return {.refusal = std::move(reason)}; }
   EtcdClient replying(std::deque<Reply> replies) {
-    const std::scoped_lock lock(mutex_);
     replies_ = std::move(replies);
-    return {gateway_.socket(), std::chrono::seconds(20)};
+    return {etcd_, std::chrono::seconds(20)};
   }
 
+  const Reply first_page = saying(FakeEtcd::page("da", 2)), last_page = saying(FakeEtcd::page("db", 1));
+  const Reply only_a_header = saying(std::string(FakeEtcd::header()));
+  const Reply no_leader = refusing("etcdserver: no leader"), silence{};
+
  private:
-  std::mutex mutex_;
   std::deque<Reply> replies_;
-  FakeGateway gateway_{[this](const httplib::Request&, httplib::Response& response) {
-    const std::scoped_lock lock(mutex_);
-    std::tie(response.status, response.body) = replies_.front();
+  FakeEtcd etcd_{[this](const std::string& /*method*/, ProtoReader /*request*/) {
+    const Reply reply = replies_.front();
     if (replies_.size() > 1) replies_.pop_front();
+    if (!reply.refusal.empty()) throw Error(reply.refusal);
+    return reply.messages;
   }};
 };
 
-constexpr const char* kOldRefusal = R"({"error":"etcdserver: no leader","message":"etcdserver: no leader","code":14})";
-constexpr const char* kNewRefusal = R"({"code":14,"message":"etcdserver: no leader"})";
-constexpr const char* kFirstPage = R"({"header":{"revision":"9"},"kvs":[{"key":"ZGE="}],"more":true,"count":"2"})";
-constexpr const char* kLastPage = R"({"header":{"revision":"9"},"kvs":[{"key":"ZGI="}],"count":"1"})";
-
 TEST_F(ScriptedEtcd, NoRefusalPassesForSuccess) {
-  for (const char* refusal : {kOldRefusal, kNewRefusal, "etcdserver: no leader"}) {
-    const EtcdClient client = replying({{503, refusal}});
-    EXPECT_THAT([&] { client.head(); }, fails_with("no leader"));
-    EXPECT_THAT([&] { client.commit({}); }, fails_with("no leader"));
-    EXPECT_THAT([&] { client.promote(1); }, fails_with("no leader"));
-    EXPECT_THAT([&] { client.watch(1, [](const Update&) { return true; }); }, fails_with("no leader"));
-  }
-  EXPECT_THROW(replying({{200, "{}"}}).head(), Error);
+  const EtcdClient client = replying({no_leader});
+  EXPECT_THAT([&] { client.head(); }, fails_with("no leader"));
+  EXPECT_THAT([&] { client.commit({}); }, fails_with("no leader"));
+  EXPECT_THAT([&] { client.promote(1); }, fails_with("no leader"));
+  EXPECT_THAT([&] { client.watch(1, [](const Update&) { return true; }); }, fails_with("no leader"));
+}
+
+TEST_F(ScriptedEtcd, NoSilenceOrEmptyReplyPassesForSuccess) {
+  const std::vector<Transaction> two(2);
+  EXPECT_THROW(replying({silence}).promote(1), Error);
+  EXPECT_THROW(replying({silence}).commit_together(two), Error);
+  EXPECT_THROW(replying({only_a_header}).commit_together(two), Error);
+  EXPECT_THROW(replying({saying("")}).head(), Error);
 }
 
 TEST_F(ScriptedEtcd, ASnapshotIsWholeOrFails) {
-  EXPECT_EQ(replying({{200, kFirstPage}, {200, kLastPage}}).snapshot().writes.size(), 2);
-  for (const Reply& second : {Reply{503, kNewRefusal}, Reply{200, std::string(kLastPage, 30)},
-                              Reply{200, R"({"header":{"revision":"9"}})"}}) {
-    EXPECT_THROW(replying({{200, kFirstPage}, second}).snapshot(), Error) << second.second;
+  EXPECT_EQ(replying({first_page, last_page}).snapshot().writes.size(), 2);
+  for (const Reply& second : {no_leader, silence, saying(last_page.messages.front().substr(0, 7)), only_a_header}) {
+    EXPECT_THROW(replying({first_page, second}).snapshot(), Error);
   }
 }
 
-// One reply of a watch, with a write of the key "a" at each of these revisions.
+// One message of a watch, with a write of the key "a" at each of these revisions.
 std::string watched(const std::vector<Revision>& revisions) {
-  std::string events;
+  ProtoWriter message;
   for (const Revision revision : revisions) {
-    events += events.empty() ? "" : ",";
-    events += R"({"kv":{"key":"ZGE=","mod_revision":")" + std::to_string(revision) + R"("}})";
+    const ProtoWriter pair = ProtoWriter().bytes(PairField::key, "da").number(PairField::revision, revision);
+    message.bytes(WatchReplyField::events, ProtoWriter().bytes(EventField::pair, pair));
   }
-  return R"({"result":{"events":[)" + events + "]}}\n";
+  return std::string(message);
 }
 
 TEST_F(ScriptedEtcd, AWatchThatSkipsARevisionFails) {
-  for (const std::string& replies : {watched({7}), watched({6}) + watched({8}), watched({6, 6, 8})}) {
-    const EtcdClient client = replying({{200, replies}});
+  for (const Messages& messages :
+       {Messages{watched({7})}, Messages{watched({6}), watched({8})}, Messages{watched({6, 6, 8})}}) {
+    const EtcdClient client = replying({Reply{messages}});
     const auto before_the_gap = [](const Update& update) {
       EXPECT_EQ(update.revision, 6);
       return true;
     };
-    EXPECT_THAT([&] { client.watch(5, before_the_gap); }, fails_with("skipped")) << replies;
+    EXPECT_THAT([&] { client.watch(5, before_the_gap); }, fails_with("skipped"));
   }
 }
 
 TEST_F(ScriptedEtcd, AWatchPassesOnNoRevisionTwice) {
   std::vector<Revision> revisions;
-  replying({{200, watched({5, 6, 7}) + watched({6, 7}) + watched({7, 8})}}).watch(5, [&](const Update& update) {
+  const Messages messages{watched({5, 6, 7}), watched({6, 7}), watched({7, 8})};
+  replying({Reply{messages}}).watch(5, [&](const Update& update) {
     for (const Write& write : update.writes) revisions.push_back(write.revision);
     return true;
   });
@@ -89,19 +102,28 @@ TEST_F(ScriptedEtcd, AWatchPassesOnNoRevisionTwice) {
 }
 
 TEST_F(ScriptedEtcd, AGapIsDamageOnlyIfNoCompactionExplainsIt) {
-  const Reply gap{200, watched({6}) + watched({8})};
+  const Reply gap{Messages{watched({6}), watched({8})}};
   EtcdClient::Outline outline{.revision = 5};
-  EXPECT_THROW(replying({gap, {400, R"({"message":"required revision has been compacted"})"}}).retrace(outline, 8),
-               Compacted);
+  EXPECT_THROW(replying({gap, refusing("required revision has been compacted")}).retrace(outline, 8), Compacted);
   outline = {.revision = 5};
-  EXPECT_THROW(replying({gap, {200, kLastPage}}).retrace(outline, 8), Damaged);
+  EXPECT_THROW(replying({gap, last_page}).retrace(outline, 8), Damaged);
 }
 
-TEST(RealEtcd, AWatchFromBeforeACompactionMissesNoDeletion) {
+class RealEtcd : public testing::Test {
+ protected:
+  RealEtcd() { cluster.start_voting({0, 1, 2}); }
+
+  std::vector<std::optional<Revision>> commit(const std::vector<Transaction>& all) const {
+    return client.commit_together(all);
+  }
+
   Cluster cluster;
-  cluster.start_voting({0, 1, 2});
-  const Member member(cluster.options(0));
-  const EtcdClient client(member.socket(), std::chrono::seconds(20));
+  const Member member{cluster.options(0)};
+  GrpcChannel channel{member.socket()};
+  const EtcdClient client{channel, std::chrono::seconds(20)};
+};
+
+TEST_F(RealEtcd, AWatchFromBeforeACompactionMissesNoDeletion) {
   const Revision seen = cluster[0].put("key", "value");
   ASSERT_TRUE(eventually([&] { return cluster[0].commit({{}, {{"key", std::nullopt}}}).has_value(); }));
   const Revision last = cluster[0].put("later", "value");
@@ -111,6 +133,7 @@ TEST(RealEtcd, AWatchFromBeforeACompactionMissesNoDeletion) {
        cluster.directory(0)});
   ASSERT_TRUE(eventually([&] { return compact.exit().has_value(); }));
 
+  EXPECT_THROW(client.outline(seen), Compacted);
   Contents contents{{"key", {}}};
   try {
     client.watch(seen, [&](Update update) {
@@ -124,16 +147,15 @@ TEST(RealEtcd, AWatchFromBeforeACompactionMissesNoDeletion) {
   EXPECT_THAT(contents, testing::ElementsAre(testing::Key("later")));
 }
 
-TEST(RealEtcd, AFullLedgerTakesDeletions) {
-  Cluster cluster;
-  cluster.start_voting({0, 1, 2});
-  const Member member(cluster.options(0));
-  const EtcdClient client(member.socket(), std::chrono::seconds(20));
-  httplib::Client gateway(member.socket());
-  gateway.set_address_family(AF_UNIX);
+TEST_F(RealEtcd, AFullLedgerTakesDeletions) {
   const auto raise_alarm = [&] {
-    const std::string alarm = R"({"action":"ACTIVATE","alarm":"NOSPACE","memberID":"1"})";
-    return gateway.Post("/v3/maintenance/alarm", {{"Host", "etcd"}}, alarm, "application/json") &&
+    constexpr int kActivate = 1;
+    const ProtoWriter alarm = ProtoWriter()
+                                  .number(AlarmField::action, kActivate)
+                                  .number(AlarmField::member, 1)
+                                  .number(AlarmField::alarm, kNoSpaceAlarm);
+    const auto ignore = [](std::string_view /*reply*/) { return true; };
+    return channel.call("/etcdserverpb.Maintenance/Alarm", alarm, std::chrono::seconds(20), ignore) &&
            client.status().alarmed;
   };
   // The supervisors soon lift an alarm that has no cause, so only a deletion between two refusals counts.
@@ -152,13 +174,48 @@ TEST(RealEtcd, AFullLedgerTakesDeletions) {
   EXPECT_FALSE(cluster[0].contents().contains("key"));
 }
 
-TEST(RealEtcd, ItsRefusalsAreErrors) {
-  Cluster cluster;
-  cluster.start_voting({0, 1, 2});
-  const Member member(cluster.options(0));
-  const EtcdClient client(member.socket(), std::chrono::seconds(20));
+TEST_F(RealEtcd, ItsRefusalsAreErrors) {
   EXPECT_THAT([&] { client.remove(1); }, fails_with("member not found"));
   EXPECT_THAT([&] { client.commit({{}, {{"twice", "a"}, {"twice", "b"}}}); }, fails_with("duplicate key"));
+  const Transaction huge{{}, {{"huge", std::string(kMaxTransactionBytes + kMiB, 'x')}}};
+  EXPECT_THAT([&] { client.commit(huge); }, fails_with("larger than max"));
+  EXPECT_GT(client.head().revision, 0);
+}
+
+TEST_F(RealEtcd, EachTransactionOfAGroupHasItsOwnOutcomeAndIsAudited) {
+  const Revision written = cluster[0].put("old", "1");
+  cluster[0].put("d", "1");
+  EtcdClient::Outline expected = client.outline(0);
+  const std::string large(kMiB, 'x');
+  const auto outcomes = commit({{{{"old", written}}, {{"a", large}}},
+                                {{{"old", 0}}, {{"b", "1"}}},
+                                {{{"c", 0}}, {{"c", "1"}, {"d", std::nullopt}}}});
+  ASSERT_THAT(outcomes, testing::ElementsAre(testing::Gt(written), std::nullopt, outcomes.front()));
+  const EtcdClient::Outline held = client.outline(0);
+  client.retrace(expected, held.revision);
+  EXPECT_EQ(expected.keys, held.keys);
+
+  EXPECT_THAT(commit({{{{"a", 0}}, {{"a", ""}}}, {{{"c", 0}}, {{"c", ""}}}}), testing::Each(std::nullopt));
+  std::map<std::string, std::string> contents;
+  for (const Write& write : client.snapshot().writes) contents[write.key] = *write.value;
+  EXPECT_TRUE(contents == (std::map<std::string, std::string>{{"a", large}, {"c", "1"}, {"old", "1"}}));
+}
+
+TEST_F(RealEtcd, AChannelOutlivesTheMembersPauseAndItsDeath) {
+  client.head();
+  const int pid = cluster[0].status().pid;
+  kill(pid, SIGSTOP);
+  EXPECT_TRUE(eventually([&] {
+    return testing::Value([&] { EtcdClient(channel, std::chrono::milliseconds(50)).status(); },
+                          fails_with("does not answer"));
+  }));
+  kill(pid, SIGCONT);
+  client.status();
+  const auto die = [&](const Update& /*update*/) { return kill(pid, SIGKILL) == 0; };
+  const Revision written = cluster[1].put("key", "1");
+  EXPECT_THROW(client.watch(written - 1, die), Error);
+  EXPECT_TRUE(eventually([&] { return cluster[0].status().pid != pid && cluster[0].status().voting; }));
+  EXPECT_GE(client.head().revision, written);
 }
 
 }  // namespace

@@ -4,8 +4,8 @@
 
 #include <atomic>
 
-#include "base/base64.hpp"
-#include "ledger/fake_gateway.hpp"
+#include "ledger/fake_etcd.hpp"
+#include "ledger/harness.hpp"
 
 namespace holdup::ledger::test {
 namespace {
@@ -38,18 +38,19 @@ class LargeMember : public testing::Test {
     scans_ += is_first ? 1 : 0;
     const int number = is_first ? page_ = 1 : ++page_;
     std::this_thread::sleep_for(std::chrono::seconds(1));
-    return fmt::format(R"({{"header":{{"revision":"9"}},"kvs":[{{"key":"{}","value":"{}"}}],"more":{},"count":"{}"}})",
-                       to_base64(fmt::format("d{:02}", number)), to_base64(number < pages_ ? "" : last_value_),
-                       number < pages_, pages_.load());
+    return FakeEtcd::page(fmt::format("d{:02}", number), pages_ - number + 1, number < pages_ ? "" : last_value_);
+  }
+
+  FakeEtcd::Messages answer(const std::string& method, ProtoReader request) {
+    if (method.ends_with("Range") && request.number(RangeField::limit) > 0)
+      return {page(request.number(RangeField::revision) == 0)};
+    if (method.ends_with("Watch")) std::this_thread::sleep_for(std::chrono::milliseconds(100));
+    return {std::string(FakeEtcd::header().number(TransactionReplyField::succeeded, 1))};
   }
 
   std::atomic<int> page_ = 0;
-  FakeGateway gateway_{[this](const httplib::Request& request, httplib::Response& response) {
-    const auto has = [&](const char* text) { return request.body.find(text) != std::string::npos; };
-    response.body = has("limit") ? page(has(R"("revision":"0")")) : R"({"header":{"revision":"9"},"succeeded":true})";
-  }};
   wire::Runtime runtime_{std::nullopt};
-  EtcdThreads etcd_{runtime_.loop(), gateway_.socket()};
+  EtcdThreads etcd_{runtime_.loop(), std::make_unique<FakeEtcd>(std::bind_front(&LargeMember::answer, this))};
 
  protected:
   Frontend frontend_{"127.0.0.1:1", runtime_.loop(), etcd_};

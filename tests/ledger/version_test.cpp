@@ -72,7 +72,8 @@ TEST_F(Versions, AMemberOlderThanTheLedgerSaysWhatToInstall) {
   const Member member(cluster.options(0));
   if (member.check_program() < EtcdVersion{3, 5, 0}) GTEST_SKIP() << "the rest needs etcd 3.5 or later";
   cluster.start_voting({0, 1, 2});
-  const EtcdClient client(member.socket(), std::chrono::seconds(20));
+  GrpcChannel channel(member.socket());
+  const EtcdClient client(channel, std::chrono::seconds(20));
   ASSERT_TRUE(eventually([&] { return client.ledger_version() >= EtcdVersion{3, 5, 0}; }));
   cluster.kill({2});
   cluster.start(2, claiming(2, "3.4.23"));
