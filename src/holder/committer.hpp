@@ -9,8 +9,11 @@
 
 namespace holdup::holder {
 
-// Group commit: while one batch of segments is being synced, the next gathers. Sources' batches take turns with those
-// of copies, so an acknowledgement waits for one of those at most, however many are queued.
+// Group commit: while one batch of segments is being synced, and for a moment after, the next gathers. Sources' batches
+// take turns with those of copies, so an acknowledgement waits for one of those at most, however many are queued. A
+// stream with little queued joins the next batch, and so does not wait for another stream's backlog.
+//
+// It also decides what the store keeps in memory: the slices that this peer will be asked about, until their report.
 class Committer {
  public:
   using Item = store::SegmentStore::Item;
@@ -36,13 +39,20 @@ class Committer {
     std::map<StreamId, std::size_t> bytes_of;
     Nanos opened_at = 0;
     Origin origin = Origin::source;
+    bool closed = false;           // its write has begun
+    wire::Promise<bool> gathered;  // waiting for more would gain little, or delay a seal
   };
+  Batch& batch_for(const std::vector<Item>& items, Origin origin);
+  std::size_t queued_bytes_of(StreamId stream) const;
+  void mark_awaited(std::vector<Item>& items) const;
+  void follow_reports();
   wire::Task<> drain();
   wire::Task<> watch_disk();
 
   cluster::Context& context_;
   store::SegmentStore& store_;
-  std::deque<std::shared_ptr<Batch>> batches_;  // the first is being written
+  std::deque<std::shared_ptr<Batch>> batches_;  // the first is being written, or is about to be
+  std::map<StreamId, SliceId> unpublished_from_;
   Nanos written_since_ = 0;
   std::map<StreamId, Nanos> no_room_at_;  // when its sources were last turned away
   wire::Scope scope_;

@@ -155,13 +155,16 @@ std::uint64_t Exchange::likely_events(const cluster::SliceManifest& manifest) co
 }
 
 wire::Task<std::vector<Blob>> Exchange::load(cluster::SliceManifest manifest) {
-  const auto read = [&store = store_, manifest] {
-    const std::vector<segment::Key> keys(manifest.keys.begin(), manifest.keys.end());
-    return store.read(manifest.stream, manifest.slice, keys);
-  };
-  const std::vector<Blob> own = co_await wire::offload(context_.loop, wire::Lane::disk, read, manifest.stream);
+  const std::vector<segment::Key> keys(manifest.keys.begin(), manifest.keys.end());
+  std::optional<std::vector<Blob>> own = store_.take_awaited(manifest.stream, manifest.slice, keys);
+  if (!own) {
+    const auto read = [&store = store_, stream = manifest.stream, slice = manifest.slice, keys] {
+      return store.read(stream, slice, keys);
+    };
+    own = co_await wire::offload(context_.loop, wire::Lane::disk, read, manifest.stream);
+  }
   Found found;
-  for (const Blob& blob : own) found.emplace(segment::peek(blob.view()).key, blob);
+  for (const Blob& blob : *own) found.emplace(segment::peek(blob.view()).key, blob);
   if (found.size() < manifest.keys.size()) {
     const cluster::Fetch wanted{{}, manifest.stream, manifest.slice, manifest.keys};
     co_await fetch_by_shard(wanted, found);

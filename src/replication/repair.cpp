@@ -145,7 +145,7 @@ std::string Repair::drain_awaits() const {
   if (!drain_.holds()) return "its raw events are being copied";
   std::vector<wire::Address> with_the_reports;
   for (const LiveDisk& disk : live_disks(context_, true)) {
-    const auto health = context_.roll.health(disk.peer);
+    const auto& health = context_.roll.health(disk.peer);
     if (health->current && health->archived >= drain_began_) with_the_reports.push_back(disk.peer);
   }
   if (!cluster::Redundancy(context_.ledger()).enough(with_the_reports) || !reports_compared(live_disks(context_, true)))

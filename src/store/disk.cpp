@@ -4,12 +4,15 @@
 #include <sys/file.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <climits>
 #include <cstring>
 #include <future>
 
+#include "base/bulk_memory.hpp"
 #include "base/descriptor.hpp"
 #include "base/units.hpp"
 
@@ -30,12 +33,6 @@ Result checked(Result result, const char* action, const fs::path& path) {
   throw Error(message);
 }
 
-std::shared_ptr<char> allocate_blocks(std::size_t bytes) {
-  constexpr std::align_val_t kAlignment{kBlockBytes};
-  return {static_cast<char*>(operator new(bytes, kAlignment)),
-          [](char* blocks) { operator delete(blocks, kAlignment); }};
-}
-
 Descriptor open_path(const fs::path& path, int flags) {
   return Descriptor(checked(::open(path.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR), "open", path));
 }
@@ -43,6 +40,63 @@ Descriptor open_path(const fs::path& path, int flags) {
 void sync_directory(const fs::path& path) {
   checked(fsync(open_path(path, O_RDONLY | O_DIRECTORY).number()), "sync", path);
 }
+
+// Writes a run of bytes with few system calls, all from whole blocks of memory. Only what does not already lie in such
+// blocks is copied.
+class BlockWriter {
+ public:
+  BlockWriter(int descriptor, const fs::path& path, std::uint64_t offset, std::size_t bytes)
+      : descriptor_(descriptor),
+        path_(path),
+        offset_(offset),
+        stage_bytes_(std::min(whole_blocks(bytes), kStageBytes)),
+        stage_(allocate_bulk(stage_bytes_, kBlockBytes)) {}
+
+  void add(std::string_view part) {
+    const std::size_t phase = reinterpret_cast<std::size_t>(part.data()) % kBlockBytes;
+    if (part.size() < kLeastInPlaceBytes || phase != staged_ % kBlockBytes) return copy(part);
+    const std::size_t head = whole_blocks(phase) - phase, body = (part.size() - head) / kBlockBytes * kBlockBytes;
+    copy(part.substr(0, head));
+    if (pieces_.size() + 2 > IOV_MAX) flush();
+    pieces_.push_back({const_cast<char*>(part.data() + head), body});
+    copy(part.substr(head + body));
+  }
+
+  void flush() {
+    for (std::span<iovec> left = pieces_; !left.empty();) {
+      auto done = static_cast<std::size_t>(
+          checked(pwritev(descriptor_, left.data(), static_cast<int>(left.size()), static_cast<off_t>(offset_)),
+                  "write", path_));
+      offset_ += done;
+      for (; !left.empty() && done >= left.front().iov_len; left = left.subspan(1)) done -= left.front().iov_len;
+      if (done > 0) left.front() = {static_cast<char*>(left.front().iov_base) + done, left.front().iov_len - done};
+    }
+    pieces_.clear();
+    staged_ = 0;
+  }
+
+ private:
+  void copy(std::string_view part) {
+    while (!part.empty()) {
+      char* const into = stage_.get() + staged_;
+      if (pieces_.empty() || static_cast<char*>(pieces_.back().iov_base) + pieces_.back().iov_len != into) {
+        pieces_.push_back({into, 0});
+      }
+      const std::size_t taken = part.copy(into, stage_bytes_ - staged_);
+      part.remove_prefix(taken);
+      pieces_.back().iov_len += taken;
+      staged_ += taken;
+      if (staged_ == stage_bytes_) flush();
+    }
+  }
+
+  int descriptor_;
+  const fs::path& path_;
+  std::uint64_t offset_;
+  std::size_t stage_bytes_, staged_ = 0;
+  std::shared_ptr<char> stage_;
+  std::vector<iovec> pieces_;
+};
 
 // Reads and writes go through aligned memory whatever the access, so that there is one path.
 class PosixFile final : public File {
@@ -61,7 +115,7 @@ class PosixFile final : public File {
   Blob read(std::uint64_t offset, std::size_t size) const override {
     const std::size_t skipped = offset % kBlockBytes;
     const std::size_t wanted = whole_blocks(skipped + size);
-    const auto blocks = allocate_blocks(wanted);
+    const auto blocks = allocate_bulk(wanted, kBlockBytes);
     std::size_t got = 0;
     for (ssize_t step = 1; step > 0 && got < wanted && got % kBlockBytes == 0; got += step) {
       step =
@@ -71,23 +125,11 @@ class PosixFile final : public File {
   }
 
   void write(std::uint64_t offset, std::span<const std::string_view> parts) override {
-    thread_local const auto stage = allocate_blocks(kStageBytes);
-    std::size_t staged = 0;
-    const auto drain = [&] {
-      for (std::size_t done = 0; done < staged;) {
-        done += checked(pwrite(descriptor_.number(), stage.get() + done, staged - done, offset + done), "write", path_);
-      }
-      offset += std::exchange(staged, 0);
-    };
-    for (std::string_view part : parts) {
-      while (!part.empty()) {
-        const std::size_t taken = part.copy(stage.get() + staged, kStageBytes - staged);
-        part.remove_prefix(taken);
-        staged += taken;
-        if (staged == kStageBytes) drain();
-      }
-    }
-    drain();
+    std::size_t bytes = 0;
+    for (const std::string_view part : parts) bytes += part.size();
+    BlockWriter writer(descriptor_.number(), path_, offset, bytes);
+    for (const std::string_view part : parts) writer.add(part);
+    writer.flush();
   }
 
   void truncate(std::uint64_t size) override { checked(ftruncate(descriptor_.number(), size), "truncate", path_); }
@@ -138,6 +180,8 @@ class PosixDisk final : public Disk {
     checked(fstatvfs(lock_.number(), &status), "examine", path_);
     return status.f_bavail * status.f_frsize;
   }
+
+  bool writes_in_place() const override { return true; }
 
   void overlap(std::span<const std::function<void()>> steps) override {
     if (steps.empty()) return;

@@ -19,6 +19,9 @@ constexpr std::uint64_t whole_blocks(std::uint64_t bytes) {
   return (bytes + kBlockBytes - 1) / kBlockBytes * kBlockBytes;
 }
 
+// A smaller part is cheaper to copy than to write from where it is.
+inline constexpr std::size_t kLeastInPlaceBytes = 4 * kBlockBytes;
+
 enum class Access {
   cached,
   // Past the kernel's cache, which after a failed sync shows bytes that are not on the disk. Writes must be whole
@@ -53,6 +56,8 @@ class Disk {
   virtual void rename(const std::string& from, const std::string& to) = 0;
   virtual void remove(const std::string& name) = 0;  // if it exists
   virtual std::uint64_t free_bytes() const = 0;
+  // Whether a write copies nothing of a large part that lies in its blocks of memory as it will in the file's.
+  virtual bool writes_in_place() const { return false; }
   // Runs steps that mostly wait for syncs, so that they wait together. They must not throw.
   virtual void overlap(std::span<const std::function<void()>> steps) = 0;
 };

@@ -43,6 +43,7 @@ struct Held {
   std::shared_ptr<SegmentLog> log;
   std::vector<SliceKey> slices;  // in order
   std::map<StreamId, Part> parts;
+  std::uint64_t cost_bytes = 0;  // of all the parts
   std::uint64_t disk_bytes = 0;  // as of the last `recount`
   std::uint64_t room_bytes = 0;  // that it may grow to, until it is finished
   bool known = true;             // false while some of it has never been read, and so may hold anything
@@ -50,12 +51,7 @@ struct Held {
   bool movable = true;           // false once there was no room to move its segments to
 
   SliceId newest() const { return slices.empty() ? 0 : slices.back().first; }
-  std::uint64_t cost_bytes() const {
-    std::uint64_t all = 0;
-    for (const auto& [stream, part] : parts) all += part.cost_bytes;
-    return all;
-  }
-  std::uint64_t budget_bytes() const { return std::max(disk_bytes, cost_bytes()); }
+  std::uint64_t budget_bytes() const { return std::max(disk_bytes, cost_bytes); }
 };
 
 using Logs = std::map<std::uint64_t, Held>;  // by number

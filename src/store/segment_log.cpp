@@ -16,6 +16,7 @@ constexpr std::array<char, 4> kTableMagic{'H', 'S', 'E', 'G'};
 constexpr std::uint64_t kIndexOffset = ~std::uint64_t{0};  // where an index says that it is
 constexpr std::size_t kSearchBytes = 4 * kMiB;
 constexpr std::array<char, kBlockBytes> kZeros{};
+constexpr std::uint64_t kBytesPerPadding = 32;  // at least; past that, segments are copied instead
 
 struct TableHeader {
   std::array<char, 4> magic = kTableMagic;
@@ -34,11 +35,10 @@ std::uint64_t table_checksum(std::string_view entries, std::uint64_t log, std::u
 }
 
 std::string encode_table(std::span<const LogEntry> entries, std::uint64_t log, std::uint64_t offset) {
-  std::string body;
-  for (const LogEntry& entry : entries) body += raw_bytes(entry);
+  const std::string_view body(reinterpret_cast<const char*>(entries.data()), entries.size_bytes());
   const TableHeader header{.count = static_cast<std::uint32_t>(entries.size()),
                            .checksum = table_checksum(body, log, offset)};
-  return body.insert(0, raw_bytes(header));
+  return std::string(raw_bytes(header)).append(body);
 }
 
 // The size of the table that `bytes` seem to begin with, or 0.
@@ -116,6 +116,35 @@ bool LogEntry::matches(std::string_view bytes) const try {
   return false;
 }
 
+LogBatch::LogBatch(std::vector<Segment> segments, bool in_place) : parts(1), bytes(table_bytes(segments.size())) {
+  const auto address = [](const Segment& each) { return reinterpret_cast<std::size_t>(each.bytes.data()); };
+  const auto apart = [&](const Segment& one, const Segment& next) {
+    return !in_place || address(one) + one.bytes.size() != address(next);
+  };
+  const auto add = [this](std::string_view part) {
+    parts.push_back(part);
+    bytes += part.size();
+  };
+  if (in_place) std::ranges::sort(segments, {}, address);
+  entries.reserve(segments.size());
+  std::uint64_t padded = 0;
+  for (auto first = segments.begin(); first != segments.end();) {
+    // The segments of one request are one part.
+    const auto last = std::adjacent_find(first, segments.end(), apart);
+    const std::span run(first, last == segments.end() ? last : last + 1);
+    const std::size_t size = address(run.back()) + run.back().bytes.size() - address(*first);
+    const std::size_t padding = (address(*first) - bytes) % kBlockBytes;
+    if (in_place && size >= kLeastInPlaceBytes && padded + padding <= (bytes + size) / kBytesPerPadding) {
+      add({kZeros.data(), padding});
+      padded += padding;
+    }
+    for (const Segment& each : run) entries.emplace_back(each.entry).offset = bytes + (address(each) - address(*first));
+    add({first->bytes.data(), size});
+    first += std::ssize(run);
+  }
+  add({kZeros.data(), whole_blocks(bytes) - bytes});
+}
+
 SegmentLog::SegmentLog(Disk& disk, std::uint64_t number)
     : disk_(disk), number_(number), file_(disk.open(log_name(number), Access::direct)), file_bytes_(file_->size()) {}
 
@@ -127,12 +156,6 @@ std::vector<std::uint64_t> SegmentLog::find_all(Disk& disk) {
     if (!std::ranges::binary_search(names, FileName{"log", name.number})) disk.remove(index_name(name.number));
   }
   return numbers;
-}
-
-std::uint64_t SegmentLog::batch_bytes(std::span<const LogEntry> entries) {
-  std::uint64_t bytes = table_bytes(entries.size());
-  for (const LogEntry& entry : entries) bytes += entry.size;
-  return whole_blocks(bytes);
 }
 
 SegmentLog::Recovered SegmentLog::recover() {
@@ -183,18 +206,14 @@ SegmentLog::Recovered SegmentLog::search() const {
   return {std::move(found), !file.missed()};
 }
 
-void SegmentLog::write(std::span<LogEntry> entries, std::span<const Blob> segments) {
-  std::uint64_t offset = end_ + table_bytes(entries.size());
-  for (LogEntry& entry : entries) entry.offset = std::exchange(offset, offset + entry.size);
-  const std::string table = encode_table(entries, number_, end_);
-  std::vector<std::string_view> parts{table};
-  for (const Blob& segment : segments) parts.push_back(segment.view());
-  parts.emplace_back(kZeros.data(), whole_blocks(offset) - offset);
-
-  file_bytes_ = std::max(file_bytes_, whole_blocks(offset));
-  file_->write(end_, parts);
-  end_ = whole_blocks(offset);
-  entries_.insert(entries_.end(), entries.begin(), entries.end());
+void SegmentLog::write(LogBatch& batch) {
+  for (LogEntry& entry : batch.entries) entry.offset += end_;
+  const std::string table = encode_table(batch.entries, number_, end_);
+  batch.parts.front() = table;
+  file_bytes_ = std::max(file_bytes_, end_ + batch.bytes);
+  file_->write(end_, batch.parts);
+  end_ += batch.bytes;
+  entries_.insert(entries_.end(), batch.entries.begin(), batch.entries.end());
 }
 
 void SegmentLog::sync() { file_->sync(); }

@@ -5,6 +5,9 @@
 //
 //   magic (4) | count (4) | checksum (8) | count entries (48 each) | segments | zeros
 //
+// The entries are in the order of their segments. A few zeros may also come before a segment, so that the disk can take
+// it straight from the buffer that it arrived in.
+//
 // Retired logs are renamed and overwritten, since the file system then has no blocks to allocate. A table's checksum is
 // seeded with its log's number and its own offset, and a file's number only rises, so what an earlier life of the file
 // left behind is never mistaken for a table.
@@ -39,6 +42,20 @@ struct LogEntry {
   bool matches(std::string_view bytes) const;
 };
 
+// Segments laid out for one write.
+struct LogBatch {
+  struct Segment {
+    LogEntry entry;
+    std::string_view bytes;  // must outlive the batch
+  };
+  // `in_place` as in Disk::writes_in_place.
+  LogBatch(std::vector<Segment> segments, bool in_place);
+
+  std::vector<LogEntry> entries;        // by offset, which is from the batch's start until it is written
+  std::vector<std::string_view> parts;  // the first is left for the table
+  std::uint64_t bytes = 0;
+};
+
 // `read` is thread-safe, and the rest belongs to the appending thread. Failures of the disk throw Error.
 class SegmentLog {
  public:
@@ -51,13 +68,12 @@ class SegmentLog {
   SegmentLog(Disk& disk, std::uint64_t number);
   // The numbers of the logs on the disk, rising. Removes indexes that have no log.
   static std::vector<std::uint64_t> find_all(Disk& disk);
-  static std::uint64_t batch_bytes(std::span<const LogEntry> entries);
 
   // What an earlier process left in it, now synced. Nothing may be appended afterwards. Unless it is
   // `whole`, the files are left as they are, and this may be called again.
   Recovered recover();
-  // Writes a batch and sets the entries' offsets. They count only once `sync` has returned.
-  void write(std::span<LogEntry> entries, std::span<const Blob> segments);
+  // A batch can be written once. Its entries count only when `sync` has returned.
+  void write(LogBatch& batch);
   void sync();
   // Gives back what it has not used of a reused file, and writes the index if there is room for it.
   void finish();

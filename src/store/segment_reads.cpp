@@ -7,8 +7,8 @@
 namespace holdup::store {
 namespace {
 
-// A window is usually analysed within moments of its close.
-constexpr SliceId kRecentSlices = 2 * kSlicesPerWindow;
+// Past this, a loaded slice is not worth keeping for the few of its segments that other peers may fetch.
+constexpr std::size_t kMostWithLoadedBytes = 128 * kMiB;
 constexpr std::size_t kOverheadBytes = 256;
 // Segments this close are fetched with one read.
 constexpr std::uint64_t kReadGapBytes = 32 * kKiB;
@@ -38,21 +38,59 @@ void read_run(std::span<Fetch* const> run) try {
 
 }  // namespace
 
-void RecentSegments::add(const Located& located, Blob bytes) {
-  bytes_ += bytes.size() + kOverheadBytes;
-  segments_.emplace_back(located, std::move(bytes));
-  while (!segments_.empty() &&
-         (bytes_ > budget_bytes_ || segments_.front().first.entry.slice + kRecentSlices < located.entry.slice)) {
-    bytes_ -= segments_.front().second.size() + kOverheadBytes;
-    segments_.pop_front();
-  }
+const Blob* RecentSegments::Slice::find(segment::Key key) {
+  constexpr auto kKey = &std::pair<segment::Key, Blob>::first;
+  if (std::exchange(sorted, segments.size()) != segments.size()) std::ranges::sort(segments, {}, kKey);
+  const auto found = std::ranges::lower_bound(segments, key, {}, kKey);
+  return found != segments.end() && found->first == key ? &found->second : nullptr;
 }
 
-std::optional<Blob> RecentSegments::find(const Located& located) const {
-  const auto found = std::ranges::lower_bound(segments_, located.position(), {},
-                                              [](const auto& each) { return each.first.position(); });
-  if (found == segments_.end() || found->first.position() != located.position()) return std::nullopt;
-  return found->second;
+void RecentSegments::add(StreamId stream, const segment::Header& header, const Blob& bytes) {
+  const std::size_t cost = bytes.size() + kOverheadBytes;
+  while (bytes_ + cost > std::min(budget_bytes_, kMostWithLoadedBytes) && !loaded_.empty())
+    forget(slices_.find({loaded_.begin()->second, loaded_.begin()->first}));
+  if (bytes_ + cost > budget_bytes_) return;
+  Slice& slice = slices_[{stream, header.slice}];
+  slice.segments.emplace_back(header.key, bytes);
+  slice.bytes += cost;
+  bytes_ += cost;
+}
+
+std::optional<Blob> RecentSegments::find(const LogEntry& entry) {
+  const auto slice = slices_.find({entry.stream, entry.slice});
+  const Blob* found = slice == slices_.end() ? nullptr : slice->second.find(entry.key);
+  return found == nullptr ? std::nullopt : std::optional(*found);
+}
+
+std::optional<std::vector<Blob>> RecentSegments::load(StreamId stream, SliceId slice,
+                                                      std::span<const segment::Key> keys) {
+  const auto held = slices_.find({stream, slice});
+  if (held == slices_.end()) return std::nullopt;
+  std::vector<Blob> segments;
+  segments.reserve(keys.size());
+  for (const segment::Key key : keys) {
+    const Blob* found = held->second.find(key);
+    if (found == nullptr) return std::nullopt;
+    segments.push_back(*found);
+  }
+  loaded_.emplace(slice, stream);
+  return segments;
+}
+
+void RecentSegments::forget_before(StreamId stream, SliceId slice) {
+  for (auto each = slices_.lower_bound({stream, 0}); each != slices_.end() && each->first < Id(stream, slice);)
+    each = forget(each);
+}
+
+void RecentSegments::forget_streams(const std::function<bool(StreamId)>& is_over) {
+  for (auto each = slices_.begin(); each != slices_.end();)
+    each = is_over(each->first.first) ? forget(each) : std::next(each);
+}
+
+RecentSegments::Slices::iterator RecentSegments::forget(Slices::iterator slice) {
+  bytes_ -= slice->second.bytes;
+  loaded_.erase({slice->first.second, slice->first.first});
+  return slices_.erase(slice);
 }
 
 bool Backoff::due() {

@@ -2,6 +2,8 @@
 #pragma once
 
 #include <deque>
+#include <map>
+#include <set>
 
 #include "store/segment_log.hpp"
 
@@ -14,18 +16,35 @@ struct Located {
   std::pair<std::uint64_t, std::uint64_t> position() const { return {log, entry.offset}; }
 };
 
-// The last segments written, still in the buffers in which they arrived. Not thread-safe.
+// Segments that analysis is about to ask for, still in the buffers in which they arrived. When there are too many, the
+// slices that it has loaded go. Of the others the earliest stay, since they are asked for first. Not thread-safe.
 class RecentSegments {
  public:
   explicit RecentSegments(std::size_t budget_bytes) : budget_bytes_(budget_bytes) {}
 
-  // In the order written.
-  void add(const Located& located, Blob bytes);
-  std::optional<Blob> find(const Located& located) const;
+  // Keeps it if there is room.
+  void add(StreamId stream, const segment::Header& header, const Blob& bytes);
+  std::optional<Blob> find(const LogEntry& entry);
+  // All of the keys or nothing. Their slice then counts as loaded.
+  std::optional<std::vector<Blob>> load(StreamId stream, SliceId slice, std::span<const segment::Key> keys);
+  void forget_before(StreamId stream, SliceId slice);
+  void forget_streams(const std::function<bool(StreamId)>& is_over);
 
  private:
+  using Id = std::pair<StreamId, SliceId>;
+  struct Slice {
+    std::vector<std::pair<segment::Key, Blob>> segments;
+    std::size_t sorted = 0, bytes = 0;
+
+    const Blob* find(segment::Key key);
+  };
+  using Slices = std::map<Id, Slice>;
+
+  Slices::iterator forget(Slices::iterator slice);
+
   std::size_t budget_bytes_, bytes_ = 0;
-  std::deque<std::pair<Located, Blob>> segments_;
+  Slices slices_;
+  std::set<std::pair<SliceId, StreamId>> loaded_;  // of `slices_`
 };
 
 // Spaces out attempts to read what has failed, since a bad sector is slow to read. Not thread-safe.

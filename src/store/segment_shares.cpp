@@ -32,7 +32,7 @@ void Shares::count(const Logs& logs) {
   needed_by_.clear();
   needed_bytes_ = needed_copied_bytes_ = 0;
   for (const auto& [number, held] : logs) {
-    const std::uint64_t all = held.cost_bytes();
+    const std::uint64_t all = held.cost_bytes;
     const std::uint64_t whole = std::max({all, held.room_bytes, held.disk_bytes});
     std::uint64_t needed = 0;
     for (const auto& [stream, part] : held.parts) needed += is_needed(stream, part.newest) ? part.cost_bytes : 0;

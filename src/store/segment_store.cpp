@@ -64,6 +64,7 @@ void SegmentStore::Impl::index(std::uint64_t number, std::span<const LogEntry> e
     part.newest = std::max(part.newest, entry.slice);
     const std::uint64_t cost = std::max<std::uint64_t>(entry.size, budget_bytes / max_segments + 1);
     part.cost_bytes += cost;
+    held.cost_bytes += cost;
     if (origin == Origin::copy) part.copied_bytes += cost;
   }
   for (auto& [key, list] : added) {
@@ -86,7 +87,18 @@ void SegmentStore::Impl::recount() {
     held.disk_bytes = held.log->disk_bytes();
     usage.bytes += held.disk_bytes;
   }
-  usage.live_bytes = live_bytes();
+  count_live();
+}
+
+void SegmentStore::Impl::recount_fresh() {
+  std::unique_lock lock(mutex);
+  if (!counted_fresh_bytes) {
+    lock.unlock();
+    return recount();
+  }
+  Held& held = logs.at(fresh_number);
+  usage.bytes += held.log->disk_bytes() - std::exchange(held.disk_bytes, held.log->disk_bytes());
+  usage.live_bytes += held.budget_bytes() - std::exchange(*counted_fresh_bytes, held.budget_bytes());
 }
 
 void SegmentStore::Impl::note_free(std::uint64_t free_bytes) {
@@ -162,25 +174,24 @@ SegmentStore::SegmentStore(Disk& disk, std::uint64_t budget_bytes, Memory memory
 SegmentStore::~SegmentStore() = default;
 
 SegmentStore::Appended SegmentStore::append(std::span<const Item> items, Origin origin) {
-  std::vector<LogEntry> entries;
-  std::vector<Blob> bytes;
+  const auto rank = [](const Item* item) { return std::tuple(item->header.slice, item->stream, item->header.key); };
+  std::vector<const Item*> added;
+  added.reserve(items.size());
+  for (const Item& item : items) added.push_back(&item);
+  std::ranges::stable_sort(added, {}, rank);
+  added.erase(std::ranges::unique(added, {}, rank).begin(), added.end());
   {
-    std::set<std::tuple<StreamId, SliceId, segment::Key>> seen;
     const std::scoped_lock lock(impl_->mutex);
     if (impl_->usage.failed) return Appended::failed;
-    for (const auto& [stream, header, blob] : items) {
-      if (impl_->find(stream, header.slice, header.key) != nullptr) continue;
-      if (!seen.emplace(stream, header.slice, header.key).second) continue;
-      entries.push_back(LogEntry::of(stream, header, blob.size()));
-      bytes.push_back(blob);
-    }
+    std::erase_if(added,
+                  [&](const Item* item) { return impl_->find(item->stream, item->header.slice, item->header.key); });
   }
-  if (entries.empty()) return Appended::synced;
+  if (added.empty()) return Appended::synced;
 
   try {
     const std::scoped_lock writing(impl_->writing);
-    const Appended result = impl_->append(entries, bytes, origin);
-    impl_->recount();
+    const Appended result = impl_->append(added, origin);
+    origin == Origin::source&& result == Appended::synced ? impl_->recount_fresh() : impl_->recount();
     if (origin == Origin::source && std::exchange(impl_->last_result, result) != result && result == Appended::full) {
       spdlog::warn("refusing segments: the budget is full of some that are not retired, or under {} MiB would be free",
                    impl_->reserve_bytes / kMiB);
@@ -233,7 +244,7 @@ std::vector<Blob> SegmentStore::read(StreamId stream, SliceId slice, std::span<c
     for (const segment::Key key : keys) {
       const Located* at = impl_->find(stream, slice, key);
       if (at == nullptr) continue;
-      fetches.push_back({*at, impl_->logs.at(at->log).log, impl_->recent.find(*at)});
+      fetches.push_back({*at, impl_->logs.at(at->log).log, impl_->recent.find(at->entry)});
       bytes += at->entry.size;
       if (bytes >= enough_bytes) break;
     }
@@ -250,9 +261,24 @@ std::vector<Blob> SegmentStore::read(StreamId stream, SliceId slice, std::span<c
   return found;
 }
 
+std::optional<std::vector<Blob>> SegmentStore::take_awaited(StreamId stream, SliceId slice,
+                                                            std::span<const segment::Key> keys) {
+  const std::scoped_lock lock(impl_->mutex);
+  return impl_->recent.load(stream, slice, keys);
+}
+
+void SegmentStore::await_from(StreamId stream, SliceId slice) {
+  const std::scoped_lock lock(impl_->mutex);
+  impl_->recent.forget_before(stream, slice);
+}
+
 void SegmentStore::protect(std::map<StreamId, SliceId> keep_from) {
   const std::scoped_lock lock(impl_->mutex);
-  if (impl_->shares.protect(std::move(keep_from)) && impl_->crowded()) impl_->shares.count(impl_->logs);
+  if (!impl_->shares.protect(std::move(keep_from))) return;
+  impl_->counted_fresh_bytes.reset();
+  impl_->recent.forget_streams(
+      [&](StreamId stream) { return !impl_->shares.is_needed(stream, std::numeric_limits<SliceId>::max()); });
+  if (impl_->crowded()) impl_->shares.count(impl_->logs);
 }
 
 void SegmentStore::withhold(std::uint64_t bytes) {

@@ -11,6 +11,7 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -31,7 +32,8 @@ class SegmentStore {
   struct Item {
     StreamId stream = 0;
     segment::Header header;
-    Blob bytes;  // verified
+    Blob bytes;           // verified
+    bool awaited = true;  // by analysis on this peer, so it stays in memory if there is room
   };
   // Only sealing frees a full store, and sealing may need copies, so they may overdraw the budget by half. A copy that
   // no report to come needs may not, and leaves some of the budget for the sources.
@@ -80,7 +82,7 @@ class SegmentStore {
   struct Memory {
     static constexpr std::size_t kBytesPerSegment = 100;  // in the index, so their number has a budget too
     std::size_t max_segments = 2'000'000;
-    std::size_t recent_bytes = 320 * kMiB;  // of the latest segments, so that analysis need not read the disk
+    std::size_t recent_bytes = 320 * kMiB;  // of awaited segments, so that analysis need not read the disk
   };
 
   // Recovers, and syncs, whatever is readable. Throws Error if the files are of a newer version.
@@ -104,6 +106,10 @@ class SegmentStore {
   // It stops after the one that reaches `enough_bytes`.
   std::vector<Blob> read(StreamId stream, SliceId slice, std::span<const segment::Key> keys,
                          std::size_t enough_bytes = SIZE_MAX);
+  // All of the keys, in the order given, if they are awaited and still in memory. Their slice is then the first to go.
+  std::optional<std::vector<Blob>> take_awaited(StreamId stream, SliceId slice, std::span<const segment::Key> keys);
+  // The stream's earlier slices are no longer awaited. Neither is any of a stream that `protect` leaves out.
+  void await_from(StreamId stream, SliceId slice);
 
   // Reports to come need each of these streams' slices from the one given on. They need all before the first call.
   void protect(std::map<StreamId, SliceId> keep_from);

@@ -13,23 +13,25 @@ constexpr std::uint64_t kMovedAtOnceBytes = 4 * kMiB;
 }  // namespace
 
 bool SegmentStore::Impl::is_retired(const Held& held) const {
-  return held.known && held.log->number() != fresh_number && shares.needless(held) &&
-         std::ranges::all_of(held.parts, [&](const auto& each) {
-           const WindowId last = window_of(each.second.newest);
-           // Shedding has copied only what could be read.
-           return retired.covers(each.first, window_of(each.second.oldest), last) &&
-                  (held.suspects == 0 || last < retired.floor_of(each.first));
-         });
+  return held.known && held.log->number() != fresh_number &&
+         std::ranges::all_of(held.parts,
+                             [&](const auto& each) {
+                               const WindowId last = window_of(each.second.newest);
+                               // Shedding has copied only what could be read.
+                               return retired.covers(each.first, window_of(each.second.oldest), last) &&
+                                      (held.suspects == 0 || last < retired.floor_of(each.first));
+                             }) &&
+         shares.needless(held);
 }
 
 bool SegmentStore::Impl::sheds(StreamId stream, SliceId slice) const {
   return window_of(slice) < std::max(floor_in(shedding, stream), floor_in(retired.shed, stream));
 }
 
-std::uint64_t SegmentStore::Impl::live_bytes() const {
-  std::uint64_t bytes = 0;
-  for (const auto& [number, held] : logs) bytes += is_retired(held) ? 0 : held.budget_bytes();
-  return bytes;
+void SegmentStore::Impl::count_live() {
+  usage.live_bytes = 0;
+  for (const auto& [number, held] : logs) usage.live_bytes += is_retired(held) ? 0 : held.budget_bytes();
+  counted_fresh_bytes = fresh_number == 0 ? std::nullopt : std::optional(logs.at(fresh_number).budget_bytes());
 }
 
 std::vector<Fetch> SegmentStore::Impl::survivors(std::uint64_t number) const {
@@ -95,26 +97,26 @@ bool SegmentStore::Impl::make_room(const Need& need, std::shared_ptr<SegmentLog>
 bool SegmentStore::Impl::move(std::span<const Fetch> part) {
   std::vector<Fetch> fetches(part.begin(), part.end());
   read_all(fetches);
-  std::vector<LogEntry> entries;
-  std::vector<Blob> bytes;
+  std::vector<LogBatch::Segment> sound;
   for (const Fetch& fetch : fetches) {
     if (!fetch.bytes) {
       forget_damaged(fetch.located, fetch.unreadable);
       return false;
     }
-    entries.push_back(fetch.located.entry);
-    bytes.push_back(*fetch.bytes);
+    sound.push_back({fetch.located.entry, fetch.bytes->view()});
   }
+  LogBatch batch(std::move(sound), false);  // padding would take some of the room that this is to free
+  const std::vector<LogEntry>& entries = batch.entries;
   const std::scoped_lock lock(writing);
   for (Writer& writer : old) {
     if (writer.log == part.front().log) finish_log(writer);
   }
   Writer& writer = writer_for(entries, Origin::copy);
-  if (!write(writer, entries, bytes, overdraft_for(entries, Origin::copy))) return false;
+  if (!write(writer, batch, overdraft_for(entries, Origin::copy))) return false;
   {
     const std::scoped_lock listing(mutex);
     index(writer.log->number(), entries, Origin::source);
-    usage.moved_bytes += SegmentLog::batch_bytes(entries);
+    usage.moved_bytes += batch.bytes;
   }
   recount();
   return true;
@@ -155,7 +157,7 @@ void SegmentStore::compact(std::uint64_t log) try {
 void SegmentStore::retire(Retired retired) {
   const std::scoped_lock lock(impl_->mutex);
   impl_->retired = std::move(retired);
-  impl_->usage.live_bytes = impl_->live_bytes();
+  impl_->count_live();
 }
 
 void SegmentStore::begin_shedding(Floors floors) {
@@ -188,7 +190,7 @@ std::vector<SegmentStore::LogSummary> SegmentStore::logs() const {
     LogSummary& summary = summaries.emplace_back(LogSummary{number, held.budget_bytes()});
     summary.in_use = !held.known || number == impl_->fresh_number || !impl_->shares.needless(held);
     summary.movable = held.movable && held.suspects == 0;
-    const double scale = static_cast<double>(summary.bytes) / static_cast<double>(held.cost_bytes() + 1);
+    const double scale = static_cast<double>(summary.bytes) / static_cast<double>(held.cost_bytes + 1);
     for (const auto& [stream, part] : held.parts) {
       const WindowId first = window_of(part.oldest), last = window_of(part.newest);
       const auto bytes = static_cast<std::uint64_t>(scale * static_cast<double>(part.cost_bytes));

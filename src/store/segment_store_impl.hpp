@@ -38,6 +38,8 @@ struct SegmentStore::Impl {
   void index(std::uint64_t number, std::span<const LogEntry> entries, Origin origin);
   Located* find(StreamId stream, SliceId slice, segment::Key key);
   void recount();  // the caller holds `writing`
+  // The same, when only the log of fresh segments may have grown. It takes a pass over all logs only if it must.
+  void recount_fresh();
   void note_free(std::uint64_t free_bytes);
   bool crowded() const;
   // Unless it was deleted, or found and restored, while it was being read.
@@ -50,7 +52,7 @@ struct SegmentStore::Impl {
   // In segment_store_deleting.cpp. The caller of the first five holds `mutex`.
   bool is_retired(const Held& held) const;
   bool sheds(StreamId stream, SliceId slice) const;
-  std::uint64_t live_bytes() const;
+  void count_live();
   // The segments that are listed in that log and are not retired.
   std::vector<Fetch> survivors(std::uint64_t number) const;
   // Returns the log with its files untouched. This is the only way out of the store.
@@ -75,8 +77,8 @@ struct SegmentStore::Impl {
   // leave nothing to retire, and the peer would turn fresh segments away.
   Writer& writer_for(std::span<const LogEntry> entries, Origin origin);
   // Syncs the batch, without listing it. Returns whether there was room.
-  bool write(Writer& writer, std::span<LogEntry> entries, std::span<const Blob> bytes, const Overdraft& overdraft);
-  Appended append(std::span<LogEntry> entries, std::span<const Blob> bytes, Origin origin);
+  bool write(Writer& writer, LogBatch& batch, const Overdraft& overdraft);
+  Appended append(std::span<const Item* const> items, Origin origin);
   void fail(const Error& error);
 
   Disk& disk;
@@ -97,6 +99,8 @@ struct SegmentStore::Impl {
   std::uint64_t fresh_number = 0;  // of the log that `fresh` writes, or 0
   std::map<SliceKey, SliceIndex> slices;
   std::size_t segments = 0;
+  // What the last count took the fresh log to cost; nothing if that count is out of date in any other way.
+  std::optional<std::uint64_t> counted_fresh_bytes;
   Retired retired;
   Floors shedding;
   std::uint64_t usable_bytes = 0;  // the budget, or what the disk allowed at the last look if that is less

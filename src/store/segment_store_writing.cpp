@@ -57,6 +57,7 @@ bool SegmentStore::Impl::prepare(Writer& writer, const Need& batch, const Overdr
   const std::scoped_lock lock(mutex);
   logs[number] = {.log = writer.log, .room_bytes = writer.bytes};
   if (&writer == &fresh) fresh_number = number;
+  counted_fresh_bytes.reset();
   return true;
 }
 
@@ -80,12 +81,12 @@ SegmentStore::Impl::Writer& SegmentStore::Impl::writer_for(std::span<const LogEn
   return *std::ranges::min_element(old, {}, unfitness);
 }
 
-bool SegmentStore::Impl::write(Writer& writer, std::span<LogEntry> entries, std::span<const Blob> bytes,
-                               const Overdraft& overdraft) {
-  const std::uint64_t size = SegmentLog::batch_bytes(entries);
+bool SegmentStore::Impl::write(Writer& writer, LogBatch& batch, const Overdraft& overdraft) {
+  const std::uint64_t size = batch.bytes;
+  const std::vector<LogEntry>& entries = batch.entries;
   try {
     if (!prepare(writer, {size, entries.size()}, overdraft)) return false;
-    writer.log->write(entries, bytes);
+    writer.log->write(batch);
     writer.slice = std::ranges::max(entries, {}, &LogEntry::slice).slice;
     writer.in_use = true;
   } catch (const DiskFull&) {
@@ -100,9 +101,14 @@ bool SegmentStore::Impl::write(Writer& writer, std::span<LogEntry> entries, std:
   return true;
 }
 
-SegmentStore::Appended SegmentStore::Impl::append(std::span<LogEntry> entries, std::span<const Blob> bytes,
-                                                  Origin origin) {
-  const std::uint64_t size = SegmentLog::batch_bytes(entries);
+SegmentStore::Appended SegmentStore::Impl::append(std::span<const Item* const> items, Origin origin) {
+  std::vector<LogBatch::Segment> listed;
+  listed.reserve(items.size());
+  for (const Item* item : items)
+    listed.push_back({LogEntry::of(item->stream, item->header, item->bytes.size()), item->bytes.view()});
+  LogBatch batch(std::move(listed), disk.writes_in_place());
+  const std::vector<LogEntry>& entries = batch.entries;
+  const std::uint64_t size = batch.bytes;
   Writer& writer = writer_for(entries, origin);
   const bool can_wait = &writer != &fresh;
   const auto is_unwanted = [&] {
@@ -111,7 +117,7 @@ SegmentStore::Appended SegmentStore::Impl::append(std::span<LogEntry> entries, s
   std::unique_lock lock(mutex);
   if (is_unwanted() || (can_wait && usage.live_bytes > usage.mark(kPartForCopies))) return Appended::full;
   lock.unlock();
-  const bool written = write(writer, entries, bytes, can_wait ? Overdraft{} : overdraft_for(entries, origin));
+  const bool written = write(writer, batch, can_wait ? Overdraft{} : overdraft_for(entries, origin));
   lock.lock();
   const std::uint64_t cost = std::max({size, log_bytes, entries.size() * (budget_bytes / max_segments)});
   if (origin == Origin::source || can_wait)
@@ -120,7 +126,10 @@ SegmentStore::Appended SegmentStore::Impl::append(std::span<LogEntry> entries, s
   if (!written || is_unwanted()) return Appended::full;
   const std::shared_ptr<SegmentLog>& active = writer.log;
   index(active->number(), entries, origin);
-  for (std::size_t i = 0; i < entries.size(); ++i) recent.add({entries[i], active->number()}, bytes[i]);
+  for (const Item* item : items) {
+    if (item->awaited && shares.is_needed(item->stream, item->header.slice))
+      recent.add(item->stream, item->header, item->bytes);
+  }
   if (active->appended() == entries.size()) shares.count(logs);  // a log's first batch decides its size
   return Appended::synced;
 }

@@ -46,5 +46,29 @@ TEST_F(CommitterTest, AnAcknowledgementWaitsForOneBatchOfCopiesAtMost) {
   EXPECT_EQ(order, "cssccc.");
 }
 
+TEST_F(CommitterTest, ASmallJobDoesNotWaitForALargeOnesBacklog) {
+  store::SegmentStore::Item large = store::test::item(0, 0, 200'000);
+  large.stream = store::test::kStream + 1;
+  for (int i = 0; i < 3; ++i) {
+    std::vector<Committer::Item> items(16 * kMiB / large.bytes.size() + 1, large);
+    scope.spawn(note('L', committer.append(std::move(items), Committer::Origin::source)));
+  }
+  queue_source(1);
+  world.run_for(kSecond);
+  EXPECT_EQ(order, "LsLL");
+}
+
+// Each batch fills a block at least.
+TEST_F(CommitterTest, ATrickleOfSegmentsTakesFewSyncs) {
+  loop.disk_delay = {};
+  for (SliceId slice = 1; slice <= 60; ++slice) {
+    queue_source(slice);
+    world.run_for(kMillisecond);
+  }
+  world.run_for(10 * kMillisecond);
+  EXPECT_EQ(order.size(), 60);
+  EXPECT_LE(store.usage().written_bytes, 12 * store::kBlockBytes);
+}
+
 }  // namespace
 }  // namespace holdup::holder

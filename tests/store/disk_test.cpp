@@ -1,8 +1,10 @@
 #include <gmock/gmock.h>
 
 #include <atomic>
+#include <random>
 #include <thread>
 
+#include "base/bulk_memory.hpp"
 #include "base/scratch_directory.hpp"
 #include "store/samples.hpp"
 
@@ -92,6 +94,49 @@ TEST_F(RealDisk, AReadThatRacesWithDeletionIsNotDamage) {
   EXPECT_EQ(store.usage().damaged, 0);
   EXPECT_FALSE(holds(store, item(1, 0)));
   EXPECT_TRUE(holds(store, item(100, 0)));
+}
+
+// Requests of one to three segments lie end to end, as they do when they arrive, and some belong to later batches.
+TEST_F(RealDisk, KeepsSegmentsThatAreWrittenFromWhereTheyArrived) {
+  std::mt19937 random(1);
+  std::array<std::vector<SegmentStore::Item>, 3> batches;
+  std::vector<SegmentStore::Item> shapes;
+  for (const std::uint32_t events : {0, 900, 5000, 6000, 7001, 9000}) shapes.push_back(item(1, 0, events));
+  std::size_t bytes = 0;
+  for (StreamId stream = 1; stream < 600;) {
+    std::vector<SegmentStore::Item> request(1 + random() % 3);
+    std::size_t size = random() % 40;  // the head
+    std::size_t offset = size;
+    for (auto& each : request) size += (each = shapes[random() % shapes.size()]).bytes.size();
+    const std::shared_ptr<char> buffer = allocate_bulk(size);
+    auto& batch = batches.at(random() % 8 == 0 ? random() % batches.size() : 0);
+    for (const auto& each : request) {
+      const std::size_t copied = each.bytes.view().copy(buffer.get() + offset, each.bytes.size());
+      batch.push_back({stream++, each.header, Blob(buffer, {buffer.get() + offset, copied}), false});
+      offset += copied;
+      bytes += copied;
+    }
+  }
+  std::optional<SegmentStore> store(std::in_place, *disk, kGiB);
+  for (const auto& batch : batches) ASSERT_EQ(store->append(batch), SegmentStore::Appended::synced);
+  EXPECT_LT(store->usage().written_bytes, bytes + bytes / 25);
+  for (int life = 0; life < 3; ++life, store.emplace(*disk, kGiB)) {
+    for (const auto& batch : batches) {
+      for (const SegmentStore::Item& each : batch) ASSERT_TRUE(holds(*store, each)) << each.stream;
+    }
+  }
+}
+
+TEST_F(RealDisk, WritesMorePartsInPlaceThanOneSystemCallTakes) {
+  constexpr std::size_t kPartBytes = kLeastInPlaceBytes + 3 * kBlockBytes / 2, kParts = 700;
+  const std::shared_ptr<char> buffer = allocate_bulk(kPartBytes * kParts, kBlockBytes);
+  std::generate_n(buffer.get(), kPartBytes * kParts, std::minstd_rand());
+  const std::string_view all(buffer.get(), kPartBytes * kParts);
+  std::vector<std::string_view> parts;
+  for (std::size_t i = 0; i < kParts; ++i) parts.push_back(all.substr(i * kPartBytes, kPartBytes));
+  const auto file = disk->open("file", Access::direct);
+  file->write(kBlockBytes, parts);
+  EXPECT_TRUE(file->read(kBlockBytes, all.size() + 1).view() == all);
 }
 
 }  // namespace

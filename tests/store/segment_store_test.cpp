@@ -442,8 +442,8 @@ TEST_F(Segments, ForgetsADamagedSegmentAndTakesItAgain) {
   const std::string name = disk.list().at(0);
   const std::size_t offset = disk.image().at(name).find(item(1, 0).bytes.view());
   disk.open(name)->write(offset + item(1, 0).bytes.size() - 2, std::array{std::string_view("??")});
-  EXPECT_TRUE(holds(*store, item(1, 0))) << "from memory, while it is recent";
-  ASSERT_EQ(append(100), Appended::synced);
+  EXPECT_TRUE(holds(*store, item(1, 0))) << "from memory, while it is awaited";
+  store->await_from(kStream, 2);
   EXPECT_FALSE(holds(*store, item(1, 0)));
   EXPECT_TRUE(holds(*store, item(1, 1)));
   EXPECT_FALSE(store->list(kStream, 1).intact);
@@ -453,8 +453,40 @@ TEST_F(Segments, ForgetsADamagedSegmentAndTakesItAgain) {
   EXPECT_TRUE(holds(*store, item(1, 0)));
 }
 
+TEST_F(Segments, KeepsTheEarliestAwaitedSlicesInMemoryUntilTheyAreTaken) {
+  const std::array keys{item(1, 0).header.key, item(1, 1).header.key};
+  const std::size_t slice_bytes = 2 * (item(1, 0).bytes.size() + 256);
+  store.emplace(disk, kBudget, SegmentStore::Memory{.recent_bytes = 2 * slice_bytes + 50});
+  SegmentStore::Item elsewhere = item(9, 0);
+  elsewhere.awaited = false;
+  ASSERT_EQ(store->append({&elsewhere, 1}), Appended::synced);
+  for (const SliceId slice : {1, 2, 3}) ASSERT_EQ(append(slice), Appended::synced);
+  EXPECT_FALSE(store->take_awaited(kStream, 9, std::span(keys).first(1)));
+  EXPECT_FALSE(store->take_awaited(kStream, 3, keys));
+  EXPECT_EQ(store->take_awaited(kStream, 1, keys).value().at(1).view(), item(1, 1).bytes.view());
+
+  ASSERT_EQ(append(4), Appended::synced);
+  EXPECT_FALSE(store->take_awaited(kStream, 1, keys));
+  EXPECT_TRUE(store->take_awaited(kStream, 2, keys) && store->take_awaited(kStream, 4, keys));
+  store->protect({{kStream + 1, 0}});
+  EXPECT_FALSE(store->take_awaited(kStream, 4, keys));
+  for (const SliceId slice : {1, 2, 3, 4, 9}) EXPECT_TRUE(holds(*store, item(slice, 0)));
+}
+
+TEST_F(Segments, EachAppendLeavesTheUsageAsAFullCountWould) {
+  for (SliceId slice = 1; slice < 300; ++slice) {
+    if (slice % 25 == 0) need_only({{kStream, slice - 20}});
+    ASSERT_EQ(append(slice), Appended::synced);
+    const SegmentStore::Usage kept = store->usage();
+    store->tidy();
+    ASSERT_EQ(kept.live_bytes, store->usage().live_bytes) << slice;
+    ASSERT_TRUE(kept.bytes == store->usage().bytes || kept.bytes > kBudget) << slice;
+  }
+}
+
 TEST_F(Segments, ListsASegmentAgainOnceItCanBeRead) {
   for (const SliceId slice : {1, 100}) ASSERT_EQ(append(slice), Appended::synced);
+  store->await_from(kStream, 2);
   disk.unreadable = true;
   for (const WorkerId worker : {0, 1}) EXPECT_FALSE(holds(*store, item(1, worker)));
   for (int i = 0; i < 1000; ++i) store->tidy();
