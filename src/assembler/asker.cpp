@@ -55,7 +55,7 @@ wire::Task<std::optional<std::string>> Asker::ask(cluster::Ask request, const Gi
     pending.erase(peer);
     if (reply) {
       answer = std::move(reply->answer);
-      answered_by_[slice] = peer;
+      last_to_answer_ = answered_by_[slice] = peer;
     }
     context_.loop.post([woken = news] { woken.set(true); });
   };

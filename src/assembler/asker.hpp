@@ -18,6 +18,7 @@ class Asker {
   // The answers in the order of the requests; nothing if every peer that was tried failed one of them, or once
   // `give_up`, which is called a few times a second, returns true.
   wire::Task<std::optional<std::vector<std::string>>> ask_all(std::vector<cluster::Ask> requests, GiveUp give_up);
+  const wire::Address& last_to_answer() const { return last_to_answer_; }
 
  private:
   wire::Task<std::optional<std::string>> ask(cluster::Ask request, const GiveUp& give_up);
@@ -28,6 +29,7 @@ class Asker {
   cluster::Context& context_;
   cluster::Ref<cluster::Manifest> manifest_;
   std::map<SliceId, wire::Address> answered_by_;
+  wire::Address last_to_answer_;
 };
 
 }  // namespace holdup::assembler

@@ -57,6 +57,7 @@ wire::Task<> Publisher::run(Gate& gate) {
   }
   answer_bytes_ = gate.expected_answer_bytes(*manifest_);
   while (pending()) {
+    steps_.begin("queueing");
     if (!is_next() && !memory.has_room_for(2 * needed_bytes())) {
       co_await await_change();
       continue;
@@ -79,6 +80,8 @@ wire::Task<> Publisher::run(Gate& gate) {
     }
     inquiry_.reset();
   }
+  const cluster::Job* job = context_.ledger().job(name_);
+  steps_.end(job != nullptr && job->head >= window_ ? "published" : "put aside");
 }
 
 void Publisher::only_count(Unanalysed why) {
@@ -105,6 +108,8 @@ wire::Task<> Publisher::work(Gate& gate, const wire::MemoryPool::Lease& lease) {
     } else if (context_.loop.now() - since >= kLongestIdleLease && gate.memory().has_waiters()) {
       break;
     } else {
+      steps_.begin("awaiting its turn");
+      steps_.waited_for(is_next() ? "the ledger" : "the report before");
       co_await await_change();
     }
   }
@@ -133,7 +138,9 @@ wire::Task<Publisher::Outcome> Publisher::analyse(Gate& gate, std::size_t leased
     const Asker::GiveUp in_the_way = [this, &gate, since = context_.loop.now()] {
       return context_.loop.now() - since >= kLongestIdleLease && gate.memory().has_waiters() && pending() && !is_next();
     };
+    steps_.begin("asking");
     auto answers = co_await asker_.ask_all(std::move(requests), in_the_way);
+    steps_.waited_for(answers ? "peer " + asker_.last_to_answer() : "holders that gave no answer");
     if (!answers) co_return Outcome::unanswered;
 
     std::size_t bytes = 0;
@@ -160,12 +167,14 @@ wire::Task<Publisher::Outcome> Publisher::analyse(Gate& gate, std::size_t leased
       const auto step = [&] { inquiry->accept(answers); };
       counting ? step() : allowance->spend(step);
     };
+    steps_.begin("adding up");
     co_await compute(std::move(accept));
   }
   co_return Outcome::analysed;
 }
 
 wire::Task<> Publisher::publish() {
+  steps_.begin("judging");
   const cluster::Job& job = *pending();
   const auto previous = job.head == 0 ? nullptr : job.reports.at(job.head);
   ledger::Transaction transaction{
@@ -182,6 +191,7 @@ wire::Task<> Publisher::publish() {
   if (record.size() > kMaxRecordBytes && spec_.unanalysed == Unanalysed::no)
     throw cluster::Unable{Unanalysed::too_large};
   transaction.writes.push_back({cluster::keys::report(name_, window_), std::move(record)});
+  steps_.begin("committing");
   if (!pending() || !co_await context_.mirror.commit(std::move(transaction))) co_return;
   ++context_.counters.reports_published;
   if (spec_.unanalysed == Unanalysed::no) co_return;

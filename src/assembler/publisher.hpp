@@ -3,6 +3,7 @@
 #include "analysis/allowance.hpp"
 #include "assembler/asker.hpp"
 #include "assembler/gate.hpp"
+#include "assembler/step_log.hpp"
 
 namespace holdup::assembler {
 
@@ -41,6 +42,7 @@ class Publisher {
   cluster::Ref<cluster::Manifest> manifest_;
   std::uint32_t workers_ = manifest_->workers();
   WindowId window_;
+  StepLog steps_{context_, name_, window_};
   ledger::Revision begun_at_;
   analysis::WindowSpec spec_;     // the manifest's, less what has proved impossible
   std::size_t answer_bytes_ = 0;  // that a round's answers are expected to come to

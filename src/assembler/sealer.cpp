@@ -71,15 +71,19 @@ wire::Task<> Sealer::step() {
   awaited_.grace_used = 0;  // the last step may have been cut short
   const auto sources = std::ssize(job()->table->current().sources);
   Nanos pause = std::clamp(sources * kPausePerSource, kFirstPause, kLongestPause);
+  StepLog steps(context_, name_, record->next);
   for (; is_current(record); pause = std::min(pause + pause / 8, kLongestPause)) {
-    if (context_.mirror.fresh()) co_await attempt(record);
+    steps.begin("polling");
+    if (context_.mirror.fresh()) co_await attempt(record, steps);
+    steps.waited_for(context_.mirror.fresh() ? describe(awaited_) : "the ledger");
     const Nanos rest = std::max(pause, std::min(std::exchange(awaited_.grace_left, 0), kLongestRest));
     if (is_current(record)) co_await wire::sleep(context_.loop, rest);
   }
+  steps.end("sealed");
   awaited_ = {};
 }
 
-wire::Task<> Sealer::attempt(Record record) {
+wire::Task<> Sealer::attempt(Record record, StepLog& steps) {
   const cluster::Ref<wire::Span> span = context_.ledger().span_from(record->next);
   if (!span) co_return;
   if (span->first > record->next) {
@@ -90,8 +94,10 @@ wire::Task<> Sealer::attempt(Record record) {
   }
   const bool all_in = co_await poll(record, span);
   if (!all_in) co_return;
+  steps.begin("fencing");
   const std::optional<Fenced> fenced = co_await fence(context_, record, record->next, span, awaited_.peers);
   if (!fenced || !is_current(record)) co_return;
+  steps.begin("committing");
   ledger::Transaction transaction = decide(*span, *fenced);
   const bool seals = transaction.writes.back().key == cluster::keys::manifest(name_, record->next);
   const bool committed = co_await context_.mirror.commit(std::move(transaction));

@@ -5,6 +5,7 @@
 
 #include "assembler/arrivals.hpp"
 #include "assembler/fence.hpp"
+#include "assembler/step_log.hpp"
 
 namespace holdup::assembler {
 
@@ -24,7 +25,7 @@ class Sealer {
 
   const cluster::Job* job() const { return context_.ledger().job(name_); }
   bool is_current(const Record& record) const;
-  wire::Task<> attempt(Record record);
+  wire::Task<> attempt(Record record, StepLog& steps);
   // Whether the next window may be fenced.
   wire::Task<bool> poll(Record record, cluster::Ref<wire::Span> span);
   ledger::Transaction decide(const wire::Span& span, const Fenced& fenced) const;

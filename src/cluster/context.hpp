@@ -45,7 +45,8 @@ struct Context {
 
   const wire::Seat self;
   const MemoryBudget memory;
-  CrashRecord crashes;  // the one part that lanes' threads use
+  std::map<std::string, Nanos> log_rations;  // of assembler::StepLog, by job
+  CrashRecord crashes;                       // the one part that lanes' threads use
   wire::Loop& loop;
   wire::Network& network;
   wire::Router& router;

@@ -1,1 +1,1 @@
-holdup_test(assembler holdup_assembler)
+holdup_test(assembler holdup_assembler holdup_sim_parts)
