@@ -12,8 +12,9 @@ using Polled = cluster::Replies<cluster::Poll>;
 
 // A watermark on one answering holder may be on a lost one too, or still on its way to the third.
 constexpr Nanos kLinger = 400 * kMillisecond;
-// A process that has been dismissed may be on its way out, with its last events still to deliver.
-constexpr Nanos kGraceOnceDismissed = kSecond;
+// A process that has been dismissed may be on its way out, with its last events still to deliver. Or it may have
+// begun only in the next window, which that window's watermarks will show, so they must have time to arrive.
+constexpr Nanos kGraceOnceDismissed = kWindowLength + 300 * kMillisecond;
 
 // What the holders of a shard of a slice say of it.
 class SliceNews {
