@@ -9,6 +9,7 @@
 #include "api/pinner.hpp"
 #include "api/routes.hpp"
 #include "api/words.hpp"
+#include "peer/margin.hpp"
 
 namespace holdup::api {
 namespace {
@@ -61,6 +62,9 @@ double seconds(Nanos duration) { return static_cast<double>(duration) / kSecond;
 void add_peer(Exposition& out, const peer::Status& status, const Services& services) {
   out.gauge("ready", "Whether this peer has caught up.", status.ready);
   out.gauge("repairing", "Whether second copies of raw events are being restored.", status.repairing);
+  const peer::Margin margin = peer::margin_of(status);
+  out.gauge("survives_peers", "How many peers could fail at once just now, at no cost.", margin.peers);
+  out.gauge("survives_zone", "Whether any one zone could be lost just now, at no cost.", margin.zone);
   out.gauge("peers_full", "Peers whose disks are full.",
             std::ranges::count(status.peers, true, &peer::PeerState::disk_full));
   out.gauge("peers", "Peers in the cluster.", status.peers.size());

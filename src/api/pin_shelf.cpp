@@ -95,32 +95,40 @@ bool PinShelf::would_keep(const Pin& pin) const {
   return pin.bytes <= budget_bytes_ && std::ranges::count(surplus(pin), pin.id) == 0;
 }
 
-std::vector<PinCopy> plan_pin_copies(std::vector<PeerShelf> peers) {
+std::vector<PinCopy> plan_pin_copies(std::vector<PeerShelf> peers, const cluster::Redundancy& redundancy) {
   std::vector<PinCopy> plan;
   std::set<std::pair<const PeerShelf*, std::uint64_t>> full;  // peers with no room for a job's older pins
   std::set<PinId> so_far;
   for (const Pin& pin : by_rank(peers)) {
     so_far.insert(pin.id);
     std::vector<PeerShelf*> sources, targets;
-    int copies = 0;
+    std::vector<std::string> keepers;
     for (PeerShelf& peer : peers) {
       if (peer.can_give(pin.id)) sources.push_back(&peer);
       if (!peer.staying) continue;
       if (peer.shelf.covers(pin.id)) {
-        ++copies;
+        keepers.push_back(peer.peer);
       } else if (pin.bytes <= peer.shelf.budget_bytes()) {
         targets.push_back(&peer);
       }
     }
     std::ranges::sort(targets, {},
                       [&](const PeerShelf* peer) { return hash(peer->peer, pin.id.job_hash + pin.id.from); });
-    for (PeerShelf* target : targets) {
-      if (copies >= kPinCopies || sources.empty()) break;
-      if (full.contains({target, pin.id.job_hash}) || !put_sparing(target->shelf, pin, so_far)) {
-        full.emplace(target, pin.id.job_hash);
-      } else {
-        plan.push_back({pin, sources[copies++ % sources.size()]->peer, target->peer});
+    const auto offer = [&](PeerShelf& target) {
+      if (sources.empty() || std::ranges::count(keepers, target.peer) > 0) return;
+      if (full.contains({&target, pin.id.job_hash}) || !put_sparing(target.shelf, pin, so_far)) {
+        full.emplace(&target, pin.id.job_hash);
+        return;
       }
+      plan.push_back({pin, sources[keepers.size() % sources.size()]->peer, target.peer});
+      keepers.push_back(target.peer);
+    };
+    for (PeerShelf* target : targets) {
+      if (!redundancy.enough(keepers) && redundancy.adds(keepers, target->peer)) offer(*target);
+    }
+    // If no other zone has room, a copy in the same one still outlasts a disk.
+    for (PeerShelf* target : targets) {
+      if (std::ssize(keepers) < redundancy.copies()) offer(*target);
     }
   }
   return plan;

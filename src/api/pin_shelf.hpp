@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "api/windows.hpp"
+#include "cluster/redundancy.hpp"
 
 namespace holdup::api {
 
@@ -52,8 +53,6 @@ class PinShelf {
   PinSizes pins_;
 };
 
-inline constexpr int kPinCopies = 2;
-
 struct PeerShelf {
   std::string peer;
   PinShelf shelf;
@@ -68,9 +67,9 @@ struct PinCopy {
   std::string source, target;
 };
 
-// The copies that would put every pin on two peers that stay, as far as those peers' quotas would keep it. Pins rank by
-// their bytes and those of their job's later ones, and a copy evicts only what ranks after it, so that copying comes to
-// an end. Peers that see the same shelves make the same plan.
-std::vector<PinCopy> plan_pin_copies(std::vector<PeerShelf> peers);
+// The copies that would put every pin on enough peers that stay, as far as those peers' quotas would keep it. Pins rank
+// by their bytes and those of their job's later ones, and a copy evicts only what ranks after it, so that copying comes
+// to an end. Peers that see the same shelves make the same plan.
+std::vector<PinCopy> plan_pin_copies(std::vector<PeerShelf> peers, const cluster::Redundancy& redundancy = {});
 
 }  // namespace holdup::api

@@ -50,11 +50,18 @@ bool may_keep(const peer::PeerState& peer) { return peer.live && peer.ready && !
 
 }  // namespace
 
-bool is_keeper(const peer::Status& status, const std::string& job, WindowId onset, int keepers) {
-  const auto rank = [&](const std::string& address) { return hash(address, hash(job, onset)); };
-  return keepers > std::ranges::count_if(status.peers, [&](const peer::PeerState& peer) {
-           return may_keep(peer) && rank(peer.address) > rank(status.self);
-         });
+bool is_keeper(const peer::Status& status, const std::string& job, WindowId onset, int teams) {
+  std::vector<std::string> line{status.self};
+  for (const peer::PeerState& peer : status.peers) {
+    if (may_keep(peer) && peer.address != status.self) line.push_back(peer.address);
+  }
+  std::ranges::sort(line, std::greater(), [&](const std::string& address) { return hash(address, hash(job, onset)); });
+  for (; teams > 0; --teams) {
+    std::vector<std::string> team;
+    for (const std::string& address : std::exchange(line, {}))
+      (!status.redundancy.enough(team) && status.redundancy.adds(team, address) ? team : line).push_back(address);
+  }
+  return std::ranges::count(line, status.self) == 0;
 }
 
 Pinner::Pinner(Backend& backend, Index& index, PinStore& store, std::optional<wire::Credentials> credentials)
@@ -191,8 +198,7 @@ bool Pinner::settle(Awaited& awaited, const peer::Status& status, const std::sto
   if (std::ranges::any_of(shelves_, [&](const PeerShelf& each) { return each.shelf.covers(onset); })) return true;
   if (!status.ready) return false;
   const bool overdue = Clock::now() > awaited.since + kStepInAfter;
-  if (!is_keeper(with_quotas(status), awaited.job, awaited.onset, overdue ? 2 * kPinCopies : kPinCopies))
-    return overdue;
+  if (!is_keeper(with_quotas(status), awaited.job, awaited.onset, overdue ? 2 : 1)) return overdue;
   write_pin(awaited.job, awaited.onset, awaited.plan, stop);
   return true;
 } catch (const std::exception& error) {
@@ -249,7 +255,8 @@ bool Pinner::copy_missing(const peer::Status& status, Copying copying, const std
       }
     }
   }
-  const std::vector<PinCopy> plan = failure.empty() ? plan_pin_copies(shelves_) : std::vector<PinCopy>();
+  const std::vector<PinCopy> plan =
+      failure.empty() ? plan_pin_copies(shelves_, status.redundancy) : std::vector<PinCopy>();
   const bool all_listed = failure.empty() && !stop.stop_requested();
   const Clock::time_point deadline = Clock::now() + kCopyTurn;
   for (const PinCopy& copy : plan) {
@@ -261,7 +268,7 @@ bool Pinner::copy_missing(const peer::Status& status, Copying copying, const std
       continue;
     if (std::string reason = make_copy(copy, stop); !reason.empty()) failure = std::move(reason);
   }
-  retire_leaving(all_listed);
+  retire_leaving(all_listed, status.redundancy);
   for (const PinId& id : store_.aside()) {
     const auto has_it = [&](const PeerShelf& each) { return each.shelf.covers(id); };
     if (Clock::now() < set_aside_at_ + kLostAfter && std::ranges::none_of(shelves_, has_it))
@@ -272,14 +279,14 @@ bool Pinner::copy_missing(const peer::Status& status, Copying copying, const std
   return plan.empty() && failure.empty() && !stop.stop_requested();
 }
 
-void Pinner::retire_leaving(bool all_listed) try {
+void Pinner::retire_leaving(bool all_listed, const cluster::Redundancy& redundancy) try {
   const std::vector<PinId> leaving = store_.leaving();
   std::erase_if(leaving_since_, [&](const auto& each) { return std::ranges::count(leaving, each.first) == 0; });
   if (leaving.empty()) return;
   PeerShelf own = store_.stock();
   shelves_.front().shelf = std::move(own.shelf);
   shelves_.front().leaving = std::move(own.leaving);
-  const std::vector<PinCopy> plan = plan_pin_copies(shelves_);
+  const std::vector<PinCopy> plan = plan_pin_copies(shelves_, redundancy);
   const auto wanted = [&](const PinId& id) {
     return !all_listed || std::ranges::count(plan, id, [](const PinCopy& copy) { return copy.pin.id; }) > 0;
   };

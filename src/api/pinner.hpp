@@ -16,8 +16,8 @@ namespace holdup::api {
 // Pins a bundle of each incident's onset before its raw events age out, on a thread of its own. It keeps to a
 // pace, and not to a low priority, which on busy cores would let the events go first.
 //
-// Peers do not confer. Each sees the same incidents, and pins those for which it is one of the two peers that rank
-// highest by a hash of the peer, the job and the onset, of those with a quota. If no pin turns up, the next two step
+// Peers do not confer. Each sees the same incidents, and pins those for which it is one of the few peers that rank
+// highest by a hash of the peer, the job and the onset, of those with a quota. If no pin turns up, the next few step
 // in. Each also lists the others' pins now and then, and whenever the peers change, and takes its share of the copies
 // that are missing (plan_pin_copies). A pin that has to make way is deleted only once the others have copied it, or
 // would not keep it, and the ledger has retired it.
@@ -61,7 +61,7 @@ class Pinner {
   // Makes some of this peer's share of the missing copies. Returns whether none was missing anywhere.
   bool copy_missing(const peer::Status& status, Copying copying, const std::stop_token& stop);
   // Deletes the pins that are leaving, but for those that another peer may still be about to copy.
-  void retire_leaving(bool all_listed);
+  void retire_leaving(bool all_listed, const cluster::Redundancy& redundancy);
   // From any peer whose copy is sound. Returns why it could not.
   std::string make_copy(const PinCopy& copy, const std::stop_token& stop);
   std::optional<Incident> first_incident(const store::ReportStore::Range& job, WindowId from);
@@ -85,7 +85,7 @@ class Pinner {
   std::jthread thread_;
 };
 
-// Whether `status.self` is one of the peers that come first to pin this onset.
-bool is_keeper(const peer::Status& status, const std::string& job, WindowId onset, int keepers = kPinCopies);
+// Whether `status.self` is in one of the first teams to pin this onset. Each team is just enough peers for its copies.
+bool is_keeper(const peer::Status& status, const std::string& job, WindowId onset, int teams = 1);
 
 }  // namespace holdup::api

@@ -6,12 +6,12 @@
 
 #include "api/pin_store.hpp"
 #include "api/routes.hpp"
-#include "peer/hazards.hpp"
+#include "peer/margin.hpp"
 
 namespace holdup::api {
 namespace {
 
-// What an operator should know of, in words; nothing if all is well, and any one peer may fail.
+// What an operator should know of, in words; nothing if all is well.
 std::vector<std::string> problems(const peer::Status& status) {
   std::vector<std::string> found = peer::hazards(status);
   for (const peer::JobState& job : status.jobs) {
@@ -27,6 +27,7 @@ std::vector<std::string> problems(const peer::Status& status) {
 
 Json peer_json(const peer::PeerState& peer) {
   return {{"address", peer.address},
+          {"zone", peer.zone},
           {"live", peer.live},
           {"ready", peer.ready},
           {"accepting", peer.accepting},
@@ -43,6 +44,7 @@ Json job_json(const Call& call, const peer::JobState& job) {
   Json json{{"job", job.job},
             {"generation", job.generation},
             {"workers", job.workers},
+            {"shards", job.shards},
             {"running", job.running},
             {"sealed", window(job.sealed)},
             {"published", window(job.published)},
@@ -64,6 +66,7 @@ Response get_status(const Call& call) {
   std::ranges::transform(status.peers, std::back_inserter(peers), peer_json);
   for (const peer::JobState& job : status.jobs) jobs.push_back(job_json(call, job));
   for (const peer::Counter& counter : status.counters) counters[counter.name] = counter.value;
+  const peer::Margin margin = peer::margin_of(status);
   const PinStore::Usage pins = call.services.pins.usage();
   return json_response(
       {{"self", status.self},
@@ -72,6 +75,8 @@ Response get_status(const Call& call) {
        {"ready", status.ready},
        {"repairing", status.repairing},
        {"problems", problems(status)},
+       {"tolerate", status.redundancy.tolerate()},
+       {"survives", {{"peers", margin.peers}, {"zone", margin.zone}, {"text", peer::describe_margin(status)}}},
        {"refusals", status.refusals},
        {"ledger", status.ledger_state},
        {"peers", std::move(peers)},

@@ -17,7 +17,7 @@ constexpr std::size_t kSpansPerReply = 16;
 
 }  // namespace
 
-Planner::Planner(cluster::Context& context) : context_(context) {
+Planner::Planner(cluster::Context& context, const SplitRule& split_rule) : context_(context), split_rule_(split_rule) {
   context.router.on<wire::Locate>([this](wire::Locate request) { return locate(std::move(request)); });
   scope_.spawn(keep_ahead());
 }
@@ -61,6 +61,7 @@ Seating Planner::choose_seats() const {
 wire::Span Planner::plan(WindowId first, WindowId last, const Seating& seating) const {
   const cluster::Redundancy& redundancy = seating.redundancy();
   wire::Span span{first, last, seating.seats(), redundancy.tolerate(), redundancy.zones_bind(), seating.rotation()};
+  span.splits = plan_splits(context_.ledger(), seating, split_rule_);
   if (span.grouped) span.groups = seating.groups(wire::kGroups);
   HOLDUP_ASSERT(span.is_valid());
   return span;

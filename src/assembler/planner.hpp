@@ -1,6 +1,6 @@
 #pragma once
 
-#include "assembler/seating.hpp"
+#include "assembler/splitting.hpp"
 #include "cluster/context.hpp"
 
 namespace holdup::assembler {
@@ -12,7 +12,7 @@ class Planner {
   // How far back the first span, or one after an outage, reaches: sources buffer no more than this.
   static constexpr WindowId kReachBackWindows = 300;
 
-  explicit Planner(cluster::Context& context);
+  Planner(cluster::Context& context, const SplitRule& split_rule);
 
  private:
   wire::Task<wire::Locate::Reply> locate(wire::Locate request);
@@ -23,6 +23,7 @@ class Planner {
   bool awaits_founders();
 
   cluster::Context& context_;
+  SplitRule split_rule_;
   Nanos waited_for_founders_ = 0;
   wire::Scope scope_;
 };

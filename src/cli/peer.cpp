@@ -24,7 +24,9 @@ namespace {
 struct Options {
   wire::Address address;
   std::vector<wire::Address> founders;
-  std::string bind_host;
+  std::string bind_host, zone;
+  int tolerate = 1;
+  assembler::SplitRule split;
   std::filesystem::path directory, credentials;
   std::uint64_t segment_bytes = 8 * kGiB;
   std::uint64_t incident_bytes = 8 * kGiB;
@@ -90,9 +92,17 @@ bool run_boot(const Options& options, const MemoryBudget& memory) {
   wire::Runtime runtime(credentials);
   runtime.listen(options.address, bind_host, memory);
   wire::Router router(runtime.network());
-  const auto ledger = ledger::Service::start(
-      {options.address, bind_host, options.founders, options.directory / "ledger", credentials, {}, identity_file},
-      runtime.loop(), runtime.network(), router);
+  // With fewer founders than that, the ledger grows once enough peers have joined.
+  const std::size_t members = wire::holders_to_tolerate(options.tolerate);
+  const auto ledger = ledger::Service::start({options.address,
+                                              bind_host,
+                                              options.founders,
+                                              options.directory / "ledger",
+                                              credentials,
+                                              {},
+                                              identity_file,
+                                              options.founders.size() >= members ? members : ledger::kLeastMembers},
+                                             runtime.loop(), runtime.network(), router);
   const auto member_trouble = [&ledger] {
     const ledger::ServiceStatus status = ledger->status();
     return status.is_member && !status.voting ? status.state : "";
@@ -102,7 +112,11 @@ bool run_boot(const Options& options, const MemoryBudget& memory) {
                    .crash_file = options.directory / "crashes-v1",
                    .member_trouble = member_trouble,
                    .ledger_refusal = [&ledger] { return ledger->status().refusal; },
-                   .start_again = start_again},
+                   .start_again = start_again,
+                   .member_votes = [&ledger] { return ledger->status().voting; },
+                   .zone = options.zone,
+                   .tolerate = options.tolerate,
+                   .split = options.split},
                   runtime.loop(), runtime.network(), router, *ledger, segments, reports);
   PeerBackend backend(runtime, node, *ledger, reports);
 
@@ -140,15 +154,27 @@ void add_budget(CLI::App& app, const char* name, std::uint64_t& bytes, const cha
   app.add_option(name, bytes, help)->transform(as_bytes())->check(plausible);
 }
 
+std::string check_zone(const std::string& name) {
+  constexpr std::size_t kLongest = 63;  // as a Kubernetes label
+  const auto is_plain = [](unsigned char letter) {
+    return std::isalnum(letter) != 0 || letter == '-' || letter == '_' || letter == '.';
+  };
+  const bool is_sound = name.size() <= kLongest && std::ranges::all_of(name, is_plain);
+  return is_sound ? "" : "a zone's name has at most 63 letters, digits, '-', '_' and '.'";
+}
+
 Command::Action setup(CLI::App& app) {
   const auto options = std::make_shared<Options>();
   add_config_option(app);
   app.add_option("--address", options->address, "HOST:PORT at which others reach it; it uses four ports from PORT")
       ->required();
-  app.add_option("--founders", options->founders, "The cluster's first three peers; the same on every peer")
+  app.add_option("--founders", options->founders, "The cluster's first three peers, or five; the same on every peer")
       ->delimiter(',')
       ->required();
   app.add_option("--dir", options->directory, "Where it keeps its data")->required();
+  app.add_option("--zone", options->zone, "Its zone or rack; with three zones, any one may be lost")->check(check_zone);
+  app.add_option("--tolerate", options->tolerate, "How many peers may fail at once; 2 needs five peers [1]")
+      ->check(CLI::Range(1, wire::kMostTolerated));
   app.add_option("--listen", options->bind_host, "The interface to listen on, if not the address's host");
   app.add_option("--credentials", options->credentials, "The peers' directory from `holdup credentials`");
   add_budget(app, "--memory-bytes", options->memory_bytes,
@@ -159,6 +185,8 @@ Command::Action setup(CLI::App& app) {
       ->transform(as_seconds())
       ->check(CLI::Range(1, std::numeric_limits<int>::max()));
   add_budget(app, "--incident-bytes", options->incident_bytes, "Disk for incidents' pinned events, or 0 [8GB]", true);
+  add_budget(app, "--split-bytes", options->split.slice_bytes,
+             "Split a job by workers if 100 ms of it are larger [50MB]", false);
   add_log_level_option(app);
   read_options_from_environment(app);
   app.footer("Example:\n  holdup peer --address a:7420 --founders a:7420,b:7420,c:7420 --dir data --credentials peer");

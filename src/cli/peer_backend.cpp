@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "peer/ledger_seats.hpp"
 #include "peer/retrieval.hpp"
 #include "wire/blocking.hpp"
 
@@ -13,6 +14,7 @@ namespace {
 
 constexpr Nanos kRefreshEvery = 100 * kMillisecond;
 constexpr Nanos kNewsArrivesWithin = 2 * kSecond;
+constexpr Nanos kReviewMembersEvery = 500 * kMillisecond, kRetryMembersAfter = 5 * kSecond;
 constexpr Nanos kStaleAfter = 2 * kSecond;
 constexpr Nanos kShowStrangersFor = 600 * kSecond;
 // A refused job tries again for as long as it runs, from each of its hosts.
@@ -24,6 +26,7 @@ constexpr std::size_t kMaxLoggedStrangers = 20;
 PeerBackend::PeerBackend(wire::Runtime& runtime, peer::Node& node, ledger::Service& ledger, store::ReportStore& reports)
     : runtime_(runtime), loop_(runtime.loop()), node_(node), ledger_(ledger), reports_(reports) {
   scope_.spawn(refresh_status());
+  scope_.spawn(keep_members_right());
 }
 
 peer::Status PeerBackend::status() {
@@ -54,6 +57,9 @@ wire::Task<> PeerBackend::refresh_status() {
     for (peer::PeerState& peer : status.peers) {
       peer.ledger_member = std::ranges::count(ledger.members, peer.address) > 0;
       addresses.push_back(peer.address);
+      // It may not have heard yet that it is a member.
+      if (peer.ledger_member && !peer.votes && std::exchange(peer.ready, false))
+        peer.why_not_ready = "its ledger member does not vote yet";
     }
     // A founder can die between starting its member and enrolling.
     for (const wire::Address& member : ledger.members) {
@@ -152,13 +158,10 @@ wire::Task<> PeerBackend::await_drained(wire::Address address) {
 wire::Task<wire::Address> PeerBackend::find_heir(wire::Address member) {
   std::string obstacle;
   for (const Nanos deadline = loop_.now() + kNewsArrivesWithin; loop_.now() < deadline;) {
-    std::vector<peer::PeerState> peers = status().peers;
-    std::ranges::stable_partition(peers, &peer::PeerState::ready);
-    for (const peer::PeerState& peer : peers) {
-      if (!peer.accepting || peer.draining || peer.ledger_member) continue;
+    for (const wire::Address& heir : peer::heirs_of(status(), member)) {
       try {
-        co_await ledger_.check_heir(peer.address);
-        co_return peer.address;
+        co_await ledger_.check_heir(heir);
+        co_return heir;
       } catch (const Error& error) {
         obstacle = std::string(": ") + error.what();
       }
@@ -166,6 +169,33 @@ wire::Task<wire::Address> PeerBackend::find_heir(wire::Address member) {
     co_await wire::sleep(loop_, kRefreshEvery);
   }
   throw Error(member + " runs a ledger member, and no other peer is ready to take it on" + obstacle);
+}
+
+// The ledger's leader does this. A change names the roster that it was planned on, so two that collide do no harm.
+wire::Task<> PeerBackend::keep_members_right() {
+  std::set<wire::Address> unable;
+  for (std::string last_failure;;) {
+    co_await wire::sleep(loop_, last_failure.empty() ? kReviewMembersEvery : kRetryMembersAfter);
+    if (!ledger_.status().leader) continue;
+    const peer::MembersChange change = peer::next_members_change(status(), unable);
+    if (change == peer::MembersChange{}) {
+      unable.clear();
+      continue;
+    }
+    try {
+      for (const wire::Address& heir : change.joining) {
+        unable.insert(heir);
+        co_await ledger_.check_heir(heir);
+        unable.erase(heir);
+      }
+      co_await ledger_.change_members(change.leaving, change.joining);
+      spdlog::info("ledger: its members are now {}", fmt::join(ledger_.status().members, ", "));
+      last_failure.clear();
+    } catch (const Error& error) {
+      if (std::exchange(last_failure, error.what()) != error.what())
+        spdlog::warn("ledger: cannot change its members: {}", error.what());
+    }
+  }
 }
 
 wire::Task<std::string> PeerBackend::carry_out(peer::Order order, wire::Address address) {
@@ -182,7 +212,8 @@ wire::Task<std::string> PeerBackend::carry_out(peer::Order order, wire::Address 
   if (!is_only_a_member) node_.check(order, address);
   if (unseats) {
     const wire::Address heir = co_await find_heir(address);
-    co_await ledger_.replace_member(address, heir);
+    const peer::MembersChange change{{address}, {heir}};
+    co_await ledger_.change_members(change.leaving, change.joining);
   }
   if (is_only_a_member) co_return address + " is no longer part of the cluster.";
   co_return co_await node_.administer(order, address);

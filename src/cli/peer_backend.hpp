@@ -33,6 +33,7 @@ class PeerBackend : public api::Backend {
 
  private:
   wire::Task<> refresh_status();
+  wire::Task<> keep_members_right();
   void add_refusals(peer::Status& status);
   wire::Task<> await_drained(wire::Address address);
   wire::Task<wire::Address> find_heir(wire::Address member);

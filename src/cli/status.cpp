@@ -24,10 +24,12 @@ Table::Cell peer_state(const Json& peer) {
 }
 
 Table peers_table(const Json& status) {
-  Table table({"PEER", "STATE", "LEDGER", "CLOCK"});
+  const auto has_zone = [](const Json& peer) { return !peer.value("zone", "").empty(); };
+  Table table({"PEER", "STATE", "LEDGER", "CLOCK", std::ranges::any_of(status.at("peers"), has_zone) ? "ZONE" : ""});
   for (const Json& peer : status.at("peers")) {
     table.add({peer.value("address", ""), peer_state(peer), peer.at("ledger_member") ? "member" : "",
-               peer.at("live") ? format_duration(peer.value("clock_offset_us", Nanos{}) * kMicrosecond) : ""});
+               peer.at("live") ? format_duration(peer.value("clock_offset_us", Nanos{}) * kMicrosecond) : "",
+               peer.value("zone", "")});
   }
   return table;
 }
@@ -79,6 +81,8 @@ std::string render(const Json& status, bool with_counters) {
   }
   for (const Json& problem : problems)
     text += terminal.paragraph(Style::warning, "Degraded: " + problem.get<std::string>());
+  if (status.contains("survives"))
+    text += terminal.paragraph(Style::plain, printable(status.at("survives").value("text", "")));
   for (const Json& refusal : status.value("refusals", Json::array()))
     text += terminal.paragraph(Style::warning, "Refused: " + printable(refusal.get<std::string>()));
   text += '\n' + peers_table(status).render(terminal);

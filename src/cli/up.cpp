@@ -25,17 +25,20 @@ using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
 
 constexpr const char* kHost = "127.0.0.1";
-constexpr int kFounders = 3;
+constexpr int kLeastPeers = 3;
 constexpr int kMaxPorts = 200;
 constexpr auto kStartTimeout = 120s;
 constexpr auto kStopTimeout = 5s;
 constexpr auto kPollEvery = 20ms;
 
 struct Options {
-  int peers = kFounders;
+  int peers = 0;  // 0 for as few as the other options allow
+  int zones = 0, tolerate = 1;
   int port = 7420;
   fs::path directory, credentials;
   std::map<std::string, std::string> for_peers;  // options that are passed on, if given
+
+  int founders() const { return wire::holders_to_tolerate(tolerate); }
 };
 
 fs::path default_directory(int port) {
@@ -68,7 +71,7 @@ class Interrupts {
 
 struct Peer {
   wire::Address address;
-  std::string url;
+  std::string url, zone;
   fs::path directory, log;
   std::vector<std::string> argv;
   std::unique_ptr<ledger::ChildProcess> process;
@@ -149,7 +152,9 @@ Peer LocalCluster::describe(int index) const {
     options["--memory-bytes"] = std::to_string(std::max(available_memory() / options_.peers, MemoryBudget::kLeast));
   }
   options["--address"] = peer.address;
-  options["--founders"] = addresses(kFounders);
+  options["--founders"] = addresses(options_.founders());
+  if (options_.zones > 0) options["--zone"] = peer.zone = fmt::format("zone-{}", index % options_.zones + 1);
+  if (options_.tolerate > 1) options["--tolerate"] = std::to_string(options_.tolerate);
   options["--dir"] = peer.directory;
   if (credentials_) options["--credentials"] = fs::absolute(credentials_->authority).parent_path();
   for (const auto& [option, value] : options) {
@@ -203,14 +208,18 @@ bool LocalCluster::start(const Interrupts& interrupts) {
 void LocalCluster::announce() const {
   nlohmann::ordered_json description = {{"cluster", addresses(options_.peers)}};
   for (const Peer& peer : peers_) {
-    description["peers"].push_back(
-        {{"pid", peer.process->pid()}, {"url", peer.url}, {"dir", peer.directory}, {"argv", peer.argv}});
+    description["peers"].push_back({{"pid", peer.process->pid()},
+                                    {"url", peer.url},
+                                    {"zone", peer.zone},
+                                    {"dir", peer.directory},
+                                    {"argv", peer.argv}});
   }
   ledger::replace_file(options_.directory / "cluster.json", description.dump(2) + "\n");
 
   fmt::print("{} peers are ready. Their data and logs are in {}\n\nIn another terminal:\n", peers_.size(),
              options_.directory.string());
-  if (addresses(kFounders) != wire::kDefaultCluster) fmt::print("  export HOLDUP_CLUSTER={}\n", addresses(kFounders));
+  if (addresses(kLeastPeers) != wire::kDefaultCluster)
+    fmt::print("  export HOLDUP_CLUSTER={}\n", addresses(kLeastPeers));
   if (!options_.credentials.empty())
     fmt::print("  export HOLDUP_CREDENTIALS='{}'\n", fs::absolute(options_.credentials).string());
   fmt::print(
@@ -229,7 +238,10 @@ void LocalCluster::mourn() {
   }
 }
 
-int run_cluster(const Options& options) {
+int run_cluster(Options options) {
+  if (options.peers == 0) options.peers = std::max(options.founders(), options.zones);
+  if (options.peers < options.founders()) throw Error("--tolerate 2 needs five peers: give --peers 5 or more");
+  if (options.peers < options.zones) throw Error("--zones cannot be more than --peers");
   const Interrupts interrupts;
   LocalCluster cluster(options);
   if (!cluster.start(interrupts)) return 0;
@@ -240,15 +252,19 @@ int run_cluster(const Options& options) {
 
 Command::Action setup(CLI::App& app) {
   const auto options = std::make_shared<Options>();
-  app.add_option("--peers", options->peers, "How many peers [3]")
-      ->check(CLI::Range(kFounders, kMaxPorts / wire::kPortsPerPeer));
+  app.add_option("--peers", options->peers, "How many peers [3, or as many as the next two options need]")
+      ->check(CLI::Range(kLeastPeers, kMaxPorts / wire::kPortsPerPeer));
+  app.add_option("--zones", options->zones, "Deal the peers to so many zones; with three, any one may be lost")
+      ->check(CLI::Range(1, kMaxPorts / wire::kPortsPerPeer));
+  app.add_option("--tolerate", options->tolerate, "How many peers may fail at once; 2 needs five peers [1]")
+      ->check(CLI::Range(1, wire::kMostTolerated));
   app.add_option("--dir", options->directory,
                  "Where data goes; a cluster that is there resumes "
                  "[~/.local/state/holdup/cluster-PORT]");
   app.add_option("--port", options->port, "The first port; each peer takes four [7420]")->check(CLI::Range(1, 65535));
   app.add_option("--credentials", options->credentials, "The peers' directory from `holdup credentials`");
   for (const char* option : {"--listen", "--memory-bytes", "--segment-bytes", "--report-bytes", "--report-seconds",
-                             "--incident-bytes", "--log-level"}) {
+                             "--incident-bytes", "--split-bytes", "--log-level"}) {
     app.add_option(option, options->for_peers[option], "For each peer: see `holdup peer --help`");
   }
   return [options] { return run_cluster(*options); };

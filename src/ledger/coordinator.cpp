@@ -41,14 +41,16 @@ wire::Task<std::string> Coordinator::saw_none(std::vector<wire::Address> members
     if (!sighting.absent.empty()) co_return fmt::format("waiting for {}", fmt::join(sighting.absent, " and "));
   }
 
-  const bool may_elect = sighting.voters >= 2 && loop_.now() - electing_since_ < kPatience + 4 * backoff(rounds_);
+  const bool may_elect = sighting.voters >= majority_of(members.size()) &&
+                         loop_.now() - electing_since_ < kPatience + 4 * backoff(rounds_);
   if (my_turn && !may_elect && loop_.now() >= next_round_at_) {
     try {
       const std::vector<wire::Address> behind = co_await recover(loop_, network_, members, given_up_, rounds_);
       obstacle_.clear();
       // As with backups taken in turn: the latest log no longer counts the lives of the members that wrote the others.
-      if (rounds_ >= kRoundsForEveryPair && behind.size() == kMembers - 1) {
-        obstacle_ = fmt::format("the logs of {} are too old to start beside the third", fmt::join(behind, " and "));
+      if (rounds_ >= kRoundsForEveryPair && behind.size() >= majority_of(members.size())) {
+        obstacle_ = fmt::format("the logs of {} are too old to start beside the {}", fmt::join(behind, " and "),
+                                members.size() == kLeastMembers ? "third" : "rest");
       }
       next_round_at_ = loop_.now() + backoff(++rounds_);
     } catch (const Error& error) {

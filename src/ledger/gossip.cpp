@@ -24,8 +24,9 @@ Gossip::Gossip(wire::Address self, std::vector<wire::Address> founders, LedgerId
 wire::Task<> Gossip::keep_talking() {
   co_await wire::sleep(loop_, 0);
   for (std::size_t turn = 0;; ++turn) {
-    std::vector<wire::Address> peers = {roster_.members[turn % kMembers], founders_[turn % kMembers]};
-    if (roster_.members[turn % kMembers] == self_) std::ranges::copy(peers_, std::back_inserter(peers));
+    std::vector<wire::Address> peers = {roster_.members[turn % roster_.members.size()],
+                                        founders_[turn % founders_.size()]};
+    if (peers.front() == self_) std::ranges::copy(peers_, std::back_inserter(peers));
     if (roster_.has(self_)) std::ranges::copy(roster_.former, std::back_inserter(peers));
     std::ranges::sort(peers);
     co_await probe(peers);
@@ -71,7 +72,7 @@ wire::Task<Probe> Gossip::serve(Probe request) {
 // own above all.
 void Gossip::hear(const Probe& news, bool first_hand) {
   const Roster& heard = news.roster;
-  if (heard.ledger == 0 || heard.members.size() != kMembers) return;
+  if (heard.ledger == 0 || !is_roster_size(heard.members.size())) return;
   if (is_foreign(heard.ledger)) {
     const bool founder = roster_.version == 0 && roster_.has(self_);
     if (founder && news.standing.in_quorum && std::ranges::count(heard.former, self_) > 0) elder_ = heard.members;

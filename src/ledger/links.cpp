@@ -36,12 +36,15 @@ std::optional<wire::Address> Links::better_connected() const {
 bool Links::just_heard(const Link& link) const { return link.heard_at && loop_.now() - *link.heard_at < kWordLasts; }
 
 bool Links::needed() const {
-  return std::ranges::any_of(
+  const std::size_t denials = std::ranges::count_if(
       links_, [this](const auto& link) { return just_heard(link.second) && !link.second.word.can_spare; });
+  return denials > 0 && links_.size() - denials < majority_of(links_.size() + 1);
 }
 
 bool Links::spare() const {
-  return !needed() && std::ranges::any_of(links_, [this](const auto& link) { return just_heard(link.second); });
+  return !needed() && std::ranges::any_of(links_, [this](const auto& link) {
+    return just_heard(link.second) && link.second.word.can_spare;
+  });
 }
 
 // Beats are counted rather than timed, so that a pause of this process is not held against a link.
@@ -85,7 +88,8 @@ Pulse Links::own_pulse(const wire::Address& to) const {
     return link.first != to && just_heard(link.second) && link.second.word.able && !lags(link.first);
   };
   const bool able = able_();
-  return {{}, self_, stands_out ? worst->first : "", able, able && std::ranges::any_of(links_, is_partner)};
+  const std::size_t partners = std::ranges::count_if(links_, is_partner);
+  return {{}, self_, stands_out ? worst->first : "", able, able && partners + 1 >= majority_of(links_.size() + 1)};
 }
 
 void Links::hear(const Pulse& pulse) {

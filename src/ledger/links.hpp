@@ -9,23 +9,23 @@
 
 namespace holdup::ledger {
 
-// Times the links between the three voters, so that one with a bad network of its own can learn of it. Alone it could
-// not tell that from everyone being slow. It also learns whether the other two are a quorum without it. All of it is
+// Times the links between the voters, so that one with a bad network of its own can learn of it. Alone it could
+// not tell that from everyone being slow. It also learns whether the others are a quorum without it. All of it is
 // hints. Belongs to the loop's thread.
 class Links {
  public:
-  // `others` returns the other two members while this peer's member may vote, and else none. `able` says
+  // `others` returns the other members while this peer's member may vote, and else none. `able` says
   // whether its etcd answers.
   Links(wire::Address self, std::function<std::vector<wire::Address>()> others, std::function<bool()> able,
         wire::Loop& loop, wire::Network& network, wire::Router& router);
 
   // Whether answers from that member were overdue for much of the last second.
   bool lags(const wire::Address& member) const;
-  // If both of this member's links lag and the one between the others does not: the member that last said so.
+  // If all of this member's links lag and those between the others do not: the member that last said so.
   std::optional<wire::Address> better_connected() const;
-  // Whether one of the others has just said that they cannot do without this member.
+  // Whether so many of the others have just said that they cannot do without this member that the rest are no quorum.
   bool needed() const;
-  // Whether one has just said that they can, and neither denies it. Silence is neither.
+  // Whether one has just said that they can, and it is not needed. Silence is neither.
   bool spare() const;
 
  private:

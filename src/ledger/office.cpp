@@ -31,11 +31,12 @@ wire::Task<ListMembers::Reply> Office::survey() {
     ListMembers::Reply reply{client.head().roster};
     std::vector<wire::Address> seated;
     for (const EtcdClient::Member& member : client.members()) {
-      reply.seats.push_back({member.id, seated.emplace_back(peer_at(member.url))});
+      reply.seats.push_back({member.id, seated.emplace_back(peer_at(member.url)), member.learner});
     }
     std::ranges::sort(seated);
     // Until one is replaced, the members are the founders, who all have seats unless one is rejoining.
-    if (reply.roster.members.empty()) reply.roster.members = seated.size() == kMembers ? seated : known;
+    const bool all_seated = is_roster_size(seated.size()) && seated.size() >= known.size();
+    if (reply.roster.members.empty()) reply.roster.members = all_seated ? seated : known;
     return reply;
   });
 }

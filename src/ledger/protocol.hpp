@@ -79,7 +79,8 @@ struct ListMembers : PeerRequest<41> {
   struct Member {
     MemberId id = 0;
     wire::Address peer;
-    MSGPACK_DEFINE(id, peer)
+    bool learner = false;
+    MSGPACK_DEFINE(id, peer, learner)
   };
   struct Reply {
     Roster roster;
@@ -158,9 +159,9 @@ struct GiveUp : PeerRequest<48> {
 // Times the link between two voters. Fails if the peer's member may not vote.
 struct Pulse : PeerRequest<49> {
   wire::Address from;
-  wire::Address laggard;   // a member whose answers to `from` lag far behind the third's, if there is one
+  wire::Address laggard;   // a member whose answers to `from` lag far behind another's, if there is one
   bool able = false;       // the etcd of `from` answers, and so could vote
-  bool can_spare = false;  // so does the third's, over a good link: those two are a quorum without the receiver
+  bool can_spare = false;  // so do enough others', over good links, for a quorum without the receiver
   MSGPACK_DEFINE(from, laggard, able, can_spare)
   using Reply = Pulse;
 };

@@ -2,20 +2,29 @@
 
 #include <fmt/format.h>
 
+#include <bit>
+#include <numeric>
+#include <span>
+
 namespace holdup::ledger {
 namespace {
 
 constexpr Nanos kStepTimeout = 10 * kSecond;
 constexpr std::uint64_t kFoundingTerm = 1;  // of the entries that name the founders, before any election
-constexpr int kPairs = 2;                   // that include the latest log
-constexpr Nanos kTimeToListen = 500 * kMillisecond;
+constexpr int kTriesWithLatest = 2;         // before a plan that takes a risk is tried
+constexpr Nanos kTimeToListen = 500 * kMillisecond, kTimeToJoin = 2 * kSecond;
 
 // A disk from another founding holds nothing of this ledger's.
-void discard_foreign_log(std::array<Candidate, kMembers>& members) {
-  for (std::size_t i = 0; i < kMembers; ++i) {
-    const LogEnd& a = members[(i + 1) % kMembers].log;
-    const LogEnd& b = members[(i + 2) % kMembers].log;
-    if (a.usable && b.usable && a.ledger == b.ledger && members[i].log.ledger != a.ledger) members[i].log = {};
+void discard_foreign_logs(std::vector<Candidate>& members) {
+  const auto is_usual = [&](const Candidate& member) {
+    const auto agrees = [&](const Candidate& other) {
+      return other.log.usable && other.log.ledger == member.log.ledger;
+    };
+    return std::cmp_greater_equal(std::ranges::count_if(members, agrees), majority_of(members.size()));
+  };
+  const auto usual = std::ranges::find_if(members, is_usual);
+  for (Candidate& member : members) {
+    if (usual != members.end() && member.log.ledger != usual->log.ledger) member.log = {};
   }
 }
 
@@ -28,51 +37,126 @@ void require_home(const Candidate& member, LedgerId ledger) {
   throw Error(fmt::format("the directory of {} belongs to a ledger whose logs are missing", member.peer));
 }
 
+auto merit(const Candidate& member) { return std::pair(member.log.usable, member.log.position()); }
+
+// The plans below take the members in order of merit, and give their orders in the same order.
+
+// Too few logs are left for a quorum, and an operator has given up the rest.
+std::vector<Order> plan_enlisting(const std::vector<Candidate>& ranked) {
+  std::vector<Order> orders;
+  for (const Candidate& member : ranked) {
+    const bool resumes = orders.empty() || (member.log.usable && !member.given_up);
+    if (!resumes) require_home(member, ranked.front().log.ledger);
+    orders.push_back(resumes ? Order::resume : Order::enlist);
+  }
+  return orders;
+}
+
+void require_quorum_of_logs(const std::vector<Candidate>& ranked) {
+  const LogEnd& latest = ranked.front().log;
+  std::vector<wire::Address> missing;
+  for (const Candidate& member : ranked) {
+    if (!member.log.usable) missing.push_back(member.peer);
+  }
+  if (ranked.size() - missing.size() < majority_of(ranked.size())) {
+    throw Error(fmt::format("the logs of {} are missing or damaged, and the {} may lack committed writes",
+                            fmt::join(missing, " and "), ranked.size() == kLeastMembers ? "third" : "rest"));
+  }
+  for (const Candidate& member : ranked) {
+    if (member.log.usable && member.log.ledger != latest.ledger)
+      throw Error("the members' logs belong to different ledgers");
+    if (member.log.committed > latest.index && !member.given_up)
+      throw Error(fmt::format("the log of {} is damaged, and the others lack writes that it committed", member.peer));
+  }
+}
+
+// Every other attempt starts the best quorum, with any further logs that are as late. The attempts in between take
+// turns among the other quorums that have a latest log.
+std::vector<Order> plan_resuming(const std::vector<Candidate>& ranked, int attempt) {
+  using Places = unsigned;  // a bit for each
+  const auto first_so_many = [](auto count) -> Places { return (1U << static_cast<unsigned>(count)) - 1; };
+  const std::size_t quorum = majority_of(ranked.size());
+  const Places latest = first_so_many(std::ranges::count(ranked, merit(ranked.front()), merit));
+  const Places usable = first_so_many(std::ranges::count_if(ranked, &LogEnd::usable, &Candidate::log));
+  Places started = latest | first_so_many(quorum);
+  std::vector<Places> others;
+  for (Places some = first_so_many(quorum) + 1; some <= usable && latest != first_so_many(ranked.size()); ++some) {
+    if (std::cmp_equal(std::popcount(some), quorum) && (some & latest) != 0) others.push_back(some);
+  }
+  const bool doubtful =
+      std::ranges::any_of(std::span(ranked).subspan(1, quorum - 1), &LogEnd::unpromoted, &Candidate::log);
+  const int turn = attempt + (doubtful ? 1 : 0);
+  if (turn % 2 == 1 && !others.empty()) started = others[turn / 2 % others.size()];
+  std::vector<Order> orders;
+  for (; orders.size() < ranked.size(); started >>= 1U)
+    orders.push_back((started & 1U) != 0 ? Order::resume : Order::stay);
+  return orders;
+}
+
+std::vector<Order> plan_ranked(const std::vector<Candidate>& ranked, int attempt) {
+  const Candidate& first = ranked.front();
+  if (!first.log.usable) throw Error("no member's log can be read");
+  const std::size_t quorum = majority_of(ranked.size());
+  const std::span rest = std::span(ranked).subspan(1);
+  const auto has_its_commits = [&](const Candidate& member) { return has_all_committed(member.log, first.log); };
+  // A leader sends entries before it has synced them, so a learner can be ahead of all voters, and help none.
+  const bool learner_ahead = first.log.unpromoted && has_its_commits(rest.front());
+  if (learner_ahead && std::ranges::all_of(rest.first(quorum), has_its_commits)) {
+    if (attempt % (2 * kTriesWithLatest) == kTriesWithLatest) {
+      std::vector orders(ranked.size(), Order::stay);
+      std::fill_n(orders.begin() + 1, quorum, Order::resume);
+      return orders;
+    }
+  } else if (std::cmp_greater_equal(std::ranges::count_if(rest, &Candidate::given_up), quorum) &&
+             std::ranges::all_of(rest, [](const Candidate& member) { return member.given_up || member.log.usable; }) &&
+             (!ranked[quorum - 1].log.usable || attempt >= kTriesWithLatest)) {
+    if (learner_ahead) throw Error(fmt::format("{} may be only a learner, so it must be given up too", first.peer));
+    return plan_enlisting(ranked);
+  }
+  require_quorum_of_logs(ranked);
+  return plan_resuming(ranked, attempt);
+}
+
+// An enlisted member asks a survivor for its id, and must name the same members, of which one may have been rejoining.
+// So odd attempts leave one out of the list, each in turn.
+//
+// Two that join at once wait for each other's answers, which from etcd 3.5 on outlasts a round. So even attempts start
+// only enough for a quorum. As one of those may have been a learner, they take turns, and the rest rejoin later.
+wire::Task<> start_enlisted(wire::Loop& loop, wire::Network& network, Release release,
+                            std::vector<wire::Address> enlisted, std::set<wire::Address> halted, int attempt) {
+  const std::vector<wire::Address> members = release.members;
+  const std::size_t lacking = majority_of(members.size()) - (members.size() - enlisted.size());
+  std::ranges::rotate(enlisted, enlisted.begin() + attempt / 2 % std::ssize(enlisted));
+  std::size_t started = 0;
+  for (const wire::Address& member : enlisted) {
+    if (!halted.contains(member) || (attempt % 2 == 0 && started == lacking)) continue;
+    release.members = members;
+    if (attempt % 2 == 1) std::erase(release.members, enlisted[member == enlisted.front() ? 1 : 0]);
+    co_await wire::sleep(loop, started++ == 0 ? kTimeToListen : kTimeToJoin);
+    co_await ask(network, member, release, kStepTimeout);
+  }
+}
+
 }  // namespace
 
-std::array<Order, kMembers> plan_recovery(std::array<Candidate, kMembers> members, int attempt) {
+std::vector<Order> plan_recovery(std::vector<Candidate> members, int attempt) {
+  std::vector orders(members.size(), Order::found);
   const auto is_blank = [](const Candidate& member) { return member.log.term <= kFoundingTerm && !member.given_up; };
   if (std::ranges::all_of(members, is_blank)) {
     for (const Candidate& member : members) require_home(member, 0);
-    return {Order::found, Order::found, Order::found};
-  }
-
-  discard_foreign_log(members);
-  for (Candidate& member : members) member.log.usable &= !(member.given_up && member.log.unpromoted);
-  std::array<std::size_t, kMembers> rank{0, 1, 2};
-  const auto merit = [&](std::size_t i) { return std::pair(members[i].log.usable, members[i].log.position()); };
-  const auto worth = [&](std::size_t i) { return std::pair(merit(i), !members[i].log.unpromoted); };
-  std::ranges::stable_sort(rank, std::greater(), worth);
-  const auto [first, second, third] = std::tie(members[rank[0]], members[rank[1]], members[rank[2]]);
-  std::array<Order, kMembers> orders{Order::resume, Order::resume, Order::resume};
-
-  if (!first.log.usable) throw Error("no member's log can be read");
-  // A leader sends entries before it has synced them, so a learner can be ahead of both voters, and help neither.
-  const bool learner_ahead = first.log.unpromoted && has_all_committed(second.log, first.log);
-  if (learner_ahead && has_all_committed(third.log, first.log)) {
-    if (attempt % (2 * kPairs) == kPairs) orders[rank[0]] = Order::stay;
-    if (orders[rank[0]] == Order::stay) return orders;
-  } else if (second.given_up && third.given_up && (!second.log.usable || attempt >= kPairs)) {
-    if (learner_ahead) throw Error(fmt::format("{} may be only a learner, so it must be given up too", first.peer));
-    require_home(second, first.log.ledger);
-    require_home(third, first.log.ledger);
-    orders[rank[1]] = orders[rank[2]] = Order::enlist;
     return orders;
   }
-  if (!second.log.usable) {
-    throw Error(fmt::format("the logs of {} and {} are missing or damaged, and the third may lack committed writes",
-                            second.peer, third.peer));
-  }
-  if (first.log.ledger != second.log.ledger) throw Error("the members' logs belong to different ledgers");
-  if (third.log.committed > first.log.index && !third.given_up) {
-    throw Error(fmt::format("the log of {} is damaged, and the others lack writes that it committed", third.peer));
-  }
 
-  if (merit(rank[2]) == merit(rank[0])) return orders;
-  std::size_t stays = 2;
-  const int turn = attempt + (second.log.unpromoted ? 1 : 0);
-  if (third.log.usable && turn % 2 == 1) stays = merit(rank[1]) == merit(rank[0]) && turn % 4 == 3 ? 0 : 1;
-  orders[rank[stays]] = Order::stay;
+  discard_foreign_logs(members);
+  for (Candidate& member : members) member.log.usable &= !(member.given_up && member.log.unpromoted);
+  std::vector<std::size_t> rank(members.size());
+  std::iota(rank.begin(), rank.end(), 0);
+  const auto worth = [&](std::size_t i) { return std::pair(merit(members[i]), !members[i].log.unpromoted); };
+  std::ranges::stable_sort(rank, std::greater(), worth);
+  std::vector<Candidate> ranked;
+  std::ranges::transform(rank, std::back_inserter(ranked), [&](std::size_t i) { return members[i]; });
+  const std::vector<Order> planned = plan_ranked(ranked, attempt);
+  for (std::size_t place = 0; place < rank.size(); ++place) orders[rank[place]] = planned[place];
   return orders;
 }
 
@@ -81,44 +165,38 @@ wire::Task<std::vector<wire::Address>> recover(wire::Loop& loop, wire::Network& 
                                                int attempt) {
   const Halt halt{{}, loop.random(), members};
   std::vector<wire::Promise<wire::Outcome<Halt::Reply>>> pending;
-  pending.reserve(kMembers);
+  pending.reserve(members.size());
   for (const wire::Address& member : members) pending.push_back(wire::call(network, member, halt, kStepTimeout));
-  std::array<Candidate, kMembers> candidates;
-  std::array<bool, kMembers> halted{};
-  for (std::size_t i = 0; i < kMembers; ++i) {
+  std::vector<Candidate> candidates(members.size());
+  std::set<wire::Address> halted;
+  for (std::size_t i = 0; i < members.size(); ++i) {
     const auto outcome = co_await pending[i];
-    halted[i] = outcome.has_value();
+    if (outcome) halted.insert(members[i]);
     candidates[i] = {members[i], outcome ? outcome->log : LogEnd{}, given_up.contains(members[i]),
                      outcome ? outcome->home : 0};
     if (!outcome && !candidates[i].given_up) throw Error(members[i] + ": " + outcome.failure);
   }
 
-  // The member that stays hears first. That proves its log is still as it said, before anything is started without it.
-  const std::array<Order, kMembers> orders = plan_recovery(candidates, attempt);
-  const std::size_t survivor = std::ranges::find(orders, Order::resume) - orders.begin();
-  std::vector<wire::Address> unmanned;
-  for (std::size_t i = 0; i < kMembers; ++i) {
-    if (orders[i] == Order::enlist && !halted[i]) unmanned.push_back(members[i]);
+  const std::vector<Order> orders = plan_recovery(candidates, attempt);
+  std::vector<wire::Address> enlisted, unmanned;
+  for (std::size_t i = 0; i < members.size(); ++i) {
+    if (orders[i] != Order::enlist) continue;
+    enlisted.push_back(members[i]);
+    if (!halted.contains(members[i])) unmanned.push_back(members[i]);
   }
-  if (unmanned.size() == kMembers - 1) {
+  if (members.size() - unmanned.size() < majority_of(members.size())) {
     throw Error(fmt::format("a quorum needs a peer at {}: start one there with an empty directory",
                             fmt::join(unmanned, " or ")));
   }
-  for (const Order order : {Order::stay, Order::resume, Order::found, Order::enlist}) {
-    for (std::size_t i = 0; i < kMembers; ++i) {
-      if (orders[i] != order || !halted[i]) continue;
-      Release release{{}, halt.round, order, members};
-      if (order == Order::enlist) {
-        // It asks the survivor for its id, and must name the same members, of which one may have been rejoining.
-        if (attempt % 2 == 1) release.members = {members[survivor], members[i]};
-        // Two that join at once wait for each other's answers, which from etcd 3.5 on outlasts a round. One is enough
-        // for a quorum unless it was a learner, so they take turns, and the other rejoins later.
-        if (attempt % 2 == 0 && i != (survivor + 1 + attempt / 2 % 2) % kMembers) continue;
-        co_await wire::sleep(loop, kTimeToListen);
-      }
-      co_await ask(network, members[i], release, kStepTimeout);
+  // Those that stay hear first. That proves their logs are still as they said, before anything is started without them.
+  for (const Order order : {Order::stay, Order::resume, Order::found}) {
+    const Release release{{}, halt.round, order, members};
+    for (std::size_t i = 0; i < members.size(); ++i) {
+      if (orders[i] == order && halted.contains(members[i])) co_await ask(network, members[i], release, kStepTimeout);
     }
   }
+  const Release release{{}, halt.round, Order::enlist, members};
+  if (!enlisted.empty()) co_await start_enlisted(loop, network, release, enlisted, halted, attempt);
   const auto position = [](const Candidate& member) { return member.log.position(); };
   const auto latest = position(std::ranges::max(candidates, {}, position));
   std::vector<wire::Address> behind;

@@ -1,14 +1,13 @@
-// Restarting the ledger when no quorum is left, and founding it, which is the case of three empty disks.
+// Restarting the ledger when no quorum is left, and founding it, which is the case in which all disks are empty.
 //
-// Any one disk may be old or empty without showing it. Each committed entry is then still on one of the other two, and
-// so in the log that ends latest. Raft never elects a member whose log ends before its voter's, so a pair that includes
-// the latest log is safe to start. Three are not: the other two could elect each other.
+// Any minority of the disks may be old or empty without showing it. Each committed entry is then still on one of the
+// others, and so in the log that ends latest. Raft never elects a member whose log ends before its voter's. So members
+// are safe to start if those whose logs end earlier are too few to elect each other: one of three, or two of five.
 //
-// The exception is a latest log that may be a learner's. Once both its pairs have failed, the other two start if each
-// has all that it knows to be committed. An old disk would have to lack only the last moments to pass for that.
+// The exception is a latest log that may be a learner's. Once two quorums with it have failed, one without it starts if
+// each has all that it knows to be committed. An old disk would have to lack only the last moments to pass for that.
 #pragma once
 
-#include <array>
 #include <set>
 
 #include "ledger/protocol.hpp"
@@ -31,9 +30,9 @@ struct Candidate {
 
 // What each member is to do. Attempts take turns among the safe choices, since a log does not show whether its member
 // has been removed. Throws Error, naming the cause, if there is no safe choice.
-std::array<Order, kMembers> plan_recovery(std::array<Candidate, kMembers> members, int attempt);
+std::vector<Order> plan_recovery(std::vector<Candidate> members, int attempt);
 
-// Halts all three members, plans, and releases them. Safe beside other rounds, and if it is abandoned at any step.
+// Halts all members, plans, and releases them. Safe beside other rounds, and if it is abandoned at any step.
 // Only a member that is given up need not answer. Returns those whose logs end before the latest. Throws Error if it
 // cannot be finished.
 wire::Task<std::vector<wire::Address>> recover(wire::Loop& loop, wire::Network& network,

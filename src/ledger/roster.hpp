@@ -8,7 +8,10 @@
 
 namespace holdup::ledger {
 
-inline constexpr std::size_t kMembers = 3;
+// A roster has one of these two sizes. etcd has fewer voters while a member joins.
+inline constexpr std::size_t kLeastMembers = 3, kMostMembers = 5;
+constexpr bool is_roster_size(std::size_t members) { return members == kLeastMembers || members == kMostMembers; }
+constexpr std::size_t majority_of(std::size_t members) { return members / 2 + 1; }
 
 // etcd's number for one life of a member: a member that rejoins gets another.
 using MemberId = std::uint64_t;
@@ -19,7 +22,7 @@ using LedgerId = std::uint64_t;
 // The ledger holds the roster, and peers pass it on and keep it on disk for when the ledger is down.
 struct Roster {
   LedgerId ledger = 0;                 // 0 if this is only what the command line says
-  Revision version = 0;                // 0 until a founder is replaced
+  Revision version = 0;                // 0 until the members first change
   std::vector<wire::Address> members;  // sorted
   std::vector<wire::Address> former;   // the last few that were replaced
 

@@ -16,7 +16,27 @@ constexpr Nanos kAdminTimeout = 2 * kSecond;
 constexpr Nanos kReplaceTimeout = 20 * kSecond;
 constexpr Nanos kGiveUpTimeout = 4 * kSecond;
 constexpr Nanos kPause = 50 * kMillisecond;
-constexpr std::size_t kFormerMembers = 4 * kMembers;
+constexpr std::size_t kFormerMembers = 12;
+
+// It keeps the version that it is a change of.
+Roster changed(Roster roster, const std::vector<wire::Address>& leaving, const std::vector<wire::Address>& joining) {
+  for (const wire::Address& peer : leaving) {
+    if (!roster.has(peer)) throw Error(peer + " is not a member of the ledger");
+  }
+  for (const wire::Address& peer : joining) {
+    if (roster.has(peer)) throw Error(peer + " is already a member of the ledger");
+    roster.members.push_back(peer);
+    std::erase(roster.former, peer);
+  }
+  for (const wire::Address& peer : leaving) {
+    std::erase(roster.members, peer);
+    roster.former.push_back(peer);
+    if (roster.former.size() > kFormerMembers) roster.former.erase(roster.former.begin());
+  }
+  if (!is_roster_size(roster.members.size())) throw Error("the ledger must have three members or five");
+  std::ranges::sort(roster.members);
+  return roster;
+}
 
 // Sends each call to a member that is working: this peer's own if it can, and else the last that answered.
 class RoutingService final : public Service {
@@ -25,7 +45,7 @@ class RoutingService final : public Service {
       : self_(options.self),
         loop_(loop),
         network_(network),
-        preferred_(loop.random() % kMembers),
+        preferred_(loop.random() % (kLeastMembers * kMostMembers)),
         supervisor_(options, loop, network, router) {
     route<Commit>(router);
     route<ReadChanges>(router);
@@ -84,34 +104,36 @@ class RoutingService final : public Service {
     co_await ask(network_, peer, check, kAdminTimeout);
   }
 
-  wire::Task<> replace_member(wire::Address leaving, wire::Address joining) override {
+  wire::Task<> change_members(std::vector<wire::Address> leaving, std::vector<wire::Address> joining) override {
     const Roster known = supervisor_.roster();
-    if (!known.has(leaving)) throw Error(leaving + " is not a member of the ledger");
-    if (known.has(joining)) throw Error(joining + " is already a member of the ledger");
-    const Probe probe{known};
-    co_await check_heir(joining);
+    const WriteRoster change{{}, changed(known, leaving, joining)};
+    for (const wire::Address& peer : joining) co_await check_heir(peer);
 
-    WriteRoster change{{}, known};
-    std::erase(change.roster.members, leaving);
-    for (const wire::Address& member : change.roster.members) {
-      const Probe reply = co_await ask(network_, member, probe, kAdminTimeout);
-      if (!reply.standing.in_quorum) throw Error("the two members that stay must be voting, and " + member + " is not");
+    const Probe probe{known};
+    std::vector<wire::Address> voting, idle;
+    for (const wire::Address& member : known.members) {
+      if (!change.roster.has(member)) continue;
+      const auto pending = wire::call(network_, member, probe, kAdminTimeout);
+      const auto reply = co_await pending;
+      (reply && reply->standing.in_quorum ? voting : idle).push_back(member);
     }
-    const wire::Address sponsor = change.roster.members.front();
-    change.roster.members.push_back(joining);
-    std::ranges::sort(change.roster.members);
-    std::vector<wire::Address>& former = change.roster.former;
-    std::erase(former, joining);
-    former.push_back(leaving);
-    if (former.size() > kFormerMembers) former.erase(former.begin());
-    co_await ask(network_, sponsor, change, kAdminTimeout);
+    const std::size_t needed = majority_of(std::max(known.members.size(), change.roster.members.size()));
+    if (voting.size() < needed) {
+      throw Error(fmt::format("{} members that stay must be voting, and {} {} not", needed == 2 ? "the two" : "three",
+                              fmt::join(idle, " and "), idle.size() == 1 ? "is" : "are"));
+    }
+    co_await ask(network_, voting.front(), change, kAdminTimeout);
 
     for (const Nanos deadline = loop_.now() + kReplaceTimeout; loop_.now() < deadline;) {
       co_await wire::sleep(loop_, kPause);
-      const Probe reply = co_await ask(network_, joining, probe, kAdminTimeout);
-      if (reply.standing.in_quorum && supervisor_.roster().has(joining)) co_return;
+      if (joining.empty() && supervisor_.roster().version > known.version) co_return;
+      if (joining.empty()) continue;
+      const Probe news{supervisor_.roster()};
+      const Probe reply = co_await ask(network_, joining.back(), news, kAdminTimeout);
+      if (reply.standing.in_quorum) joining.pop_back();
     }
-    throw Error(fmt::format("{} is now a member in place of {}, but is not voting yet", joining, leaving));
+    throw Error(fmt::format("the ledger's members are now {}, but not all of them are voting yet",
+                            fmt::join(change.roster.members, ", ")));
   }
 
   wire::Task<> give_up_member(wire::Address lost) override {
@@ -146,13 +168,14 @@ class RoutingService final : public Service {
 
   std::vector<wire::Address> candidates() const {
     std::vector<wire::Address> members = supervisor_.roster().members;
-    std::ranges::rotate(members, members.begin() + preferred_);
+    std::ranges::rotate(members, members.begin() + static_cast<std::ptrdiff_t>(preferred_ % members.size()));
     std::ranges::stable_partition(members, [this](const wire::Address& member) { return member == self_; });
     return members;
   }
 
   void avoid(const wire::Address& member) {
-    if (supervisor_.roster().members[preferred_] == member) preferred_ = (preferred_ + 1) % kMembers;
+    const std::vector<wire::Address>& members = supervisor_.roster().members;
+    if (members[preferred_ % members.size()] == member) ++preferred_;
   }
 
   wire::Task<Update> follow_at(wire::Address member, Revision revision) {
@@ -192,7 +215,7 @@ class RoutingService final : public Service {
   wire::Address self_;
   wire::Loop& loop_;
   wire::Network& network_;
-  std::size_t preferred_;  // a place on the roster
+  std::size_t preferred_;  // a place on the roster, counted round and round
   Supervisor supervisor_;
 };
 
@@ -201,10 +224,11 @@ class RoutingService final : public Service {
 std::unique_ptr<Service> Service::start(ServiceOptions options, wire::Loop& loop, wire::Network& network,
                                         wire::Router& router) {
   std::vector<wire::Address>& founders = options.founders;
-  founders.resize(std::min(founders.size(), kMembers));
+  founders.resize(std::min(founders.size(), options.founding_members));
   std::ranges::sort(founders);
-  if (founders.size() < kMembers || std::ranges::adjacent_find(founders) != founders.end()) {
-    throw Error("the ledger needs three different founders");
+  if (!is_roster_size(founders.size()) || std::ranges::adjacent_find(founders) != founders.end()) {
+    throw Error(fmt::format("the ledger needs {} different founders",
+                            options.founding_members == kLeastMembers ? "three" : "five"));
   }
   for (const wire::Address& founder : founders) wire::endpoint(founder, wire::Port::ledger_peers);
   options.directory = std::filesystem::absolute(options.directory);

@@ -13,13 +13,14 @@ namespace holdup::ledger {
 struct ServiceOptions {
   wire::Address self;
   std::string bind_host;  // where to listen
-  // The same on every peer, for the cluster's life. The first three found the ledger, and any of them that is still
-  // running leads to its present members.
+  // The same on every peer, for the cluster's life. The first `founding_members` found the ledger, and any of them that
+  // is still running leads to its present members.
   std::vector<wire::Address> founders;
   std::filesystem::path directory;
   std::optional<wire::Credentials> credentials;
   std::optional<std::string> search_path;  // for the etcd program; by default, PATH
   std::filesystem::path identity_file;     // see identity.hpp
+  std::size_t founding_members = 3;        // or 5
 };
 
 struct ServiceStatus {
@@ -32,8 +33,8 @@ struct ServiceStatus {
   int pid = 0;          // of the member's process
 };
 
-// The real Ledger. Three peers each run and supervise an etcd member, which dies with them; the others go through
-// those three. Belongs to one Loop's thread, which must have stopped before it is destroyed.
+// The real Ledger. Three or five peers each run and supervise an etcd member, which dies with them; the others go
+// through those. Belongs to one Loop's thread, which must have stopped before it is destroyed.
 class Service : public Ledger {
  public:
   // Throws Error if etcd is needed, and is not installed or is too old, or if the directory is another peer's.
@@ -47,8 +48,9 @@ class Service : public Ledger {
   virtual void stand_down() = 0;
   // Throws Error, saying why, unless that peer could run a member now.
   virtual wire::Task<> check_heir(wire::Address peer) = 0;
-  // Moves the membership of `leaving`, which may be dead, to the running peer `joining`. Throws Error if it cannot.
-  virtual wire::Task<> replace_member(wire::Address leaving, wire::Address joining) = 0;
+  // Ends the memberships of `leaving`, which may be dead, and gives one to each of the running peers `joining`. That
+  // must leave three or five. Returns once those vote, and throws Error if it cannot.
+  virtual wire::Task<> change_members(std::vector<wire::Address> leaving, std::vector<wire::Address> joining) = 0;
   // An operator's word that a ledger with no quorum may start again without the log of `lost`, and so without any write
   // that only such logs had. Does nothing if there is a quorum. Throws Error, saying why, unless one follows.
   virtual wire::Task<> give_up_member(wire::Address lost) = 0;

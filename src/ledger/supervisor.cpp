@@ -179,7 +179,7 @@ wire::Task<> Supervisor::supervise() {
     excused_at_ = loop_.now();
     co_return report(fmt::format("cut off from {}", fmt::join(sighting.absent, " and ")));
   }
-  if (stage_ == Stage::voter && sighting.voters_in_quorum < kMembers - 1) {
+  if (stage_ == Stage::voter && sighting.voters_in_quorum < majority_of(roster().members.size())) {
     co_return report("catching up with the others, who need its vote");
   }
   const Nanos patience = stage_ == Stage::learner ? kLearnerPatience : kPatience;
@@ -216,14 +216,14 @@ wire::Task<> Supervisor::rejoin(wire::Address sponsor) {
     co_return report(fmt::format("cannot rejoin: {}", error.what()));
   }
 
-  std::vector<wire::Address> members = {options_.self};
+  const bool awaits_turn = co_await awaits_other_learner(survey);
+  if (awaits_turn) {
+    next_start_at_ = loop_.now() + backoff(1);
+    co_return report("rejoining as a learner, after another member");
+  }
   for (const ListMembers::Member& seat : survey.seats) {
     const RemoveMember remove{{}, seat.id};
-    if (seat.peer == options_.self) {
-      co_await ask(network_, sponsor, remove, kRequestTimeout);
-    } else {
-      members.push_back(seat.peer);
-    }
+    if (seat.peer == options_.self || seat.learner) co_await ask(network_, sponsor, remove, kRequestTimeout);
   }
   if (std::exchange(learner_starved_, false)) co_await wire::sleep(loop_, kIdleConnectionsLast);
   const AddLearner add{{}, options_.self};
@@ -232,12 +232,29 @@ wire::Task<> Supervisor::rejoin(wire::Address sponsor) {
   learner_restarted_ = false;
   learner_fed_at_ = loop_.now();
   next_start_at_ = loop_.now() + backoff(rejoins_++);
+  // etcd joins only if it is told exactly who has a seat, and another member may just have given up its own.
+  const ListMembers::Reply seated = co_await ask(network_, sponsor, question, kRequestTimeout);
+  std::vector<wire::Address> members;
+  std::ranges::transform(seated.seats, std::back_inserter(members), &ListMembers::Member::peer);
   co_await on_disk(std::mem_fn(&Member::wipe));
   co_await launch(Stage::learner, members, std::nullopt);
   report("rejoining as a learner");
 }
 
-// Either of the others may be the one that sends its database.
+// etcd takes one learner at a time. One whose peer is silent, or that gets nowhere, loses its seat to this member.
+wire::Task<bool> Supervisor::awaits_other_learner(ListMembers::Reply survey) {
+  std::vector<wire::Address> learners;
+  for (const ListMembers::Member& seat : survey.seats) {
+    if (seat.learner && seat.peer != options_.self) learners.push_back(seat.peer);
+  }
+  const Gossip::Sighting sighting = co_await gossip_.probe(learners);
+  const Nanos since = std::exchange(awaiting_learner_since_, std::nullopt).value_or(loop_.now());
+  if (sighting.absent.size() == learners.size() || loop_.now() - since > kLearnerPatience) co_return false;
+  awaiting_learner_since_ = since;
+  co_return true;
+}
+
+// Any of the others may be the one that sends its database.
 wire::Task<> Supervisor::check_fit_to_copy(ListMembers::Reply survey) {
   auto check = [ledger = survey.version](const Member& member) { return member.check_program(ledger); };
   const EtcdVersion program = co_await on_disk(std::move(check));

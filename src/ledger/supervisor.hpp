@@ -3,9 +3,9 @@
 //
 // - The others have a quorum. They remove the member, and add it again as a learner with a new id and an empty
 //   directory; once it has caught up they promote it. A crash at any step leads back to the first.
-// - They have none. The first peer on the roster runs a round of recovery (recovery.hpp) when all three answer.
+// - They have none. The first peer on the roster runs a round of recovery (recovery.hpp) when all members answer.
 //
-// It pauses, deposes, defragments or stops a voter only on the word of the other two that they are a quorum without it.
+// It pauses, deposes, defragments or stops a voter only on the word of the others that they are a quorum without it.
 // The exceptions are a member whose database is damaged, and one of a ledger that should never have been founded.
 #pragma once
 
@@ -20,7 +20,8 @@ namespace holdup::ledger {
 // Belongs to the loop's thread.
 class Supervisor {
  public:
-  // `options.founders` are exactly three, and sorted. Throws Error if this peer is on the roster and cannot run etcd.
+  // `options.founders` are exactly three or five, and sorted. Throws Error if this peer is on the roster and cannot run
+  // etcd.
   Supervisor(const ServiceOptions& options, wire::Loop& loop, wire::Network& network, wire::Router& router);
 
   ServiceStatus status() const;
@@ -48,6 +49,7 @@ class Supervisor {
   wire::Task<> nudge_learner();
   wire::Task<> stop_learner_if_starved();
   wire::Task<> rejoin(wire::Address sponsor);
+  wire::Task<bool> awaits_other_learner(ListMembers::Reply survey);
   wire::Task<> check_fit_to_copy(ListMembers::Reply survey);
   wire::Task<> seek_promotion(wire::Address sponsor);
   MemberStatus standing() const;
@@ -99,6 +101,7 @@ class Supervisor {
   std::filesystem::file_time_type learner_written_;  // as last seen
   Nanos learner_fed_at_ = 0;                         // when that last changed
   bool learner_starved_ = false;                     // it was stopped for that reason
+  std::optional<Nanos> awaiting_learner_since_;
   bool leader_ = false;
   // A Turn is being taken. Shared, because a request's handler may be cancelled after this object has gone.
   const std::shared_ptr<bool> busy_ = std::make_shared<bool>(false);

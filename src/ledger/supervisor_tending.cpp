@@ -14,7 +14,7 @@ constexpr Nanos kHandOverTakes = 300 * kMillisecond;
 constexpr Nanos kElectionTakes = 1800 * kMillisecond;  // with its last heartbeats still in a queue
 // Within the time that it takes a leader to find itself stuck, it must have heard that a follower hangs.
 constexpr Nanos kAskAliveAfter = 250 * kMillisecond, kAliveFor = 500 * kMillisecond;
-constexpr Nanos kNewsTakes = 300 * kMillisecond;  // to go round the three members
+constexpr Nanos kNewsTakes = 300 * kMillisecond;  // to go round the members
 constexpr Nanos kLongestRest = 30 * kSecond;
 constexpr Nanos kInspectEvery = 10 * kSecond;
 constexpr int kInspectingPart = 50;  // of the time, at most
@@ -78,7 +78,7 @@ wire::Task<> Supervisor::tend() {
     co_await office_.lift_alarm(status);
   }
 
-  // A new roster takes effect once the member it drops is out of etcd: until then, a recovery needs that member's log.
+  // A new roster takes effect once the members it drops are out of etcd: until then, a recovery needs their logs.
   const ListMembers::Reply survey = co_await office_.survey();
   co_await settle(survey.roster.ledger, options_.self);
   const auto is_stray = [&](const ListMembers::Member& seat) {
@@ -90,12 +90,13 @@ wire::Task<> Supervisor::tend() {
     const Gossip::Sighting staying = co_await gossip_.probe(survey.roster.members);
     if (!staying.in_quorum) co_return;
     co_await office_.remove(stray->id);
+    if (std::ranges::count_if(survey.seats, is_stray) > 1) co_return;
   }
   gossip_.adopt(survey.roster);
   co_await hand_over_if_sluggish();
 }
 
-// All three need it at about the same time. So each first says that it will rest, and gives way if another does too.
+// All members need it at about the same time. So each first says that it will rest, and gives way if another does too.
 // A full ledger takes no writes anyway.
 wire::Task<> Supervisor::defragment(bool urgent) {
   if (!urgent && !links_.spare()) co_return;

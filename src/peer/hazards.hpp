@@ -3,6 +3,8 @@
 
 #include <fmt/core.h>
 
+#include <functional>
+
 #include "peer/status.hpp"
 
 namespace holdup::peer {
@@ -19,7 +21,16 @@ inline std::string trouble(const PeerState& peer) {
   return "";
 }
 
-// Why it is not safe for any one peer to fail, in words.
+template <class Matches>
+std::vector<std::string> addresses_of(const Status& status, Matches matches) {
+  std::vector<std::string> addresses;
+  for (const PeerState& peer : status.peers) {
+    if (std::invoke(matches, peer)) addresses.push_back(peer.address);
+  }
+  return addresses;
+}
+
+// Why the cluster would not survive a failure that it is meant to, in words.
 inline std::vector<std::string> hazards(const Status& status) {
   std::vector<std::string> found;
   if (!status.ready) found.push_back(fmt::format("this peer is not ready: {}", status.why_not_ready));
@@ -31,6 +42,15 @@ inline std::vector<std::string> hazards(const Status& status) {
   }
   for (const PeerState& peer : status.peers) {
     if (!peer.pin_trouble.empty()) found.push_back(fmt::format("peer {} {}", peer.address, peer.pin_trouble));
+  }
+  const cluster::Redundancy& redundancy = status.redundancy;
+  const std::vector<std::string> members = addresses_of(status, &PeerState::ledger_member);
+  if (redundancy.tolerate() < redundancy.wanted()) {
+    found.push_back(fmt::format("--tolerate 2 needs five peers, and there are {}", status.peers.size()));
+  } else if (found.empty() && !members.empty() && redundancy.count(members) < redundancy.holders()) {
+    found.emplace_back(std::ssize(members) < redundancy.holders()
+                           ? "the ledger has yet to grow to five members"
+                           : "the ledger's members have yet to be spread over the zones");
   }
   if (found.empty() && status.repairing) {
     found.emplace_back("second copies are being restored, so another failure is not safe yet");

@@ -25,9 +25,12 @@ ledger::Transaction change(const cluster::LedgerState& ledger, const wire::Addre
 
 }  // namespace
 
-Membership::Membership(cluster::Context& context) : context_(context) { scope_.spawn(enrol()); }
+Membership::Membership(cluster::Context& context, std::string zone, int tolerate) : context_(context) {
+  if (!zone.empty()) scope_.spawn(outlive_being_given_up());
+  scope_.spawn(enrol(std::move(zone), tolerate));
+}
 
-wire::Task<> Membership::enrol() {
+wire::Task<> Membership::enrol(std::string zone, int tolerate) {
   for (;;) {
     while (!context_.mirror.fresh()) co_await context_.mirror.changed(kSecond);
     const cluster::LedgerState& ledger = context_.ledger();
@@ -36,6 +39,8 @@ wire::Task<> Membership::enrol() {
     if (std::exchange(record.boot, context_.self.boot) == context_.self.boot) co_return;
     record.format = cluster::kFormat;
     record.returned = true;
+    record.zone = zone;
+    record.tolerate = tolerate;
     if (record.duty == Duty::removed) record.duty = Duty::active;
     ledger::Transaction enrolment = change(ledger, context_.self.peer, record);
     if (ledger.format < cluster::kFormat) {
@@ -43,6 +48,19 @@ wire::Task<> Membership::enrol() {
       enrolment.writes.push_back({cluster::keys::kFormat, pack(cluster::kFormat)});
     }
     co_await context_.mirror.commit(std::move(enrolment));
+  }
+}
+
+// A peer may have been given up while it was only cut off. Its zone must then count again, without a restart.
+wire::Task<> Membership::outlive_being_given_up() {
+  for (;;) {
+    co_await wire::sleep(context_.loop, kSecond);
+    if (!context_.mirror.fresh() || !context_.ledger().occupied(context_.self)) continue;
+    PeerRecord record = *context_.ledger().peers.at(context_.self.peer);
+    if (!record.is_given_up() || context_.open_window() <= record.given_up_through || !context_.roll.own_health().ready)
+      continue;
+    record.returned = true;
+    co_await context_.mirror.commit(change(context_.ledger(), context_.self.peer, record));
   }
 }
 
@@ -59,7 +77,11 @@ void Membership::check(Order order, const wire::Address& peer) const {
   if (order == Order::give_up) return;
 
   const auto stays = [&](const auto& entry) { return entry.first != peer && entry.second->duty == Duty::active; };
-  if (std::ranges::count_if(peers, stays) < 3) throw Error("a cluster needs three peers: start another one first");
+  const cluster::Redundancy redundancy(context_.ledger());
+  if (std::ranges::count_if(peers, stays) < redundancy.holders()) {
+    throw Error(redundancy.tolerate() == 1 ? "a cluster needs three peers: start another one first"
+                                           : "with --tolerate 2 a cluster needs five peers: start another one first");
+  }
   if (order == Order::drain && peers.at(peer)->duty == Duty::removed) throw Error(peer + " has been removed");
   const auto health = context_.roll.health(peer);
   // A generation that begins in the past can give a drained peer windows again.

@@ -58,8 +58,11 @@ struct Node::Impl {
         reports(reports),
         member_trouble(options.member_trouble),
         ledger_refusal(options.ledger_refusal),
+        member_votes(options.member_votes),
         context(options.address, loop, network, router, ledger, options.memory, options.crash_file),
-        padder(context, ledger) {
+        planner(context, options.split),
+        padder(context, ledger),
+        membership(context, options.zone, options.tolerate) {
     context.mirror.on_change([this] { was_enrolled |= enrolled(); });
     replication::serve_windows(context, segments);
     scope.spawn(review());
@@ -105,6 +108,7 @@ struct Node::Impl {
       co_await wire::sleep(context.loop, kReviewEvery);
       cluster::Health& health = context.roll.own_health();
       health.why_not_ready = why_not_ready();
+      health.votes = member_votes();
       health.ready = health.why_not_ready.empty();
     }
   }
@@ -124,7 +128,9 @@ struct Node::Impl {
         .why_not_ready = context.roll.foreign(peer) ? "its directory belongs to another cluster" : health.why_not_ready,
         .drain_awaits = health.drain_awaits,
         .pin_trouble = health.pin_trouble,
-        .silent_for = context.roll.silent_for(peer)};
+        .silent_for = context.roll.silent_for(peer),
+        .zone = record.zone,
+        .votes = health.votes};
   }
 
   JobState describe(const std::string& name, const cluster::Job& job) const {
@@ -138,6 +144,7 @@ struct Node::Impl {
     // A peer whose turn it is not has no poll to go by.
     const bool awaits_returns = awaited.returns || (awaited.empty() && !record.is_closed() &&
                                                     record.sealed == job.head && job.table->awaits_only_workers());
+    const auto span = context.ledger().span_of(context.ledger().spans_end());
     return {.job = name,
             .generation = job.table->generation + (job.table->reopened ? 1 : 0),
             .workers = job.table->current().workers(),
@@ -151,12 +158,14 @@ struct Node::Impl {
             .waiting_for_returns = awaits_returns,
             .departed = awaited.finished ||
                         (record.last != cluster::JobRecord::kOpen && !job.table->current().has_lost_lives()),
-            .floor = context.ledger().retention->floor_of(record.stream)};
+            .floor = context.ledger().retention->floor_of(record.stream),
+            .shards = span ? span->shards(record.stream) : 1};
   }
 
   store::SegmentStore& segments;
   store::ReportStore& reports;
   std::function<std::string()> member_trouble, ledger_refusal;
+  std::function<bool()> member_votes;
   bool was_enrolled = false;
   cluster::Context context;
 
@@ -166,7 +175,7 @@ struct Node::Impl {
   holder::Scout scout{context, exchange, answerer};
   holder::Intake intake{context, segments, committer, std::bind_front(&holder::Scout::note_whole, &scout)};
 
-  assembler::Planner planner{context};
+  assembler::Planner planner;
   assembler::Registrar registrar{context};
   assembler::Assembler assembler{context};
   assembler::Janitor janitor{context};
@@ -177,7 +186,7 @@ struct Node::Impl {
   Mender mender{context, reports};
   replication::Retirer retirer{context, segments};
   replication::Repair repair{context, reports};
-  Membership membership{context};
+  Membership membership;
   Retrieval retrieval{context, segments, exchange};
 
   std::deque<std::uint64_t> written_bytes;  // as of each review in the last minute
@@ -198,6 +207,7 @@ Status Node::status() {
                 .current = context.roll.own_health().current && context.mirror.loaded(),
                 .why_not_ready = impl_->why_not_ready()};
   status.repairing = impl_->repair.under_way();
+  status.redundancy = cluster::Redundancy(context.ledger());
   status.lineup = impl_->repair.lineup();
   status.ready = status.why_not_ready.empty();
   for (const auto& [peer, record] : context.ledger().peers) {

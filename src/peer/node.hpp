@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "assembler/split_rule.hpp"
 #include "base/memory_budget.hpp"
 #include "cluster/manifest.hpp"
 #include "ledger/ledger.hpp"
@@ -29,6 +30,10 @@ class Node {
     std::function<std::string()> ledger_refusal = [] { return ""; };
     // Called once if its seat was taken, and whatever took it has gone. Only a new boot can enrol again.
     std::function<void()> start_again = [] {};
+    std::function<bool()> member_votes = [] { return false; };
+    std::string zone;  // these two as in cluster::PeerRecord
+    int tolerate = 1;
+    assembler::SplitRule split;
   };
 
   Node(Options options, wire::Loop& loop, wire::Network& network, wire::Router& router, ledger::Ledger& ledger,

@@ -43,6 +43,7 @@ struct JobState {
   bool waiting_for_returns = false;     // every watermark is in, and the window only waits out the grace
   bool departed = false;                // every source has said goodbye, with no life that failed
   WindowId floor = 0;                   // its raw events before this window are retired
+  std::uint32_t shards = 1;             // in the latest span: more than one if it is split into ranges of workers
 
   // The window before that, which is later than `published` while a job that has begun has no report of it yet.
   WindowId reported_through() const { return std::max(published, next - 1); }

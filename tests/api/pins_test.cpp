@@ -149,6 +149,32 @@ TEST(PinCopies, ADrainingPeersCopyDoesNotCount) {
               testing::UnorderedElementsAre("1 to c", "1 to d"));
 }
 
+TEST(PinCopies, CopiesInOneZoneCountOnce) {
+  const std::vector<std::string> peers{"a", "b", "c", "d"};
+  const cluster::Redundancy zoned(1, {{"a", "x"}, {"b", "x"}, {"c", "y"}, {"d", "z"}}, peers);
+  const auto targets = [&](const std::vector<Windows>& on_b, std::uint64_t budget_of_c) {
+    std::string found;
+    const std::vector shelves{shelf_of("a", {{1, 8}}, true), shelf_of("b", on_b, true),
+                              shelf_of("c", {}, true, budget_of_c)};
+    for (const PinCopy& copy : plan_pin_copies(shelves, zoned)) found += copy.target;
+    return found;
+  };
+  EXPECT_EQ(targets({{1, 8}}, kGiB), "c");
+  EXPECT_EQ(targets({}, kGiB), "c");
+  EXPECT_EQ(targets({}, 0), "b");
+
+  peer::Status status{.redundancy = zoned};
+  for (const std::string& address : peers) status.peers.push_back({address, true, true});
+  for (WindowId onset = 0; onset < 50; ++onset) {
+    std::string keepers;
+    for (const std::string& self : peers) {
+      status.self = self;
+      if (is_keeper(status, "j", onset)) keepers += self;
+    }
+    EXPECT_TRUE(keepers.size() == 2 && keepers != "ab") << keepers;
+  }
+}
+
 TEST(PinCopies, AWiderPinCountsForANarrowerOne) {
   EXPECT_THAT(planned({shelf_of("a", {{1, 8}}, true), shelf_of("b", {{6, 6}}, true)}), ElementsAre("1 to b"));
 }

@@ -43,6 +43,7 @@ struct FakeCluster {
   wire::Locate::Reply locate(const wire::Locate& request) const {
     wire::Span span{std::max(request.from, first_window), std::min(window_at(time()) + 4, last_window)};
     for (const wire::Address& peer : peers) span.seats.push_back({peer, boot});
+    if (place) place(span);
     return {time(), 0, span.first <= span.last ? std::vector{span} : std::vector<wire::Span>{}};
   }
 
@@ -131,7 +132,8 @@ struct FakeCluster {
   Nanos goodbye_takes = 0, goodbye_due = 0;  // it is deferred for so long from its first try
   std::string reason = "it is spoilt", notice;
   StreamId stream = 1;
-  std::uint64_t boot = 1;  // of every peer
+  std::uint64_t boot = 1;                  // of every peer
+  std::function<void(wire::Span&)> place;  // fills in all but its windows and seats
   SliceId open_from = 0;
   std::function<wire::PutStatus(const wire::Address&, const segment::Header&)> answer = [](auto&&...) {
     return wire::PutStatus::stored;

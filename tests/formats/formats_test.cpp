@@ -88,6 +88,9 @@ TEST_F(Version1, LedgerRecordsAreReadAndNewerOnesRefused) {
   EXPECT_EQ(state.expired, kSampleWindow - 100);
   EXPECT_EQ(state.peers.at("c:7420")->duty, cluster::Duty::draining);
   EXPECT_TRUE(state.occupied(state.spans.at(kSampleWindow)->seats.at(2)));
+  const wire::Span& span = *state.spans.at(kSampleWindow);
+  EXPECT_TRUE(span.is_valid() && span.quorum() == 2);
+  EXPECT_EQ(span.holders(3, 1), (wire::Holders{span.seats[1], span.seats[2], span.seats[0]}));
   const cluster::Job& job = state.jobs.at(kSampleJob);
   EXPECT_EQ(job.head, kSampleWindow);
   EXPECT_EQ(job.table->current().began, window_start(kSampleWindow));

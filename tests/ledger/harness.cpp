@@ -69,7 +69,11 @@ std::optional<Update> Peer::follow(Revision revision) {
 }
 
 void Peer::replace_member(const wire::Address& leaving, const wire::Address& joining) {
-  run([&](Service& service) { return service.replace_member(leaving, joining); });
+  run([&](Service& service) { return service.change_members({leaving}, {joining}); });
+}
+
+void Peer::change_members(const std::vector<wire::Address>& leaving, const std::vector<wire::Address>& joining) {
+  run([&](Service& service) { return service.change_members(leaving, joining); });
 }
 
 void Peer::set_peers(std::vector<wire::Address> peers) {
@@ -128,8 +132,9 @@ wire::Address Cluster::address(int peer) const {
 fs::path Cluster::directory(int peer) const { return root / fmt::format("peer {} {}", peer, std::string(120, 'x')); }
 
 ServiceOptions Cluster::options(int peer) const {
-  return {
-      address(peer), "", {address(0), address(1), address(2)}, directory(peer), {}, {}, directory(peer) / "identity"};
+  std::vector<wire::Address> first;
+  while (std::ssize(first) < founders) first.push_back(address(static_cast<int>(first.size())));
+  return {address(peer), "", first, directory(peer), {}, {}, directory(peer) / "identity", first.size()};
 }
 
 void Cluster::start(std::initializer_list<int> peers) {

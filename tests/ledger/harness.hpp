@@ -30,6 +30,7 @@ class Peer {
   std::optional<Revision> commit(const Transaction& transaction);
   std::optional<Update> follow(Revision revision);
   void replace_member(const wire::Address& leaving, const wire::Address& joining);
+  void change_members(const std::vector<wire::Address>& leaving, const std::vector<wire::Address>& joining);
   void set_peers(std::vector<wire::Address> peers);
   void stand_down();
   void give_up_member(const wire::Address& lost);
@@ -48,7 +49,6 @@ class Peer {
   std::jthread thread_;
 };
 
-// Peers 0 to 2 are the founders.
 class Cluster {
  public:
   // By default on a loopback address of its own, where no other program's connection takes a stopped peer's port.
@@ -75,6 +75,7 @@ class Cluster {
   void restore_disk(int peer) const;
 
   const std::filesystem::path root;
+  int founders = 3;  // the first peers are
 
  private:
   std::string host_;

@@ -15,14 +15,14 @@ constexpr LogEnd kEmpty;
 LogEnd log_to(std::uint64_t term, std::uint64_t index) { return {true, 7, term, index}; }
 
 auto plan(LogEnd a, LogEnd b, LogEnd c, int attempt = 0) {
-  return plan_recovery({{{"a:1", a}, {"b:1", b}, {"c:1", c}}}, attempt);
+  return plan_recovery({{"a:1", a}, {"b:1", b}, {"c:1", c}}, attempt);
 }
 
 TEST(Recovery, NoTwoStartedMembersCanElectWithoutTheLatestLog) {
   const std::vector<LogEnd> ends = {log_to(1, 3), log_to(2, 9), log_to(2, 50), log_to(3, 20), log_to(3, 21)};
   for (std::size_t choice = 0; choice < ends.size() * ends.size() * ends.size() * 4 * 8 * 2; ++choice) {
     std::array logs = {ends[choice % 5], ends[choice / 5 % 5], ends[choice / 25 % 5]};
-    for (std::size_t i = 0; i < kMembers; ++i) {
+    for (std::size_t i = 0; i < logs.size(); ++i) {
       logs[i].unpromoted = (choice / 500 >> i) % 2 == 1;
       if (choice >= 4000) logs[i].committed = std::min(logs[i].index, logs[i].term == 2 ? 20UL : 21UL);
     }
@@ -30,7 +30,7 @@ TEST(Recovery, NoTwoStartedMembersCanElectWithoutTheLatestLog) {
     if (latest.first == 1) continue;
     const auto orders = plan(logs[0], logs[1], logs[2], static_cast<int>(choice / 125 % 4));
     int started_behind = 0;
-    for (std::size_t i = 0; i < kMembers; ++i) started_behind += orders[i] == resume && logs[i].position() < latest;
+    for (std::size_t i = 0; i < logs.size(); ++i) started_behind += orders[i] == resume && logs[i].position() < latest;
     const auto stays = std::ranges::find(orders, stay) - orders.begin();
     const auto has_its_commits = [&](const LogEnd& log) {
       return log.term == logs.at(stays).term && log.index >= logs.at(stays).committed;
@@ -61,16 +61,15 @@ TEST(Recovery, DoesWithoutALearnerThatIsAheadOnlyByWhatWasNotCommitted) {
   EXPECT_THAT(plan(learner, log_to(2, 21), log_to(2, 20), 2), ElementsAre(stay, resume, resume));
   for (int attempt = 0; attempt < 8; ++attempt) {
     EXPECT_EQ(plan(learner, log_to(2, 21), log_to(2, 19), attempt)[0], resume) << "the last may be an old disk";
-    EXPECT_THAT(
-        plan_recovery({{{"a:1", learner}, {"b:1", log_to(2, 21), true}, {"c:1", log_to(2, 20), true}}}, attempt),
-        testing::Not(testing::Contains(enlist)));
+    EXPECT_THAT(plan_recovery({{"a:1", learner}, {"b:1", log_to(2, 21), true}, {"c:1", log_to(2, 20), true}}, attempt),
+                testing::Not(testing::Contains(enlist)));
   }
 }
 
 TEST(Recovery, ErasesNoVotersLogForALearners) {
   const auto with_learner = [](bool given_up) {
     const LogEnd learner{true, 7, 2, 22, 20, true};
-    return plan_recovery({{{"a:1", learner, given_up}, {"b:1", log_to(2, 21), true}, {"c:1", kEmpty, true}}}, 2);
+    return plan_recovery({{"a:1", learner, given_up}, {"b:1", log_to(2, 21), true}, {"c:1", kEmpty, true}}, 2);
   };
   EXPECT_THAT([&] { with_learner(false); }, ThrowsMessage<Error>(HasSubstr("a:1 may be only a learner")));
   EXPECT_THAT(with_learner(true), ElementsAre(enlist, resume, enlist));
@@ -81,7 +80,7 @@ TEST(Recovery, FoundsOnlyIfNobodyHasSeenAnElection) {
   EXPECT_THAT(plan(log_to(2, 4), log_to(1, 3), kEmpty), ElementsAre(resume, resume, stay));
   EXPECT_THAT([] { plan(kEmpty, log_to(2, 4), kEmpty); }, ThrowsMessage<Error>(HasSubstr("a:1 and c:1 are missing")));
   EXPECT_THROW(plan(kEmpty, {false, 7, 2, 4}, kEmpty), Error);
-  EXPECT_THROW(plan_recovery({{{"a:1", kEmpty}, {"b:1", kEmpty}, {"c:1", kEmpty, true}}}, 0), Error);
+  EXPECT_THROW(plan_recovery({{"a:1", kEmpty}, {"b:1", kEmpty}, {"c:1", kEmpty, true}}, 0), Error);
 }
 
 TEST(Recovery, WaitsWhenADamagedLogProvesTheOthersBehind) {
@@ -96,7 +95,7 @@ TEST(Recovery, WaitsWhenADamagedLogProvesTheOthersBehind) {
 TEST(Recovery, ErasesNoLogOfAnotherLedgerEvenOnAnOperatorsWord) {
   EXPECT_THAT(
       [] {
-        plan_recovery({{{"a:1", log_to(2, 9)}, {"b:1", kEmpty, true, 8}, {"c:1", kEmpty, true}}}, 0);
+        plan_recovery({{"a:1", log_to(2, 9)}, {"b:1", kEmpty, true, 8}, {"c:1", kEmpty, true}}, 0);
       },
       ThrowsMessage<Error>(HasSubstr("the directory of b:1 belongs to")));
 }
@@ -105,6 +104,49 @@ TEST(Recovery, IgnoresALogOfAnotherLedger) {
   const LogEnd foreign{true, 8, 99, 999, 999};
   EXPECT_THAT(plan(foreign, log_to(2, 9), log_to(2, 8)), ElementsAre(stay, resume, resume));
   EXPECT_THROW(plan(foreign, log_to(2, 9), kEmpty), Error);
+}
+
+std::vector<Candidate> five(const std::array<LogEnd, 5>& logs) {
+  std::vector<Candidate> members;
+  members.reserve(logs.size());
+  for (const LogEnd& log : logs) members.push_back({std::to_string(members.size()), log});
+  return members;
+}
+
+TEST(Recovery, OfFiveNoThreeStartedMembersCanElectWithoutTheLatestLog) {
+  const std::array ends = {kEmpty, log_to(2, 50), log_to(3, 20), log_to(3, 21)};
+  for (unsigned choice = 0; choice < 1U << 10U; ++choice) {
+    std::array<LogEnd, 5> logs;
+    for (unsigned i = 0; i < logs.size(); ++i) logs[i] = ends[(choice >> (2 * i)) % 4];
+    if (std::ranges::count_if(logs, &LogEnd::usable) < 3) continue;
+    const auto latest = std::ranges::max(logs, {}, &LogEnd::position).position();
+    for (const int attempt : {0, 1, 3, static_cast<int>(5 + 2 * (choice % 7))}) {
+      const auto orders = plan_recovery(five(logs), attempt);
+      int started_behind = 0;
+      for (std::size_t i = 0; i < logs.size(); ++i) {
+        started_behind += orders[i] == resume && logs[i].position() < latest;
+        ASSERT_TRUE(orders[i] == stay || (orders[i] == resume && logs[i].usable)) << choice;
+      }
+      ASSERT_LE(started_behind, 2) << choice;
+      ASSERT_GE(std::ranges::count(orders, resume), 3) << choice;
+    }
+  }
+}
+
+TEST(Recovery, OfFiveEveryQuorumWithTheLatestLogGetsItsTurn) {
+  std::set<std::vector<Order>> plans;
+  for (int attempt = 0; attempt < 10; ++attempt)
+    plans.insert(plan_recovery(five({log_to(2, 9), log_to(2, 8), log_to(2, 7), log_to(2, 6), log_to(2, 5)}), attempt));
+  EXPECT_EQ(plans.size(), 6);
+}
+
+TEST(Recovery, OfFiveThreeLostLogsNeedAnOperatorsWordForEach) {
+  std::vector<Candidate> members = five({log_to(2, 8), kEmpty, log_to(2, 9), kEmpty, kEmpty});
+  for (const int lost : {1, 3, 4}) {
+    EXPECT_THAT([&] { plan_recovery(members, 0); }, ThrowsMessage<Error>(HasSubstr("1 and 3 and 4 are missing")));
+    members[lost].given_up = true;
+  }
+  EXPECT_THAT(plan_recovery(members, 0), ElementsAre(resume, enlist, resume, enlist, enlist));
 }
 
 }  // namespace

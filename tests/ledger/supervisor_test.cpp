@@ -17,8 +17,10 @@ using testing::UnorderedElementsAre;
 
 class Supervision : public testing::Test {
  protected:
-  Supervision() {
-    cluster.start_voting({0, 1, 2});
+  explicit Supervision(int founders = 3) {
+    cluster.founders = founders;
+    for (int peer = 0; peer < founders; ++peer) cluster.start({peer});
+    for (int peer = 0; peer < founders; ++peer) cluster.await_voting({peer});
     write_through(0);
   }
 
@@ -432,6 +434,74 @@ TEST_F(Supervision, ReplacesMembersForGood) {
                 UnorderedElementsAre(cluster.address(2), cluster.address(3), cluster.address(4)));
     EXPECT_EQ(cluster[peer].status().pid, 0);
   }
+}
+
+TEST_F(Supervision, GrowsToFiveMembersAndShrinksAgain) {
+  cluster.start({3, 4});
+  EXPECT_THROW(cluster[0].change_members({}, {cluster.address(3)}), Error);
+  cluster[0].change_members({}, {cluster.address(3), cluster.address(4)});
+  cluster.kill({0, 1});
+  expect_nothing_lost({2, 3, 4});
+
+  cluster.start_voting({0, 1});
+  cluster[2].change_members({cluster.address(0), cluster.address(1)}, {});
+  EXPECT_TRUE(cluster.comes_to_say(0, "not a member") && cluster.comes_to_say(1, "not a member"));
+  cluster.kill({0, 1, 2});
+  expect_nothing_lost({3, 4});
+}
+
+class FiveMembers : public Supervision {
+ protected:
+  FiveMembers() : Supervision(5) {}
+};
+
+TEST_F(FiveMembers, GoOnWithoutTheLeaderAndAnotherWhichBothComeBackEmpty) {
+  const int leader = cluster.leader(), other = (leader + 1) % 5;
+  cluster.kill({leader, other});
+  write_through((leader + 2) % 5);
+  for (const int peer : {leader, other}) cluster.erase_disk(peer);
+  cluster.start({leader, other});
+  expect_nothing_lost({0, 1, 2, 3, 4});
+}
+
+TEST_F(FiveMembers, KeepAWriteThatIsLeftOnOneDiskThroughAPowerCut) {
+  const int copied = cluster[0].status().pid;
+  kill(copied, SIGSTOP);
+  cluster.keep_disk(0);
+  kill(copied, SIGCONT);
+  cluster.kill({2, 3});
+  write_through(4);
+  cluster.kill({0, 1, 4});
+  cluster.restore_disk(0);
+  cluster.erase_disk(1);
+  cluster.start({0, 1, 2, 3});
+  EXPECT_TRUE(cluster.comes_to_say(0, "waiting for " + cluster.address(4)));
+  expect_no_voting({0, 2, 3});
+  cluster.start({4});
+  expect_nothing_lost({0, 1, 2, 3, 4});
+}
+
+TEST_F(FiveMembers, OneRejoinsThoughAnotherDiedAsALearner) {
+  cluster.kill({0, 1});
+  write_through(2);
+  cluster.start({0});
+  ASSERT_TRUE(eventually([&] { return cluster[0].status().pid != 0; }));
+  cluster.kill({0});
+  cluster.start({1});
+  expect_nothing_lost({1, 2, 3, 4});
+}
+
+TEST_F(FiveMembers, DoWithoutFourLostLogsOnlyOnAnOperatorsWord) {
+  expect_nothing_lost({4});
+  cluster.kill({0, 1, 2, 3, 4});
+  for (const int peer : {0, 1, 2, 3}) cluster.erase_disk(peer);
+  cluster.start({0, 1, 2, 3, 4});
+  EXPECT_TRUE(cluster.comes_to_say(4, "missing or damaged"));
+  {
+    std::vector<std::jthread> operators;
+    for (const int peer : {0, 1, 2, 3}) operators.emplace_back([this, peer] { give_up(peer, peer); });
+  }
+  expect_nothing_lost({4, 0, 1, 2, 3});
 }
 
 }  // namespace

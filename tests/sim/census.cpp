@@ -113,13 +113,15 @@ void Census::for_each_segment(const Visit& visit) const {
   }
 }
 
-std::ptrdiff_t Census::copies(const std::vector<Machine*>& among, StreamId stream, SliceId slice,
-                              const segment::Key& key) const {
-  return std::ranges::count_if(among, [&](const Machine* machine) {
+std::vector<Machine*> Census::copies(const std::vector<Machine*>& among, StreamId stream, SliceId slice,
+                                     const segment::Key& key) const {
+  std::vector<Machine*> holding;
+  std::ranges::copy_if(among, std::back_inserter(holding), [&](const Machine* machine) {
     const auto shed = retention_.shed.find(machine->address);
     return has_segment(*machine, stream, slice, key) &&
            (shed == retention_.shed.end() || window_of(slice) >= store::floor_in(shed->second.floors, stream));
   });
+  return holding;
 }
 
 void Census::check_healthy() const {
@@ -129,8 +131,9 @@ void Census::check_healthy() const {
     check_reports(*machine, false);
   }
   for_each_segment([&](const std::string& job, StreamId stream, SliceId slice, const segment::Key& key) {
-    if (const std::ptrdiff_t count = copies(members, stream, slice, key); count < 2)
-      break_promise(fmt::format("Healthy, with a segment on {} disks", count), job, window_of(slice));
+    if (const auto found = copies(members, stream, slice, key); !cluster_.are_enough(found, members))
+      break_promise(fmt::format("Healthy, with a segment on {} disks, or in one zone", found.size()), job,
+                    window_of(slice));
   });
 }
 
@@ -142,9 +145,9 @@ void Census::check_drained(const Machine& leaving, const std::vector<Machine*>& 
   }
   for_each_segment([&](const std::string& job, StreamId stream, SliceId slice, const segment::Key& key) {
     if (!has_segment(leaving, stream, slice, key)) return;
-    if (const std::ptrdiff_t count = copies(staying, stream, slice, key); count < 2) {
-      break_promise(fmt::format("{} is drained, with a segment on {} disks that stay", leaving.address, count), job,
-                    window_of(slice));
+    if (const auto found = copies(staying, stream, slice, key); !cluster_.are_enough(found, staying)) {
+      break_promise(fmt::format("{} is drained, with a segment on {} disks that stay", leaving.address, found.size()),
+                    job, window_of(slice));
     }
   });
 }

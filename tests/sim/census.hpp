@@ -14,9 +14,9 @@ class Census {
   // Call every tick. Nothing that was retired comes back, a floor rises only while two peers are short of room, and no
   // peer deletes segments or reports that the ledger has not retired.
   void observe();
-  // Every segment that is not retired is on two disks, and every report on each disk with room for it.
+  // Every segment that is not retired has enough copies, and every report on each disk with room for it.
   void check_healthy() const;
-  // The peers that stay have all of this one's segments that are not retired twice, and its reports.
+  // The peers that stay have all of this one's segments that are not retired often enough, and its reports.
   void check_drained(const Machine& leaving, const std::vector<Machine*>& staying) const;
   // The machine's disk has been replaced.
   void forget(const Machine& machine) { disks_[&machine] = {disks_[&machine].short_at}; }
@@ -37,8 +37,8 @@ class Census {
   void check_rise(const cluster::Retention& before) const;
   void check_deletions(const Machine& machine);
   // Of those machines, the ones that have the segment and have not shed it.
-  std::ptrdiff_t copies(const std::vector<Machine*>& among, StreamId stream, SliceId slice,
-                        const segment::Key& key) const;
+  std::vector<Machine*> copies(const std::vector<Machine*>& among, StreamId stream, SliceId slice,
+                               const segment::Key& key) const;
   void tell_usage(const Machine& machine) const;
   // A drain needs only two peers that are current, so the others `may_lag`.
   void check_reports(const Machine& machine, bool may_lag) const;

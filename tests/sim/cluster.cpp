@@ -11,9 +11,24 @@ constexpr std::uint64_t kScarceBytesPerSource =
 
 }  // namespace
 
-Cluster::Cluster(Stage& stage, bool scarce, const Machine::Settings& usual) : stage(stage), settings(usual) {
+Layout Layout::draw(Random& random) {
+  Layout layout;
+  while (layout.is_plain()) {
+    layout.zones = std::array{0, 0, 0, 2, 3, 3, 3, 4}[random.below(8)];
+    layout.tolerate = random.one_in(3) ? 2 : 1;
+    layout.uneven = random.one_in(3);
+    layout.splits = random.one_in(2);
+  }
+  return layout;
+}
+
+Cluster::Cluster(Stage& stage, bool scarce, const Machine::Settings& usual, const Layout& layout)
+    : stage(stage), settings(usual), layout(layout) {
   Random& random = stage.random;
-  const std::int64_t peers = random.one_in(2) ? 3 : random.between(4, 6);
+  const std::int64_t least = layout.tolerate == 1 ? 4 : 5;
+  const std::int64_t peers =
+      layout.tolerate == 1 && random.one_in(layout.is_plain() ? 2 : 6) ? 3 : random.between(least, 6);
+  if (!layout.is_plain()) stage.tell("{} zones, to tolerate {}", layout.zones, layout.tolerate);
   const std::size_t job_count = random.one_in(4) ? 2 : 1;
   const std::size_t processes = random.between(1, job_count == 1 ? 3 : 2);
   if (scarce) settings.segment_bytes = kScarceBytesPerSource * job_count * processes;
@@ -36,6 +51,15 @@ Job& Cluster::add_job(std::size_t processes) {
 
 Machine& Cluster::add_machine() {
   Machine& machine = machines.emplace_back(stage, fmt::format("peer{}", machines.size()), settings);
+  Random& random = stage.random;
+  if (layout.zones > 0) {
+    const bool anywhere = layout.uneven && std::ssize(machines) > layout.zones;
+    machine.place.zone =
+        fmt::format("zone{}", anywhere ? random.below(layout.zones) : (machines.size() - 1) % layout.zones);
+    stage.tell("{} is in {}", machine.address, machine.place.zone);
+  }
+  machine.place.tolerate = layout.tolerate;
+  if (layout.splits && !random.one_in(4)) machine.place.split = {0, 0, random.one_in(3) ? 1U : 2U};
   machine.start();
   return machine;
 }
@@ -55,6 +79,15 @@ bool Cluster::healthy() {
            const auto status = machine->status();
            return status && peer::hazards(*status).empty();
          });
+}
+
+bool Cluster::are_enough(const std::vector<Machine*>& copies, const std::vector<Machine*>& among) const {
+  std::map<std::string, int> peers_in;
+  std::size_t apart = 0;
+  for (const Machine* machine : among) apart += ++peers_in[machine->place.zone] <= layout.tolerate ? 1 : 0;
+  const auto is_elsewhere = [&](const Machine* machine) { return machine->place.zone != copies.front()->place.zone; };
+  return std::ssize(copies) > layout.tolerate &&
+         (apart < layout.least_peers() || std::ranges::any_of(copies, is_elsewhere));
 }
 
 }  // namespace holdup::sim

@@ -36,7 +36,7 @@ Faults::Faults(Cluster& cluster, bool singly, int pace)
                          &Faults::pause_one,      &Faults::starve,       &Faults::lose_disk,
                          &Faults::roll_back_disk, &Faults::corrupt_file, &Faults::slow_disk,
                          &Faults::fail_sync,      &Faults::fill_disk,    &Faults::set_clock_wrong,
-                         &Faults::isolate,        &Faults::slow_network, &Faults::join,
+                         &Faults::isolate_one,    &Faults::slow_network, &Faults::join,
                          &Faults::drain};
   if (!singly) {
     all.insert(
@@ -87,7 +87,8 @@ void Faults::heal() {
 }
 
 bool Faults::operate() {
-  if (harmed_ != nullptr && !beyond_repair_ && harmed_->ready()) harmed_ = nullptr;
+  std::erase_if(harmed_together_, [](const Machine* machine) { return machine->ready(); });
+  if (harmed_ != nullptr && !beyond_repair_ && harmed_together_.empty() && harmed_->ready()) harmed_ = nullptr;
   if (replaced_ && leaving_ == nullptr && cluster_.healthy()) {
     stage_.tell("{} has been made good", harmed_->address);
     to_give_up_.clear();
@@ -292,7 +293,7 @@ Faults::Undo Faults::join() {
 Faults::Undo Faults::drain() {
   if (leaving_ != nullptr || cluster_.machines.size() >= kMaxMachines) return nullptr;
   leaving_ = &any_machine();
-  if (cluster_.members().size() == 3) cluster_.add_machine();
+  if (cluster_.members().size() == cluster_.layout.least_peers()) cluster_.add_machine();
   return nullptr;
 }
 
@@ -307,7 +308,8 @@ Faults::Undo Faults::replace() {
   // Should another holder of its windows restart before they are sealed, only the operator can decide.
   const auto restarts = [](Fault kind) {
     return kind == &Faults::kill || kind == &Faults::cut_power || kind == &Faults::crash_in_disk_call ||
-           kind == &Faults::cut_all_power || kind == &Faults::fail_sync || kind == &Faults::move_addresses;
+           kind == &Faults::cut_all_power || kind == &Faults::fail_sync || kind == &Faults::move_addresses ||
+           kind == &Faults::strike_together;
   };
   if (std::ranges::any_of(kinds_, restarts)) to_give_up_.push_back(leaving_);
   kinds_.push_back(&Faults::lose_disk);  // as soon as the cluster says that it may
@@ -324,7 +326,7 @@ Faults::Undo Faults::lose_two_for_good() {
   }
   cluster_.oracle.excuse_reports(to_give_up_, cluster_.members());
   for (Machine* lost : to_give_up_) lost->cut_power();
-  while (cluster_.members().size() < 3) cluster_.add_machine();
+  while (cluster_.members().size() < cluster_.layout.least_peers()) cluster_.add_machine();
   return nullptr;
 }
 

@@ -29,6 +29,8 @@ class Faults {
   void crowd();
   // Beside the other kinds, processes join and leave the elastic jobs.
   void autoscale();
+  // Beside the other kinds, a zone or two peers fail at once, whenever all peers say that the cluster would survive it.
+  void fail_together();
   // Call every tick, until the faults are to end.
   void inject();
   // Ends every fault, and does what the manual tells an operator to do afterwards.
@@ -53,6 +55,7 @@ class Faults {
   void end(std::uint64_t id);
   void fail_over_from(Job& job, const std::weak_ptr<Source>& owner, WorkerId worker, int times);
   Undo replace_process(Job& job, std::size_t process);
+  Undo isolate(const std::vector<Machine*>& machines);
   Undo cut_off(const wire::Address& source);
   void keep_to_some_of(const std::vector<Fault>& kinds);
 
@@ -72,7 +75,7 @@ class Faults {
   Undo fill_disk();
   Undo set_clock_wrong();
 
-  Undo isolate();
+  Undo isolate_one();
   Undo cut_links();
   Undo cut_source();
   Undo slow_network();
@@ -100,6 +103,9 @@ class Faults {
   Undo fail_over();
   Undo add_process();
 
+  Undo strike_together();
+  std::vector<Machine*> survivable_victims();
+
   Undo join();
   Undo drain();
   Undo replace();
@@ -122,6 +128,7 @@ class Faults {
   Machine* harmed_ = nullptr;   // whose disk is the one failure
   bool beyond_repair_ = false;  // no signal tells when that is made good, so it lasts for the run
   bool replaced_ = false;       // unless it is this: a dead peer, which is made good once `status` is healthy
+  std::vector<Machine*> harmed_together_;  // that one among them, if several disks were lost as one failure
   Machine* wrong_clock_;
   Machine* leaving_ = nullptr;
   std::vector<Machine*> to_give_up_;

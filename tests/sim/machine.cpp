@@ -12,6 +12,14 @@ wire::Task<> administer(Stage& stage, peer::Node& node, peer::Order order, wire:
   }
 }
 
+peer::Node::Options options_of(const Machine& machine) {
+  peer::Node::Options options{machine.address, machine.settings.memory};
+  options.zone = machine.place.zone;
+  options.tolerate = machine.place.tolerate;
+  options.split = machine.place.split;
+  return options;
+}
+
 }  // namespace
 
 Machine::Boot::Boot(Stage& stage, Machine& machine)
@@ -21,7 +29,7 @@ Machine::Boot::Boot(Stage& stage, Machine& machine)
       network(stage.fabric, loop, machine.address),
       router(network),
       ledger(stage.world, stage.ledger, stage.fabric, loop, machine.address),
-      node({machine.address, machine.settings.memory}, loop, network, router, ledger, segments, reports),
+      node(options_of(machine), loop, network, router, ledger, segments, reports),
       began(stage.world.now()) {}
 
 Machine::Machine(Stage& stage, wire::Address address, const Settings& settings)

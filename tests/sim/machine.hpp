@@ -16,6 +16,13 @@ class Machine {
     MemoryBudget memory;
   };
 
+  // What it keeps through all its boots.
+  struct Place {
+    std::string zone;
+    int tolerate = 1;
+    assembler::SplitRule split;
+  };
+
   struct Boot {
     Boot(Stage& stage, Machine& machine);
     ~Boot() { loop.stop(); }
@@ -54,7 +61,8 @@ class Machine {
 
   const wire::Address address;
   Disk disk;
-  Settings settings;     // of its next boot
+  Settings settings;  // of its next boot
+  Place place;
   bool retired = false;  // it is never started again
 
  private:

@@ -41,9 +41,12 @@ void Oracle::observe(const ledger::Write& write) {
   } else if (write.key.starts_with("span/")) {
     const auto span = unpack<wire::Span>(*write.value);
     spans_[span.last] = span;
+    stage_.quorums[span.last] = span.quorum();
     if (!stage_.narrated) return;
     std::string seats;
     for (const wire::Seat& seat : span.seats) seats += fmt::format(" {}#{:03}", seat.peer, seat.boot % 1000);
+    for (const auto& [stream, split] : span.splits)
+      seats += fmt::format(", {:x} in {} shards by {}", stream, split.shards.size(), split.range_workers);
     stage_.tell("  span {} to {}:{}", Stage::since_start(span.first), Stage::since_start(span.last), seats);
   }
 }
@@ -55,10 +58,9 @@ bool Oracle::has_holders(StreamId stream, WindowId window) const {
            stage_.stopped_taking[seat.peer] < booted_.at(seat.boot);
   };
   const wire::Span& span = spans_.lower_bound(window)->second;
-  for (SliceId slice = first_slice(window); slice < first_slice(window + 1); ++slice) {
-    if (std::ranges::count_if(span.holders(stream, slice), is_there) >= 2) return true;
-  }
-  return false;
+  return std::ranges::any_of(span.parts_of(stream, window), [&](const wire::Span::Part& part) {
+    return std::ranges::count_if(part.holders, is_there) >= span.quorum();
+  });
 }
 
 void Oracle::observe_record(Job& job, const ledger::Write& write) {

@@ -30,13 +30,17 @@ World::Callback cut(Stage& stage, const Links& links) {
 
 }  // namespace
 
-Faults::Undo Faults::isolate() {
-  const wire::Address& address = any_machine().address;
+Faults::Undo Faults::isolate_one() { return isolate({&any_machine()}); }
+
+Faults::Undo Faults::isolate(const std::vector<Machine*>& machines) {
   const std::uint64_t ways = random_.between(1, 3);
   Links links;
   for (const wire::Address& other : all_addresses(cluster_)) {
-    if (other != address && (ways & 1U) != 0) links.emplace_back(address, other);
-    if (other != address && (ways & 2U) != 0) links.emplace_back(other, address);
+    if (std::ranges::count(machines, other, &Machine::address) > 0) continue;
+    for (const Machine* machine : machines) {
+      if ((ways & 1U) != 0) links.emplace_back(machine->address, other);
+      if ((ways & 2U) != 0) links.emplace_back(other, machine->address);
+    }
   }
   return cut(stage_, links);
 }

@@ -1,7 +1,8 @@
 // simulate FIRST COUNT: runs a whole cluster from each of these seeds, and prints those that fail.
 // simulate SEED: tells the story of one.
 // With --lives before those, workers and launches come and go much more often. With --upkeep, the runs are the ones of
-// upkeep.hpp. With --elastic, jobs declare no workers, and most have a coordinator.
+// upkeep.hpp. With --elastic, jobs declare no workers, and most have a coordinator. With --placed and
+// --placed-upkeep, the cluster has zones, tolerates two failures or splits its jobs, and peers fail together.
 //
 // A run injects faults, heals them, demands that the cluster recovers, ends the jobs, and then checks every report.
 #include <spdlog/spdlog.h>
@@ -31,8 +32,11 @@ Machine::Settings room_for_reports(int pace) {
 
 class Run {
  public:
-  Run(std::uint64_t seed, bool narrated, bool crowded, bool elastic = false)
-      : stage_(seed, narrated), crowded_(crowded), elastic_(elastic) {}
+  Run(std::uint64_t seed, bool narrated, bool crowded, bool elastic = false, bool laid_out = false)
+      : stage_(seed, narrated),
+        crowded_(crowded),
+        elastic_(elastic),
+        layout_(laid_out ? Layout::draw(stage_.random) : Layout{}) {}
 
   // Returns a fingerprint of all that happened. Throws Violation.
   std::uint64_t play() {
@@ -42,6 +46,7 @@ class Run {
     if (!singly_ && !peers_well() && !lives_only_ && (crowded_ || stage_.random.one_in(4))) faults_.keep_to_lost_news();
     if (crowded_) faults_.crowd();
     if (elastic_) make_elastic();
+    if (!peers_well() && !lives_only_) faults_.fail_together();
     if (singly_ || peers_well() || lives_only_) await("the peers to start", [&] { return cluster_.all_ready(); });
     stage_.world.run_for(stage_.random.between(0, kSecond));
     // A first window that is not whole would wait for the grace.
@@ -165,7 +170,8 @@ class Run {
 
   Stage stage_;
   const bool crowded_, elastic_;
-  const bool singly_ = !crowded_ && stage_.random.one_in(5);
+  const Layout layout_;
+  const bool singly_ = !crowded_ && stage_.random.one_in(layout_.is_plain() ? 5 : 3);
   const bool launches_only_ = !singly_ && stage_.random.one_in(crowded_ ? 4 : 6);
   const bool sources_only_ = !singly_ && !launches_only_ && stage_.random.one_in(crowded_ ? 4 : 6);
   const bool lives_only_ = !singly_ && !peers_well() && stage_.random.one_in(5);
@@ -174,7 +180,7 @@ class Run {
   const int pace_ =
       !crowded_ && stage_.random.one_in(lives_only_ ? 20 : 100) ? static_cast<int>(stage_.random.between(5, 40)) : 1;
   Cluster cluster_{stage_, !crowded_ && !singly_ && !peers_well() && !lives_only_ && stage_.random.one_in(3),
-                   room_for_reports(pace_)};
+                   room_for_reports(pace_), layout_};
   Oracle& oracle_ = cluster_.oracle;
   Faults faults_{cluster_, singly_, pace_};
   bool settled_ = false;  // as of the last tick
@@ -184,6 +190,10 @@ std::uint64_t play_faults(std::uint64_t seed, bool narrated) { return Run(seed, 
 std::uint64_t play_lives(std::uint64_t seed, bool narrated) { return Run(seed, narrated, true).play(); }
 std::uint64_t play_elastic(std::uint64_t seed, bool narrated) {
   return Run(seed, narrated, seed % 2 == 0, true).play();
+}
+
+std::uint64_t play_placed(std::uint64_t seed, bool narrated) {
+  return Run(seed, narrated, seed % 7 == 0, seed % 5 == 0, true).play();
 }
 
 std::string crash_notice;
@@ -210,13 +220,18 @@ bool passes(decltype(play_faults)& play, std::uint64_t seed, bool narrated, bool
 
 int main(int argc, char** argv) {
   std::span<char*> arguments(argv + 1, argv + argc);
-  const std::map<std::string_view, decltype(&holdup::sim::play_faults)> kinds{{"--upkeep", holdup::sim::play_upkeep},
-                                                                              {"--lives", holdup::sim::play_lives},
-                                                                              {"--elastic", holdup::sim::play_elastic}};
+  const std::map<std::string_view, decltype(&holdup::sim::play_faults)> kinds{
+      {"--upkeep", holdup::sim::play_upkeep},
+      {"--lives", holdup::sim::play_lives},
+      {"--placed", holdup::sim::play_placed},
+      {"--placed-upkeep", holdup::sim::play_placed_upkeep},
+      {"--elastic", holdup::sim::play_elastic}};
   const auto kind = arguments.empty() ? kinds.end() : kinds.find(arguments.front());
   if (kind != kinds.end()) arguments = arguments.subspan(1);
   if (arguments.empty() || arguments.size() > 2) {
-    fmt::print(stderr, "usage: simulate [--upkeep|--lives|--elastic] FIRST COUNT, or a SEED in place of those two\n");
+    fmt::print(stderr,
+               "usage: simulate [--upkeep|--lives|--elastic|--placed|--placed-upkeep] FIRST COUNT, or a SEED in place "
+               "of those two\n");
     return 2;
   }
   const bool narrated = arguments.size() == 1;

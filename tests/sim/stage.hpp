@@ -33,6 +33,7 @@ struct Stage {
   Fabric fabric{world};
   LedgerServer ledger;
   std::map<wire::Address, Nanos> stopped_taking;  // when each peer last died, or had its disk fail for that boot
+  std::map<WindowId, int> quorums;                // of each span, by its last window
   bool narrated;
 };
 

@@ -22,7 +22,8 @@ constexpr std::uint64_t kFewReportBytes = 16 * kKiB;
 
 class Upkeep {
  public:
-  Upkeep(std::uint64_t seed, bool narrated) : stage_(seed, narrated) {}
+  Upkeep(std::uint64_t seed, bool narrated, bool laid_out)
+      : stage_(seed, narrated), layout_(laid_out ? Layout::draw(random_) : Layout{}) {}
 
   std::uint64_t play() {
     cluster_.settings.memory.ledger = 1;  // it forgets a job as soon as that has ended
@@ -224,7 +225,8 @@ class Upkeep {
     // Its earlier reports then come later than its events.
     census_.slowed = slowed_ = &machine;
     slow_until_ = stage_.world.now() + kSlowFor;
-    if (std::vector<Machine*> staying = cluster_.members(); staying.size() > 3 && random_.one_in(2)) {
+    if (std::vector<Machine*> staying = cluster_.members();
+        staying.size() > layout_.least_peers() && random_.one_in(2)) {
       Machine& leaving = any_machine(&machine);
       std::erase(staying, &leaving);
       retire({&leaving}, staying);
@@ -242,9 +244,9 @@ class Upkeep {
       leaving.push_back(random_.pick(staying));
       std::erase(staying, leaving.back());
     }
-    while (staying.size() < 3) staying.push_back(&cluster_.add_machine());
+    while (staying.size() < layout_.least_peers()) staying.push_back(&cluster_.add_machine());
     await_healthy();
-    if (staying.size() == 3) drain_one_too_many(leaving, staying);
+    if (staying.size() == layout_.least_peers()) drain_one_too_many(leaving, staying);
     retire(leaving, staying);
   }
 
@@ -292,7 +294,7 @@ class Upkeep {
     pass(kNewsSpreadsWithin);
     const auto refused = std::ranges::find_if(
         leaving, [&](const Machine* machine) { return record(*machine).duty == cluster::Duty::active; });
-    if (refused == leaving.end()) throw Violation("promise of copies: drains were accepted that leave two peers");
+    if (refused == leaving.end()) throw Violation("promise of copies: drains were accepted that leave too few peers");
     staying.push_back(*refused);
     leaving.erase(refused);
   }
@@ -393,7 +395,8 @@ class Upkeep {
 
   Stage stage_;
   Random& random_ = stage_.random;
-  Cluster cluster_{stage_, true};
+  const Layout layout_;
+  Cluster cluster_{stage_, true, {}, layout_};
   const std::uint64_t tight_bytes_ = cluster_.settings.segment_bytes * 5 / 4;
   const Nanos disk_delay_ = random_.between(1, 5) * kMillisecond;
   const bool idle_ = random_.one_in(4);  // all jobs end before the changes
@@ -404,6 +407,7 @@ class Upkeep {
 
 }  // namespace
 
-std::uint64_t play_upkeep(std::uint64_t seed, bool narrated) { return Upkeep(seed, narrated).play(); }
+std::uint64_t play_upkeep(std::uint64_t seed, bool narrated) { return Upkeep(seed, narrated, false).play(); }
+std::uint64_t play_placed_upkeep(std::uint64_t seed, bool narrated) { return Upkeep(seed, narrated, true).play(); }
 
 }  // namespace holdup::sim

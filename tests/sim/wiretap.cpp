@@ -55,7 +55,8 @@ Wiretap::Respond Wiretap::watch_put(const wire::Address& to, const wire::Frame& 
     const auto reply = wire::outcome_of<wire::Put::Reply>(frame);
     for (const auto& [i, watermark] : carried) {
       if (!reply || reply->statuses.at(i) != wire::PutStatus::stored) continue;
-      if (watermark->holders.insert(to).second && watermark->holders.size() == 2)
+      if (watermark->holders.insert(to).second &&
+          std::ssize(watermark->holders) == stage_.quorums.lower_bound(watermark->word->to)->second)
         note_filed(*watermark->word, watermark->word->to);
     }
     respond(std::move(frame));
