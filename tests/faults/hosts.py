@@ -40,7 +40,7 @@ class Network:
         self.prefix = prefix
         self.ips: dict[int, str] = {}
         self._names = directory / "hosts"
-        self._names.touch()
+        self._names.write_text("127.0.0.1 localhost\n")
         self._next_ip = 10
         subprocess.run(["mount", "--bind", self._names, "/etc/hosts"], check=True)
         shell(f"mount -t tmpfs run /run; ip link add br0 type bridge; ip addr add {SOURCES_IP}/24 dev br0")
@@ -53,6 +53,9 @@ class Network:
             f"ip link set v{host} master br0 up; ip -n h{host} link set eth0 up; ip -n h{host} link set lo up"
         )
         self.renumber(host)
+        return self.name(host)
+
+    def name(self, host: int) -> str:
         return f"{self.prefix}{host}.{DOMAIN}"
 
     def renumber(self, host: int) -> None:
@@ -60,7 +63,7 @@ class Network:
         self.ips[host] = f"192.0.2.{self._next_ip}"
         self._next_ip += 1
         self._inside(host, f"ip addr flush dev eth0; ip addr add {self.ips[host]}/24 dev eth0")
-        names = "".join(f"{ip} {self.prefix}{number}.{DOMAIN}\n" for number, ip in self.ips.items())
+        names = "".join(f"{ip} {self.name(number)}\n" for number, ip in self.ips.items())
         self._names.write_text("127.0.0.1 localhost\n" + names)
 
     def enter(self, host: int) -> list[str]:

@@ -1,0 +1,52 @@
+"""The image and the Helm chart, as docs/kubernetes.md uses them."""
+
+import os
+import re
+import subprocess
+import sys
+import tarfile
+from pathlib import Path
+
+import pytest
+from conda_forge import conda
+from hosts import ISOLATE, why_unavailable
+from local_cluster import ROOT
+
+CHART = ROOT / "deploy" / "helm"
+
+
+def render(*values: str) -> "subprocess.CompletedProcess[str]":
+    settings = [f"--set={value}" for value in ("image.repository=holdup", *values)]
+    command = [conda("kubernetes") / "bin" / "helm", "template", "h", CHART, *settings]
+    return subprocess.run([*map(str, command)], capture_output=True, text=True)
+
+
+def test_the_charts_pods_do_the_main_job_while_they_return_on_other_addresses(tmp_path: Path) -> None:
+    if reason := why_unavailable():
+        pytest.skip(reason)
+    subprocess.run([ROOT / "scripts" / "image", tmp_path / "image.tar"], check=True)
+    with tarfile.open(tmp_path / "image.tar") as archive:
+        archive.extractall(tmp_path / "holdup")
+    (image,) = re.findall(r'image: "(.*)"', render().stdout)
+    subprocess.run(["umoci", "unpack", "--image", image, "bundle"], cwd=tmp_path, check=True)
+    script = [sys.executable, Path(__file__).with_name("main_job.py"), conda("kubernetes") / "bin", tmp_path]
+    subprocess.run([*ISOLATE, *map(str, script)], env=os.environ | {"PYTHONPATH": ":".join(sys.path)}, check=True)
+
+
+@pytest.mark.parametrize(
+    "values, replicas, founders",
+    [
+        ((), [3], "h-0 h-1 h-2"),
+        (("peers=4", "zones={1,2,3}"), [2, 1, 1], "h-1-0 h-2-0 h-3-0"),
+        (("peers=6", "tolerate=2", "zones={a,b,c}"), [2, 2, 2], "h-a-0 h-b-0 h-c-0 h-a-1 h-b-1"),
+    ],
+)
+def test_peers_and_founders_are_dealt_out_over_zones(values: list[str], replicas: list[int], founders: str) -> None:
+    text = render(*values).stdout
+    assert [*map(int, re.findall(r"replicas: (\d+)", text))] == replicas
+    (given,) = set(re.findall(r"--founders=(\S+)", text))
+    assert [address.split(".")[0] for address in given.split(",")] == founders.split()
+
+
+def test_too_few_peers_are_refused() -> None:
+    assert "peers must be at least 5" in render("tolerate=2").stderr
