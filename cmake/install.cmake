@@ -29,7 +29,7 @@ endif()
 set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME server)
 install(TARGETS holdup)
 install(FILES deploy/holdup.service DESTINATION lib/systemd/system)
-install(FILES deploy/peer.toml deploy/prometheus/rules.yml DESTINATION ${shared_files})
+install(FILES deploy/peer.toml deploy/prometheus/rules.yml deploy/grafana/dashboard.json DESTINATION ${shared_files})
 install(DIRECTORY docs/ TYPE DOC)
 install(FILES CHANGELOG.md TYPE DOC)
 

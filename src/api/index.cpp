@@ -166,6 +166,7 @@ bool Index::update(const store::ReportStore::Range& range) {
       const std::scoped_lock lock(mutex_);
       job.history.add(job.unsaved.back());
     }
+    std::exchange(job.unsaved.back().operators, {});
     advanced_.notify_all();
     if (job.unsaved.size() == kReportsPerFile) save(range.job, job);
   }

@@ -99,6 +99,18 @@ void add_answer(Exposition& out, const std::string& job, const Summary& latest) 
   }
 }
 
+void add_operators(Exposition& out, const std::string& job, const Summary& latest) {
+  for (const OperatorFigures& each : latest.operators) {
+    const Labels labels{{"job_name", job}, {"op", each.op}};
+    out.gauge("operator_path_share_ratio", "The operator's share of the critical path.", each.share, labels);
+    out.gauge("operator_busy_ratio", "The mean part of their time that its workers spent in it.", each.busy, labels);
+    if (each.ns_per_record < 0) continue;
+    out.gauge("operator_window_records", "The operator's records in the latest window.", each.records, labels);
+    out.gauge("operator_record_seconds", "The operator's mean time for a record.", each.ns_per_record / kSecond,
+              labels);
+  }
+}
+
 void add_health(Exposition& out, const std::string& job, const Health& health) {
   for (const std::string_view state : kHealthStates) {
     out.gauge("health", "1 for the job's state in the latest report.",
@@ -167,6 +179,7 @@ void add_job(Exposition& out, const Call& call, const store::ReportStore::Range&
         // An old answer is left out, so that it cannot pass for a current one.
         if (!is_fresh(range.last, status.time)) return;
         add_answer(out, range.job, history.latest());
+        add_operators(out, range.job, history.latest());
         add_health(out, range.job, history.latest().health);
         add_incidents(out, range.job, history);
       });

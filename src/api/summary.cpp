@@ -51,6 +51,18 @@ Summary with_finding(Summary summary, const Json& finding) {
   return summary;
 }
 
+std::vector<OperatorFigures> operators_of(simdjson::dom::element report) {
+  std::vector<OperatorFigures> operators;
+  if (!report["operators"].is_array()) return operators;
+  for (const simdjson::dom::element row : report["operators"].get_array()) {
+    if (operators.size() == OperatorFigures::kMost) break;
+    const auto figure = [&](const char* name) { return row[name].is_number() ? row[name].get_double().value() : -1; };
+    operators.push_back({std::string(row["op"].get_string().value()), figure("share"), figure("busy"),
+                         figure("records"), figure("ns_per_record")});
+  }
+  return operators;
+}
+
 }  // namespace
 
 std::string culprit(const Json& verdict) {
@@ -95,6 +107,7 @@ Summary summarize(const std::string& report) {
     const auto* kind = std::find(kPathKinds.begin(), kPathKinds.end() - 1, activity["kind"].get_string().value());
     summary.shares[kind - kPathKinds.begin()] += static_cast<float>(activity["share"].get_double());
   }
+  summary.operators = operators_of(root);
   if (!is_finding(summary.kind)) return summary;
   const Json finding = Json::parse(simdjson::minify(verdict));
   Summary first = with_finding(summary, finding);

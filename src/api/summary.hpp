@@ -34,6 +34,14 @@ struct Health {
   MSGPACK_DEFINE(state, throughput, latency, since_output_ms, keeps_up)
 };
 
+struct OperatorFigures {
+  static constexpr std::size_t kMost = 8;  // of a job, those with the largest shares
+
+  std::string op;
+  double share = 0, busy = 0;
+  double records = -1, ns_per_record = -1;  // negative if it counts none
+};
+
 // Saved summaries may lack the later fields, so add new ones at the end.
 struct Summary {
   WindowId window = 0;
@@ -61,6 +69,8 @@ struct Summary {
 
   bool tells_of_missed = false;  // events of earlier windows
   bool is_lead = false;          // its finding is not confirmed. Engines before 6 had no leads
+
+  std::vector<OperatorFigures> operators;  // not saved, as only the latest report's are wanted
 
   // Whether it has a finding that has not been so since the job began.
   bool has_fault() const { return (is_finding(kind) && !standing) || (!second.empty() && second[0].has_fault()); }
