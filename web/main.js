@@ -21,6 +21,7 @@ const POLL_MS = 500;
 const INCIDENTS_A_PAGE = 50, MAX_BUCKETS = 360;
 const WINDOWS_BEFORE_ONSET = 6;  // a fault begins a few windows before its verdict
 const LIVE_LAG_WINDOWS = 4;  // that a live view may be behind the peer, as on a slow link
+const EARLY_SECONDS = 0.4;  // after its window's close, a report that has not come is waiting for someone
 const FRESH_SECONDS = 11;  // reports are promised within 10 s of their window's close, and the next closes 1 s later
 const WINDOW_CARDS = {
   evidence: evidenceCard, path: pathCard, operators: operatorsCard, explanation: explanationCard, trace: traceCard,
@@ -28,9 +29,9 @@ const WINDOW_CARDS = {
 };
 
 const byId = id => document.getElementById(id);
-const [jobs, status, report, before, timeline, incidents, nearby, pins] = [
-  source.jobs, source.status, source.report, source.report, source.timeline, source.incidents, source.incidents,
-  source.pins,
+const [jobs, status, report, early, before, timeline, incidents, nearby, pins] = [
+  source.jobs, source.status, source.report, source.early, source.report, source.timeline, source.incidents,
+  source.incidents, source.pins,
 ].map(question => new Answer(question, update));
 const clock = {};  // the last answer about jobs, and when it came
 let round = 0;
@@ -51,13 +52,17 @@ function windowBefore({report: {verdict, window}, nearby: listed, job}) {
   for (const {from, to, standing} of listed) {  // newest first
     if (!standing && from <= window && to >= onset - WINDOWS_BEFORE_ONSET) onset = Math.min(onset, from);
   }
-  return onset - job.first > WINDOWS_BEFORE_ONSET / 2 ? Math.max(onset - WINDOWS_BEFORE_ONSET, job.first) : undefined;
+  if (onset - job.first <= WINDOWS_BEFORE_ONSET / 2) return undefined;
+  return Math.min(Math.max(onset - WINDOWS_BEFORE_ONSET, job.first), job.last);
 }
 
 // Arguments beyond a question's own make it be asked again when they change.
-function ask({job, here, range, beforeAt, incidents: listed}) {
+function ask({job, here, live, now: time, range, beforeAt, incidents: listed}) {
   const hasReports = job && job.last !== null;
   const isHeld = hasReports && !(here.at < job.first || here.at > job.last);
+  if (live && job && job.running && time - job.last - 2 >= EARLY_SECONDS) {
+    early.want(round, job.job, job.last || 0, round);
+  }
   if (isHeld) report.want(round, job.job, here.at || job.last);
   // On a slow link the verdict goes first.
   if (!jobs.error && (!jobs.value || (isHeld && report.answered.length === 0 && !report.error))) return;
@@ -82,6 +87,13 @@ function reportFor({job, here, live, now: time}) {
   return (live ? isLatest : last.window === here.at) ? last : undefined;
 }
 
+// An early answer stands in for a report until one of its own second, or a later one, is at hand.
+function earlyFor({job, live, now: time}, reported) {
+  const answer = live && job && !early.error && early.of(job.job);
+  const isLatest = answer && (reported ? answer.window > reported.window : answer.window >= job.last);
+  return isLatest && time - answer.window - 1 <= FRESH_SECONDS ? answer : undefined;
+}
+
 function currentView() {
   const here = place();
   const all = jobs.value && jobs.value.jobs;
@@ -93,7 +105,8 @@ function currentView() {
     timeline: timeline.of(name), timelineError: timeline.error,
     incidents: incidents.of(name, here.until || ""), incidentsError: incidents.error, pins: pins.of(name),
   };
-  next.report = reportFor(next);
+  const reported = reportFor(next);
+  next.report = earlyFor(next, reported) || reported;
   if (!next.report && here.at) next.after = report.of(name, here.at);  // the answer for a second that has no report
   const marked = (here.at || here.until ? nearby.of(name) : undefined) || next.incidents;
   next.nearby = marked ? marked.incidents : [];
@@ -127,8 +140,9 @@ function drawHeader(trouble) {
   if (byId("find").value.trim() !== (view.here.find || "")) byId("find").value = view.here.find || "";
   show(byId("downloads"), !trouble && downloads(view));
   show(byId("clock"),
-    !trouble && html("a", {href: link({job: job.job, at: view.report.window}), title: "Link to this second"},
-      zoned(view.report.window)),
+    !trouble && html("a", {href: link({job: job.job, at: view.report.window}),
+      title: view.report.early ? "Link to this second’s report, which is still to come" : "Link to this second"},
+    zoned(view.report.window)),
     !fromFile && (live ? html("span", {class: trouble ? "state warn" : "state"}, trouble ? "Not live" : "Live")
       : html("a", {class: "button", href: link({at: undefined})}, "Back to live")));
   byId("past").hidden = live || fromFile;

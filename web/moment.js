@@ -50,7 +50,7 @@ function hasRawEvents({segments, retained_seconds: retained, time_ms: timeMs}, w
 
 // The events are offered while the peers still have them, raw or pinned.
 export function downloads({job, report, status, pins, now, fromFile}) {
-  if (fromFile || !report) return null;
+  if (fromFile || !report || report.early) return null;
   const {window} = report;
   const first = Math.max(window - WINDOWS_BEFORE, job.first);
   const isRaw = status && hasRawEvents(status, Math.max(first - HORIZON_WINDOWS, job.first), now);

@@ -25,6 +25,7 @@ const peer = {
   status: () => get("status"),
   // The first report from `window` on.
   report: (job, window) => getOf(job, "reports", {from: window, limit: 1}),
+  early: (job, after) => getOf(job, "early", {after}),
   nearest: window => window,
   timeline: (job, from, to, buckets) => getOf(job, "timeline", {from, to, buckets}),
   incidents: (job, to, limit) => getOf(job, "incidents", {to, limit}),

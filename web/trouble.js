@@ -96,6 +96,7 @@ export function findTrouble(view) {
   if (error && (live || !report)) return peerTrouble(view);
   if (!jobs) return loading("Asking the peer…");
   if (!job) return jobTrouble(view);
+  if (report && report.early) return null;
   if (job.aged_out) return trouble("Ended", "The job’s reports have aged out");
   if (job.last === null) return job.running ? overdueTrouble(view) : trouble("Ended", "The job ended with no report");
   if (here.at < job.first || here.at > job.last) {

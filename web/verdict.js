@@ -23,8 +23,13 @@ function lostProcesses({missing, workers}) {
   return [...new Set(rows.filter(row => row.process).map(({process, host}) => process + (host ? ` on ${host}` : "")))];
 }
 
-// Only a complete report may look like good news.
 export function summary(report) {
+  const said = gist(report);
+  return report.early ? {...said, label: `${said.label}, early`} : said;
+}
+
+// Only a complete report may look like good news.
+function gist(report) {
   const {verdict, complete, missing, workers, events, health = {}} = report;
   if (isFinding(verdict.kind)) {
     const label = [KINDS[verdict.kind] || verdict.kind, qualifier(verdict)].filter(Boolean).join(", ");
@@ -133,6 +138,8 @@ function caveats(report) {
     return workers.length > 0 && `${text} ${workers.length > 1 ? "workers" : "worker"} ${someOf(workers, 12)}.`;
   };
   return [
+    report.early && "This is an early answer. This second’s report is still waiting, and may say otherwise.",
+    listed("late", "Events have yet to come from"),
     listed("silent", "Nothing came in time from"),
     lost.length > 0 && `${lost.length > 1 ? "Their processes are" : "The process is"} ${someOf(lost, 4)}.`,
     listed("refused", "Another launch of the job was refused as"),

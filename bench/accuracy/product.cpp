@@ -97,8 +97,7 @@ Json truth_file(const std::string& about, const std::vector<Interval>& intervals
 
 }  // namespace
 
-std::vector<Verdict> analyze(const Trial& trial) {
-  traces::Trace trace;
+void record(const Trial& trial, traces::Trace& trace) {
   if (trial.elastic) trace.make_elastic();
   // In order, so that each one's label is its Op.
   for (std::size_t label = 0; label < kOpNames.size() + kSmallOps; ++label) trace.op(op_name(label));
@@ -110,6 +109,11 @@ std::vector<Verdict> analyze(const Trial& trial) {
     trace.add({kEpoch + event.time, event.worker, event.kind, event.label, event.peer, event.value});
   }
   trace.close();
+}
+
+std::vector<Verdict> analyze(const Trial& trial) {
+  traces::Trace trace;
+  record(trial, trace);
   traces::Pool pool(1);
   Reader reader(trial);
   traces::analyze(trace, "accuracy", pool, [&](const std::string& line) { reader.read(line); });

@@ -5,8 +5,14 @@
 
 #include "grade.hpp"
 
+namespace holdup::traces {
+class Trace;
+}
+
 namespace holdup::accuracy {
 
+// Fills an empty trace with what was recorded, and closes it.
+void record(const Trial& trial, traces::Trace& trace);
 // Analyses the recorded trace as `holdup analyze` would, clock alignment included. One verdict for each window.
 std::vector<Verdict> analyze(const Trial& trial);
 // The same, by running `program analyze`. Throws Error if that fails.

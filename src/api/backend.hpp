@@ -17,6 +17,8 @@ class Backend {
 
   virtual peer::Status status() = 0;
   virtual store::ReportStore& reports() = 0;
+  // One line of JSON, without the newline; empty unless the job has one to show of a window `after` this one.
+  virtual std::string early_answer(const std::string& job, WindowId after) = 0;
   virtual analysis::WindowSpec spec_of(const store::Published& report) = 0;
   // The window as if only the events that it set aside had been sealed, with no report; nothing if it has none.
   virtual std::optional<store::Published> set_aside_in(const store::Published& report) = 0;

@@ -41,6 +41,7 @@ struct Services {
   ReaderMemory& memory;
   Slots streams{128, "streams of reports"};  // which are held for ever, so nothing else may depend on them
   Slots downloads{128, "lists of reports and pinned bundles"};
+  Slots early_answers{32, "early answers"};
   Slots bundles{2, "bundles of raw events"};  // each holds a whole window in memory
   Lookout lookout{credentials};
   Places places;
@@ -74,6 +75,7 @@ bool lacks_room(const peer::JobState& job, Nanos now);
 Response get_jobs(const Call& call);
 Response get_reports(const Call& call);
 Response get_latest(const Call& call);
+Response get_early(const Call& call);
 Response get_stream(const Call& call);
 Response get_timeline(const Call& call);
 Response get_incidents(const Call& call);

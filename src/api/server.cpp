@@ -25,6 +25,7 @@ const std::map<std::string, Route, std::less<>> kRoutes{
     {"/api/v1/jobs", {get_jobs}},
     {"/api/v1/jobs/*/reports", {get_reports}},
     {"/api/v1/jobs/*/latest", {get_latest}},
+    {"/api/v1/jobs/*/early", {get_early}},
     {"/api/v1/jobs/*/stream", {get_stream}},
     {"/api/v1/jobs/*/timeline", {get_timeline}},
     {"/api/v1/jobs/*/incidents", {get_incidents}},

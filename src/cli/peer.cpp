@@ -32,6 +32,7 @@ struct Options {
   std::uint64_t incident_bytes = 8 * kGiB;
   std::uint64_t memory_bytes = 0;  // 0 for what is available
   store::ReportStore::Retention reports;
+  bool early_answers = true;
 };
 
 sem_t interrupted;
@@ -116,7 +117,8 @@ bool run_boot(const Options& options, const MemoryBudget& memory) {
                    .member_votes = [&ledger] { return ledger->status().voting; },
                    .zone = options.zone,
                    .tolerate = options.tolerate,
-                   .split = options.split},
+                   .split = options.split,
+                   .early_answers = options.early_answers},
                   runtime.loop(), runtime.network(), router, *ledger, segments, reports);
   PeerBackend backend(runtime, node, *ledger, reports);
 
@@ -187,6 +189,8 @@ Command::Action setup(CLI::App& app) {
   add_budget(app, "--incident-bytes", options->incident_bytes, "Disk for incidents' pinned events, or 0 [8GB]", true);
   add_budget(app, "--split-bytes", options->split.slice_bytes,
              "Split a job by workers if 100 ms of it are larger [50MB]", false);
+  app.add_option("--early-answers", options->early_answers, "Whether to answer while a report waits [on]")
+      ->type_name("on|off");
   add_log_level_option(app);
   read_options_from_environment(app);
   app.footer("Example:\n  holdup peer --address a:7420 --founders a:7420,b:7420,c:7420 --dir data --credentials peer");

@@ -100,6 +100,10 @@ void PeerBackend::add_refusals(peer::Status& status) {
   }
 }
 
+std::string PeerBackend::early_answer(const std::string& job, WindowId after) {
+  return wire::run_blocking(loop_, scope_, [this, job, after] { return node_.early_answer(job, after); });
+}
+
 analysis::WindowSpec PeerBackend::spec_of(const store::Published& report) {
   return unpack<cluster::Manifest>(report.manifest).spec;
 }

@@ -20,6 +20,7 @@ class PeerBackend : public api::Backend {
 
   peer::Status status() override;
   store::ReportStore& reports() override { return reports_; }
+  std::string early_answer(const std::string& job, WindowId after) override;
   analysis::WindowSpec spec_of(const store::Published& report) override;
   std::optional<store::Published> set_aside_in(const store::Published& report) override;
   void note_pins_doubled(std::uint64_t lineup) override { pins_doubled_ = lineup; }

@@ -203,6 +203,9 @@ std::string render_verdict(const Terminal& terminal, const Json& report, const s
       terminal.paragraph(Style::dim, fmt::format("{} at {}{}{}", text(report, "job"), api::utc(report.at("window")),
                                                  optional(" (", when, ")"), lasted));
   result += terminal.paragraph(lacks_nothing(report) ? Style::dim : Style::warning, completeness(report));
+  if (report.value("early", false)) {
+    result += terminal.paragraph(Style::warning, "EARLY: this second's report is still waiting, and may say otherwise");
+  }
   const std::string facts =
       optional("Health: ", printable(health_of(report)), "\n") +
       optional("Lost:   ", printable(loss_of(verdict, report.value("health", Json::object()))), "\n") +

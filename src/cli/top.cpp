@@ -12,6 +12,7 @@
 #include "base/descriptor.hpp"
 #include "base/parse.hpp"
 #include "cli/cluster.hpp"
+#include "cli/early_answer.hpp"
 #include "cli/phrases.hpp"
 #include "cli/render.hpp"
 #include "cli/time_range.hpp"
@@ -128,18 +129,22 @@ std::string others_in_trouble(const Terminal& terminal, const Json& jobs, std::p
   return others.empty() ? "" : terminal.paragraph(Style::warning, "Other jobs in trouble: " + api::some_of(others));
 }
 
+std::string recent_incidents(const Terminal& terminal, Cluster& cluster, const Json& job) {
+  const std::string path = fmt::format("{}limit={}", api::job_path(job.at("job"), "incidents"), kRecentIncidents);
+  Json incidents = cluster.get_json(path).at("incidents");
+  settle_incidents(incidents, job);
+  return incidents.empty() ? "" : '\n' + render_incidents(terminal, incidents);
+}
+
 // What an overdue report waits for goes before even the `notices`.
 std::string job_view(const Terminal& terminal, Cluster& cluster, const Json& job, Nanos now,
                      const std::string& notices) {
-  if (job.at("last").is_null()) return '\n' + render_stale(terminal, job, now) + notices;
-  const std::string name = job.at("job");
-  Json incidents =
-      cluster.get_json(fmt::format("{}limit={}", api::job_path(name, "incidents"), kRecentIncidents)).at("incidents");
-  settle_incidents(incidents, job);
-  const std::string past = recent_past(terminal, cluster, job, now);
-  const std::string list = incidents.empty() ? "" : '\n' + render_incidents(terminal, incidents);
-  if (!is_current(job)) return '\n' + render_stale(terminal, job, now) + notices + past + list;
-  const Json report = cluster.get_json(api::job_path(name, "latest"));
+  const bool has_reports = !job.at("last").is_null();
+  const std::string list = has_reports ? recent_incidents(terminal, cluster, job) : "";
+  const std::string past = has_reports ? recent_past(terminal, cluster, job, now) : "";
+  const std::string early = fetch_early_answer(cluster, job);
+  if (early.empty() && !is_current(job)) return '\n' + render_stale(terminal, job, now) + notices + past + list;
+  const Json report = early.empty() ? cluster.get_json(api::job_path(job.at("job"), "latest")) : Json::parse(early);
   return notices + '\n' + render_latest(terminal, job, report, now) + past + render_evidence(terminal, report) + list;
 }
 

@@ -264,7 +264,7 @@ Command::Action setup(CLI::App& app) {
   app.add_option("--port", options->port, "The first port; each peer takes four [7420]")->check(CLI::Range(1, 65535));
   app.add_option("--credentials", options->credentials, "The peers' directory from `holdup credentials`");
   for (const char* option : {"--listen", "--memory-bytes", "--segment-bytes", "--report-bytes", "--report-seconds",
-                             "--incident-bytes", "--split-bytes", "--log-level"}) {
+                             "--incident-bytes", "--split-bytes", "--early-answers", "--log-level"}) {
     app.add_option(option, options->for_peers[option], "For each peer: see `holdup peer --help`");
   }
   return [options] { return run_cluster(*options); };

@@ -4,6 +4,7 @@
 
 #include "api/words.hpp"
 #include "cli/cluster.hpp"
+#include "cli/early_answer.hpp"
 #include "cli/render.hpp"
 #include "cli/time_range.hpp"
 
@@ -14,7 +15,7 @@ struct Options {
   ClusterOptions cluster;
   TimeRange range;
   std::string job;
-  bool json = false, explain = false;
+  bool json = false, explain = false, final = false;
 };
 
 std::string fetch_report(Cluster& cluster, const std::string& job, WindowId window) {
@@ -39,24 +40,31 @@ std::string details(const Options& options, const Terminal& terminal, const Json
   return render_evidence(terminal, report) + (options.explain ? render_explanation(terminal, report) : "");
 }
 
+// `line` is a report or an early answer that stands for the present.
+Answer show_latest(const Options& options, const Json& job, const std::string& line, Nanos now) {
+  const Json report = Json::parse(line);
+  const Terminal terminal = Terminal::standard_output();
+  print(options.json ? line : render_latest(terminal, job, report, now) + details(options, terminal, report));
+  return answer_of(report);
+}
+
 Answer answer_now(const Options& options, Cluster& cluster, const Json& job, Nanos now) {
+  const std::string early = options.final ? "" : fetch_early_answer(cluster, job);
+  if (!early.empty()) return show_latest(options, job, early, now);
   const bool current = is_current(job);
   if (!current) warn(options, [&](const Terminal& terminal) { return render_stale(terminal, job, now); });
   if (job.at("last").is_null()) return Answer::cannot_tell;
 
   const std::string line = fetch_report(cluster, job.at("job"), job.at("last"));
-  const Json report = Json::parse(line);
-  const Terminal terminal = Terminal::standard_output();
+  if (current) return show_latest(options, job, line, now);
   if (options.json) {
     print(line);
-  } else if (current) {
-    print(render_latest(terminal, job, report, now) + details(options, terminal, report));
   } else if (job.value("overdue", false) || is_running(job)) {
     print(fmt::format("For what was so until then, add --from {0} --to {0}\n", job.at("last").dump()));
   } else {
-    print("\nThat old report said:\n" + render_line({}, report));
+    print("\nThat old report said:\n" + render_line({}, Json::parse(line)));
   }
-  return current ? answer_of(report) : Answer::cannot_tell;
+  return Answer::cannot_tell;
 }
 
 // Shows the range's most telling report: the peak of its longest incident, or else one that is not complete.
@@ -131,10 +139,15 @@ Command::Action setup(CLI::App& app) {
   add_job_option(app, options->job);
   app.add_flag("--json", options->json, "Print the report itself");
   app.add_flag("--explain", options->explain, "Also show how the verdict was reached");
+  app.add_flag("--final", options->final, "Use only published reports, and no early answer");
   options->range.add_to(app);
   options->cluster.add_to(app);
-  app.footer(R"(Exit codes:
-  0  no culprit, from a complete report
+  app.footer(
+      R"(While the next report waits for someone, the answer is from the events that have arrived. It is then marked
+as early, and may change.
+
+Exit codes:
+  0  no culprit, and no events are missing
   1  a finding
   2  an error
   3  cannot tell: events are missing, the next report is overdue, or reports of the range are lacking

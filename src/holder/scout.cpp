@@ -10,7 +10,8 @@ namespace holdup::holder {
 namespace {
 
 constexpr Nanos kAdvanceEvery = 100 * kMillisecond;
-constexpr WindowId kWindowsAhead = 3;
+// Early answers ask about the windows that close while the next report waits out its grace.
+constexpr WindowId kWindowsAhead = cluster::kGrace / kWindowLength + 1;
 constexpr int kSurveysAhead = 2;  // of one job
 
 }  // namespace

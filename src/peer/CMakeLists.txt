@@ -1,1 +1,1 @@
-holdup_module(peer holdup_holder holdup_replication)
+holdup_module(peer holdup_early holdup_holder holdup_replication)

@@ -9,6 +9,7 @@
 #include "assembler/registrar.hpp"
 #include "assembler/second_launches.hpp"
 #include "cluster/acceptance.hpp"
+#include "early/keeper.hpp"
 #include "holder/intake.hpp"
 #include "holder/scout.hpp"
 #include "peer/archive.hpp"
@@ -46,6 +47,7 @@ std::vector<Counter> name_counters(const cluster::Counters& counters, const stor
       {"questions_hedged", "Questions put to a second holder as the first was slow.", counters.questions_hedged},
       {"slices_loaded", "Slices read for analysis. All peers together need ten a window.", counters.slices_loaded},
       {"windows_analysed", "Windows whose analysis this peer began.", counters.windows_analysed},
+      {"windows_analysed_early", "The same, for early answers.", counters.windows_analysed_early},
   };
 }
 
@@ -62,6 +64,7 @@ struct Node::Impl {
         context(options.address, loop, network, router, ledger, options.memory, options.crash_file),
         planner(context, options.split),
         padder(context, ledger),
+        keeper(context, assembler.gate(), options.early_answers),
         membership(context, options.zone, options.tolerate) {
     context.mirror.on_change([this] { was_enrolled |= enrolled(); });
     replication::serve_windows(context, segments);
@@ -180,6 +183,7 @@ struct Node::Impl {
   assembler::Assembler assembler{context};
   assembler::Janitor janitor{context};
   assembler::LogPadder padder;
+  early::Keeper keeper;
 
   Archive archive{context, reports};
   Backfill backfill{context, reports, archive};
@@ -237,6 +241,10 @@ wire::Task<> Node::wait_for_ledger(Nanos timeout) {
 }
 
 bool Node::is_displaced() const { return impl_->context.mirror.fresh() && impl_->displaced(); }
+
+wire::Task<std::string> Node::early_answer(std::string job, WindowId after) {
+  return impl_->keeper.answer(std::move(job), after);
+}
 
 Retrieval& Node::retrieval() { return impl_->retrieval; }
 

@@ -34,6 +34,7 @@ class Node {
     std::string zone;  // these two as in cluster::PeerRecord
     int tolerate = 1;
     assembler::SplitRule split;
+    bool early_answers = true;
   };
 
   Node(Options options, wire::Loop& loop, wire::Network& network, wire::Router& router, ledger::Ledger& ledger,
@@ -49,8 +50,9 @@ class Node {
   // Every pinned incident had two copies on peers that stay, as of that `Status::lineup`. A node that is never told
   // takes there to be no pins.
   void note_pins_doubled(std::uint64_t lineup);
-  void note_pin_trouble(std::string trouble);                    // see api::Backend
-  wire::Task<bool> retire_pins(std::vector<std::string> names);  // likewise
+  void note_pin_trouble(std::string trouble);                             // see api::Backend
+  wire::Task<bool> retire_pins(std::vector<std::string> names);           // likewise
+  wire::Task<std::string> early_answer(std::string job, WindowId after);  // likewise
   Retrieval& retrieval();
   // These throw Error; see api::Backend.
   void check(Order order, const wire::Address& peer) const;

@@ -20,6 +20,7 @@ class StoredBackend : public api::Backend {
     return status_;
   }
   store::ReportStore& reports() override { return reports_; }
+  std::string early_answer(const std::string& job, WindowId after) override { return early_answer_of(job, after); }
   analysis::WindowSpec spec_of(const store::Published& report) override {
     analysis::WindowSpec spec{.job = report.job, .workers = 1, .window = report.window};
     spec.given_up = report.window == given_up;
@@ -71,6 +72,7 @@ class StoredBackend : public api::Backend {
   std::atomic<WindowId> empty_before = 0;  // such windows lack nothing, whatever has been retired
   std::function<bool(WindowId)> is_lost = [](WindowId) { return false; };  // with disks, and so known to no peer
   std::function<std::vector<Blob>(SliceId)> segments_of = [](SliceId) { return std::vector<Blob>(); };
+  std::function<std::string(const std::string&, WindowId)> early_answer_of = [](const auto&, auto) { return ""; };
 
  private:
   std::unique_ptr<store::Disk> disk_;

@@ -85,6 +85,9 @@ class ScriptedPeer(ThreadingHTTPServer):
                     self.end_headers()
                     self.wfile.write(peer.bundles.pop(0))
                     return None
+                if url.path.endswith("/early"):
+                    self.send_response(200)
+                    return self.end_headers()
                 body = json.dumps(peer.answer(url.path.split("/")[-1], dict(urllib.parse.parse_qsl(url.query))))
                 self.send_response(200)
                 self.send_header("Content-Length", str(len(body)))

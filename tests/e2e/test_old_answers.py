@@ -21,13 +21,14 @@ def why_once(cluster: Cluster, wanted: Callable[[CompletedProcess[str]], bool]) 
 
 
 def test_an_overdue_report_takes_the_verdicts_place(cluster: Cluster, page: webdriver.Chrome) -> None:
-    job = (*SMALL_JOB, "--at", int(time.time()) + 2, "--fault", "straggler:worker=1,factor=4,at=5s")
+    job = (*SMALL_JOB, "--at", int(time.time()) + 2, "--fault", "straggler:worker=7,factor=4,at=5s")
     cluster.start("synth", "--job", "j", *job, "--only", "0-6")
     last_worker = cluster.start("synth", "--job", "j", *job, "--only", 7)
     page.get(cluster.peers[0].url)
     sees(page, "#incidents", "so far")
 
-    # Its telemetry is late, and not lost: the process is stopped for less than the grace.
+    # Its telemetry is late, and not lost: the process is stopped for less than the grace. It is the culprit's own,
+    # so there is no early answer either.
     last_worker.send_signal(signal.SIGSTOP)
     waits = "the next report is waiting for events from worker 7 (tm-1 on host-0)"
     why = why_once(cluster, lambda result: result.stdout.startswith(f"Cannot tell: {waits}\n"))
@@ -36,9 +37,9 @@ def test_an_overdue_report_takes_the_verdicts_place(cluster: Cluster, page: webd
     shown = text_of(page, "#verdict") + text_of(page, "#evidence"), text_of(page, "#incidents")
     last_worker.send_signal(signal.SIGCONT)
 
-    assert why.returncode == 3 and "worker 1" not in why.stdout
+    assert why.returncode == 3 and "Slow worker" not in why.stdout
     assert top.splitlines()[2] == f"Cannot tell: {waits}" and "ongoing" not in top
-    assert "Worker 1" not in shown[0] and "so far" not in shown[1]
+    assert "Worker 7" not in shown[0] and "so far" not in shown[1]
     wait_for(lambda: cluster.run("why").returncode == 1, "the answer to come back")
 
 

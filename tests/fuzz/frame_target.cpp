@@ -1,5 +1,6 @@
 // A frame, read as every message that a source or a peer may be sent.
 #include "cluster/protocol.hpp"
+#include "early/protocol.hpp"
 #include "fuzz/targets.hpp"
 #include "ledger/protocol.hpp"
 #include "wire/frame.hpp"
@@ -26,11 +27,11 @@ struct Messages {
   }
 };
 
-using All =
-    Messages<wire::Hello, wire::Locate, wire::Put, cluster::Ping, cluster::Poll, cluster::ListSegments, cluster::Fetch,
-             cluster::Copy, cluster::Ask, cluster::Recall, ledger::Commit, ledger::ReadChanges, ledger::ReadPage,
-             ledger::ListMembers, ledger::RemoveMember, ledger::AddLearner, ledger::PromoteLearner, ledger::WriteRoster,
-             ledger::Halt, ledger::Release, ledger::GiveUp, ledger::Pulse, ledger::CheckRunnable>;
+using All = Messages<wire::Hello, wire::Locate, wire::Put, cluster::Ping, cluster::Poll, cluster::ListSegments,
+                     cluster::Fetch, cluster::Copy, cluster::Ask, cluster::Recall, early::ListHeard, early::Glimpse,
+                     ledger::Commit, ledger::ReadChanges, ledger::ReadPage, ledger::ListMembers, ledger::RemoveMember,
+                     ledger::AddLearner, ledger::PromoteLearner, ledger::WriteRoster, ledger::Halt, ledger::Release,
+                     ledger::GiveUp, ledger::Pulse, ledger::CheckRunnable>;
 
 void run_frame(std::string_view input) try {
   if (input.size() < sizeof(wire::FrameHeader)) return;

@@ -30,7 +30,11 @@ class NodeFixture : public testing::Test {
           disk(test.world.random),
           segments(test.with_kept_files(disk), test.segment_bytes),
           reports(disk, test.retention),
-          node({address, test.memory, test.crash_file}, loop, network, router, ledger, segments, reports) {}
+          node({.address = address,
+                .memory = test.memory,
+                .crash_file = test.crash_file,
+                .early_answers = test.early_answers},
+               loop, network, router, ledger, segments, reports) {}
     ~Peer() { loop.stop(); }
 
     sim::Disk disk;
@@ -93,6 +97,7 @@ class NodeFixture : public testing::Test {
   std::uint64_t segment_bytes = kGiB;       // likewise
   std::filesystem::path crash_file;         // likewise
   store::ReportStore::Retention retention;  // likewise
+  bool early_answers = true;                // likewise
   sim::World world{1};
   sim::Fabric fabric{world};
   sim::LedgerServer server, other_server;

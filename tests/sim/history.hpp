@@ -33,6 +33,7 @@ struct History {
     std::set<WorkerId> workers;
     Nanos sent = 0;                 // first
     std::optional<WindowId> filed;  // the window under which it was acknowledged
+    Nanos filed_at = 0;
   };
 
   struct Process {

@@ -10,6 +10,7 @@
 
 #include <csignal>
 
+#include "sim/early_reader.hpp"
 #include "sim/faults.hpp"
 #include "sim/upkeep.hpp"
 
@@ -85,6 +86,7 @@ class Run {
                                  [&](const Machine* machine) { return oracle_.check_archive(*machine); });
     });
     oracle_.check_reports();
+    early_reader_.check();
     if (lives_only_) oracle_.check_grace();
     return stage_.random.next();
   }
@@ -118,6 +120,7 @@ class Run {
     settled_ = faults_.operate();
     const Machine& machine = stage_.random.pick(cluster_.machines);
     if (!faults_.may_be_corrupt(machine)) oracle_.check_current(machine);
+    if (stage_.random.one_in(4)) early_reader_.ask();
   }
 
   template <class Condition>
@@ -183,6 +186,7 @@ class Run {
                    room_for_reports(pace_), layout_};
   Oracle& oracle_ = cluster_.oracle;
   Faults faults_{cluster_, singly_, pace_};
+  EarlyReader early_reader_{cluster_};
   bool settled_ = false;  // as of the last tick
 };
 

@@ -78,6 +78,7 @@ History::Word& Wiretap::note(const wire::Statement& statement, WindowId last) {
 void Wiretap::note_filed(History::Word& word, WindowId window) {
   registered_ = true;
   word.filed = window;
+  word.filed_at = stage_.world.now();
   stage_.tell("  {}'s {} of workers {} is filed under {}", process_.address, name_of(word.kind),
               fmt::join(word.workers, " "), Stage::since_start(window));
 }

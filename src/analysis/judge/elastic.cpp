@@ -1,6 +1,7 @@
 #include "analysis/judge/elastic.hpp"
 
 #include "analysis/judge/incident.hpp"
+#include "analysis/judge/lateness.hpp"
 #include "analysis/window/blockers.hpp"
 
 namespace holdup::analysis {
@@ -111,10 +112,11 @@ void follow_losses(const Case& now, Verdict& verdict) {
   const bool others_are_heard =
       std::ranges::any_of(now.members, [](const Member& m) { return m.is_alive() && m.is_whole(); });
   const bool goes_on = carries_on(now, verdict.symptom), has_input = input_is_taken_over(now);
+  const std::set<WorkerId> late = find_late(now, verdict.symptom);
   std::vector<Finding> losses;
   for (const WorkerId id : now.seen.ids()) {
     Member& member = verdict.next.members[id];
-    if (!is_lost(member)) continue;
+    if (!is_lost(member) || late.contains(id)) continue;
     const Nanos silence = member.silent_slices * kSliceLength;
     losses.push_back(root_of_waits(Trouble::silent_worker, static_cast<int>(id), kNobody, silence));
     losses.back().guessed = true;

@@ -3,6 +3,7 @@
 #include "analysis/judge/collectives.hpp"
 #include "analysis/judge/confirmation.hpp"
 #include "analysis/judge/dead_links.hpp"
+#include "analysis/judge/lateness.hpp"
 #include "analysis/judge/quiet_sources.hpp"
 #include "analysis/judge/rare_tasks.hpp"
 
@@ -61,6 +62,12 @@ class Stall : WaitGraph {
 
   static bool is_heard(const Member& member) { return member.heard.known && member.heard.since() < kPatience; }
 
+  bool has_a_root_in_sight() const {
+    const std::array kinds{&Stall::overdue_runs, &Stall::endless_loops, &Stall::named_link, &Stall::absent,
+                           &Stall::link_in_line};
+    return std::ranges::any_of(kinds, [this](auto kind) { return !(this->*kind)().empty(); });
+  }
+
   // A worker that has only lost its telemetry is still heard from, and nobody waits long for it.
   std::vector<Finding> silent() const {
     // Those that send only to others in their process are heard from through them.
@@ -70,11 +77,14 @@ class Stall : WaitGraph {
     }
     const bool has_working = std::ranges::any_of(
         now_.members, [](const Member& member) { return member.is_live() && member.silent_slices == 0; });
+    const std::set<WorkerId> late = find_late(now_, symptom_);
+    const bool present_explain_it = !seen_.spec.quiet.empty() && has_a_root_in_sight();
     std::array<std::vector<Finding>, 3> found;  // by how sure it is
     for (const WorkerId id : workers_) {
       const Member& member = now_.members[id];
       const Nanos silence = member.silent_slices * kSliceLength;
-      if (silence < kPatience) continue;
+      if (silence < kPatience || late.contains(id)) continue;
+      if (present_explain_it && seen_.is_among(seen_.spec.quiet, id)) continue;
       // When a process dies, its engine may end the others. One that had finished before says nothing.
       const bool ended_the_rest = !has_working && now_.since_end <= member.silent_slices && !member.heard_in_silence &&
                                   (now_.before.stopped || silence < kRateSteps * kWindowLength);

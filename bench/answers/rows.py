@@ -1,0 +1,32 @@
+"""The table's rows. A new one needs only an entry here, and perhaps a subclass of Incident or Upset."""
+
+from dataclasses import dataclass
+
+import incidents
+import upsets
+from testbed import Setup
+
+
+@dataclass(frozen=True)
+class Row:
+    about: str
+    incident: type[incidents.Incident] = incidents.Straggler
+    upset: type[upsets.Upset] = upsets.Upset
+    goal_s: float = 3
+    setup: Setup = Setup(options=["--segment-bytes=600MB", "--incident-bytes=0"])
+    watch_s: float = 11  # from the onset; the answer must stay right until then
+
+
+ROWS = {
+    "plain": Row("nothing else", goal_s=2),
+    "finishing": Row("a process finishes", incidents.StragglerAsAProcessFinishes),
+    "finished": Row("a process finished earlier", incidents.StragglerAfterAProcessFinished),
+    "elastic": Row("the job is elastic, with no coordinator", incidents.ElasticStraggler),
+    "frozen": Row("the culprit is frozen", incidents.Freeze),
+    "killed": Row("the culprit is killed", incidents.Kill),
+    "stalling": Row("another worker's telemetry stops for 5 s", incidents.StragglerAsTelemetryStalls),
+    "late": Row("another worker's telemetry is always 5 s late", incidents.StragglerBesideLateTelemetry),
+    "peer-killed": Row("a peer is killed at 70% load", upset=upsets.PeerKilled),
+    "peer-paused": Row("a peer is paused at 70% load", upset=upsets.PeerPaused),
+    "peer-slow": Row("a peer is ten times slower at 70% load", upset=upsets.PeerSlowed),
+}

@@ -1,0 +1,100 @@
+"""What befalls the cluster in the second in which a round's faults begin."""
+
+from __future__ import annotations
+
+import contextlib
+import os
+import signal
+import subprocess
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+from local_cluster import BINARY, cpu_seconds
+from testbed import Bed, repeating, send
+
+QUOTA_PERIOD_S = 0.02
+MEASURE_S = 3
+
+
+class Upset:
+    """Nothing. What a subclass puts on `stack` lasts until the round's answers have been watched."""
+
+    def __init__(self, bed: Bed, stack: contextlib.ExitStack, turn: int, load_workers: int) -> None:
+        self.bed, self.stack, self.turn, self.load_workers = bed, stack, turn, load_workers
+
+    def prepare(self) -> None:
+        """Before the jobs start."""
+
+    def settle(self) -> None:
+        """Once they have run for some seconds, and five or more before the onsets."""
+
+    def strike(self) -> None:
+        """In the second of the onsets."""
+
+
+@contextlib.contextmanager
+def quota(pids: list[int], share: float) -> Iterator[None]:
+    """The processes run for that share of the time, in turns so short that they seem to have a slower core."""
+
+    def stutter() -> None:
+        send(pids, signal.SIGSTOP)
+        time.sleep(QUOTA_PERIOD_S * (1 - share))
+        send(pids, signal.SIGCONT)
+
+    with repeating(stutter, QUOTA_PERIOD_S * share) if share < 1 else contextlib.nullcontext():
+        yield
+
+
+class Loaded(Upset):
+    """A large job runs too. Each peer has one core, and as much of its time as makes the peer `busy`."""
+
+    busy = 0.7
+
+    def prepare(self) -> None:
+        bed, cores = self.bed, sorted(os.sched_getaffinity(0))
+        self.pids = [bed.processes(number) for number in bed.present()]
+        if len(cores) <= len(self.pids):
+            raise SystemExit("a row under load needs a core for each peer, and more for the jobs")
+        for core, pids in zip(cores, self.pids):
+            for task in (task for pid in pids for task in Path(f"/proc/{pid}/task").iterdir()):
+                with contextlib.suppress(ProcessLookupError):
+                    os.sched_setaffinity(int(task.name), {core})
+        os.sched_setaffinity(0, cores[len(self.pids) :])
+        self.stack.callback(os.sched_setaffinity, 0, cores)
+
+        command = [str(BINARY), "synth", "--job=load", "--virtual", f"--workers={self.load_workers}"]
+        load = subprocess.Popen(command, env=bed.recorder.environment, stderr=subprocess.DEVNULL)
+        self.stack.callback(load.wait)
+        self.stack.callback(load.kill)
+
+    def settle(self) -> None:
+        before = [sum(map(cpu_seconds, pids)) for pids in self.pids]
+        time.sleep(MEASURE_S)
+        needs = [(sum(map(cpu_seconds, pids)) - used) / MEASURE_S for pids, used in zip(self.pids, before)]
+        self.share = sum(needs) / len(needs) / self.busy
+        self.quotas = [self.stack.enter_context(contextlib.ExitStack()) for _ in self.pids]
+        # The ledger's leader is the victim in the first round, and then each of the others.
+        self.victim = (self.bed.leader() + self.turn) % len(self.pids)
+        for number in range(len(self.pids)):
+            self.limit(number, self.share)
+
+    def limit(self, number: int, share: float) -> None:
+        self.quotas[number].close()
+        self.quotas[number].enter_context(quota(self.pids[number], share))
+
+
+class PeerKilled(Loaded):
+    def strike(self) -> None:
+        self.bed.kill(self.victim)
+
+
+class PeerPaused(Loaded):
+    def strike(self) -> None:
+        self.limit(self.victim, 1)
+        self.stack.enter_context(self.bed.paused(self.victim))
+
+
+class PeerSlowed(Loaded):
+    def strike(self) -> None:
+        self.limit(self.victim, self.share / 10)

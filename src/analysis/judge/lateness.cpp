@@ -1,0 +1,60 @@
+#include "analysis/judge/lateness.hpp"
+
+#include "analysis/judge/wait_graph.hpp"
+
+namespace holdup::analysis {
+namespace {
+
+// A process that stops takes its open slice with it, and what it sent in that one arrives in the next.
+constexpr Nanos kLastWords = 2 * kSliceLength;
+// Waits that begin further from the start of a silence are more often a coincidence than its effect.
+constexpr Nanos kSameMoment = 3 * kSliceLength;
+
+class Lateness : WaitGraph {
+ public:
+  using WaitGraph::WaitGraph;
+
+  std::set<WorkerId> find() const {
+    std::set<WorkerId> late;
+    std::map<std::pair<int, WorkerId>, std::vector<WorkerId>> quiet;  // by process; one with no name stands alone
+    for (const WorkerId id : seen_.ids()) {
+      if (seen_.is_among(seen_.spec.late, id)) late.insert(id);
+      if (!seen_.is_among(seen_.spec.quiet, id) || silence(id) == 0) continue;
+      const int process = now_.members[id].process;
+      quiet[{process, process == kNobody ? id : 0}].push_back(id);
+    }
+    for (const auto& [process, workers] : quiet) {
+      if (std::ranges::any_of(workers, [this](WorkerId id) { return is_heard_since(id); }) ||
+          std::ranges::none_of(workers, [this](WorkerId id) { return is_missed_since(id); }))
+        continue;
+      for (const WorkerId id : workers) late.erase(id);
+    }
+    return late;
+  }
+
+ private:
+  Nanos silence(WorkerId id) const { return now_.members[id].silent_slices * kSliceLength; }
+
+  bool is_heard_since(WorkerId id) const {
+    const Rhythm& heard = now_.members[id].heard;
+    return heard.known && heard.since() + kLastWords < silence(id);
+  }
+
+  // A halt counts from the end of the job's last step, which may be a whole step before the worker stopped.
+  bool is_missed_since(WorkerId id) const {
+    const auto began_then = [&](Nanos lasted, Nanos lead) {
+      return lasted > silence(id) - kSameMoment && lasted < silence(id) + std::max(lead, kSameMoment);
+    };
+    const auto waited = awaited_.find(id);
+    return (halted(id) && began_then(symptom_.halted_for, now_.before.usual_step + kSliceLength)) ||
+           (waited != awaited_.end() && began_then(waited->second, 0));
+  }
+};
+
+}  // namespace
+
+std::set<WorkerId> find_late(const Case& now, const Symptom& symptom) {
+  return now.seen.spec.late.empty() ? std::set<WorkerId>() : Lateness(now, symptom).find();
+}
+
+}  // namespace holdup::analysis

@@ -1,0 +1,16 @@
+// In a window that is not sealed, a worker with no events may only be late with them, and must not be accused.
+//
+// It is late until a report lists it too, unless it has plainly stopped. That takes three things: its source has
+// stopped asking for the time, nobody has received from its process since its events ceased, and the workers that are
+// present have missed it from just that moment. No one of them is enough. A source that has only lost its way to the
+// cluster is as quiet, nobody receives from a sink, and a job that halts for another reason misses everyone.
+#pragma once
+
+#include "analysis/judge/symptom.hpp"
+
+namespace holdup::analysis {
+
+// None in a sealed window.
+std::set<WorkerId> find_late(const Case& now, const Symptom& symptom);
+
+}  // namespace holdup::analysis

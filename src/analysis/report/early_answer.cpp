@@ -1,0 +1,79 @@
+#include "analysis/report/early_answer.hpp"
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+#include <set>
+
+namespace holdup::analysis {
+namespace {
+
+using Tree = nlohmann::ordered_json;
+
+class Absences {
+ public:
+  // In an elastic job, the others' events may name a worker whose process has not registered.
+  explicit Absences(const Tree& report) {
+    for (const Tree& entry : report.at("missing")) absent_.insert(entry.at("worker").get<WorkerId>());
+    for (const Tree& row : report.at("workers")) {
+      if (row.value("absent", false)) absent_.insert(row.at("worker").get<WorkerId>());
+      expected_ += absent_.contains(row.at("worker")) || !row.value("ended", false) ? 1 : 0;
+    }
+  }
+
+  bool any() const { return !absent_.empty(); }
+
+  bool leave_standing(const Tree& finding) const {
+    const Tree& kind = finding.at("kind");
+    if (kind == "silent_worker") return true;
+    const auto is_absent = [&](const char* field) {
+      return finding.contains(field) && absent_.contains(finding[field]);
+    };
+    return (kind == "slow_worker" || kind == "slow_link" || kind == "slow_network" || kind == "skew") &&
+           !are_too_many_absent(absent_.size(), expected_) &&
+           std::ranges::none_of(std::array{"worker", "from", "to"}, is_absent);
+  }
+
+  // Each worker's entry, as `late` unless the report will list it whatever arrives.
+  Tree listed(const Tree& missing, const std::vector<WorkerId>& late) const {
+    std::map<WorkerId, Tree> entries;
+    for (const WorkerId worker : absent_) entries[worker] = {{"worker", worker}, {"reason", "late"}};
+    for (const Tree& entry : missing) {
+      const WorkerId worker = entry.at("worker");
+      if (!std::ranges::binary_search(late, worker) || entry.contains("terminated")) entries[worker] = entry;
+    }
+    Tree list = Tree::array();
+    for (auto& [worker, entry] : entries) list.push_back(std::move(entry));
+    return list;
+  }
+
+ private:
+  std::set<WorkerId> absent_;
+  std::size_t expected_ = 0;
+};
+
+void drop_unsafe_findings(const Absences& absences, Tree& verdict) {
+  if (verdict.contains("second") && !absences.leave_standing(verdict["second"])) verdict.erase("second");
+  for (const char* field : {"others", "notes"}) {
+    if (!verdict.contains(field)) continue;
+    std::erase_if(verdict[field].get_ref<Tree::array_t&>(),
+                  [&](const Tree& finding) { return !absences.leave_standing(finding); });
+    if (verdict[field].empty()) verdict.erase(field);
+  }
+}
+
+}  // namespace
+
+std::string early_answer(std::string_view report, const WindowSpec& spec) {
+  Tree answer = Tree::parse(report);
+  if (const Absences absences(answer); absences.any()) {
+    if (!absences.leave_standing(answer.at("verdict"))) return "";
+    drop_unsafe_findings(absences, answer["verdict"]);
+    answer["complete"] = false;
+    answer["missing"] = absences.listed(answer["missing"], spec.late);
+  }
+  for (const char* field : {"state", "previous", "digest"}) answer.erase(field);
+  answer["early"] = true;
+  return answer.dump();
+}
+
+}  // namespace holdup::analysis

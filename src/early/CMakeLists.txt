@@ -1,0 +1,1 @@
+holdup_module(early holdup_assembler)

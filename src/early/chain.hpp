@@ -1,0 +1,71 @@
+// One job's early results. While its reports wait for someone, this analyses each window from what has arrived soon
+// after its close, and chains the result on the one before, as reports are chained. It starts from the latest report,
+// and starts again whenever the reports catch up.
+//
+// A result that lacked somebody stays in the judge's memory. So the chain is rebuilt from the latest report once nobody
+// is late, though seldom, as that analyses up to seven windows again.
+//
+// Invariants:
+//  - It only reads. It fences nothing, commits nothing and claims no turn, so no report depends on it.
+//  - `report_` is of the last window up to `through_` that has one, or is empty if that is the job's latest report.
+//  - The window of `latest_` never falls, also while the chain is rebuilt.
+#pragma once
+
+#include "early/analyst.hpp"
+#include "early/drafter.hpp"
+#include "early/protocol.hpp"
+
+namespace holdup::early {
+
+// No window has an early result sooner after its close.
+inline constexpr Nanos kSoonest = 100 * kMillisecond;
+
+class Chain {
+ public:
+  Chain(cluster::Context& context, assembler::Gate& gate, std::string job);
+
+  // Whether there is a window to look at now. It forgets what the reports have overtaken.
+  bool is_due();
+  // Looks at that window once, and analyses it unless too much of it is still to come. One call at a time.
+  wire::Task<> advance();
+  // The latest result, for as long as it stands for the present.
+  Glimpse::Reply latest(WindowId after) const;
+  // Whether it has nothing that a new chain would lack.
+  bool is_spent() const;
+
+ private:
+  const cluster::Job* job() const { return context_.ledger().job(name_); }
+  Nanos since_close(WindowId window) const;
+  void start_from_report();
+  void follow_ledger(const cluster::Job& job);
+  bool is_pressed(const cluster::Job& job);
+  WindowId target(const cluster::Job& job) const { return std::max(through_ + 1, job.record->next); }
+  // The ledger's, and in their place those that the chain has used.
+  Manifests manifests_before(WindowId window) const;
+
+  // Nothing unless the window is worth analysing as it is.
+  wire::Task<std::optional<Draft>> look_at(WindowId window);
+  // Whether the chain has gone on through the manifest's window.
+  wire::Task<bool> extend(cluster::Ref<cluster::Manifest> manifest);
+  wire::Task<bool> extend_through(Draft draft);
+
+  cluster::Context& context_;
+  assembler::Gate& gate_;
+  std::string name_;
+  std::shared_ptr<Drafter> drafter_ = std::make_shared<Drafter>();  // a lane's thread may outlive this
+  StreamId stream_ = 0;
+
+  WindowId through_ = 0;
+  std::string report_;
+  Manifests drafts_;          // of the windows that are not published
+  WindowId accepted_in_ = 0;  // the last acceptance of the job's pace that it has followed
+  bool strayed_ = false;      // it has used a draft that lacks what its report has, or may have
+  Nanos started_at_ = 0, may_rebuild_at_ = 0;
+
+  Glimpse::Reply latest_;
+  Nanos stands_until_ = 0;
+  Nanos resting_until_ = 0;
+  std::optional<Nanos> queued_since_;  // sealed windows have been waiting for analysis
+};
+
+}  // namespace holdup::early

@@ -1,0 +1,66 @@
+#include "early/drafter.hpp"
+
+#include <algorithm>
+
+#include "base/assert.hpp"
+#include "cluster/statements.hpp"
+#include "segment/envelope.hpp"
+
+namespace holdup::early {
+namespace {
+
+std::map<wire::SourceId, std::vector<WorkerId>> sources_of(const cluster::Run& run,
+                                                           const std::vector<WorkerId>& workers) {
+  std::map<wire::SourceId, std::vector<WorkerId>> sources;
+  for (const auto& [id, source] : run.sources) {
+    for (const WorkerId worker : source.workers) {
+      if (std::ranges::binary_search(workers, worker)) sources[id].push_back(worker);
+    }
+  }
+  return sources;
+}
+
+}  // namespace
+
+void Drafter::note_statements(const Listings& listings) {
+  for (const auto& [peer, listing] : listings) {
+    for (const Blob& envelope : listing.blobs) {
+      const segment::Header header = segment::verify_stored(envelope.view());
+      Sighting& sighting = sightings_[window_of(header.slice)];
+      if (sighting.envelopes.insert(header.key).second)
+        sighting.window.statements.push_back(cluster::open_envelope(envelope.view()));
+    }
+  }
+}
+
+Draft Drafter::draft(const std::string& name, const cluster::Job& job, WindowId window, const Listings& listings,
+                     const cluster::Manifest* before) {
+  const cluster::JobRecord& record = *job.record;
+  HOLDUP_ASSERT(record.next <= window);
+  note_statements(listings);
+  sightings_.erase(sightings_.begin(), sightings_.lower_bound(record.next));
+  assembler::WindowStock slices;
+  for (int i = 0; i < kSlicesPerWindow; ++i) slices[i] = assembler::Stock(first_slice(window) + i, listings);
+  sightings_[window].window.segments = assembler::delivered_in(slices);
+
+  assembler::Attendance attendance{.table = *job.table};
+  std::vector<WorkerId> listed;  // by the last manifest, and absent ever since
+  if (!job.manifests.empty()) listed = job.manifests.rbegin()->second->spec.silent;
+  for (WindowId each = record.next; each <= window; ++each) {
+    assembler::FencedWindow& seen = sightings_[each].window;
+    seen.window = each;
+    seen.previous = each == record.next ? record.decided : each - 1;
+    attendance = assembler::take_attendance(attendance.table, seen);
+    std::erase_if(listed, [&](WorkerId worker) {
+      return attendance.begins_generation || !std::ranges::binary_search(attendance.spec.silent, worker);
+    });
+  }
+
+  Draft result{assembler::make_manifest(name, record.stream, slices, attendance, before), attendance.reported};
+  analysis::WindowSpec& spec = result.manifest.spec;
+  std::ranges::set_difference(spec.silent, listed, std::back_inserter(spec.late));
+  result.late_sources = sources_of(attendance.table.current(), spec.late);
+  return result;
+}
+
+}  // namespace holdup::early

@@ -1,0 +1,53 @@
+// Keeps the early chains of this peer's jobs, and fetches any job's early answer for a reader.
+//
+// Each result needs the last, so a job's chain stays on one peer: the first in its line that is not slow or away. Peers
+// may disagree about who that is. Two chains are then kept for a while, which is harmless, and a reader gets the later
+// result. A chain lives only in memory, and a successor starts from the latest report.
+//
+// There may be thousands of grouped jobs (wire/placement.hpp), so one has a chain only while somebody asks about it.
+// Such a job is small, and the first reader can wait for its chain to be built.
+#pragma once
+
+#include <deque>
+
+#include "early/chain.hpp"
+
+namespace holdup::early {
+
+class Keeper {
+ public:
+  // Unless it is `enabled`, it keeps no chains and gives no answers.
+  Keeper(cluster::Context& context, assembler::Gate& gate, bool enabled);
+
+  // One line of JSON, without the newline; empty unless there is one to show of a window `after` this one.
+  wire::Task<std::string> answer(std::string job, WindowId after);
+
+ private:
+  struct Kept {
+    Chain chain;
+    bool busy = false;  // it is queued or advancing
+    Nanos watched_until = 0;
+  };
+
+  // The first few peers in the line of a stream that answer their pings.
+  std::vector<wire::Address> line_of(StreamId stream) const;
+  bool keeps(StreamId stream) const;
+  wire::Task<> schedule();
+  bool is_grouped(StreamId stream) const;
+  Kept& keep(const std::string& job);
+  void advance_if_due(Kept& kept);
+  void advance_due_chains();
+  wire::Task<> work();
+  wire::Task<Glimpse::Reply> glimpse(Glimpse request);
+  wire::Task<ListHeard::Reply> list_heard(ListHeard request);
+
+  cluster::Context& context_;
+  assembler::Gate& gate_;
+  bool enabled_;
+  std::map<std::string, Kept> kept_;
+  std::deque<Kept*> queue_;
+  int workers_ = 0;
+  wire::Scope scope_;
+};
+
+}  // namespace holdup::early

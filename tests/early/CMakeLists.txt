@@ -1,0 +1,1 @@
+holdup_test(early holdup_sim_parts holdup_client holdup_peer)

@@ -1,0 +1,214 @@
+// Early answers, as a reader gets them from a simulated cluster.
+#include <gmock/gmock.h>
+
+#include <nlohmann/json.hpp>
+
+#include "early/lock_step_fixture.hpp"
+
+namespace holdup::peer {
+namespace {
+
+using Json = nlohmann::json;
+using testing::ElementsAre;
+
+class Early : public LockStepFixture {
+ protected:
+  // Null if there is none.
+  Json answer(const wire::Address& peer) {
+    Node& node = peers.at(peer).node;
+    std::optional<std::string> text;
+    const auto read = [&]() -> wire::Task<> { text = co_await node.early_answer("job", published(peer)); };
+    wire::Scope scope;
+    scope.spawn(read());
+    run_until([&] { return text.has_value(); }, 2 * kSecond);
+    return text.value().empty() ? Json() : Json::parse(*text);
+  }
+
+  WindowId published(const wire::Address& peer) {
+    const auto range = peers.at(peer).reports.range("job");
+    return range ? range->last : 0;
+  }
+
+  std::vector<std::string> reports(std::size_t count) {
+    std::vector<std::string> texts;
+    for (const auto& report : peers.begin()->second.reports.read("job", 0, count)) texts.push_back(report.report());
+    return texts;
+  }
+
+  // All that the peers say, each asked in turn, from now until that time: such as "slow_worker 2", or "-" for nothing.
+  std::set<std::string> said_until(double time) {
+    std::set<std::string> said;
+    for (std::size_t turn = 0; now() < time; ++turn, world.run_for(130 * kMillisecond)) {
+      const Json early = answer(std::next(peers.begin(), static_cast<std::ptrdiff_t>(turn % peers.size()))->first);
+      const Json verdict = early.is_null() ? Json{{"kind", "-"}} : early["verdict"];
+      said.insert(verdict.value("kind", "") + (verdict.contains("worker") ? " " + verdict["worker"].dump() : ""));
+    }
+    return said;
+  }
+
+  std::uint64_t counter(const wire::Address& peer, std::string_view name) {
+    const std::vector<Counter> counters = peers.at(peer).node.status().counters;
+    return std::ranges::find(counters, name, &Counter::name)->value;
+  }
+  std::uint64_t total(std::string_view name) { return counter("a", name) + counter("b", name) + counter("c", name); }
+  wire::Address keeper() {
+    return std::ranges::max({"a", "b", "c"}, {},
+                            [&](const char* peer) { return counter(peer, "windows_analysed_early"); });
+  }
+};
+
+TEST_F(Early, AJobWhoseReportsDoNotWaitCostsNoEarlyWork) {
+  launch();
+  at(5);
+  EXPECT_EQ(total("windows_analysed_early"), 0);
+  EXPECT_EQ(published("a"), first_window() + 3);
+}
+
+TEST_F(Early, BesideAFinishedProcessAFaultAndItsEndAreBothToldAtOnce) {
+  fates[5].finishes = 1.5;
+  fates[2] = {.slow_from = 5, .slow_until = 8};
+  launch();
+  at(3);
+  EXPECT_THAT(said_until(6), ElementsAre("none"));
+  at(7.8);
+  const Json early = answer("a");
+  EXPECT_THAT(said_until(9), ElementsAre("slow_worker 2"));
+  at(10.8);
+  EXPECT_THAT(said_until(11.5), ElementsAre("none"));
+  EXPECT_LT(published("a"), first_window() + 5);
+  EXPECT_EQ(early["early"], true);
+  EXPECT_EQ(early["complete"], true);
+  EXPECT_EQ(early["window"], first_window() + 6);
+}
+
+TEST_F(Early, TheReportOfAWindowThatGainedNoEventsReadsNoSliceAgain) {
+  fates[5].finishes = 0.5;
+  launch();
+  at(8.8);
+  const std::uint64_t loaded = total("slices_loaded"), published = total("reports_published");
+  at(11.8);
+  EXPECT_EQ(total("reports_published") - published, 3);
+  EXPECT_NEAR(total("slices_loaded") - loaded, 3 * kSlicesPerWindow, 1);
+}
+
+TEST_F(Early, BesideLateTelemetryThereIsAnAccusationButNoAllClear) {
+  fates[5].late_from = 3;
+  fates[2].slow_from = 5;
+  launch();
+  at(3.5);
+  EXPECT_THAT(said_until(7), ElementsAre("-"));
+  at(7.9);
+  EXPECT_EQ(answer("b")["missing"], Json::parse(R"([{"worker":5,"reason":"late"}])"));
+  EXPECT_THAT(said_until(14), ElementsAre("slow_worker 2"));
+  EXPECT_THAT(reports(8), testing::AllOf(testing::SizeIs(8), testing::Each(testing::HasSubstr(R"("complete":true)"))));
+}
+
+TEST_F(Early, NothingIsAnalysedWhileMostOfTheJobIsLate) {
+  for (const WorkerId worker : {0, 1, 3, 4}) fates[worker].late_from = 2;
+  launch();
+  at(6);
+  EXPECT_EQ(total("windows_analysed_early"), 0);
+}
+
+TEST_F(Early, AWorkerThatHasOnlyLostTheClusterIsNotCalledSilent) {
+  launch();
+  at(4.5);
+  cut_off(5);
+  EXPECT_THAT(said_until(9), ElementsAre("-"));
+  EXPECT_GT(total("windows_analysed_early"), 0);
+}
+
+TEST_F(Early, NorIsOneThatIsLateWhileTheJobWaitsForAnother) {
+  fates[4].late_from = fates[5].freezes = 4;
+  launch();
+  at(6.9);
+  const Json verdict = answer("a")["verdict"];
+  EXPECT_EQ(verdict["worker"], 5);
+  EXPECT_FALSE(verdict.contains("others"));
+}
+
+TEST_F(Early, AWorkerOfAnElasticJobThatHasNotRegisteredIsAbsent) {
+  declared = 0;
+  fates[5].late_from = 0;
+  launch();
+  EXPECT_THAT(said_until(4.9), ElementsAre("-"));
+  EXPECT_GT(total("windows_analysed_early"), 0);
+}
+
+TEST_F(Early, AnElasticJobIsAnsweredBeforeItsFirstReport) {
+  declared = 0;
+  fates[2].slow_from = 4;
+  launch();
+  at(2.8);
+  EXPECT_THAT(said_until(4), ElementsAre("none"));
+  at(6.6);
+  EXPECT_THAT(said_until(6.8), ElementsAre("slow_worker 2"));
+  EXPECT_EQ(published("a"), 0);
+}
+
+TEST_F(Early, AnotherPeerTakesOverTheChainOfOneThatIsLost) {
+  fates[5].finishes = 0.5;
+  fates[2].slow_from = 7;
+  launch();
+  at(7.9);
+  fabric.set_dark(keeper(), true);
+  peers.erase(keeper());
+  at(10);
+  EXPECT_THAT(said_until(11), ElementsAre("slow_worker 2"));
+}
+
+TEST_F(Early, WorkIsGivenUpWhileReportsQueueForAnalysis) {
+  fates[5].late_from = 0;
+  fates[5].late_by = 1.5;
+  for (auto& [address, peer] : peers)
+    peer.loop.survey_time = 210 * kMillisecond;  // 70% of the time, with no early work
+  launch();
+  double worst_delay = 0;
+  for (at(10); now() < 30; world.run_for(kSliceLength))
+    worst_delay = std::max(worst_delay, now() - static_cast<double>(published("a") + 2 - first_window()));
+  EXPECT_LT(worst_delay, 5);
+  EXPECT_GT(total("windows_analysed_early"), 0);
+}
+
+// The parameters are the tenth of a second in which it freezes, and the workers that the job declares.
+class EarlyFreeze : public Early, public testing::WithParamInterface<std::tuple<int, std::uint32_t>> {};
+
+TEST_P(EarlyFreeze, IsNamedWithinThreeSecondsAndUntilItsReportsTakeOver) {
+  const double onset = fates[5].freezes = 4 + std::get<0>(GetParam()) * 0.1;
+  declared = std::get<1>(GetParam());
+  launch();
+  at(onset + 3);
+  EXPECT_THAT(said_until(14), ElementsAre("silent_worker 5"));
+}
+
+INSTANTIATE_TEST_SUITE_P(, EarlyFreeze,
+                         testing::Values(std::tuple(0, 6), std::tuple(3, 6), std::tuple(9, 6), std::tuple(2, 0)));
+
+// One story, told twice.
+class Story : Early {
+ public:
+  explicit Story(bool answers_early) {
+    early_answers = answers_early;
+    for (const char* address : {"a", "b", "c"}) start(address);
+    world.run_for(4 * kSecond);
+    fates = {Fate{}, {.slow_from = 3}, {}, {.freezes = 7.5}, {.late_from = 2.5, .late_by = 3}, {.finishes = 1.5}};
+    launch();
+    at(16.5);
+  }
+  using Early::reports;
+  using Early::total;
+
+ private:
+  void TestBody() override {}
+};
+
+TEST(EarlyAnswers, LeaveTheReportsAsTheyAreWithout) {
+  Story with(true), without(false);
+  EXPECT_GT(with.total("windows_analysed_early"), 10);
+  EXPECT_EQ(without.total("windows_analysed_early"), 0);
+  EXPECT_EQ(with.reports(10).size(), 10);
+  EXPECT_EQ(with.reports(10), without.reports(10));
+}
+
+}  // namespace
+}  // namespace holdup::peer

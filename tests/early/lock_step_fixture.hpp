@@ -1,0 +1,120 @@
+#pragma once
+
+#include "client/delivery/courier.hpp"
+#include "peer/node_fixture.hpp"
+#include "segment/cutter.hpp"
+
+namespace holdup::peer {
+
+// Simulated peers, and a job that can be given a fault. In every slice each worker works, sends to all the others, and
+// waits for theirs. Each has a process of its own, and its events depend on nothing but the fields here, which must be
+// set before `launch`. Times are in seconds from the job's start.
+class LockStepFixture : public NodeFixture {
+ protected:
+  static constexpr WorkerId kWorkers = 6;
+  static constexpr double kNoTime = 1e6;
+
+  struct Fate {
+    double slow_from = kNoTime, slow_until = kNoTime;
+    double finishes = kNoTime;   // and the others go on without it
+    double freezes = kNoTime;    // and the others wait for it
+    double late_from = kNoTime;  // its telemetry is held back from then on
+    double late_by = 5;
+  };
+
+  void launch() {
+    start_ = window_start(window_at(world.now()) + 1);
+    at(0);
+    for (WorkerId worker = 0; worker < kWorkers; ++worker) members_.emplace_back(*this, worker).tick();
+  }
+  void at(double time) { world.run_for(time_of(time) - world.now()); }
+  double now() const { return static_cast<double>(world.now() - start_) / kSecond; }
+  WindowId first_window() const { return window_at(start_); }
+  void cut_off(WorkerId worker) {
+    for (const auto& [address, peer] : peers) fabric.cut(address_of(worker), address);
+  }
+
+  std::array<Fate, kWorkers> fates;
+  std::uint32_t declared = kWorkers;
+
+ private:
+  class Member : Process {
+   public:
+    Member(LockStepFixture& job, WorkerId id)
+        : Process(job, address_of(id)),
+          job_(job),
+          id_(id),
+          slice_(slice_at(job.start_)),
+          courier_(loop, network, {"job", "1", job.declared, {"a", "b", "c"}}),
+          cutter_(
+              {id, id + 1}, {.process = address_of(id)}, slice_,
+              [](segment::OpId op) -> std::string_view { return op == kWork ? "work" : ""; },
+              [this](const Blob& segment) { tell([this, segment] { courier_.submit({segment}); }); }) {
+      tell([this] { courier_.open({id_, id_ + 1}, job_.start_); });
+    }
+
+    void tick() {
+      loop.after(slice_start(slice_ + 1) - job_.world.now(), [this] {
+        if (has_come(fate().freezes, slice_)) return loop.stop();
+        if (!is_stuck_) record();
+        const bool is_last = has_come(fate().finishes, slice_ + 1);
+        const Nanos end = slice_start(slice_ + 1);
+        is_last ? cutter_.add(end - 1, segment::Kind::end, 0, 0, 0) : cutter_.advance(end);
+        tell([this, is_last, end] { is_last ? courier_.close(end - 1) : courier_.cut_through(slice_at(end)); });
+        ++slice_;
+        if (!is_last) tick();
+      });
+    }
+
+   private:
+    static constexpr segment::OpId kWork = 1;
+    static constexpr Nanos kHop = 100 * kMicrosecond;
+
+    const Fate& fate() const { return job_.fates[id_]; }
+    bool has_come(double time, SliceId slice) const { return slice_start(slice) >= job_.time_of(time); }
+    void tell(std::function<void()> step) {
+      loop.after(has_come(fate().late_from, slice_) ? job_.time_of(fate().late_by) - job_.start_ : 0, std::move(step));
+    }
+
+    Nanos work_ends(WorkerId worker) const {
+      const bool is_slow =
+          has_come(job_.fates[worker].slow_from, slice_) && !has_come(job_.fates[worker].slow_until, slice_);
+      return slice_start(slice_) + (is_slow ? 60 : 15) * kMillisecond + worker * kMicrosecond;
+    }
+
+    void record() {
+      using segment::Kind;
+      std::map<Nanos, WorkerId> arrivals;
+      cutter_.add(slice_start(slice_) + kMicrosecond, Kind::run, kWork, 0, 100);
+      Nanos time = work_ends(id_);
+      for (WorkerId other = 0; other < kWorkers; ++other) {
+        if (other == id_ || has_come(job_.fates[other].finishes, slice_)) continue;
+        cutter_.add(time, Kind::send, 0, other, slice_);
+        const bool is_frozen = has_come(job_.fates[other].freezes, slice_);
+        if (!is_frozen) arrivals[work_ends(other) + kHop] = other;
+        is_stuck_ |= is_frozen;
+      }
+      for (const auto& [arrival, other] : arrivals) {
+        if (arrival > time) cutter_.add(std::exchange(time, arrival), Kind::wait, kWork, 0, 0);
+        cutter_.add(time, Kind::recv, 0, other, slice_);
+      }
+      if (!is_stuck_) cutter_.add(time, Kind::output, 0, 0, 0);
+      cutter_.add(time, Kind::wait, kWork, 0, 0);
+    }
+
+    LockStepFixture& job_;
+    WorkerId id_;
+    SliceId slice_;
+    client::Courier courier_;
+    segment::Cutter cutter_;
+    bool is_stuck_ = false;
+  };
+
+  static wire::Address address_of(WorkerId worker) { return "process" + std::to_string(worker); }
+  Nanos time_of(double time) const { return start_ + std::llround(time * 1000) * kMillisecond; }
+
+  Nanos start_ = 0;
+  std::deque<Member> members_;
+};
+
+}  // namespace holdup::peer
