@@ -91,7 +91,7 @@ std::optional<std::vector<wire::Statement>> statements_in(const Replies& replies
 
 wire::Task<std::optional<Fenced>> fence(cluster::Context& context, cluster::Ref<cluster::JobRecord> job,
                                         WindowId window, cluster::Ref<wire::Span> span,
-                                        std::set<wire::Address>& awaited) {
+                                        std::set<wire::Address>& awaited, StepLog& steps) {
   const StreamId stream = job->stream;
   const SliceId first = first_slice(window);
   const std::vector<FencedPart> parts = span->parts_of(stream, window);
@@ -103,8 +103,9 @@ wire::Task<std::optional<Fenced>> fence(cluster::Context& context, cluster::Ref<
   };
   std::set<wire::Address> holders = span->peers_of(stream, window);
   const cluster::ListSegments request{{}, stream, window, true, context.ledger().revision};
+  wire::Address slowest;
   const Replies replies =
-      co_await cluster::canvass<cluster::ListSegments>(context, holders, request, kFenceTimeout, decided);
+      co_await cluster::canvass<cluster::ListSegments>(context, holders, request, kFenceTimeout, decided, &slowest);
   if (!decided(replies)) {
     std::erase_if(holders, [&](const wire::Address& peer) {
       return replies.contains(peer) && std::ranges::count(replies.at(peer).blind, true) == 0;
@@ -113,6 +114,8 @@ wire::Task<std::optional<Fenced>> fence(cluster::Context& context, cluster::Ref<
     co_return std::nullopt;
   }
 
+  steps.waited_for("peer " + slowest);
+  steps.begin("copying");
   auto statements = statements_in(replies);
   if (!statements) co_return std::nullopt;
   Fenced fenced{.statements = std::move(*statements)};

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "assembler/step_log.hpp"
 #include "assembler/stock.hpp"
 
 namespace holdup::assembler {
@@ -21,6 +22,6 @@ struct Fenced {
 // Returns nothing if it has to be tried again, and then names the holders that did not answer in `awaited`.
 wire::Task<std::optional<Fenced>> fence(cluster::Context& context, cluster::Ref<cluster::JobRecord> job,
                                         WindowId window, cluster::Ref<wire::Span> span,
-                                        std::set<wire::Address>& awaited);
+                                        std::set<wire::Address>& awaited, StepLog& steps);
 
 }  // namespace holdup::assembler

@@ -95,7 +95,7 @@ wire::Task<> Sealer::attempt(Record record, StepLog& steps) {
   const bool all_in = co_await poll(record, span);
   if (!all_in) co_return;
   steps.begin("fencing");
-  const std::optional<Fenced> fenced = co_await fence(context_, record, record->next, span, awaited_.peers);
+  const std::optional<Fenced> fenced = co_await fence(context_, record, record->next, span, awaited_.peers, steps);
   if (!fenced || !is_current(record)) co_return;
   steps.begin("committing");
   ledger::Transaction transaction = decide(*span, *fenced);

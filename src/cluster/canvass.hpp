@@ -13,20 +13,23 @@ using Replies = std::map<wire::Address, typename Request::Reply>;
 
 // Puts one request to several peers, and returns the replies that came. It waits for all of them, or for `timeout`;
 // but once they are `enough`, it waits only a moment more for a slow peer, and not at all for an unresponsive one. A
-// quick peer gets longer, since what it holds would otherwise look lost, and be copied.
+// quick peer gets longer, since what it holds would otherwise look lost, and be copied. `slowest` is set to
+// the peer that it waited for longest.
 template <class Request>
 wire::Task<Replies<Request>> canvass(Context& context, std::set<wire::Address> peers, Request request, Nanos timeout,
-                                     std::function<bool(const Replies<Request>&)> enough) {
+                                     std::function<bool(const Replies<Request>&)> enough,
+                                     wire::Address* slowest = nullptr) {
   static constexpr Nanos kMoment = 50 * kMillisecond;
   struct Tally {
     std::set<wire::Address> awaited;
     Replies<Request> replies;
     wire::Promise<bool> news;
+    wire::Address last;  // to answer, or to be waited for in vain
   } tally{peers};
   const auto ask = [&](wire::Address peer) -> wire::Task<> {
     auto reply = co_await wire::call(context.network, peer, request, timeout);
     if (reply) tally.replies.emplace(peer, std::move(*reply));
-    tally.awaited.erase(peer);
+    tally.awaited.erase(tally.last = peer);
     context.loop.post([news = tally.news] { news.set(true); });
   };
   wire::Scope calls;
@@ -42,10 +45,13 @@ wire::Task<Replies<Request>> canvass(Context& context, std::set<wire::Address> p
         return context.roll.responsive(peer) &&
                waited < (context.roll.quick(peer) ? context.roll.overdue_after() : kMoment);
       };
-      if (std::ranges::none_of(tally.awaited, worth_awaiting)) break;
+      const auto laggard = std::ranges::find_if(tally.awaited, worth_awaiting);
+      if (laggard == tally.awaited.end()) break;
+      tally.last = *laggard;
       context.loop.after(kMoment, [news] { news.set(false); });
     }
     co_await news;
+    if (slowest != nullptr) *slowest = tally.last;
   }
   co_return std::move(tally.replies);
 }
