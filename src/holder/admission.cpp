@@ -26,38 +26,6 @@ constexpr std::size_t most_incarnations(std::size_t workers, std::size_t seats) 
   return std::max(2 * workers, kManifestKeys / seats);
 }
 
-// Counts a segment once. Throws Error if its slice's analysis, or the window's keys, would pass these limits.
-void add_within_limits(OpenWindow& window, const Committer::Item& item, std::uint32_t workers, std::size_t slice_bytes,
-                       std::size_t incarnations) {
-  const std::size_t place = item.header.slice % kSlicesPerWindow;
-  const auto known = window.keys.find(item.header.key);
-  if (known != window.keys.end() && known->second[place]) return;
-  if (known == window.keys.end() && window.keys.size() >= incarnations) {
-    throw Error(fmt::format("the job is over its limit of {} opened workers in a second", incarnations));
-  }
-  const auto same_worker = known != window.keys.end() ? known : window.keys.lower_bound({item.header.key.worker, 0});
-  const bool is_new = same_worker == window.keys.end() || same_worker->first.worker != item.header.key.worker;
-  if (is_new && window.workers == kMaxWorkers) throw Error(cluster::too_many_workers());
-  OpenSlice& slice = window.slices[place];
-  OpenSlice::Sent& sent = slice.workers[item.header.key.worker];
-  analysis::Load load = slice.load;
-  load.add(item.bytes.view(), sent.segments, sent.events);
-  if (load.events > kMaxSliceEvents) {
-    throw Error(fmt::format("the job is over its limit of {} events in 100 ms", kMaxSliceEvents));
-  }
-  if (analysis::slice_peak_bytes(workers, load) > slice_bytes) {
-    throw Error(fmt::format("100 ms of the job would take over {} MiB to analyse: give the peers more memory",
-                            slice_bytes / kMiB));
-  }
-  ++sent.segments;
-  sent.events += load.events - slice.load.events;
-  slice.load = load;
-  window.keys[item.header.key].set(place);
-  window.workers += is_new ? 1 : 0;
-  ++window.segments;
-  window.bytes += item.bytes.size();
-}
-
 // Throws Error if the job's table would have too many.
 void count_lives(Filed& filed, const wire::Statement& statement) {
   std::size_t& known = filed.lives[statement.source];
@@ -73,10 +41,10 @@ std::uint64_t bytes_due_before(const OpenStream& stream, WindowId window, const 
   if (span.rotates(stream.record->stream)) usual_segments = usual_segments * span.quorum() / span.seats.size();
   std::uint64_t due = usual_segments * static_cast<std::uint64_t>(window - stream.record->next);
   std::uint64_t segments = 0, bytes = 0;
-  for (const auto& [id, admitted] : stream.windows) {
-    if (id >= stream.record->next && id < window) due -= std::min(admitted.segments, usual_segments);
-    segments += admitted.segments;
-    bytes += admitted.bytes;
+  for (const auto& [id, open] : stream.windows) {
+    if (id >= stream.record->next && id < window) due -= std::min(open.admitted.segments(), usual_segments);
+    segments += open.admitted.segments();
+    bytes += open.admitted.bytes();
   }
   return segments == 0 ? 0 : due * (bytes / segments);
 }
@@ -130,18 +98,25 @@ PutStatus Admission::admit_segment(const wire::Put& request, const Committer::It
   const std::uint32_t workers = std::min(request.workers, kMaxWorkers);
   if (!wire::Launch{.workers = workers}.may_have(worker))
     throw Error(fmt::format("worker {} is not one of the job's {}", worker, workers));
-  if (const PutStatus status = status_of(item.stream, item.header.slice, worker); status != PutStatus::stored)
-    return status;
-  OpenStream& stream = streams_[item.stream];
-  stream.heard_until[worker] = context_.loop.now() + kHeardFor;
-
-  const WindowId window = window_of(item.header.slice);
-  if (!has_room(stream, window, batch.bytes + item.bytes.size())) return PutStatus::retry;
-  OpenWindow& open = stream.windows[window];
-  add_within_limits(
-      open, item, workers, with_room_for_union(context_.memory.slices),
-      most_incarnations(workers == 0 ? kMaxWorkers : workers, context_.ledger().span_of(window)->seats.size()));
-  ++open.slices[item.header.slice % kSlicesPerWindow].syncing;
+  const SliceId slice = item.header.slice;
+  std::optional<Clearance>& cleared = batch.cleared;
+  const std::uint64_t bytes = batch.bytes + item.bytes.size();
+  if (!cleared || cleared->slice != slice || cleared->shard != cleared->span->shard_of(item.stream, worker) ||
+      bytes > cleared->bytes) {
+    if (const PutStatus status = status_of(item.stream, slice, worker); status != PutStatus::stored) return status;
+    OpenStream& stream = streams_[item.stream];
+    const Nanos heard_until = stream.heard_until[worker] = context_.loop.now() + kHeardFor;
+    const std::optional<std::uint64_t> left = room_after(stream, window_of(slice), bytes);
+    if (!left) return PutStatus::retry;
+    const auto span = context_.ledger().span_of(window_of(slice));
+    cleared = {&stream, span, slice, span->shard_of(item.stream, worker), bytes + *left, heard_until};
+  }
+  cleared->stream->heard_until[worker] = cleared->heard_until;
+  OpenWindow& open = cleared->stream->windows[window_of(slice)];
+  open.admitted.add(item.header, item.bytes.view(),
+                    {workers, with_room_for_union(context_.memory.slices),
+                     most_incarnations(workers == 0 ? kMaxWorkers : workers, cleared->span->seats.size())});
+  ++open.slices[slice % kSlicesPerWindow].syncing;
   batch.items.push_back(item);
   batch.bytes += item.bytes.size();
   return PutStatus::stored;
@@ -168,23 +143,23 @@ PutStatus Admission::admit_statement(const Committer::Item& item, Batch& batch) 
 }
 
 // Only reports free room, and they come in order. A source that is ahead must leave some for those that are behind.
-bool Admission::has_room(OpenStream& stream, WindowId window, std::uint64_t bytes) {
+std::optional<std::uint64_t> Admission::room_after(OpenStream& stream, WindowId window, std::uint64_t bytes) {
   const cluster::JobRecord& record = *stream.record;
   const cluster::Job* job = context_.ledger().job(stream.name);
   const bool all_published = job != nullptr && job->manifests.upper_bound(job->head) == job->manifests.end();
   const Claim claim = all_published && window == record.next ? Claim::urgent : Claim::usual;
   const std::uint64_t due = bytes_due_before(stream, window, *context_.ledger().span_of(window));
-  if (committer_.has_room_for(record.stream, bytes + due, claim)) return true;
+  if (const auto left = committer_.room_after(record.stream, bytes + due, claim)) return left;
   const bool stuck =
       all_published && store_.room_for(record.stream, Claim::urgent) < (claim == Claim::urgent ? bytes : 1);
   stream.grace.lacked_room(context_.loop.now(), window, record.next, stuck);
-  return false;
+  return std::nullopt;
 }
 
 // Whatever else stands in the way is told when the segments come.
 bool Admission::lacks_room_for(StreamId id, const wire::Put::Offer& offer) {
   return offer.segments > 0 && status_of(id, offer.slice, offer.worker) == PutStatus::stored &&
-         !has_room(streams_[id], window_of(offer.slice), std::min<std::uint64_t>(offer.bytes, kMaxSegmentBytes));
+         !room_after(streams_[id], window_of(offer.slice), std::min<std::uint64_t>(offer.bytes, kMaxSegmentBytes));
 }
 
 wire::Task<wire::Put::Reply> Admission::put(wire::Put request) {
@@ -192,6 +167,9 @@ wire::Task<wire::Put::Reply> Admission::put(wire::Put request) {
   if (reply.no_room) context_.counters.segments_deferred += request.offer.segments;
   Batch segments, statements;
   std::vector<std::size_t> counted;
+  for (auto* places : {&counted, &segments.places}) places->reserve(request.blobs.size());
+  segments.items.reserve(request.blobs.size());
+  reply.statuses.reserve(request.blobs.size());
   for (const Blob& blob : request.blobs) {
     const std::size_t place = reply.statuses.size();
     counted.push_back(place);
@@ -239,16 +217,18 @@ wire::Task<wire::Put::Reply> Admission::put(wire::Put request) {
 
 void Admission::note_segments_synced(StreamId id, const Batch& batch) {
   context_.counters.bytes_stored += batch.bytes;
+  const Nanos now = context_.loop.now();
   for (const Committer::Item& item : batch.items) {
     context_.counters.events_stored += item.header.events;
     OpenStream* stream = streams_.find(id);
     if (stream == nullptr) continue;
     const SliceId slice = item.header.slice;
-    stream->grace.took_segment(context_.loop.now(), window_of(slice), stream->record->opened);
+    stream->grace.took_segment(now, window_of(slice), stream->record->opened);
     const auto window = stream->windows.find(window_of(slice));
     if (window == stream->windows.end()) continue;
     OpenSlice& open = window->second.slices[slice % kSlicesPerWindow];
-    const bool whole = --open.syncing == 0 && stream->senders > 0 && open.load.segments >= stream->senders;
+    const bool whole =
+        --open.syncing == 0 && stream->senders > 0 && window->second.admitted.load(slice).segments >= stream->senders;
     if (whole && !std::exchange(open.whole, true)) on_whole_(stream->name, slice);
   }
 }

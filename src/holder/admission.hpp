@@ -19,12 +19,23 @@ class Admission {
             OnWhole on_whole);
 
  private:
+  // Why one segment could be taken, which holds for the rest of its Put in that slice and shard. It does not survive a
+  // co_await.
+  struct Clearance {
+    OpenStream* stream = nullptr;
+    cluster::Ref<wire::Span> span;
+    SliceId slice = 0;
+    wire::Shard shard = 0;
+    std::uint64_t bytes = 0;  // that the batch may grow to
+    Nanos heard_until = 0;
+  };
   // What one Put has had admitted, of either kind.
   struct Batch {
     std::vector<Committer::Item> items;
     std::vector<std::size_t> places;          // in the request
     std::vector<wire::Statement> statements;  // if they are envelopes
     std::uint64_t bytes = 0;
+    std::optional<Clearance> cleared;
   };
 
   wire::Task<wire::Put::Reply> put(wire::Put request);
@@ -33,7 +44,8 @@ class Admission {
   // These add to the batch, and throw Error for what is `invalid`.
   wire::PutStatus admit_segment(const wire::Put& request, const Committer::Item& item, Batch& batch);
   wire::PutStatus admit_statement(const Committer::Item& item, Batch& batch);
-  bool has_room(OpenStream& stream, WindowId window, std::uint64_t bytes);
+  // What would be left for the stream, or nothing if the bytes do not fit.
+  std::optional<std::uint64_t> room_after(OpenStream& stream, WindowId window, std::uint64_t bytes);
   bool lacks_room_for(StreamId id, const wire::Put::Offer& offer);
   void note_segments_synced(StreamId id, const Batch& batch);
   void note_statements_synced(StreamId id, const Batch& batch);

@@ -133,13 +133,14 @@ wire::Task<> Committer::settle(StreamId stream, SliceId end) {
   for (const wire::Promise<Appended>& done : awaited) co_await done;
 }
 
-bool Committer::has_room_for(StreamId stream, std::size_t bytes, Claim claim) {
+std::optional<std::uint64_t> Committer::room_after(StreamId stream, std::size_t bytes, Claim claim) {
   const std::size_t own = queued_bytes_of(stream);
   std::size_t all = 0;
   for (const auto& batch : batches_) all += batch->bytes;
-  const bool room = room_in_share(own, all, kMaxQueuedBytes) > 0 && own + bytes <= store_.room_for(stream, claim);
-  if (!room) no_room_at_[stream] = context_.loop.now();
-  return room;
+  const std::uint64_t room = store_.room_for(stream, claim);
+  if (room_in_share(own, all, kMaxQueuedBytes) > 0 && own + bytes <= room) return room - own - bytes;
+  no_room_at_[stream] = context_.loop.now();
+  return std::nullopt;
 }
 
 Nanos Committer::delay() const {

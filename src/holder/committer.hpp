@@ -26,8 +26,9 @@ class Committer {
   wire::Promise<Appended> append(std::vector<Item> items, Origin origin);
   // Waits for every item now queued of the stream's slices before `end`.
   wire::Task<> settle(StreamId stream, SliceId end);
-  // Whether the stream's sources may add so much and stay within its share of the store, and it has some of the queue.
-  bool has_room_for(StreamId stream, std::size_t bytes, Claim claim);
+  // What would be left of the stream's share of the store if its sources added so much. Nothing if that does not fit,
+  // or it has none of the queue.
+  std::optional<std::uint64_t> room_after(StreamId stream, std::size_t bytes, Claim claim);
   // How long the write under way has taken, or a source's oldest item has waited.
   Nanos delay() const;
 

@@ -5,24 +5,17 @@
 // closed since the fence, so that no seal can still rest on it.
 #pragma once
 
-#include <bitset>
 #include <map>
 #include <unordered_map>
 
-#include "analysis/cost.hpp"
 #include "cluster/context.hpp"
+#include "holder/admitted.hpp"
 #include "holder/grace_clock.hpp"
 #include "store/segment_store.hpp"
 
 namespace holdup::holder {
 
-// What has been admitted of one slice.
 struct OpenSlice {
-  struct Sent {
-    std::uint32_t segments = 0, events = 0;
-  };
-  std::map<WorkerId, Sent> workers;
-  analysis::Load load;
   std::uint64_t syncing = 0;  // segments
   bool whole = false;
 };
@@ -42,11 +35,9 @@ struct Filed {
 };
 
 struct OpenWindow {
-  std::optional<Nanos> grace_from;                             // on the grace clock
-  Nanos grace_withheld = 0;                                    // of the time since then, for lack of room
-  std::uint64_t segments = 0, bytes = 0;                       // admitted
-  std::map<segment::Key, std::bitset<kSlicesPerWindow>> keys;  // and the slices that have each
-  std::size_t workers = 0;                                     // among those keys
+  std::optional<Nanos> grace_from;  // on the grace clock
+  Nanos grace_withheld = 0;         // of the time since then, for lack of room
+  Admitted admitted;
   std::array<OpenSlice, kSlicesPerWindow> slices;
   Filed filed;
 };

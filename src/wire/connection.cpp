@@ -59,6 +59,7 @@ void Connection::advance() {
   } catch (const Error& error) {
     return on_malformed(error.what());
   }
+  if (staged_ == 0 && !(tls_ && tls_->has_bytes())) return advance();  // which only begins a read
   asio::post(socket_.get_executor(), [self = shared_from_this()] { self->advance(); });
 }
 

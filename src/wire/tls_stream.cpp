@@ -154,9 +154,9 @@ void TlsStream::go_on_with_handshake(Done done) {
 }
 
 void TlsStream::read_some(asio::mutable_buffer into, Done done) {
-  ERR_clear_error();
+  if (has_bytes()) ERR_clear_error();
   std::size_t total = 0;
-  while (total < into.size() && (readable_ || SSL_has_pending(ssl_.get()) == 1)) {
+  while (total < into.size() && has_bytes()) {
     std::size_t got = 0;
     const int result = SSL_read_ex(ssl_.get(), (into + total).data(), into.size() - total, &got);
     total += got;
@@ -170,7 +170,6 @@ void TlsStream::read_some(asio::mutable_buffer into, Done done) {
 }
 
 void TlsStream::write_some(std::span<const asio::const_buffer> buffers, Done done) {
-  ERR_clear_error();
   Records records(buffers);
   std::size_t total = 0;
   for (std::size_t left = kRecordsInWrite; left > 0; --left) {

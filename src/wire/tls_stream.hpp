@@ -29,7 +29,8 @@ class TlsStream {
   bool resumed() const { return SSL_session_reused(ssl_.get()) == 1; }
   // For a caller, once it has read anything.
   Ticket ticket() const;
-  // Calls `done` before it returns, if the bytes have already arrived.
+  bool has_bytes() const { return readable_ || SSL_has_pending(ssl_.get()) == 1; }
+  // Calls `done` before it returns only if it has bytes or has failed.
   void read_some(asio::mutable_buffer into, Done done);
   void write_some(std::span<const asio::const_buffer> buffers, Done done);
 
