@@ -6,6 +6,7 @@
 #include "base/raw.hpp"
 #include "fuzz/targets.hpp"
 #include "segment/cutter.hpp"
+#include "segment/groups.hpp"
 #include "traces/bundle.hpp"
 #include "traces/samples.hpp"
 
