@@ -88,7 +88,7 @@ void Answerer::start_waiting(bool with_large) {
     const bool crowded = surveys != surveys_.end() && surveys->second.size() >= kSurveysAtOnce;
     if ((known != nullptr && known->busy) || (crowded && is_survey(question->request, known))) continue;
     bool& earlier_waits = short_of_memory[cache_.is_small(question->peak_bytes) ? 1 : 0];
-    if (earlier_waits && (known == nullptr || !known->decoded)) continue;
+    if (earlier_waits) continue;
     const Nanos waited = context_.loop.now() - question->asked_at;
     if (SliceCache::Entry* entry = cache_.begin({question->id, question->peak_bytes, question->turn, waited})) {
       scope_.spawn(work_on(question, *entry));
@@ -161,7 +161,6 @@ wire::Task<> Answerer::load(const cluster::Ask& request, SliceCache::Entry& entr
 
 wire::Task<> Answerer::put(const cluster::Ask& request, SliceCache::Entry& entry) {
   const bool survey = is_survey(request, &entry);
-  const std::size_t bytes_before = entry.slice->memory_bytes();
   const bool census = request.question == analysis::census_question();
   const bool counting = census || request.question == analysis::head_count_question();
   const auto work = [&crashes = context_.crashes, slice = entry.slice, question = request.question, census, counting,
@@ -176,8 +175,6 @@ wire::Task<> Answerer::put(const cluster::Ask& request, SliceCache::Entry& entry
     if (!counting && entry.peak_bytes > context_.memory.slices) throw cluster::Unable{analysis::Unanalysed::too_large};
     const wire::Lane lane = survey ? wire::Lane::survey : wire::Lane::analysis;
     answer = co_await wire::offload(context_.loop, lane, work, request.slice.stream);
-    // The walk frees what was decoded.
-    entry.decoded = survey || (entry.decoded && entry.slice->memory_bytes() >= bytes_before);
     if (answer.size() > kMaxFrameBytes / 2) throw cluster::Unable{analysis::Unanalysed::too_large};
   } catch (const cluster::Unable& unable) {
     answer = cluster::to_answer(unable);
@@ -187,7 +184,6 @@ wire::Task<> Answerer::put(const cluster::Ask& request, SliceCache::Entry& entry
 
 void Answerer::allow_more(Question& question, SliceCache::Entry& entry) {
   question.started = false;
-  if (std::exchange(entry.decoded, false)) return;  // it had only a part of the peak
   const std::size_t most = context_.memory.slices;
   spdlog::info("slice {} needs over the {} MiB that it was given", question.request.slice.slice,
                entry.peak_bytes / kMiB);

@@ -11,8 +11,6 @@ constexpr Nanos kKeepFor = 1500 * kMillisecond;
 constexpr std::size_t kMostKeptBytes = 960 * kMiB;
 // Another job's next report is given this long to be done with its slices.
 constexpr Nanos kGiveWayAfter = kSecond;
-// A question to a decoded slice is counted as this part of the peak. One that needs more is put again, and waits.
-constexpr std::size_t kWalkPart = 4;
 
 }  // namespace
 
@@ -49,9 +47,8 @@ WindowId SliceCache::turn_of(const Id& id) {
 SliceCache::Entry* SliceCache::begin(const Need& need) {
   const Entry* known = find(need.id);
   const std::size_t held = known != nullptr ? known->bytes : 0;
-  const bool decoded = known != nullptr && known->decoded;
-  const std::size_t more_bytes = decoded ? need.peak_bytes / kWalkPart : std::max(need.peak_bytes, held) - held;
-  if (!decoded && more_bytes > 0 && !make_room(need, more_bytes)) return nullptr;
+  const std::size_t more_bytes = std::max(need.peak_bytes, held) - held;
+  if (more_bytes > 0 && !make_room(need, more_bytes)) return nullptr;
   Entry& entry = entries_[need.id];
   entry.busy = true;
   entry.small = is_small(need.peak_bytes);
@@ -94,9 +91,9 @@ bool SliceCache::make_room(const Need& need, std::size_t more_bytes) {
   return next ? fits() || alone : fits() && modest();
 }
 
-// Of one worth, those that have been walked go first, and then those whose walk is furthest off.
+// Of one worth, those whose walk is furthest off go first.
 std::vector<std::pair<SliceCache::Worth, SliceCache::Id>> SliceCache::victims(StreamId stream) {
-  std::vector<std::tuple<Worth, bool, WindowId, Id>> ranked;
+  std::vector<std::tuple<Worth, WindowId, Id>> ranked;
   for (const auto& [id, entry] : entries_) {
     if (entry.busy) continue;
     const WindowId to_go = turn_of(id);
@@ -104,12 +101,12 @@ std::vector<std::pair<SliceCache::Worth, SliceCache::Id>> SliceCache::victims(St
                         : to_go > 0                 ? Worth::later_window
                         : std::get<0>(id) == stream ? Worth::own_window
                                                     : Worth::other_job;
-    ranked.emplace_back(worth, entry.decoded, -std::max<WindowId>(to_go, 0), id);
+    ranked.emplace_back(worth, -std::max<WindowId>(to_go, 0), id);
   }
   std::ranges::sort(ranked);
   std::vector<std::pair<Worth, Id>> result;
   result.reserve(ranked.size());
-  for (const auto& [worth, decoded, nearness, id] : ranked) result.emplace_back(worth, id);
+  for (const auto& [worth, nearness, id] : ranked) result.emplace_back(worth, id);
   return result;
 }
 

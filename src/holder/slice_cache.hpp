@@ -10,7 +10,7 @@
 namespace holdup::holder {
 
 // The slices that a holder has in memory, within a budget that also covers the work on them. A slice stays until its
-// window is published and questions have stopped coming. Forgetting one earlier costs a second decoding, so room is
+// window is published and questions have stopped coming. Forgetting one earlier costs a second loading, so room is
 // made that way only for a job's next report, and later windows wait instead.
 class SliceCache {
  public:
@@ -19,8 +19,7 @@ class SliceCache {
   struct Entry {
     std::shared_ptr<analysis::Slice> slice;      // null until it is loaded
     std::map<std::string, std::string> answers;  // by question, for a peer that steps in and asks again
-    std::size_t peak_bytes = 0;                  // while it is being decoded
-    bool decoded = false;                        // all of it, so that a question need not wait for memory
+    std::size_t peak_bytes = 0;                  // while it answers a question
     bool busy = false;                           // between `begin` and `end`
     bool small = false;
     std::size_t bytes = 0;      // that it counts for

@@ -36,7 +36,6 @@ class SliceCacheTest : public ContextFixture {
     if (entry == nullptr) return false;
     entry->slice = std::make_shared<analysis::Slice>(0, 1, std::vector<Blob>{});
     entry->answers[""].resize(10 * kMiB);
-    entry->decoded = true;
     cache.end(id(stream, turn, slice));
     return true;
   }

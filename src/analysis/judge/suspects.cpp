@@ -65,14 +65,14 @@ bool credit_diversion(const Stage& stage, std::int64_t common, const Finding& sk
 // A balancer gives up on a receiver whose answers no longer reach it, and the others get that work. A key that took all
 // of a sender's input would silence all of its other receivers, so with only two of them this is a guess.
 void blame_abandoned_link(const Case& now, const Past& next, Finding& skew) {
-  if (is_standing(skew) || now.seen.link_limit != ~std::uint32_t{0}) return;
+  if (is_standing(skew) || now.seen.link_limit != kAllLinks) return;
   const FlatMap<WorkerId, Instance>& like = next.stages.at(skew.op).instances;
   std::vector<PieceId> silent;
   for (const auto& [id, link] : next.links) {
     const auto [receiver, balancer] = id;
     const bool answers_others = like.contains(receiver) && now.seen.workers[receiver].total(&WorkerSummary::heard) > 0;
     const auto instead = now.seen.links.find({skew.witness.first, balancer});
-    if (link.usual > 0 && link.age >= kRateSteps && !now.seen.links.contains(id) && answers_others &&
+    if (link.usual > 0 && link.age >= kRateSteps && !now.seen.is_in_use(receiver, balancer) && answers_others &&
         !like.contains(balancer) && instead != now.seen.links.end() &&
         instead->second.woken + instead->second.queued >= kLasting)
       silent.push_back(id);

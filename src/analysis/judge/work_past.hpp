@@ -4,7 +4,7 @@
 #include <map>
 #include <string>
 
-#include "analysis/told.hpp"
+#include "analysis/messages.hpp"
 #include "base/pack.hpp"
 #include "base/units.hpp"
 

@@ -1,5 +1,5 @@
-// Memory for a slice's events and what is derived from them: tens of megabytes, made at once and freed at once, ten
-// times a second. From malloc, a sixth of the engine's time went to page faults, and each thread's heap kept its own
+// Memory for the events that a question decodes: up to tens of megabytes, made at once and freed at once, ten times a
+// second. From malloc, a sixth of the engine's time went to page faults, and each thread's heap kept its own
 // peak. An arena takes whole huge pages, and hands them on to the next arena, on whichever thread that is.
 #pragma once
 

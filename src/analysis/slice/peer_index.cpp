@@ -29,14 +29,8 @@ inline void PeerIndex::translate(WorkerId& peer) {
   if (declared_ == 0 && strangers_.size() > kMaxStrangers) strangers_.erase(std::prev(strangers_.end()));
 }
 
-void PeerIndex::translate(segment::State& opening, const segment::EventColumns& events) {
-  using enum segment::Kind;
-  if (opening.activity == segment::Activity::wait_on) translate(opening.peer);
-  if (segment::is_wait(opening.activity) && opening.detail) translate(opening.detail->peer);
-  for (const auto& [kind, first, size, one_label] : events.groups) {
-    if (kind != send && kind != recv && kind != wait_on && kind != awaits) continue;
-    for (WorkerId& peer : events.fields.peers.subspan(first, size)) translate(peer);
-  }
+void PeerIndex::translate(std::span<WorkerId> peers) {
+  for (WorkerId& peer : peers) translate(peer);
 }
 
 }  // namespace holdup::analysis

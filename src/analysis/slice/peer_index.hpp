@@ -5,9 +5,14 @@
 #include <set>
 
 #include "analysis/numbering.hpp"
-#include "segment/event_columns.hpp"
+#include "segment/event.hpp"
 
 namespace holdup::analysis {
+
+// Whether the peer of such an event is a worker.
+constexpr bool names_worker(segment::Kind kind) {
+  return is_message(kind) || kind == segment::Kind::wait_on || kind == segment::Kind::awaits;
+}
 
 class PeerIndex {
  public:
@@ -15,7 +20,7 @@ class PeerIndex {
   PeerIndex(const Numbering& numbering, std::uint32_t declared);
 
   // A number without an index becomes kStranger. Values from kWorkerNumbers on are no numbers, and stay.
-  void translate(segment::State& opening, const segment::EventColumns& events);
+  void translate(std::span<WorkerId> peers);
   // Workers without an index that events have named: the lowest, if there are too many.
   const std::set<WorkerId>& strangers() const { return strangers_; }
 

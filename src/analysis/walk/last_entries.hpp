@@ -1,7 +1,9 @@
-// Finds who entered a collective last in a slice. Every event may be an entry to a collective of its own, so this takes
-// five bytes for each at most, and reads the rest from the timelines.
+// Finds who entered a collective last in a slice. It notes who entered which, in four bytes an entry at most, and
+// reads the times only of the collectives that it is asked about.
 #pragma once
 
+#include <deque>
+#include <map>
 #include <optional>
 #include <span>
 
@@ -13,24 +15,18 @@ class LastEntries {
  public:
   struct Found {
     WorkerId worker = 0;
-    Entry entry;
+    Moment moment;
   };
 
   explicit LastEntries(std::span<const Timeline> lines);
 
-  // Of those at the same time, the lowest worker's first.
-  std::optional<Found> find(std::uint32_t group, std::uint64_t seq) const;
+  // Of those at the same time, the lowest worker's.
+  std::optional<Found> find(std::uint32_t group, std::uint64_t seq);
 
  private:
-  // False if there are too many collectives for so many slots.
-  bool fill(std::size_t slots);
-  // The slot that has the collective, or else the empty one where it belongs.
-  std::size_t slot_of(std::uint32_t group, std::uint64_t seq) const;
-  Found at(std::uint32_t number) const;
-
   std::span<const Timeline> lines_;
-  std::vector<std::uint32_t> firsts_;  // the number of each worker's first wait, among all
-  std::vector<std::uint32_t> slots_;   // such a number, below a few bits of its collective's hash; or 0
+  std::deque<std::uint32_t> marks_;  // in order: a hash of a group and of nearby seqs, and below it a worker
+  std::map<std::pair<std::uint32_t, std::uint64_t>, std::optional<Found>> known_;
 };
 
 }  // namespace holdup::analysis

@@ -19,6 +19,7 @@ std::vector<WorkerId> join_crews(const Observation& seen, std::vector<WorkerId> 
   };
   for (WorkerId worker = 0; worker < before.size(); ++worker) join(worker, before[worker]);
   for (const auto& [ends, delays] : seen.links) join(ends.first, ends.second);
+  for (const LinkId& link : seen.in_use) join(link.from, link.to);
   std::map<std::uint32_t, WorkerId> groups;
   for (WorkerId worker = 0; worker < parents.size(); ++worker) {
     for (const WorkerSummary& slice : seen.workers[worker].slices) {

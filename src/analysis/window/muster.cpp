@@ -62,6 +62,7 @@ Observation widened(Observation seen, const Numbering& wider) {
   moves.move_rows(seen.workers, absent);
   moves.apply_to_keys(seen.links);
   for (auto& [ends, link] : seen.links) std::tie(link.from, link.to) = ends;
+  Renumbering::keep_if(seen.in_use, [&](LinkId& link) { return moves.apply(link.from) && moves.apply(link.to); });
   for (PathFacts& path : seen.lanes) renumber_path(moves, path);
   renumber(moves, seen.arrears);
   seen.numbering = wider;
