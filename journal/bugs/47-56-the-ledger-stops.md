@@ -27,11 +27,11 @@ We did not show that the benchmark's one stop had this cause.
 
 ## Removing a member that cannot be reached
 
-**It is open.** At first it did not reproduce: `cut_off_member_removed` and `paused_member_removed` remove a follower as soon as that is allowed, under 3.6M events a second with TLS, and the worst reports took 1.0 and 1.2 s.
+At first it did not reproduce: `cut_off_member_removed` and `paused_member_removed` remove a follower as soon as that is allowed, under 3.6M events a second with TLS, and the worst reports took 1.0 and 1.2 s.
 We guessed that after the 10 s of silence that a removal needs, etcd's connections to the member had timed out. The last check showed that guess to be wrong: in two runs of two, the worst reports took 5.7 and 3.9 s, against a limit of 3.
 
 **Cause,** from the members' logs. To apply the removal, etcd's leader waits for its writer to that member to stop. The writer blocks only once the socket's buffer is full, which may be at any time after the cut, and then needs
-5 s to time out and, it seems, up to 5 s more to close. The ledger stands still meanwhile. Nothing is lost. `cut_off_member_removed_from_a_busy_ledger` fills the buffer 8 s into the cut, and is expected to be late.
+5 s to time out and, it seems, up to 5 s more to close. The ledger stands still meanwhile. Nothing is lost. `cut_off_member_removed_from_a_busy_ledger` fills the buffer 8 s into the cut.
 
 **What was considered.** None of these was built.
 
@@ -39,6 +39,13 @@ We guessed that after the 10 s of silence that a removal needs, etcd's connectio
 - Moving the leadership first does not help: the old leader stops all the same, and the quorum of two needs it.
 - Restarting the leader's member first closes the connection, but stops the ledger at every removal, with no member to spare.
 - etcd has no setting for that timeout.
+
+**Fix.** The kernel has one. etcd writes to a member on connections that it has accepted, and those inherit `TCP_USER_TIMEOUT` from the listening socket. The peer is etcd's parent, so it may borrow that
+socket with `pidfd_getfd`, and it sets 4 s. Every connection carries a heartbeat each 1.7 s, so none outlives a cut by 6 s, and a removal needs 10 s of silence.
+Side by side, `cut_off_member_removed_from_a_busy_ledger` had reports 5.4 s late without the fix, and passed its limit of 3 s with it.
+
+A paused member's kernel still acknowledges, so its connection ends only 4 s after its buffer has filled. A removal within those 4 s still waits for the rest of them.
+A relay inside the peer would need no system call that containers may refuse, but it would put a busy loop between the members' heartbeats.
 
 ## A leader on a slow or lossy link
 

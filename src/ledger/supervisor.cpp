@@ -362,6 +362,7 @@ wire::Task<> Supervisor::launch(Stage stage, std::vector<wire::Address> members,
   process_ = co_await on_disk(std::move(start));
   stage_ = stage;
   excused_at_ = loop_.now();
+  connections_limited_ = false;
   next_tending_at_ = 0;
   halts_since_start_ = 0;
 }

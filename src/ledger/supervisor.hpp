@@ -57,6 +57,7 @@ class Supervisor {
 
   // In supervisor_tending.cpp.
   wire::Task<> tend();
+  void limit_dead_connections();
   wire::Task<> defragment(bool urgent);
   wire::Task<> keep_checking_alive();
   wire::Task<> keep_inspecting();
@@ -103,6 +104,7 @@ class Supervisor {
   bool learner_starved_ = false;                     // it was stopped for that reason
   std::optional<Nanos> awaiting_learner_since_;
   bool leader_ = false;
+  bool connections_limited_ = false;  // of `process_`
   // A Turn is being taken. Shared, because a request's handler may be cancelled after this object has gone.
   const std::shared_ptr<bool> busy_ = std::make_shared<bool>(false);
   std::optional<std::uint64_t> round_;  // that has halted the member

@@ -3,8 +3,10 @@
 
 #include <csignal>
 
+#include "ledger/dead_connections.hpp"
 #include "ledger/recovery.hpp"
 #include "ledger/supervisor.hpp"
+#include "wire/address.hpp"
 
 namespace holdup::ledger {
 namespace {
@@ -61,6 +63,15 @@ wire::Task<> Supervisor::keep_inspecting() {
   }
 }
 
+void Supervisor::limit_dead_connections() {
+  if (!process_ || std::exchange(connections_limited_, true)) return;
+  try {
+    time_out_dead_connections(*process_, wire::endpoint(options_.self, wire::Port::ledger_peers).port);
+  } catch (const Error& error) {
+    spdlog::info("ledger: removing a member that is cut off may take etcd 10 s, as the peer {}", error.what());
+  }
+}
+
 wire::Task<> Supervisor::tend() {
   coordinator_.saw_quorum();
   excused_at_ = loop_.now();
@@ -68,6 +79,7 @@ wire::Task<> Supervisor::tend() {
   last_exit_.clear();
   if (loop_.now() < next_tending_at_) co_return;
   next_tending_at_ = loop_.now() + kTendEvery;
+  limit_dead_connections();
 
   const EtcdClient::Status status = co_await etcd_.run(kStatusTimeout, std::mem_fn(&EtcdClient::status));
   leader_ = status.leader;

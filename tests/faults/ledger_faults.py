@@ -118,9 +118,9 @@ def cut_off_member_removed(bed: Bed) -> None:
     remove_follower(bed, cut_off)
 
 
-@scenario(UNNOTICED, Setup(hosts=True), breaks="late")
+@scenario(UNNOTICED, Setup(hosts=True))
 def cut_off_member_removed_from_a_busy_ledger(bed: Bed) -> None:
-    """Expected to be late (bug 47): etcd's leader stops until its blocked write to that member has timed out."""
+    """To remove the member, etcd's leader waits for any write to it that is blocked."""
 
     @contextlib.contextmanager
     def cut_off_with_a_full_connection(number: int) -> Iterator[None]:
