@@ -16,7 +16,7 @@ SLOW_SUBTASK, SLOW_NAME = 2, "enrich (3/4)"
 
 
 def complete_report(job: str, since: float) -> Json | None:
-    printed = subprocess.run([BINARY, "why", "--job", job, "--json"], capture_output=True).stdout
+    printed = subprocess.run([BINARY, "why", "--job", job, "--json", "--final"], capture_output=True).stdout
     report: Json = json.loads(printed or "{}")
     return report if report.get("complete") and report["window"] > since else None
 

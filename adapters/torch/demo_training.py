@@ -14,7 +14,8 @@ SLOW_RANK = 1
 
 
 def is_training(name: str) -> bool:
-    return b'"since_output_ms"' in subprocess.run([BINARY, "why", "--job", name, "--json"], capture_output=True).stdout
+    why = subprocess.run([BINARY, "why", "--job", name, "--json", "--final"], capture_output=True)
+    return b'"since_output_ms"' in why.stdout
 
 
 def main(name: str, seconds: int) -> None:

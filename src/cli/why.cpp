@@ -49,7 +49,7 @@ Answer show_latest(const Options& options, const Json& job, const std::string& l
 }
 
 Answer answer_now(const Options& options, Cluster& cluster, const Json& job, Nanos now) {
-  const std::string early = options.final ? "" : fetch_early_answer(cluster, job);
+  const std::string early = options.final || options.range.given() ? "" : fetch_early_answer(cluster, job);
   if (!early.empty()) return show_latest(options, job, early, now);
   const bool current = is_current(job);
   if (!current) warn(options, [&](const Terminal& terminal) { return render_stale(terminal, job, now); });

@@ -30,7 +30,7 @@ def test_it_names_a_fault_without_a_reload_and_says_when_answers_stop(cluster: C
     sees(page, "#verdict", "May help")
     sees(page, "#evidence", "Before")
     sees(page, "#incidents", "so far")
-    assert page.title == f"Slow worker · {MARKUP} · holdup"
+    wait_for(lambda: page.title == f"Slow worker · {MARKUP} · holdup", "the title of a report")
 
     for peer in others:
         peer.kill()
