@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import functools
+import http.client
 import itertools
 import json
 import os
@@ -117,6 +118,16 @@ class Peer:
             return Reply(refusal.code, refusal.read())
         except OSError as error:
             return Reply(0, str(error).encode())
+
+    def events(self, path: str) -> Iterator[Json]:
+        """Connects at once. The result gives the data of each server-sent event, until the peer hangs up."""
+        response = self._opener.open(urllib.request.Request(self.url + path, headers=self._headers))
+
+        def read() -> Iterator[Json]:
+            with response, contextlib.suppress(OSError, http.client.HTTPException):
+                yield from (json.loads(line[5:]) for line in response if line.startswith(b"data: "))
+
+        return read()
 
     def report_lines(self, job: str, first: int = 0) -> list[bytes]:
         """The job's reports as this peer serves them: none if it cannot, or does not know the job."""
