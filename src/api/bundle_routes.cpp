@@ -35,13 +35,11 @@ std::vector<Pinned> pinned_on(const Call& call, const std::string& address) {
   return found;
 }
 
-bool is_local(const Call& call) { return call.request.number("local").value_or(0) != 0; }
-
 // Oldest first, and of two copies this peer's.
 std::vector<Pinned> pinned(const Call& call) {
   std::vector<std::future<std::vector<Pinned>>> answers;
   for (const peer::PeerState& peer : call.status.peers) {
-    if (is_local(call) || !peer.live || peer.address == call.status.self) continue;
+    if (call.is_local() || !peer.live || peer.address == call.status.self) continue;
     answers.push_back(std::async(std::launch::async, pinned_on, std::cref(call), peer.address));
   }
   std::vector<Pinned> all;
@@ -219,7 +217,7 @@ Response get_own_pins(const Call& call) {
 
 Response get_bundle(const Call& call) {
   const Windows asked = call.asked();
-  if (is_local(call)) return serve_own_pin(call, PinId::of(call.job, asked));
+  if (call.is_local()) return serve_own_pin(call, PinId::of(call.job, asked));
 
   std::shared_ptr<void> slot = call.services.bundles.take();
   if (const auto resume = call.request.query.find("resume"); resume != call.request.query.end()) {

@@ -16,7 +16,7 @@ constexpr int kVersion = 1;
 constexpr std::string_view kSuffix = ".summaries";
 constexpr std::size_t kReportsPerStep = 64;
 constexpr auto kSweepPeriod = std::chrono::minutes(1);
-constexpr auto kIndexPeriod = std::chrono::milliseconds(250);
+constexpr auto kIndexPeriod = std::chrono::milliseconds(250), kIndexPeriodWithReaders = std::chrono::milliseconds(100);
 
 struct SummaryFile {
   int version = kVersion;
@@ -61,12 +61,19 @@ void attempt(const std::function<void()>& step) {
   }
 }
 
+std::map<std::string, WindowId> last_windows(const store::ReportStore& reports) {
+  std::map<std::string, WindowId> last;
+  for (const store::ReportStore::Range& range : reports.jobs()) last[range.job] = range.last;
+  return last;
+}
+
 }  // namespace
 
 Index::Index(store::ReportStore& reports, const std::filesystem::path& directory, std::size_t memory_bytes)
     : reports_(reports),
       disk_(store::open_disk(directory)),
       memory_bytes_(memory_bytes),
+      announced_(last_windows(reports)),
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
 bool Index::read(const std::string& job, WindowId last, std::chrono::milliseconds patience,
@@ -98,8 +105,9 @@ void Index::run(const std::stop_token& stop) {
       next_sweep = std::chrono::steady_clock::now() + kSweepPeriod;
     }
     if (update_all()) continue;
+    const auto period = feed_.has_readers() ? kIndexPeriodWithReaders : kIndexPeriod;
     std::unique_lock lock(mutex_);
-    wanted_.wait_for(lock, stop, kIndexPeriod, [&] { return std::exchange(is_wanted_, false); });
+    wanted_.wait_for(lock, stop, period, [&] { return std::exchange(is_wanted_, false); });
   }
 }
 
@@ -107,6 +115,11 @@ void Index::run(const std::stop_token& stop) {
 bool Index::update_all() {
   bool behind = false;
   for (const store::ReportStore::Range& range : reports_.jobs()) {
+    const auto known = jobs_.find(range.job);
+    if (known != jobs_.end() && known->second.first == range.first &&
+        known->second.history.latest().window == range.last) {
+      continue;
+    }
     is_advancing(range);  // notes the time of a new report
     attempt([&] { behind = update(range) || behind; });
   }
@@ -127,6 +140,8 @@ void Index::keep_within_memory() {
 
 // Forgets the jobs whose reports have all aged out, also those that did so while this peer was away.
 void Index::sweep() {
+  const std::vector<std::string> names = disk_->list();
+  files_ = {names.begin(), names.end()};
   if (reports_.blind()) return;
   std::set<std::string> prefixes;
   for (const store::ReportStore::Range& range : reports_.jobs()) prefixes.insert(file_prefix(range.job));
@@ -135,9 +150,10 @@ void Index::sweep() {
     const auto is_gone = [&](const auto& job) { return !prefixes.contains(file_prefix(job.first)); };
     std::erase_if(jobs_, is_gone);
     std::erase_if(arrivals_, is_gone);
+    std::erase_if(announced_, is_gone);
   }
-  for (const std::string& name : disk_->list()) {
-    if (name.ends_with(kSuffix) && !prefixes.contains(name.substr(0, name.find('-') + 1))) disk_->remove(name);
+  for (const std::string& name : names) {
+    if (name.ends_with(kSuffix) && !prefixes.contains(name.substr(0, name.find('-') + 1))) remove(name);
   }
 }
 
@@ -158,6 +174,7 @@ bool Index::update(const store::ReportStore::Range& range) {
 
   const std::vector<store::Published> batch =
       reports_.read(range.job, job.history.latest().window + 1, kReportsPerStep);
+  if (!batch.empty()) is_advancing({range.job, range.first, batch.back().window});
   for (const store::Published& report : batch) {
     if (report.previous != job.history.latest().window) job.unsaved.clear();
     if (job.unsaved.empty()) job.before_unsaved = report.previous;
@@ -168,18 +185,20 @@ bool Index::update(const store::ReportStore::Range& range) {
     }
     std::exchange(job.unsaved.back().operators, {});
     advanced_.notify_all();
+    if (WindowId& announced = announced_[range.job]; report.window > announced) {
+      announced = report.window;
+      feed_.announce(range.job, report.previous, job.unsaved.back());
+    }
     if (job.unsaved.size() == kReportsPerFile) save(range.job, job);
   }
   return batch.size() == kReportsPerStep;
 }
 
 Index::Job Index::load(const store::ReportStore::Range& range, const HarmClock& harm) {
-  std::vector<std::string> names = disk_->list();
-  std::ranges::sort(names);
   const std::string prefix = file_prefix(range.job);
+  const std::vector<std::string> names(files_.lower_bound(prefix), files_.lower_bound(prefix + '\xff'));
   Job job{.history = IncidentLog(harm)};
   for (const std::string& name : names) {
-    if (!name.starts_with(prefix)) continue;
     const std::optional<Blob> bytes = read_whole(*disk_, name);
     if (!bytes) break;  // the rest is made again from the reports, and the files stay
     try {
@@ -196,7 +215,7 @@ Index::Job Index::load(const store::ReportStore::Range& range, const HarmClock& 
       job.files[file.summaries.back().window] = name;
     } catch (const Error& error) {
       spdlog::info("rebuilding {} from the reports: {}", name, error.what());
-      disk_->remove(name);
+      remove(name);
     }
   }
   return job;
@@ -207,12 +226,18 @@ void Index::save(const std::string& name, Job& job) {
   const std::string file_name = fmt::format("{}{:012}{}", file_prefix(name), file.summaries.front().window, kSuffix);
   const std::string body = pack(file), sum = checksum(body);
   job.files[file.summaries.back().window] = file_name;
+  files_.insert(file_name);
   disk_->open(file_name)->write(0, std::array<std::string_view, 2>{sum, body});
+}
+
+void Index::remove(const std::string& file) {
+  disk_->remove(file);
+  files_.erase(file);
 }
 
 void Index::forget_before(Job& job, WindowId window) {
   while (!job.files.empty() && job.files.begin()->first < window) {
-    disk_->remove(job.files.extract(job.files.begin()).mapped());
+    remove(job.files.extract(job.files.begin()).mapped());
   }
   const std::scoped_lock lock(mutex_);
   job.history.forget_before(window);

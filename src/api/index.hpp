@@ -12,8 +12,10 @@
 #include <functional>
 #include <map>
 #include <mutex>
+#include <set>
 #include <thread>
 
+#include "api/answer_feed.hpp"
 #include "api/incident_log.hpp"
 #include "store/report_store.hpp"
 
@@ -32,6 +34,9 @@ class Index {
 
   // Whether the job's last report reached this peer within kOverdueAfter. False if it was here from the start.
   bool is_advancing(const store::ReportStore::Range& range);
+
+  // Of the reports that have reached this peer since it started.
+  AnswerFeed& feed() { return feed_; }
 
  private:
   struct Arrival {
@@ -52,6 +57,7 @@ class Index {
   bool update(const store::ReportStore::Range& range);
   Job load(const store::ReportStore::Range& range, const HarmClock& harm);
   void save(const std::string& name, Job& job);
+  void remove(const std::string& file);
   void forget_before(Job& job, WindowId window);
   void keep_within_memory();
 
@@ -63,6 +69,10 @@ class Index {
   bool is_wanted_ = false;
   std::map<std::string, Job> jobs_;
   std::map<std::string, Arrival> arrivals_;
+  // Only the index's thread uses the next two.
+  std::set<std::string> files_;                // all in the directory, which is too large to list for each job
+  std::map<std::string, WindowId> announced_;  // or held from the start
+  AnswerFeed feed_;
   std::jthread thread_;
 };
 

@@ -8,6 +8,7 @@
 #include "api/index.hpp"
 #include "api/routes.hpp"
 #include "api/words.hpp"
+#include "base/parse.hpp"
 
 namespace holdup::api {
 namespace {
@@ -61,7 +62,12 @@ std::string waiting_for(const Call& call, const peer::JobState& job) {
   return parts.empty() ? "the peers to collect its events" : fmt::format("{}", fmt::join(parts, " and "));
 }
 
-Response get_jobs(const Call& call) {
+namespace {
+
+using Entries = RemoteJobs::Entries;
+using JobFilter = std::function<bool(const std::string&)>;
+
+Entries own_entries(const Call& call, const JobFilter& wanted) {
   const Nanos now = call.status.time;
   std::map<std::string, Json> jobs;
   std::set<std::string> on_time;
@@ -71,6 +77,7 @@ Response get_jobs(const Call& call) {
     return jobs.try_emplace(job, blank).first->second;
   };
   for (const store::ReportStore::Range& range : call.services.backend.reports().jobs()) {
+    if (!wanted(range.job) || !call.status.serves(range.job)) continue;
     Json& job = entry(range.job);
     job.update({{"fresh", is_fresh(range.last, now)}, {"first", range.first}, {"last", range.last}});
     const bool is_advancing = call.services.index.is_advancing(range) || report_age(range.last, now) <= kOverdueAfter;
@@ -78,13 +85,17 @@ Response get_jobs(const Call& call) {
     call.services.index.read(range.job, std::max(range.first, range.last - 1), std::chrono::milliseconds(0),
                              [&](const IncidentLog& history) { add_answer(job, history); });
   }
-  for (peer::JobState state : call.status.jobs) {
+  for (const peer::JobState& known : call.status.jobs) {
+    if (!wanted(known.job)) continue;
+    peer::JobState state = known;
     Json& job = entry(state.job);
     // The windows after a job's end are sealed too, but have no reports.
     const bool is_winding_up = state.departed && job.value("generation", 0U) == state.generation;
     const bool has_no_report_of_its_own = state.reported_through() > state.published && !is_winding_up;
     if (call.has_aged_out(state.job)) job.update({{"aged_out", true}, {"aged_out_through", state.published}});
-    if (state.running && (has_no_report_of_its_own || !on_time.contains(state.job) || lacks_room(state, now))) {
+    if (!call.status.serves(state.job)) {
+      job.update({{"overdue", state.running}, {"waiting_for", "the peers that keep its reports"}});
+    } else if (state.running && (has_no_report_of_its_own || !on_time.contains(state.job) || lacks_room(state, now))) {
       if (call.status.ready && state.sealed <= state.published)
         state = call.services.lookout.complete(std::move(state), call.status);
       // Waiting out the grace is no delay, and the latest report then still stands.
@@ -101,8 +112,37 @@ Response get_jobs(const Call& call) {
                 {"waiting_for_workers", state.waiting_for_workers},
                 {"waiting_for_peers", state.waiting_for_peers}});
   }
+  return jobs;
+}
+
+Entries entries_of_groups(const Call& call, const std::string& numbers) {
+  const cluster::Keeping& keeping = *call.status.keeping;
+  std::set<std::size_t> groups;
+  for (const std::string_view text : split(numbers, ',')) {
+    const std::size_t group = *Request{.query = {{"groups", std::string(text)}}}.number("groups");
+    if (group >= keeping.groups.size() || !keeping.groups[group].is_served_by(call.status.self))
+      throw Refusal(Code::unavailable, fmt::format("this peer does not keep the reports of group {}", group));
+    groups.insert(group);
+  }
+  if (groups.empty()) return {};
+  return own_entries(call, [&](const std::string& job) { return groups.contains(keeping.number_of(job)); });
+}
+
+Entries entries(const Call& call) {
+  if (!call.job.empty()) return own_entries(call, [&](const std::string& job) { return job == call.job; });
+  if (const auto groups = call.request.query.find("groups"); groups != call.request.query.end())
+    return entries_of_groups(call, groups->second);
+  Entries all = *call.services.remote_jobs.get(call.status);
+  all.merge(own_entries(call, [&](const std::string& job) { return !all.contains(job); }));
+  return all;
+}
+
+}  // namespace
+
+Response get_jobs(const Call& call) {
+  const Nanos now = call.status.time;
   Json list = Json::array();
-  for (auto& [name, job] : jobs) list.push_back(std::move(job));
+  for (auto& [name, job] : entries(call)) list.push_back(std::move(job));
   return json_response({{"jobs", std::move(list)}, {"time_ms", now / kMillisecond}, {"ready", call.status.ready}});
 }
 

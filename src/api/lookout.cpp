@@ -53,8 +53,8 @@ peer::JobState Lookout::complete(peer::JobState job, const peer::Status& status)
 
   for (const auto& answer : answers) {
     if (answer.wait_until(deadline) != std::future_status::ready) continue;
-    for (const peer::JobState& theirs : answer.get()) {
-      if (theirs.job != job.job || theirs.sealed != job.sealed) continue;
+    for (const peer::JobState& theirs : std::ranges::equal_range(answer.get(), job.job, {}, &peer::JobState::job)) {
+      if (theirs.sealed != job.sealed) continue;
       job.waiting_for_workers = theirs.waiting_for_workers;
       job.waiting_for_peers = theirs.waiting_for_peers;
       job.waiting_for_returns = theirs.waiting_for_returns;

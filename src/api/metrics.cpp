@@ -16,6 +16,7 @@ namespace {
 
 // Short, because with many jobs to index a scrape must still end in time.
 constexpr auto kScrapePatience = std::chrono::milliseconds(20);
+constexpr auto kWholeScrapePatience = std::chrono::seconds(2);
 
 using Labels = std::vector<std::pair<std::string_view, std::string>>;
 
@@ -157,32 +158,41 @@ void add_incidents(Exposition& out, const std::string& job, const IncidentLog& h
   }
 }
 
-void add_job(Exposition& out, const Call& call, const store::ReportStore::Range& range) {
+void add_job(Exposition& out, const Call& call, const store::ReportStore::Range& range,
+             std::chrono::steady_clock::time_point patient_until) {
   const peer::Status& status = call.status;
-  const auto state = std::ranges::find(status.jobs, range.job, &peer::JobState::job);
-  const bool is_running = state != status.jobs.end() && state->running;
+  const peer::JobState* state = status.job(range.job);
+  const bool is_running = state != nullptr && state->running;
   // The harm must be seen to end, so it is given for a while after the job has gone.
   if (!is_running && window_at(status.time) - range.last > HarmClock::kDownWindows + HarmClock::kRecoveryWindows)
     return;
-  call.services.index.read(
-      range.job, std::max(range.first, range.last - 1), kScrapePatience, [&](const IncidentLog& history) {
-        // A peer that is cut off would hold the alert for ever.
-        if (status.ready) {
-          // The harm of the last run ages until a new one begins, as that one's first report will count it.
-          const bool goes_on = is_running && state->generation == history.latest().generation;
-          const Nanos idle_until = is_running ? window_start(state->reported_through() + 1) : status.time;
-          out.gauge("harmed_seconds", "For how long the job has been harmed in its present spell of trouble, or 0.",
-                    history.harm().seconds(idle_until, goes_on), {{"job_name", range.job}});
-          out.gauge("silent", "1 if every worker has gone silent without ending.", history.latest().is_silent,
-                    {{"job_name", range.job}});
-        }
-        // An old answer is left out, so that it cannot pass for a current one.
-        if (!is_fresh(range.last, status.time)) return;
-        add_answer(out, range.job, history.latest());
-        add_operators(out, range.job, history.latest());
-        add_health(out, range.job, history.latest().health);
-        add_incidents(out, range.job, history);
-      });
+  const auto patience = std::chrono::steady_clock::now() < patient_until ? kScrapePatience : kScrapePatience * 0;
+  call.services.index.read(range.job, std::max(range.first, range.last - 1), patience, [&](const IncidentLog& history) {
+    // A peer that is cut off would hold the alert for ever.
+    if (status.ready) {
+      // The harm of the last run ages until a new one begins, as that one's first report will count it.
+      const bool goes_on = is_running && state->generation == history.latest().generation;
+      const Nanos idle_until = is_running ? window_start(state->reported_through() + 1) : status.time;
+      out.gauge("harmed_seconds", "For how long the job has been harmed in its present spell of trouble, or 0.",
+                history.harm().seconds(idle_until, goes_on), {{"job_name", range.job}});
+      out.gauge("silent", "1 if every worker has gone silent without ending.", history.latest().is_silent,
+                {{"job_name", range.job}});
+    }
+    // An old answer is left out, so that it cannot pass for a current one.
+    if (!is_fresh(range.last, status.time)) return;
+    add_answer(out, range.job, history.latest());
+    if (!status.keeping->is_fleet() || history.latest().has_fault()) add_operators(out, range.job, history.latest());
+    add_health(out, range.job, history.latest().health);
+    add_incidents(out, range.job, history);
+  });
+}
+
+// A job all of whose keepers are away must still be seen to be late.
+bool tells_age_of(const peer::Status& status, const std::string& job) {
+  if (status.serves(job)) return true;
+  const cluster::Keeping::Group& group = status.keeping->group_of(job);
+  return std::ranges::none_of(
+      status.peers, [&](const peer::PeerState& peer) { return peer.ready && group.is_served_by(peer.address); });
 }
 
 }  // namespace
@@ -193,12 +203,13 @@ Response get_metrics(const Call& call) {
   add_peer(out, status, call.services);
   for (const peer::JobState& job : status.jobs) {
     // A peer that is cut off does not hear that a job has ended.
-    if (!status.ready || !job.running) continue;
+    if (!status.ready || !job.running || !tells_age_of(status, job.job)) continue;
     out.gauge("report_age_seconds", "Time since the window of a running job's latest report closed.",
               seconds(report_age(job.reported_through(), status.time)), {{"job_name", job.job}});
   }
+  const auto patient_until = std::chrono::steady_clock::now() + kWholeScrapePatience;
   for (const store::ReportStore::Range& range : call.services.backend.reports().jobs()) {
-    if (status.current) add_job(out, call, range);
+    if (status.current && status.serves(range.job)) add_job(out, call, range, patient_until);
   }
   return {.type = "text/plain; version=0.0.4; charset=utf-8", .body = out.text()};
 }

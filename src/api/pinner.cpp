@@ -53,7 +53,8 @@ bool may_keep(const peer::PeerState& peer) { return peer.live && peer.ready && !
 bool is_keeper(const peer::Status& status, const std::string& job, WindowId onset, int teams) {
   std::vector<std::string> line{status.self};
   for (const peer::PeerState& peer : status.peers) {
-    if (may_keep(peer) && peer.address != status.self) line.push_back(peer.address);
+    if (may_keep(peer) && peer.address != status.self && status.keeping->serves(peer.address, job))
+      line.push_back(peer.address);
   }
   std::ranges::sort(line, std::greater(), [&](const std::string& address) { return hash(address, hash(job, onset)); });
   for (; teams > 0; --teams) {
@@ -73,14 +74,16 @@ Pinner::Pinner(Backend& backend, Index& index, PinStore& store, std::optional<wi
 
 void Pinner::run(const std::stop_token& stop) {
   std::map<std::string, Progress> progress;
+  const bool has_quota = store_.usage().budget_bytes > 0;
   std::uint64_t lineup = 0;
   PinStore::Usage usage;
   Clock::time_point listed_at, reexamine_at;
   Clock::time_point list_at = Clock::now(), all_there_at = Clock::now();
   while (!stop.stop_requested()) {
     std::map<std::string, Progress> still_held;
+    peer::Status status = backend_.status();
     for (const store::ReportStore::Range& job : backend_.reports().jobs()) {
-      if (store_.usage().budget_bytes > 0) visit(job, still_held[job.job] = progress[job.job], stop);
+      if (has_quota && status.serves(job.job)) visit(job, still_held[job.job] = progress[job.job], status, stop);
     }
     progress = std::move(still_held);
 
@@ -92,7 +95,7 @@ void Pinner::run(const std::stop_token& stop) {
       reexamine_at = Clock::now() + std::max<Clock::duration>(1s, (Clock::now() - began) * kReexaminingPart);
     }
 
-    const peer::Status status = backend_.status();
+    status = backend_.status();
     const bool all_there = std::ranges::all_of(status.peers, &peer::PeerState::live);
     if (all_there) all_there_at = Clock::now();
     if (std::exchange(lineup, status.lineup) != status.lineup) list_at = Clock::now();
@@ -125,8 +128,8 @@ void Pinner::run(const std::stop_token& stop) {
 }
 
 // Deals with one onset at most, so that jobs take turns.
-void Pinner::visit(const store::ReportStore::Range& job, Progress& progress, const std::stop_token& stop) {
-  const peer::Status status = backend_.status();
+void Pinner::visit(const store::ReportStore::Range& job, Progress& progress, peer::Status& status,
+                   const std::stop_token& stop) {
   if (!status.current || stop.stop_requested()) return;
   if (progress.next == 0) {  // after a restart, older onsets are past saving
     progress.next = std::max(job.first, window_at(status.time - status.retained) - analysis::kHorizonWindows);
@@ -136,9 +139,9 @@ void Pinner::visit(const store::ReportStore::Range& job, Progress& progress, con
 
   const WindowId onset = incident->windows.from;
   Plan planned = plan(*incident, progress.tries >= kMaxTries / 2);
-  const bool running =
-      std::ranges::any_of(status.jobs, [&](const auto& state) { return state.job == job.job && state.running; });
+  const bool running = status.job(job.job) != nullptr && status.job(job.job)->running;
   if (job.last < planned.windows.to && running && is_fresh(job.last, status.time)) return;
+  status = backend_.status();  // earlier jobs' pins may have taken long
   planned.windows = {std::max(planned.windows.from, job.first), std::min(planned.windows.to, job.last)};
 
   try {
@@ -196,6 +199,7 @@ void Pinner::write_pin(const std::string& job, WindowId onset, Plan planned, con
 bool Pinner::settle(Awaited& awaited, const peer::Status& status, const std::stop_token& stop) try {
   const PinId onset = PinId::of(awaited.job, {awaited.onset, awaited.onset});
   if (std::ranges::any_of(shelves_, [&](const PeerShelf& each) { return each.shelf.covers(onset); })) return true;
+  if (!status.serves(awaited.job)) return true;
   if (!status.ready) return false;
   const bool overdue = Clock::now() > awaited.since + kStepInAfter;
   if (!is_keeper(with_quotas(status), awaited.job, awaited.onset, overdue ? 2 : 1)) return overdue;

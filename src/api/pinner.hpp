@@ -17,10 +17,10 @@ namespace holdup::api {
 // pace, and not to a low priority, which on busy cores would let the events go first.
 //
 // Peers do not confer. Each sees the same incidents, and pins those for which it is one of the few peers that rank
-// highest by a hash of the peer, the job and the onset, of those with a quota. If no pin turns up, the next few step
-// in. Each also lists the others' pins now and then, and whenever the peers change, and takes its share of the copies
-// that are missing (plan_pin_copies). A pin that has to make way is deleted only once the others have copied it, or
-// would not keep it, and the ledger has retired it.
+// highest by a hash of the peer, the job and the onset, of those with a quota and the job's reports. If no pin turns
+// up, the next few step in. Each also lists the others' pins now and then, and whenever the peers change, and takes its
+// share of the copies that are missing (plan_pin_copies). A pin that has to make way is deleted only once the others
+// have copied it, or would not keep it, and the ledger has retired it.
 class Pinner {
  public:
   Pinner(Backend& backend, Index& index, PinStore& store, std::optional<wire::Credentials> credentials);
@@ -48,7 +48,8 @@ class Pinner {
   };
 
   void run(const std::stop_token& stop);
-  void visit(const store::ReportStore::Range& job, Progress& progress, const std::stop_token& stop);
+  void visit(const store::ReportStore::Range& job, Progress& progress, peer::Status& status,
+             const std::stop_token& stop);
   // Without the peers that keep no pins.
   peer::Status with_quotas(peer::Status status) const;
   Windows of_one_engine(const std::string& job, Windows windows, WindowId onset);

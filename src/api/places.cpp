@@ -12,7 +12,7 @@
 namespace holdup::api {
 namespace {
 
-constexpr std::size_t kMaxPlaces = 3, kMaxKnownPlaces = 256;
+constexpr std::size_t kMaxPlaces = 3, kMaxKnownPlaces = 16384;
 
 std::vector<std::string> places_in(const store::Published& latest, const peer::JobState& job) {
   simdjson::dom::parser parser;

@@ -51,6 +51,7 @@ class Cursor {
     batch_.pop_back();
     return report;
   }
+  const std::string& job() const { return job_; }
   bool done() const { return batch_.empty() && left_.from > left_.to; }
 
  private:
@@ -80,7 +81,8 @@ struct EventStream {
       if (services.stopping.stop_requested()) return std::nullopt;
       if (std::chrono::steady_clock::now() >= deadline) {
         // A peer that may be cut off hangs up, so that its reader does not mistake that for a quiet job.
-        return services.backend.status().ready ? std::optional(Blob(":\n\n")) : std::nullopt;
+        const peer::Status status = services.backend.status();
+        return status.ready && status.serves(cursor.job()) ? std::optional(Blob(":\n\n")) : std::nullopt;
       }
       std::this_thread::sleep_for(kPollPeriod);
     }
@@ -128,7 +130,7 @@ Response get_reports(const Call& call) {
   Response response{.type = "application/x-ndjson"};
   const Windows asked = call.asked();
   auto left = static_cast<std::size_t>(call.request.number("limit").value_or(kLastWindow));
-  const bool is_known = std::ranges::count(call.status.jobs, call.job, &peer::JobState::job) > 0;
+  const bool is_known = call.status.job(call.job) != nullptr;
   if (is_known && !reports.range(call.job) && !call.has_aged_out(call.job)) return response;
   const Windows held = call.held();
   if (asked.to < held.from) throw Refusal(Code::gone, no_reports_then(call.job, held));
@@ -161,7 +163,7 @@ Response get_stream(const Call& call) {
   }
   const WindowId after = resumes_after(call.request);
   if (call.has_aged_out(call.job)) {
-    const WindowId last = std::ranges::find(call.status.jobs, call.job, &peer::JobState::job)->published;
+    const WindowId last = call.status.job(call.job)->published;
     if (call.asked().to <= last || (after != 0 && after < last)) throw Refusal(Code::gone, all_aged_out(call.job));
   }
   EventStream stream{call.services, Cursor(call.services.backend.reports(), call.job, call.asked(), after),

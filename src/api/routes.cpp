@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 #include "api/words.hpp"
 
@@ -18,20 +19,24 @@ std::shared_ptr<void> Slots::take() {
 
 void Call::require_current() const {
   if (!status.current) throw Refusal(Code::unavailable, "this peer has not caught up: " + status.why_not_ready);
+  if (!job.empty() && !status.serves(job))
+    throw Refusal(Code::unavailable, fmt::format("no peer that keeps the reports of job '{}' answers", job));
   if (services.backend.reports().mending()) {
     throw Refusal(Code::unavailable, "this peer found damage in its reports, and is fetching them again");
   }
 }
 
+bool Call::is_local() const { return request.number("local").value_or(0) != 0; }
+
 bool Call::has_ended(const std::string& name) const {
-  const auto state = std::ranges::find(status.jobs, name, &peer::JobState::job);
-  return state != status.jobs.end() && !state->running;
+  const peer::JobState* state = status.job(name);
+  return state != nullptr && !state->running;
 }
 
 bool Call::has_aged_out(const std::string& name) const {
-  const auto state = std::ranges::find(status.jobs, name, &peer::JobState::job);
-  return has_ended(name) && state->published != 0 && !is_fresh(state->published, status.time) &&
-         !services.backend.reports().range(name);
+  const peer::JobState* state = status.job(name);
+  return state != nullptr && !state->running && state->published != 0 && !is_fresh(state->published, status.time) &&
+         status.serves(name) && !services.backend.reports().range(name);
 }
 
 Windows Call::asked() const {
@@ -44,12 +49,15 @@ Windows Call::held() const {
   store::ReportStore& reports = services.backend.reports();
   if (const auto range = reports.range(job)) return {range->first, range->last};
   if (has_aged_out(job)) throw Refusal(Code::gone, all_aged_out(job));
-  if (std::ranges::count(status.jobs, job, &peer::JobState::job) > 0) {
+  if (status.job(job) != nullptr) {
     throw Refusal(Code::not_found, fmt::format("job '{}' has no report yet", job));
   }
-  std::vector<std::string> names;
-  for (const auto& range : reports.jobs()) names.push_back(range.job);
-  throw Refusal(Code::not_found, no_such_job(job, names));
+  std::set<std::string> names;
+  for (const auto& range : reports.jobs()) names.insert(range.job);
+  for (const peer::JobState& other : status.jobs) {
+    if (!status.serves(other.job)) names.insert(other.job);
+  }
+  throw Refusal(Code::not_found, no_such_job(job, {names.begin(), names.end()}));
 }
 
 Windows Call::asked_and_held() const {

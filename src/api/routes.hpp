@@ -10,6 +10,7 @@
 #include "api/lookout.hpp"
 #include "api/places.hpp"
 #include "api/reader_memory.hpp"
+#include "api/remote_jobs.hpp"
 
 namespace holdup::api {
 
@@ -43,7 +44,11 @@ struct Services {
   Slots downloads{128, "lists of reports and pinned bundles"};
   Slots early_answers{32, "early answers"};
   Slots bundles{2, "bundles of raw events"};  // each holds a whole window in memory
+  Slots answers{4, "streams of all jobs' answers"};
+  Slots own_answers{128, "streams of its own answers"};  // for each of the last on every other peer
+  Slots relays{128, "answers from other peers"};
   Lookout lookout{credentials};
+  RemoteJobs remote_jobs{credentials};
   Places places;
 };
 
@@ -51,10 +56,12 @@ struct Call {
   Services& services;
   const Request& request;
   peer::Status status;
-  std::string job;  // of a route under /api/v1/jobs/
+  std::string job;  // that the request is about, if any
 
-  // Throws Refusal unless this peer has caught up on reports, and has lost none of them since.
+  // Throws Refusal unless this peer keeps the job's reports, has caught up, and has lost none of them since.
   void require_current() const;
+  // Whether another peer asks for what this one has itself.
+  bool is_local() const;
   // Whether the ledger says that this job is over.
   bool has_ended(const std::string& name) const;
   // Whether the job has ended, and this peer no longer has any of the reports that it had.
@@ -73,6 +80,7 @@ std::string waiting_for(const Call& call, const peer::JobState& job);
 bool lacks_room(const peer::JobState& job, Nanos now);
 
 Response get_jobs(const Call& call);
+Response get_answers(const Call& call);
 Response get_reports(const Call& call);
 Response get_latest(const Call& call);
 Response get_early(const Call& call);

@@ -6,6 +6,7 @@
 #include "api/guard.hpp"
 #include "api/index.hpp"
 #include "api/pinner.hpp"
+#include "api/relay.hpp"
 #include "api/routes.hpp"
 #include "api/web_files.hpp"
 #include "wire/address.hpp"
@@ -19,17 +20,19 @@ struct Route {
   Response (*answer)(const Call&) = nullptr;
   bool needs_reports = true;  // so a peer that has not caught up must not answer it
   Role role = Role::reader;
+  bool prefers_reports = false;  // it can do without them, but then has less to give
 };
 
 const std::map<std::string, Route, std::less<>> kRoutes{
     {"/api/v1/jobs", {get_jobs}},
+    {"/api/v1/answers", {get_answers}},
     {"/api/v1/jobs/*/reports", {get_reports}},
     {"/api/v1/jobs/*/latest", {get_latest}},
     {"/api/v1/jobs/*/early", {get_early}},
     {"/api/v1/jobs/*/stream", {get_stream}},
     {"/api/v1/jobs/*/timeline", {get_timeline}},
     {"/api/v1/jobs/*/incidents", {get_incidents}},
-    {"/api/v1/jobs/*/bundle", {get_bundle, false}},
+    {"/api/v1/jobs/*/bundle", {get_bundle, false, Role::reader, true}},
     {"/api/v1/jobs/*/refused", {get_refused}},
     {"/api/v1/jobs/*/pins", {get_pins, false}},
     {"/api/v1/pins", {get_own_pins, false}},
@@ -38,9 +41,11 @@ const std::map<std::string, Route, std::less<>> kRoutes{
     {"/metrics", {get_metrics, false}},
 };
 
+// Another peer's request for some of the jobs is part of its own answer, so it must not wait behind this peer's.
+constexpr const char* kJobsOfGroups = "/api/v1/jobs?groups";
 // Their answers grow with the jobs or their history. Each has memory of its own, so that none waits for another.
-constexpr std::array kWholeAnswers{"/api/v1/jobs", "/api/v1/jobs/*/timeline", "/api/v1/jobs/*/incidents",
-                                   "/api/v1/status", "/metrics"};
+constexpr std::array kWholeAnswers{
+    "/api/v1/jobs", "/api/v1/jobs/*/timeline", "/api/v1/jobs/*/incidents", "/api/v1/status", "/metrics", kJobsOfGroups};
 
 std::map<std::string, AnswerMemory> answer_memories(const MemoryBudget& memory) {
   std::map<std::string, AnswerMemory> by_pattern;
@@ -53,8 +58,9 @@ std::map<std::string, AnswerMemory> answer_memories(const MemoryBudget& memory) 
 std::pair<std::string, std::string> split_path(const Request& request) {
   const std::string& path = request.path;
   const std::size_t last_slash = path.rfind('/');
-  if (!path.starts_with(kJobsPath) || last_slash < kJobsPath.size()) return {path, ""};
   const auto named = request.query.find("job");
+  if (path == "/api/v1/jobs" && named != request.query.end()) return {path, named->second};
+  if (!path.starts_with(kJobsPath) || last_slash < kJobsPath.size()) return {path, ""};
   return {fmt::format("{}*{}", kJobsPath, path.substr(last_slash)),
           named != request.query.end() ? named->second
                                        : percent_decode(path.substr(kJobsPath.size(), last_slash - kJobsPath.size()))};
@@ -83,6 +89,16 @@ Response answer_from_reports(const Route& route, const Call& call) {
     call.require_current();
     throw;
   }
+}
+
+// Nothing if this peer is to answer by itself.
+std::optional<Response> answer_of_keeper(const Route& route, const Call& call) try {
+  const bool wants_keeper = route.needs_reports || (route.prefers_reports && !call.is_local());
+  if (!wants_keeper || call.job.empty() || call.status.serves(call.job)) return std::nullopt;
+  return relay(call);
+} catch (const Refusal& refusal) {
+  if (route.needs_reports || refusal.code != Code::unavailable) throw;
+  return std::nullopt;
 }
 
 void check_method(const Request& request, Role role) {
@@ -125,12 +141,19 @@ struct Server::Impl {
     check_method(request, route.role);
     if (route.answer == nullptr) return compressed(request, web_file(request.path));
 
-    const auto make = [&, &name = job] {
-      const Call call{services, request, services.backend.status(), name};
+    Call call{services, request, services.backend.status(), job};
+    if (auto relayed = answer_of_keeper(route, call)) return compressed(request, std::move(*relayed));
+    const auto make = [&] {
       return compressed(request, route.needs_reports ? answer_from_reports(route, call) : route.answer(call));
     };
-    const auto memory = answer_memory.find(pattern);
-    return memory != answer_memory.end() ? memory->second.answer(make) : make();
+    const bool is_of_groups = route.answer == get_jobs && request.query.contains("groups");
+    const auto memory = answer_memory.find(is_of_groups ? kJobsOfGroups : pattern);
+    if (memory == answer_memory.end()) return make();
+    call.status = {};  // many may wait, and for long
+    return memory->second.answer([&] {
+      call.status = services.backend.status();
+      return make();
+    });
   }
 
   // A load balancer needs no token to ask, and without one learns only yes or no.

@@ -11,9 +11,12 @@
 namespace holdup::api {
 namespace {
 
+constexpr std::size_t kMostJobProblems = 5;
+
 // What an operator should know of, in words; nothing if all is well.
 std::vector<std::string> problems(const peer::Status& status) {
   std::vector<std::string> found = peer::hazards(status);
+  const std::size_t most = found.size() + kMostJobProblems;
   for (const peer::JobState& job : status.jobs) {
     if (job.running && !is_fresh(job.reported_through(), status.time)) {
       found.push_back(fmt::format("the reports of job '{}' are {} s behind", job.job,
@@ -21,6 +24,10 @@ std::vector<std::string> problems(const peer::Status& status) {
     } else if (lacks_room(job, status.time)) {
       found.push_back(fmt::format("the peers lack room for the events of job '{}'", job.job));
     }
+  }
+  if (found.size() > most + 1) {
+    found[most] = fmt::format("{} more jobs are behind or lack room", found.size() - most);
+    found.resize(most + 1);
   }
   return found;
 }

@@ -10,26 +10,31 @@
 namespace holdup::assembler {
 namespace {
 
-constexpr Nanos kStandInAfter = 700 * kMillisecond;
-// A job's turn waits behind the other jobs'. Standing in for a peer that is only working through them doubles the work.
-constexpr Nanos kStandInLaterPerJob = 20 * kMillisecond;
-// Past the third in line, peers step in only when something is badly wrong, and still one at a time.
-constexpr Nanos kAnyoneAfter = 10 * kSecond;
 // Another peer may reach a holder that this one cannot, or not lose its call.
 constexpr Nanos kClaimLapsesAfter = 10 * kSecond;
 constexpr Nanos kCheckEvery = 100 * kMillisecond;
+// By then a window's watermarks are in as a rule, so one poll is enough. A fleet cannot afford several for each job.
+constexpr Nanos kGroupsPollAfter = 90 * kMillisecond;
 // A job's windows are analysed side by side, as far as their decoded slices fit in the peers' memory.
 constexpr int kLeastWindowsAtOnce = 2, kWindowsAtOnce = 8;
 constexpr std::uint64_t kEventsAtOncePerPeer = 64'000'000;
 
 }  // namespace
 
-Assembler::Assembler(cluster::Context& context) : context_(context), gate_(context.loop, context.memory) {
-  context.mirror.on_change([this] {
-    const auto& changed = context_.mirror.last_change().jobs;
-    stirred_.insert(changed.begin(), changed.end());
-  });
+Assembler::Assembler(cluster::Context& context, Publisher::Means means)
+    : context_(context), means_(std::move(means)), gate_(context.loop, context.memory) {
+  context.mirror.on_change([this] { note_change(); });
   scope_.spawn(schedule());
+}
+
+void Assembler::note_change() {
+  const cluster::Mirror::Change& change = context_.mirror.last_change();
+  if (change.snapshot) looked_in_ = 0;
+  for (const std::string& name : change.jobs) {
+    stirred_.insert(name);
+    const auto work = work_.find(name);
+    if (work != work_.end() && work->second.is_idle()) turns_.note_progress(work->second.stream);
+  }
 }
 
 Awaited Assembler::awaited(const std::string& job) const {
@@ -43,49 +48,64 @@ Nanos Assembler::Stall::update(std::int64_t current, Nanos now) {
 }
 
 wire::Task<> Assembler::schedule() {
-  for (Nanos check_all_at = 0;;) {
+  for (Nanos check_at = 0;;) {
     // Wake just as a window closes.
     const auto time = context_.roll.time();
     const Nanos until_check = kCheckEvery - (time ? time->now % kCheckEvery : 0);
-    check_all_at = std::min(check_all_at, context_.loop.now() + until_check);
+    check_at = std::min(check_at, context_.loop.now() + until_check);
     co_await context_.mirror.changed(until_check);
     co_await wire::sleep(context_.loop, 0);  // lets the work that this change ended finish first
     if (!context_.mirror.fresh()) continue;
-    if (context_.loop.now() >= check_all_at) {
-      check_all_at = context_.loop.now() + kCheckEvery;
-      for (const auto& [name, job] : context_.ledger().jobs) {
-        if (job.needed_from()) stirred_.insert(name);
-      }
-      for (const auto& [name, work] : work_) stirred_.insert(name);
+    now_ = context_.roll.time().value_or(cluster::Roll::Time{}).now;
+    if (context_.loop.now() >= check_at) {
+      check_at = context_.loop.now() + kCheckEvery;
+      stirred_.merge(waiting_);
+      waiting_.clear();
     }
+    // Only then can a step fall due in a job that has not changed.
+    const WindowId open = std::min(window_at(now_), context_.ledger().spans_end() + 1);
+    if (std::exchange(looked_in_, open) != open) stir_all();
     for (const std::string& name : std::exchange(stirred_, {})) look_at(name);
+  }
+}
+
+void Assembler::stir_all() {
+  turns_.count_work();
+  for (const auto& [name, job] : context_.ledger().jobs) {
+    if (job.needed_from()) stirred_.insert(stirred_.end(), name);
+  }
+  for (const auto& [name, work] : work_) {
+    if (context_.ledger().job(name) == nullptr) stirred_.insert(name);
   }
 }
 
 void Assembler::look_at(const std::string& name) {
   if (const cluster::Job* job = context_.ledger().job(name); job && job->needed_from()) return start_work(name, *job);
   const auto work = work_.find(name);
-  if (work != work_.end() && !work->second.sealing && work->second.publishing.empty()) work_.erase(work);
+  if (work != work_.end() && work->second.is_idle()) work_.erase(work);
 }
 
-bool Assembler::my_turn(const cluster::Job& job, WindowId window, Nanos stalled_for) const {
-  const auto rank = static_cast<Nanos>(context_.roll.rank(job.record->stream + window));
-  // While most peers are slow, a second one only adds to the load.
-  const Nanos allowance =
-      std::max({kStandInAfter, context_.roll.overdue_after(), kStandInLaterPerJob * std::ssize(work_)});
-  return stalled_for >= rank * allowance + (rank < 3 ? 0 : kAnyoneAfter);
+bool Assembler::is_too_soon_to_poll(const cluster::JobRecord& job) const {
+  if (!context_.ledger().keeping->is_fleet() || now_ >= window_start(job.next + 1) + kGroupsPollAfter) return false;
+  const cluster::Ref<wire::Span> span = context_.ledger().span_of(job.next);
+  return span && span->group_of(job.stream);
 }
 
 void Assembler::start_work(const std::string& name, const cluster::Job& job) {
   Work& work = work_.try_emplace(name, Work{Sealer(context_, name)}).first->second;
   const Nanos now = context_.loop.now();
 
-  const bool due = work.sealer.due();
+  const bool due = work.sealer.due(window_at(now_));
   const Nanos unsealed_for = work.seal_stall.update(due ? job.record->revision : 0, now);
-  if (due && !work.sealing && my_turn(job, job.record->next, unsealed_for)) scope_.spawn(seal(work, name));
+  work.stream = job.record->stream;
+  if (due && !work.sealing && !is_too_soon_to_poll(*job.record) &&
+      turns_.is_mine(work.stream, job.record->next, unsealed_for)) {
+    scope_.spawn(seal(work, name));
+  }
 
   auto next = job.manifests.upper_bound(job.head);
   const auto end = job.manifests.end();
+  if ((due && !work.sealing) || next != end) waiting_.insert(waiting_.end(), name);
   const Nanos unpublished_for = work.publish_stall.update(next == end ? 0 : next->first, now);
   const auto claimed = [&] { return context_.roll.claimed({next->second->stream, next->first}); };
   if (next != end && claimed()) work.claimed_at = now;
@@ -98,7 +118,7 @@ void Assembler::start_work(const std::string& name, const cluster::Job& job) {
     if (i >= kLeastWindowsAtOnce && events > kEventsAtOncePerPeer * context_.roll.responsive_peers().size()) break;
     const Nanos waited = i == 0 ? stalled_for : 0;
     if (work.publishing.contains(next->first) || (waited == 0 && claimed())) continue;
-    if (my_turn(job, next->first, waited)) scope_.spawn(publish(work, name, next->second));
+    if (turns_.is_mine(work.stream, next->first, waited)) scope_.spawn(publish(work, name, next->second));
   }
 }
 
@@ -116,7 +136,7 @@ wire::Task<> Assembler::publish(Work& work, std::string name, cluster::Ref<clust
   bool failed = false;
   try {
     Asker asker(context_, manifest);
-    Publisher publisher(context_, asker, name, std::move(manifest));
+    Publisher publisher(context_, means_, asker, name, std::move(manifest));
     co_await publisher.run(gate_);
   } catch (const std::exception& error) {
     spdlog::error("the analysis of window {} failed: {}", window, error.what());

@@ -3,15 +3,17 @@
 #include <map>
 
 #include "assembler/gate.hpp"
+#include "assembler/publisher.hpp"
 #include "assembler/sealer.hpp"
+#include "assembler/turns.hpp"
 
 namespace holdup::assembler {
 
-// Decides when this peer seals or publishes a window. Peers take turns by window, and the next in line steps in when
-// nobody has worked on a job for a moment. Turns only save work: the ledger settles every race.
+// Decides when this peer seals or publishes a window. It looks at a job when that changes, when a window closes, and
+// now and then while a step is due that it has left to another peer (turns.hpp).
 class Assembler {
  public:
-  explicit Assembler(cluster::Context& context);
+  Assembler(cluster::Context& context, Publisher::Means means);
 
   // Whom this peer has found the job's next window to be waiting for.
   Awaited awaited(const std::string& job) const;
@@ -30,19 +32,29 @@ class Assembler {
     std::set<WindowId> publishing;
     Stall seal_stall, publish_stall;
     Nanos claimed_at = 0;  // when another peer was last seen at work on the next report
+    StreamId stream = 0;
+
+    bool is_idle() const { return !sealing && publishing.empty(); }
   };
 
+  void note_change();
   wire::Task<> schedule();
+  void stir_all();
   void look_at(const std::string& name);
   void start_work(const std::string& name, const cluster::Job& job);
-  bool my_turn(const cluster::Job& job, WindowId window, Nanos stalled_for) const;
+  bool is_too_soon_to_poll(const cluster::JobRecord& job) const;
   wire::Task<> seal(Work& work, std::string name);
   wire::Task<> publish(Work& work, std::string name, cluster::Ref<cluster::Manifest> manifest);
 
   cluster::Context& context_;
+  const Publisher::Means means_;
   Gate gate_;
+  Turns turns_{context_};
   std::map<std::string, Work> work_;
   std::set<std::string> stirred_;  // jobs that have changed, or ended a piece of work, since they were looked at
+  std::set<std::string> waiting_;  // those that had a step due then
+  Nanos now_ = 0;                  // cluster time, as of this look
+  WindowId looked_in_ = 0;         // the window in which all jobs were last looked at
   wire::Scope scope_;
 };
 

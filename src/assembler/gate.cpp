@@ -7,7 +7,7 @@ namespace {
 
 constexpr int kPlaces = 16;
 constexpr Nanos kLongestStay = kSecond;
-constexpr std::size_t kRememberedStreams = 1024;
+constexpr std::size_t kRememberedStreams = 32768;
 
 }  // namespace
 

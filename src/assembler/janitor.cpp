@@ -3,23 +3,26 @@
 #include <algorithm>
 
 #include "assembler/planner.hpp"
+#include "cluster/keepers.hpp"
 
 namespace holdup::assembler {
 namespace {
 
 constexpr Nanos kSweepEvery = 2 * kSecond;
-constexpr std::size_t kMaxDeletes = 100;
+constexpr std::size_t kMaxDeletes = 100, kTrimsAtOnce = 4;
 // A generation may begin as far back as the spans reach.
 constexpr WindowId kKeepSpansWindows = Planner::kReachBackWindows + 30;
 // A finished job is remembered, so that a restart continues its chain of reports, until it is this old or there are
 // too many.
 constexpr WindowId kKeepJobsWindows = 7 * 24 * 60 * 60;
-constexpr std::size_t kMaxJobs = 1024;
+constexpr std::size_t kMaxFinishedJobs = 1024;
 // Of the ledger's memory. Their last reports are in etcd, and twice in each peer.
 constexpr std::size_t kFinishedJobsPart = 8;
+constexpr std::size_t kKeysOfAJob = 7;
 
-void erase(ledger::Transaction& transaction, std::string key) {
-  if (transaction.writes.size() < kMaxDeletes) transaction.writes.push_back({std::move(key), std::nullopt});
+void erase(std::vector<ledger::Transaction>& transactions, std::string key) {
+  if (transactions.empty() || transactions.back().writes.size() == kMaxDeletes) transactions.emplace_back();
+  transactions.back().writes.push_back({std::move(key), std::nullopt});
 }
 
 }  // namespace
@@ -30,85 +33,93 @@ wire::Task<> Janitor::sweep() {
   for (;;) {
     co_await wire::sleep(context_.loop, kSweepEvery);
     if (!context_.mirror.fresh() || context_.open_window() == 0 || context_.roll.rank(0) != 0) continue;
-    for (const auto chore : {&Janitor::trim_jobs, &Janitor::trim_spans, &Janitor::expire_job}) {
+    for (const auto chore : {&Janitor::trim_jobs, &Janitor::trim_spans, &Janitor::expire_jobs}) {
+      const auto commit = [this](ledger::Transaction transaction) -> wire::Task<bool> {
+        if (!context_.mirror.fresh()) co_return false;
+        co_return co_await context_.mirror.commit(std::move(transaction));
+      };
       for (bool more = true; more;) {
-        ledger::Transaction transaction = (this->*chore)();
-        if (transaction.writes.empty()) break;
-        const bool whole = transaction.writes.size() < kMaxDeletes && chore != &Janitor::expire_job;
-        const bool applied = co_await context_.mirror.commit(std::move(transaction));
-        more = applied && !whole;
+        std::vector<wire::Task<bool>> commits;
+        for (ledger::Transaction& transaction : (this->*chore)()) commits.push_back(commit(std::move(transaction)));
+        const std::vector<bool> applied = co_await wire::gather(context_.loop, std::move(commits), kTrimsAtOnce);
+        more = chore == &Janitor::expire_jobs && !applied.empty() && applied.front();
       }
     }
   }
 }
 
-ledger::Revision Janitor::archived() const {
-  std::vector<ledger::Revision> revisions;
-  std::vector<wire::Address> staying;
-  for (const auto& [peer, record] : context_.ledger().peers) {
-    const auto health = context_.roll.health(peer);
-    if (!health || !health->current || !health->following) continue;
-    revisions.push_back(health->archived);
-    if (record->duty == cluster::Duty::active) staying.push_back(peer);
-  }
-  return cluster::Redundancy(context_.ledger()).enough(staying) ? std::ranges::min(revisions) : 0;
-}
-
-ledger::Transaction Janitor::trim_jobs() const {
-  ledger::Transaction transaction;
-  const ledger::Revision safe = archived();
+Janitor::Transactions Janitor::trim_jobs() const {
+  Transactions transactions;
+  const cluster::Archived archived(context_);
   for (const auto& [name, job] : context_.ledger().jobs) {
     // The last report stays, for the next one to follow on from.
+    const ledger::Revision safe = archived.of(name);
     for (const auto& [window, report] : job.reports) {
-      if (window < job.head && report->revision <= safe) erase(transaction, cluster::keys::report(name, window));
+      if (window >= job.head || report->revision > safe) break;
+      erase(transactions, cluster::keys::report(name, window));
     }
     const WindowId needed = job.needed_from().value_or(job.head + 1);
     for (const auto& [window, manifest] : job.manifests) {
-      if (window < needed) erase(transaction, cluster::keys::manifest(name, window));
+      if (window >= needed) break;
+      erase(transactions, cluster::keys::manifest(name, window));
     }
   }
-  return transaction;
+  return transactions;
 }
 
-ledger::Transaction Janitor::trim_spans() const {
+Janitor::Transactions Janitor::trim_spans() const {
   const cluster::LedgerState& ledger = context_.ledger();
   WindowId needed = std::min(context_.open_window(), ledger.spans_end()) - kKeepSpansWindows;
   for (const auto& [name, job] : ledger.jobs) needed = std::min(needed, job.needed_from().value_or(needed));
-  ledger::Transaction transaction{{{cluster::keys::kPlan, ledger.plan_revision}}, {}};
+  Transactions transactions;
   for (const auto& [first, span] : ledger.spans) {
-    if (span->last < needed) erase(transaction, cluster::keys::span(first));
+    if (span->last < needed) erase(transactions, cluster::keys::span(first));
   }
-  return transaction;
+  if (transactions.empty()) return {};
+  // Only the oldest go, since a gap among the spans would be taken for a hole.
+  return {{{{cluster::keys::kPlan, ledger.plan_revision}}, std::move(transactions.front().writes)}};
 }
 
-ledger::Transaction Janitor::expire_job() const {
+Janitor::Transactions Janitor::expire_jobs() const {
   const cluster::LedgerState& ledger = context_.ledger();
-  const ledger::Revision safe = archived();
-  const std::pair<const std::string, cluster::Job>* oldest = nullptr;
-  std::size_t bytes = 0;  // of finished jobs' last reports
-  for (const auto& entry : ledger.jobs) {
-    const cluster::Job& job = entry.second;
-    const bool finished =
-        !job.needed_from() && job.manifests.empty() && job.reports.size() <= 1 && job.head_revision <= safe;
-    if (!finished) continue;
-    for (const auto& [window, report] : job.reports)
-      bytes += report->compressed_report.size() + report->manifest.size();
-    if (!oldest || job.head < oldest->second.head) oldest = &entry;
+  const cluster::Archived archived(context_);
+  const auto bytes_of = [](const cluster::Job& job) {
+    const store::Published* last = job.reports.empty() ? nullptr : job.reports.begin()->second.get();
+    return last == nullptr ? 0 : last->compressed_report.size() + last->manifest.size();
+  };
+  std::multimap<WindowId, const std::string*> finished;  // by head
+  std::size_t bytes = 0;                                 // of their last reports
+  for (const auto& [name, job] : ledger.jobs) {
+    if (job.needed_from() || !job.manifests.empty() || job.reports.size() > 1 || job.head_revision > archived.of(name))
+      continue;
+    finished.emplace(job.head, &name);
+    bytes += bytes_of(job);
   }
-  if (!oldest) return {};
-  const auto& [name, job] = *oldest;
-  const bool has_room = ledger.jobs.size() <= kMaxJobs && bytes <= context_.memory.ledger / kFinishedJobsPart;
-  // One that closed with no report is kept while its next generation could be given windows that have been fenced.
-  const WindowId kept_until = std::max(job.head + kKeepJobsWindows, job.record->last + kKeepSpansWindows);
-  if (has_room && kept_until > context_.open_window()) return {};
-  return {{{cluster::keys::job(name), job.record->revision}},
-          {{cluster::keys::job(name), std::nullopt},
-           {cluster::keys::sources(name), std::nullopt},
-           {cluster::keys::rivals(name), std::nullopt},
-           {cluster::keys::head(name), std::nullopt},
-           {cluster::keys::report(name, job.head), std::nullopt},
-           {cluster::keys::acceptance(name), std::nullopt},
-           {cluster::keys::kExpired, pack(std::max(ledger.expired, job.head))}}};
+  ledger::Transaction transaction;
+  WindowId expired = ledger.expired;
+  for (; !finished.empty() && transaction.writes.size() + kKeysOfAJob < kMaxDeletes; finished.erase(finished.begin())) {
+    const std::string& name = *finished.begin()->second;
+    const cluster::Job& job = *ledger.job(name);
+    const bool has_room = finished.size() <= kMaxFinishedJobs && bytes <= context_.memory.ledger / kFinishedJobsPart;
+    // One that closed with no report is kept while its next generation could be given windows that have been fenced.
+    const WindowId kept_until = std::max(job.head + kKeepJobsWindows, job.record->last + kKeepSpansWindows);
+    if (has_room && kept_until > context_.open_window()) break;
+    transaction.conditions.push_back({cluster::keys::job(name), job.record->revision});
+    const std::array<std::string, kKeysOfAJob> keys{cluster::keys::job(name),
+                                                    cluster::keys::sources(name),
+                                                    cluster::keys::rivals(name),
+                                                    cluster::keys::head(name),
+                                                    cluster::keys::report(name, job.head),
+                                                    cluster::keys::acceptance(name),
+                                                    cluster::keys::stream(job.record->stream)};
+    for (const std::string& key : keys) transaction.writes.push_back({key, std::nullopt});
+    expired = std::max(expired, job.head);
+    bytes -= bytes_of(job);
+  }
+  if (transaction.writes.empty()) return {};
+  transaction.conditions.push_back({cluster::keys::kExpired, ledger.expired_revision});
+  transaction.writes.push_back({cluster::keys::kExpired, pack(expired)});
+  return {transaction};
 }
 
 }  // namespace holdup::assembler

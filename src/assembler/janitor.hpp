@@ -10,12 +10,12 @@ class Janitor {
   explicit Janitor(cluster::Context& context);
 
  private:
+  using Transactions = std::vector<ledger::Transaction>;  // which may be applied in any order
+
   wire::Task<> sweep();
-  // Every report committed by this revision is on the disk of each peer that is keeping up, and of two that stay.
-  ledger::Revision archived() const;
-  ledger::Transaction trim_jobs() const;
-  ledger::Transaction trim_spans() const;
-  ledger::Transaction expire_job() const;
+  Transactions trim_jobs() const;
+  Transactions trim_spans() const;
+  Transactions expire_jobs() const;
 
   cluster::Context& context_;
   wire::Scope scope_;

@@ -52,6 +52,9 @@ ledger::Transaction create_job(const cluster::LedgerState& ledger, const std::st
                                    .runs = {{.launch = hello.launch}}};
   ledger::Transaction transaction =
       reopen(ledger, name, {}, record, table, first_wanted(hello, now, record.decided), now);
+  // Among thousands of jobs that begin in one second, two may well draw the same.
+  transaction.conditions.push_back({cluster::keys::stream(stream), 0});
+  transaction.writes.push_back({cluster::keys::stream(stream), ""});
   if (last) {
     transaction.writes.push_back({cluster::keys::head(name), pack(last->window)});
     transaction.writes.push_back({cluster::keys::report(name, last->window), pack(*last)});

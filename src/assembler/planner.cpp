@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "assembler/grouping.hpp"
 #include "base/assert.hpp"
 
 namespace holdup::assembler {
@@ -62,6 +63,7 @@ wire::Span Planner::plan(WindowId first, WindowId last, const Seating& seating) 
   const cluster::Redundancy& redundancy = seating.redundancy();
   wire::Span span{first, last, seating.seats(), redundancy.tolerate(), redundancy.zones_bind(), seating.rotation()};
   span.splits = plan_splits(context_.ledger(), seating, split_rule_);
+  plan_groups(context_.ledger(), span);
   if (span.grouped) span.groups = seating.groups(wire::kGroups);
   HOLDUP_ASSERT(span.is_valid());
   return span;

@@ -5,7 +5,10 @@
 #include <algorithm>
 
 #include "analysis/cost.hpp"
+#include "assembler/grouping.hpp"
+#include "assembler/local_slices.hpp"
 #include "assembler/stock.hpp"
+#include "base/hash.hpp"
 #include "cluster/inability.hpp"
 
 namespace holdup::assembler {
@@ -22,8 +25,10 @@ constexpr std::size_t kMaxRecordBytes = 1500 * kKiB;
 
 }  // namespace
 
-Publisher::Publisher(cluster::Context& context, Asker& asker, std::string job, cluster::Ref<cluster::Manifest> manifest)
+Publisher::Publisher(cluster::Context& context, const Means& means, Asker& asker, std::string job,
+                     cluster::Ref<cluster::Manifest> manifest)
     : context_(context),
+      means_(means),
       asker_(asker),
       name_(std::move(job)),
       manifest_(std::move(manifest)),
@@ -124,7 +129,52 @@ auto Publisher::compute(Step step) {
   return wire::offload(context_.loop, wire::Lane::analysis, std::move(guarded), manifest_->stream);
 }
 
+bool Publisher::is_at_home() const {
+  const cluster::Ref<wire::Span> span = context_.ledger().span_of(window_);
+  return span && span->group_of(manifest_->stream) && is_small(*manifest_) && spec_.unanalysed == Unanalysed::no &&
+         !context_.crashes.bars(manifest_->stream, window_ - 1);
+}
+
+// Whatever goes wrong here is met again by the holders, who can tell which slice is at fault.
+wire::Task<bool> Publisher::analyse_at_home(Gate& gate) try {
+  const auto slices = std::make_shared<LocalSlices>(means_.segments, pending()->manifests, spec_.workers);
+  const auto answer = [slices, inquiry = inquiry_, allowance = allowance_] {
+    return slices->answer(*inquiry, *allowance);
+  };
+  const auto load = [this](cluster::SliceManifest slice) -> wire::Task<std::optional<std::vector<Blob>>> {
+    try {
+      co_return co_await means_.load(std::move(slice));
+    } catch (const Error&) {
+      co_return std::nullopt;
+    }
+  };
+  for (;;) {
+    const std::vector<cluster::SliceManifest> lacking = co_await compute(answer);
+    reach_ = slices->reach(reach_);
+    if (lacking.empty()) break;
+    std::vector<wire::Task<std::optional<std::vector<Blob>>>> loads;
+    loads.reserve(lacking.size());
+    for (const cluster::SliceManifest& slice : lacking) loads.push_back(load(slice));
+    auto loaded = co_await wire::gather(context_.loop, std::move(loads));
+    for (std::size_t i = 0; i < lacking.size(); ++i) {
+      if (!loaded[i]) co_return true;
+      slices->add(lacking[i].slice, std::move(*loaded[i]));
+    }
+  }
+  gate.note_answers(*manifest_, 0);
+  co_return true;
+} catch (const cluster::Unable&) {
+  co_return false;
+} catch (const analysis::Outgrown&) {
+  co_return false;
+}
+
 wire::Task<Publisher::Outcome> Publisher::analyse(Gate& gate, std::size_t leased_bytes) {
+  if (pending() && !std::exchange(tried_at_home_, true) && is_at_home()) {
+    steps_.begin("analysing");
+    const bool goes_on = co_await analyse_at_home(gate);
+    if (!goes_on) co_return Outcome::start_again;
+  }
   while (!inquiry_->questions().empty()) {
     const cluster::Job* job = pending();
     if (!job) co_return Outcome::unanswered;
@@ -176,13 +226,21 @@ wire::Task<Publisher::Outcome> Publisher::analyse(Gate& gate, std::size_t leased
 wire::Task<> Publisher::publish() {
   steps_.begin("judging");
   const cluster::Job& job = *pending();
-  const auto previous = job.head == 0 ? nullptr : job.reports.at(job.head);
+  const cluster::Ref<cluster::Receipt> head = job.head == 0 ? nullptr : job.reports.at(job.head);
+  // A job's last report stays whole in the ledger, for a later run to go on from when the keepers have let it go.
+  const bool may_be_last = job.record->sealed == window_ && !job.table->has_sources();
+  const bool lodges = context_.ledger().keeping->is_fleet() && !may_be_last;
   ledger::Transaction transaction{
       {{cluster::keys::head(name_), job.head_revision}, {cluster::keys::manifest(name_, window_), manifest_->revision}},
       {{cluster::keys::head(name_), pack(window_)}}};
+  cluster::Bodies::Found previous;
+  if (head) previous = co_await means_.bodies.find(head);
+  if (head && !previous.report && !previous.lost) co_return co_await wire::sleep(context_.loop, kRetryPause);
+  if (previous.lost) spdlog::warn("no peer has the report before window {} of job {:?}", window_, name_);
+
   cluster::Manifest manifest = *manifest_;
   manifest.spec = spec_;
-  auto write = [inquiry = inquiry_, manifest = std::move(manifest), previous, reach = reach_] {
+  auto write = [inquiry = inquiry_, manifest = std::move(manifest), previous = previous.report, reach = reach_] {
     const std::string report = inquiry->report(previous ? previous->report() : "");
     return pack(store::Published{manifest.spec.job, manifest.spec.window, manifest.previous,
                                  store::Published::compress(report), pack(manifest), reach});
@@ -190,6 +248,12 @@ wire::Task<> Publisher::publish() {
   std::string record = co_await compute(std::move(write));
   if (record.size() > kMaxRecordBytes && spec_.unanalysed == Unanalysed::no)
     throw cluster::Unable{Unanalysed::too_large};
+  if (lodges && pending()) {
+    steps_.begin("lodging");
+    const store::Proposal proposal{name_, window_, hash(record), Blob(record)};
+    const bool lodged = co_await means_.bodies.lodge(proposal);
+    if (lodged) record = pack(cluster::Receipt{{name_, window_, manifest_->previous}, proposal.digest});
+  }
   transaction.writes.push_back({cluster::keys::report(name_, window_), std::move(record)});
   steps_.begin("committing");
   if (!pending() || !co_await context_.mirror.commit(std::move(transaction))) co_return;

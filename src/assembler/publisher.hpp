@@ -4,6 +4,8 @@
 #include "assembler/asker.hpp"
 #include "assembler/gate.hpp"
 #include "assembler/step_log.hpp"
+#include "cluster/bodies.hpp"
+#include "store/segment_store.hpp"
 
 namespace holdup::assembler {
 
@@ -14,7 +16,16 @@ namespace holdup::assembler {
 // that is committed with the report, so every peer, export and replay follows it.
 class Publisher {
  public:
-  Publisher(cluster::Context& context, Asker& asker, std::string job, cluster::Ref<cluster::Manifest> manifest);
+  // What it uses of the peer's other parts, which outlive it.
+  struct Means {
+    cluster::Bodies& bodies;
+    store::SegmentStore& segments;
+    // Gathers a slice from any peers. Throws Error.
+    std::function<wire::Task<std::vector<Blob>>(cluster::SliceManifest)> load;
+  };
+
+  Publisher(cluster::Context& context, const Means& means, Asker& asker, std::string job,
+            cluster::Ref<cluster::Manifest> manifest);
 
   // Returns once the window is published, by this peer or another, or a manifest that it rests on is replaced.
   wire::Task<> run(Gate& gate);
@@ -30,6 +41,9 @@ class Publisher {
   wire::Task<> work(Gate& gate, const wire::MemoryPool::Lease& lease);
   enum class Outcome { analysed, unanswered, start_again };
   wire::Task<Outcome> analyse(Gate& gate, std::size_t leased_bytes);
+  bool is_at_home() const;
+  // Takes the inquiry as far as it can without asking. False if it must start again.
+  wire::Task<bool> analyse_at_home(Gate& gate);
   template <class Step>
   auto compute(Step step);
   wire::Task<> publish();
@@ -37,6 +51,7 @@ class Publisher {
   wire::Task<> salvage();
 
   cluster::Context& context_;
+  const Means& means_;
   Asker& asker_;
   std::string name_;
   cluster::Ref<cluster::Manifest> manifest_;
@@ -47,6 +62,7 @@ class Publisher {
   analysis::WindowSpec spec_;     // the manifest's, less what has proved impossible
   std::size_t answer_bytes_ = 0;  // that a round's answers are expected to come to
   SliceId reach_ = 0;
+  bool tried_at_home_ = false;
   std::shared_ptr<analysis::Inquiry> inquiry_;
   std::shared_ptr<analysis::Allowance> allowance_;  // for all its rounds
 };

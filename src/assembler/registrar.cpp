@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "analysis/cost.hpp"
+#include "assembler/grouping.hpp"
 #include "assembler/opening.hpp"
 #include "base/limits.hpp"
 #include "cluster/canvass.hpp"
@@ -94,8 +95,9 @@ std::string Registrar::obstacle(const Filing& filing) const {
   const wire::Launch& launch = filing.statement.launch;
   if (!is_running(job)) {
     const auto running = [](const auto& other) { return is_running(&other.second); };
-    if (static_cast<std::size_t>(std::ranges::count_if(ledger.jobs, running)) >= kMaxRunningJobs) {
-      return fmt::format("the cluster is running its limit of {} jobs", kMaxRunningJobs);
+    const std::size_t most = most_running_jobs(context_.memory);
+    if (ledger.jobs.size() >= most && static_cast<std::size_t>(std::ranges::count_if(ledger.jobs, running)) >= most) {
+      return fmt::format("the cluster is running its limit of {} jobs", most);
     }
   } else {
     const std::vector<cluster::Run>& runs = job->table->runs;
@@ -150,7 +152,7 @@ wire::Task<bool> Registrar::create(const Filing& filing) {
   }
   const WindowId now = context_.open_window();
   if (now == 0 || context_.ledger().job(filing.job) != nullptr) co_return true;
-  const StreamId stream = cluster::make_stream(now, context_.loop.random());
+  const StreamId stream = stream_for(filing.job, now, context_.loop.random());
   co_await context_.mirror.commit(create_job(context_.ledger(), filing.job, stream, filing.statement, now, last));
   co_return true;
 }

@@ -10,7 +10,10 @@
 
 namespace holdup::assembler {
 
-inline constexpr std::size_t kMaxRunningJobs = 256;
+// Every peer mirrors each job's records, and takes a connection from each of its sources.
+constexpr std::size_t most_running_jobs(const MemoryBudget& memory) {
+  return std::clamp<std::size_t>(memory.total / kMiB, 256, 16'384);
+}
 
 class Registrar {
  public:

@@ -18,6 +18,7 @@ constexpr Nanos kFirstPause = 10 * kMillisecond;
 constexpr Nanos kLongestPause = 100 * kMillisecond;
 // A poll costs every holder time for each source, and frequent ones would slow the arrivals that they wait for.
 constexpr Nanos kPausePerSource = 20 * kMicrosecond;
+constexpr Nanos kPausePerJob = 100 * kMicrosecond;
 // There may be hundreds of jobs that are only waiting for the grace to end.
 constexpr Nanos kLongestRest = 500 * kMillisecond;
 // A dead job's windows cost about as much as a live one's, so when many have died they are given up sooner.
@@ -56,22 +57,23 @@ Sealer::Sealer(cluster::Context& context, std::string job) : context_(context), 
 
 bool Sealer::is_current(const Record& record) const { return job() && job()->record->revision == record->revision; }
 
-bool Sealer::due() const {
+bool Sealer::due(WindowId open) const {
   const cluster::Job* known = job();
   if (!known || known->record->is_closed()) return false;
   std::size_t keys = 0;
   for (auto each = known->manifests.upper_bound(known->head); each != known->manifests.end(); ++each)
     keys += each->second->keys.size();
   if (unpublished(*known) >= kMaxUnpublished || keys >= kMaxUnpublishedKeys) return false;
-  return known->record->next < context_.open_window() && known->record->next <= context_.ledger().spans_end();
+  return known->record->next < open && known->record->next <= context_.ledger().spans_end();
 }
 
 wire::Task<> Sealer::step() {
   const Record record = job()->record;
   awaited_.grace_used = 0;  // the last step may have been cut short
   const auto sources = std::ssize(job()->table->current().sources);
-  Nanos pause = std::clamp(sources * kPausePerSource, kFirstPause, kLongestPause);
   StepLog steps(context_, name_, record->next);
+  Nanos pause = std::clamp(sources * kPausePerSource + std::ssize(context_.ledger().jobs) * kPausePerJob, kFirstPause,
+                           kLongestPause);
   for (; is_current(record); pause = std::min(pause + pause / 8, kLongestPause)) {
     steps.begin("polling");
     if (context_.mirror.fresh()) co_await attempt(record, steps);
@@ -123,9 +125,11 @@ ledger::Transaction Sealer::decide(const wire::Span& span, const Fenced& fenced)
   const cluster::Job& known = *job();
   JobRecord record = *known.record;
   HOLDUP_ASSERT(!record.is_closed() && record.sealed <= record.decided);
-  const Attendance attendance = take_attendance(
-      *known.table, {record.next, record.decided, fenced.statements, delivered_in(fenced.slices),
-                     has_its_holders(ledger, record, span), lease_in(ledger), fenced.given_up, awaited_.elastic});
+  const bool is_empty = std::ranges::all_of(fenced.slices, [](const Stock& stock) { return stock.entries().empty(); });
+  const std::uint32_t lease = is_empty ? lease_in(ledger) : kLeaseWindows;
+  const Attendance attendance =
+      take_attendance(*known.table, {record.next, record.decided, fenced.statements, delivered_in(fenced.slices),
+                                     has_its_holders(ledger, record, span), lease, fenced.given_up, awaited_.elastic});
   const bool reported = attendance.reported;
   const WindowId window = record.decided = record.next++;
   if (reported) record.sealed = window;

@@ -13,8 +13,8 @@ class Sealer {
  public:
   Sealer(cluster::Context& context, std::string job);
 
-  // Whether there is a step to take.
-  bool due() const;
+  // Whether there is a step to take, while that window is the present one.
+  bool due(WindowId open) const;
   // Returns once the record has changed, by this peer's commit or another's.
   wire::Task<> step();
   // Whom the step under way is waiting for.

@@ -13,6 +13,7 @@ namespace holdup::cli {
 namespace {
 
 constexpr Nanos kRefreshEvery = 100 * kMillisecond;
+constexpr Nanos kRefreshLaterPerJob = kMillisecond;  // of the jobs' part, which takes the loop's time
 constexpr Nanos kNewsArrivesWithin = 2 * kSecond;
 constexpr Nanos kReviewMembersEvery = 500 * kMillisecond, kRetryMembersAfter = 5 * kSecond;
 constexpr Nanos kStaleAfter = 2 * kSecond;
@@ -47,9 +48,16 @@ void PeerBackend::note_pin_trouble(const std::string& trouble) {
 }
 
 wire::Task<> PeerBackend::refresh_status() {
-  for (;;) {
+  std::vector<std::string> of_jobs;  // refusals
+  for (Nanos jobs_due_at = 0;;) {
     node_.note_pins_doubled(pins_doubled_);
-    peer::Status status = node_.status();
+    const bool with_jobs = loop_.now() >= jobs_due_at;
+    peer::Status status = node_.status(with_jobs);
+    if (with_jobs) {
+      jobs_due_at = loop_.now() + std::min(std::ssize(status.jobs) * kRefreshLaterPerJob, kSecond);
+      of_jobs = status.refusals;
+    }
+    status.refusals = of_jobs;
     if (node_.is_displaced()) ledger_.stand_down();
     const ledger::ServiceStatus ledger = ledger_.status();
     status.ledger_state = ledger.state;
@@ -71,6 +79,7 @@ wire::Task<> PeerBackend::refresh_status() {
     {
       const std::lock_guard lock(mutex_);
       node_.note_pin_trouble(pin_trouble_);
+      if (!with_jobs) status.jobs = std::move(status_.jobs);
       status_ = std::move(status);
       refreshed_at_ = std::chrono::steady_clock::now();
     }

@@ -1,5 +1,7 @@
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "api/windows.hpp"
 #include "cli/cluster.hpp"
 #include "cli/render.hpp"
@@ -7,9 +9,11 @@
 namespace holdup::cli::status_command {
 namespace {
 
+constexpr std::size_t kMostJobsShown = 40;
+
 struct Options {
   ClusterOptions cluster;
-  bool json = false, counters = false;
+  bool json = false, counters = false, all_jobs = false;
 };
 
 Table::Cell peer_state(const Json& peer) {
@@ -41,9 +45,22 @@ std::string kept_events(const Json& job, Nanos now) {
   return "last " + format_duration(now - window_start(floor));
 }
 
-Table jobs_table(const Json& status) {
+// Those whose reports are late, then those that run, and then the latest to have ended.
+Json most_urgent_jobs(Json jobs) {
+  const auto place = [](const Json& job) {
+    const WindowId last = job.at("published").is_null() ? 0 : job.at("published").get<WindowId>();
+    return job.contains("waiting_for") ? std::pair(0, last)
+           : is_running(job)           ? std::pair(1, WindowId{})
+                                       : std::pair(2, -last);
+  };
+  std::ranges::stable_sort(jobs.get_ref<Json::array_t&>(), {}, place);
+  jobs.get_ref<Json::array_t&>().resize(kMostJobsShown);
+  return jobs;
+}
+
+Table jobs_table(const Json& status, const Json& jobs) {
   Table table({"JOB", "GENERATION", "WORKERS", "STATE", "LAST REPORT", "RAW EVENTS", "NEXT WAITS FOR"});
-  for (const Json& job : status.at("jobs")) {
+  for (const Json& job : jobs) {
     const Json& last = job.at("published");
     table.add({job.value("job", ""),
                job.at("generation").dump(),
@@ -54,6 +71,15 @@ Table jobs_table(const Json& status) {
                {job.value("waiting_for", waiting_for(job)), Style::warning}});
   }
   return table;
+}
+
+std::string render_jobs(const Json& status, const Terminal& terminal, bool all) {
+  const Json& jobs = status.at("jobs");
+  if (all || jobs.size() <= kMostJobsShown) return jobs_table(status, jobs).render(terminal);
+  const auto late = std::ranges::count_if(jobs, [](const Json& job) { return job.contains("waiting_for"); });
+  return jobs_table(status, most_urgent_jobs(jobs)).render(terminal) +
+         fmt::format("{} of {} jobs; --all-jobs lists them all. Running: {}. With a late report: {}.\n", kMostJobsShown,
+                     jobs.size(), std::ranges::count_if(jobs, is_running), late);
 }
 
 Table storage_table(const Json& status) {
@@ -72,7 +98,7 @@ Table storage_table(const Json& status) {
   return table;
 }
 
-std::string render(const Json& status, bool with_counters) {
+std::string render(const Json& status, const Options& options) {
   const Terminal terminal = Terminal::standard_output();
   const Json& problems = status.at("problems");
   std::string text;
@@ -86,9 +112,9 @@ std::string render(const Json& status, bool with_counters) {
   for (const Json& refusal : status.value("refusals", Json::array()))
     text += terminal.paragraph(Style::warning, "Refused: " + printable(refusal.get<std::string>()));
   text += '\n' + peers_table(status).render(terminal);
-  if (!status.at("jobs").empty()) text += '\n' + jobs_table(status).render(terminal);
+  if (!status.at("jobs").empty()) text += '\n' + render_jobs(status, terminal, options.all_jobs);
   text += '\n' + storage_table(status).render(terminal);
-  if (!with_counters) return text;
+  if (!options.counters) return text;
   Table counters({"COUNTER", "SINCE THIS PEER STARTED"});
   for (const auto& [name, value] : status.at("counters").items()) counters.add({name, value.dump()});
   return text + '\n' + counters.render(terminal);
@@ -98,13 +124,14 @@ Command::Action setup(CLI::App& app) {
   const auto options = std::make_shared<Options>();
   app.add_flag("--json", options->json, "Print the status as JSON");
   app.add_flag("--counters", options->counters, "Also print the peer's counters");
+  app.add_flag("--all-jobs", options->all_jobs, "List every job, and not only the 40 that matter most");
   options->cluster.add_to(app);
   app.footer(R"(Examples:
   holdup status
   holdup status --cluster 10.0.0.2:7420 --counters)");
   return [options] {
     const Json status = Cluster(options->cluster).status();
-    print(options->json ? status.dump() + '\n' : render(status, options->counters));
+    print(options->json ? status.dump() + '\n' : render(status, *options));
     return 0;
   };
 }

@@ -20,6 +20,24 @@ std::set<wire::Address> keepers(const Context& context) {
   return peers;
 }
 
+Archived::Archived(const Context& context) : keeping_(context.ledger().keeping) {
+  const Redundancy redundancy(context.ledger());
+  const auto add = [&](const Keeping::Group* group) {
+    ledger::Revision least = std::numeric_limits<ledger::Revision>::max();
+    std::vector<wire::Address> staying;
+    for (const auto& [peer, record] : context.ledger().peers) {
+      if (group != nullptr && !group->is_followed_by(peer)) continue;
+      const auto& health = context.roll.health(peer);
+      if (!health || !health->current || !health->following) continue;
+      least = std::min(least, health->archived);
+      if (record->duty == Duty::active && (group == nullptr || group->is_served_by(peer))) staying.push_back(peer);
+    }
+    revisions_.push_back(redundancy.enough(staying) ? least : 0);
+  };
+  for (const Keeping::Group& group : keeping_->groups) add(&group);
+  if (!keeping_->is_fleet()) add(nullptr);
+}
+
 wire::Task<std::optional<Recall::Reply>> recall(Context& context, wire::Address peer, Recall request) {
   request.home = context.mirror.home();
   co_return co_await wire::call(context.network, peer, std::move(request), kRecallTimeout);
@@ -33,12 +51,22 @@ wire::Task<Replies<Recall>> recall(Context& context, std::set<wire::Address> pee
 
 wire::Task<std::optional<Replies<Recall>>> recall_forgotten(Context& context, Recall request) {
   const std::set<wire::Address> peers = keepers(context);
-  const auto caught_up = [revision = context.ledger().expired_revision](const auto& reply) {
-    return reply.second.archived >= revision;
+  const Ref<Keeping> keeping = context.ledger().keeping;
+  const auto any_caught_up = [&, revision = context.ledger().expired_revision](const Replies<Recall>& replies) {
+    const auto among = [&](const Keeping::Group* group) {
+      return std::ranges::any_of(replies, [&](const auto& reply) {
+        return reply.second.archived >= revision && (group == nullptr || group->is_served_by(reply.first));
+      });
+    };
+    if (!keeping->is_fleet()) return among(nullptr);
+    if (!request.list) return among(&keeping->group_of(request.job));
+    return std::ranges::all_of(keeping->groups, [&](const Keeping::Group& group) {
+      return !group.is_served_by(context.self.peer) || among(&group);
+    });
   };
   const auto covered = [&](const Replies<Recall>& replies) {
     const std::size_t witnesses = std::ranges::count_if(replies, [](const auto& each) { return !each.second.emptied; });
-    return replies.size() == peers.size() || witnesses + 1 >= peers.size() || std::ranges::any_of(replies, caught_up);
+    return replies.size() == peers.size() || witnesses + 1 >= peers.size() || any_caught_up(replies);
   };
   // One that has caught up may keep less than another.
   const auto enough = [&](const Replies<Recall>& replies) {

@@ -14,6 +14,22 @@ inline constexpr Nanos kRecallTimeout = 3 * kSecond;
 // The peers that may have reports, this one included: all but those that were removed, or given up and not seen since.
 std::set<wire::Address> keepers(const Context& context);
 
+// How far the peers have synced reports, by what they last said.
+class Archived {
+ public:
+  explicit Archived(const Context& context);
+
+  // The job's reports that were committed by this revision are on the disk of each peer that follows it and is keeping
+  // up, and of enough that stay.
+  ledger::Revision of(const std::string& job) const {
+    return revisions_[keeping_->is_fleet() ? keeping_->number_of(job) : 0];
+  }
+
+ private:
+  Ref<Keeping> keeping_;
+  std::vector<ledger::Revision> revisions_;  // by group
+};
+
 // A peer of another ledger does not answer these. The second is a `canvass`.
 wire::Task<std::optional<Recall::Reply>> recall(Context& context, wire::Address peer, Recall request);
 wire::Task<Replies<Recall>> recall(Context& context, std::set<wire::Address> peers, Recall request, Nanos timeout,

@@ -45,7 +45,7 @@ std::pair<std::string, std::string> split(const std::string& key) {
 void apply_write(LedgerState& state, Mirror::Change& change, const ledger::Write& write) {
   const auto [kind, rest] = split(write.key);
   if (kind == keys::kRetention && write.value) state.retention = read<Retention>(write);
-  if (kind == keys::kRetention || kind == "retired") return;  // these concern no job's work
+  if (kind == keys::kRetention || kind == "retired" || kind == "stream") return;  // these concern no job's work
   const auto job = [&](const std::string& name) -> Job& { return state.jobs[*change.jobs.insert(name).first]; };
   change.beyond_jobs |= kind != "job" && kind != "sources" && kind != "head" && kind != "manifest" && kind != "report";
   if (kind == keys::kFormat) {
@@ -56,6 +56,8 @@ void apply_write(LedgerState& state, Mirror::Change& change, const ledger::Write
   } else if (kind == keys::kExpired) {
     state.expired = unpack<WindowId>(write.value.value());
     state.expired_revision = write.revision;
+  } else if (kind == keys::kKeeping && write.value) {
+    state.keeping = read<Keeping>(write);
   } else if (kind == "peer") {
     put(state.peers, rest, write);
   } else if (kind == "span") {

@@ -5,6 +5,7 @@
 #include <memory>
 #include <set>
 
+#include "cluster/keeping.hpp"
 #include "cluster/manifest.hpp"
 #include "cluster/records.hpp"
 #include "cluster/retention.hpp"
@@ -23,13 +24,21 @@ struct Stored : T {
 template <class T>
 using Ref = std::shared_ptr<const Stored<T>>;
 
+// A committed report, as the ledger has it. One that was lodged (bodies.hpp) has no `compressed_report` or `manifest`.
+struct Receipt : store::Published {
+  std::uint64_t digest = 0;  // of the whole, packed, if it was lodged
+
+  bool has_body() const { return !compressed_report.empty(); }
+  MSGPACK_DEFINE(job, window, previous, compressed_report, manifest, reach, digest)
+};
+
 struct Job {
   Ref<JobRecord> record;
   Ref<SourceTable> table;  // its revision is 0 if it was made from a record of an earlier format
   WindowId head = 0;       // the last published window
   ledger::Revision head_revision = 0;
   std::map<WindowId, Ref<Manifest>> manifests;
-  std::map<WindowId, Ref<store::Published>> reports;
+  std::map<WindowId, Ref<Receipt>> reports;
   WindowId accepted_in = 0;  // or 0 if no acceptance waits
 
   WindowId first_unpublished() const { return std::max(head + 1, record->first); }
@@ -50,6 +59,7 @@ struct LedgerState {
   std::map<WindowId, Ref<wire::Span>> spans;  // by first window
   std::map<std::string, Job> jobs;
   Ref<Retention> retention = std::make_shared<Stored<Retention>>();
+  Ref<Keeping> keeping = std::make_shared<Stored<Keeping>>();
 
   const Job* job(const std::string& name) const;
   Ref<wire::Span> span_of(WindowId window) const;

@@ -297,16 +297,20 @@ std::vector<wire::Address> Roll::responsive_peers() const {
   return result;
 }
 
+bool Roll::able(const wire::Address& peer) const {
+  // When the ledger comes back to all at once, what the others last said is out of date, and each would take every
+  // turn.
+  const bool just_back = mirror_.fresh() && loop_.now() - out_of_touch_at_ < 2 * kLeastInterval;
+  return near(peer) && (health(peer)->following || just_back);
+}
+
 // The line is of all peers, so that those who disagree about one of them still agree about whose turn it is.
 std::size_t Roll::rank(std::uint64_t turn) const {
   std::vector<wire::Address> line;
   for (const auto& [peer, record] : mirror_.state().peers) {
     if (record->duty != Duty::removed) line.push_back(peer);
   }
-  // When the ledger comes back to all at once, what the others last said is out of date, and each would take every
-  // turn.
-  const bool just_back = mirror_.fresh() && loop_.now() - out_of_touch_at_ < 2 * kLeastInterval;
-  const auto able = [&](const wire::Address& peer) { return near(peer) && (health(peer)->following || just_back); };
+  const auto able = [this](const wire::Address& peer) { return this->able(peer); };
   if (std::ranges::count(line, self_) == 0 || !able(self_)) return std::ranges::count_if(line, able) + 1;
   std::ranges::rotate(line, line.begin() + static_cast<std::ptrdiff_t>(turn % line.size()));
   return std::count_if(line.begin(), std::ranges::find(line, self_), able);

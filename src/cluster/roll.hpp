@@ -64,6 +64,8 @@ class Roll {
   bool near(const wire::Address& peer) const;
   // Whether it is near, and its disk keeps up.
   bool quick(const wire::Address& peer) const { return near(peer) && !health(peer)->slow_disk; }
+  // Whether it is near, and follows the ledger.
+  bool able(const wire::Address& peer) const;
   // The responsive peers, by address.
   std::vector<wire::Address> responsive_peers() const;
   // How many peers come before this one in the line for a piece of shared work, which `turn` picks.

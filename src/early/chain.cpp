@@ -38,8 +38,8 @@ bool waits_in_any_case(const cluster::Job& job) { return job.table->awaits_only_
 
 }  // namespace
 
-Chain::Chain(cluster::Context& context, assembler::Gate& gate, std::string job)
-    : context_(context), gate_(gate), name_(std::move(job)) {}
+Chain::Chain(cluster::Context& context, assembler::Gate& gate, cluster::Bodies& bodies, std::string job)
+    : context_(context), gate_(gate), bodies_(bodies), name_(std::move(job)) {}
 
 Nanos Chain::since_close(WindowId window) const {
   const auto time = context_.roll.time();
@@ -127,10 +127,13 @@ wire::Task<bool> Chain::extend(cluster::Ref<cluster::Manifest> manifest) {
   const WindowId window = manifest->spec.window;
   HOLDUP_ASSERT(window > through_ && window > job()->head);
   std::function<std::string()> previous = [own = report_] { return own; };
-  if (report_.empty() && job()->head != 0)
-    previous = [head = job()->reports.at(job()->head)] { return head->report(); };
   Manifests manifests = manifests_before(window);
   manifests[window] = manifest;
+  if (report_.empty() && job()->head != 0) {
+    const cluster::Bodies::Found head = co_await bodies_.find(job()->reports.at(job()->head));
+    if (!head.report) co_return false;
+    previous = [head] { return head.report->report(); };
+  }
   std::optional<Result> result = co_await analyse(context_, gate_, std::move(manifests), std::move(previous));
   if (!result) co_return false;
 

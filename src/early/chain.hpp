@@ -11,6 +11,7 @@
 //  - The window of `latest_` never falls, also while the chain is rebuilt.
 #pragma once
 
+#include "cluster/bodies.hpp"
 #include "early/analyst.hpp"
 #include "early/drafter.hpp"
 #include "early/protocol.hpp"
@@ -22,7 +23,7 @@ inline constexpr Nanos kSoonest = 100 * kMillisecond;
 
 class Chain {
  public:
-  Chain(cluster::Context& context, assembler::Gate& gate, std::string job);
+  Chain(cluster::Context& context, assembler::Gate& gate, cluster::Bodies& bodies, std::string job);
 
   // Whether there is a window to look at now. It forgets what the reports have overtaken.
   bool is_due();
@@ -51,6 +52,7 @@ class Chain {
 
   cluster::Context& context_;
   assembler::Gate& gate_;
+  cluster::Bodies& bodies_;
   std::string name_;
   std::shared_ptr<Drafter> drafter_ = std::make_shared<Drafter>();  // a lane's thread may outlive this
   StreamId stream_ = 0;

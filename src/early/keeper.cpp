@@ -16,8 +16,8 @@ constexpr Nanos kFirstReadersWait = 500 * kMillisecond, kAwaitChainEvery = 10 * 
 
 }  // namespace
 
-Keeper::Keeper(cluster::Context& context, assembler::Gate& gate, bool enabled)
-    : context_(context), gate_(gate), enabled_(enabled) {
+Keeper::Keeper(cluster::Context& context, assembler::Gate& gate, cluster::Bodies& bodies, bool enabled)
+    : context_(context), gate_(gate), bodies_(bodies), enabled_(enabled) {
   context.router.on<Glimpse>([this](Glimpse request) { return glimpse(std::move(request)); });
   context.router.on<ListHeard>([this](ListHeard request) { return list_heard(std::move(request)); });
   scope_.spawn(schedule());
@@ -62,7 +62,7 @@ bool Keeper::is_grouped(StreamId stream) const {
 
 Keeper::Kept& Keeper::keep(const std::string& job) {
   const auto found = kept_.find(job);
-  return (found != kept_.end() ? found : kept_.emplace(job, Kept{Chain(context_, gate_, job)}).first)->second;
+  return (found != kept_.end() ? found : kept_.emplace(job, Kept{Chain(context_, gate_, bodies_, job)}).first)->second;
 }
 
 void Keeper::advance_if_due(Kept& kept) {

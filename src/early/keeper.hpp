@@ -17,7 +17,7 @@ namespace holdup::early {
 class Keeper {
  public:
   // Unless it is `enabled`, it keeps no chains and gives no answers.
-  Keeper(cluster::Context& context, assembler::Gate& gate, bool enabled);
+  Keeper(cluster::Context& context, assembler::Gate& gate, cluster::Bodies& bodies, bool enabled);
 
   // One line of JSON, without the newline; empty unless there is one to show of a window `after` this one.
   wire::Task<std::string> answer(std::string job, WindowId after);
@@ -43,6 +43,7 @@ class Keeper {
 
   cluster::Context& context_;
   assembler::Gate& gate_;
+  cluster::Bodies& bodies_;
   bool enabled_;
   std::map<std::string, Kept> kept_;
   std::deque<Kept*> queue_;

@@ -33,7 +33,8 @@ Committer::Committer(cluster::Context& context, store::SegmentStore& store) : co
 void Committer::follow_reports() {
   const auto follow = [this](const cluster::Job& job) {
     const StreamId stream = job.record->stream;
-    store_.await_from(stream, unpublished_from_[stream] = first_slice(job.first_unpublished()));
+    // The next window nearly always looks up messages in the slice before it.
+    store_.await_from(stream, (unpublished_from_[stream] = first_slice(job.first_unpublished())) - 1);
   };
   const cluster::Mirror::Change& change = context_.mirror.last_change();
   if (change.beyond_jobs) {

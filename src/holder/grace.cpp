@@ -64,7 +64,8 @@ wire::Task<cluster::Poll::Reply> Grace::poll(cluster::Poll request) {
 wire::Task<> Grace::count() {
   for (;;) {
     co_await wire::sleep(context_.loop, GraceClock::kTick);
-    if (context_.mirror.loaded()) streams_.follow_ledger();
+    // Each new span does the same, and once a second is enough for small jobs.
+    if (context_.mirror.loaded() && !context_.ledger().keeping->is_fleet()) streams_.follow_ledger();
     const WindowId open = context_.open_window();
     const Nanos now = context_.loop.now();
     const bool slow_disk = context_.roll.own_health().slow_disk = committer_.delay() > kSlowCommit;

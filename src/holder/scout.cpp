@@ -14,6 +14,11 @@ constexpr Nanos kAdvanceEvery = 100 * kMillisecond;
 constexpr WindowId kWindowsAhead = cluster::kGrace / kWindowLength + 1;
 constexpr int kSurveysAhead = 2;  // of one job
 
+// Such a job's windows are analysed with no questions.
+bool is_grouped(const cluster::LedgerState& ledger, const cluster::Job& job) {
+  return !ledger.spans.empty() && ledger.spans.rbegin()->second->group_of(job.record->stream);
+}
+
 }  // namespace
 
 Scout::Scout(cluster::Context& context, Exchange& exchange, Answerer& answerer)
@@ -22,7 +27,7 @@ Scout::Scout(cluster::Context& context, Exchange& exchange, Answerer& answerer)
 }
 
 void Scout::note_whole(const std::string& name, SliceId slice) {
-  if (!context_.mirror.loaded()) return;
+  if (!context_.mirror.loaded() || is_grouped(context_.ledger(), *context_.ledger().job(name))) return;
   trail_of(name, *context_.ledger().job(name)).slices.try_emplace(slice);
   advance(name);
 }
@@ -82,7 +87,7 @@ wire::Task<> Scout::advance_periodically() {
   for (;;) {
     co_await wire::sleep(context_.loop, kAdvanceEvery);
     for (const auto& [name, job] : context_.ledger().jobs) {
-      if (job.needed_from()) advance(name);
+      if (!is_grouped(context_.ledger(), job) && job.needed_from()) advance(name);
     }
     std::erase_if(trails_, [&](const auto& entry) {
       const cluster::Job* job = context_.ledger().job(entry.first);

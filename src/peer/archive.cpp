@@ -17,20 +17,30 @@ constexpr std::size_t kRecallBytes = 4 * kMiB;
 constexpr Nanos kRetryPause = 250 * kMillisecond;
 // Past these its reports are stale, and the ledger must not keep them for it.
 constexpr Nanos kLongestSync = 5 * kSecond, kLongestRound = 20 * kSecond;
+// A round begins to recall no further job once it has this much.
+constexpr std::size_t kRoundBytes = 16 * kMiB;
+// Deferred reports wait the longer, the more jobs have some. They are then synced a few jobs at a time, and all by the
+// last of these.
+constexpr Nanos kDeferPerJob = 20 * kMillisecond, kLongestDeferral = 8 * kSecond, kFlushBy = 12 * kSecond;
+constexpr std::size_t kFlushesInARound = 16, kSearchesAtOnce = 64;
+constexpr Nanos kFleetRoundEvery = 25 * kMillisecond;
 
-// The ledger's reports that follow on from `last`.
-std::vector<store::Published> following(const cluster::Job& job, WindowId last) {
-  std::vector<store::Published> reports;
-  for (auto next = job.reports.upper_bound(last); next != job.reports.end(); ++next) {
-    if (reports.empty() && next->second->previous > last) break;
-    reports.push_back(*next->second);
-  }
-  return reports;
+// Adds the ledger's reports that follow on from `last`. Returns whether there are any.
+bool add_following(const cluster::Job& job, WindowId last, std::vector<cluster::Ref<cluster::Receipt>>& receipts) {
+  auto next = job.reports.upper_bound(last);
+  if (next == job.reports.end() || next->second->previous > last) return false;
+  for (; next != job.reports.end(); ++next) receipts.push_back(next->second);
+  return true;
+}
+
+cluster::Ref<cluster::Receipt> receipt_of(store::Published report) {
+  return std::make_shared<cluster::Stored<cluster::Receipt>>(cluster::Stored<cluster::Receipt>{{std::move(report)}});
 }
 
 }  // namespace
 
-Archive::Archive(cluster::Context& context, store::ReportStore& store) : context_(context), store_(store) {
+Archive::Archive(cluster::Context& context, store::ReportStore& store, cluster::Bodies& bodies)
+    : context_(context), store_(store), bodies_(bodies) {
   context.router.on<cluster::Recall>([this](cluster::Recall request) { return recall(std::move(request)); });
   context.mirror.on_change([this, checked = false]() mutable {
     if (!std::exchange(checked, true)) check_ledger();
@@ -74,7 +84,14 @@ wire::Task<cluster::Recall::Reply> Archive::list_jobs(cluster::Recall request, c
 
 void Archive::note_change() {
   const cluster::Mirror::Change& change = context_.mirror.last_change();
-  const auto missed = [this](const auto& job) { return last_held(job.first) < job.second; };
+  if (change.beyond_jobs) changed_.reset();
+  if (changed_)
+    std::ranges::copy_if(change.jobs, std::inserter(*changed_, changed_->end()), [this](const std::string& job) {
+      return context_.ledger().keeping->follows(context_.self.peer, job);
+    });
+  const auto missed = [this](const auto& job) {
+    return context_.ledger().keeping->serves(context_.self.peer, job.first) && last_held(job.first) < job.second;
+  };
   may_lack_forgotten_ |=
       (change.snapshot && context_.ledger().expired != 0) || std::ranges::any_of(change.forgotten, missed);
 }
@@ -94,9 +111,9 @@ void Archive::refuse_for_lacking(WindowId window) {
 }
 
 WindowId Archive::last_held(const std::string& job) const {
-  if (const auto range = store_.range(job)) return range->last;
-  const auto found = aged_out_.find(job);
-  return found == aged_out_.end() ? 0 : found->second;
+  const auto last_in = [&](const auto& windows) { return windows.contains(job) ? windows.at(job) : 0; };
+  const auto range = store_.range(job);
+  return std::max(range ? range->last : last_in(aged_out_), last_in(lost_));
 }
 
 bool Archive::lacks_forgotten(const std::string& job, WindowId last) const {
@@ -124,9 +141,28 @@ wire::Task<> Archive::watch_saves() {
 
 bool Archive::stuck_on_disk() const { return syncing_since_ && context_.loop.now() > *syncing_since_ + kLongestSync; }
 
+void Archive::plan(Round& round, const std::string& name, const cluster::Job& job, ledger::Revision compared) {
+  const cluster::Keeping& keeping = *context_.ledger().keeping;
+  if (!keeping.follows(context_.self.peer, name)) return;
+  WindowId last = last_held(name);
+  if (last == job.head && job.head_revision > compared && job.reports.contains(last) && store_.range(name))
+    round.receipts.push_back(job.reports.at(last));
+  if (last >= job.head) return;
+  const bool holds_any = store_.range(name).has_value();
+  // A peer that is new to a group begins at the present, and goes on answering for others while Backfill reaches back.
+  if (!holds_any && !keeping.serves(context_.self.peer, name) && job.reports.begin()->second->previous > last) {
+    last = job.reports.begin()->second->previous;
+    note_lapse();
+  }
+  // A job that runs again after all its reports have aged out needs the last of them to replay the next.
+  if (!holds_any && job.reports.contains(last) && job.reports.at(last)->has_body())
+    round.receipts.push_back(job.reports.at(last));
+  if (!add_following(job, last, round.receipts)) round.behind.emplace(name, job.head);
+}
+
 wire::Task<> Archive::keep_up() {
   cluster::Health& health = context_.roll.own_health();
-  ledger::Revision compared = 0;  // every job's last report as of this revision is known to be the one held
+  ledger::Revision compared = 0;
   for (bool just_caught_up = false;;) {
     while (!context_.mirror.loaded()) co_await context_.mirror.changed(kSecond);
     if (store_.blind()) {  // it cannot tell where to go on from
@@ -141,69 +177,114 @@ wire::Task<> Archive::keep_up() {
     }
     const bool lacking = may_lack_forgotten_;
     const ledger::Revision revision = context_.ledger().revision;
-    std::vector<store::Published> batch;
-    std::map<std::string, WindowId> behind;  // with their heads
+    Round round;
     round_began_ = context_.loop.now();
-    for (const auto& [name, job] : context_.ledger().jobs) {
-      const WindowId last = last_held(name);
-      if (last == job.head && job.head_revision > compared && job.reports.contains(last) && store_.range(name)) {
-        batch.push_back(*job.reports.at(last));
+    if (const auto changed = std::exchange(changed_, std::set<std::string>()); changed && health.current) {
+      for (const std::string& name : *changed) {
+        if (const cluster::Job* job = context_.ledger().job(name)) plan(round, name, *job, compared);
       }
-      if (last >= job.head) continue;
-      std::vector<store::Published> reports = following(job, last);
-      if (reports.empty()) behind.emplace(name, job.head);
-      // A job that runs again after all its reports have aged out needs the last of them to replay the next.
-      if (!reports.empty() && !store_.range(name) && job.reports.contains(last)) batch.push_back(*job.reports.at(last));
-      std::ranges::move(reports, std::back_inserter(batch));
+    } else {
+      for (const auto& [name, job] : context_.ledger().jobs) plan(round, name, job, compared);
     }
     // The ledger keeps reports only for peers that are current, so it has dropped more while this one caught up.
-    if (!behind.empty()) just_caught_up ? note_lapse() : fall_behind();
-    const bool whole = co_await recall_missing(behind, batch);
+    if (!round.behind.empty()) just_caught_up ? note_lapse() : fall_behind();
+    const bool recalled = co_await recall_missing(round);
 
-    const bool stuck = batch.empty() && (lacking || !behind.empty());
     syncing_since_ = context_.loop.now();
-    const bool saved = co_await save(std::move(batch));
+    const bool found = co_await find_bodies(round);
+    const bool stuck = !found || (round.reports.empty() && (lacking || !round.behind.empty()));
+    const bool is_fleet = context_.ledger().keeping->is_fleet();
+    bool saved = co_await save(std::move(round.reports), is_fleet && followed_ != 0 ? &round.urgent : nullptr);
+    if (saved && found) {
+      for (const auto& receipt : round.receipts) bodies_.own().release(receipt->digest);
+    }
+    if (saved) saved = co_await flush();
     syncing_since_.reset();
     // After a long round, later reports are waiting.
     const bool prompt = !std::exchange(stalled_, false) && context_.loop.now() <= round_began_ + kLongestRound;
-    health.current = saved && whole && !lacking && prompt;
-    just_caught_up = health.current && !behind.empty();
+    health.current = saved && recalled && found && !lacking && prompt;
+    just_caught_up = health.current && !round.behind.empty();
     emptied_ = emptied_ && !health.current;
-    if (saved) compared = revision;
-    if (health.current) health.archived = revision;
+    if (saved && found) compared = revision;
+    if (health.current) {
+      health.archived = followed_ = revision;
+      for (const auto& [job, deferral] : deferrals_) health.archived = std::min(health.archived, deferral.after);
+    }
     co_await retire_surplus();
     if (stuck || !saved) {
       co_await wire::sleep(context_.loop, kRetryPause);
     } else if (health.current && context_.ledger().revision == revision) {
       co_await context_.mirror.changed(kSecond);
     }
+    const Nanos rest = round_began_ + kFleetRoundEvery - context_.loop.now();
+    if (is_fleet && rest > 0) co_await wire::sleep(context_.loop, rest);
   }
 }
 
-wire::Task<bool> Archive::recall_missing(std::map<std::string, WindowId> heads, std::vector<store::Published>& batch) {
+wire::Task<bool> Archive::recall_missing(Round& round) {
+  std::size_t bytes = 0;
   const auto recall_job = [&](std::string name, WindowId head) -> wire::Task<bool> {
-    std::vector<store::Published> reports = co_await recall_next(name);
-    if (reports.empty()) co_return false;
-    if (const cluster::Job* job = context_.ledger().job(name))
-      std::ranges::move(following(*job, reports.back().window), std::back_inserter(reports));
-    const bool whole = reports.back().window >= head;
-    std::ranges::move(reports, std::back_inserter(batch));
-    co_return whole;
+    if (bytes > kRoundBytes) co_return false;
+    Receipts receipts = co_await recall_next(name);
+    if (receipts.empty()) co_return false;
+    if (const cluster::Job* job = context_.ledger().job(name)) add_following(*job, receipts.back()->window, receipts);
+    for (const auto& receipt : receipts) bytes += receipt->compressed_report.size();
+    round.urgent.insert(name);
+    round.receipts.insert(round.receipts.end(), receipts.begin(), receipts.end());
+    co_return receipts.back()->window >= head;
   };
   std::vector<wire::Task<bool>> jobs;
-  jobs.reserve(heads.size());
-  for (const auto& [name, head] : heads) jobs.push_back(recall_job(name, head));
+  jobs.reserve(round.behind.size());
+  for (const auto& [name, head] : round.behind) jobs.push_back(recall_job(name, head));
   const std::vector<bool> whole = co_await wire::gather(context_.loop, std::move(jobs), cluster::kJobsAtOnce);
   co_return std::ranges::count(whole, false) == 0;
 }
 
-wire::Task<std::vector<store::Published>> Archive::recall_next(std::string job) {
+wire::Task<bool> Archive::find_bodies(Round& round) {
+  cluster::Proposals& own = bodies_.own();
+  const auto is_at_hand = [&](const auto& receipt) { return receipt->has_body() || own.find(receipt->digest); };
+  // A report is committed once a quorum has synced it, which may be before this peer has.
+  if (!std::ranges::all_of(round.receipts, is_at_hand)) co_await own.settle();
+
+  std::vector<std::optional<store::Published>> at_hand;
+  std::vector<wire::Task<cluster::Bodies::Found>> searches;
+  for (const auto& receipt : round.receipts) {
+    if (is_at_hand(receipt)) {
+      at_hand.emplace_back(receipt->has_body() ? store::Published(*receipt)
+                                               : unpack<store::Published>(own.find(receipt->digest)->view()));
+    } else {
+      at_hand.emplace_back();
+      searches.push_back(bodies_.find(receipt));
+      round.urgent.insert(receipt->job);
+    }
+  }
+  const auto results = co_await wire::gather(context_.loop, std::move(searches), kSearchesAtOnce);
+  std::set<std::string> cut_short;
+  auto result = results.begin();
+  for (std::size_t i = 0; i < at_hand.size(); ++i) {
+    const cluster::Receipt& receipt = *round.receipts[i];
+    const cluster::Bodies::Found found = at_hand[i] ? cluster::Bodies::Found{} : *result++;
+    if (cut_short.contains(receipt.job)) continue;
+    if (at_hand[i] || found.report) {
+      round.reports.push_back(at_hand[i] ? std::move(*at_hand[i]) : store::Published(*found.report));
+    } else if (!found.lost) {
+      cut_short.insert(receipt.job);
+    } else if (i > 0 && round.receipts[i - 1]->job == receipt.job && last_held(receipt.job) < receipt.previous) {
+      cut_short.insert(receipt.job);  // those before it are saved first
+    } else {
+      lost_[receipt.job] = receipt.window;
+    }
+  }
+  co_return cut_short.empty();
+}
+
+wire::Task<Archive::Receipts> Archive::recall_next(std::string job) {
   using Replies = cluster::Replies<cluster::Recall>;
   const WindowId last = last_held(job);
   std::set<wire::Address> others = cluster::keepers(context_);
   others.erase(context_.self.peer);
   const cluster::Job* asked = context_.ledger().job(job);
-  if (asked == nullptr || asked->reports.empty()) co_return std::vector<store::Published>();
+  if (asked == nullptr || asked->reports.empty()) co_return Receipts();
   const ledger::Revision later = asked->reports.begin()->second->revision;
   const auto settled = [&](const Replies& replies) {
     return replies.size() == others.size() || std::ranges::any_of(replies, [&](const auto& reply) {
@@ -227,24 +308,27 @@ wire::Task<std::vector<store::Published>> Archive::recall_next(std::string job) 
   cluster::Recall request{{}, job, last, 1};
   const Replies firsts = co_await cluster::recall(context_, others, request, kRecallTimeout, enough);
   const cluster::Job* known = context_.ledger().job(job);
-  std::vector<store::Published> reports;
+  Receipts reports;
   if (!conclusive(firsts) || !known || known->reports.empty()) co_return reports;
 
-  const store::Published* earliest = known->reports.begin()->second.get();
+  cluster::Ref<cluster::Receipt> earliest = known->reports.begin()->second;
   wire::Address source;
   for (const auto& [peer, reply] : firsts) {
     if (reply.reports.empty() || reply.reports.front().window >= earliest->window) continue;
-    earliest = &reply.reports.front();
+    earliest = receipt_of(reply.reports.front());
     source = peer;
   }
   const WindowId head = known->head;
-  reports.push_back(*earliest);
+  reports.push_back(earliest);
   if (!source.empty()) {
     request.limit = kRecallReports;
     auto reply = co_await cluster::recall(context_, source, request);
-    if (reply) reports = std::move(reply->reports);
+    if (reply) {
+      reports.clear();
+      for (store::Published& report : reply->reports) reports.push_back(receipt_of(std::move(report)));
+    }
   }
-  std::erase_if(reports, [&](const store::Published& report) { return report.window > head; });
+  std::erase_if(reports, [&](const auto& report) { return report->window > head; });
   co_return reports;
 }
 
@@ -266,6 +350,7 @@ wire::Task<bool> Archive::recover_forgotten() {
                                                [&](const wire::Address& peer) { return replies->contains(peer); });
     for (const auto& [job, holdings] : catalog) {
       if (all_listed_through && job > *all_listed_through) break;
+      if (!context_.ledger().keeping->serves(context_.self.peer, job)) continue;
       for (const cluster::Holding& holding : holdings) {
         const bool recovered = co_await recover(job, holding, all_heard);
         if (!recovered) co_return false;
@@ -293,10 +378,40 @@ wire::Task<bool> Archive::recover(std::string job, cluster::Holding source, bool
   co_return true;
 }
 
-wire::Task<bool> Archive::save(std::vector<store::Published> reports) {
+bool Archive::defer(store::Published& report) {
+  const std::string job = report.job;
+  const std::size_t bytes = report.compressed_report.size() + report.manifest.size();
+  if (deferred_bytes_ > context_.memory.copies || !store_.defer(report)) return false;
+  deferrals_.try_emplace(job, Deferral{context_.loop.now(), followed_}).first->second.bytes += bytes;
+  deferred_bytes_ += bytes;
+  return true;
+}
+
+wire::Task<bool> Archive::flush() try {
+  std::vector<std::string> due;
+  const bool is_tight = deferred_bytes_ > context_.memory.copies / 2;
+  const Nanos now = context_.loop.now();
+  const Nanos deferral_time = std::min(kDeferPerJob * std::ssize(deferrals_), kLongestDeferral);
+  for (const auto& [job, deferral] : deferrals_) {
+    const bool is_large = is_tight && deferral.bytes * deferrals_.size() >= deferred_bytes_;
+    const Nanos waited = now - deferral.since;
+    if (waited >= kFlushBy || ((waited >= deferral_time || is_large) && due.size() < kFlushesInARound))
+      due.push_back(job);
+  }
+  if (due.empty()) co_return true;
+  const auto sync = [&store = store_, due] { store.flush(due); };
+  co_await wire::offload(context_.loop, wire::Lane::disk, sync);
+  for (const std::string& job : due) deferred_bytes_ -= deferrals_.extract(job).mapped().bytes;
+  co_return true;
+} catch (const Error& error) {
+  if (context_.roll.own_health().current) spdlog::error("cannot save reports: {}", error.what());
+  co_return false;
+}
+
+wire::Task<bool> Archive::save(std::vector<store::Published> reports, const std::set<std::string>* urgent) {
   if (reports.empty()) co_return true;
   try {
-    const auto shared = std::make_shared<const std::vector<store::Published>>(std::move(reports));
+    const auto shared = std::make_shared<std::vector<store::Published>>(std::move(reports));
     const auto compare = [&lineage = lineage_, shared, expired = context_.ledger().expired] {
       return lineage.contradicted(*shared, expired);
     };
@@ -304,15 +419,19 @@ wire::Task<bool> Archive::save(std::vector<store::Published> reports) {
       refuse_for_lacking(*window);
       co_return false;
     }
+    for (store::Published& report : std::exchange(*shared, {})) {
+      if (urgent == nullptr || urgent->contains(report.job) || !defer(report)) shared->push_back(std::move(report));
+    }
     const auto append = [&store = store_, shared] {
       store.append(*shared);
       return true;
     };
-    co_await wire::offload(context_.loop, wire::Lane::disk, append);
+    if (!shared->empty()) co_await wire::offload(context_.loop, wire::Lane::disk, append);
   } catch (const Error& error) {
     if (context_.roll.own_health().current) spdlog::error("cannot save reports: {}", error.what());
     co_return false;
   }
+  std::erase_if(lost_, [&](const auto& job) { return !context_.ledger().job(job.first); });
   std::erase_if(aged_out_,
                 [&](const auto& job) { return store_.range(job.first) || !context_.ledger().job(job.first); });
   co_return true;
@@ -321,7 +440,13 @@ wire::Task<bool> Archive::save(std::vector<store::Published> reports) {
 wire::Task<> Archive::retire_surplus() try {
   if (context_.loop.now() < retire_at_) co_return;
   retire_at_ = context_.loop.now() + kRetryPause;
-  const store::ReportStore::Surplus surplus = store_.surplus();
+  store::ReportStore::Surplus surplus = store_.surplus();
+  // The next report follows on from the last, whose body the ledger may not have.
+  for (auto& [name, floor] : surplus) {
+    const cluster::Job* job = context_.ledger().job(name);
+    if (job && job->needed_from() && job->head != 0 && !job->reports.at(job->head)->has_body())
+      floor = std::min(floor, job->head);
+  }
   if (surplus.empty()) co_return;
   const std::string key = cluster::keys::retired_reports(context_.self.peer);
   const bool retired = co_await replication::retire_own(context_, key, pack(surplus));

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "peer/steward.hpp"
 #include "replication/disks.hpp"
 
 namespace holdup::peer {
@@ -11,6 +12,7 @@ namespace {
 
 constexpr Nanos kCompareCheckEvery = 100 * kMillisecond;
 constexpr Nanos kCompareAgainAfter = 500 * kMillisecond;
+constexpr Nanos kDiscardEvery = kSecond, kDiscardFor = 500 * kMillisecond;
 
 }  // namespace
 
@@ -26,12 +28,67 @@ wire::Task<> Backfill::keep_comparing() {
     // What it fetched in a lapse came from the peers that answered then.
     if (std::exchange(lapses, archive_.lapses()) != archive_.lapses()) health.compared = 0;
     const replication::Disks disks = replication::live_disks(context_);
-    if (!health.current || health.compared == replication::fingerprint(disks)) continue;
-    health.compared = 0;
+    if (!health.current) continue;
+    const cluster::Ref<cluster::Keeping> keeping = context_.ledger().keeping;
+    const std::vector<std::size_t> joining = groups_to_join(replication::peers_of(disks));
+    if (health.compared != replication::fingerprint(disks)) {
+      health.compared = 0;
+    } else if (joining.empty()) {
+      co_await discard_others();
+      continue;
+    }
     const bool done = co_await compare(replication::peers_of(disks));
-    if (done && lapses == archive_.lapses()) health.compared = replication::fingerprint(disks);
     if (!done) co_await wire::sleep(context_.loop, kCompareAgainAfter);
+    if (!done || lapses != archive_.lapses()) continue;
+    health.compared = replication::fingerprint(disks);
+    if (!joining.empty() && disks == replication::live_disks(context_)) co_await join(joining, keeping);
   }
+}
+
+std::vector<std::size_t> Backfill::groups_to_join(const std::set<wire::Address>& live) const {
+  const std::vector<cluster::Keeping::Group>& groups = context_.ledger().keeping->groups;
+  std::vector<std::size_t> found;
+  for (std::size_t i = 0; i < groups.size(); ++i) {
+    if (!groups[i].is_followed_by(context_.self.peer) || groups[i].is_served_by(context_.self.peer)) continue;
+    const auto is_unheard = [&, keepers = cluster::keepers(context_)](const wire::Address& peer) {
+      return keepers.contains(peer) && !live.contains(peer);
+    };
+    if (std::ranges::none_of(groups[i].serving, is_unheard)) found.push_back(i);
+  }
+  return found;
+}
+
+wire::Task<> Backfill::join(std::vector<std::size_t> groups, cluster::Ref<cluster::Keeping> compared_under) {
+  constexpr int kAttempts = 5;  // other peers are joining too
+  for (int attempt = 0; attempt < kAttempts && context_.mirror.fresh(); ++attempt) {
+    cluster::Keeping keeping = *context_.ledger().keeping;
+    for (const std::size_t i : groups) {
+      cluster::Keeping::Group& group = keeping.groups[i];
+      if (group.wanted != compared_under->groups[i].wanted || group.is_served_by(context_.self.peer)) continue;
+      group.serving.insert(std::ranges::upper_bound(group.serving, context_.self.peer), context_.self.peer);
+    }
+    if (keeping.groups == context_.ledger().keeping->groups) co_return;
+    ledger::Transaction change{{{cluster::keys::kKeeping, context_.ledger().keeping->revision}},
+                               {{cluster::keys::kKeeping, pack(keeping)}}};
+    co_await context_.mirror.commit(std::move(change));
+  }
+}
+
+// The ledger has retired these copies. But the last reports that were lodged here may not have reached the others yet.
+wire::Task<> Backfill::discard_others() try {
+  if (!context_.ledger().keeping->is_fleet() || context_.loop.now() < discard_at_) co_return;
+  discard_at_ = context_.loop.now() + kDiscardEvery;
+  const auto may_go = [this, until = context_.loop.now() + kDiscardFor](const std::string& job) {
+    const auto& keeping = *context_.ledger().keeping;
+    return !keeping.follows(context_.self.peer, job) && store_.range(job) && context_.loop.now() < until &&
+           context_.mirror.fresh() && have_all_reports(context_, keeping.group_of(job).serving, keeping.revision);
+  };
+  for (const store::ReportStore::Range& held : store_.jobs()) {
+    const auto discard = [&store = store_, job = held.job] { store.discard_oldest(job); };
+    while (may_go(held.job)) co_await wire::offload(context_.loop, wire::Lane::disk, discard);
+  }
+} catch (const Error& error) {
+  spdlog::warn("cannot delete reports that other peers keep now: {}", error.what());
 }
 
 wire::Task<bool> Backfill::compare(std::set<wire::Address> peers) {
@@ -40,6 +97,13 @@ wire::Task<bool> Backfill::compare(std::set<wire::Address> peers) {
   if (!catalog) co_return false;
   bool done = true;
   for (const auto& [job, holdings] : *catalog) {
+    if (!context_.ledger().keeping->follows(context_.self.peer, job)) continue;
+    if (!context_.ledger().keeping->serves(context_.self.peer, job)) {
+      const cluster::Holding latest = std::ranges::max(holdings, {}, &cluster::Holding::last);
+      const bool begun = co_await begin_at_the_end(job, latest);
+      done = done && begun;
+      if (!begun) continue;
+    }
     for (const cluster::Holding& holding : holdings) {
       if (holding.last <= context_.ledger().expired && archive_.lacks_forgotten(job, holding.last)) {
         archive_.fetch_forgotten();
@@ -52,6 +116,22 @@ wire::Task<bool> Backfill::compare(std::set<wire::Address> peers) {
     }
   }
   co_return done;
+}
+
+wire::Task<bool> Backfill::begin_at_the_end(std::string job, cluster::Holding source) try {
+  if (const cluster::Job* known = context_.ledger().job(job)) {
+    co_return archive_.last_held(job) >= (known->reports.empty() ? 0 : known->reports.begin()->first);
+  }
+  if (source.last > context_.ledger().expired || !archive_.lacks_forgotten(job, source.last)) co_return true;
+  const cluster::Recall request{{}, job, source.last - 1, 1};
+  auto reply = co_await cluster::recall(context_, source.peer, request);
+  if (!reply || reply->reports.empty() || context_.ledger().job(job) != nullptr) co_return false;
+  const auto append = [&store = store_, last = std::move(reply->reports)] { store.append(last); };
+  co_await wire::offload(context_.loop, wire::Lane::disk, append);
+  co_return true;
+} catch (const Error& error) {
+  spdlog::debug("cannot fetch the last report of job {:?}: {}", job, error.what());
+  co_return false;
 }
 
 wire::Task<bool> Backfill::reach_back(std::string job, cluster::Holding source) try {

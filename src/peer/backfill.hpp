@@ -5,7 +5,8 @@
 namespace holdup::peer {
 
 // Compares this peer's reports with every live peer's, whenever the disks change, and fetches what it lacks and has
-// room for. `Health::compared` says when it is done.
+// room for. `Health::compared` says when it is done. In a fleet that is also how a group's history moves to this peer
+// (cluster/keeping.hpp), and it deletes that of the groups which have moved away.
 class Backfill {
  public:
   Backfill(cluster::Context& context, store::ReportStore& store, Archive& archive);
@@ -13,12 +14,19 @@ class Backfill {
  private:
   wire::Task<> keep_comparing();
   wire::Task<bool> compare(std::set<wire::Address> peers);
+  // For a job of a group that this peer does not serve yet: whether it has a recent report to reach back from.
+  wire::Task<bool> begin_at_the_end(std::string job, cluster::Holding source);
+  // Those that it is wanted in, and all of whose servers it could compare its reports with.
+  std::vector<std::size_t> groups_to_join(const std::set<wire::Address>& live) const;
+  wire::Task<> join(std::vector<std::size_t> groups, cluster::Ref<cluster::Keeping> compared_under);
+  wire::Task<> discard_others();
   // Puts the source's earlier reports of the job before those held. False if it must be tried again.
   wire::Task<bool> reach_back(std::string job, cluster::Holding source);
 
   cluster::Context& context_;
   store::ReportStore& store_;
   Archive& archive_;
+  Nanos discard_at_ = 0;
   wire::Scope scope_;
 };
 

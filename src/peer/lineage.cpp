@@ -14,11 +14,17 @@ std::string closing_field(std::string_view report, const std::string& name) {
   return std::string(report.substr(0, report.find('"')));
 }
 
+// A report names none if the one before it was on no peer but those that an operator had given up.
+bool names_as_previous(std::string_view report, const std::string& digest) {
+  const std::string named = closing_field(report, "previous");
+  return named == digest || named.empty();
+}
+
 }  // namespace
 
 bool follows_on(const store::Published& earlier, const store::Published& later) {
   return later.previous == earlier.window &&
-         closing_field(later.report(), "previous") == closing_field(earlier.report(), "digest");
+         names_as_previous(later.report(), closing_field(earlier.report(), "digest"));
 }
 
 Lineage::Tip Lineage::held_tip(const std::string& job) {
@@ -38,7 +44,7 @@ std::optional<WindowId> Lineage::contradicted(std::span<const store::Published> 
     Tip next{report.window, closing_field(text, "digest")};
     const bool afresh = report.previous < tip.window && tip.window <= expired;
     const bool after_a_gap = report.previous > tip.window;  // the store then drops what it held
-    const bool follows = report.previous == tip.window && closing_field(text, "previous") == tip.digest;
+    const bool follows = report.previous == tip.window && names_as_previous(text, tip.digest);
     if (report.window == tip.window ? next.digest != tip.digest : !(afresh || after_a_gap || follows))
       return tip.window;
     tips_[report.job] = std::move(next);

@@ -17,6 +17,7 @@
 #include "peer/membership.hpp"
 #include "peer/mender.hpp"
 #include "peer/retrieval.hpp"
+#include "peer/steward.hpp"
 #include "replication/repair.hpp"
 #include "replication/replicate.hpp"
 #include "replication/retire.hpp"
@@ -64,7 +65,8 @@ struct Node::Impl {
         context(options.address, loop, network, router, ledger, options.memory, options.crash_file),
         planner(context, options.split),
         padder(context, ledger),
-        keeper(context, assembler.gate(), options.early_answers),
+        keeper(context, assembler.gate(), bodies, options.early_answers),
+        steward(context, options.fleet_above),
         membership(context, options.zone, options.tolerate) {
     context.mirror.on_change([this] { was_enrolled |= enrolled(); });
     replication::serve_windows(context, segments);
@@ -178,14 +180,17 @@ struct Node::Impl {
   holder::Scout scout{context, exchange, answerer};
   holder::Intake intake{context, segments, committer, std::bind_front(&holder::Scout::note_whole, &scout)};
 
+  cluster::Bodies bodies{context, reports};
   assembler::Planner planner;
   assembler::Registrar registrar{context};
-  assembler::Assembler assembler{context};
+  assembler::Assembler assembler{
+      context, {bodies, segments, [this](cluster::SliceManifest slice) { return exchange.load(std::move(slice)); }}};
   assembler::Janitor janitor{context};
   assembler::LogPadder padder;
   early::Keeper keeper;
 
-  Archive archive{context, reports};
+  Steward steward;
+  Archive archive{context, reports, bodies};
   Backfill backfill{context, reports, archive};
   Mender mender{context, reports};
   replication::Retirer retirer{context, segments};
@@ -203,7 +208,7 @@ Node::Node(Options options, wire::Loop& loop, wire::Network& network, wire::Rout
 
 Node::~Node() = default;
 
-Status Node::status() {
+Status Node::status(bool with_jobs) {
   cluster::Context& context = impl_->context;
   const auto time = context.roll.time();
   Status status{.self = context.self.peer,
@@ -217,8 +222,12 @@ Status Node::status() {
   for (const auto& [peer, record] : context.ledger().peers) {
     if (record->duty != cluster::Duty::removed) status.peers.push_back(impl_->describe(peer, *record));
   }
-  for (const auto& [name, job] : context.ledger().jobs) status.jobs.push_back(impl_->describe(name, job));
-  status.refusals = assembler::describe_second_launches(context.ledger());
+  status.keeping = context.ledger().keeping;
+  if (with_jobs) {
+    status.jobs.reserve(context.ledger().jobs.size());
+    for (const auto& [name, job] : context.ledger().jobs) status.jobs.push_back(impl_->describe(name, job));
+    status.refusals = assembler::describe_second_launches(context.ledger());
+  }
 
   const store::SegmentStore::Usage segments = impl_->segments.usage();
   const store::ReportStore::Usage reports = impl_->reports.usage();

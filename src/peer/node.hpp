@@ -20,6 +20,8 @@ class Retrieval;
 // to the loop's thread. Stop the loop before destroying it, and destroy the router straight after.
 class Node {
  public:
+  static constexpr std::size_t kFleetAbove = 32;
+
   struct Options {
     wire::Address address;
     MemoryBudget memory;
@@ -35,6 +37,7 @@ class Node {
     int tolerate = 1;
     assembler::SplitRule split;
     bool early_answers = true;
+    std::size_t fleet_above = kFleetAbove;  // running jobs; see cluster::Keeping
   };
 
   Node(Options options, wire::Loop& loop, wire::Network& network, wire::Router& router, ledger::Ledger& ledger,
@@ -42,7 +45,7 @@ class Node {
   ~Node();
 
   // The fields about the ledger's members are left empty.
-  Status status();
+  Status status(bool with_jobs = true);
   // Whether the ledger has a later boot at this peer's address.
   bool is_displaced() const;
   // Returns once it hears from the ledger, or after `timeout`.

@@ -2,10 +2,12 @@
 #pragma once
 
 #include <algorithm>
+#include <memory>
 #include <string>
 #include <vector>
 
 #include "base/units.hpp"
+#include "cluster/keeping.hpp"
 #include "cluster/redundancy.hpp"
 
 namespace holdup::peer {
@@ -65,7 +67,7 @@ struct Status {
   std::uint64_t lineup = 0;  // rises whenever a peer comes, goes, restarts or changes its duty
   std::string ledger_state;
   std::vector<PeerState> peers;
-  std::vector<JobState> jobs;
+  std::vector<JobState> jobs;         // by name
   std::vector<std::string> refusals;  // who has lately been turned away, and why, in words
   std::uint64_t segment_bytes = 0, segment_budget_bytes = 0;
   std::uint64_t report_bytes = 0, report_budget_bytes = 0;
@@ -73,6 +75,15 @@ struct Status {
   Nanos retained = 0;                       // the age of its oldest segment that is not retired
   std::vector<Counter> counters;
   cluster::Redundancy redundancy;
+  std::shared_ptr<const cluster::Keeping> keeping = std::make_shared<cluster::Keeping>();
+
+  // Whether this peer keeps the job's reports.
+  bool serves(const std::string& job) const { return keeping->serves(self, job); }
+  // Null if the ledger does not know it.
+  const JobState* job(const std::string& name) const {
+    const auto found = std::ranges::lower_bound(jobs, name, {}, &JobState::job);
+    return found != jobs.end() && found->job == name ? &*found : nullptr;
+  }
 };
 
 enum class Order {

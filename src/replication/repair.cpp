@@ -14,6 +14,7 @@ constexpr Nanos kSettleFor = 10 * kSecond;
 constexpr Nanos kRetryAfter = 3 * kSecond;
 // A pass can be long, so it is begun again only when one window has failed for this long.
 constexpr Nanos kRetryWindowFor = 10 * kSecond;
+constexpr Nanos kQuickStep = 300 * kMillisecond;
 
 bool any_unsealed_span(const cluster::Context& context, const std::function<bool(const wire::Span&)>& matches) {
   const cluster::LedgerState& ledger = context.ledger();
@@ -101,6 +102,11 @@ bool Repair::lost_seats() const {
 }
 
 bool Repair::reports_compared(const Disks& among) const {
+  const cluster::Keeping& keeping = *context_.ledger().keeping;
+  const auto is_to_be_relieved = [&](const auto& peer) {
+    return peer.second->duty != cluster::Duty::active && keeping.names(peer.first);
+  };
+  if (keeping.is_moving() || std::ranges::any_of(context_.ledger().peers, is_to_be_relieved)) return false;
   const std::uint64_t current = fingerprint(live_disks(context_));
   return std::ranges::all_of(
       among, [&](const LiveDisk& disk) { return context_.roll.health(disk.peer)->compared == current; });
@@ -253,12 +259,19 @@ wire::Task<bool> Repair::replicate_retained(Pass& pass) {
   const Terms terms{.staying_only = pass.staying_only};
   store::StreamWindow before{context_.ledger().spans_end() + 1, 0};
   std::deque<store::StreamWindow> next;
+  std::size_t at_once = 1;
   for (Nanos progress_at = context_.loop.now();;) {
     const Nanos began = context_.loop.now();
     Replicated outcome = Replicated::failed;
+    // Small windows of like age share their round trips and syncs.
+    std::vector<wire::Task<Replicated>> copies;
+    auto end = next.begin();
+    for (; end != next.end() && end->first + 1 >= next.front().first && copies.size() < at_once; ++end) {
+      if (is_sealed(context_.ledger(), *end)) copies.push_back(replicate(context_, *end, terms));
+    }
     if (!next.empty()) {
-      outcome = Replicated::fully;
-      if (is_sealed(context_.ledger(), next.front())) outcome = co_await replicate(context_, next.front(), terms);
+      const std::vector<Replicated> outcomes = co_await wire::gather(context_.loop, std::move(copies));
+      if (std::ranges::count(outcomes, Replicated::failed) == 0) outcome = Replicated::fully;
     } else if (const auto listed = co_await list_windows(context_, before)) {
       if (listed->empty()) co_return true;
       next.assign(listed->begin(), listed->end());
@@ -270,9 +283,10 @@ wire::Task<bool> Repair::replicate_retained(Pass& pass) {
       co_await wire::sleep(context_.loop, kCheckEvery);
       continue;
     }
-    before = next.front();
-    next.pop_front();
+    before = *std::prev(end);
+    next.erase(next.begin(), end);
     const Nanos worked = context_.loop.now() - began;
+    at_once = worked < kQuickStep ? std::min(2 * at_once, cluster::kJobsAtOnce) : (at_once + 1) / 2;
     co_await wire::sleep(context_.loop, std::max(worked, context_.rest_after(worked)));  // half of the time at most
     progress_at = context_.loop.now();
   }

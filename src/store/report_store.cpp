@@ -1,8 +1,6 @@
 // Each job's reports are a run of chunks: files named by a hash of the job's name and by their first window. A chunk is
 // small enough to read whole, so its name is all the index there is, and memory does not grow with the reports. It is a
-// run of records, with little-endian integers:
-//
-//   size (8) | checksum (8) | a Published, as MessagePack
+// run of the records of report_record.hpp.
 //
 // Every report names the one before it, so a record or a whole chunk that has gone is noticed like any other damage.
 #include "store/report_store.hpp"
@@ -13,11 +11,12 @@
 #include <deque>
 #include <map>
 #include <mutex>
+#include <unordered_map>
 
 #include "base/assert.hpp"
 #include "base/hash.hpp"
-#include "base/raw.hpp"
 #include "store/file_name.hpp"
+#include "store/report_record.hpp"
 
 namespace holdup::store {
 namespace {
@@ -35,22 +34,7 @@ constexpr std::size_t kSyncsAtOnce = 64;
 // A job whose last report is this far behind the newest is taken to have ended.
 constexpr WindowId kEndedAfterWindows = 600;
 
-struct RecordHeader {
-  std::uint64_t size = 0, checksum = 0;
-};
-
-// The leading fields of a Published.
-struct Link {
-  std::string job;
-  WindowId window = 0, previous = 0;
-  MSGPACK_DEFINE(job, window, previous)
-};
-
-struct Record {
-  Link link;
-  std::string_view packed;
-  std::uint64_t end = 0;
-};
+using Record = ReportRecord;
 
 enum class Condition { sound, damaged, abandoned };
 
@@ -81,6 +65,8 @@ struct Job {
   }
 };
 using Jobs = std::map<std::string, Job>;
+// A job's deferred reports. They follow on from its chunks, and there is at least one.
+using Tail = std::vector<std::shared_ptr<const Published>>;
 
 // Reports that are to be added to the end of one chunk.
 struct Piece {
@@ -97,25 +83,18 @@ std::string chunk_name(const std::string& group, WindowId first) {
   return FileName{group, static_cast<std::uint64_t>(first)}.text(kReportFiles);
 }
 
-void encode(const Published& report, std::string& into) {
-  const std::string packed = pack(report);
-  into += raw_bytes(RecordHeader{packed.size(), hash(packed)});
-  into += packed;
-}
+void encode(const Published& report, std::string& into) { Record::write(pack(report), into); }
 
 // The records up to the first that is damaged or out of its place.
 std::vector<Record> decode(std::string_view chunk, const std::string& group, WindowId first) {
   std::vector<Record> records;
-  for (std::uint64_t offset = 0; chunk.size() - offset >= sizeof(RecordHeader); offset = records.back().end) {
-    const auto header = from_raw<RecordHeader>(chunk.substr(offset));
-    const std::string_view packed = chunk.substr(offset + sizeof header, header.size);
-    if (packed.size() != header.size || hash(packed) != header.checksum) break;
-    Link link = unpack<Link>(packed);
+  while (std::optional<Record> record = Record::read(chunk, records.empty() ? 0 : records.back().end)) {
+    const Record::Link& link = record->link;
     const bool follows = records.empty()
                              ? link.window == first && group_of(link.job) == group
                              : link.previous == records.back().link.window && link.job == records[0].link.job;
     if (!follows) break;
-    records.push_back({std::move(link), packed, offset + sizeof header + packed.size()});
+    records.push_back(std::move(*record));
   }
   return records;
 }
@@ -257,7 +236,9 @@ struct ReportStore::Impl {
     bytes -= chunk.bytes;
     unsound.erase({job->first, chunk.first});
     job->second.pop_oldest();
-    if (job->second.chunks.empty()) jobs.erase(job);
+    if (!job->second.chunks.empty()) return;
+    tails.erase(job->first);
+    jobs.erase(job);
   }
 
   // Takes as many of one job's reports as follow each other and go in one chunk.
@@ -302,8 +283,48 @@ struct ReportStore::Impl {
     job.last = piece.last;
     ++syncs;
     bytes += piece.records.size();
+    shorten_tail(piece.job, piece.last);
   } catch (...) {
     piece.failure = std::current_exception();
+  }
+
+  // The caller of these three holds `mutex`.
+  void shorten_tail(const std::string& job, WindowId through) {
+    const auto tail = tails.find(job);
+    if (tail == tails.end()) return;
+    std::erase_if(tail->second, [&](const auto& report) { return report->window <= through; });
+    if (tail->second.empty()) tails.erase(tail);
+  }
+
+  Range range_of(const std::string& name, const Job& job) const {
+    const auto tail = tails.find(name);
+    return {name, job.chunks[job.hidden].first, tail == tails.end() ? job.last : tail->second.back()->window};
+  }
+
+  void read_tail(const std::string& job, WindowId from, std::size_t limit, std::vector<Published>& found) const {
+    const auto tail = tails.find(job);
+    if (tail == tails.end()) return;
+    for (const auto& report : tail->second) {
+      if (report->window >= from && found.size() < limit) found.push_back(*report);
+    }
+  }
+
+  // Syncs each job's tail, and then its list.
+  void append(std::map<std::string, std::vector<const Published*>> by_job) {
+    Tail written;
+    std::deque<std::span<const Published* const>> lists;
+    for (auto& [job, list] : by_job) {
+      const std::scoped_lock lock(mutex);
+      if (const auto tail = tails.find(job); tail != tails.end()) {
+        written.insert(written.end(), tail->second.begin(), tail->second.end());
+        std::ranges::transform(tail->second, std::inserter(list, list.begin()), [](auto& each) { return each.get(); });
+      }
+      if (!list.empty()) lists.emplace_back(list);
+    }
+    while (!lists.empty()) {
+      const std::scoped_lock lock(disk_mutex);
+      append_some(lists);
+    }
   }
 
   // Syncs a piece of each of the first few lists, and puts what is left of those last.
@@ -361,7 +382,8 @@ struct ReportStore::Impl {
   std::map<std::string, std::deque<Chunk>> unread;                // by group: those whose last could not be read
   std::uint64_t bytes = 0, syncs = 0;
   WindowId evicted_through = 0;
-  std::vector<FileName> aside;  // under the first mutex
+  std::vector<FileName> aside;                  // under the first mutex
+  std::unordered_map<std::string, Tail> tails;  // under the second
 };
 
 ReportStore::ReportStore(Disk& disk, Retention retention) : impl_(std::make_unique<Impl>(disk, retention)) {
@@ -377,14 +399,23 @@ ReportStore::ReportStore(Disk& disk, Retention retention) : impl_(std::make_uniq
 ReportStore::~ReportStore() = default;
 
 void ReportStore::append(std::span<const Published> reports) {
-  std::map<std::string_view, std::vector<const Published*>> by_job;
+  std::map<std::string, std::vector<const Published*>> by_job;
   for (const Published& report : reports) by_job[report.job].push_back(&report);
-  std::deque<std::span<const Published* const>> lists;
-  for (const auto& [job, list] : by_job) lists.emplace_back(list);
-  while (!lists.empty()) {
-    const std::scoped_lock lock(impl_->disk_mutex);
-    impl_->append_some(lists);
-  }
+  impl_->append(std::move(by_job));
+}
+
+bool ReportStore::defer(Published& report) {
+  const std::scoped_lock lock(impl_->mutex);
+  const auto held = impl_->jobs.find(report.job);
+  if (held == impl_->jobs.end() || impl_->range_of(held->first, held->second).last != report.previous) return false;
+  impl_->tails[held->first].push_back(std::make_shared<const Published>(std::move(report)));
+  return true;
+}
+
+void ReportStore::flush(std::span<const std::string> jobs) {
+  std::map<std::string, std::vector<const Published*>> by_job;
+  for (const std::string& job : jobs) by_job.try_emplace(job);
+  impl_->append(std::move(by_job));
 }
 
 void ReportStore::prepend(std::span<const Published> reports, WindowId before) {
@@ -399,11 +430,15 @@ void ReportStore::prepend(std::span<const Published> reports, WindowId before) {
 }
 
 std::vector<Published> ReportStore::read(const std::string& job, WindowId from, std::size_t limit) {
-  const std::scoped_lock lock(impl_->disk_mutex);
-  const auto held = impl_->jobs.find(job);
-  if (held == impl_->jobs.end() || from > held->second.last) return {};
-
   std::vector<Published> found;
+  if (const std::scoped_lock lock(impl_->mutex); impl_->jobs.contains(job) && from > impl_->jobs.at(job).last) {
+    impl_->read_tail(job, from, limit, found);
+    return found;
+  }
+  const std::scoped_lock disk_lock(impl_->disk_mutex);
+  const auto held = impl_->jobs.find(job);
+  if (held == impl_->jobs.end()) return {};
+
   std::optional<WindowId> last;
   for (std::size_t i = std::max(held->second.place_of(from), held->second.hidden);
        i < held->second.chunks.size() && found.size() < limit; ++i) {
@@ -415,6 +450,8 @@ std::vector<Published> ReportStore::read(const std::string& job, WindowId from, 
     }
     last = records.back().link.window;
   }
+  const std::scoped_lock lock(impl_->mutex);
+  impl_->read_tail(job, from, limit, found);
   return found;
 }
 
@@ -422,14 +459,14 @@ std::optional<ReportStore::Range> ReportStore::range(const std::string& job) con
   const std::scoped_lock lock(impl_->mutex);
   const auto held = impl_->jobs.find(job);
   if (held == impl_->jobs.end()) return std::nullopt;
-  return Range{job, held->second.chunks[held->second.hidden].first, held->second.last};
+  return impl_->range_of(job, held->second);
 }
 
 std::vector<ReportStore::Range> ReportStore::jobs() const {
   const std::scoped_lock lock(impl_->mutex);
   std::vector<Range> ranges;
   ranges.reserve(impl_->jobs.size());
-  for (const auto& [name, job] : impl_->jobs) ranges.push_back({name, job.chunks[job.hidden].first, job.last});
+  for (const auto& [name, job] : impl_->jobs) ranges.push_back(impl_->range_of(name, job));
   return ranges;
 }
 
@@ -443,7 +480,8 @@ std::vector<ReportStore::Range> ReportStore::drop(const Surplus& retired) {
   for (const auto& [name, floor] : retired) {
     const std::scoped_lock disk_lock(impl_->disk_mutex);
     const std::optional<Range> had = range(name);
-    while (impl_->jobs.contains(name) && impl_->jobs.at(name).oldest_chunk_end() < floor)
+    const auto oldest_end = [&](const Job& job) { return job.chunks.size() > 1 ? job.oldest_chunk_end() : had->last; };
+    while (impl_->jobs.contains(name) && oldest_end(impl_->jobs.at(name)) < floor)
       impl_->drop_oldest_chunk(impl_->jobs.find(name));
     std::erase_if(impl_->aside, [&, group = group_of(name), floor = floor](const FileName& file) {
       const bool is_retired = file.group == group && static_cast<WindowId>(file.number) < floor;
@@ -458,6 +496,13 @@ std::vector<ReportStore::Range> ReportStore::drop(const Surplus& retired) {
   }
   return gone;
 }
+
+void ReportStore::discard_oldest(const std::string& job) {
+  const std::scoped_lock disk_lock(impl_->disk_mutex);
+  if (const auto held = impl_->jobs.find(job); held != impl_->jobs.end()) impl_->drop_oldest_chunk(held);
+}
+
+Disk& ReportStore::disk() const { return impl_->disk; }
 
 bool ReportStore::mending() const {
   const std::scoped_lock lock(impl_->mutex);

@@ -67,8 +67,12 @@ class ReportStore {
 
   // Syncs the reports, which are in order within each job. One at or before its job's last is skipped. If one's
   // `previous` is not its job's last, no peer has those between, and the job's older reports are dropped first.
-  // One thread at a time. Throws Error, and may be called again.
+  // One thread at a time for any one job, as for the next two. Throws Error, and may be called again.
   void append(std::span<const Published> reports);
+  // Takes the report if it follows on from its job's last. It is served at once, but is only in memory until the job's
+  // next `flush` or `append`. Each job has files of its own, and a disk cannot sync thousands every second.
+  bool defer(Published& report);
+  void flush(std::span<const std::string> jobs);
   // Syncs reports of one job that follow each other and lead up to its first, which is of window `before`. It goes
   // newest first, and stops once the job begins elsewhere or has a surplus. Throws Error.
   void prepend(std::span<const Published> reports, WindowId before);
@@ -81,6 +85,8 @@ class ReportStore {
   Surplus surplus() const;
   // Deletes the files that lie wholly before those windows. Returns the jobs of which nothing is left. Throws Error.
   std::vector<Range> drop(const Surplus& retired);
+  // Deletes one file of a job that other peers keep now. Throws Error.
+  void discard_oldest(const std::string& job);
 
   // Whether it has damage that is not abandoned, or is `blind`.
   bool mending() const;
@@ -98,6 +104,7 @@ class ReportStore {
   // The job is served from the next file on, if there is one, until this one is sound again.
   void abandon(const Damage& damage);
   Usage usage() const;
+  Disk& disk() const;
 
  private:
   struct Impl;

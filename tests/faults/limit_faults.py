@@ -17,7 +17,7 @@ from scenario import PROMPT, SAFE, UNNOTICED, scenario
 from testbed import FOUNDERS, Bed, Setup
 
 SILENT_WINDOWS_TO_CLOSE = 60
-MOST_JOBS, REMEMBERED_JOBS = 256, 1024
+MOST_JOBS, REMEMBERED_JOBS = 256, 1024  # the first with the least memory
 
 
 def reports(bed: Bed) -> dict[int, Json]:
@@ -76,7 +76,7 @@ def one_event(bed: Bed, name: str, worker: int = 0, workers: int = 1) -> holdup.
     return job
 
 
-@scenario(PROMPT, alone=True)
+@scenario(PROMPT, Setup(options=["--memory-bytes=256MB"]), alone=True)
 def one_job_too_many(bed: Bed) -> None:
     """It is told so, and keeps its events until there is room. The recorded job is one of the others."""
 

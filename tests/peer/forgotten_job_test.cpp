@@ -4,6 +4,7 @@
 
 #include "cluster/protocol.hpp"
 #include "cluster/records.hpp"
+#include "cluster/source_table.hpp"
 #include "peer/hazards.hpp"
 #include "peer/node_fixture.hpp"
 #include "segment/envelope.hpp"

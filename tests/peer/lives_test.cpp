@@ -88,15 +88,18 @@ TEST_F(Pair, OneWhoseEventsItsSourceDroppedIsListedInItsOwnWindowAlone) {
 // Its source never learns that, so a segment that is not acknowledged need not leave any worker missing.
 TEST_F(Pair, ASegmentThatOnlyOneHolderTookIsCounted) {
   at(0.85);
-  for (const char* peer : {"b", "c"}) stage.fabric.cut(other.address(), peer);
+  const wire::Holders holders =
+      wire::Span{.seats = {{"a"}, {"b"}, {"c"}}}.holders(record().stream, first_slice(first) + 8);
+  for (const int place : {1, 2}) stage.fabric.cut(other.address(), holders[place].peer);
   at(0.99);
   other.loop.pause();
   const sim::Report& sealed = report(0);
   EXPECT_EQ(sealed.counted.size(), 19);
-  const auto has_both = [&](const auto& peer) {
-    return peer.second.boot()->segments.list(sealed.manifest.stream, first_slice(first) + 8).headers.size() == 2;
+  const auto has_it = [&](const auto& peer) {
+    const auto headers = peer.second.boot()->segments.list(sealed.manifest.stream, first_slice(first) + 8).headers;
+    return !headers.empty() && headers.back().key.worker == 1;
   };
-  EXPECT_GE(std::ranges::count_if(peers, has_both), 2) << "and it is copied first";
+  EXPECT_GE(std::ranges::count_if(peers, has_it), 2) << "and it is copied first";
 }
 
 TEST_F(Pair, ACopyOfACountedSegmentThatComesLateChangesNothing) {

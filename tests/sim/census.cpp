@@ -81,6 +81,7 @@ void Census::check_deletions(const Machine& machine) {
     if (reports.empty()) continue;
     const auto held = machine.boot()->reports.range(job.name);
     WindowId& first = seen.first_reports[job.name];
+    if (!cluster_.oracle.serves(machine, job.name)) first = 0;
     const bool deleted = first != 0 && held && held->first > std::max(first, seen.reports_retired[job.name]);
     if (deleted && reports.lower_bound(std::max(first, seen.reports_retired[job.name]))->first < held->first)
       break_promise(fmt::format("{} has deleted reports that were not retired", machine.address), job.name, first);
@@ -126,6 +127,7 @@ std::vector<Machine*> Census::copies(const std::vector<Machine*>& among, StreamI
 
 void Census::check_healthy() const {
   const std::vector<Machine*> members = cluster_.members();
+  check_servers(members);
   for (const Machine* machine : members) {
     tell_usage(*machine);
     check_reports(*machine, false);
@@ -139,6 +141,7 @@ void Census::check_healthy() const {
 
 void Census::check_drained(const Machine& leaving, const std::vector<Machine*>& staying) const {
   tell_usage(leaving);
+  check_servers(staying);
   for (const Machine* machine : staying) {
     tell_usage(*machine);
     check_reports(*machine, true);
@@ -160,11 +163,21 @@ void Census::tell_usage(const Machine& machine) const {
                       usage.allowed_bytes, usage.live_bytes, oldest);
 }
 
+void Census::check_servers(const std::vector<Machine*>& among) const {
+  for (const Job& job : cluster_.jobs) {
+    std::vector<Machine*> servers = among;
+    std::erase_if(servers, [&](const Machine* machine) { return !cluster_.oracle.serves(*machine, job.name); });
+    if (servers.size() < cluster_.layout.least_peers() || !cluster_.are_enough(servers, among))
+      throw Violation(fmt::format("promise of copies: Healthy or drained, while too few peers serve {}", job.name));
+  }
+}
+
 void Census::check_reports(const Machine& machine, bool may_lag) const {
   if (machine.boot() == nullptr || machine.settings.reports.bytes < Machine::Settings{}.reports.bytes) return;
   const bool has_room = machine.has_room_for_reports();
   const bool current = !may_lag || (machine.status() && machine.status()->current);
   for (const Job& job : cluster_.jobs) {
+    if (!cluster_.oracle.serves(machine, job.name)) continue;
     const auto held = machine.boot()->reports.range(job.name).value_or(store::ReportStore::Range{});
     for (const auto& [window, report] : cluster_.oracle.reports(job.name)) {
       const Nanos within =

@@ -40,6 +40,7 @@ class Census {
   std::vector<Machine*> copies(const std::vector<Machine*>& among, StreamId stream, SliceId slice,
                                const segment::Key& key) const;
   void tell_usage(const Machine& machine) const;
+  void check_servers(const std::vector<Machine*>& among) const;
   // A drain needs only two peers that are current, so the others `may_lag`.
   void check_reports(const Machine& machine, bool may_lag) const;
   // Calls `visit` for each segment of each published window that is not retired.

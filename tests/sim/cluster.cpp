@@ -26,10 +26,12 @@ Cluster::Cluster(Stage& stage, bool scarce, const Machine::Settings& usual, cons
     : stage(stage), settings(usual), layout(layout) {
   Random& random = stage.random;
   const std::int64_t least = layout.tolerate == 1 ? 4 : 5;
-  const std::int64_t peers =
-      layout.tolerate == 1 && random.one_in(layout.is_plain() ? 2 : 6) ? 3 : random.between(least, 6);
+  const std::int64_t peers = layout.tolerate == 1 && random.one_in(layout.is_plain() && !Stage::of_fleets ? 2 : 6)
+                                 ? 3
+                                 : random.between(least, 6);
   if (!layout.is_plain()) stage.tell("{} zones, to tolerate {}", layout.zones, layout.tolerate);
-  const std::size_t job_count = random.one_in(4) ? 2 : 1;
+  const std::size_t job_count = Stage::of_fleets ? random.between(1, 6) : random.one_in(4) ? 2 : 1;
+  if (Stage::of_fleets) settings.fleet_above = random.below(job_count);
   const std::size_t processes = random.between(1, job_count == 1 ? 3 : 2);
   if (scarce) settings.segment_bytes = kScarceBytesPerSource * job_count * processes;
 

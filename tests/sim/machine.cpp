@@ -17,6 +17,7 @@ peer::Node::Options options_of(const Machine& machine) {
   options.zone = machine.place.zone;
   options.tolerate = machine.place.tolerate;
   options.split = machine.place.split;
+  options.fleet_above = machine.settings.fleet_above;
   return options;
 }
 

@@ -14,6 +14,7 @@ class Machine {
     // Small enough for a long run to fill several chunks, and large enough to keep every report.
     store::ReportStore::Retention reports{.bytes = 4 * kMiB};
     MemoryBudget memory;
+    std::size_t fleet_above = peer::Node::kFleetAbove;
   };
 
   // What it keeps through all its boots.

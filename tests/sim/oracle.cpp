@@ -1,7 +1,10 @@
 #include "sim/oracle.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
+#include "cluster/proposals.hpp"
 #include "sim/invariants.hpp"
 #include "traces/analyzer.hpp"
 
@@ -21,6 +24,10 @@ Oracle::Oracle(Stage& stage) : stage_(stage) {
   stage.ledger.observer = [this](const std::vector<ledger::Write>& writes) {
     for (const ledger::Write& write : writes) observe(write);
   };
+  stage.fabric.observer = [this](const wire::Frame& request) {
+    if (request.type != cluster::Propose::kType) return;
+    for (const Blob& report : request.blobs) proposed_.emplace(hash(report.view()), report);
+  };
 }
 
 void Oracle::observe(const ledger::Write& write) {
@@ -34,7 +41,15 @@ void Oracle::observe(const ledger::Write& write) {
             .second)
       stage_.tell("  {} window {} is sealed", spec.job, Stage::since_start(spec.window));
   } else if (write.key.starts_with("report/")) {
-    observe_report(unpack<store::Published>(*write.value));
+    const auto receipt = unpack<cluster::Receipt>(*write.value);
+    observe_report(unpack<store::Published>(receipt.has_body() ? *write.value : proposed_.at(receipt.digest).view()));
+  } else if (write.key == cluster::keys::kKeeping) {
+    keeping_ = unpack<cluster::Keeping>(*write.value);
+    for (const auto& [name, job] : jobs_) {
+      const cluster::Keeping::Group& group = keeping_.group_of(name);
+      stage_.tell("  {} is served by {}, and wanted on {}", name, fmt::join(group.serving, " "),
+                  fmt::join(group.wanted, " "));
+    }
   } else if (write.key.starts_with("peer/")) {
     const cluster::PeerRecord& peer = peers_[write.key.substr(5)] = unpack<cluster::PeerRecord>(*write.value);
     booted_.try_emplace(peer.boot, stage_.world.now());
@@ -99,12 +114,14 @@ bool Oracle::all_closed() const {
 }
 
 bool Oracle::caught_up() const {
-  return std::ranges::all_of(jobs_, [](const auto& entry) {
-    const Job& job = entry.second;
-    const auto& segments = job.history.segments;
-    return has_closed(job) || std::none_of(segments.lower_bound({first_slice(last_of(job.reports) + 1), {}}),
-                                           segments.end(), [](const auto& each) { return each.second.acknowledged; });
-  });
+  return std::ranges::all_of(jobs_, [this](const auto& entry) { return caught_up(entry.first); });
+}
+
+bool Oracle::caught_up(const std::string& name) const {
+  const Job& job = jobs_.at(name);
+  const auto& segments = job.history.segments;
+  return has_closed(job) || std::none_of(segments.lower_bound({first_slice(last_of(job.reports) + 1), {}}),
+                                         segments.end(), [](const auto& each) { return each.second.acknowledged; });
 }
 
 void Oracle::check_current(const Machine& machine) const {
@@ -113,7 +130,7 @@ void Oracle::check_current(const Machine& machine) const {
   for (const auto& [name, job] : jobs_) {
     const auto held = machine.boot()->reports.range(name);
     const auto lacking = job.reports.upper_bound(held ? held->last : 0);
-    if (lacking == job.reports.end()) continue;
+    if (lacking == job.reports.end() || !status->serves(name)) continue;
     require(lacking->second.published_at >= machine.boot()->began, name, lacking->first,
             "{} answers before it has caught up", machine.address);
   }
@@ -131,9 +148,13 @@ void Oracle::excuse_reports(const std::vector<Machine*>& lost, const std::vector
 }
 
 bool Oracle::check_archive(const Machine& machine, bool may_be_full) const try {
-  bool whole = true;
+  bool whole = !keeping_.is_moving();
   for (const auto& [name, job] : jobs_) {
     const auto held = machine.boot()->reports.read(name, 0, job.reports.size() + 1);
+    if (!serves(machine, name)) {
+      whole = whole && held.empty();
+      continue;
+    }
     auto expected = job.reports.upper_bound(job.excused_through);
     const bool evicts = may_be_full && !machine.has_room_for_reports();
     if (!held.empty() && (held.front().window <= job.excused_through || evicts))

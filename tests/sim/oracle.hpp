@@ -23,13 +23,18 @@ class Oracle {
 
   // Whether each acknowledged segment's window has a report, or can no longer get one.
   bool caught_up() const;
+  bool caught_up(const std::string& name) const;
   // Whether every job has closed, and has all its reports.
   bool all_closed() const;
+  // Whether the ledger has that peer answer for the job's reports.
+  bool serves(const Machine& machine, const std::string& job) const { return keeping_.serves(machine.address, job); }
+  const cluster::Keeping& keeping() const { return keeping_; }
   // A peer that answers for its reports has all that were published before it started.
   void check_current(const Machine& machine) const;
   // If reports are on the `lost` machines alone, a job's history may resume after them. All must be running.
   void excuse_reports(const std::vector<Machine*>& lost, const std::vector<Machine*>& survivors);
-  // It holds the published bytes, from the first report on, with no gap. False if it is still fetching some.
+  // It holds the published bytes, from the first report on, with no gap. False if it is still fetching some, or has
+  // those of a job that it does not serve.
   bool check_archive(const Machine& machine, bool may_be_full = false) const;
   // The invariants of membership, and that every report replays to the same bytes.
   void check_reports() const;
@@ -60,6 +65,8 @@ class Oracle {
   std::map<WindowId, wire::Span> spans_;  // by their last windows
   std::map<wire::Address, cluster::PeerRecord> peers_;
   std::map<std::uint64_t, Nanos> booted_;  // when each boot was recorded
+  cluster::Keeping keeping_;
+  std::map<std::uint64_t, Blob> proposed_;  // reports, by digest
 };
 
 }  // namespace holdup::sim

@@ -2,7 +2,8 @@
 // simulate SEED: tells the story of one.
 // With --lives before those, workers and launches come and go much more often. With --upkeep, the runs are the ones of
 // upkeep.hpp. With --elastic, jobs declare no workers, and most have a coordinator. With --placed and
-// --placed-upkeep, the cluster has zones, tolerates two failures or splits its jobs, and peers fail together.
+// --placed-upkeep, the cluster has zones, tolerates two failures or splits its jobs, and peers fail together. With
+// --fleet before all else, there are more jobs, and few are enough to make the cluster a fleet (cluster/keeping.hpp).
 //
 // A run injects faults, heals them, demands that the cluster recovers, ends the jobs, and then checks every report.
 #include <spdlog/spdlog.h>
@@ -230,12 +231,14 @@ int main(int argc, char** argv) {
       {"--placed", holdup::sim::play_placed},
       {"--placed-upkeep", holdup::sim::play_placed_upkeep},
       {"--elastic", holdup::sim::play_elastic}};
+  holdup::sim::Stage::of_fleets = !arguments.empty() && arguments.front() == std::string_view("--fleet");
+  if (holdup::sim::Stage::of_fleets) arguments = arguments.subspan(1);
   const auto kind = arguments.empty() ? kinds.end() : kinds.find(arguments.front());
   if (kind != kinds.end()) arguments = arguments.subspan(1);
   if (arguments.empty() || arguments.size() > 2) {
     fmt::print(stderr,
-               "usage: simulate [--upkeep|--lives|--elastic|--placed|--placed-upkeep] FIRST COUNT, or a SEED in place "
-               "of those two\n");
+               "usage: simulate [--fleet] [--upkeep|--lives|--elastic|--placed|--placed-upkeep] FIRST COUNT, or a SEED "
+               "in place of those two\n");
     return 2;
   }
   const bool narrated = arguments.size() == 1;

@@ -35,6 +35,7 @@ struct Stage {
   std::map<wire::Address, Nanos> stopped_taking;  // when each peer last died, or had its disk fail for that boot
   std::map<WindowId, int> quorums;                // of each span, by its last window
   bool narrated;
+  static inline bool of_fleets = false;  // every run's cluster is to become one
 };
 
 }  // namespace holdup::sim

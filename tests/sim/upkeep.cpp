@@ -328,7 +328,7 @@ class Upkeep {
     pass(random_.between(3, 15) * kSecond);
     job.finish();
     pass(lateness);
-    await("a backlog to be delivered", [&] { return job.done() && cluster_.oracle.caught_up(); });
+    await("a backlog to be delivered", [&] { return job.done() && cluster_.oracle.caught_up(job.name); });
     forget(job);
   }
 
@@ -336,6 +336,7 @@ class Upkeep {
     Machine& machine = any_machine();
     std::vector<std::string> names = machine.disk.list();
     std::erase_if(names, [](const std::string& name) { return !name.starts_with("reports-"); });
+    if (names.empty() && Stage::of_fleets) return;
     const std::string name = random_.pick(names);
     stage_.tell("{}'s {} is corrupted, and read", machine.address, name);
     machine.disk.corrupt(name);

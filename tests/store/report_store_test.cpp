@@ -269,6 +269,32 @@ TEST_F(Reports, KeepsWhatItPromisedThroughCrashesFailedSyncsAndFullDisks) {
   }
 }
 
+TEST_F(Reports, ThatAreDeferredAreServedAtOnceAndSyncedWithTheNext) {
+  std::vector<Published> later = reports("job", 11, 20);
+  EXPECT_FALSE(store->defer(later[0])) << "the job has no file";
+  store->append(reports("job", 1, 10));
+  EXPECT_FALSE(store->defer(later[1])) << "it would leave a gap";
+  const std::uint64_t bytes = disk.used_bytes();
+  for (Published& each : later) EXPECT_TRUE(store->defer(each));
+  EXPECT_EQ(disk.used_bytes(), bytes);
+  EXPECT_THAT(store->drop({{"job", 11}}), testing::IsEmpty());
+  EXPECT_EQ(range("job").second, 20);
+  EXPECT_EQ(pack(store->read("job", 15, 2)), pack(reports("job", 15, 16)));
+  expect_whole("job");
+
+  store->append(reports("job", 18, 21));
+  Published last = report("job", 22);
+  EXPECT_TRUE(store->defer(last));
+  const std::vector<std::string> jobs{"job", "other"};
+  disk.failing_syncs = 1;
+  EXPECT_THROW(store->flush(jobs), Error);
+  store->flush(jobs);
+  disk.cut_power();
+  reopen();
+  EXPECT_EQ(range("job").second, 22);
+  expect_whole("job");
+}
+
 TEST_F(Reports, RefusesANewerFormatByName) {
   disk.open("reports-v2-anything");
   EXPECT_THAT([&] { reopen(); }, testing::ThrowsMessage<Error>(testing::HasSubstr("format version 2")));

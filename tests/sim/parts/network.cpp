@@ -86,6 +86,7 @@ Network::~Network() {
 }
 
 void Network::call(const wire::Address& to, wire::Frame request, Nanos timeout, Respond respond) {
+  if (fabric_.observer) fabric_.observer(request);
   const auto call = std::make_shared<Fabric::Call>(address_, to, alive_, std::move(request), std::move(respond));
   if (const auto stale = fabric_.stale_names.find({address_, to}); stale != fabric_.stale_names.end()) {
     call->to = stale->second;

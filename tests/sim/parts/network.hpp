@@ -32,6 +32,7 @@ class Fabric {
   std::uint64_t break_odds = 0;                // one frame in so many fails its call, whether or not it arrives
   // By caller and name: the machine that has the address which the caller's name service still gives for that name.
   std::map<std::pair<wire::Address, wire::Address>, wire::Address> stale_names;
+  std::function<void(const wire::Frame&)> observer;  // sees each request
 
  private:
   friend class Network;

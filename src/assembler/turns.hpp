@@ -1,0 +1,37 @@
+// Whose turn it is to seal or publish a window. Turns only save work: the ledger settles every race.
+//
+// A rotating job's windows go round all peers. A grouped job's go to its first holder, which has its slices. The next
+// in line steps in at once if pings show that peer to be away or slow, and otherwise when the work has stalled. A job
+// that only waits behind the others of its group has not, and standing in for its peer would double the work.
+#pragma once
+
+#include "cluster/context.hpp"
+
+namespace holdup::assembler {
+
+class Turns {
+ public:
+  explicit Turns(const cluster::Context& context) : context_(context) {}
+
+  bool is_mine(StreamId stream, WindowId window, Nanos stalled_for);
+  // Another peer has sealed or published a window of this stream.
+  void note_progress(StreamId stream) { progress_at_[stream % wire::kGroups] = context_.loop.now(); }
+  // Counts the groups and rotating jobs that are running. The more there are, the longer each waits for its turn.
+  void count_work();
+
+ private:
+  Nanos allowance() const;
+  // How many able holders come before this peer.
+  std::size_t rank_among(const wire::Span& span, wire::GroupId group);
+  void review();
+
+  const cluster::Context& context_;
+  std::array<Nanos, wire::kGroups> progress_at_{};
+  Nanos pieces_of_work_ = 0;
+  // Judging a peer takes too long to do for each of thousands of jobs, so these are as of `reviewed_at_`.
+  std::set<wire::Address> able_;
+  Nanos allowance_ = 0;
+  std::optional<Nanos> reviewed_at_;
+};
+
+}  // namespace holdup::assembler

@@ -1,0 +1,92 @@
+#include "peer/steward.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "assembler/seating.hpp"
+#include "cluster/keepers.hpp"
+#include "replication/disks.hpp"
+
+namespace holdup::peer {
+namespace {
+
+constexpr Nanos kStewardEvery = 500 * kMillisecond;
+
+// For each group. While too few peers stay for a full set, they all keep all.
+std::vector<std::vector<wire::Address>> wanted_keepers(const cluster::Context& context) {
+  const cluster::LedgerState& ledger = context.ledger();
+  std::vector<wire::Address> staying;
+  for (const wire::Address& peer : cluster::keepers(context)) {
+    if (ledger.peers.contains(peer) && ledger.peers.at(peer)->duty == cluster::Duty::active) staying.push_back(peer);
+  }
+  std::vector<std::vector<wire::Address>> wanted(wire::kGroups, staying);
+  const assembler::Seating seating(ledger, staying);
+  if (seating.seats().empty()) return wanted;
+  const std::vector<wire::HolderSet> sets = seating.groups(wire::kGroups);
+  for (std::size_t group = 0; group < wanted.size(); ++group) {
+    wanted[group].clear();
+    for (const std::uint16_t place : sets[group]) wanted[group].push_back(seating.seats()[place].peer);
+    std::ranges::sort(wanted[group]);
+  }
+  return wanted;
+}
+
+}  // namespace
+
+bool have_all_reports(const cluster::Context& context, const std::vector<wire::Address>& peers,
+                      ledger::Revision revision) {
+  const std::uint64_t disks = replication::fingerprint(replication::live_disks(context));
+  return context.roll.up_to_date() && std::ranges::all_of(peers, [&](const wire::Address& peer) {
+           const auto& health = context.roll.health(peer);
+           return health && health->current && health->compared == disks && health->archived >= revision &&
+                  context.ledger().occupied({peer, health->boot});
+         });
+}
+
+Steward::Steward(cluster::Context& context, std::size_t fleet_above) : context_(context), fleet_above_(fleet_above) {
+  scope_.spawn(keep_watch());
+}
+
+cluster::Keeping Steward::next_keeping() const {
+  const cluster::LedgerState& ledger = context_.ledger();
+  cluster::Keeping keeping = *ledger.keeping;
+  if (!keeping.is_fleet()) {
+    const auto is_open = [](const auto& job) { return job.second.record->last == cluster::JobRecord::kOpen; };
+    if (static_cast<std::size_t>(std::ranges::count_if(ledger.jobs, is_open)) <= fleet_above_) return keeping;
+    const std::set<wire::Address> all = cluster::keepers(context_);
+    keeping.groups.assign(wire::kGroups, {.serving = {all.begin(), all.end()}});
+  }
+  std::vector<std::vector<wire::Address>> wanted = wanted_keepers(context_);
+  const cluster::Redundancy redundancy(ledger);
+  const auto is_removed = [&](const wire::Address& peer) {
+    return ledger.peers.at(peer)->duty == cluster::Duty::removed;
+  };
+  for (std::size_t i = 0; i < keeping.groups.size(); ++i) {
+    cluster::Keeping::Group& group = keeping.groups[i];
+    group.wanted = std::move(wanted.at(i));
+    std::erase_if(group.serving, is_removed);
+    if (group.serving != group.wanted && std::ranges::includes(group.serving, group.wanted) &&
+        redundancy.enough(group.wanted) && have_all_reports(context_, group.wanted, 0)) {
+      group.serving = group.wanted;
+    }
+  }
+  return keeping;
+}
+
+wire::Task<> Steward::keep_watch() {
+  for (;;) {
+    co_await wire::sleep(context_.loop, kStewardEvery);
+    const cluster::LedgerState& ledger = context_.ledger();
+    if (!ledger.keeping->is_fleet() && ledger.jobs.size() <= fleet_above_) continue;
+    if (!context_.mirror.fresh() || !ledger.occupied(context_.self) || context_.roll.rank(0) != 0) continue;
+    const cluster::Keeping next = next_keeping();
+    if (next.groups == ledger.keeping->groups) continue;
+    const bool founds = !ledger.keeping->is_fleet();
+    ledger::Transaction change{{{cluster::keys::kKeeping, ledger.keeping->revision}},
+                               {{cluster::keys::kKeeping, pack(next)}}};
+    const bool changed = co_await context_.mirror.commit(std::move(change));
+    if (changed && founds)
+      spdlog::info("with over {} jobs, each peer now keeps only its share of reports", fleet_above_);
+  }
+}
+
+}  // namespace holdup::peer

@@ -1,0 +1,54 @@
+#include "assembler/grouping.hpp"
+
+#include <gmock/gmock.h>
+
+#include "assembler/opening.hpp"
+#include "assembler/scripted_source.hpp"
+
+namespace holdup::assembler {
+namespace {
+
+void add_job(cluster::LedgerState& ledger, StreamId stream, std::uint32_t workers, std::uint64_t events) {
+  cluster::Job& job = ledger.jobs[std::to_string(stream)];
+  job.record = std::make_shared<cluster::Stored<cluster::JobRecord>>(cluster::JobRecord{.stream = stream});
+  job.table = std::make_shared<cluster::Stored<cluster::SourceTable>>(table_of_new_job({"a", workers}));
+  job.manifests[1] = std::make_shared<cluster::Stored<cluster::Manifest>>(cluster::Manifest{.events = events});
+  job.manifests[2] = std::make_shared<cluster::Stored<cluster::Manifest>>();
+}
+
+TEST(Grouping, OnlyAFleetsSmallJobsAreGrouped) {
+  cluster::LedgerState ledger;
+  add_job(ledger, 1, 8, 8000);
+  add_job(ledger, 2, 1000, 8000);
+  add_job(ledger, 3, 8, 5'000'000);
+  add_job(ledger, 4, 0, 8000);
+  wire::Span span;
+  plan_groups(ledger, span);
+  EXPECT_FALSE(span.grouped);
+  ledger.keeping = std::make_shared<cluster::Stored<cluster::Keeping>>(cluster::Keeping{{{{"a"}, {"a"}}}});
+  plan_groups(ledger, span);
+  EXPECT_TRUE(span.grouped);
+  EXPECT_THAT(span.rotating, testing::ElementsAre(2, 3));
+}
+
+TEST(Grouping, AStreamTellsItsGroupAndItsBirthWhateverIsDrawn) {
+  for (int i = 0; i < 200; ++i) {
+    const std::string job = std::to_string(i);
+    for (const std::uint64_t random : {std::uint64_t{0}, hash(job, 1), UINT64_MAX}) {
+      const StreamId stream = stream_for(job, 1'800'000'000 + i, random);
+      EXPECT_EQ(cluster::birth_of(stream), 1'800'000'000 + i);
+      EXPECT_EQ(stream % wire::kGroups, cluster::group_of_job(job, wire::kGroups));
+    }
+  }
+}
+
+TEST(Grouping, TwoJobsCannotBeGivenOneStream) {
+  const auto create = [](const std::string& job) { return create_job({}, job, 7, {.window = 10}, 10, std::nullopt); };
+  const ledger::Transaction first = create("one"), second = create("other");
+  EXPECT_TRUE(std::ranges::any_of(second.conditions, [&](const ledger::Transaction::Condition& condition) {
+    return std::ranges::count(first.writes, condition.key, &ledger::Write::key) > 0;
+  }));
+}
+
+}  // namespace
+}  // namespace holdup::assembler

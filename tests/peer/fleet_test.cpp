@@ -1,0 +1,135 @@
+// A cluster that has become a fleet: where its reports are, and what they survive.
+#include <gmock/gmock.h>
+
+#include "peer/hazards.hpp"
+#include "sim/source.hpp"
+
+namespace holdup::peer {
+namespace {
+
+class Fleet : public testing::Test {
+ protected:
+  static constexpr int kJobs = 4;
+
+  Fleet() {
+    for (const char* address : {"a", "b", "c", "d", "e"}) add_peer(address);
+    EXPECT_TRUE(within(10, [&] { return healthy(); }));
+    for (int i = 0; i < kJobs; ++i) {
+      const std::string job = fmt::format("job{}", i);
+      const client::Courier::Options options{job, "1", 1, {"a", "b", "c", "d", "e"}};
+      sources.try_emplace(job, stage, oracle.history(job), job, options, std::vector<WorkerId>{0}, 0);
+    }
+    EXPECT_TRUE(within(20, [&] { return is_on_time() && healthy(); }));
+  }
+
+  void add_peer(const wire::Address& address) {
+    peers.try_emplace(address, stage, address, sim::Machine::Settings{.fleet_above = kJobs - 1}).first->second.start();
+  }
+  bool within(int seconds, const std::function<bool()>& holds) {
+    for (int tenths = 0; tenths < 10 * seconds && !holds(); ++tenths) stage.world.run_for(kSecond / 10);
+    return holds();
+  }
+  bool healthy() {
+    return std::ranges::all_of(peers, [](const auto& peer) { return hazards(*peer.second.status()).empty(); });
+  }
+  bool is_on_time() {
+    return std::ranges::all_of(
+        sources, [&](const auto& job) { return oracle.reports(job.first).contains(window_at(stage.world.now()) - 1); });
+  }
+  bool has_its_share() {
+    return std::ranges::all_of(peers, [&](const auto& peer) { return oracle.check_archive(peer.second); });
+  }
+  std::vector<wire::Address> keepers(const std::string& job) const { return oracle.keeping().group_of(job).serving; }
+  cluster::Receipt last_receipt(const std::string& job) {
+    const std::string key = cluster::keys::report(job, oracle.reports(job).rbegin()->first);
+    return unpack<cluster::Receipt>(*stage.ledger.contents().at(key).value);
+  }
+  // Stops just as the job's next report is committed.
+  WindowId await_report(const std::string& job) {
+    for (const std::size_t count = oracle.reports(job).size(); oracle.reports(job).size() == count;)
+      stage.world.run_for(100 * kMicrosecond);
+    return oracle.reports(job).rbegin()->first;
+  }
+  void check_all() {
+    sources.clear();
+    EXPECT_TRUE(within(30, [&] { return oracle.caught_up() && has_its_share(); }));
+    oracle.check_reports();
+  }
+
+  sim::Stage stage{1, std::getenv("HOLDUP_NARRATE") != nullptr};
+  sim::Oracle oracle{stage};
+  std::map<wire::Address, sim::Machine> peers;
+  std::map<std::string, sim::Source> sources;
+};
+
+TEST_F(Fleet, KeepsDigestsInTheLedgerAndBodiesOnThreePeersAndAsksNoQuestions) {
+  const auto slices_loaded = [&] {
+    std::uint64_t count = 0;
+    for (const auto& [address, peer] : peers) {
+      const std::vector<Counter> counters = peer.status()->counters;
+      count += std::ranges::find(counters, "slices_loaded", &Counter::name)->value;
+    }
+    return count;
+  };
+  const std::uint64_t before = slices_loaded();
+  stage.world.run_for(3 * kSecond);
+  EXPECT_EQ(slices_loaded(), before);
+  for (const auto& [job, source] : sources) {
+    EXPECT_FALSE(last_receipt(job).has_body());
+    EXPECT_EQ(keepers(job).size(), 3);
+  }
+  check_all();
+}
+
+TEST_F(Fleet, AReportSurvivesAPowerCutAsItIsCommittedAndTheLossOfADisk) {
+  await_report("job0");
+  ASSERT_FALSE(last_receipt("job0").has_body());
+  for (auto& [address, peer] : peers) peer.cut_power();
+  peers.at(keepers("job0").front()).disk.restore({});
+  for (auto& [address, peer] : peers) peer.start();
+  EXPECT_TRUE(within(30, [&] { return is_on_time() && healthy(); }));
+  check_all();
+}
+
+TEST_F(Fleet, ReportsGoIntoTheLedgerWholeWhileTooFewKeepersAreThere) {
+  const std::vector<wire::Address> away{keepers("job0")[0], keepers("job0")[1]};
+  for (const wire::Address& peer : away) {
+    peers.at(peer).kill();
+    stage.world.run_for(13 * kSecond);
+  }
+  EXPECT_TRUE(within(2, [&] { return is_on_time(); }));
+  EXPECT_TRUE(last_receipt("job0").has_body());
+  for (const wire::Address& peer : away) peers.at(peer).start();
+  check_all();
+}
+
+TEST_F(Fleet, GoesOnWithoutAReportWhoseEveryCopyIsLostButOnlyOnceAllPeersHaveSaidSo) {
+  const WindowId lost = await_report("job0");
+  const std::vector<wire::Address> had_it = keepers("job0");
+  for (const wire::Address& address : had_it) {
+    sim::Machine& peer = peers.at(address);
+    peer.kill();
+    for (const std::string& file : peer.disk.list()) {
+      if (file.starts_with("proposals-")) peer.disk.remove(file);
+    }
+    if (address != had_it.back()) peer.start();
+  }
+  stage.world.run_for(10 * kSecond);
+  EXPECT_EQ(oracle.reports("job0").rbegin()->first, lost);
+  peers.at(had_it.back()).start();
+  ASSERT_TRUE(within(30, [&] { return is_on_time() && healthy(); }));
+  EXPECT_THAT(oracle.reports("job0").at(lost + 1).published.report(), testing::HasSubstr(R"("previous":"")"));
+}
+
+TEST_F(Fleet, HistoryMovesToNewPeersWhileTheOthersStayReady) {
+  for (const char* address : {"f", "g", "h"}) add_peer(address);
+  EXPECT_TRUE(within(30, [&] {
+    for (const char* address : {"a", "b", "c", "d", "e"}) EXPECT_TRUE(peers.at(address).ready()) << address;
+    return oracle.keeping().names("f") && oracle.keeping().names("h") && healthy();
+  }));
+  EXPECT_TRUE(std::ranges::any_of(sources, [&](const auto& job) { return keepers(job.first).back() >= "f"; }));
+  check_all();
+}
+
+}  // namespace
+}  // namespace holdup::peer
