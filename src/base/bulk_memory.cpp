@@ -18,8 +18,9 @@ namespace {
 constexpr std::size_t kBulkPageBytes = 2 * kMiB, kRegionBytes = 128 * kMiB;
 // Others come from malloc.
 constexpr std::size_t kLeastBulkBytes = 8 * kKiB, kMostBulkBytes = kRegionBytes / 2;
-// Buffers follow each other in runs. Each run begins as low as it can, so that the pages past them can be given back.
-constexpr std::size_t kLeastRunBytes = 128 * kKiB, kMostRunBytes = 4 * kMiB;
+// Each buffer goes in the next gap that it fits. After so many bytes the search begins again from the lowest address,
+// so that the pages past the buffers can be given back.
+constexpr std::size_t kRoundBytes = 4 * kMiB;
 
 constexpr std::size_t align_up(std::size_t offset, std::size_t unit) { return (offset + unit - 1) / unit * unit; }
 
@@ -35,15 +36,13 @@ class Region {
     madvise(base_, kRegionBytes, MADV_HUGEPAGE);
   }
 
-  // From the gap that the last buffer came from if `in_run`, and otherwise from the first that can begin a run.
-  // Null if there is no room.
-  char* take(std::size_t bytes, std::size_t alignment, bool in_run) {
-    const std::size_t wanted = in_run ? bytes : std::max(bytes, kLeastRunBytes);
-    const auto fits = [&](const auto& gap) { return align_up(gap.second, alignment) + wanted <= gap.first; };
-    const auto gap = in_run ? gaps_.upper_bound(run_end_) : std::ranges::find_if(gaps_, fits);
-    if (gap == gaps_.end() || !fits(*gap)) return nullptr;
+  // From the first gap with room, or the first after the last buffer. Null if there is none.
+  char* take(std::size_t bytes, std::size_t alignment, bool after_last) {
+    const auto fits = [&](const auto& gap) { return align_up(gap.second, alignment) + bytes <= gap.first; };
+    const auto gap = std::find_if(gaps_.upper_bound(after_last ? last_end_ : 0), gaps_.end(), fits);
+    if (gap == gaps_.end()) return nullptr;
     const std::size_t skipped_from = gap->second, begin = align_up(skipped_from, alignment);
-    gap->second = run_end_ = begin + bytes;
+    gap->second = last_end_ = begin + bytes;
     if (gap->second == gap->first) gaps_.erase(gap);
     if (skipped_from < begin) gaps_.emplace(begin, skipped_from);
     reached_ = std::max(reached_, begin + bytes);
@@ -79,25 +78,26 @@ class Region {
  private:
   char* base_ = nullptr;
   std::map<std::size_t, std::size_t> gaps_{{kRegionBytes, 0}};  // where each begins, by where it ends
-  std::size_t run_end_ = 0;
+  std::size_t last_end_ = 0;
   std::size_t reached_ = 0;  // since the last trim
 };
 
 struct Regions {
   std::mutex mutex;
   std::deque<Region> list;
-  Region* current = nullptr;
-  std::size_t run_bytes = 0;
+  std::size_t current = 0;  // where the last buffer came from
+  std::size_t round_bytes = 0;
 
   char* take(std::size_t bytes, std::size_t alignment) {
-    run_bytes += bytes;
-    char* taken = current != nullptr && run_bytes <= kMostRunBytes ? current->take(bytes, alignment, true) : nullptr;
-    for (std::size_t i = 0; taken == nullptr; ++i) {
-      current = i < list.size() ? &list[i] : &list.emplace_back();
-      taken = current->take(bytes, alignment, false);
-      run_bytes = bytes;
+    bool after_last = (round_bytes += bytes) <= kRoundBytes;
+    if (!after_last) {
+      current = 0;
+      round_bytes = bytes;
     }
-    return taken;
+    for (;; ++current, after_last = false) {
+      if (current == list.size()) list.emplace_back();
+      if (char* const taken = list[current].take(bytes, alignment, after_last)) return taken;
+    }
   }
 };
 
@@ -118,7 +118,7 @@ std::shared_ptr<char> allocate_bulk(std::size_t bytes, std::size_t alignment) {
   Regions& regions = all_regions();
   std::unique_lock lock(regions.mutex);
   char* const taken = regions.take(bytes, alignment);
-  Region* const region = regions.current;
+  Region* const region = &regions.list[regions.current];
   lock.unlock();
   return {taken, [region, bytes](const char* buffer) {
             const std::scoped_lock locked(all_regions().mutex);

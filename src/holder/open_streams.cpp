@@ -13,7 +13,8 @@ constexpr WindowId kHindsightWindows = cluster::kGrace / kWindowLength + 1;
 }  // namespace
 
 void Filed::add(WindowId window, const Blob& envelope, const wire::Statement& statement) {
-  if (!envelopes.emplace(segment::peek(envelope.view()).key, envelope).second) return;
+  const Blob copy{std::string(envelope.view())};  // or it would keep the segments of its request in memory
+  if (!envelopes.emplace(segment::peek(copy.view()).key, copy).second) return;
   (statement.closes(window) && !statement.provisional ? closed : greeted).insert(statement.source);
   const auto has_ended = [](const wire::Life& life) { return life.state == wire::LifeState::ended; };
   if (statement.kind == wire::Statement::Kind::goodbye && std::ranges::all_of(statement.lives, has_ended)) {

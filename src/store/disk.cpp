@@ -8,6 +8,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <climits>
 #include <cstring>
 #include <future>
@@ -45,12 +46,8 @@ void sync_directory(const fs::path& path) {
 // blocks is copied.
 class BlockWriter {
  public:
-  BlockWriter(int descriptor, const fs::path& path, std::uint64_t offset, std::size_t bytes)
-      : descriptor_(descriptor),
-        path_(path),
-        offset_(offset),
-        stage_bytes_(std::min(whole_blocks(bytes), kStageBytes)),
-        stage_(allocate_bulk(stage_bytes_, kBlockBytes)) {}
+  BlockWriter(int descriptor, const fs::path& path, std::uint64_t offset)
+      : descriptor_(descriptor), path_(path), offset_(offset) {}
 
   void add(std::string_view part) {
     const std::size_t phase = reinterpret_cast<std::size_t>(part.data()) % kBlockBytes;
@@ -76,25 +73,32 @@ class BlockWriter {
   }
 
  private:
+  static char* stage() {
+    struct alignas(kBlockBytes) Stage {
+      std::array<char, kStageBytes> bytes;
+    };
+    thread_local const auto own = std::make_unique_for_overwrite<Stage>();
+    return own->bytes.data();
+  }
+
   void copy(std::string_view part) {
     while (!part.empty()) {
-      char* const into = stage_.get() + staged_;
+      char* const into = stage() + staged_;
       if (pieces_.empty() || static_cast<char*>(pieces_.back().iov_base) + pieces_.back().iov_len != into) {
         pieces_.push_back({into, 0});
       }
-      const std::size_t taken = part.copy(into, stage_bytes_ - staged_);
+      const std::size_t taken = part.copy(into, kStageBytes - staged_);
       part.remove_prefix(taken);
       pieces_.back().iov_len += taken;
       staged_ += taken;
-      if (staged_ == stage_bytes_) flush();
+      if (staged_ == kStageBytes) flush();
     }
   }
 
   int descriptor_;
   const fs::path& path_;
   std::uint64_t offset_;
-  std::size_t stage_bytes_, staged_ = 0;
-  std::shared_ptr<char> stage_;
+  std::size_t staged_ = 0;
   std::vector<iovec> pieces_;
 };
 
@@ -125,9 +129,7 @@ class PosixFile final : public File {
   }
 
   void write(std::uint64_t offset, std::span<const std::string_view> parts) override {
-    std::size_t bytes = 0;
-    for (const std::string_view part : parts) bytes += part.size();
-    BlockWriter writer(descriptor_.number(), path_, offset, bytes);
+    BlockWriter writer(descriptor_.number(), path_, offset);
     for (const std::string_view part : parts) writer.add(part);
     writer.flush();
   }

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <cstring>
 #include <fstream>
 #include <random>
@@ -34,6 +35,17 @@ TEST(BulkMemory, NeverOverlapsAndSurvivesTrims) {
     std::memset(slot.bytes.get(), slot.value, size);
     if (step % 250 == 0) trim_bulk(step % 500 == 0 ? Trim::all : Trim::unneeded);
   }
+}
+
+TEST(BulkMemory, FillsTheGapsBetweenBuffersThatAreKept) {
+  constexpr std::size_t kBytes = 30 * kKiB;
+  std::vector<std::shared_ptr<char>> kept;
+  for (int burst = 0; burst < 100; ++burst) {
+    std::vector<std::shared_ptr<char>> passing;
+    for (int i = 0; i < 40; ++i) (i % 4 == 0 ? kept : passing).push_back(allocate_bulk(kBytes));
+  }
+  const auto [lowest, highest] = std::ranges::minmax(kept);
+  EXPECT_LT(highest.get() - lowest.get(), 3 * kept.size() * kBytes / 2);
 }
 
 TEST(BulkMemory, KeepsPagesForReuseUntilTheyStayUnused) {
