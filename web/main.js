@@ -3,6 +3,7 @@
 import {html, printable, show} from "./dom.js";
 import {evidenceCard} from "./evidence.js";
 import {explanationCard} from "./explanation.js";
+import {codeCard, hasCode} from "./flame.js";
 import {chooseJob, jobsBanner, troubleOf, troubledJobs} from "./jobs.js";
 import {healthCard, incidentsCard} from "./lists.js";
 import {isLookingUp, lookupCard} from "./lookup.js";
@@ -25,7 +26,7 @@ const EARLY_SECONDS = 0.4;  // after its window's close, a report that has not c
 const FRESH_SECONDS = 11;  // reports are promised within 10 s of their window's close, and the next closes 1 s later
 const WINDOW_CARDS = {
   evidence: evidenceCard, path: pathCard, operators: operatorsCard, explanation: explanationCard, trace: traceCard,
-  workers: workersCard,
+  workers: workersCard, code: codeCard,
 };
 
 const byId = id => document.getElementById(id);
@@ -172,7 +173,7 @@ function drawWindow(trouble) {
   const key = JSON.stringify([view.here, innerWidth, (view.before || {}).window]);
   if (!trouble && (drawn.report !== view.report || drawn.key !== key)) {
     for (const [id, card] of Object.entries(WINDOW_CARDS)) {
-      draw(id, card, id !== "explanation" || view.report.explanation);
+      draw(id, card, id === "code" ? hasCode(view.report) : id !== "explanation" || view.report.explanation);
     }
   }
   drawn = trouble ? {} : {report: view.report, key};

@@ -61,7 +61,7 @@ function healthFacts({health, verdict, complete}) {
     isHarmed(state) && verdict.excess > 0 && !verdict.standing && ["Losing", partLost(verdict.excess, health)],
     verdict.lost_ms > 0 && ["Lost in all", duration(verdict.lost_ms / 1000)],
     verdict.cause && (verdict.cause !== "unknown" || verdict.kind.startsWith("slow_")) && ["Cause", causeOf(verdict)],
-    verdict.frame && ["Where", html("code", {}, verdict.frame)],
+    (verdict.line || verdict.frame) && ["Where", html("code", {}, verdict.line || verdict.frame)],
   ];
 }
 

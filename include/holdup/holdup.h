@@ -85,6 +85,10 @@ HOLDUP_API void holdup_add_records(holdup_worker* worker, uint64_t records);
 /* The current run is a task: it has this part of the data, in this execution of its stage. Either may be HOLDUP_UNTOLD.
  * With these a verdict can tell a costly partition from the machine that it lands on. */
 HOLDUP_API void holdup_task(holdup_worker* worker, int64_t partition, int64_t round);
+/* In this operator the worker handles `records` records whose key is these bytes. Call it for each record, for each key
+ * of a batch, or for a random one in every `records`. With it a `skew` finding gives the heaviest keys' shares. Only
+ * counts leave the process, unless $HOLDUP_KEYS is "plain". It records no event. */
+HOLDUP_API void holdup_key(holdup_worker* worker, holdup_op op, const void* key, size_t size, uint64_t records);
 /* From now it does nothing, until its next recv (that message woke it) or run (outside input or a timer did). */
 HOLDUP_API void holdup_wait(holdup_worker* worker, holdup_op op);
 /* The same, but for a system outside the job, such as a database. `system` comes from holdup_operator. */
@@ -165,6 +169,15 @@ enum holdup_sign {
 HOLDUP_API void holdup_vital(holdup_job* job, uint32_t worker, uint32_t sign, uint64_t value);
 /* Where the worker's code is in the present slice, such as "JdbcSink.flush". */
 HOLDUP_API void holdup_frame(holdup_job* job, uint32_t worker, const char* frame);
+/* A sample of the worker's whole stack, innermost frame first, each with its file and line where they are known.
+ * frames[own] is the innermost of the job's own code. `remote` is the address that it is blocked on, or null. Take
+ * about one a slice, at instants that do not depend on the work. One that falls in a wait is ignored, unless that is
+ * for an outside system. Any thread may call this, and it takes a lock. */
+HOLDUP_API void holdup_stack(holdup_job* job, uint32_t worker, const char* const* frames, uint32_t count, uint32_t own,
+                             const char* remote);
+/* The far end of the socket that this thread of the process is blocked on now, or else empty. `thread` is as
+ * holdup_this_thread gives it. Writes and returns as snprintf does. */
+HOLDUP_API size_t holdup_remote_address(int32_t thread, char* text, size_t size);
 /* The kernel's signs of this worker are those of `thread`, whichever thread records for it. That is the kernel's number
  * for a thread of this process, as gettid or holdup_this_thread gives it; or 0, for the one that records; or
  * HOLDUP_NO_THREAD, if the caller gives a thread's signs itself with holdup_vital. */
@@ -199,6 +212,8 @@ HOLDUP_API void holdup_lost_at(holdup_worker* worker, int64_t t, uint64_t events
 HOLDUP_API void holdup_end_at(holdup_worker* worker, int64_t t);
 HOLDUP_API void holdup_vital_at(holdup_job* job, uint32_t worker, int64_t t, uint32_t sign, uint64_t value);
 HOLDUP_API void holdup_frame_at(holdup_job* job, uint32_t worker, int64_t t, const char* frame);
+HOLDUP_API void holdup_stack_at(holdup_job* job, uint32_t worker, int64_t t, const char* const* frames, uint32_t count,
+                                uint32_t own, const char* remote);
 HOLDUP_API void holdup_relay_send_at(holdup_relay* relay, int64_t t, uint32_t from, uint32_t to, uint32_t ch,
                                      uint64_t seq);
 

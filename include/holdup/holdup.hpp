@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <exception>
 #include <memory>
+#include <string>
 #include <utility>
 
 #include "holdup.h"
@@ -36,6 +37,9 @@ class Worker {
   void run(Operator op, std::uint64_t records = 0) { holdup_run(get(), op, records); }
   void add_records(std::uint64_t records) { holdup_add_records(get(), records); }
   void task(std::int64_t partition, std::int64_t round = HOLDUP_UNTOLD) { holdup_task(get(), partition, round); }
+  void key(Operator op, const std::string& key, std::uint64_t records = 1) {
+    holdup_key(get(), op, key.data(), key.size(), records);
+  }
   void wait(Operator op = HOLDUP_NO_OP) { holdup_wait(get(), op); }
   void wait_for(Operator op, Operator system) { holdup_wait_for(get(), op, system); }
   void wait_on(Operator op, std::uint32_t on) { holdup_wait_on(get(), op, on); }
@@ -144,6 +148,10 @@ class Job {
   std::int64_t now() const { return holdup_now(get()); }
   void vital(std::uint32_t number, holdup_sign sign, std::uint64_t value) { holdup_vital(get(), number, sign, value); }
   void frame(std::uint32_t number, const char* text) { holdup_frame(get(), number, text); }
+  void stack(std::uint32_t number, const char* const* frames, std::uint32_t count, std::uint32_t own = 0,
+             const char* remote = nullptr) {
+    holdup_stack(get(), number, frames, count, own, remote);
+  }
   void runtime_paused(bool paused) { holdup_runtime_paused(get(), paused ? 1 : 0); }
 
   holdup_counters counters() const {

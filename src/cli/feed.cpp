@@ -16,6 +16,7 @@
 #include "cli/progress.hpp"
 #include "cli/recording.hpp"
 #include "cli/terminal.hpp"
+#include "client/process/job.hpp"
 #include "segment/details.hpp"
 #include "traces/bundle.hpp"
 #include "traces/clock_alignment.hpp"
@@ -167,7 +168,9 @@ class Player {
     }
     if (event.kind == traces::kSign) return holdup_vital_at(stage_.job, event.worker, time, event.label, event.value);
     if (event.kind == traces::kFrame) {
-      return holdup_frame_at(stage_.job, event.worker, time, stage_.trace.frame_text(event.label).c_str());
+      // The C interface takes keys, and a trace has only their counts.
+      reinterpret_cast<client::Job*>(stage_.job)->roster().tell(event.worker, {time, stage_.trace.vitals_in(event)});
+      return;
     }
     if (event.kind == traces::kClockChange) {
       return holdup_set_clock(worker_, time, clock_of(event).offset, clock_of(event).uncertainty);

@@ -9,6 +9,7 @@
 #include "api/summary.hpp"
 #include "api/words.hpp"
 #include "cli/phrases.hpp"
+#include "cli/render_clues.hpp"
 
 namespace holdup::cli {
 namespace {
@@ -210,7 +211,7 @@ std::string render_verdict(const Terminal& terminal, const Json& report, const s
       optional("Health: ", printable(health_of(report)), "\n") +
       optional("Lost:   ", printable(loss_of(verdict, report.value("health", Json::object()))), "\n") +
       optional("Cause:  ", printable(cause_of(verdict)), "\n") +
-      optional("Where:  ", printable(text(verdict, "frame")), "\n");
+      optional("Where:  ", printable(text(verdict, verdict.contains("line") ? "line" : "frame")), "\n");
   result += optional("\n", facts) + '\n' + terminal.paragraph(Style::plain, text(verdict, "text"));
   if (report.at("complete") || verdict.at("kind") != "none")
     result += terminal.paragraph(Style::bold, text(verdict, "advice"));
@@ -271,6 +272,8 @@ std::string render_evidence(const Terminal& terminal, const Json& report, std::s
         fmt::format("{:>5} {} {}", format_percent(share), format_bar(share, kBarCells), activity(report, entry)));
   }
   return section(terminal, "From victim to cause", chain) + section(terminal, "Evidence", comparisons) +
+         section(terminal, "Heaviest keys", key_lines(report["verdict"])) +
+         section(terminal, "Stack, innermost call first", stack_lines(report["verdict"])) +
          section(terminal, "Critical path", path);
 }
 

@@ -6,6 +6,7 @@
 #include "base/error.hpp"
 #include "client/process/job.hpp"
 #include "client/process/process_hooks.hpp"
+#include "client/vitals/remote_address.hpp"
 #include "holdup/holdup.h"
 #include "segment/details.hpp"
 #include "segment/names.hpp"
@@ -230,6 +231,22 @@ void holdup_frame(holdup_job* job, uint32_t worker, const char* frame) {
   holdup_frame_at(job, worker, holdup_now(job), frame);
 }
 
+void holdup_stack(holdup_job* job, uint32_t worker, const char* const* frames, uint32_t count, uint32_t own,
+                  const char* remote) {
+  holdup_stack_at(job, worker, holdup_now(job), frames, count, own, remote);
+}
+
+size_t holdup_remote_address(int32_t thread, char* text, size_t size) {
+  const std::string address = guarded([&] { return holdup::client::remote_address(thread); });
+  if (text != nullptr) std::snprintf(text, size, "%s", address.c_str());
+  return address.size();
+}
+
+void holdup_key(holdup_worker* worker, holdup_op op, const void* key, size_t size, uint64_t records) {
+  if (worker != nullptr)
+    from(worker)->keys.count(op, {static_cast<const char*>(key), key == nullptr ? 0 : size}, records);
+}
+
 void holdup_set_thread(holdup_worker* worker, int32_t thread) {
   if (worker != nullptr) from(worker)->named_thread.store(thread, std::memory_order_relaxed);
 }
@@ -308,6 +325,17 @@ void holdup_frame_at(holdup_job* job, uint32_t worker, int64_t t, const char* fr
   if (frame == nullptr) return;
   with_job(job, [&](Job& open) {
     return open.roster().tell(worker, {t, {.frame = holdup::segment::clean_name(frame)}});
+  });
+}
+
+void holdup_stack_at(holdup_job* job, uint32_t worker, int64_t t, const char* const* frames, uint32_t count,
+                     uint32_t own, const char* remote) {
+  if (frames == nullptr || count == 0) return;
+  with_job(job, [&](Job& open) {
+    const auto text = [](const char* given) { return std::string_view(given == nullptr ? "" : given); };
+    std::vector<std::string_view> texts(count);
+    std::transform(frames, frames + count, texts.begin(), text);
+    return open.roster().tell(worker, {t, {.samples{.stacks{holdup::segment::Stack::of(texts, own, text(remote))}}}});
   });
 }
 

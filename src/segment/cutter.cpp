@@ -90,6 +90,7 @@ struct Cutter::Impl {
 
   void cut() {
     update_state();
+    place_stacks(open.vitals.samples, open.opening, std::span(open.events).first(count), open.ops);
     Blob blob = encode(open, std::span(open.events).first(count));
     while (blob.size() > kMaxSegmentBytes) {
       truncate(count / 2);
@@ -165,7 +166,11 @@ void Cutter::take_back(Room room) {
 }
 
 void Cutter::add_vitals(Nanos time, const Vitals& vitals) {
-  (time < impl_->start + kSliceLength ? impl_->open.vitals : impl_->later_vitals[slice_at(time)]).add(vitals);
+  Vitals& sum = time < impl_->start + kSliceLength ? impl_->open.vitals : impl_->later_vitals[slice_at(time)];
+  const std::size_t stamped = sum.samples.stacks.size();
+  sum.add(vitals);
+  for (Stack& stack : std::span(sum.samples.stacks).subspan(stamped))
+    stack.offset_ns = std::max(time, impl_->start) % kSliceLength;
 }
 
 void Cutter::move_by(SliceId slices) {

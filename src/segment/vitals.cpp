@@ -16,6 +16,7 @@ void Vitals::add(const Vitals& later) {
     this->*member = std::min(earlier + *(later.*member), kMaxSign);
   }
   if (!later.frame.empty()) frame = later.frame;
+  samples.add(later.samples);
 }
 
 Vitals one_sign(std::uint32_t number, std::uint64_t value) {

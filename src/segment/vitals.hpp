@@ -7,10 +7,9 @@
 #include <string>
 #include <string_view>
 
-namespace holdup::segment {
+#include "segment/samples.hpp"
 
-class Reader;
-class Writer;
+namespace holdup::segment {
 
 // From 0 to kMaxSign, or nothing where it is unavailable.
 using Sign = std::optional<std::int64_t>;
@@ -44,8 +43,9 @@ struct Vitals {
   Sign failures;     // it failed by its own fault, at `frame`
   Sign input_ms;     // the time that its outside system gave to the last record that it read, since the epoch
   std::string frame;  // where its code was, as `Class.method`; empty if unavailable
+  Samples samples;    // they have a section of their own
 
-  // Amounts are summed. The rest are replaced, if `later` has them.
+  // Amounts and samples are summed. The rest are replaced, if `later` has them.
   void add(const Vitals& later);
   bool empty() const { return *this == Vitals(); }
   bool operator==(const Vitals&) const = default;

@@ -15,6 +15,7 @@
 #include "base/error.hpp"
 #include "base/parse.hpp"
 #include "synth/random.hpp"
+#include "synth/samples.hpp"
 
 namespace holdup::synth {
 namespace {
@@ -118,6 +119,8 @@ class Executor {
     const std::uint64_t records = std::llround(size * kTaskRecords);
     holdup_run(handle_, recording_[Op::join], records);
     holdup_task(handle_, task.partition, task.round);
+    samples_.tell_keys(handle_, std::array{recording_[Op::join]}, static_cast<int>(std::min(size, 100.0) * 32),
+                       faults.heat(number_, begun));
     sleep_for(std::llround(size * faults.slowdown(number_, begun) * kTaskLength));
     sleep_for(faults.pauses(number_, begun, app_.age()));
     holdup_send(handle_, kDriver, 0, seq);
@@ -129,6 +132,7 @@ class Executor {
   Application& app_;
   WorkerId number_;
   Recording recording_;
+  PlayedSamples samples_{number_};
   holdup_worker* handle_;
   Mailbox<std::optional<Task>> inbox_;
   std::future<Outcome> thread_;

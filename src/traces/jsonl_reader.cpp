@@ -69,7 +69,7 @@ class JsonlReader {
       std::vector<std::uint32_t> frames;
       for (const ParsedLines::Text& frame : parsed.frames) {
         line = frame.line;
-        frames.push_back(trace_.frame(frame.name));
+        frames.push_back(trace_.frame(frame.name, frame.holds));
       }
       for (Event& event : parsed.events) {
         if (event.kind == kFrame) event.label = frames[event.label];

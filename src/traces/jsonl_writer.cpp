@@ -6,6 +6,7 @@
 
 #include "segment/details.hpp"
 #include "traces/export_notes.hpp"
+#include "traces/sample_fields.hpp"
 
 namespace holdup::traces {
 namespace {
@@ -98,11 +99,14 @@ class SegmentWriter {
     write_vitals(start, worker);
     ops_.clear();
     for (const std::string& op : segment_.ops) ops_.push_back(quoted_json(op));
+    std::span<const segment::Stack> stacks = segment_.vitals.samples.stacks;
     for (const segment::Event& event : segment_.events) {
+      write_stacks_before(event.offset_ns, stacks);
       const bool shares = &event != segment_.events.data() && shares_line(*(&event - 1), event);
       shares ? extend_line(start + event.offset_ns, event) : write_event(start + event.offset_ns, worker, event);
       apply(run.state, start + event.offset_ns, event);
     }
+    write_stacks_before(kSliceLength, stacks);
     run.op = segment_.ops[run.state.op];
     run.system = system_of(run.state);
     run.has_backlog = segment_.vitals.backlog.has_value();
@@ -124,6 +128,19 @@ class SegmentWriter {
     }
     if (!vitals.frame.empty()) fmt::format_to(out, R"(,"frame":{})", quoted_json(vitals.frame));
     text_ += "}\n";
+    for (const segment::KeyCounts& counts : vitals.samples.keys) write_sample(0, key_fields(counts));
+  }
+
+  // A stack has its place among the events, since that gives it its operator.
+  void write_stacks_before(std::uint32_t offset_ns, std::span<const segment::Stack>& left) {
+    for (; !left.empty() && left.front().offset_ns < offset_ns; left = left.subspan(1))
+      write_sample(left.front().offset_ns, stack_fields(left.front()));
+  }
+
+  void write_sample(std::uint32_t offset_ns, std::string_view fields) {
+    const segment::Header& header = segment_.header;
+    text_ += fmt::format(R"({{"t":{},"worker":{},"ev":"vitals"{}{})", slice_start(header.slice) + offset_ns,
+                         header.key.worker, fields, kLineEnd);
   }
 
   void select(WorkerId worker, const Run& run) {

@@ -14,6 +14,7 @@
 #include "segment/details.hpp"
 #include "traces/field_order.hpp"
 #include "traces/line_shapes.hpp"
+#include "traces/sample_fields.hpp"
 
 namespace holdup::traces {
 namespace {
@@ -207,6 +208,10 @@ class Parser {
   void add_vitals(const JsonLine& line, simdjson::dom::object object) {
     const Nanos time = line.time();
     const auto id = line.number<WorkerId>(worker);
+    if (object["stack"].error() == simdjson::SUCCESS || object["keys"].error() == simdjson::SUCCESS) {
+      into_.frames.push_back({packed_samples(simdjson::minify(object)), into_.lines, kPackedSamples});
+      add({time, id, kFrame, static_cast<std::uint32_t>(into_.frames.size() - 1), 0, kPackedSamples});
+    }
     for (const auto [key, value] : object) {
       if (value.is_null()) continue;
       if (key == "frame") {

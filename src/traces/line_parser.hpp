@@ -26,6 +26,7 @@ struct ParsedLines {
   struct Text {
     std::string name;
     std::uint32_t line = 0;  // the first that names it
+    FrameText holds = kOneFrame;
   };
 
   // The label of a run or a wait is an index into `ops`, and that of a frame into `frames`. The peer of a wait for an

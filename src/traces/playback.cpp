@@ -53,7 +53,7 @@ class LifeCutter {
         cutter_.advance(event.time);
         if (event.kind == kClockChange) cutter_.set_clock(clock_of(event));
         if (event.kind == kSign) cutter_.add_vitals(event.time, segment::one_sign(event.label, event.value));
-        if (event.kind == kFrame) cutter_.add_vitals(event.time, {.frame = trace_.frame_text(event.label)});
+        if (event.kind == kFrame) cutter_.add_vitals(event.time, trace_.vitals_in(event));
       }
     }
   }

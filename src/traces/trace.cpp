@@ -7,6 +7,7 @@
 #include "base/error.hpp"
 #include "base/limits.hpp"
 #include "traces/analyzer.hpp"
+#include "traces/sample_fields.hpp"
 
 namespace holdup::traces {
 namespace {
@@ -42,11 +43,17 @@ segment::OpId Trace::op(std::string_view name) {
   return op_ids_[op_names_.back()] = static_cast<segment::OpId>(op_names_.size() - 1);
 }
 
-std::uint32_t Trace::frame(std::string_view text) {
-  check_name(text);
+std::uint32_t Trace::frame(std::string_view text, FrameText holds) {
+  if (holds == kOneFrame) check_name(text);
   const auto [found, is_new] = frame_labels_.try_emplace(std::string(text), frames_.size());
   if (is_new) frames_.push_back(&found->first);
   return found->second;
+}
+
+segment::Vitals Trace::vitals_in(const Event& frame) const {
+  const std::string& text = *frames_[frame.label];
+  if (frame.value == kPackedSamples) return {.samples = unpack_samples(text)};
+  return {.frame = text};
 }
 
 void Trace::name(WorkerId worker, const segment::Names& names) {

@@ -54,7 +54,7 @@ class Trace {
   // The label of the events that run or wait in this operator, or the peer of a wait for this outside system.
   segment::OpId op(std::string_view name);
   // The label of a kFrame.
-  std::uint32_t frame(std::string_view text);
+  std::uint32_t frame(std::string_view text, FrameText holds = kOneFrame);
   // Empty fields keep their values. After an `end`, or if one of them changes, the names are for the worker's next
   // life, which then begins with its next event.
   void name(WorkerId worker, const segment::Names& names);
@@ -84,7 +84,8 @@ class Trace {
     return is_elastic_ ? find_place(worker) : std::min(worker, workers());
   }
   std::string_view op_name(segment::OpId op) const { return op_names_[op]; }
-  const std::string& frame_text(std::uint32_t label) const { return *frames_[label]; }
+  // What a kFrame says.
+  segment::Vitals vitals_in(const Event& frame) const;
   std::size_t ops() const { return op_names_.size(); }
   std::uint64_t events() const { return events_; }
   // About how many workers the one in this place sends to, or receives from.

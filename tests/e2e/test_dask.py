@@ -54,6 +54,7 @@ def test_the_installed_adapter_names_a_slow_worker_and_a_lost_one_but_not_a_reti
 
         dask.slow_down("slow", 10)
         shared_cluster.wait_for_report("dask", lambda report: accused(report) == ("slow_worker", processes["slow"]))
+        shared_cluster.wait_for_report("dask", lambda one: "look_up (programs.py:" in one["verdict"].get("line", ""))
         dask.slow_down("slow", 1)
 
         dask.ask("client.retire_workers(names=['retired'])")

@@ -69,9 +69,16 @@ def test_the_packaged_plugin_names_a_straggler_a_partition_and_a_lost_executor(
 
         spark.set_faults("slow-1")
         next_report(shared_cluster, "faults", says(kind="slow_worker", process="executor-1"))
-        spark.set_faults("hot-key")
+        spark.set_faults("hot-key", "count-keys")
         verdict = next_report(shared_cluster, "faults", says(kind="skew", partition=1))["verdict"]
         assert re.fullmatch(r"stage first at Orders.java:\d+ #2", verdict["op"]) and not verdict["restart_helps"]
+        leads_to_fix = says(kind="skew", partition=1, more_workers_help=False)
+        verdict = next_report(
+            shared_cluster,
+            "faults",
+            lambda one: leads_to_fix(one) and "Orders.score(" in one["verdict"].get("line", ""),
+        )["verdict"]
+        assert verdict["keys"][0]["key"] == "key #1"
         spark.set_faults("retries")
         await_queries(spark, "orders", 2)
         spark.set_faults()

@@ -121,7 +121,7 @@ def test_every_start_is_a_new_generation_with_all_its_events(shared_cluster: Clu
 def test_each_virtual_fault_earns_its_verdict_from_two_processes(shared_cluster: Cluster) -> None:
     verdicts: dict[str, Json] = {
         "straggler:worker=3,factor=3": {"kind": "slow_worker", "worker": 3},
-        "skew:worker=3,factor=4": {"kind": "skew", "worker": 3},
+        "skew:worker=3,factor=4": {"kind": "skew", "worker": 3, "more_workers_help": False},
         "link:from=3,to=12,delay=40ms": {"kind": "slow_link", "from": 3, "to": 12},
         "network:worker=3,delay=15ms": {"kind": "slow_network", "worker": 3},
         "pause:worker=3,for=150ms,every=500ms": {"kind": "slow_worker", "worker": 3},

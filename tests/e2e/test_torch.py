@@ -96,6 +96,7 @@ def test_a_rank_that_stays_away_is_named_with_its_line(shared_cluster: Cluster, 
     def names_it(report: Json) -> bool:
         verdict = report["verdict"]
         is_found = verdict.get("worker") == 1 and verdict.get("frame", "").startswith("main (train.py:")
+        is_found = is_found and verdict.get("line") == verdict["frame"]
         return bool(is_found and report["health"]["state"] == "stopped")
 
     arguments = [*on_loopback(3), *ADAPTER, TRAIN, "fsdp2", "--faults", tmp_path / "faults"]

@@ -8,9 +8,9 @@
 #include "base/error.hpp"
 #include "base/limits.hpp"
 #include "segment/column.hpp"
+#include "segment/examples.hpp"
 #include "segment/honest_load.hpp"
 #include "segment/names.hpp"
-#include "segment/samples.hpp"
 
 namespace holdup::segment {
 namespace {

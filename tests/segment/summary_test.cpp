@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "segment/blocks.hpp"
-#include "segment/samples.hpp"
+#include "segment/examples.hpp"
 
 namespace holdup::segment {
 namespace {

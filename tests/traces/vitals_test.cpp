@@ -59,6 +59,26 @@ TEST(TraceVitals, SurviveAnExport) {
   EXPECT_TRUE(segments_of(exported) == segments_of(fetching_source())) << exported;
 }
 
+TEST(TraceVitals, StacksAndKeysSurviveAnExport) {
+  const std::string text =
+      line_at(0, R"("ev":"run","op":"read")") + line_at(5, R"("ev":"vitals","stack":["poll","\"main\""])") +
+      line_at(10, R"("ev":"run","op":"join","partition":3)") +
+      line_at(10, R"("ev":"vitals","stack":["recv","ask","main"],"own":1,"remote":"db:5432")") +
+      line_at(20,
+              R"("ev":"vitals","keys":{"op":"join","records":90,"heavy":[{"records":9},{"key":"a","records":50}]})") +
+      line_at(30, R"("ev":"end")");
+  const segment::Samples samples = segments_of(text).at(0).vitals.samples;
+  ASSERT_EQ(samples.stacks.size(), 2);
+  EXPECT_EQ(samples.stacks[0].op + samples.stacks[1].op + samples.stacks[1].remote, "readjoindb:5432");
+  EXPECT_EQ(samples.keys, (std::vector<segment::KeyCounts>{{"join", 90, {{"a", 50}, {"", 9}}}}));
+
+  Input input = input_of(bundle_of(text));
+  BundleReader reader(input);
+  std::string exported;
+  write_jsonl(reader, [&](std::string_view part) { exported += part; });
+  EXPECT_TRUE(segments_of(exported) == segments_of(text)) << exported;
+}
+
 TEST(TraceVitals, OpenTheSampleOfVersion2) {
   const auto segments = segments_of(data_file("formats/version-2-export.jsonl"));
   ASSERT_EQ(segments.size(), 3);
@@ -73,6 +93,10 @@ TEST(TraceVitals, MistakesAreNamed) {
   };
   refuses(R"("ev":"vitals","cpu_ns":-1)", R"("cpu_ns" is -1, and must be a whole number)");
   refuses(R"("ev":"vitals","frame":3)", "must be a string");
+  refuses(R"("ev":"vitals","stack":["a",1])", R"("stack" must be an array of strings)");
+  refuses(R"("ev":"vitals","stack":["a"],"own":1)", R"("own" must be a whole number from 0 to 0)");
+  refuses(R"("ev":"vitals","keys":{"records":5,"heavy":[{"records":6}]})", "from 0 to 5");
+  refuses(R"("ev":"vitals","keys":{"records":5,"heavy":[3]})", R"("records" must be)");
   refuses(R"("ev":"backlog")", R"("records" is missing)");
   refuses(R"("ev":"wait","for":3)", "must be a string");
   refuses(R"("ev":"wait","for":"db","on":1)", "on no worker");

@@ -1,4 +1,5 @@
 /* The client library's part of holdup.Native, call for call. */
+#include <stdlib.h>
 #include <string.h>
 
 #include "native.h"
@@ -135,6 +136,31 @@ NATIVE(void, vital, jlong job, jint number, jlong t, jint sign, jlong value) {
 NATIVE(void, frame, jlong job, jint number, jlong t, jbyteArray text) {
   const char* frame = TEXT(text);
   t == holdup_Native_NOW ? holdup_frame(JOB, number, frame) : holdup_frame_at(JOB, number, t, frame);
+}
+NATIVE(void, tellStack, jlong job, jint number, jlong t, jbyteArray packed, jint own, jbyteArray remote) {
+  const jsize size = (*env)->GetArrayLength(env, packed);
+  jbyte* bytes = (*env)->GetByteArrayElements(env, packed, NULL);
+  if (bytes == NULL) return;
+  uint32_t count = 0;
+  for (jsize i = 0; i < size; ++i) count += bytes[i] == 0;
+  const char** frames = malloc(count * sizeof *frames);
+  const char* next = (const char*)bytes;
+  for (uint32_t i = 0; frames != NULL && i < count; next += strlen(next) + 1) frames[i++] = next;
+  t == holdup_Native_NOW ? holdup_stack(JOB, number, frames, count, own, TEXT(remote))
+                         : holdup_stack_at(JOB, number, t, frames, count, own, TEXT(remote));
+  free(frames);
+  (*env)->ReleaseByteArrayElements(env, packed, bytes, JNI_ABORT);
+}
+NATIVE(jbyteArray, remoteAddress, jint thread) {
+  Text text;
+  holdup_remote_address(thread, text.bytes, sizeof text.bytes);
+  return to_java(env, text.bytes);
+}
+NATIVE(void, key, jlong worker, jint op, jbyteArray key, jlong records) {
+  jbyte* bytes = (*env)->GetByteArrayElements(env, key, NULL);
+  if (bytes == NULL) return;
+  holdup_key(WORKER, op, bytes, (*env)->GetArrayLength(env, key), records);
+  (*env)->ReleaseByteArrayElements(env, key, bytes, JNI_ABORT);
 }
 NATIVE(void, setThread, jlong worker, jint thread) { holdup_set_thread(WORKER, thread); }
 NATIVE(jint, thisThread) { return holdup_this_thread(); }

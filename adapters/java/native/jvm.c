@@ -48,7 +48,8 @@ void forget_pauses(holdup_job* job) {
 }
 
 JNIEXPORT jint JNICALL JNI_OnLoad(JavaVM* vm, void* reserved) {
-  const jvmtiCapabilities needed = {.can_generate_garbage_collection_events = 1};
+  const jvmtiCapabilities needed = {
+      .can_generate_garbage_collection_events = 1, .can_get_line_numbers = 1, .can_get_source_file_name = 1};
   const jvmtiEventCallbacks callbacks = {.GarbageCollectionStart = pause_begins, .GarbageCollectionFinish = pause_ends};
   /* Ends are asked for first, so that no pause begins without one. */
   const int failed =
@@ -59,16 +60,19 @@ JNIEXPORT jint JNICALL JNI_OnLoad(JavaVM* vm, void* reserved) {
   return failed ? JNI_ERR : JNI_VERSION_1_8;
 }
 
-NATIVE(jint, stack, jthread thread, jlongArray methods) {
-  const jsize room = (*env)->GetArrayLength(env, methods);
+NATIVE(jint, stack, jthread thread, jlongArray places) {
+  const jsize room = (*env)->GetArrayLength(env, places) / 2;
   jvmtiFrameInfo frames[room];
   jint count = 0;
   if ((*jvmti)->GetStackTrace(jvmti, thread, 0, room, frames, &count) != JVMTI_ERROR_NONE) return 0;
   if (count == room && (*jvmti)->GetStackTrace(jvmti, thread, -room, room, frames, &count) != JVMTI_ERROR_NONE)
     return 0;
-  jlong ids[room];
-  for (jint i = 0; i < count; ++i) ids[i] = (jlong)frames[i].method;
-  (*env)->SetLongArrayRegion(env, methods, 0, count, ids);
+  jlong pairs[2 * room];
+  for (jint i = 0; i < count; ++i) {
+    pairs[2 * i] = (jlong)frames[i].method;
+    pairs[2 * i + 1] = frames[i].location;
+  }
+  (*env)->SetLongArrayRegion(env, places, 0, 2 * count, pairs);
   return count;
 }
 
@@ -78,10 +82,32 @@ NATIVE(jclass, methodOwner, jlong method) {
   return found;
 }
 
-NATIVE(jstring, methodName, jlong method) {
-  char* name = NULL;
-  if ((*jvmti)->GetMethodName(jvmti, (jmethodID)method, &name, NULL, NULL) != JVMTI_ERROR_NONE) return NULL;
+static jstring take_name(JNIEnv* env, char* name) {
   jstring text = (*env)->NewStringUTF(env, name);
   (*jvmti)->Deallocate(jvmti, (unsigned char*)name);
   return text;
+}
+
+NATIVE(jstring, methodName, jlong method) {
+  char* name = NULL;
+  if ((*jvmti)->GetMethodName(jvmti, (jmethodID)method, &name, NULL, NULL) != JVMTI_ERROR_NONE) return NULL;
+  return take_name(env, name);
+}
+
+NATIVE(jstring, sourceFile, jclass type) {
+  char* name = NULL;
+  return (*jvmti)->GetSourceFileName(jvmti, type, &name) == JVMTI_ERROR_NONE ? take_name(env, name) : NULL;
+}
+
+/* The table need not be in order. */
+NATIVE(jint, line, jlong method, jlong location) {
+  jint count = 0;
+  jvmtiLineNumberEntry* table = NULL;
+  if ((*jvmti)->GetLineNumberTable(jvmti, (jmethodID)method, &count, &table) != JVMTI_ERROR_NONE) return 0;
+  jvmtiLineNumberEntry best = {-1, 0};
+  for (jint i = 0; i < count; ++i) {
+    if (table[i].start_location <= location && table[i].start_location > best.start_location) best = table[i];
+  }
+  (*jvmti)->Deallocate(jvmti, (unsigned char*)table);
+  return best.line_number;
 }

@@ -10,11 +10,13 @@ import functools
 import os
 import sys
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from ctypes import c_uint32, c_uint64, c_void_p
+from types import FrameType
 from typing import Any, NamedTuple, NewType, NoReturn
 
 from holdup._library import Options, TurnedOff, load
+from holdup._stacks import Sampler, describe
 
 Operator = NewType("Operator", int)
 NO_OP = Operator(0)
@@ -168,8 +170,9 @@ class Worker:
     block, the worker is reported as silent, as after a crash.
     """
 
-    def __init__(self, job: Job, handle: int | None) -> None:
+    def __init__(self, job: Job, handle: int | None, number: int) -> None:
         self._c = job._c
+        self._number = number
         self._job = job
         self._owned = _Handle(handle)
         self._handle = self._owned.for_use
@@ -199,6 +202,11 @@ class Worker:
             self._c.holdup_task(self._handle, *told)
         else:
             self._c.holdup_task_at(self._handle, at, *told)
+
+    def key(self, op: Operator, key: object, records: int = 1) -> None:
+        """A key that is not `bytes` goes by its `str`."""
+        data = key if isinstance(key, bytes) else str(key).encode(errors="backslashreplace")
+        self._c.holdup_key(self._handle, op, data, len(data), max(records, 0))
 
     def wait(self, op: Operator = NO_OP, *, at: int | None = None) -> None:
         if at is None:
@@ -274,6 +282,14 @@ class Worker:
         """`native_id` is as `threading.get_native_id` gives it. With None, no thread is sampled."""
         self._c.holdup_set_thread(self._handle, _NO_THREAD if native_id is None else native_id)
 
+    def sample_stacks(self) -> None:
+        """Has the calling thread's stack sampled for this worker, in the background, until the worker ends."""
+        job = self._job
+        if self._handle and job._process == os.getpid():
+            if not job._samplers:
+                job._samplers.append(Sampler(job.stack_of, lambda: bool(job._handle)))
+            job._samplers[0].watched[self._number] = threading.current_thread()
+
     def advance(self, t: int) -> None:
         self._c.holdup_advance(self._handle, t)
 
@@ -293,7 +309,12 @@ class Worker:
         """It was stopped on purpose before it had finished. It is missing, but that is no fault."""
         if self._owned.claim():
             self._c.holdup_terminate(self._owned.for_release)
-            self._job._workers.discard(self)
+            self._forget()
+
+    def _forget(self) -> None:
+        self._job._workers.discard(self)
+        for sampler in self._job._samplers:
+            sampler.watched.pop(self._number, None)
 
     def _leave(self, failed: bool, at: int | None = None) -> None:
         if not self._owned.claim():
@@ -305,7 +326,7 @@ class Worker:
             self._c.holdup_end_in_doubt(self._job._owned.for_release, self._owned.for_release)
         else:
             (self._c.holdup_abandon if failed else self._c.holdup_end)(self._owned.for_release)
-        self._job._workers.discard(self)
+        self._forget()
 
 
 class Relay:
@@ -363,6 +384,7 @@ class Job:
         self._process = os.getpid()
         self._workers: set[Worker] = set()
         self._relays: set[Relay] = set()
+        self._samplers: list[Sampler] = []  # threads may race to make one, and then the first is used
         self._bad_settings = ""
         places = _text(run), _text(cluster), _text(credentials)
         options = Options(ctypes.sizeof(Options), _text(name), workers, *places, buffer_bytes, ring_events)
@@ -401,9 +423,9 @@ class Job:
         self, number: int, name: str | None = None, process: str | None = None, host: str | None = None
     ) -> Worker:
         if self._process != os.getpid():
-            return Worker(self, None)
+            return Worker(self, None, number)
         handle = self._c.holdup_worker_open(self._handle, number, _text(name), _text(process), _text(host))
-        worker = Worker(self, _checked(handle))
+        worker = Worker(self, _checked(handle), number)
         if not self._handle:  # it may have been closed before it knew of this worker
             worker._owned.clear()
         return worker
@@ -440,6 +462,22 @@ class Job:
             self._c.holdup_frame(self._handle, worker, _text(text))
         else:
             self._c.holdup_frame_at(self._handle, worker, at, _text(text))
+
+    def stack(
+        self, worker: int, frames: Sequence[str], own: int = 0, remote: str = "", *, at: int | None = None
+    ) -> None:
+        texts = (ctypes.c_char_p * len(frames))(*map(_text, frames))
+        if at is None:
+            self._c.holdup_stack(self._handle, worker, texts, len(texts), own, _text(remote))
+        else:
+            self._c.holdup_stack_at(self._handle, worker, at, texts, len(texts), own, _text(remote))
+
+    def stack_of(self, worker: int, innermost: FrameType, native_id: int | None = None) -> None:
+        """`stack` for a frame of Python's. With its thread's `native_id`, a blocking call names its remote address."""
+        remote = ctypes.create_string_buffer(128)
+        if native_id:
+            self._c.holdup_remote_address(native_id, remote, len(remote))
+        self.stack(worker, *describe(innermost), os.fsdecode(remote.value))
 
     def runtime_paused(self, paused: bool) -> None:
         self._c.holdup_runtime_paused(self._handle, paused)

@@ -51,6 +51,7 @@ _TIMED: dict[str, tuple[_Types, _Types]] = {
     "end": ([c_void_p], []),
     "vital": ([c_void_p, c_uint32], [c_uint32, c_uint64]),
     "frame": ([c_void_p, c_uint32], [c_char_p]),
+    "stack": ([c_void_p, c_uint32], [c_void_p, c_uint32, c_uint32, c_char_p]),
     "relay_send": ([c_void_p], [c_uint32, c_uint32, c_uint32, c_uint64]),
 }
 _SIGNATURES: dict[str, tuple[type | None, _Types]] = {
@@ -66,6 +67,8 @@ _SIGNATURES: dict[str, tuple[type | None, _Types]] = {
     "withdraw_ends": (c_int, [c_void_p]),
     "withdraw_closed_ends": (None, [c_uint32]),
     "set_thread": (None, [c_void_p, c_int32]),
+    "key": (None, [c_void_p, c_uint32, c_char_p, c_size_t, c_uint64]),
+    "remote_address": (c_size_t, [c_int32, c_char_p, c_size_t]),
     "vouch": (c_int, [c_void_p, c_uint32, c_uint32]),
     "dismiss": (c_int, [c_void_p, c_uint32, c_int]),
     "coordinate": (c_int, [c_void_p]),

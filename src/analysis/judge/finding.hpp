@@ -1,6 +1,7 @@
 // What may hold a job up, with the evidence for it.
 #pragma once
 
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -61,6 +62,8 @@ struct Evidence {
 // A worker's work, as `{worker, kNobody}`; or a link.
 using PieceId = std::pair<int, int>;
 
+struct Clues;
+
 struct Finding {
   Culprit culprit;
   PieceId witness{kNobody, kNobody};  // where it shows most
@@ -89,7 +92,8 @@ struct Finding {
   std::string frame;
   std::string grew_in;  // the operator upstream from which a stage gets more work
   std::vector<int> cycle;
-  std::vector<std::uint64_t> detail;  // a lost message's channel and seq; or a collective's group
+  std::vector<std::uint64_t> detail;   // a lost message's channel and seq; or a collective's group
+  std::shared_ptr<const Clues> clues;  // or null; they are for this window's report alone
 
   // The part of its excess that the job would gain without it.
   Ratio own_part() const { return kOne - std::min(kOne, ratio(next_in_line, excess + 1)); }

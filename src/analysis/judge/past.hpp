@@ -12,6 +12,7 @@
 #include "analysis/judge/finding.hpp"
 #include "analysis/judge/packed_map.hpp"
 #include "analysis/judge/parameters.hpp"
+#include "analysis/judge/sample_past.hpp"
 #include "analysis/judge/stall_past.hpp"
 #include "analysis/judge/work_past.hpp"
 #include "analysis/window/members.hpp"
@@ -341,6 +342,7 @@ struct Past {
   ElasticPast elastic;
   Supply supply;
   PassedLeads passed;
+  SamplePast samples;
   Retired retired;
 
   MSGPACK_DEFINE(age, lessons, stopped, harmed, kept_up, retired, usual_step, path_step, unlisted_busy, unlisted_link,
@@ -348,7 +350,7 @@ struct Past {
                  noise, pauses, root, incident, restarts, since_restart, lost, failure, usual_read, climb, input_fell,
                  uploads, usual_crowding, resent, spells, since_spell, retired, recess, since_end, failed_for,
                  event_time, leftover, failed, work, stall, claims, unclaimed, harm, usual_workers, to_accept, elastic,
-                 supply, passed)
+                 supply, passed, samples)
 };
 
 // After a break, nothing that was going on still is.

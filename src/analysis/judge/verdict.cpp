@@ -1,6 +1,7 @@
 #include "analysis/judge/verdict.hpp"
 
 #include "analysis/judge/cause.hpp"
+#include "analysis/judge/clues.hpp"
 #include "analysis/judge/confirmation.hpp"
 #include "analysis/judge/demand.hpp"
 #include "analysis/judge/elastic.hpp"
@@ -174,6 +175,7 @@ Verdict reach_verdict(const Case& now) {
   assess_health(now, verdict);
   if (verdict.catches_up) verdict.findings.clear();
   allow_for_demand(now, verdict);
+  find_clues(now, verdict);
   // A job that has ended has lost no speed.
   if (verdict.findings.empty() && std::ranges::none_of(now.members, &Member::is_alive)) verdict.symptom.harm.reset();
   return verdict;

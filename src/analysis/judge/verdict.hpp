@@ -19,6 +19,7 @@
 //   confirmation     whether the job has lost time under it
 //   learning         what joins the job's past
 //   demand           whether it only rests, or has been given other work
+//   clues            the line and the keys that lead to a fix
 //
 // This file puts them in order.
 #pragma once

@@ -4,6 +4,7 @@
 
 #include "analysis/report/path_json.hpp"
 #include "analysis/report/precedent.hpp"
+#include "analysis/report/profile.hpp"
 #include "analysis/report/verdict_json.hpp"
 #include "analysis/report/worker_rows.hpp"
 #include "analysis/window/fetches.hpp"
@@ -57,6 +58,7 @@ std::string compose(const Observation& seen, const Precedent& precedent, Verdict
   json.tree("verdict", verdict_json(now, verdict, chain));
   json.tree("explanation", explanation_json(now, verdict));
   write_path(now, blocked, chain, json);
+  if (const Json profile = profile_json(now); !profile.is_null()) json.tree("profile", profile);
   write_workers(now, json);
   write_state(verdict.next, json);
   json.string("previous", precedent.digest);

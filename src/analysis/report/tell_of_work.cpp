@@ -20,7 +20,7 @@ class WorkTeller : Teller {
   Words write() const {
     if (culprit_.kind == Trouble::slow_dependency) return slow_dependency();
     if (culprit_.kind == Trouble::slow_network) return slow_transfers();
-    if (evidence_.measure == "run_us") return uneven_work();
+    if (evidence_.measure == "run_us") return with_keys(uneven_work(), finding_);
     if (evidence_.measure == "burst_ms") return burst();
     if (culprit_.kind == Trouble::skew) return skew();
     if (culprit_.kind == Trouble::slow_operator) return slow_operator();
@@ -136,10 +136,13 @@ class WorkTeller : Teller {
   }
 
   Words skew() const {
-    return {with_victim(load()),
-            fmt::format("Look for a hot key or an uneven partition on {}.{}", located(now_, culprit_.worker),
-                        spare_victim()),
-            kWorkComesBack};
+    Words words =
+        with_keys({with_victim(load()),
+                   fmt::format("Look for a hot key or an uneven partition on {}.", located(now_, culprit_.worker)),
+                   kWorkComesBack},
+                  finding_);
+    words.advice += spare_victim();
+    return words;
   }
 
   // The excess is in some of the stage's runs, and no machine's doing.

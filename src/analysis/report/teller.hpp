@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include "analysis/report/phrases.hpp"
+#include "analysis/report/tell_of_clues.hpp"
 #include "analysis/report/treatment.hpp"
 #include "analysis/report/wording.hpp"
 
@@ -25,7 +26,7 @@ class Teller {
   std::string on_path(const char* lead) const {
     return share_ < kLeastTold ? "" : fmt::format("{} on {} of the critical path", lead, in_percent(share_));
   }
-  std::string in_frame() const { return finding_.frame.empty() ? "" : fmt::format(" It is in {}.", finding_.frame); }
+  std::string in_frame() const { return place_in_code(finding_); }
   std::string runner() const { return runner_of(now_, finding_); }
 
   const Case& now_;

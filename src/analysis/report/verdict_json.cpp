@@ -2,6 +2,7 @@
 
 #include "analysis/judge/cause.hpp"
 #include "analysis/report/calm.hpp"
+#include "analysis/report/tell_of_clues.hpp"
 #include "analysis/slice/outside.hpp"
 
 namespace holdup::analysis {
@@ -56,6 +57,7 @@ Json brief_json(const Case& now, const Finding& finding, const Words& words) {
   json["text"] = words.text;
   json["cause"] = kCauses.at(static_cast<std::size_t>(finding.cause));
   put_unless_empty(json, "frame", finding.frame);
+  put_clues(json, finding);
   if (finding.excess > 0) json["excess"] = decimal(finding.excess);
   return json;
 }

@@ -1,6 +1,7 @@
 // What the job's threads write and the shipper reads.
 #pragma once
 
+#include "client/recording/key_sketch.hpp"
 #include "client/recording/lapse.hpp"
 #include "client/recording/local_clock.hpp"
 #include "client/recording/record.hpp"
@@ -63,6 +64,7 @@ struct Worker : Recorder {
   std::atomic<bool> held_back{false};  // it has run so far ahead that the buffer is filling
   std::atomic<pid_t> named_thread{0};  // is sampled in place of the recording thread; if negative, none is
   Lapse lapse;
+  KeySketch keys;
 
  private:
   // The ring's last place is kept for the note that it has filled up, which gives the gap its true start.

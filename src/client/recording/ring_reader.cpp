@@ -80,6 +80,7 @@ bool RingReader::drain(const Stamping& stamping, Nanos complete_to) {
   if (!started()) return !leaving();
   if (overflowing_) report_overflow();
   for (const Told& told : roster_.take_told(worker_)) add_vitals(stamping(told.time), told.vitals);
+  if (leaving() || worker_.keys.is_due(open_slice_)) take_keys();
   complete_to = std::max(complete_to, advanced_to_);
   // Or it would seem to have run on to the slice's end, beside its next life.
   if (life_ == Worker::Life::abandoned && !worker_.paced) complete_to = std::min(complete_to, worker_.left_at.load());
@@ -90,6 +91,11 @@ bool RingReader::drain(const Stamping& stamping, Nanos complete_to) {
   cutter_dropped_ = cutter_->dropped();
   if (leaving()) count_dropped(uncut_);
   return !leaving();
+}
+
+void RingReader::take_keys() {
+  const auto name = [this](segment::OpId op) { return roster_.operator_name(op < roster_.operator_count() ? op : 0); };
+  add_vitals(0, {.samples{.keys = worker_.keys.take(open_slice_, name)}});
 }
 
 // The open slice is dropped, as in a crash, unless it has the only events or names of the life.

@@ -70,6 +70,7 @@ class RingReader {
   void take(const Record& record, const Stamping& stamping);
   void take_note(const Record& record, const Stamping& stamping);
   void take_relayed(Nanos until, const Stamping& stamping);
+  void take_keys();
   void report_overflow();
   void tell_of_abandoned_life(const Stamping& stamping);
   void count_dropped(std::uint64_t events);

@@ -2,6 +2,7 @@ import holdup.Job;
 import holdup.Options;
 import holdup.Relay;
 import holdup.Sign;
+import holdup.Stack;
 import holdup.Stacks;
 import holdup.Timeline;
 import holdup.Worker;
@@ -76,6 +77,8 @@ public final class Misuse {
         () -> job.vitalAt(i, b, Sign.CPU_NS, a), () -> job.frame(i, text), job::counters, job::problem,
         job::withdrawEnds, () -> relay.get().sendAt(a, i, j, i, b), () -> relay.getAndSet(job.relay()).close(),
         () -> line.take(i, b), () -> worker.setThread(i),
+        () -> worker.key(i, text, b), () -> job.stackAt(i, b, new Stack(List.of("" + text, ""), j, text)),
+        () -> stacks.read(Thread.currentThread(), j, stack -> job.stack(i, stack)),
         () -> stacks.read(i == 0 ? null : new Thread()), () -> reopen(0, text), () -> reopen(i, text));
   }
 

@@ -137,6 +137,18 @@ public final class Job implements AutoCloseable {
     tell(() -> Native.frame(pointer, worker, time, Native.bytes(frame)));
   }
 
+  /** A sample of the worker's whole stack. Take about one a slice. It takes a lock too. */
+  public void stack(int worker, Stack stack) {
+    stackAt(worker, Native.NOW, stack);
+  }
+
+  public void stackAt(int worker, long time, Stack stack) {
+    if (stack != null && !stack.frames.isEmpty()) {
+      final byte[] frames = Native.bytes(String.join("\0", stack.frames) + "\0");
+      tell(() -> Native.tellStack(pointer, worker, time, frames, stack.own, Native.bytes(stack.remote)));
+    }
+  }
+
   /** Counts a failure, with its root cause's class and place as the frame. The message may hold data, and stays out. */
   public void failure(int worker, Throwable failure) {
     Throwable root = failure;

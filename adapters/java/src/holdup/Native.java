@@ -126,6 +126,13 @@ final class Native {
 
   static native void frame(long job, int number, long t, byte[] text);
 
+  /** Each of the `frames` ends in a zero byte. */
+  static native void tellStack(long job, int number, long t, byte[] frames, int own, byte[] remote);
+
+  static native byte[] remoteAddress(int thread);
+
+  static native void key(long worker, int op, byte[] key, long records);
+
   static native void setThread(long worker, int thread);
 
   static native int thisThread();
@@ -138,10 +145,19 @@ final class Native {
 
   static native void closeRelay(long relay);
 
-  /** Fills `methods` with the outermost of a thread's frames, innermost first, and returns how many there are. */
-  static native int stack(Thread thread, long[] methods);
+  /**
+   * Fills `places` with the outermost of a thread's frames, innermost first, each as a method and a location in it.
+   * Returns how many frames there are.
+   */
+  static native int stack(Thread thread, long[] places);
 
   static native Class<?> methodOwner(long method);
 
   static native String methodName(long method);
+
+  /** Null if the class was compiled without it. */
+  static native String sourceFile(Class<?> type);
+
+  /** 0 if it is not known. */
+  static native int line(long method, long location);
 }

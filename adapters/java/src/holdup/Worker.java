@@ -24,6 +24,24 @@ public final class Worker extends Timeline implements AutoCloseable {
     return job.now(handle);
   }
 
+  /**
+   * In this operator the worker handles so many records with this key. Call it for each record, or for a random one in
+   * every `records`. Only counts leave the process, unless HOLDUP_KEYS is "plain".
+   */
+  public void key(int op, byte[] key, long records) {
+    if (key != null && records > 0) {
+      tell(worker -> Native.key(worker, op, key, records));
+    }
+  }
+
+  public void key(int op, String key, long records) {
+    key(op, Native.bytes(String.valueOf(key)), records);
+  }
+
+  public void key(int op, long key, long records) {
+    key(op, Long.toString(key), records);
+  }
+
   /** The kernel's signs are those of this thread, from {@link #thisThread}, or of the recording one if it is 0. */
   public void setThread(int thread) {
     tell(worker -> Native.setThread(worker, thread));

@@ -17,10 +17,10 @@ from types import FrameType
 from typing import Any
 
 from holdup import NO_OP, Operator, Worker
+from holdup._stacks import is_own, other_threads_frames
 from holdup.dask._event_loop import NUMBERS_PER_WORKER, TASK_CHANNEL, EventLoop
 from holdup.dask._labels import Label
 
-_LIBRARIES = (*(f"{prefix}/lib" for prefix in (sys.prefix, sys.base_prefix)), os.path.dirname(__file__), "<frozen")
 _RECORD_BYTES = 1024  # so that tasks on a few scalars all count as one record
 
 
@@ -47,7 +47,7 @@ def _input_bytes(task: Any) -> int:
 def _place_in_code(innermost: FrameType) -> str:
     """The innermost function of the user's own, if there is one."""
     codes = [frame.f_code for frame, _ in traceback.walk_stack(innermost)]
-    code = next((code for code in codes if not code.co_filename.startswith(_LIBRARIES)), codes[0])
+    code = next((code for code in codes if is_own(code.co_filename)), codes[0])
     return f"{code.co_name} ({os.path.basename(code.co_filename)})"
 
 
@@ -103,11 +103,11 @@ class Threads:
                 self._end(thread)
 
     def tell_frames(self) -> None:
-        frames = sys._current_frames()
-        del frames[threading.get_ident()]  # it refers to `frames`, and that cycle would keep the tasks' data alive
+        frames = other_threads_frames()
         for thread in list(self._threads.values()):
             if thread.key is not None and (frame := frames.get(thread.thread.ident or 0)):
                 self._loop.job.frame(thread.number, _place_in_code(frame))
+                self._loop.job.stack_of(thread.number, frame, thread.thread.native_id)
 
     def _open(self) -> Thread | None:
         for thread in list(self._threads.values()):

@@ -28,7 +28,6 @@ class Watcher:
         self._thread.join(_LONGEST_STOP_S)
 
     def _watch(self) -> None:
-        main = threading.main_thread().ident or 0
         sampled_slice = 0
         is_stopping = False
         while (clock := self._rank.clock) and not self._rank.guard.is_out:
@@ -37,5 +36,10 @@ class Watcher:
                 return
             if (present_slice := self._job.now() // SLICE_NS) != sampled_slice:
                 sampled_slice = present_slice
-                self._job.frame(self._number, place(sys._current_frames().get(main)))
+                self._sample(threading.main_thread())
             is_stopping = self._running.acquire(timeout=pause_ns / 1e9)
+
+    def _sample(self, thread: threading.Thread) -> None:
+        if frame := sys._current_frames().get(thread.ident or 0):
+            self._job.frame(self._number, place(frame))
+            self._job.stack_of(self._number, frame, thread.native_id)

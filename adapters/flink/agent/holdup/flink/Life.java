@@ -2,6 +2,7 @@ package holdup.flink;
 
 import holdup.Job;
 import holdup.Sign;
+import holdup.Stack;
 import holdup.Worker;
 
 /** One attempt at a subtask. Once its worker has ended it tells nothing more, as the number may be its successor's. */
@@ -36,6 +37,12 @@ final class Life {
   void frame(String text) {
     if (worker.isOpen()) {
       job.frame(number, text);
+    }
+  }
+
+  void stack(Stack stack) {
+    if (worker.isOpen()) {
+      job.stack(number, stack);
     }
   }
 

@@ -32,6 +32,7 @@ public final class Subtask {
   // A subtask is untraced while it restores its state, and after it has stopped.
   private enum State { UNTRACED, RUNNING, IDLE, BLOCKED }
 
+  final Keys keys;
   private final Session session;
   private final Assignment assignment;
   private final Vitals vitals;
@@ -73,6 +74,7 @@ public final class Subtask {
     life = session.begin(assignment);
     worker = life.worker;
     vitals = new Vitals(life);
+    keys = new Keys(worker, mainOp);
     worker.run(restoreOp);
     session.sampler.watch(vitals);
   }

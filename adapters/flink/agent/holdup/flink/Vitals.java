@@ -1,7 +1,9 @@
 package holdup.flink;
 
 import holdup.Sign;
+import holdup.Stack;
 import holdup.Stacks;
+import holdup.Worker;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -13,6 +15,7 @@ import org.apache.flink.util.ExceptionUtils;
 public final class Vitals {
   private final Life life;
   private final Thread thread = Thread.currentThread();
+  private final int kernelThread = Worker.thisThread();
   private final Map<Object, Long> uploads = new ConcurrentHashMap<>();
   private volatile Chain chain;
   private volatile Sources sources;
@@ -82,7 +85,7 @@ public final class Vitals {
   }
 
   void tellFrame(Stacks<Frame> stacks) {
-    final List<Frame> stack = running ? stacks.read(thread) : List.of();
+    final List<Frame> stack = running ? stacks.read(thread, kernelThread, this::tell) : List.of();
     if (running) {
       stack.stream().filter(frame -> frame.telling).reduce((outer, inner) -> inner).ifPresent(frame -> {
         final String operator = chain == null ? null : chain.operatorAt(stack);
@@ -106,6 +109,12 @@ public final class Vitals {
   private synchronized void tell(Sign sign, long value) {
     if (!stopped) {
       life.vital(sign, value);
+    }
+  }
+
+  private synchronized void tell(Stack stack) {
+    if (running && !stopped) {
+      life.stack(stack);
     }
   }
 

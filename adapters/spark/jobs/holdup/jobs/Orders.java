@@ -4,6 +4,7 @@ import static org.apache.spark.sql.functions.col;
 import static org.apache.spark.sql.functions.sum;
 import static org.apache.spark.sql.functions.udf;
 
+import holdup.spark.Keys;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,7 +26,7 @@ import org.apache.spark.sql.types.DataTypes;
  * computes, or sleeps as if it called a service. Usage: Orders FAULTS_FILE batch|stream compute|sleep
  *
  * <p>The file has a word on each line: hot-key, slow-input, slow-driver, slow-ID or garbage-ID for an executor,
- * retries, rest or stop.
+ * retries, rest or stop. With count-keys it tells the plugin its keys, and so needs the plugin's jar.
  */
 public final class Orders {
   private static final int PARTITIONS = 12;
@@ -86,6 +87,9 @@ public final class Orders {
   }
 
   private static long score(long customer, String file, boolean computes) throws IOException, InterruptedException {
+    if (faults.contains("count-keys")) {
+      Keys.count(customer, 1);
+    }
     if (++SCORED.get()[0] % ORDERS_PER_CALL == 0) {
       final String executor = SparkEnv.get().executorId();
       if (has(file, "retries") && TaskContext.get().partitionId() == 0 && TaskContext.get().attemptNumber() == 0) {

@@ -2,6 +2,7 @@ package holdup.spark;
 
 import holdup.Job;
 import holdup.Sign;
+import holdup.Worker;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -79,6 +80,7 @@ final class DriverSampler implements Guard.Sampler {
     final Thread[] all = new Thread[Thread.activeCount()];
     return Arrays.stream(all, 0, Thread.enumerate(all))
         .filter(thread -> thread.getName().startsWith(name) && thread.getState() == Thread.State.RUNNABLE)
-        .findFirst().map(frames::of).orElse(null);
+        .findFirst().map(thread -> frames.of(thread, Worker.NO_THREAD, stack -> job.stack(Numbers.DRIVER, stack)))
+        .orElse(null);
   }
 }

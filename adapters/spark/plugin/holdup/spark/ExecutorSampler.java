@@ -81,7 +81,8 @@ final class ExecutorSampler implements Guard.Sampler {
         own.plus(share).tell(job, slot.number, periodNs, compilingNs);
       }
       if (framesAreDue && slot.task() != null) {
-        job.frame(slot.number, share.onCoreNs > own.onCoreNs ? Frames.PYTHON : frames.of(slot.thread()));
+        job.frame(slot.number, share.onCoreNs > own.onCoreNs ? Frames.PYTHON
+            : frames.of(slot.thread(), slot.kernelThread(), stack -> job.stack(slot.number, stack)));
       }
     }
   }

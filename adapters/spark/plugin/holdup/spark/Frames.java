@@ -1,6 +1,8 @@
 package holdup.spark;
 
+import holdup.Stack;
 import holdup.Stacks;
+import java.util.function.Consumer;
 
 /** Says where a thread is. One thread at a time may use it. */
 final class Frames {
@@ -19,10 +21,13 @@ final class Frames {
     return slices == 0;
   }
 
-  /** The innermost method worth showing, or null. All that a spill does, from sorting to writing, is one frame. */
-  String of(Thread thread) {
+  /**
+   * The innermost method worth showing, or null. All that a spill does, from sorting to writing, is one frame. The
+   * whole stack goes to `tell`.
+   */
+  String of(Thread thread, int kernelThread, Consumer<Stack> tell) {
     String innermost = null;
-    for (String frame : stacks.read(thread)) {
+    for (String frame : stacks.read(thread, kernelThread, tell)) {
       if (frame.equals(SPILL)) {
         return SPILL;
       }

@@ -24,6 +24,7 @@ final class Slot {
 
   private volatile TaskContext task;
   private volatile Thread thread;
+  private volatile int kernelThread;
   private boolean recorded;
   private int op;
   private boolean countsBytes;
@@ -52,6 +53,16 @@ final class Slot {
     return thread;
   }
 
+  int kernelThread() {
+    return kernelThread;
+  }
+
+  synchronized void key(String key, long records) {
+    if (recorded) {
+      worker.key(op, key, records);
+    }
+  }
+
   /** The task has already taken `unpackingNs` to deserialize. */
   synchronized void begin(TaskContext next, long unpackingNs) {
     // Before its first tasks an executor fetches the job's files and loads its classes, which is no delay of the link.
@@ -64,6 +75,8 @@ final class Slot {
     fetchSeen = null;
     fetchRecorded = null;
     thread = Thread.currentThread();
+    kernelThread = Worker.thisThread();
+    Keys.SLOT.set(this);
     task = next;
   }
 
@@ -90,6 +103,7 @@ final class Slot {
     finishedAt = worker.now();
     endpoint.pass(finishedAt, number, Numbers.DRIVER, task.taskAttemptId(), true);
     busyNs += System.nanoTime() - busyCountedTo;
+    Keys.SLOT.remove();
     task = null;
   }
 

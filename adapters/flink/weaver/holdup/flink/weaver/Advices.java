@@ -2,6 +2,7 @@ package holdup.flink.weaver;
 
 import holdup.flink.Alignment;
 import holdup.flink.Hooks;
+import holdup.flink.Keys;
 import holdup.flink.Link;
 import holdup.flink.Subtask;
 import holdup.flink.Tagged;
@@ -31,6 +32,7 @@ import org.apache.flink.runtime.source.event.WatermarkAlignmentEvent;
 import org.apache.flink.runtime.taskexecutor.JobTable;
 import org.apache.flink.runtime.taskexecutor.slot.TaskSlotTable;
 import org.apache.flink.runtime.taskmanager.Task;
+import org.apache.flink.streaming.api.operators.KeyContext;
 import org.apache.flink.streaming.api.operators.StreamOperator;
 import org.apache.flink.streaming.api.watermark.Watermark;
 import org.apache.flink.streaming.runtime.tasks.OperatorChain;
@@ -225,6 +227,23 @@ final class Advices {
       final Subtask subtask = Hooks.current();
       if (subtask != null && next.isPresent()) {
         subtask.recovered();
+      }
+    }
+  }
+
+  // This alone runs for each record. If a key's own code throws, no further sample is due.
+  interface SetKey {
+    @OnMethodExit(suppress = Throwable.class)
+    static void exit(
+        @This KeyContext operator,
+        @Argument(1) Object selector,
+        @FieldValue(value = "holdupUntilKey", readOnly = false) int untilKey) {
+      if (selector != null) {
+        untilKey = untilKey - 1;
+        if (untilKey <= 0) {
+          untilKey = Integer.MAX_VALUE;
+          untilKey = Keys.sample(operator, selector, operator.getCurrentKey());
+        }
       }
     }
   }

@@ -17,6 +17,7 @@ import net.bytebuddy.ClassFileVersion;
 import net.bytebuddy.asm.Advice;
 import net.bytebuddy.description.method.MethodDescription;
 import net.bytebuddy.description.modifier.FieldManifestation;
+import net.bytebuddy.description.modifier.FieldPersistence;
 import net.bytebuddy.description.modifier.Visibility;
 import net.bytebuddy.description.type.TypeDescription;
 import net.bytebuddy.dynamic.ClassFileLocator;
@@ -60,6 +61,8 @@ public final class Weaver {
     weaver.plan();
     weaver.planCheckpoints();
     weaver.planWatermarks();
+    weaver.sampleKeys("AbstractStreamOperator", "setKeyContextElement");
+    weaver.sampleKeys("AbstractStreamOperatorV2", "internalSetKeyContextElement");
     final Map<String, byte[]> rewritten = new ConcurrentHashMap<>();
     weaver.edits.forEach((name, edit) -> rewritten.put(name.replace('.', '/'), edit.make(weaver.types).getBytes()));
     instrumentation.addTransformer(new ClassFileTransformer() {
@@ -131,6 +134,13 @@ public final class Weaver {
     hook(answer, isConstructor(), "Answer");
     hook(source, named("handleOperatorEvent"), "TakeAnswer");
     hook(source, named("getAvailableFuture"), "AwaitSource");
+  }
+
+  private void sampleKeys(String operator, String method) {
+    final String name = STREAMING + "api.operators." + operator;
+    edits.put(name, edit(name)
+        .defineField("holdupUntilKey", int.class, Visibility.PRIVATE, FieldPersistence.TRANSIENT));
+    hook(name, named(method), "SetKey");
   }
 
   private void tag(String name) {
