@@ -10,8 +10,8 @@ namespace holdup::cli {
 // What holdup may use here: the cgroup's limit, or three quarters of the machine's memory if that is less.
 std::size_t available_memory();
 
-// Left alone, glibc gives nearly every thread a heap of its own and keeps each at its peak, so a peer whose threads
-// take turns at large tasks grows for hours. Make this before any other thread.
+// The allocators keep free pages for reuse. This has them give back those that stay unused, and all when memory is
+// tight.
 class HeapTrimmer {
  public:
   explicit HeapTrimmer(const MemoryBudget& budget);
