@@ -86,7 +86,9 @@ bool Cluster::healthy() {
 bool Cluster::are_enough(const std::vector<Machine*>& copies, const std::vector<Machine*>& among) const {
   std::map<std::string, int> peers_in;
   std::size_t apart = 0;
-  for (const Machine* machine : among) apart += ++peers_in[machine->place.zone] <= layout.tolerate ? 1 : 0;
+  for (const Machine* machine : among) {
+    if (!machine->draining) apart += ++peers_in[machine->place.zone] <= layout.tolerate ? 1 : 0;
+  }
   const auto is_elsewhere = [&](const Machine* machine) { return machine->place.zone != copies.front()->place.zone; };
   return std::ssize(copies) > layout.tolerate &&
          (apart < layout.least_peers() || std::ranges::any_of(copies, is_elsewhere));

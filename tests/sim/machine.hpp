@@ -64,7 +64,8 @@ class Machine {
   Disk disk;
   Settings settings;  // of its next boot
   Place place;
-  bool retired = false;  // it is never started again
+  bool draining = false;  // an upkeep run has had the ledger say so, and its zone may no longer count
+  bool retired = false;   // it is never started again
 
  private:
   Stage& stage_;

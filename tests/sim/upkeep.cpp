@@ -253,6 +253,7 @@ class Upkeep {
   void retire(const std::vector<Machine*>& leaving, const std::vector<Machine*>& staying) {
     for (Machine* machine : leaving) {
       order_until(peer::Order::drain, *machine, [&] { return record(*machine).duty == cluster::Duty::draining; });
+      machine->draining = true;
     }
     for (Machine* machine : leaving) {
       await("the drain", [&] {
