@@ -1,10 +1,14 @@
 """The table's rows. A new one needs only an entry here, and perhaps a subclass of Incident or Upset."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import incidents
 import upsets
 from testbed import Setup
+
+THREE = Setup(options=["--segment-bytes=600MB", "--incident-bytes=0"])
+ZONED = replace(THREE, peers=6, zones="abcabc")
+FIVE = Setup(peers=5, options=[*THREE.options, "--tolerate=2"])
 
 
 @dataclass(frozen=True)
@@ -13,7 +17,7 @@ class Row:
     incident: type[incidents.Incident] = incidents.Straggler
     upset: type[upsets.Upset] = upsets.Upset
     goal_s: float = 3
-    setup: Setup = Setup(options=["--segment-bytes=600MB", "--incident-bytes=0"])
+    setup: Setup = THREE
     watch_s: float = 11  # from the onset; the answer must stay right until then
 
 
@@ -29,4 +33,7 @@ ROWS = {
     "peer-killed": Row("a peer is killed at 70% load", upset=upsets.PeerKilled),
     "peer-paused": Row("a peer is paused at 70% load", upset=upsets.PeerPaused),
     "peer-slow": Row("a peer is ten times slower at 70% load", upset=upsets.PeerSlowed),
+    "zone-lost": Row("a zone of three is lost", upset=upsets.ZoneLost, setup=ZONED),
+    "two-of-five": Row("two peers of five are lost", upset=upsets.TwoPeersLost, setup=FIVE),
+    "two-of-six": Row("two peers of six are lost", upset=upsets.TwoPeersLost, setup=replace(FIVE, peers=6)),
 }

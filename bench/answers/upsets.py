@@ -98,3 +98,25 @@ class PeerPaused(Loaded):
 class PeerSlowed(Loaded):
     def strike(self) -> None:
         self.limit(self.victim, self.share / 10)
+
+
+class ZoneLost(Upset):
+    """The zone of the ledger's leader. Its peers fall silent, as in a power cut, and in every other round are killed."""
+
+    def prepare(self) -> None:
+        self.bed.wait_all_healthy()
+
+    def settle(self) -> None:
+        self.victims = self.bed.zone_of(self.bed.leader())
+
+    def strike(self) -> None:
+        if self.turn % 2:
+            self.bed.kill(*self.victims)
+        else:
+            self.stack.enter_context(self.bed.paused(*self.victims))
+
+
+class TwoPeersLost(ZoneLost):
+    def settle(self) -> None:
+        leader = self.bed.leader()
+        self.victims = [leader, self.bed.random.choice([other for other in self.bed.present() if other != leader])]

@@ -32,6 +32,7 @@ class Setup:
     peers: int = 3
     options: Sequence[str] = ()  # of `holdup peer`
     hosts: bool = False  # each peer has its own network namespace and file system, and uses TLS
+    zones: str = ""  # a letter for each peer
 
 
 class Bed:
@@ -66,6 +67,8 @@ class Bed:
         directory, address = self.directory / f"peer-{number}", self._addresses[number]
         argv = [*shimmed(Path(f"{directory}.shim")), str(BINARY), "peer", f"--address={address}"]
         argv += [f"--dir={directory}", f"--founders={','.join(self._addresses[:3])}", *self.setup.options]
+        if self.setup.zones:
+            argv.append(f"--zone={self.setup.zones[number]}")
         if self.setup.hosts:
             argv = [*self.network.enter(number), *argv, f"--credentials={self._credentials}"]
             self.disks.append(Disk(directory))
@@ -235,6 +238,13 @@ class Bed:
         peers = [self.peers[number] for number in numbers or self.present()]
         replies = (peer.get("/api/v1/status") for peer in itertools.cycle(peers))
         wait_for(lambda: (r := next(replies)).status == 200 and not r.json()["problems"], "Healthy", PATIENCE_S)
+
+    def wait_all_healthy(self) -> None:
+        for number in self.present():
+            self.wait_healthy(number)
+
+    def zone_of(self, number: int) -> list[int]:
+        return [other for other in self.present() if self.setup.zones[other] == self.setup.zones[number]]
 
     def newest_window(self) -> int:
         return max(self.recorder.newest.values())
