@@ -18,6 +18,7 @@ using namespace std::chrono_literals;
 
 // A paused peer accepts a connection and then says nothing, so each peer gets a short turn before any gets a long one.
 constexpr std::array<api::Client::Patience, 2> kTurns{250ms, 1500ms};
+constexpr api::Client::Patience kPromptWithin = 700ms;  // a job's first early answer may take 500 ms
 constexpr const char* kStatusPath = "/api/v1/status";
 
 // Runs `call`, and returns why this peer could not serve it, if another might.
@@ -109,6 +110,12 @@ void Cluster::with_peer(const std::function<void(const api::Client&)>& call) {
     found_ = false;
     std::ranges::rotate(peers_, peers_.begin() + 1);
   }
+}
+
+void Cluster::with_prompt_peer(const std::function<void(const api::Client&, api::Client::Patience)>& call) {
+  if (found_ && !complaint_from([&] { call(peers_.front(), kPromptWithin); })) return;
+  if (std::exchange(found_, false)) std::ranges::rotate(peers_, peers_.begin() + 1);
+  with_peer([&](const api::Client& peer) { call(peer, kPatience); });
 }
 
 Json Cluster::get_json(const std::string& path) {

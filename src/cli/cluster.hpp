@@ -35,7 +35,10 @@ class Cluster {
   // out to be unavailable. Throws api::Refusal for a peer's other refusals, and api::Unreachable, with each peer's
   // reason, if none could serve.
   void with_peer(const std::function<void(const api::Client&)>& call);
-  // The same, but if no peer has caught up, any that runs will do.
+  // The same, for a call that takes a peer no time, and that is given its patience. A peer that fails in the middle of
+  // it is left soon, as the answer is most wanted when peers are failing too.
+  void with_prompt_peer(const std::function<void(const api::Client&, api::Client::Patience)>& call);
+  // Like `with_peer`, but if no peer has caught up, any that runs will do.
   void with_any_peer(const std::function<void(const api::Client&)>& call);
   Json get_json(const std::string& path);
   // A peer's /api/v1/status, even if no peer has caught up.

@@ -20,8 +20,8 @@ struct Options {
 
 std::string fetch_report(Cluster& cluster, const std::string& job, WindowId window) {
   std::string line;
-  cluster.with_peer([&](const api::Client& peer) {
-    line = peer.get(api::job_path(job, "reports") + range_query({window, window}), Cluster::kPatience);
+  cluster.with_prompt_peer([&](const api::Client& peer, api::Client::Patience patience) {
+    line = peer.get(api::job_path(job, "reports") + range_query({window, window}), patience);
     if (line.empty()) throw api::Unreachable("it does not have the report yet");
   });
   return line;

@@ -2,12 +2,14 @@
 
 import json
 import subprocess
+import threading
 from collections import Counter
 from collections.abc import Sequence
 from pathlib import Path
 
 import pytest
 from local_cluster import BINARY, Cluster, Json, Peer, wait_for
+from scripted_peer import ScriptedPeer
 from test_failures import acknowledged, assert_whole_chain, reports_holding, start_job
 
 
@@ -96,6 +98,20 @@ def test_a_split_job_loses_a_holder(tmp_path: Path) -> None:
         reports = reports_holding(survivor, "j", acknowledged(job))
         assert_whole_chain(reports)
         assert_replays(cluster, reports)
+
+
+def test_why_soon_leaves_a_peer_that_freezes_in_the_middle_of_it() -> None:
+    answered = threading.Event()
+
+    class Freezing(ScriptedPeer):
+        def answer(self, resource: str, query: dict[str, str]) -> Json:
+            answered.wait(2.9 if resource == "reports" else 0)  # other commands would wait for that
+            return super().answer(resource, query)
+
+    with Freezing() as frozen, ScriptedPeer() as other:
+        asked = subprocess.run([BINARY, "why", "--json", f"--cluster={frozen.url},{other.url}"], capture_output=True)
+        answered.set()
+    assert other.windows_asked == {json.loads(asked.stdout)["window"]}
 
 
 @pytest.mark.parametrize(

@@ -1,0 +1,74 @@
+// Five holders, zones and ranges, in stories that random runs seldom reach.
+#include "cluster/protocol.hpp"
+#include "peer/lives_fixture.hpp"
+#include "peer/margin.hpp"
+
+namespace holdup::peer {
+namespace {
+
+class Placed : public Lives {
+ protected:
+  // Starts a peer for each letter, which is its zone unless it is a dash, and restarts those that run.
+  void lay_out(std::string_view zones, int tolerate, const assembler::SplitRule& split = {}) {
+    kill_peers();
+    for (std::size_t i = 0; i < zones.size(); ++i) {
+      const wire::Address address(1, static_cast<char>('a' + i));
+      sim::Machine& peer = peers.try_emplace(address, stage, address, sim::Machine::Settings{}).first->second;
+      peer.place = {zones[i] == '-' ? "" : std::string(1, zones[i]), tolerate, split};
+    }
+    start_peers();
+    at(4);
+  }
+
+  wire::Span span_of(int window) const {
+    return unpack<wire::Span>(*stage.ledger.contents().at(cluster::keys::span(first + window)).value);
+  }
+};
+
+TEST_F(Placed, TwoVotesOfFiveSealNothing) {
+  lay_out("-----", 2);
+  const Source& source = launch({"run", 1}, {0});
+  at(5.5);
+  for (const char* peer : {"d", "e"}) stage.fabric.cut(source.address(), peer);
+  at(7.9);
+  for (const char* peer : {"a", "b", "c"}) loop_of(peer).pause();
+  for (const char* peer : {"d", "e"}) ask(peer, cluster::ListSegments{{}, record().stream, first + 7, true});
+  at(11);
+  EXPECT_EQ(record().next, first + 7);
+  for (const char* peer : {"a", "b", "c"}) loop_of(peer).resume();
+  EXPECT_FALSE(report(7).counted.empty());
+}
+
+// Whatever a source believes of the spans, no two sets of holders can acknowledge one segment.
+TEST_F(Placed, OnEitherSideOfAMoveOnlyASegmentsOwnHoldersWouldTakeIt) {
+  lay_out("------", 1, {0, 0, 2});
+  launch({"run", 6}, {0, 1, 2, 3});
+  at(7.5);
+  ASSERT_EQ(span_of(5).shards(record().stream), 1);
+  ASSERT_EQ(span_of(7).shards(record().stream), 3);
+  for (const int window : {5, 7}) {
+    const wire::Span span = span_of(window);
+    const SliceId slice = first_slice(first + window);
+    const auto& [id, recorded] = *oracle.history("job").segments.lower_bound({slice, {2, 0}});
+    const wire::Holders holders = span.holders(record().stream, slice, window == 7 ? 1 : 0);
+    for (const auto& [address, peer] : peers) {
+      const bool holds = std::ranges::count(holders, address, &wire::Seat::peer) > 0;
+      EXPECT_EQ(ask(address, wire::Put{record().stream, {recorded.sent}, 6}).statuses.at(0),
+                holds ? wire::PutStatus::stored : wire::PutStatus::absent);
+    }
+  }
+}
+
+TEST_F(Placed, AZoneThatWasGivenUpWhileItWasOnlyAwayCountsAgain) {
+  lay_out("xxyz", 1);
+  loop_of("d").pause();
+  peers.at("a").order(Order::give_up, "d");
+  at(5);
+  loop_of("d").resume();
+  EXPECT_FALSE(margin_of(*peers.at("a").status()).zone);
+  at(14);
+  EXPECT_TRUE(margin_of(*peers.at("a").status()).zone);
+}
+
+}  // namespace
+}  // namespace holdup::peer
