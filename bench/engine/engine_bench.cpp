@@ -9,7 +9,7 @@
 #include <nlohmann/json.hpp>
 #include <numeric>
 
-#include "analysis/messages.hpp"
+#include "analysis/slice/question.hpp"
 #include "base/hash.hpp"
 #include "recording.hpp"
 #include "segment/segment.hpp"
@@ -32,8 +32,7 @@ double cpu_ns() { return 1e9 / CLOCKS_PER_SEC * static_cast<double>(std::clock()
 
 std::size_t part_of(std::string_view step) {
   if (const auto* named = std::ranges::find(kParts, step); named != kParts.end()) return named - kParts.begin();
-  if (static_cast<analysis::Topic>(step[1]) != analysis::Topic::numbered) return static_cast<unsigned char>(step[1]);
-  return static_cast<unsigned char>(unpack<analysis::Numbered>(step.substr(2)).question[1]);
+  return static_cast<std::size_t>(std::min(analysis::topic_of(step), analysis::Topic::walk));
 }
 
 // One comes and goes in each window's last slice, so the other nine are surveyed twice.

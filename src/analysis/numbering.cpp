@@ -5,7 +5,7 @@
 namespace holdup::analysis {
 
 Numbering::Numbering(std::vector<WorkerId> numbers) : numbers_(std::move(numbers)) {
-  std::ranges::sort(numbers_);
+  if (!std::ranges::is_sorted(numbers_)) std::ranges::sort(numbers_);
   numbers_.erase(std::unique(numbers_.begin(), numbers_.end()), numbers_.end());
 }
 

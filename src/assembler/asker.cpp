@@ -43,6 +43,7 @@ std::vector<wire::Address> Asker::candidates(const cluster::SliceManifest& slice
 }
 
 wire::Task<std::optional<std::string>> Asker::ask(cluster::Ask request, const GiveUp& give_up) {
+  if (!cluster::is_split(context_, request.slice) && analysis::is_rehearsal(request.question)) co_return std::string();
   const SliceId slice = request.slice.slice;
   request.window = manifest_->spec.window;
   std::optional<std::string> answer;

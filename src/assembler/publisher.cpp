@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "analysis/cost.hpp"
+#include "analysis/records.hpp"
 #include "assembler/grouping.hpp"
 #include "assembler/local_slices.hpp"
 #include "assembler/stock.hpp"
@@ -195,7 +196,7 @@ wire::Task<Publisher::Outcome> Publisher::analyse(Gate& gate, std::size_t leased
 
     std::size_t bytes = 0;
     for (std::size_t i = 0; i < answers->size(); ++i) {
-      bytes += (*answers)[i].size();
+      bytes += analysis::unpacked_bytes((*answers)[i]);
       const std::optional<cluster::Unable> unable = cluster::unable_in((*answers)[i]);
       if (!unable) continue;
       const WindowId asked = window_of(inquiry_->questions()[i].slice);

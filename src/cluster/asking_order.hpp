@@ -4,6 +4,12 @@
 
 namespace holdup::cluster {
 
+// Whether its workers are spread over several sets of holders.
+inline bool is_split(const Context& context, const SliceManifest& slice) {
+  const auto span = context.ledger().span_of(window_of(slice.slice));
+  return span && span->shards(slice.stream) > 1;
+}
+
 // A slice's holders, in the order in which its questions go to them. While the first is away or full, sources send to
 // both others, and those take turns: or one peer would do all of the first's work, beside its own. A first that is only
 // slow may have taken the slice, and then the third lacks it. A split job's slices take turns through its shards.

@@ -7,11 +7,27 @@
 #include "base/limits.hpp"
 
 namespace holdup::cluster {
+namespace {
+
+std::uint64_t digest_in_order(const std::vector<std::uint64_t>& checksums) { return hash(pack(checksums)); }
+
+}  // namespace
 
 std::uint64_t digest_of(const Checksums& checksums) {
   std::vector<std::uint64_t> values;
   for (const auto& [key, checksum] : checksums) values.push_back(checksum);
-  return hash(pack(values));
+  return digest_in_order(values);
+}
+
+SliceManifest manifest_of(StreamId stream, SliceId slice, std::span<const segment::Header> segments) {
+  SliceManifest manifest{stream, slice};
+  std::vector<std::uint64_t> checksums;
+  for (const segment::Header& header : segments) {
+    manifest.keys.push_back({header.key});
+    checksums.push_back(header.checksum);
+  }
+  manifest.digest = digest_in_order(checksums);
+  return manifest;
 }
 
 void Manifest::set_segments(const std::array<Checksums, kSlicesPerWindow>& slices) {

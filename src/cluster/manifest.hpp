@@ -31,6 +31,8 @@ struct SliceManifest {
 // The checksum of each segment of a slice.
 using Checksums = std::map<segment::Key, std::uint64_t>;
 std::uint64_t digest_of(const Checksums& checksums);
+// Of these segments, which are in order.
+SliceManifest manifest_of(StreamId stream, SliceId slice, std::span<const segment::Header> segments);
 
 struct Manifest {
   analysis::WindowSpec spec;

@@ -140,6 +140,18 @@ struct ListSegments : PeerRequest<66> {
   };
 };
 
+// Lists what the peer holds of one slice.
+struct ListSlice : PeerRequest<74> {
+  StreamId stream = 0;
+  SliceId slice = 0;
+  MSGPACK_DEFINE(stream, slice)
+
+  struct Reply {
+    std::vector<ListSegments::Item> segments;  // in order
+    MSGPACK_DEFINE(segments)
+  };
+};
+
 // Returns those of the segments that the peer holds, or as many as fit in a frame.
 struct Fetch : PeerRequest<67> {
   StreamId stream = 0;
@@ -178,7 +190,8 @@ struct Ask : PeerRequest<69> {
   std::string question;
   bool only_if_held = false;  // a peer that would have to fetch much of the slice fails instead
   WindowId window = 0;        // whose analysis asks; 0 counts as the next to be published
-  MSGPACK_DEFINE(slice, workers, question, only_if_held, window)
+  bool is_part = false;       // of a split slice, whose walker asks
+  MSGPACK_DEFINE(slice, workers, question, only_if_held, window, is_part)
 
   struct Reply {
     std::string answer;

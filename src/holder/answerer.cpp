@@ -6,6 +6,7 @@
 
 #include "analysis/cost.hpp"
 #include "base/limits.hpp"
+#include "cluster/asking_order.hpp"
 #include "cluster/inability.hpp"
 
 namespace holdup::holder {
@@ -17,6 +18,8 @@ constexpr Nanos kReviewEvery = 100 * kMillisecond;
 constexpr std::size_t kSurveysAtOnce = 5;
 // A longer wait is told as this, so that it is forgotten as soon.
 constexpr Nanos kLongestWait = 4 * kSecond;
+// Paths that hop at every step would need thousands of pulls, so the one after this many gathers the whole slice.
+constexpr int kMostPulls = 12;
 
 SliceCache::Id id_of(const cluster::Ask& request) {
   return {request.slice.stream, request.slice.slice, request.slice.digest, request.workers};
@@ -30,25 +33,37 @@ bool is_survey(const cluster::Ask& request, const SliceCache::Entry* entry) {
 }  // namespace
 
 Answerer::Answerer(cluster::Context& context, Exchange& exchange)
-    : context_(context), exchange_(exchange), cache_(context) {
+    : context_(context),
+      exchange_(exchange),
+      cache_(context),
+      layouts_(context),
+      canvasser_(context, cache_, [this](cluster::Ask request) { return answer(std::move(request)); }) {
   context.router.on<cluster::Ask>([this](cluster::Ask request) { return answer(std::move(request)); });
   scope_.spawn(review_periodically());
 }
 
 wire::Task<cluster::Ask::Reply> Answerer::answer(cluster::Ask request) {
-  if (request.only_if_held && !knows(request) && !exchange_.holds_most(request.slice)) {
+  std::shared_ptr<const Layout> layout;
+  if (!request.is_part && cluster::is_split(context_, request.slice)) {
+    layout = co_await layouts_.find(request.slice);
+    if (layout && analysis::Canvass::can_answer(request.question)) {
+      std::string canvassed = co_await canvasser_.answer(request, layout);
+      co_return cluster::Ask::Reply{std::move(canvassed)};
+    }
+  } else if (request.only_if_held && !knows(request) && !exchange_.holds_most(request.slice)) {
     throw Error("this peer lacks much of the slice");
   }
   const Id id = id_of(request);
   const SliceCache::Entry* entry = cache_.find(id);
   std::size_t peak_bytes = entry != nullptr ? entry->peak_bytes : 0;
   if (peak_bytes == 0) {
-    const std::uint64_t events = exchange_.likely_events(request.slice);
-    const analysis::Load load{
-        .segments = request.slice.keys.size(), .events = events, .bytes = events * cluster::kUsualEventBytes};
+    const std::uint64_t events = layout ? 0 : exchange_.likely_events(request.slice);
+    const analysis::Load load{.segments = layout ? 0 : request.slice.keys.size(),
+                              .events = events,
+                              .bytes = events * cluster::kUsualEventBytes};
     peak_bytes = analysis::slice_peak_bytes(request.workers, load);
   }
-  queue_.push_back({std::move(request), id, peak_bytes, context_.loop.now()});
+  queue_.push_back({std::move(request), id, peak_bytes, context_.loop.now(), std::move(layout)});
   const wire::Promise<Outcome> settled = queue_.back().outcome;
   dispatch(!cache_.is_small(peak_bytes));
   Outcome outcome = co_await settled;
@@ -129,14 +144,17 @@ wire::Task<> Answerer::work_on(Queue::iterator question, SliceCache::Entry& entr
   question->started = true;
   if (survey) surveys_[stream].insert(begun_at);
   try {
-    if (loading) {
-      co_await load(question->request, entry);
+    if (loading || !question->lacking.empty()) {
+      wire::Task<> fetching = loading ? load(*question, entry) : pull(*question, entry);
+      co_await fetching;
       entry.peak_bytes = std::max(entry.peak_bytes, question->least_bytes);
       question->started = false;
     } else {
       co_await put(question->request, entry);
       settle_at_once(question);
     }
+  } catch (const analysis::Lacking& lacking) {
+    plan_pull(*question, entry, lacking.workers);
   } catch (const analysis::Outgrown&) {
     allow_more(*question, entry);
   } catch (const std::exception& error) {
@@ -152,11 +170,47 @@ wire::Task<> Answerer::work_on(Queue::iterator question, SliceCache::Entry& entr
   dispatch(large);
 }
 
-wire::Task<> Answerer::load(const cluster::Ask& request, SliceCache::Entry& entry) {
-  std::vector<Blob> segments = co_await exchange_.load(request.slice);
-  ++context_.counters.slices_loaded;
-  entry.peak_bytes = analysis::slice_peak_bytes(request.workers, analysis::load_of(segments));
+wire::Task<> Answerer::load(const Question& question, SliceCache::Entry& entry) {
+  const cluster::Ask& request = question.request;
+  std::vector<Blob> segments;
+  if (!question.layout) segments = co_await exchange_.load(request.slice);
+  if (!request.is_part) ++context_.counters.slices_loaded;
+  entry.layout = question.layout;
+  entry.load = analysis::load_of(segments);
+  entry.peak_bytes = analysis::slice_peak_bytes(request.workers, entry.load);
   entry.slice = std::make_shared<analysis::Slice>(request.slice.slice, request.workers, std::move(segments));
+  if (entry.layout) entry.slice->expect(entry.layout->workers());
+}
+
+// The question waits for the memory that it will need with those segments.
+void Answerer::plan_pull(Question& question, SliceCache::Entry& entry, std::vector<WorkerId> lacking) {
+  std::ranges::sort(lacking);
+  lacking.erase(std::unique(lacking.begin(), lacking.end()), lacking.end());
+  std::vector<WorkerId> rest = entry.slice->expected();
+  const bool gathers = question.pulls++ >= kMostPulls || 2 * lacking.size() >= rest.size();
+  question.lacking = std::move(gathers ? rest : lacking);
+  question.started = false;
+  analysis::Load load = entry.load;
+  for (const segment::Header& header : entry.layout->segments_of(question.lacking)) {
+    ++load.segments;
+    load.events += header.events;
+    load.bytes += header.events * cluster::kUsualEventBytes;
+  }
+  entry.peak_bytes = analysis::slice_peak_bytes(question.request.workers, load);
+}
+
+wire::Task<> Answerer::pull(Question& question, SliceCache::Entry& entry) {
+  const cluster::SliceManifest& whole = question.request.slice;
+  std::vector<WorkerId> workers;  // another question may have pulled some meanwhile
+  std::ranges::set_intersection(std::exchange(question.lacking, {}), entry.slice->expected(),
+                                std::back_inserter(workers));
+  if (workers.empty()) co_return;
+  cluster::SliceManifest wanted = cluster::manifest_of(whole.stream, whole.slice, entry.layout->segments_of(workers));
+  std::vector<Blob> segments = co_await exchange_.load(std::move(wanted));
+  ++context_.counters.pulls;
+  entry.load = analysis::load_of(segments, entry.load);
+  entry.peak_bytes = analysis::slice_peak_bytes(question.request.workers, entry.load);
+  entry.slice->add(std::move(segments));
 }
 
 wire::Task<> Answerer::put(const cluster::Ask& request, SliceCache::Entry& entry) {
@@ -200,6 +254,7 @@ wire::Task<> Answerer::review_periodically() {
     co_await wire::sleep(context_.loop, kReviewEvery);
     awake_for_ += std::min(context_.loop.now() - slept_at, 2 * kReviewEvery);
     cache_.sweep();
+    layouts_.sweep();
     dispatch(true);
     Nanos& wait = context_.roll.own_health().decoding_wait;
     wait -= wait * kReviewEvery / cluster::kSymptomMemory;

@@ -2,6 +2,7 @@
 
 #include <list>
 
+#include "holder/canvasser.hpp"
 #include "holder/exchange.hpp"
 #include "holder/slice_cache.hpp"
 
@@ -9,6 +10,9 @@ namespace holdup::holder {
 
 // Answers the engine's questions about slices. Questions wait in one queue, those of the earliest window first, until
 // there is memory for them. So a backlog makes the queue longer, and changes nothing about what an answer costs.
+//
+// No peer holds all of a split job's slice. The one that is asked is its *walker*. It has surveys and look-ups
+// canvassed. For other questions it starts with no segment, and pulls those that the engine says it lacks.
 class Answerer {
  public:
   Answerer(cluster::Context& context, Exchange& exchange);
@@ -25,6 +29,9 @@ class Answerer {
     Id id;
     std::size_t peak_bytes = 0;  // as in SliceCache::Need
     Nanos asked_at = 0;
+    std::shared_ptr<const Layout> layout;  // null if the slice is loaded whole
+    std::vector<WorkerId> lacking;         // in order; their segments are to be pulled next
+    int pulls = 0;
     WindowId turn = 0;
     std::size_t least_bytes = 0;  // what it is given after outgrowing less
     bool started = false;
@@ -39,7 +46,9 @@ class Answerer {
   bool settle_at_once(Queue::iterator question);
   void settle(Queue::iterator question, Outcome outcome);
   wire::Task<> work_on(Queue::iterator question, SliceCache::Entry& entry);
-  wire::Task<> load(const cluster::Ask& request, SliceCache::Entry& entry);
+  wire::Task<> load(const Question& question, SliceCache::Entry& entry);
+  static void plan_pull(Question& question, SliceCache::Entry& entry, std::vector<WorkerId> lacking);
+  wire::Task<> pull(Question& question, SliceCache::Entry& entry);
   wire::Task<> put(const cluster::Ask& request, SliceCache::Entry& entry);
   // After an answer has outgrown its allowance. It is tried again with more memory, until there is no more.
   void allow_more(Question& question, SliceCache::Entry& entry);
@@ -48,6 +57,8 @@ class Answerer {
   cluster::Context& context_;
   Exchange& exchange_;
   SliceCache cache_;
+  Layouts layouts_;
+  Canvasser canvasser_;
   Queue queue_;
   bool dispatching_ = false;
   std::optional<bool> next_round_;  // its `with_large`

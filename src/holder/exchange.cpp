@@ -17,7 +17,9 @@ constexpr Nanos kFetchTimeout = 3 * kSecond;
 constexpr std::size_t kFetchBytes = 4 * kMiB;
 // A large copy is fetched and synced in parts, each with its own share of the memory for copies.
 constexpr std::size_t kCopyPartBytes = 2 * kFetchBytes;
+// Shards are fetched from so many at a time, unless only a few segments are wanted of each.
 constexpr int kShardsAtOnce = 7;
+constexpr std::size_t kFewOfAShard = 32;
 static_assert(kFetchBytes + kMaxSegmentBytes < kMaxFrameBytes);
 
 std::vector<segment::Header> segments_in(const store::SegmentStore& store, StreamId stream, SliceId slice) {
@@ -32,6 +34,14 @@ Exchange::Exchange(cluster::Context& context, store::SegmentStore& store, Commit
     : context_(context), store_(store), committer_(committer) {
   context.router.on<cluster::Fetch>([this](cluster::Fetch request) { return serve(std::move(request)); });
   context.router.on<cluster::Copy>([this](cluster::Copy request) { return copy_in_turn(std::move(request)); });
+  context.router.on<cluster::ListSlice>([this](cluster::ListSlice request) { return list(request); });
+}
+
+wire::Task<cluster::ListSlice::Reply> Exchange::list(cluster::ListSlice request) {
+  cluster::ListSlice::Reply reply;
+  for (const segment::Header& header : segments_in(store_, request.stream, request.slice))
+    reply.segments.push_back({{header.key}, header.checksum, header.final, header.events});
+  co_return reply;
 }
 
 wire::Task<cluster::Fetch::Reply> Exchange::serve(cluster::Fetch request) {
@@ -118,22 +128,16 @@ wire::Task<> Exchange::fetch_by_shard(cluster::Fetch wanted, Found& found) {
     }
     co_return true;
   };
+  const bool is_light = wanted.keys.size() - found.size() <= kFewOfAShard * lacking.size();
   std::vector<wire::Task<bool>> fetches;
   fetches.reserve(lacking.size());
   for (auto& [turn, keys] : lacking) fetches.push_back(fetch_shard({{}, wanted.stream, wanted.slice, std::move(keys)}));
-  co_await wire::gather(context_.loop, std::move(fetches), kShardsAtOnce);
+  co_await wire::gather(context_.loop, std::move(fetches), is_light ? SIZE_MAX : kShardsAtOnce);
   if (failure) std::rethrow_exception(failure);
 }
 
 cluster::SliceManifest Exchange::held(StreamId stream, SliceId slice) const {
-  cluster::SliceManifest manifest{stream, slice};
-  cluster::Checksums checksums;
-  for (const segment::Header& header : segments_in(store_, stream, slice)) {
-    manifest.keys.push_back({header.key});
-    checksums[header.key] = header.checksum;
-  }
-  manifest.digest = cluster::digest_of(checksums);
-  return manifest;
+  return cluster::manifest_of(stream, slice, segments_in(store_, stream, slice));
 }
 
 bool Exchange::holds_most(const cluster::SliceManifest& manifest) const {
@@ -163,20 +167,18 @@ wire::Task<std::vector<Blob>> Exchange::load(cluster::SliceManifest manifest) {
     };
     own = co_await wire::offload(context_.loop, wire::Lane::disk, read, manifest.stream);
   }
-  Found found;
-  for (const Blob& blob : *own) found.emplace(segment::peek(blob.view()).key, blob);
-  if (found.size() < manifest.keys.size()) {
+  std::vector<Blob> segments = std::move(*own);
+  if (segments.size() < manifest.keys.size()) {
+    Found found;
+    for (const Blob& blob : std::exchange(segments, {})) found.emplace(segment::peek(blob.view()).key, blob);
     const cluster::Fetch wanted{{}, manifest.stream, manifest.slice, manifest.keys};
     co_await fetch_by_shard(wanted, found);
+    for (auto& [key, blob] : found) segments.push_back(std::move(blob));
   }
 
-  std::vector<Blob> segments;
-  cluster::Checksums checksums;
-  for (const auto& [key, blob] : found) {
-    segments.push_back(blob);
-    checksums[key] = segment::peek(blob.view()).checksum;
-  }
-  if (cluster::digest_of(checksums) != manifest.digest) {
+  std::vector<segment::Header> headers(segments.size());
+  std::ranges::transform(segments, headers.begin(), [](const Blob& blob) { return segment::peek(blob.view()); });
+  if (cluster::manifest_of(manifest.stream, manifest.slice, headers).digest != manifest.digest) {
     throw Error(fmt::format("the events of window {} have aged out, or are on peers that cannot be reached",
                             window_of(manifest.slice)));
   }

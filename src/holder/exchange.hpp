@@ -26,6 +26,7 @@ class Exchange {
  private:
   using Found = std::map<segment::Key, Blob>;
 
+  wire::Task<cluster::ListSlice::Reply> list(cluster::ListSlice request);
   wire::Task<cluster::Fetch::Reply> serve(cluster::Fetch request);
   wire::Task<cluster::Copy::Reply> copy_in_turn(cluster::Copy request);
   wire::Task<cluster::Copy::Reply> copy(cluster::Copy request);

@@ -4,8 +4,9 @@
 #include <memory>
 #include <tuple>
 
+#include "analysis/cost.hpp"
 #include "analysis/engine.hpp"
-#include "cluster/context.hpp"
+#include "holder/layout.hpp"
 
 namespace holdup::holder {
 
@@ -18,6 +19,8 @@ class SliceCache {
   using Id = std::tuple<StreamId, SliceId, std::uint64_t, std::uint32_t>;
   struct Entry {
     std::shared_ptr<analysis::Slice> slice;      // null until it is loaded
+    analysis::Load load;                         // of the segments that it has
+    std::shared_ptr<const Layout> layout;        // unless it was loaded whole
     std::map<std::string, std::string> answers;  // by question, for a peer that steps in and asks again
     std::size_t peak_bytes = 0;                  // while it answers a question
     bool busy = false;                           // between `begin` and `end`

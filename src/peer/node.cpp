@@ -42,6 +42,7 @@ std::vector<Counter> name_counters(const cluster::Counters& counters, const stor
       {"bytes_moved", "Bytes written again, to spare them as the events around them were retired.", store.moved_bytes},
       {"segments_copied", "Segments synced to restore a second copy.", counters.segments_copied},
       {"segments_fetched", "Segments read from other peers.", counters.segments_fetched},
+      {"pulls", "Rounds in which a walk of a split job fetched segments.", counters.pulls},
       {"windows_sealed", "Manifests that this peer committed.", counters.windows_sealed},
       {"reports_published", "Reports that this peer committed.", counters.reports_published},
       {"windows_unanalysed", "Those of them whose events it could only count.", counters.windows_unanalysed},

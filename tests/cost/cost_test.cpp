@@ -8,13 +8,13 @@
 #include <malloc.h>
 
 #include <fstream>
-#include <numeric>
 #include <random>
 #include <thread>
 
 #include "analysis/allowance.hpp"
 #include "analysis/messages.hpp"
 #include "analysis/slice/arena.hpp"
+#include "base/hash.hpp"
 #include "base/limits.hpp"
 #include "segment/segment.hpp"
 
@@ -95,7 +95,8 @@ std::size_t peak_of(const std::function<void()>& work) {
   std::ofstream("/proc/self/clear_refs") << "5";
   const std::size_t before = status_bytes("RssAnon:"), code = status_bytes("RssFile:");
   std::thread(work).join();
-  return status_bytes("VmHWM:") - before - std::max(code, status_bytes("RssFile:"));
+  const std::size_t other = before + std::max(code, status_bytes("RssFile:"));
+  return std::max(status_bytes("VmHWM:"), other) - other;  // the kernel's counts lag by a few pages
 }
 
 bool within(const char* what, std::size_t taken, std::size_t bound) {
@@ -108,9 +109,8 @@ bool within(const char* what, std::size_t taken, std::size_t bound) {
 std::vector<std::string> later_questions(const Shape& shape, const Survey& survey) {
   LookUp look_up;
   Audit audit;
-  WalkOrder walk{.lanes = std::vector<Lane>(2)};
-  walk.ops.resize(survey.ops.size());
-  std::iota(walk.ops.begin(), walk.ops.end(), 0);
+  WalkOrder walk{.lanes = std::vector<Lane>(2), .outline = survey.outline, .sampled = survey.sampled};
+  for (const std::string& op : survey.ops) walk.ops.push_back(hash(op));
   for (WorkerId worker = 0; worker < shape.running; ++worker) {
     for (std::uint64_t seq = 0; seq < std::min(100U, 3200 / shape.running); ++seq) {
       look_up.earlier.push_back({worker, 0, seq});
@@ -178,7 +178,7 @@ bool window_fits(const Shape& shape) {
   std::size_t answer_bytes = 0;
   for (const std::vector<std::string>& answers : rounds) {
     std::size_t bytes = 0;
-    for (const std::string& answer : answers) bytes += answer.size();
+    for (const std::string& answer : answers) bytes += unpacked_bytes(answer);
     answer_bytes = std::max(answer_bytes, bytes);
   }
   const std::size_t taken = peak_of([&] {
@@ -236,7 +236,7 @@ const std::vector<Shape> kShapes{
 
 // Its names are several times too many for an answer.
 bool is_stopped_within_its_bound() {
-  const Shape shape{"", 400, 400, 1, 64, {Kind::wait}, 8, 1024, 0, false, true};
+  const Shape shape{"", 1000, 1000, 1, 64, {Kind::wait}, 8, 1024, 0, false, true};
   const std::vector<Blob> segments = make_slice(shape, first_slice(kWindow));
   const std::size_t bound = slice_peak_bytes(shape.declared, load_of(segments));
   Slice slice(first_slice(kWindow), shape.declared, segments);

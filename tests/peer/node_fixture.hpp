@@ -33,6 +33,7 @@ class NodeFixture : public testing::Test {
           node({.address = address,
                 .memory = test.memory,
                 .crash_file = test.crash_file,
+                .split = test.split,
                 .early_answers = test.early_answers},
                loop, network, router, ledger, segments, reports) {}
     ~Peer() { loop.stop(); }
@@ -97,6 +98,7 @@ class NodeFixture : public testing::Test {
   std::uint64_t segment_bytes = kGiB;       // likewise
   std::filesystem::path crash_file;         // likewise
   store::ReportStore::Retention retention;  // likewise
+  assembler::SplitRule split;               // likewise
   bool early_answers = true;                // likewise
   sim::World world{1};
   sim::Fabric fabric{world};

@@ -12,6 +12,8 @@ class RingFixture : public NodeFixture, wire::Network {
  protected:
   static constexpr std::uint32_t kWorkers = 4;
 
+  explicit RingFixture(std::uint32_t workers = kWorkers) : running(workers) {}
+
   void start_job() {
     for (auto& [address, peer] : peers) peer.loop.survey_time = survey_time;
     const auto op_names = [](segment::OpId) -> std::string_view { return ""; };
@@ -43,7 +45,7 @@ class RingFixture : public NodeFixture, wire::Network {
   }
 
   Nanos survey_time = 0;
-  std::uint32_t running = kWorkers;  // the others never start
+  std::uint32_t running;  // the others never start
   bool ending = false;
   std::uint64_t sent = 0;  // segments
 
@@ -72,7 +74,7 @@ class RingFixture : public NodeFixture, wire::Network {
     caller.loop.after(slice_start(slice_at(world.now()) + 1) - world.now(), [this] { tick(); });
   }
 
-  client::Courier courier_{caller.loop, *this, {"job", "", kWorkers, {"a", "b", "c"}}};
+  client::Courier courier_{caller.loop, *this, {"job", "", running, {"a", "b", "c"}}};
   std::map<WorkerId, segment::Cutter> cutters_;
   std::vector<Blob> cut_;
   SliceId slice_ = 0;

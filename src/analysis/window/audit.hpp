@@ -2,10 +2,7 @@
 // takes a second pass over a few receivers' events, and is done only for those that look starved.
 #pragma once
 
-#include <span>
-
-#include "analysis/slice/peer_index.hpp"
-#include "analysis/slice/timeline.hpp"
+#include "analysis/slice/timelines.hpp"
 #include "analysis/window/undelivered.hpp"
 
 namespace holdup::analysis {
@@ -17,8 +14,7 @@ std::vector<Question> plan_audit(const Observation& seen);
 // if `seen.arrears` show that a stall has just begun, these ask about more workers and an earlier time.
 std::vector<Question> widen_audit(const Observation& seen);
 
-// A slice's answer. `segments` are by worker, and `senders` has every worker's timeline. `peers` may be null.
-AuditAnswer audit(const Audit& question, std::span<const std::vector<Blob>> segments, std::span<const Timeline> senders,
-                  PeerIndex* peers);
+// A slice's answer. It reads every worker.
+AuditAnswer audit(const Audit& question, Timelines& lines);
 
 }  // namespace holdup::analysis

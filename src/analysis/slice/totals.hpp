@@ -1,0 +1,11 @@
+// A survey's first step, which is all that a large slice does for every worker and every message.
+#pragma once
+
+#include "analysis/slice/survey_steps.hpp"
+#include "analysis/slice/timelines.hpp"
+
+namespace holdup::analysis {
+
+Totals take_totals(Timelines& lines, bool sampled);
+
+}  // namespace holdup::analysis
