@@ -15,3 +15,7 @@ target_link_libraries(bare_sender PRIVATE holdup_shared OpenSSL::Crypto Threads:
 add_executable(sampler_bench sampler_bench.cpp)
 target_include_directories(sampler_bench PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(sampler_bench PRIVATE holdup_client)
+
+add_executable(ring_bench ring_bench.cpp)
+target_include_directories(ring_bench PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(ring_bench PRIVATE holdup_client)

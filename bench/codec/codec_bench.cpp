@@ -92,7 +92,7 @@ int main() {
       "Each event's cost. Times are in ns: the best, median and worst of 21 runs.\n"
       "workers    grain  events/s  messages  bytes     cut + encode           verify           decode\n");
   for (const std::uint32_t workers : {400, 1000}) {
-    for (const holdup::Nanos grain : {64, 1}) {
+    for (const holdup::Nanos grain : {1000, 1}) {
       if (holdup::segment::measure(workers, grain)) continue;
       std::printf("The decoded events differ from those recorded.\n");
       return EXIT_FAILURE;

@@ -2,10 +2,12 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
 #include <span>
 #include <utility>
 
 #include "base/limits.hpp"
+#include "segment/open_segment.hpp"
 
 namespace holdup::segment {
 namespace {
@@ -13,23 +15,17 @@ namespace {
 // Leaves room for a `lost` and an `end`.
 constexpr std::size_t kRoomForEvents = kMaxSegmentEvents - 2;
 
-// The events that decide the state after all of them: what precedes both the last run and the last wait cannot.
-std::span<const Event> deciding(std::span<const Event> events) {
+// The first of the events from `from` on that decide the state after all of them: what precedes both the last run and
+// the last wait cannot.
+std::size_t first_deciding(const EventLog& events, std::size_t from) {
   bool run = false, wait = false;
   std::size_t first = events.size();
-  while (first > 0 && !(run && wait)) {
+  while (first > from && !(run && wait)) {
     const Kind kind = events[--first].kind;
     run |= kind == Kind::run;
     wait |= is_wait(kind);
   }
-  return events.subspan(first);
-}
-
-// The room for events that this thread's last cut left behind. Cutters that are given a whole slice at a time all use
-// the same, which so stays in the cache.
-std::vector<Event>& spare_room() {
-  thread_local std::vector<Event> events;
-  return events;
+  return first;
 }
 
 }  // namespace
@@ -37,107 +33,96 @@ std::vector<Event>& spare_room() {
 struct Cutter::Impl {
   OpNames op_names;
   Sink sink;
-  Segment open;  // its events are only the first `count`, and the rest is room
-  std::size_t count = 0;
-  Nanos start = 0, latest = 0;
-  State state;              // after the events before `applied`
+  Segment open;  // but for its events and its table
+  OpenSegment filling;
+  EventLog& events = filling.events;
+  Nanos start = 0;
+  State state;              // after the events before `applied`, with the job's names
   std::size_t applied = 0;  // it is brought up to date only when needed, which spares `add` all its branches
   std::uint64_t dropped = 0;
-  std::vector<OpId> local_ops{0};  // the open segment's, by the job's
-  std::vector<OpId> job_ops{0};    // and the reverse
   std::map<SliceId, Vitals> later_vitals;
 
-  bool is_listed(OpId op) const { return op < local_ops.size() && local_ops[op] != kUnlisted; }
-
-  OpId localize(OpId op) {
-    if (is_listed(op)) return local_ops[op];
-    if (op >= local_ops.size()) local_ops.resize(op + 1, kUnlisted);
-    open.ops.emplace_back(op_names(op));
-    job_ops.push_back(op);
-    return local_ops[op] = job_ops.size() - 1;
-  }
-
-  void open_in(State opening) {
-    opening.op = localize(opening.op);
-    if (names_system(opening.activity)) opening.peer = localize(opening.peer);
-    open.opening = state = opening;
+  void open_in(const State& opening) {
+    open.opening = opening;
+    open.opening.op = filling.localize(opening.op);
+    if (names_system(opening.activity)) open.opening.peer = filling.localize(opening.peer);
   }
 
   void update_state() {
-    for (const Event& event : deciding(std::span(open.events).first(count).subspan(applied))) {
+    for (applied = first_deciding(events, applied); applied < events.size(); ++applied) {
+      const Event event = events[applied];
       apply(state, start + event.offset_ns, event);
     }
-    applied = count;
+  }
+
+  // What the worker was doing, with the segment's names. It is unborn after its end.
+  State state_at(Offset offset) {
+    const auto numbers = std::views::iota(std::size_t{0}, events.size());
+    const std::size_t end =
+        std::ranges::partition_point(numbers, [&](std::size_t i) { return events[i].offset_ns <= offset; }) -
+        numbers.begin();
+    if (end > 0 && is_end(events[end - 1].kind)) return {};
+    std::size_t next = end;
+    while (next > 0 && (next == end || !names_op(events[next].kind))) --next;
+    State then = open.opening;
+    for (; next < end; ++next) {
+      Event event = events[next];
+      if (names_op(event.kind)) event.label = filling.localize(event.label);
+      if (names_system(event.kind)) event.peer = filling.localize(event.peer);
+      apply(then, 0, event);
+    }
+    return then;
   }
 
   // Replaces the events from `kept` on, but for an `end`, with one `lost`. The next segment still opens in the true
   // state.
   void truncate(std::size_t kept) {
     update_state();
-    std::vector<Event>& events = open.events;
-    events.resize(count);
-    const Event last = events.back();
+    const Event last = events[events.size() - 1];
     Event gap{events[kept].offset_ns, Kind::lost};
-    for (const Event& event : std::span(events).subspan(kept)) {
+    for (; events.size() > kept; events.pop_back()) {
+      const Event event = events[events.size() - 1];
       dropped += is_counted(event.kind);
       gap.value += event.kind == Kind::lost ? event.value : is_counted(event.kind);
     }
-    events.resize(kept);
-    events.push_back(gap);
-    if (last.kind == Kind::end) events.push_back(last);
-    applied = count = events.size();
+    events.push_back(gap, 0);
+    if (last.kind == Kind::end) events.push_back(last, 0);
+    applied = events.size();
   }
 
   void cut() {
     update_state();
-    place_stacks(open.vitals.samples, open.opening, std::span(open.events).first(count), open.ops);
-    Blob blob = encode(open, std::span(open.events).first(count));
+    const std::span names = filling.job_ops();
+    open.ops.resize(names.size());
+    for (std::size_t local = 1; local < names.size(); ++local) open.ops[local] = op_names(names[local]);
+    place_stacks(
+        open.vitals.samples, [this](Offset offset) { return state_at(offset); }, open.ops);
+    Blob blob = encode(open, events, filling.local_ops());
     while (blob.size() > kMaxSegmentBytes) {
-      truncate(count / 2);
-      blob = encode(open);
+      truncate(events.size() / 2);
+      blob = encode(open, events, filling.local_ops());
     }
-    State next = state;
-    next.op = job_ops[state.op];
-    if (names_system(state.activity)) next.peer = job_ops[state.peer];
-    for (const OpId op : std::span(job_ops).subspan(1)) local_ops[op] = kUnlisted;
-    job_ops.resize(1);
-    open.ops.resize(1);
-    applied = count = 0;
-    if (spare_room().size() < open.events.size()) spare_room().swap(open.events);
-    open_in(next);
-    latest = start = slice_start(++open.header.slice);
+    applied = 0;
+    filling.clear();
+    open_in(state);
+    start = slice_start(++open.header.slice);
     open.vitals = {.backlog = open.vitals.backlog};
     if (const auto early = later_vitals.extract(open.header.slice)) open.vitals.add(early.mapped());
     sink(std::move(blob));
   }
 
-  Room room(std::size_t events) {
-    if (count == 0 && spare_room().size() > open.events.size()) spare_room().swap(open.events);
-    const bool fits = count + events <= kRoomForEvents;
-    // Each event of a full segment gives its room back, so making more than one's would take far longer than the event.
-    if (const std::size_t size = count + (fits ? events : 1); open.events.size() < size) open.events.resize(size);
-    Room room;
-    room.next_ = open.events.data() + count;
-    room.start_ = start;
-    room.latest_ns_ = latest - start;
-    if (fits) room.local_ops_ = local_ops;  // with none, it takes no event
-    return room;
+  void keep_within_limit() {
+    if (events.size() > kRoomForEvents) truncate(kRoomForEvents);
   }
 
   void advance(Nanos time) {
     while (time >= start + kSliceLength) cut();
   }
 
-  // All that `add` may have to do.
-  [[gnu::noinline]] void add_with_care(Nanos time, Kind kind, std::uint32_t label, std::uint32_t peer,
-                                       std::uint64_t value) {
+  void add(Nanos time, Kind kind, std::uint32_t label, std::uint32_t peer, std::uint64_t value) {
     advance(time);
-    latest = std::max(latest, time);
-    room(1);
-    open.events[count++] = {static_cast<std::uint32_t>(latest - start), kind, names_op(kind) ? localize(label) : label,
-                            names_system(kind) ? localize(peer) : peer, value};
-    if (kind == Kind::end) return cut();
-    if (count > kRoomForEvents) truncate(kRoomForEvents);
+    filling.add({static_cast<Offset>(std::max(time, start) - start), kind, label, peer, value});
+    kind == Kind::end ? cut() : keep_within_limit();
   }
 };
 
@@ -145,24 +130,22 @@ Cutter::Cutter(Key key, Names names, SliceId first, OpNames op_names, Sink sink)
     : impl_(std::make_unique<Impl>(std::move(op_names), std::move(sink))) {
   impl_->open.header = {first, key};
   impl_->open.names = std::move(names);
-  impl_->start = impl_->latest = slice_start(first);
+  impl_->start = slice_start(first);
 }
 
 Cutter::Cutter(Cutter&&) noexcept = default;
 Cutter::~Cutter() = default;
 
-void Cutter::resume(State state) { impl_->open_in(state); }
+void Cutter::resume(State state) { impl_->open_in(impl_->state = state); }
 
 void Cutter::add(Nanos time, Kind kind, std::uint32_t label, std::uint32_t peer, std::uint64_t value) {
-  Room room = impl_->room(1);
-  room.try_add(time, kind, label, peer, value) ? take_back(room) : impl_->add_with_care(time, kind, label, peer, value);
+  impl_->add(time, kind, label, peer, value);
 }
 
-Cutter::Room Cutter::lend_room(std::size_t events) { return impl_->room(events); }
-
-void Cutter::take_back(Room room) {
-  impl_->count = room.next_ - impl_->open.events.data();
-  impl_->latest = impl_->start + room.latest_ns_;
+Cutter::Added Cutter::add_ordinary(std::span<const PackedEvent> events, const Reading& reading) {
+  const Added added = impl_->filling.add_ordinary(events, impl_->start, reading);
+  impl_->keep_within_limit();
+  return added;
 }
 
 void Cutter::add_vitals(Nanos time, const Vitals& vitals) {
@@ -177,12 +160,12 @@ void Cutter::move_by(SliceId slices) {
   segment::move_by(impl_->open, slices);
   segment::move_by(impl_->state, slices);
   impl_->start += slices * kSliceLength;
-  impl_->latest += slices * kSliceLength;
   for (auto& [slice, vitals] : std::exchange(impl_->later_vitals, {})) impl_->later_vitals[slice + slices] = vitals;
 }
 
 void Cutter::advance(Nanos time) { impl_->advance(time); }
 void Cutter::set_clock(Clock clock) { impl_->open.clock = clock; }
+Nanos Cutter::open_since() const { return impl_->start; }
 std::uint64_t Cutter::dropped() const { return impl_->dropped; }
 
 }  // namespace holdup::segment

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <memory>
@@ -23,8 +24,18 @@ class Room {
       memory_ = std::make_unique<Line[]>(lines);
       lines_ = lines;
     }
-    return {reinterpret_cast<T*>(memory_.get()), count};
+    return {data(), count};
   }
+  // Makes room for `count`, and keeps what it holds.
+  void grow(std::size_t count) {
+    const std::size_t lines = (count + kSlack) * sizeof(T) / sizeof(Line) + 1;
+    if (lines <= lines_) return;
+    auto larger = std::make_unique<Line[]>(lines);
+    std::copy_n(memory_.get(), lines_, larger.get());
+    memory_ = std::move(larger);
+    lines_ = lines;
+  }
+  T* data() const { return reinterpret_cast<T*>(memory_.get()); }
 
  private:
   struct alignas(64) Line {

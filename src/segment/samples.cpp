@@ -109,18 +109,13 @@ void Samples::add(const Samples& more) {
   }
 }
 
-void place_stacks(Samples& samples, const State& opening, std::span<const Event> events,
+void place_stacks(Samples& samples, const std::function<State(std::uint32_t offset_ns)>& state_at,
                   std::span<const std::string> ops) {
   if (samples.stacks.empty()) return;
   std::vector<Stack> stacks = std::exchange(samples.stacks, {});
   std::ranges::stable_sort(stacks, {}, &Stack::offset_ns);
   for (Stack& stack : stacks) {
-    const auto end = std::ranges::upper_bound(events, stack.offset_ns, {}, &Event::offset_ns);
-    if (end != events.begin() && is_end((end - 1)->kind)) break;
-    auto next = end;
-    while (next != events.begin() && (next == end || !names_op(next->kind))) --next;
-    State state = opening;
-    for (; next != end; ++next) apply(state, 0, *next);
+    const State state = state_at(stack.offset_ns);
     const bool outside = names_system(state.activity) && state.peer != 0;
     if (state.activity != Activity::run && !outside) continue;
     stack.op = ops[state.op];

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -70,7 +71,7 @@ struct Samples {
 };
 
 // Gives each stack its operator, and leaves out those of a worker that neither ran nor waited for an outside system.
-void place_stacks(Samples& samples, const State& opening, std::span<const Event> events,
+void place_stacks(Samples& samples, const std::function<State(std::uint32_t offset_ns)>& state_at,
                   std::span<const std::string> ops);
 
 void write_samples(Writer& out, const Samples& samples);

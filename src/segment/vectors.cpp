@@ -1,37 +1,37 @@
 #include "segment/vectors.hpp"
 
+#include <algorithm>
 #include <cstdlib>
 #include <string_view>
 
 namespace holdup::segment {
 namespace {
 
-thread_local Vectors most_allowed = Vectors::avx512;
-
 // HOLDUP_VECTORS=avx2 or none makes a process run as it would on an older processor.
-[[maybe_unused]] Vectors most_wanted() {
+Vectors most_wanted() {
   const char* const chosen = std::getenv("HOLDUP_VECTORS");
   const std::string_view name = chosen == nullptr ? "" : chosen;
   return name == "none" ? Vectors::none : name == "avx2" ? Vectors::avx2 : Vectors::avx512;
 }
 
+Vectors most_present() {
+#ifdef __x86_64__
+  __builtin_cpu_init();
+  if (__builtin_cpu_supports("avx2") && __builtin_cpu_supports("bmi2")) {
+    const bool wide = __builtin_cpu_supports("avx512vbmi") && __builtin_cpu_supports("avx512vl") &&
+                      __builtin_cpu_supports("avx512dq");
+    return wide ? Vectors::avx512 : Vectors::avx2;
+  }
+#endif
+  return Vectors::none;
+}
+
+Vectors most_usable() noexcept { return std::min(most_wanted(), most_present()); }
+
 }  // namespace
 
-#ifdef __x86_64__
-bool avx512::usable() {
-  static const bool has = __builtin_cpu_supports("avx512vbmi") && __builtin_cpu_supports("avx512vl") &&
-                          __builtin_cpu_supports("avx512dq") && __builtin_cpu_supports("bmi2") &&
-                          most_wanted() >= Vectors::avx512;
-  return has && most_allowed >= Vectors::avx512;
-}
+std::atomic<Vectors> vectors_in_use = most_usable();
 
-bool avx2::usable() {
-  static const bool has =
-      __builtin_cpu_supports("avx2") && __builtin_cpu_supports("bmi2") && most_wanted() >= Vectors::avx2;
-  return has && most_allowed >= Vectors::avx2;
-}
-#endif
-
-void allow_vectors(Vectors most) { most_allowed = most; }
+void allow_vectors(Vectors most) { vectors_in_use = std::min(most, most_usable()); }
 
 }  // namespace holdup::segment

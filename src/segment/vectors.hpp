@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 
 namespace holdup::segment {
 
@@ -24,9 +25,6 @@ inline constexpr bool kMayHaveVectors = false;
 
 namespace avx512 {
 
-// Whether the processor has it, and this thread is allowed it.
-bool usable();
-
 template <class Work>
 [[HOLDUP_AVX512, gnu::flatten]] auto run(Work work) {
   return work();
@@ -35,8 +33,6 @@ template <class Work>
 }  // namespace avx512
 
 namespace avx2 {
-
-bool usable();
 
 template <class Work>
 [[HOLDUP_AVX2, gnu::flatten]] auto run(Work work) {
@@ -48,11 +44,16 @@ template <class Work>
 enum class Vectors { none, avx2, avx512 };
 inline constexpr std::array kEveryVectors{Vectors::none, Vectors::avx2, Vectors::avx512};
 
-// The most that this thread may use. The default is the most that there is.
+// The most that the process may use. The default is the most that there is.
 void allow_vectors(Vectors most);
 
-[[gnu::always_inline]] inline bool use_vectors() { return kMayHaveVectors && avx512::usable(); }
-[[gnu::always_inline]] inline bool use_avx2() { return kMayHaveVectors && avx2::usable(); }
+// It is `none` until the program's statics have been initialized.
+extern std::atomic<Vectors> vectors_in_use;
+[[gnu::always_inline]] inline bool may_use(Vectors wanted) {
+  return kMayHaveVectors && vectors_in_use.load(std::memory_order_relaxed) >= wanted;
+}
+[[gnu::always_inline]] inline bool use_vectors() { return may_use(Vectors::avx512); }
+[[gnu::always_inline]] inline bool use_avx2() { return may_use(Vectors::avx2); }
 
 // Calls `work`, which is compiled with all that it calls inlined: for any processor, and for each kind of vectors with
 // the bit instructions that come with it.

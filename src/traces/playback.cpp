@@ -67,15 +67,17 @@ class LifeCutter {
  private:
   // Returns whether more may follow. An ordinary event is never the last.
   bool add_ordinary(Nanos until) {
-    constexpr std::size_t kEvents = 64;
-    segment::Cutter::Room room = cutter_.lend_room(kEvents);
+    thread_local std::array<segment::PackedEvent, 128> room;
+    const std::span events = room;
+    const Nanos start = cutter_.open_since(), end = std::min(until, start + kSliceLength);
     std::size_t added = 0;
-    for (; added < kEvents; ++added, playback_.next()) {
+    for (; added < events.size(); ++added, playback_.next()) {
       const auto& [time, worker, kind, label, peer, value] = playback_.event();
-      if (time >= until || kind >= kSign || !room.try_add(time, kind, label, peer, value)) break;
+      if (time < start || time >= end || kind >= kSign || is_end(kind)) break;
+      events[added] = segment::PackedEvent::of(time - start, static_cast<unsigned>(kind), {label, peer, value});
     }
-    cutter_.take_back(room);
-    return added == kEvents;
+    cutter_.add_ordinary(events.first(added), {.origin = start});
+    return added == events.size();
   }
 
   const Trace& trace_;

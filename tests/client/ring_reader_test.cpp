@@ -70,6 +70,17 @@ TEST_F(SmallRing, IsEmptiedInEveryRound) {
   EXPECT_EQ(worker.ring.waiting(), 0);
 }
 
+TEST_F(SmallRing, ShipsWhatItSpilledBeforeWhatFollows) {
+  for (const Nanos offset : {Nanos{1}, Nanos{2}, kSliceLength + 3, kSliceLength + 4}) {
+    record(kStart + offset);
+    drain(kStart + offset);
+  }
+  record(kStart + kSliceLength + 5);
+  worker.leave(Worker::Life::ended, kStart + kSliceLength + 6);
+  drain(kStart + kSliceLength + 6);
+  EXPECT_EQ(shipped(), (Offsets{{1, 2}, {3, 4, 5, 6}}));
+}
+
 TEST_F(OpenSlice, TakesEachStepOfAClockCorrection) {
   for (const Nanos step : {1, 2, 3}) {
     record(kStart + step);

@@ -14,7 +14,7 @@ struct Taking : testing::Test {
   std::vector<WorkerId> waited_on() const {
     std::vector<WorkerId> producers;
     for (std::uint64_t number = 0; number < worker.ring.head(); ++number) {
-      const Record record = worker.ring[number].unpack(worker.origin);
+      const Record record = unpack_record(worker.ring[number], worker.origin);
       if (record.kind == segment::Kind::wait_on && record.label == kJoin) producers.push_back(record.peer);
     }
     return producers;

@@ -233,9 +233,9 @@ TEST(Roster, GivesFourWorkersAtATimeRingsThatHoldASliceOfTwoMillionEventsASecond
 
 TEST(PackedRecord, KeepsEveryFieldAndTheOrderOfAbsurdTimes) {
   for (const Nanos start : {Nanos{1}, 4'000'000'000 * kSecond}) {
-    const Nanos origin = PackedRecord::origin_for(start), year = 365 * 86'400 * kSecond;
+    const Nanos origin = origin_for(start), year = 365 * 86'400 * kSecond;
     const auto repacked = [&](const Record& record) {
-      return PackedRecord(PackedRecord::bound(record.time, origin) - origin, record).unpack(origin);
+      return unpack_record(pack_record(packable(record.time, origin) - origin, record), origin);
     };
     const auto fields = [](const Record& r) { return std::tuple(r.time, r.value, r.label, r.peer, r.kind, r.note); };
     for (const Record& record : {Record{start + 18 * year, UINT64_MAX, UINT32_MAX, 7, segment::Kind::end},

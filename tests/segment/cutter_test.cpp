@@ -3,7 +3,10 @@
 #include <gmock/gmock.h>
 
 #include "base/limits.hpp"
+#include "base/live_stamp.hpp"
+#include "segment/examples.hpp"
 #include "segment/honest_load.hpp"
+#include "segment/vectors.hpp"
 
 namespace holdup::segment {
 namespace {
@@ -96,6 +99,53 @@ TEST_F(CutterTest, DropsWhatIsPastTheLimitOfBytesButKeepsTheEnd) {
   EXPECT_GT(cutter.dropped(), 0);
   EXPECT_EQ(segments.at(0).header.events + cutter.dropped(), recorded);
   EXPECT_TRUE(segments[0].header.final);
+}
+
+// The bytes of a segment whose events are added so many at a time, or singly if that is 0.
+std::string cut_in_batches(std::span<const PackedEvent> events, std::size_t batch, bool live) {
+  static const std::string kLetters(64, 'x');
+  std::string bytes;
+  Cutter cutter(
+      {}, {}, slice_at(kStart), [](OpId op) { return std::string_view(kLetters).substr(0, op); },
+      [&](const Blob& segment) { bytes += segment.view(); });
+  while (!events.empty()) {
+    const std::size_t added =
+        cutter.add_ordinary(events.first(std::min(batch, events.size())), {.origin = kStart, .live = live}).events;
+    const auto [label, peer, value] = events.front().fields;
+    const Nanos time = events.front().time(kStart);
+    if (added == 0)
+      cutter.add(live ? live_stamp(time) : time, static_cast<Kind>(events.front().tag()), label, peer, value);
+    events = events.subspan(std::max<std::size_t>(added, 1));
+  }
+  return bytes;
+}
+
+TEST(Cutter, GivesTheSameBytesHoweverItsEventsAreBatched) {
+  for (std::uint64_t seed = 0; seed < 150; ++seed) {
+    std::vector<PackedEvent> events;
+    for (const Nanos start : {Nanos{0}, kSliceLength}) {
+      for (const Event& event : random_segment(seed + start).events) {
+        const Nanos time = (start + event.offset_ns) / (events.size() % 97 == 96 ? 2 : 1);  // a few are late
+        events.push_back(PackedEvent::of(time, static_cast<unsigned>(event.kind), fields_of(event)));
+      }
+    }
+    events.push_back(PackedEvent::of(2 * kSliceLength - 1, static_cast<unsigned>(Kind::end), {}));
+    const std::string singly = cut_in_batches(events, 0, seed % 5 == 0);
+    for (std::size_t batch = 3; const Vectors vectors : kEveryVectors) {
+      allow_vectors(vectors);
+      EXPECT_TRUE(cut_in_batches(events, std::exchange(batch, batch * 50), seed % 5 == 0) == singly) << seed;
+    }
+  }
+}
+
+TEST_F(CutterTest, DropsWhatIsPastTheLimitOfEventsInBulkToo) {
+  const std::vector events(4096, PackedEvent::of(1, static_cast<unsigned>(Kind::output), {}));
+  std::size_t counted = 0;
+  while (counted <= kMaxSegmentEvents) counted += cutter.add_ordinary(events, {.origin = kStart}).counted;
+  cutter.advance(kStart + kSliceLength);
+  ASSERT_EQ(segments.size(), 1);
+  EXPECT_EQ(segments[0].events.back(), (Event{1, Kind::lost, 0, 0, counted - segments[0].header.events}));
+  EXPECT_EQ(cutter.dropped(), events.size() + 2);
 }
 
 }  // namespace

@@ -1,5 +1,7 @@
 #include "client/delivery/cluster_clock.hpp"
 
+#include <algorithm>
+
 namespace holdup::client {
 namespace {
 

@@ -3,7 +3,7 @@
 
 #include <algorithm>
 
-#include "segment/event.hpp"
+#include "segment/packed_event.hpp"
 
 namespace holdup::client {
 
@@ -24,46 +24,28 @@ struct alignas(32) Record {
   WorkerId sender = 0;  // in a relay's ring
 };
 
-// A worker's record in 24 bytes. Its time counts from an origin, which leaves four bits for its kind or note.
-class PackedRecord {
- public:
-  static constexpr Nanos origin_for(Nanos start) { return start - kLongest / 2; }
-  // The nearest time that can be packed, which is any within 18 years of the start.
-  static constexpr Nanos bound(Nanos time, Nanos origin) { return std::clamp(time, origin, origin + kLongest); }
+// A worker's record in its ring. The tags after the kinds are the notes.
+using PackedRecord = segment::PackedEvent;
+inline constexpr unsigned kLastKindTag = static_cast<unsigned>(segment::Kind::awaits);
 
-  PackedRecord() = default;
-  [[gnu::always_inline]] PackedRecord(Nanos since_origin, const Record& record)
-      : stamp_(static_cast<std::uint64_t>(since_origin) << kTagBits |
-               (record.note == Record::Note::none ? static_cast<unsigned>(record.kind) : tag_of(record.note))),
-        value(record.value),
-        label(record.label),
-        peer(record.peer) {}
+constexpr Nanos origin_for(Nanos start) { return start - PackedRecord::kLongest / 2; }
+// The nearest time that can be packed, which is any within 18 years of the start.
+constexpr Nanos packable(Nanos time, Nanos origin) { return std::clamp(time, origin, origin + PackedRecord::kLongest); }
 
-  Nanos time(Nanos origin) const { return origin + static_cast<Nanos>(stamp_ >> kTagBits); }
-  bool is_note() const { return tag() > tag_of(Record::Note::none); }
-  // Unless it is a note.
-  segment::Kind kind() const { return static_cast<segment::Kind>(tag()); }
+[[gnu::always_inline]] inline PackedRecord pack_record(Nanos since_origin, const Record& record) {
+  const unsigned tag = record.note == Record::Note::none ? static_cast<unsigned>(record.kind)
+                                                         : kLastKindTag + static_cast<unsigned>(record.note);
+  return PackedRecord::of(since_origin, tag, {record.label, record.peer, record.value});
+}
 
-  Record unpack(Nanos origin) const {
-    if (!is_note()) return {time(origin), value, label, peer, kind()};
-    const auto note = static_cast<Record::Note>(tag() - tag_of(Record::Note::none));
-    return {.time = time(origin), .value = value, .label = label, .peer = peer, .note = note};
+inline Record unpack_record(const PackedRecord& packed, Nanos origin) {
+  Record record{packed.time(origin), packed.fields.value, packed.fields.label, packed.fields.peer};
+  if (packed.tag() <= kLastKindTag) {
+    record.kind = static_cast<segment::Kind>(packed.tag());
+  } else {
+    record.note = static_cast<Record::Note>(packed.tag() - kLastKindTag);
   }
-
- private:
-  static constexpr unsigned kTagBits = 4;
-  static constexpr Nanos kLongest = UINT64_MAX >> kTagBits;
-  static constexpr unsigned tag_of(Record::Note note) {
-    return static_cast<unsigned>(segment::Kind::awaits) + static_cast<unsigned>(note);
-  }
-  unsigned tag() const { return stamp_ % (1U << kTagBits); }
-
-  std::uint64_t stamp_ = 0;
-
- public:
-  std::uint64_t value = 0;
-  std::uint32_t label = 0, peer = 0;
-};
-static_assert(sizeof(PackedRecord) == 24);
+  return record;
+}
 
 }  // namespace holdup::client

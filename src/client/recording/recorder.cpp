@@ -19,7 +19,7 @@ void Worker::take(Nanos time, WorkerId producer, Nanos made) {
   std::optional<segment::OpId> op;
   bool made_in_wait = false;
   for (std::uint64_t number = head; number > oldest && !made_in_wait;) {
-    const Record earlier = ring[--number].unpack(origin);
+    const Record earlier = unpack_record(ring[--number], origin);
     if (earlier.note != Record::Note::none && earlier.note != Record::Note::overflow) continue;
     if (earlier.kind == Kind::run || earlier.kind == Kind::recv || earlier.kind == Kind::lost) return;
     if (!segment::is_wait(earlier.kind)) continue;
@@ -41,7 +41,7 @@ void Worker::drop(Nanos time, segment::Kind kind, std::uint64_t value) {
     return;
   }
   // The note carries its own first loss, since an earlier gap may take all of `unreported`.
-  ring.push({time - origin, {.value = events, .note = Record::Note::overflow}});
+  ring.push(pack_record(time - origin, {.value = events, .note = Record::Note::overflow}));
   head_after_note_ = ring.head();
 }
 

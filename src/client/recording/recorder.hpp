@@ -31,9 +31,9 @@ struct Recorder {
 struct Worker : Recorder {
   enum class Life : std::uint8_t { open, ended, abandoned };
   Worker(const LocalClock& local_clock, std::size_t ring_events, Nanos start)
-      : Recorder{local_clock}, origin(PackedRecord::origin_for(start)), ring(ring_events) {}
+      : Recorder{local_clock}, origin(origin_for(start)), ring(ring_events) {}
 
-  [[gnu::always_inline]] void record(const Record& record) { store(PackedRecord::bound(record.time, origin), record); }
+  [[gnu::always_inline]] void record(const Record& record) { store(packable(record.time, origin), record); }
   [[gnu::always_inline]] void record_now(const Record& untimed) { store(clock.now(), untimed); }
   // Makes the current wait one on the producer, if its result was made during that wait and after any taken before.
   void take(Nanos time, WorkerId producer, Nanos made);
@@ -70,7 +70,7 @@ struct Worker : Recorder {
   // The ring's last place is kept for the note that it has filled up, which gives the gap its true start.
   [[gnu::always_inline]] void store(Nanos time, const Record& record, bool own = true) {
     if (segment::is_counted(record.kind)) recorded.add(1);
-    if (!ring.push({time - origin, record}, 1)) [[unlikely]] {
+    if (!ring.push(pack_record(time - origin, record), 1)) [[unlikely]] {
       return drop(time, record.kind, record.value);
     }
     if (own && !thread.is_caller()) [[unlikely]] {

@@ -1,5 +1,6 @@
 #include "client/recording/ring_reader.hpp"
 
+#include <cstring>
 #include <ranges>
 
 #include "base/limits.hpp"
@@ -11,6 +12,8 @@ using segment::Kind;
 
 // While the clock is being corrected, every round stamps its own records, so that the steps stay small.
 constexpr Nanos kMostLeftCorrection = 100 * kMicrosecond;
+// Only a paced worker that has stopped advancing, or one near the limit of a segment, has more.
+constexpr std::size_t kMostSpilled = kMaxSegmentEvents / 4;
 
 }  // namespace
 
@@ -84,7 +87,12 @@ bool RingReader::drain(const Stamping& stamping, Nanos complete_to) {
   complete_to = std::max(complete_to, advanced_to_);
   // Or it would seem to have run on to the slice's end, beside its next life.
   if (life_ == Worker::Life::abandoned && !worker_.paced) complete_to = std::min(complete_to, worker_.left_at.load());
-  may_leave_open_slice(stamping) ? take_ended_slices(stamping, complete_to) : take_until(head_, stamping, complete_to);
+  if (may_leave_open_slice(stamping)) {
+    take_ended_slices(stamping, complete_to);
+    if (needs_room()) spill();
+  } else {
+    take_until(head_, stamping, complete_to);
+  }
   head_at_drain_ = head_;
   if (life_ == Worker::Life::abandoned) tell_of_abandoned_life(stamping);
   count_dropped(cutter_->dropped() - cutter_dropped_);
@@ -105,11 +113,26 @@ void RingReader::tell_of_abandoned_life(const Stamping& stamping) {
   cutter_->advance(slice_start(open_slice_ + 1));
 }
 
+// A full ring ends in a note of its gap, which is not to wait.
 bool RingReader::may_leave_open_slice(const Stamping& stamping) const {
-  // A slice at 150,000 events a second takes a quarter of the usual ring. A smaller ring needs all its room.
-  const std::size_t waiting = head_ - worker_.ring.tail() + relayed_.size(), capacity = worker_.ring.capacity();
-  return !leaving() && capacity >= kUsualRingEvents && waiting <= capacity / 3 &&
-         std::abs(stamping.offset - taken_offset_) <= kMostLeftCorrection;
+  const std::size_t capacity = worker_.ring.capacity();
+  return !leaving() && head_ - worker_.ring.tail() < capacity && relayed_.size() <= capacity / 3 &&
+         spilled_ < kMostSpilled && std::abs(stamping.offset - taken_offset_) <= kMostLeftCorrection;
+}
+
+// A slice at 150,000 events a second takes a quarter of the usual ring. A smaller ring needs all its room, unless its
+// worker is paced, and so can wait for some.
+bool RingReader::needs_room() const {
+  const std::size_t capacity = worker_.ring.capacity();
+  return head_ - worker_.ring.tail() > (capacity >= kUsualRingEvents || worker_.paced ? capacity / 3 : 0);
+}
+
+void RingReader::spill() {
+  spill_room_.grow(std::bit_ceil(spilled_ + head_ - worker_.ring.tail()));
+  worker_.ring.drain(head_, [this](std::span<const PackedRecord> records) {
+    std::memcpy(spill_room_.data() + spilled_, records.data(), records.size_bytes());
+    spilled_ += records.size();
+  });
 }
 
 void RingReader::take_ended_slices(const Stamping& stamping, Nanos complete_to) {
@@ -118,6 +141,12 @@ void RingReader::take_ended_slices(const Stamping& stamping, Nanos complete_to) 
   const SliceId open = slice_at(stamping(waiting.empty() ? complete_to : std::max(complete_to, time_of(head_ - 1))));
   if (open <= cut_to_) return;
   cut_to_ = open;
+  // The search's first probes and the first records to be taken miss the cache together, and not in turn.
+  constexpr std::uint64_t kProbes = 16, kFirstRecords = 64;
+  const std::uint64_t count = waiting.size();
+  for (std::uint64_t probe = 1; probe < kProbes; ++probe)
+    __builtin_prefetch(&ring[ring.tail() + count * probe / kProbes]);
+  for (std::uint64_t i = 0; i < std::min(count, kFirstRecords); i += 2) __builtin_prefetch(&ring[ring.tail() + i]);
   // Records that are out of order cannot mislead the search, as all that follow a later one are moved forward anyway.
   const Nanos boundary = slice_start(open) - stamping.offset;
   const auto first_left = std::ranges::partition_point(
@@ -128,14 +157,8 @@ void RingReader::take_ended_slices(const Stamping& stamping, Nanos complete_to) 
 void RingReader::take_until(std::uint64_t head, const Stamping& stamping, Nanos complete_to) {
   if (!std::ranges::is_sorted(relayed_, {}, &Record::time)) std::ranges::stable_sort(relayed_, {}, &Record::time);
   taken_offset_ = stamping.offset;
-  worker_.ring.drain(head, [&](std::span<const PackedRecord> records) {
-    for (; !records.empty(); records = records.subspan(1)) {
-      if (next_relayed_ == relayed_.size()) records = take_ordinary(records, stamping);
-      const Record record = records.front().unpack(worker_.origin);
-      take_relayed(record.time, stamping);
-      take(record, stamping);
-    }
-  });
+  take_all({spill_room_.data(), std::exchange(spilled_, 0)}, stamping);
+  worker_.ring.drain(head, [&](std::span<const PackedRecord> records) { take_all(records, stamping); });
   take_relayed(leaving() ? std::numeric_limits<Nanos>::max() : complete_to, stamping);
   relayed_.erase(relayed_.begin(), relayed_.begin() + static_cast<std::ptrdiff_t>(std::exchange(next_relayed_, 0)));
 
@@ -146,26 +169,21 @@ void RingReader::take_until(std::uint64_t head, const Stamping& stamping, Nanos 
   }
 }
 
-// This is the shipper's loop over every event. It stops at a record that needs more care, or else at the last one.
-std::span<const PackedRecord> RingReader::take_ordinary(std::span<const PackedRecord> records,
-                                                        const Stamping stamping) {
-  constexpr std::size_t kReadAheadBytes = 2048;  // a record was last touched by another core
-  segment::Cutter::Room room = cutter_->lend_room(records.size());
-  const Nanos origin = worker_.origin;
-  const PackedRecord* record = records.data();
-  std::uint64_t counted = 0;
-  for (; record != &records.back(); ++record) {
-    __builtin_prefetch(reinterpret_cast<const char*>(record) + kReadAheadBytes);
-    const Nanos time = record->time(origin);
-    if (record->is_note() || !stamping.in_bounds(time) ||
-        !room.try_add(stamping.shift(time), record->kind(), record->label, record->peer, record->value)) {
-      break;
+void RingReader::take_all(std::span<const PackedRecord> records, const Stamping& stamping) {
+  const segment::Cutter::Reading reading{worker_.origin + stamping.offset, stamping.limit + stamping.offset, operators_,
+                                         stamping.live};
+  for (; !records.empty(); records = records.subspan(1)) {
+    if (next_relayed_ == relayed_.size()) {
+      const auto [events, counted] = cutter_->add_ordinary(records, reading);
+      uncut_ += counted;
+      overflowing_ = overflowing_ && events == 0;
+      records = records.subspan(events);
+      if (records.empty()) return;
     }
-    counted += segment::is_counted(record->kind());
+    const Record record = unpack_record(records.front(), worker_.origin);
+    take_relayed(record.time, stamping);
+    take(record, stamping);
   }
-  cutter_->take_back(room);
-  uncut_ += counted;
-  return records.subspan(record - records.data());
 }
 
 inline void RingReader::take(const Record& record, const Stamping& stamping) {

@@ -2,24 +2,23 @@
 
 #include <optional>
 
+#include "base/live_stamp.hpp"
 #include "client/recording/roster.hpp"
 #include "segment/cutter.hpp"
+#include "segment/room.hpp"
 
 namespace holdup::client {
 
 // How a round of draining turns local times into those of segments.
 struct Stamping {
-  // Live stamps keep no finer detail than this, which is below what a clock reading resolves and saves 6 bits an event.
-  static constexpr Nanos kLiveGrain = 64;
-
   Nanos offset = 0;
-  Nanos grain = 1;  // a power of two
-  Nanos limit = 0;  // later times are mistakes, and become this one
+  bool live = false;  // so that times are rounded
+  Nanos limit = 0;    // later times are mistakes, and become this one
 
-  Nanos bound(Nanos local) const { return std::clamp<Nanos>(local, 0, limit); }
-  bool in_bounds(Nanos local) const { return static_cast<std::uint64_t>(local) <= static_cast<std::uint64_t>(limit); }
-  Nanos shift(Nanos bounded) const { return (bounded + offset) & -grain; }
-  Nanos operator()(Nanos local) const { return shift(bound(local)); }
+  Nanos operator()(Nanos local) const {
+    const Nanos time = std::clamp<Nanos>(local, 0, limit) + offset;
+    return live ? live_stamp(time) : time;
+  }
 };
 
 // The shipper's side of one worker: merges its ring with the sends that relays made for it, and cuts the segments.
@@ -27,8 +26,8 @@ struct Stamping {
 // A round calls `observe` on every timeline, then drains the relays, and then calls `drain`. So whatever a relay
 // recorded before one of the observed events is at hand when that event is taken.
 //
-// Records stay in the ring until their slice has ended, if there is room. They then pass once through the cache, on
-// their way to the encoder, instead of being copied to memory that has left it by the time of the cut.
+// Records are taken when their slice has ended, so that they pass once through the cache on their way to the encoder.
+// Until then they stay in the ring, or are *spilled* as they are if the ring needs their room.
 class RingReader {
  public:
   RingReader(Worker& worker, Roster& roster, std::vector<Blob>& outbox);
@@ -62,11 +61,12 @@ class RingReader {
  private:
   Nanos time_of(std::uint64_t number) const { return worker_.ring[number].time(worker_.origin); }
   bool may_leave_open_slice(const Stamping& stamping) const;
+  bool needs_room() const;
+  void spill();
   void take_ended_slices(const Stamping& stamping, Nanos complete_to);
   // Takes the ring's records before `head` and the relayed ones before `complete_to`, and cuts up to there.
   void take_until(std::uint64_t head, const Stamping& stamping, Nanos complete_to);
-  // Returns the records that are left.
-  std::span<const PackedRecord> take_ordinary(std::span<const PackedRecord> records, Stamping stamping);
+  void take_all(std::span<const PackedRecord> records, const Stamping& stamping);
   void take(const Record& record, const Stamping& stamping);
   void take_note(const Record& record, const Stamping& stamping);
   void take_relayed(Nanos until, const Stamping& stamping);
@@ -94,6 +94,8 @@ class RingReader {
   segment::OpId operators_ = 0;
   bool overflowing_ = false;  // the last record taken was the ring's note that it is full
 
+  segment::Room<PackedRecord> spill_room_;
+  std::size_t spilled_ = 0;  // they come before all that are in the ring
   std::vector<Record> relayed_;
   std::size_t next_relayed_ = 0;
 };

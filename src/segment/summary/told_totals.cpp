@@ -5,17 +5,12 @@
 namespace holdup::segment {
 namespace {
 
-Detail fields_at(const Draft& draft, Ticket ticket) {
-  const std::size_t place = place_of(ticket);
-  return {draft.fields.labels[place], draft.fields.peers[place], draft.fields.values[place]};
-}
-
 Results total_results(const Draft& draft, Nanos start) {
   const auto [tickets, offsets, stretches] = draft.sequence[Sequence::outputs];
   Results all{.least_latency = kMaxAmount};
   __int128 weight = 0, latencies = 0;  // 2^20 events of 2^48 records and 2^48 ns each
   for (std::size_t i = 0; i < tickets.size(); ++i) {
-    const Output output = output_in(fields_at(draft, tickets[i]));
+    const Output output = output_in(draft.fields(tickets[i]));
     const std::int64_t records = std::max<std::int64_t>(1, bounded(output.records));
     all.records = bounded(all.records + records);
     all.counted += output.records > 0 ? 1 : 0;
@@ -48,7 +43,7 @@ void for_each_detail(const Draft& draft, const State& opening, auto visit) {
     if (!takes(stretches[i], tag_of(tickets[i]))) continue;
     if (detail && stretches[i] != stretch) visit(stretch, *detail);
     stretch = stretches[i];
-    detail = fields_at(draft, tickets[i]);
+    detail = draft.fields(tickets[i]);
   }
   if (detail) visit(stretch, *detail);
 }
