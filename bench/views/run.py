@@ -77,6 +77,8 @@ def day(directory: Path, port: int) -> None:
                 for why in (["why"], ["why", "--last", "24h"]):
                     assert answers(*why)
                     show("  " + " ".join(why), [timed_ms(lambda: answers(*why)) for _ in range(20)])
+                hour = ["reports", "--last", "1h"]
+                show("  " + " ".join(hour), [timed_ms(lambda: answers(*hour)) for _ in range(3)])
                 loads = []
                 for _ in range(5):
                     page.get("about:blank")

@@ -25,6 +25,9 @@ class Backend {
   // Gathers one slice of a published window from the cluster. Throws Error if it has aged out or cannot be reached.
   // It takes longer while the analysis is catching up.
   virtual std::vector<Blob> load(const store::Published& report, SliceId slice, peer::Purpose purpose) = 0;
+  // The same for only these workers.
+  virtual std::vector<Blob> load_part(const store::Published& report, SliceId slice,
+                                      const std::set<WorkerId>& workers) = 0;
   // Of the window's slices from that one on. It goes by the peers' lists, and reads no events.
   virtual peer::Coverage coverage(const store::Published& report, SliceId from) = 0;
   // Asks the ledger for the lease, and does not wait. `report` is the one whose events are being read.

@@ -86,8 +86,10 @@ Response serve_live(const Call& call, Windows windows, std::shared_ptr<void> slo
     throw Refusal(Code::not_found, fmt::format("job '{}' was not running then, or the cluster was down", call.job));
   }
   return bundle_response(
-      windows, pushed_stream([&backend = call.services.backend, job = call.job, windows, from, slot = std::move(slot)](
-                                 const traces::ByteSink& sink) { export_bundle(backend, job, windows, from, sink); }));
+      windows, pushed_stream([&backend = call.services.backend, job = call.job, windows, from,
+                              shown = shown_by(call.request), slot = std::move(slot)](const traces::ByteSink& sink) {
+        export_bundle(backend, job, windows, from, sink, shown);
+      }));
 }
 
 traces::BundleMark parse_mark(const std::string& text) {

@@ -8,6 +8,8 @@
 
 #include "api/http.hpp"
 #include "api/words.hpp"
+#include "base/limits.hpp"
+#include "base/parse.hpp"
 
 namespace holdup::api {
 namespace {
@@ -22,21 +24,24 @@ store::Published first_from(Backend& backend, const std::string& job, WindowId w
 // Loads a bundle's slices in order, under a lease on those that are still to come.
 class LeasedSlices {
  public:
-  LeasedSlices(Backend& backend, const std::string& job, WindowId last, peer::Purpose purpose)
-      : backend_(backend), purpose_(purpose) {
+  LeasedSlices(Backend& backend, const std::string& job, WindowId last, peer::Purpose purpose,
+               std::set<WorkerId> workers = {})
+      : backend_(backend), purpose_(purpose), workers_(std::move(workers)) {
     lease_ = {std::uint64_t{std::random_device()()} << 32U | std::random_device()(), job, 0, last, kLeaseTime};
   }
 
   // A window that went unreported was empty.
   std::vector<Blob> load(SliceId slice) {
-    report_ = first_from(backend_, lease_.job, window_of(slice));
+    if (!report_ || report_->window < window_of(slice)) report_ = first_from(backend_, lease_.job, window_of(slice));
     lease_.first = window_of(slice);
     if (const auto now = std::chrono::steady_clock::now(); now >= renew_at_) {
       renew_at_ = now + kRenewEvery;
       backend_.lease(lease_, *report_);
     }
     try {
-      return report_->window == window_of(slice) ? backend_.load(*report_, slice, purpose_) : std::vector<Blob>{};
+      if (report_->window != window_of(slice)) return {};
+      return workers_.empty() ? backend_.load(*report_, slice, purpose_)
+                              : backend_.load_part(*report_, slice, workers_);
     } catch (const Error&) {
       backend_.holes.note(report_->window);
       throw;
@@ -54,6 +59,7 @@ class LeasedSlices {
 
   Backend& backend_;
   const peer::Purpose purpose_;
+  const std::set<WorkerId> workers_;  // none for all
   peer::Lease lease_;
   std::optional<store::Published> report_;  // of the slice last loaded
   std::chrono::steady_clock::time_point renew_at_;
@@ -63,8 +69,10 @@ std::string report_before(Backend& backend, const store::Published& report) {
   return report.previous == 0 ? "" : first_from(backend, report.job, report.previous).report();
 }
 
-SliceId reach_of(Backend& backend, const std::string& job, Windows range) {
+SliceId reach_of(Backend& backend, const std::string& job, Windows range, Keep keep) {
+  if (keep == Keep::whole_horizon) return 0;
   SliceId reach = first_slice(range.from);
+  if (keep == Keep::no_horizon) return reach;
   for (const store::Published& report : backend.reports().read(job, range.from, analysis::kHorizonWindows)) {
     if (report.window <= range.to) reach = std::min(reach, report.reach);
   }
@@ -90,10 +98,9 @@ void write_leased(Backend& backend, const std::string& job, Windows range, Keep 
   store::Published report = first_from(backend, job, std::max(range.from, window_of(from.slice)));
   if (report.window > range.to) throw Error(fmt::format("job '{}' was not running then", job));
   const auto slices = [&](SliceId slice) { return leased.load(slice); };
-  traces::BundleWriter writer =
-      from.offset > 0 ? traces::BundleWriter(std::move(sink), from, slices)
-                      : traces::BundleWriter(std::move(sink), report_before(backend, report), slices,
-                                             keep == Keep::asked_slices ? reach_of(backend, job, range) : 0);
+  traces::BundleWriter writer = from.offset > 0 ? traces::BundleWriter(std::move(sink), from, slices)
+                                                : traces::BundleWriter(std::move(sink), report_before(backend, report),
+                                                                       slices, reach_of(backend, job, range, keep));
   writer.widen_horizon(horizon_of(backend, report, range.to));
   while (report.window <= range.to) {
     writer.add(backend.spec_of(report), slices, report.report());
@@ -104,9 +111,8 @@ void write_leased(Backend& backend, const std::string& job, Windows range, Keep 
   writer.finish();
 }
 
-void write_from(Backend& backend, const std::string& job, Windows range, Keep keep, peer::Purpose purpose,
+void write_from(Backend& backend, const std::string& job, Windows range, Keep keep, LeasedSlices leased,
                 traces::BundleMark from, traces::ByteSink sink) {
-  LeasedSlices leased(backend, job, range.to, purpose);
   try {
     write_leased(backend, job, range, keep, leased, from, std::move(sink));
   } catch (...) {
@@ -118,12 +124,24 @@ void write_from(Backend& backend, const std::string& job, Windows range, Keep ke
 }  // namespace
 
 void write_bundle(Backend& backend, const std::string& job, Windows range, Keep keep, traces::ByteSink sink) {
-  write_from(backend, job, range, keep, peer::Purpose::pin, {}, std::move(sink));
+  write_from(backend, job, range, keep, {backend, job, range.to, peer::Purpose::pin}, {}, std::move(sink));
+}
+
+Shown shown_by(const Request& request) try {
+  const auto shown = request.query.find("show");
+  if (shown == request.query.end()) return std::nullopt;
+  if (shown->second == "all") return std::set<WorkerId>();
+  const std::vector<WorkerId> workers = parse_workers(shown->second, kWorkerNumbers, kMaxWorkers);
+  return std::set(workers.begin(), workers.end());
+} catch (const Error& error) {
+  throw Refusal(Code::bad_request, fmt::format("'show' must be 'all' or a list of workers: {}", error.what()));
 }
 
 void export_bundle(Backend& backend, const std::string& job, Windows range, traces::BundleMark from,
-                   traces::ByteSink sink) {
-  write_from(backend, job, range, Keep::whole_horizon, peer::Purpose::user, from, std::move(sink));
+                   traces::ByteSink sink, const Shown& shown) {
+  LeasedSlices leased(backend, job, range.to, peer::Purpose::user, shown.value_or(std::set<WorkerId>()));
+  write_from(backend, job, range, shown ? Keep::no_horizon : Keep::whole_horizon, std::move(leased), from,
+             std::move(sink));
 }
 
 // Each generation's events are retired oldest first, but for those that are leased. So it is enough to try the two ends

@@ -12,7 +12,14 @@ namespace holdup::api {
 enum class Keep {
   whole_horizon,
   asked_slices,  // only as far back as the reports' own analysis reached
+  no_horizon,
 };
+
+// For a bundle that is only to be looked at: the workers that it has, or none for all. It has no horizon.
+using Shown = std::optional<std::set<WorkerId>>;
+// From a request's `show`. Throws Refusal.
+struct Request;
+Shown shown_by(const Request& request);
 
 // The lease of a bundle that broke off lasts this much longer. A client that wants the rest asks for it at once.
 inline constexpr Nanos kResumeWithin = 2 * kSecond;
@@ -21,7 +28,7 @@ inline constexpr Nanos kResumeWithin = 2 * kSecond;
 // is no report in `range`, or something that they depend on has aged out. The first is for a pin.
 void write_bundle(Backend& backend, const std::string& job, Windows range, Keep keep, traces::ByteSink sink);
 void export_bundle(Backend& backend, const std::string& job, Windows range, traces::BundleMark from,
-                   traces::ByteSink sink);
+                   traces::ByteSink sink, const Shown& shown = {});
 
 // Whether the cluster has the raw events of a bundle of that range, with its whole horizon or from `slice` on.
 // Throws Refusal if this peer cannot tell.

@@ -178,7 +178,7 @@ bool Index::update(const store::ReportStore::Range& range) {
   for (const store::Published& report : batch) {
     if (report.previous != job.history.latest().window) job.unsaved.clear();
     if (job.unsaved.empty()) job.before_unsaved = report.previous;
-    job.unsaved.push_back(summarize(report.report()));
+    job.unsaved.push_back(summarize(report));
     {
       const std::scoped_lock lock(mutex_);
       job.history.add(job.unsaved.back());

@@ -1,6 +1,7 @@
 #include "api/reader_memory.hpp"
 
 #include "api/reader_turn.hpp"
+#include "store/outline.hpp"
 
 namespace holdup::api {
 namespace {
@@ -53,6 +54,24 @@ Blob ReaderMemory::text_of(store::ReportStore& reports, store::Published report,
   const auto turn = reader_turn();
   text.reserve(bytes);
   text.append(before).append(report.report()).append(after);
+  return {held, text};
+}
+
+Blob ReaderMemory::outline_of(const store::Published& report, std::string_view before, std::string_view after) {
+  const auto make = [&] {
+    const auto turn = reader_turn();
+    return std::string(before).append(store::read_outline(report)).append(after);
+  };
+  const auto held =
+      std::make_shared<std::pair<std::optional<std::shared_ptr<void>>, std::string>>(std::nullopt, make());
+  auto& [room, text] = *held;
+  const std::size_t bytes = text.size();
+  room = try_reserve(bytes, {});
+  if (!room) {
+    std::string().swap(text);
+    room = reserve(bytes);
+    text = make();
+  }
   return {held, text};
 }
 

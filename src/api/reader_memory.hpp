@@ -18,6 +18,7 @@ class ReaderMemory {
   // The report between `before` and `after`, which counts until the result is gone. While it waits for room it lets go
   // of the report, and then reads it again. Throws Refusal if no room comes.
   Blob text_of(store::ReportStore& reports, store::Published report, std::string_view before, std::string_view after);
+  Blob outline_of(const store::Published& report, std::string_view before, std::string_view after);
   // The bytes count while the result lives. Throws Refusal if no room comes.
   std::shared_ptr<void> reserve(std::size_t bytes);
 

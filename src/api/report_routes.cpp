@@ -14,7 +14,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::size_t kReportsPerRead = 8, kBytesPerRead = 512 * kKiB;
+constexpr std::size_t kReportsPerRead = 8, kBytesPerRead = 128 * kKiB;
 // A body that is given whole is not counted.
 constexpr std::size_t kLargestCopiedBytes = 32 * kKiB;
 constexpr auto kPollPeriod = 10ms;
@@ -41,7 +41,9 @@ class Cursor {
     }
     after_ = read.back().window;
     left_.from = after_ + 1;
-    batch_size_ = std::clamp<std::size_t>(kBytesPerRead / read.back().report_bytes(), 1, kReportsPerRead);
+    const std::size_t held_bytes =
+        sizeof(store::Published) + read.back().compressed_report.size() + read.back().manifest.size();
+    batch_size_ = std::clamp<std::size_t>(kBytesPerRead / held_bytes, 1, kReportsPerRead);
     std::erase_if(read, [&](const store::Published& report) { return report.window > left_.to; });
     batch_.assign(std::move_iterator(read.rbegin()), std::move_iterator(read.rend()));
     return !batch_.empty();
@@ -68,7 +70,7 @@ struct EventStream {
   Services& services;
   Cursor cursor;
   std::shared_ptr<void> slot;
-  bool ended = false;
+  bool outlines = false, ended = false;
 
   std::optional<Blob> operator()() {
     if (ended) return std::nullopt;
@@ -88,6 +90,7 @@ struct EventStream {
     }
     store::Published report = cursor.take();
     const std::string head = fmt::format("id: {}\ndata: ", report.window);
+    if (outlines) return services.memory.outline_of(report, head, "\n\n");
     return services.memory.text_of(services.backend.reports(), std::move(report), head, "\n\n");
   }
 };
@@ -167,7 +170,7 @@ Response get_stream(const Call& call) {
     if (call.asked().to <= last || (after != 0 && after < last)) throw Refusal(Code::gone, all_aged_out(call.job));
   }
   EventStream stream{call.services, Cursor(call.services.backend.reports(), call.job, call.asked(), after),
-                     call.services.streams.take()};
+                     call.services.streams.take(), call.request.number("outline").value_or(0) != 0};
   stream.cursor.fill();  // so that a gap is refused with a message
   return {.type = "text/event-stream", .stream = std::move(stream)};
 }

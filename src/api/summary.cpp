@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "analysis/engine.hpp"
+#include "store/outline.hpp"
 
 namespace holdup::api {
 namespace {
@@ -30,10 +31,11 @@ std::optional<bool> terminated_if_down(simdjson::dom::element report) {
     if (worker["reason"].get(reason) == simdjson::SUCCESS && reason == "silent") ++silent;
     terminated += worker["terminated"].error() == simdjson::SUCCESS ? 1 : 0;
   }
+  if (silent == 0) return std::nullopt;
   const simdjson::dom::array workers = report["workers"].get_array();
   for (const simdjson::dom::element worker : workers)
     ended += worker["ended"].is_bool() || worker["absent"].is_bool() ? 1 : 0;
-  if (silent == 0 || silent + ended < workers.size()) return std::nullopt;
+  if (silent + ended < workers.size()) return std::nullopt;
   return terminated >= silent;
 }
 
@@ -88,11 +90,12 @@ Summary summarize(const std::string& report) {
   thread_local simdjson::dom::parser parser;
   const simdjson::dom::element root = parser.parse(report);
   analysis::check_report_version(root["version"].get_int64());
-  const simdjson::dom::element verdict = root["verdict"];
+  const simdjson::dom::element verdict = root["verdict"], workers = root["workers"];
   Summary summary{
       .window = root["window"].get_int64(),
       .generation = static_cast<std::uint32_t>(root["generation"].get_uint64()),
-      .workers = static_cast<std::uint32_t>(root["workers"].get_array().size()),
+      .workers =
+          static_cast<std::uint32_t>(workers.is_array() ? workers.get_array().size() : workers.get_uint64().value()),
       .missing = static_cast<std::uint32_t>(root["missing"].get_array().size()),
       .events = root["events"].get_uint64(),
       .complete = root["complete"].get_bool(),
@@ -113,6 +116,13 @@ Summary summarize(const std::string& report) {
   Summary first = with_finding(summary, finding);
   if (finding.contains("second") && !first.incident.empty()) first.second = {with_finding(summary, finding["second"])};
   return first;
+}
+
+Summary summarize(const store::Published& report) {
+  if (report.report_bytes() < store::kLargeReportBytes) return summarize(report.report());
+  const std::string outline = store::read_outline(report);
+  // Only the rows tell whether any worker runs beside silent ones.
+  return summarize(outline.find(R"("reason":"silent")") == std::string::npos ? outline : report.report());
 }
 
 }  // namespace holdup::api

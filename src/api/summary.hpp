@@ -10,6 +10,10 @@
 #include "base/pack.hpp"
 #include "base/units.hpp"
 
+namespace holdup::store {
+struct Published;
+}
+
 namespace holdup::api {
 
 inline constexpr std::array<std::string_view, 13> kVerdictKinds{
@@ -90,5 +94,6 @@ struct Summary {
 
 // Throws if `report` is not one.
 Summary summarize(const std::string& report);
+Summary summarize(const store::Published& report);
 
 }  // namespace holdup::api

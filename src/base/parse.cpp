@@ -53,9 +53,10 @@ WorkerId parse_worker(std::string_view text, std::uint32_t workers) {
   throw not_a(text, "a worker from 0 to " + std::to_string(workers - 1));
 }
 
-std::vector<WorkerId> parse_workers(std::string_view text, std::uint32_t workers) {
+std::vector<WorkerId> parse_workers(std::string_view text, std::uint32_t workers, std::size_t most) {
   constexpr WorkerId kLongestRange = 1U << 20U;
   std::set<WorkerId> found;
+  std::size_t listed = 0;
   for (const std::string_view range : split(text, ',')) {
     const std::size_t dash = range.find('-');
     const WorkerId first = parse_worker(range.substr(0, dash), workers);
@@ -63,6 +64,8 @@ std::vector<WorkerId> parse_workers(std::string_view text, std::uint32_t workers
     if (last < first) throw not_a(range, "a rising range of workers, such as 0-3");
     if (last - first >= kLongestRange)
       throw not_a(range, "a range of at most " + std::to_string(kLongestRange) + " workers");
+    listed += last - first + 1;
+    if (listed > most) throw Error("the list has more than " + std::to_string(most) + " workers");
     for (WorkerId worker = first; worker <= last; ++worker) found.insert(worker);
   }
   return {found.begin(), found.end()};

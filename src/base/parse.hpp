@@ -15,7 +15,7 @@ Nanos parse_duration(std::string_view text);
 // A number below `workers`.
 WorkerId parse_worker(std::string_view text, std::uint32_t workers);
 // Such as 0-3,7: numbers below `workers`. The result is sorted and has no repeats.
-std::vector<WorkerId> parse_workers(std::string_view text, std::uint32_t workers);
+std::vector<WorkerId> parse_workers(std::string_view text, std::uint32_t workers, std::size_t most = SIZE_MAX);
 // Without the byte-order mark that some editors put first.
 constexpr std::string_view without_mark(std::string_view text) {
   constexpr std::string_view kMark = "\xEF\xBB\xBF";

@@ -20,10 +20,19 @@ constexpr api::Client::Patience kFirstSilence = 2s;
 constexpr std::chrono::milliseconds kGiveUpAfter = 30s, kPauseBetweenRounds = 500ms;
 constexpr int kMostRestarts = 2;
 
+std::string show_query(const std::optional<Shown>& shown) {
+  if (!shown) return "";
+  return fmt::format("show={}&", shown->workers.empty() ? "all" : shown->workers);
+}
+
 class Download {
  public:
-  Download(std::string path, api::Windows asked, traces::ScratchFile& file)
-      : path_(std::move(path)), ranged_(asked.from > 0), asked_(asked), file_(file) {}
+  Download(std::string path, api::Windows asked, traces::ScratchFile& file, std::optional<Shown> shown)
+      : path_(std::move(path) + show_query(shown)),
+        ranged_(asked.from > 0),
+        asked_(asked),
+        file_(file),
+        shown_(std::move(shown)) {}
 
   api::Windows run(Cluster& cluster) {
     auto moved_at = std::chrono::steady_clock::now();
@@ -74,26 +83,39 @@ class Download {
       const std::string& windows = headers.at("holdup-windows");
       served_ = {std::stoll(windows), std::stoll(windows.substr(windows.find('-') + 1))};
       scanner_ = traces::BundleScanner(headers.contains("holdup-resumed") ? mark : traces::BundleMark{});
+      write_out();
       file_.truncate(scanner_.mark().offset);
+      if (shown_) shown_->limit.forget_from(scanner_.mark().slice);
+    };
+    const auto count = [&](const segment::Header& segment) {
+      if (shown_) shown_->limit.count(segment);
     };
     const auto take = [&](std::string_view bytes) {
-      if (!scanner_.scan(bytes)) {
+      if (!scanner_.scan(bytes, count)) {
         scanner_ = {};
         throw api::Unreachable("its bundle does not follow from what had been fetched");
       }
-      const traces::ScratchFile::Extent part = file_.append(bytes);
-      progress_.show("fetched " + format_bytes(part.offset + part.size), 0);
+      if (unwritten_.append(bytes).size() >= traces::kSinkBytes) write_out();
       return true;
     };
     peer.stream(path_ + query, patience, take, begin);
     // A proxy that speaks HTTP/1.0 to the peer ends a broken answer as if it were whole.
     if (!scanner_.ended()) throw api::Unreachable("its answer broke off");
+    write_out();
+  }
+
+  void write_out() {
+    const traces::ScratchFile::Extent part = file_.append(unwritten_);
+    unwritten_.clear();
+    progress_.show("fetched " + format_bytes(part.offset + part.size), 0);
   }
 
   const std::string path_;
   const bool ranged_;
   api::Windows asked_, served_;
   traces::ScratchFile& file_;
+  std::optional<Shown> shown_;
+  std::string unwritten_;  // a response comes a few kilobytes at a time
   traces::BundleScanner scanner_;
   Progress progress_;
   int restarts_ = 0;
@@ -103,8 +125,8 @@ class Download {
 }  // namespace
 
 api::Windows download_bundle(Cluster& cluster, const std::string& job, api::Windows asked, traces::ScratchFile& file,
-                             const std::string& resource) {
-  return Download(api::job_path(job, resource), asked, file).run(cluster);
+                             const std::string& resource, std::optional<Shown> shown) {
+  return Download(api::job_path(job, resource), asked, file, std::move(shown)).run(cluster);
 }
 
 }  // namespace holdup::cli

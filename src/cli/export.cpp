@@ -1,4 +1,4 @@
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <iostream>
 
@@ -19,6 +19,9 @@ namespace holdup::cli::export_command {
 namespace {
 
 using traces::FileKind;
+
+// A longer list of workers might not fit in a request, so all are then fetched.
+constexpr std::size_t kMostNamed = 360;
 
 const std::map<std::string, FileKind> kFormats{
     {"bundle", FileKind::bundle}, {"jsonl", FileKind::jsonl}, {"perfetto", FileKind::perfetto}};
@@ -51,7 +54,7 @@ std::string left_out(api::Windows asked, const Json& job, api::Windows served) {
   return lines;
 }
 
-traces::Input download(const Options& options, std::string& warnings) {
+traces::Input download(const Options& options, std::optional<Shown> shown, std::string& warnings) {
   Cluster cluster(options.cluster);
   const Json jobs = cluster.jobs();
   // A job's pins may outlive all else that the cluster knew of it.
@@ -63,7 +66,7 @@ traces::Input download(const Options& options, std::string& warnings) {
   tell_if_cut_off(jobs, job, asked);
   traces::ScratchFile file;
   const api::Windows served =
-      download_bundle(cluster, job.at("job"), asked, file, options.refused ? "refused" : "bundle");
+      download_bundle(cluster, job.at("job"), asked, file, options.refused ? "refused" : "bundle", std::move(shown));
   if (options.range.given() && !options.refused) warnings = left_out(asked, job, served);
   return read_back(file);
 }
@@ -81,13 +84,13 @@ traces::Input bundle_of_file(const Options& options) {
 }
 
 // Counting is far quicker than writing, so it gets a pass of its own. Returns the same bundle, unread.
-traces::Input checked_for_perfetto(traces::Input input, const std::set<WorkerId>& workers) {
+traces::Input checked_for_perfetto(traces::Input input, traces::PerfettoLimit& limit) {
   std::optional<traces::ScratchFile> copy;
   if (!input.can_read_again()) copy.emplace();
   traces::BundleReader bundle(input, [&](std::string_view bytes) {
     if (copy) copy->append(bytes);
   });
-  check_perfetto_limit(bundle, workers);
+  limit.count(bundle);
   if (copy) return read_back(*copy);
   input.rewind();
   return input;
@@ -112,8 +115,12 @@ int run(const Options& options) {
     throw Error("--refused needs a cluster, and --format jsonl or perfetto: those events have no reports to replay");
   traces::Output output(options.out, format, options.trace);
   std::string warnings;
-  traces::Input input = options.trace.empty() ? download(options, warnings) : bundle_of_file(options);
-  if (format == FileKind::perfetto) input = checked_for_perfetto(std::move(input), workers);
+  std::optional<Shown> shown;
+  if (format == FileKind::perfetto)
+    shown = {workers.size() > kMostNamed ? "" : fmt::format("{}", fmt::join(workers, ",")),
+             traces::PerfettoLimit(workers)};
+  traces::Input input = options.trace.empty() ? download(options, shown, warnings) : bundle_of_file(options);
+  if (shown && !options.trace.empty()) input = checked_for_perfetto(std::move(input), shown->limit);
   Progress progress;
   const traces::ByteSink sink = [&](std::string_view bytes) {
     output.write(bytes);

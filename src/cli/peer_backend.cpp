@@ -129,6 +129,14 @@ std::vector<Blob> PeerBackend::load(const store::Published& report, SliceId slic
                             [this, manifest, purpose] { return node_.retrieval().load(manifest, purpose); });
 }
 
+std::vector<Blob> PeerBackend::load_part(const store::Published& report, SliceId slice,
+                                         const std::set<WorkerId>& workers) {
+  cluster::SliceManifest part = unpack<cluster::Manifest>(report.manifest).slice(slice);
+  std::erase_if(part.keys, [&](const segment::Key& key) { return !workers.contains(key.worker); });
+  return wire::run_blocking(loop_, scope_,
+                            [this, part] { return node_.retrieval().load(part, peer::Purpose::glance); });
+}
+
 peer::Coverage PeerBackend::coverage(const store::Published& report, SliceId from) {
   const auto manifest = unpack<cluster::Manifest>(report.manifest);
   return wire::run_blocking(loop_, scope_,

@@ -26,6 +26,8 @@ class PeerBackend : public api::Backend {
   void note_pins_doubled(std::uint64_t lineup) override { pins_doubled_ = lineup; }
   void note_pin_trouble(const std::string& trouble) override;
   std::vector<Blob> load(const store::Published& report, SliceId slice, peer::Purpose purpose) override;
+  std::vector<Blob> load_part(const store::Published& report, SliceId slice,
+                              const std::set<WorkerId>& workers) override;
   peer::Coverage coverage(const store::Published& report, SliceId from) override;
   void lease(const peer::Lease& lease, const store::Published& report) override;
   bool retire_pins(const std::vector<std::string>& names) override;

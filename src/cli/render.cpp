@@ -25,6 +25,12 @@ std::string capitalized(std::string words) {
   return words;
 }
 
+// An outline has their number in place of their rows.
+std::size_t workers_in(const Json& report) {
+  const Json& workers = report.at("workers");
+  return workers.is_array() ? workers.size() : workers.get<std::size_t>();
+}
+
 bool lacks_nothing(const Json& report) { return report.at("complete") && !report.contains("missed"); }
 
 std::string completeness(const Json& report) {
@@ -33,7 +39,7 @@ std::string completeness(const Json& report) {
   const std::string missed = late.empty() ? ""
                                           : fmt::format("; earlier reports missed events of worker{} {}",
                                                         late.size() > 1 ? "s" : "", some_of(late));
-  if (report.at("complete")) return fmt::format("complete: all {} workers{}", report.at("workers").size(), missed);
+  if (report.at("complete")) return fmt::format("complete: all {} workers{}", workers_in(report), missed);
   std::vector<std::string> missing, refused;
   for (const Json& worker : report.at("missing")) {
     if (worker.at("reason") == "refused") {
@@ -44,8 +50,8 @@ std::string completeness(const Json& report) {
   }
   std::vector<std::string> gaps;
   if (!missing.empty()) {
-    gaps.push_back(fmt::format("events are missing from {} of {} workers: {}", missing.size(),
-                               report.at("workers").size(), some_of(missing)));
+    gaps.push_back(fmt::format("events are missing from {} of {} workers: {}", missing.size(), workers_in(report),
+                               some_of(missing)));
   }
   if (!refused.empty()) {
     gaps.push_back(fmt::format("another launch of the job was refused as worker{} {}", refused.size() > 1 ? "s" : "",
@@ -64,7 +70,7 @@ Headline headline(const Json& report) {
   const Json& verdict = report.at("verdict");
   const Answer answer = answer_of(report);
   if (answer == Answer::cannot_tell) {
-    const bool is_empty = report.at("events") == 0 && report.at("missing").size() == report.at("workers").size();
+    const bool is_empty = report.at("events") == 0 && report.at("missing").size() == workers_in(report);
     return {Style::warning, "cannot tell",
             report.at("complete") ? "there is no verdict for this window"
             : is_empty            ? "no events came from any worker"

@@ -34,7 +34,8 @@ class Printer {
   // Returns once the range has ended.
   void read_from(const api::Client& peer) {
     unread_.clear();
-    const std::string path = fmt::format("{}{}&after={}", api::job_path(job_, "stream"), range_query(range_), after_);
+    const std::string path = fmt::format("{}{}&after={}{}", api::job_path(job_, "stream"), range_query(range_), after_,
+                                         options_.json ? "" : "&outline=1");
     try {
       peer.stream(path, options_.follow ? kFollowPatience : Cluster::kPatience,
                   [&](std::string_view part) { return take(part); });

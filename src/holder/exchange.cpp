@@ -158,7 +158,7 @@ std::uint64_t Exchange::likely_events(const cluster::SliceManifest& manifest) co
   return 0;
 }
 
-wire::Task<std::vector<Blob>> Exchange::load(cluster::SliceManifest manifest) {
+wire::Task<std::vector<Blob>> Exchange::load(cluster::SliceManifest manifest, bool is_part) {
   const std::vector<segment::Key> keys(manifest.keys.begin(), manifest.keys.end());
   std::optional<std::vector<Blob>> own = store_.take_awaited(manifest.stream, manifest.slice, keys);
   if (!own) {
@@ -178,7 +178,8 @@ wire::Task<std::vector<Blob>> Exchange::load(cluster::SliceManifest manifest) {
 
   std::vector<segment::Header> headers(segments.size());
   std::ranges::transform(segments, headers.begin(), [](const Blob& blob) { return segment::peek(blob.view()); });
-  if (cluster::manifest_of(manifest.stream, manifest.slice, headers).digest != manifest.digest) {
+  if (is_part ? segments.size() != keys.size()
+              : cluster::manifest_of(manifest.stream, manifest.slice, headers).digest != manifest.digest) {
     throw Error(fmt::format("the events of window {} have aged out, or are on peers that cannot be reached",
                             window_of(manifest.slice)));
   }

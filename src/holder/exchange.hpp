@@ -15,7 +15,8 @@ class Exchange {
   Exchange(cluster::Context& context, store::SegmentStore& store, Committer& committer);
 
   // Exactly the manifest's segments, from this disk or from other peers'. Throws Error if any cannot be had.
-  wire::Task<std::vector<Blob>> load(cluster::SliceManifest manifest);
+  // The digest is of a whole slice, so the segments of a part of one are checked only by their keys and checksums.
+  wire::Task<std::vector<Blob>> load(cluster::SliceManifest manifest, bool is_part = false);
   // What this disk has of a slice.
   cluster::SliceManifest held(StreamId stream, SliceId slice) const;
   // Whether loading it would need little fetching.

@@ -19,7 +19,7 @@ Retrieval::Retrieval(cluster::Context& context, store::SegmentStore& store, hold
 
 wire::Task<std::vector<Blob>> Retrieval::load(cluster::SliceManifest slice, Purpose purpose) {
   const Nanos began = context_.loop.now();
-  std::vector<Blob> segments = co_await exchange_.load(slice);
+  std::vector<Blob> segments = co_await exchange_.load(slice, purpose == Purpose::glance);
   const bool perishable = store_.room_for(slice.stream) < store_.usage().budget_bytes / 4;
   const Nanos rest = std::min(context_.rest_after(context_.loop.now() - began), kLongestRest);
   if (rest > 0 && !(purpose == Purpose::pin && perishable)) co_await wire::sleep(context_.loop, rest);

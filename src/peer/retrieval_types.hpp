@@ -8,7 +8,8 @@
 namespace holdup::peer {
 
 // Why a published window's events are read. A pin cannot be asked for again, so it does not wait if they would be lost.
-enum class Purpose { pin, user };
+// A `glance` is a user's too, but at only some of a slice's segments.
+enum class Purpose { pin, user, glance };
 
 // What the peers that answer have of a window. A retired one is not whole, unless it is empty.
 struct Coverage {

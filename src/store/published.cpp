@@ -1,6 +1,12 @@
+// A compressed report is one Zstandard frame. In a large one a block ends with the front of its outline, and a
+// skippable frame follows that has the outline's marks.
 #include <zstd.h>
 
-#include "store/report_store.hpp"
+#include <memory>
+
+#include "base/outline.hpp"
+#include "base/raw.hpp"
+#include "store/outline.hpp"
 
 namespace holdup::store {
 namespace {
@@ -8,16 +14,50 @@ namespace {
 constexpr int kCompressionLevel = 3;
 constexpr std::size_t kMaxReportBytes = 256 * kMiB;
 
+struct Trailer {
+  std::uint32_t magic = ZSTD_MAGIC_SKIPPABLE_START, size = sizeof(OutlineMarks);
+  OutlineMarks marks;
+};
+
 std::size_t checked(std::size_t result) {
   if (ZSTD_isError(result) != 0) throw Error(std::string("a report is damaged: ") + ZSTD_getErrorName(result));
   return result;
 }
 
+template <class Context>
+auto owned(Context* context, std::size_t (*free)(Context*)) {
+  if (context == nullptr) throw std::bad_alloc();
+  return std::unique_ptr<Context, decltype(free)>(context, free);
+}
+
+// Returns the size.
+std::size_t compress_marked(std::string_view report, OutlineMarks marks, std::string& into) {
+  const auto context = owned(ZSTD_createCCtx(), ZSTD_freeCCtx);
+  checked(ZSTD_CCtx_setParameter(context.get(), ZSTD_c_compressionLevel, kCompressionLevel));
+  checked(ZSTD_CCtx_setPledgedSrcSize(context.get(), report.size()));
+  ZSTD_outBuffer out{into.data(), into.size() - sizeof(Trailer), 0};
+  ZSTD_inBuffer in{report.data(), marks.front_bytes, 0};
+  checked(ZSTD_compressStream2(context.get(), &out, &in, ZSTD_e_flush));
+  in.size = report.size();
+  if (checked(ZSTD_compressStream2(context.get(), &out, &in, ZSTD_e_end)) != 0)
+    throw Error("a report does not fit its room");
+  return out.pos + raw_bytes(Trailer{.marks = marks}).copy(&into[out.pos], sizeof(Trailer));
+}
+
+std::optional<OutlineMarks> marks_of(std::string_view compressed) {
+  const std::string_view rest =
+      compressed.substr(checked(ZSTD_findFrameCompressedSize(compressed.data(), compressed.size())));
+  return rest.size() == sizeof(Trailer) ? std::optional(from_raw<Trailer>(rest).marks) : std::nullopt;
+}
+
 }  // namespace
 
 std::string Published::compress(std::string_view report) {
-  std::string bytes(ZSTD_compressBound(report.size()), '\0');
-  bytes.resize(checked(ZSTD_compress(bytes.data(), bytes.size(), report.data(), report.size(), kCompressionLevel)));
+  std::string bytes(ZSTD_compressBound(report.size()) + 2 * sizeof(Trailer), '\0');
+  const std::optional<OutlineMarks> marks = report.size() < kLargeReportBytes ? std::nullopt : find_outline(report);
+  bytes.resize(
+      marks ? compress_marked(report, *marks, bytes)
+            : checked(ZSTD_compress(bytes.data(), bytes.size(), report.data(), report.size(), kCompressionLevel)));
   bytes.shrink_to_fit();
   return bytes;
 }
@@ -33,6 +73,20 @@ std::string Published::report() const {
   std::string text(size, '\0');
   text.resize(checked(ZSTD_decompress(text.data(), size, compressed_report.data(), compressed_report.size())));
   return text;
+}
+
+std::string read_outline(const Published& report) {
+  const std::optional<OutlineMarks> marks = marks_of(report.compressed_report);
+  if (!marks || marks->front_bytes == 0 || marks->front_bytes > report.report_bytes())
+    return outline_of(report.report());
+  const auto context = owned(ZSTD_createDCtx(), ZSTD_freeDCtx);
+  // The front ends in a colon. With room for that too, the next block would be decompressed before the call returned.
+  std::string front(marks->front_bytes, ':');
+  ZSTD_outBuffer out{front.data(), front.size() - 1, 0};
+  ZSTD_inBuffer in{report.compressed_report.data(), report.compressed_report.size(), 0};
+  checked(ZSTD_decompressStream(context.get(), &out, &in));
+  if (out.pos < out.size) throw Error("a report is damaged: it ends too soon");
+  return outline_of(front, *marks);
 }
 
 }  // namespace holdup::store

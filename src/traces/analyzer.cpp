@@ -62,21 +62,35 @@ void Analyzer::add(analysis::SealedWindow window, const Loader& reload) {
   }
   inquiries_.push_back(std::make_unique<analysis::Inquiry>(window.spec));
   const std::size_t table_bytes = inquiries_.size() * kSlicesPerWindow * analysis::slice_peak_bytes(workers, {});
-  if (inquiries_.size() >= pool_.threads() || pending_bytes_ >= kBatchBytes || table_bytes >= kBatchTableBytes) flush();
+  if (table_bytes >= kBatchTableBytes) return flush();
+  if (inquiries_.size() >= pool_.threads() || pending_bytes_ >= kBatchBytes) analyse_batch();
 }
 
 void Analyzer::flush() {
+  analyse_batch();
+  write_reports();
+  give_reports();
+}
+
+// Each report needs the one before, so one thread writes a batch's while the others begin on the next batch.
+void Analyzer::analyse_batch() {
   const SliceId first = first_slice(last_.window + 1 - std::ssize(inquiries_));
   oldest_asked_ = first;
   while (ask_round()) {
   }
-  for (const auto& inquiry : inquiries_) {
-    previous_ = inquiry->report(previous_);
-    sink_(previous_);
-  }
-  inquiries_.clear();
+  answered_ = std::exchange(inquiries_, {});
+  if (pool_.threads() == 1) write_reports();
+  give_reports();
   pending_bytes_ = 0;
   forget(first - oldest_asked_);
+}
+
+void Analyzer::write_reports() {
+  for (const auto& inquiry : std::exchange(answered_, {})) reports_.push_back(previous_ = inquiry->report(previous_));
+}
+
+void Analyzer::give_reports() {
+  for (const std::string& report : std::exchange(reports_, {})) sink_(report);
 }
 
 // Answers the current questions of every inquiry. Returns false if there were none.
@@ -95,7 +109,11 @@ bool Analyzer::ask_round() {
       round.push_back({&slice(questions[q].slice), &questions[q].bytes, &answers[i][q]});
     }
   }
-  pool_.for_each(round.size(), [&](std::size_t i) { *round[i].answer = round[i].slice->answer(*round[i].question); });
+  pool_.for_each(round.size() + 1, [&](std::size_t turn) {
+    if (turn == 0) return write_reports();
+    const Asked& asked = round[turn - 1];
+    *asked.answer = asked.slice->answer(*asked.question);
+  });
   pool_.for_each(inquiries_.size(), [&](std::size_t i) {
     if (!answers[i].empty()) inquiries_[i]->accept(answers[i]);
   });

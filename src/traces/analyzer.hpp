@@ -39,7 +39,10 @@ class Analyzer {
     std::unique_ptr<analysis::Slice> slice;  // made when it is asked about
   };
 
+  void analyse_batch();
   bool ask_round();
+  void write_reports();
+  void give_reports();
   analysis::Slice& slice(SliceId id);
   // `reach` is how many slices before the last windows they asked about.
   void forget(SliceId reach);
@@ -50,7 +53,8 @@ class Analyzer {
   Loader horizon_;
   analysis::WindowSpec last_;  // of the last window added
   std::map<SliceId, Held> held_;
-  std::vector<std::unique_ptr<analysis::Inquiry>> inquiries_;
+  std::vector<std::unique_ptr<analysis::Inquiry>> inquiries_, answered_;
+  std::vector<std::string> reports_;  // written, and not yet given to the sink
   std::size_t pending_bytes_ = 0;
   SliceId oldest_asked_ = 0;  // by the windows that are being analysed
 };

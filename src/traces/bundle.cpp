@@ -31,7 +31,7 @@ std::uint64_t chained(std::uint64_t checksum, BundleRecord type, std::string_vie
 
 }  // namespace
 
-bool BundleScanner::scan(std::string_view bytes) {
+bool BundleScanner::scan(std::string_view bytes, const std::function<void(const segment::Header&)>& note) {
   if (other_version_) return true;
   unscanned_ += bytes;
   std::string_view rest = unscanned_;
@@ -55,8 +55,9 @@ bool BundleScanner::scan(std::string_view bytes) {
     if (chained(checksum_, head.type, payload) != head.checksum) return other_version_ = names_other_version_;
     if (names_other_version_) return false;
     if (head.type == BundleRecord::horizon || head.type == BundleRecord::segment) {
-      const SliceId slice = segment::verify(payload).slice;
-      if (slice > mark_.slice) mark_ = {offset_, slice, checksum_};
+      const segment::Header header = segment::verify_form(payload);
+      if (header.slice > mark_.slice) mark_ = {offset_, header.slice, checksum_};
+      if (note && head.type == BundleRecord::segment) note(header);
     }
     checksum_ = head.checksum;
     ended_ = head.type == BundleRecord::end;
@@ -96,13 +97,19 @@ void BundleWriter::finish() { write(BundleRecord::end, {}); }
 void BundleWriter::write_slices(BundleRecord type, const Loader& load, SliceId first, SliceId end) {
   for (SliceId slice = std::max(first, reach_); slice < end; ++slice) {
     for (const Blob& segment : load(slice)) write(type, segment.view());
+    flush();
   }
 }
 
 void BundleWriter::write(BundleRecord type, std::string_view payload) {
   checksum_ = chained(checksum_, type, payload);
-  sink_(raw_bytes(RecordHead{type, static_cast<std::uint32_t>(payload.size()), checksum_}));
-  if (!payload.empty()) sink_(payload);
+  unsent_.append(raw_bytes(RecordHead{type, static_cast<std::uint32_t>(payload.size()), checksum_})).append(payload);
+  if (unsent_.size() >= kSinkBytes || (type != BundleRecord::segment && type != BundleRecord::horizon)) flush();
+}
+
+void BundleWriter::flush() {
+  if (!unsent_.empty()) sink_(unsent_);
+  unsent_.clear();
 }
 
 BundleReader::BundleReader(Input& input, ByteSink copy) : input_(input), copy_(std::move(copy)) {

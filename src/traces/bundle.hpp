@@ -22,6 +22,7 @@
 #include <optional>
 
 #include "analysis/slice/arena.hpp"
+#include "segment/segment.hpp"
 #include "traces/analyzer.hpp"
 #include "traces/input.hpp"
 
@@ -46,8 +47,8 @@ class BundleScanner {
   // The bytes will begin at the mark.
   explicit BundleScanner(BundleMark from) : mark_(from), offset_(from.offset), checksum_(from.checksum) {}
 
-  // False if a record is damaged, or does not follow from the one before.
-  bool scan(std::string_view bytes);
+  // False if a record is damaged, or does not follow from the one before. `note` gets each segment of a window.
+  bool scan(std::string_view bytes, const std::function<void(const segment::Header&)>& note = {});
   // Whether the bytes so far are a whole bundle. Those of a later version pass unchecked, unless their first record is
   // sound in this one: it is then the version that is damaged. So a later version must seed its checksums otherwise.
   bool ended() const { return names_other_version_ || (ended_ && unscanned_.empty()); }
@@ -82,8 +83,10 @@ class BundleWriter {
  private:
   void write_slices(BundleRecord type, const Loader& load, SliceId first, SliceId end);
   void write(BundleRecord type, std::string_view payload);
+  void flush();
 
   ByteSink sink_;
+  std::string unsent_;  // the small records of a slice go to the sink together
   Loader horizon_;
   SliceId reach_;  // nothing is written of the slices before it
   std::optional<SliceId> horizon_from_;

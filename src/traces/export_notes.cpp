@@ -49,7 +49,10 @@ void apply_begin(WorkerId worker, const segment::Names& names, const json& begin
 
 }  // namespace
 
-std::string quoted_json(std::string_view text) { return dump(text); }
+std::string quoted_json(std::string_view text) {
+  const auto is_plain = [](char letter) { return letter >= ' ' && letter <= '~' && letter != '"' && letter != '\\'; };
+  return std::ranges::all_of(text, is_plain) ? std::string(1, '"').append(text) + '"' : dump(text);
+}
 
 std::string first_note(std::string_view previous_report) {
   return line(0, {{"version", kExportVersion}, {"previous", previous_report}});

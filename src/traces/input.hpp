@@ -12,6 +12,8 @@ namespace holdup::traces {
 
 // Takes the next bytes of a file or a response. What it throws stops the writer.
 using ByteSink = std::function<void(std::string_view)>;
+// Small pieces are gathered into about this many bytes for a sink, which may make a system call or wake a thread.
+inline constexpr std::size_t kSinkBytes = std::size_t{256} << 10U;
 
 // A file or standard input ("-"), read from start to end, and unpacked if it is gzip. Failures are thrown as
 // Error, with the file's name.

@@ -1,11 +1,13 @@
 #include "traces/perfetto_writer.hpp"
 
-#include <fmt/format.h>
+#include <fmt/compile.h>
 
 #include <nlohmann/json.hpp>
 
+#include "base/outline.hpp"
 #include "segment/details.hpp"
 #include "traces/export_notes.hpp"
+#include "traces/text_writer.hpp"
 
 namespace holdup::traces {
 namespace {
@@ -20,62 +22,84 @@ struct Track {
 constexpr Track kVerdictTrack{1, 1}, kPathTrack{1, 2};
 
 // A trace event's "args", after a comma; or nothing if there are none.
-std::string args_field(const json& args) { return args.empty() ? "" : R"(,"args":)" + args.dump(); }
+class Args {
+ public:
+  // The value is a number, or JSON.
+  Args& add_if(bool wanted, std::string_view key, const auto& value) {
+    if (wanted) text_ += fmt::format(FMT_COMPILE(R"({}"{}":{})"), text_.empty() ? R"(,"args":{)" : ",", key, value);
+    return *this;
+  }
+  std::string text() const { return text_.empty() ? "" : text_ + '}'; }
+
+ private:
+  std::string text_;
+};
 
 std::string output_args(const segment::Event& event) {
   const auto [records, age] = segment::output_in(fields_of(event));
-  json args;
-  if (records != 0) args["records"] = records;
-  if (age >= 0) args["latency_ns"] = age;
-  return args_field(args);
+  return Args().add_if(records != 0, "records", records).add_if(age >= 0, "latency_ns", age).text();
 }
 
 std::string run_args(const segment::State& state) {
   const auto [partition, round] = segment::task_in(state.detail.value_or(segment::Detail()));
-  json args;
-  if (state.value != 0) args["records"] = state.value;
-  if (partition >= 0) args["partition"] = partition;
-  if (round >= 0) args["round"] = round;
-  return args_field(args);
+  return Args()
+      .add_if(partition >= 0, "partition", partition)
+      .add_if(state.value != 0, "records", state.value)
+      .add_if(round >= 0, "round", round)
+      .text();
 }
 
 std::string wait_args(const segment::State& state, const std::string& op) {
-  json args{{"op", op}};
-  if (state.detail) args.update({{"from", state.detail->peer}, {"ch", state.detail->label}});
-  if (state.detail && state.detail->value != segment::kNextSeq) args["seq"] = state.detail->value;
-  return args_field(args);
+  const bool told = state.detail.has_value();
+  const auto [ch, from, seq] = state.detail.value_or(segment::Detail());
+  return Args()
+      .add_if(told, "ch", ch)
+      .add_if(told, "from", from)
+      .add_if(true, "op", quoted_json(op))
+      .add_if(told && seq != segment::kNextSeq, "seq", seq)
+      .text();
+}
+
+bool is_shown(WorkerId worker, const std::set<WorkerId>& workers) {
+  return workers.empty() || workers.contains(worker);
 }
 
 // The list of trace events.
 class TraceEvents {
  public:
-  TraceEvents(const ByteSink& sink, WindowId first) : sink_(sink), origin_(window_start(first)) {
-    sink_(fmt::format(R"({{"displayTimeUnit":"ns","otherData":{{"start_unix_s":"{}"}},"traceEvents":[)", first));
+  TraceEvents(const ByteSink& sink, WindowId first) : out_(sink), origin_(window_start(first)) {
+    out_.write(R"({"displayTimeUnit":"ns","otherData":{"start_unix_s":")", first, R"("},"traceEvents":[)");
   }
 
   void name_process(std::uint32_t pid, std::string_view name) {
-    add(fmt::format(R"({{"ph":"M","name":"process_name","pid":{},"args":{{"name":{}}}}})", pid, quoted_json(name)));
+    begin(R"({"ph":"M","name":"process_name","pid":)", pid, R"(,"args":{"name":)", quoted_json(name), "}}");
   }
   void name_thread(Track track, std::string_view name) {
-    add(fmt::format(R"({{"ph":"M","name":"thread_name","pid":{},"tid":{},"args":{{"name":{}}}}})", track.pid, track.tid,
-                    quoted_json(name)));
+    begin(R"({"ph":"M","name":"thread_name","pid":)", track.pid, R"(,"tid":)", track.tid, R"(,"args":{"name":)",
+          quoted_json(name), "}}");
   }
   // `more` is further fields, each after a comma.
   void slice(Track track, std::string_view category, std::string_view name, Nanos from, Nanos to,
              std::string_view more = "") {
-    const auto micros = [](Nanos time) { return fmt::format("{}.{:03}", time / kMicrosecond, time % kMicrosecond); };
-    add(fmt::format(R"({{"ph":"X","pid":{},"tid":{},"cat":"{}","name":{},"ts":{},"dur":{}{}}})", track.pid, track.tid,
-                    category, quoted_json(name), micros(from - origin_), micros(to - from), more));
+    begin(R"({"ph":"X","pid":)", track.pid, R"(,"tid":)", track.tid, R"(,"cat":")", category, R"(","name":)",
+          quoted_json(name));
+    write_micros(R"(,"ts":)", from - origin_);
+    write_micros(R"(,"dur":)", to - from);
+    out_.write(more, "}");
   }
-  void finish() { sink_("\n]}\n"); }
+  void finish() {
+    out_.write("\n]}\n");
+    out_.flush();
+  }
 
  private:
-  void add(const std::string& event) {
-    sink_(std::exchange(separator_, ",\n"));
-    sink_(event);
+  void begin(const auto&... parts) { out_.write(std::exchange(separator_, ",\n"), parts...); }
+  void write_micros(std::string_view key, Nanos time) {
+    const Nanos nanos = std::abs(time % kMicrosecond);
+    out_.write(key, time / kMicrosecond, ".", nanos / 100, nanos / 10 % 10, nanos % 10);
   }
 
-  const ByteSink& sink_;
+  TextWriter out_;
   Nanos origin_;
   std::string_view separator_ = "\n";
 };
@@ -83,12 +107,13 @@ class TraceEvents {
 // Draws the two ends of each message, with an arrow if both are shown.
 class Arrows {
  public:
-  explicit Arrows(TraceEvents& events) : events_(events) {}
+  Arrows(TraceEvents& events, const std::set<WorkerId>& workers) : events_(events), workers_(workers) {}
 
   void add(Track track, Nanos time, WorkerId worker, const segment::Event& event) {
     const End end{track, time, event.kind == Kind::send};
     const Message message{end.is_send ? worker : event.peer, end.is_send ? event.peer : worker, event.label,
                           event.value};
+    if (!is_shown(event.peer, workers_)) return draw(message, end, 0);
     const auto [other, is_first] = open_.try_emplace(message, end);
     if (is_first) return;
     const auto [send, recv] = end.is_send ? std::pair(end, other->second) : std::pair(other->second, end);
@@ -114,13 +139,15 @@ class Arrows {
 
   void draw(const Message& message, const End& end, std::uint64_t arrow) {
     const auto& [from, to, ch, seq] = message;
-    std::string more = fmt::format(R"(,"args":{{"ch":{},"seq":{}}})", ch, seq);
+    std::string more = fmt::format(FMT_COMPILE(R"(,"args":{{"ch":{},"seq":{}}})"), ch, seq);
     if (arrow != 0) more += fmt::format(R"(,"bind_id":"{:#x}","flow_{}":true)", arrow, end.is_send ? "out" : "in");
-    events_.slice(end.track, "message", end.is_send ? fmt::format("send to {}", to) : fmt::format("recv from {}", from),
-                  end.time, end.time, more);
+    events_.slice(end.track, "message",
+                  end.is_send ? "send to " + std::to_string(to) : "recv from " + std::to_string(from), end.time,
+                  end.time, more);
   }
 
   TraceEvents& events_;
+  const std::set<WorkerId>& workers_;
   std::map<Message, End> open_;
   std::uint64_t arrows_ = 0;
 };
@@ -128,7 +155,7 @@ class Arrows {
 // Draws each incarnation's runs and waits on a track of its own.
 class Timelines {
  public:
-  explicit Timelines(TraceEvents& events) : events_(events), arrows_(events) {}
+  Timelines(TraceEvents& events, const std::set<WorkerId>& workers) : events_(events), arrows_(events, workers) {}
 
   void add(const segment::Segment& segment) {
     const Nanos start = slice_start(segment.header.slice);
@@ -220,7 +247,7 @@ std::string step_name(const json& step) {
 }
 
 void draw_report(const BundledWindow& window, TraceEvents& events) try {
-  const json report = json::parse(window.report);
+  const json report = json::parse(outline_of(window.report));
   const Nanos start = window_start(window.sealed.spec.window);
   const json& verdict = report.at("verdict");
   const json facts{{"text", verdict.at("text")}, {"advice", verdict.at("advice")}, {"complete", report.at("complete")}};
@@ -238,7 +265,7 @@ std::vector<std::string_view> shown_segments(const BundledWindow& window, const 
   std::vector<std::string_view> shown;
   for (const std::vector<Blob>& slice : window.sealed.slices) {
     for (const Blob& blob : slice) {
-      if (workers.empty() || workers.contains(segment::peek(blob.view()).key.worker)) shown.push_back(blob.view());
+      if (is_shown(segment::peek(blob.view()).key.worker, workers)) shown.push_back(blob.view());
     }
   }
   return shown;
@@ -246,15 +273,26 @@ std::vector<std::string_view> shown_segments(const BundledWindow& window, const 
 
 }  // namespace
 
-void check_perfetto_limit(BundleReader& bundle, const std::set<WorkerId>& workers) {
-  std::uint64_t events = 0;
+void PerfettoLimit::count(const segment::Header& segment) {
+  if (!is_shown(segment.key.worker, workers_)) return;
+  by_slice_[segment.slice] += segment.events;
+  events_ += segment.events;
+  if (events_ > kMaxPerfettoEvents) {
+    throw Error(fmt::format(
+        "that is more than {} events, too many for Perfetto; choose fewer with --workers, or a shorter time",
+        kMaxPerfettoEvents));
+  }
+}
+
+void PerfettoLimit::count(BundleReader& bundle) {
   while (const std::optional<BundledWindow> window = bundle.next()) {
-    for (const std::string_view bytes : shown_segments(*window, workers)) events += segment::peek(bytes).events;
-    if (events > kMaxPerfettoEvents) {
-      throw Error(fmt::format(
-          "that is more than {} events, too many for Perfetto; choose fewer with --workers, or a shorter time",
-          kMaxPerfettoEvents));
-    }
+    for (const std::string_view bytes : shown_segments(*window, workers_)) count(segment::peek(bytes));
+  }
+}
+
+void PerfettoLimit::forget_from(SliceId slice) {
+  for (auto later = by_slice_.lower_bound(slice); later != by_slice_.end(); later = by_slice_.erase(later)) {
+    events_ -= later->second;
   }
 }
 
@@ -264,7 +302,7 @@ void write_perfetto(BundleReader& bundle, const std::set<WorkerId>& workers, con
   events.name_process(kPathTrack.pid, "holdup");
   events.name_thread(kVerdictTrack, "verdict");
   events.name_thread(kPathTrack, "critical path");
-  Timelines timelines(events);
+  Timelines timelines(events, workers);
   segment::Segment segment;
   for (std::uint32_t generation = 0; window; window = bundle.next()) {
     if (std::exchange(generation, window->sealed.spec.generation) != window->sealed.spec.generation) timelines.finish();

@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "segment/groups.hpp"
 #include "segment/segment.hpp"
 #include "traces/scratch.hpp"
 

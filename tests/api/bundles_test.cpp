@@ -38,6 +38,21 @@ class Export : public testing::Test {
 
 TEST_F(Export, GoesOnFromAnySlice) { expect_it_can_be_continued(get(22, 30), 22, 30); }
 
+TEST_F(Export, ForShowHasOnlyThoseWorkersAndNoHorizon) {
+  const auto has = [](const std::string& bundle, WindowId window, WorkerId worker) {
+    return bundle.find(store::test::item(first_slice(kStart + window), worker).bytes.view()) != std::string::npos;
+  };
+  const std::string one = get(22, 30, "&show=1,7-9"), all = get(22, 30, "&show=all");
+  EXPECT_TRUE(has(one, 22, 1) && has(one, 30, 1) && has(all, 22, 0));
+  EXPECT_FALSE(has(one, 22, 0) || has(one, 21, 1) || has(all, 21, 0));
+
+  traces::BundleScanner scanner;
+  ASSERT_TRUE(scanner.scan(std::string_view(one).substr(0, one.size() / 2)));
+  const auto [offset, slice, checksum] = scanner.mark();
+  EXPECT_TRUE(get(22, 30, fmt::format("&show=1&resume={}-{}-{}", offset, slice, checksum)) == one.substr(offset));
+  EXPECT_THAT([&] { get(22, 30, "&show=0-1000000"); }, refuses(Code::bad_request, "more than 16384"));
+}
+
 TEST_F(Export, GoesOnFromAPinOnceItsEventsHaveAgedOut) {
   const std::string whole = get(15, 22);
   ASSERT_TRUE(eventually([&] { return !peer.json(job_path("j", "pins"))["pins"].empty(); }));

@@ -5,6 +5,7 @@
 #include <mutex>
 
 #include "api/backend.hpp"
+#include "segment/segment.hpp"
 
 namespace holdup::test {
 
@@ -31,6 +32,13 @@ class StoredBackend : public api::Backend {
   std::vector<Blob> load(const store::Published& report, SliceId slice, peer::Purpose /*purpose*/) override {
     if (report.window < oldest_events || is_lost(report.window)) throw Error("aged out");
     return segments_of(slice);
+  }
+  std::vector<Blob> load_part(const store::Published& report, SliceId slice,
+                              const std::set<WorkerId>& workers) override {
+    std::vector<Blob> segments = load(report, slice, peer::Purpose::glance);
+    std::erase_if(segments,
+                  [&](const Blob& bytes) { return !workers.contains(segment::peek(bytes.view()).key.worker); });
+    return segments;
   }
   peer::Coverage coverage(const store::Published& report, SliceId /*from*/) override {
     const bool is_kept = report.window >= oldest_events && report.window != retired && !is_lost(report.window);
