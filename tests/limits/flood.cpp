@@ -1,4 +1,4 @@
-// Records a million events from each of 40 workers within one slice, then prints how many were acknowledged, how many
+// Records a million events from each of 72 workers within one slice, then prints how many were acknowledged, how many
 // refused, and the library's reason.
 #include <holdup/holdup.h>
 
@@ -8,7 +8,7 @@
 #include <thread>
 
 int main() {
-  constexpr std::uint32_t kWorkers = 40, kEvents = 1'000'000;
+  constexpr std::uint32_t kWorkers = 72, kEvents = 1'000'000;
   constexpr std::int64_t kSecond = 1'000'000'000;
   // Far enough ahead that the recording is done before the window closes.
   const std::int64_t start = (std::time(nullptr) + 4) * kSecond;

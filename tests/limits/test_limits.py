@@ -25,6 +25,6 @@ def test_a_slice_past_the_limit_is_refused_before_it_is_acknowledged(tmp_path: P
     with Cluster(tmp_path / "cluster") as cluster:
         output = subprocess.check_output(BINARY.with_name("limits_flood"), env=cluster.environment, timeout=120)
         acknowledged, refused = map(int, output.split()[:2])
-        assert acknowledged <= 2**25 and acknowledged + refused == 40_000_000
+        assert acknowledged <= 2**26 and acknowledged + refused == 72_000_000
         report = cluster.wait_for_report("flood")
-        assert acknowledged <= report["events"] and len(report["missing"]) == 40 - report["events"] // 1_000_000
+        assert acknowledged <= report["events"] and len(report["missing"]) == 72 - report["events"] // 1_000_000
