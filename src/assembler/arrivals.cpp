@@ -133,7 +133,7 @@ struct Stragglers {
     for (const cluster::Run& run : table.runs) {
       for (const auto& [id, source] : run.sources) {
         if (copies[id] >= copies_awaited || dismissed.contains(id)) continue;
-        workers.insert(source.workers.begin(), source.workers.end());
+        known.push_back(&source);
       }
     }
     for (const auto& [id, count] : copies) {
@@ -146,10 +146,18 @@ struct Stragglers {
     all_finished = !finished.empty() && std::ranges::all_of(copies, is_done) && !table.current().has_lost_lives();
   }
 
+  std::vector<WorkerId> workers() const {
+    std::vector<WorkerId> all;
+    for (const cluster::Source* source : known) all.insert(all.end(), source->workers.begin(), source->workers.end());
+    std::ranges::sort(all);
+    all.erase(std::ranges::unique(all).begin(), all.end());
+    return all;
+  }
+
   std::set<wire::SourceId> sources;
   // The rest leave out those that have been dismissed.
   bool any = false, all_finished = false;
-  std::set<WorkerId> workers;  // as far as the table knows them
+  std::vector<const cluster::Source*> known;  // to the table
 };
 
 // Any launch with a statement in the window may turn out to be the one that is analysed.
@@ -198,7 +206,7 @@ Awaited awaited(const cluster::LedgerState& ledger, const cluster::JobRecord& jo
   }
   if (!least_used || !result.peers.empty()) return result;
   const bool in_grace = *least_used < kGrace;
-  if (in_grace || !hurried) result.workers.assign(stragglers.workers.begin(), stragglers.workers.end());
+  if (in_grace || !hurried) result.workers = stragglers.workers();
   result.returns = in_grace && !stragglers.any;
   result.watermarks = in_grace && stragglers.any;
   const bool may_learn_more = !result.elastic.empty() && assurance.coordinated;

@@ -107,17 +107,20 @@ void Assembler::start_work(const std::string& name, const cluster::Job& job) {
   const auto end = job.manifests.end();
   if ((due && !work.sealing) || next != end) waiting_.insert(waiting_.end(), name);
   const Nanos unpublished_for = work.publish_stall.update(next == end ? 0 : next->first, now);
-  const auto claimed = [&] { return context_.roll.claimed({next->second->stream, next->first}); };
-  if (next != end && claimed()) work.claimed_at = now;
-  // A peer that is waiting for the holders has not stalled: another would only join the same queues.
-  const Nanos stalled_for =
-      std::max(std::min(unpublished_for, now - work.claimed_at), unpublished_for - kClaimLapsesAfter);
+  work.claimed_at.erase(work.claimed_at.begin(), work.claimed_at.upper_bound(job.head));
   std::uint64_t events = 0;
   for (int i = 0; i < kWindowsAtOnce && next != end; ++i, ++next) {
     events += next->second->events;
     if (i >= kLeastWindowsAtOnce && events > kEventsAtOncePerPeer * context_.roll.responsive_peers().size()) break;
-    const Nanos waited = i == 0 ? stalled_for : 0;
-    if (work.publishing.contains(next->first) || (waited == 0 && claimed())) continue;
+    const bool claimed = context_.roll.claimed({next->second->stream, next->first});
+    if (claimed) work.claimed_at[next->first] = now;
+    // A peer that is waiting for the holders has not stalled: another would only join the same queues.
+    const auto claim = work.claimed_at.find(next->first);
+    const Nanos unclaimed_for = claim == work.claimed_at.end() ? std::numeric_limits<Nanos>::max() : now - claim->second;
+    const Nanos stalled_for = std::max(std::min(unpublished_for, unclaimed_for), unpublished_for - kClaimLapsesAfter);
+    const Nanos lead = head_start(std::max<std::size_t>(next->second->spec.workers, next->second->keys.size()));
+    const Nanos waited = i == 0 ? std::max<Nanos>(stalled_for - lead, 0) : 0;
+    if (work.publishing.contains(next->first) || (waited == 0 && (claimed || unclaimed_for < lead))) continue;
     if (turns_.is_mine(work.stream, next->first, waited)) scope_.spawn(publish(work, name, next->second));
   }
 }

@@ -31,7 +31,7 @@ class Assembler {
     bool sealing = false;
     std::set<WindowId> publishing;
     Stall seal_stall, publish_stall;
-    Nanos claimed_at = 0;  // when another peer was last seen at work on the next report
+    std::map<WindowId, Nanos> claimed_at;  // when another peer was last seen at work on each report
     StreamId stream = 0;
 
     bool is_idle() const { return !sealing && publishing.empty(); }

@@ -60,9 +60,8 @@ std::vector<wire::Address> copy_targets(const cluster::Context& context, const w
 }
 
 // Whether all that is left in the stock has the copies that its span promised.
-wire::Task<bool> secure(cluster::Context& context, StreamId stream, Stock& stock, wire::Holders holders,
-                        Ballot result) {
-  const Stock::Wanted wanted{.copies = std::min(result.quorum, cluster::Redundancy(context.ledger()).copies())};
+wire::Task<bool> secure(cluster::Context& context, StreamId stream, Stock& stock, wire::Holders holders, Ballot result,
+                        Stock::Wanted wanted) {
   const Stock::Copied copied = co_await stock.copy(context, stream, copy_targets(context, holders), wanted);
   // With every vote, a segment on less than a quorum is known never to have been acknowledged, so sealing need not wait
   // for room. Otherwise another copy may be on a holder that is away, or may have been on a disk that was lost.
@@ -120,18 +119,25 @@ wire::Task<std::optional<Fenced>> fence(cluster::Context& context, cluster::Ref<
   if (!statements) co_return std::nullopt;
   Fenced fenced{.statements = std::move(*statements)};
   std::vector<wire::Task<bool>> copies;  // side by side: after a holder's death they are most of the window
-  std::vector<Stock> stocks;             // of each part
+  std::array<std::map<wire::Shard, Stock>, kSlicesPerWindow> lacking;
+  const cluster::Redundancy redundancy(context.ledger());
+  const Stock::Wanted wanted{.copies = std::min(span->quorum(), redundancy.copies())};
   const auto shard_of = [&](WorkerId worker) { return span->shard_of(stream, worker); };
-  for (SliceId slice = first; slice < first + kSlicesPerWindow; ++slice)
-    std::ranges::move(Stock(slice, replies).divide(span->shards(stream), shard_of), std::back_inserter(stocks));
-  for (std::size_t i = 0; i < parts.size(); ++i) {
-    const Ballot result = ballot(context, *job, *span, parts[i], replies);
+  for (int i = 0; i < kSlicesPerWindow; ++i) {
+    fenced.slices[i] = Stock(first + i, replies);
+    lacking[i] = fenced.slices[i].take_those_under(wanted.copies, redundancy, shard_of);
+  }
+  for (const FencedPart& part : parts) {
+    const Ballot result = ballot(context, *job, *span, part, replies);
     fenced.given_up = fenced.given_up || !result.carried();
-    copies.push_back(secure(context, stream, stocks[i], parts[i].holders, result));
+    if (auto& stocks = lacking[part.slice - first]; stocks.contains(part.shard))
+      copies.push_back(secure(context, stream, stocks.at(part.shard), part.holders, result, wanted));
   }
   const std::vector<bool> secured = co_await wire::gather(context.loop, std::move(copies));
   if (std::ranges::count(secured, false) > 0) co_return std::nullopt;
-  for (std::size_t i = 0; i < parts.size(); ++i) fenced.slices[parts[i].slice - first].merge(std::move(stocks[i]));
+  for (int i = 0; i < kSlicesPerWindow; ++i) {
+    for (const auto& [shard, stock] : lacking[i]) fenced.slices[i].put_back(stock);
+  }
   co_return fenced;
 }
 

@@ -26,7 +26,7 @@ bool LocalSlices::read(const cluster::SliceManifest& manifest) {
   std::size_t bytes = 0;
   for (const Blob& segment : segments) {
     const segment::Header header = segment::peek(segment.view());
-    checksums.emplace_hint(checksums.end(), header.key, header.checksum);
+    checksums[header.key] = header.checksum;
     bytes += segment.size();
   }
   if (bytes >= kMostLocalSegmentBytes) throw analysis::Outgrown{};

@@ -7,8 +7,10 @@ namespace holdup::assembler {
 std::map<segment::Key, Delivered> delivered_in(const WindowStock& slices) {
   std::map<segment::Key, Delivered> segments;
   for (unsigned i = 0; i < kSlicesPerWindow; ++i) {
+    auto next = segments.begin();  // most slices have the same keys
     for (const auto& [key, entry] : slices[i].entries()) {
-      Delivered& delivered = segments[key];
+      if (next == segments.end() || next->first != key) next = segments.try_emplace(next, key);
+      Delivered& delivered = (next++)->second;
       delivered.slices |= 1U << i;
       if (entry.final) delivered.ends |= 1U << i;
       delivered.events[i] = entry.events;
@@ -29,11 +31,11 @@ cluster::Manifest make_manifest(const std::string& job, StreamId stream, const W
 
   std::array<cluster::Checksums, kSlicesPerWindow> checksums, others;
   for (unsigned i = 0; i < kSlicesPerWindow; ++i) {
+    checksums[i].reserve(slices[i].entries().size());
     for (const auto& [key, entry] : slices[i].entries()) {
       const auto aside = attendance.set_aside.find(key);
       const bool analysed = aside == attendance.set_aside.end() || (aside->second & 1U << i) == 0;
-      cluster::Checksums& slice = (analysed ? checksums : others)[i];
-      slice.emplace_hint(slice.end(), key, entry.checksum);
+      (analysed ? checksums : others)[i][key] = entry.checksum;
       manifest.events += analysed ? entry.events : 0;
     }
   }

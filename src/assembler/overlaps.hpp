@@ -5,9 +5,9 @@
 #pragma once
 
 #include <array>
-#include <map>
 #include <optional>
 
+#include "base/flat_map.hpp"
 #include "segment/segment.hpp"
 #include "wire/statement.hpp"
 
@@ -32,6 +32,7 @@ class Overlaps {
  public:
   explicit Overlaps(WindowId window) : start_(window_start(window)) {}
 
+  // Quickest in the order of the keys.
   void add(segment::Key key, const Claim& claim);
   // The slices in which an older source has the key's worker.
   std::uint16_t contested(segment::Key key) const;
@@ -55,9 +56,9 @@ class Overlaps {
   std::uint16_t slice_with(Nanos time) const;
 
   Nanos start_;
-  std::map<segment::Key, Course> courses_;
+  FlatMap<segment::Key, Course> courses_;
   // By worker and the source's age, as a pool may open one worker thousands of times in a window.
-  std::map<WorkerId, std::map<Age, Hold>> holds_;
+  FlatMap<WorkerId, FlatMap<Age, Hold>> holds_;
 };
 
 }  // namespace holdup::assembler

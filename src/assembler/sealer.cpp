@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "assembler/manifest_maker.hpp"
+#include "assembler/turns.hpp"
 #include "base/assert.hpp"
 #include "base/limits.hpp"
 #include "cluster/acceptance.hpp"
@@ -69,6 +70,7 @@ bool Sealer::due(WindowId open) const {
 
 wire::Task<> Sealer::step() {
   const Record record = job()->record;
+  all_in_at_.reset();
   awaited_.grace_used = 0;  // the last step may have been cut short
   const auto sources = std::ssize(job()->table->current().sources);
   StepLog steps(context_, name_, record->next);
@@ -95,12 +97,14 @@ wire::Task<> Sealer::attempt(Record record, StepLog& steps) {
     co_return;
   }
   const bool all_in = co_await poll(record, span);
-  if (!all_in) co_return;
+  if (!all_in || leaves_to_another(*record)) co_return;
   steps.begin("fencing");
   const std::optional<Fenced> fenced = co_await fence(context_, record, record->next, span, awaited_.peers, steps);
   if (!fenced || !is_current(record)) co_return;
   steps.begin("committing");
-  ledger::Transaction transaction = decide(*span, *fenced);
+  const Attendance attendance = co_await call_roll(span, *fenced);
+  if (!is_current(record)) co_return;
+  ledger::Transaction transaction = decide(*fenced, attendance);
   const bool seals = transaction.writes.back().key == cluster::keys::manifest(name_, record->next);
   const bool committed = co_await context_.mirror.commit(std::move(transaction));
   if (committed && seals) ++context_.counters.windows_sealed;
@@ -120,16 +124,36 @@ wire::Task<bool> Sealer::poll(Record record, cluster::Ref<wire::Span> span) {
   co_return is_current(record) && awaited_.empty();
 }
 
-ledger::Transaction Sealer::decide(const wire::Span& span, const Fenced& fenced) const {
+bool Sealer::leaves_to_another(const JobRecord& record) {
+  if (!all_in_at_) all_in_at_ = context_.loop.now();
+  return context_.loop.now() < *all_in_at_ + head_start(job()->table->current().lives.size()) &&
+         context_.roll.rank(record.stream + record.next) > 0;
+}
+
+wire::Task<Attendance> Sealer::call_roll(cluster::Ref<wire::Span> span, const Fenced& fenced) const {
+  const cluster::LedgerState& ledger = context_.ledger();
+  const Record record = job()->record;
+  const bool is_empty = std::ranges::all_of(fenced.slices, [](const Stock& stock) { return stock.entries().empty(); });
+  const std::uint32_t lease = is_empty ? lease_in(ledger) : kLeaseWindows;
+  FencedWindow window{record->next,
+                      record->decided,
+                      fenced.statements,
+                      delivered_in(fenced.slices),
+                      has_its_holders(ledger, *record, *span),
+                      lease,
+                      fenced.given_up,
+                      awaited_.elastic};
+  const bool is_large = std::max(window.segments.size(), job()->table->current().lives.size()) >= kLargeJobWorkers;
+  auto call = [table = job()->table, window = std::move(window)] { return take_attendance(*table, window); };
+  if (!is_large) co_return call();
+  co_return co_await wire::offload(context_.loop, wire::Lane::analysis, std::move(call));
+}
+
+ledger::Transaction Sealer::decide(const Fenced& fenced, const Attendance& attendance) const {
   const cluster::LedgerState& ledger = context_.ledger();
   const cluster::Job& known = *job();
   JobRecord record = *known.record;
   HOLDUP_ASSERT(!record.is_closed() && record.sealed <= record.decided);
-  const bool is_empty = std::ranges::all_of(fenced.slices, [](const Stock& stock) { return stock.entries().empty(); });
-  const std::uint32_t lease = is_empty ? lease_in(ledger) : kLeaseWindows;
-  const Attendance attendance =
-      take_attendance(*known.table, {record.next, record.decided, fenced.statements, delivered_in(fenced.slices),
-                                     has_its_holders(ledger, record, span), lease, fenced.given_up, awaited_.elastic});
   const bool reported = attendance.reported;
   const WindowId window = record.decided = record.next++;
   if (reported) record.sealed = window;

@@ -4,6 +4,7 @@
 #pragma once
 
 #include "assembler/arrivals.hpp"
+#include "assembler/attendance.hpp"
 #include "assembler/fence.hpp"
 #include "assembler/step_log.hpp"
 
@@ -28,11 +29,15 @@ class Sealer {
   wire::Task<> attempt(Record record, StepLog& steps);
   // Whether the next window may be fenced.
   wire::Task<bool> poll(Record record, cluster::Ref<wire::Span> span);
-  ledger::Transaction decide(const wire::Span& span, const Fenced& fenced) const;
+  // Peers that stood in during a long wait all see it end at once. They give the first in line its head start.
+  bool leaves_to_another(const cluster::JobRecord& record);
+  wire::Task<Attendance> call_roll(cluster::Ref<wire::Span> span, const Fenced& fenced) const;
+  ledger::Transaction decide(const Fenced& fenced, const Attendance& attendance) const;
 
   cluster::Context& context_;
   std::string name_;
   Awaited awaited_;
+  std::optional<Nanos> all_in_at_;  // when this step first found nothing to wait for
 };
 
 }  // namespace holdup::assembler

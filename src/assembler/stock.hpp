@@ -5,27 +5,29 @@
 
 namespace holdup::assembler {
 
-// One slice's segments, by what peers listed.
+// One slice's segments, by what peers listed. Most are on the same few sets of peers, so copies are counted by set.
 class Stock {
  public:
   struct Entry {
     std::uint64_t checksum = 0;
-    bool final = false;
     std::uint32_t events = 0;
-    std::vector<wire::Address> peers;  // that have it
+    std::uint16_t holders = 0;  // a place in `holders_`
+    bool final = false;
   };
 
   Stock() = default;
   Stock(SliceId slice, const cluster::Replies<cluster::ListSegments>& replies);
 
-  const std::map<segment::Key, Entry>& entries() const { return entries_; }
+  const FlatMap<segment::Key, Entry>& entries() const { return entries_; }
   cluster::Checksums checksums() const;
+  // The keys are in order.
   void keep_only(const std::vector<cluster::SegmentKey>& keys);
   // Forgets the segments that are on fewer disks.
   void drop_those_under(int disks);
-  // Deals its segments to a stock for each shard, and puts them together again.
-  std::vector<Stock> divide(wire::Shard shards, const std::function<wire::Shard(WorkerId)>& shard_of) &&;
-  void merge(Stock part);
+  // Takes out the segments that count as fewer copies, by shard.
+  std::map<wire::Shard, Stock> take_those_under(int copies, const cluster::Redundancy& redundancy,
+                                                const std::function<wire::Shard(WorkerId)>& shard_of);
+  void put_back(const Stock& part);
 
   struct Wanted {
     int copies = 0;                   // as cluster::Redundancy counts them
@@ -42,8 +44,15 @@ class Stock {
                           Wanted wanted);
 
  private:
+  using Peers = std::vector<wire::Address>;
+
+  std::uint16_t place_of(const Peers& holders);
+  // For each of `holders_`, whether it `matches`.
+  std::vector<bool> which_holders(const std::function<bool(const Peers&)>& matches) const;
+
   SliceId slice_ = 0;
-  std::map<segment::Key, Entry> entries_;
+  FlatMap<segment::Key, Entry> entries_;
+  std::vector<Peers> holders_;  // each set of peers that has, or had, some segment
 };
 
 // Lists, without fencing, what each of the peers has of a window. Nothing if one of them did not answer.

@@ -1,6 +1,7 @@
 #include "cluster/manifest.hpp"
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 
 #include "base/hash.hpp"
@@ -31,15 +32,22 @@ SliceManifest manifest_of(StreamId stream, SliceId slice, std::span<const segmen
 }
 
 void Manifest::set_segments(const std::array<Checksums, kSlicesPerWindow>& slices) {
-  std::set<segment::Key> all;
+  std::vector<segment::Key> all, more;
   for (const Checksums& slice : slices) {
-    for (const auto& [key, checksum] : slice) all.insert(key);
+    more.clear();
+    std::ranges::set_union(all, std::views::keys(slice), std::back_inserter(more));
+    all.swap(more);
   }
   keys.clear();
   for (const segment::Key& key : all) keys.push_back({key});
   for (int i = 0; i < kSlicesPerWindow; ++i) {
     members[i] = {};
-    for (std::size_t k = 0; k < keys.size(); ++k) members[i].set(k, slices[i].contains(keys[k]));
+    auto next = slices[i].begin();
+    for (std::size_t k = 0; k < keys.size(); ++k) {
+      const bool has = next != slices[i].end() && next->first == keys[k];
+      members[i].set(k, has);
+      next += has ? 1 : 0;
+    }
     digests[i] = digest_of(slices[i]);
   }
 }

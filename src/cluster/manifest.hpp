@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "analysis/engine.hpp"
+#include "base/flat_map.hpp"
 #include "cluster/bit_set.hpp"
 #include "segment/segment.hpp"
 
@@ -29,7 +30,7 @@ struct SliceManifest {
 };
 
 // The checksum of each segment of a slice.
-using Checksums = std::map<segment::Key, std::uint64_t>;
+using Checksums = FlatMap<segment::Key, std::uint64_t>;
 std::uint64_t digest_of(const Checksums& checksums);
 // Of these segments, which are in order.
 SliceManifest manifest_of(StreamId stream, SliceId slice, std::span<const segment::Header> segments);

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/listed.hpp"
 #include "cluster/manifest.hpp"
 #include "cluster/turnout.hpp"
 #include "ledger/ledger.hpp"
@@ -122,16 +123,10 @@ struct ListSegments : PeerRequest<66> {
   WindowId statements_from = 0;   // without `fence`: also give the envelopes of the windows from this one to that
   MSGPACK_DEFINE(stream, window, fence, revision, statements_from)
 
-  struct Item {
-    SegmentKey key;
-    std::uint64_t checksum = 0;
-    bool final = false;
-    std::uint32_t events = 0;
-    MSGPACK_DEFINE(key, checksum, final, events)
-  };
+  using Item = ListedSegment;
   struct Reply {
     std::uint64_t boot = 0;
-    std::array<std::vector<Item>, kSlicesPerWindow> slices;
+    std::array<ListedSegments, kSlicesPerWindow> slices;
     std::vector<Blob> blobs;                      // with `fence`, the window's envelopes
     std::array<bool, kSlicesPerWindow> intact{};  // it has lost nothing that it took during this boot
     bool sheds = false;                           // it is giving up its copies of the window, so they do not count

@@ -1,0 +1,2 @@
+add_executable(seal_bench seal_bench.cpp)
+target_link_libraries(seal_bench PRIVATE holdup_assembler)
