@@ -32,10 +32,15 @@ std::vector<wire::Statement> watermarks(WindowId window) {
   std::vector<wire::Statement> all;
   for (WorkerId worker = 0; worker < kMaxWorkers; ++worker) {
     if (worker % kSourceWorkers == 0) {
-      all.push_back({.kind = wire::Statement::Kind::watermark, .source = (worker + 1) * 0x9E3779B97F4A7C15, .launch = {"run", kMaxWorkers},
-                     .began = window_start(kFirstWindow), .window = window, .unacknowledged_from = window});
+      all.push_back({.kind = wire::Statement::Kind::watermark,
+                     .source = (worker + 1) * 0x9E3779B97F4A7C15,
+                     .launch = {"run", kMaxWorkers},
+                     .began = window_start(kFirstWindow),
+                     .window = window,
+                     .unacknowledged_from = window});
     }
-    all.back().lives.push_back({worker, wire::LifeState::running, window_start(kFirstWindow), window_start(window + 1)});
+    all.back().lives.push_back(
+        {worker, wire::LifeState::running, window_start(kFirstWindow), window_start(window + 1)});
     all.back().segments.push_back({worker, 1, wire::Recorded::kEverySlice});
   }
   return all;

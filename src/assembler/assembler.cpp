@@ -116,7 +116,8 @@ void Assembler::start_work(const std::string& name, const cluster::Job& job) {
     if (claimed) work.claimed_at[next->first] = now;
     // A peer that is waiting for the holders has not stalled: another would only join the same queues.
     const auto claim = work.claimed_at.find(next->first);
-    const Nanos unclaimed_for = claim == work.claimed_at.end() ? std::numeric_limits<Nanos>::max() : now - claim->second;
+    const Nanos unclaimed_for =
+        claim == work.claimed_at.end() ? std::numeric_limits<Nanos>::max() : now - claim->second;
     const Nanos stalled_for = std::max(std::min(unpublished_for, unclaimed_for), unpublished_for - kClaimLapsesAfter);
     const Nanos lead = head_start(std::max<std::size_t>(next->second->spec.workers, next->second->keys.size()));
     const Nanos waited = i == 0 ? std::max<Nanos>(stalled_for - lead, 0) : 0;

@@ -143,6 +143,7 @@ wire::Task<> Answerer::work_on(Queue::iterator question, SliceCache::Entry& entr
   const Nanos begun_at = awake_for_;
   question->started = true;
   if (survey) surveys_[stream].insert(begun_at);
+  const auto pulling = question->lacking.empty() ? pulls_.end() : pulls_.insert(begun_at);
   try {
     if (loading || !question->lacking.empty()) {
       wire::Task<> fetching = loading ? load(*question, entry) : pull(*question, entry);
@@ -160,6 +161,7 @@ wire::Task<> Answerer::work_on(Queue::iterator question, SliceCache::Entry& entr
   } catch (const std::exception& error) {
     settle(question, {std::nullopt, error.what()});
   }
+  if (pulling != pulls_.end()) pulls_.erase(pulling);
   if (survey) {
     std::multiset<Nanos>& begun = surveys_.at(stream);
     begun.erase(begun.find(begun_at));
@@ -261,6 +263,7 @@ wire::Task<> Answerer::review_periodically() {
     for (const auto& [stream, begun] : surveys_) {
       wait = std::clamp(awake_for_ - *begun.begin(), wait, kLongestWait);
     }
+    if (!pulls_.empty()) wait = std::clamp(awake_for_ - *pulls_.begin(), wait, kLongestWait);
   }
 }
 

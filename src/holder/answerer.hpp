@@ -64,7 +64,8 @@ class Answerer {
   std::optional<bool> next_round_;  // its `with_large`
   // When each slice was begun that is being loaded, or decoded for its first question.
   std::map<StreamId, std::multiset<Nanos>> surveys_;
-  Nanos awake_for_ = 0;  // their clock, which leaves out pauses: one pause does not make a peer slow
+  std::multiset<Nanos> pulls_;  // likewise, as one that waits for a hung disk must make this peer slow too
+  Nanos awake_for_ = 0;         // their clock, which leaves out pauses: one pause does not make a peer slow
   wire::Scope scope_;
 };
 
