@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "cluster/asking_order.hpp"
+#include "holder/first_asked.hpp"
 
 namespace holdup::holder {
 namespace {
@@ -50,7 +50,7 @@ void Scout::advance(const std::string& name) {
   Trail& trail = trail_of(name, *job);
   for (auto& [slice, taken_up] : trail.slices) {
     if (window_of(slice) > job->first_unpublished() + kWindowsAhead || trail.surveys >= kSurveysAhead) return;
-    if (taken_up || !expects_question(trail.stream, slice)) continue;
+    if (taken_up || !is_asked_first(context_, trail.stream, slice)) continue;
     taken_up = true;
     const auto sealed = job->manifests.find(window_of(slice));
     const bool is_sealed = sealed != job->manifests.end() && sealed->second->stream == trail.stream;
@@ -61,15 +61,6 @@ void Scout::advance(const std::string& name) {
     ++trail.surveys;
     scope_.spawn(survey(name, std::move(request)));
   }
-}
-
-bool Scout::expects_question(StreamId stream, SliceId slice) const {
-  const auto span = context_.ledger().span_of(window_of(slice));
-  if (!span || span->shards(stream) > 1) return false;  // no peer holds all of a split job's slice
-  const auto holders = cluster::asking_order(context_, *span, stream, slice);
-  const auto asked =
-      std::ranges::find_if(holders, [&](const wire::Seat& seat) { return context_.roll.near(seat.peer); });
-  return asked != holders.end() && *asked == context_.self;
 }
 
 wire::Task<> Scout::survey(std::string name, cluster::Ask request) {

@@ -27,7 +27,6 @@ class Scout {
 
   Trail& trail_of(const std::string& name, const cluster::Job& job);
   void advance(const std::string& name);
-  bool expects_question(StreamId stream, SliceId slice) const;
   wire::Task<> survey(std::string name, cluster::Ask request);
   wire::Task<> advance_periodically();
 
