@@ -73,7 +73,7 @@ def read_slowly(cluster: Cluster, first: int, last: int, hurry: Callable[[], boo
 
 def start_job(cluster: Cluster) -> int:
     """It gives each peer 1 MB a second. Returns its last window, once it has a horizon."""
-    cluster.start("synth", "--job=j", "--virtual", "--workers=8", "--rate=80000")
+    cluster.start("synth", "--job=j", "--virtual", "--workers=8", "--rate=113000")
     wait_for(lambda: len(cluster.peers[0].reports("j")) >= 13, "a horizon")
     return int(cluster.peers[0].reports("j")[-1]["window"])
 
