@@ -6,6 +6,7 @@ import {KINDS, count, isFinding, qualifier, toneOf} from "./words.js";
 
 // A job that failed, or vanished without ending, is in trouble for as long as its alert fires.
 const DOWN_SECONDS = 600;
+const MOST_CHIPS = 12;
 
 // Whether the job's latest report may stand for the present.
 export const isCurrent = job => Boolean(job && job.running && !job.ended && job.fresh && !job.overdue);
@@ -45,6 +46,7 @@ export function troubledJobs({jobs = [], job: shown, live, error, now, fromFile}
 
 export const jobsBanner = troubled => troubled.length > 0 && [
   html("b", {}, "In trouble now"),
-  troubled.map(({job, tone, label, detail}) => html("a", {class: `chip ${tone}`, href: linkToJob(job)},
+  troubled.slice(0, MOST_CHIPS).map(({job, tone, label, detail}) => html("a", {class: `chip ${tone}`, href: linkToJob(job)},
     html("b", {}, job), html("span", {}, label, detail && `: ${detail}`))),
+  troubled.length > MOST_CHIPS && html("span", {}, `and ${count(troubled.length - MOST_CHIPS)} more, marked in the list of jobs`),
 ];

@@ -26,6 +26,8 @@ export const isWithinJob = ({at, worker, process, host, find, until}) =>
   [at, worker, process, host, find, until].some(field => field !== undefined);
 
 // The job that the page shows, which it may have chosen itself.
+export const shownJob = () => jobShown;
+
 export function noteJobShown(job) {
   jobShown = job;
 }

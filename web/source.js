@@ -1,5 +1,7 @@
 // Where the page's data comes from: the peer that served it, or the file that it is part of.
 
+import {shownJob} from "./place.js";
+
 // A peer must begin its answer at once, but a slow link may take long to carry it.
 const PATIENCE_MS = 2500, TRANSFER_PATIENCE_MS = 30000;
 
@@ -19,9 +21,23 @@ async function get(path, query = {}) {
 // The name goes in the query, where even ".." reaches the peer unchanged.
 const getOf = (job, resource, query) => get(`jobs/-/${resource}`, {job, ...query});
 
+// A long list of jobs is fetched only now and then. In between, the entry of the job that is shown is kept fresh.
+const MANY_JOBS = 100, WHOLE_LIST_MS = 5000;
+const listed = {jobs: [], at: 0};
+
+async function listJobs() {
+  if (listed.jobs.length < MANY_JOBS || shownJob() === undefined || Date.now() > listed.at + WHOLE_LIST_MS) {
+    const whole = await get("jobs");
+    Object.assign(listed, {jobs: whole.jobs, at: Date.now()});
+    if (whole.jobs.length < MANY_JOBS || shownJob() === undefined) return whole;
+  }
+  const one = await get("jobs", {job: shownJob()});
+  return {...one, jobs: listed.jobs.map(entry => one.jobs.find(({job}) => job === entry.job) || entry)};
+}
+
 const peer = {
   live: true,
-  jobs: () => get("jobs"),
+  jobs: listJobs,
   status: () => get("status"),
   // The first report from `window` on.
   report: (job, window) => getOf(job, "reports", {from: window, limit: 1}),

@@ -43,7 +43,8 @@ function jobTrouble({jobs, here}) {
     return trouble("Nothing to show", "No job has sent events yet",
       ["To see one, run ", html("code", {}, "holdup synth --job demo --workers 8"), "."]);
   }
-  const links = jobs.map(({job}) => html("a", {href: linkToJob(job)}, job));
+  const links = jobs.slice(0, 20).map(({job}) => html("a", {href: linkToJob(job)}, job));
+  if (jobs.length > links.length) links.push(`${jobs.length - links.length} more`);
   return trouble("Nothing to show", `There is no job “${here.job}”`,
     links.length > 0 ? ["The cluster has ", commas(links), "."] : "The cluster has no jobs yet.");
 }

@@ -9,7 +9,7 @@ from truth import FAULTS, Fault, Truth
 # Workers, events a second from each, and the part of a mixed fleet's jobs that are so.
 SIZES = [(4, 500, 0.35), (8, 1_000, 0.5), (16, 2_000, 0.12), (64, 2_000, 0.03)]
 PLAIN_SIZE = (8, 1_000)
-FLOOD_SIZE = (32, 150_000)
+FLOOD_SIZE = (32, 100_000)
 JOBS_PER_SHAPE = 10
 PASSING_PART, STRUCK_PART = 0.15, 0.2
 LEAST_LIFE_S = 4

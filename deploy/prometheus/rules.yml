@@ -24,6 +24,14 @@ groups:
           description: >-
             It has been slower or stopped for {{ $value | humanizeDuration }}. Run holdup why, with its name as --job.
 
+      - alert: HoldupManyJobsHeldUp
+        expr: count by (job) (max by (job, job_name) (holdup_harmed_seconds) >= 30) >= 20
+        labels:
+          severity: critical
+        annotations:
+          summary: "{{ $value }} jobs are held up at once"
+          description: "Look for what they share. The label host of holdup_incident_seconds shows their culprits' machines."
+
       - alert: HoldupSlowerButKeepingUp
         expr: >-
           max by (job, job_name) (holdup_health{state="slower"}) == 1

@@ -215,3 +215,38 @@ tests:
           - {labels: '{alertname="HoldupAnalyzerLag",job="holdup-b"}', value: 1}
           - {labels: '{alertname="HoldupAbsent",job="holdup-unready"}', value: 1}
           - {labels: '{alertname="HoldupAbsent",job="holdup-dead"}', value: 1}
+
+  - name: an incident that strikes many jobs has one alert before their own, and counts each job once
+    interval: 1m
+    input_series:
+      - {series: 'holdup_harmed_seconds{instance="a",job_name="0"}', values: 30 30}
+      - {series: 'holdup_harmed_seconds{instance="a",job_name="1"}', values: 30 30}
+      - {series: 'holdup_harmed_seconds{instance="a",job_name="2"}', values: 30 30}
+      - {series: 'holdup_harmed_seconds{instance="a",job_name="3"}', values: 30 30}
+      - {series: 'holdup_harmed_seconds{instance="a",job_name="4"}', values: 30 30}
+      - {series: 'holdup_harmed_seconds{instance="a",job_name="5"}', values: 30 30}
+      - {series: 'holdup_harmed_seconds{instance="a",job_name="6"}', values: 30 30}
+      - {series: 'holdup_harmed_seconds{instance="a",job_name="7"}', values: 30 30}
+      - {series: 'holdup_harmed_seconds{instance="a",job_name="8"}', values: 30 30}
+      - {series: 'holdup_harmed_seconds{instance="a",job_name="9"}', values: 30 30}
+      - {series: 'holdup_harmed_seconds{instance="a",job_name="10"}', values: 30 30}
+      - {series: 'holdup_harmed_seconds{instance="a",job_name="11"}', values: 30 30}
+      - {series: 'holdup_harmed_seconds{instance="a",job_name="12"}', values: 30 30}
+      - {series: 'holdup_harmed_seconds{instance="a",job_name="13"}', values: 30 30}
+      - {series: 'holdup_harmed_seconds{instance="a",job_name="14"}', values: 30 30}
+      - {series: 'holdup_harmed_seconds{instance="a",job_name="15"}', values: 30 30}
+      - {series: 'holdup_harmed_seconds{instance="a",job_name="16"}', values: 30 30}
+      - {series: 'holdup_harmed_seconds{instance="a",job_name="17"}', values: 30 30}
+      - {series: 'holdup_harmed_seconds{instance="a",job_name="18"}', values: 30 30}
+      - {series: 'holdup_harmed_seconds{instance="b",job_name="0"}', values: 30 30}
+      - {series: 'holdup_harmed_seconds{instance="b",job_name="19"}', values: 0 30}
+    alert_rule_test:
+      - {eval_time: 0m, alertname: HoldupManyJobsHeldUp}
+      - {eval_time: 1m, alertname: HoldupPersistentCulprit}
+      - eval_time: 1m
+        alertname: HoldupManyJobsHeldUp
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: 20 jobs are held up at once
+              description: Look for what they share. The label host of holdup_incident_seconds shows their culprits' machines.

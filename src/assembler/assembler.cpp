@@ -29,10 +29,13 @@ Assembler::Assembler(cluster::Context& context, Publisher::Means means)
 
 void Assembler::note_change() {
   const cluster::Mirror::Change& change = context_.mirror.last_change();
-  if (change.snapshot) looked_in_ = 0;
+  if (change.snapshot) {
+    for (const auto& [name, work] : work_) stirred_.insert(name);
+  }
+  for (const auto& [name, head] : change.forgotten) stirred_.insert(name);
   for (const std::string& name : change.jobs) {
-    stirred_.insert(name);
     const auto work = work_.find(name);
+    if (work == work_.end() || !work->second.elsewhere) stirred_.insert(name);
     if (work != work_.end() && work->second.is_idle()) turns_.note_progress(work->second.stream);
   }
 }
@@ -64,23 +67,25 @@ wire::Task<> Assembler::schedule() {
     }
     // Only then can a step fall due in a job that has not changed.
     const WindowId open = std::min(window_at(now_), context_.ledger().spans_end() + 1);
-    if (std::exchange(looked_in_, open) != open) stir_all();
+    const bool has_new_turns = turns_.review();
+    if (std::exchange(looked_in_, open) != open || has_new_turns) look_at_all();
     for (const std::string& name : std::exchange(stirred_, {})) look_at(name);
   }
 }
 
-void Assembler::stir_all() {
+void Assembler::look_at_all() {
   turns_.count_work();
   for (const auto& [name, job] : context_.ledger().jobs) {
-    if (job.needed_from()) stirred_.insert(stirred_.end(), name);
-  }
-  for (const auto& [name, work] : work_) {
-    if (context_.ledger().job(name) == nullptr) stirred_.insert(name);
+    job.needed_from() ? start_work(name, job) : end_work(name);
   }
 }
 
 void Assembler::look_at(const std::string& name) {
   if (const cluster::Job* job = context_.ledger().job(name); job && job->needed_from()) return start_work(name, *job);
+  end_work(name);
+}
+
+void Assembler::end_work(const std::string& name) {
   const auto work = work_.find(name);
   if (work != work_.end() && work->second.is_idle()) work_.erase(work);
 }
@@ -92,7 +97,8 @@ bool Assembler::is_too_soon_to_poll(const cluster::JobRecord& job) const {
 }
 
 void Assembler::start_work(const std::string& name, const cluster::Job& job) {
-  Work& work = work_.try_emplace(name, Work{Sealer(context_, name)}).first->second;
+  const auto known = work_.find(name);
+  Work& work = (known != work_.end() ? known : work_.emplace(name, Work{Sealer(context_, name)}).first)->second;
   const Nanos now = context_.loop.now();
 
   const bool due = work.sealer.due(window_at(now_));
@@ -105,9 +111,12 @@ void Assembler::start_work(const std::string& name, const cluster::Job& job) {
 
   auto next = job.manifests.upper_bound(job.head);
   const auto end = job.manifests.end();
-  if ((due && !work.sealing) || next != end) waiting_.insert(waiting_.end(), name);
   const Nanos unpublished_for = work.publish_stall.update(next == end ? 0 : next->first, now);
   work.claimed_at.erase(work.claimed_at.begin(), work.claimed_at.upper_bound(job.head));
+  work.elsewhere = std::max(due ? unsealed_for : 0, next != end ? unpublished_for : 0) < kWindowLength / 2 &&
+                   turns_.is_for_another(work.stream, job.record->next) &&
+                   (next == end || turns_.is_for_another(work.stream, next->first));
+  if (!work.elsewhere && ((due && !work.sealing) || next != end)) waiting_.insert(waiting_.end(), name);
   std::uint64_t events = 0;
   for (int i = 0; i < kWindowsAtOnce && next != end; ++i, ++next) {
     events += next->second->events;

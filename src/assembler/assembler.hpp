@@ -1,6 +1,6 @@
 #pragma once
 
-#include <map>
+#include <unordered_map>
 
 #include "assembler/gate.hpp"
 #include "assembler/publisher.hpp"
@@ -33,13 +33,15 @@ class Assembler {
     Stall seal_stall, publish_stall;
     std::map<WindowId, Nanos> claimed_at;  // when another peer was last seen at work on each report
     StreamId stream = 0;
+    bool elsewhere = false;  // another peer is to do all of it, and it has not stalled, so a look each second will do
 
     bool is_idle() const { return !sealing && publishing.empty(); }
   };
 
   void note_change();
   wire::Task<> schedule();
-  void stir_all();
+  void look_at_all();
+  void end_work(const std::string& name);
   void look_at(const std::string& name);
   void start_work(const std::string& name, const cluster::Job& job);
   bool is_too_soon_to_poll(const cluster::JobRecord& job) const;
@@ -50,7 +52,7 @@ class Assembler {
   const Publisher::Means means_;
   Gate gate_;
   Turns turns_{context_};
-  std::map<std::string, Work> work_;
+  std::unordered_map<std::string, Work> work_;
   std::set<std::string> stirred_;  // jobs that have changed, or ended a piece of work, since they were looked at
   std::set<std::string> waiting_;  // those that had a step due then
   Nanos now_ = 0;                  // cluster time, as of this look

@@ -41,7 +41,9 @@ std::uint32_t lease_in(const cluster::LedgerState& ledger) {
     return job.record->last == JobRecord::kOpen && job.table->empty_windows > 0 &&
            job.record->sealed == job.record->decided;
   };
-  return std::ranges::count_if(ledger.jobs, is_dead) > kManyDeadJobs ? kLeaseAmongMany : kLeaseWindows;
+  std::ptrdiff_t dead = 0;
+  const auto is_one_too_many = [&](const auto& other) { return is_dead(other) && ++dead > kManyDeadJobs; };
+  return std::ranges::any_of(ledger.jobs, is_one_too_many) ? kLeaseAmongMany : kLeaseWindows;
 }
 
 // Whether every slice of the next window has enough holders left for a source to deliver to.

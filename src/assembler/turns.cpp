@@ -35,17 +35,19 @@ Nanos Turns::allowance() const {
   return std::max({kStandInAfter, context_.roll.overdue_after(), kStandInLaterPerPiece * pieces_of_work_});
 }
 
-void Turns::review() {
-  if (reviewed_at_ && context_.loop.now() < *reviewed_at_ + kReviewTurnsEvery) return;
+bool Turns::review() {
+  if (!context_.ledger().keeping->is_fleet()) return false;
+  if (reviewed_at_ && context_.loop.now() < *reviewed_at_ + kReviewTurnsEvery) return false;
   reviewed_at_ = context_.loop.now();
   allowance_ = allowance();
-  able_.clear();
+  const std::set<wire::Address> before = std::exchange(able_, {});
   for (const auto& [peer, record] : context_.ledger().peers) {
     if (record->duty != cluster::Duty::removed && context_.roll.able(peer)) able_.insert(peer);
   }
+  return able_ != before;
 }
 
-std::size_t Turns::rank_among(const wire::Span& span, wire::GroupId group) {
+std::size_t Turns::rank_among(const wire::Span& span, wire::GroupId group) const {
   const auto own = able_.find(context_.self.peer);
   std::size_t rank = 0;
   for (const std::uint16_t place : span.groups[group]) {
@@ -57,11 +59,16 @@ std::size_t Turns::rank_among(const wire::Span& span, wire::GroupId group) {
   return own == able_.end() ? able_.size() + 1 : rank + std::distance(able_.begin(), own);
 }
 
-bool Turns::is_mine(StreamId stream, WindowId window, Nanos stalled_for) {
+bool Turns::is_for_another(StreamId stream, WindowId window) const {
+  const cluster::Ref<wire::Span> span = context_.ledger().span_from(window);
+  const auto group = span ? span->group_of(stream) : std::nullopt;
+  return group && rank_among(*span, *group) > 0;
+}
+
+bool Turns::is_mine(StreamId stream, WindowId window, Nanos stalled_for) const {
   const cluster::Ref<wire::Span> span = context_.ledger().span_from(window);
   const auto group = span ? span->group_of(stream) : std::nullopt;
   if (!group) return has_waited_enough(context_.roll.rank(stream + window), stalled_for, allowance());
-  review();
   // A group that keeps up rests until the next window closes.
   const Nanos group_stalled_for = context_.loop.now() - progress_at_[stream % wire::kGroups] - kWindowLength;
   const Nanos waited = std::max({std::min(stalled_for, group_stalled_for), stalled_for - kAnyoneAfter, Nanos{0}});

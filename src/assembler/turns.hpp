@@ -20,7 +20,11 @@ class Turns {
  public:
   explicit Turns(const cluster::Context& context) : context_(context) {}
 
-  bool is_mine(StreamId stream, WindowId window, Nanos stalled_for);
+  bool is_mine(StreamId stream, WindowId window, Nanos stalled_for) const;
+  // Whether the window is of a group, and another peer comes first for it.
+  bool is_for_another(StreamId stream, WindowId window) const;
+  // Judges the peers again, now and then. Returns whether that has changed any group's line.
+  bool review();
   // Another peer has sealed or published a window of this stream.
   void note_progress(StreamId stream) { progress_at_[stream % wire::kGroups] = context_.loop.now(); }
   // Counts the groups and rotating jobs that are running. The more there are, the longer each waits for its turn.
@@ -29,8 +33,7 @@ class Turns {
  private:
   Nanos allowance() const;
   // How many able holders come before this peer.
-  std::size_t rank_among(const wire::Span& span, wire::GroupId group);
-  void review();
+  std::size_t rank_among(const wire::Span& span, wire::GroupId group) const;
 
   const cluster::Context& context_;
   std::array<Nanos, wire::kGroups> progress_at_{};

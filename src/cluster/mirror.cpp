@@ -84,8 +84,8 @@ void apply_write(LedgerState& state, Mirror::Change& change, const ledger::Write
 }  // namespace
 
 std::optional<WindowId> Job::needed_from() const {
-  const auto unpublished = manifests.upper_bound(head);
-  if (unpublished != manifests.end()) return unpublished->first - analysis::kHorizonWindows;
+  if (!manifests.empty() && manifests.rbegin()->first > head)
+    return manifests.upper_bound(head)->first - analysis::kHorizonWindows;
   if (!record->is_closed()) return record->next - analysis::kHorizonWindows;
   return std::nullopt;
 }

@@ -85,11 +85,13 @@ void Retention::raise_to_shed(const std::set<wire::Address>& staying, const Redu
 
 void Retention::trim(Nanos now, WindowId settled) {
   std::erase_if(leases, [&](const auto& each) { return each.second.until <= now || each.second.first.empty(); });
-  while (floors.size() > kMostFloors) {
-    const auto lowest = std::ranges::min_element(floors, {}, [](const auto& each) { return each.second.window; });
-    if (lowest->second.window > settled) break;
-    shared_floor = std::max(shared_floor, lowest->second.window);
-    floors.erase(lowest);
+  std::set<std::pair<WindowId, StreamId>> lowest;
+  for (const auto& [stream, floor] : floors) {
+    if (floors.size() > kMostFloors && floor.window <= settled) lowest.emplace(floor.window, stream);
+  }
+  for (auto each = lowest.begin(); each != lowest.end() && floors.size() > kMostFloors; ++each) {
+    shared_floor = std::max(shared_floor, each->first);
+    floors.erase(each->second);
   }
   for (auto& [peer, own] : shed) {
     std::erase_if(own.floors, [&](const auto& each) { return each.second <= floor_of(each.first) && leases.empty(); });

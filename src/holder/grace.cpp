@@ -65,7 +65,8 @@ wire::Task<> Grace::count() {
   for (;;) {
     co_await wire::sleep(context_.loop, GraceClock::kTick);
     // Each new span does the same, and once a second is enough for small jobs.
-    if (context_.mirror.loaded() && !context_.ledger().keeping->is_fleet()) streams_.follow_ledger();
+    const bool is_fleet = context_.ledger().keeping->is_fleet();
+    if (context_.mirror.loaded() && !is_fleet) streams_.follow_ledger();
     const WindowId open = context_.open_window();
     const Nanos now = context_.loop.now();
     const bool slow_disk = context_.roll.own_health().slow_disk = committer_.delay() > kSlowCommit;
@@ -73,7 +74,7 @@ wire::Task<> Grace::count() {
 
     for (auto& [id, stream] : streams_) {
       if (!stream.record) continue;
-      stream.count_senders(now);
+      if (!is_fleet || open != stream.grace_begun_before) stream.count_senders(now);
       if (slow_disk) stream.grace.fell_behind(now);
       stream.grace.tick(now, open != 0 && context_.ledger().spans_end() >= open, open);
       for (auto& [number, window] : stream.windows) {

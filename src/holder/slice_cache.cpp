@@ -21,20 +21,27 @@ const SliceCache::Entry* SliceCache::find(const Id& id) const {
 
 std::optional<WindowId> SliceCache::turn(StreamId stream, WindowId window) {
   const cluster::LedgerState& ledger = context_.ledger();
-  if (std::exchange(heads_revision_, ledger.revision) != ledger.revision) {
-    heads_.clear();
-    for (const auto& [name, job] : ledger.jobs) {
-      const std::optional<WindowId> needed = job.needed_from();
-      const WindowId head = needed ? *needed + analysis::kHorizonWindows : job.head + 1;
-      heads_[job.record->stream] = head;
-      for (const auto& [sealed, manifest] : job.manifests) {
-        if (manifest->stream == job.record->stream) break;  // earlier generations come first
-        heads_[manifest->stream] = head;
+  const auto job_of = [&]() -> const cluster::Job* {
+    const auto name = names_.find(stream);
+    const cluster::Job* job = name == names_.end() ? nullptr : ledger.job(name->second);
+    const auto has_it = [&](const auto& each) { return each.second->stream == stream; };
+    return job && (job->record->stream == stream || std::ranges::any_of(job->manifests, has_it)) ? job : nullptr;
+  };
+  const cluster::Job* job = job_of();
+  if (job == nullptr && std::exchange(names_revision_, ledger.revision) != ledger.revision) {
+    names_.clear();
+    for (const auto& [name, each] : ledger.jobs) {
+      names_[each.record->stream] = name;
+      for (const auto& [sealed, manifest] : each.manifests) {
+        if (manifest->stream == each.record->stream) break;  // earlier generations come first
+        names_[manifest->stream] = name;
       }
     }
+    job = job_of();
   }
-  const auto head = heads_.find(stream);
-  return head == heads_.end() ? std::nullopt : std::optional(window - head->second);
+  if (job == nullptr) return std::nullopt;
+  const std::optional<WindowId> needed = job->needed_from();
+  return window - (needed ? *needed + analysis::kHorizonWindows : job->head + 1);
 }
 
 WindowId SliceCache::turn_of(const Id& id) {

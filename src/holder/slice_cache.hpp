@@ -67,8 +67,8 @@ class SliceCache {
   std::size_t bytes_ = 0, busy_bytes_ = 0;
   int busy_small_ = 0, busy_large_ = 0;
   std::map<Id, Entry> entries_;
-  std::map<StreamId, WindowId> heads_;  // each stream's first unpublished window
-  ledger::Revision heads_revision_ = 0;
+  std::map<StreamId, std::string> names_;  // of the streams' jobs, as of the next
+  ledger::Revision names_revision_ = 0;
 };
 
 }  // namespace holdup::holder

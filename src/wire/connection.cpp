@@ -55,8 +55,10 @@ void Connection::advance() {
     }
     const FrameHeader header = *std::exchange(header_, std::nullopt);
     const auto body = std::move(body_);
+    corked_ = staged_ >= sizeof(FrameHeader);
     if (!skipping_) on_frame(header.id, decode_body(header, Blob(body, {body.get(), body_read_})));
   } catch (const Error& error) {
+    corked_ = false;
     return on_malformed(error.what());
   }
   if (staged_ == 0 && !(tls_ && tls_->has_bytes())) return advance();  // which only begins a read
@@ -82,6 +84,8 @@ void Connection::unstage(std::size_t size) {
 }
 
 void Connection::read(char* into, std::size_t size, std::size_t& count) {
+  corked_ = false;
+  if (!queue_.empty()) flush();
   auto done = [this, &count, self = shared_from_this()](std::error_code error, std::size_t got) {
     if (error || closed_) return close(describe(error));
     count += got;
@@ -117,7 +121,7 @@ void Connection::set_greeted() {
 }
 
 void Connection::flush() {
-  if (!opened_ || closed_ || mid_write()) return;
+  if (!opened_ || closed_ || corked_ || mid_write()) return;
   for (std::size_t bytes = 0; bytes < kBatchBytes && !queue_.empty(); queue_.erase(queue_.begin())) {
     auto& [key, outgoing] = *queue_.begin();
     if (!greeted_ && key.first != Rank::greeting) break;

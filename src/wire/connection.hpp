@@ -82,6 +82,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::shared_ptr<char[]> body_;
   std::size_t body_read_ = 0;
   bool skipping_ = false;
+  bool corked_ = false;  // more frames have been read already, and one write can carry the replies to them all
 
   std::map<std::pair<Rank, std::uint64_t>, Outgoing> queue_;
   std::size_t queued_bytes_ = 0;

@@ -81,6 +81,20 @@ TEST_F(Fleet, KeepsDigestsInTheLedgerAndBodiesOnThreePeersAndAsksNoQuestions) {
   check_all();
 }
 
+TEST_F(Fleet, AJobSendsItsSlicesInTwoRequestsASecondToEachHolder) {
+  std::vector<std::size_t> blobs;
+  const auto observer = stage.fabric.observer;
+  stage.fabric.observer = [&](const wire::Frame& request) {
+    observer(request);
+    if (request.type == wire::Put::kType) blobs.push_back(request.blobs.size());
+  };
+  stage.world.run_for(3 * kSecond);
+  stage.fabric.observer = observer;
+  EXPECT_EQ(std::ranges::count(blobs, kSlicesPerWindow / 2), 3 * kJobs * 2 * 2);
+  EXPECT_EQ(blobs.size(), 3 * kJobs * 3 * 2) << "with its watermarks";
+  check_all();
+}
+
 TEST_F(Fleet, AReportSurvivesAPowerCutAsItIsCommittedAndTheLossOfADisk) {
   await_report("job0");
   ASSERT_FALSE(last_receipt("job0").has_body());

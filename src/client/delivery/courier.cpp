@@ -147,6 +147,7 @@ void Courier::pump() {
     backlog_.trim(options_.budget_bytes);
   }
   if (turned_away_) return backlog_.clear(Fate::refused);
+  dispatcher_.gather(std::ranges::all_of(sources_.all(), &Source::closed) ? 0 : options_.budget_bytes / 8);
   dispatcher_.dispatch_all(sources_.held_from());
   registrar_.pump(dispatcher_.open_from());
   const bool calm = knows_clock() && dispatcher_.calm() && registrar_.idle(dispatcher_.open_from());

@@ -19,6 +19,9 @@ constexpr Nanos kHopelessAfter = 800 * kMillisecond;  // past slow; then even a 
 constexpr int kWorthACopy = 3;                        // times as quick as a holder that is slow, but is answering
 constexpr Nanos kPutTimeout = 5 * kSecond;
 constexpr Nanos kSpreadBeats = kSliceLength / kBeat;
+// A request costs a peer more than a small job's slice does, so a grouped job sends this many in one.
+constexpr SliceId kGatheredSlices = kSlicesPerWindow / 2;
+constexpr std::size_t kMostGatheredBytes = 128 * kKiB;
 
 // A shard's holders take every slice. Its sources would fill their links' queues if all sent as the slice is cut, so
 // they share out the beats until the next one by their places in their ranges.
@@ -53,7 +56,7 @@ bool is_only_offered(const Lot& lot, const PeerHealth& peer) {
 
 }  // namespace
 
-// One Put.
+// One lot on its way to one holder.
 struct Dispatcher::Shipment {
   Backlog::LotId lot;
   StreamId stream = 0;
@@ -63,6 +66,13 @@ struct Dispatcher::Shipment {
   std::size_t bytes = 0;
   std::vector<std::size_t> parcels;  // none for an offer
   bool past_back_off = false;
+};
+
+// One Put.
+struct Dispatcher::Consignment {
+  wire::Put request;
+  std::vector<Shipment> shipments;  // whose parcels are its blobs, in order
+  std::size_t bytes = 0;
 };
 
 Dispatcher::Dispatcher(Caller& caller, Backlog& backlog, std::uint32_t workers, Hooks hooks)
@@ -105,8 +115,24 @@ Nanos Dispatcher::until_due() const {
   return least;
 }
 
+void Dispatcher::gather(std::size_t room_bytes) {
+  if (stream_ == 0 || backlog_.empty()) return;
+  auto& [id, newest] = *backlog_.lots().rbegin();
+  const wire::Span* span = directory_.span_of(window_of(id.first));
+  if (span == nullptr || !span->group_of(stream_)) return;
+  const SliceId first = id.first - id.first % kGatheredSlices, to_come = first + kGatheredSlices - 1 - id.first;
+  const bool ends = std::ranges::any_of(newest.parcels, [](const Parcel& parcel) { return parcel.header.final; });
+  if (to_come == 0 || ends || backlog_.bytes() > std::min(room_bytes, kMostGatheredBytes)) {
+    for (auto lot = backlog_.lots().lower_bound({first, 0}); lot != backlog_.lots().end(); ++lot)
+      lot->second.held_until = loop_.now();
+  } else if (newest.stream == 0 && newest.held_until == 0) {
+    newest.held_until = loop_.now() + (to_come + 1) * kSliceLength;
+  }
+}
+
 void Dispatcher::dispatch_all(WindowId before) {
   if (stream_ == 0) return;
+  Consignments unsent;
   int waiting = 0;
   for (auto lot = backlog_.lots().begin(); lot != backlog_.lots().end() && waiting < kMostWaitingLots;) {
     const SliceId slice = lot->first.first;
@@ -123,14 +149,15 @@ void Dispatcher::dispatch_all(WindowId before) {
       const Backlog::LotId whole = lot->first;
       lot = backlog_.divide(lot, *span, stream_);
       if (lot->first != whole) continue;
-      dispatch(lot, *span);
+      dispatch(lot, *span, unsent);
     }
     waiting += span != nullptr && lot->second.stream == 0 && loop_.now() >= lot->second.held_until ? 1 : 0;
     ++lot;
   }
+  for (Consignment& consignment : unsent) send(std::move(consignment));
 }
 
-void Dispatcher::dispatch(Backlog::Lots::iterator lot, const wire::Span& span) {
+void Dispatcher::dispatch(Backlog::Lots::iterator lot, const wire::Span& span, Consignments& unsent) {
   const Nanos now = loop_.now(), slow_after = directory_.slow_after();
   if (lot->second.stream != 0) backlog_.address(lot, stream_);
   if (const Nanos spread = spread_of(lot->second, span, stream_); spread > 0 && lot->second.held_until == 0)
@@ -165,7 +192,9 @@ void Dispatcher::dispatch(Backlog::Lots::iterator lot, const wire::Span& span) {
       const bool sending = peer.has_room(now) || passes_back_off(lot->second, peer);
       if (sending) {
         backlog_.address(lot, stream_);
-        put(lot, holder, holders[holder].peer, span.quorum());
+        Consignment consignment = consign(lot, holder, holders[holder].peer, span.quorum());
+        const bool may_join = span.group_of(stream_) && !peer.wants_offer();
+        may_join ? join(std::move(consignment), unsent) : send(std::move(consignment));
       }
       // A quick holder will soon have room. An offer is no copy, or a third holder might never be offered this lot.
       copies += (sending || !slow) && !is_only_offered(lot->second, peer);
@@ -173,7 +202,8 @@ void Dispatcher::dispatch(Backlog::Lots::iterator lot, const wire::Span& span) {
   }
 }
 
-void Dispatcher::put(Backlog::Lots::iterator lot, int holder, const wire::Address& peer, int quorum) {
+Dispatcher::Consignment Dispatcher::consign(Backlog::Lots::iterator lot, int holder, const wire::Address& peer,
+                                            int quorum) {
   const bool offering = is_only_offered(lot->second, directory_.peer(peer));
   Shipment shipment{lot->first, stream_, holder, quorum, peer, loop_.now(), offering ? 0 : lot->second.bytes};
   shipment.past_back_off = passes_back_off(lot->second, directory_.peer(peer));
@@ -194,7 +224,33 @@ void Dispatcher::put(Backlog::Lots::iterator lot, int holder, const wire::Addres
   lot->second.attempts[holder].state = AttemptState::in_flight;
   lot->second.attempts[holder].at = shipment.sent_at;
   if (!shipment.past_back_off) directory_.peer(peer).put_sent(shipment.sent_at, shipment.bytes);
-  caller_.ask(peer, std::move(request), kPutTimeout, [this, shipment](const auto& reply) { on_put(shipment, reply); });
+  return {std::move(request), {shipment}, shipment.bytes};
+}
+
+void Dispatcher::join(Consignment one, Consignments& unsent) {
+  const auto other = std::ranges::find_if(unsent, [&](const Consignment& each) {
+    return each.shipments.front().peer == one.shipments.front().peer && each.bytes < kMostGatheredBytes;
+  });
+  if (other == unsent.end()) return unsent.push_back(std::move(one));
+  std::ranges::move(one.request.blobs, std::back_inserter(other->request.blobs));
+  other->shipments.push_back(std::move(one.shipments.front()));
+  other->bytes += one.bytes;
+}
+
+void Dispatcher::send(Consignment consignment) {
+  const wire::Address peer = consignment.shipments.front().peer;
+  auto divide = [this, shipments = std::move(consignment.shipments),
+                 blobs = consignment.request.blobs.size()](const std::optional<wire::Put::Reply>& reply) {
+    std::optional<wire::Put::Reply> part = reply && reply->statuses.size() == blobs ? reply : std::nullopt;
+    std::ptrdiff_t first = 0;
+    for (const Shipment& shipment : shipments) {
+      const std::ptrdiff_t end = first + std::ssize(shipment.parcels);
+      if (part)
+        part->statuses.assign(reply->statuses.begin() + std::exchange(first, end), reply->statuses.begin() + end);
+      on_put(shipment, part);
+    }
+  };
+  caller_.ask(peer, std::move(consignment.request), kPutTimeout, std::move(divide));
 }
 
 void Dispatcher::on_put(const Shipment& shipment, const std::optional<wire::Put::Reply>& reply) {

@@ -23,6 +23,8 @@ class Dispatcher {
   // From a hello's reply. Nothing is sent until there is a stream.
   void address(StreamId stream, wire::SourceId source);
   void hear_open_from(SliceId open_from) { open_from_ = std::max(open_from_, open_from); }
+  // Holds a grouped job's newest slices back for half a window at most, if the backlog is within so many bytes.
+  void gather(std::size_t room_bytes);
   // Sends what is due of the windows before this one.
   void dispatch_all(WindowId before);
   // Whether every lot is held back or with a quorum, and cannot be overdue before the next cut.
@@ -36,9 +38,13 @@ class Dispatcher {
 
  private:
   struct Shipment;
+  struct Consignment;
+  using Consignments = std::vector<Consignment>;
 
-  void dispatch(Backlog::Lots::iterator lot, const wire::Span& span);
-  void put(Backlog::Lots::iterator lot, int holder, const wire::Address& peer, int quorum);
+  void dispatch(Backlog::Lots::iterator lot, const wire::Span& span, Consignments& unsent);
+  Consignment consign(Backlog::Lots::iterator lot, int holder, const wire::Address& peer, int quorum);
+  static void join(Consignment one, Consignments& unsent);
+  void send(Consignment consignment);
   void on_put(const Shipment& shipment, const std::optional<wire::Put::Reply>& reply);
   void record(const Shipment& shipment, Lot& lot, const wire::Put::Reply& reply);
 
