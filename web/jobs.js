@@ -46,7 +46,9 @@ export function troubledJobs({jobs = [], job: shown, live, error, now, fromFile}
 
 export const jobsBanner = troubled => troubled.length > 0 && [
   html("b", {}, "In trouble now"),
-  troubled.slice(0, MOST_CHIPS).map(({job, tone, label, detail}) => html("a", {class: `chip ${tone}`, href: linkToJob(job)},
-    html("b", {}, job), html("span", {}, label, detail && `: ${detail}`))),
-  troubled.length > MOST_CHIPS && html("span", {}, `and ${count(troubled.length - MOST_CHIPS)} more, marked in the list of jobs`),
+  troubled.slice(0, MOST_CHIPS).map(({job, tone, label, detail}) =>
+    html("a", {class: `chip ${tone}`, href: linkToJob(job)},
+      html("b", {}, job), html("span", {}, label, detail && `: ${detail}`))),
+  troubled.length > MOST_CHIPS &&
+    html("span", {}, `and ${count(troubled.length - MOST_CHIPS)} more, marked in the list of jobs`),
 ];

@@ -12,7 +12,7 @@ struct Options {
 };
 
 int run(const Options& options) {
-  Cluster cluster(options.cluster);
+  Cluster cluster(options.cluster, options.job);
   const Json order{{"order", "accept"}, {"job", Cluster::choose_job(cluster.jobs(), options.job).at("job")}};
   std::string answer;
   cluster.with_peer([&](const api::Client& peer) { answer = peer.post("/api/v1/orders", order, kOrderPatience); });

@@ -63,13 +63,21 @@ bool tell_if_cut_off(const Json& jobs, const Json& job, api::Windows range) {
   return true;
 }
 
-Cluster::Cluster(const ClusterOptions& options) {
+Cluster::Cluster(const ClusterOptions& options, std::string job) : job_(std::move(job)) {
   const std::optional<wire::Credentials> credentials = wire::Credentials::load(options.credentials);
   if (options.addresses.find("://") == std::string::npos) {
     for (const wire::Address& peer : wire::cluster_addresses(options.addresses)) peers_.emplace_back(peer, credentials);
   } else {
     for (const std::string& peer : wire::items_of(options.addresses)) peers_.emplace_back(peer, credentials);
   }
+}
+
+Json Cluster::jobs_of(const api::Client& peer, api::Client::Patience patience) const {
+  if (!job_.empty()) {
+    Json one = parse(peer.get("/api/v1/jobs?job=" + api::percent_encode(job_), patience));
+    if (!one.value("jobs", Json()).empty()) return one;
+  }
+  return parse(peer.get("/api/v1/jobs", patience));
 }
 
 // A peer that is ready has just heard from the ledger. One that is only current may be cut off, but has the history.
@@ -81,7 +89,7 @@ Json Cluster::find_peer(std::map<std::string, std::string>& complaints) {
     Json jobs;
     for (auto peer = peers_.begin(); peer != peers_.end() && (jobs.is_null() || !jobs.value("ready", false)); ++peer) {
       if (failed.contains(peer->url())) continue;
-      const auto complaint = complaint_from([&] { jobs = parse(peer->get("/api/v1/jobs", patience)); });
+      const auto complaint = complaint_from([&] { jobs = jobs_of(*peer, patience); });
       if (complaint) {
         complaints[peer->url()] = *complaint;
       } else {

@@ -29,7 +29,8 @@ class Cluster {
   // For a peer that has just answered to go silent in the middle of a call.
   static constexpr std::chrono::seconds kPatience{3};
 
-  explicit Cluster(const ClusterOptions& options);
+  // Given the only `job` that matters, `jobs()` lists no other while that exists. A fleet's whole list is long.
+  explicit Cluster(const ClusterOptions& options, std::string job = "");
 
   // Runs `call` on a peer that has caught up, and again on the next if it throws api::Unreachable or the peer turns
   // out to be unavailable. Throws api::Refusal for a peer's other refusals, and api::Unreachable, with each peer's
@@ -53,7 +54,9 @@ class Cluster {
  private:
   // Moves the best peer that is not in `complaints` to the front, and returns its jobs.
   Json find_peer(std::map<std::string, std::string>& complaints);
+  Json jobs_of(const api::Client& peer, api::Client::Patience patience) const;
 
+  std::string job_;
   std::vector<api::Client> peers_;
   bool found_ = false;  // the first of them answered last time
 };

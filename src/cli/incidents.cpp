@@ -40,7 +40,7 @@ std::string aged_out_of(Cluster& cluster, const Json& job, api::Windows range) {
 }
 
 int run(const Options& options) {
-  Cluster cluster(options.cluster);
+  Cluster cluster(options.cluster, options.job);
   const Json all = cluster.jobs();
   const Json jobs = options.job.empty() ? all.at("jobs") : Json::array({Cluster::choose_job(all, options.job)});
   const Terminal terminal = Terminal::standard_output();

@@ -120,7 +120,7 @@ Answer answer_range(const Options& options, Cluster& cluster, const Json& job, N
 }
 
 Answer run(const Options& options) {
-  Cluster cluster(options.cluster);
+  Cluster cluster(options.cluster, options.job);
   const Json jobs = cluster.jobs();
   if (jobs.at("jobs").empty() && options.job.empty()) {
     warn(options, [](const Terminal&) { return "Cannot tell: the cluster has no jobs yet.\n"; });
