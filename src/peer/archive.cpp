@@ -265,17 +265,19 @@ wire::Task<bool> Archive::find_bodies(Round& round) {
     const cluster::Receipt& receipt = *round.receipts[i];
     const cluster::Bodies::Found found = at_hand[i] ? cluster::Bodies::Found{} : *result++;
     if (cut_short.contains(receipt.job)) continue;
+    // Those before a lost one are saved first.
+    const bool waits = !found.lost || (i > 0 && round.receipts[i - 1]->job == receipt.job &&
+                                       last_held(receipt.job) < receipt.previous);
     if (at_hand[i] || found.report) {
       round.reports.push_back(at_hand[i] ? std::move(*at_hand[i]) : store::Published(*found.report));
-    } else if (!found.lost) {
+    } else if (waits) {
       cut_short.insert(receipt.job);
-    } else if (i > 0 && round.receipts[i - 1]->job == receipt.job && last_held(receipt.job) < receipt.previous) {
-      cut_short.insert(receipt.job);  // those before it are saved first
     } else {
       lost_[receipt.job] = receipt.window;
     }
   }
-  co_return cut_short.empty();
+  const bool got_all = cut_short.empty();
+  co_return got_all;
 }
 
 wire::Task<Archive::Receipts> Archive::recall_next(std::string job) {
