@@ -132,7 +132,8 @@ wire::Task<> start_enlisted(wire::Loop& loop, wire::Network& network, Release re
     if (!halted.contains(member) || (attempt % 2 == 0 && started == lacking)) continue;
     release.members = members;
     if (attempt % 2 == 1) std::erase(release.members, enlisted[member == enlisted.front() ? 1 : 0]);
-    co_await wire::sleep(loop, started++ == 0 ? kTimeToListen : kTimeToJoin);
+    co_await wire::sleep(loop, started == 0 ? kTimeToListen : kTimeToJoin);
+    ++started;
     co_await ask(network, member, release, kStepTimeout);
   }
 }
