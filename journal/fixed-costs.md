@@ -1,8 +1,38 @@
-The work that this entry describes is not in the product.
-
 # The costs that do not grow with events
 
-## The problem
+An idle cluster took 0.22 cores, of the 0.5 that 60M events a second may have. Its cost is its wake-ups. The remedies came from [a first trial](#the-first-trial), and were redone on the present code.
+
+These three clusters ran side by side on three cores of a busy machine, for three periods of 5 s.
+
+| idle | peers' cores | their wake-ups a second | etcd's cores | its wake-ups |
+|---|---|---|---|---|
+| before | 0.066 to 0.074 | 1,005 to 1,069 | 0.146 to 0.157 | 3,490 to 3,652 |
+| gRPC; etcd's heartbeat at 100 ms, a timer slack and a P-256 key; the shortest periods on ticks | 0.048 to 0.055 | 755 to 788 | 0.063 to 0.074 | 1,381 to 1,457 |
+| and every timer of 100 ms or more on a tick | 0.032 to 0.035 | 458 to 462 | 0.062 to 0.070 | 1,339 to 1,379 |
+
+`ledger_load_bench --jobs 300 --peers 3 --report-bytes 1000`, one run each on the same cores, shows gRPC and group commit together:
+
+| | commit: median, 99th percentile | failed | the leader's cores |
+|---|---|---|---|
+| before | 198 and 564 ms | 280 | 0.65 |
+| now | 14 and 26 ms | 0 | 0.26 |
+
+With the longer heartbeat, `ledger_faults_bench --seed 31 --seconds 70` made 36 faults and lost no write. A paused leader stopped writes for 0.8 s at most, as before. Restarting all three stopped them for
+1.3 s at the median and 2.3 s at worst, where earlier runs had 1.9 s at worst.
+
+## What differs from the first trial
+
+- **The audit needs a list of keys from each transaction**, and etcd refuses to write one key twice in a request. So each place in a group has its own key for that list.
+- **Only a peer's timers are rounded to ticks.** A job's processes wake together on the wall clock, so that workers in lock step pay for it once. Rounding would have scattered them.
+- **A timer never rings early**, and all those of one tick share one of Asio's. Rounding happens in the real loop alone, so it moves nothing in the simulation, and can begin at 100 ms and so take in each question's watch.
+- **etcd's database is still committed every 100 ms.** Half a second gained 0.009 cores when idle, and would let five times as much build up in etcd's buffer under thousands of jobs. That was not measured.
+- **The roll lends a peer's health**, where each question copied it several times.
+
+## The first trial
+
+The rest is the record of that trial, on older code. Its work on the judge and on many small jobs has since been done in other ways, which have their own entries.
+
+### The problem
 
 With no job at all, three peers and their etcd members took 0.3 to 0.4 cores, of the 0.6 that 60M events a second may have. At 1,000 events a second from each
 of 400 workers they took 0.7 to 0.8, and 10,000 small workers fell behind.
@@ -10,7 +40,7 @@ of 400 workers they took 0.7 to 0.8, and 10,000 small workers fell behind.
 All figures are from four cores of a 32-core AMD EPYC virtual machine at a load average of 60 to 130, from `schedstat` over 6 to 12 s, one run each. The same
 binary varies by a third from minute to minute there, so the wake-ups, which vary by a few percent, are the better measure.
 
-## The outcome
+### The outcome
 
 Run in turn with 0.3.0. The other changes to the engine, sealing and delivery count too.
 
@@ -20,14 +50,14 @@ Run in turn with 0.3.0. The other changes to the engine, sealing and delivery co
 | `bench/load/run.py --workers 400 --rate 1000 --duration 15` | 0.67, 0.47 | 0.35, 0.30 | |
 | 128 jobs of 8 workers | 2.7 | 1.7 | 1 for 256 |
 
-## The roofline
+### The roofline
 
 On this machine a thread's wake-up costs 70 to 110 µs, mostly in `finish_task_switch`, whatever it then does. So an idle cluster's cost is its wake-ups. Failures
 must be found as quickly as before, which fixes the events: a probe of stalls every 25 ms, 40 pulses and 10 pings a second from each member's peer, and 10 heartbeats and 18
 linearizable reads in etcd. At one wake-up for each tick and message that is about 550 a second, or 0.05 cores. We are at 1,400. Most of the rest is Go's
 scheduler, which wakes three to five threads for each event.
 
-## An idle cluster
+### An idle cluster
 
 | each on top of the last | wake-ups a second: etcd, peers | cores |
 |---|---|---|
@@ -62,7 +92,7 @@ Tried and taken back:
 Pings on one tick also exposed a fault. Peers that are paused together each hear, in their first ping, that the others have lost the ledger, and all take every turn. A peer now
 sits out one round of pings after a long pause.
 
-## Large reports
+### Large reports
 
 The choice was between moving the bodies out of etcd, which needs two more syncs before each commit and a new way to lose a report, and making their way through it cheap.
 We built the second. gRPC is a thin layer on nghttp2 and protozero; grpc++ would have brought a code generator and threads of its own. A report of 163 KB is now
@@ -70,7 +100,7 @@ seen 11 ms after its commit begins, and etcd takes 0.01 to 0.04 cores more at 1,
 
 A job's last report was read back with all of its 512 KB chunk, by the index and by every follower. It is now read alone.
 
-## The serial part of a window
+### The serial part of a window
 
 `engine_bench --workers 7000 --rate 10000 --seed 1`, under `perf`, in ms a window. The reports' digest is the same before and after, and at 16, 200 and 400 workers.
 
@@ -95,7 +125,7 @@ and the commit 4 to 12. So the walk is what is left of a report's delay.
 
 A bound of 64M events a peer, from when slices were kept decoded, let only two windows of a huge job be analysed at once. It now goes by memory.
 
-## Many small jobs
+### Many small jobs
 
 128 jobs of 8 workers took 2.5 cores after gRPC and the grid, and take 1.55 now. The goal of 256 on one core is missed by about three times.
 
@@ -109,7 +139,7 @@ A bound of 64M events a peer, from when slices were kept decoded, let only two w
 
 etcd's quota does not look inside nested transactions, so a group carries a put in the branch that never runs.
 
-### Fewer wake-ups
+#### Fewer wake-ups
 
 That left a window with some thirty questions, each through two threads. These are three runs of each build, in turn, of `bench/load/run.py --jobs 128 --workers 8 --rate 1000 --fault none`.
 The changes were built together, and are told apart by the threads that they touch, over 3 s of each run.
@@ -139,7 +169,7 @@ With the load's default fault, all 128 jobs have an incident at once, and the di
 
 In `analyze` of 1,000 small workers, writing reports takes 21% of the time. The judge is 18 of those, spread over links (6), work (3) and much else, so nothing was changed there.
 
-## More peers
+### More peers
 
 One job of 64 workers, with all peers on the same four cores:
 
