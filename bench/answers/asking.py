@@ -9,8 +9,6 @@ from dataclasses import dataclass
 from incidents import Incident
 from local_cluster import BINARY, Json
 
-# An answer is timed as its command returns, so the times are too long by up to the first of these.
-EAGER_PAUSE_S, PATIENT_PAUSE_S = 0.05, 0.25
 NO_FINDING = ("none", "unknown")
 
 
@@ -48,12 +46,12 @@ def is_wrong(incident: Incident, answer: Answer) -> bool:
 
 def watch(incident: Incident, seconds: float, final: bool) -> list[Answer]:
     answers: list[Answer] = []
-    sleep_until(incident.onset)
+    sleep_until(incident.onset - incident.asked_before_s)
     while time.time() < incident.onset + seconds:
         printed = holdup(incident, "why", *["--final"] * final)
         answers.append(Answer(time.time() - incident.onset, printed[0] if printed else {}))
         is_eager = answers[-1].after_s > 0.6 and not is_right(incident, answers[-1])
-        time.sleep(EAGER_PAUSE_S * (2 if final else 1) if is_eager else PATIENT_PAUSE_S)
+        time.sleep(incident.pauses_s[0 if is_eager else 1] * (2 if final else 1))
     return answers
 
 

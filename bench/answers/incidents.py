@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import os
 import random
 import signal
 import subprocess
@@ -12,12 +13,16 @@ from testbed import Bed
 
 WORKERS = 8
 LATE_S = 5
+LARGE_JOB = os.environ.get("LARGE_JOB", "--workers 200 --rate 150000").split()
 
 
 class Incident:
     """A subclass starts its job in `launch`, and says in `verdict` what the answer must be from the onset on."""
 
     verdict: Json
+    # Between two questions: while the answer is due, and otherwise. Times are too long by up to the first.
+    pauses_s = (0.05, 0.25)
+    asked_before_s = 0.0  # the onset
 
     def __init__(self, bed: Bed, job: str, start: int, onset: float, chance: random.Random) -> None:
         self.bed, self.job, self.start, self.onset = bed, job, start, onset
@@ -48,6 +53,10 @@ class Incident:
         self._processes.append(subprocess.Popen(command, env=self.bed.recorder.environment, stdout=quiet, stderr=quiet))
         return self._processes[-1]
 
+    def virtual_straggler(self, *options: object) -> subprocess.Popen[bytes]:
+        fault = f"straggler:worker={self.culprit},factor=3,at={self.onset - self.start:.3f}s"
+        return self.synth("--virtual", "--at", self.start, "--seed", int(self.onset * 1e6), "--fault", fault, *options)
+
 
 class Straggler(Incident):
     """The virtual job, whose events do not depend on the machine. Its last worker has a process of its own."""
@@ -61,9 +70,7 @@ class Straggler(Incident):
         self.part(WORKERS - 1)
 
     def part(self, only: object, *options: object) -> subprocess.Popen[bytes]:
-        fault = f"straggler:worker={self.culprit},factor=3,at={self.onset - self.start:.3f}s"
-        job = ("--virtual", "--workers", WORKERS, "--rate", 5000, "--at", self.start, "--seed", int(self.onset * 1e6))
-        return self.synth(*job, "--fault", fault, "--only", only, *options)
+        return self.virtual_straggler("--workers", WORKERS, "--rate", 5000, "--only", only, *options)
 
 
 class StragglerAsAProcessFinishes(Straggler):
@@ -87,6 +94,17 @@ class StragglerAsTelemetryStalls(Straggler):
 class StragglerBesideLateTelemetry(Straggler):
     def launch_last_worker(self) -> None:
         self.part(WORKERS - 1, "--delay", f"{LATE_S}s")
+
+
+class StragglerInALargeJob(Incident):
+    """Questions are part of the load that is measured before the onset, so they come at one pace throughout."""
+
+    pauses_s = (0.1, 0.1)
+    asked_before_s = 7
+
+    def launch(self) -> None:
+        self.verdict = {"kind": "slow_worker", "worker": self.culprit}
+        self.virtual_straggler(*LARGE_JOB)
 
 
 class Freeze(Incident):

@@ -45,15 +45,27 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("rows", nargs="?", default=".*", help=f"a regular expression for some of: {', '.join(ROWS)}")
     parser.add_argument("--onsets", type=int, default=20, help="for each row")
     parser.add_argument("--at-once", type=int, default=4, help="jobs in a round")
-    parser.add_argument("--load-workers", type=int, default=100, help="of the large job, in the rows under load")
     parser.add_argument("--seed", type=int, default=int(time.time()))
     parser.add_argument("--misses", action="store_true", help="tell what was said in each onset that missed the goal")
+    parser.add_argument("--logs", action="store_true", help="show what the peers logged from the onsets on")
     return parser.parse_args()
 
 
 def tell(onset: float, answers: list[Answer]) -> str:
-    changes = itertools.groupby(answers, lambda answer: (answer.report.get("window"), answer.report.get("early")))
+    since = [answer for answer in answers if answer.after_s > 0]
+    changes = itertools.groupby(since, lambda answer: (answer.report.get("window"), answer.report.get("early")))
     return f"  onset at {onset % 1:.2f}: " + "; ".join(next(same).describe(onset).strip() for _, same in changes)
+
+
+def show_logs(bed: Bed, second: int) -> None:
+    since = time.strftime("[%Y-%m-%d %H:%M:%S", time.localtime(second))
+    lines = [line for peer in bed.peers for line in Path(f"{peer.directory}.log").read_text().splitlines()]
+    print(
+        f"The onsets are in window {second}.",
+        *sorted(line for line in lines if line > since),
+        sep="\n",
+        file=sys.stderr,
+    )
 
 
 def play_round(row: Row, turn: int, phases: list[float], options: argparse.Namespace) -> list[Outcome]:
@@ -63,7 +75,7 @@ def play_round(row: Row, turn: int, phases: list[float], options: argparse.Names
         for _ in range(row.setup.peers):
             bed.add_peer()
         bed.wait_ready()
-        upset = row.upset(bed, stack, turn, options.load_workers)
+        upset = row.upset(bed, stack, turn)
         upset.prepare()
         start = int(time.time()) + 1
         second = start + ONSET_AT_S
@@ -81,6 +93,8 @@ def play_round(row: Row, turn: int, phases: list[float], options: argparse.Names
             for at, action in sorted(plan, key=lambda step: step[0]):
                 sleep_until(at)
                 action()
+        if options.logs:
+            show_logs(bed, second)
         outcomes = [
             Outcome(
                 lasting_answer_s(job, answers.result()),
@@ -97,7 +111,7 @@ def play_row(row: Row, options: argparse.Namespace) -> list[Outcome]:
     """The time depends most on where in its window the onset falls, so the onsets cover a window evenly."""
     chance = random.Random(options.seed)
     phases = [(part + chance.random()) / options.onsets for part in range(options.onsets)]
-    rounds = math.ceil(options.onsets / options.at_once)
+    rounds = math.ceil(options.onsets / min(options.at_once, row.upset.most_jobs))
     return [outcome for turn in range(rounds) for outcome in play_round(row, turn, phases[turn::rounds], options)]
 
 

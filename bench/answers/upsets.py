@@ -5,12 +5,12 @@ from __future__ import annotations
 import contextlib
 import os
 import signal
-import subprocess
+import sys
 import time
 from collections.abc import Iterator
 from pathlib import Path
 
-from local_cluster import BINARY, cpu_seconds
+from local_cluster import cpu_seconds
 from testbed import Bed, repeating, send
 
 QUOTA_PERIOD_S = 0.02
@@ -20,8 +20,10 @@ MEASURE_S = 3
 class Upset:
     """Nothing. What a subclass puts on `stack` lasts until the round's answers have been watched."""
 
-    def __init__(self, bed: Bed, stack: contextlib.ExitStack, turn: int, load_workers: int) -> None:
-        self.bed, self.stack, self.turn, self.load_workers = bed, stack, turn, load_workers
+    most_jobs = 100  # in a round
+
+    def __init__(self, bed: Bed, stack: contextlib.ExitStack, turn: int) -> None:
+        self.bed, self.stack, self.turn = bed, stack, turn
 
     def prepare(self) -> None:
         """Before the jobs start."""
@@ -47,9 +49,10 @@ def quota(pids: list[int], share: float) -> Iterator[None]:
 
 
 class Loaded(Upset):
-    """A large job runs too. Each peer has one core, and as much of its time as makes the peer `busy`."""
+    """Each peer has one core, and as much of its time as makes the peer `busy`."""
 
     busy = 0.7
+    most_jobs = 2
 
     def prepare(self) -> None:
         bed, cores = self.bed, sorted(os.sched_getaffinity(0))
@@ -63,16 +66,12 @@ class Loaded(Upset):
         os.sched_setaffinity(0, cores[len(self.pids) :])
         self.stack.callback(os.sched_setaffinity, 0, cores)
 
-        command = [str(BINARY), "synth", "--job=load", "--virtual", f"--workers={self.load_workers}"]
-        load = subprocess.Popen(command, env=bed.recorder.environment, stderr=subprocess.DEVNULL)
-        self.stack.callback(load.wait)
-        self.stack.callback(load.kill)
-
     def settle(self) -> None:
         before = [sum(map(cpu_seconds, pids)) for pids in self.pids]
         time.sleep(MEASURE_S)
         needs = [(sum(map(cpu_seconds, pids)) - used) / MEASURE_S for pids, used in zip(self.pids, before)]
         self.share = sum(needs) / len(needs) / self.busy
+        print("  cores that the peers need:", *(f"{need:.2f}" for need in needs), file=sys.stderr)
         self.quotas = [self.stack.enter_context(contextlib.ExitStack()) for _ in self.pids]
         # The ledger's leader is the victim in the first round, and then each of the others.
         self.victim = (self.bed.leader() + self.turn) % len(self.pids)
