@@ -25,6 +25,14 @@ TEST(Confirmation, ALeadComesFirstAndNeitherAdvisesNorRulesOutARestart) {
   }
 }
 
+TEST(Confirmation, OneWholeWindowOfGrossSlownessMakesALeadButAPartOfOneDoesNot) {
+  const Json whole = with_rank_3_slow_from(ms(8000)).play(9).back()["verdict"];
+  EXPECT_EQ(whole["worker"], 3);
+  EXPECT_EQ(whole["confirmed"], false);
+  EXPECT_FALSE(with_rank_3_slow_from(ms(8300), ms(60)).play(9).back()["verdict"].contains("worker"));
+  EXPECT_FALSE(with_rank_3_slow_from(ms(8000), ms(18)).play(9).back()["verdict"].contains("worker"));
+}
+
 TEST(Confirmation, AMildFaultTakesLonger) {
   const std::vector<Json> all = with_rank_3_slow_from(ms(8000), ms(13)).play(20);
   EXPECT_EQ(all[11]["verdict"]["worker"], 3);

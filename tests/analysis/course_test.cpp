@@ -100,7 +100,7 @@ TEST(Recovery, ABacklogThatDrainsIsNeitherSkewNorASlowStage) {
 TEST(Recovery, WorkThatWasMissedLongAgoDoesNotHideAHotKey) {
   const auto task = [](WorkerId id, Nanos now) {
     if (id == 3 && now >= ms(30'000)) return scattering::Piecework{ms(12), 300};
-    return scattering::Piecework{id == 3 && now >= ms(6000) && now < ms(20'000) ? ms(40) : ms(4)};
+    return scattering::Piecework{id == 3 && now >= ms(7000) && now < ms(20'000) ? ms(40) : ms(4)};
   };
   const Json verdict = scattering::Scatterer{.task = task}.play(35).back()["verdict"];
   EXPECT_EQ(verdict["kind"], "skew") << verdict;

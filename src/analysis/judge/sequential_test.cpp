@@ -106,6 +106,23 @@ Ratio cost_of_fellows(const Case& now, const std::vector<Finding>& suspects) {
   return fellows > 2 && 4 * fellows >= std::ranges::count_if(now.members, &Member::is_live) ? fresh : 0;
 }
 
+// A worker's records took over twice as long from the window's start to its end, and the job was slower for it. That
+// says as much as the parts of two windows do. A neighbour that takes its core, though, is often gone in a second.
+bool was_gross_throughout(const Case& now, const Symptom& symptom, const Finding& suspect) {
+  if (!is_newly_gross(suspect) || suspect.evidence.measure != "ns_per_record" || !symptom.is_slower() ||
+      suspect.cause == Cause::cpu_contention)
+    return false;
+  // In any part of the window before or after the fault, it would have got through its events far faster.
+  const WorkerFacts& worker = now.seen.workers.at(suspect.witness.first);
+  for (std::size_t i = 0; i < worker.slices.size(); i += 2) {
+    const auto part_of = [&](std::int64_t WorkerSummary::*field) {
+      return ratio(worker.slices[i].*field + worker.slices[i + 1].*field, worker.total(field));
+    };
+    if (part_of(&WorkerSummary::events) >= times(part_of(&WorkerSummary::busy), kGross)) return false;
+  }
+  return true;
+}
+
 void weigh(const Case& now, const Symptom& symptom, const std::vector<const Finding*>& findings, Ratio noise,
            Ratio fellows, Track& track) {
   Finding sum = track.finding();
@@ -180,6 +197,8 @@ void weigh(const Case& now, const Symptom& symptom, const std::vector<const Find
     evidence = std::max(evidence, -kOne / 4);
   }
   if (evidence > 0 && is_long_large_task(sum)) track.evidence = std::max(track.evidence, kAlarm);
+  if (evidence == kOne && noise == 0 && was_gross_throughout(now, symptom, sum))
+    track.evidence = std::max(track.evidence, kAlarm - kOne);
   track.slowness = sum.slowness;
   // In a new phase the step may be one long run of the last. A vital sign is measured anew in each window.
   // So is a link whose every message was late, once one has come in good time.
