@@ -18,6 +18,7 @@ constexpr Nanos kNearFlight = 40 * kMillisecond;
 constexpr Nanos kHeldUpFlight = 100 * kMillisecond;
 constexpr std::size_t kMostHeldUp = 1;
 constexpr double kMostStalled = 0.5;
+constexpr double kStarvedFactor = 4;  // times less of the time to run in
 constexpr Nanos kLongestDecodingWait = 700 * kMillisecond;
 
 // A CPU quota stops a process for most of every 100 ms. Pings can fall into step with that and miss it; a timer cannot.
@@ -283,7 +284,11 @@ bool Roll::slow_machine(const wire::Address& peer) const {
     });
   };
   const Health& its = *health(peer);
-  return (its.stalled > kMostStalled && stands_out(its.stalled, of_others(&Health::most_stalled))) ||
+  // Under a quota all are stalled for much of the time, and then only what is left of it tells them apart.
+  const std::optional<double> stalled = of_others(&Health::most_stalled);
+  const bool starved =
+      stands_out(its.stalled, stalled) || (stalled && 1 - *stalled > kStarvedFactor * (1 - its.stalled));
+  return (its.stalled > kMostStalled && starved) ||
          (its.decoding_wait > kLongestDecodingWait && stands_out(its.decoding_wait, of_others(&Health::decoding_wait)));
 }
 

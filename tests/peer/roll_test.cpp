@@ -70,6 +70,19 @@ TEST_F(RollTest, NobodyIsPassedOverWhenAllAreStarved) {
   for (const char* address : {"a", "b", "c"}) EXPECT_EQ(find_near(address), 3) << address;
 }
 
+TEST_F(RollTest, AStarvedPeerIsPassedOverThoughTheOthersAreUnderAQuota) {
+  for (int period = 0; period < 20; ++period) {
+    for (Peer& peer : peers) peer.loop.pause();
+    world.run_for(45 * kMillisecond);
+    for (const int other : {1, 2}) peers[other].loop.resume();
+    world.run_for(52 * kMillisecond);
+    peers[0].loop.resume();
+    world.run_for(3 * kMillisecond);
+  }
+  EXPECT_EQ(find_near("a"), 0);
+  EXPECT_EQ(find_near("b"), 3);
+}
+
 TEST_F(RollTest, NobodyIsPassedOverWhenPeersTakeTurnsAtBeingTheBusiest) {
   starve(3, kSecond);
   starve(1, 3 * kSecond);
