@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 #include <regex>
 
+#include "base/descriptor.hpp"
 #include "wire/address.hpp"
 
 namespace holdup::api {
@@ -85,6 +86,13 @@ class NoPipeSignal {
   sigset_t pipe_{}, before_{};
 };
 
+// httplib's own way to stop a call waits for its connection and its handshake.
+struct HangUp {
+  Descriptor socket;  // a copy, as the library may close its own at any time
+
+  void operator()() const { shutdown(socket.number(), SHUT_RDWR); }
+};
+
 }  // namespace
 
 Client::Client(const std::string& peer, std::optional<wire::Credentials> credentials)
@@ -98,9 +106,10 @@ Client::Client(const std::string& peer, std::optional<wire::Credentials> credent
   }
 }
 
-std::string Client::get(const std::string& path, Patience patience) const {
+std::string Client::get(const std::string& path, Patience patience, const std::stop_token& stop,
+                        const Beginning& beginning) const {
   std::string answer;
-  call(path, "", patience, append_to(answer));
+  call(path, "", patience, append_to(answer), beginning, stop);
   return answer;
 }
 
@@ -116,11 +125,15 @@ std::string Client::post(const std::string& path, const Json& body, Patience pat
 }
 
 Client::Headers Client::call(const std::string& path, const std::string& body, Patience patience,
-                             const Receiver& receiver, Beginning beginning) const {
+                             const Receiver& receiver, Beginning beginning, const std::stop_token& stop) const {
+  std::optional<std::stop_callback<HangUp>> on_stop;
   std::optional<NoPipeSignal> shield(std::in_place);
   const std::size_t root = std::min(url_.find('/', url_.find("//") + 2), url_.size());
   const auto connection = connection_to(url_.substr(0, root));
   httplib::ClientImpl& client = *connection;
+  if (stop.stop_possible())
+    client.set_socket_options(
+        [&](int socket) { on_stop.emplace(stop, HangUp{Descriptor(fcntl(socket, F_DUPFD_CLOEXEC, 0))}); });
   client.set_url_encode(false);
   client.set_tcp_nodelay(true);
   client.set_connection_timeout(patience);

@@ -3,6 +3,7 @@
 #include <chrono>
 #include <functional>
 #include <map>
+#include <stop_token>
 #include <string>
 #include <string_view>
 
@@ -32,14 +33,16 @@ class Client {
   Client(const std::string& peer, std::optional<wire::Credentials> credentials);
 
   const std::string& url() const { return url_; }
-  std::string get(const std::string& path, Patience patience) const;
+  // A `stop` hangs up at once.
+  std::string get(const std::string& path, Patience patience, const std::stop_token& stop = {},
+                  const Beginning& beginning = {}) const;
   Headers stream(const std::string& path, Patience patience, const Receiver& receiver,
                  const Beginning& beginning = {}) const;
   std::string post(const std::string& path, const Json& body, Patience patience) const;
 
  private:
   Headers call(const std::string& path, const std::string& body, Patience patience, const Receiver& receiver,
-               Beginning beginning = {}) const;
+               Beginning beginning = {}, const std::stop_token& stop = {}) const;
 
   std::string url_;
   std::optional<wire::Credentials> credentials_;

@@ -3,11 +3,11 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <array>
 #include <iostream>
 
 #include "api/words.hpp"
 #include "base/parse.hpp"
+#include "cli/race.hpp"
 #include "cli/terminal.hpp"
 #include "wire/address.hpp"
 
@@ -16,9 +16,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// A paused peer accepts a connection and then says nothing, so each peer gets a short turn before any gets a long one.
-constexpr std::array<api::Client::Patience, 2> kTurns{250ms, 1500ms};
-constexpr api::Client::Patience kPromptWithin = 700ms;  // a job's first early answer may take 500 ms
+constexpr api::Client::Patience kFindPatience = 2s, kProbePatience = 250ms;
 constexpr const char* kStatusPath = "/api/v1/status";
 
 // Runs `call`, and returns why this peer could not serve it, if another might.
@@ -72,34 +70,31 @@ Cluster::Cluster(const ClusterOptions& options, std::string job) : job_(std::mov
   }
 }
 
-Json Cluster::jobs_of(const api::Client& peer, api::Client::Patience patience) const {
-  if (!job_.empty()) {
-    Json one = parse(peer.get("/api/v1/jobs?job=" + api::percent_encode(job_), patience));
-    if (!one.value("jobs", Json()).empty()) return one;
-  }
-  return parse(peer.get("/api/v1/jobs", patience));
-}
-
 // A peer that is ready has just heard from the ledger. One that is only current may be cut off, but has the history.
 Json Cluster::find_peer(std::map<std::string, std::string>& complaints) {
   const std::map<std::string, std::string> failed = complaints;
-  found_ = false;
-  for (const api::Client::Patience patience : kTurns) {
-    auto best = peers_.end();
-    Json jobs;
-    for (auto peer = peers_.begin(); peer != peers_.end() && (jobs.is_null() || !jobs.value("ready", false)); ++peer) {
-      if (failed.contains(peer->url())) continue;
-      const auto complaint = complaint_from([&] { jobs = jobs_of(*peer, patience); });
-      if (complaint) {
-        complaints[peer->url()] = *complaint;
-      } else {
-        best = peer;
-      }
+  const auto is_untried = [&](const api::Client& peer) { return !failed.contains(peer.url()); };
+  const auto tried = std::ranges::stable_partition(peers_, is_untried);
+  std::optional<std::size_t> best;
+  Json jobs;
+  const std::string all = "/api/v1/jobs", path = job_.empty() ? all : all + "?job=" + api::percent_encode(job_);
+  race({peers_.begin(), tried.begin()}, path, kFindPatience, [&](std::size_t peer, auto& answer) {
+    const auto complaint = complaint_from([&] {
+      Json listed = parse(answer.get());
+      const bool lacks_job = !job_.empty() && listed.value("jobs", Json()).empty();
+      jobs = lacks_job ? parse(peers_[peer].get(all, kFindPatience)) : std::move(listed);
+    });
+    if (complaint) {
+      complaints[peers_[peer].url()] = *complaint;
+    } else {
+      best = peer;
     }
-    if (best == peers_.end()) continue;
+    return !complaint && jobs.value("ready", false);
+  });
+  found_ = best.has_value();
+  if (best) {
     complaints = failed;
-    std::rotate(peers_.begin(), best, peers_.end());
-    found_ = true;
+    prefer(*best);
     return jobs;
   }
   std::string message = "no peer of the cluster can answer (is it running? see --cluster and `holdup up`)";
@@ -120,10 +115,26 @@ void Cluster::with_peer(const std::function<void(const api::Client&)>& call) {
   }
 }
 
-void Cluster::with_prompt_peer(const std::function<void(const api::Client&, api::Client::Patience)>& call) {
-  if (found_ && !complaint_from([&] { call(peers_.front(), kPromptWithin); })) return;
-  if (std::exchange(found_, false)) std::ranges::rotate(peers_, peers_.begin() + 1);
-  with_peer([&](const api::Client& peer) { call(peer, kPatience); });
+void Cluster::prefer(std::size_t peer) {
+  std::ranges::rotate(peers_, peers_.begin() + static_cast<std::ptrdiff_t>(peer));
+}
+
+std::string Cluster::get_soonest(const std::string& path) {
+  std::string body;
+  std::size_t first = 0;
+  race(peers_, path, kPatience, [&](std::size_t peer, auto& answer) {
+    try {
+      body = answer.get();
+      first = peer;
+    } catch (const api::Refusal&) {
+      body.clear();
+    } catch (const api::Unreachable&) {
+      return false;
+    }
+    return true;
+  });
+  prefer(first);
+  return body;
 }
 
 Json Cluster::get_json(const std::string& path) {
@@ -143,7 +154,7 @@ void Cluster::with_any_peer(const std::function<void(const api::Client&)>& call)
   } catch (const api::Unreachable&) {
     for (const api::Client& peer : peers_) {
       const auto call_if_running = [&] {
-        peer.get(kStatusPath, kTurns.front());
+        peer.get(kStatusPath, kProbePatience);
         call(peer);
       };
       if (!complaint_from(call_if_running)) return;

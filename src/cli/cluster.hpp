@@ -36,11 +36,11 @@ class Cluster {
   // out to be unavailable. Throws api::Refusal for a peer's other refusals, and api::Unreachable, with each peer's
   // reason, if none could serve.
   void with_peer(const std::function<void(const api::Client&)>& call);
-  // The same, for a call that takes a peer no time, and that is given its patience. A peer that fails in the middle of
-  // it is left soon, as the answer is most wanted when peers are failing too.
-  void with_prompt_peer(const std::function<void(const api::Client&, api::Client::Patience)>& call);
   // Like `with_peer`, but if no peer has caught up, any that runs will do.
   void with_any_peer(const std::function<void(const api::Client&)>& call);
+  // The body from whichever peer answers first, even if the one that last did has just been paused. It is empty if that
+  // peer refuses, or none answers.
+  std::string get_soonest(const std::string& path);
   Json get_json(const std::string& path);
   // A peer's /api/v1/status, even if no peer has caught up.
   Json status();
@@ -54,7 +54,7 @@ class Cluster {
  private:
   // Moves the best peer that is not in `complaints` to the front, and returns its jobs.
   Json find_peer(std::map<std::string, std::string>& complaints);
-  Json jobs_of(const api::Client& peer, api::Client::Patience patience) const;
+  void prefer(std::size_t peer);
 
   std::string job_;
   std::vector<api::Client> peers_;

@@ -19,9 +19,11 @@ struct Options {
 };
 
 std::string fetch_report(Cluster& cluster, const std::string& job, WindowId window) {
-  std::string line;
-  cluster.with_prompt_peer([&](const api::Client& peer, api::Client::Patience patience) {
-    line = peer.get(api::job_path(job, "reports") + range_query({window, window}), patience);
+  const std::string path = api::job_path(job, "reports") + range_query({window, window});
+  std::string line = cluster.get_soonest(path);
+  if (!line.empty()) return line;
+  cluster.with_peer([&](const api::Client& peer) {
+    line = peer.get(path, Cluster::kPatience);
     if (line.empty()) throw api::Unreachable("it does not have the report yet");
   });
   return line;

@@ -72,6 +72,7 @@ class ScriptedPeer(ThreadingHTTPServer):
         self.other_jobs: list[Json] = []
         self.status: Json = {"self": "a:1", "peers": [], "time_ms": NOW * 1000, "retained_seconds": 60}
         self.windows_asked: set[int] = set()
+        self.hangs_on = ""  # a resource, for which it says nothing until the caller hangs up
         peer = self
 
         class Handler(SimpleHTTPRequestHandler):
@@ -79,6 +80,9 @@ class ScriptedPeer(ThreadingHTTPServer):
                 url = urllib.parse.urlsplit(self.path)
                 if not url.path.startswith("/api/"):
                     return super().do_GET()
+                if url.path.split("/")[-1] == peer.hangs_on:
+                    self.rfile.read()
+                    return None
                 if url.path.endswith("/bundle"):
                     self.send_response(200)
                     self.send_header("Holdup-Windows", f"{NOW}-{NOW}")

@@ -4,12 +4,14 @@
 
 import json
 import signal
+import subprocess
 import time
 from collections.abc import Callable
 from pathlib import Path
 
 from browser import sees
-from local_cluster import Cluster, Json, free_ports, job_path, wait_for
+from local_cluster import BINARY, Cluster, Json, free_ports, job_path, wait_for
+from scripted_peer import ScriptedPeer
 from selenium import webdriver
 
 SMALL_JOB = ("--virtual", "--workers", 8, "--rate", 5000)
@@ -78,3 +80,12 @@ def test_they_can_be_switched_off(tmp_path: Path) -> None:
         reply = cluster.peers[0].get(job_path("j", "early"))
         assert (reply.status, reply.body) == (200, b"")
         assert cluster.peers[0].get(job_path("other", "early")).status == 404
+
+
+def test_why_waits_for_no_peer_that_falls_silent_between_two_requests() -> None:
+    with ScriptedPeer() as first, ScriptedPeer() as second:
+        first.hangs_on = "early"
+        began = time.monotonic()
+        result = subprocess.run([BINARY, "why", "--cluster", f"{first.url},{second.url}"], capture_output=True)
+        assert result.returncode == 1 and second.windows_asked and not first.windows_asked
+        assert time.monotonic() - began < 3  # the patience with one peer
