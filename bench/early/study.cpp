@@ -154,7 +154,8 @@ class Study {
     findings_.mistakes += fmt::format(
         "  {} ({}) from {:.1f} s: window {} says {} {}, and its report {} {}\n", row, fmt::join(delay.workers, " "),
         static_cast<double>(delay.from - first_slice(job_.specs().front().window)) / kSlicesPerWindow, at,
-        answer["verdict"].value("kind", ""), fmt::join(named, " "), final.kind, fmt::join(final.culprit, " "));
+        answer["verdict"].value("kind", "") + (answer["verdict"].value("standing", false) ? " standing" : ""),
+        fmt::join(named, " "), final.kind, fmt::join(final.culprit, " "));
   }
 
   RecordedJob& job_;

@@ -16,7 +16,7 @@ namespace {
 constexpr Nanos kUsualSeal = 400 * kMillisecond, kUsualSealPerWorker = 50 * kMicrosecond;
 // A window that lacks too many is looked at again: often while they may yet turn out to be quiet, and then seldom.
 constexpr Nanos kLookAgainAfter = 90 * kMillisecond, kLookAgainAtLeisure = 490 * kMillisecond;
-// A result is due every window. After this long without another, the latest says nothing of the present.
+// A result or report is due every window. After this long without either, the latest says nothing of the present.
 constexpr Nanos kStandsFor = 2250 * kMillisecond;
 // Reports that are further behind are not waiting for a source.
 constexpr WindowId kLongestLead = 10;
@@ -44,6 +44,11 @@ Chain::Chain(cluster::Context& context, assembler::Gate& gate, cluster::Bodies& 
 Nanos Chain::since_close(WindowId window) const {
   const auto time = context_.roll.time();
   return time ? time->now - window_start(window + 1) : 0;
+}
+
+void Chain::note_reports() {
+  const WindowId head = job()->head;
+  if (std::exchange(head_, head) != head && head < latest_.window) stands_until_ = context_.loop.now() + kStandsFor;
 }
 
 Glimpse::Reply Chain::latest(WindowId after) const {

@@ -29,6 +29,8 @@ class Chain {
   bool is_due();
   // Looks at that window once, and analyses it unless too much of it is still to come. One call at a time.
   wire::Task<> advance();
+  // Call it as reports come. While they are older than the latest result, that stands too.
+  void note_reports();
   // The latest result, for as long as it stands for the present.
   Glimpse::Reply latest(WindowId after) const;
   // Whether it has nothing that a new chain would lack.
@@ -66,6 +68,7 @@ class Chain {
 
   Glimpse::Reply latest_;
   Nanos stands_until_ = 0;
+  WindowId head_ = 0;  // as last noted
   Nanos resting_until_ = 0;
   std::optional<Nanos> queued_since_;  // sealed windows have been waiting for analysis
 };

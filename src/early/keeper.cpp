@@ -85,6 +85,7 @@ void Keeper::advance_due_chains() {
     if ((is_grouped(record.stream) && !is_watched(name)) || !keeps(record.stream)) continue;
     Kept& kept = keep(name);
     wanted.insert(&kept);
+    kept.chain.note_reports();
     advance_if_due(kept);
   }
   std::erase_if(kept_, [&](const auto& entry) {

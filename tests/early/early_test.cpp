@@ -96,7 +96,7 @@ TEST_F(Early, BesideLateTelemetryThereIsAnAccusationButNoAllClear) {
   fates[2].slow_from = 5;
   launch();
   at(3.5);
-  EXPECT_THAT(said_until(7), ElementsAre("-"));
+  EXPECT_THAT(said_until(6), ElementsAre("-"));
   at(7.9);
   EXPECT_EQ(answer("b")["missing"], Json::parse(R"([{"worker":5,"reason":"late"}])"));
   EXPECT_THAT(said_until(14), ElementsAre("slow_worker 2"));
@@ -108,6 +108,15 @@ TEST_F(Early, NothingIsAnalysedWhileMostOfTheJobIsLate) {
   launch();
   at(6);
   EXPECT_EQ(total("windows_analysed_early"), 0);
+}
+
+TEST_F(Early, AnAnswerDoesNotGiveWayToAnOlderReport) {
+  fates[5].finishes = 0.5;
+  fates[2].slow_from = 5;
+  for (const WorkerId worker : {0, 1, 3, 4}) fates[worker].late_from = 8;
+  launch();
+  at(8.8);
+  EXPECT_THAT(said_until(13), ElementsAre("slow_worker 2"));
 }
 
 TEST_F(Early, AWorkerThatHasOnlyLostTheClusterIsNotCalledSilent) {

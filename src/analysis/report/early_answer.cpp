@@ -12,7 +12,7 @@ using Tree = nlohmann::ordered_json;
 class Absences {
  public:
   // In an elastic job, the others' events may name a worker whose process has not registered.
-  explicit Absences(const Tree& report) {
+  Absences(const Tree& report, const WindowSpec& spec) : any_quiet_(!spec.quiet.empty()) {
     for (const Tree& entry : report.at("missing")) absent_.insert(entry.at("worker").get<WorkerId>());
     for (const Tree& row : report.at("workers")) {
       if (row.value("absent", false)) absent_.insert(row.at("worker").get<WorkerId>());
@@ -25,6 +25,7 @@ class Absences {
   bool leave_standing(const Tree& finding) const {
     const Tree& kind = finding.at("kind");
     if (kind == "silent_worker") return true;
+    if (kind == "skew" && any_quiet_) return false;  // a worker that has stopped leaves its part to the others
     const auto is_absent = [&](const char* field) {
       return finding.contains(field) && absent_.contains(finding[field]);
     };
@@ -49,6 +50,7 @@ class Absences {
  private:
   std::set<WorkerId> absent_;
   std::size_t expected_ = 0;
+  bool any_quiet_;
 };
 
 void drop_unsafe_findings(const Absences& absences, Tree& verdict) {
@@ -65,7 +67,7 @@ void drop_unsafe_findings(const Absences& absences, Tree& verdict) {
 
 std::string early_answer(std::string_view report, const WindowSpec& spec) {
   Tree answer = Tree::parse(report);
-  if (const Absences absences(answer); absences.any()) {
+  if (const Absences absences(answer, spec); absences.any()) {
     if (!absences.leave_standing(answer.at("verdict"))) return "";
     drop_unsafe_findings(absences, answer["verdict"]);
     answer["complete"] = false;
