@@ -10,10 +10,12 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
+from control_groups import group_path, limit_group, remove_group
 from local_cluster import cpu_seconds
 from testbed import Bed, repeating, send
 
 QUOTA_PERIOD_S = 0.02
+SHORT_PERIOD_US = 10_000  # of a cgroup's quota, so that it seems to be a slower core
 MEASURE_S = 3
 
 
@@ -49,7 +51,7 @@ def quota(pids: list[int], share: float) -> Iterator[None]:
 
 
 class Loaded(Upset):
-    """Each peer has one core, and as much of its time as makes the peer `busy`."""
+    """Each peer has one core, and as much of its time as makes the peer `busy`. This needs root, for cgroups."""
 
     busy = 0.7
     most_jobs = 2
@@ -65,6 +67,13 @@ class Loaded(Upset):
                     os.sched_setaffinity(int(task.name), {core})
         os.sched_setaffinity(0, cores[len(self.pids) :])
         self.stack.callback(os.sched_setaffinity, 0, cores)
+        self.groups = [group_path("cpu", f"holdup-answers-{os.getpid()}-{number}") for number in bed.present()]
+        for group, pids in zip(self.groups, self.pids):
+            group.mkdir()
+            self.stack.callback(remove_group, group)
+            for pid in pids:
+                (group / "cgroup.procs").write_text(str(pid))
+        self.stack.callback(bed.kill, *bed.present())
 
     def settle(self) -> None:
         before = [sum(map(cpu_seconds, pids)) for pids in self.pids]
@@ -72,15 +81,10 @@ class Loaded(Upset):
         needs = [(sum(map(cpu_seconds, pids)) - used) / MEASURE_S for pids, used in zip(self.pids, before)]
         self.share = sum(needs) / len(needs) / self.busy
         print("  cores that the peers need:", *(f"{need:.2f}" for need in needs), file=sys.stderr)
-        self.quotas = [self.stack.enter_context(contextlib.ExitStack()) for _ in self.pids]
         # The ledger's leader is the victim in the first round, and then each of the others.
         self.victim = (self.bed.leader() + self.turn) % len(self.pids)
-        for number in range(len(self.pids)):
-            self.limit(number, self.share)
-
-    def limit(self, number: int, share: float) -> None:
-        self.quotas[number].close()
-        self.quotas[number].enter_context(quota(self.pids[number], share))
+        for group in self.groups:
+            limit_group(group, self.share, SHORT_PERIOD_US)
 
 
 class PeerKilled(Loaded):
@@ -90,13 +94,12 @@ class PeerKilled(Loaded):
 
 class PeerPaused(Loaded):
     def strike(self) -> None:
-        self.limit(self.victim, 1)
         self.stack.enter_context(self.bed.paused(self.victim))
 
 
 class PeerSlowed(Loaded):
     def strike(self) -> None:
-        self.limit(self.victim, self.share / 10)
+        limit_group(self.groups[self.victim], self.share / 10)
 
 
 class ZoneLost(Upset):

@@ -7,26 +7,9 @@ import subprocess
 from collections.abc import Iterator
 from pathlib import Path
 
+from control_groups import UNIFIED, group_path, limit_group, remove_group
 from hosts import Network
-from local_cluster import cpu_seconds, wait_for
-
-CGROUPS = Path("/sys/fs/cgroup")
-UNIFIED = (CGROUPS / "cgroup.controllers").exists()
-PERIOD_US = 100_000
-
-
-def group_path(controller: str, name: str) -> Path:
-    """In version 1 it is inside this process's own group, whose limits so still hold."""
-    if UNIFIED:
-        return CGROUPS / name
-    groups = (line.split(":", 2) for line in Path("/proc/self/cgroup").read_text().splitlines())
-    own = next(path for _, controllers, path in groups if controller in controllers.split(","))
-    return CGROUPS / controller / own.lstrip("/") / name
-
-
-def remove_group(group: Path) -> None:
-    wait_for(lambda: not (group / "cgroup.procs").read_text(), f"{group} to be empty")
-    group.rmdir()
+from local_cluster import cpu_seconds
 
 
 @contextlib.contextmanager
@@ -89,11 +72,7 @@ class Machine:
         return next(int(words[8]) for words in lines if words[0] == f"cpu{self.core}") / os.sysconf("SC_CLK_TCK")
 
     def limit_cpu(self, cores: float | None) -> None:
-        quota = None if cores is None else int(cores * PERIOD_US)
-        if UNIFIED:
-            (self._cpu / "cpu.max").write_text(f"{quota or 'max'} {PERIOD_US}")
-        else:
-            (self._cpu / "cpu.cfs_quota_us").write_text(str(quota or -1))
+        limit_group(self._cpu, cores)
 
     def memory_bytes(self) -> int:
         return int((self._memory / ("memory.current" if UNIFIED else "memory.usage_in_bytes")).read_text())

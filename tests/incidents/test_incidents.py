@@ -13,9 +13,9 @@ import hosts
 import marks
 import pytest
 import signs
+from control_groups import group_path
 from faults import FAULTS
 from local_cluster import ROOT, Json
-from machines import group_path
 
 pytestmark = pytest.mark.xdist_group("incidents")
 
