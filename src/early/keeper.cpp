@@ -113,11 +113,11 @@ wire::Task<Glimpse::Reply> Keeper::glimpse(Glimpse request) {
   if (enabled_ && job != nullptr && is_grouped(job->record->stream) && keeps(job->record->stream)) {
     Kept& kept = keep(request.job);
     const Nanos asked_at = context_.loop.now();
-    const bool is_first = std::exchange(kept.watched_until, asked_at + kWatchedFor) <= asked_at;
+    if (std::exchange(kept.watched_until, asked_at + kWatchedFor) <= asked_at) kept.watched_from = asked_at;
+    const Nanos deadline = kept.watched_from + kFirstReadersWait;
     advance_if_due(kept);
     // The time comes first: after a long pause, the chain may be gone.
-    while (is_first && context_.loop.now() < asked_at + kFirstReadersWait && kept.busy)
-      co_await wire::sleep(context_.loop, kAwaitChainEvery);
+    while (context_.loop.now() < deadline && kept.busy) co_await wire::sleep(context_.loop, kAwaitChainEvery);
   }
   const auto found = kept_.find(request.job);
   co_return found == kept_.end() ? Glimpse::Reply() : found->second.chain.latest(request.after);

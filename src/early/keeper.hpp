@@ -5,7 +5,7 @@
 // result. A chain lives only in memory, and a successor starts from the latest report.
 //
 // There may be thousands of grouped jobs (wire/placement.hpp), so one has a chain only while somebody asks about it.
-// Such a job is small, and the first reader can wait for its chain to be built.
+// Such a job is small, and the first readers can wait for its chain to be built.
 #pragma once
 
 #include <deque>
@@ -26,7 +26,7 @@ class Keeper {
   struct Kept {
     Chain chain;
     bool busy = false;  // it is queued or advancing
-    Nanos watched_until = 0;
+    Nanos watched_from = 0, watched_until = 0;
   };
 
   // The first few peers in the line of a stream that answer their pings.
