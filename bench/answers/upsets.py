@@ -103,7 +103,7 @@ class PeerSlowed(Loaded):
 
 
 class ZoneLost(Upset):
-    """The zone of the ledger's leader. Its peers fall silent, as in a power cut, and in every other round are killed."""
+    """The zone of the ledger's leader. Its peers fall silent, as in a power cut, or in every other round are killed."""
 
     def prepare(self) -> None:
         self.bed.wait_all_healthy()
