@@ -161,9 +161,11 @@ void measure_speed(const Case& now, JobPast& past, Symptom& symptom) {
                                                                   ? past.at_work.back()
                                                                   : std::min(kWindowLength, path.time_at_work()));
   const Nanos horizon = horizon_of(now);
-  // Outputs that come seldom say too little by themselves, and have no rate at all if the horizon may miss them.
+  // Outputs that come seldom say too little by themselves.
   const bool outputs_suffice = 2 * output_interval(now) <= horizon;
-  if (output_interval(now) > horizon) past.outputs.clear();
+  // Workers in lock step give theirs all at once, so the horizon may miss them, and then they have no rate at all.
+  const bool in_lock_step = std::ranges::any_of(now.members, [](const Member& one) { return !one.groups.empty(); });
+  if (in_lock_step && output_interval(now) > horizon) past.outputs.clear();
   symptom.told_results = past.counts_results && outputs_suffice;
   const Nanos at_work = std::max(recent_mean(now, horizon, past.at_work), times(kWindowLength, kLeastActive));
   const Change engaged = against_past(now, symptom, "engaged", engagement(now)).value_or(Change());
