@@ -1,6 +1,7 @@
-The work that this entry describes is not in the product.
-
 # Not waiting for the dead
+
+This attempt sealed a window early, and was never merged: a wrong guess would have cost a report its events for good. [Early answers](early-answers.md) use its three signs, *quiet*, *unheard* and *missed*,
+for an answer that may change, and leave the seal alone. The rest, from "After the first window" on, describes only that attempt.
 
 **Problem.** A window waited 6 s for any missing worker, so a frozen one was named 6.7 s after it froze: the slowest answer for the plainest fault. Every later report then waited 1 s more.
 The grace exists for telemetry that is late, and from one holder the two look the same: no segments.

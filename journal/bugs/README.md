@@ -14,7 +14,6 @@ The testers are models. The README's known issues name the expected failure of e
 | 224 | Noisy hosts are confirmed less often, but still are. | [confirmation](../confirmation.md) |
 | 233 | The library's SIGTERM handler can mislead a program that installs its own late. | [statements](../library-statements.md) |
 | 245 to 249 | The page's marks, diagram, terms, search and links. | |
-| 47 | Removing a member that cannot be reached stops the ledger for seconds. | [47](47-56-the-ledger-stops.md) |
 | 69 | Known answers that were widened. | [the judge](judge-fourth-round.md) |
 | 111, 1 | Retired founders that no member reaches. No fix is possible. | [108](108-111-121-another-ledger.md) |
 | 4 | A slow export is overtaken. No fix is possible for every reader. | [4](004-exports-overtaken.md) |
@@ -47,6 +46,7 @@ More than one failure at a time (5, 6, 7, 16, 17, 43), launches that cannot be t
 |---|---|
 | 201 to 203, 228, and the older bugs of lives and launches | [membership](../membership.md), [the library's statements](../library-statements.md), [the oracle](../strict-oracle.md) |
 | 204, 206, 207, and the older bugs of eviction, handover and holds | [the retention floor](../retention-floor.md) |
+| 47, where peers may use `pidfd_getfd` | [47](47-56-the-ledger-stops.md) |
 | 205; 208 | [stale names](205-stale-names.md); [the watch](208-a-watch-that-skips.md) |
 | 209, 230; 210, 229 | [newer MPI calls](../mpi-newer-calls.md); [the Flink agent](../flink-agent.md) |
 | 221, 231, 232; 223, 225, 226; 227 | [harm](../harm.md) and [confirmation](../confirmation.md); [the machine or the work](../machine-or-work.md); [named waits](../named-waits.md) |
