@@ -1,5 +1,7 @@
 // Builds and updates the page. Text only ever becomes text nodes, so no name can turn into markup.
 
+import {TERMS} from "./terms.js";
+
 // Spells out control characters, and those that would reverse the rest of a sentence.
 export const printable = text => text.replace(/[\p{Cc}\u2028-\u202e\u2066-\u2069]/gu,
   character => `\\u${character.charCodeAt(0).toString(16).padStart(4, "0")}`);
@@ -43,8 +45,11 @@ export function show(parent, ...children) {
   patchChildren(parent, [...html("div", {}, children).childNodes]);
 }
 
+export const term = text => (TERMS.has(text) ? html("dfn", {title: TERMS.get(text), tabindex: 0}, text) : text);
+
 export const heading = (title, note, ...controls) =>
-  html("div", {class: "heading"}, html("h2", {}, title), note && html("span", {class: "muted"}, note), controls);
+  html("div", {class: "heading"}, html("h2", {}, term(title)),
+    note && html("span", {class: "muted"}, term(note)), controls);
 
 // One link for each [label, href, chosen].
 export const choices = (label, options) =>
@@ -52,11 +57,11 @@ export const choices = (label, options) =>
     options.map(([text, href, chosen]) => html("a", {href, "aria-current": chosen && "true"}, text)));
 
 export const legend = entries =>
-  html("ul", {class: "legend"}, entries.map(([kind, text]) => html("li", {}, html("i", {class: kind}), text)));
+  html("ul", {class: "legend"}, entries.map(([kind, text]) => html("li", {}, html("i", {class: kind}), term(text))));
 
 export const table = (headings, rows) =>
   html("div", {class: "scroll"}, html("table", {},
-    html("thead", {}, html("tr", {}, headings.map(text => html("th", {scope: "col"}, text)))),
+    html("thead", {}, html("tr", {}, headings.map(text => html("th", {scope: "col"}, term(text))))),
     html("tbody", {}, rows.map(cells => html("tr", {}, cells.map(cell => html("td", {}, cell)))))));
 
 // A horizontal bar, filled to `fraction`, with any further marks on top.

@@ -1,7 +1,13 @@
 // How the verdict was reached: the symptom, and each suspect's excess and test.
 
 import {bar, heading, html, table} from "./dom.js";
-import {duration, partLost, percent} from "./words.js";
+import {duration, partLost, percent, times} from "./words.js";
+
+const figures = ({health: {throughput, latency} = {}, verdict: {lost_ms: lostMs}}) => [
+  throughput !== undefined && `Throughput is ${percent(throughput)} of usual`,
+  latency !== undefined && `Latency is ${times(latency)} usual`,
+  lostMs > 0 && `The incident has cost ${duration(lostMs / 1000)}`,
+];
 
 export function explanationCard({report}) {
   const {symptom, harm = 0, step_ms: stepMs, threshold, suspects = []} = report.explanation;
@@ -12,6 +18,7 @@ export function explanationCard({report}) {
   return [
     heading("How the verdict was reached", stepMs > 0 && `one step of the job takes ${duration(stepMs / 1000)}`),
     html("p", {}, symptom, harm > 0 && ` It loses ${partLost(harm, report.health)}.`),
+    html("p", {class: "muted"}, figures(report).filter(Boolean).join(" · ")),
     suspects.length > 0 && [
       table(["Suspect", "Excess", "Evidence so far", ""], suspects.map(row)),
       html("p", {class: "muted"}, "Excess is the part of the job’s time that a suspect took beyond what was expected. ",

@@ -1,6 +1,6 @@
 // The job's incidents, and the analyzer's own health.
 
-import {heading, html, table} from "./dom.js";
+import {heading, html, table, term} from "./dom.js";
 import {causeOf, headline} from "./findings.js";
 import {isCurrent} from "./jobs.js";
 import {link, only} from "./place.js";
@@ -26,11 +26,11 @@ function incidentItem(incident, view) {
     html("a", {href, "aria-current": shown && "true"}, headline(verdict)),
     html("span", {class: "muted"}, extent(incident, view),
       lastCulprit && lastCulprit !== incident.culprit && ` · last named ${lastCulprit}`,
-      qualifier({...verdict, standing}) && ` · ${qualifier({...verdict, standing})}`,
+      qualifier({...verdict, standing}) && [" · ", term(qualifier({...verdict, standing}))],
       verdict.cause && verdict.cause !== "unknown" && ` · ${causeOf(verdict)}`,
       lostMs > 0 ? ` · ${duration(lostMs / 1000)} lost`
         : verdict.share > 0 && ` · up to ${percent(verdict.share)} of the path`,
-      pin && [" · ", html("a", {href: source.bundleUrl(job.job, pin), title: "For holdup replay"}, "Bundle")]));
+      pin && [" · ", term("Bundle"), ": ", html("a", {href: source.bundleUrl(job.job, pin)}, "download")]));
 }
 
 export function incidentsCard(view) {
@@ -80,6 +80,6 @@ export function healthCard({status, job, error}) {
         return [peer.address, html("span", {class: `state ${tone}`}, text), offset];
       })),
       html("dl", {class: "pairs"},
-        facts.filter(Boolean).map(([name, value]) => [html("dt", {}, name), html("dd", {}, value)]))),
+        facts.filter(Boolean).map(([name, value]) => [html("dt", {}, term(name)), html("dd", {}, value)]))),
   ];
 }

@@ -169,6 +169,7 @@ function drawWindow(trouble) {
   byId("window").hidden = trouble && !isReading;
   for (const id of ["window", "lookup"]) byId(id).classList.toggle("reading", Boolean(isReading));
   if (isReading) return;
+  byId("lookup").classList.toggle("matches", Boolean(view.here.find));
   draw("lookup", lookupCard, !trouble && isLookingUp(view.here));
   const key = JSON.stringify([view.here, innerWidth, (view.before || {}).window]);
   if (!trouble && (drawn.report !== view.report || drawn.key !== key)) {
@@ -220,7 +221,10 @@ function poll() {
 byId("theme").addEventListener("click", () => {
   const root = document.documentElement;
   root.dataset.theme = getComputedStyle(root).colorScheme === "dark" ? "light" : "dark";
+  localStorage.theme = root.dataset.theme;
 });
+// In a task of its own, since a browser that blocks storage throws.
+queueMicrotask(() => Object.assign(document.documentElement.dataset, {theme: localStorage.theme || ""}));
 byId("job").addEventListener("change", ({target}) => {
   location.hash = linkToJob(target.value);
 });

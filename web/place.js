@@ -45,11 +45,18 @@ export const only = part => ({worker: undefined, process: undefined, host: undef
 export const linkToPart = part => link(only(part));
 export const linkToJob = job => link(only({job, at: undefined, until: undefined}));
 
+// Back undoes a move, or a whole search and not each letter of it.
+function settle() {
+  const isSearch = [location.hash, fragment].every(one => new URLSearchParams(one.slice(1)).has("find"));
+  if (isSearch || fragment.slice(1) === location.hash.slice(1)) history.replaceState(null, "", fragment);
+  else history.pushState(null, "", fragment);
+}
+
 // Moves at once, and changes the address once the moves settle: browsers ignore a flood of changes, as from scrubbing.
 export function go(changes) {
   fragment = link(changes);
   clearTimeout(settling);
-  settling = setTimeout(() => history.replaceState(null, "", fragment), SETTLE_MS);
+  settling = setTimeout(settle, SETTLE_MS);
   onMove();
 }
 

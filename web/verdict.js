@@ -1,7 +1,7 @@
 // The answer: how the job is doing, who holds it up, where and why, whether to restart, and how far it can be trusted.
 
 import {aboutLinks, blamesStep, culprits} from "./culprit.js";
-import {html, table} from "./dom.js";
+import {html, table, term} from "./dom.js";
 import {causeOf, ends, headline, restartAdvice, sentence, subject} from "./findings.js";
 import {partLink} from "./lookup.js";
 import {linkToPart} from "./place.js";
@@ -12,6 +12,7 @@ import {
 } from "./words.js";
 
 const MAX_CHAIN = 4;
+const KEEPS_UP = 0.9;  // of the usual throughput
 const HEALTH_TONES = {slower: "bad", stopped: "bad", unknown: "warn"};
 
 // The job's own workers that lack events. A refused one belongs to another launch.
@@ -48,26 +49,33 @@ function gist(report) {
   return {tone: "warn", label: KINDS.unknown, title};
 }
 
+// Lost throughput matters more than latency.
+const isOnlyLate = ({throughput, latency}) => latency !== undefined && !(throughput < KEEPS_UP);
+const throughputFact = ({throughput}) => throughput !== undefined && ["Throughput", `${percent(throughput)} of usual`];
+
 function healthFacts({health, verdict, complete}) {
   if (!health) return [];
-  const {state, throughput, latency, since_output_ms: sinceOutput} = health;
+  const {state, since_output_ms: sinceOutput} = health;
   const moving = state !== "stopped";
   return [
     state === "fine" && !complete ? ["Health", "Known only in part", "warn"]
       : ["Health", capital(state), HEALTH_TONES[state]],
-    moving && throughput !== undefined && ["Throughput", `${percent(throughput)} of usual`],
-    moving && latency !== undefined && ["Latency", `${times(latency)} usual`],
-    sinceOutput >= 1000 && ["No output for", duration(sinceOutput / 1000)],
-    isHarmed(state) && verdict.excess > 0 && !verdict.standing && ["Losing", partLost(verdict.excess, health)],
-    verdict.lost_ms > 0 && ["Lost in all", duration(verdict.lost_ms / 1000)],
+    moving && (isOnlyLate(health) ? ["Latency", `${times(health.latency)} usual`] : throughputFact(health)),
+    !moving && sinceOutput >= 1000 && ["No output for", duration(sinceOutput / 1000)],
     verdict.cause && (verdict.cause !== "unknown" || verdict.kind.startsWith("slow_")) && ["Cause", causeOf(verdict)],
     (verdict.line || verdict.frame) && ["Where", html("code", {}, verdict.line || verdict.frame)],
+    isFinding(verdict.kind) && restartAdvice(verdict) && ["Restart", restartAdvice(verdict)],
   ];
 }
 
+const remedyFacts = ({gain, more_workers: more}) => [
+  gain > 1.05 && ["If fixed", `${times(gain)} faster`],
+  more && ["It needs about", `${count(more)} more ${more === 1 ? "worker" : "workers"}`],
+];
+
 const factList = list => list.some(Boolean) && html("dl", {class: "facts"},
   list.filter(Boolean).map(([name, value, tone]) =>
-    html("div", {class: tone}, html("dt", {}, name), html("dd", {}, value))));
+    html("div", {class: tone}, html("dt", {}, term(name)), html("dd", {}, value))));
 
 function facts(report, when, live) {
   const {verdict, complete, missing, workers, health} = report;
@@ -75,11 +83,12 @@ function facts(report, when, live) {
   const gap = lacking(report) > 0 ? `${count(lacking(report))} of ${count(workers.length)} missing`
     : missing.length > 0 ? "Another launch refused" : "Storage lost";
   return [
-    finding && restartAdvice(verdict) && ["Restart", restartAdvice(verdict)],
     verdict.process && ["Process", partLink("process", verdict.process)],
     verdict.host && ["Host", partLink("host", verdict.host)],
+    health && isHarmed(health.state) && verdict.excess > 0 && !verdict.standing &&
+      ["Losing", partLost(verdict.excess, health)],
+    health && isOnlyLate(health) && throughputFact(health),
     !health && verdict.share > 0 && ["Critical path", percent(verdict.share)],
-    verdict.gain > 1.05 && ["If fixed", `${times(verdict.gain)} faster`],
     finding && (verdict.standing ? ["Since", "The job began"]
       : [live ? "Going on for" : "Had lasted", duration(verdict.windows)]),
     complete ? ["Complete", `All ${plural(workers.length, "worker")}`] : ["Partial", gap, "warn"],
@@ -153,7 +162,8 @@ function caveats(report) {
 
 const card = ({tone, label, title}, body, aside) =>
   html("div", {class: `card verdict ${tone}`},
-    html("div", {}, html("p", {class: "label"}, label), html("h1", {"aria-live": "polite"}, title), body), aside);
+    html("div", {}, html("p", {class: "label"}, label.split(/(, )/).map(term)),
+      html("h1", {"aria-live": "polite"}, title), body), aside);
 
 // `when` is a fact about the report's age, and `warning` one more caveat, if any.
 export function verdictCard({report, live}, when, warning) {
@@ -164,7 +174,7 @@ export function verdictCard({report, live}, when, warning) {
     (complete || verdict.kind !== "none") && html("p", {class: "text advice"}, verdict.advice),
     [warning, ...caveats(report)].filter(Boolean).map(text => html("p", {class: "caveat"}, text)),
     all.length > 1 && findingsTable("Culprits", all),
-    factList(healthFacts(report)), factList(facts(report, when, live)),
+    factList([...healthFacts(report), ...remedyFacts(verdict)]), factList(facts(report, when, live)),
     verdict.notes && verdict.notes.length > 0 && findingsTable("Notes: these do little harm", verdict.notes),
   ], chain(report));
 }

@@ -22,7 +22,11 @@ groups:
             {{- else }}{{ if printf "holdup_silent{job=%q,job_name=%q} == 1" $labels.job $labels.job_name | query -}}
             : no worker is sending events{{ end }}{{ end }}
           description: >-
-            It has been slower or stopped for {{ $value | humanizeDuration }}. Run holdup why, with its name as --job.
+            It has been slower or stopped for {{ $value | humanizeDuration }}.
+            {{- with printf "topk(1, holdup_incident_advice{job=%q,job_name=%q})" $labels.job $labels.job_name | query }}
+            {{- with first . }}{{ with label "op" . }} The operator is {{ . }}.{{ end }}
+            {{ label "advice" . }} It began at {{ label "link" . }} .{{ end }}{{ end }}
+            Run holdup why, with its name as --job.
 
       - alert: HoldupManyJobsHeldUp
         expr: count by (job) (max by (job, job_name) (holdup_harmed_seconds) >= 30) >= 20

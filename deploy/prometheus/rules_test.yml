@@ -45,6 +45,7 @@ tests:
       - {series: 'holdup_harmed_seconds{instance="a",job_name="fraud"}', values: 0 60 120}
       - {series: 'holdup_incident_seconds{instance="a",job_name="fraud",kind="slow_worker",culprit="worker 3"}', values: _ 2 62}
       - {series: 'holdup_incident_lead{instance="a",job_name="fraud"}', values: _ 1 0}
+      - {series: 'holdup_incident_advice{job_name="fraud",op="join",advice="Restart it.",link="http://a/#at=1"}', values: _ _ 1}
     alert_rule_test:
       - eval_time: 1m
         alertname: HoldupPersistentCulprit
@@ -59,7 +60,9 @@ tests:
           - exp_labels: {severity: critical, job_name: fraud}
             exp_annotations:
               summary: "fraud is held up: slow_worker, worker 3"
-              description: It has been slower or stopped for 2m 0s. Run holdup why, with its name as --job.
+              description: >-
+                It has been slower or stopped for 2m 0s. The operator is join. Restart it. It began at http://a/#at=1 .
+                Run holdup why, with its name as --job.
 
   - name: a dearer stage that keeps up is only a warning
     interval: 1m

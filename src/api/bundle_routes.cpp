@@ -50,31 +50,33 @@ std::vector<Pinned> pinned(const Call& call) {
   return all;
 }
 
-Response bundle_response(Windows windows, Response::Stream stream) {
+Response bundle_response(const std::string& job, Windows windows, Response::Stream stream) {
   return {.type = "application/octet-stream",
           .stream = std::move(stream),
-          .headers = {{"Content-Disposition", fmt::format("attachment; filename=\"holdup-{}.bundle\"", windows.from)},
+          .headers = {{"Content-Disposition",
+                       fmt::format("attachment; filename=\"{}-{}.bundle\"", percent_encode(job), windows.from)},
                       {"Holdup-Windows", fmt::format("{}-{}", windows.from, windows.to)}}};
 }
 
 Response serve_own_pin(const Call& call, const PinId& id) {
   const std::shared_ptr<store::File> file = call.services.pins.open(id);
   if (!file) throw Refusal(Code::not_found, "this peer has no such pinned bundle");
-  return bundle_response(id.windows(), [&pins = call.services.pins, id, reader = PinReader(file),
-                                        slot = call.services.downloads.take()]() mutable {
-    try {
-      return reader.next();
-    } catch (const Error&) {
-      pins.set_aside(id);
-      throw;
-    }
-  });
+  return bundle_response(
+      call.job, id.windows(),
+      [&pins = call.services.pins, id, reader = PinReader(file), slot = call.services.downloads.take()]() mutable {
+        try {
+          return reader.next();
+        } catch (const Error&) {
+          pins.set_aside(id);
+          throw;
+        }
+      });
 }
 
 // Another peer's is relayed, as the client may not be able to reach that peer.
 Response serve_pin(const Call& call, const Pinned& pin) {
   if (pin.peer == call.status.self) return serve_own_pin(call, PinId::of(call.job, pin.windows));
-  return bundle_response(pin.windows,
+  return bundle_response(call.job, pin.windows,
                          pushed_stream([peer = Client(pin.peer, call.services.credentials), job = call.job,
                                         windows = pin.windows, slot = call.services.downloads.take()](
                                            const traces::ByteSink& sink) { read_pin(peer, job, windows, sink); }));
@@ -86,8 +88,9 @@ Response serve_live(const Call& call, Windows windows, std::shared_ptr<void> slo
     throw Refusal(Code::not_found, fmt::format("job '{}' was not running then, or the cluster was down", call.job));
   }
   return bundle_response(
-      windows, pushed_stream([&backend = call.services.backend, job = call.job, windows, from,
-                              shown = shown_by(call.request), slot = std::move(slot)](const traces::ByteSink& sink) {
+      call.job, windows,
+      pushed_stream([&backend = call.services.backend, job = call.job, windows, from, shown = shown_by(call.request),
+                     slot = std::move(slot)](const traces::ByteSink& sink) {
         export_bundle(backend, job, windows, from, sink, shown);
       }));
 }

@@ -5,6 +5,7 @@
 #include <cmath>
 #include <nlohmann/json.hpp>
 
+#include "api/client.hpp"
 #include "api/index.hpp"
 #include "api/pinner.hpp"
 #include "api/routes.hpp"
@@ -127,7 +128,7 @@ void add_health(Exposition& out, const std::string& job, const Health& health) {
 }
 
 // Of the open incidents, the longest that is standing and the longest that is not.
-void add_incidents(Exposition& out, const std::string& job, const IncidentLog& history) {
+void add_incidents(Exposition& out, const std::string& job, const IncidentLog& history, const std::string& page) {
   const WindowId latest = history.latest().window;
   std::vector<Incident> open =
       history.incidents({latest - Incident::kMaxGapWindows + 1, latest}, 2 * Incident::kMaxGapWindows);
@@ -151,6 +152,13 @@ void add_incidents(Exposition& out, const std::string& job, const IncidentLog& h
   if (const std::string cause = Json::parse(fault->last.verdict).value("cause", ""); !cause.empty()) {
     out.gauge("incident_cause", "1 for the cause of the job's open incident.", 1,
               {{"job_name", job}, {"cause", cause}});
+  }
+  if (const Json verdict = Json::parse(fault->last.verdict); !fault->last.is_lead) {
+    out.gauge("incident_advice", "1 for what to do about the job's open incident, once it is confirmed.", 1,
+              {{"job_name", job},
+               {"op", verdict.value("op", "")},
+               {"advice", verdict.value("advice", "")},
+               {"link", fmt::format("{}/#job={}&at={}", page, percent_encode(job), fault->windows.from)}});
   }
   if (fault->lost_ms) {
     out.gauge("incident_lost_seconds", "The job time that its open incident has cost.",
@@ -183,7 +191,7 @@ void add_job(Exposition& out, const Call& call, const store::ReportStore::Range&
     add_answer(out, range.job, history.latest());
     if (!status.keeping->is_fleet() || history.latest().has_fault()) add_operators(out, range.job, history.latest());
     add_health(out, range.job, history.latest().health);
-    add_incidents(out, range.job, history);
+    add_incidents(out, range.job, history, peer_url(status.self, call.services.credentials.has_value()));
   });
 }
 

@@ -173,6 +173,15 @@ std::string silence(const Json& job, Nanos now) {
                      format_duration(api::report_age(job.at("last_heard"), now)));
 }
 
+std::string gain_of(const Json& verdict) {
+  const std::string gain =
+      verdict.contains("gain") ? fmt::format("about {:.1f}x the throughput", verdict["gain"].get<double>()) : "";
+  const int more = verdict.value("more_workers", 0);
+  if (more == 0) return optional("a fix would give ", gain);
+  return fmt::format("{} more worker{} for {} would {}", more, more == 1 ? "" : "s", text(verdict, "op"),
+                     gain.empty() ? "let it keep up" : "give " + gain);
+}
+
 }  // namespace
 
 Answer answer_of(const Json& report) {
@@ -216,6 +225,7 @@ std::string render_verdict(const Terminal& terminal, const Json& report, const s
   const std::string facts =
       optional("Health: ", printable(health_of(report)), "\n") +
       optional("Lost:   ", printable(loss_of(verdict, report.value("health", Json::object()))), "\n") +
+      optional("Gain:   ", printable(gain_of(verdict)), "\n") +
       optional("Cause:  ", printable(cause_of(verdict)), "\n") +
       optional("Where:  ", printable(text(verdict, verdict.contains("line") ? "line" : "frame")), "\n");
   result += optional("\n", facts) + '\n' + terminal.paragraph(Style::plain, text(verdict, "text"));

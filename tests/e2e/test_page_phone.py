@@ -60,3 +60,10 @@ def test_a_label_at_the_timelines_edge_is_whole(phone: webdriver.Chrome) -> None
     text, label, chart = phone.execute_script(script)
     assert text.endswith("worker 13")
     assert chart["left"] <= label["left"] and label["right"] <= chart["right"] + 0.5
+
+
+def test_matches_appear_on_the_screen_and_a_report_can_be_downloaded(phone: webdriver.Chrome) -> None:
+    phone.find_element("id", "find").send_keys("tm-3")
+    sees(phone, "#lookup", "Matches")
+    assert 0 < phone.execute_script("return document.querySelector('#lookup td').getBoundingClientRect().top") < 400
+    assert "report" in text_of(phone, "#downloads")

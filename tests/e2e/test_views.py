@@ -97,6 +97,13 @@ def test_health_loss_cause_culprits_notes_and_explanation(peer: ScriptedPeer, pa
     assert len(page.find_elements(By.CSS_SELECTOR, "#workers rect.culprit")) == 1 + 4
 
 
+def test_why_says_what_a_fix_would_gain(peer: ScriptedPeer) -> None:
+    peer.latest = report(finding("skew", gain=1.6, **named(68)))
+    assert "Gain:   a fix would give about 1.6x the throughput" in why(peer).stdout
+    peer.latest = report(finding("slow_operator", op="enrich", more_workers=3))
+    assert "Gain:   3 more workers for enrich would let it keep up" in why(peer).stdout
+
+
 def test_analyze_explains_a_recorded_straggler() -> None:
     command = [str(BINARY), "analyze", str(ROOT / "tests/data/traces/flink-straggler/trace.jsonl.gz")]
     assert "Symptom:" not in subprocess.check_output(command, text=True)

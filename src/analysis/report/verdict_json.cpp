@@ -76,6 +76,17 @@ Ratio gain_of(const Case& now, const Verdict& verdict, const Finding& finding) {
   return ratio(kOne, is_verdict ? verdict.next.incident.pace : kOne - std::min(finding.excess, kFlatOut));
 }
 
+// How many more workers would give a stage that gain, or let it keep up with its input, if its work divides evenly.
+std::int64_t more_workers_for(const Verdict& verdict, const Finding& finding, Ratio gain) {
+  const bool waits = finding.cause == Cause::blocked || finding.certain || !split_op(finding.op).system.empty();
+  const auto stage = verdict.next.stages.find(finding.op);
+  if (finding.culprit.kind != Trouble::slow_operator || stage == verdict.next.stages.end() || waits) return 0;
+  const Evidence& evidence = finding.evidence;
+  const bool falls_behind = evidence.measure == "backlog_growth" && evidence.typical > 0;
+  const Ratio more = falls_behind ? ratio(evidence.value, evidence.typical) : gain - kOne;
+  return more < percent(5) ? 0 : (std::ssize(stage->second.instances) * more + kOne - 1) / kOne;
+}
+
 Json evidence_json(const Evidence& evidence) {
   const auto figure = [&](std::int64_t value) {
     if (!evidence.in_thousandths()) return Json(value);
@@ -102,7 +113,9 @@ Json finding_json(const Case& now, const Verdict& verdict, const Finding& findin
   if (is_verdict && verdict.cost > 0) json["excess"] = decimal(verdict.cost);
   if (is_verdict && verdict.cost == 0) json.erase("excess");
   if (is_verdict) json["lost_ms"] = incident.lost / kMillisecond;
-  if (const Ratio gain = gain_of(now, verdict, finding); gain >= percent(105)) json["gain"] = in_hundredths(gain);
+  const Ratio gain = gain_of(now, verdict, finding);
+  if (gain >= percent(105)) json["gain"] = in_hundredths(gain);
+  if (const std::int64_t more = more_workers_for(verdict, finding, gain); more > 0) json["more_workers"] = more;
   put_unless_empty(json, "direction_unsure", finding.direction_unsure);
   put_unless_empty(json, "machine_unsure", is_machine_unsure(finding));
   json["evidence"] = Json::array();
